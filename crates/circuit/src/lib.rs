@@ -1,0 +1,5 @@
+//! Circuits: gates, a builder, the circom import and the generators.
+
+mod digest;
+
+pub use digest::Digest;

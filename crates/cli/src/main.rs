@@ -1,0 +1,3 @@
+//! The `shardproof` binary.
+
+fn main() {}
