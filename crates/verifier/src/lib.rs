@@ -1,1 +1,35 @@
-//! The verifier of Shardproof.
+//! The Shardproof verifier: keys, proofs, the transcript and the relation of `docs/protocol.md`.
+//!
+//! Hostile bytes arrive here, so the code is serial and the lints below keep it from panicking.
+
+#![forbid(unsafe_code)]
+#![deny(
+    missing_docs,
+    clippy::arithmetic_side_effects,
+    clippy::as_conversions,
+    clippy::expect_used,
+    clippy::indexing_slicing,
+    clippy::panic,
+    clippy::string_slice,
+    clippy::unreachable,
+    clippy::unwrap_used
+)]
+
+pub mod encoding;
+mod key;
+pub mod opening;
+mod proof;
+mod public;
+pub mod relation;
+mod transcript;
+mod verify;
+
+pub use ark_bn254::{Fr, G1Affine, G2Affine};
+pub use encoding::DecodeError;
+pub use key::{MAX_LOG_ROWS, VerifyingKey};
+pub use opening::opens;
+pub use proof::Proof;
+pub use public::{format_public, parse_public};
+pub use relation::{COLUMNS, FIXED, NODES, Wiring, eq, interpolate, public_reads, summand};
+pub use transcript::{TRANSCRIPT_TAG, Transcript};
+pub use verify::{Rejection, VerifiedProof, verify};

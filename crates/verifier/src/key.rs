@@ -1,0 +1,59 @@
+//! What a verifier knows of a circuit.
+
+use sha3::{Digest, Keccak256};
+
+use crate::encoding::{Reader, Word, integer_word, write_g1, write_g2};
+use crate::{DecodeError, FIXED, G1Affine, G2Affine};
+
+/// A circuit has at most 2^32 rows.
+pub const MAX_LOG_ROWS: u8 = 32;
+
+const MAGIC: Word = *b"shardproof verifying key v1\0\0\0\0\0";
+
+/// A circuit's shape, the commitments to its fixed columns, and the setup's points in G2.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct VerifyingKey {
+    /// The circuit is padded to `2^log_rows` rows.
+    pub log_rows: u8,
+    /// How many public inputs a statement has.
+    pub public_inputs: usize,
+    /// The setup came from a seed, so whoever knows the seed can forge proofs.
+    pub insecure: bool,
+    /// Commitments to `ql qr qo qm qc addr0-2 mult0-2`.
+    pub fixed: [G1Affine; FIXED],
+    /// `τ_i·G2` for each of the `log_rows` variables, lowest first.
+    pub tau: Vec<G2Affine>,
+}
+
+impl VerifyingKey {
+    /// The key's one encoding.
+    pub fn to_bytes(&self) -> Vec<u8> {
+        let public_inputs = self.public_inputs.try_into().unwrap_or(u64::MAX);
+        let header = [self.log_rows.into(), public_inputs, self.insecure.into()];
+        let mut out = MAGIC.to_vec();
+        out.extend(header.into_iter().flat_map(integer_word));
+        self.fixed.iter().for_each(|point| write_g1(&mut out, point));
+        self.tau.iter().for_each(|point| write_g2(&mut out, point));
+        out
+    }
+
+    /// Accepts exactly what [`Self::to_bytes`] writes.
+    pub fn from_bytes(bytes: &[u8]) -> Result<Self, DecodeError> {
+        let mut reader = Reader::new(bytes);
+        if reader.bytes() != Ok(MAGIC) {
+            return Err(DecodeError::NotAKey);
+        }
+        let log_rows = reader.integer("number of rows", MAX_LOG_ROWS)?;
+        let public_inputs = reader.integer("number of public inputs", 0xffff_ffff)?;
+        let insecure = reader.integer("insecure flag", 1u8)? == 1;
+        let fixed = reader.array(Reader::g1)?;
+        let tau = reader.list(log_rows.into(), Reader::g2)?;
+        reader.finish()?;
+        Ok(Self { log_rows, public_inputs, insecure, fixed, tau })
+    }
+
+    /// Keccak-256 of the encoding: the key as the transcript absorbs it.
+    pub fn digest(&self) -> Word {
+        Keccak256::digest(self.to_bytes()).into()
+    }
+}

@@ -1,0 +1,74 @@
+//! Fiat-Shamir over Keccak-256. A challenge can be had only in exchange for the message that
+//! precedes it, so no caller can draw one too early.
+//!
+//! ```text
+//! state       = keccak(tag ‖ key digest ‖ public inputs)
+//! state       = keccak(state ‖ message)
+//! challenge k = keccak(state ‖ k) mod the group's order
+//! ```
+
+use ark_ff::PrimeField;
+use sha3::{Digest, Keccak256};
+
+use crate::encoding::{Word, integer_word, write_g1, write_scalar};
+use crate::{COLUMNS, Fr, G1Affine, NODES, VerifyingKey, Wiring};
+
+/// The first word hashed, which sets this protocol apart from any other.
+pub const TRANSCRIPT_TAG: Word = *b"shardproof transcript v1\0\0\0\0\0\0\0\0";
+
+/// The hash of a statement and of every message so far.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Transcript {
+    state: Word,
+    log_rows: u8,
+}
+
+impl Transcript {
+    /// Starts from the whole statement.
+    pub fn new(key: &VerifyingKey, public: &[Fr]) -> Self {
+        let mut transcript = Self { state: TRANSCRIPT_TAG, log_rows: key.log_rows };
+        let mut statement = key.digest().to_vec();
+        public.iter().for_each(|value| write_scalar(&mut statement, value));
+        transcript.state = transcript.hash(&statement);
+        transcript
+    }
+
+    /// Absorbs the wire commitments and draws `β, γ`.
+    pub fn wires(&mut self, wires: &[G1Affine; 3]) -> Wiring {
+        self.absorb(wires, write_g1);
+        Wiring { beta: self.challenge(0), gamma: self.challenge(1) }
+    }
+
+    /// Absorbs the helper's commitment and draws `α` and the point `z`.
+    pub fn helper(&mut self, helper: &G1Affine) -> (Fr, Vec<Fr>) {
+        self.absorb(&[*helper], write_g1);
+        (self.challenge(0), (1..=self.log_rows).map(|index| self.challenge(index)).collect())
+    }
+
+    /// Absorbs a round polynomial and draws the next coordinate of `r`.
+    pub fn round(&mut self, values: &[Fr; NODES]) -> Fr {
+        self.absorb(values, write_scalar);
+        self.challenge(0)
+    }
+
+    /// Absorbs the columns' values at `r` and draws `λ`.
+    pub fn evals(&mut self, evals: &[Fr; COLUMNS]) -> Fr {
+        self.absorb(evals, write_scalar);
+        self.challenge(0)
+    }
+
+    fn absorb<T>(&mut self, items: &[T], write: fn(&mut Vec<u8>, &T)) {
+        let mut message = Vec::new();
+        items.iter().for_each(|item| write(&mut message, item));
+        self.state = self.hash(&message);
+    }
+
+    // Every message has two words or more, so a challenge's preimage is never a state's.
+    fn challenge(&self, index: u8) -> Fr {
+        Fr::from_be_bytes_mod_order(&self.hash(&integer_word(index.into())))
+    }
+
+    fn hash(&self, bytes: &[u8]) -> Word {
+        Keccak256::new().chain_update(self.state).chain_update(bytes).finalize().into()
+    }
+}
