@@ -1,0 +1,115 @@
+//! A bounded cache of blobs on the local disk.
+//!
+//! Entries are not synced. Each ends in the hash of its contents instead, so that one torn by a
+//! power cut is a miss and never a wrong answer.
+
+use std::collections::HashMap;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex, Weak};
+use std::{fs, io};
+
+use blake3::{Hash, OUT_LEN};
+use bytes::Bytes;
+use lru::LruCache;
+use tokio::task::spawn_blocking;
+
+use crate::Error;
+
+pub(super) struct Cache {
+    dir: PathBuf,
+    max_bytes: u64,
+    index: Mutex<Index>,
+    /// A thousand workers that miss one key at once cause one fetch.
+    fetching: Mutex<HashMap<Hash, Weak<tokio::sync::Mutex<()>>>>,
+}
+
+struct Index {
+    sizes: LruCache<PathBuf, u64>,
+    bytes: u64,
+}
+
+impl Cache {
+    pub(super) fn open(dir: PathBuf, max_bytes: u64) -> Result<Self, Error> {
+        fs::create_dir_all(&dir)?;
+        let index = Mutex::new(Index { sizes: LruCache::unbounded(), bytes: 0 });
+        let cache = Self { dir, max_bytes, index, fetching: Mutex::default() };
+        for entry in fs::read_dir(&cache.dir)? {
+            let entry = entry?;
+            // Eviction deletes files, so adopt only those that a cache has named.
+            if Hash::from_hex(entry.file_name().as_encoded_bytes()).is_ok() {
+                cache.admit(entry.path(), entry.metadata()?.len());
+            }
+        }
+        Ok(cache)
+    }
+
+    pub(super) async fn get_or(
+        self: &Arc<Self>,
+        key: &str,
+        fetch: impl Future<Output = Result<Bytes, Error>>,
+    ) -> Result<Bytes, Error> {
+        let name = blake3::hash(key.as_bytes());
+        let file = self.dir.join(name.to_hex().as_str());
+        if let Some(bytes) = self.read(&file).await {
+            return Ok(bytes);
+        }
+        let _turn = self.turn(name).lock_owned().await;
+        if let Some(bytes) = self.read(&file).await {
+            return Ok(bytes);
+        }
+        let bytes = fetch.await?;
+        let (cache, copy) = (self.clone(), bytes.clone());
+        if let Err(error) = spawn_blocking(move || cache.write(&file, &copy)).await? {
+            tracing::warn!(key, %error, "could not cache a blob");
+        }
+        Ok(bytes)
+    }
+
+    fn turn(&self, name: Hash) -> Arc<tokio::sync::Mutex<()>> {
+        let mut fetching = self.fetching.lock().expect("no holder panics");
+        fetching.retain(|_, turn| turn.strong_count() > 0);
+        let turn = fetching.get(&name).and_then(Weak::upgrade).unwrap_or_default();
+        fetching.insert(name, Arc::downgrade(&turn));
+        turn
+    }
+
+    async fn read(&self, file: &Path) -> Option<Bytes> {
+        self.index.lock().expect("no holder panics").sizes.get(file)?;
+        let file = file.to_owned();
+        let read = spawn_blocking(move || {
+            let mut bytes = Bytes::from(fs::read(file).ok()?);
+            let hash = bytes.split_off(bytes.len().checked_sub(OUT_LEN)?);
+            (blake3::hash(&bytes) == *hash).then_some(bytes)
+        });
+        read.await.ok()?
+    }
+
+    fn write(&self, file: &Path, bytes: &[u8]) -> io::Result<()> {
+        let size = (bytes.len() + OUT_LEN) as u64;
+        if size > self.max_bytes {
+            return Ok(());
+        }
+        // Made before it is admitted, so that an eviction in mid write finds it.
+        let mut sink = fs::File::create(file)?;
+        self.admit(file.to_owned(), size);
+        io::Write::write_all(&mut sink, bytes)?;
+        io::Write::write_all(&mut sink, blake3::hash(bytes).as_bytes())
+    }
+
+    fn admit(&self, file: PathBuf, size: u64) {
+        let mut evicted = Vec::new();
+        let mut index = self.index.lock().expect("no holder panics");
+        let replaced = index.sizes.put(file, size).unwrap_or(0);
+        index.bytes = index.bytes + size - replaced;
+        while index.bytes > self.max_bytes
+            && let Some((file, size)) = index.sizes.pop_lru()
+        {
+            index.bytes -= size;
+            evicted.push(file);
+        }
+        drop(index);
+        for file in evicted {
+            let _ = fs::remove_file(file);
+        }
+    }
+}

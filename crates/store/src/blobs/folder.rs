@@ -1,0 +1,60 @@
+//! Blobs as files under one folder.
+
+use std::io::ErrorKind;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use object_store::local::LocalFileSystem;
+use tokio::fs;
+
+use super::{Key, Objects};
+use crate::Error;
+use crate::error::io_kind;
+
+pub(super) struct Folder {
+    root: PathBuf,
+    pub(super) objects: Objects,
+}
+
+impl Folder {
+    pub(super) fn open(root: PathBuf) -> Result<Self, Error> {
+        std::fs::create_dir_all(&root)?;
+        let root = root.canonicalize()?;
+        // Any of these may be new. One that we may not read is not ours, and so not new.
+        for folder in root.ancestors().filter_map(|folder| std::fs::File::open(folder).ok()) {
+            let _ = folder.sync_all();
+        }
+        let objects = Arc::new(LocalFileSystem::new_with_prefix(&root)?.with_fsync(true));
+        Ok(Self { root, objects })
+    }
+
+    pub(super) async fn run<T, F>(&self, request: impl Fn(Objects) -> F) -> Result<T, Error>
+    where
+        F: Future<Output = object_store::Result<T>>,
+    {
+        // `remove` may prune an empty folder just as a write is about to use it.
+        for _ in 0..8 {
+            match request(self.objects.clone()).await {
+                Err(error @ object_store::Error::Generic { .. })
+                    if io_kind(&error) == Some(ErrorKind::NotFound) => {}
+                result => return Ok(result?),
+            }
+        }
+        Ok(request(self.objects.clone()).await?)
+    }
+
+    /// Takes the remains of interrupted writes too, and the parents that this leaves empty.
+    pub(super) async fn remove(&self, prefix: &Key) -> Result<(), Error> {
+        let folder = self.root.join(prefix.as_ref());
+        match fs::remove_dir_all(&folder).await {
+            Err(e) if matches!(e.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory) => {}
+            removed => removed?,
+        }
+        for parent in folder.ancestors().skip(1).take_while(|parent| *parent != self.root) {
+            if fs::remove_dir(parent).await.is_err() {
+                break;
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,71 @@
+//! Failures of a store, told apart by what the caller should do next.
+
+use std::{io, iter};
+
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum Error {
+    /// The store answered, and has no such blob.
+    #[error("no blob is stored under {0}")]
+    NotFound(String),
+    #[error("this coordinator no longer leads")]
+    Deposed,
+    #[error("the store is full; free some space: {0}")]
+    Full(String),
+    /// Worth trying again. A write that ends so may or may not have happened.
+    #[error("the store is unavailable: {0}")]
+    Unavailable(String),
+    /// A bad key, an oversized commit, a wrong setting or credential: trying again will not help.
+    #[error("{0}")]
+    Invalid(String),
+}
+
+impl Error {
+    /// A failure of a library or the system: `Full` if a full disk caused it, else `Unavailable`.
+    pub(crate) fn failed(error: impl std::error::Error + 'static) -> Self {
+        let mut text = String::new();
+        for cause in causes(&error).map(ToString::to_string) {
+            if !text.contains(&cause) {
+                text = if text.is_empty() { cause } else { format!("{text}: {cause}") };
+            }
+        }
+        match io_kind(&error) {
+            Some(io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded) => Self::Full(text),
+            _ => Self::Unavailable(text),
+        }
+    }
+}
+
+type Cause = dyn std::error::Error + 'static;
+
+fn causes(error: &Cause) -> impl Iterator<Item = &Cause> {
+    iter::successors(Some(error), |cause| (*cause).source())
+}
+
+pub(crate) fn io_kind(error: &Cause) -> Option<io::ErrorKind> {
+    causes(error).find_map(|cause| cause.downcast_ref().map(io::Error::kind))
+}
+
+impl From<io::Error> for Error {
+    fn from(error: io::Error) -> Self {
+        Self::failed(error)
+    }
+}
+
+impl From<tokio::task::JoinError> for Error {
+    fn from(error: tokio::task::JoinError) -> Self {
+        Self::failed(error)
+    }
+}
+
+impl From<object_store::Error> for Error {
+    fn from(error: object_store::Error) -> Self {
+        use object_store::Error::{NotFound, PermissionDenied, Unauthenticated};
+        match error {
+            NotFound { path, .. } => Self::NotFound(path),
+            PermissionDenied { .. } | Unauthenticated { .. } => {
+                Self::Invalid(format!("the blob store refused our credentials: {error}"))
+            }
+            other => Self::failed(other),
+        }
+    }
+}

@@ -1,0 +1,86 @@
+//! Leadership, and small records that only the leader can read or write.
+
+mod embedded;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use async_trait::async_trait;
+
+use crate::Error;
+
+pub(crate) use embedded::Embedded;
+
+/// The most writes in one commit. etcd allows 128 operations, and fencing takes one.
+pub const MAX_WRITES: usize = 127;
+/// The most [`Write::bytes`] in one commit. etcd allows 1.5 MiB, with framing and key prefixes.
+pub const MAX_COMMIT_BYTES: usize = 1 << 20;
+
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum Write {
+    Put(String, Vec<u8>),
+    Delete(String),
+}
+
+impl Write {
+    /// What this write counts towards [`MAX_COMMIT_BYTES`].
+    pub fn bytes(&self) -> usize {
+        match self {
+            Self::Put(key, value) => key.len() + value.len(),
+            Self::Delete(key) => key.len(),
+        }
+    }
+}
+
+#[async_trait]
+pub trait Metadata: Send + Sync {
+    /// Waits until elected. `advertise` is what [`Metadata::leader`] then tells the others.
+    async fn lead(&self, advertise: &str) -> Result<Arc<dyn Term>, Error>;
+
+    /// Where to look for the leader. Only a hint: it may have died since.
+    async fn leader(&self) -> Result<Option<String>, Error>;
+}
+
+/// One spell of leadership. Nothing that it writes can apply once a later term has begun.
+/// Dropping it resigns.
+#[async_trait]
+pub trait Term: Send + Sync {
+    /// Greater than that of every earlier term.
+    fn epoch(&self) -> u64;
+
+    /// Applies the writes atomically and durably, if this term still leads. The last write to a
+    /// key wins. With no writes it is a linearizable check of leadership.
+    ///
+    /// Any error but [`Error::Invalid`] ends the term, and the next term's scan tells whether the
+    /// writes applied.
+    async fn commit(&self, writes: Vec<Write>) -> Result<(), Error>;
+
+    /// The records whose keys start with `prefix`, in key order, as of one moment of this term.
+    async fn scan(&self, prefix: &str) -> Result<Vec<(String, Vec<u8>)>, Error>;
+
+    /// Returns once this term is known to be over. It may be over sooner: only `commit` can tell.
+    async fn lost(&self);
+
+    /// Ends the term, so that a successor need not wait.
+    async fn resign(&self);
+}
+
+/// What a commit leaves under each key that it touches.
+type Changes = BTreeMap<String, Option<Vec<u8>>>;
+
+/// Holds every store to the same limits, so that what works embedded works on etcd.
+fn changes(writes: Vec<Write>) -> Result<Changes, Error> {
+    let bytes: usize = writes.iter().map(Write::bytes).sum();
+    if writes.len() > MAX_WRITES || bytes > MAX_COMMIT_BYTES {
+        return Err(Error::Invalid(format!(
+            "a commit of {} writes and {bytes} bytes is over the limit of {MAX_WRITES} and \
+             {MAX_COMMIT_BYTES}; split it",
+            writes.len()
+        )));
+    }
+    let change = |write| match write {
+        Write::Put(key, value) => (key, Some(value)),
+        Write::Delete(key) => (key, None),
+    };
+    Ok(writes.into_iter().map(change).collect())
+}
