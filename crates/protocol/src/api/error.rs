@@ -1,0 +1,49 @@
+//! Why a call was refused.
+
+use serde::{Deserialize, Serialize};
+
+/// Stable codes. [`ErrorCode::is_transient`] separates "try again" from bad input.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ErrorCode {
+    BadRequest,
+    Unauthenticated,
+    Forbidden,
+    NotFound,
+    TooLarge,
+    /// The batch is in a state that rules the call out, or belongs to another statement.
+    Conflict,
+    /// The proof is not visible yet.
+    NotPublished,
+    NotLeader,
+    QueueFull,
+    /// The stores have no quorum, or no room.
+    Unavailable,
+}
+
+impl ErrorCode {
+    /// Whether the same call may succeed later.
+    pub fn is_transient(self) -> bool {
+        matches!(self, Self::NotPublished | Self::NotLeader | Self::QueueFull | Self::Unavailable)
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[error("{message}")]
+pub struct ApiError {
+    pub code: ErrorCode,
+    pub message: String,
+    pub retry_after_ms: Option<u64>,
+    /// Where the leader is thought to be.
+    pub leader: Option<String>,
+}
+
+impl ApiError {
+    pub fn new(code: ErrorCode, message: impl Into<String>) -> Self {
+        Self { code, message: message.into(), retry_after_ms: None, leader: None }
+    }
+
+    pub fn retry_after(self, ms: u64) -> Self {
+        Self { retry_after_ms: Some(ms), ..self }
+    }
+}

@@ -1,0 +1,125 @@
+//! A tenant's view of its batches.
+
+use serde::{Deserialize, Serialize};
+use shardproof_circuit::Digest;
+
+use crate::Address;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum JobState {
+    /// Acknowledged, and not yet started.
+    Queued,
+    Proving,
+    /// Proved, but held until all earlier batches are published or skipped.
+    Proved,
+    Published,
+    Failed,
+    Skipped,
+}
+
+/// Why a job is not moving.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case", tag = "for")]
+pub enum Waiting {
+    Workers,
+    Turn,
+    /// An earlier batch that is missing, failed or unfinished.
+    Batch {
+        batch: u64,
+    },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum FailureCode {
+    UnsatisfiedWitness,
+    MalformedWitness,
+    /// Every gate holds, but the slices disagree with each other or with the public inputs.
+    InconsistentWitness,
+    /// A slice is not in the store as it was submitted.
+    WitnessLost,
+    TooManyAttempts,
+    DeadlinePassed,
+    Cancelled,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Failure {
+    pub code: FailureCode,
+    pub reason: String,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct JobStatus {
+    pub tenant: String,
+    pub batch: u64,
+    pub state: JobState,
+    /// Absent, like `statement`, only if the batch was skipped without ever being submitted.
+    pub circuit: Option<Digest>,
+    pub statement: Option<Digest>,
+    pub waiting: Option<Waiting>,
+    pub failure: Option<Failure>,
+    /// How often the job was started: once, and again for each retry or new witness.
+    pub tries: u32,
+    /// Attempts in the latest try. Each failed proof costs one. Zero if no work was needed.
+    pub attempts: u32,
+    pub barriers_passed: u32,
+    pub barriers: u32,
+    pub reply_bytes_per_chunk: u64,
+    /// The longest time from a failed proof until its evidence was durable.
+    pub blame_ms: u64,
+    pub acknowledged_at: u64,
+    pub deadline: u64,
+    pub finished_at: Option<u64>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct JobList {
+    /// The first batch that is neither published nor skipped.
+    pub next_batch: u64,
+    pub jobs: Vec<JobStatus>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PublishedProof {
+    pub batch: u64,
+    pub circuit: Digest,
+    /// Decimal strings, as snarkjs writes them.
+    pub public: Vec<String>,
+    #[serde(with = "hex")]
+    pub proof: Vec<u8>,
+}
+
+/// Who worked on a job when, as the present leader saw it. Kept for recent jobs only.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Timeline {
+    pub spans: Vec<Span>,
+}
+
+/// One request to one worker.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Span {
+    pub worker: Address,
+    pub chunk: u32,
+    pub attempt: u32,
+    pub barrier: u32,
+    pub step: String,
+    /// Sent because another worker was late.
+    pub hedge: bool,
+    pub sent_at: u64,
+    pub ended_at: Option<u64>,
+    pub outcome: SpanOutcome,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum SpanOutcome {
+    Pending,
+    Answered,
+    /// Another worker answered first.
+    Overtaken,
+    /// The worker left, or gave the request back.
+    Lost,
+    Lie,
+}
