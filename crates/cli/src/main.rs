@@ -1,3 +1,49 @@
 //! The `shardproof` binary.
 
-fn main() {}
+mod commands;
+mod files;
+mod logging;
+mod output;
+#[allow(dead_code, reason = "no command takes long yet")]
+mod progress;
+#[allow(dead_code, reason = "no command takes a size yet")]
+mod size;
+
+use std::process::ExitCode;
+
+use clap::Parser;
+
+use crate::commands::Command;
+use crate::logging::LogFormat;
+use crate::output::{Outcome, Output};
+
+/// One SNARK proof across many untrusted machines, with evidence against any that cheats.
+#[derive(Parser)]
+#[command(
+    version,
+    after_help = "Exit status: 0 for success, 1 for a \"no\" (an invalid proof, an unsatisfied \
+                  witness, a failed job), 2 for bad usage or unreadable input."
+)]
+struct Cli {
+    #[command(subcommand)]
+    command: Command,
+    /// Print one JSON value on standard output.
+    #[arg(long, global = true)]
+    json: bool,
+    /// How logs are written to standard error. SHARDPROOF_LOG sets their level.
+    #[arg(long, global = true, env = "SHARDPROOF_LOG_FORMAT", default_value = "text")]
+    log_format: LogFormat,
+}
+
+fn main() -> ExitCode {
+    let cli = Cli::parse();
+    logging::start(cli.log_format);
+    match cli.command.run(Output::new(cli.json)) {
+        Ok(Outcome::Yes) => ExitCode::SUCCESS,
+        Ok(Outcome::No) => ExitCode::from(1),
+        Err(error) => {
+            eprintln!("error: {error:#}");
+            ExitCode::from(2)
+        }
+    }
+}

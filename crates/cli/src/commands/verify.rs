@@ -1,0 +1,44 @@
+use std::path::PathBuf;
+
+use anyhow::Result;
+use serde_json::json;
+use shardproof_verifier::{Rejection, verify};
+
+use crate::files::{read_key, read_proof, read_public};
+use crate::output::{Outcome, Output};
+
+/// Check a proof against a verifying key and public inputs.
+#[derive(clap::Args)]
+pub struct Args {
+    /// The verifying.key that keygen wrote.
+    #[arg(long)]
+    key: PathBuf,
+    /// The proof.
+    #[arg(long)]
+    proof: PathBuf,
+    /// The public inputs: a JSON array of decimal strings, as snarkjs writes it.
+    #[arg(long)]
+    public: PathBuf,
+}
+
+pub fn run(args: Args, output: Output) -> Result<Outcome> {
+    let key = read_key(&args.key)?;
+    let proof = read_proof(&args.proof)?;
+    let public = read_public(&args.public)?;
+    match verify(&key, &public, &proof) {
+        Ok(_) => {
+            if key.insecure {
+                tracing::warn!("the key's setup is insecure: its seed lets anyone forge proofs");
+            }
+            output.yes(json!({ "valid": true, "insecure": key.insecure }), "the proof is valid")
+        }
+        // Files of the wrong length are bad input rather than a false proof.
+        Err(misfit @ (Rejection::PublicCount { .. } | Rejection::Shape { .. })) => {
+            Err(misfit.into())
+        }
+        Err(rejection) => output.no(
+            json!({ "valid": false, "reason": rejection.to_string() }),
+            format_args!("the proof is invalid: {rejection}"),
+        ),
+    }
+}

@@ -1,0 +1,37 @@
+//! The small files that commands exchange: verifying keys, proofs and public inputs.
+
+use std::fs::File;
+use std::io::Read;
+use std::path::Path;
+
+use anyhow::{Context, Result, ensure};
+use shardproof_verifier::{Fr, Proof, VerifyingKey, parse_public};
+
+/// Far above any of these files, and far below a witness or a setup given by mistake.
+const MAX_BYTES: u64 = 128 << 20;
+
+pub fn read_key(path: &Path) -> Result<VerifyingKey> {
+    read(path, |bytes| Ok(VerifyingKey::from_bytes(bytes)?))
+}
+
+pub fn read_proof(path: &Path) -> Result<Proof> {
+    read(path, |bytes| Ok(Proof::from_bytes(bytes)?))
+}
+
+pub fn read_public(path: &Path) -> Result<Vec<Fr>> {
+    read(path, |bytes| {
+        let strings: Vec<String> =
+            serde_json::from_slice(bytes).context("not a JSON array of decimal strings")?;
+        Ok(parse_public(&strings)?)
+    })
+}
+
+fn read<T>(path: &Path, decode: impl FnOnce(&[u8]) -> Result<T>) -> Result<T> {
+    let attempt = || {
+        let mut bytes = Vec::new();
+        let length = File::open(path)?.take(MAX_BYTES).read_to_end(&mut bytes)?;
+        ensure!((length as u64) < MAX_BYTES, "it is far too large");
+        decode(&bytes)
+    };
+    attempt().with_context(|| format!("cannot read {}", path.display()))
+}

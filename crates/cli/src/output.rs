@@ -1,0 +1,47 @@
+//! How a command ends: its result on standard output, and its exit status.
+
+use std::fmt::Display;
+use std::io::{Write, stdout};
+
+use anyhow::Result;
+use serde::Serialize;
+
+/// The answer of a command that could run. One that could not returns an error, and exits with 2.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Outcome {
+    /// Exit 0.
+    Yes,
+    /// Exit 1: an invalid proof or evidence, an unsatisfied witness, a failed job.
+    No,
+}
+
+/// Standard output, for people or with `--json` for scripts.
+#[derive(Clone, Copy)]
+pub struct Output {
+    json: bool,
+}
+
+impl Output {
+    pub fn new(json: bool) -> Self {
+        Self { json }
+    }
+
+    /// Reports success.
+    pub fn yes(self, json: impl Serialize, text: impl Display) -> Result<Outcome> {
+        if self.json {
+            writeln!(stdout(), "{}", serde_json::to_string(&json)?)?;
+        } else {
+            writeln!(stdout(), "{text}")?;
+        }
+        Ok(Outcome::Yes)
+    }
+
+    /// Reports a "no". The reason goes to standard error, where a script's log will show it.
+    pub fn no(self, json: impl Serialize, reason: impl Display) -> Result<Outcome> {
+        eprintln!("{reason}");
+        if self.json {
+            self.yes(json, reason)?;
+        }
+        Ok(Outcome::No)
+    }
+}
