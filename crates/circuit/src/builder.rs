@@ -1,0 +1,153 @@
+//! Circuits written in Rust. Gates and their values are made together.
+
+use ark_bn254::Fr;
+use ark_ff::{AdditiveGroup, BigInteger, Field, PrimeField};
+
+use crate::{Circuit, Gate, Result, Witness, gate::MINUS_ONE};
+
+const ZERO: Fr = Fr::ZERO;
+const ONE: Fr = Fr::ONE;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Variable(u32);
+
+impl Variable {
+    /// An unused cell, for a place that the gate's selectors ignore. Nothing makes a prover put
+    /// zero there, so it is not a constant: for that, see [`Builder::constant`].
+    pub const UNUSED: Self = Self(0);
+}
+
+/// The same calls with other input values give the same circuit and another witness.
+/// Values that break an assertion are not refused here: the prover names the gate.
+///
+/// ```
+/// # use shardproof_circuit::Builder;
+/// let mut builder = Builder::new();
+/// let x = builder.input(3.into());
+/// let square = builder.mul(x, x);
+/// builder.publish(square);
+/// let (circuit, witness) = builder.finish()?;
+/// assert_eq!(witness.public(circuit.public_inputs())?, [9.into()]);
+/// # Ok::<(), shardproof_circuit::Error>(())
+/// ```
+pub struct Builder {
+    gates: Vec<Gate>,
+    values: Vec<Fr>,
+    public: Vec<Variable>,
+}
+
+impl Default for Builder {
+    fn default() -> Self {
+        Self::new()
+    }
+}
+
+impl Builder {
+    pub fn new() -> Self {
+        Self { gates: Vec::new(), values: vec![ZERO], public: Vec::new() }
+    }
+
+    /// A private variable that nothing constrains yet.
+    pub fn input(&mut self, value: Fr) -> Variable {
+        let address = u32::try_from(self.values.len()).expect("addresses have 32 bits");
+        self.values.push(value);
+        Variable(address)
+    }
+
+    /// A new variable that is the next public input.
+    pub fn public_input(&mut self, value: Fr) -> Variable {
+        let variable = self.input(value);
+        self.public.push(variable);
+        variable
+    }
+
+    /// Makes the value of `variable` the next public input.
+    pub fn publish(&mut self, variable: Variable) {
+        assert_ne!(variable, Variable::UNUSED, "an unused cell has no value to publish");
+        if self.public.contains(&variable) {
+            let copy = self.public_input(self.value(variable));
+            self.assert_equal(variable, copy);
+        } else {
+            self.public.push(variable);
+        }
+    }
+
+    pub fn value(&self, variable: Variable) -> Fr {
+        self.values[variable.0 as usize]
+    }
+
+    /// Requires `ql·a + qr·b + qo·c + qm·a·b + qc = 0`.
+    pub fn constrain(&mut self, selectors: [Fr; 5], cells: [Variable; 3]) {
+        self.gates.push(Gate { selectors, cells: cells.map(|variable| variable.0) });
+    }
+
+    /// A new variable `ql·a + qr·b + qm·a·b + qc`.
+    pub fn define(&mut self, selectors: [Fr; 4], a: Variable, b: Variable) -> Variable {
+        let mut gate = Gate::defining(selectors, [a.0, b.0, 0]);
+        let c = self.input(gate.output(self.value(a), self.value(b)));
+        gate.cells[2] = c.0;
+        self.gates.push(gate);
+        c
+    }
+
+    pub fn constant(&mut self, value: Fr) -> Variable {
+        self.define([ZERO, ZERO, ZERO, value], Variable::UNUSED, Variable::UNUSED)
+    }
+
+    pub fn add(&mut self, a: Variable, b: Variable) -> Variable {
+        self.define([ONE, ONE, ZERO, ZERO], a, b)
+    }
+
+    pub fn sub(&mut self, a: Variable, b: Variable) -> Variable {
+        self.define([ONE, MINUS_ONE, ZERO, ZERO], a, b)
+    }
+
+    pub fn mul(&mut self, a: Variable, b: Variable) -> Variable {
+        self.define([ZERO, ZERO, ONE, ZERO], a, b)
+    }
+
+    pub fn assert_equal(&mut self, a: Variable, b: Variable) {
+        self.constrain([ONE, MINUS_ONE, ZERO, ZERO, ZERO], [a, b, Variable::UNUSED]);
+    }
+
+    /// A private variable that must be 0 or 1.
+    pub fn bit(&mut self, value: bool) -> Variable {
+        let bit = self.input(if value { ONE } else { ZERO });
+        self.constrain([MINUS_ONE, ZERO, ZERO, ONE, ZERO], [bit, bit, Variable::UNUSED]);
+        bit
+    }
+
+    /// The number that `bits` spell, lowest first.
+    pub fn pack(&mut self, bits: &[Variable]) -> Variable {
+        let Some((&highest, rest)) = bits.split_last() else { return self.constant(ZERO) };
+        let shift_in = |sum, &bit| self.define([ONE.double(), ONE, ZERO, ZERO], sum, bit);
+        rest.iter().rev().fold(highest, shift_in)
+    }
+
+    /// Requires `variable < 2^count`, and returns its bits, lowest first.
+    pub fn range_check(&mut self, variable: Variable, count: usize) -> Vec<Variable> {
+        assert!(count < Fr::MODULUS_BIT_SIZE as usize, "so many bits could wrap around");
+        let number = self.value(variable).into_bigint();
+        let bits: Vec<_> = (0..count).map(|i| self.bit(number.get_bit(i))).collect();
+        let packed = self.pack(&bits);
+        self.assert_equal(packed, variable);
+        bits
+    }
+
+    /// Numbers the public inputs first, as a witness has them.
+    pub fn finish(self) -> Result<(Circuit, Witness)> {
+        let mut addresses = vec![0; self.values.len()];
+        let mut values = Vec::with_capacity(self.values.len());
+        for old in self.public.iter().map(|public| public.0 as usize).chain(1..self.values.len()) {
+            if addresses[old] == 0 {
+                values.push(self.values[old]);
+                addresses[old] = values.len() as u32;
+            }
+        }
+        let witness = Witness::from_values(&values);
+        let renumber =
+            |gate: Gate| Gate { cells: gate.cells.map(|c| addresses[c as usize]), ..gate };
+        let gates = self.gates.into_iter().map(renumber);
+        Ok((Circuit::from_gates(self.public.len() as u32, witness.declared_len(), gates)?, witness))
+    }
+}

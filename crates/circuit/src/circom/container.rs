@@ -1,0 +1,73 @@
+//! What .r1cs and .wtns files share: little-endian numbers, in sections of stated length.
+
+use ark_bn254::Fr;
+use ark_ff::{BigInt, BigInteger, PrimeField};
+
+use crate::{
+    Result,
+    error::{ensure, malformed},
+};
+
+/// `None` unless the number is below the modulus.
+pub fn scalar_from_bytes(bytes: &[u8; 32]) -> Option<Fr> {
+    let limbs = bytes.as_chunks().0;
+    Fr::from_bigint(BigInt(std::array::from_fn(|i| u64::from_le_bytes(limbs[i]))))
+}
+
+pub fn scalar_to_bytes(scalar: Fr) -> [u8; 32] {
+    let mut bytes = [0; 32];
+    bytes.copy_from_slice(scalar.into_bigint().0.map(u64::to_le_bytes).as_flattened());
+    bytes
+}
+
+/// How a header section opens: the size of an element, then the modulus.
+pub fn field_header() -> Vec<u8> {
+    [32u32.to_le_bytes().to_vec(), Fr::MODULUS.to_bytes_le()].concat()
+}
+
+/// The bytes not yet read. No length in them is believed before the bytes are seen to be there.
+#[derive(Clone, Copy)]
+pub struct Cursor<'a>(pub &'a [u8]);
+
+impl<'a> Cursor<'a> {
+    pub fn take(&mut self, bytes: u64) -> Result<&'a [u8]> {
+        let taken = usize::try_from(bytes).ok().and_then(|bytes| self.0.split_off(..bytes));
+        taken.ok_or_else(|| malformed!("the file is cut off, or a length in it is wrong"))
+    }
+
+    pub fn array<const N: usize>(&mut self) -> Result<&'a [u8; N]> {
+        Ok(&self.take(N as u64)?.as_chunks().0[0])
+    }
+
+    pub fn u32(&mut self) -> Result<u32> {
+        self.array().copied().map(u32::from_le_bytes)
+    }
+
+    pub fn u64(&mut self) -> Result<u64> {
+        self.array().copied().map(u64::from_le_bytes)
+    }
+
+    /// Reads the start of a file, and returns its number of sections.
+    pub fn preamble(&mut self, magic: &str, version: u32) -> Result<u32> {
+        ensure!(self.0.starts_with(magic.as_bytes()), "not a .{magic} file");
+        self.take(4)?;
+        let found = self.u32()?;
+        ensure!(found == version, "a .{magic} file of version {found}; only {version} is read");
+        self.u32()
+    }
+
+    /// Reads the next section's type and content.
+    pub fn section(&mut self) -> Result<(u32, Self)> {
+        let (kind, bytes) = (self.u32()?, self.u64()?);
+        Ok((kind, Self(self.take(bytes)?)))
+    }
+
+    pub fn field_header(&mut self) -> Result<()> {
+        let ours = field_header();
+        ensure!(
+            self.0.starts_with(&ours),
+            "the file is for another field than BN254's: compile with circom's `--prime bn128`"
+        );
+        self.take(ours.len() as u64).map(drop)
+    }
+}

@@ -1,0 +1,118 @@
+//! Circuits of any size with as many witnesses as are wanted, all from a seed.
+
+mod random;
+
+use std::{fmt, fs::File, os::unix::fs::FileExt, path::Path, str::FromStr, sync::Arc};
+
+use ark_bn254::Fr;
+use ark_ff::{BigInt, Field};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    BlockWriter, Circuit, Gate, MAX_GATES, Result, Witness,
+    circom::scalar_to_bytes,
+    circuit::{FORMAT, Shape},
+    error::ensure,
+    gate_block::{BLOCK_GATES, GateBlock},
+    witness,
+};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Kind {
+    /// Balance transfers in a Poseidon Merkle tree. The public inputs are the old and the new root.
+    Rollup,
+    /// Full-size values and selectors, wired at random: the worst case.
+    Random,
+    /// Nearly all values are 0 or 1, as in SHA-256.
+    Bits,
+}
+
+impl Kind {
+    pub const ALL: [Self; 3] = [Self::Rollup, Self::Random, Self::Bits];
+}
+
+impl fmt::Display for Kind {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.pad(&format!("{self:?}").to_lowercase())
+    }
+}
+
+impl FromStr for Kind {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> std::result::Result<Self, Self::Err> {
+        let named = Self::ALL.into_iter().find(|kind| kind.to_string() == text);
+        named.ok_or("the kinds are rollup, random and bits")
+    }
+}
+
+/// A circuit of which any gate and any batch can be made without the others.
+trait Family: Send + Sync {
+    fn shape(&self) -> Shape;
+    fn gate(&self, row: u64) -> Gate;
+    /// Writes every value but the constant.
+    fn fill(&self, batch: u64, witness: &WitnessFile) -> Result<()>;
+}
+
+/// One circuit and its batches. Equal arguments give equal files, on any number of threads.
+#[derive(Clone)]
+pub struct Generator(Arc<dyn Family>);
+
+impl Generator {
+    /// A circuit of at most `gates` gates, and nearly that many.
+    pub fn new(kind: Kind, gates: u64, seed: u64) -> Result<Self> {
+        ensure!((1..=MAX_GATES).contains(&gates), "a circuit has from 1 to {MAX_GATES} gates");
+        ensure!(kind == Kind::Random, "there is no {kind} generator yet");
+        Ok(Self(Arc::new(random::Random::new(gates, seed))))
+    }
+
+    pub fn gates(&self) -> u64 {
+        self.0.shape().gates
+    }
+
+    pub fn write_circuit(&self, path: impl AsRef<Path>) -> Result<Circuit> {
+        let shape = self.0.shape();
+        let mut writer = BlockWriter::create(path, FORMAT)?;
+        writer.push_all(shape.gates.div_ceil(BLOCK_GATES as u64) as usize, |number| {
+            let rows = ((number * BLOCK_GATES) as u64..shape.gates).take(BLOCK_GATES);
+            let gates = rows.map(|row| self.0.gate(row)).collect();
+            Result::Ok(GateBlock { gates, sources: Vec::new() }.to_bytes())
+        })?;
+        Circuit::from_blocks(writer.finish(&shape)?)
+    }
+
+    /// Every batch number has a statement of its own, and costs the same to make.
+    pub fn write_witness(&self, batch: u64, path: impl AsRef<Path>) -> Result<Witness> {
+        let file = WitnessFile(File::create(&path)?);
+        file.0.write_all_at(&witness::header(self.0.shape().witness_len), 0)?;
+        file.write(0, &[Fr::ONE])?;
+        self.0.fill(batch, &file)?;
+        Witness::open(path)
+    }
+}
+
+/// A .wtns file that many threads fill at once.
+struct WitnessFile(File);
+
+impl WitnessFile {
+    fn write(&self, first_address: u32, values: &[Fr]) -> Result<()> {
+        let words: Vec<_> = values.iter().map(|value| scalar_to_bytes(*value)).collect();
+        let offset = Witness::HEADER_BYTES + 32 * u64::from(first_address);
+        Ok(self.0.write_all_at(words.as_flattened(), offset)?)
+    }
+}
+
+/// Independent randomness for each seed, purpose and number.
+fn stream(seed: u64, purpose: &[u8; 8], number: u64) -> ChaCha8Rng {
+    let mut key = [0; 32];
+    key[..24].copy_from_slice([seed.to_le_bytes(), *purpose, number.to_le_bytes()].as_flattened());
+    ChaCha8Rng::from_seed(key)
+}
+
+/// 253 random bits taken as the Montgomery form: full-size, and free of any multiplication.
+fn full_size(rng: &mut ChaCha8Rng) -> Fr {
+    Fr::new_unchecked(BigInt([rng.next_u64(), rng.next_u64(), rng.next_u64(), rng.next_u64() >> 3]))
+}

@@ -1,0 +1,138 @@
+//! A witness in circom's .wtns format, read in place.
+
+use std::{fs::File, path::Path};
+
+use ark_bn254::Fr;
+use ark_ff::Field;
+use bytes::Bytes;
+use shardproof_kernels::map_file;
+
+use crate::{
+    Result,
+    circom::{Cursor, field_header, scalar_from_bytes, scalar_to_bytes},
+    error::{ensure, malformed},
+};
+
+const VERSION: u32 = 2;
+const HEADER_SECTION: u32 = 1;
+const VALUES_SECTION: u32 = 2;
+
+/// Cheap to clone. A value is checked to be below the modulus when it is read.
+#[derive(Clone)]
+pub struct Witness {
+    values: Bytes,
+    declared_len: u32,
+}
+
+impl Witness {
+    /// Value `i` is the 32 bytes at `HEADER_BYTES + 32 i`, little-endian.
+    pub const HEADER_BYTES: u64 = 76;
+
+    /// Maps the file, which must not be rewritten while the witness is in use.
+    pub fn open(path: impl AsRef<Path>) -> Result<Self> {
+        Self::open_partial(path)?.whole()
+    }
+
+    /// The part of a growing file that has arrived, which must include the header.
+    /// Opening is cheap: open it again to see more.
+    pub fn open_partial(path: impl AsRef<Path>) -> Result<Self> {
+        Self::parse(Bytes::from_owner(map_file(&File::open(path)?)?))
+    }
+
+    /// Reads the content of a .wtns file.
+    pub fn from_bytes(bytes: impl Into<Bytes>) -> Result<Self> {
+        Self::parse(bytes.into())?.whole()
+    }
+
+    /// `values` are those at addresses 1 and up: the constant is put before them.
+    pub fn from_values(values: &[Fr]) -> Self {
+        let all = [Fr::ONE].iter().chain(values).flat_map(|value| scalar_to_bytes(*value));
+        let declared_len = u32::try_from(values.len() + 1).expect("addresses have 32 bits");
+        Self { values: all.collect(), declared_len }
+    }
+
+    fn parse(bytes: Bytes) -> Result<Self> {
+        let mut file = Cursor(&bytes);
+        let sections = file.preamble("wtns", VERSION)?;
+        let (first, mut header) = file.section()?;
+        header.field_header()?;
+        let declared_len = header.u32()?;
+        let (second, value_bytes) = (file.u32()?, file.u64()?);
+        ensure!(
+            (sections, first, second) == (2, HEADER_SECTION, VALUES_SECTION) && header.0.is_empty(),
+            "a .wtns file has a header and then the values, and this one does not"
+        );
+        ensure!(
+            value_bytes == 32 * u64::from(declared_len) && file.0.len() as u64 <= value_bytes,
+            "the witness's header claims {declared_len} values, which is not what the file holds"
+        );
+        let witness = Self { values: bytes.slice_ref(file.0), declared_len };
+        // Gates take circom's constant to be 1, so no gate would notice another value here.
+        ensure!(
+            declared_len > 0 && (witness.available() == 0 || witness.get(0)? == Fr::ONE),
+            "a witness starts with the constant 1, and this one does not"
+        );
+        Ok(witness)
+    }
+
+    fn whole(self) -> Result<Self> {
+        let (available, declared) = (self.available(), self.declared_len);
+        ensure!(
+            available == declared,
+            "the witness is cut off at {available} of {declared} values"
+        );
+        Ok(self)
+    }
+
+    /// The number of values in the whole witness, the constant included.
+    pub fn declared_len(&self) -> u32 {
+        self.declared_len
+    }
+
+    /// The number of values that can be read. It is less only after [`Witness::open_partial`].
+    pub fn available(&self) -> u32 {
+        self.words().len() as u32
+    }
+
+    /// The available values as they are in the file: little-endian, and not checked.
+    pub fn words(&self) -> &[[u8; 32]] {
+        self.values.as_chunks().0
+    }
+
+    pub fn get(&self, address: u32) -> Result<Fr> {
+        let missing = || malformed!("the witness has no value {address}");
+        let unreduced = || malformed!("value {address} of the witness is not below the modulus");
+        let word = self.words().get(address as usize).ok_or_else(missing)?;
+        scalar_from_bytes(word).ok_or_else(unreduced)
+    }
+
+    /// The public inputs of a circuit that has `count` of them.
+    pub fn public(&self, count: u32) -> Result<Vec<Fr>> {
+        (1..=count).map(|address| self.get(address)).collect()
+    }
+
+    /// The content of a .wtns file.
+    pub fn to_bytes(&self) -> Vec<u8> {
+        [&header(self.declared_len)[..], &self.values].concat()
+    }
+
+    pub fn write_to(&self, path: impl AsRef<Path>) -> Result<()> {
+        Ok(std::fs::write(path, self.to_bytes())?)
+    }
+}
+
+/// All that comes before the values in a file that has `len` of them.
+pub(crate) fn header(len: u32) -> Vec<u8> {
+    let content = [field_header(), len.to_le_bytes().to_vec()].concat();
+    [
+        &b"wtns"[..],
+        &VERSION.to_le_bytes(),
+        &2u32.to_le_bytes(),
+        &HEADER_SECTION.to_le_bytes(),
+        &(content.len() as u64).to_le_bytes(),
+        &content,
+        &VALUES_SECTION.to_le_bytes(),
+        &(32 * u64::from(len)).to_le_bytes(),
+    ]
+    .concat()
+}
