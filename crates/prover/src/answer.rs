@@ -1,0 +1,113 @@
+//! What a chunk replies. Each answer has one encoding, so two can be compared byte for byte.
+
+use shardproof_verifier::encoding::{Reader, write_g1, write_scalar};
+use shardproof_verifier::{COLUMNS, DecodeError, Fr, G1Affine};
+
+use crate::{Place, Query, grid};
+
+/// A chunk's share of one step.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Answer {
+    /// Commitments to `w0 w1 w2`.
+    Wires([G1Affine; 3]),
+    /// The commitment to `h`, and the sum of `h` over the chunk.
+    Helper {
+        commitment: G1Affine,
+        sum: Fr,
+    },
+    /// `5^width` sums of the constraints, then `2^width` sums of `h`.
+    Grid(Vec<Fr>),
+    /// The rows that are left after binding.
+    Table(Vec<[Fr; COLUMNS]>),
+    /// One quotient commitment for each of the chunk's variables, to an opening or a probe.
+    Opening(Vec<G1Affine>),
+    Refusal(Refusal),
+}
+
+/// Why a request has no other answer. A refusal is as exact as any answer, and a false one is a lie.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Refusal {
+    /// `row` is the chunk's lowest failing row, numbered in the whole array.
+    #[error("the witness does not satisfy gate {row}")]
+    Unsatisfied { row: u64 },
+    #[error("the wiring challenges make a denominator zero")]
+    ZeroDenominator,
+    #[error("the query is malformed or does not fit the chunk")]
+    MalformedQuery,
+    #[error("the shard is malformed or larger than the chunk")]
+    MalformedShard,
+    #[error("the slice is malformed or is not for this shard")]
+    MalformedSlice,
+    #[error("the basis is malformed or is not of the chunk's size")]
+    MalformedBasis,
+}
+
+impl Answer {
+    /// A status byte, which is zero unless this is a refusal, and then the values in order.
+    pub fn to_bytes(&self) -> Vec<u8> {
+        let mut out = vec![0];
+        let (points, scalars): (&[G1Affine], &[Fr]) = match self {
+            Self::Wires(points) => (points, &[]),
+            Self::Helper { commitment, sum } => (&[*commitment], &[*sum]),
+            Self::Grid(values) => (&[], values),
+            Self::Table(rows) => (&[], rows.as_flattened()),
+            Self::Opening(points) => (points, &[]),
+            Self::Refusal(refusal) => return refusal.to_bytes(),
+        };
+        points.iter().for_each(|point| write_g1(&mut out, point));
+        scalars.iter().for_each(|scalar| write_scalar(&mut out, scalar));
+        out
+    }
+
+    /// Accepts exactly the encodings of refusals, and of answers in the shape that `query` asks for.
+    pub fn from_bytes(place: Place, query: &Query, bytes: &[u8]) -> Result<Self, DecodeError> {
+        let mut reader = Reader::new(bytes);
+        let answer = match reader.bytes()? {
+            [0] if query.fits(place) => Self::read(place, query, &mut reader)?,
+            [status] => Self::Refusal(Refusal::read(status, &mut reader)?),
+        };
+        reader.finish().map(|()| answer)
+    }
+
+    fn read(place: Place, query: &Query, from: &mut Reader) -> Result<Self, DecodeError> {
+        let variables = usize::from(place.log_chunk);
+        Ok(match query {
+            Query::Wires => Self::Wires(from.array(Reader::g1)?),
+            Query::Helper { .. } => Self::Helper { commitment: from.g1()?, sum: from.scalar()? },
+            Query::Rounds { width, .. } => {
+                Self::Grid(from.list(grid::length((*width).into()), Reader::scalar)?)
+            }
+            Query::Table { r, .. } => {
+                Self::Table(from.list(1 << (variables - r.len()), |row| row.array(Reader::scalar))?)
+            }
+            Query::Open { .. } | Query::Probe { .. } => {
+                Self::Opening(from.list(variables, Reader::g1)?)
+            }
+        })
+    }
+}
+
+impl Refusal {
+    fn to_bytes(self) -> Vec<u8> {
+        match self {
+            Self::Unsatisfied { row } => [&[1][..], &row.to_be_bytes()].concat(),
+            Self::ZeroDenominator => vec![2],
+            Self::MalformedQuery => vec![3],
+            Self::MalformedShard => vec![4],
+            Self::MalformedSlice => vec![5],
+            Self::MalformedBasis => vec![6],
+        }
+    }
+
+    fn read(status: u8, from: &mut Reader) -> Result<Self, DecodeError> {
+        Ok(match status {
+            1 => Self::Unsatisfied { row: u64::from_be_bytes(from.bytes()?) },
+            2 => Self::ZeroDenominator,
+            3 => Self::MalformedQuery,
+            4 => Self::MalformedShard,
+            5 => Self::MalformedSlice,
+            6 => Self::MalformedBasis,
+            _ => return Err(DecodeError::Header("status")),
+        })
+    }
+}

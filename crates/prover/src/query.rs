@@ -1,0 +1,163 @@
+//! What a chunk is asked. A query carries every challenge that its answer depends on, so anybody
+//! can answer it without having seen the steps before.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+use shardproof_verifier::encoding::{Reader, write_scalar};
+use shardproof_verifier::{DecodeError, Fr, MAX_LOG_ROWS, Wiring};
+
+use crate::{Place, Refusal};
+
+/// The most rounds that one query may ask for: a grid grows fivefold with each.
+pub const MAX_WIDTH: u8 = 4;
+/// A table that is sent has at most `2^MAX_LOG_TABLE` rows.
+pub const MAX_LOG_TABLE: u8 = 8;
+
+/// One step's question. `r` is the sum-check's point so far, lowest variable first.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub enum Query {
+    /// Commit to the three wire columns.
+    Wires,
+    /// Commit to the helper column, and sum it.
+    Helper { wiring: Wiring },
+    /// The next `width` rounds of the sum-check, as one grid.
+    Rounds { wiring: Wiring, alpha: Fr, z: Vec<Fr>, r: Vec<Fr>, width: u8 },
+    /// All columns bound at `r`: the evaluations, when `r` binds the whole chunk.
+    Table { wiring: Wiring, r: Vec<Fr> },
+    /// Open the columns, mixed by powers of `lambda`, at `r`.
+    Open { wiring: Wiring, r: Vec<Fr>, lambda: Fr },
+    /// Open the helper column, or without `wiring` the wires mixed by powers of `mix`, at `point`.
+    Probe { wiring: Option<Wiring>, point: Vec<Fr>, mix: Fr },
+}
+
+/// The kind of a query.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Step {
+    Wires,
+    Helper,
+    Rounds,
+    Table,
+    Open,
+    Probe,
+}
+
+impl fmt::Display for Step {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.pad(match self {
+            Self::Wires => "wires",
+            Self::Helper => "helper",
+            Self::Rounds => "rounds",
+            Self::Table => "table",
+            Self::Open => "open",
+            Self::Probe => "probe",
+        })
+    }
+}
+
+impl Query {
+    pub fn step(&self) -> Step {
+        match self {
+            Self::Wires => Step::Wires,
+            Self::Helper { .. } => Step::Helper,
+            Self::Rounds { .. } => Step::Rounds,
+            Self::Table { .. } => Step::Table,
+            Self::Open { .. } => Step::Open,
+            Self::Probe { .. } => Step::Probe,
+        }
+    }
+
+    /// Whether the answer takes an MSM. The other steps are field work only.
+    pub fn needs_basis(&self) -> bool {
+        !matches!(self.step(), Step::Rounds | Step::Table)
+    }
+
+    /// Whether the lengths suit a chunk at `place`. A query that does not fit is refused.
+    pub fn fits(&self, place: Place) -> bool {
+        let variables = usize::from(place.log_chunk);
+        place.exists()
+            && match self {
+                Self::Wires | Self::Helper { .. } => true,
+                Self::Rounds { z, r, width, .. } => {
+                    z.len() == usize::from(place.log_rows)
+                        && (1..=MAX_WIDTH).contains(width)
+                        && r.len() + usize::from(*width) <= variables
+                }
+                Self::Table { r, .. } => {
+                    (r.len()..=r.len() + usize::from(MAX_LOG_TABLE)).contains(&variables)
+                }
+                Self::Open { r: point, .. } | Self::Probe { point, .. } => point.len() == variables,
+            }
+    }
+
+    /// The query's one encoding.
+    pub fn to_bytes(&self) -> Vec<u8> {
+        let (tag, wiring, scalar, points): (u8, _, _, &[&Vec<Fr>]) = match self {
+            Self::Wires => (0, None, None, &[]),
+            Self::Helper { wiring } => (1, Some(wiring), None, &[]),
+            Self::Rounds { wiring, alpha, z, r, .. } => (2, Some(wiring), Some(alpha), &[z, r]),
+            Self::Table { wiring, r } => (3, Some(wiring), None, &[r]),
+            Self::Open { wiring, r, lambda } => (4, Some(wiring), Some(lambda), &[r]),
+            Self::Probe { wiring, point, mix } => {
+                (5 + u8::from(wiring.is_some()), wiring.as_ref(), Some(mix), &[point])
+            }
+        };
+        let mut out = vec![tag];
+        let scalars = wiring.into_iter().flat_map(|wiring| [&wiring.beta, &wiring.gamma]);
+        scalars.chain(scalar).for_each(|scalar| write_scalar(&mut out, scalar));
+        for point in points {
+            out.push(point.len().try_into().unwrap_or(u8::MAX));
+            point.iter().for_each(|coordinate| write_scalar(&mut out, coordinate));
+        }
+        if let Self::Rounds { width, .. } = self {
+            out.push(*width);
+        }
+        out
+    }
+
+    /// Accepts exactly what [`Self::to_bytes`] writes.
+    pub fn from_bytes(bytes: &[u8]) -> Result<Self, Refusal> {
+        let mut reader = Reader::new(bytes);
+        let query = Self::read(&mut reader).and_then(|query| reader.finish().map(|()| query));
+        query.map_err(|_| Refusal::MalformedQuery)
+    }
+
+    // Fields are read in the order in which they are named here.
+    fn read(from: &mut Reader) -> Result<Self, DecodeError> {
+        Ok(match from.bytes()? {
+            [0] => Self::Wires,
+            [1] => Self::Helper { wiring: read_wiring(from)? },
+            [2] => Self::Rounds {
+                wiring: read_wiring(from)?,
+                alpha: from.scalar()?,
+                z: read_point(from)?,
+                r: read_point(from)?,
+                width: u8::from_be_bytes(from.bytes()?),
+            },
+            [3] => Self::Table { wiring: read_wiring(from)?, r: read_point(from)? },
+            [4] => Self::Open {
+                wiring: read_wiring(from)?,
+                lambda: from.scalar()?,
+                r: read_point(from)?,
+            },
+            [tag @ (5 | 6)] => Self::Probe {
+                wiring: (tag == 6).then(|| read_wiring(from)).transpose()?,
+                mix: from.scalar()?,
+                point: read_point(from)?,
+            },
+            _ => return Err(DecodeError::Header("step")),
+        })
+    }
+}
+
+fn read_wiring(from: &mut Reader) -> Result<Wiring, DecodeError> {
+    Ok(Wiring { beta: from.scalar()?, gamma: from.scalar()? })
+}
+
+fn read_point(from: &mut Reader) -> Result<Vec<Fr>, DecodeError> {
+    match from.bytes()? {
+        [length @ 0..=MAX_LOG_ROWS] => from.list(length.into(), Reader::scalar),
+        _ => Err(DecodeError::Header("number of coordinates")),
+    }
+}

@@ -1,0 +1,40 @@
+//! How a chunk's sum-check rounds are grouped into messages. The proof does not depend on it.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{MAX_LOG_TABLE, MAX_WIDTH};
+
+/// The widths of the `Rounds` steps. The variables that they leave unbound go as a `Table`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Schedule(pub Vec<u8>);
+
+impl Schedule {
+    /// One round a message: the least work and the most barriers.
+    pub fn single(log_chunk: u8) -> Self {
+        Self(vec![1; log_chunk.into()])
+    }
+
+    /// Grids that widen as the table shrinks, until 32 rows are left to send.
+    pub fn few_barriers(log_chunk: u8) -> Self {
+        let mut left = log_chunk.saturating_sub(5);
+        let mut widths = Vec::new();
+        while left > 0 {
+            let width = left.min(widths.len() as u8 + 1).min(3);
+            widths.push(width);
+            left -= width;
+        }
+        Self(widths)
+    }
+
+    /// The steps of one attempt: wires, helper, the rounds, the table and the opening.
+    pub fn barriers(&self) -> usize {
+        self.0.len() + 4
+    }
+
+    /// Whether chunks of `2^log_chunk` rows would answer every query of this schedule.
+    pub fn fits(&self, log_chunk: u8) -> bool {
+        let bound: usize = self.0.iter().copied().map(usize::from).sum();
+        self.0.iter().all(|width| (1..=MAX_WIDTH).contains(width))
+            && (bound..=bound + usize::from(MAX_LOG_TABLE)).contains(&log_chunk.into())
+    }
+}
