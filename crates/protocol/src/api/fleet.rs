@@ -2,10 +2,11 @@
 
 use serde::{Deserialize, Serialize};
 use shardproof_circuit::Digest;
+use utoipa::ToSchema;
 
 use crate::Address;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum WorkerState {
     Ready,
@@ -16,8 +17,9 @@ pub enum WorkerState {
     Faulty,
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct WorkerStatus {
+    #[schema(value_type = String)]
     pub address: Address,
     pub state: WorkerState,
     pub connected: bool,
@@ -37,22 +39,24 @@ pub struct WorkerStatus {
 }
 
 /// One entry of the feed of verdicts.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct VerdictSummary {
     /// Consecutive from zero.
     pub number: u64,
+    #[schema(value_type = String)]
     pub worker: Address,
     pub tenant: String,
     pub batch: u64,
     pub chunk: u32,
     pub step: String,
     /// The name under which the bundle can be fetched.
+    #[schema(value_type = String)]
     pub evidence: Digest,
     pub at: u64,
 }
 
 /// Counts for metrics. Those that only grow start from zero with each term of leadership.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Overview {
     pub epoch: u64,
     pub jobs_queued: u64,

@@ -2,10 +2,11 @@
 
 use serde::{Deserialize, Serialize};
 use shardproof_circuit::Digest;
+use utoipa::ToSchema;
 
 use crate::Address;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum JobState {
     /// Acknowledged, and not yet started.
@@ -18,8 +19,15 @@ pub enum JobState {
     Skipped,
 }
 
+impl JobState {
+    /// Whether the job stays as it is until its tenant acts.
+    pub fn is_settled(self) -> bool {
+        matches!(self, Self::Published | Self::Failed | Self::Skipped)
+    }
+}
+
 /// Why a job is not moving.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case", tag = "for")]
 pub enum Waiting {
     Workers,
@@ -30,7 +38,7 @@ pub enum Waiting {
     },
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum FailureCode {
     UnsatisfiedWitness,
@@ -44,19 +52,21 @@ pub enum FailureCode {
     Cancelled,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Failure {
     pub code: FailureCode,
     pub reason: String,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct JobStatus {
     pub tenant: String,
     pub batch: u64,
     pub state: JobState,
     /// Absent, like `statement`, only if the batch was skipped without ever being submitted.
+    #[schema(value_type = Option<String>)]
     pub circuit: Option<Digest>,
+    #[schema(value_type = Option<String>)]
     pub statement: Option<Digest>,
     pub waiting: Option<Waiting>,
     pub failure: Option<Failure>,
@@ -74,32 +84,44 @@ pub struct JobStatus {
     pub finished_at: Option<u64>,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct JobList {
     /// The first batch that is neither published nor skipped.
     pub next_batch: u64,
     pub jobs: Vec<JobStatus>,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct PublishedProof {
     pub batch: u64,
+    #[schema(value_type = String)]
     pub circuit: Digest,
     /// Decimal strings, as snarkjs writes them.
     pub public: Vec<String>,
+    /// Hexadecimal.
     #[serde(with = "hex")]
+    #[schema(value_type = String)]
     pub proof: Vec<u8>,
 }
 
+/// Consecutive published proofs. A batch that is left out was skipped.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct ProofPage {
+    pub proofs: Vec<PublishedProof>,
+    /// Where the next page starts.
+    pub next: u64,
+}
+
 /// Who worked on a job when, as the present leader saw it. Kept for recent jobs only.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Timeline {
     pub spans: Vec<Span>,
 }
 
 /// One request to one worker.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Span {
+    #[schema(value_type = String)]
     pub worker: Address,
     pub chunk: u32,
     pub attempt: u32,
@@ -112,7 +134,7 @@ pub struct Span {
     pub outcome: SpanOutcome,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum SpanOutcome {
     Pending,

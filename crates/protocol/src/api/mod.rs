@@ -1,14 +1,22 @@
 //! The values of the HTTP API. Times are milliseconds since the Unix epoch.
 
+mod circuit;
 mod error;
 mod fleet;
 mod job;
 mod receipt;
+mod tokens;
+mod upload;
 
+pub use circuit::{CircuitInfo, Registration};
 pub use error::{ApiError, ErrorCode};
 pub use fleet::{Overview, VerdictSummary, WorkerState, WorkerStatus};
 pub use job::{
-    Failure, FailureCode, JobList, JobState, JobStatus, PublishedProof, Span, SpanOutcome,
-    Timeline, Waiting,
+    Failure, FailureCode, JobList, JobState, JobStatus, ProofPage, PublishedProof, Span,
+    SpanOutcome, Timeline, Waiting,
 };
 pub use receipt::{Credit, Receipt, ReceiptLine, WorkerReceipt};
+pub use tokens::Tokens;
+pub use upload::{
+    NewUpload, SliceHeader, SliceName, SlicedSubmission, SlicedWitness, Submission, UploadStatus,
+};

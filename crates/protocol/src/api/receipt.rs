@@ -1,14 +1,16 @@
 //! What a market pays by.
 
 use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
 
 use crate::{Address, Id};
 
 /// Who did what for one try at a job. A try has one receipt, however often coordinators crash.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Receipt {
     pub tenant: String,
     pub batch: u64,
+    #[schema(value_type = String)]
     pub run: Id,
     pub proved: bool,
     pub chunk_rows: u64,
@@ -17,20 +19,21 @@ pub struct Receipt {
     pub workers: Vec<WorkerReceipt>,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct WorkerReceipt {
+    #[schema(value_type = String)]
     pub worker: Address,
     pub lines: Vec<ReceiptLine>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct ReceiptLine {
     pub chunk: u32,
     pub barrier: u32,
     pub credit: Credit,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum Credit {
     /// Went into the result. At most one line for each chunk and barrier has this or the next.
