@@ -1,1 +1,3 @@
-//! The lab of Shardproof.
+//! Everything that puts the service under strain: rogue workers, local clusters and the benchmark.
+
+pub mod process;

@@ -1,0 +1,239 @@
+//! Child processes that can be killed, frozen and restarted, and that die with their parent.
+
+use std::ffi::{OsStr, OsString};
+use std::fs::{self, File};
+use std::net::TcpListener;
+use std::os::unix::process::CommandExt;
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, Stdio};
+use std::sync::atomic::{AtomicU16, Ordering};
+use std::sync::{LazyLock, Mutex, MutexGuard};
+
+use anyhow::{Context, Result, anyhow};
+use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, kill_process, waitid};
+
+/// A shell that leads the process group of all children, and kills it when its input closes.
+/// The kernel closes that pipe however the parent ends, SIGKILL included.
+static GUARDIAN: LazyLock<std::io::Result<Child>> = LazyLock::new(|| {
+    Command::new("sh")
+        .args(["-c", "trap '' HUP; read never; kill -KILL 0"])
+        .process_group(0)
+        .stdin(Stdio::piped())
+        .stdout(Stdio::null())
+        .stderr(Stdio::null())
+        .spawn()
+});
+
+/// How to start a process, kept so that it can be started again.
+#[derive(Clone, Debug)]
+pub struct Launch {
+    program: PathBuf,
+    args: Vec<OsString>,
+    env: Vec<(String, String)>,
+    log: PathBuf,
+}
+
+impl Launch {
+    /// Both outputs are appended to `log`.
+    pub fn new(program: impl Into<PathBuf>, log: impl Into<PathBuf>) -> Self {
+        Self { program: program.into(), args: Vec::new(), env: Vec::new(), log: log.into() }
+    }
+
+    pub fn args(mut self, args: impl IntoIterator<Item = impl AsRef<OsStr>>) -> Self {
+        self.args.extend(args.into_iter().map(|arg| arg.as_ref().to_owned()));
+        self
+    }
+
+    pub fn flag(self, name: &str, value: impl AsRef<OsStr>) -> Self {
+        self.args([name.as_ref(), value.as_ref()])
+    }
+
+    pub fn env(mut self, name: &str, value: impl Into<String>) -> Self {
+        self.env.push((name.to_owned(), value.into()));
+        self
+    }
+
+    pub fn start(self) -> Result<Process> {
+        let life = Life { child: Some(self.spawn()?), past: Usage::default() };
+        Ok(Process { launch: self, life: Mutex::new(life) })
+    }
+
+    fn spawn(&self) -> Result<Child> {
+        let guardian = GUARDIAN.as_ref().map_err(|error| anyhow!("cannot start sh: {error}"))?;
+        fs::create_dir_all(self.log.with_file_name(""))?;
+        let log = File::options().create(true).append(true).open(&self.log)?;
+        Command::new(&self.program)
+            .args(&self.args)
+            .envs(self.env.iter().cloned())
+            .process_group(guardian.id() as i32)
+            .stdin(Stdio::null())
+            .stdout(log.try_clone()?)
+            .stderr(log)
+            .spawn()
+            .with_context(|| format!("cannot start {}", self.program.display()))
+    }
+}
+
+/// What the operating system has charged to a process, over all its restarts. Linux only: it is
+/// zero elsewhere.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Usage {
+    pub cpu_us: u64,
+    /// The most memory not backed by a file, at the moments when anyone looked.
+    pub peak_bytes: u64,
+    /// The kernel's own high-water mark. It misses no peak, but counts mapped files.
+    pub peak_mapped_bytes: u64,
+}
+
+impl Usage {
+    /// Processor time adds up, and a peak is that of one process.
+    pub fn merge(self, other: Self) -> Self {
+        Self {
+            cpu_us: self.cpu_us + other.cpu_us,
+            peak_bytes: self.peak_bytes.max(other.peak_bytes),
+            peak_mapped_bytes: self.peak_mapped_bytes.max(other.peak_mapped_bytes),
+        }
+    }
+
+    fn of(child: &Child) -> Option<Self> {
+        let read = |name| fs::read_to_string(format!("/proc/{}/{name}", child.id())).ok();
+        let (stat, status) = (read("stat")?, read("status")?);
+        // utime and stime are the 12th and 13th fields after the name, which may hold spaces.
+        let times = stat.rsplit_once(')')?.1.split_whitespace().skip(11).take(2);
+        let ticks: u64 = times.filter_map(|field| field.parse::<u64>().ok()).sum();
+        let bytes = |field: &str| {
+            let line = status.lines().find_map(|line| line.strip_prefix(field));
+            line.and_then(|line| line.split_whitespace().next()?.parse().ok()).unwrap_or(0u64) << 10
+        };
+        Some(Self {
+            cpu_us: ticks * 1_000_000 / rustix::param::clock_ticks_per_second(),
+            peak_bytes: bytes("RssAnon:"),
+            peak_mapped_bytes: bytes("VmHWM:"),
+        })
+    }
+}
+
+/// A running or stopped program. Dropping it kills it.
+pub struct Process {
+    launch: Launch,
+    life: Mutex<Life>,
+}
+
+struct Life {
+    /// Not reaped until `end`, so its number is never reused and its accounts stay readable.
+    child: Option<Child>,
+    past: Usage,
+}
+
+impl Life {
+    fn end(&mut self) {
+        if let Some(mut child) = self.child.take() {
+            let _ = child.kill();
+            let exited = WaitIdOptions::EXITED | WaitIdOptions::NOWAIT;
+            let _ = waitid(WaitId::Pid(Pid::from_child(&child)), exited);
+            self.past = self.past.merge(Usage::of(&child).unwrap_or_default());
+            let _ = child.wait();
+        }
+    }
+}
+
+impl Process {
+    /// SIGKILL. Returns once the process is gone.
+    pub fn kill(&self) {
+        self.life().end();
+    }
+
+    /// Kills the process if it runs, and starts it again with the same arguments.
+    pub fn restart(&self) -> Result<()> {
+        let mut life = self.life();
+        life.end();
+        life.child = Some(self.launch.spawn()?);
+        Ok(())
+    }
+
+    pub fn freeze(&self) {
+        self.signal(Signal::STOP);
+    }
+
+    pub fn thaw(&self) {
+        self.signal(Signal::CONT);
+    }
+
+    /// SIGTERM, without waiting.
+    pub fn terminate(&self) {
+        self.signal(Signal::TERM);
+    }
+
+    /// A frozen process counts as running.
+    pub fn is_running(&self) -> bool {
+        let peek = WaitIdOptions::EXITED | WaitIdOptions::NOWAIT | WaitIdOptions::NOHANG;
+        let runs = |child| matches!(waitid(WaitId::Pid(Pid::from_child(child)), peek), Ok(None));
+        self.life().child.as_ref().is_some_and(runs)
+    }
+
+    pub fn usage(&self) -> Usage {
+        let mut life = self.life();
+        let now = life.child.as_ref().and_then(Usage::of).unwrap_or_default();
+        life.past = life.past.merge(Usage { cpu_us: 0, ..now });
+        life.past.merge(now)
+    }
+
+    pub fn log(&self) -> &Path {
+        &self.launch.log
+    }
+
+    /// The last lines of the log, for an error message.
+    pub fn last_words(&self) -> String {
+        let log = fs::read_to_string(self.log()).unwrap_or_default();
+        let lines: Vec<_> = log.lines().collect();
+        lines[lines.len().saturating_sub(10)..].join("\n")
+    }
+
+    fn signal(&self, signal: Signal) {
+        if let Some(child) = &self.life().child {
+            let _ = kill_process(Pid::from_child(child), signal);
+        }
+    }
+
+    fn life(&self) -> MutexGuard<'_, Life> {
+        self.life.lock().unwrap_or_else(|poisoned| poisoned.into_inner())
+    }
+}
+
+impl Drop for Process {
+    fn drop(&mut self) {
+        self.kill();
+    }
+}
+
+/// A port that nobody listens on. It lies below the range that the kernel gives to outgoing
+/// connections, so none of those takes it while its server restarts.
+pub fn free_port() -> Result<u16> {
+    const FIRST: u16 = 10_000;
+    const COUNT: u16 = 22_000;
+    static NEXT: LazyLock<AtomicU16> = LazyLock::new(|| rand::random_range(0..COUNT).into());
+    (0..COUNT)
+        .map(|_| FIRST + NEXT.fetch_add(1, Ordering::Relaxed) % COUNT)
+        .find(|&port| TcpListener::bind(("127.0.0.1", port)).is_ok())
+        .context("no free port")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn processor_time_outlives_a_restart() {
+        let dir = tempfile::tempdir().unwrap();
+        let spin = ["-c", "while :; do :; done"];
+        let process = Launch::new("sh", dir.path().join("log")).args(spin).start().unwrap();
+        while cfg!(target_os = "linux") && process.usage().cpu_us < 50_000 {}
+        process.freeze();
+        assert!(process.is_running());
+        let before = process.usage().cpu_us;
+        process.kill();
+        assert!(!process.is_running());
+        process.restart().unwrap();
+        assert!(process.is_running() && process.usage().cpu_us >= before);
+    }
+}
