@@ -1,6 +1,21 @@
 //! What travels between tenants, coordinators and workers: messages, signatures and evidence.
 
+mod admission;
 pub mod api;
+mod fields;
+mod identity;
 mod names;
+mod receipt;
+mod reply;
+mod request;
+mod session;
+mod signature;
 
+pub use admission::{Admission, Admitted, Binding, Login, NotAdmitted, Ticket};
+pub use identity::Identity;
 pub use names::{Address, Id};
+pub use receipt::SignedReceipt;
+pub use reply::Reply;
+pub use request::{Inputs, JobName, Request};
+pub use session::{Dropped, Hello, Order, Report, Source};
+pub use signature::Signature;

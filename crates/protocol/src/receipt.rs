@@ -1,0 +1,60 @@
+//! A receipt under a coordinator's signature, which a market can check without the service.
+
+use serde::{Deserialize, Serialize};
+
+use crate::api::Receipt;
+use crate::identity::Domain;
+use crate::{Address, Identity, Signature};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
+pub struct SignedReceipt {
+    pub receipt: Receipt,
+    #[schema(value_type = String)]
+    pub signer: Address,
+    /// `r ‖ s ‖ v` in hexadecimal, over the receipt as JSON with sorted keys and no spaces.
+    #[schema(value_type = String)]
+    pub signature: Signature,
+}
+
+impl SignedReceipt {
+    pub fn sign(identity: &Identity, receipt: Receipt) -> Self {
+        let signature = identity.sign(Domain::Receipt, canonical(&receipt).as_bytes());
+        Self { receipt, signer: identity.address(), signature }
+    }
+
+    /// Whether `signer` signed it. The caller decides whether that is a coordinator it trusts.
+    pub fn verify(&self) -> bool {
+        self.signature.is_by(self.signer, Domain::Receipt, canonical(&self.receipt).as_bytes())
+    }
+}
+
+/// A form that any language can rebuild from the feed.
+fn canonical(receipt: &Receipt) -> String {
+    let mut value = serde_json::json!(receipt);
+    value.sort_all_objects();
+    value.to_string()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Id;
+
+    #[test]
+    fn a_receipt_survives_json_and_not_a_change() {
+        let receipt = Receipt {
+            tenant: "tollgate".into(),
+            batch: 3,
+            run: Id([1; 16]),
+            proved: true,
+            chunk_rows: 8,
+            steps: vec!["wires".into()],
+            workers: Vec::new(),
+        };
+        let json = serde_json::to_string(&SignedReceipt::sign(&Identity::generate(), receipt));
+        let mut signed: SignedReceipt = serde_json::from_str(&json.unwrap()).unwrap();
+        assert!(signed.verify());
+        signed.receipt.chunk_rows += 1;
+        assert!(!signed.verify());
+    }
+}

@@ -1,0 +1,69 @@
+//! A worker's signed answer to one request.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use shardproof_circuit::Digest;
+
+use crate::identity::Domain;
+use crate::{Address, Identity, Signature};
+
+/// A reply whose signature was checked. The answer is any bytes that the worker chose to sign.
+///
+/// Deserializing is for the coordinator's own journal, and does not check the signature again.
+/// The judge does, before it convicts.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Reply(Arc<Signed>);
+
+#[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct Signed {
+    worker: Address,
+    request: Digest,
+    answer: Bytes,
+    signature: Signature,
+}
+
+impl Reply {
+    pub fn sign(identity: &Identity, request: Digest, answer: Bytes) -> Self {
+        let signature = identity.sign(Domain::Reply, body(request, &answer).as_flattened());
+        Self(Arc::new(Signed { worker: identity.address(), request, answer, signature }))
+    }
+
+    /// `None` unless `worker` made the signature: bytes with a bad signature are nobody's.
+    pub fn check(
+        worker: Address,
+        request: Digest,
+        answer: Bytes,
+        signature: Signature,
+    ) -> Option<Self> {
+        let reply = Self(Arc::new(Signed { worker, request, answer, signature }));
+        reply.is_signed().then_some(reply)
+    }
+
+    pub(crate) fn is_signed(&self) -> bool {
+        let body = body(self.request(), self.answer());
+        self.signature().is_by(self.worker(), Domain::Reply, body.as_flattened())
+    }
+
+    pub fn worker(&self) -> Address {
+        self.0.worker
+    }
+
+    /// The digest of the request that this answers.
+    pub fn request(&self) -> Digest {
+        self.0.request
+    }
+
+    pub fn answer(&self) -> &Bytes {
+        &self.0.answer
+    }
+
+    pub fn signature(&self) -> Signature {
+        self.0.signature
+    }
+}
+
+fn body(request: Digest, answer: &[u8]) -> [[u8; 32]; 2] {
+    [request.0, Digest::of(answer).0]
+}

@@ -1,0 +1,76 @@
+//! A request holds everything that its answer depends on, so its digest stands for the question.
+
+use serde::{Deserialize, Serialize};
+use shardproof_circuit::Digest;
+use shardproof_prover::{Place, Query};
+use shardproof_verifier::DecodeError;
+use shardproof_verifier::encoding::Reader;
+
+use crate::Id;
+use crate::fields::{read_field, write_field};
+
+/// Names the version of the chunk function too. A judge of another version must not replay it.
+const TAG: [u8; 21] = *b"shardproof/1/request\0";
+
+/// One try at one of a tenant's batches.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct JobName {
+    pub tenant: String,
+    pub batch: u64,
+    pub run: Id,
+}
+
+/// A chunk's three inputs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Inputs {
+    pub shard: Digest,
+    pub basis: Digest,
+    pub slice: Digest,
+}
+
+/// One step for one chunk.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Request {
+    pub job: JobName,
+    pub place: Place,
+    pub inputs: Inputs,
+    pub query: Query,
+}
+
+impl Request {
+    /// The request's one encoding.
+    pub fn to_bytes(&self) -> Vec<u8> {
+        let Self { job, place, inputs, query } = self;
+        let mut out = TAG.to_vec();
+        write_field(&mut out, job.tenant.as_bytes());
+        out.extend(job.batch.to_be_bytes());
+        out.extend(job.run.0);
+        out.extend([place.log_rows, place.log_chunk]);
+        out.extend(place.chunk.to_be_bytes());
+        out.extend([inputs.shard.0, inputs.basis.0, inputs.slice.0].as_flattened());
+        out.extend(query.to_bytes());
+        out
+    }
+
+    /// Accepts exactly what [`Self::to_bytes`] writes.
+    pub fn from_bytes(bytes: &[u8]) -> Result<Self, DecodeError> {
+        let from = &mut Reader::new(bytes);
+        if from.bytes()? != TAG {
+            return Err(DecodeError::Header("version"));
+        }
+        let tenant = str::from_utf8(read_field(from)?).or(Err(DecodeError::Header("tenant")))?;
+        let (batch, run) = (u64::from_be_bytes(from.bytes()?), Id(from.bytes()?));
+        let ([log_rows, log_chunk], chunk) = (from.bytes()?, u32::from_be_bytes(from.bytes()?));
+        let [shard, basis, slice] = from.array(|from| from.bytes().map(Digest))?;
+        Ok(Self {
+            job: JobName { tenant: tenant.to_owned(), batch, run },
+            place: Place { log_rows, log_chunk, chunk },
+            inputs: Inputs { shard, basis, slice },
+            query: Query::from_bytes(from.rest()).or(Err(DecodeError::Header("query")))?,
+        })
+    }
+
+    pub fn digest(&self) -> Digest {
+        Digest::of(&self.to_bytes())
+    }
+}

@@ -1,0 +1,78 @@
+//! What a coordinator and a worker say to each other. While a session lasts, each
+//! [`Order::Assign`] is answered by exactly one [`Report::Reply`] or [`Report::Dropped`].
+
+use std::sync::Arc;
+
+use shardproof_circuit::Digest;
+
+use crate::{Id, Reply, Request};
+
+/// Where an input can be had.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Source {
+    pub digest: Digest,
+    /// Its key in the blob store. The gateway replaces that with what the worker may use: a URL
+    /// that reads this one blob, or nothing if it must be fetched through the coordinator.
+    pub key: String,
+    pub bytes: u64,
+}
+
+/// From the coordinator to a worker.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Order {
+    /// Steps that are field work only run before those with an MSM, then the lowest `priority`,
+    /// then the first to arrive. Only the inputs that the step reads are fetched.
+    Assign { request: Arc<Request>, priority: u64, shard: Source, basis: Source, slice: Source },
+    /// A request that has not started is dropped. One that has is finished, and answered.
+    Cancel { request: Digest },
+    /// Shards and bases to fetch behind assigned inputs, and to decode if memory allows.
+    Prefetch { sources: Vec<Source> },
+    /// The try is over: its slices, state and replies are forgotten, and its requests dropped.
+    Release { run: Id },
+    /// The worker is banned, or has a newer session. This one ends.
+    Dismiss { reason: String },
+}
+
+/// What a worker brings to a new session.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Hello {
+    pub threads: u32,
+    pub cache_bytes: u64,
+    /// The shards and bases in its cache.
+    pub keys: Vec<Digest>,
+    /// Each run and chunk for which it has state, work in hand or replies.
+    pub chunks: Vec<(Id, u32)>,
+}
+
+/// From a worker to the coordinator.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Report {
+    /// The gateway has checked that the session's own key signed it.
+    Reply(Reply),
+    Dropped {
+        request: Digest,
+        why: Dropped,
+    },
+    /// Changes to the shards and bases in its cache.
+    Cached {
+        gained: Vec<Digest>,
+        lost: Vec<Digest>,
+    },
+    /// Answers one [`Order::Prefetch`], even if it failed.
+    Prefetched,
+    Heartbeat {
+        link_bytes_per_s: Option<u64>,
+        cpu_us: u64,
+        peak_memory_bytes: u64,
+    },
+    /// It takes no more work, and will leave.
+    Draining,
+}
+
+/// Why a request will not be answered. None of these is signed, so none is a fault.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Dropped {
+    Cancelled,
+    InputUnavailable,
+    Draining,
+}
