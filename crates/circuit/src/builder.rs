@@ -134,6 +134,11 @@ impl Builder {
         bits
     }
 
+    /// The gates and the values, with variables numbered from 1 in the order they were made.
+    pub(crate) fn into_parts(self) -> (Vec<Gate>, Vec<Fr>) {
+        (self.gates, self.values)
+    }
+
     /// Numbers the public inputs first, as a witness has them.
     pub fn finish(self) -> Result<(Circuit, Witness)> {
         let mut addresses = vec![0; self.values.len()];

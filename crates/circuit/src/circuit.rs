@@ -1,11 +1,13 @@
 //! A circuit on disk, of which any range of gates can be read.
 
-use std::{fs::File, ops::Range, path::Path};
+use std::{fs::File, io::Read, ops::Range, path::Path};
 
 use serde::{Deserialize, Serialize};
+use shardproof_kernels::map_file;
 
 use crate::{
     BlockFile, BlockWriter, Digest, Format, Gate, Result,
+    circom::{R1CS_MAGIC, convert},
     error::{ensure, malformed},
     gate_block::{BLOCK_GATES, GateBlock, LEAST_GATE_BYTES},
 };
@@ -28,6 +30,13 @@ pub(crate) struct Shape {
     pub variables: u32,
 }
 
+impl Shape {
+    /// Two public inputs, and every variable in the witness.
+    pub fn generated(gates: u32, variables: u32) -> Self {
+        Self { gates: gates.into(), public_inputs: 2, witness_len: variables, variables }
+    }
+}
+
 /// Cheap to clone, and readable from many threads at once.
 #[derive(Clone, Debug)]
 pub struct Circuit {
@@ -36,9 +45,21 @@ pub struct Circuit {
 }
 
 impl Circuit {
-    /// Opens one of our own files.
+    /// Opens one of our own files, or converts a .r1cs file into a temporary one (in `TMPDIR`).
     pub fn open(path: impl AsRef<Path>) -> Result<Self> {
-        Self::from_blocks(BlockFile::from_file(File::open(path)?, FORMAT)?)
+        let file = File::open(path)?;
+        let mut magic = Vec::new();
+        (&file).take(FORMAT.magic.len() as u64).read_to_end(&mut magic)?;
+        if magic.starts_with(R1CS_MAGIC.as_bytes()) {
+            return Self::from_r1cs(map_file(&file)?.as_ref());
+        }
+        ensure!(magic == FORMAT.magic, "neither a .r1cs file nor a Shardproof circuit");
+        Self::from_blocks(BlockFile::from_file(file, FORMAT)?)
+    }
+
+    /// Converts the content of a .r1cs file.
+    pub fn from_r1cs(bytes: &[u8]) -> Result<Self> {
+        convert(bytes)
     }
 
     /// The given gates in a temporary file, followed by a cell for each public input that has none.
@@ -175,6 +196,12 @@ impl CircuitWriter {
             self.writer.push(&std::mem::take(&mut self.block).to_bytes())?;
         }
         Ok(())
+    }
+
+    /// Gates that come from R1CS constraints must precede all that do not.
+    pub fn push_from(&mut self, constraint: u32, gate: Gate) -> Result<()> {
+        self.block.sources.push(constraint);
+        self.push(gate)
     }
 
     pub fn finish(mut self) -> Result<Circuit> {

@@ -4,9 +4,7 @@ mod commands;
 mod files;
 mod logging;
 mod output;
-#[allow(dead_code, reason = "no command takes long yet")]
 mod progress;
-#[allow(dead_code, reason = "no command takes a size yet")]
 mod size;
 
 use std::process::ExitCode;

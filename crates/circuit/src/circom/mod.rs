@@ -1,5 +1,9 @@
 //! circom's binary files, and the conversion of its R1CS to gates.
 
 mod container;
+mod convert;
+mod r1cs;
 
 pub use container::{Cursor, field_header, scalar_from_bytes, scalar_to_bytes};
+pub use convert::convert;
+pub use r1cs::MAGIC as R1CS_MAGIC;

@@ -1,6 +1,8 @@
 //! Circuits of any size with as many witnesses as are wanted, all from a seed.
 
+mod bits;
 mod random;
+mod rollup;
 
 use std::{fmt, fs::File, os::unix::fs::FileExt, path::Path, str::FromStr, sync::Arc};
 
@@ -8,6 +10,7 @@ use ark_bn254::Fr;
 use ark_ff::{BigInt, Field};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
+use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -52,7 +55,7 @@ impl FromStr for Kind {
 /// A circuit of which any gate and any batch can be made without the others.
 trait Family: Send + Sync {
     fn shape(&self) -> Shape;
-    fn gate(&self, row: u64) -> Gate;
+    fn gate(&self, row: u32) -> Gate;
     /// Writes every value but the constant.
     fn fill(&self, batch: u64, witness: &WitnessFile) -> Result<()>;
 }
@@ -62,11 +65,14 @@ trait Family: Send + Sync {
 pub struct Generator(Arc<dyn Family>);
 
 impl Generator {
-    /// A circuit of at most `gates` gates, and nearly that many.
+    /// A circuit of exactly `gates` gates. A rollup needs about 900.
     pub fn new(kind: Kind, gates: u64, seed: u64) -> Result<Self> {
         ensure!((1..=MAX_GATES).contains(&gates), "a circuit has from 1 to {MAX_GATES} gates");
-        ensure!(kind == Kind::Random, "there is no {kind} generator yet");
-        Ok(Self(Arc::new(random::Random::new(gates, seed))))
+        Ok(Self(match kind {
+            Kind::Rollup => Arc::new(rollup::Rollup::new(gates as u32, seed)?),
+            Kind::Random => Arc::new(random::Random::new(gates as u32, seed)),
+            Kind::Bits => Arc::new(bits::Bits::new(gates as u32, seed)),
+        }))
     }
 
     pub fn gates(&self) -> u64 {
@@ -78,7 +84,7 @@ impl Generator {
         let mut writer = BlockWriter::create(path, FORMAT)?;
         writer.push_all(shape.gates.div_ceil(BLOCK_GATES as u64) as usize, |number| {
             let rows = ((number * BLOCK_GATES) as u64..shape.gates).take(BLOCK_GATES);
-            let gates = rows.map(|row| self.0.gate(row)).collect();
+            let gates = rows.map(|row| self.0.gate(row as u32)).collect();
             Result::Ok(GateBlock { gates, sources: Vec::new() }.to_bytes())
         })?;
         Circuit::from_blocks(writer.finish(&shape)?)
@@ -102,6 +108,20 @@ impl WitnessFile {
         let words: Vec<_> = values.iter().map(|value| scalar_to_bytes(*value)).collect();
         let offset = Witness::HEADER_BYTES + 32 * u64::from(first_address);
         Ok(self.0.write_all_at(words.as_flattened(), offset)?)
+    }
+
+    /// Writes the values of many items, in parallel.
+    fn write_all<T: Sync>(
+        &self,
+        first_address: u32,
+        items: &[T],
+        value: impl Fn(&T) -> Fr + Sync,
+    ) -> Result<()> {
+        const PART: usize = 1 << 14;
+        items.par_chunks(PART).enumerate().try_for_each(|(number, part)| {
+            let values: Vec<_> = part.iter().map(&value).collect();
+            self.write(first_address + (number * PART) as u32, &values)
+        })
     }
 }
 

@@ -12,38 +12,36 @@ use super::{Family, WitnessFile, full_size, stream};
 use crate::{Gate, Result, circuit::Shape};
 
 /// The address that row 0 defines, after the constant and two public inputs.
-const FIRST_OUTPUT: u64 = 3;
-const VALUES_PER_WRITE: usize = 1 << 14;
+const FIRST_OUTPUT: u32 = 3;
 
 pub struct Random {
-    gates: u64,
+    gates: u32,
     seed: u64,
 }
 
 impl Random {
-    pub fn new(gates: u64, seed: u64) -> Self {
+    pub fn new(gates: u32, seed: u64) -> Self {
         Self { gates, seed }
     }
 }
 
 /// The length of the wave that has `row`. The wave starts at a multiple of it.
-fn wave_rows(row: u64) -> u64 {
+fn wave_rows(row: u32) -> u32 {
     1 << (row >> 4).max(1).ilog2()
 }
 
 impl Family for Random {
     fn shape(&self) -> Shape {
-        let variables = (FIRST_OUTPUT + self.gates) as u32;
-        Shape { gates: self.gates, public_inputs: 2, witness_len: variables, variables }
+        Shape::generated(self.gates, FIRST_OUTPUT + self.gates)
     }
 
-    fn gate(&self, row: u64) -> Gate {
-        let mut rng = stream(self.seed, b"gate    ", row);
+    fn gate(&self, row: u32) -> Gate {
+        let mut rng = stream(self.seed, b"gate    ", row.into());
         let known = FIRST_OUTPUT + row - row % wave_rows(row);
-        let mut earlier = || (1 + rng.next_u64() % (known - 1)) as u32;
+        let mut earlier = || 1 + (rng.next_u64() % u64::from(known - 1)) as u32;
         let (a, b) = if row == 0 { (1, 2) } else { (earlier(), earlier()) };
         let selectors = std::array::from_fn(|_| full_size(&mut rng));
-        Gate::defining(selectors, [a, b, (FIRST_OUTPUT + row) as u32])
+        Gate::defining(selectors, [a, b, FIRST_OUTPUT + row])
     }
 
     fn fill(&self, batch: u64, witness: &WitnessFile) -> Result<()> {
@@ -56,12 +54,11 @@ impl Family for Random {
             let rows = wave_rows(start).min(self.gates - start);
             let wave = rest[..rows as usize].par_iter_mut().with_min_len(256);
             wave.enumerate().for_each(|(i, value)| {
-                let gate = self.gate(start + i as u64);
+                let gate = self.gate(start + i as u32);
                 *value = gate.output(known[gate.cells[0] as usize], known[gate.cells[1] as usize]);
             });
             start += rows;
         }
-        let parts = values[1..].par_chunks(VALUES_PER_WRITE).enumerate();
-        parts.try_for_each(|(i, part)| witness.write((1 + i * VALUES_PER_WRITE) as u32, part))
+        witness.write_all(1, &values[1..], |value| *value)
     }
 }

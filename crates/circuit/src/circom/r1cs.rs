@@ -1,0 +1,123 @@
+//! Reads a .r1cs file: constraints `A·B = C`, each side a linear combination of wires.
+
+use ark_bn254::Fr;
+use ark_ff::AdditiveGroup;
+
+use super::{Cursor, scalar_from_bytes};
+use crate::{
+    Result,
+    error::{ensure, malformed},
+};
+
+pub const MAGIC: &str = "r1cs";
+
+const HEADER_SECTION: u32 = 1;
+const CONSTRAINTS_SECTION: u32 = 2;
+const LABELS_SECTION: u32 = 3;
+const CUSTOM_GATE_SECTIONS: [u32; 2] = [4, 5];
+
+/// A wire and its coefficient.
+pub type Term = (u32, Fr);
+
+/// `constant + Σ coefficient·wire`, with the wires rising and no coefficient zero.
+pub struct Combination {
+    pub constant: Fr,
+    pub terms: Vec<Term>,
+}
+
+impl Combination {
+    /// Adds up any terms. Wire 0 is the constant 1.
+    pub fn of(mut terms: Vec<Term>) -> Self {
+        terms.sort_by_key(|&(wire, _)| wire);
+        terms.dedup_by(|later, kept| {
+            if later.0 == kept.0 {
+                kept.1 += later.1;
+            }
+            later.0 == kept.0
+        });
+        let constant = if matches!(terms[..], [(0, _), ..]) { terms.remove(0).1 } else { Fr::ZERO };
+        terms.retain(|&(_, coefficient)| coefficient != Fr::ZERO);
+        Self { constant, terms }
+    }
+
+    /// The terms of `factor·self`, the constant among them.
+    pub fn times(&self, factor: Fr) -> impl Iterator<Item = Term> {
+        let all = self.terms.iter().copied().chain([(0, self.constant)]);
+        all.map(move |(wire, coefficient)| (wire, factor * coefficient))
+    }
+}
+
+pub struct R1cs<'a> {
+    /// The constant 1 included.
+    pub wires: u32,
+    /// Outputs, then public inputs: wires 1 and up, which is snarkjs's order.
+    pub public: u32,
+    pub constraints: u32,
+    unread: Cursor<'a>,
+}
+
+impl<'a> R1cs<'a> {
+    pub fn parse(bytes: &'a [u8]) -> Result<Self> {
+        let mut file = Cursor(bytes);
+        let (mut header, mut constraints, mut labels) = (None, None, None);
+        for _ in 0..file.preamble(MAGIC, 1)? {
+            let (kind, section) = file.section()?;
+            // Skipping them, as the format asks for unknown sections, would drop constraints.
+            ensure!(!CUSTOM_GATE_SECTIONS.contains(&kind), "custom gates are not supported");
+            let slot = match kind {
+                HEADER_SECTION => &mut header,
+                CONSTRAINTS_SECTION => &mut constraints,
+                LABELS_SECTION => &mut labels,
+                _ => continue,
+            };
+            ensure!(slot.replace(section).is_none(), "the R1CS has two sections of type {kind}");
+        }
+        ensure!(file.0.is_empty(), "the R1CS has bytes after its last section");
+        let (Some(mut header), Some(unread)) = (header, constraints) else {
+            return Err(malformed!("the R1CS lacks its header or its constraints"));
+        };
+
+        header.field_header()?;
+        let wires = header.u32()?;
+        let public = u64::from(header.u32()?) + u64::from(header.u32()?);
+        let (_private_inputs, _labels, constraints) = (header.u32()?, header.u64()?, header.u32()?);
+        ensure!(header.0.is_empty(), "the R1CS's header is too long");
+        ensure!(public < wires.into(), "the R1CS claims {public} public values in {wires} wires");
+        // Memory is kept for each wire, so the file's own length has to vouch for their number.
+        let plausible = match labels {
+            Some(labels) => labels.0.len() as u64 == 8 * u64::from(wires),
+            None => wires as usize <= bytes.len(),
+        };
+        ensure!(plausible, "the R1CS's header claims {wires} wires, which is not what it holds");
+        Ok(Self { wires, public: public as u32, constraints, unread })
+    }
+
+    /// Calls `visit` with each constraint's number and its `[A, B, C]`.
+    pub fn for_each(
+        mut self,
+        mut visit: impl FnMut(u32, [Combination; 3]) -> Result<()>,
+    ) -> Result<()> {
+        for number in 0..self.constraints {
+            let mut side =
+                || self.combination().map_err(|error| malformed!("constraint {number}: {error}"));
+            visit(number, [side()?, side()?, side()?])?;
+        }
+        let claimed = self.constraints;
+        ensure!(
+            self.unread.0.is_empty(),
+            "the R1CS has more than the {claimed} constraints it claims"
+        );
+        Ok(())
+    }
+
+    fn combination(&mut self) -> Result<Combination> {
+        let mut terms = Vec::new();
+        for _ in 0..self.unread.u32()? {
+            let (wire, coefficient) = (self.unread.u32()?, self.unread.array()?);
+            ensure!(wire < self.wires, "there is no wire {wire}");
+            let unreduced = || malformed!("a coefficient is not below the modulus");
+            terms.push((wire, scalar_from_bytes(coefficient).ok_or_else(unreduced)?));
+        }
+        Ok(Combination::of(terms))
+    }
+}

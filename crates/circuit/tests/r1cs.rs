@@ -1,0 +1,184 @@
+//! The conversion against the meaning of R1CS, on files made here, honest and hostile.
+
+mod common;
+
+use ark_bn254::Fr;
+use ark_ff::{BigInteger, PrimeField};
+use common::failing_gate;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use shardproof_circuit::{Circuit, Error, Witness};
+
+type Side = Vec<(u32, i64)>;
+
+struct R1cs {
+    wires: u32,
+    public: u32,
+    constraints: Vec<[Side; 3]>,
+}
+
+/// Where the header's fields are in [`R1cs::to_bytes`].
+const MODULUS_AT: usize = 28;
+const WIRES_AT: usize = 60;
+const OUTPUTS_AT: usize = 64;
+const CONSTRAINTS_AT: usize = 84;
+const FIRST_TERM_COUNT_AT: usize = 100;
+
+fn section(kind: u32, content: &[u8]) -> Vec<u8> {
+    [&kind.to_le_bytes()[..], &(content.len() as u64).to_le_bytes(), content].concat()
+}
+
+impl R1cs {
+    fn to_bytes(&self) -> Vec<u8> {
+        let counts = [self.wires, self.public, 0, 0, self.wires, 0, self.constraints.len() as u32];
+        let (size, counts) = (32u32.to_le_bytes(), counts.map(u32::to_le_bytes));
+        let header = [&size[..], &Fr::MODULUS.to_bytes_le(), counts.as_flattened()].concat();
+        let mut body = Vec::new();
+        for side in self.constraints.iter().flatten() {
+            body.extend((side.len() as u32).to_le_bytes());
+            for &(wire, coefficient) in side {
+                body.extend(wire.to_le_bytes());
+                body.extend(Fr::from(coefficient).into_bigint().to_bytes_le());
+            }
+        }
+        let labels = vec![0; 8 * self.wires as usize];
+        let preamble = b"r1cs\x01\0\0\0\x03\0\0\0".to_vec();
+        [preamble, section(1, &header), section(2, &body), section(3, &labels)].concat()
+    }
+
+    fn convert(&self) -> Circuit {
+        Circuit::from_r1cs(&self.to_bytes()).unwrap()
+    }
+
+    /// `values` start with the constant.
+    fn failing_constraint(&self, values: &[i64]) -> Option<u32> {
+        let value = |side: &Side| side.iter().map(|&(w, k)| k * values[w as usize]).sum::<i64>();
+        let fails = |[a, b, c]: &[Side; 3]| value(a) * value(b) != value(c);
+        self.constraints.iter().position(fails).map(|number| number as u32)
+    }
+}
+
+fn blamed_constraint(circuit: &Circuit, values: &[i64]) -> Option<u32> {
+    let values: Vec<_> = values[1..].iter().map(|&value| Fr::from(value)).collect();
+    let gate = failing_gate(circuit, &Witness::from_values(&values))?;
+    Some(circuit.source_constraint(gate).unwrap().expect("a gate that fails has a source"))
+}
+
+/// Few wires and small numbers make every coincidence common: empty sides, constants, zero
+/// coefficients, repeated and cancelling terms, equal factors, and witnesses that satisfy.
+#[test]
+fn the_gates_accept_exactly_what_the_constraints_accept() {
+    let mut rng = ChaCha8Rng::seed_from_u64(1);
+    let mut below = |bound: u32| rng.next_u32() % bound;
+    let (mut accepted, mut rejected) = (0, 0);
+    for _ in 0..600 {
+        let mut constraints: Vec<[Side; 3]> = Vec::new();
+        for _ in 0..=below(3) {
+            let [a, b, c] = std::array::from_fn(|_| -> Side {
+                (0..below(6)).map(|_| (below(5), i64::from(below(5)) - 2)).collect()
+            });
+            let b = match (below(4), constraints.last()) {
+                (0, _) => a.clone(),
+                (1, Some([earlier, ..])) => earlier.clone(),
+                _ => b,
+            };
+            constraints.push([a, b, c]);
+        }
+        let r1cs = R1cs { wires: 5, public: below(5), constraints };
+        let circuit = r1cs.convert();
+        for digits in 0..81 {
+            let [a, b, c, d] = [1, 3, 9, 27].map(|place| digits / place % 3 - 1);
+            let expected = r1cs.failing_constraint(&[1, a, b, c, d]);
+            assert_eq!(blamed_constraint(&circuit, &[1, a, b, c, d]), expected);
+            *if expected.is_none() { &mut accepted } else { &mut rejected } += 1;
+        }
+    }
+    assert!(accepted > 2000 && rejected > 2000, "{accepted} accepted, {rejected} rejected");
+}
+
+#[test]
+fn a_huge_combination_costs_a_gate_a_term() {
+    let terms = 100_000;
+    let sum: Side = (2..terms + 2).map(|wire| (wire, 3)).collect();
+    let square = [sum.clone(), sum, vec![(1, 1)]];
+    let nothing = [vec![], vec![], vec![]];
+    let circuit =
+        R1cs { wires: terms + 2, public: 1, constraints: vec![nothing, square] }.convert();
+    assert_eq!(circuit.gates(), terms.into());
+    let mut values = vec![1; terms as usize + 2];
+    assert_eq!(blamed_constraint(&circuit, &values), Some(1));
+    values[1] = (3 * i64::from(terms)).pow(2);
+    assert_eq!(blamed_constraint(&circuit, &values), None);
+}
+
+#[test]
+fn unused_public_inputs_get_cells_and_an_empty_system_gets_a_gate() {
+    for (public, gates) in [(0, 1), (3, 1), (7, 3)] {
+        let circuit = R1cs { wires: 9, public, constraints: vec![] }.convert();
+        assert_eq!((circuit.public_inputs(), circuit.gates()), (public, gates));
+        assert_eq!(circuit.source_constraint(0).unwrap(), None);
+        assert_eq!(blamed_constraint(&circuit, &[1; 9]), None);
+    }
+}
+
+fn sample() -> Vec<u8> {
+    let product = [vec![(1, 2), (2, 3)], vec![(0, 1), (3, -1)], vec![(4, 5)]];
+    R1cs { wires: 5, public: 1, constraints: vec![product.clone(), product] }.to_bytes()
+}
+
+fn refusal(bytes: &[u8]) -> String {
+    match Circuit::from_r1cs(bytes) {
+        Err(Error::Malformed(reason)) => reason,
+        other => panic!("not refused as malformed: {other:?}"),
+    }
+}
+
+#[test]
+fn lying_headers_are_refused() {
+    for (at, lie, reason) in [
+        (4, 2, "version"),
+        (8, u32::MAX, "cut off"),
+        (8, 2, "bytes after"),
+        (MODULUS_AT, 7, "another field"),
+        (WIRES_AT, u32::MAX, "wires"),
+        (WIRES_AT, 4, "wires"),
+        (OUTPUTS_AT, 5, "public values"),
+        (OUTPUTS_AT + 4, u32::MAX, "public values"),
+        (CONSTRAINTS_AT, 1, "more than the 1"),
+        (CONSTRAINTS_AT, u32::MAX, "constraint 2"),
+        (FIRST_TERM_COUNT_AT, u32::MAX, "constraint 0"),
+        (FIRST_TERM_COUNT_AT + 4, 5, "no wire 5"),
+        (FIRST_TERM_COUNT_AT + 36, u32::MAX, "modulus"),
+    ] {
+        let mut bytes = sample();
+        bytes[at..at + 4].copy_from_slice(&lie.to_le_bytes());
+        assert!(refusal(&bytes).contains(reason), "{lie} at {at}: {}", refusal(&bytes));
+    }
+}
+
+#[test]
+fn only_sections_that_carry_no_constraints_are_skipped() {
+    let with_section = |kind| {
+        let mut bytes = [sample(), section(kind, &[0; 4])].concat();
+        bytes[8] += 1;
+        bytes
+    };
+    assert!(refusal(&with_section(2)).contains("two sections"));
+    assert!(refusal(&with_section(4)).contains("custom gates"));
+    assert!(Circuit::from_r1cs(&with_section(99)).is_ok());
+}
+
+#[test]
+fn no_cut_is_accepted_and_no_changed_byte_panics() {
+    let bytes = sample();
+    for at in 0..bytes.len() {
+        refusal(&bytes[..at]);
+        for flip in [1, 0x80, 0xff] {
+            let mut changed = bytes.clone();
+            changed[at] ^= flip;
+            if let Ok(circuit) = Circuit::from_r1cs(&changed) {
+                blamed_constraint(&circuit, &[1; 5]);
+            }
+        }
+    }
+}
