@@ -45,18 +45,31 @@ pub enum Refusal {
 impl Answer {
     /// A status byte, which is zero unless this is a refusal, and then the values in order.
     pub fn to_bytes(&self) -> Vec<u8> {
+        if let Self::Refusal(refusal) = self {
+            return refusal.to_bytes();
+        }
         let mut out = vec![0];
-        let (points, scalars): (&[G1Affine], &[Fr]) = match self {
-            Self::Wires(points) => (points, &[]),
-            Self::Helper { commitment, sum } => (&[*commitment], &[*sum]),
-            Self::Grid(values) => (&[], values),
-            Self::Table(rows) => (&[], rows.as_flattened()),
-            Self::Opening(points) => (points, &[]),
-            Self::Refusal(refusal) => return refusal.to_bytes(),
-        };
-        points.iter().for_each(|point| write_g1(&mut out, point));
-        scalars.iter().for_each(|scalar| write_scalar(&mut out, scalar));
+        self.points().iter().for_each(|point| write_g1(&mut out, point));
+        self.scalars().iter().for_each(|scalar| write_scalar(&mut out, scalar));
         out
+    }
+
+    pub(crate) fn points(&self) -> &[G1Affine] {
+        match self {
+            Self::Wires(points) => points,
+            Self::Helper { commitment, .. } => std::slice::from_ref(commitment),
+            Self::Opening(points) => points,
+            Self::Grid(_) | Self::Table(_) | Self::Refusal(_) => &[],
+        }
+    }
+
+    pub(crate) fn scalars(&self) -> &[Fr] {
+        match self {
+            Self::Helper { sum, .. } => std::slice::from_ref(sum),
+            Self::Grid(values) => values,
+            Self::Table(rows) => rows.as_flattened(),
+            Self::Wires(_) | Self::Opening(_) | Self::Refusal(_) => &[],
+        }
     }
 
     /// Accepts exactly the encodings of refusals, and of answers in the shape that `query` asks for.

@@ -1,21 +1,50 @@
 //! The prover: setup, keys, the chunk function, combining and localization.
 //! It has no network and no clock. `docs/chunks.md` specifies the chunk function.
+//!
+//! ```text
+//! Setup + Circuit ── cut_keys ──> CutKey, and a Shard and a Basis for each chunk
+//! Shard + Witness ── slice ─────> a slice
+//! Chunk (shard + slice) + Query ─> Answer ──> Combiner ──> the next Query, or the Proof
+//! ```
 
 #![forbid(unsafe_code)]
 
 mod answer;
+mod basis;
+mod chunk;
+mod combiner;
+mod cut_key;
+mod cutter;
+#[cfg(feature = "fixture")]
+pub mod fixture;
+mod grid;
+mod keygen;
+mod local;
+mod localize;
+mod multilinear;
+mod packing;
 mod place;
+mod probe;
 mod query;
 mod schedule;
+mod setup;
+mod shard;
+mod slicer;
+mod table;
 
 pub use answer::{Answer, Refusal};
+pub use basis::Basis;
+pub use chunk::{Chunk, replay};
+pub use combiner::{Combiner, Progress};
+pub use cut_key::{ChunkKey, CutKey};
+pub use cutter::log_rows;
+pub use keygen::cut_keys;
+pub use local::Keys;
+pub use localize::{Check, check_answers, check_chunk, check_opening, localize};
 pub use place::Place;
+pub use probe::{check_probe, probe_query};
 pub use query::{MAX_LOG_TABLE, MAX_WIDTH, Query, Step};
 pub use schedule::Schedule;
-
-mod grid {
-    /// All values in a grid of `width` rounds.
-    pub(crate) fn length(width: usize) -> usize {
-        5usize.pow(width as u32) + (1 << width)
-    }
-}
+pub use setup::Setup;
+pub use shard::Shard;
+pub use slicer::{Carried, SliceError, slice, slice_in_order};

@@ -1,0 +1,170 @@
+//! The coordinator's side of a proof: it adds the chunks' answers, draws the challenges, and does
+//! by itself the few rounds that bind the chunk's number.
+
+use std::sync::Arc;
+
+use ark_bn254::G1Projective;
+use ark_ec::CurveGroup;
+use ark_ff::{AdditiveGroup, Field};
+use shardproof_verifier::opening::mix_values;
+use shardproof_verifier::{COLUMNS, Fr, G1Affine, Proof, Transcript, VerifyingKey, Wiring};
+
+use crate::grid::{self, Grid};
+use crate::table::Table;
+use crate::{Answer, Basis, CutKey, Query, Schedule};
+
+/// A proof in the making, waiting at a barrier. It is a value: keep a copy to rewind to.
+#[derive(Clone)]
+pub struct Combiner {
+    cut: Arc<Cut>,
+    transcript: Transcript,
+    query: Query,
+    alpha: Fr,
+    z: Vec<Fr>,
+    r: Vec<Fr>,
+    grids_done: usize,
+    /// Complete up to the barrier, except that the last quotients are known before the first.
+    proof: Proof,
+}
+
+struct Cut {
+    log_chunk: usize,
+    chunks: usize,
+    units: Vec<G1Affine>,
+    schedule: Schedule,
+}
+
+/// What follows a barrier.
+#[derive(Clone)]
+#[allow(clippy::large_enum_variant, reason = "both hold a proof")]
+pub enum Progress {
+    Next(Combiner),
+    /// Not verified yet: any answer may have been a lie.
+    Done(Proof),
+}
+
+impl Combiner {
+    /// The schedule must [fit](Schedule::fits) the key's chunks.
+    pub fn new(key: Arc<CutKey>, public: Vec<Fr>, schedule: Schedule) -> Self {
+        Self::start(&key.verifying, key.units.clone(), key.chunks.len(), &public, schedule)
+    }
+
+    /// `units` has a point for every chunk, and the first `chunks` of them hold gates.
+    pub(crate) fn start(
+        key: &VerifyingKey,
+        units: Vec<G1Affine>,
+        chunks: usize,
+        public: &[Fr],
+        schedule: Schedule,
+    ) -> Self {
+        let log_chunk = key.log_rows - units.len().ilog2() as u8;
+        assert!(schedule.fits(log_chunk), "{schedule:?} is not for chunks of 2^{log_chunk}");
+        Self {
+            cut: Arc::new(Cut { log_chunk: log_chunk.into(), chunks, units, schedule }),
+            transcript: Transcript::new(key, public),
+            query: Query::Wires,
+            alpha: Fr::ZERO,
+            z: Vec::new(),
+            r: Vec::new(),
+            grids_done: 0,
+            proof: Proof {
+                wires: Default::default(),
+                helper: Default::default(),
+                rounds: Vec::new(),
+                evals: Default::default(),
+                opening: Vec::new(),
+            },
+        }
+    }
+
+    /// What every chunk is asked at this barrier.
+    pub fn query(&self) -> &Query {
+        &self.query
+    }
+
+    /// Takes one answer for each chunk that holds gates, in order. Each must have the shape that
+    /// [`Answer::from_bytes`] accepts for the query, and none may be a refusal.
+    pub fn absorb(&self, answers: &[Answer]) -> Progress {
+        assert_eq!(answers.len(), self.cut.chunks, "one answer for each chunk");
+        let mut next = self.clone();
+        next.query = match self.query {
+            Query::Wires => {
+                let sums = add_points(answers, 3);
+                next.proof.wires.copy_from_slice(&sums);
+                Query::Helper { wiring: next.transcript.wires(&next.proof.wires) }
+            }
+            Query::Helper { wiring } => {
+                next.proof.helper = add_points(answers, 1)[0];
+                (next.alpha, next.z) = next.transcript.helper(&next.proof.helper);
+                next.sum_check_query(wiring)
+            }
+            Query::Rounds { wiring, width, .. } => {
+                let zeros = vec![Fr::ZERO; grid::length(width.into())];
+                next.play(
+                    &answers.iter().map(Answer::scalars).fold(zeros, grid::add),
+                    width.into(),
+                );
+                next.grids_done += 1;
+                next.sum_check_query(wiring)
+            }
+            Query::Table { wiring, .. } => {
+                let rows = answers.iter().flat_map(|answer| answer.scalars().as_chunks().0);
+                next.finish_sum_check(wiring, Table::new(rows.copied().collect()))
+            }
+            Query::Open { .. } => {
+                next.proof.opening.splice(..0, add_points(answers, self.cut.log_chunk));
+                return Progress::Done(next.proof);
+            }
+            Query::Probe { .. } => unreachable!("a probe is no part of a proof"),
+        };
+        Progress::Next(next)
+    }
+
+    fn sum_check_query(&self, wiring: Wiring) -> Query {
+        let r = self.r.clone();
+        match self.cut.schedule.0.get(self.grids_done) {
+            Some(&width) => {
+                Query::Rounds { wiring, alpha: self.alpha, z: self.z.clone(), r, width }
+            }
+            None => Query::Table { wiring, r },
+        }
+    }
+
+    /// Plays the rounds that a grid holds.
+    fn play(&mut self, values: &[Fr], width: usize) {
+        let mut grid = Grid::new(values, self.alpha, &self.z, &self.r, width);
+        for _ in 0..width {
+            let round = grid.round();
+            let challenge = self.transcript.round(&round);
+            grid.bind(challenge);
+            self.proof.rounds.push(round);
+            self.r.push(challenge);
+        }
+    }
+
+    /// Plays rounds on the table until `end` variables are bound.
+    fn play_table(&mut self, wiring: &Wiring, table: &mut Table, end: usize) {
+        for variable in self.r.len()..end {
+            self.play(&table.grid(wiring, self.alpha, 1, &self.z[variable + 1..], Fr::ONE), 1);
+            table.bind(&self.r[variable..]);
+        }
+    }
+
+    fn finish_sum_check(&mut self, wiring: Wiring, mut table: Table) -> Query {
+        self.play_table(&wiring, &mut table, self.cut.log_chunk);
+        let chunks: Vec<[Fr; COLUMNS]> = table.rows(self.cut.chunks);
+        self.play_table(&wiring, &mut table, self.z.len());
+        self.proof.evals = table.rows(1)[0];
+        let lambda = self.transcript.evals(&self.proof.evals);
+
+        let (near, far) = self.r.split_at(self.cut.log_chunk);
+        let mixed = chunks.iter().map(|row| mix_values(row, lambda)).collect();
+        self.proof.opening = Basis::new(&self.cut.units).open(mixed, far);
+        Query::Open { wiring, r: near.to_vec(), lambda }
+    }
+}
+
+fn add_points(answers: &[Answer], count: usize) -> Vec<G1Affine> {
+    let sum = |index| answers.iter().map(|answer| answer.points()[index]).sum();
+    G1Projective::normalize_batch(&(0..count).map(sum).collect::<Vec<_>>())
+}

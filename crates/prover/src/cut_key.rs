@@ -1,0 +1,93 @@
+//! What a coordinator keeps of a circuit: a kilobyte for each chunk.
+
+use shardproof_circuit::Digest;
+use shardproof_verifier::encoding::{Reader, write_g1};
+use shardproof_verifier::{DecodeError, FIXED, G1Affine, VerifyingKey};
+
+use crate::Place;
+
+const MAGIC: [u8; 8] = *b"SPcutky1";
+
+/// The key of a circuit that is cut into chunks of `2^log_chunk` rows.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct CutKey {
+    /// The same for every cut.
+    pub verifying: VerifyingKey,
+    pub log_chunk: u8,
+    /// Before padding.
+    pub gates: u64,
+    /// The number of values in a .wtns file.
+    pub witness_len: u32,
+    /// The chunks that hold gates. The others answer zero to everything, and are never asked.
+    pub chunks: Vec<ChunkKey>,
+    /// The sum of each chunk's basis, those of the padding included.
+    pub units: Vec<G1Affine>,
+}
+
+/// The names of one chunk's inputs, and its share of the verifying key.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ChunkKey {
+    pub shard: Digest,
+    pub basis: Digest,
+    pub shard_bytes: u64,
+    pub basis_bytes: u64,
+    /// The shard's [`last_variable`](crate::Shard::last_variable).
+    pub last_variable: u32,
+    /// Commitments to its rows of the fixed columns.
+    pub fixed: [G1Affine; FIXED],
+}
+
+impl CutKey {
+    pub fn place(&self, chunk: u32) -> Place {
+        Place { log_rows: self.verifying.log_rows, log_chunk: self.log_chunk, chunk }
+    }
+
+    pub fn to_bytes(&self) -> Vec<u8> {
+        let mut out = [&MAGIC[..], &[self.verifying.log_rows, self.log_chunk]].concat();
+        out.extend(self.gates.to_be_bytes());
+        out.extend(self.witness_len.to_be_bytes());
+        for chunk in &self.chunks {
+            out.extend([chunk.shard.0, chunk.basis.0].as_flattened());
+            out.extend([chunk.shard_bytes, chunk.basis_bytes].map(u64::to_be_bytes).as_flattened());
+            out.extend(chunk.last_variable.to_be_bytes());
+            chunk.fixed.iter().for_each(|point| write_g1(&mut out, point));
+        }
+        self.units.iter().for_each(|point| write_g1(&mut out, point));
+        [out, self.verifying.to_bytes()].concat()
+    }
+
+    pub fn from_bytes(bytes: &[u8]) -> Result<Self, DecodeError> {
+        let mut reader = Reader::new(bytes);
+        if reader.bytes() != Ok(MAGIC) {
+            return Err(DecodeError::NotAKey);
+        }
+        let [log_rows, log_chunk] = reader.bytes()?;
+        let gates = u64::from_be_bytes(reader.bytes()?);
+        let witness_len = u32::from_be_bytes(reader.bytes()?);
+        if !(Place { log_rows, log_chunk, chunk: 0 }.exists()
+            && (1..=1 << log_rows).contains(&gates))
+        {
+            return Err(DecodeError::Header("size"));
+        }
+        let chunks = reader.list(gates.div_ceil(1 << log_chunk) as usize, ChunkKey::read)?;
+        let units = reader.list(1 << (log_rows - log_chunk), Reader::g1)?;
+        let verifying = VerifyingKey::from_bytes(reader.rest())?;
+        if verifying.log_rows != log_rows {
+            return Err(DecodeError::Header("number of rows"));
+        }
+        Ok(Self { verifying, log_chunk, gates, witness_len, chunks, units })
+    }
+}
+
+impl ChunkKey {
+    fn read(from: &mut Reader) -> Result<Self, DecodeError> {
+        Ok(Self {
+            shard: Digest(from.bytes()?),
+            basis: Digest(from.bytes()?),
+            shard_bytes: u64::from_be_bytes(from.bytes()?),
+            basis_bytes: u64::from_be_bytes(from.bytes()?),
+            last_variable: u32::from_be_bytes(from.bytes()?),
+            fixed: from.array(Reader::g1)?,
+        })
+    }
+}

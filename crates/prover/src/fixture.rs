@@ -1,0 +1,94 @@
+//! A circuit cut and sliced wholly in memory, for the tests of this crate and of those above it.
+
+use std::sync::{Arc, Mutex};
+
+use rayon::prelude::*;
+use shardproof_circuit::generate::{Generator, Kind};
+use shardproof_circuit::{Circuit, Witness};
+use shardproof_verifier::{Fr, Proof};
+
+use crate::{
+    Answer, Basis, Carried, Chunk, Combiner, CutKey, Progress, Query, Schedule, Setup, Shard,
+    cut_keys, log_rows, slice_in_order,
+};
+
+/// The inputs of every chunk, on the insecure setup of seed 1. It panics if anything is amiss.
+#[derive(Clone)]
+pub struct Fixture {
+    pub key: Arc<CutKey>,
+    pub public: Vec<Fr>,
+    pub shards: Vec<Vec<u8>>,
+    pub bases: Vec<Vec<u8>>,
+    pub slices: Vec<Vec<u8>>,
+}
+
+/// Each barrier's query and answers.
+pub type History = Vec<(Query, Vec<Answer>)>;
+
+impl Fixture {
+    pub fn new(circuit: &Circuit, witness: &Witness, log_chunk: u8) -> Self {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        let setup = Setup::insecure(file.path(), log_rows(circuit), 1, |_| ()).unwrap();
+        let inputs = Mutex::new(std::collections::BTreeMap::new());
+        let keep = |chunk, shard: &[u8], basis: &[u8]| {
+            inputs.lock().unwrap().insert(chunk, (shard.to_vec(), basis.to_vec()));
+            Ok(())
+        };
+        let key = Arc::new(cut_keys(&setup, circuit, log_chunk, keep).unwrap());
+        let (shards, bases) = inputs.into_inner().unwrap().into_values().unzip();
+        Self { key, public: Vec::new(), shards, bases, slices: Vec::new() }.with_witness(witness)
+    }
+
+    /// One batch of a generated circuit of seed 1.
+    pub fn generated(kind: Kind, gates: u64, batch: u64, log_chunk: u8) -> Self {
+        let (folder, generator) =
+            (tempfile::tempdir().unwrap(), Generator::new(kind, gates, 1).unwrap());
+        let circuit = generator.write_circuit(folder.path().join("circuit")).unwrap();
+        let witness = generator.write_witness(batch, folder.path().join("wtns")).unwrap();
+        Self::new(&circuit, &witness, log_chunk)
+    }
+
+    /// The same circuit with another statement.
+    pub fn with_witness(self, witness: &Witness) -> Self {
+        let shards: Vec<_> = self.shards.iter().map(|s| Shard::from_bytes(s).unwrap()).collect();
+        let slices = slice_in_order(&shards, witness, &mut Carried::default()).unwrap();
+        let public = witness.public(self.key.verifying.public_inputs as u32).unwrap();
+        Self { public, slices, ..self }
+    }
+
+    pub fn chunk(&self, chunk: u32) -> Chunk {
+        let shard = Arc::new(Shard::from_bytes(&self.shards[chunk as usize]).unwrap());
+        Chunk::new(self.key.place(chunk), shard, &self.slices[chunk as usize]).unwrap()
+    }
+
+    pub fn basis(&self, chunk: u32) -> Basis {
+        Basis::from_bytes(&self.bases[chunk as usize]).unwrap()
+    }
+
+    /// Runs one attempt. `tamper` may change each honest answer before it is absorbed.
+    pub fn attempt(
+        &self,
+        schedule: Schedule,
+        tamper: impl Fn(u32, &Query, &mut Answer) + Sync,
+    ) -> (Proof, History) {
+        let load = |chunk| (chunk, self.chunk(chunk), self.basis(chunk));
+        let mut chunks: Vec<_> = (0..self.shards.len() as u32).into_par_iter().map(load).collect();
+        let mut combiner = Combiner::new(self.key.clone(), self.public.clone(), schedule);
+        let mut history = Vec::new();
+        loop {
+            let query = combiner.query().clone();
+            let ask = |(number, chunk, basis): &mut (u32, Chunk, Basis)| {
+                let mut answer = chunk.answer(&query, Some(basis));
+                tamper(*number, &query, &mut answer);
+                answer
+            };
+            let answers: Vec<_> = chunks.par_iter_mut().map(ask).collect();
+            let progress = combiner.absorb(&answers);
+            history.push((query, answers));
+            match progress {
+                Progress::Next(next) => combiner = next,
+                Progress::Done(proof) => return (proof, history),
+            }
+        }
+    }
+}

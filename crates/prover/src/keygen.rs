@@ -1,0 +1,67 @@
+//! Key generation: commitments to the fixed columns, chunk by chunk.
+
+use std::io;
+
+use ark_bn254::G1Projective;
+use ark_ec::CurveGroup;
+use rayon::prelude::*;
+use shardproof_circuit::{Circuit, Digest, Error, Result};
+use shardproof_kernels::Bases;
+use shardproof_verifier::{FIXED, G1Affine, VerifyingKey};
+
+use crate::cutter::{cut, log_rows};
+use crate::setup::checked_points;
+use crate::{ChunkKey, CutKey, Setup, Shard};
+
+/// Cuts the circuit into chunks of `2^log_chunk` rows, or into one if it is smaller than that.
+/// `sink` gets each chunk's number, shard and basis, from several threads and in no exact order.
+pub fn cut_keys(
+    setup: &Setup,
+    circuit: &Circuit,
+    log_chunk: u8,
+    sink: impl Fn(u32, &[u8], &[u8]) -> io::Result<()> + Sync,
+) -> Result<CutKey> {
+    let (log_rows, gates) = (log_rows(circuit), circuit.gates());
+    if log_rows > setup.log_rows() {
+        return Err(Error::Malformed(format!(
+            "the circuit has {gates} gates and the setup serves 2^{}: use a setup for 2^{log_rows}",
+            setup.log_rows()
+        )));
+    }
+    let log_chunk = log_chunk.min(log_rows);
+    let chunk_key = |chunk: u32, shard: Shard| {
+        let basis =
+            setup.point_bytes(log_rows, shard.first_row..shard.first_row + (1 << log_chunk))?;
+        let fixed = commit_fixed(&shard, &Bases::new(&checked_points(&basis)?));
+        let (last_variable, shard) = (shard.last_variable(), shard.to_bytes());
+        sink(chunk, &shard, &basis)?;
+        let (shard_bytes, basis_bytes) = (shard.len() as u64, basis.len() as u64);
+        let (shard, basis) = (Digest::of(&shard), Digest::of(&basis));
+        Ok(ChunkKey { shard, basis, shard_bytes, basis_bytes, last_variable, fixed })
+    };
+    let mut chunks = Vec::new();
+    cut(circuit, log_chunk, |first, shards| {
+        let keys = shards.into_par_iter().enumerate().map(|(i, s)| chunk_key(first + i as u32, s));
+        keys.collect::<Result<Vec<_>>>().map(|keys| chunks.extend(keys))
+    })?;
+
+    let total = |k: usize| chunks.iter().map(|chunk| chunk.fixed[k]).sum::<G1Projective>();
+    let verifying = VerifyingKey {
+        log_rows,
+        public_inputs: circuit.public_inputs() as usize,
+        insecure: setup.is_insecure(),
+        fixed: std::array::from_fn(|column| total(column).into_affine()),
+        tau: setup.tau(log_rows).to_vec(),
+    };
+    let units = setup.points(log_rows - log_chunk, 0..1 << (log_rows - log_chunk))?;
+    Ok(CutKey { verifying, log_chunk, gates, witness_len: circuit.witness_len(), chunks, units })
+}
+
+fn commit_fixed(shard: &Shard, bases: &Bases) -> [G1Affine; FIXED] {
+    let mut commitments = [G1Affine::default(); FIXED];
+    commitments.par_iter_mut().enumerate().for_each(|(column, commitment)| {
+        let entries: Vec<_> = shard.rows.iter().map(|row| shard.fixed_entry(row, column)).collect();
+        *commitment = bases.msm(&entries).into_affine();
+    });
+    commitments
+}

@@ -1,0 +1,168 @@
+//! Proving on one machine, from a folder of keys that serves any number of chunks.
+
+use std::fs;
+use std::path::Path;
+use std::sync::Arc;
+
+use rayon::prelude::*;
+use shardproof_circuit::{BlockFile, BlockWriter, Circuit, Error, Format, Result, Witness};
+use shardproof_verifier::{VerifiedProof, VerifyingKey, verify};
+
+use crate::cutter::{cut, log_rows};
+use crate::{
+    Answer, Basis, Carried, Chunk, Combiner, Place, Progress, Query, Schedule, Setup, Shard,
+    SliceError, cut_keys, slice_in_order,
+};
+
+const VERIFYING_KEY: &str = "verifying.key";
+const CIRCUIT: &str = "circuit";
+const SETUP: &str = "setup";
+/// The cut that key generation works in. The keys do not depend on it.
+const KEYGEN_LOG_CHUNK: u8 = 15;
+/// Each chunk's shard and slice, between the steps of one proof.
+const INPUTS: Format = Format { name: "scratch", magic: *b"SHPFtemp", version: 1 };
+
+/// A verifying key, its circuit, and as much of the setup as that circuit reads.
+#[derive(Clone, Debug)]
+pub struct Keys {
+    pub verifying: VerifyingKey,
+    pub circuit: Circuit,
+    setup: Setup,
+}
+
+impl Keys {
+    /// Writes the keys into `folder`. `progress` is told of each run of rows done.
+    pub fn generate(
+        setup: &Setup,
+        circuit: &Circuit,
+        folder: impl AsRef<Path>,
+        progress: impl Fn(u64) + Sync,
+    ) -> Result<Self> {
+        let report = |_, _: &[u8], _: &[u8]| {
+            progress(1 << KEYGEN_LOG_CHUNK);
+            Ok(())
+        };
+        let key = cut_keys(setup, circuit, KEYGEN_LOG_CHUNK, report)?.verifying;
+        // Files are renamed into place, since the inputs may be the very files being replaced.
+        let folder = folder.as_ref();
+        fs::create_dir_all(folder)?;
+        let draft = tempfile::tempdir_in(folder)?;
+        circuit.write_to(draft.path().join(CIRCUIT))?;
+        let top = |range| setup.points(key.log_rows, range);
+        Setup::write(draft.path().join(SETUP), &key.tau, key.insecure, top)?;
+        fs::write(draft.path().join(VERIFYING_KEY), key.to_bytes())?;
+        for name in [CIRCUIT, SETUP, VERIFYING_KEY] {
+            fs::rename(draft.path().join(name), folder.join(name))?;
+        }
+        Self::open(folder)
+    }
+
+    pub fn open(folder: impl AsRef<Path>) -> Result<Self> {
+        let folder = folder.as_ref();
+        let verifying = VerifyingKey::from_bytes(&fs::read(folder.join(VERIFYING_KEY))?)
+            .map_err(|error| Error::Malformed(format!("{VERIFYING_KEY}: {error}")))?;
+        let (circuit, setup) =
+            (Circuit::open(folder.join(CIRCUIT))?, Setup::open(folder.join(SETUP))?);
+        if log_rows(&circuit) != verifying.log_rows || setup.tau(setup.log_rows()) != verifying.tau
+        {
+            return Err(mismatch("their sizes or setups differ"));
+        }
+        Ok(Self { verifying, circuit, setup })
+    }
+
+    /// Proves in chunks of `2^log_chunk` rows, which `schedule` must fit, and verifies the proof.
+    /// `progress` is told of each chunk sliced, and of each chunk's answer at each barrier.
+    ///
+    /// Each thread keeps one chunk in memory and works on one more. The others wait in a temporary
+    /// file, and are taken up afresh at each step, as a worker does when it takes over.
+    pub fn prove(
+        &self,
+        witness: &Witness,
+        log_chunk: u8,
+        schedule: Schedule,
+        progress: impl Fn(u64) + Sync,
+    ) -> std::result::Result<VerifiedProof, SliceError> {
+        let inputs = self.slice(witness, log_chunk, &progress)?;
+        let (log_rows, count) = (self.verifying.log_rows, inputs.blocks() / 2);
+        let public = witness.public(self.circuit.public_inputs())?;
+        let units = self.setup.points(log_rows - log_chunk, 0..1 << (log_rows - log_chunk))?;
+        let mut combiner = Combiner::start(&self.verifying, units, count, &public, schedule);
+
+        let threads = rayon::current_num_threads();
+        let mut kept: Vec<Loaded> = (0..threads).map(|_| Loaded::default()).collect();
+        let proof = loop {
+            let mut answers = Vec::with_capacity(count);
+            let ask = |chunk: usize, loaded: &mut Loaded| {
+                let place = Place { log_rows, log_chunk, chunk: chunk as u32 };
+                self.ask(&inputs, place, loaded, combiner.query()).inspect(|_| progress(1))
+            };
+            for start in (0..count).step_by(threads) {
+                let wave = (start..count).into_par_iter().zip(&mut kept).map(|(chunk, kept)| {
+                    if start == 0 { ask(chunk, kept) } else { ask(chunk, &mut Loaded::default()) }
+                });
+                answers.extend(wave.collect::<Result<Vec<_>>>()?);
+            }
+            match combiner.absorb(&answers) {
+                Progress::Next(next) => combiner = next,
+                Progress::Done(proof) => break proof,
+            }
+        };
+        Ok(verify(&self.verifying, &public, &proof).map_err(mismatch)?)
+    }
+
+    fn slice(
+        &self,
+        witness: &Witness,
+        log_chunk: u8,
+        progress: impl Fn(u64),
+    ) -> std::result::Result<BlockFile, SliceError> {
+        let mut file = BlockWriter::temporary(INPUTS).map_err(Error::Io)?;
+        let mut carried = Carried::default();
+        cut(&self.circuit, log_chunk, |_, shards| {
+            let slices = slice_in_order(&shards, witness, &mut carried)?;
+            let block = |i: usize| {
+                if i.is_multiple_of(2) { shards[i / 2].to_bytes() } else { slices[i / 2].clone() }
+            };
+            file.push_all(2 * shards.len(), |number| Result::Ok(block(number)))?;
+            progress(shards.len() as u64);
+            std::result::Result::<_, SliceError>::Ok(())
+        })?;
+        Ok(file.finish(&())?)
+    }
+
+    fn ask(
+        &self,
+        inputs: &BlockFile,
+        place: Place,
+        loaded: &mut Loaded,
+        query: &Query,
+    ) -> Result<Answer> {
+        if query.needs_basis() && loaded.basis.is_none() {
+            let rows = place.first_row()..place.first_row() + (1 << place.log_chunk);
+            loaded.basis = Some(Basis::new(&self.setup.points(place.log_rows, rows)?));
+        }
+        let chunk = match &mut loaded.chunk {
+            Some(chunk) => chunk,
+            absent => {
+                let number = 2 * place.chunk as usize;
+                let shard = Shard::from_bytes(&inputs.read(number)?).map_err(mismatch)?;
+                let chunk = Chunk::new(place, Arc::new(shard), &inputs.read(number + 1)?);
+                absent.insert(chunk.map_err(mismatch)?)
+            }
+        };
+        match chunk.answer(query, loaded.basis.as_ref()) {
+            Answer::Refusal(refusal) => Err(mismatch(refusal)),
+            answer => Ok(answer),
+        }
+    }
+}
+
+#[derive(Default)]
+struct Loaded {
+    chunk: Option<Chunk>,
+    basis: Option<Basis>,
+}
+
+fn mismatch(reason: impl std::fmt::Display) -> Error {
+    Error::Malformed(format!("the key files do not belong together ({reason}): run keygen again"))
+}

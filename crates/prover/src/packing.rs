@@ -1,0 +1,72 @@
+//! A slice's bytes: a list of scalars in which zeros, ones and small numbers of either sign take
+//! little room. `docs/chunks.md` has the format.
+
+use ark_ff::{AdditiveGroup, BigInt, BigInteger, Field, PrimeField};
+use shardproof_verifier::Fr;
+
+const MAGIC: &[u8; 8] = b"SPslice1";
+
+const ZERO: u8 = 0;
+const ONE: u8 = 1;
+const SMALL: u8 = 2;
+const FULL: u8 = 3;
+/// In the first byte of a small value, beside the length of its magnitude.
+const NEGATIVE: u8 = 0x80;
+
+pub(crate) fn pack(values: impl ExactSizeIterator<Item = Fr>) -> Vec<u8> {
+    let mut out = MAGIC.to_vec();
+    out.resize(MAGIC.len() + values.len().div_ceil(4), 0);
+    for (index, value) in values.enumerate() {
+        let tag = if value == Fr::ZERO {
+            ZERO
+        } else if value == Fr::ONE {
+            ONE
+        } else {
+            write_number(&mut out, value.into_bigint())
+        };
+        out[MAGIC.len() + index / 4] |= tag << (index % 4 * 2);
+    }
+    out
+}
+
+fn write_number(out: &mut Vec<u8>, number: BigInt<4>) -> u8 {
+    let mut negated = Fr::MODULUS;
+    negated.sub_with_borrow(&number);
+    let (sign, magnitude) = match (number.0, negated.0) {
+        ([low, high, 0, 0], _) => (0, u128::from(high) << 64 | u128::from(low)),
+        (_, [low, high, 0, 0]) => (NEGATIVE, u128::from(high) << 64 | u128::from(low)),
+        (limbs, _) => {
+            out.extend(limbs.map(u64::to_le_bytes).as_flattened());
+            return FULL;
+        }
+    };
+    let length = magnitude.ilog2() as u8 / 8 + 1;
+    out.push(sign | length);
+    out.extend(&magnitude.to_le_bytes()[..length.into()]);
+    SMALL
+}
+
+/// Stores the values at `positions`, of which the slice must hold exactly one each.
+pub(crate) fn unpack(slice: &[u8], positions: &[u32], values: &mut [Fr]) -> Option<()> {
+    let count = positions.len();
+    let (tags, mut rest) = slice.strip_prefix(MAGIC)?.split_at_checked(count.div_ceil(4))?;
+    let tag = |index: usize| tags[index / 4] >> (index % 4 * 2) & 3;
+    for (index, &position) in positions.iter().enumerate() {
+        values[position as usize] = match tag(index) {
+            ZERO => Fr::ZERO,
+            ONE => Fr::ONE,
+            SMALL => {
+                let head = *rest.split_off_first()?;
+                let (length, mut magnitude) = (usize::from(head & !NEGATIVE), [0; 16]);
+                magnitude.get_mut(..length)?.copy_from_slice(rest.split_off(..length)?);
+                let magnitude = Fr::from(u128::from_le_bytes(magnitude));
+                if head & NEGATIVE == 0 { magnitude } else { -magnitude }
+            }
+            _ => {
+                let limbs = rest.split_off(..32)?.as_chunks().0;
+                Fr::from_bigint(BigInt(std::array::from_fn(|i| u64::from_le_bytes(limbs[i]))))?
+            }
+        };
+    }
+    (rest.is_empty() && (count..4 * tags.len()).all(|index| tag(index) == ZERO)).then_some(())
+}

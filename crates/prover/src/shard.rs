@@ -1,0 +1,231 @@
+//! A chunk's gates and wiring. Decoding is a copy and one pass over the cells, because the slicer
+//! does it for every chunk inside a job's latency. `docs/chunks.md` has the format.
+
+use std::collections::HashMap;
+
+use ark_ff::{AdditiveGroup, BigInt, Field, MontFp, PrimeField};
+use shardproof_circuit::Gate;
+use shardproof_verifier::{FIXED, Fr};
+
+use crate::Refusal;
+
+const MAGIC: &[u8; 8] = b"SPshard1";
+const MINUS_ONE: Fr = MontFp!("-1");
+
+/// A variable that the chunk's cells name by its position in the shard's list.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Variable {
+    pub address: u32,
+    /// The multiplicity of its first cell in this chunk; the others have 1. It is positive only if
+    /// an earlier chunk has the variable too.
+    pub first: i32,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Row {
+    /// The position of its selectors.
+    pub kind: u32,
+    /// The positions of its variables.
+    pub cells: [u32; 3],
+    pub mults: [i32; 3],
+    /// Whether `qo = -1` and the chunk has not met the variable in `c` before.
+    pub derives: bool,
+}
+
+/// The rows of one chunk that hold gates, of which there is at least one.
+#[derive(Clone, Debug)]
+pub struct Shard {
+    pub(crate) first_row: u64,
+    pub(crate) witness_len: u32,
+    /// Each distinct `ql qr qo qm qc`.
+    pub(crate) selectors: Vec<[Fr; 5]>,
+    /// By rising address. Position 0 has address 0, and stands for the unused cells.
+    pub(crate) variables: Vec<Variable>,
+    pub(crate) rows: Vec<Row>,
+    /// The positions of the variables that no row derives, rising: what a slice holds.
+    pub(crate) given: Vec<u32>,
+}
+
+impl Shard {
+    /// Numbers the selectors and variables of `gates`. Every `first` is left at zero, and the
+    /// shard is complete once they are set and it is [`Self::wired`].
+    pub(crate) fn unwired(first_row: u64, witness_len: u32, gates: &[Gate]) -> Self {
+        let (mut kinds, mut selectors, mut rows) = (HashMap::new(), Vec::new(), Vec::new());
+        for gate in gates {
+            let kind = *kinds.entry(&gate.selectors).or_insert_with(|| {
+                selectors.push(gate.selectors);
+                selectors.len() as u32 - 1
+            });
+            rows.push(Row::new([kind, 0, 0, 0]));
+        }
+        let mut cells: Vec<(u32, u32)> = gates.iter().flat_map(|g| g.cells).zip(0..).collect();
+        cells.sort_unstable_by_key(|(address, _)| *address);
+        let mut variables = vec![Variable { address: 0, first: 0 }];
+        for (address, cell) in cells {
+            if address != variables[variables.len() - 1].address {
+                variables.push(Variable { address, first: 0 });
+            }
+            rows[cell as usize / 3].cells[cell as usize % 3] = variables.len() as u32 - 1;
+        }
+        Self { first_row, witness_len, selectors, variables, rows, given: Vec::new() }
+    }
+
+    /// Works out what the format leaves implicit. `None` if a position is out of range or a
+    /// variable has no cell.
+    pub(crate) fn wired(mut self) -> Option<Self> {
+        #[derive(Clone, Copy, PartialEq)]
+        enum Met {
+            No,
+            Given,
+            Derived,
+        }
+        let mut met = vec![Met::No; self.variables.len()];
+        *met.first_mut()? = Met::Derived;
+        for row in &mut self.rows {
+            let defines = self.selectors.get(row.kind as usize)?[2] == MINUS_ONE;
+            for (column, cell) in row.cells.into_iter().enumerate() {
+                let met = met.get_mut(cell as usize)?;
+                row.mults[column] = i32::from(cell != 0);
+                if *met == Met::No {
+                    row.mults[column] = self.variables[cell as usize].first;
+                    row.derives = defines && column == 2;
+                    *met = if row.derives { Met::Derived } else { Met::Given };
+                }
+            }
+        }
+        self.given =
+            (0..).zip(&met).filter(|(_, met)| **met == Met::Given).map(|(at, _)| at).collect();
+        (!met.contains(&Met::No)).then_some(self)
+    }
+
+    pub fn from_bytes(bytes: &[u8]) -> Result<Self, Refusal> {
+        Self::decode(bytes).ok_or(Refusal::MalformedShard)
+    }
+
+    fn decode(bytes: &[u8]) -> Option<Self> {
+        let (first_row, bytes) = bytes.strip_prefix(MAGIC)?.split_first_chunk()?;
+        let (counts, bytes) = bytes.split_first_chunk::<16>()?;
+        let [witness_len, kinds, variables, rows] = words(counts);
+        let (selectors, bytes) = bytes.split_at_checked(kinds as usize * 160)?;
+        let (variables, bytes) = bytes.split_at_checked(variables as usize * 8)?;
+        if rows == 0 || bytes.len() != rows as usize * 16 {
+            return None;
+        }
+        let selectors: Vec<[Fr; 5]> = (selectors.as_chunks().0.as_chunks().0.iter())
+            .map(|kind: &[_; 5]| kind.each_ref().map(montgomery_form))
+            .collect();
+        let variables: Vec<_> = (variables.chunks_exact(8).map(words))
+            .map(|[address, first]| Variable { address, first: first as i32 })
+            .collect();
+        let well_formed = selectors.as_flattened().iter().all(|selector| selector.0 < Fr::MODULUS)
+            && matches!(variables[..], [Variable { address: 0, first: 0 }, ..])
+            && variables.is_sorted_by(|one, next| one.address < next.address);
+        let rows = bytes.chunks_exact(16).map(words).map(Row::new).collect();
+        let first_row = u64::from_le_bytes(*first_row);
+        let shard = Self { first_row, witness_len, selectors, variables, rows, given: Vec::new() };
+        well_formed.then_some(shard)?.wired()
+    }
+
+    pub fn to_bytes(&self) -> Vec<u8> {
+        let mut out = [*MAGIC, self.first_row.to_le_bytes()].concat();
+        let counts = [self.selectors.len(), self.variables.len(), self.rows.len()];
+        out.reserve(16 + counts[0] * 160 + counts[1] * 8 + counts[2] * 16);
+        put(&mut out, [self.witness_len]);
+        put(&mut out, counts.map(|count| count as u32));
+        for selector in self.selectors.as_flattened() {
+            out.extend(selector.0.0.map(u64::to_le_bytes).as_flattened());
+        }
+        self.variables.iter().for_each(|v| put(&mut out, [v.address, v.first as u32]));
+        for &Row { kind, cells: [a, b, c], .. } in &self.rows {
+            put(&mut out, [kind, a, b, c]);
+        }
+        out
+    }
+
+    /// About how much memory this holds.
+    pub fn memory_bytes(&self) -> usize {
+        size_of_val(&self.selectors[..])
+            + size_of_val(&self.variables[..])
+            + size_of_val(&self.rows[..])
+            + size_of_val(&self.given[..])
+    }
+
+    /// The last value of the .wtns file that slicing this chunk reads.
+    pub fn last_variable(&self) -> u32 {
+        self.variables[self.first_beyond_witness().saturating_sub(1)].address
+    }
+
+    /// The position of the first variable that the .wtns file does not have.
+    pub(crate) fn first_beyond_witness(&self) -> usize {
+        self.variables.partition_point(|variable| variable.address < self.witness_len.max(1))
+    }
+
+    /// A row's fixed columns.
+    pub(crate) fn fixed(&self, row: &Row) -> [Fr; FIXED] {
+        std::array::from_fn(|column| self.fixed_entry(row, column))
+    }
+
+    pub(crate) fn fixed_entry(&self, row: &Row, column: usize) -> Fr {
+        match column {
+            0..5 => self.selectors[row.kind as usize][column],
+            5..8 => self.variables[row.cells[column - 5] as usize].address.into(),
+            _ => row.mults[column - 8].into(),
+        }
+    }
+
+    /// `ql·a + qr·b + qm·a·b + qc`, for the variables' `values`.
+    pub(crate) fn output(&self, row: &Row, values: &[Fr]) -> Fr {
+        let [ql, qr, _, qm, qc] = &self.selectors[row.kind as usize];
+        let (a, b) = (&values[row.cells[0] as usize], &values[row.cells[1] as usize]);
+        times(&(times(qm, b) + ql), a) + times(qr, b) + qc
+    }
+
+    /// Goes through the rows. One that derives a variable whose position is `unknown` computes
+    /// it, and any other must hold. The error is the first that does not, counted in the array.
+    pub(crate) fn run(
+        &self,
+        values: &mut [Fr],
+        unknown: impl Fn(usize) -> bool,
+    ) -> Result<(), u64> {
+        for (index, row) in (0..).zip(&self.rows) {
+            let (output, c) = (self.output(row, values), row.cells[2] as usize);
+            if row.derives && unknown(c) {
+                values[c] = output;
+            } else if output + times(&self.selectors[row.kind as usize][2], &values[c]) != Fr::ZERO
+            {
+                return Err(self.first_row.saturating_add(index));
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Row {
+    fn new([kind, a, b, c]: [u32; 4]) -> Self {
+        Self { kind, cells: [a, b, c], mults: [0; 3], derives: false }
+    }
+}
+
+/// Most selectors are 0, 1 or -1, and a comparison costs less than a multiplication.
+#[inline(always)]
+fn times(selector: &Fr, value: &Fr) -> Fr {
+    match *selector {
+        selector if selector == Fr::ZERO => Fr::ZERO,
+        selector if selector == Fr::ONE => *value,
+        selector if selector == MINUS_ONE => -*value,
+        selector => selector * value,
+    }
+}
+
+/// Selectors are stored as they are held, `x·2^256 mod p`. The caller checks the range.
+fn montgomery_form(bytes: &[u8; 32]) -> Fr {
+    Fr::new_unchecked(BigInt(std::array::from_fn(|i| u64::from_le_bytes(bytes.as_chunks().0[i]))))
+}
+
+fn words<const N: usize>(bytes: &[u8]) -> [u32; N] {
+    std::array::from_fn(|i| u32::from_le_bytes(bytes.as_chunks().0[i]))
+}
+
+fn put<const N: usize>(out: &mut Vec<u8>, words: [u32; N]) {
+    out.extend(words.map(u32::to_le_bytes).as_flattened());
+}
