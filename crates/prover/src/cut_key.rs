@@ -4,7 +4,7 @@ use shardproof_circuit::Digest;
 use shardproof_verifier::encoding::{Reader, write_g1};
 use shardproof_verifier::{DecodeError, FIXED, G1Affine, VerifyingKey};
 
-use crate::Place;
+use crate::{Place, packing};
 
 const MAGIC: [u8; 8] = *b"SPcutky1";
 
@@ -40,6 +40,11 @@ pub struct ChunkKey {
 impl CutKey {
     pub fn place(&self, chunk: u32) -> Place {
         Place { log_rows: self.verifying.log_rows, log_chunk: self.log_chunk, chunk }
+    }
+
+    /// No slice that a chunk of this cut accepts is longer.
+    pub fn max_slice_bytes(&self) -> u64 {
+        packing::max_bytes(3 << self.log_chunk)
     }
 
     pub fn to_bytes(&self) -> Vec<u8> {

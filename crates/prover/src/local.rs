@@ -1,11 +1,13 @@
 //! Proving on one machine, from a folder of keys that serves any number of chunks.
 
-use std::fs;
+use std::fs::{self, File};
+use std::io::{self, Seek, Write};
+use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::sync::Arc;
 
 use rayon::prelude::*;
-use shardproof_circuit::{BlockFile, BlockWriter, Circuit, Error, Format, Result, Witness};
+use shardproof_circuit::{Circuit, Error, Result, Witness};
 use shardproof_verifier::{VerifiedProof, VerifyingKey, verify};
 
 use crate::cutter::{cut, log_rows};
@@ -19,8 +21,6 @@ const CIRCUIT: &str = "circuit";
 const SETUP: &str = "setup";
 /// The cut that key generation works in. The keys do not depend on it.
 const KEYGEN_LOG_CHUNK: u8 = 15;
-/// Each chunk's shard and slice, between the steps of one proof.
-const INPUTS: Format = Format { name: "scratch", magic: *b"SHPFtemp", version: 1 };
 
 /// A verifying key, its circuit, and as much of the setup as that circuit reads.
 #[derive(Clone, Debug)]
@@ -83,7 +83,7 @@ impl Keys {
         progress: impl Fn(u64) + Sync,
     ) -> std::result::Result<VerifiedProof, SliceError> {
         let inputs = self.slice(witness, log_chunk, &progress)?;
-        let (log_rows, count) = (self.verifying.log_rows, inputs.blocks() / 2);
+        let (log_rows, count) = (self.verifying.log_rows, inputs.ends.len() / 2);
         let public = witness.public(self.circuit.public_inputs())?;
         let units = self.setup.points(log_rows - log_chunk, 0..1 << (log_rows - log_chunk))?;
         let mut combiner = Combiner::start(&self.verifying, units, count, &public, schedule);
@@ -115,24 +115,21 @@ impl Keys {
         witness: &Witness,
         log_chunk: u8,
         progress: impl Fn(u64),
-    ) -> std::result::Result<BlockFile, SliceError> {
-        let mut file = BlockWriter::temporary(INPUTS).map_err(Error::Io)?;
+    ) -> std::result::Result<Inputs, SliceError> {
+        let mut inputs = Inputs { file: tempfile::tempfile().map_err(Error::Io)?, ends: vec![0] };
         let mut carried = Carried::default();
         cut(&self.circuit, log_chunk, |_, shards| {
             let slices = slice_in_order(&shards, witness, &mut carried)?;
-            let block = |i: usize| {
-                if i.is_multiple_of(2) { shards[i / 2].to_bytes() } else { slices[i / 2].clone() }
-            };
-            file.push_all(2 * shards.len(), |number| Result::Ok(block(number)))?;
+            inputs.append(&shards, slices).map_err(Error::Io)?;
             progress(shards.len() as u64);
             std::result::Result::<_, SliceError>::Ok(())
         })?;
-        Ok(file.finish(&())?)
+        Ok(inputs)
     }
 
     fn ask(
         &self,
-        inputs: &BlockFile,
+        inputs: &Inputs,
         place: Place,
         loaded: &mut Loaded,
         query: &Query,
@@ -154,6 +151,28 @@ impl Keys {
             Answer::Refusal(refusal) => Err(mismatch(refusal)),
             answer => Ok(answer),
         }
+    }
+}
+
+/// Each chunk's shard and then its slice, in a file with no name.
+struct Inputs {
+    file: File,
+    ends: Vec<u64>,
+}
+
+impl Inputs {
+    fn append(&mut self, shards: &[Shard], slices: Vec<Vec<u8>>) -> io::Result<()> {
+        let pairs = shards.par_iter().zip(slices).map(|(shard, slice)| [shard.to_bytes(), slice]);
+        for piece in pairs.collect::<Vec<_>>().into_iter().flatten() {
+            self.file.write_all(&piece)?;
+            self.ends.push(self.file.stream_position()?);
+        }
+        Ok(())
+    }
+
+    fn read(&self, piece: usize) -> io::Result<Vec<u8>> {
+        let mut bytes = vec![0; (self.ends[piece + 1] - self.ends[piece]) as usize];
+        self.file.read_exact_at(&mut bytes, self.ends[piece]).map(|()| bytes)
     }
 }
 

@@ -13,6 +13,10 @@ const FULL: u8 = 3;
 /// In the first byte of a small value, beside the length of its magnitude.
 const NEGATIVE: u8 = 0x80;
 
+pub(crate) fn max_bytes(values: u64) -> u64 {
+    MAGIC.len() as u64 + values.div_ceil(4) + 32 * values
+}
+
 pub(crate) fn pack(values: impl ExactSizeIterator<Item = Fr>) -> Vec<u8> {
     let mut out = MAGIC.to_vec();
     out.resize(MAGIC.len() + values.len().div_ceil(4), 0);

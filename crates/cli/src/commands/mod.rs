@@ -1,6 +1,9 @@
 //! One file a command, each with its `Args` and its `run`.
 
 mod generate;
+mod keygen;
+mod prove;
+mod setup;
 mod verify;
 
 use anyhow::Result;
@@ -9,14 +12,20 @@ use crate::output::{Outcome, Output};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
+    Setup(setup::Args),
     Generate(generate::Args),
+    Keygen(keygen::Args),
+    Prove(prove::Args),
     Verify(verify::Args),
 }
 
 impl Command {
     pub fn run(self, output: Output) -> Result<Outcome> {
         match self {
+            Self::Setup(args) => setup::run(args, output),
             Self::Generate(args) => generate::run(args, output),
+            Self::Keygen(args) => keygen::run(args, output),
+            Self::Prove(args) => prove::run(args, output),
             Self::Verify(args) => verify::run(args, output),
         }
     }

@@ -1,0 +1,44 @@
+use std::path::PathBuf;
+
+use anyhow::{Context, Result};
+use serde_json::json;
+use shardproof_circuit::Circuit;
+use shardproof_prover::{Keys, Setup};
+
+use crate::output::{Outcome, Output};
+use crate::progress;
+
+/// Make a circuit's keys, for proving on one machine and for verifying.
+#[derive(clap::Args)]
+pub struct Args {
+    /// A setup at least as large as the circuit.
+    #[arg(long)]
+    srs: PathBuf,
+    /// A .r1cs file from circom, or a generated circuit.
+    #[arg(long)]
+    circuit: PathBuf,
+    /// The folder to write. A verifier needs only its verifying.key.
+    #[arg(long)]
+    out: PathBuf,
+}
+
+pub fn run(args: Args, output: Output) -> Result<Outcome> {
+    let unreadable = |path: &PathBuf| format!("cannot read {}", path.display());
+    let setup = Setup::open(&args.srs).with_context(|| unreadable(&args.srs))?;
+    let circuit = Circuit::open(&args.circuit).with_context(|| unreadable(&args.circuit))?;
+    let bar = progress::bar("making the keys", circuit.gates());
+    let key = Keys::generate(&setup, &circuit, &args.out, |rows| bar.inc(rows))
+        .with_context(|| format!("cannot make keys in {}", args.out.display()))?
+        .verifying;
+    drop(bar);
+    let (gates, marked) = (circuit.gates(), if key.insecure { "insecure " } else { "" });
+    output.yes(
+        json!({
+            "gates": gates,
+            "rows": 1u64 << key.log_rows,
+            "public_inputs": key.public_inputs,
+            "insecure": key.insecure,
+        }),
+        format_args!("wrote {marked}keys for {gates} gates to {}", args.out.display()),
+    )
+}
