@@ -30,6 +30,8 @@ impl Error {
         }
         match io_kind(&error) {
             Some(io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded) => Self::Full(text),
+            // Garage passes on the words of the node whose disk is full.
+            _ if text.contains("No space left on device") => Self::Full(text),
             _ => Self::Unavailable(text),
         }
     }
@@ -41,7 +43,7 @@ fn causes(error: &Cause) -> impl Iterator<Item = &Cause> {
     iter::successors(Some(error), |cause| (*cause).source())
 }
 
-pub(crate) fn io_kind(error: &Cause) -> Option<io::ErrorKind> {
+fn io_kind(error: &Cause) -> Option<io::ErrorKind> {
     causes(error).find_map(|cause| cause.downcast_ref().map(io::Error::kind))
 }
 

@@ -7,9 +7,10 @@
 mod blobs;
 mod config;
 mod error;
+mod members;
 mod metadata;
 
 pub use blobs::Blobs;
-pub use config::StoreConfig;
+pub use config::{Secret, StoreConfig};
 pub use error::Error;
 pub use metadata::{MAX_COMMIT_BYTES, MAX_WRITES, Metadata, Term, Write};

@@ -9,7 +9,6 @@ use tokio::fs;
 
 use super::{Key, Objects};
 use crate::Error;
-use crate::error::io_kind;
 
 pub(super) struct Folder {
     root: PathBuf,
@@ -28,19 +27,18 @@ impl Folder {
         Ok(Self { root, objects })
     }
 
-    pub(super) async fn run<T, F>(&self, request: impl Fn(Objects) -> F) -> Result<T, Error>
+    /// Tries a few times, since `remove` may prune a folder just as a request is about to use it.
+    pub(super) async fn run<T, F>(&self, ask: impl Fn(Objects) -> F) -> Result<T, Error>
     where
-        F: Future<Output = object_store::Result<T>>,
+        F: Future<Output = Result<T, Error>>,
     {
-        // `remove` may prune an empty folder just as a write is about to use it.
         for _ in 0..8 {
-            match request(self.objects.clone()).await {
-                Err(error @ object_store::Error::Generic { .. })
-                    if io_kind(&error) == Some(ErrorKind::NotFound) => {}
-                result => return Ok(result?),
+            match ask(self.objects.clone()).await {
+                Err(Error::Unavailable(_) | Error::NotFound(_)) => {}
+                result => return result,
             }
         }
-        Ok(request(self.objects.clone()).await?)
+        ask(self.objects.clone()).await
     }
 
     /// Takes the remains of interrupted writes too, and the parents that this leaves empty.

@@ -5,26 +5,30 @@
 
 mod cache;
 mod folder;
+mod s3;
 
+use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::{StreamExt, TryStreamExt, stream};
-use object_store::buffered::BufWriter;
+use futures::{StreamExt, TryFutureExt, TryStreamExt};
 use object_store::memory::InMemory;
 use object_store::path::Path as Key;
 use object_store::{ObjectStore, ObjectStoreExt};
 use tokio::io::AsyncWriteExt;
+use tokio_util::io::ReaderStream;
 
-use crate::Error;
+use crate::{Error, StoreConfig};
 use cache::Cache;
 use folder::Folder;
+use s3::S3;
 
-/// Files move in parts of this size, a few at a time, which bounds the memory of a transfer.
-const PART_BYTES: u64 = 8 << 20;
-const PARTS_AT_ONCE: usize = 4;
+/// Files move in pieces of this size, which bounds the memory of a transfer.
+const PIECE_BYTES: usize = 1 << 20;
+/// What `get` is taken to move, since it cannot know beforehand.
+const USUAL_BLOB_BYTES: u64 = 16 << 20;
 
 type Objects = Arc<dyn ObjectStore>;
 
@@ -37,6 +41,7 @@ pub struct Blobs {
 enum Backend {
     Memory(Objects),
     Folder(Folder),
+    S3(S3),
 }
 
 impl Blobs {
@@ -49,16 +54,20 @@ impl Blobs {
         Ok(Self::on(Backend::Folder(Folder::open(root)?)))
     }
 
+    pub(crate) fn in_s3(config: &StoreConfig) -> Result<Self, Error> {
+        Ok(Self::on(Backend::S3(S3::new(config)?)))
+    }
+
     fn on(backend: Backend) -> Self {
         Self { backend: Arc::new(backend), cache: None }
     }
 
     /// The same blobs, with `get` reading through a cache of at most `max_bytes` in `dir`. It is
-    /// for keys that are never deleted. A store that is local already is not cached again.
+    /// for keys that are never deleted. A folder is on the local disk already and gets no cache.
     pub fn through_cache(&self, dir: impl Into<PathBuf>, max_bytes: u64) -> Result<Self, Error> {
         let cache = match *self.backend {
-            Backend::Memory(_) => Some(Arc::new(Cache::open(dir.into(), max_bytes)?)),
             Backend::Folder(_) => None,
+            _ => Some(Arc::new(Cache::open(dir.into(), max_bytes)?)),
         };
         Ok(Self { backend: self.backend.clone(), cache })
     }
@@ -66,13 +75,17 @@ impl Blobs {
     /// Returns once the bytes are durable. A reader sees all of them or none.
     pub async fn put(&self, key: &str, bytes: Bytes) -> Result<(), Error> {
         let (key, bytes) = (&parse(key)?, &bytes);
-        self.run(|objects| async move { objects.put(key, bytes.clone().into()).await }).await?;
-        Ok(())
+        self.write(bytes.len() as u64, |objects| async move {
+            Ok(objects.put(key, bytes.clone().into()).await.map(drop)?)
+        })
+        .await
     }
 
     pub async fn get(&self, key: &str) -> Result<Bytes, Error> {
         let key = &parse(key)?;
-        let fetch = self.run(|objects| async move { objects.get(key).await?.bytes().await });
+        let fetch = self.read(key, USUAL_BLOB_BYTES, |objects| async move {
+            Ok(objects.get(key).await?.bytes().await?)
+        });
         match &self.cache {
             Some(cache) => cache.get_or(key.as_ref(), fetch).await,
             None => fetch.await,
@@ -81,104 +94,149 @@ impl Blobs {
 
     pub async fn size(&self, key: &str) -> Result<u64, Error> {
         let key = &parse(key)?;
-        Ok(self.run(|objects| async move { objects.head(key).await }).await?.size)
+        self.read(key, 0, |objects| async move { Ok(objects.head(key).await?.size) }).await
     }
 
     /// Like `put`, without holding the file in memory.
     pub async fn put_file(&self, key: &str, file: impl AsRef<Path>) -> Result<(), Error> {
         let (key, file) = (&parse(key)?, file.as_ref());
-        let source = tokio::fs::File::open(file).await?;
-        let objects = match &*self.backend {
-            Backend::Memory(objects) => objects,
-            Backend::Folder(folder) => &folder.objects,
-        };
-        let mut source = tokio::io::BufReader::with_capacity(PART_BYTES as usize, source);
-        let mut sink = BufWriter::new(objects.clone(), key.clone());
-        tokio::io::copy_buf(&mut source, &mut sink).await?;
-        Ok(sink.shutdown().await?)
+        if let Backend::S3(s3) = &*self.backend {
+            return s3.put_file(key, file).await;
+        }
+        self.write(0, |objects| async move {
+            let (mut pieces, mut upload) = (pieces(file).await?, objects.put_multipart(key).await?);
+            while let Some(piece) = pieces.try_next().await? {
+                upload.put_part(piece.into()).await?;
+            }
+            Ok(upload.complete().await.map(drop)?)
+        })
+        .await
     }
 
     /// Like `get`, into a file that appears whole or not at all. The file is not synced.
     pub async fn get_file(&self, key: &str, file: impl AsRef<Path>) -> Result<(), Error> {
         let size = self.size(key).await?;
         let (key, file) = (&parse(key)?, file.as_ref());
-        let mut parts = stream::iter((0..size).step_by(PART_BYTES as usize))
-            .map(|start| {
-                self.run(move |objects| async move {
-                    objects.get_range(key, start..size.min(start + PART_BYTES)).await
-                })
-            })
-            .buffered(PARTS_AT_ONCE);
-        let (sink, staged) = tempfile::NamedTempFile::new_in(file.with_file_name(""))?.into_parts();
-        let mut sink = tokio::fs::File::from_std(sink);
-        while let Some(part) = parts.try_next().await? {
-            sink.write_all(&part).await?;
-        }
-        sink.flush().await?;
-        staged.persist(file).map_err(Error::failed)
+        let staged = self.read(key, size, |objects| async move {
+            let mut pieces = objects.get(key).await?.into_stream();
+            let staged = tempfile::NamedTempFile::new_in(file.with_file_name(""))?;
+            let (sink, staged) = staged.into_parts();
+            let sink = tokio::fs::File::from_std(sink);
+            let mut sink = tokio::io::BufWriter::with_capacity(PIECE_BYTES, sink);
+            while let Some(piece) = pieces.try_next().await? {
+                sink.write_all(&piece).await?;
+            }
+            sink.flush().await?;
+            Ok(staged)
+        });
+        staged.await?.persist(file).map_err(Error::failed)
     }
 
     /// The full keys of all blobs under `prefix`, at any depth, sorted.
     pub async fn list(&self, prefix: &str) -> Result<Vec<String>, Error> {
         let prefix = &parse(prefix)?;
-        let found = self.run(|objects| objects.list(Some(prefix)).try_collect::<Vec<_>>()).await?;
-        Ok(sorted(found.into_iter().map(|blob| blob.location.into())))
+        self.gather(|objects| {
+            objects.list(Some(prefix)).map_ok(|blob| blob.location.into()).try_collect().err_into()
+        })
+        .await
     }
 
     /// The bare names of the folders directly under `prefix`, sorted.
     pub async fn folders(&self, prefix: &str) -> Result<Vec<String>, Error> {
         let prefix = &parse(prefix)?;
-        let found =
-            self.run(|objects| async move { objects.list_with_delimiter(Some(prefix)).await });
-        let folders = found.await?.common_prefixes;
-        Ok(sorted(folders.iter().filter_map(Key::filename).map(str::to_owned)))
-    }
-
-    /// Deletes every blob under `prefix`. After a crash some may be back, so collect repeatedly.
-    pub async fn delete_prefix(&self, prefix: &str) -> Result<(), Error> {
-        let prefix = &parse(prefix)?;
-        if prefix.as_ref().is_empty() {
-            return Err(Error::Invalid("refusing to delete the whole blob store".into()));
-        }
-        if let Backend::Folder(folder) = &*self.backend {
-            return folder.remove(prefix).await;
-        }
-        self.run(|objects| {
-            let keys = objects.list(Some(prefix)).map_ok(|blob| blob.location);
-            objects.delete_stream(keys.boxed()).try_for_each(|_| async { Ok(()) })
+        self.gather(|objects| async move {
+            let folders = objects.list_with_delimiter(Some(prefix)).await?.common_prefixes;
+            Ok(folders.iter().filter_map(Key::filename).map(str::to_owned).collect())
         })
         .await
     }
 
-    /// A URL that reads this one blob without credentials, or `None` if the store has no URLs.
-    /// It names one node of the store, so after a failure ask again.
-    pub async fn presign_get(&self, _key: &str, _ttl: Duration) -> Option<String> {
-        None
+    /// Deletes every blob under `prefix`. Some may linger on a node that is behind, or be back
+    /// after a crash, so collect repeatedly.
+    pub async fn delete_prefix(&self, prefix: &str) -> Result<(), Error> {
+        let folder = parse(prefix)?;
+        if folder.as_ref().is_empty() {
+            return Err(Error::Invalid("refusing to delete the whole blob store".into()));
+        }
+        if let Backend::Folder(files) = &*self.backend {
+            return files.remove(&folder).await;
+        }
+        for batch in self.list(prefix).await?.chunks(100) {
+            let keys = batch.iter().map(|key| parse(key)).collect::<Result<Vec<_>, _>>()?;
+            self.write(0, |objects| {
+                let keys = futures::stream::iter(keys.clone()).map(Ok).boxed();
+                objects.delete_stream(keys).try_collect::<Vec<_>>().map_ok(drop).err_into()
+            })
+            .await?;
+        }
+        Ok(())
+    }
+
+    /// A URL that reads this one blob without credentials. `None` if the store has no URLs or
+    /// cannot give one now. It names one node of the store, so after a failure ask again.
+    pub async fn presign_get(&self, key: &str, ttl: Duration) -> Option<String> {
+        self.s3()?.presign_get(&parse(key).ok()?, ttl).await.ok()
     }
 
     /// As `presign_get`, for writing the blob with an HTTP PUT.
-    pub async fn presign_put(&self, _key: &str, _ttl: Duration) -> Option<String> {
-        None
+    pub async fn presign_put(&self, key: &str, ttl: Duration) -> Option<String> {
+        self.s3()?.presign_put(&parse(key).ok()?, ttl).await.ok()
     }
 
-    /// Carries out a request, which must be safe to repeat.
-    async fn run<T, F>(&self, request: impl Fn(Objects) -> F) -> Result<T, Error>
+    fn s3(&self) -> Option<&S3> {
+        if let Backend::S3(s3) = &*self.backend { Some(s3) } else { None }
+    }
+
+    /// Every request must be safe to repeat, also while it is still running.
+    async fn write<F>(&self, bytes: u64, ask: impl Fn(Objects) -> F) -> Result<(), Error>
     where
-        F: Future<Output = object_store::Result<T>>,
+        F: Future<Output = Result<(), Error>>,
     {
         match &*self.backend {
-            Backend::Memory(objects) => Ok(request(objects.clone()).await?),
-            Backend::Folder(folder) => folder.run(request).await,
+            Backend::Memory(objects) => ask(objects.clone()).await,
+            Backend::Folder(folder) => folder.run(ask).await,
+            Backend::S3(s3) => s3.any(bytes, |node| ask(node)).await.map_err(|error| match error {
+                Error::NotFound(_) => Error::Invalid("the S3 bucket does not exist".into()),
+                error => error,
+            }),
         }
     }
+
+    async fn read<T, F>(
+        &self,
+        key: &Key,
+        bytes: u64,
+        ask: impl Fn(Objects) -> F,
+    ) -> Result<T, Error>
+    where
+        F: Future<Output = Result<T, Error>>,
+    {
+        match &*self.backend {
+            Backend::Memory(objects) | Backend::Folder(Folder { objects, .. }) => {
+                ask(objects.clone()).await
+            }
+            Backend::S3(s3) => s3.read(key, bytes, |node| ask(node)).await,
+        }
+    }
+
+    /// The names that any node knows, sorted.
+    async fn gather<F>(&self, ask: impl Fn(Objects) -> F) -> Result<Vec<String>, Error>
+    where
+        F: Future<Output = Result<Vec<String>, Error>>,
+    {
+        let views = match &*self.backend {
+            Backend::Memory(objects) => vec![ask(objects.clone()).await?],
+            Backend::Folder(folder) => vec![folder.run(ask).await?],
+            Backend::S3(s3) => s3.all(|node| ask(node)).await?,
+        };
+        Ok(BTreeSet::from_iter(views.into_iter().flatten()).into_iter().collect())
+    }
+}
+
+async fn pieces(file: &Path) -> Result<ReaderStream<tokio::fs::File>, Error> {
+    Ok(ReaderStream::with_capacity(tokio::fs::File::open(file).await?, PIECE_BYTES))
 }
 
 fn parse(key: &str) -> Result<Key, Error> {
     Key::parse(key).map_err(|error| Error::Invalid(format!("not a blob key: {error}")))
-}
-
-fn sorted(names: impl Iterator<Item = String>) -> Vec<String> {
-    let mut names: Vec<_> = names.collect();
-    names.sort_unstable();
-    names
 }

@@ -1,6 +1,7 @@
 //! Leadership, and small records that only the leader can read or write.
 
 mod embedded;
+mod etcd;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -10,6 +11,7 @@ use async_trait::async_trait;
 use crate::Error;
 
 pub(crate) use embedded::Embedded;
+pub(crate) use etcd::Etcd;
 
 /// The most writes in one commit. etcd allows 128 operations, and fencing takes one.
 pub const MAX_WRITES: usize = 127;

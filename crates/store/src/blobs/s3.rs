@@ -1,0 +1,175 @@
+//! Blobs in an S3 bucket that is reached through one or more nodes.
+//!
+//! Blobs never change, so a node that has one is right. A node that lacks one may only be behind,
+//! so absence is believed only from all the nodes that answer. That lets each node of a small
+//! Garage read from its own disk alone, where a frozen peer cannot hold it up.
+
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::{Duration, Instant};
+
+use futures::FutureExt;
+use object_store::aws::{AmazonS3, AmazonS3Builder};
+use object_store::signer::Signer;
+use object_store::{ClientOptions, ObjectStoreExt, RetryConfig};
+use reqwest::header::CONTENT_LENGTH;
+use reqwest::{Method, StatusCode};
+
+use super::Key;
+use crate::members::{Members, Patience};
+use crate::{Error, StoreConfig, config};
+
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
+/// A transfer that is slower than this is repeated through another node.
+const SLOW_BYTES_PER_SECOND: f64 = 10e6;
+
+pub(super) type Node = Arc<AmazonS3>;
+
+pub(super) struct S3 {
+    nodes: Members<Node>,
+    http: reqwest::Client,
+    /// A running mean of how long requests take. Repeating them must not add to an overload.
+    usual_micros: AtomicU64,
+}
+
+impl S3 {
+    pub(super) fn new(config: &StoreConfig) -> Result<Self, Error> {
+        let mut http = reqwest::Client::builder().connect_timeout(CONNECT_TIMEOUT);
+        let mut options = ClientOptions::new()
+            .with_allow_http(true)
+            .with_timeout_disabled()
+            .with_connect_timeout(CONNECT_TIMEOUT);
+        if let Some(ca) = &config.s3_ca {
+            let pem = config::read(ca)?;
+            http = http.tls_certs_merge(reqwest::Certificate::from_pem_bundle(&pem).map_err(bad)?);
+            for root in object_store::Certificate::from_pem_bundle(&pem).map_err(bad)? {
+                options = options.with_root_certificate(root);
+            }
+        }
+        let builder = AmazonS3Builder::from_env()
+            .with_bucket_name(&config.s3_bucket)
+            .with_region(&config.s3_region)
+            .with_client_options(options)
+            .with_retry(RetryConfig { max_retries: 0, ..RetryConfig::default() });
+        let builder = match (&config.s3_access_key, &config.s3_secret_key) {
+            (Some(id), Some(key)) => builder.with_access_key_id(id).with_secret_access_key(&key.0),
+            (None, None) => builder,
+            _ => return Err(bad("give both --s3-access-key and --s3-secret-key, or neither")),
+        };
+        let connect = |url: &String| {
+            config::check_url(url, config.s3_ca.is_some())?;
+            Ok(Arc::new(builder.clone().with_endpoint(url).build().map_err(bad)?))
+        };
+        let nodes = config.s3.iter().map(connect).collect::<Result<_, Error>>()?;
+        let nodes = Members::new(nodes, |node| {
+            async move { has(node, &"probe".into()).await.is_ok() }.boxed()
+        });
+        Ok(Self { nodes, http: http.build().map_err(bad)?, usual_micros: AtomicU64::new(0) })
+    }
+
+    /// Carries out a request that moves about `bytes`, through whichever node answers first.
+    pub(super) async fn any<T, F>(&self, bytes: u64, ask: impl Fn(Node) -> F) -> Result<T, Error>
+    where
+        F: Future<Output = Result<T, Error>>,
+    {
+        let began = Instant::now();
+        let result = self.nodes.any(self.patience(bytes), ask).await;
+        if result.is_ok() {
+            let took = began.elapsed().saturating_sub(transfer(bytes)).as_micros() as u64;
+            self.usual_micros.store((7 * self.usual_micros.load(Relaxed) + took) / 8, Relaxed);
+        }
+        result
+    }
+
+    pub(super) async fn all<T, F>(&self, ask: impl Fn(Node) -> F) -> Result<Vec<T>, Error>
+    where
+        F: Future<Output = Result<T, Error>>,
+    {
+        self.nodes.all(self.patience(0), ask).await
+    }
+
+    /// Like `any`, for a request that needs a node that has `key`.
+    pub(super) async fn read<T, F>(
+        &self,
+        key: &Key,
+        bytes: u64,
+        ask: impl Fn(Node) -> F,
+    ) -> Result<T, Error>
+    where
+        F: Future<Output = Result<T, Error>>,
+    {
+        match self.any(bytes, &ask).await {
+            Err(Error::NotFound(_)) if self.nodes.len() > 1 => {}
+            result => return result,
+        }
+        if !self.all(|node| has(node, key)).await?.contains(&true) {
+            return Err(Error::NotFound(key.to_string()));
+        }
+        self.any(bytes, |node| {
+            ask(node).map(|result| match result {
+                Err(Error::NotFound(key)) => Err(Error::Unavailable(format!("a node lacks {key}"))),
+                result => result,
+            })
+        })
+        .await
+    }
+
+    /// One streamed request. A multipart upload would be assembled from one node's view of its
+    /// parts, and would leave them behind when interrupted.
+    pub(super) async fn put_file(&self, key: &Key, file: &Path) -> Result<(), Error> {
+        let bytes = tokio::fs::metadata(file).await?.len();
+        self.any(bytes, |node| async move {
+            let url = node.signed_url(Method::PUT, key, Duration::from_secs(900)).await?;
+            let body = reqwest::Body::wrap_stream(super::pieces(file).await?);
+            let request = self.http.put(url).header(CONTENT_LENGTH, bytes).body(body);
+            let response = request.send().await.map_err(|e| Error::failed(e.without_url()))?;
+            let status = response.status();
+            let text = format!("{status}: {}", response.text().await.unwrap_or_default());
+            match status {
+                StatusCode::OK => Ok(()),
+                StatusCode::FORBIDDEN | StatusCode::NOT_FOUND => Err(bad(text)),
+                _ => Err(Error::failed(std::io::Error::other(text))),
+            }
+        })
+        .await
+    }
+
+    pub(super) async fn presign_get(&self, key: &Key, ttl: Duration) -> Result<String, Error> {
+        self.read(key, 0, |node| async move {
+            // Whoever gets the URL cannot ask the other nodes, so name one that has the blob.
+            if self.nodes.len() > 1 {
+                node.head(key).await?;
+            }
+            Ok(node.signed_url(Method::GET, key, ttl).await?.into())
+        })
+        .await
+    }
+
+    pub(super) async fn presign_put(&self, key: &Key, ttl: Duration) -> Result<String, Error> {
+        let sign = |node: Node| async move { Ok(node.signed_url(Method::PUT, key, ttl).await?) };
+        Ok(self.nodes.any(self.patience(0), sign).await?.into())
+    }
+
+    fn patience(&self, bytes: u64) -> Patience {
+        let usual = Duration::from_micros(self.usual_micros.load(Relaxed));
+        let member = Duration::from_secs(1) + 4 * usual + transfer(bytes);
+        Patience { member, total: Duration::from_secs(12) + 3 * member }
+    }
+}
+
+fn transfer(bytes: u64) -> Duration {
+    Duration::from_secs_f64(bytes as f64 / SLOW_BYTES_PER_SECOND)
+}
+
+async fn has(node: Node, key: &Key) -> Result<bool, Error> {
+    match node.head(key).await {
+        Ok(_) => Ok(true),
+        Err(object_store::Error::NotFound { .. }) => Ok(false),
+        Err(error) => Err(error.into()),
+    }
+}
+
+fn bad(reason: impl std::fmt::Display) -> Error {
+    Error::Invalid(format!("check the S3 settings: {reason}"))
+}

@@ -1,0 +1,97 @@
+//! Connections to the members of an etcd cluster.
+
+use std::time::Duration;
+
+use futures::FutureExt;
+use prost::Message;
+use tonic::codegen::http::uri::PathAndQuery;
+use tonic::transport::{Certificate, Channel, ClientTlsConfig, Endpoint, Identity};
+use tonic::{Code, Status};
+
+use super::wire::{Compaction, Op, Outcome, Range, Txn};
+use crate::members::{Members, Patience};
+use crate::{Error, StoreConfig, config};
+
+const TXN: &str = "/etcdserverpb.KV/Txn";
+const COMPACT: &str = "/etcdserverpb.KV/Compact";
+
+/// etcd drops a proposal that meets an election and says so only seconds later, so repeat early.
+const PATIENCE: Patience =
+    Patience { member: Duration::from_millis(250), total: Duration::from_secs(6) };
+
+pub(super) struct Client(Members<Channel>);
+
+impl Client {
+    pub(super) fn new(config: &StoreConfig) -> Result<Self, Error> {
+        let tls = tls(config)?;
+        let connect = |url: &String| {
+            config::check_url(url, config.etcd_ca.is_some() || config.etcd_cert.is_some())?;
+            let invalid = |error| Error::Invalid(format!("cannot use etcd at {url}: {error:?}"));
+            let mut endpoint = Endpoint::from_shared(url.clone())
+                .map_err(invalid)?
+                .connect_timeout(Duration::from_secs(2))
+                .http2_keep_alive_interval(Duration::from_secs(6)) // etcd hangs up below 5 s
+                .keep_alive_timeout(Duration::from_secs(4));
+            if url.starts_with("https://") {
+                endpoint = endpoint.tls_config(tls.clone()).map_err(invalid)?;
+            }
+            Ok(endpoint.connect_lazy())
+        };
+        let channels = config.etcd.iter().map(connect).collect::<Result<_, Error>>()?;
+        Ok(Self(Members::new(channels, |channel| probe(channel).boxed())))
+    }
+
+    /// The transaction may be applied more than once, and after this has returned.
+    pub(super) async fn txn(&self, txn: Txn) -> Result<Outcome, Error> {
+        self.0.any(PATIENCE, |channel| call(channel, TXN, txn.clone())).await
+    }
+
+    pub(super) async fn compact(&self, revision: i64) -> Result<(), Error> {
+        self.0.any(PATIENCE, |channel| call(channel, COMPACT, Compaction { revision })).await
+    }
+}
+
+fn tls(config: &StoreConfig) -> Result<ClientTlsConfig, Error> {
+    let tls = match &config.etcd_ca {
+        Some(ca) => ClientTlsConfig::new().ca_certificate(Certificate::from_pem(config::read(ca)?)),
+        None => ClientTlsConfig::new().with_native_roots(),
+    };
+    match (&config.etcd_cert, &config.etcd_key) {
+        (Some(cert), Some(key)) => {
+            Ok(tls.identity(Identity::from_pem(config::read(cert)?, config::read(key)?)))
+        }
+        (None, None) => Ok(tls),
+        _ => Err(Error::Invalid("give both --etcd-cert and --etcd-key, or neither".into())),
+    }
+}
+
+async fn probe(channel: Channel) -> bool {
+    let read = Range { key: super::LEADER.into(), serializable: true, ..Range::default() };
+    let txn = Txn { then: vec![Op::range(read)], ..Txn::default() };
+    call::<_, Outcome>(channel, TXN, txn).await.is_ok()
+}
+
+async fn call<Q, A>(channel: Channel, method: &'static str, request: Q) -> Result<A, Error>
+where
+    Q: Message + 'static,
+    A: Message + Default + 'static,
+{
+    let mut grpc = tonic::client::Grpc::new(channel).max_decoding_message_size(usize::MAX);
+    grpc.ready().await.map_err(Error::failed)?;
+    let (method, codec) = (PathAndQuery::from_static(method), tonic_prost::ProstCodec::default());
+    Ok(grpc.unary(tonic::Request::new(request), method, codec).await?.into_inner())
+}
+
+impl From<Status> for Error {
+    fn from(status: Status) -> Self {
+        let message = status.message();
+        match status.code() {
+            Code::ResourceExhausted if message.contains("space") => Self::Full(message.into()),
+            Code::InvalidArgument
+            | Code::OutOfRange
+            | Code::PermissionDenied
+            | Code::Unauthenticated => Self::Invalid(format!("etcd refused: {message}")),
+            _ => Self::failed(status),
+        }
+    }
+}

@@ -1,0 +1,181 @@
+//! A term on etcd: fenced commits and scans, the pulse, and compaction.
+//!
+//! Commit n applies only if the fence key says "this term, n - 1 commits", and leaves it saying
+//! n. So it can be sent to any member any number of times: it applies at most once, never after
+//! commit n + 1, and never after a takeover.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use tokio::sync::{Mutex, RwLock, watch};
+use tokio::time::sleep;
+
+use super::client::Client;
+use super::wire::{Compare, Op, Outcome, Range, Txn};
+use super::{Claim, FENCE, LEADER, PULSE, PULSE_EVERY, RECORDS};
+use crate::Error;
+use crate::metadata::{Changes, Term, Write, changes};
+
+/// Nothing of ours reads history, and etcd stops taking writes when it holds 2 GiB of it.
+const COMPACT_EVERY: Duration = Duration::from_secs(5);
+const PAGE_BYTES: usize = 2 << 20;
+const FIRST_PAGE: usize = 16;
+
+pub(super) struct EtcdTerm(Arc<State>);
+
+struct State {
+    client: Arc<Client>,
+    claim: Claim,
+    epoch: u64,
+    commits: Mutex<u64>,
+    /// Scans share it, to keep the revision that they read from being compacted.
+    history: RwLock<()>,
+    over: watch::Sender<bool>,
+}
+
+impl EtcdTerm {
+    pub(super) fn begin(client: Arc<Client>, claim: Claim, epoch: u64) -> Arc<dyn Term> {
+        let (commits, history, over) = Default::default();
+        let state = Arc::new(State { client, claim, epoch, commits, history, over });
+        tokio::spawn(state.clone().upkeep());
+        Arc::new(Self(state))
+    }
+}
+
+impl Drop for EtcdTerm {
+    fn drop(&mut self) {
+        self.0.over.send_replace(true);
+    }
+}
+
+#[async_trait]
+impl Term for EtcdTerm {
+    fn epoch(&self) -> u64 {
+        self.0.epoch
+    }
+
+    async fn commit(&self, writes: Vec<Write>) -> Result<(), Error> {
+        let changes = changes(writes)?;
+        if changes.is_empty() {
+            return self.0.while_leading(Vec::new()).await.map(drop);
+        }
+        // In a task of its own, so that a caller who stops waiting cannot leave the count unknown.
+        let state = self.0.clone();
+        tokio::spawn(async move { state.apply(changes).await }).await?
+    }
+
+    async fn scan(&self, prefix: &str) -> Result<Vec<(String, Vec<u8>)>, Error> {
+        let _history = self.0.history.read().await;
+        let key = format!("{RECORDS}{prefix}").into_bytes();
+        let end = [&key[..], &[0xff]].concat(); // no UTF-8 has this byte
+        let mut range = Range { key, end, limit: FIRST_PAGE as i64, ..Range::default() };
+        let mut found = Vec::new();
+        loop {
+            let mut outcome = self.0.while_leading(vec![Op::range(range.clone())]).await?;
+            let page = outcome.replies.pop().unwrap_or_default().page;
+            if range.revision == 0 {
+                range.revision = outcome.header.revision;
+            }
+            let (count, mut bytes) = (page.records.len(), 1);
+            for record in page.records {
+                bytes += record.key.len() + record.value.len();
+                range.key = [record.key.as_bytes(), &[0]].concat();
+                found.push((record.key[RECORDS.len()..].to_owned(), record.value));
+            }
+            if !page.more {
+                return Ok(found);
+            }
+            // etcd walks the whole rest of the range for each page, so pages must not be small.
+            range.limit = (count * PAGE_BYTES / bytes).min(8 * count).max(1) as i64;
+        }
+    }
+
+    async fn lost(&self) {
+        self.0.ended().await;
+    }
+
+    async fn resign(&self) {
+        self.0.over.send_replace(true);
+        self.0.vacate().await;
+    }
+}
+
+impl State {
+    async fn apply(&self, changes: Changes) -> Result<(), Error> {
+        let mut commits = self.commits.lock().await;
+        let (before, after) = (self.claim.fence(*commits), self.claim.fence(*commits + 1));
+        let mut then = vec![Op::put(FENCE, after.clone())];
+        then.extend(changes.into_iter().map(|(key, value)| match value {
+            Some(value) => Op::put(&format!("{RECORDS}{key}"), value),
+            None => Op::delete(&format!("{RECORDS}{key}")),
+        }));
+        let when = vec![Compare::holds(FENCE, before)];
+        let applied = |outcome: &Outcome| {
+            outcome.succeeded || outcome.found(0).is_some_and(|fence| fence.value == after)
+        };
+        self.send(Txn { when, then, otherwise: vec![Op::get(FENCE)] }, applied).await?;
+        *commits += 1;
+        Ok(())
+    }
+
+    async fn while_leading(&self, then: Vec<Op>) -> Result<Outcome, Error> {
+        self.send(self.if_leading(then), |outcome| outcome.succeeded).await
+    }
+
+    fn if_leading(&self, then: Vec<Op>) -> Txn {
+        Txn { when: vec![Compare::holds(LEADER, self.claim.badge())], then, otherwise: Vec::new() }
+    }
+
+    /// Any failure ends the term, since the transaction may yet apply.
+    async fn send(&self, txn: Txn, held: impl Fn(&Outcome) -> bool) -> Result<Outcome, Error> {
+        if *self.over.borrow() {
+            return Err(Error::Deposed);
+        }
+        let error = match self.client.txn(txn).await {
+            Ok(outcome) if held(&outcome) => return Ok(outcome),
+            Ok(_) => Error::Deposed,
+            Err(Error::Invalid(reason)) => Error::Unavailable(reason), // `Invalid` spares a term
+            Err(error) => error,
+        };
+        if !self.over.send_replace(true) {
+            tracing::warn!(epoch = self.epoch, %error, "the term is over");
+        }
+        Err(error)
+    }
+
+    async fn ended(&self) {
+        let _ = self.over.subscribe().wait_for(|over| *over).await;
+    }
+
+    async fn upkeep(self: Arc<Self>) {
+        tokio::select! {
+            () = self.ended() => {}
+            () = self.pulse() => {}
+            () = self.compact() => {}
+        }
+        self.vacate().await;
+    }
+
+    async fn pulse(&self) {
+        while self.while_leading(vec![Op::put(PULSE, Vec::new())]).await.is_ok() {
+            sleep(PULSE_EVERY).await;
+        }
+    }
+
+    async fn compact(&self) {
+        while let Ok(now) = self.while_leading(Vec::new()).await {
+            sleep(COMPACT_EVERY).await;
+            // Scans that begin from here on read a later revision.
+            drop(self.history.write().await);
+            if let Err(error) = self.client.compact(now.header.revision).await {
+                tracing::debug!(%error, "etcd's history was not compacted this time");
+            }
+        }
+    }
+
+    /// If this fails, the successor waits for the pulse to stop.
+    async fn vacate(&self) {
+        let _ = self.client.txn(self.if_leading(vec![Op::delete(LEADER), Op::delete(FENCE)])).await;
+    }
+}
