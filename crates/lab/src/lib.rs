@@ -1,3 +1,4 @@
 //! Everything that puts the service under strain: rogue workers, local clusters and the benchmark.
 
 pub mod process;
+pub mod stores;
