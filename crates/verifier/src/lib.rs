@@ -21,6 +21,7 @@ pub mod opening;
 mod proof;
 mod public;
 pub mod relation;
+mod solidity;
 mod transcript;
 mod verify;
 
@@ -31,5 +32,6 @@ pub use opening::opens;
 pub use proof::Proof;
 pub use public::{format_public, parse_public};
 pub use relation::{COLUMNS, FIXED, NODES, Wiring, eq, interpolate, public_reads, summand};
+pub use solidity::solidity_verifier;
 pub use transcript::{TRANSCRIPT_TAG, Transcript};
 pub use verify::{Rejection, VerifiedProof, verify};

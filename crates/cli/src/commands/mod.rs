@@ -1,5 +1,6 @@
 //! One file a command, each with its `Args` and its `run`.
 
+mod contract;
 mod generate;
 mod keygen;
 mod prove;
@@ -17,6 +18,7 @@ pub enum Command {
     Keygen(keygen::Args),
     Prove(prove::Args),
     Verify(verify::Args),
+    Contract(contract::Args),
 }
 
 impl Command {
@@ -27,6 +29,7 @@ impl Command {
             Self::Keygen(args) => keygen::run(args, output),
             Self::Prove(args) => prove::run(args, output),
             Self::Verify(args) => verify::run(args, output),
+            Self::Contract(args) => contract::run(args, output),
         }
     }
 }

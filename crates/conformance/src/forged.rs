@@ -1,0 +1,136 @@
+//! Proofs by cheating provers. Each is as good as its cheat allows, so it gets as far as one
+//! particular check, and a verifier without that check would accept it.
+
+use ark_ff::{AdditiveGroup, Field};
+use shardproof_verifier::{Fr, NODES, Rejection};
+
+use crate::Case;
+use crate::circuits::{instance, transition};
+use crate::reference::{HELPER, Helped, Instance, Row, Summed, WIRE};
+
+/// The last gate of [`transition`]. In any cut it is in another chunk than row 0.
+const SQUARE: usize = 49;
+const QL: usize = 0;
+const QC: usize = 4;
+
+/// Each forgery, and the check that must stop it.
+pub fn all() -> Vec<(Case, Rejection)> {
+    let honest = &instance(&transition(Fr::ONE));
+    let lies = [
+        ("a broken gate", broken_gate(honest).commit_wires().commit_helper()),
+        ("a broken wire between chunks", broken_wire(honest).commit_wires().commit_helper()),
+        ("a helper forged to cancel a broken wire", balanced_helper(honest)),
+        ("a helper of zeros but for the reads", blank_helper(honest)),
+        ("a helper chosen after its challenges", late_helper(honest)),
+        ("a false public input", false_input(honest).commit_wires().commit_helper()),
+    ];
+    let mut all = vec![(late_inputs(honest), Rejection::Round(0))];
+    for (lie, helped) in lies {
+        // A lie can be told plainly, or be carried from each check to the next.
+        let plain = helped.clone().sum_check(|_, _| ());
+        let bent = || helped.clone().sum_check(meet_claim);
+        all.extend([
+            (plain.open(lie), Rejection::Round(0)),
+            (bent().open(&format!("{lie}, claiming the right sum")), Rejection::Relation),
+            (false_evals(bent()).open(&format!("{lie}, with evals to fit")), Rejection::Opening),
+            (late_evals(bent()).open(&format!("{lie}, with evals after λ")), Rejection::Opening),
+        ]);
+    }
+    all
+}
+
+/// Every wire is whole.
+fn broken_gate(honest: &Instance) -> Instance {
+    let mut instance = honest.clone();
+    instance.rows[SQUARE][WIRE + 2] += Fr::ONE;
+    instance
+}
+
+/// Every gate holds, but the last one squares another secret than the rest use.
+fn broken_wire(honest: &Instance) -> Instance {
+    let mut instance = honest.clone();
+    instance.rows[SQUARE][WIRE..HELPER].copy_from_slice(&[3, 3, 9].map(Fr::from));
+    instance
+}
+
+/// The table is flawless, for another statement.
+fn false_input(honest: &Instance) -> Instance {
+    let mut instance = honest.clone();
+    instance.public[1] += Fr::ONE;
+    instance
+}
+
+/// The helper has the right sum, and is wrong on one padding row.
+fn balanced_helper(honest: &Instance) -> Helped {
+    let mut wired = broken_wire(honest).commit_wires();
+    let excess = wired.instance.rows.iter().map(|row| row[HELPER]).sum::<Fr>() + wired.reads();
+    wired.instance.rows[SQUARE + 1][HELPER] -= excess;
+    wired.commit_helper()
+}
+
+/// The helper has the right sum, and saves its whole MSM.
+fn blank_helper(honest: &Instance) -> Helped {
+    let mut wired = broken_wire(honest).commit_wires();
+    wired.instance.rows.iter_mut().for_each(|row| row[HELPER] = Fr::ZERO);
+    wired.instance.rows[0][HELPER] = -wired.reads();
+    wired.commit_helper()
+}
+
+/// Beats a transcript that leaves the helper out: knowing `α` and `z`, one entry fixes the sum.
+fn late_helper(honest: &Instance) -> Helped {
+    let mut wired = broken_gate(honest).commit_wires();
+    let mut rehearsal = wired.clone().commit_helper();
+    let shift = solve(rehearsal.first_claim(), |shift| {
+        rehearsal.wired.instance.rows[0][HELPER] = wired.instance.rows[0][HELPER] + shift;
+        rehearsal.partial_sum(&[])
+    });
+    wired.instance.rows[0][HELPER] += shift;
+    wired.commit_helper()
+}
+
+/// Beats a transcript that leaves the public inputs out: other inputs with the same reads.
+fn late_inputs(honest: &Instance) -> Case {
+    let wired = honest.clone().commit_wires();
+    let (wiring, first) = (wired.wiring, honest.public[0] + Fr::ONE);
+    let second_read = wired.reads() - Fr::ONE / wiring.denominator(first, Fr::ONE);
+    let second = Fr::ONE / second_read - wiring.denominator(Fr::ZERO, Fr::from(2));
+    let mut summed = wired.commit_helper().sum_check(|_, _| ());
+    summed.helped.wired.instance.public = vec![first, second];
+    summed.open("public inputs chosen after the challenges")
+}
+
+/// Moves a round polynomial by a constant, so that it adds up to the claim.
+fn meet_claim(values: &mut [Fr; NODES], claim: Fr) {
+    let shift = (claim - values[0] - values[1]) / Fr::from(2);
+    values.iter_mut().for_each(|value| *value += shift);
+}
+
+fn false_evals(summed: Summed) -> Summed {
+    fit_evals(summed, |evals, shift| evals[QC] += shift)
+}
+
+/// Beats a transcript that draws `λ` before it has the evals: two errors that `λ` cancels.
+fn late_evals(summed: Summed) -> Summed {
+    let lambda = summed.helped.wired.transcript.clone().evals(&summed.evals);
+    fit_evals(summed, |evals, shift| {
+        evals[QC] += shift;
+        evals[QL] -= shift * lambda.pow([QC as u64]);
+    })
+}
+
+/// Moves the evals in one direction until they satisfy the relation.
+fn fit_evals(mut summed: Summed, step: impl Fn(&mut Row, Fr)) -> Summed {
+    let shift = solve(summed.claim, |shift| {
+        let mut evals = summed.evals;
+        step(&mut evals, shift);
+        summed.helped.summand(&evals, &summed.point)
+    });
+    step(&mut summed.evals, shift);
+    summed
+}
+
+/// Where an affine function has the value `target`.
+fn solve(target: Fr, mut affine: impl FnMut(Fr) -> Fr) -> Fr {
+    let at_zero = affine(Fr::ZERO);
+    (target - at_zero) / (affine(Fr::ONE) - at_zero)
+}

@@ -1,0 +1,33 @@
+//! An EVM in memory, with Ethereum's present rules and prices.
+
+use revm::context::TxEnv;
+use revm::context::result::ExecutionResult;
+use revm::database::InMemoryDB;
+use revm::handler::MainnetContext;
+use revm::primitives::{Address, TxKind};
+use revm::{Context, ExecuteCommitEvm, MainBuilder, MainContext, MainnetEvm};
+
+pub struct Chain {
+    evm: MainnetEvm<MainnetContext<InMemoryDB>>,
+    nonce: u64,
+}
+
+impl Chain {
+    pub fn new() -> Self {
+        Self { evm: Context::mainnet().with_db(InMemoryDB::default()).build_mainnet(), nonce: 0 }
+    }
+
+    pub fn deploy(&mut self, code: Vec<u8>) -> Address {
+        self.send(TxKind::Create, code, PLENTY).created_address().expect("the contract deploys")
+    }
+
+    pub fn send(&mut self, to: impl Into<TxKind>, data: Vec<u8>, gas: u64) -> ExecutionResult {
+        let transaction = TxEnv::builder().kind(to.into()).data(data.into()).gas_limit(gas);
+        let result = self.evm.transact_commit(transaction.nonce(self.nonce).build().unwrap());
+        self.nonce += 1;
+        result.unwrap()
+    }
+}
+
+/// Gas for any transaction here.
+pub const PLENTY: u64 = 10_000_000;

@@ -1,0 +1,82 @@
+//! The suite, against the Solidity verifier on an EVM; and the example rollup.
+
+mod chain;
+mod rollup;
+mod solc;
+
+use alloy_sol_types::{SolCall, sol};
+use revm::primitives::{Address, U256};
+use shardproof_conformance::{Case, circuits, forged, tampered};
+use shardproof_verifier::{VerifyingKey, solidity_verifier};
+
+use crate::chain::{Chain, PLENTY};
+
+sol! {
+    function verify(bytes proof, uint256[] publicInputs) returns (bool);
+}
+
+fn deploy_verifiers(chain: &mut Chain, keys: &[&VerifyingKey]) -> Vec<Address> {
+    let sources: Vec<_> = keys.iter().copied().map(solidity_verifier).collect();
+    solc::compile("Verifier", &sources).into_iter().map(|code| chain.deploy(code)).collect()
+}
+
+fn calldata(case: &Case) -> Vec<u8> {
+    let inputs = case.public.iter().copied().map(U256::from_be_bytes).collect();
+    verifyCall { proof: case.proof.clone().into(), publicInputs: inputs }.abi_encode()
+}
+
+/// Each case must get the answer `expected`, not a revert. Returns the gas that each used.
+fn check(cases: &[Case], expected: bool) -> Vec<u64> {
+    let mut chain = Chain::new();
+    let groups: Vec<_> = cases.chunk_by(|a, b| a.key == b.key).collect();
+    let keys: Vec<_> = groups.iter().map(|group| &group[0].key).collect();
+    let mut gas = Vec::new();
+    for (verifier, group) in deploy_verifiers(&mut chain, &keys).into_iter().zip(groups) {
+        for case in group {
+            let result = chain.send(verifier, calldata(case), PLENTY);
+            assert!(result.is_success(), "{}: {result:?}", case.name);
+            let answer = verifyCall::abi_decode_returns(result.output().unwrap());
+            assert_eq!(answer, Ok(expected), "{}", case.name);
+            gas.push(result.tx_gas_used());
+        }
+    }
+    gas
+}
+
+#[test]
+fn honest_proofs_are_accepted() {
+    check(&circuits::valid(), true);
+}
+
+#[test]
+fn any_change_to_a_proof_or_its_inputs_is_rejected() {
+    check(&circuits::valid().iter().flat_map(tampered::fields).collect::<Vec<_>>(), false);
+}
+
+#[test]
+fn any_change_to_a_key_is_rejected() {
+    check(&circuits::valid().iter().flat_map(tampered::keys).collect::<Vec<_>>(), false);
+}
+
+#[test]
+fn forgeries_are_rejected() {
+    check(&forged::all().into_iter().map(|(case, _)| case).collect::<Vec<_>>(), false);
+}
+
+#[test]
+fn malformed_bytes_are_rejected() {
+    let malformed = circuits::valid().into_iter().flat_map(|valid| tampered::malformed(&valid));
+    check(&malformed.map(|(case, _)| case).collect::<Vec<_>>(), false);
+}
+
+/// Or a caller could make a valid proof look false, by choosing the gas.
+#[test]
+fn running_out_of_gas_gives_no_answer() {
+    let [.., case] = circuits::valid();
+    let mut chain = Chain::new();
+    let verifier = deploy_verifiers(&mut chain, &[&case.key])[0];
+    let needed = chain.send(verifier, calldata(&case), PLENTY).tx_gas_used();
+    for gas in (needed / 4..needed).step_by(1000) {
+        assert!(!chain.send(verifier, calldata(&case), gas).is_success(), "{gas}");
+    }
+}
