@@ -2,13 +2,14 @@
 
 use ark_ff::Field;
 use shardproof_circuit::{Builder, Circuit, Witness};
+use shardproof_prover::{Setup, log_rows};
 use shardproof_verifier::Fr;
 
 use crate::Case;
 use crate::reference::Instance;
 
 /// The least there is: a public bit.
-pub fn one_gate() -> (Circuit, Witness) {
+fn one_gate() -> (Circuit, Witness) {
     let mut builder = Builder::new();
     let bit = builder.bit(true);
     builder.publish(bit);
@@ -16,7 +17,7 @@ pub fn one_gate() -> (Circuit, Witness) {
 }
 
 /// No public input, and selectors that are zero on every row, so the key holds the identity.
-pub fn no_inputs() -> (Circuit, Witness) {
+fn no_inputs() -> (Circuit, Witness) {
     let mut builder = Builder::new();
     let [a, b] = [true, false].map(|value| builder.bit(value));
     builder.mul(a, b);
@@ -39,18 +40,17 @@ pub fn transition(old_state: Fr) -> (Circuit, Witness) {
     builder.finish().expect("the circuit is well formed")
 }
 
-/// A circuit as the reference prover takes it, under a setup of the right size.
+/// The circuits by name.
+pub fn all() -> [(&'static str, (Circuit, Witness)); 3] {
+    [("one-gate", one_gate()), ("no-inputs", no_inputs()), ("transition", transition(Fr::ONE))]
+}
+
+/// A circuit as the reference prover takes it, under the insecure setup of seed 1.
 pub fn instance(circuit: &(Circuit, Witness)) -> Instance {
-    let log_rows = circuit.0.gates().next_power_of_two().ilog2();
-    let tau: Vec<_> = (0..log_rows).map(|i| Fr::from(i + 2).pow([1000])).collect();
-    Instance::new(circuit, &tau)
+    Instance::new(circuit, &Setup::insecure_secrets(log_rows(&circuit.0), 1))
 }
 
 /// The cases that tampering starts from.
 pub fn valid() -> [Case; 3] {
-    [
-        instance(&one_gate()).prove("one gate"),
-        instance(&no_inputs()).prove("no inputs"),
-        instance(&transition(Fr::ONE)).prove("transition"),
-    ]
+    all().map(|(name, circuit)| instance(&circuit).prove(name))
 }

@@ -5,6 +5,7 @@ pub mod circuits;
 pub mod forged;
 pub mod reference;
 pub mod tampered;
+pub mod vectors;
 
 use shardproof_verifier::encoding::{Reader, Word, scalar_word};
 use shardproof_verifier::{DecodeError, Fr, Proof, VerifyingKey};

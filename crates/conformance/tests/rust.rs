@@ -1,6 +1,6 @@
 //! The suite, against the Rust verifier.
 
-use shardproof_conformance::{Case, circuits, forged, tampered};
+use shardproof_conformance::{Case, circuits, forged, tampered, vectors};
 use shardproof_verifier::{Rejection, verify};
 
 fn verdict(case: &Case) -> Result<(), Rejection> {
@@ -10,7 +10,7 @@ fn verdict(case: &Case) -> Result<(), Rejection> {
 
 #[test]
 fn honest_proofs_are_accepted() {
-    for case in circuits::valid() {
+    for case in vectors::all() {
         assert_eq!(verdict(&case), Ok(()), "{}", case.name);
     }
 }

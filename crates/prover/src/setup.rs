@@ -59,14 +59,7 @@ impl Setup {
         seed: u64,
         progress: impl Fn(u64) + Sync,
     ) -> Result<Self> {
-        let secret = |from_last: u8| {
-            let material = [&seed.to_le_bytes()[..], &[from_last]].concat();
-            Fr::from_le_bytes_mod_order(&blake3::derive_key(
-                "shardproof insecure setup v1",
-                &material,
-            ))
-        };
-        let secrets: Vec<Fr> = (0..log_rows).rev().map(secret).collect();
+        let secrets = Self::insecure_secrets(log_rows, seed);
         let tau: Vec<_> =
             secrets.iter().map(|s| (G2Affine::generator() * s).into_affine()).collect();
         let (near, far) = secrets.split_at(log_rows.min(LOG_BLOCK).into());
@@ -78,6 +71,18 @@ impl Setup {
             let scale = eq_at(far, range.start >> LOG_BLOCK);
             Ok(multiples.batch_mul(&eq_table(near, scale, length as usize)))
         })
+    }
+
+    /// The secrets of [`Self::insecure`], lowest variable first.
+    pub fn insecure_secrets(log_rows: u8, seed: u64) -> Vec<Fr> {
+        let secret = |from_last: u8| {
+            let material = [&seed.to_le_bytes()[..], &[from_last]].concat();
+            Fr::from_le_bytes_mod_order(&blake3::derive_key(
+                "shardproof insecure setup v1",
+                &material,
+            ))
+        };
+        (0..log_rows).rev().map(secret).collect()
     }
 
     /// Writes the setup that has `tau` in G2, lowest variable first. `top` gives any range of its

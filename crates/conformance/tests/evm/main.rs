@@ -6,7 +6,7 @@ mod solc;
 
 use alloy_sol_types::{SolCall, sol};
 use revm::primitives::{Address, U256};
-use shardproof_conformance::{Case, circuits, forged, tampered};
+use shardproof_conformance::{Case, circuits, forged, tampered, vectors};
 use shardproof_verifier::{VerifyingKey, solidity_verifier};
 
 use crate::chain::{Chain, PLENTY};
@@ -45,7 +45,7 @@ fn check(cases: &[Case], expected: bool) -> Vec<u64> {
 
 #[test]
 fn honest_proofs_are_accepted() {
-    check(&circuits::valid(), true);
+    check(&vectors::all(), true);
 }
 
 #[test]

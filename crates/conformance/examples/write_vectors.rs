@@ -1,0 +1,8 @@
+//! Makes the small vectors afresh, and the challenges of all. See `tests/vectors/README.md`.
+
+use shardproof_conformance::{circuits, vectors};
+
+fn main() {
+    circuits::valid().iter().for_each(vectors::write);
+    vectors::all().iter().for_each(vectors::write);
+}

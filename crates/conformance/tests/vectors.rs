@@ -1,0 +1,35 @@
+//! The committed vectors pin the protocol: both provers and the transcript must reproduce them.
+
+use std::fs;
+
+use serde_json::Value;
+use shardproof_conformance::{Case, circuits, vectors};
+use shardproof_prover::fixture::Fixture;
+use shardproof_prover::{Schedule, log_rows};
+
+#[test]
+fn the_reference_prover_gives_the_known_answers() {
+    for case in circuits::valid() {
+        assert_eq!(case, vectors::read(&case.name));
+    }
+}
+
+#[test]
+fn the_real_prover_gives_them_at_every_cut() {
+    for (name, (circuit, witness)) in circuits::all() {
+        for log_chunk in 0..=log_rows(&circuit) {
+            let fixture = Fixture::new(&circuit, &witness, log_chunk);
+            let (proof, _) = fixture.attempt(Schedule::single(fixture.key.log_chunk), |_, _, _| ());
+            let case = Case::new(name, &fixture.key.verifying, &fixture.public, &proof);
+            assert_eq!(case, vectors::read(name), "chunks of 2^{log_chunk}");
+        }
+    }
+}
+
+#[test]
+fn the_transcript_draws_the_known_challenges() {
+    for case in vectors::all() {
+        let known = fs::read(vectors::folder().join(&case.name).join("challenges.json")).unwrap();
+        assert_eq!(vectors::challenges(&case), serde_json::from_slice::<Value>(&known).unwrap());
+    }
+}
