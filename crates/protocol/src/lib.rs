@@ -10,6 +10,7 @@ mod reply;
 mod request;
 mod session;
 mod signature;
+pub mod wire;
 
 pub use admission::{Admission, Admitted, Binding, Login, NotAdmitted, Ticket};
 pub use identity::Identity;

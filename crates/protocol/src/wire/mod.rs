@@ -1,0 +1,66 @@
+//! Sessions as gRPC over TLS.
+
+mod orders;
+mod reports;
+
+use rustls::ConnectionCommon;
+use shardproof_circuit::Digest;
+use tonic::Status;
+use tonic::metadata::{MetadataMap, MetadataValue};
+
+use crate::{Binding, Login};
+
+/// Generated from `proto/gateway.proto`.
+#[allow(clippy::large_enum_variant, reason = "the large variant is the usual one")]
+pub mod pb {
+    tonic::include_proto!("shardproof.v1");
+}
+
+/// The largest message either way. The largest true answer has 121 KiB.
+pub const MAX_MESSAGE_BYTES: usize = 1 << 20;
+/// The most keys, and the most chunks, that one message lists. Such a message is within the limit.
+pub const MAX_LISTED: usize = 1 << 14;
+/// The name by which TLS agrees on HTTP/2.
+pub const ALPN: &[u8] = b"h2";
+
+/// A header, and not a first message, so that a stranger is refused before any body is read.
+const LOGIN_HEADER: &str = "shardproof-login-bin";
+
+impl Binding {
+    /// The `tls-exporter` channel binding of RFC 9266.
+    pub fn of<Side>(connection: &ConnectionCommon<Side>) -> Result<Self, rustls::Error> {
+        connection.export_keying_material([0; 32], b"EXPORTER-Channel-Binding", None).map(Self)
+    }
+}
+
+impl Login {
+    /// A call that carries this login.
+    pub fn call<T>(&self, message: T) -> tonic::Request<T> {
+        let json = serde_json::json!(self).to_string();
+        let mut call = tonic::Request::new(message);
+        call.metadata_mut().insert_bin(LOGIN_HEADER, MetadataValue::from_bytes(json.as_bytes()));
+        call
+    }
+
+    pub fn from_headers(headers: &MetadataMap) -> Option<Self> {
+        serde_json::from_slice(&headers.get_bin(LOGIN_HEADER)?.to_bytes().ok()?).ok()
+    }
+}
+
+impl pb::Wanted {
+    pub fn into_digest(self) -> Result<Digest, Status> {
+        digest(self.digest)
+    }
+}
+
+fn array<const N: usize>(bytes: Vec<u8>) -> Result<[u8; N], Status> {
+    bytes.try_into().map_err(|_| Status::invalid_argument(format!("expected {N} bytes")))
+}
+
+fn digest(bytes: Vec<u8>) -> Result<Digest, Status> {
+    array(bytes).map(Digest)
+}
+
+fn out_of_turn() -> Status {
+    Status::invalid_argument("a message is unknown, incomplete or out of turn")
+}

@@ -1,0 +1,73 @@
+//! From the coordinator to a worker.
+
+use tonic::Status;
+
+use super::pb::{self, to_worker::Kind};
+use super::{array, digest, out_of_turn};
+use crate::{Id, Order, Request, Source};
+
+impl pb::ToWorker {
+    pub fn welcome(epoch: u64) -> Self {
+        Self { kind: Some(Kind::Welcome(pb::Welcome { epoch })) }
+    }
+
+    /// The epoch in a session's first message.
+    pub fn into_welcome(self) -> Result<u64, Status> {
+        match self.kind {
+            Some(Kind::Welcome(welcome)) => Ok(welcome.epoch),
+            _ => Err(out_of_turn()),
+        }
+    }
+
+    pub fn into_order(self) -> Result<Order, Status> {
+        Ok(match self.kind.ok_or_else(out_of_turn)? {
+            Kind::Welcome(_) => return Err(out_of_turn()),
+            Kind::Assign(assign) => Order::Assign {
+                request: Request::from_bytes(&assign.request)
+                    .map_err(|error| Status::invalid_argument(format!("bad request: {error}")))?
+                    .into(),
+                priority: assign.priority,
+                shard: source(assign.shard.ok_or_else(out_of_turn)?)?,
+                basis: source(assign.basis.ok_or_else(out_of_turn)?)?,
+                slice: source(assign.slice.ok_or_else(out_of_turn)?)?,
+            },
+            Kind::Cancel(request) => Order::Cancel { request: digest(request)? },
+            Kind::Prefetch(pb::Prefetch { sources }) => Order::Prefetch {
+                sources: sources.into_iter().map(source).collect::<Result<_, _>>()?,
+            },
+            Kind::Release(run) => Order::Release { run: Id(array(run)?) },
+            Kind::Dismiss(reason) => Order::Dismiss { reason },
+        })
+    }
+}
+
+impl From<Order> for pb::ToWorker {
+    fn from(order: Order) -> Self {
+        let kind = match order {
+            Order::Assign { request, priority, shard, basis, slice } => Kind::Assign(pb::Assign {
+                request: request.to_bytes(),
+                priority,
+                shard: Some(shard.into()),
+                basis: Some(basis.into()),
+                slice: Some(slice.into()),
+            }),
+            Order::Cancel { request } => Kind::Cancel(request.0.into()),
+            Order::Prefetch { sources } => Kind::Prefetch(pb::Prefetch {
+                sources: sources.into_iter().map(Into::into).collect(),
+            }),
+            Order::Release { run } => Kind::Release(run.0.into()),
+            Order::Dismiss { reason } => Kind::Dismiss(reason),
+        };
+        Self { kind: Some(kind) }
+    }
+}
+
+impl From<Source> for pb::Source {
+    fn from(source: Source) -> Self {
+        Self { digest: source.digest.0.into(), url: source.key, bytes: source.bytes }
+    }
+}
+
+fn source(source: pb::Source) -> Result<Source, Status> {
+    Ok(Source { digest: digest(source.digest)?, key: source.url, bytes: source.bytes })
+}
