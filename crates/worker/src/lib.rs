@@ -1,1 +1,15 @@
-//! The worker of Shardproof.
+//! A worker: it answers requests for chunks, signs its answers, and holds nothing but caches.
+//!
+//! [`Core`] decides what to fetch, compute and report, with no sockets, disk or clock, so that a
+//! simulator can drive it. [`run`] drives it in a real process. Both go through [`Logic`], which
+//! is also where a test can wrap the core to watch it or to make it misbehave.
+
+mod core;
+mod logic;
+mod shell;
+mod task;
+
+pub use crate::core::{Core, Limits};
+pub use logic::{Action, Event, Item, Logic};
+pub use shell::{Config, Departure, IDENTITY_FILE, run, run_process};
+pub use task::{Computed, Task, Work};

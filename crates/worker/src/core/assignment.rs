@@ -1,0 +1,64 @@
+//! A request that the worker has taken on.
+
+use std::sync::Arc;
+
+use shardproof_circuit::Digest;
+use shardproof_protocol::{Dropped, Report, Request, Source};
+
+use crate::{Action, Item};
+
+pub(super) struct Assignment {
+    pub request: Arc<Request>,
+    pub digest: Digest,
+    pub priority: u64,
+    /// The inputs that its step reads.
+    pub needs: Vec<(Item, Source)>,
+    /// How often this session has asked for it. Work from an earlier session starts at zero.
+    pub owed: usize,
+    /// How often an input was found damaged on disk.
+    pub setbacks: usize,
+}
+
+impl Assignment {
+    pub fn new(request: Arc<Request>, priority: u64, [shard, basis, slice]: [Source; 3]) -> Self {
+        // The request is what gets signed, so its digests count, whatever the sources say.
+        let need = |item: Item, source| (item, Source { digest: item.digest(), ..source });
+        let inputs = request.inputs;
+        let mut needs = vec![
+            need(Item::Slice(request.job.run, inputs.slice), slice),
+            need(Item::Key(inputs.shard), shard),
+        ];
+        if request.query.needs_basis() {
+            needs.push(need(Item::Key(inputs.basis), basis));
+        }
+        Self { digest: request.digest(), request, priority, needs, owed: 1, setbacks: 0 }
+    }
+
+    /// Field work is quick and a whole barrier waits for it, so it goes before any MSM.
+    pub fn rank(&self) -> (bool, u64) {
+        (self.request.query.needs_basis(), self.priority)
+    }
+
+    pub fn items(&self) -> impl Iterator<Item = Item> {
+        self.needs.iter().map(|(item, _)| *item)
+    }
+
+    pub fn input_bytes(&self) -> u64 {
+        self.needs.iter().fold(0, |sum, (_, source)| sum.saturating_add(source.bytes))
+    }
+
+    /// The same request was assigned again, with grants that are newer.
+    pub fn join(&mut self, again: Self) {
+        self.owed += 1;
+        self.priority = self.priority.min(again.priority);
+        self.needs = again.needs;
+    }
+
+    pub fn settle(&self, report: &Report, out: &mut Vec<Action>) {
+        out.extend((0..self.owed).map(|_| Action::Report(report.clone())));
+    }
+
+    pub fn give_up(&self, why: Dropped, out: &mut Vec<Action>) {
+        self.settle(&Report::Dropped { request: self.digest, why }, out);
+    }
+}

@@ -1,0 +1,327 @@
+//! An honest worker's decisions.
+//!
+//! Work does not stop when a session breaks, and replies are kept until their run is released.
+//! A coordinator that comes back asks the same questions, so its crash repeats no work.
+
+mod assignment;
+mod memory;
+mod shelf;
+mod weighed;
+
+use std::collections::{BTreeSet, VecDeque};
+use std::time::Duration;
+
+use shardproof_circuit::Digest;
+use shardproof_protocol::{Dropped, Hello, Id, Identity, Order, Reply, Report, Source, WrongInput};
+
+use crate::task::Outcome;
+use crate::{Action, Event, Item, Logic, Task};
+use assignment::Assignment;
+use memory::Memory;
+use shelf::{Arrival, Shelf};
+use weighed::Weighed;
+
+/// Enough to fill a long link, and few enough that the first request's inputs come first.
+const FETCHES_AT_ONCE: usize = 3;
+/// Of requests, and of keys to prefetch.
+const MAX_QUEUE: usize = 1 << 14;
+const REPLY_CACHE_BYTES: u64 = 64 << 20;
+/// What a cached reply holds apart from its answer, roughly.
+const REPLY_OVERHEAD: u64 = 256;
+/// Each of a request's three inputs may be fetched again once. More means that the disk is bad.
+const MAX_SETBACKS: usize = 3;
+
+#[derive(Clone, Copy, Debug)]
+pub struct Limits {
+    pub threads: u32,
+    /// For inputs on disk.
+    pub cache_bytes: u64,
+    /// For decoded inputs and the state of chunks, apart from the one being worked on.
+    pub memory_bytes: u64,
+}
+
+pub struct Core {
+    identity: Identity,
+    limits: Limits,
+    shelf: Shelf,
+    memory: Memory,
+    /// By request, each with its run and chunk.
+    replies: Weighed<Digest, ((Id, u32), Reply)>,
+    /// In the order in which they should run.
+    queue: Vec<Assignment>,
+    running: Option<Running>,
+    /// Keys to prefetch. `None` marks the end of an order.
+    wishes: VecDeque<Option<Source>>,
+    undecoded: BTreeSet<Digest>,
+    draining: bool,
+}
+
+enum Running {
+    Request { assignment: Assignment, released: bool },
+    Decode(Digest),
+}
+
+impl Logic for Core {
+    fn hello(&self) -> Hello {
+        let in_hand = self.queue.iter().chain(self.running_request());
+        let chunks: BTreeSet<_> = (in_hand.map(|held| (held.request.job.run, held.request.place.chunk)))
+            .chain(self.memory.chunks())
+            .chain(self.replies.iter().map(|(_, (chunk, _))| *chunk))
+            .collect();
+        Hello {
+            threads: self.limits.threads,
+            cache_bytes: self.limits.cache_bytes,
+            keys: self.shelf.keys(),
+            chunks: chunks.into_iter().collect(),
+        }
+    }
+
+    fn handle(&mut self, _now: Duration, event: Event) -> Vec<Action> {
+        let mut actions = Vec::new();
+        let out = &mut actions;
+        match event {
+            Event::Joined => self.joined(out),
+            Event::Order(order) => self.obey(order, out),
+            Event::Fetched { item, stored } => self.fetched(item, stored, out),
+            Event::Computed(computed) => self.computed(*computed.0, out),
+            Event::Drain => {
+                self.draining = true;
+                out.push(Action::Report(Report::Draining));
+            }
+            Event::Tick => {}
+        }
+        if self.draining {
+            self.drop_queued(|_| true, Dropped::Draining, out);
+            out.extend(self.running.is_none().then_some(Action::Exit));
+        } else {
+            self.start_computing(out);
+            let pinned = self.fetch_for_queue(out);
+            self.prefetch(&pinned, out);
+            self.decode_when_idle(out);
+        }
+        actions
+    }
+}
+
+impl Core {
+    /// `keys` are those on disk with their sizes, the longest unused first.
+    pub fn new(identity: Identity, limits: Limits, keys: Vec<(Digest, u64)>) -> Self {
+        Self {
+            identity,
+            limits,
+            shelf: Shelf::new(limits.cache_bytes, keys),
+            memory: Memory::new(limits.memory_bytes),
+            replies: Weighed::new(),
+            queue: Vec::new(),
+            running: None,
+            wishes: VecDeque::new(),
+            undecoded: BTreeSet::new(),
+            draining: false,
+        }
+    }
+
+    pub fn identity(&self) -> &Identity {
+        &self.identity
+    }
+
+    /// Whether this request would be answered with no new work: from the cache, or by joining.
+    pub fn knows(&self, request: Digest) -> bool {
+        let mut in_hand = self.queue.iter().chain(self.running_request());
+        self.replies.contains(&request) || in_hand.any(|held| held.digest == request)
+    }
+
+    fn running_request(&self) -> Option<&Assignment> {
+        match &self.running {
+            Some(Running::Request { assignment, .. }) => Some(assignment),
+            _ => None,
+        }
+    }
+
+    fn in_hand(&mut self) -> impl Iterator<Item = &mut Assignment> {
+        let running = match &mut self.running {
+            Some(Running::Request { assignment, .. }) => Some(assignment),
+            _ => None,
+        };
+        self.queue.iter_mut().chain(running)
+    }
+
+    fn joined(&mut self, out: &mut Vec<Action>) {
+        self.in_hand().for_each(|held| held.owed = 0);
+        self.wishes.clear();
+        self.shelf.new_session();
+        out.extend(self.draining.then_some(Action::Report(Report::Draining)));
+    }
+
+    fn obey(&mut self, order: Order, out: &mut Vec<Action>) {
+        match order {
+            Order::Assign { request, priority, shard, basis, slice } => {
+                self.assign(Assignment::new(request, priority, [shard, basis, slice]), out);
+            }
+            Order::Cancel { request } => {
+                self.drop_queued(|queued| queued.digest == request, Dropped::Cancelled, out);
+            }
+            Order::Prefetch { sources } if self.wishes.len() + sources.len() < MAX_QUEUE => {
+                self.wishes.extend(sources.into_iter().map(Some).chain([None]));
+            }
+            Order::Prefetch { .. } => out.push(Action::Report(Report::Prefetched)),
+            Order::Release { run } => self.release(run, out),
+            Order::Dismiss { .. } => {}
+        }
+    }
+
+    fn assign(&mut self, new: Assignment, out: &mut Vec<Action>) {
+        if let Some((_, reply)) = self.replies.get(&new.digest) {
+            return new.settle(&Report::Reply(reply.clone()), out);
+        }
+        let fits = new.input_bytes() <= self.limits.cache_bytes && self.queue.len() < MAX_QUEUE;
+        let same = self.in_hand().find(|held| held.digest == new.digest);
+        match same {
+            Some(held) => held.join(new),
+            None if fits => self.queue.push(new),
+            None => new.give_up(Dropped::InputUnavailable, out),
+        }
+        self.queue.sort_by_key(Assignment::rank);
+    }
+
+    fn release(&mut self, run: Id, out: &mut Vec<Action>) {
+        self.drop_queued(|queued| queued.request.job.run == run, Dropped::Cancelled, out);
+        self.replies.remove_if(|_, ((of, _), _)| *of == run);
+        self.memory.release(run);
+        self.shelf.release(run, out);
+        if let Some(Running::Request { assignment, released }) = &mut self.running {
+            *released |= assignment.request.job.run == run;
+        }
+    }
+
+    fn drop_queued(
+        &mut self,
+        matches: impl Fn(&Assignment) -> bool,
+        why: Dropped,
+        out: &mut Vec<Action>,
+    ) {
+        self.queue.extract_if(.., |queued| matches(queued)).for_each(|gone| gone.give_up(why, out));
+    }
+
+    fn fetched(&mut self, item: Item, stored: bool, out: &mut Vec<Action>) {
+        let arrival = self.shelf.arrived(item, stored, out);
+        let hopeless = |queued: &Assignment| match arrival {
+            Arrival::Stored => false,
+            Arrival::Failed => true,
+            Arrival::Outdated => queued.owed == 0,
+        };
+        let stuck = |queued: &Assignment| hopeless(queued) && queued.items().any(|i| i == item);
+        self.drop_queued(stuck, Dropped::InputUnavailable, out);
+        if arrival == Arrival::Failed {
+            self.wishes.retain(|wish| wish.as_ref().is_none_or(|w| Item::Key(w.digest) != item));
+        }
+    }
+
+    fn computed(&mut self, Outcome { bench, reply }: Outcome, out: &mut Vec<Action>) {
+        let (mut assignment, released) = match self.running.take() {
+            Some(Running::Request { assignment, released }) => (assignment, released),
+            Some(Running::Decode(key)) if reply.is_ok() => {
+                return self.memory.keep_keys(key, key, bench);
+            }
+            Some(Running::Decode(key)) => return self.shelf.discard(Item::Key(key), out),
+            None => unreachable!("only a task that started can end"),
+        };
+        let request = assignment.request.clone();
+        self.memory.take_back(&request, bench);
+        match reply {
+            Ok(reply) => {
+                let reply = reply.expect("a request's task signs a reply");
+                assignment.settle(&Report::Reply(reply.clone()), out);
+                let bytes = reply.answer().len() as u64 + REPLY_OVERHEAD;
+                let chunk = (request.job.run, request.place.chunk);
+                self.replies.insert(assignment.digest, bytes, (chunk, reply));
+                self.replies.shrink_to(REPLY_CACHE_BYTES);
+            }
+            Err(WrongInput(digest)) => {
+                let damaged = assignment.items().filter(|item| item.digest() == digest);
+                damaged.for_each(|item| self.shelf.discard(item, out));
+                assignment.setbacks += 1;
+                if assignment.setbacks > MAX_SETBACKS {
+                    assignment.give_up(Dropped::InputUnavailable, out);
+                } else {
+                    self.queue.insert(0, assignment);
+                    self.queue.sort_by_key(Assignment::rank);
+                }
+            }
+        }
+        if released {
+            self.release(request.job.run, out);
+        }
+    }
+
+    fn start_computing(&mut self, out: &mut Vec<Action>) {
+        let ready = |queued: &Assignment| queued.items().all(|item| self.shelf.has(item));
+        if self.running.is_none()
+            && let Some(first) = self.queue.iter().position(ready)
+        {
+            let assignment = self.queue.remove(first);
+            assignment.items().for_each(|item| self.shelf.touch(item));
+            let request = assignment.request.clone();
+            let bench = self.memory.lend(&request);
+            out.push(Action::Compute(Task::answer(self.identity.clone(), request, bench)));
+            self.running = Some(Running::Request { assignment, released: false });
+        }
+    }
+
+    /// Fetches for as many requests from the front as the cache can hold together, and returns
+    /// their inputs. Those behind wait, so that they cannot evict what is needed sooner.
+    fn fetch_for_queue(&mut self, out: &mut Vec<Action>) -> BTreeSet<Item> {
+        let (mut pinned, mut room, mut missing) = (BTreeSet::new(), self.limits.cache_bytes, vec![]);
+        if let Some(Running::Decode(key)) = self.running {
+            pinned.insert(Item::Key(key));
+        }
+        let in_hand = self.running_request().into_iter().chain(&self.queue);
+        for (item, source) in in_hand.flat_map(|held| &held.needs) {
+            if pinned.contains(item) {
+                continue;
+            }
+            let Some(left) = room.checked_sub(source.bytes) else { break };
+            room = left;
+            pinned.insert(*item);
+            let absent = !self.shelf.has(*item) && !self.shelf.awaits(*item);
+            if absent && missing.len() + self.shelf.fetches() < FETCHES_AT_ONCE {
+                missing.push((*item, source.clone()));
+            }
+        }
+        for (item, source) in missing {
+            if !self.shelf.fetch(item, &source, &pinned, out) {
+                break;
+            }
+        }
+        pinned
+    }
+
+    /// One key at a time, and only while the link is otherwise idle.
+    fn prefetch(&mut self, pinned: &BTreeSet<Item>, out: &mut Vec<Action>) {
+        while let Some(wish) = self.wishes.front() {
+            match wish {
+                None => out.push(Action::Report(Report::Prefetched)),
+                Some(source) => {
+                    let item = Item::Key(source.digest);
+                    if self.shelf.has(item) {
+                        self.shelf.touch(item);
+                        self.undecoded.insert(source.digest);
+                    } else if self.shelf.fetches() > 0 || self.shelf.fetch(item, source, pinned, out) {
+                        return;
+                    }
+                }
+            }
+            self.wishes.pop_front();
+        }
+    }
+
+    fn decode_when_idle(&mut self, out: &mut Vec<Action>) {
+        while self.running.is_none()
+            && let Some(key) = self.undecoded.pop_first()
+        {
+            if self.shelf.has(Item::Key(key)) && self.memory.would_decode(key) {
+                out.push(Action::Compute(Task::decode(key)));
+                self.running = Some(Running::Decode(key));
+            }
+        }
+    }
+}

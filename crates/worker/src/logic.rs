@@ -1,0 +1,61 @@
+//! The seam between a worker's decisions and the world: events and time go in, actions come out.
+
+use std::time::Duration;
+
+use shardproof_circuit::Digest;
+use shardproof_protocol::{Hello, Id, Order, Report, Source};
+
+use crate::{Computed, Task};
+
+/// An input on the worker's disk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Item {
+    /// A shard or a basis. It serves every job of its circuit, and outlives the process.
+    Key(Digest),
+    /// A tenant's data, which goes when its run is released.
+    Slice(Id, Digest),
+}
+
+impl Item {
+    pub fn digest(self) -> Digest {
+        let (Self::Key(digest) | Self::Slice(_, digest)) = self;
+        digest
+    }
+}
+
+pub enum Event {
+    /// A new session starts, and nothing is owed to the old one. [`Logic::hello`] opens it.
+    Joined,
+    Order(Order),
+    /// The end of an [`Action::Fetch`].
+    Fetched { item: Item, stored: bool },
+    /// The end of an [`Action::Compute`].
+    Computed(Computed),
+    /// Finish the request in hand, hand back the others, and exit.
+    Drain,
+    /// The time that [`Logic::wake_at`] named has come.
+    Tick,
+}
+
+pub enum Action {
+    /// To the current session. Without one it is discarded.
+    Report(Report),
+    /// Put an input on disk.
+    Fetch { item: Item, source: Source },
+    Delete(Item),
+    /// Run on all proving threads. There is one at a time.
+    Compute(Task),
+    Exit,
+}
+
+pub trait Logic {
+    fn hello(&self) -> Hello;
+
+    /// `now` counts from any fixed moment.
+    fn handle(&mut self, now: Duration, event: Event) -> Vec<Action>;
+
+    /// When the next [`Event::Tick`] is wanted.
+    fn wake_at(&self) -> Option<Duration> {
+        None
+    }
+}

@@ -1,0 +1,102 @@
+//! Opens a connection to a coordinator, and signs a login for it.
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use hyper_util::rt::TokioIo;
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, ServerName};
+use rustls::{ClientConfig, RootCertStore};
+use shardproof_protocol::wire::pb::gateway_client::GatewayClient;
+use shardproof_protocol::wire::{ALPN, MAX_MESSAGE_BYTES};
+use shardproof_protocol::{Binding, Identity, Login, Ticket};
+use tokio::net::TcpStream;
+use tokio_rustls::TlsConnector;
+use tonic::transport::{Channel, Endpoint, Uri};
+
+/// Short, so that a lost packet is sent again soon, whatever the system's own back-off.
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
+/// Failover does not wait for these: another coordinator's welcome ends a silent session.
+const PING_INTERVAL: Duration = Duration::from_secs(2);
+const PING_TIMEOUT: Duration = Duration::from_secs(5);
+/// Flow control must not slow a gigabit link with a round trip of 80 ms, which holds 10 MB.
+const WINDOW_BYTES: u32 = 16 << 20;
+
+/// How to reach one coordinator.
+pub(super) struct Dialer {
+    pub url: Uri,
+    tls: TlsConnector,
+    identity: Identity,
+    ticket: Option<PathBuf>,
+}
+
+/// One TLS connection. It never reconnects, since its login is good for no other.
+#[derive(Clone)]
+pub(super) struct Line {
+    pub client: GatewayClient<Channel>,
+    pub login: Login,
+}
+
+pub(super) fn read_authorities(path: &Path) -> Result<Vec<CertificateDer<'static>>> {
+    let certificates = CertificateDer::pem_file_iter(path)?.collect::<Result<Vec<_>, _>>()?;
+    ensure!(!certificates.is_empty(), "it holds no PEM certificate");
+    Ok(certificates)
+}
+
+impl Dialer {
+    pub fn new(
+        url: &str,
+        authorities: &[CertificateDer<'static>],
+        identity: Identity,
+        ticket: Option<PathBuf>,
+    ) -> Result<Self> {
+        let url = url.parse::<Uri>().ok().filter(|url| url.scheme_str() == Some("https")).with_context(
+            || format!("{url:?} is not a coordinator's address; write it as https://HOST:PORT"),
+        )?;
+        let mut roots = RootCertStore::empty();
+        authorities.iter().try_for_each(|authority| roots.add(authority.clone()))?;
+        let mut tls = ClientConfig::builder_with_protocol_versions(&[&rustls::version::TLS13])
+            .with_root_certificates(roots)
+            .with_no_client_auth();
+        tls.alpn_protocols = vec![ALPN.to_vec()];
+        let dialer = Self { url, tls: Arc::new(tls).into(), identity, ticket };
+        dialer.read_ticket()?;
+        Ok(dialer)
+    }
+
+    pub async fn dial(&self) -> Result<Line> {
+        let host = self.url.host().unwrap_or_default().trim_matches(['[', ']']);
+        let connect = TcpStream::connect((host, self.url.port_u16().unwrap_or(443)));
+        let socket = tokio::time::timeout(CONNECT_TIMEOUT, connect).await??;
+        socket.set_nodelay(true)?;
+        let handshake = self.tls.connect(ServerName::try_from(host.to_owned())?, socket);
+        let stream = tokio::time::timeout(HANDSHAKE_TIMEOUT, handshake).await??;
+        let binding = Binding::of(stream.get_ref().1)?;
+        let login = Login::sign(&self.identity, binding, self.read_ticket()?);
+
+        let mut stream = Some(TokioIo::new(stream));
+        let once = tower::service_fn(move |_| {
+            std::future::ready(stream.take().ok_or("the connection was lost"))
+        });
+        // The scheme only tells tonic that the stream needs no TLS from it.
+        let channel = Endpoint::from_static("http://coordinator")
+            .origin(self.url.clone())
+            .http2_keep_alive_interval(PING_INTERVAL)
+            .keep_alive_timeout(PING_TIMEOUT)
+            .initial_stream_window_size(WINDOW_BYTES)
+            .initial_connection_window_size(WINDOW_BYTES)
+            .connect_with_connector(once)
+            .await?;
+        Ok(Line { client: GatewayClient::new(channel).max_decoding_message_size(MAX_MESSAGE_BYTES), login })
+    }
+
+    /// Read for each connection, so that a ticket can be renewed without a restart.
+    fn read_ticket(&self) -> Result<Option<Ticket>> {
+        let Some(path) = &self.ticket else { return Ok(None) };
+        let read = || anyhow::Ok(serde_json::from_slice(&std::fs::read(path)?)?);
+        read().map(Some).with_context(|| format!("cannot read the ticket {}", path.display()))
+    }
+}

@@ -1,0 +1,89 @@
+//! Finding the leader. A worker logs in at every coordinator and waits. Whichever comes to lead
+//! says so on the connection that is already open, so a failover needs no timeout at the worker,
+//! no polling and no handshake.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use shardproof_protocol::Order;
+use shardproof_protocol::wire::pb;
+use tokio::sync::{mpsc, oneshot};
+use tokio_stream::wrappers::UnboundedReceiverStream;
+use tonic::{Code, Status, Streaming};
+
+use super::dial::Dialer;
+use super::fetch::Relay;
+
+/// Random, so that a fleet does not knock all at once.
+const REDIAL_MS: std::ops::Range<u64> = 50..150;
+/// After a refusal that another try is unlikely to change.
+const REFUSED_PAUSE: Duration = Duration::from_secs(2);
+
+/// A session that a leader has offered. Dropping it ends it.
+pub(super) struct Session {
+    pub epoch: u64,
+    pub relay: Arc<Relay>,
+    /// Never long: a coordinator that stops reading stops giving orders, or misses a ping.
+    reports: mpsc::UnboundedSender<pb::FromWorker>,
+    orders: Streaming<pb::ToWorker>,
+    ended: oneshot::Sender<Status>,
+}
+
+impl Session {
+    pub fn send(&self, message: impl Into<pb::FromWorker>) {
+        // If the connection is gone, `next_order` is about to say so.
+        let _ = self.reports.send(message.into());
+    }
+
+    pub async fn next_order(&mut self) -> Result<Order, Status> {
+        self.orders.message().await?.ok_or(Status::unavailable("the session ended"))?.into_order()
+    }
+
+    pub fn end(self, why: Status) {
+        self.relay.close();
+        let _ = self.ended.send(why);
+    }
+
+    /// Returns once the coordinator has read every report.
+    pub async fn flush(mut self) {
+        drop(self.reports);
+        while let Ok(Some(_)) = self.orders.message().await {}
+    }
+}
+
+/// Offers each session that one coordinator grants, for ever.
+pub(super) async fn keep_linked(dialer: Arc<Dialer>, offers: mpsc::Sender<Session>) {
+    let mut last_trouble = String::new();
+    loop {
+        let Err(error) = link(&dialer, &offers, &mut last_trouble).await;
+        let status = error.downcast_ref::<Status>();
+        let trouble = status.map_or_else(|| format!("{error:#}"), |status| status.message().into());
+        if trouble != last_trouble {
+            tracing::warn!(coordinator = %dialer.url, "{trouble}");
+            last_trouble = trouble;
+        }
+        let pause = match status.map(Status::code) {
+            Some(Code::Unauthenticated | Code::Aborted | Code::InvalidArgument) => REFUSED_PAUSE,
+            _ => Duration::ZERO,
+        };
+        tokio::time::sleep(pause + Duration::from_millis(rand::random_range(REDIAL_MS))).await;
+    }
+}
+
+async fn link(
+    dialer: &Arc<Dialer>,
+    offers: &mpsc::Sender<Session>,
+    last_trouble: &mut String,
+) -> Result<std::convert::Infallible> {
+    let mut line = dialer.dial().await.context("cannot connect")?;
+    let (reports, outbound) = mpsc::unbounded_channel();
+    let call = line.login.call(UnboundedReceiverStream::new(outbound));
+    let mut orders = line.client.session(call).await?.into_inner();
+    let epoch = orders.message().await?.context("the coordinator hung up")?.into_welcome()?;
+    last_trouble.clear();
+    let (ended, why) = oneshot::channel();
+    let relay = Arc::new(Relay::new(dialer.clone()));
+    offers.send(Session { epoch, relay, reports, orders, ended }).await.ok().context("stopping")?;
+    Err(why.await?.into())
+}

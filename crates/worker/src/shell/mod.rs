@@ -1,0 +1,229 @@
+//! A worker in a real process: one thread for the network, and a pool that only proves.
+
+mod dial;
+mod disk;
+mod fetch;
+mod link;
+mod usage;
+
+use std::future::pending;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use shardproof_protocol::{Identity, Order, Report};
+use tokio::signal::unix::{SignalKind, signal};
+use tokio::sync::mpsc;
+use tokio::task::JoinSet;
+use tokio::time::{Instant, MissedTickBehavior};
+use tonic::{Code, Status};
+
+use crate::{Action, Core, Event, Limits, Logic};
+use dial::Dialer;
+use disk::Disk;
+use fetch::Fetcher;
+use link::Session;
+
+/// The file in a worker's folder that holds its private key.
+pub const IDENTITY_FILE: &str = "identity";
+
+const HEARTBEAT: Duration = Duration::from_millis(500);
+/// How long a leaving worker waits for its last reports to be read.
+const FLUSH_TIMEOUT: Duration = Duration::from_secs(2);
+
+#[derive(Clone, Debug)]
+pub struct Config {
+    /// For the identity and the cache.
+    pub dir: PathBuf,
+    /// The gateway of each coordinator, as `https://HOST:PORT`.
+    pub coordinators: Vec<String>,
+    /// The certificates, in PEM, that a coordinator's must be signed by.
+    pub ca: PathBuf,
+    pub ticket: Option<PathBuf>,
+    pub limits: Limits,
+}
+
+/// Why a worker stopped. It outlasts every other trouble.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Departure {
+    Drained,
+    Banned(String),
+}
+
+/// Runs a worker until it has drained after SIGTERM or SIGINT. An honest one passes `|core| core`.
+pub fn run_process<L: Logic>(config: Config, wrap: impl FnOnce(Core) -> L) -> Result<Departure> {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let departure = runtime.block_on(async {
+        let mut terminate = signal(SignalKind::terminate())?;
+        let mut interrupt = signal(SignalKind::interrupt())?;
+        let signalled = async {
+            tokio::select! { _ = terminate.recv() => {}, _ = interrupt.recv() => {} }
+        };
+        run(config, wrap, signalled).await
+    });
+    runtime.shutdown_background();
+    departure
+}
+
+/// Runs a worker on the current runtime. It starts to drain when `drain` completes.
+pub async fn run<L: Logic>(
+    config: Config,
+    wrap: impl FnOnce(Core) -> L,
+    drain: impl Future<Output = ()>,
+) -> Result<Departure> {
+    let Config { dir, coordinators, ca, ticket, limits } = config;
+    let authorities =
+        dial::read_authorities(&ca).with_context(|| format!("cannot read {}", ca.display()))?;
+    let disk = Arc::new(Disk::open(&dir).with_context(|| format!("cannot use {}", dir.display()))?);
+    let key_file = dir.join(IDENTITY_FILE);
+    let identity = Identity::load_or_create(&key_file)
+        .with_context(|| format!("cannot read {}", key_file.display()))?;
+    let (offer, offers) = mpsc::channel(1);
+    let mut links = JoinSet::new();
+    for url in &coordinators {
+        let dialer = Dialer::new(url, &authorities, identity.clone(), ticket.clone())?;
+        links.spawn(link::keep_linked(Arc::new(dialer), offer.clone()));
+    }
+    let keys = disk.keys_within(limits.cache_bytes)?;
+    tracing::info!(address = %identity.address(), limits.threads, keys = keys.len(), "worker started");
+    let (finish, finished) = mpsc::unbounded_channel();
+    let shell = Shell {
+        logic: wrap(Core::new(identity, limits, keys)),
+        pool: rayon::ThreadPoolBuilder::new().num_threads(limits.threads as usize).build()?,
+        fetcher: Arc::new(Fetcher::new(disk.clone(), authorities)),
+        disk,
+        session: None,
+        finish,
+        started: Instant::now(),
+    };
+    Ok(shell.run(offers, finished, drain).await)
+}
+
+struct Shell<L> {
+    logic: L,
+    pool: rayon::ThreadPool,
+    fetcher: Arc<Fetcher>,
+    disk: Arc<Disk>,
+    session: Option<Session>,
+    /// Carries the ends of fetches and tasks, of which the core starts a few at most.
+    finish: mpsc::UnboundedSender<Event>,
+    started: Instant,
+}
+
+impl<L: Logic> Shell<L> {
+    async fn run(
+        mut self,
+        mut offers: mpsc::Receiver<Session>,
+        mut finished: mpsc::UnboundedReceiver<Event>,
+        drain: impl Future<Output = ()>,
+    ) -> Departure {
+        let mut drain = std::pin::pin!(futures::FutureExt::fuse(drain));
+        let mut heartbeat = tokio::time::interval(HEARTBEAT);
+        heartbeat.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        loop {
+            let wake = self.logic.wake_at().map(|at| tokio::time::sleep_until(self.started + at));
+            // Orders before results: a request that is cancelled or outranked should not start.
+            let event = tokio::select! {
+                biased;
+                () = &mut drain => Some(Event::Drain),
+                Some(offer) = offers.recv() => self.consider(offer),
+                _ = heartbeat.tick() => {
+                    self.beat();
+                    None
+                }
+                order = or_never(self.session.as_mut().map(Session::next_order)) => match order {
+                    Ok(Order::Dismiss { reason }) => {
+                        self.end_session(Status::aborted(format!("dismissed: {reason}")));
+                        Some(Event::Order(Order::Dismiss { reason }))
+                    }
+                    Ok(order) => Some(Event::Order(order)),
+                    Err(ban) if ban.code() == Code::PermissionDenied => {
+                        return Departure::Banned(ban.message().to_owned());
+                    }
+                    Err(why) => {
+                        self.end_session(why);
+                        None
+                    }
+                },
+                event = finished.recv() => event,
+                () = or_never(wake) => Some(Event::Tick),
+            };
+            if event.is_some_and(|event| self.handle(event).is_break()) {
+                if let Some(session) = self.session {
+                    let _ = tokio::time::timeout(FLUSH_TIMEOUT, session.flush()).await;
+                }
+                return Departure::Drained;
+            }
+        }
+    }
+
+    /// A leader that was frozen may wake up and offer a session from a term that is over.
+    fn consider(&mut self, offer: Session) -> Option<Event> {
+        if self.session.as_ref().is_some_and(|current| current.epoch >= offer.epoch) {
+            offer.end(Status::aborted("another coordinator leads in a later term"));
+            return None;
+        }
+        self.end_session(Status::unavailable("another coordinator has taken over"));
+        tracing::info!(coordinator = %offer.relay.dialer.url, offer.epoch, "joining");
+        offer.send(self.logic.hello());
+        self.session = Some(offer);
+        Some(Event::Joined)
+    }
+
+    fn end_session(&mut self, why: Status) {
+        if let Some(session) = self.session.take() {
+            session.end(why);
+        }
+    }
+
+    fn beat(&self) {
+        self.report(Report::Heartbeat {
+            link_bytes_per_s: self.fetcher.link_bytes_per_s(),
+            cpu_us: usage::cpu_us(),
+            peak_memory_bytes: usage::peak_memory_bytes().unwrap_or(0),
+        });
+    }
+
+    fn report(&self, report: Report) {
+        if let Some(session) = &self.session {
+            session.send(report);
+        }
+    }
+
+    fn handle(&mut self, event: Event) -> std::ops::ControlFlow<()> {
+        for action in self.logic.handle(self.started.elapsed(), event) {
+            let finish = self.finish.clone();
+            match action {
+                Action::Report(report) => self.report(report),
+                Action::Fetch { item, source } => {
+                    let fetcher = self.fetcher.clone();
+                    let relay = self.session.as_ref().map(|session| session.relay.clone());
+                    tokio::spawn(async move {
+                        let result = fetcher.fetch(item, source, relay).await;
+                        if let Err(error) = &result {
+                            tracing::warn!(?item, "cannot fetch an input: {error:#}");
+                        }
+                        let _ = finish.send(Event::Fetched { item, stored: result.is_ok() });
+                    });
+                }
+                Action::Delete(item) => self.disk.delete(item),
+                Action::Compute(task) => {
+                    let disk = self.disk.clone();
+                    self.pool.spawn(move || {
+                        let _ = finish.send(Event::Computed(task.run(&|item| disk.read(item))));
+                    });
+                }
+                Action::Exit => return std::ops::ControlFlow::Break(()),
+            }
+        }
+        std::ops::ControlFlow::Continue(())
+    }
+}
+
+async fn or_never<F: Future>(future: Option<F>) -> F::Output {
+    match future {
+        Some(future) => future.await,
+        None => pending().await,
+    }
+}
