@@ -2,21 +2,27 @@
 
 mod admission;
 pub mod api;
+mod evidence;
 mod fields;
 mod identity;
+mod judge;
 mod names;
 mod receipt;
 mod reply;
 mod request;
 mod session;
 mod signature;
+mod workbench;
 pub mod wire;
 
 pub use admission::{Admission, Admitted, Binding, Login, NotAdmitted, Ticket};
+pub use evidence::{Acquittal, Evidence};
 pub use identity::Identity;
+pub use judge::{Judge, Mistrial, Verdict};
 pub use names::{Address, Id};
 pub use receipt::SignedReceipt;
 pub use reply::Reply;
 pub use request::{Inputs, JobName, Request};
 pub use session::{Dropped, Hello, Order, Report, Source};
 pub use signature::Signature;
+pub use workbench::{Workbench, WrongInput};

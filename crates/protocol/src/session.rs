@@ -31,6 +31,8 @@ pub enum Order {
     Release { run: Id },
     /// The worker is banned, or has a newer session. This one ends.
     Dismiss { reason: String },
+    /// Measures the round trip: it is answered at once, whatever is being computed.
+    Ping,
 }
 
 /// What a worker brings to a new session.
@@ -67,6 +69,7 @@ pub enum Report {
     },
     /// It takes no more work, and will leave.
     Draining,
+    Pong,
 }
 
 /// Why a request will not be answered. None of these is signed, so none is a fault.

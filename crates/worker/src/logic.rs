@@ -24,7 +24,7 @@ impl Item {
 }
 
 pub enum Event {
-    /// A new session starts, and nothing is owed to the old one. [`Logic::hello`] opens it.
+    /// A new session starts, and nothing is owed to the old one. It opens with [`Logic::hello`].
     Joined,
     Order(Order),
     /// The end of an [`Action::Fetch`].

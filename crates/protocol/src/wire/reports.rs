@@ -45,6 +45,7 @@ impl pb::FromWorker {
                 Report::Heartbeat { link_bytes_per_s, cpu_us, peak_memory_bytes }
             }
             Kind::Draining(_) => Report::Draining,
+Kind::Pong(_) => Report::Pong,
         })
     }
 }
@@ -88,6 +89,7 @@ impl From<Report> for pb::FromWorker {
                 Kind::Heartbeat(pb::Heartbeat { link_bytes_per_s, cpu_us, peak_memory_bytes })
             }
             Report::Draining => Kind::Draining(pb::Nothing {}),
+Report::Pong => Kind::Pong(pb::Nothing {}),
         };
         Self { kind: Some(kind) }
     }

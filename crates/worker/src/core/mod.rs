@@ -166,6 +166,7 @@ impl Core {
             Order::Prefetch { .. } => out.push(Action::Report(Report::Prefetched)),
             Order::Release { run } => self.release(run, out),
             Order::Dismiss { .. } => {}
+Order::Ping => out.push(Action::Report(Report::Pong)),
         }
     }
 

@@ -1,0 +1,50 @@
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result};
+use serde_json::json;
+use shardproof_protocol::Evidence;
+
+use crate::output::{Outcome, Output};
+
+/// Evidence that a worker lied.
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(subcommand)]
+    action: Action,
+}
+
+#[derive(clap::Subcommand)]
+enum Action {
+    /// Check a bundle offline, trusting nobody, and name the worker, job, chunk and step.
+    Verify { bundle: PathBuf },
+}
+
+pub fn run(args: Args, output: Output) -> Result<Outcome> {
+    match args.action {
+        Action::Verify { bundle } => verify(&bundle, output),
+    }
+}
+
+fn verify(bundle: &Path, output: Output) -> Result<Outcome> {
+    let read = || anyhow::Ok(Evidence::from_bytes(&std::fs::read(bundle)?)?);
+    let evidence = read().with_context(|| format!("cannot read {}", bundle.display()))?;
+    match evidence.verify() {
+        Ok(verdict) => output.yes(
+            json!({
+                "valid": true,
+                "worker": verdict.worker(),
+                "tenant": verdict.job().tenant,
+                "batch": verdict.job().batch,
+                "run": verdict.job().run,
+                "chunk": verdict.chunk(),
+                "step": verdict.step(),
+                "request": evidence.request.digest(),
+            }),
+            &verdict,
+        ),
+        Err(acquittal) => output.no(
+            json!({ "valid": false, "reason": acquittal.to_string() }),
+            format_args!("the evidence is invalid: {acquittal}"),
+        ),
+    }
+}

@@ -1,0 +1,68 @@
+//! A bundle with all that it takes to convict a worker, offline. `docs/evidence.md` has the format.
+
+use bytes::Bytes;
+use shardproof_verifier::DecodeError;
+use shardproof_verifier::encoding::Reader;
+
+use crate::fields::{read_field, write_field};
+use crate::{Address, Judge, Mistrial, Reply, Request, Signature, Verdict};
+
+const TAG: [u8; 22] = *b"shardproof/1/evidence\0";
+
+/// An accusation. Anybody can write one, and it means nothing until [`Evidence::verify`] says so.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Evidence {
+    pub request: Request,
+    pub worker: Address,
+    pub answer: Bytes,
+    pub signature: Signature,
+    pub shard: Bytes,
+    pub slice: Bytes,
+    /// Present when the step reads it.
+    pub basis: Option<Bytes>,
+}
+
+/// Why an accusation fails.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Acquittal {
+    #[error(transparent)]
+    Mistrial(#[from] Mistrial),
+    #[error("the worker signed the true answer")]
+    Truthful,
+}
+
+impl Evidence {
+    pub fn to_bytes(&self) -> Vec<u8> {
+        let mut out = [&TAG[..], &self.worker.0, &self.signature.0].concat();
+        write_field(&mut out, &self.request.to_bytes());
+        for field in [&self.answer, &self.shard, &self.slice].into_iter().chain(&self.basis) {
+            write_field(&mut out, field);
+        }
+        out
+    }
+
+    pub fn from_bytes(bytes: &[u8]) -> Result<Self, DecodeError> {
+        let mut from = Reader::new(bytes);
+        if from.bytes()? != TAG {
+            return Err(DecodeError::Header("format or version"));
+        }
+        let (worker, signature) = (Address(from.bytes()?), Signature(from.bytes()?));
+        let request = Request::from_bytes(read_field(&mut from)?)?;
+        let mut field = || read_field(&mut from).map(Bytes::copy_from_slice);
+        let (answer, shard, slice) = (field()?, field()?, field()?);
+        let basis = request.query.needs_basis().then(field).transpose()?;
+        from.finish()?;
+        Ok(Self { request, worker, answer, signature, shard, slice, basis })
+    }
+
+    /// Checks the signature and the inputs, replays the request and compares.
+    pub fn verify(&self) -> Result<Verdict, Acquittal> {
+        let Self { request, worker, answer, signature, shard, slice, basis } = self.clone();
+        let reply =
+            Reply::check(worker, request.digest(), answer, signature).ok_or(Mistrial::Unsigned)?;
+        let mut judge = Judge::new(request.place, request.inputs, shard, slice, basis)
+            .map_err(Mistrial::from)?;
+        let (verdict, _) = judge.convict(&request, &reply)?.ok_or(Acquittal::Truthful)?;
+        Ok(verdict)
+    }
+}

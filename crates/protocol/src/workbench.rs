@@ -1,0 +1,77 @@
+//! The one way from a request to its answer. Workers and the judge both take it, so they agree
+//! even on which refusal comes first when several inputs are bad.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use shardproof_circuit::Digest;
+use shardproof_prover::{Answer, Basis, Chunk, Refusal, Shard};
+
+use crate::Request;
+
+/// An input whose bytes could not be had, or are not the ones that the request names.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("the input {0} is missing, or its bytes have another digest")]
+pub struct WrongInput(pub Digest);
+
+/// The decoded inputs of one chunk, as far as earlier requests needed them.
+///
+/// It serves requests with one place and one set of inputs. Whoever keeps its parts between
+/// requests must key them by those.
+#[derive(Default)]
+pub struct Workbench {
+    pub shard: Option<Arc<Shard>>,
+    pub basis: Option<Arc<Basis>>,
+    pub chunk: Option<Chunk>,
+}
+
+enum Stop {
+    Refused(Refusal),
+    Wrong(WrongInput),
+}
+
+impl Workbench {
+    /// The true answer. `read` is asked for inputs that are not decoded yet, and is not trusted.
+    pub fn answer(
+        &mut self,
+        request: &Request,
+        read: impl Fn(Digest) -> Option<Bytes>,
+    ) -> Result<Answer, WrongInput> {
+        let checked = |digest| {
+            let bytes = read(digest).filter(|bytes| Digest::of(bytes) == digest);
+            bytes.ok_or(Stop::Wrong(WrongInput(digest)))
+        };
+        match self.work(request, checked) {
+            Ok(answer) => Ok(answer),
+            Err(Stop::Refused(refusal)) => Ok(Answer::Refusal(refusal)),
+            Err(Stop::Wrong(input)) => Err(input),
+        }
+    }
+
+    fn work(
+        &mut self,
+        Request { place, inputs, query, .. }: &Request,
+        read: impl Fn(Digest) -> Result<Bytes, Stop>,
+    ) -> Result<Answer, Stop> {
+        let chunk = once(&mut self.chunk, || {
+            let shard = once(&mut self.shard, || {
+                Shard::from_bytes(&read(inputs.shard)?).map(Arc::new).map_err(Stop::Refused)
+            })?;
+            Chunk::new(*place, shard.clone(), &read(inputs.slice)?).map_err(Stop::Refused)
+        })?;
+        if !query.needs_basis() {
+            return Ok(chunk.answer(query, None));
+        }
+        let basis = once(&mut self.basis, || {
+            Basis::from_bytes(&read(inputs.basis)?).map(Arc::new).map_err(Stop::Refused)
+        })?;
+        Ok(chunk.answer(query, Some(basis)))
+    }
+}
+
+fn once<T>(slot: &mut Option<T>, make: impl FnOnce() -> Result<T, Stop>) -> Result<&mut T, Stop> {
+    match slot {
+        Some(made) => Ok(made),
+        None => Ok(slot.insert(make()?)),
+    }
+}
