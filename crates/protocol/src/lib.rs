@@ -12,8 +12,8 @@ mod reply;
 mod request;
 mod session;
 mod signature;
-mod workbench;
 pub mod wire;
+mod workbench;
 
 pub use admission::{Admission, Admitted, Binding, Login, NotAdmitted, Ticket};
 pub use evidence::{Acquittal, Evidence};

@@ -28,7 +28,10 @@ pub enum Event {
     Joined,
     Order(Order),
     /// The end of an [`Action::Fetch`].
-    Fetched { item: Item, stored: bool },
+    Fetched {
+        item: Item,
+        stored: bool,
+    },
     /// The end of an [`Action::Compute`].
     Computed(Computed),
     /// Finish the request in hand, hand back the others, and exit.
@@ -41,7 +44,10 @@ pub enum Action {
     /// To the current session. Without one it is discarded.
     Report(Report),
     /// Put an input on disk.
-    Fetch { item: Item, source: Source },
+    Fetch {
+        item: Item,
+        source: Source,
+    },
     Delete(Item),
     /// Run on all proving threads. There is one at a time.
     Compute(Task),

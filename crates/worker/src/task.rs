@@ -11,10 +11,10 @@ use shardproof_prover::{Answer, Basis, Shard};
 use crate::Item;
 
 /// One request to answer, or one key to decode ahead of need.
-pub struct Task(Box<Kind>);
+pub struct Task(Kind);
 
 enum Kind {
-    Answer { identity: Identity, request: Arc<Request>, bench: Workbench, encode: Encode },
+    Answer { identity: Identity, request: Arc<Request>, bench: Box<Workbench>, encode: Encode },
     Decode(Digest),
 }
 
@@ -41,16 +41,16 @@ pub(crate) struct Outcome {
 impl Task {
     pub(crate) fn answer(identity: Identity, request: Arc<Request>, bench: Workbench) -> Self {
         let encode: Encode = Box::new(|work| work.truth.to_bytes().into());
-        Self(Box::new(Kind::Answer { identity, request, bench, encode }))
+        Self(Kind::Answer { identity, request, bench: Box::new(bench), encode })
     }
 
     pub(crate) fn decode(key: Digest) -> Self {
-        Self(Box::new(Kind::Decode(key)))
+        Self(Kind::Decode(key))
     }
 
     /// `None` if the task only decodes a key.
     pub fn request(&self) -> Option<&Arc<Request>> {
-        match &*self.0 {
+        match &self.0 {
             Kind::Answer { request, .. } => Some(request),
             Kind::Decode(_) => None,
         }
@@ -58,29 +58,35 @@ impl Task {
 
     /// Lets a wrapper choose the bytes that are signed.
     pub fn sign_instead(&mut self, choose: impl FnOnce(Work) -> Bytes + Send + 'static) {
-        if let Kind::Answer { encode, .. } = &mut *self.0 {
+        if let Kind::Answer { encode, .. } = &mut self.0 {
             *encode = Box::new(choose);
         }
     }
 
     /// Runs on the current rayon pool. What `disk` returns is checked against its digest.
     pub fn run(self, disk: &dyn Fn(Item) -> Option<Bytes>) -> Computed {
-        let outcome = match *self.0 {
+        let outcome = match self.0 {
             Kind::Answer { identity, request, mut bench, encode } => {
                 let read = &|digest| {
                     let is_slice = digest == request.inputs.slice;
-                    disk(if is_slice { Item::Slice(request.job.run, digest) } else { Item::Key(digest) })
+                    disk(if is_slice {
+                        Item::Slice(request.job.run, digest)
+                    } else {
+                        Item::Key(digest)
+                    })
                 };
                 let reply = bench.answer(&request, read).map(|truth| {
                     let answer = encode(Work { request: &request, truth, bench: &mut bench, read });
                     Some(Reply::sign(&identity, request.digest(), answer))
                 });
-                Outcome { bench, reply }
+                Outcome { bench: *bench, reply }
             }
-            Kind::Decode(key) => match disk(Item::Key(key)).filter(|bytes| Digest::of(bytes) == key) {
-                Some(bytes) => Outcome { bench: decode(&bytes), reply: Ok(None) },
-                None => Outcome { bench: Workbench::default(), reply: Err(WrongInput(key)) },
-            },
+            Kind::Decode(key) => {
+                match disk(Item::Key(key)).filter(|bytes| Digest::of(bytes) == key) {
+                    Some(bytes) => Outcome { bench: decode(&bytes), reply: Ok(None) },
+                    None => Outcome { bench: Workbench::default(), reply: Err(WrongInput(key)) },
+                }
+            }
         };
         Computed(Box::new(outcome))
     }

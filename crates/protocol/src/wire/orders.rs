@@ -37,7 +37,7 @@ impl pb::ToWorker {
             },
             Kind::Release(run) => Order::Release { run: Id(array(run)?) },
             Kind::Dismiss(reason) => Order::Dismiss { reason },
-Kind::Ping(_) => Order::Ping,
+            Kind::Ping(_) => Order::Ping,
         })
     }
 }
@@ -58,7 +58,7 @@ impl From<Order> for pb::ToWorker {
             }),
             Order::Release { run } => Kind::Release(run.0.into()),
             Order::Dismiss { reason } => Kind::Dismiss(reason),
-Order::Ping => Kind::Ping(pb::Nothing {}),
+            Order::Ping => Kind::Ping(pb::Nothing {}),
         };
         Self { kind: Some(kind) }
     }

@@ -45,7 +45,7 @@ impl pb::FromWorker {
                 Report::Heartbeat { link_bytes_per_s, cpu_us, peak_memory_bytes }
             }
             Kind::Draining(_) => Report::Draining,
-Kind::Pong(_) => Report::Pong,
+            Kind::Pong(_) => Report::Pong,
         })
     }
 }
@@ -58,7 +58,9 @@ impl From<Hello> for pb::FromWorker {
             threads: hello.threads,
             cache_bytes: hello.cache_bytes,
             keys: write_digests(hello.keys),
-            chunks: chunks.map(|(run, chunk)| pb::hello::Chunk { run: run.0.into(), chunk }).collect(),
+            chunks: chunks
+                .map(|(run, chunk)| pb::hello::Chunk { run: run.0.into(), chunk })
+                .collect(),
         };
         Self { kind: Some(Kind::Hello(hello)) }
     }
@@ -89,7 +91,7 @@ impl From<Report> for pb::FromWorker {
                 Kind::Heartbeat(pb::Heartbeat { link_bytes_per_s, cpu_us, peak_memory_bytes })
             }
             Report::Draining => Kind::Draining(pb::Nothing {}),
-Report::Pong => Kind::Pong(pb::Nothing {}),
+            Report::Pong => Kind::Pong(pb::Nothing {}),
         };
         Self { kind: Some(kind) }
     }

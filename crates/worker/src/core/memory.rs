@@ -69,7 +69,8 @@ impl Memory {
 
     /// Keys are decoded on a guess only while half the memory is left for what is certain.
     pub fn would_decode(&self, key: Digest) -> bool {
-        let known = [Name::Shard(key), Name::Basis(key)].iter().any(|name| self.parts.contains(name));
+        let known =
+            [Name::Shard(key), Name::Basis(key)].iter().any(|name| self.parts.contains(name));
         !known && self.parts.bytes() < self.limit / 2
     }
 

@@ -64,10 +64,11 @@ enum Running {
 impl Logic for Core {
     fn hello(&self) -> Hello {
         let in_hand = self.queue.iter().chain(self.running_request());
-        let chunks: BTreeSet<_> = (in_hand.map(|held| (held.request.job.run, held.request.place.chunk)))
-            .chain(self.memory.chunks())
-            .chain(self.replies.iter().map(|(_, (chunk, _))| *chunk))
-            .collect();
+        let chunks: BTreeSet<_> = (in_hand
+            .map(|held| (held.request.job.run, held.request.place.chunk)))
+        .chain(self.memory.chunks())
+        .chain(self.replies.iter().map(|(_, (chunk, _))| *chunk))
+        .collect();
         Hello {
             threads: self.limits.threads,
             cache_bytes: self.limits.cache_bytes,
@@ -166,7 +167,7 @@ impl Core {
             Order::Prefetch { .. } => out.push(Action::Report(Report::Prefetched)),
             Order::Release { run } => self.release(run, out),
             Order::Dismiss { .. } => {}
-Order::Ping => out.push(Action::Report(Report::Pong)),
+            Order::Ping => out.push(Action::Report(Report::Pong)),
         }
     }
 
@@ -271,7 +272,8 @@ Order::Ping => out.push(Action::Report(Report::Pong)),
     /// Fetches for as many requests from the front as the cache can hold together, and returns
     /// their inputs. Those behind wait, so that they cannot evict what is needed sooner.
     fn fetch_for_queue(&mut self, out: &mut Vec<Action>) -> BTreeSet<Item> {
-        let (mut pinned, mut room, mut missing) = (BTreeSet::new(), self.limits.cache_bytes, vec![]);
+        let (mut pinned, mut room, mut missing) =
+            (BTreeSet::new(), self.limits.cache_bytes, vec![]);
         if let Some(Running::Decode(key)) = self.running {
             pinned.insert(Item::Key(key));
         }
@@ -306,7 +308,9 @@ Order::Ping => out.push(Action::Report(Report::Pong)),
                     if self.shelf.has(item) {
                         self.shelf.touch(item);
                         self.undecoded.insert(source.digest);
-                    } else if self.shelf.fetches() > 0 || self.shelf.fetch(item, source, pinned, out) {
+                    } else if self.shelf.fetches() > 0
+                        || self.shelf.fetch(item, source, pinned, out)
+                    {
                         return;
                     }
                 }

@@ -53,14 +53,18 @@ impl Dialer {
         identity: Identity,
         ticket: Option<PathBuf>,
     ) -> Result<Self> {
-        let url = url.parse::<Uri>().ok().filter(|url| url.scheme_str() == Some("https")).with_context(
-            || format!("{url:?} is not a coordinator's address; write it as https://HOST:PORT"),
-        )?;
+        let url =
+            url.parse::<Uri>().ok().filter(|url| url.scheme_str() == Some("https")).with_context(
+                || format!("{url:?} is not a coordinator's address; write it as https://HOST:PORT"),
+            )?;
         let mut roots = RootCertStore::empty();
         authorities.iter().try_for_each(|authority| roots.add(authority.clone()))?;
-        let mut tls = ClientConfig::builder_with_protocol_versions(&[&rustls::version::TLS13])
-            .with_root_certificates(roots)
-            .with_no_client_auth();
+        let mut tls = ClientConfig::builder_with_provider(
+            rustls::crypto::aws_lc_rs::default_provider().into(),
+        )
+        .with_protocol_versions(&[&rustls::version::TLS13])?
+        .with_root_certificates(roots)
+        .with_no_client_auth();
         tls.alpn_protocols = vec![ALPN.to_vec()];
         let dialer = Self { url, tls: Arc::new(tls).into(), identity, ticket };
         dialer.read_ticket()?;
@@ -90,7 +94,10 @@ impl Dialer {
             .initial_connection_window_size(WINDOW_BYTES)
             .connect_with_connector(once)
             .await?;
-        Ok(Line { client: GatewayClient::new(channel).max_decoding_message_size(MAX_MESSAGE_BYTES), login })
+        Ok(Line {
+            client: GatewayClient::new(channel).max_decoding_message_size(MAX_MESSAGE_BYTES),
+            login,
+        })
     }
 
     /// Read for each connection, so that a ticket can be renewed without a restart.

@@ -44,7 +44,10 @@ impl Disk {
         let mut kept = Vec::new();
         for (_, key, bytes) in found.into_iter().rev() {
             match limit.checked_sub(bytes) {
-                Some(left) => { limit = left; kept.push((key, bytes)); }
+                Some(left) => {
+                    limit = left;
+                    kept.push((key, bytes));
+                }
                 None => self.delete(Item::Key(key)),
             }
         }

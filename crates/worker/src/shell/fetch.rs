@@ -59,8 +59,10 @@ impl Fetcher {
             let request = self.http()?.get(&source.key).send();
             let response = timeout(STORE_PATIENCE, request).await?;
             // The URL is a credential, and stays out of the log.
-            let response = response.and_then(|r| r.error_for_status()).map_err(|e| e.without_url())?;
-            gather(source, response.bytes_stream().map_err(|e| e.without_url()), STORE_PATIENCE).await
+            let response =
+                response.and_then(|r| r.error_for_status()).map_err(|e| e.without_url())?;
+            gather(source, response.bytes_stream().map_err(|e| e.without_url()), STORE_PATIENCE)
+                .await
         };
         let warn = |error: &anyhow::Error| tracing::warn!("cannot read the blob store: {error:#}");
         read.await.inspect_err(warn).ok()
