@@ -1,11 +1,15 @@
 //! One file a command, each with its `Args` and its `run`.
 
 mod contract;
+mod evidence;
 mod generate;
+mod identity;
 mod keygen;
 mod prove;
 mod setup;
+mod ticket;
 mod verify;
+mod worker;
 
 use anyhow::Result;
 
@@ -19,6 +23,10 @@ pub enum Command {
     Prove(prove::Args),
     Verify(verify::Args),
     Contract(contract::Args),
+    Worker(worker::Args),
+    Identity(identity::Args),
+    Ticket(ticket::Args),
+    Evidence(evidence::Args),
 }
 
 impl Command {
@@ -30,6 +38,10 @@ impl Command {
             Self::Prove(args) => prove::run(args, output),
             Self::Verify(args) => verify::run(args, output),
             Self::Contract(args) => contract::run(args, output),
+            Self::Worker(args) => worker::run(args, output),
+            Self::Identity(args) => identity::run(args, output),
+            Self::Ticket(args) => ticket::run(args, output),
+            Self::Evidence(args) => evidence::run(args, output),
         }
     }
 }

@@ -50,6 +50,8 @@ pub fn run_wrapped<L: Logic>(
     let limits = Limits { threads, cache_bytes: cache_size, memory_bytes: memory_size };
     match run_process(Config { dir, coordinators, ca, ticket, limits }, wrap)? {
         Departure::Drained => output.yes(json!({ "banned": false }), "the worker has left"),
-        Departure::Banned(reason) => output.no(json!({ "banned": true, "reason": reason }), &reason),
+        Departure::Banned(reason) => {
+            output.no(json!({ "banned": true, "reason": reason }), &reason)
+        }
     }
 }
