@@ -17,7 +17,7 @@ use super::fetch::Relay;
 
 /// Random, so that a fleet does not knock all at once.
 const REDIAL_MS: std::ops::Range<u64> = 50..150;
-/// After a refusal that another try is unlikely to change.
+/// After two refusals in a row, which another try is unlikely to change.
 const REFUSED_PAUSE: Duration = Duration::from_secs(2);
 
 /// A session that a leader has offered. Dropping it ends it.
@@ -54,7 +54,7 @@ impl Session {
 
 /// Offers each session that one coordinator grants, for ever.
 pub(super) async fn keep_linked(dialer: Arc<Dialer>, offers: mpsc::Sender<Session>) {
-    let mut last_trouble = String::new();
+    let (mut last_trouble, mut was_refused) = (String::new(), false);
     loop {
         let Err(error) = link(&dialer, &offers, &mut last_trouble).await;
         let status = error.downcast_ref::<Status>();
@@ -63,10 +63,10 @@ pub(super) async fn keep_linked(dialer: Arc<Dialer>, offers: mpsc::Sender<Sessio
             tracing::warn!(coordinator = %dialer.url, "{trouble}");
             last_trouble = trouble;
         }
-        let pause = match status.map(Status::code) {
-            Some(Code::Unauthenticated | Code::Aborted | Code::InvalidArgument) => REFUSED_PAUSE,
-            _ => Duration::ZERO,
-        };
+        let refusals = [Code::Unauthenticated, Code::Aborted, Code::ResourceExhausted];
+        let refused = status.is_some_and(|status| refusals.contains(&status.code()));
+        let again = std::mem::replace(&mut was_refused, refused) && refused;
+        let pause = if again { REFUSED_PAUSE } else { Duration::ZERO };
         tokio::time::sleep(pause + Duration::from_millis(rand::random_range(REDIAL_MS))).await;
     }
 }
