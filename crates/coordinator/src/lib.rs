@@ -1,1 +1,3 @@
 //! The coordinator of Shardproof.
+
+pub mod gateway;

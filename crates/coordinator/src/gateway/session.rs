@@ -1,0 +1,93 @@
+//! One worker's session: it waits until this coordinator leads, and lasts for that term at most.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use shardproof_protocol::api::ErrorCode;
+use shardproof_protocol::wire::pb;
+use shardproof_protocol::{Address, Order};
+use tokio::sync::mpsc;
+use tonic::{Status, Streaming};
+
+use super::{Shared, Term};
+
+/// A worker this far behind with its orders is not reading them, and loses its session.
+const MAX_UNSENT_ORDERS: usize = 1 << 14;
+/// Orders that are ready together leave in one write.
+const OUTBOX: usize = 32;
+const HELLO_TIMEOUT: Duration = Duration::from_secs(10);
+
+type Outgoing = Result<pb::ToWorker, Status>;
+
+pub(super) fn start(
+    shared: Arc<Shared>,
+    worker: Address,
+    inbound: Streaming<pb::FromWorker>,
+) -> mpsc::Receiver<Outgoing> {
+    let (outbox, outbound) = mpsc::channel(OUTBOX);
+    tokio::spawn(async move {
+        let mut session = Session { shared, worker, inbound, outbox: outbox.clone() };
+        tokio::select! {
+            Err(why) = session.run() => {
+                tracing::debug!(%worker, why = why.message(), "a session ended");
+                drop(session);
+                let _ = outbox.send(Err(why)).await;
+            }
+            () = outbox.closed() => {}
+        }
+    });
+    outbound
+}
+
+struct Session {
+    shared: Arc<Shared>,
+    worker: Address,
+    inbound: Streaming<pb::FromWorker>,
+    outbox: mpsc::Sender<Outgoing>,
+}
+
+impl Session {
+    async fn run(&mut self) -> Result<Infallible, Status> {
+        let over = || Status::unavailable("this coordinator no longer leads");
+        let mut terms = self.shared.terms.clone();
+        let term = terms.wait_for(Option::is_some).await.ok().and_then(|term| term.clone());
+        let term = term.ok_or_else(over)?;
+        tokio::select! {
+            ended = self.serve(&*term) => ended,
+            _ = terms.changed() => Err(over()),
+        }
+    }
+
+    async fn serve(&mut self, term: &dyn Term) -> Result<Infallible, Status> {
+        let Self { shared, worker, inbound, outbox } = self;
+        let left = || Status::cancelled("the worker left");
+        outbox.send(Ok(pb::ToWorker::welcome(term.epoch()))).await.map_err(|_| left())?;
+        let first = tokio::time::timeout(HELLO_TIMEOUT, inbound.message()).await;
+        let first = first.map_err(|_| Status::deadline_exceeded("no hello came"))?;
+        let hello = first?.ok_or_else(left)?.into_hello()?;
+        let (orders, mut unsent) = mpsc::channel(MAX_UNSENT_ORDERS);
+        let reports =
+            term.join(*worker, hello, orders).await.map_err(|error| match error.code {
+                ErrorCode::Forbidden => Status::permission_denied(error.message),
+                _ => Status::unavailable(error.message),
+            })?;
+        let grants = shared.grants.open(*worker);
+        let down = async {
+            while let Some(order) = unsent.recv().await {
+                let last = matches!(order, Order::Dismiss { .. });
+                if outbox.send(Ok(grants.apply(order).await.into())).await.is_err() || last {
+                    break;
+                }
+            }
+            Err(Status::unavailable("the coordinator closed the session"))
+        };
+        let up = async {
+            loop {
+                let message = inbound.message().await?.ok_or_else(left)?;
+                reports.report(message.into_report(*worker)?).await;
+            }
+        };
+        tokio::select! { ended = down => ended, ended = up => ended }
+    }
+}
