@@ -1,0 +1,135 @@
+//! setup, keygen, prove and verify as a user runs them, on good and on bad input.
+
+use std::fs;
+use std::process::Command;
+
+use ark_ff::{BigInteger, PrimeField};
+use shardproof_circuit::Witness;
+use shardproof_verifier::Fr;
+use tempfile::TempDir;
+
+const KEYGEN: &str = "keygen --srs srs --circuit circuit --out keys";
+const PROVE: &str = "prove --keys keys --witness 0.wtns --proof proof --public public.json";
+const VERIFY: &str = "verify --key keys/verifying.key --proof proof --public public.json";
+
+struct Folder(TempDir);
+
+impl Folder {
+    fn with_setup() -> Self {
+        let folder = Self(tempfile::tempdir().unwrap());
+        folder.run("setup --gates 2^10 --insecure-seed 1 --out srs", 0);
+        folder
+    }
+
+    fn with_keys(gates: u64) -> Self {
+        let folder = Self::with_setup();
+        folder.run(&format!("generate --kind random --gates {gates} --out ."), 0);
+        assert!(
+            folder.run(&format!("{KEYGEN} --json"), 0).contains(&format!("\"gates\":{gates},"))
+        );
+        folder
+    }
+
+    /// Standard output on success, and otherwise the one line of standard error.
+    fn run(&self, arguments: &str, status: i32) -> String {
+        let output = Command::new(env!("CARGO_BIN_EXE_shardproof"))
+            .args(arguments.split(' '))
+            .env("SHARDPROOF_LOG", "off")
+            .current_dir(&self.0)
+            .output()
+            .unwrap();
+        let errors = String::from_utf8(output.stderr).unwrap();
+        assert_eq!(output.status.code(), Some(status), "{arguments}: {errors}");
+        assert_eq!(errors.lines().count(), usize::from(status != 0), "{arguments}: {errors}");
+        if status == 0 { String::from_utf8(output.stdout).unwrap() } else { errors }
+    }
+
+    fn read(&self, name: &str) -> Vec<u8> {
+        fs::read(self.0.path().join(name)).unwrap()
+    }
+
+    fn write(&self, name: &str, bytes: &[u8]) {
+        fs::write(self.0.path().join(name), bytes).unwrap();
+    }
+
+    fn has_proof(&self) -> bool {
+        self.0.path().join("proof").exists()
+    }
+}
+
+#[test]
+fn any_size_is_proved_in_any_number_of_chunks() {
+    for gates in [1, 2, 513, 1024] {
+        let folder = Folder::with_keys(gates);
+        folder.run(PROVE, 0);
+        folder.run(VERIFY, 0);
+        let proof = folder.read("proof");
+        for chunks in [1, 8, 2048] {
+            folder.run(&format!("{PROVE} --chunks {chunks}"), 0);
+            assert_eq!(folder.read("proof"), proof);
+        }
+        folder.run(&format!("{PROVE} --chunks 3"), 2);
+    }
+}
+
+/// Constraint `i` is `x[i+1]·x[i+1] = x[i+2]`, and `x[1]` is public.
+fn squares(count: u32) -> Vec<u8> {
+    let words =
+        |words: &[u32]| words.iter().flat_map(|word| word.to_le_bytes()).collect::<Vec<_>>();
+    let section = |kind, body: Vec<u8>| [words(&[kind, body.len() as u32, 0]), body].concat();
+    let counts = words(&[count + 2, 0, 1, 0, count + 2, 0, count]);
+    let header = [words(&[32]), Fr::MODULUS.to_bytes_le(), counts].concat();
+    let term = |variable| words(&[1, variable, 1, 0, 0, 0, 0, 0, 0, 0]);
+    let constraints = (1..=count).flat_map(|x| [x, x, x + 1]).flat_map(term).collect();
+    let labels = (0..count + 2).flat_map(|label| words(&[label, 0])).collect();
+    let sections = [section(1, header), section(2, constraints), section(3, labels)];
+    [b"r1cs".to_vec(), words(&[1, 3]), sections.concat()].concat()
+}
+
+#[test]
+fn an_unsatisfied_witness_gets_its_gate_and_constraint_and_no_proof() {
+    let folder = Folder::with_setup();
+    folder.write("circuit", &squares(4));
+    folder.run(KEYGEN, 0);
+    folder.write("0.wtns", &Witness::from_values(&[2, 4, 16, 255, 65025].map(Fr::from)).to_bytes());
+    let reason = folder.run(&format!("{PROVE} --chunks 4"), 1);
+    assert!(reason.contains("gate 2") && reason.contains("constraint 2"), "{reason}");
+    assert!(!folder.has_proof());
+
+    folder.write("0.wtns", &Witness::from_values(&[2, 4, 16, 256, 65536].map(Fr::from)).to_bytes());
+    folder.run(PROVE, 0);
+    folder.run(VERIFY, 0);
+    assert_eq!(folder.read("public.json"), br#"["2"]"#);
+}
+
+#[test]
+fn a_damaged_file_is_bad_input() {
+    let folder = Folder::with_keys(1024);
+    let files = ["srs", "circuit", "0.wtns", "keys/setup", "keys/circuit", "keys/verifying.key"];
+    for (index, name) in files.into_iter().enumerate() {
+        let good = folder.read(name);
+        let overwritten = |at: usize| [&good[..at], &[0xff; 8], &good[at + 8..]].concat();
+        let cut_off = [0, 10, good.len() / 2, good.len() - 1].map(|length| good[..length].to_vec());
+        let lying = [0, 28, 60, good.len() - 8].map(overwritten);
+        for bad in cut_off.into_iter().chain(lying).chain([[&good[..], &[0]].concat()]) {
+            folder.write(name, &bad);
+            folder.run(if index < 2 { KEYGEN } else { PROVE }, 2);
+            assert!(!folder.has_proof());
+        }
+        folder.write(name, &good);
+    }
+    folder.run(PROVE, 0);
+}
+
+#[test]
+fn files_that_do_not_belong_together_are_bad_input() {
+    let (folder, other) = (Folder::with_keys(1000), Folder::with_keys(1001));
+    for name in ["keys/verifying.key", "0.wtns"] {
+        let good = folder.read(name);
+        folder.write(name, &other.read(name));
+        folder.run(PROVE, 2);
+        folder.write(name, &good);
+    }
+    folder.run("generate --kind random --gates 1025 --out .", 0);
+    assert!(folder.run(KEYGEN, 2).contains("use a setup for 2^11"));
+}

@@ -1,0 +1,94 @@
+//! Where a gate's time goes, on one thread: one chunk from the middle of a 2^20-gate circuit.
+//!
+//! `cargo bench -p shardproof-prover -- [KIND] [LOG_CHUNK]`. Each figure is the least of a few
+//! runs, in nanoseconds a row.
+
+use std::sync::Arc;
+use std::time::Instant;
+
+use shardproof_circuit::generate::{Generator, Kind};
+use shardproof_prover::fixture::Fixture;
+use shardproof_prover::{Basis, Carried, Chunk, Schedule, Shard, check_chunk, slice};
+
+const RUNS: usize = 5;
+
+/// The least time of each stage, in the order in which they were first run.
+#[derive(Default)]
+struct Stopwatch(Vec<(String, f64)>);
+
+impl Stopwatch {
+    fn time<T>(&mut self, stage: impl ToString, work: impl FnOnce() -> T) -> T {
+        let (stage, start) = (stage.to_string(), Instant::now());
+        let result = work();
+        let nanos = start.elapsed().as_nanos() as f64;
+        match self.0.iter_mut().find(|(known, _)| *known == stage) {
+            Some((_, least)) => *least = least.min(nanos),
+            None => self.0.push((stage, nanos)),
+        }
+        result
+    }
+
+    fn print(&self, title: &str, rows: f64) {
+        let total: f64 = self.0.iter().map(|(_, nanos)| nanos).sum();
+        let stages = self.0.iter().map(|(stage, nanos)| format!("{stage} {:.0}", nanos / rows));
+        println!(
+            "  {title}: {}; in all {:.0}",
+            stages.collect::<Vec<_>>().join(", "),
+            total / rows
+        );
+    }
+}
+
+fn measure(kind: Kind, log_chunk: u8) {
+    let (folder, generator) =
+        (tempfile::tempdir().unwrap(), Generator::new(kind, 1 << 20, 1).unwrap());
+    let circuit = generator.write_circuit(folder.path().join("circuit")).unwrap();
+    let witness = generator.write_witness(0, folder.path().join("witness")).unwrap();
+    let cut = Fixture::new(&circuit, &witness, log_chunk);
+    let (_, history) = cut.attempt(Schedule::few_barriers(log_chunk), |_, _, _| ());
+    let middle = cut.shards.len() / 2;
+    let own: Vec<_> = history.iter().map(|(query, answers)| (query, &answers[middle])).collect();
+    let place = cut.key.place(middle as u32);
+
+    let [mut keys, mut job, mut others] = [(); 3].map(|()| Stopwatch::default());
+    let mut held = 0;
+    let mut run = || {
+        let shard =
+            Arc::new(keys.time("shard", || Shard::from_bytes(&cut.shards[middle]).unwrap()));
+        let basis = keys.time("basis", || Basis::from_bytes(&cut.bases[middle]).unwrap());
+        let load = || Chunk::new(place, shard.clone(), &cut.slices[middle]).unwrap();
+        let mut chunk = job.time("load", load);
+        for (barrier, (query, _)) in own.iter().enumerate() {
+            job.time(format!("{barrier}:{}", query.step()), || chunk.answer(query, Some(&basis)));
+            held = held.max(shard.memory_bytes() + basis.memory_bytes() + chunk.memory_bytes());
+        }
+        others.time("slice", || slice(&shard, &witness, &Carried::default()).unwrap());
+        others.time("takeover", || load().answer(own[own.len() - 3].0, None));
+        others.time("check", || check_chunk(&cut.key, place.chunk, &own, &mut load()));
+    };
+    let one_thread = rayon::ThreadPoolBuilder::new().num_threads(1).build().unwrap();
+    one_thread.install(|| (0..RUNS).for_each(|_| run()));
+
+    let each = |inputs: &[Vec<u8>]| inputs.iter().map(Vec::len).sum::<usize>() as f64 / 1048576.0;
+    let replies: usize = own.iter().map(|(_, answer)| answer.to_bytes().len()).sum();
+    println!(
+        "{kind}, chunks of 2^{log_chunk}: bytes a gate: shard {:.1}, slice {:.3}; replies {replies} bytes; holds {} MiB",
+        each(&cut.shards),
+        each(&cut.slices),
+        held >> 20
+    );
+    let rows = f64::from(1 << log_chunk);
+    keys.print("once a circuit", rows);
+    job.print("each job", rows);
+    others.print("elsewhere", rows);
+}
+
+fn main() {
+    let kinds: Vec<Kind> = std::env::args().filter_map(|arg| arg.parse().ok()).collect();
+    let sizes: Vec<u8> = std::env::args().filter_map(|arg| arg.parse().ok()).collect();
+    for &kind in if kinds.is_empty() { &Kind::ALL[..] } else { &kinds } {
+        for &log_chunk in if sizes.is_empty() { &[14, 17][..] } else { &sizes } {
+            measure(kind, log_chunk);
+        }
+    }
+}

@@ -1,0 +1,124 @@
+//! Whatever the bytes, a request has one answer or one specified refusal.
+
+use std::sync::Arc;
+
+use ark_ff::Field;
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use rayon::prelude::*;
+use shardproof_circuit::{Circuit, Gate, Witness};
+use shardproof_prover::fixture::Fixture;
+use shardproof_prover::{Answer, Chunk, CutKey, Place, Query, Refusal, Shard, replay};
+use shardproof_verifier::{Fr, Wiring};
+
+use crate::chunk_function::queries;
+use crate::sample::Sample;
+
+const WIRING: Wiring = Wiring { beta: ark_ff::MontFp!("1234567"), gamma: ark_ff::MontFp!("89") };
+
+fn mutate(bytes: &[u8], rng: &mut ChaCha8Rng) -> Vec<u8> {
+    let mut bytes = bytes.to_vec();
+    // Headers are short, and so are hit on purpose.
+    let reach = if rng.random_bool(0.3) { bytes.len().min(40) } else { bytes.len() };
+    let at = rng.random_range(0..reach);
+    match rng.random_range(0..6) {
+        0 => bytes.truncate(at),
+        1 => bytes.push(rng.random()),
+        2 => bytes[at..].iter_mut().take(4).for_each(|byte| *byte = 0xff),
+        3 => bytes[at..].iter_mut().take(64).for_each(|byte| *byte = 0),
+        _ => bytes[at] ^= 1 << rng.random_range(0..8),
+    }
+    bytes
+}
+
+#[test]
+fn damaged_inputs_get_an_answer_that_decodes() {
+    let cut = Sample::new(60, 2).cut(4);
+    let place = cut.key.place(1);
+    (0..20_000).into_par_iter().for_each(|seed| {
+        let rng = &mut ChaCha8Rng::seed_from_u64(seed);
+        let query = queries(place, 1, rng)[0].to_bytes();
+        let mut inputs = [&cut.shards[1], &cut.slices[1], &cut.bases[1], &query].map(Vec::clone);
+        let victim = &mut inputs[rng.random_range(0..4)];
+        *victim = mutate(victim, rng);
+        let [shard, slice, basis, query] = inputs;
+        if let Ok(decoded) = Shard::from_bytes(&shard) {
+            assert_eq!(decoded.to_bytes(), shard);
+        }
+        let Ok(decoded) = Query::from_bytes(&query) else { return };
+        assert_eq!(decoded.to_bytes(), query);
+        let answer = replay(place, &shard, &slice, Some(&basis), &decoded);
+        assert_eq!(Answer::from_bytes(place, &decoded, &answer.to_bytes()).as_ref(), Ok(&answer));
+        let damaged = mutate(&answer.to_bytes(), rng);
+        if let Ok(other) = Answer::from_bytes(place, &decoded, &damaged) {
+            assert_eq!(other.to_bytes(), damaged);
+        }
+    });
+}
+
+#[test]
+fn a_damaged_cut_key_is_refused_or_is_another_key() {
+    let key = Sample::new(20, 3).cut(3).key;
+    assert_eq!(CutKey::from_bytes(&key.to_bytes()).as_ref(), Ok(&*key));
+    (0..1000).into_par_iter().for_each(|seed| {
+        let bytes = mutate(&key.to_bytes(), &mut ChaCha8Rng::seed_from_u64(seed));
+        assert!(CutKey::from_bytes(&bytes).ok().is_none_or(|other| other.to_bytes() == bytes));
+    });
+}
+
+/// Four gates `x_i = 1`, in two chunks.
+fn ones() -> Fixture {
+    let gate = |x| Gate { selectors: [1, 0, 0, 0, -1].map(Fr::from), cells: [x, 0, 0] };
+    let circuit = Circuit::from_gates(0, 5, (1..5).map(gate)).unwrap();
+    Fixture::new(&circuit, &Witness::from_values(&[Fr::ONE; 4]), 1)
+}
+
+#[test]
+fn refusals_come_in_the_specified_order() {
+    let cut = ones();
+    let (place, shard, slice, basis) =
+        (cut.key.place(1), &cut.shards[1], &cut.slices[1], &cut.bases[1]);
+    let nowhere = Place { chunk: 2, ..place };
+    let unsatisfied = [&slice[..8], &[0b0001]].concat();
+    let zero = Wiring { beta: -Fr::ONE, gamma: Fr::from(0) };
+    let open = |length| Query::Open { wiring: zero, r: vec![Fr::ONE; length], lambda: Fr::ONE };
+    for (place, shard, slice, basis, query, refusal) in [
+        (nowhere, &[][..], &[][..], &[][..], open(2), Refusal::MalformedShard),
+        (nowhere, shard, &[], &[], open(2), Refusal::MalformedQuery),
+        (cut.key.place(0), shard, &[], &[], open(2), Refusal::MalformedShard),
+        (
+            Place { log_chunk: 0, chunk: 2, ..place },
+            shard,
+            &[],
+            &[],
+            open(2),
+            Refusal::MalformedShard,
+        ),
+        (place, shard, &[], &[], open(2), Refusal::MalformedSlice),
+        (place, shard, &unsatisfied, &[], open(2), Refusal::Unsatisfied { row: 3 }),
+        (place, shard, slice, &[], open(2), Refusal::MalformedBasis),
+        (place, shard, slice, &basis[..64], open(2), Refusal::MalformedBasis),
+        (place, shard, slice, &[1; 128], open(2), Refusal::MalformedBasis),
+        (place, shard, slice, basis, open(2), Refusal::MalformedQuery),
+        (place, shard, slice, basis, open(1), Refusal::ZeroDenominator),
+    ] {
+        assert_eq!(replay(place, shard, slice, Some(basis), &query), Answer::Refusal(refusal));
+    }
+}
+
+#[test]
+fn a_huge_place_costs_only_what_its_shard_holds() {
+    let cut = ones();
+    let shard = Arc::new(Shard::from_bytes(&cut.shards[0]).unwrap());
+    let place = Place { log_rows: 32, log_chunk: 32, chunk: 0 };
+    let mut chunk = Chunk::new(place, shard, &cut.slices[0]).unwrap();
+    let point = |length| vec![Fr::from(5); length];
+    let rounds =
+        |width| Query::Rounds { wiring: WIRING, alpha: Fr::ONE, z: point(32), r: point(0), width };
+    let table = |length| Query::Table { wiring: WIRING, r: point(length) };
+    assert!(matches!(chunk.answer(&rounds(4), None), Answer::Grid(_)));
+    assert!(matches!(chunk.answer(&table(24), None), Answer::Table(rows) if rows.len() == 256));
+    for query in [rounds(0), rounds(5), table(23), table(33)] {
+        assert_eq!(chunk.answer(&query, None), Answer::Refusal(Refusal::MalformedQuery));
+    }
+}

@@ -1,0 +1,181 @@
+//! Localization names exactly the chunks at fault, and a probe exactly the false commitments.
+
+use std::convert::Infallible;
+
+use ark_ec::{AffineRepr, CurveGroup};
+use shardproof_circuit::generate::Kind;
+use shardproof_prover::fixture::Fixture;
+use shardproof_prover::{Answer, Check, Query, Schedule, Step, check_probe, localize, probe_query};
+use shardproof_verifier::{Fr, G1Affine, Wiring, verify};
+
+use crate::reference::Reference;
+use crate::sample::Sample;
+
+fn sample() -> Sample {
+    Sample::new(100, 4)
+}
+
+fn schedules() -> [Schedule; 3] {
+    [Schedule::single(4), Schedule(vec![1, 2]), Schedule(vec![])]
+}
+
+/// Moves the first value of an answer.
+fn shift(answer: &mut Answer, by: i64) {
+    let by = Fr::from(by);
+    let moved = |point: &mut G1Affine| *point = (G1Affine::generator() * by + *point).into_affine();
+    match answer {
+        Answer::Wires([point, ..]) | Answer::Helper { commitment: point, .. } => moved(point),
+        Answer::Opening(points) => moved(&mut points[0]),
+        Answer::Grid(values) => values[0] += by,
+        Answer::Table(rows) => rows[0][0] += by,
+        Answer::Refusal(refusal) => panic!("{refusal}"),
+    }
+}
+
+/// Whether the proof verifies, and what localization finds.
+fn run(
+    cut: &Fixture,
+    schedule: &Schedule,
+    tamper: impl Fn(u32, &Query, &mut Answer) + Sync,
+) -> (bool, Vec<(u32, Check)>) {
+    let (proof, history) = cut.attempt(schedule.clone(), tamper);
+    let history: Vec<_> = history.iter().map(|(query, answers)| (query, &answers[..])).collect();
+    let Ok(found) = localize(&cut.key, &history, |chunk| Ok::<_, Infallible>(cut.chunk(chunk)));
+    (verify(&cut.key.verifying, &cut.public, &proof).is_ok(), found)
+}
+
+fn steps(schedule: &Schedule) -> impl Iterator<Item = Step> {
+    let rounds = (!schedule.0.is_empty()).then_some(Step::Rounds);
+    [Step::Wires, Step::Helper, Step::Table, Step::Open].into_iter().chain(rounds)
+}
+
+fn check_for(step: Step) -> Check {
+    if step == Step::Rounds { Check::SumCheck } else { Check::Opening }
+}
+
+#[test]
+fn honest_chunks_pass_even_when_the_statement_is_false() {
+    let mut cut = sample().cut(4);
+    for schedule in schedules() {
+        assert_eq!(run(&cut, &schedule, |_, _, _| ()), (true, vec![]));
+    }
+    cut.public[0] += Fr::from(1);
+    assert_eq!(run(&cut, &schedules()[1], |_, _, _| ()), (false, vec![]));
+}
+
+#[test]
+fn a_lie_at_each_barrier_names_its_chunk() {
+    let cut = sample().cut(4);
+    for schedule in schedules() {
+        let (_, honest) = cut.attempt(schedule.clone(), |_, _, _| ());
+        for (barrier, (lied_to, _)) in honest.iter().enumerate() {
+            let liar = (barrier as u32 + 3) % 7;
+            let found = run(&cut, &schedule, |chunk, query, answer| {
+                if chunk == liar && query == lied_to {
+                    shift(answer, 1);
+                }
+            });
+            assert_eq!(found, (false, vec![(liar, check_for(lied_to.step()))]), "{schedule:?}");
+        }
+    }
+}
+
+#[test]
+fn every_value_of_a_grid_is_checked() {
+    let (cut, schedule) = (sample().cut(4), Schedule(vec![2]));
+    for index in 0..29 {
+        let found = run(&cut, &schedule, |chunk, _, answer| {
+            if let (2, Answer::Grid(values)) = (chunk, answer) {
+                values[index] += Fr::from(1);
+            }
+        });
+        assert_eq!(found, (false, vec![(2, Check::SumCheck)]), "value {index}");
+    }
+}
+
+#[test]
+fn one_pass_finds_liars_at_different_steps() {
+    let lies = [Step::Open, Step::Rounds, Step::Wires, Step::Table, Step::Helper];
+    let found = run(&sample().cut(4), &schedules()[1], |chunk, query, answer| {
+        if lies.get(chunk as usize) == Some(&query.step()) {
+            shift(answer, 7);
+        }
+    });
+    assert_eq!(found, (false, (0..).zip(lies.map(check_for)).collect()));
+}
+
+#[test]
+fn errors_that_cancel_are_found_when_a_third_liar_spoils_the_proof() {
+    let (cut, schedule) = (sample().cut(4), &schedules()[1]);
+    // Tables are laid side by side and not added, so their errors cannot cancel.
+    for step in steps(schedule).filter(|step| *step != Step::Table) {
+        let lie = |spoiler: Option<u32>| {
+            run(&cut, schedule, |chunk, query, answer| match chunk {
+                1 if query.step() == step => shift(answer, 5),
+                4 if query.step() == step => shift(answer, -5),
+                _ if Some(chunk) == spoiler && query.step() == Step::Open => shift(answer, 1),
+                _ => {}
+            })
+        };
+        assert!(lie(None).0, "the errors at {step} cancel");
+        let expected = vec![(1, check_for(step)), (4, check_for(step)), (6, Check::Opening)];
+        assert_eq!(lie(Some(6)), (false, expected));
+    }
+}
+
+#[test]
+fn a_flawless_run_on_another_witness_fails_the_evaluation() {
+    let [cut, other] = [0, 1].map(|batch| Fixture::generated(Kind::Random, 128, batch, 4));
+    for schedule in schedules() {
+        let found = run(&cut, &schedule, |chunk, query, answer| {
+            if chunk == 3 || chunk == 5 {
+                *answer = other.chunk(chunk).answer(query, Some(&other.basis(chunk)));
+            }
+        });
+        assert_eq!(found, (false, vec![(3, Check::Evaluation), (5, Check::Evaluation)]));
+    }
+}
+
+#[test]
+fn a_consistent_run_with_no_helper_column_is_found() {
+    let cut = sample().cut(4);
+    let mut lazy = Reference::new(&sample(), cut.key.place(2), &cut.bases[2]);
+    lazy.skips_helper = true;
+    for schedule in schedules() {
+        let found = run(&cut, &schedule, |chunk, query, answer| {
+            if chunk == 2 {
+                *answer = lazy.answer(query);
+            }
+        });
+        let check = if schedule.0.is_empty() { Check::Evaluation } else { Check::SumCheck };
+        assert_eq!(found, (false, vec![(2, check)]));
+    }
+}
+
+#[test]
+fn a_probe_passes_only_the_true_commitments() {
+    let [cut, other] = [0, 1].map(|batch| Fixture::generated(Kind::Random, 100, batch, 5));
+    let wiring = Wiring { beta: Fr::from(11), gamma: Fr::from(13) };
+    for (query, wiring) in [(Query::Wires, None), (Query::Helper { wiring }, Some(wiring))] {
+        let probe = probe_query(cut.key.place(3), wiring, [9; 32]);
+        let ask =
+            |of: &Fixture| [&query, &probe].map(|q| of.chunk(3).answer(q, Some(&of.basis(3))));
+        let passes = |[committed, opening]: &[Answer; 2]| {
+            check_probe(&cut.key, 3, committed, &probe, opening, &mut cut.chunk(3))
+        };
+        assert!(passes(&ask(&cut)));
+        assert!(!passes(&ask(&other)));
+        for which in 0..2 {
+            let mut answers = ask(&cut);
+            shift(&mut answers[which], 1);
+            assert!(!passes(&answers));
+        }
+        let mut answers = ask(&cut);
+        match &mut answers[0] {
+            Answer::Wires(wires) => wires.swap(1, 2),
+            Answer::Helper { sum, .. } => *sum += Fr::from(1),
+            _ => unreachable!(),
+        }
+        assert!(!passes(&answers));
+    }
+}

@@ -1,0 +1,10 @@
+//! The prover's tests, as one program so that they share the reference and the samples.
+
+mod chunk_function;
+mod hostile;
+mod keys;
+mod localization;
+mod reference;
+mod same_proof;
+mod sample;
+mod slicing;
