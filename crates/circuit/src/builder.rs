@@ -31,7 +31,8 @@ impl Variable {
 /// # Ok::<(), shardproof_circuit::Error>(())
 /// ```
 pub struct Builder {
-    gates: Vec<Gate>,
+    /// `None` when only the values are wanted.
+    gates: Option<Vec<Gate>>,
     values: Vec<Fr>,
     public: Vec<Variable>,
 }
@@ -44,7 +45,12 @@ impl Default for Builder {
 
 impl Builder {
     pub fn new() -> Self {
-        Self { gates: Vec::new(), values: vec![ZERO], public: Vec::new() }
+        Self { gates: Some(Vec::new()), ..Self::values_only() }
+    }
+
+    /// For one more witness of a circuit that is known: gates take five times the memory of values.
+    pub(crate) fn values_only() -> Self {
+        Self { gates: None, values: vec![ZERO], public: Vec::new() }
     }
 
     /// A private variable that nothing constrains yet.
@@ -78,15 +84,16 @@ impl Builder {
 
     /// Requires `ql·a + qr·b + qo·c + qm·a·b + qc = 0`.
     pub fn constrain(&mut self, selectors: [Fr; 5], cells: [Variable; 3]) {
-        self.gates.push(Gate { selectors, cells: cells.map(|variable| variable.0) });
+        if let Some(gates) = &mut self.gates {
+            gates.push(Gate { selectors, cells: cells.map(|variable| variable.0) });
+        }
     }
 
     /// A new variable `ql·a + qr·b + qm·a·b + qc`.
     pub fn define(&mut self, selectors: [Fr; 4], a: Variable, b: Variable) -> Variable {
-        let mut gate = Gate::defining(selectors, [a.0, b.0, 0]);
+        let gate = Gate::defining(selectors, [0; 3]);
         let c = self.input(gate.output(self.value(a), self.value(b)));
-        gate.cells[2] = c.0;
-        self.gates.push(gate);
+        self.constrain(gate.selectors, [a, b, c]);
         c
     }
 
@@ -136,7 +143,7 @@ impl Builder {
 
     /// The gates and the values, with variables numbered from 1 in the order they were made.
     pub(crate) fn into_parts(self) -> (Vec<Gate>, Vec<Fr>) {
-        (self.gates, self.values)
+        (self.gates.unwrap_or_default(), self.values)
     }
 
     /// Numbers the public inputs first, as a witness has them.
@@ -152,7 +159,7 @@ impl Builder {
         let witness = Witness::from_values(&values);
         let renumber =
             |gate: Gate| Gate { cells: gate.cells.map(|c| addresses[c as usize]), ..gate };
-        let gates = self.gates.into_iter().map(renumber);
+        let gates = self.gates.into_iter().flatten().map(renumber);
         Ok((Circuit::from_gates(self.public.len() as u32, witness.declared_len(), gates)?, witness))
     }
 }

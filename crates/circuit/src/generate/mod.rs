@@ -4,7 +4,14 @@ mod bits;
 mod random;
 mod rollup;
 
-use std::{fmt, fs::File, os::unix::fs::FileExt, path::Path, str::FromStr, sync::Arc};
+use std::{
+    fmt,
+    fs::File,
+    os::unix::fs::FileExt,
+    path::Path,
+    str::FromStr,
+    sync::{Arc, Mutex, PoisonError},
+};
 
 use ark_bn254::Fr;
 use ark_ff::{BigInt, Field};
@@ -92,22 +99,25 @@ impl Generator {
 
     /// Every batch number has a statement of its own, and costs the same to make.
     pub fn write_witness(&self, batch: u64, path: impl AsRef<Path>) -> Result<Witness> {
-        let file = WitnessFile(File::create(&path)?);
-        file.0.write_all_at(&witness::header(self.0.shape().witness_len), 0)?;
+        let file = File::create(&path)?;
+        file.write_all_at(&witness::header(self.0.shape().witness_len), 0)?;
+        let file = WitnessFile(Mutex::new(file));
         file.write(0, &[Fr::ONE])?;
         self.0.fill(batch, &file)?;
         Witness::open(path)
     }
 }
 
-/// A .wtns file that many threads fill at once.
-struct WitnessFile(File);
+/// A .wtns file that many threads fill. Linux takes one write to a file at a time and lets the
+/// others spin, so they wait here instead.
+struct WitnessFile(Mutex<File>);
 
 impl WitnessFile {
     fn write(&self, first_address: u32, values: &[Fr]) -> Result<()> {
         let words: Vec<_> = values.iter().map(|value| scalar_to_bytes(*value)).collect();
         let offset = Witness::HEADER_BYTES + 32 * u64::from(first_address);
-        Ok(self.0.write_all_at(words.as_flattened(), offset)?)
+        let file = self.0.lock().unwrap_or_else(PoisonError::into_inner);
+        Ok(file.write_all_at(words.as_flattened(), offset)?)
     }
 
     /// Writes the values of many items, in parallel.

@@ -16,7 +16,7 @@ use self::{
     transfer::{Party, Transfer},
 };
 use super::{Family, WitnessFile};
-use crate::{Gate, Result, circuit::Shape, error::ensure};
+use crate::{Builder, Gate, Result, circuit::Shape, error::ensure};
 
 const OLD_ROOT: u32 = 1;
 const NEW_ROOT: u32 = 2;
@@ -35,7 +35,7 @@ pub struct Rollup {
 fn template(depth: u32) -> (Vec<Gate>, u32) {
     let party = Party { siblings: vec![Fr::ZERO; depth as usize], ..Party::default() };
     let transfer = Transfer { sender: party.clone(), receiver: party, ..Transfer::default() };
-    let (gates, values) = transfer.build().into_parts();
+    let (gates, values) = transfer.build(Builder::new()).into_parts();
     (gates, values.len() as u32 - 2)
 }
 
@@ -100,7 +100,7 @@ impl Family for Rollup {
         let (transfers, new_root) = self.ledger.batch(batch);
         witness.write(OLD_ROOT, &[transfers[0].old_root, new_root])?;
         transfers.par_iter().enumerate().try_for_each(|(number, transfer)| {
-            let (_, values) = transfer.build().into_parts();
+            let (_, values) = transfer.build(Builder::values_only()).into_parts();
             witness.write(self.first_address(number as u32), &values[2..])
         })?;
         let powers = std::iter::successors(Some(new_root), |power| Some(power.square()));

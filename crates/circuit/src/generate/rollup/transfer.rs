@@ -44,8 +44,7 @@ pub struct Transfer {
 
 impl Transfer {
     /// The first variable is the root before the transfer, and the last is the root after it.
-    pub fn build(&self) -> Builder {
-        let mut builder = Builder::new();
+    pub fn build(&self, mut builder: Builder) -> Builder {
         let root = builder.input(self.old_root);
         let amount = number(&mut builder, self.amount);
         let root = update(&mut builder, root, &self.sender, |builder, balance| {
@@ -101,4 +100,37 @@ fn parent(
     let swap = builder.mul(is_right, gap);
     let (left, right) = (builder.add(node, swap), builder.sub(sibling, swap));
     poseidon::hash(builder, left, right)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Whether the gates hold for a transfer between the two leaves of a tree.
+    fn holds(balances: [u64; 2], amount: u64, forge: impl Fn(&mut Transfer)) -> bool {
+        let [sender, receiver] = balances.map(|balance| Account { balance, nonce: 0 });
+        let debited = Fr::from(sender.balance) - Fr::from(amount) + NONCE_WEIGHT;
+        let mut tree = Builder::new();
+        let [left, right] = [sender, receiver].map(|account| tree.input(account.leaf()));
+        let root = poseidon::hash(&mut tree, left, right);
+        let mut transfer = Transfer {
+            old_root: tree.value(root),
+            amount,
+            sender: Party { account: sender, position: 0, siblings: vec![receiver.leaf()] },
+            receiver: Party { account: receiver, position: 1, siblings: vec![debited] },
+        };
+        forge(&mut transfer);
+        let (gates, values) = transfer.build(Builder::new()).into_parts();
+        gates.iter().all(|gate| gate.holds(gate.cells.map(|cell| values[cell as usize])))
+    }
+
+    #[test]
+    fn no_transfer_makes_money() {
+        assert!(holds([5, u64::MAX - 5], 5, |_| ()));
+        assert!(!holds([5, 0], 6, |_| ()), "an overdraft");
+        assert!(!holds([5, u64::MAX - 4], 5, |_| ()), "a balance that spills into the nonce");
+        assert!(!holds([5, 0], 5, |t| t.receiver.account.balance = 9), "an invented balance");
+        let undebited = Account { balance: 5, nonce: 0 }.leaf();
+        assert!(!holds([5, 0], 5, |t| t.receiver.siblings[0] = undebited), "a forgotten debit");
+    }
 }
