@@ -64,6 +64,10 @@ impl Entry {
     }
 }
 
+fn digest_of_all(blocks: impl Iterator<Item = Digest>) -> Digest {
+    Digest::of(&blocks.flat_map(|digest| digest.0).collect::<Vec<_>>())
+}
+
 /// Writes blocks in order, so that equal content gives equal bytes.
 pub struct BlockWriter {
     file: File,
@@ -113,6 +117,11 @@ impl BlockWriter {
             ready = next?;
         }
         Ok(())
+    }
+
+    /// Names the blocks so far, so that a header can speak of them.
+    pub fn blocks_digest(&self) -> Digest {
+        digest_of_all(self.entries.iter().map(|entry| entry.digest))
     }
 
     /// Completes the file, and returns it open for reading.
@@ -193,6 +202,11 @@ impl BlockFile {
     /// Names the whole content without reading it.
     pub fn digest(&self) -> Digest {
         self.digest
+    }
+
+    /// Names the blocks without the header, as [`BlockWriter::blocks_digest`] does.
+    pub fn blocks_digest(&self) -> Digest {
+        digest_of_all(self.blocks.iter().map(|(_, digest)| *digest))
     }
 
     pub fn blocks(&self) -> usize {

@@ -1,5 +1,6 @@
 //! One file a command, each with its `Args` and its `run`.
 
+mod ceremony;
 mod contract;
 mod evidence;
 mod generate;
@@ -22,6 +23,7 @@ pub enum Command {
     Keygen(keygen::Args),
     Prove(prove::Args),
     Verify(verify::Args),
+    Ceremony(ceremony::Args),
     Contract(contract::Args),
     Worker(worker::Args),
     Identity(identity::Args),
@@ -37,6 +39,7 @@ impl Command {
             Self::Keygen(args) => keygen::run(args, output),
             Self::Prove(args) => prove::run(args, output),
             Self::Verify(args) => verify::run(args, output),
+            Self::Ceremony(args) => ceremony::run(args, output),
             Self::Contract(args) => contract::run(args, output),
             Self::Worker(args) => worker::run(args, output),
             Self::Identity(args) => identity::run(args, output),
