@@ -6,7 +6,7 @@ use ark_ff::Field;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rayon::prelude::*;
-use shardproof_circuit::{Circuit, Gate, Witness};
+use shardproof_circuit::{Circuit, Digest, Gate, Witness};
 use shardproof_prover::fixture::Fixture;
 use shardproof_prover::{Answer, Chunk, CutKey, Place, Query, Refusal, Shard, replay};
 use shardproof_verifier::{Fr, Wiring};
@@ -31,11 +31,12 @@ fn mutate(bytes: &[u8], rng: &mut ChaCha8Rng) -> Vec<u8> {
     bytes
 }
 
+/// The digest is that of the answers of the first prover, which used arkworks for everything.
 #[test]
-fn damaged_inputs_get_an_answer_that_decodes() {
+fn damaged_inputs_get_the_same_answers_everywhere() {
     let cut = Sample::new(60, 2).cut(4);
     let place = cut.key.place(1);
-    (0..20_000).into_par_iter().for_each(|seed| {
+    let answers = (0..20_000).into_par_iter().filter_map(|seed| {
         let rng = &mut ChaCha8Rng::seed_from_u64(seed);
         let query = queries(place, 1, rng)[0].to_bytes();
         let mut inputs = [&cut.shards[1], &cut.slices[1], &cut.bases[1], &query].map(Vec::clone);
@@ -45,7 +46,7 @@ fn damaged_inputs_get_an_answer_that_decodes() {
         if let Ok(decoded) = Shard::from_bytes(&shard) {
             assert_eq!(decoded.to_bytes(), shard);
         }
-        let Ok(decoded) = Query::from_bytes(&query) else { return };
+        let decoded = Query::from_bytes(&query).ok()?;
         assert_eq!(decoded.to_bytes(), query);
         let answer = replay(place, &shard, &slice, Some(&basis), &decoded);
         assert_eq!(Answer::from_bytes(place, &decoded, &answer.to_bytes()).as_ref(), Ok(&answer));
@@ -53,7 +54,13 @@ fn damaged_inputs_get_an_answer_that_decodes() {
         if let Ok(other) = Answer::from_bytes(place, &decoded, &damaged) {
             assert_eq!(other.to_bytes(), damaged);
         }
+        Some(answer.to_bytes())
     });
+    let digest = Digest::of(&answers.collect::<Vec<_>>().concat());
+    assert_eq!(
+        digest.to_string(),
+        "daed2ffb2e44c6784e22eaae6e0248fcecbe3ce53ea2a463df90888a73da2317"
+    );
 }
 
 #[test]
