@@ -146,6 +146,16 @@ impl Circuit {
         Ok(block.sources.get(gate as usize % BLOCK_GATES).copied())
     }
 
+    /// The same for a range of gates. Those that have a source come before those that do not.
+    pub fn source_constraints(&self, range: Range<u64>) -> Result<Vec<u32>> {
+        let (start, end) = (range.start as usize, range.end.min(self.gates()) as usize);
+        let mut sources = Vec::new();
+        for number in start / BLOCK_GATES..end.div_ceil(BLOCK_GATES) {
+            sources.extend(self.block(number)?.sources);
+        }
+        Ok(sources.into_iter().skip(start % BLOCK_GATES).take(end.saturating_sub(start)).collect())
+    }
+
     /// Writes the circuit in our own format. `path` must not be the file that it was opened from.
     pub fn write_to(&self, path: impl AsRef<Path>) -> Result<()> {
         let mut writer = BlockWriter::create(path, FORMAT)?;

@@ -1,6 +1,6 @@
 //! The name of a piece of content: its BLAKE3 hash.
 
-use std::{fmt, str::FromStr};
+use std::{fmt, fs::File, io, path::Path, str::FromStr};
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error};
 
@@ -11,6 +11,10 @@ pub struct Digest(pub [u8; 32]);
 impl Digest {
     pub fn of(bytes: &[u8]) -> Self {
         blake3::hash(bytes).into()
+    }
+
+    pub fn of_file(path: impl AsRef<Path>) -> io::Result<Self> {
+        Ok(blake3::Hasher::new().update_reader(File::open(path)?)?.finalize().into())
     }
 }
 

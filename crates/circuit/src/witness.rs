@@ -30,18 +30,12 @@ impl Witness {
 
     /// Maps the file, which must not be rewritten while the witness is in use.
     pub fn open(path: impl AsRef<Path>) -> Result<Self> {
-        Self::open_partial(path)?.whole()
-    }
-
-    /// The part of a growing file that has arrived, which must include the header.
-    /// Opening is cheap: open it again to see more.
-    pub fn open_partial(path: impl AsRef<Path>) -> Result<Self> {
-        Self::parse(Bytes::from_owner(map_file(&File::open(path)?)?))
+        Self::from_bytes(Bytes::from_owner(map_file(&File::open(path)?)?))
     }
 
     /// Reads the content of a .wtns file.
     pub fn from_bytes(bytes: impl Into<Bytes>) -> Result<Self> {
-        Self::parse(bytes.into())?.whole()
+        Self::from_start(bytes.into())?.whole()
     }
 
     /// `values` are those at addresses 1 and up: the constant is put before them.
@@ -51,7 +45,8 @@ impl Witness {
         Self { values: all.collect(), declared_len }
     }
 
-    fn parse(bytes: Bytes) -> Result<Self> {
+    /// Reads the start of a .wtns file that is still arriving, which must include the header.
+    pub fn from_start(bytes: Bytes) -> Result<Self> {
         let mut file = Cursor(&bytes);
         let sections = file.preamble("wtns", VERSION)?;
         let (first, mut header) = file.section()?;
@@ -89,7 +84,17 @@ impl Witness {
         self.declared_len
     }
 
-    /// The number of values that can be read. It is less only after [`Witness::open_partial`].
+    /// Whether it has as many values as its circuit takes.
+    pub fn check_len(&self, needs: u32) -> Result<()> {
+        let has = self.declared_len;
+        ensure!(
+            has == needs,
+            "the witness has {has} values and the circuit takes {needs}: is it for this circuit?"
+        );
+        Ok(())
+    }
+
+    /// The number of values that can be read. It is less only after [`Witness::from_start`].
     pub fn available(&self) -> u32 {
         self.words().len() as u32
     }

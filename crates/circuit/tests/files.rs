@@ -90,7 +90,7 @@ fn a_growing_witness_shows_the_values_that_have_arrived() {
         fs::write(&file, &bytes[..length]).unwrap();
         assert!(is_malformed(Witness::open(&file)));
         let arrived = (length as u64).checked_sub(Witness::HEADER_BYTES).map(|bytes| bytes / 32);
-        let partial = Witness::open_partial(&file).ok();
+        let partial = Witness::from_start(bytes[..length].to_vec().into()).ok();
         assert_eq!(partial.as_ref().map(|witness| u64::from(witness.available())), arrived);
         assert_eq!(partial.and_then(|w| w.get(1).ok()), (arrived == Some(2)).then(|| 5.into()));
     }

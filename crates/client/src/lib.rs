@@ -1,1 +1,73 @@
-//! The client of Shardproof.
+//! A client of the HTTP API, for tenants, operators and markets.
+//!
+//! It finds the leader among the coordinators it is given, follows it when it changes, and
+//! repeats calls that fail for passing reasons. `docs/api.md` describes the API itself.
+//!
+//! ```no_run
+//! # use std::path::Path;
+//! # use shardproof_client::{Client, ClientConfig, Error, SubmitOptions};
+//! # async fn prove() -> Result<(), Error> {
+//! let client = Client::new(ClientConfig::new(vec!["http://localhost:7400".into()], "TOKEN"))?;
+//! let circuit = client.register(Path::new("rollup.r1cs"), None, |_| {}).await?;
+//! client.submit(circuit.id, 0, Path::new("0.wtns"), SubmitOptions::default()).await?;
+//! client.wait(0).await?;
+//! let proof = client.proof(0).await?;
+//! # Ok(()) }
+//! ```
+
+mod circuits;
+mod coordinators;
+mod error;
+mod fleet;
+mod jobs;
+mod plain;
+mod shards;
+mod sliced;
+mod submit;
+mod transport;
+
+use std::{path::PathBuf, sync::Arc, time::Duration};
+
+pub use error::Error;
+pub use shardproof_protocol::api::{CircuitInfo, NumberedReceipt, Registration};
+pub use submit::{Slicing, SubmitOptions};
+
+use crate::{shards::KeyCache, transport::Transport};
+
+#[derive(Clone)]
+pub struct ClientConfig {
+    /// Every coordinator's address, such as `https://prover-1:7400`.
+    pub urls: Vec<String>,
+    pub token: String,
+    /// PEM certificates to trust, beside the system's.
+    pub ca: Option<PathBuf>,
+    /// Where circuits' shards are kept between runs. Without it, in a temporary folder.
+    pub cache: Option<PathBuf>,
+    /// How long a call is repeated while it fails for passing reasons.
+    pub patience: Duration,
+}
+
+impl ClientConfig {
+    pub fn new(urls: Vec<String>, token: impl Into<String>) -> Self {
+        Self { urls, token: token.into(), ca: None, cache: None, patience: Duration::from_secs(60) }
+    }
+}
+
+/// Clones share connections and caches.
+#[derive(Clone)]
+pub struct Client {
+    transport: Arc<Transport>,
+    keys: Arc<KeyCache>,
+}
+
+impl Client {
+    pub fn new(config: ClientConfig) -> Result<Self, Error> {
+        let transport = Arc::new(Transport::new(&config)?);
+        Ok(Self { transport, keys: Arc::new(KeyCache::new(config.cache)) })
+    }
+
+    /// The address of the coordinator that leads now.
+    pub async fn leader(&self) -> Result<String, Error> {
+        self.transport.leader().await
+    }
+}

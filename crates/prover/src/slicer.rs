@@ -78,6 +78,12 @@ impl Carried {
         Ok(())
     }
 
+    /// The part that one chunk reads, so that it can be sliced while later ones are absorbed.
+    pub fn read_by(&self, shard: &Shard) -> Self {
+        let beyond = shard.variables[shard.first_beyond_witness()..].iter().map(|v| v.address);
+        Self(beyond.filter_map(|address| Some((address, *self.0.get(&address)?))).collect())
+    }
+
     /// The shard's variables: those `wanted` from the witness and the earlier chunks, else zero.
     fn known_values(
         &self,
@@ -85,12 +91,8 @@ impl Carried {
         witness: &Witness,
         wanted: impl Fn(usize) -> bool,
     ) -> Result<Vec<Fr>, Error> {
-        let (has, needs) = (witness.declared_len(), shard.witness_len);
-        if has != needs {
-            return Err(Error::Malformed(format!(
-                "the witness has {has} values and the circuit takes {needs}: is it for this circuit?"
-            )));
-        }
+        let needs = shard.witness_len;
+        witness.check_len(needs)?;
         let mut values = vec![Fr::ZERO; shard.variables.len()];
         for position in (1..values.len()).filter(|&at| wanted(at) && !is_defined_here(shard, at)) {
             let address = shard.variables[position].address;

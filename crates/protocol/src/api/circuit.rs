@@ -2,7 +2,10 @@
 
 use serde::{Deserialize, Serialize};
 use shardproof_circuit::Digest;
+use shardproof_prover::CutKey;
 use utoipa::ToSchema;
+
+use super::{ApiError, ErrorCode};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct CircuitInfo {
@@ -18,6 +21,29 @@ pub struct CircuitInfo {
     pub public_inputs: u32,
     /// The setup came from a seed, so whoever knows the seed can forge proofs.
     pub insecure: bool,
+}
+
+impl CircuitInfo {
+    pub fn new(id: Digest, key: &CutKey) -> Self {
+        Self {
+            id,
+            gates: key.gates,
+            log_rows: key.verifying.log_rows,
+            log_chunk: key.log_chunk,
+            chunks: key.chunks.len() as u32,
+            public_inputs: key.verifying.public_inputs as u32,
+            insecure: key.verifying.insecure,
+        }
+    }
+
+    /// A circuit keeps its first cut, so asking for another is refused rather than ignored.
+    pub fn check_chunk_size(&self, asked: Option<u64>) -> Result<(), ApiError> {
+        if asked.is_none_or(|size| size.min(1 << self.log_rows) == 1 << self.log_chunk) {
+            return Ok(());
+        }
+        let message = format!("the circuit is already cut into chunks of 2^{}", self.log_chunk);
+        Err(ApiError::new(ErrorCode::Conflict, message))
+    }
 }
 
 /// How far a circuit is from taking batches.

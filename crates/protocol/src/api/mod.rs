@@ -15,8 +15,9 @@ pub use job::{
     Failure, FailureCode, JobList, JobState, JobStatus, ProofPage, PublishedProof, Span,
     SpanOutcome, Timeline, Waiting,
 };
-pub use receipt::{Credit, Receipt, ReceiptLine, WorkerReceipt};
+pub use receipt::{Credit, NumberedReceipt, Receipt, ReceiptLine, WorkerReceipt};
 pub use tokens::Tokens;
 pub use upload::{
-    NewUpload, SliceHeader, SliceName, SlicedSubmission, SlicedWitness, Submission, UploadStatus,
+    Flaw, NewUpload, SliceHeader, SliceName, SlicedSubmission, SlicedWitness, Submission,
+    UploadStatus,
 };

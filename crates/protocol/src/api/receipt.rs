@@ -3,7 +3,15 @@
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::{Address, Id};
+use crate::{Address, Id, SignedReceipt};
+
+/// One entry of the feed of receipts.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct NumberedReceipt {
+    /// Consecutive from zero.
+    pub number: u64,
+    pub receipt: SignedReceipt,
+}
 
 /// Who did what for one try at a job. A try has one receipt, however often coordinators crash.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

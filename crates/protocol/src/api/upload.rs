@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use shardproof_circuit::Digest;
 use utoipa::ToSchema;
 
-use super::{Failure, JobStatus};
+use super::JobStatus;
 use crate::Id;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -52,6 +52,12 @@ impl SliceName {
     pub fn of(chunk: u32, slice: &[u8]) -> Self {
         Self { chunk, digest: Digest::of(slice), bytes: slice.len() as u64 }
     }
+
+    /// Storing a blob this small costs as much as storing many, so such slices are best sent
+    /// through the coordinator, which stores them together.
+    pub fn is_small(&self) -> bool {
+        self.bytes < 64 << 10
+    }
 }
 
 /// Comes before each slice in a body that carries several.
@@ -92,6 +98,19 @@ pub enum SlicedWitness {
         /// The BLAKE3 hash of the .wtns file.
         #[schema(value_type = String)]
         digest: Digest,
-        failure: Failure,
+        flaw: Flaw,
+    },
+}
+
+/// What slicing found wrong with a witness.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Flaw {
+    /// The lowest gate that does not hold.
+    Unsatisfied {
+        gate: u64,
+    },
+    Malformed {
+        reason: String,
     },
 }

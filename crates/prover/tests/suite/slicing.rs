@@ -45,13 +45,10 @@ fn any_wrong_value_names_the_lowest_gate_that_fails() {
 fn a_chunk_needs_the_witness_only_up_to_its_last_variable() {
     let sample = Sample::new(120, 7).spelled_out();
     let (cut, bytes) = (sample.cut(4), sample.witness().to_bytes());
-    let folder = tempfile::tempdir().unwrap();
     for (number, shard) in shards(&cut).iter().enumerate() {
         let up_to = |values: u32| {
-            let path = folder.path().join(format!("{number}-{values}"));
-            std::fs::write(&path, &bytes[..Witness::HEADER_BYTES as usize + 32 * values as usize])
-                .unwrap();
-            slice(shard, &Witness::open_partial(path).unwrap(), &Carried::default())
+            let start = bytes[..Witness::HEADER_BYTES as usize + 32 * values as usize].to_vec();
+            slice(shard, &Witness::from_start(start.into()).unwrap(), &Carried::default())
         };
         let last = cut.key.chunks[number].last_variable;
         assert_eq!(up_to(last + 1).unwrap(), cut.slices[number]);

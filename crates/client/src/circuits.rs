@@ -1,0 +1,68 @@
+//! Registering circuits.
+
+use std::path::Path;
+
+use reqwest::Method;
+use shardproof_circuit::Digest;
+use shardproof_protocol::api::{ApiError, CircuitInfo, ErrorCode, Registration};
+use shardproof_verifier::VerifyingKey;
+
+use crate::plain::{FileTail, hash_file};
+use crate::{Client, Error, transport::parse};
+
+/// How often progress is asked for.
+const PROGRESS_MS: u64 = 500;
+/// A leader that falls takes an unfinished registration with it.
+const MAX_SENDS: u32 = 5;
+
+impl Client {
+    /// Registers a .r1cs or generated circuit and waits for its keys. A circuit that the tenant has
+    /// already is not sent again. Without `chunk_size`, in gates, the service picks one.
+    pub async fn register(
+        &self,
+        file: &Path,
+        chunk_size: Option<u64>,
+        progress: impl Fn(&Registration),
+    ) -> Result<CircuitInfo, Error> {
+        let id = hash_file(file).await?;
+        let status = format!("/v1/circuits/{id}?wait_ms={PROGRESS_MS}");
+        let mut sends = 0;
+        loop {
+            let registration = match self.transport.get(&status).await {
+                // A refusal of an earlier send may have had a cause that is gone.
+                Err(Error::Api(ApiError { code, .. }))
+                    if (code == ErrorCode::NotFound && sends < MAX_SENDS)
+                        || (code == ErrorCode::BadRequest && sends == 0) =>
+                {
+                    sends += 1;
+                    self.transport.repeat(|| self.send_circuit(file, chunk_size)).await?
+                }
+                result => result?,
+            };
+            progress(&registration);
+            if let Registration::Ready(info) = registration {
+                info.check_chunk_size(chunk_size)?;
+                return Ok(info);
+            }
+        }
+    }
+
+    async fn send_circuit(
+        &self,
+        file: &Path,
+        chunk_size: Option<u64>,
+    ) -> Result<Registration, Error> {
+        let query = chunk_size.map(|size| format!("?chunk_size={size}")).unwrap_or_default();
+        let (path, tail) = (format!("/v1/circuits{query}"), FileTail::open(file, 0).await?);
+        parse(&self.transport.once(Method::POST, &path, |request| tail.attach(request)).await?)
+    }
+
+    pub async fn circuits(&self) -> Result<Vec<CircuitInfo>, Error> {
+        self.transport.get("/v1/circuits").await
+    }
+
+    pub async fn verifying_key(&self, circuit: Digest) -> Result<VerifyingKey, Error> {
+        let path = format!("/v1/circuits/{circuit}/verifying-key");
+        VerifyingKey::from_bytes(&self.transport.get_bytes(&path).await?).map_err(Error::protocol)
+    }
+}

@@ -1,0 +1,98 @@
+//! What slicing needs of a circuit, fetched once: its cut key in memory, its shards on disk.
+
+use std::collections::HashMap;
+use std::io::{self, Write};
+use std::num::NonZero;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex};
+
+use futures::{StreamExt, TryStreamExt, stream};
+use shardproof_circuit::Digest;
+use shardproof_prover::{CutKey, Shard};
+use shardproof_slicing::{Slicer, blocking};
+use tempfile::{NamedTempFile, TempDir};
+use tokio::sync::OnceCell;
+
+use crate::{Client, Error};
+
+const DOWNLOADS_AT_ONCE: usize = 8;
+
+pub(crate) struct KeyCache {
+    pub slicer: Slicer,
+    cut_keys: Mutex<HashMap<Digest, Arc<CutKey>>>,
+    chosen: Option<PathBuf>,
+    temporary: OnceCell<TempDir>,
+}
+
+impl KeyCache {
+    pub fn new(chosen: Option<PathBuf>) -> Self {
+        let slicer = Slicer::new(NonZero::<u16>::MAX);
+        Self { slicer, cut_keys: Mutex::default(), chosen, temporary: OnceCell::new() }
+    }
+
+    async fn folder(&self) -> Result<&Path, Error> {
+        if let Some(chosen) = &self.chosen {
+            return Ok(chosen);
+        }
+        let made = self.temporary.get_or_try_init(|| async { TempDir::with_prefix("shardproof-") });
+        made.await.map(TempDir::path).map_err(|error| Error::file(&std::env::temp_dir(), error))
+    }
+}
+
+impl Client {
+    /// Fetches the circuit's shards now, so that the first batch does not wait for them.
+    pub async fn prepare(&self, circuit: Digest) -> Result<(), Error> {
+        let key = self.cut_key(circuit).await?;
+        let fetch = |chunk| self.clone().shard(circuit, chunk, key.chunks[chunk as usize].shard);
+        let shards = stream::iter(0..key.chunks.len() as u32).map(fetch);
+        shards.buffer_unordered(DOWNLOADS_AT_ONCE).map_ok(drop).try_collect().await
+    }
+
+    pub(crate) async fn cut_key(&self, circuit: Digest) -> Result<Arc<CutKey>, Error> {
+        let known = || self.keys.cut_keys.lock().expect("no holder panics");
+        if let Some(key) = known().get(&circuit) {
+            return Ok(key.clone());
+        }
+        let bytes = self.transport.get_bytes(&format!("/v1/circuits/{circuit}/cut-key")).await?;
+        let key = Arc::new(CutKey::from_bytes(&bytes).map_err(Error::protocol)?);
+        known().insert(circuit, key.clone());
+        Ok(key)
+    }
+
+    pub(crate) async fn shard(
+        self,
+        circuit: Digest,
+        chunk: u32,
+        digest: Digest,
+    ) -> Result<Shard, Error> {
+        let folder = self.keys.folder().await?.to_owned();
+        let file = folder.join(digest.to_string());
+        let cached = file.clone();
+        if let Some(shard) = blocking(move || read_cached(&cached, digest)).await {
+            return Ok(shard);
+        }
+        let bytes =
+            self.named_bytes(&format!("/v1/circuits/{circuit}/shards/{chunk}"), digest).await?;
+        blocking(move || {
+            if let Err(error) = keep(&folder, &file, &bytes) {
+                tracing::warn!(%error, folder = %folder.display(), "cannot cache a shard");
+            }
+            Shard::from_bytes(&bytes).map_err(Error::protocol)
+        })
+        .await
+    }
+}
+
+/// The hash is checked at every use: a damaged shard would make a good witness look wrong.
+fn read_cached(file: &Path, digest: Digest) -> Option<Shard> {
+    let bytes = std::fs::read(file).ok().filter(|bytes| Digest::of(bytes) == digest)?;
+    Shard::from_bytes(&bytes).ok()
+}
+
+fn keep(folder: &Path, file: &Path, bytes: &[u8]) -> io::Result<()> {
+    std::fs::create_dir_all(folder)?;
+    let mut staged = NamedTempFile::new_in(folder)?;
+    staged.write_all(bytes)?;
+    staged.persist(file)?;
+    Ok(())
+}

@@ -1,0 +1,147 @@
+//! Slicing a witness here, and sending its slices while the next ones are made.
+//!
+//! A call carries whatever is ready when a connection is free. So the first slice leaves at once,
+//! and on a slow link a thousand tiny slices still take only a few round trips. Each call is
+//! repeated by itself, so a change of leader costs only the calls that were in flight.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::{convert::Infallible, path::Path, pin::pin, time::Duration};
+
+use bytes::Bytes;
+use futures::{StreamExt, TryFutureExt, TryStreamExt, future::try_join_all, stream};
+use reqwest::{Body, Method};
+use shardproof_circuit::Witness;
+use shardproof_protocol::Id;
+use shardproof_protocol::api::{
+    JobStatus, NewUpload, SliceHeader, SliceName, SlicedSubmission, SlicedWitness,
+};
+use shardproof_prover::CutKey;
+use shardproof_slicing::{Cutting, Slice, Stop};
+use tokio::sync::{Semaphore, SemaphorePermit, mpsc};
+
+use crate::{Client, Error, Slicing, plain::hash_file, transport::parse};
+
+const CALLS_AT_ONCE: usize = 16;
+/// A call takes no more slices once it has this many bytes.
+const CALL_BYTES: u64 = 4 << 20;
+/// Slicing pauses while this much is waiting to be sent.
+const BACKLOG_BYTES: u64 = 256 << 20;
+const DIRECT_PUTS_AT_ONCE: usize = 64;
+/// A store that takes longer than this, plus a second a megabyte, is gone around.
+const DIRECT_PATIENCE: Duration = Duration::from_secs(2);
+
+pub(crate) struct SlicedUpload<'a> {
+    client: &'a Client,
+    path: String,
+    /// Cleared when the store turns out to have no URLs, or to be out of reach.
+    direct: AtomicBool,
+    direct_puts: Semaphore,
+}
+
+type Waiting<'a> = (Slice, SemaphorePermit<'a>);
+
+impl<'a> SlicedUpload<'a> {
+    pub fn new(client: &'a Client, id: Id, slicing: Slicing) -> Self {
+        let (path, direct) = (format!("/v1/uploads/{id}"), (slicing == Slicing::Direct).into());
+        Self { client, path, direct, direct_puts: Semaphore::new(DIRECT_PUTS_AT_ONCE) }
+    }
+
+    pub async fn send(
+        &self,
+        new: &NewUpload,
+        key: Arc<CutKey>,
+        witness: Witness,
+        file: &Path,
+    ) -> Result<JobStatus, Error> {
+        let backlog = Semaphore::new(BACKLOG_BYTES as usize);
+        let (queue, queued) = mpsc::unbounded_channel();
+        let slice_all = async {
+            let (queue, mut names) = (queue, Vec::new());
+            let chunks = stream::iter(0..key.chunks.len() as u32);
+            let shard = |chunk| {
+                self.client.clone().shard(new.circuit, chunk, key.chunks[chunk as usize].shard)
+            };
+            let cutting = Cutting::new(key.clone(), witness);
+            let mut slices = pin!(self.client.keys.slicer.slices(cutting, chunks, shard));
+            while let Some(slice) = slices.try_next().await? {
+                names.push(slice.name);
+                let room = backlog.acquire_many(slice.name.bytes.min(BACKLOG_BYTES) as u32).await;
+                let _ = queue.send((slice, room.expect("it is never closed")));
+            }
+            Ok(names)
+        };
+        let send_all = stream::unfold(queued, next_call)
+            .map(Ok)
+            .try_for_each_concurrent(CALLS_AT_ONCE, |call| self.store(call));
+        let witness = match tokio::try_join!(slice_all, send_all.map_err(Stop::Other)) {
+            Ok((names, ())) => SlicedWitness::Slices(names),
+            Err(Stop::Flawed(flaw)) => SlicedWitness::Bad { digest: hash_file(file).await?, flaw },
+            Err(Stop::Other(error)) => return Err(error),
+        };
+        let submission = SlicedSubmission { public: new.public.clone(), witness };
+        self.client.transport.post(&format!("{}/submit", self.path), &submission).await
+    }
+
+    async fn store(&self, call: Vec<Waiting<'_>>) -> Result<(), Error> {
+        let (slices, _room): (Vec<_>, Vec<_>) = call.into_iter().unzip();
+        let names: Vec<_> = slices.iter().map(|slice| slice.name).collect();
+        let transport = &self.client.transport;
+        let stored: Vec<SliceName> = if self.put_directly(&slices, &names).await? {
+            transport.post(&format!("{}/stored", self.path), &names).await?
+        } else {
+            let path = format!("{}/slices", self.path);
+            let put = || transport.once(Method::PUT, &path, |put| put.body(framed(&slices)));
+            parse(&transport.repeat(put).await?)?
+        };
+        (stored == names).then_some(()).ok_or_else(|| Error::protocol("other slices were stored"))
+    }
+
+    /// Whether all the slices went straight to the blob store.
+    async fn put_directly(&self, slices: &[Slice], names: &[SliceName]) -> Result<bool, Error> {
+        if !self.direct.load(Relaxed) || names.iter().all(SliceName::is_small) {
+            return Ok(false);
+        }
+        let urls: Vec<String> =
+            self.client.transport.post(&format!("{}/grants", self.path), &names).await?;
+        let puts = urls.iter().zip(slices).map(|(url, slice)| self.put(url, slice));
+        let done = match try_join_all(puts).await {
+            Ok(puts) => puts.len() == slices.len(),
+            Err(error) => {
+                tracing::warn!(%error, "the blob store failed; sending through the coordinator");
+                false
+            }
+        };
+        self.direct.fetch_and(done, Relaxed);
+        Ok(done)
+    }
+
+    async fn put(&self, url: &str, slice: &Slice) -> Result<(), Error> {
+        let _turn = self.direct_puts.acquire().await;
+        let put = self.client.transport.http.put(url).body(slice.bytes.clone());
+        let timeout = DIRECT_PATIENCE + Duration::from_micros(slice.name.bytes);
+        put.timeout(timeout).send().await?.error_for_status()?;
+        Ok(())
+    }
+}
+
+async fn next_call<'a>(
+    mut queued: mpsc::UnboundedReceiver<Waiting<'a>>,
+) -> Option<(Vec<Waiting<'a>>, mpsc::UnboundedReceiver<Waiting<'a>>)> {
+    let mut call = vec![queued.recv().await?];
+    while call.iter().map(|(slice, _)| slice.name.bytes).sum::<u64>() < CALL_BYTES
+        && let Ok(next) = queued.try_recv()
+    {
+        call.push(next);
+    }
+    Some((call, queued))
+}
+
+fn framed(slices: &[Slice]) -> Body {
+    let mut pieces = Vec::new();
+    for Slice { name, bytes } in slices {
+        let header = SliceHeader { chunk: name.chunk, bytes: name.bytes as u32 };
+        pieces.extend([Bytes::copy_from_slice(&header.to_bytes()), bytes.clone()]);
+    }
+    Body::wrap_stream(stream::iter(pieces).map(Ok::<_, Infallible>))
+}

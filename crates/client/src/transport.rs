@@ -1,0 +1,158 @@
+//! One call to the leader, and repeating it.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use reqwest::{Certificate, Method, RequestBuilder, Response, Url};
+use serde::{Serialize, de::DeserializeOwned};
+use shardproof_protocol::api::{ApiError, ErrorCode};
+use tokio::time::{Instant, sleep};
+
+use crate::{ClientConfig, Error, coordinators::Coordinators};
+
+const FIRST_PAUSE: Duration = Duration::from_millis(20);
+/// Short, because after a failover every pause is added to some batch's latency.
+const LONGEST_PAUSE: Duration = Duration::from_millis(200);
+
+pub(crate) struct Transport {
+    /// It adds no token by itself, so it can also talk to the blob store.
+    pub http: reqwest::Client,
+    coordinators: Coordinators,
+    token: String,
+    patience: Duration,
+}
+
+impl Transport {
+    pub fn new(config: &ClientConfig) -> Result<Self, Error> {
+        if config.urls.is_empty() {
+            return Err(Error::Input("no coordinator's address was given".into()));
+        }
+        let is_http = |url: &str| Url::parse(url).is_ok_and(|url| url.scheme().starts_with("http"));
+        if let Some(url) = config.urls.iter().find(|url| !is_http(url)) {
+            return Err(Error::Input(format!("{url} is not an address like http://host:7400")));
+        }
+        if !config.token.bytes().all(|byte| byte.is_ascii_graphic()) {
+            return Err(Error::Input("the token has a space or a control character in it".into()));
+        }
+        let mut http = reqwest::Client::builder().connect_timeout(Duration::from_secs(5));
+        if let Some(path) = &config.ca {
+            let pem = std::fs::read(path).map_err(|error| Error::file(path, error))?;
+            let roots = Certificate::from_pem_bundle(&pem).map_err(|e| Error::file(path, e))?;
+            http = http.tls_certs_merge(roots);
+        }
+        let http =
+            http.build().map_err(|error| Error::Input(format!("cannot set up TLS: {error}")))?;
+        let coordinators = Coordinators::new(http.clone(), &config.urls);
+        Ok(Self { http, coordinators, token: config.token.clone(), patience: config.patience })
+    }
+
+    pub async fn get<T: DeserializeOwned>(&self, path: &str) -> Result<T, Error> {
+        parse(&self.get_bytes(path).await?)
+    }
+
+    pub async fn get_bytes(&self, path: &str) -> Result<Bytes, Error> {
+        self.repeat(|| self.once(Method::GET, path, |request| request)).await
+    }
+
+    pub async fn post<T: DeserializeOwned>(
+        &self,
+        path: &str,
+        body: &(impl Serialize + Sync),
+    ) -> Result<T, Error> {
+        parse(&self.repeat(|| self.once(Method::POST, path, |request| request.json(body))).await?)
+    }
+
+    pub async fn leader(&self) -> Result<String, Error> {
+        self.get_bytes("/readyz").await?;
+        Ok(self.coordinators.url(self.coordinators.best().await).to_owned())
+    }
+
+    /// One try, which never outlasts the leadership of the coordinator that it went to.
+    pub async fn once(
+        &self,
+        method: Method,
+        path: &str,
+        complete: impl FnOnce(RequestBuilder) -> RequestBuilder,
+    ) -> Result<Bytes, Error> {
+        let index = self.coordinators.best().await;
+        let url = self.coordinators.url(index);
+        let request = self.http.request(method, format!("{url}{path}")).bearer_auth(&self.token);
+        let result = tokio::select! {
+            biased;
+            result = async { read(complete(request).send().await?).await } => result,
+            why = self.coordinators.lost(index) => Err(Error::Unreachable(format!("{url}: {why}"))),
+        };
+        if result.as_ref().is_err_and(is_outage) {
+            self.coordinators.doubt(index);
+        }
+        result
+    }
+
+    /// Repeats `call`, which must be safe to repeat, until it ends for good or patience runs out.
+    pub async fn repeat<T, F>(&self, mut call: impl FnMut() -> F) -> Result<T, Error>
+    where
+        F: Future<Output = Result<T, Error>>,
+    {
+        let mut backoff = self.backoff();
+        loop {
+            match call().await {
+                Ok(value) => return Ok(value),
+                Err(error) => backoff.after(error).await?,
+            }
+        }
+    }
+
+    pub fn backoff(&self) -> Backoff {
+        Backoff { patience: self.patience, failing_since: None, pause: FIRST_PAUSE }
+    }
+}
+
+pub(crate) struct Backoff {
+    patience: Duration,
+    failing_since: Option<Instant>,
+    pause: Duration,
+}
+
+impl Backoff {
+    /// Pauses before another try, or hands the error back if there should be none.
+    pub async fn after(&mut self, error: Error) -> Result<(), Error> {
+        let pause = match &error {
+            Error::Api(ApiError { code: ErrorCode::QueueFull, retry_after_ms, .. }) => {
+                retry_after_ms.map_or(self.pause, Duration::from_millis)
+            }
+            error if is_outage(error) => self.pause,
+            _ => return Err(error),
+        };
+        if self.failing_since.get_or_insert_with(Instant::now).elapsed() + pause >= self.patience {
+            return Err(error);
+        }
+        if self.pause < LONGEST_PAUSE && 2 * self.pause >= LONGEST_PAUSE {
+            tracing::info!("{error}; trying again for up to {} s", self.patience.as_secs());
+        }
+        sleep(pause).await;
+        self.pause = LONGEST_PAUSE.min(2 * self.pause);
+        Ok(())
+    }
+}
+
+fn is_outage(error: &Error) -> bool {
+    matches!(error, Error::Unreachable(_))
+        || matches!(error.code(), Some(ErrorCode::NotLeader | ErrorCode::Unavailable))
+}
+
+async fn read(response: Response) -> Result<Bytes, Error> {
+    let status = response.status();
+    let body = response.bytes().await?;
+    if status.is_success() {
+        return Ok(body);
+    }
+    Err(match serde_json::from_slice(&body) {
+        Ok(error) => Error::Api(error),
+        Err(_) if status.is_server_error() => Error::Unreachable(format!("a proxy said {status}")),
+        Err(_) => Error::Protocol(format!("{status}; is this the address of the API?")),
+    })
+}
+
+pub(crate) fn parse<T: DeserializeOwned>(body: &[u8]) -> Result<T, Error> {
+    serde_json::from_slice(body).map_err(Error::protocol)
+}
