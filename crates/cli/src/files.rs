@@ -26,6 +26,10 @@ pub fn read_public(path: &Path) -> Result<Vec<Fr>> {
     })
 }
 
+pub fn write(path: &Path, bytes: &[u8]) -> Result<()> {
+    std::fs::write(path, bytes).with_context(|| format!("cannot write {}", path.display()))
+}
+
 fn read<T>(path: &Path, decode: impl FnOnce(&[u8]) -> Result<T>) -> Result<T> {
     let attempt = || {
         let mut bytes = Vec::new();

@@ -5,6 +5,7 @@ mod files;
 mod logging;
 mod output;
 mod progress;
+mod service;
 mod size;
 
 use std::process::ExitCode;

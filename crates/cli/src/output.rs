@@ -36,6 +36,12 @@ impl Output {
         Ok(Outcome::Yes)
     }
 
+    /// Reports success with a document that has a format of its own.
+    pub fn raw(self, document: &[u8]) -> Result<Outcome> {
+        stdout().write_all(document)?;
+        Ok(Outcome::Yes)
+    }
+
     /// Reports a "no". The reason goes to standard error, where a script's log will show it.
     pub fn no(self, json: impl Serialize, reason: impl Display) -> Result<Outcome> {
         eprintln!("{reason}");

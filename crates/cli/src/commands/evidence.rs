@@ -2,9 +2,11 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use serde_json::json;
+use shardproof_circuit::Digest;
 use shardproof_protocol::Evidence;
 
 use crate::output::{Outcome, Output};
+use crate::{files, service::Service};
 
 /// Evidence that a worker lied.
 #[derive(clap::Args)]
@@ -17,11 +19,26 @@ pub struct Args {
 enum Action {
     /// Check a bundle offline, trusting nobody, and name the worker, job, chunk and step.
     Verify { bundle: PathBuf },
+    /// Download the bundle that a verdict names.
+    Fetch {
+        /// As verdicts lists it.
+        evidence: Digest,
+        /// Where to write the bundle.
+        #[arg(long)]
+        out: PathBuf,
+        #[command(flatten)]
+        service: Service,
+    },
 }
 
 pub fn run(args: Args, output: Output) -> Result<Outcome> {
     match args.action {
         Action::Verify { bundle } => verify(&bundle, output),
+        Action::Fetch { evidence, out, service } => {
+            let bundle = service.call(async |client| Ok(client.evidence(evidence).await?))?;
+            files::write(&out, &bundle)?;
+            output.yes(json!({ "bytes": bundle.len() }), format_args!("wrote {}", out.display()))
+        }
     }
 }
 

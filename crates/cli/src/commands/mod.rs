@@ -6,11 +6,19 @@ mod evidence;
 mod generate;
 mod identity;
 mod keygen;
+mod proof;
 mod prove;
+mod receipts;
+mod register;
 mod setup;
+mod status;
+mod steer;
+mod submit;
 mod ticket;
+mod verdicts;
 mod verify;
 mod worker;
+mod workers;
 
 use anyhow::Result;
 
@@ -28,6 +36,15 @@ pub enum Command {
     Worker(worker::Args),
     Identity(identity::Args),
     Ticket(ticket::Args),
+    Register(register::Args),
+    Submit(submit::Args),
+    Status(status::Args),
+    Proof(proof::Args),
+    #[command(flatten)]
+    Steer(steer::Args),
+    Workers(workers::Args),
+    Verdicts(verdicts::Args),
+    Receipts(receipts::Args),
     Evidence(evidence::Args),
 }
 
@@ -44,6 +61,14 @@ impl Command {
             Self::Worker(args) => worker::run(args, output),
             Self::Identity(args) => identity::run(args, output),
             Self::Ticket(args) => ticket::run(args, output),
+            Self::Register(args) => register::run(args, output),
+            Self::Submit(args) => submit::run(args, output),
+            Self::Status(args) => status::run(args, output),
+            Self::Proof(args) => proof::run(args, output),
+            Self::Steer(args) => steer::run(args, output),
+            Self::Workers(args) => workers::run(args, output),
+            Self::Verdicts(args) => verdicts::run(args, output),
+            Self::Receipts(args) => receipts::run(args, output),
             Self::Evidence(args) => evidence::run(args, output),
         }
     }

@@ -1,4 +1,3 @@
-use std::fs;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
@@ -8,7 +7,7 @@ use shardproof_prover::{Keys, Schedule, SliceError};
 use shardproof_verifier::format_public;
 
 use crate::output::{Outcome, Output};
-use crate::{progress, size};
+use crate::{files, progress, size};
 
 /// Small enough for every thread to hold a chunk, and large enough for an MSM to be efficient.
 const DEFAULT_LOG_CHUNK: u8 = 16;
@@ -67,7 +66,7 @@ pub fn run(args: Args, output: Output) -> Result<Outcome> {
     };
     let public = format_public(&witness.public(keys.circuit.public_inputs())?);
     for (path, bytes) in [(&args.public, &serde_json::to_vec(&public)?), (&args.proof, &proof)] {
-        fs::write(path, bytes).with_context(|| format!("cannot write {}", path.display()))?;
+        files::write(path, bytes)?;
     }
     output.yes(
         json!({ "satisfied": true, "chunks": chunks, "proof_bytes": proof.len() }),

@@ -1,0 +1,43 @@
+use std::path::PathBuf;
+
+use anyhow::Result;
+use shardproof_protocol::api::JobState;
+
+use crate::files;
+use crate::output::{Outcome, Output};
+use crate::service::{OneBatch, describe};
+
+/// Fetch a batch's proof from a service, in the files that verify reads.
+#[derive(clap::Args)]
+pub struct Args {
+    /// Where to write the proof.
+    #[arg(long, required_unless_present = "json")]
+    proof: Option<PathBuf>,
+    /// Where to write the public inputs.
+    #[arg(long)]
+    public: Option<PathBuf>,
+    /// Wait until the batch is published, failed or skipped.
+    #[arg(long)]
+    wait: bool,
+    #[command(flatten)]
+    target: OneBatch,
+}
+
+pub fn run(args: Args, output: Output) -> Result<Outcome> {
+    let OneBatch { batch, service } = args.target;
+    service.call(async |client| {
+        let job = if args.wait { client.wait(batch).await? } else { client.status(batch).await? };
+        if job.state != JobState::Published {
+            return output.no(&job, format_args!("no proof for {}", describe(&job)));
+        }
+        let published = client.proof(batch).await?;
+        let public = serde_json::to_vec(&published.public)?;
+        for (path, bytes) in [(&args.public, &public), (&args.proof, &published.proof)] {
+            path.iter().try_for_each(|path| files::write(path, bytes))?;
+        }
+        output.yes(
+            &published,
+            format_args!("batch {batch}: a proof of {} bytes", published.proof.len()),
+        )
+    })
+}

@@ -1,0 +1,42 @@
+use std::path::PathBuf;
+
+use anyhow::Result;
+use shardproof_client::Registration;
+
+use crate::output::{Outcome, Output};
+use crate::{files, progress, service::Service, size};
+
+/// Register a circuit with a service, wait for its keys, and print its id.
+#[derive(clap::Args)]
+pub struct Args {
+    /// A .r1cs file or a generated circuit.
+    #[arg(long)]
+    circuit: PathBuf,
+    /// Gates a chunk, a power of two [default: what suits the fleet].
+    #[arg(long, value_parser = size::parse::<u64>)]
+    chunk_size: Option<u64>,
+    /// Where to write the verifying key.
+    #[arg(long)]
+    key: Option<PathBuf>,
+    #[command(flatten)]
+    service: Service,
+}
+
+pub fn run(args: Args, output: Output) -> Result<Outcome> {
+    let info = args.service.call(async |client| {
+        let bar = progress::bar("registering", 1);
+        let show = |registration: &Registration| {
+            if let Registration::Generating { chunks_done, chunks, .. } = *registration {
+                bar.set_length(chunks.into());
+                bar.set_position(chunks_done.into());
+            }
+        };
+        let info = client.register(&args.circuit, args.chunk_size, show).await?;
+        if let Some(path) = &args.key {
+            files::write(path, &client.verifying_key(info.id).await?.to_bytes())?;
+        }
+        Ok(info)
+    })?;
+    tracing::info!("{} gates, in {} chunks of 2^{}", info.gates, info.chunks, info.log_chunk);
+    output.yes(&info, info.id)
+}

@@ -1,0 +1,34 @@
+use anyhow::Result;
+
+use crate::output::{Outcome, Output};
+use crate::service::{Service, describe, lines, report};
+
+const LISTED: usize = 100;
+
+/// Show one batch, or list recent ones.
+#[derive(clap::Args)]
+pub struct Args {
+    /// The batch to show.
+    #[arg(long)]
+    batch: Option<u64>,
+    /// Wait until the batch is published, failed or skipped.
+    #[arg(long, requires = "batch")]
+    wait: bool,
+    /// List batches from this one on.
+    #[arg(long, conflicts_with = "batch")]
+    from: Option<u64>,
+    #[command(flatten)]
+    service: Service,
+}
+
+pub fn run(args: Args, output: Output) -> Result<Outcome> {
+    args.service.call(async |client| match args.batch {
+        Some(batch) if args.wait => report(&client.wait(batch).await?, output),
+        Some(batch) => report(&client.status(batch).await?, output),
+        None => {
+            let list = client.jobs(args.from, LISTED).await?;
+            let (jobs, next) = (lines(&list.jobs, "no batches", describe), list.next_batch);
+            output.yes(&list, format_args!("{jobs}\nnext to be published: batch {next}"))
+        }
+    })
+}

@@ -1,0 +1,31 @@
+//! cancel, retry and skip.
+
+use anyhow::Result;
+
+use crate::output::{Outcome, Output};
+use crate::service::{OneBatch, describe};
+
+#[derive(clap::Subcommand)]
+pub enum Args {
+    /// Stop proving a batch. It counts as failed, and holds later batches.
+    Cancel(OneBatch),
+    /// Start a new try at a failed batch, with the witness that the service has.
+    Retry(OneBatch),
+    /// Give a batch up for good, so that later ones can be published.
+    Skip(OneBatch),
+}
+
+pub fn run(args: Args, output: Output) -> Result<Outcome> {
+    let job = match args {
+        Args::Cancel(OneBatch { batch, service }) => {
+            service.call(async |c| Ok(c.cancel(batch).await?))
+        }
+        Args::Retry(OneBatch { batch, service }) => {
+            service.call(async |c| Ok(c.retry(batch).await?))
+        }
+        Args::Skip(OneBatch { batch, service }) => {
+            service.call(async |c| Ok(c.skip(batch).await?))
+        }
+    }?;
+    output.yes(&job, describe(&job))
+}

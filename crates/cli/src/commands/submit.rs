@@ -1,0 +1,46 @@
+use std::{path::PathBuf, time::Duration};
+
+use anyhow::Result;
+use shardproof_circuit::Digest;
+use shardproof_client::{Slicing, SubmitOptions};
+
+use crate::output::{Outcome, Output};
+use crate::service::{OneBatch, report};
+
+/// Submit a batch to a service. When this succeeds, the job is durable.
+#[derive(clap::Args)]
+pub struct Args {
+    /// The id that register printed.
+    #[arg(long, env = "SHARDPROOF_CIRCUIT")]
+    circuit: Digest,
+    /// A .wtns file.
+    #[arg(long)]
+    witness: PathBuf,
+    /// client: slice here, and send slices through the coordinator. direct: slice here, and send
+    /// large slices straight to the blob store. coordinator: send the file as it is.
+    #[arg(long, default_value_t)]
+    slicing: Slicing,
+    /// Fail the job if it is not proved this many seconds after it is acknowledged.
+    #[arg(long)]
+    deadline: Option<u64>,
+    /// Wait until the batch is published or has failed.
+    #[arg(long)]
+    wait: bool,
+    #[command(flatten)]
+    target: OneBatch,
+}
+
+pub fn run(args: Args, output: Output) -> Result<Outcome> {
+    let OneBatch { batch, service } = args.target;
+    let deadline = args.deadline.map(Duration::from_secs);
+    let options = SubmitOptions { slicing: args.slicing, deadline };
+    let job = service.call(async |client| {
+        let job = client.submit(args.circuit, batch, &args.witness, options).await?;
+        if !args.wait || job.state.is_settled() {
+            return Ok(job);
+        }
+        tracing::info!("batch {batch} is acknowledged");
+        Ok(client.wait(batch).await?)
+    })?;
+    report(&job, output)
+}

@@ -1,0 +1,25 @@
+use anyhow::Result;
+use shardproof_protocol::api::VerdictSummary;
+
+use crate::output::{Outcome, Output};
+use crate::service::{Feed, lines};
+
+/// List the workers that were convicted, and their evidence. A tenant sees those of its own jobs.
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    feed: Feed,
+}
+
+pub fn run(Args { feed }: Args, output: Output) -> Result<Outcome> {
+    feed.service.call(async |client| {
+        if feed.csv {
+            return output.raw(&client.verdicts_csv(feed.from).await?);
+        }
+        let verdicts = client.verdicts(feed.from).await?;
+        let line = |VerdictSummary { number, worker, tenant, batch, chunk, step, evidence, .. }: &_| {
+            format!("{number}: {worker} lied in {tenant} batch {batch}, chunk {chunk}, step {step}; evidence {evidence}")
+        };
+        output.yes(&verdicts, lines(&verdicts, "no verdicts", line))
+    })
+}

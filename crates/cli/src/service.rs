@@ -1,0 +1,93 @@
+//! What the commands that call a running service share.
+
+use std::{fmt::Write, path::PathBuf, time::Duration};
+
+use anyhow::Result;
+use shardproof_client::{Client, ClientConfig};
+use shardproof_protocol::api::{JobState, JobStatus, Waiting};
+
+use crate::output::{Outcome, Output};
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "Service")]
+pub struct Service {
+    /// The API of every coordinator, separated by commas.
+    #[arg(long, env = "SHARDPROOF_URL", value_delimiter = ',', required = true)]
+    url: Vec<String>,
+    /// A tenant's, operator's or market's token.
+    #[arg(long, env = "SHARDPROOF_TOKEN", hide_env_values = true)]
+    token: String,
+    /// A certificate in PEM to trust, beside the system's.
+    #[arg(long, env = "SHARDPROOF_CA")]
+    ca: Option<PathBuf>,
+    /// Seconds to keep trying while the service is unreachable, has no leader, or is full.
+    #[arg(long, env = "SHARDPROOF_PATIENCE", default_value_t = 60)]
+    patience: u64,
+    /// Where circuits' shards are kept for slicing [default: ~/.cache/shardproof].
+    #[arg(long, env = "SHARDPROOF_CACHE")]
+    cache: Option<PathBuf>,
+}
+
+impl Service {
+    pub fn call<T>(self, call: impl AsyncFnOnce(Client) -> Result<T>) -> Result<T> {
+        let Self { url: urls, token, ca, patience, cache } = self;
+        let cache = cache.or_else(|| Some(std::env::home_dir()?.join(".cache/shardproof")));
+        let config =
+            ClientConfig { urls, token, ca, cache, patience: Duration::from_secs(patience) };
+        tokio::runtime::Runtime::new()?.block_on(call(Client::new(config)?))
+    }
+}
+
+/// The arguments of a command that acts on one batch.
+#[derive(clap::Args)]
+pub struct OneBatch {
+    /// The batch's number.
+    #[arg(long)]
+    pub batch: u64,
+    #[command(flatten)]
+    pub service: Service,
+}
+
+/// A failed job is a "no".
+pub fn report(job: &JobStatus, output: Output) -> Result<Outcome> {
+    match job.state {
+        JobState::Failed => output.no(job, describe(job)),
+        _ => output.yes(job, describe(job)),
+    }
+}
+
+pub fn describe(job: &JobStatus) -> String {
+    let mut text = format!("batch {}: {}", job.batch, format!("{:?}", job.state).to_lowercase());
+    let _ = match (&job.failure, job.waiting, job.state) {
+        (Some(failure), ..) => write!(text, ": {}", failure.reason),
+        (_, Some(Waiting::Workers), _) => write!(text, ", waiting for workers"),
+        (_, Some(Waiting::Turn), _) => write!(text, ", waiting for its turn"),
+        (_, Some(Waiting::Batch { batch }), _) => write!(text, ", waiting for batch {batch}"),
+        (.., JobState::Proving) => {
+            write!(text, ", {} of {} barriers passed", job.barriers_passed, job.barriers)
+        }
+        _ => Ok(()),
+    };
+    text
+}
+
+/// The arguments of a command that reads a feed.
+#[derive(clap::Args)]
+pub struct Feed {
+    /// The first number wanted. To resume, give one more than the last seen.
+    #[arg(long, default_value_t = 0)]
+    pub from: u64,
+    /// Print CSV.
+    #[arg(long, conflicts_with = "json")]
+    pub csv: bool,
+    #[command(flatten)]
+    pub service: Service,
+}
+
+/// One line for each item, or `none`.
+pub fn lines<T>(items: &[T], none: &str, line: impl Fn(&T) -> String) -> String {
+    match items {
+        [] => none.into(),
+        _ => items.iter().map(line).collect::<Vec<_>>().join("\n"),
+    }
+}
