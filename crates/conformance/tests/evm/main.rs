@@ -11,6 +11,8 @@ use shardproof_verifier::{VerifyingKey, solidity_verifier};
 
 use crate::chain::{Chain, PLENTY};
 
+const GAS_BUDGET: u64 = 1_500_000;
+
 sol! {
     function verify(bytes proof, uint256[] publicInputs) returns (bool);
 }
@@ -43,9 +45,15 @@ fn check(cases: &[Case], expected: bool) -> Vec<u64> {
     gas
 }
 
+/// The whole transaction, calldata included. `--nocapture` shows each vector's figure.
 #[test]
-fn honest_proofs_are_accepted() {
-    check(&vectors::all(), true);
+fn honest_proofs_of_up_to_2_to_the_25_gates_are_accepted_within_the_gas_budget() {
+    let cases = vectors::all();
+    assert!(cases.iter().any(|case| case.key.log_rows == 25));
+    for (case, gas) in cases.iter().zip(check(&cases, true)) {
+        println!("{}: {gas} gas", case.name);
+        assert!(gas <= GAS_BUDGET);
+    }
 }
 
 #[test]

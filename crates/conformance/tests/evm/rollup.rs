@@ -1,13 +1,13 @@
-//! contracts/Rollup.sol, on a chain of three batches.
+//! contracts/Rollup.sol.
 
 use alloy_sol_types::{SolCall, SolError, SolValue, sol};
-use revm::primitives::U256;
-use shardproof_conformance::Case;
+use revm::primitives::{Address, U256};
 use shardproof_conformance::circuits::{instance, transition};
+use shardproof_conformance::{Case, vectors};
 use shardproof_verifier::Fr;
 
 use crate::chain::{Chain, PLENTY};
-use crate::{deploy_verifiers, solc};
+use crate::{GAS_BUDGET, deploy_verifiers, solc};
 
 sol! {
     function post(uint256 batch, uint256 newRoot, bytes proof);
@@ -20,6 +20,14 @@ fn root(case: &Case, which: usize) -> U256 {
     U256::from_be_bytes(case.public[which])
 }
 
+/// A rollup that starts where `first` does.
+fn deploy(chain: &mut Chain, first: &Case) -> Address {
+    let verifier = deploy_verifiers(chain, &[&first.key])[0];
+    let source = include_str!("../../../../contracts/Rollup.sol").to_owned();
+    let code = solc::compile("Rollup", &[source]).concat();
+    chain.deploy([code, (verifier, root(first, 0)).abi_encode_params()].concat())
+}
+
 #[test]
 fn batches_are_accepted_only_in_order_and_from_the_last_root() {
     let mut state = Fr::from(1);
@@ -30,10 +38,7 @@ fn batches_are_accepted_only_in_order_and_from_the_last_root() {
     });
 
     let mut chain = Chain::new();
-    let verifier = deploy_verifiers(&mut chain, &[&first.key])[0];
-    let source = include_str!("../../../../contracts/Rollup.sol").to_owned();
-    let code = solc::compile("Rollup", &[source]).concat();
-    let rollup = chain.deploy([code, (verifier, root(&first, 0)).abi_encode_params()].concat());
+    let rollup = deploy(&mut chain, &first);
 
     let mut post = |batch: u64, new_root, case: &Case| {
         let proof = case.proof.clone().into();
@@ -56,4 +61,14 @@ fn batches_are_accepted_only_in_order_and_from_the_last_root() {
 
     let result = chain.send(rollup, stateRootCall {}.abi_encode(), PLENTY);
     assert_eq!(stateRootCall::abi_decode_returns(result.output().unwrap()), Ok(root(&third, 1)));
+}
+
+#[test]
+fn a_batch_of_2_to_the_25_gates_is_posted_within_the_gas_budget() {
+    let (mut chain, case) = (Chain::new(), vectors::read("rollup-2-25"));
+    let rollup = deploy(&mut chain, &case);
+    let call = postCall { batch: U256::ZERO, newRoot: root(&case, 1), proof: case.proof.into() };
+    let result = chain.send(rollup, call.abi_encode(), PLENTY);
+    println!("posting: {} gas", result.tx_gas_used());
+    assert!(result.is_success() && result.tx_gas_used() <= GAS_BUDGET);
 }
