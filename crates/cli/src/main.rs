@@ -1,6 +1,7 @@
 //! The `shardproof` binary.
 
 mod commands;
+mod config;
 mod files;
 mod logging;
 mod output;
@@ -29,15 +30,21 @@ struct Cli {
     /// Print one JSON value on standard output.
     #[arg(long, global = true)]
     json: bool,
+    /// A TOML file of options, each as `name = value`. The command line overrides it.
+    #[arg(long, global = true, value_name = "FILE")]
+    config: Option<std::path::PathBuf>,
     /// How logs are written to standard error. SHARDPROOF_LOG sets their level.
     #[arg(long, global = true, env = "SHARDPROOF_LOG_FORMAT", default_value = "text")]
     log_format: LogFormat,
 }
 
 fn main() -> ExitCode {
-    let cli = Cli::parse();
-    logging::start(cli.log_format);
-    match cli.command.run(Output::new(cli.json)) {
+    let outcome = config::expand(std::env::args_os().collect()).and_then(|args| {
+        let cli = Cli::parse_from(args);
+        logging::start(cli.log_format);
+        cli.command.run(Output::new(cli.json))
+    });
+    match outcome {
         Ok(Outcome::Yes) => ExitCode::SUCCESS,
         Ok(Outcome::No) => ExitCode::from(1),
         Err(error) => {

@@ -1,3 +1,25 @@
-//! The coordinator of Shardproof.
+//! The coordinator: it takes batches from tenants, drives workers through the barriers, and blames.
+//!
+//! [`core`] makes every decision, and has no sockets, disk or clock. [`tasks`] do its heavy work.
+//! A [`Node`] runs both for as long as it leads, and its [`Leader`] is what the servers call.
 
+mod assignment;
+mod collector;
+pub mod core;
+mod driver;
+mod entry;
 pub mod gateway;
+pub mod keys;
+mod leader;
+mod node;
+pub mod records;
+pub mod tasks;
+
+pub use self::{
+    core::{Opened, Policy, UploadInfo},
+    driver::recover,
+    leader::{Leader, Session, Witness},
+    node::Node,
+    records::SliceRef,
+    tasks::Workshop,
+};

@@ -2,6 +2,7 @@
 
 mod ceremony;
 mod contract;
+mod coordinator;
 mod evidence;
 mod generate;
 mod identity;
@@ -33,6 +34,7 @@ pub enum Command {
     Verify(verify::Args),
     Ceremony(ceremony::Args),
     Contract(contract::Args),
+    Coordinator(Box<coordinator::Args>),
     Worker(worker::Args),
     Identity(identity::Args),
     Ticket(ticket::Args),
@@ -58,6 +60,7 @@ impl Command {
             Self::Verify(args) => verify::run(args, output),
             Self::Ceremony(args) => ceremony::run(args, output),
             Self::Contract(args) => contract::run(args, output),
+            Self::Coordinator(args) => coordinator::run(*args, output),
             Self::Worker(args) => worker::run(args, output),
             Self::Identity(args) => identity::run(args, output),
             Self::Ticket(args) => ticket::run(args, output),

@@ -1,0 +1,75 @@
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use anyhow::{Context, Result};
+use futures::FutureExt;
+use serde_json::json;
+use shardproof_coordinator::{Node, Policy, Workshop};
+use shardproof_protocol::Identity;
+use shardproof_store::{Blobs, Metadata, StoreConfig};
+use tokio::signal::unix::{SignalKind, signal};
+
+use crate::output::{Outcome, Output};
+use crate::size;
+
+/// Run a coordinator. SIGTERM hands leadership to another, and stops.
+#[derive(clap::Args)]
+#[group(id = "coordinator")]
+pub struct Args {
+    /// The URL of this coordinator's API, as the others tell it to clients.
+    #[arg(long, env = "SHARDPROOF_ADVERTISE")]
+    advertise: String,
+    /// The key that signs receipts, made if it is missing. Give all coordinators the same one
+    /// [default: DIR/receipt.key].
+    #[arg(long, env = "SHARDPROOF_RECEIPT_KEY")]
+    receipt_key: Option<PathBuf>,
+    /// Bytes of local disk for copies of keys that are in S3.
+    #[arg(long, env = "SHARDPROOF_KEY_CACHE_SIZE", default_value = "2^33", value_parser = size::parse::<u64>)]
+    key_cache_size: u64,
+    #[command(flatten)]
+    store: StoreConfig,
+    #[command(flatten)]
+    policy: Policy,
+}
+
+pub fn run(args: Args, output: Output) -> Result<Outcome> {
+    run_wrapped(args, output, |metadata, blobs| (metadata, blobs))
+}
+
+pub fn run_wrapped(
+    args: Args,
+    output: Output,
+    wrap: impl FnOnce(Arc<dyn Metadata>, Blobs) -> (Arc<dyn Metadata>, Blobs),
+) -> Result<Outcome> {
+    let runtime = tokio::runtime::Runtime::new()?;
+    let served = runtime.block_on(async {
+        let (metadata, blobs) = args.store.open().await.context("cannot open the stores")?;
+        let (metadata, blobs) = wrap(metadata, blobs);
+        serve(args, metadata, blobs).await
+    });
+    // Whatever is still computing will be done again from the journal.
+    runtime.shutdown_background();
+    served?;
+    output.yes(json!({ "stopped": true }), "the coordinator has stopped")
+}
+
+async fn serve(args: Args, metadata: Arc<dyn Metadata>, blobs: Blobs) -> Result<()> {
+    let dir = &args.store.dir;
+    std::fs::create_dir_all(dir).with_context(|| format!("cannot make {}", dir.display()))?;
+    let identity = Identity::load_or_create(args.receipt_key.unwrap_or(dir.join("receipt.key")))?;
+    tracing::info!(signer = %identity.address(), "receipts are signed");
+    let key_blobs = blobs.through_cache(dir.join("key-cache"), args.key_cache_size)?;
+    let node = Node::new(metadata, Workshop::new(blobs, key_blobs, identity));
+
+    let (mut terminate, mut interrupt) =
+        (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
+    let shutdown = async move {
+        tokio::select! {
+            _ = terminate.recv() => {}
+            _ = interrupt.recv() => {}
+        }
+    };
+    let shutdown = shutdown.shared();
+    futures::try_join!(node.run(&args.advertise, args.policy, shutdown.clone()).map(anyhow::Ok))?;
+    Ok(())
+}

@@ -1,0 +1,41 @@
+//! `--config FILE`: any command's options, from a TOML file.
+
+use std::ffi::OsString;
+
+use anyhow::{Context, Result, bail};
+use toml::Value;
+
+/// Appends the file's options, except those that the command line has.
+pub fn expand(mut args: Vec<OsString>) -> Result<Vec<OsString>> {
+    let words: Vec<_> = args.iter().map(|arg| arg.to_string_lossy().into_owned()).collect();
+    let joined = words.iter().find_map(|word| word.strip_prefix("--config="));
+    let apart = words.iter().skip_while(|word| *word != "--config").nth(1).map(String::as_str);
+    let Some(path) = joined.or(apart) else { return Ok(args) };
+    let text = std::fs::read_to_string(path).with_context(|| format!("cannot read {path}"))?;
+    let table: toml::Table = text.parse().with_context(|| format!("{path} is not TOML"))?;
+    for (name, value) in table {
+        let flag = format!("--{}", name.replace('_', "-"));
+        if words.iter().any(|word| word.split('=').next() == Some(&flag)) {
+            continue;
+        }
+        match value {
+            Value::Boolean(on) => args.extend(on.then(|| flag.into())),
+            value => {
+                let value = text_of(value).with_context(|| format!("{name} in {path}"))?;
+                args.push(format!("{flag}={value}").into());
+            }
+        }
+    }
+    Ok(args)
+}
+
+fn text_of(value: Value) -> Result<String> {
+    Ok(match value {
+        Value::String(text) => text,
+        Value::Integer(_) | Value::Float(_) => value.to_string(),
+        Value::Array(items) => {
+            items.into_iter().map(text_of).collect::<Result<Vec<_>>>()?.join(",")
+        }
+        _ => bail!("it must be a string, a number, a boolean or a list"),
+    })
+}

@@ -1,0 +1,119 @@
+//! From a failed proof to verdicts, and from verdicts to a repaired journal.
+
+use std::collections::BTreeSet;
+
+use shardproof_protocol::{
+    Address, Id,
+    api::{Failure, FailureCode, VerdictSummary},
+};
+use shardproof_store::{MAX_WRITES, Write};
+
+use super::{Core, Effect, MILLISECOND};
+use crate::{
+    records::{key, put},
+    tasks::{Blame, Blamed, Combine, Conviction, Repair, Task},
+};
+
+/// Beyond this many identities with verified work, those that have gone are forgotten.
+const MAX_PROVEN: usize = 32_768;
+
+impl Core {
+    pub(super) fn start_blame(&mut self, id: Id) {
+        let Some(run) = self.runs.get(&id) else { return };
+        let job = &run.assignment.job;
+        tracing::warn!(
+            job.tenant,
+            job.batch,
+            run.attempt,
+            "the proof failed; looking for the cause"
+        );
+        self.counts.failed_attempts += 1;
+        self.spawn(Task::Blame(Blame {
+            assignment: run.assignment.clone(),
+            passed: run.passed.clone(),
+            discarded: self.journals[&id].record.discarded.clone(),
+        }));
+    }
+
+    pub(super) fn blamed(&mut self, Blamed { run: id, convictions, repair }: Blamed) {
+        self.convict(convictions);
+        let Some(run) = self.runs.get(&id) else { return };
+        let repair = match repair {
+            Err(failure) => return self.fail_run(id, failure),
+            // A repaired opening is the end of the proof, and costs no worker anything.
+            Ok(repair)
+                if run.attempt >= self.policy.max_attempts
+                    && repair.barrier + 1 < run.passed.len() =>
+            {
+                let reason =
+                    format!("liars spoiled {} attempts; they are banned, so retry", run.attempt);
+                return self.fail_run(id, Failure { code: FailureCode::TooManyAttempts, reason });
+            }
+            Ok(repair) => repair,
+        };
+        let journal = self.journals.get_mut(&id).expect("a failed proof has a journal");
+        journal.record.attempt += 1;
+        journal.record.discarded = Some(repair.discarded.clone());
+        let dropped =
+            (repair.barrier..journal.entries.len()).map(|n| Write::Delete(key::entry(id, n)));
+        let writes = dropped.chain([put(key::run(id), &journal.record)]).collect();
+        journal.entries.truncate(repair.barrier);
+        self.commit(writes);
+        self.once_durable(Effect::Repair { run: id, repair });
+    }
+
+    /// Replay has computed the true answers at the first wrong step, so that step is not asked again.
+    pub(super) fn repair(&mut self, id: Id, Repair { barrier, passed, .. }: Repair) {
+        let Some(run) = self.runs.get_mut(&id) else { return };
+        run.longest_blame = run.longest_blame.max(self.now - run.failed_at);
+        run.attempt += 1;
+        run.passed.truncate(barrier);
+        run.sent.retain(|_, (sent, _)| *sent <= barrier);
+        run.drawn.iter_mut().for_each(Vec::clear);
+        let assignment = run.assignment.clone();
+        self.spawn(Task::Combine(Combine { assignment, passed }));
+    }
+
+    /// The only way in which a worker is marked faulty.
+    pub(super) fn convict(&mut self, convictions: Vec<Conviction>) {
+        for Conviction { verdict, evidence } in convictions {
+            let (worker, job) = (verdict.worker(), verdict.job());
+            self.timelines.mark_lie(&verdict);
+            if !self.fleet.banned.insert(worker) {
+                continue;
+            }
+            tracing::warn!(job.tenant, job.batch, %evidence, "{verdict}");
+            let summary = VerdictSummary {
+                number: self.verdicts.len() as u64,
+                worker,
+                tenant: job.tenant.clone(),
+                batch: job.batch,
+                chunk: verdict.chunk(),
+                step: verdict.step().to_string(),
+                evidence,
+                at: self.now / MILLISECOND,
+            };
+            self.commit(vec![put(key::verdict(summary.number), &summary)]);
+            self.verdicts.push(summary);
+            self.once_durable(Effect::Dismiss(worker));
+            for barrier in self.runs.values_mut().filter_map(|run| run.barrier.as_mut()) {
+                barrier.strike(worker);
+            }
+            self.replan();
+        }
+    }
+
+    /// These workers' answers went into a verified proof.
+    pub(super) fn vouch_for(&mut self, workers: BTreeSet<Address>) {
+        let new = workers.into_iter().filter(|worker| self.proven.insert(*worker));
+        let mut writes: Vec<_> = new.map(|worker| put(key::proven(worker), &())).collect();
+        if self.proven.len() > MAX_PROVEN {
+            let gone =
+                self.proven.extract_if(.., |worker| !self.fleet.workers.contains_key(worker));
+            writes.extend(gone.map(|worker| Write::Delete(key::proven(worker))));
+        }
+        for writes in writes.chunks(MAX_WRITES) {
+            self.commit(writes.to_vec());
+        }
+    }
+}

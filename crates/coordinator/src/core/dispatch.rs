@@ -1,0 +1,253 @@
+//! Sending requests: each empty seat gets a worker, and each slow one gets a second.
+
+use shardproof_protocol::{
+    Address, Id, Order,
+    api::{Span, SpanOutcome},
+};
+
+use super::{
+    Action, Core, MILLISECOND, SECOND, Time,
+    barrier::{Role, Seat, Slot},
+    fleet::Errand,
+    placement::{Market, Offer},
+    run::Run,
+};
+use crate::assignment::Sources;
+
+/// A hedge must promise to win by this much, and by half of its own time.
+const MARGIN: Time = 10 * MILLISECOND;
+
+enum Move {
+    Stay,
+    Ask(Offer),
+    /// Nobody else can take the seat.
+    Waive,
+}
+
+/// Names a seat of an open barrier.
+#[derive(Clone, Copy)]
+struct At {
+    run: Id,
+    chunk: usize,
+    seat: usize,
+}
+
+impl Core {
+    pub(super) fn has_enough_workers(&self) -> bool {
+        let workers = self.fleet.workers.iter().filter(|(a, w)| self.can_work(a, w));
+        self.fleet.has_gathered(self.now) && workers.count() >= self.policy.min_workers.max(1)
+    }
+
+    pub(super) fn dispatch(&mut self) {
+        self.forecast();
+        if !self.has_enough_workers() {
+            return;
+        }
+        let asking = self.runs.iter().filter(|(_, run)| run.is_asking());
+        let mut asking: Vec<_> = asking.map(|(&id, run)| (run.priority, id)).collect();
+        asking.sort_unstable();
+        for (_, id) in asking {
+            self.lay_seats(id);
+            self.fill_seats(id);
+        }
+    }
+
+    fn lay_seats(&mut self, id: Id) {
+        let run = self.runs.get_mut(&id).expect("it is asking");
+        let barrier = run.barrier.as_mut().expect("it is asking");
+        for (slot, chunk) in barrier.slots.iter_mut().zip(0..) {
+            if slot.is_open() && slot.seats.is_empty() && run.assignment.has_slice(chunk) {
+                let request = run.assignment.request(chunk, barrier.combiner.query().clone());
+                let drawn = (0..barrier.scrutiny.witnesses)
+                    .map(|i| Seat::new(Role::Drawn(i), request.clone()));
+                slot.seats = std::iter::once(Seat::new(Role::Placed, request.clone()))
+                    .chain(drawn)
+                    .collect();
+            }
+        }
+    }
+
+    fn fill_seats(&mut self, id: Id) {
+        let run = &self.runs[&id];
+        let barrier = run.barrier.as_ref().expect("it is asking");
+        let mut market = self.market(run, barrier.combiner.query());
+        let open = barrier.slots.iter().enumerate().filter(|(_, slot)| slot.is_open());
+        let mut empty: Vec<_> = open
+            .flat_map(|(chunk, slot)| {
+                slot.seats.iter().enumerate().map(move |(i, seat)| (chunk, i, seat))
+            })
+            .filter(|(_, _, seat)| seat.reply.is_none())
+            .map(|(chunk, index, seat)| (self.eta(seat), At { run: id, chunk, seat: index }))
+            .collect();
+        // The barrier waits for its last answer, so that one has first pick.
+        empty.sort_by_key(|&(eta, at)| (std::cmp::Reverse(eta), at.seat));
+
+        let mut waived = Vec::new();
+        for (eta, at) in empty {
+            match self.choose(&market, at, eta) {
+                Move::Stay => {}
+                Move::Waive => waived.push(at),
+                Move::Ask(offer) => {
+                    market.book(&offer);
+                    self.ask(at, offer);
+                }
+            }
+        }
+        waived.sort_by_key(|at| std::cmp::Reverse(at.seat));
+        for at in waived {
+            if let Some(barrier) = self.runs.get_mut(&id).and_then(|run| run.barrier.as_mut()) {
+                barrier.slots[at.chunk].seats.remove(at.seat);
+                self.review(id, at.chunk as u32);
+            }
+        }
+    }
+
+    fn errands<'a>(&'a self, seat: &'a Seat) -> impl Iterator<Item = (Address, usize, &'a Errand)> {
+        seat.asked.iter().filter_map(|address| {
+            let mut errands = self.fleet.workers.get(address)?.errands.iter().enumerate();
+            let (position, errand) = errands.find(|(_, errand)| errand.digest == seat.digest)?;
+            Some((*address, position, errand))
+        })
+    }
+
+    fn eta(&self, seat: &Seat) -> Time {
+        self.errands(seat).map(|(_, _, errand)| errand.eta).min().unwrap_or(Time::MAX)
+    }
+
+    fn seat(&self, at: At) -> (&Run, &Slot, &Seat) {
+        let run = &self.runs[&at.run];
+        let slot = &run.barrier.as_ref().expect("it is asking").slots[at.chunk];
+        (run, slot, &slot.seats[at.seat])
+    }
+
+    fn choose(&mut self, market: &Market, at: At, eta: Time) -> Move {
+        let (run, slot, seat) = self.seat(at);
+        let cost = self.costs.of(run.kind(&seat.request.query));
+        let unasked = seat.asked.is_empty();
+        let abandoned = seat.asked.iter().all(|worker| self.fleet.workers[worker].overdue);
+        let late = self.errands(seat).all(|(_, _, errand)| errand.is_late);
+        let could_gain =
+            market.healthy && (late || cost.measured && !run.resumed) && eta > self.now + MARGIN;
+        let spare = seat.role != Role::Probe && slot.replies().next().is_some();
+
+        let offer = match seat.role {
+            _ if self.policy.no_hedging && !unasked => return Move::Stay,
+            Role::Drawn(_) if !abandoned => return Move::Stay,
+            Role::Drawn(index) => self.draw(market, at, index),
+            _ if !unasked && !could_gain => return Move::Stay,
+            _ => match self.best_offer(market, run, slot, seat) {
+                Some(offer) if !unasked && offer.eta + offer.work / 2 + MARGIN >= eta => {
+                    return Move::Stay;
+                }
+                offer => offer,
+            },
+        };
+        match offer {
+            Some(offer) => Move::Ask(offer),
+            None if abandoned && spare => Move::Waive,
+            None => Move::Stay,
+        }
+    }
+
+    /// A chunk keeps its witnesses through an attempt, so that each builds the table once.
+    fn draw(&mut self, market: &Market, at: At, index: usize) -> Option<Offer> {
+        let mut rng = self.rng.clone();
+        let (run, slot, seat) = self.seat(at);
+        let allowed = |worker: Address| self.may_ask(worker, slot, seat);
+        let kept = run.drawn[at.chunk].get(index).copied().filter(|&worker| allowed(worker));
+        let offer = |worker| self.offer(market, run, seat, worker);
+        let offer = kept.and_then(offer).or_else(|| offer(market.draw(&mut rng, allowed)?))?;
+        self.rng = rng;
+        let drawn = &mut self.runs.get_mut(&at.run).expect("it is asking").drawn[at.chunk];
+        match drawn.get_mut(index) {
+            Some(kept) => *kept = offer.worker,
+            None => drawn.push(offer.worker),
+        }
+        Some(offer)
+    }
+
+    fn ask(&mut self, at: At, offer: Offer) {
+        let (run, _, seat) = self.seat(at);
+        let (request, digest, role) = (seat.request.clone(), seat.digest, seat.role);
+        let before: Vec<_> =
+            self.errands(seat).map(|(worker, i, e)| (worker, i > 0, e.is_late)).collect();
+        let (now, kind) = (self.now, run.kind(&request.query));
+        let (barrier, priority) = (run.passed.len(), run.priority.expect("it is asking"));
+        let Sources { shard, basis, slice } = run.assignment.sources(at.chunk as u32);
+        let span = Span {
+            worker: offer.worker,
+            chunk: at.chunk as u32,
+            attempt: run.attempt,
+            barrier: barrier as u32,
+            step: request.query.step().to_string(),
+            hedge: !before.is_empty(),
+            sent_at: now / MILLISECOND,
+            ended_at: None,
+            outcome: SpanOutcome::Pending,
+        };
+        self.counts.requests += 1;
+        self.counts.hedges += u64::from(span.hedge);
+        let span = self.timelines.open(&request.job, span);
+
+        let run = self.runs.get_mut(&at.run).expect("it is asking");
+        run.sent.insert(digest, (barrier, at.chunk as u32));
+        let slot = &mut run.barrier.as_mut().expect("it is asking").slots[at.chunk];
+        slot.seats[at.seat].asked.push(offer.worker);
+        for &(worker, queued, late) in &before {
+            if late && !slot.late.contains(&worker) {
+                slot.late.push(worker);
+            }
+            if queued {
+                slot.seats[at.seat].asked.retain(|asked| *asked != worker);
+            }
+        }
+        run.holders[at.chunk].retain(|holder| *holder != offer.worker);
+        run.holders[at.chunk].push(offer.worker);
+        // A request that is still queued is moved rather than doubled.
+        for (worker, _, _) in before.into_iter().filter(|(_, queued, _)| *queued) {
+            self.call_off(worker, digest);
+        }
+
+        let worker = self.fleet.workers.get_mut(&offer.worker).expect("it made an offer");
+        // Field work waits for one MSM at most. An MSM can also be overtaken by more urgent runs.
+        let wait = self.costs.of(kind).allow(offer.eta - now);
+        let grace = match request.query.needs_basis() {
+            true => 2 * wait + SECOND,
+            false => wait / 2 + worker.longest_errand(&self.costs, 1.0),
+        };
+        let errand = Errand {
+            request: request.clone(),
+            digest,
+            kind,
+            priority,
+            sent: now,
+            role,
+            setup: offer.setup,
+            due: now + wait + grace,
+            typical: offer.typical,
+            wanted: true,
+            eta: offer.eta,
+            is_late: false,
+            span,
+        };
+        let behind =
+            worker.errands.iter().rposition(|other| other.rank() <= errand.rank()).unwrap_or(0);
+        worker.errands.insert((behind + 1).min(worker.errands.len()), errand);
+        worker.runs.insert(at.run);
+        let session = worker.session.expect("it made an offer");
+        self.actions
+            .push(Action::Order(session, Order::Assign { request, priority, shard, basis, slice }));
+    }
+
+    /// Tells a worker that a request is no longer wanted. It may be too late for that.
+    pub(super) fn call_off(&mut self, address: Address, request: shardproof_circuit::Digest) {
+        let Some(worker) = self.fleet.workers.get_mut(&address) else { return };
+        let errand =
+            worker.errands.iter_mut().find(|errand| errand.digest == request && errand.wanted);
+        if let (Some(errand), Some(session)) = (errand, worker.session) {
+            errand.wanted = false;
+            self.timelines.close(errand, self.now, SpanOutcome::Overtaken);
+            self.actions.push(Action::Order(session, Order::Cancel { request }));
+        }
+    }
+}

@@ -1,0 +1,186 @@
+//! Who would answer a request soonest, given speed, link, cache and queue.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use rand::{Rng, seq::IndexedRandom};
+use shardproof_protocol::Address;
+use shardproof_prover::{Query, Step};
+
+use super::{
+    Core, SECOND, Time,
+    barrier::{Seat, Slot},
+    fleet::Worker,
+    run::Run,
+    timing::Kind,
+};
+
+/// Assumed until a worker reports its own.
+const LINK_BYTES_PER_S: u64 = 50_000_000;
+/// Of the workers that hold nothing of a chunk, this many of the least busy are considered.
+const STRANGERS: usize = 3;
+
+/// One worker's prospects for one barrier.
+struct Lane {
+    /// When it could begin on one more request.
+    free: Time,
+    /// What later barriers would lose by depending on it.
+    burden: Time,
+    slowness: f64,
+    proven: bool,
+}
+
+/// What it would mean to give one request to one worker.
+#[derive(Clone, Copy)]
+pub struct Offer {
+    pub worker: Address,
+    pub eta: Time,
+    pub work: Time,
+    pub setup: Time,
+    pub typical: bool,
+    score: Time,
+}
+
+/// The workers that one barrier may use, kept up to date as its requests are placed.
+pub struct Market {
+    lanes: BTreeMap<Address, Lane>,
+    by_score: BTreeSet<(Time, Address)>,
+    step_cost: Time,
+    wires_cost: Time,
+    /// False if no worker is in good standing, so that these are a last resort.
+    pub healthy: bool,
+}
+
+impl Lane {
+    fn score(&self, step_cost: Time) -> Time {
+        self.free + self.burden + (step_cost as f64 * self.slowness) as Time
+    }
+}
+
+impl Market {
+    pub fn book(&mut self, offer: &Offer) {
+        let lane = self.lanes.get_mut(&offer.worker).expect("offers come from lanes");
+        self.by_score.remove(&(lane.score(self.step_cost), offer.worker));
+        lane.free = offer.eta;
+        self.by_score.insert((lane.score(self.step_cost), offer.worker));
+    }
+
+    /// Draws uniformly from the workers with verified work, or if they are used up, from the rest.
+    pub fn draw(&self, rng: &mut impl Rng, allowed: impl Fn(Address) -> bool) -> Option<Address> {
+        let lanes = self.lanes.iter().filter(|(worker, _)| allowed(**worker));
+        let (proven, fresh): (Vec<_>, Vec<_>) = lanes.partition(|(_, lane)| lane.proven);
+        proven.choose(rng).or_else(|| fresh.choose(rng)).map(|(worker, _)| **worker)
+    }
+}
+
+impl Run {
+    pub fn kind(&self, query: &Query) -> Kind {
+        Kind::of(self.assignment.circuit, self.assignment.key.log_chunk, query)
+    }
+}
+
+impl Core {
+    pub(super) fn can_work(&self, address: &Address, worker: &Worker) -> bool {
+        worker.session.is_some() && !worker.draining && !self.fleet.banned.contains(address)
+    }
+
+    pub(super) fn market(&self, run: &Run, query: &Query) -> Market {
+        let now = self.now;
+        let present =
+            self.fleet.workers.iter().filter(|(a, w)| self.can_work(a, w) && now >= w.resting);
+        let healthy = present.clone().any(|(_, worker)| worker.is_responsive(now));
+        let rank = (query.needs_basis(), run.priority.unwrap_or(u64::MAX));
+        let later_barriers = (run.assignment.schedule.barriers() - run.passed.len() - 1) as u64;
+        let held = if query.step() == Step::Wires { self.work_held(run) } else { BTreeMap::new() };
+
+        let lane = |(&address, worker): (&Address, &Worker)| {
+            let (proven, stall) = (self.proven.contains(&address), worker.pace.stall(now));
+            let slowness = worker.pace.slowness(now, proven);
+            // The request that it is working on is not interrupted.
+            let ahead =
+                worker.errands.iter().enumerate().filter(|(i, e)| *i == 0 || e.rank() <= rank);
+            let idle = now + worker.pace.round_trip() + stall;
+            let free = ahead.map(|(_, errand)| errand.eta).fold(idle, Time::max);
+            let held = (held.get(&address).copied().unwrap_or(0) as f64 * slowness) as Time;
+            (address, Lane { free, burden: held + stall * later_barriers, slowness, proven })
+        };
+        let usable = present.filter(|(_, worker)| !healthy || worker.is_responsive(now));
+        let lanes: BTreeMap<_, _> = usable.map(lane).collect();
+        let step_cost = self.costs.of(run.kind(query)).usual;
+        let by_score =
+            lanes.iter().map(|(&address, lane)| (lane.score(step_cost), address)).collect();
+        let wires_cost = self.costs.of(run.kind(&Query::Wires)).usual;
+        Market { lanes, by_score, step_cost, wires_cost, healthy }
+    }
+
+    /// Work that other runs will soon want from each worker, though its queue does not show it.
+    fn work_held(&self, but: &Run) -> BTreeMap<Address, Time> {
+        let mut held = BTreeMap::new();
+        for run in self.runs.values().filter(|run| !std::ptr::eq(*run, but)) {
+            let rest = self.costs.of(run.kind(&Query::Wires)).usual / 2;
+            for &worker in run.holders.iter().filter_map(|holders| holders.last()) {
+                *held.entry(worker).or_default() += rest;
+            }
+        }
+        held
+    }
+
+    /// A worker has at most one seat for a request, or it could vouch for itself.
+    pub(super) fn may_ask(&self, worker: Address, slot: &Slot, seat: &Seat) -> bool {
+        let owes =
+            |worker: &Worker| worker.errands.iter().any(|errand| errand.digest == seat.digest);
+        !slot.involves(worker, seat.digest) && !self.fleet.workers.get(&worker).is_none_or(owes)
+    }
+
+    pub(super) fn offer(
+        &self,
+        market: &Market,
+        run: &Run,
+        seat: &Seat,
+        address: Address,
+    ) -> Option<Offer> {
+        let (lane, worker) = (market.lanes.get(&address)?, &self.fleet.workers[&address]);
+        let (chunk, query) = (seat.request.place.chunk as usize, &seat.request.query);
+        let key = &run.assignment.key.chunks[chunk];
+        let hot = run.holders[chunk].contains(&address);
+        let first = query.step() == Step::Wires;
+
+        let lacks = |digest, bytes| if worker.keys.contains(digest) { 0 } else { bytes };
+        let basis = if query.needs_basis() { lacks(&key.basis, key.basis_bytes) } else { 0 };
+        let key_bytes = basis + if hot { 0 } else { lacks(&key.shard, key.shard_bytes) };
+        let slice = run.assignment.slices[chunk].filter(|_| !hot);
+        let bytes = key_bytes + slice.map_or(0, |slice| slice.bytes);
+        let link = worker.pace.link_bytes_per_s.unwrap_or(LINK_BYTES_PER_S).max(1);
+        let fetch = if bytes == 0 { 0 } else { worker.pace.round_trip() + bytes * SECOND / link };
+
+        // In tenths of the first step: decoding keys, and rebuilding the table without any MSM.
+        let tenths = 2 * u64::from(key_bytes > 0) + 3 * u64::from(!hot && !first);
+        let scaled = |time: Time| (time as f64 * lane.slowness) as Time;
+        let setup = fetch + scaled(market.wires_cost * tenths / 10);
+        // A new leader's first barrier may be waiting in the holder's cache.
+        let cached = hot && (first || run.resumed);
+        let work = scaled(self.costs.of(run.kind(query)).usual);
+        let eta = lane.free + setup + work;
+        let score = if cached { 0 } else { eta + lane.burden };
+        let typical = key_bytes == 0 && hot != first && !run.resumed;
+        Some(Offer { worker: address, eta, work, setup, typical, score })
+    }
+
+    pub(super) fn best_offer(
+        &self,
+        market: &Market,
+        run: &Run,
+        slot: &Slot,
+        seat: &Seat,
+    ) -> Option<Offer> {
+        let allowed = |worker: &Address| self.may_ask(*worker, slot, seat);
+        let hot = run.holders[seat.request.place.chunk as usize].iter().copied();
+        let warm =
+            self.fleet.holders.get(&seat.request.inputs.shard).into_iter().flatten().copied();
+        let idle =
+            market.by_score.iter().map(|&(_, worker)| worker).filter(allowed).take(STRANGERS);
+        let candidates = hot.chain(warm).filter(allowed).chain(idle);
+        candidates
+            .filter_map(|worker| self.offer(market, run, seat, worker))
+            .min_by_key(|offer| offer.score)
+    }
+}

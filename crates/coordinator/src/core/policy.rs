@@ -1,0 +1,99 @@
+//! The choices that an operator may change.
+
+use shardproof_prover::{Schedule, Step};
+
+#[derive(Clone, Debug, clap::Parser)]
+#[command(next_help_heading = "Policy")]
+pub struct Policy {
+    /// Seconds from acknowledgement until an unfinished job fails, unless it asks for fewer.
+    #[arg(long, default_value_t = 6 * 3600)]
+    pub deadline: u64,
+    /// Seconds without a new slice until an upload is abandoned.
+    #[arg(long, default_value_t = 900)]
+    pub upload_expiry: u64,
+    /// Most unfinished batches of one tenant.
+    #[arg(long, default_value_t = 64)]
+    pub queue_limit: usize,
+    /// Published batches of one tenant that stay in the metadata store; older ones are archived.
+    #[arg(long, default_value_t = 32)]
+    pub recent_batches: u64,
+    /// A job fails after this many failed proofs.
+    #[arg(long, default_value_t = 12)]
+    pub max_attempts: u32,
+    /// Jobs wait while fewer workers are connected.
+    #[arg(long, default_value_t = 1)]
+    pub min_workers: usize,
+    /// Circuits are cut for at least this many workers, however few are connected at the time.
+    #[arg(long, default_value_t = 4)]
+    pub expected_workers: usize,
+    /// How many workers are told to keep each chunk's keys at hand.
+    #[arg(long, default_value_t = 3)]
+    pub key_copies: usize,
+    /// Move a request only when its worker's session ends, however late it is.
+    #[arg(long)]
+    pub no_hedging: bool,
+    /// How many rounds of the sum-check a message carries.
+    #[arg(long, value_enum, default_value_t = Rounds::Several)]
+    pub rounds: Rounds,
+    /// How steps are guarded once optimism has run out.
+    #[arg(long, value_enum, default_value_t = Guard::Probe)]
+    pub guard: Guard,
+}
+
+impl Default for Policy {
+    fn default() -> Self {
+        clap::Parser::parse_from([""])
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum Rounds {
+    One,
+    Several,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum Guard {
+    /// Randomly drawn workers repeat every step.
+    Replicate,
+    /// Commitments are opened at a private point, and only the sum-check is repeated.
+    Probe,
+}
+
+/// What an answer must pass before it may enter the transcript.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Scrutiny {
+    /// Randomly drawn workers that must give the same answer.
+    pub witnesses: usize,
+    pub probe: bool,
+}
+
+impl Policy {
+    pub(super) fn schedule(&self, log_chunk: u8) -> Schedule {
+        match self.rounds {
+            Rounds::One => Schedule::single(log_chunk),
+            Rounds::Several => Schedule::few_barriers(log_chunk),
+        }
+    }
+
+    /// A lone cheater is the common case, so the second attempt is optimistic too. An opening is
+    /// never guarded: no challenge depends on it, so blame repairs it without a rerun.
+    pub(super) fn scrutiny(&self, attempt: u32, step: Step) -> Scrutiny {
+        let witnesses = 2 * attempt.saturating_sub(2) as usize;
+        match (self.guard, step) {
+            _ if witnesses == 0 => Scrutiny::default(),
+            (_, Step::Open | Step::Probe) => Scrutiny::default(),
+            (Guard::Probe, Step::Wires | Step::Helper) => Scrutiny { witnesses: 0, probe: true },
+            _ => Scrutiny { witnesses, probe: false },
+        }
+    }
+
+    /// Small chunks balance better and are cheaper to hedge; large ones cost less for each gate.
+    pub(super) fn log_chunk(&self, gates: u64, workers: usize) -> u8 {
+        let chunks = (workers.max(self.expected_workers).max(1) * 5).div_ceil(2) as u64;
+        let whole = gates.max(1).next_power_of_two().ilog2();
+        // Beyond 4,096 chunks the coordinator's share of the work would show.
+        let least = whole.saturating_sub(12).max(13);
+        (gates / chunks).max(1).ilog2().clamp(least, least.max(17)).min(whole) as u8
+    }
+}

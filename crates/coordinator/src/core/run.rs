@@ -1,0 +1,307 @@
+//! One try at a job: barrier after barrier, each journaled before the next is opened.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use rand::RngExt;
+use shardproof_circuit::Digest;
+use shardproof_protocol::{
+    Address, Id, JobName, Order,
+    api::{ApiError, Credit, Failure, FailureCode},
+};
+use shardproof_prover::Combiner;
+use shardproof_store::Write;
+use shardproof_verifier::Fr;
+
+use super::{Action, Core, Effect, Time, barrier::Barrier};
+use crate::{
+    assignment::Assignment,
+    records::{Effort, JobRecord, Journal, RunRecord, SliceRef, Stage, UploadRecord, key, put},
+    tasks::{Combine, Combined, Passed, Resume, Resumed, Stand, Task},
+};
+
+/// Bounds the state that workers hold, and the journals in the coordinator's memory.
+const MAX_ADMITTED: usize = 32;
+
+pub struct Run {
+    pub assignment: Arc<Assignment>,
+    pub attempt: u32,
+    pub secret: [u8; 32],
+    pub passed: Vec<Passed>,
+    /// Absent while a task or a commit has the run's next move.
+    pub barrier: Option<Barrier>,
+    /// False while the upload is still running.
+    pub acknowledged: bool,
+    /// Its place in the fair queue, once it has been let in.
+    pub priority: Option<u64>,
+    /// For each chunk, the workers that hold its state.
+    pub holders: Vec<Vec<Address>>,
+    /// For each chunk, the workers drawn to guard it in this attempt.
+    pub drawn: Vec<Vec<Address>>,
+    /// The barrier and chunk of each request sent in this attempt, to place unexpected replies.
+    pub sent: BTreeMap<Digest, (usize, u32)>,
+    /// Whether workers may answer the open barrier from their caches.
+    pub resumed: bool,
+    pub failed_at: Time,
+    pub longest_blame: Time,
+}
+
+impl Run {
+    pub fn is_asking(&self) -> bool {
+        self.priority.is_some() && self.barrier.is_some()
+    }
+
+    fn rows(&self) -> u64 {
+        u64::from(self.assignment.chunks()) << self.assignment.key.log_chunk
+    }
+}
+
+impl Core {
+    fn insert_run(&mut self, assignment: Assignment, attempt: u32, secret: [u8; 32]) -> &mut Run {
+        let (id, chunks) = (assignment.job.run, assignment.chunks() as usize);
+        if let Some(circuit) = self.circuits.get_mut(&assignment.circuit) {
+            circuit.used = Some(self.now);
+        }
+        let mut holders = vec![Vec::new(); chunks];
+        for (worker, chunk) in self.fleet.claims_on(id) {
+            if let Some(holders) = holders.get_mut(chunk as usize) {
+                holders.push(worker);
+            }
+        }
+        self.runs.entry(id).or_insert(Run {
+            assignment: Arc::new(assignment),
+            attempt,
+            secret,
+            passed: Vec::new(),
+            barrier: None,
+            acknowledged: false,
+            priority: None,
+            holders,
+            drawn: vec![Vec::new(); chunks],
+            sent: BTreeMap::new(),
+            resumed: false,
+            failed_at: 0,
+            longest_blame: 0,
+        })
+    }
+
+    /// The first barrier has no challenge, so it can run while the witness is still arriving.
+    pub(super) fn start_early(&mut self, id: Id, upload: &UploadRecord, public: Vec<Fr>) {
+        let circuit = upload.statement.circuit;
+        let key = self.circuits[&circuit].key.clone();
+        let assignment = Assignment {
+            job: JobName { tenant: upload.tenant.clone(), batch: upload.batch, run: id },
+            circuit,
+            public,
+            schedule: self.policy.schedule(key.log_chunk),
+            upload: id,
+            slices: vec![None; key.chunks.len()],
+            key,
+        };
+        let (combiner, secret) = (assignment.combiner(), self.rng.random());
+        self.insert_run(assignment, 1, secret);
+        self.open_barrier(id, combiner);
+    }
+
+    /// A slice of an open upload is durable.
+    pub fn slice_stored(&mut self, upload: Id, chunk: u32, slice: SliceRef) {
+        let Some(open) = self.uploads.get_mut(&upload) else { return };
+        open.touched = self.now;
+        let Some(run) = self.runs.get_mut(&upload) else { return };
+        if run.assignment.slices.get(chunk as usize) == Some(&None) {
+            Arc::make_mut(&mut run.assignment).slices[chunk as usize] = Some(slice);
+            self.next_plan = self.next_plan.min(self.now + super::MILLISECOND);
+        }
+    }
+
+    /// Names the first try on a witness: the early run, if that worked on these very slices.
+    pub(super) fn keep_early(&mut self, upload: Id, slices: Vec<SliceRef>) -> Id {
+        let Some(run) = self.runs.get_mut(&upload) else { return upload };
+        let mut pairs = run.assignment.slices.iter().zip(&slices);
+        if pairs.all(|(early, slice)| early.is_none_or(|early| early == *slice)) {
+            Arc::make_mut(&mut run.assignment).slices = slices.into_iter().map(Some).collect();
+            return upload;
+        }
+        self.release(upload);
+        self.fresh_id()
+    }
+
+    /// Records a new try at `job`, in one commit with `writes`.
+    pub(super) fn start_try(
+        &mut self,
+        tenant: &str,
+        batch: u64,
+        mut job: JobRecord,
+        id: Id,
+        mut writes: Vec<Write>,
+    ) -> Result<(), ApiError> {
+        let statement = job.statement.expect("a job with a witness has a statement");
+        let log_chunk = self.circuit(tenant, statement.circuit)?.log_chunk;
+        let record = RunRecord {
+            tenant: tenant.into(),
+            batch,
+            log_chunk,
+            schedule: self.policy.schedule(log_chunk),
+            attempt: 1,
+            secret: self.runs.get(&id).map_or_else(|| self.rng.random(), |run| run.secret),
+            discarded: None,
+            proved: None,
+        };
+        writes.push(put(key::run(id), &record));
+        self.journals.insert(id, Journal { record, entries: Vec::new() });
+        job.stage = Stage::Live { run: id };
+        job.tries += 1;
+        job.deadline = self.now + job.allowance;
+        job.finished_at = None;
+        self.record(tenant, batch, job, writes);
+        tracing::info!(tenant, batch, run = %id, "acknowledged");
+        self.once_durable(Effect::TakeUp(id));
+        Ok(())
+    }
+
+    /// Carries on with a try that is on record.
+    pub(super) fn take_up(&mut self, id: Id) {
+        let Some(journal) = self.journals.get(&id) else { return };
+        let Some((_, _, job)) = self.job_of(id) else { return };
+        if let Some(run) = self.runs.get_mut(&id) {
+            run.acknowledged = true;
+            self.replan();
+            return self.close_if_settled(id);
+        }
+        let circuit = job.statement.expect("a live job has a statement").circuit;
+        let witness = job.witness.expect("a live job has a witness");
+        let Some(key) = self.circuits.get(&circuit).map(|circuit| circuit.key.clone()) else {
+            let reason =
+                "the circuit's key is not in the store; register it again, and retry".into();
+            return self.fail_run(id, Failure { code: FailureCode::WitnessLost, reason });
+        };
+        self.spawn(Task::Resume(Resume {
+            run: id,
+            journal: journal.clone(),
+            circuit,
+            key,
+            upload: witness.upload,
+            manifest: witness.manifest.expect("a live job has a manifest"),
+        }));
+    }
+
+    pub(super) fn resumed(&mut self, Resumed { assignment, passed, stand }: Resumed) {
+        let id = assignment.job.run;
+        if self.job_of(id).is_none() {
+            return;
+        }
+        let RunRecord { attempt, secret, .. } = self.journals[&id].record;
+        let now = self.now;
+        let run = self.insert_run(assignment, attempt, secret);
+        (run.passed, run.acknowledged, run.resumed, run.failed_at) = (passed, true, true, now);
+        self.advance(id, stand);
+    }
+
+    /// Lets waiting runs in, by start-time fair queueing over tenants, with rows as the cost.
+    /// A tenant with nothing running never waits for another's backlog.
+    pub(super) fn admit(&mut self) {
+        let threads: u64 = self.fleet.connected().map(|worker| u64::from(worker.threads)).sum();
+        loop {
+            let admitted = || self.runs.values().filter(|run| run.priority.is_some());
+            let proving = || admitted().filter(|run| run.acknowledged);
+            let chunks: u64 = proving().map(|run| u64::from(run.assignment.chunks())).sum();
+            // A second job fills the time that workers spend at the first one's barriers.
+            let room = proving().count() < 2 || chunks < 2 * threads;
+            let may_start = |run: &Run| {
+                let tenant = &run.assignment.job.tenant;
+                let mut own = admitted().filter(|other| other.assignment.job.tenant == *tenant);
+                match run.acknowledged {
+                    true => room || !own.any(|other| other.acknowledged),
+                    false => own.clone().next().is_none() || room && own.count() < 3,
+                }
+            };
+            let start =
+                |run: &Run| self.served.max(self.tenants[&run.assignment.job.tenant].served);
+            let waiting = self.runs.values().filter(|run| run.priority.is_none() && may_start(run));
+            let next =
+                waiting.min_by_key(|run| (!run.acknowledged, start(run), run.assignment.job.batch));
+            let Some(run) = next.filter(|_| proving().count() < MAX_ADMITTED) else { return };
+
+            let (job, start) = (run.assignment.job.clone(), start(run));
+            let finish = start + run.rows();
+            self.served = admitted()
+                .filter_map(|run| run.priority.map(|p| p - run.rows()))
+                .fold(start, u64::min)
+                .max(self.served);
+            self.tenant(&job.tenant).served = finish;
+            self.runs.get_mut(&job.run).expect("it is waiting").priority = Some(finish);
+            self.actions.push(Action::Changed(job.tenant));
+        }
+    }
+
+    pub(super) fn open_barrier(&mut self, id: Id, combiner: Arc<Combiner>) {
+        let Some(run) = self.runs.get_mut(&id) else { return };
+        let scrutiny = self.policy.scrutiny(run.attempt, combiner.query().step());
+        run.barrier = Some(Barrier::new(combiner, run.assignment.chunks(), scrutiny));
+        self.replan();
+    }
+
+    /// Hands a barrier that has all its answers to a task, which adds them and saves them.
+    pub(super) fn close_if_settled(&mut self, id: Id) {
+        let Some(run) = self.runs.get_mut(&id).filter(|run| run.acknowledged) else { return };
+        let Some(barrier) = run.barrier.take_if(|barrier| barrier.is_settled()) else { return };
+        run.resumed = false;
+        let assignment = run.assignment.clone();
+        self.spawn(Task::Combine(Combine { assignment, passed: barrier.close() }));
+    }
+
+    pub(super) fn combined(&mut self, Combined { run: id, passed, entry, stand }: Combined) {
+        let (Some(run), Some(journal)) = (self.runs.get_mut(&id), self.journals.get_mut(&id))
+        else {
+            return;
+        };
+        let write = put(key::entry(id, journal.entries.len()), &entry);
+        journal.entries.push(entry);
+        run.passed.push(passed);
+        run.failed_at = self.now;
+        match stand {
+            Stand::Proved(proved) => {
+                let workers = run.passed.iter().flat_map(|passed| passed.entry.work(0));
+                let workers = workers.filter(|work| work.credit != Credit::Late);
+                let workers = workers.map(|work| work.worker).collect();
+                self.prove_run(id, proved, write);
+                self.vouch_for(workers);
+            }
+            stand => {
+                self.commit(vec![write]);
+                self.once_durable(Effect::Advance { run: id, stand });
+            }
+        }
+    }
+
+    /// Moves on from a journal that is durable.
+    pub(super) fn advance(&mut self, id: Id, stand: Stand) {
+        match stand {
+            Stand::Asking(combiner) => self.open_barrier(id, combiner),
+            Stand::Rejected => self.start_blame(id),
+            Stand::Proved(_) => unreachable!("a proof is committed together with its last entry"),
+        }
+    }
+
+    /// Stops all work on a run, and has the workers forget it.
+    pub(super) fn release(&mut self, id: Id) {
+        if self.runs.remove(&id).is_some() {
+            for session in self.fleet.forget_run(id) {
+                self.actions.push(Action::Order(session, Order::Release { run: id }));
+            }
+            self.replan();
+        }
+    }
+
+    pub(super) fn effort(&self, id: Id) -> Effort {
+        let Journal { record, entries } = &self.journals[&id];
+        let run = self.runs.get(&id);
+        let passed = run.into_iter().flat_map(|run| &run.passed);
+        Effort {
+            attempts: record.attempt,
+            barriers_passed: entries.len() as u32,
+            barriers: record.schedule.barriers() as u32,
+            reply_bytes_per_chunk: passed.map(|p| p.entry.chunks[0].answer().len() as u64).sum(),
+            blame: run.map_or(0, |run| run.longest_blame),
+        }
+    }
+}

@@ -1,0 +1,201 @@
+//! Runs the core for one term: gives it calls and the time, and carries out its actions.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    sync::Arc,
+    time::{Duration, SystemTime},
+};
+
+use anyhow::Context;
+use shardproof_protocol::Order;
+use shardproof_prover::CutKey;
+use shardproof_store::{Error, MAX_COMMIT_BYTES, MAX_WRITES, Term, Write};
+use tokio::{
+    sync::{mpsc, oneshot, watch},
+    task::JoinSet,
+    time::Instant,
+};
+
+use crate::{
+    core::{Action, Core, Policy, SessionId, Time},
+    keys,
+    records::Records,
+    tasks::{Outcome, Task, Workshop},
+};
+
+/// Calls that are taken together before the core plans, which is what costs time.
+const BATCH: usize = 256;
+
+pub type Call = Box<dyn FnOnce(&mut Driver) + Send>;
+
+/// A commit, or a caller who waits for all before it and for a check of leadership.
+enum Pending {
+    Commit { number: u64, writes: Vec<Write> },
+    Caller(oneshot::Sender<()>),
+}
+
+pub struct Driver {
+    pub core: Core,
+    pub sessions: BTreeMap<SessionId, mpsc::Sender<Order>>,
+    pub changes: BTreeMap<String, watch::Sender<()>>,
+    pub busy: Duration,
+    /// The wall clock is read once, so that its jumps do not disturb a term.
+    origin: (Instant, Time),
+    shop: Workshop,
+    callers: Vec<oneshot::Sender<()>>,
+    pending: VecDeque<Pending>,
+    tasks: JoinSet<Result<Outcome, Box<Task>>>,
+}
+
+/// Reads what earlier leaders left, and makes a core of it.
+pub async fn recover(
+    pairs: Vec<(String, Vec<u8>)>,
+    shop: &Workshop,
+    policy: Policy,
+    seed: [u8; 32],
+    now: Time,
+) -> anyhow::Result<Core> {
+    let records = Records::parse(pairs)?;
+    let mut circuits = BTreeMap::new();
+    for (&circuit, &stored) in records.tenants.values().flat_map(|tenant| &tenant.circuits) {
+        if circuits.contains_key(&circuit) {
+            continue;
+        }
+        match shop.key_blobs.get(&keys::key(stored)).await {
+            // One lost key must not keep the service down for everybody.
+            Err(Error::NotFound(_)) => {
+                tracing::error!(%circuit, "its key is missing from the blob store")
+            }
+            bytes => {
+                let key =
+                    CutKey::from_bytes(&bytes?).with_context(|| format!("the key of {circuit}"))?;
+                circuits.insert(circuit, (stored, Arc::new(key)));
+            }
+        }
+    }
+    Ok(Core::recover(now, policy, seed, records, circuits))
+}
+
+impl Driver {
+    pub async fn recover(term: &dyn Term, shop: Workshop, policy: Policy) -> anyhow::Result<Self> {
+        let wall = SystemTime::now().duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
+        let origin = (Instant::now(), wall.as_micros() as Time);
+        Ok(Self {
+            core: recover(term.scan("").await?, &shop, policy, rand::random(), origin.1).await?,
+            sessions: BTreeMap::new(),
+            changes: BTreeMap::new(),
+            busy: Duration::ZERO,
+            origin,
+            shop,
+            callers: Vec::new(),
+            pending: VecDeque::new(),
+            tasks: JoinSet::new(),
+        })
+    }
+
+    /// Tells `caller` once all that the core has done so far is durable, under this term.
+    pub fn confirm(&mut self, caller: oneshot::Sender<()>) {
+        self.callers.push(caller);
+    }
+
+    /// Returns the error that ended the term.
+    pub async fn run(mut self, term: Arc<dyn Term>, mut inbox: mpsc::Receiver<Call>) -> Error {
+        let mut committing = JoinSet::new();
+        let (mut calls, mut lost) = (Vec::new(), term.lost());
+        loop {
+            let wake = self.origin.0 + Duration::from_micros(self.core.next_wake() - self.origin.1);
+            let (mut committed, mut finished) = (None, None);
+            tokio::select! {
+                () = &mut lost => return Error::Deposed,
+                Some(commit) = committing.join_next() => match commit.map_err(Error::from).flatten() {
+                    Ok(commit) => committed = Some(commit),
+                    Err(error) => return error,
+                },
+                Some(task) = self.tasks.join_next() => match task {
+                    Ok(task) => finished = Some(task),
+                    Err(panic) => return panic.into(),
+                },
+                1.. = inbox.recv_many(&mut calls, BATCH) => {}
+                () = tokio::time::sleep_until(wake) => {}
+            }
+
+            let start = Instant::now();
+            self.core.at(self.origin.1 + (start - self.origin.0).as_micros() as Time);
+            for pending in committed.into_iter().flatten() {
+                match pending {
+                    Pending::Commit { number, .. } => self.core.committed(number),
+                    Pending::Caller(caller) => drop(caller.send(())),
+                }
+            }
+            match finished {
+                Some(Ok(outcome)) => self.core.finished(outcome),
+                Some(Err(task)) => self.core.stalled(*task),
+                None => {}
+            }
+            // Replies that are already here must not be taken for late ones.
+            calls.extend(std::iter::from_fn(|| inbox.try_recv().ok()).take(16 * BATCH));
+            calls.drain(..).for_each(|call| call(&mut self));
+            self.act();
+            if committing.is_empty() && !self.pending.is_empty() {
+                let (term, (group, writes)) = (term.clone(), self.next_group());
+                committing.spawn(async move { term.commit(writes).await.map(|()| group) });
+            }
+            self.busy += start.elapsed();
+        }
+    }
+
+    fn act(&mut self) {
+        for action in self.core.actions() {
+            match action {
+                Action::Commit { number, writes } => {
+                    self.pending.push_back(Pending::Commit { number, writes })
+                }
+                Action::Order(session, order) => {
+                    // A worker that does not read its orders loses its session.
+                    let last = matches!(order, Order::Dismiss { .. });
+                    if self
+                        .sessions
+                        .get(&session)
+                        .is_some_and(|to| to.try_send(order).is_err() || last)
+                    {
+                        self.sessions.remove(&session);
+                        self.core.leave(session);
+                    }
+                }
+                Action::Run(task) => {
+                    let shop = self.shop.clone();
+                    self.tasks.spawn(async move {
+                        let outcome = task.run(&shop).await;
+                        outcome.map_err(|error| {
+                            tracing::warn!(run = ?task.serves(), "a task will be tried again: {error:#}");
+                            Box::new(task)
+                        })
+                    });
+                }
+                Action::Changed(tenant) => {
+                    self.changes.get(&tenant).inspect(|changes| changes.send_replace(()));
+                }
+            }
+        }
+        self.pending.extend(self.callers.drain(..).map(Pending::Caller));
+    }
+
+    /// As many waiting commits as fit in one, since the disk's cost is for each and not for its size.
+    fn next_group(&mut self) -> (Vec<Pending>, Vec<Write>) {
+        let (mut group, mut all, mut bytes) = (Vec::new(), Vec::new(), 0);
+        while let Some(mut next) = self.pending.pop_front() {
+            if let Pending::Commit { writes, .. } = &mut next {
+                bytes += writes.iter().map(Write::bytes).sum::<usize>();
+                if !all.is_empty()
+                    && (all.len() + writes.len() > MAX_WRITES || bytes > MAX_COMMIT_BYTES)
+                {
+                    self.pending.push_front(next);
+                    break;
+                }
+                all.append(writes);
+            }
+            group.push(next);
+        }
+        (group, all)
+    }
+}

@@ -1,0 +1,46 @@
+//! Where things are in the blob store.
+//!
+//! The metadata store cannot fence a delete here. So whatever is collected lies in a folder named
+//! by an [`Id`], which is recorded before anything is put there and never used again.
+
+use shardproof_circuit::Digest;
+use shardproof_protocol::Id;
+
+/// Holds one folder for each upload. Collected.
+pub const UPLOADS: &str = "uploads";
+/// Holds one folder for each try at a job. Collected.
+pub const JOURNALS: &str = "journals";
+pub const PROOFS: &str = "proofs";
+pub const RECEIPTS: &str = "receipts";
+
+/// A shard, a basis or a circuit's `CutKey`.
+pub fn key(digest: Digest) -> String {
+    format!("keys/{digest}")
+}
+
+pub fn upload(id: Id) -> String {
+    format!("{UPLOADS}/{id}")
+}
+
+pub fn slice(id: Id, chunk: u32, digest: Digest) -> String {
+    format!("{}/{chunk}-{digest}", upload(id))
+}
+
+/// The chunk and digest that a key made by [`slice`] names.
+pub fn parse_slice(key: &str) -> Option<(u32, Digest)> {
+    let (chunk, digest) = key.rsplit('/').next()?.split_once('-')?;
+    Some((chunk.parse().ok()?, digest.parse().ok()?))
+}
+
+pub fn journal(run: Id) -> String {
+    format!("{JOURNALS}/{run}")
+}
+
+pub fn evidence(digest: Digest) -> String {
+    format!("evidence/{digest}")
+}
+
+/// Where a final record goes when it leaves the metadata store.
+pub fn archived(record: &str) -> String {
+    format!("archive/{record}")
+}

@@ -1,0 +1,352 @@
+//! The leader as the gateway and the HTTP API call it.
+//!
+//! A call returns only once all that it saw and did is durable, and the metadata store has
+//! confirmed this term since. So a leader that was frozen or cut off answers nothing.
+
+use std::sync::Arc;
+
+use futures::{StreamExt, TryStreamExt, stream};
+use serde::de::DeserializeOwned;
+use shardproof_circuit::Digest;
+use shardproof_protocol::{
+    Address, Hello, Id, Order, Report, SignedReceipt,
+    api::{
+        ApiError, ErrorCode, Failure, JobList, JobState, JobStatus, Overview, PublishedProof,
+        Timeline, VerdictSummary, Waiting, WorkerStatus,
+    },
+};
+use shardproof_prover::CutKey;
+use shardproof_store::Error;
+use shardproof_verifier::{Fr, format_public};
+use tokio::sync::{mpsc, oneshot, watch};
+
+use crate::{
+    core::{Core, Lookup, Opened, Prior, SessionId, Submission, UploadInfo, status_of},
+    driver::{Call, Driver},
+    keys,
+    records::{JobRecord, Manifest, ProofRecord, SliceRef, Statement, Stored, decode, encode, key},
+    tasks::Workshop,
+};
+
+type Result<T> = std::result::Result<T, ApiError>;
+
+/// One term of leadership.
+#[derive(Clone)]
+pub struct Leader {
+    pub(crate) inbox: mpsc::Sender<Call>,
+    pub(crate) shop: Workshop,
+    pub(crate) epoch: u64,
+}
+
+/// The end of an upload.
+pub enum Witness {
+    /// One for each chunk, all durable.
+    Slices(Vec<SliceRef>),
+    /// It could not be sliced. `digest` is that of what was sent.
+    Bad { digest: Digest, failure: Failure },
+}
+
+/// A worker's connection. Dropping it tells the core that the worker has left.
+pub struct Session {
+    leader: Leader,
+    id: SessionId,
+}
+
+fn term_over() -> ApiError {
+    let message = "this coordinator has lost its leadership, or its stores their quorum or room";
+    ApiError::new(ErrorCode::Unavailable, message).retry_after(100)
+}
+
+fn unavailable(error: impl Into<anyhow::Error>) -> ApiError {
+    ApiError::new(ErrorCode::Unavailable, format!("{:#}", error.into())).retry_after(500)
+}
+
+impl Leader {
+    async fn tell(&self, call: impl FnOnce(&mut Driver) + Send + 'static) {
+        // Once the term is over, nobody is left to care.
+        drop(self.inbox.send(Box::new(call)).await);
+    }
+
+    /// Runs `call` and returns at once. The result may be stale, and is for our own use only.
+    async fn peek<T: Send + 'static>(
+        &self,
+        call: impl FnOnce(&mut Driver) -> T + Send + 'static,
+    ) -> Result<T> {
+        let (answer, answered) = oneshot::channel();
+        self.tell(move |driver| drop(answer.send(call(driver)))).await;
+        answered.await.map_err(|_| term_over())
+    }
+
+    pub(crate) async fn call<T: Send + 'static>(
+        &self,
+        call: impl FnOnce(&mut Core) -> T + Send + 'static,
+    ) -> Result<T> {
+        let (confirm, confirmed) = oneshot::channel();
+        let answer = self.peek(move |driver| {
+            driver.confirm(confirm);
+            call(&mut driver.core)
+        });
+        let answer = answer.await?;
+        confirmed.await.map_err(|_| term_over())?;
+        Ok(answer)
+    }
+
+    async fn as_tenant<T: Send + 'static>(
+        &self,
+        tenant: &str,
+        call: impl FnOnce(&mut Core, &str) -> Result<T> + Send + 'static,
+    ) -> Result<T> {
+        let tenant = tenant.to_owned();
+        self.call(move |core| call(core, &tenant)).await?
+    }
+
+    /// Returns when the term is over.
+    pub async fn ended(&self) {
+        self.inbox.closed().await;
+    }
+
+    pub async fn join(
+        &self,
+        address: Address,
+        hello: Hello,
+        orders: mpsc::Sender<Order>,
+    ) -> Result<Session> {
+        let leader = self.clone();
+        // Made inside the call, so that it is dropped even if the caller is gone by then.
+        let session = self.peek(move |driver| {
+            let id = driver.core.join(address, hello)?;
+            driver.sessions.insert(id, orders);
+            Ok(Session { leader, id })
+        });
+        let session = session.await?;
+        self.call(|_| ()).await?;
+        session
+    }
+
+    /// The circuit's shards and bases must be durable.
+    pub async fn add_circuit(&self, tenant: &str, circuit: Digest, key: Arc<CutKey>) -> Result<()> {
+        let bytes = key.to_bytes();
+        let stored = Digest::of(&bytes);
+        self.shop.key_blobs.put(&keys::key(stored), bytes.into()).await.map_err(unavailable)?;
+        self.as_tenant(tenant, move |core, tenant| core.add_circuit(tenant, circuit, stored, key))
+            .await
+    }
+
+    /// The circuit's key, if any tenant has registered it.
+    pub async fn known_circuit(&self, circuit: Digest) -> Result<Option<Arc<CutKey>>> {
+        self.call(move |core| core.known_circuit(circuit)).await
+    }
+
+    pub async fn circuit(&self, tenant: &str, circuit: Digest) -> Result<Arc<CutKey>> {
+        self.as_tenant(tenant, move |core, tenant| core.circuit(tenant, circuit)).await
+    }
+
+    pub async fn circuits(&self, tenant: &str) -> Result<Vec<(Digest, Arc<CutKey>)>> {
+        self.as_tenant(tenant, |core, tenant| Ok(core.circuits(tenant))).await
+    }
+
+    /// The logarithm of the chunk size that suits the fleet.
+    pub async fn chunk_size_for(&self, gates: u64) -> Result<u8> {
+        self.peek(move |driver| driver.core.log_chunk_for(gates)).await
+    }
+
+    async fn archived<T: DeserializeOwned>(&self, record: String) -> Result<Option<T>> {
+        match self.shop.blobs.get(&keys::archived(&record)).await {
+            Err(Error::NotFound(_)) => Ok(None),
+            bytes => decode(&bytes.map_err(unavailable)?).map(Some).map_err(unavailable),
+        }
+    }
+
+    /// A record that is known to have been archived.
+    async fn shelved<T: DeserializeOwned>(&self, record: String) -> Result<T> {
+        let missing = || unavailable(anyhow::anyhow!("{record} is missing from the archive"));
+        self.archived(record.clone()).await?.ok_or_else(missing)
+    }
+
+    async fn prior(&self, tenant: &str, batch: u64, statement: Option<Digest>) -> Result<Prior> {
+        let name = tenant.to_owned();
+        let floor = self.peek(move |driver| driver.core.floor(&name)).await?;
+        let mut prior = Prior { floor, ..Prior::default() };
+        if batch < floor {
+            prior.job = Some(self.shelved(key::job(tenant, batch)).await?);
+        } else if let Some(statement) = statement.filter(|_| floor > 0) {
+            prior.proof = self.archived(key::statement(tenant, statement)).await?;
+        }
+        Ok(prior)
+    }
+
+    pub async fn open(
+        &self,
+        tenant: &str,
+        batch: u64,
+        circuit: Digest,
+        public: Vec<Fr>,
+        deadline_s: Option<u64>,
+    ) -> Result<Opened> {
+        let prior =
+            self.prior(tenant, batch, Some(Statement::new(circuit, &public).digest)).await?;
+        self.as_tenant(tenant, move |core, tenant| {
+            core.open(tenant, batch, circuit, public, deadline_s, &prior)
+        })
+        .await
+    }
+
+    pub async fn upload(&self, tenant: &str, id: Id) -> Result<UploadInfo> {
+        self.as_tenant(tenant, move |core, tenant| core.upload(tenant, id)).await
+    }
+
+    /// A slice is durable, so its chunk can be started.
+    pub async fn slice_stored(&self, upload: Id, chunk: u32, slice: SliceRef) {
+        self.tell(move |driver| driver.core.slice_stored(upload, chunk, slice)).await;
+    }
+
+    /// Acknowledges a job.
+    pub async fn submit(
+        &self,
+        tenant: &str,
+        id: Id,
+        public: Vec<Fr>,
+        witness: Witness,
+    ) -> Result<JobStatus> {
+        let name = tenant.to_owned();
+        let Ok(upload) = self.peek(move |driver| driver.core.upload(&name, id)).await? else {
+            let repeated = move |core: &mut Core, tenant: &str| match core.submitted(tenant, id) {
+                Some(status) => Ok(status),
+                None => core.upload(tenant, id).and(Err(term_over())),
+            };
+            return self.as_tenant(tenant, repeated).await;
+        };
+        let (digest, witness) = match witness {
+            Witness::Bad { digest, failure } => (digest, Err(failure)),
+            Witness::Slices(slices) => {
+                let manifest = Manifest { public: format_public(&public), slices };
+                let stored = Stored::save(&self.shop.blobs, &keys::upload(id), &manifest).await;
+                let digests: Vec<_> = manifest.slices.iter().map(|slice| slice.digest).collect();
+                (Digest::of(&encode(&digests)), Ok((manifest.slices, stored.map_err(unavailable)?)))
+            }
+        };
+        let statement = Statement::new(upload.circuit, &public).digest;
+        let prior = self.prior(tenant, upload.batch, Some(statement)).await?;
+        let submission = Submission { public, digest, witness };
+        self.as_tenant(tenant, move |core, tenant| core.submit(tenant, id, submission, &prior))
+            .await
+    }
+
+    async fn shelved_job(&self, tenant: &str, batch: u64) -> Result<(JobStatus, Option<Stored>)> {
+        let job: JobRecord = self.shelved(key::job(tenant, batch)).await?;
+        Ok((status_of(tenant, batch, &job, u64::MAX), job.proof().cloned()))
+    }
+
+    async fn find(&self, tenant: &str, batch: u64) -> Result<(JobStatus, Option<Stored>)> {
+        match self.as_tenant(tenant, move |core, tenant| core.job(tenant, batch)).await? {
+            Lookup::Here(found) => Ok(found),
+            Lookup::Archived(batch) => self.shelved_job(tenant, batch).await,
+        }
+    }
+
+    pub async fn job(&self, tenant: &str, batch: u64) -> Result<JobStatus> {
+        Ok(self.find(tenant, batch).await?.0)
+    }
+
+    pub async fn jobs(&self, tenant: &str, from: Option<u64>, limit: usize) -> Result<JobList> {
+        let list =
+            move |core: &mut Core, t: &str| Ok((core.next_batch(t), core.jobs(t, from, limit)));
+        let (next_batch, jobs) = self.as_tenant(tenant, list).await?;
+        let jobs = stream::iter(jobs).map(|job| async move {
+            match job {
+                Lookup::Here(status) => Ok(status),
+                Lookup::Archived(batch) => {
+                    self.shelved_job(tenant, batch).await.map(|(status, _)| status)
+                }
+            }
+        });
+        Ok(JobList { next_batch, jobs: jobs.buffered(16).try_collect().await? })
+    }
+
+    pub async fn proof(&self, tenant: &str, batch: u64) -> Result<PublishedProof> {
+        let (status, proof) = self.find(tenant, batch).await?;
+        if let (Some(proof), Some(circuit)) = (proof, status.circuit) {
+            let ProofRecord { public, proof } =
+                proof.load(&self.shop.blobs).await.map_err(unavailable)?;
+            return Ok(PublishedProof { batch, circuit, public, proof });
+        }
+        let (code, why) = match (status.state, status.failure, status.waiting) {
+            (JobState::Skipped, ..) => (ErrorCode::Conflict, "was skipped".into()),
+            (_, Some(failure), _) => (ErrorCode::Conflict, format!("failed: {}", failure.reason)),
+            (.., Some(Waiting::Batch { batch })) => {
+                (ErrorCode::NotPublished, format!("waits for batch {batch}"))
+            }
+            _ => (ErrorCode::NotPublished, "is not proved yet".into()),
+        };
+        Err(ApiError::new(code, format!("batch {batch} {why}")))
+    }
+
+    pub async fn cancel(&self, tenant: &str, batch: u64) -> Result<JobStatus> {
+        self.as_tenant(tenant, move |core, tenant| core.cancel(tenant, batch)).await
+    }
+
+    pub async fn retry(&self, tenant: &str, batch: u64) -> Result<JobStatus> {
+        let prior = self.prior(tenant, batch, self.job(tenant, batch).await?.statement).await?;
+        self.as_tenant(tenant, move |core, tenant| core.retry(tenant, batch, &prior)).await
+    }
+
+    pub async fn skip(&self, tenant: &str, batch: u64) -> Result<JobStatus> {
+        self.as_tenant(tenant, move |core, tenant| core.skip(tenant, batch)).await
+    }
+
+    pub async fn timeline(&self, tenant: &str, batch: u64) -> Result<Timeline> {
+        self.as_tenant(tenant, move |core, tenant| Ok(core.timeline(tenant, batch))).await
+    }
+
+    /// Fires when one of the tenant's jobs changes its state, and closes with the term.
+    pub async fn changes(&self, tenant: &str) -> Result<watch::Receiver<()>> {
+        let tenant = tenant.to_owned();
+        self.peek(move |driver| driver.changes.entry(tenant).or_default().subscribe()).await
+    }
+
+    pub async fn workers(&self) -> Result<Vec<WorkerStatus>> {
+        self.call(|core| core.workers()).await
+    }
+
+    pub async fn verdicts(&self, from: u64, limit: usize) -> Result<Vec<VerdictSummary>> {
+        self.call(move |core| core.verdicts(from, limit)).await
+    }
+
+    pub async fn receipts(&self, from: u64, limit: usize) -> Result<Vec<(u64, SignedReceipt)>> {
+        let receipts = self.call(move |core| core.receipts(from, limit)).await?;
+        let receipts = stream::iter(receipts).map(|(number, receipt)| async move {
+            let stored = match receipt {
+                Lookup::Here(stored) => stored,
+                Lookup::Archived(number) => self.shelved(key::receipt(number)).await?,
+            };
+            Ok((number, stored.load(&self.shop.blobs).await.map_err(unavailable)?))
+        });
+        receipts.buffered(16).try_collect().await
+    }
+
+    pub async fn overview(&self) -> Result<Overview> {
+        let core_busy_us = self.peek(|driver| driver.busy.as_micros() as u64).await?;
+        Ok(Overview { epoch: self.epoch, core_busy_us, ..self.call(|core| core.overview()).await? })
+    }
+}
+
+impl Session {
+    /// Waits if the core is behind.
+    pub async fn report(&self, report: Report) {
+        let id = self.id;
+        self.leader.tell(move |driver| driver.core.report(id, report)).await;
+    }
+}
+
+impl Drop for Session {
+    fn drop(&mut self) {
+        let (leader, id) = (self.leader.clone(), self.id);
+        let leave = move |driver: &mut Driver| {
+            driver.sessions.remove(&id);
+            driver.core.leave(id);
+        };
+        if let Ok(runtime) = tokio::runtime::Handle::try_current() {
+            runtime.spawn(async move { leader.tell(leave).await });
+        }
+    }
+}

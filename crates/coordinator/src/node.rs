@@ -1,0 +1,113 @@
+//! One coordinator process: it stands for election, and leads whenever it wins.
+//!
+//! A term that meets any doubt, such as a commit that timed out, simply ends. The next one starts
+//! from the stores alone, exactly as after a crash, so there is one way to recover and it is used often.
+
+use std::{sync::Arc, time::Duration};
+
+use shardproof_protocol::api::{ApiError, ErrorCode};
+use shardproof_store::{Blobs, Metadata};
+use tokio::sync::{mpsc, watch};
+
+use crate::{Leader, collector, core::Policy, driver::Driver, tasks::Workshop};
+
+const INBOX: usize = 8192;
+const PAUSE: Duration = Duration::from_millis(200);
+
+#[derive(Clone)]
+pub struct Node {
+    metadata: Arc<dyn Metadata>,
+    shop: Workshop,
+    leader: watch::Sender<Result<Leader, ApiError>>,
+}
+
+impl Node {
+    pub fn new(metadata: Arc<dyn Metadata>, shop: Workshop) -> Self {
+        Self {
+            metadata,
+            shop,
+            leader: watch::Sender::new(Err(leaderless("this coordinator is starting"))),
+        }
+    }
+
+    pub fn leader(&self) -> Result<Leader, ApiError> {
+        self.leader.borrow().clone()
+    }
+
+    pub fn blobs(&self) -> &Blobs {
+        &self.shop.blobs
+    }
+
+    /// The blob store through the local cache, for [`crate::keys::key`].
+    pub fn key_blobs(&self) -> &Blobs {
+        &self.shop.key_blobs
+    }
+
+    /// Leads whenever elected, until `shutdown`. Then it resigns, so that a successor need not wait.
+    pub async fn run(&self, advertise: &str, policy: Policy, shutdown: impl Future<Output = ()>) {
+        let mut shutdown = std::pin::pin!(shutdown);
+        loop {
+            let elected = tokio::select! {
+                elected = self.metadata.lead(advertise) => elected,
+                never = self.follow(advertise) => never,
+                () = &mut shutdown => return,
+            };
+            let (why, stopping) = match elected {
+                Err(error) => (error.to_string(), false),
+                Ok(term) => {
+                    let end = tokio::select! {
+                        error = self.lead(term.clone(), policy.clone()) => (format!("{error:#}"), false),
+                        () = &mut shutdown => ("this coordinator is stopping".into(), true),
+                    };
+                    self.leader.send_modify(|leader| *leader = Err(leaderless(&end.0)));
+                    term.resign().await;
+                    end
+                }
+            };
+            tracing::warn!("not leading: {why}");
+            if stopping {
+                return;
+            }
+            self.leader.send_modify(|leader| *leader = Err(leaderless(&why)));
+            tokio::time::sleep(PAUSE).await;
+        }
+    }
+
+    async fn lead(&self, term: Arc<dyn shardproof_store::Term>, policy: Policy) -> anyhow::Error {
+        let driver = match Driver::recover(&*term, self.shop.clone(), policy).await {
+            Ok(driver) => driver,
+            Err(error) => return error.context("cannot recover"),
+        };
+        let (inbox, calls) = mpsc::channel(INBOX);
+        let leader = Leader { inbox, shop: self.shop.clone(), epoch: term.epoch() };
+        tracing::info!(epoch = leader.epoch, "leading");
+        // Its own task, so that the core runs beside whatever polls this. Dropping the set stops it.
+        let mut running = tokio::task::JoinSet::new();
+        running.spawn(driver.run(term, calls));
+        self.leader.send_modify(|current| *current = Ok(leader.clone()));
+        tokio::select! {
+            Some(end) = running.join_next() => end.map_or_else(Into::into, Into::into),
+            never = collector::collect(leader) => never,
+        }
+    }
+
+    /// Keeps up to date what callers are told while another leads, or nobody does.
+    async fn follow(&self, advertise: &str) -> ! {
+        loop {
+            tokio::time::sleep(PAUSE).await;
+            let refusal = match self.metadata.leader().await {
+                Ok(Some(leader)) if leader != advertise => ApiError {
+                    leader: Some(leader.clone()),
+                    ..ApiError::new(ErrorCode::NotLeader, format!("the leader is at {leader}"))
+                },
+                Ok(_) => leaderless("an election is under way"),
+                Err(error) => leaderless(&format!("the metadata store has no quorum: {error}")),
+            };
+            self.leader.send_modify(|leader| *leader = Err(refusal));
+        }
+    }
+}
+
+fn leaderless(why: &str) -> ApiError {
+    ApiError::new(ErrorCode::Unavailable, format!("there is no leader: {why}")).retry_after(100)
+}

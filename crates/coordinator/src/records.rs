@@ -1,0 +1,312 @@
+//! Everything that outlives a leader, and its keys in the metadata store.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use anyhow::{Context, bail};
+use bytes::Bytes;
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use shardproof_circuit::Digest;
+use shardproof_protocol::{
+    Address, Id,
+    api::{Failure, VerdictSummary},
+};
+use shardproof_prover::Schedule;
+use shardproof_store::{Blobs, Error, Write};
+use shardproof_verifier::{Fr, format_public};
+
+use crate::core::Time;
+
+/// Leads every value, so that a coordinator refuses records that it would misread.
+const FORMAT: u8 = 1;
+
+/// A value rides in its metadata record up to this size, which saves a trip to the blob store.
+const INLINE_BYTES: usize = 96 << 10;
+
+pub fn encode(value: &impl Serialize) -> Vec<u8> {
+    postcard::to_extend(value, vec![FORMAT]).expect("records hold only plain data")
+}
+
+pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> anyhow::Result<T> {
+    match bytes.split_first() {
+        Some((&FORMAT, value)) => Ok(postcard::from_bytes(value)?),
+        _ => bail!("a record is not in format {FORMAT}; run the version that wrote it"),
+    }
+}
+
+pub fn put(key: String, value: &impl Serialize) -> Write {
+    Write::Put(key, encode(value))
+}
+
+/// The keys of the metadata store. Numbers are padded so that keys sort by them.
+pub mod key {
+    use super::{Address, Digest, Id};
+
+    pub fn circuit(tenant: &str, circuit: Digest) -> String {
+        format!("circuit/{tenant}/{circuit}")
+    }
+    pub fn job(tenant: &str, batch: u64) -> String {
+        format!("job/{tenant}/{batch:020}")
+    }
+    /// In the archive only: a job that proved this statement.
+    pub fn statement(tenant: &str, statement: Digest) -> String {
+        format!("statement/{tenant}/{statement}")
+    }
+    /// The tenant's first batch that is not archived.
+    pub fn floor(tenant: &str) -> String {
+        format!("floor/{tenant}")
+    }
+    pub fn upload(id: Id) -> String {
+        format!("upload/{id}")
+    }
+    pub fn run(id: Id) -> String {
+        format!("run/{id}")
+    }
+    pub fn entry(run: Id, barrier: usize) -> String {
+        format!("entry/{run}/{barrier:03}")
+    }
+    pub fn verdict(number: u64) -> String {
+        format!("verdict/{number:020}")
+    }
+    pub fn receipt(number: u64) -> String {
+        format!("receipt/{number:020}")
+    }
+    pub fn receipt_count() -> String {
+        "receipt-count".into()
+    }
+    pub fn proven(worker: Address) -> String {
+        format!("proven/{worker}")
+    }
+}
+
+/// A value of any size, as a record holds it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Stored {
+    Inline(Bytes),
+    Blob { key: String, digest: Digest },
+}
+
+impl Stored {
+    /// The value is durable once the record that holds the result is.
+    pub async fn save(blobs: &Blobs, folder: &str, value: &impl Serialize) -> Result<Self, Error> {
+        let bytes = Bytes::from(encode(value));
+        if bytes.len() <= INLINE_BYTES {
+            return Ok(Self::Inline(bytes));
+        }
+        let digest = Digest::of(&bytes);
+        let key = format!("{folder}/{digest}");
+        blobs.put(&key, bytes).await?;
+        Ok(Self::Blob { key, digest })
+    }
+
+    pub async fn load<T: DeserializeOwned>(&self, blobs: &Blobs) -> anyhow::Result<T> {
+        match self {
+            Self::Inline(bytes) => decode(bytes),
+            Self::Blob { key, digest } => {
+                let bytes = blobs.get(key).await?;
+                anyhow::ensure!(Digest::of(&bytes) == *digest, "the blob {key} is damaged");
+                decode(&bytes)
+            }
+        }
+    }
+}
+
+/// A circuit and its public inputs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Statement {
+    pub circuit: Digest,
+    pub digest: Digest,
+}
+
+impl Statement {
+    pub fn new(circuit: Digest, public: &[Fr]) -> Self {
+        Self { circuit, digest: Digest::of(&encode(&(circuit, format_public(public)))) }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SliceRef {
+    pub digest: Digest,
+    pub bytes: u64,
+}
+
+/// What a try needs beside the circuit.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Manifest {
+    pub public: Vec<String>,
+    pub slices: Vec<SliceRef>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ProofRecord {
+    pub public: Vec<String>,
+    pub proof: Vec<u8>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct UploadRecord {
+    pub tenant: String,
+    pub batch: u64,
+    pub statement: Statement,
+    /// How long the job may take once acknowledged.
+    pub allowance: Time,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct WitnessRecord {
+    pub digest: Digest,
+    pub upload: Id,
+    /// A [`Manifest`]. Absent if the witness could not be sliced, and once it is of no more use.
+    pub manifest: Option<Stored>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Stage {
+    Live {
+        run: Id,
+    },
+    /// Final. Holds a [`ProofRecord`].
+    Proved(Stored),
+    Failed(Failure),
+    /// Final.
+    Skipped,
+}
+
+/// What the latest try cost.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Effort {
+    pub attempts: u32,
+    pub barriers_passed: u32,
+    pub barriers: u32,
+    pub reply_bytes_per_chunk: u64,
+    pub blame: Time,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct JobRecord {
+    pub stage: Stage,
+    pub statement: Option<Statement>,
+    pub witness: Option<WitnessRecord>,
+    pub tries: u32,
+    pub effort: Effort,
+    pub acknowledged_at: Time,
+    pub allowance: Time,
+    pub deadline: Time,
+    pub finished_at: Option<Time>,
+}
+
+impl JobRecord {
+    pub fn is_final(&self) -> bool {
+        matches!(self.stage, Stage::Proved(_) | Stage::Skipped)
+    }
+
+    pub fn run(&self) -> Option<Id> {
+        if let Stage::Live { run } = self.stage { Some(run) } else { None }
+    }
+
+    pub fn proof(&self) -> Option<&Stored> {
+        if let Stage::Proved(proof) = &self.stage { Some(proof) } else { None }
+    }
+
+    pub fn states(&self, statement: Statement) -> bool {
+        self.statement == Some(statement)
+    }
+}
+
+/// One try at a job. It outlives the try until its receipt is written.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RunRecord {
+    pub tenant: String,
+    pub batch: u64,
+    pub log_chunk: u8,
+    pub schedule: Schedule,
+    pub attempt: u32,
+    /// Seeds the probes' points, so that they too are the same after a crash.
+    pub secret: [u8; 32],
+    /// A list of `Work` that rewinding threw away.
+    pub discarded: Option<Stored>,
+    /// Once the try is over: whether it gave a proof.
+    pub proved: Option<bool>,
+}
+
+/// A try's record, and an `Entry` for each barrier that it has passed.
+#[derive(Clone, Debug)]
+pub struct Journal {
+    pub record: RunRecord,
+    pub entries: Vec<Stored>,
+}
+
+#[derive(Debug, Default)]
+pub struct TenantRecords {
+    /// For each circuit, the digest of its `CutKey`.
+    pub circuits: BTreeMap<Digest, Digest>,
+    pub jobs: BTreeMap<u64, JobRecord>,
+    pub floor: u64,
+}
+
+/// The whole metadata store, as a new leader finds it.
+#[derive(Debug, Default)]
+pub struct Records {
+    pub tenants: BTreeMap<String, TenantRecords>,
+    pub uploads: BTreeMap<Id, UploadRecord>,
+    pub journals: BTreeMap<Id, Journal>,
+    pub verdicts: Vec<VerdictSummary>,
+    /// Those not yet archived. Each holds a `SignedReceipt`.
+    pub receipts: BTreeMap<u64, Stored>,
+    pub receipt_count: u64,
+    pub proven: BTreeSet<Address>,
+}
+
+impl Records {
+    pub fn parse(mut pairs: Vec<(String, Vec<u8>)>) -> anyhow::Result<Self> {
+        // A run's record must come before its entries.
+        pairs.sort_by(|(a, _), (b, _)| {
+            (a.starts_with("entry/"), a).cmp(&(b.starts_with("entry/"), b))
+        });
+        let mut records = Self::default();
+        for (key, value) in &pairs {
+            records.add(key, value).with_context(|| format!("cannot read the record {key}"))?;
+        }
+        Ok(records)
+    }
+
+    fn add(&mut self, key: &str, value: &[u8]) -> anyhow::Result<()> {
+        match key.split('/').collect::<Vec<_>>()[..] {
+            ["circuit", tenant, id] => {
+                self.tenant(tenant).circuits.insert(id.parse()?, decode(value)?);
+            }
+            ["job", tenant, batch] => {
+                self.tenant(tenant).jobs.insert(batch.parse()?, decode(value)?);
+            }
+            ["floor", tenant] => self.tenant(tenant).floor = decode(value)?,
+            ["upload", id] => {
+                self.uploads.insert(id.parse()?, decode(value)?);
+            }
+            ["run", id] => {
+                let journal = Journal { record: decode(value)?, entries: Vec::new() };
+                self.journals.insert(id.parse()?, journal);
+            }
+            ["entry", run, barrier] => {
+                let journal = self.journals.get_mut(&run.parse()?).context("it has no run")?;
+                anyhow::ensure!(
+                    journal.entries.len() == barrier.parse::<usize>()?,
+                    "it follows a gap"
+                );
+                journal.entries.push(decode(value)?);
+            }
+            ["verdict", _] => self.verdicts.push(decode(value)?),
+            ["receipt", number] => {
+                self.receipts.insert(number.parse()?, decode(value)?);
+            }
+            ["receipt-count"] => self.receipt_count = decode(value)?,
+            ["proven", worker] => {
+                self.proven.insert(worker.parse()?);
+            }
+            _ => bail!("it is of an unknown kind"),
+        }
+        Ok(())
+    }
+
+    fn tenant(&mut self, name: &str) -> &mut TenantRecords {
+        self.tenants.entry(name.into()).or_default()
+    }
+}

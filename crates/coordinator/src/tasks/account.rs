@@ -1,0 +1,85 @@
+//! What is left to do once a try is over: its receipt, and later the archive.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    iter,
+    ops::Range,
+};
+
+use shardproof_protocol::{
+    Address, Id, SignedReceipt,
+    api::{Credit, Receipt, ReceiptLine, WorkerReceipt},
+};
+use shardproof_prover::Step;
+
+use super::{Outcome, Workshop};
+use crate::{
+    entry::{Entry, Work},
+    keys,
+    records::{Journal, Stored},
+};
+
+pub struct Account {
+    pub run: Id,
+    pub journal: Journal,
+    pub liars: BTreeSet<Address>,
+}
+
+impl Account {
+    /// The receipt is drawn from the journal alone, so it is the same whoever draws it up.
+    pub(super) async fn run(&self, shop: &Workshop) -> anyhow::Result<Outcome> {
+        let Journal { record, entries } = &self.journal;
+        let mut work: Vec<Work> = match &record.discarded {
+            Some(discarded) => discarded.load(&shop.blobs).await?,
+            None => Vec::new(),
+        };
+        for (barrier, entry) in entries.iter().enumerate() {
+            work.extend(entry.load::<Entry>(&shop.blobs).await?.work(barrier));
+        }
+        let mut lines: BTreeMap<_, Vec<_>> = BTreeMap::new();
+        for Work { worker, chunk, barrier, credit } in work {
+            let credit = if self.liars.contains(&worker) { Credit::Forfeited } else { credit };
+            lines.entry(worker).or_default().push(ReceiptLine { chunk, barrier, credit });
+        }
+        let rounds = iter::repeat_n(Step::Rounds, record.schedule.0.len());
+        let steps =
+            [Step::Wires, Step::Helper].into_iter().chain(rounds).chain([Step::Table, Step::Open]);
+        let receipt = Receipt {
+            tenant: record.tenant.clone(),
+            batch: record.batch,
+            run: self.run,
+            proved: record.proved == Some(true),
+            chunk_rows: 1 << record.log_chunk,
+            steps: steps.map(|step| step.to_string()).collect(),
+            workers: lines
+                .into_iter()
+                .map(|(worker, lines)| WorkerReceipt { worker, lines })
+                .collect(),
+        };
+        let signed = SignedReceipt::sign(&shop.identity, receipt);
+        let receipt = Stored::save(&shop.blobs, keys::RECEIPTS, &signed).await?;
+        Ok(Outcome::Accounted { run: self.run, receipt })
+    }
+}
+
+/// Records that move to the archive together.
+#[derive(Clone)]
+pub enum Shelf {
+    Batches { tenant: String, batches: Range<u64> },
+    Receipts(Range<u64>),
+}
+
+pub struct Archive {
+    pub shelf: Shelf,
+    pub records: Vec<(String, Vec<u8>)>,
+}
+
+impl Archive {
+    /// One at a time: nobody waits for this, and the journals of live jobs share the store.
+    pub(super) async fn run(&self, shop: &Workshop) -> anyhow::Result<Outcome> {
+        for (key, value) in &self.records {
+            shop.blobs.put(&keys::archived(key), value.clone().into()).await?;
+        }
+        Ok(Outcome::Archived(self.shelf.clone()))
+    }
+}

@@ -1,0 +1,155 @@
+//! Adding up a barrier's answers, and doing so again from the journal after a crash.
+
+use std::sync::Arc;
+
+use anyhow::Context;
+use futures::future::try_join_all;
+use rayon::prelude::*;
+use shardproof_circuit::Digest;
+use shardproof_protocol::{Id, JobName};
+use shardproof_prover::{Answer, Combiner, CutKey, Progress};
+use shardproof_verifier::{Fr, VerifiedProof, format_public, parse_public, verify};
+
+use super::{Workshop, compute};
+use crate::{
+    assignment::Assignment,
+    entry::Entry,
+    keys,
+    records::{Journal, Manifest, ProofRecord, Stored},
+};
+
+/// A barrier with all its answers.
+#[derive(Clone)]
+pub struct Passed {
+    /// As it stood when the barrier was asked.
+    pub combiner: Arc<Combiner>,
+    pub entry: Arc<Entry>,
+}
+
+/// Where a run stands after a barrier.
+pub enum Stand {
+    Asking(Arc<Combiner>),
+    /// The proof is whole, and does not verify.
+    Rejected,
+    Proved(Proved),
+}
+
+/// A saved proof. It can only be made from one that the verifier has accepted.
+pub struct Proved(Stored);
+
+impl Proved {
+    async fn save(shop: &Workshop, proof: VerifiedProof, public: &[Fr]) -> anyhow::Result<Self> {
+        let record = ProofRecord { public: format_public(public), proof: proof.proof().to_bytes() };
+        Ok(Self(Stored::save(&shop.blobs, keys::PROOFS, &record).await?))
+    }
+
+    pub fn into_stored(self) -> Stored {
+        self.0
+    }
+}
+
+impl Passed {
+    pub fn answer(&self, key: &CutKey, chunk: usize) -> anyhow::Result<Answer> {
+        let bytes = self.entry.chunks[chunk].answer();
+        Answer::from_bytes(key.place(chunk as u32), self.combiner.query(), bytes)
+            .context("the journal holds a malformed answer")
+    }
+
+    async fn absorb(self, key: Arc<CutKey>) -> anyhow::Result<Progress> {
+        compute(move || {
+            let answers = (0..key.chunks.len())
+                .into_par_iter()
+                .with_min_len(32)
+                .map(|c| self.answer(&key, c));
+            Ok(self.combiner.absorb(&answers.collect::<anyhow::Result<Vec<_>>>()?))
+        })
+        .await?
+    }
+}
+
+pub struct Combine {
+    pub assignment: Arc<Assignment>,
+    pub passed: Passed,
+}
+
+pub struct Combined {
+    pub run: Id,
+    pub passed: Passed,
+    pub entry: Stored,
+    pub stand: Stand,
+}
+
+impl Combine {
+    pub(super) async fn run(&self, shop: &Workshop) -> anyhow::Result<Combined> {
+        let run = self.assignment.job.run;
+        let save = async {
+            Ok(Stored::save(&shop.blobs, &keys::journal(run), &*self.passed.entry).await?)
+        };
+        let (stand, entry) = futures::try_join!(self.stand(shop), save)?;
+        Ok(Combined { run, passed: self.passed.clone(), entry, stand })
+    }
+
+    async fn stand(&self, shop: &Workshop) -> anyhow::Result<Stand> {
+        let assignment = self.assignment.clone();
+        let proof = match self.passed.clone().absorb(assignment.key.clone()).await? {
+            Progress::Next(combiner) => return Ok(Stand::Asking(Arc::new(combiner))),
+            Progress::Done(proof) => proof,
+        };
+        Ok(
+            match compute(move || verify(&assignment.key.verifying, &assignment.public, &proof))
+                .await?
+            {
+                Ok(proof) => {
+                    Stand::Proved(Proved::save(shop, proof, &self.assignment.public).await?)
+                }
+                Err(_) => Stand::Rejected,
+            },
+        )
+    }
+}
+
+pub struct Resume {
+    pub run: Id,
+    pub journal: Journal,
+    pub circuit: Digest,
+    pub key: Arc<CutKey>,
+    pub upload: Id,
+    pub manifest: Stored,
+}
+
+pub struct Resumed {
+    pub assignment: Assignment,
+    pub passed: Vec<Passed>,
+    pub stand: Stand,
+}
+
+impl Resume {
+    /// The same answers give the same challenges.
+    pub(super) async fn run(&self, shop: &Workshop) -> anyhow::Result<Resumed> {
+        let Journal { record, entries } = &self.journal;
+        let entries = try_join_all(entries.iter().map(|entry| entry.load::<Entry>(&shop.blobs)));
+        let (manifest, entries) =
+            futures::try_join!(self.manifest.load::<Manifest>(&shop.blobs), entries)?;
+        let assignment = Assignment {
+            job: JobName { tenant: record.tenant.clone(), batch: record.batch, run: self.run },
+            circuit: self.circuit,
+            key: self.key.clone(),
+            public: parse_public(&manifest.public)?,
+            schedule: record.schedule.clone(),
+            upload: self.upload,
+            slices: manifest.slices.into_iter().map(Some).collect(),
+        };
+        let (mut stand, mut passed) = (Stand::Asking(assignment.combiner()), Vec::new());
+        for entry in entries {
+            let Stand::Asking(combiner) = stand else { anyhow::bail!("the journal is too long") };
+            let barrier = Passed { combiner, entry: Arc::new(entry) };
+            stand = match barrier.clone().absorb(self.key.clone()).await? {
+                Progress::Next(combiner) => Stand::Asking(Arc::new(combiner)),
+                // Had it verified, the job would have been recorded as proved with this entry.
+                Progress::Done(_) => Stand::Rejected,
+            };
+            passed.push(barrier);
+        }
+        Ok(Resumed { assignment, passed, stand })
+    }
+}

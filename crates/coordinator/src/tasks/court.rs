@@ -1,0 +1,141 @@
+//! Replaying what workers signed, against a chunk's true inputs.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use shardproof_circuit::Digest;
+use shardproof_protocol::{
+    Evidence, Judge, Source, Verdict,
+    api::{Failure, FailureCode},
+};
+use shardproof_prover::{Answer, Chunk, Refusal, Shard};
+use shardproof_store::Error;
+
+use super::Workshop;
+use crate::{
+    assignment::{Assignment, Sources},
+    keys,
+};
+
+/// A verdict whose evidence is durable.
+#[derive(Clone)]
+pub struct Conviction {
+    pub verdict: Verdict,
+    pub evidence: Digest,
+}
+
+impl Conviction {
+    pub(super) async fn file(
+        shop: &Workshop,
+        verdict: Verdict,
+        evidence: Evidence,
+    ) -> anyhow::Result<Self> {
+        let bytes = Bytes::from(evidence.to_bytes());
+        let evidence = Digest::of(&bytes);
+        shop.blobs.put(&keys::evidence(evidence), bytes).await?;
+        Ok(Self { verdict, evidence })
+    }
+}
+
+/// Why a chunk could not be examined.
+pub enum Obstacle {
+    /// The job cannot be proved.
+    Input(Failure),
+    /// Try again.
+    Store(anyhow::Error),
+}
+
+impl<E: Into<anyhow::Error>> From<E> for Obstacle {
+    fn from(error: E) -> Self {
+        Self::Store(error.into())
+    }
+}
+
+impl Obstacle {
+    /// Separates what ends the job from what ends only this run of the task.
+    pub fn split<T>(result: Result<T, Self>) -> anyhow::Result<Result<T, Failure>> {
+        match result {
+            Ok(value) => Ok(Ok(value)),
+            Err(Self::Input(failure)) => Ok(Err(failure)),
+            Err(Self::Store(error)) => Err(error),
+        }
+    }
+
+    fn refused(chunk: u32, refusal: Refusal) -> Self {
+        let code = match refusal {
+            Refusal::Unsatisfied { .. } => FailureCode::UnsatisfiedWitness,
+            _ => FailureCode::MalformedWitness,
+        };
+        Self::Input(Failure {
+            code,
+            reason: format!("chunk {chunk}: {refusal}; submit another witness"),
+        })
+    }
+}
+
+/// The bytes of a true answer, unless it shows that the input is at fault.
+pub fn usable(chunk: u32, truth: Answer) -> Result<Bytes, Obstacle> {
+    match truth {
+        Answer::Refusal(refusal) => Err(Obstacle::refused(chunk, refusal)),
+        truth => Ok(truth.to_bytes().into()),
+    }
+}
+
+/// A chunk's shard and slice, fetched.
+pub struct Case {
+    pub assignment: Arc<Assignment>,
+    pub chunk: u32,
+    shard: Bytes,
+    slice: Bytes,
+}
+
+impl Case {
+    pub async fn fetch(
+        shop: &Workshop,
+        assignment: &Arc<Assignment>,
+        chunk: u32,
+    ) -> Result<Self, Obstacle> {
+        let Sources { shard, slice, .. } = assignment.sources(chunk);
+        let (shard, stored) = futures::join!(key(shop, &shard), shop.blobs.get(&slice.key));
+        match stored {
+            Ok(bytes) if Digest::of(&bytes) == slice.digest => {
+                Ok(Self { assignment: assignment.clone(), chunk, shard: shard?, slice: bytes })
+            }
+            Ok(_) | Err(Error::NotFound(_)) => Err(Obstacle::Input(Failure {
+                code: FailureCode::WitnessLost,
+                reason: format!(
+                    "the slice of chunk {chunk} is not as it was submitted; submit it again"
+                ),
+            })),
+            Err(error) => Err(error.into()),
+        }
+    }
+
+    pub fn true_chunk(&self) -> Result<Chunk, Obstacle> {
+        let place = self.assignment.key.place(self.chunk);
+        Shard::from_bytes(&self.shard)
+            .and_then(|shard| Chunk::new(place, Arc::new(shard), &self.slice))
+            .map_err(|refusal| Obstacle::refused(self.chunk, refusal))
+    }
+
+    pub async fn judge(&self, shop: &Workshop, with_basis: bool) -> Result<Judge, Obstacle> {
+        let Self { assignment, chunk, shard, slice } = self;
+        let basis = match with_basis {
+            true => Some(key(shop, &assignment.sources(*chunk).basis).await?),
+            false => None,
+        };
+        let (place, inputs) = (assignment.key.place(*chunk), assignment.inputs(*chunk));
+        Ok(Judge::new(place, inputs, shard.clone(), slice.clone(), basis)?)
+    }
+}
+
+/// Our own damaged copy of a key must never be held against a tenant.
+async fn key(shop: &Workshop, source: &Source) -> anyhow::Result<Bytes> {
+    for blobs in [&shop.key_blobs, &shop.blobs] {
+        let bytes = blobs.get(&source.key).await?;
+        if Digest::of(&bytes) == source.digest {
+            return Ok(bytes);
+        }
+    }
+    anyhow::bail!("the blob {} is damaged; restore it from a backup", source.key)
+}

@@ -1,0 +1,93 @@
+//! The work that the core hands off: whatever computes for long, or touches the blob store.
+//!
+//! A task's outcome depends only on the task and on immutable blobs, so it can be run again.
+
+mod account;
+mod blame;
+mod combine;
+mod court;
+mod settle;
+
+use std::sync::Arc;
+
+use shardproof_protocol::{Id, Identity};
+use shardproof_store::Blobs;
+use tokio::sync::Semaphore;
+
+pub use self::{
+    account::{Account, Archive, Shelf},
+    blame::{Blame, Blamed, Repair},
+    combine::{Combine, Combined, Passed, Proved, Resume, Resumed, Stand},
+    court::Conviction,
+    settle::{Ruling, Settle},
+};
+use crate::records::Stored;
+
+pub enum Task {
+    Resume(Resume),
+    Combine(Combine),
+    Blame(Blame),
+    Settle(Settle),
+    Account(Account),
+    Archive(Archive),
+}
+
+pub enum Outcome {
+    Resumed(Resumed),
+    Combined(Combined),
+    Blamed(Blamed),
+    Ruled(Ruling),
+    Accounted { run: Id, receipt: Stored },
+    Archived(Shelf),
+}
+
+/// What tasks work with.
+#[derive(Clone)]
+pub struct Workshop {
+    pub blobs: Blobs,
+    /// The same store, through a cache on the local disk.
+    pub key_blobs: Blobs,
+    /// Signs receipts.
+    pub identity: Identity,
+    /// Bounds how many chunks are in memory.
+    benches: Arc<Semaphore>,
+}
+
+impl Workshop {
+    pub fn new(blobs: Blobs, key_blobs: Blobs, identity: Identity) -> Self {
+        let benches = Arc::new(Semaphore::new((2 * rayon::current_num_threads()).min(24)));
+        Self { blobs, key_blobs, identity, benches }
+    }
+}
+
+impl Task {
+    /// The run without which this task is pointless.
+    pub fn serves(&self) -> Option<Id> {
+        match self {
+            Self::Resume(task) => Some(task.run),
+            Self::Combine(Combine { assignment, .. })
+            | Self::Blame(Blame { assignment, .. })
+            | Self::Settle(Settle { assignment, .. }) => Some(assignment.job.run),
+            Self::Account(_) | Self::Archive(_) => None,
+        }
+    }
+
+    /// An error means that the blob store failed it, and that it should be run again.
+    pub async fn run(&self, shop: &Workshop) -> anyhow::Result<Outcome> {
+        match self {
+            Self::Resume(task) => task.run(shop).await.map(Outcome::Resumed),
+            Self::Combine(task) => task.run(shop).await.map(Outcome::Combined),
+            Self::Blame(task) => task.run(shop).await.map(Outcome::Blamed),
+            Self::Settle(task) => task.run(shop).await.map(Outcome::Ruled),
+            Self::Account(task) => task.run(shop).await,
+            Self::Archive(task) => task.run(shop).await,
+        }
+    }
+}
+
+/// Computes off the async threads.
+async fn compute<T: Send + 'static>(
+    work: impl FnOnce() -> T + Send + 'static,
+) -> anyhow::Result<T> {
+    Ok(tokio::task::spawn_blocking(work).await?)
+}
