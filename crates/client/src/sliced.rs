@@ -9,16 +9,14 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::{convert::Infallible, path::Path, pin::pin, time::Duration};
 
 use bytes::Bytes;
-use futures::{StreamExt, TryFutureExt, TryStreamExt, future::try_join_all, stream};
+use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt, future::try_join_all, stream};
 use reqwest::{Body, Method};
 use shardproof_circuit::Witness;
 use shardproof_protocol::Id;
-use shardproof_protocol::api::{
-    JobStatus, NewUpload, SliceHeader, SliceName, SlicedSubmission, SlicedWitness,
-};
+use shardproof_protocol::api::{JobStatus, NewUpload, SliceName, SlicedSubmission, SlicedWitness};
 use shardproof_prover::CutKey;
 use shardproof_slicing::{Cutting, Slice, Stop};
-use tokio::sync::{Semaphore, SemaphorePermit, mpsc};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 
 use crate::{Client, Error, Slicing, plain::hash_file, transport::parse};
 
@@ -39,7 +37,7 @@ pub(crate) struct SlicedUpload<'a> {
     direct_puts: Semaphore,
 }
 
-type Waiting<'a> = (Slice, SemaphorePermit<'a>);
+type Waiting = (Slice, OwnedSemaphorePermit);
 
 impl<'a> SlicedUpload<'a> {
     pub fn new(client: &'a Client, id: Id, slicing: Slicing) -> Self {
@@ -54,7 +52,7 @@ impl<'a> SlicedUpload<'a> {
         witness: Witness,
         file: &Path,
     ) -> Result<JobStatus, Error> {
-        let backlog = Semaphore::new(BACKLOG_BYTES as usize);
+        let backlog = Arc::new(Semaphore::new(BACKLOG_BYTES as usize));
         let (queue, queued) = mpsc::unbounded_channel();
         let slice_all = async {
             let (queue, mut names) = (queue, Vec::new());
@@ -66,14 +64,18 @@ impl<'a> SlicedUpload<'a> {
             let mut slices = pin!(self.client.keys.slicer.slices(cutting, chunks, shard));
             while let Some(slice) = slices.try_next().await? {
                 names.push(slice.name);
-                let room = backlog.acquire_many(slice.name.bytes.min(BACKLOG_BYTES) as u32).await;
+                let room = backlog
+                    .clone()
+                    .acquire_many_owned(slice.name.bytes.min(BACKLOG_BYTES) as u32)
+                    .await;
                 let _ = queue.send((slice, room.expect("it is never closed")));
             }
             Ok(names)
         };
         let send_all = stream::unfold(queued, next_call)
             .map(Ok)
-            .try_for_each_concurrent(CALLS_AT_ONCE, |call| self.store(call));
+            .try_for_each_concurrent(CALLS_AT_ONCE, |call| self.store(call))
+            .boxed();
         let witness = match tokio::try_join!(slice_all, send_all.map_err(Stop::Other)) {
             Ok((names, ())) => SlicedWitness::Slices(names),
             Err(Stop::Flawed(flaw)) => SlicedWitness::Bad { digest: hash_file(file).await?, flaw },
@@ -83,7 +85,7 @@ impl<'a> SlicedUpload<'a> {
         self.client.transport.post(&format!("{}/submit", self.path), &submission).await
     }
 
-    async fn store(&self, call: Vec<Waiting<'_>>) -> Result<(), Error> {
+    async fn store(&self, call: Vec<Waiting>) -> Result<(), Error> {
         let (slices, _room): (Vec<_>, Vec<_>) = call.into_iter().unzip();
         let names: Vec<_> = slices.iter().map(|slice| slice.name).collect();
         let transport = &self.client.transport;
@@ -104,7 +106,8 @@ impl<'a> SlicedUpload<'a> {
         }
         let urls: Vec<String> =
             self.client.transport.post(&format!("{}/grants", self.path), &names).await?;
-        let puts = urls.iter().zip(slices).map(|(url, slice)| self.put(url, slice));
+        let puts: Vec<_> =
+            urls.iter().zip(slices).map(|(url, slice)| self.put(url, slice)).collect();
         let done = match try_join_all(puts).await {
             Ok(puts) => puts.len() == slices.len(),
             Err(error) => {
@@ -125,9 +128,9 @@ impl<'a> SlicedUpload<'a> {
     }
 }
 
-async fn next_call<'a>(
-    mut queued: mpsc::UnboundedReceiver<Waiting<'a>>,
-) -> Option<(Vec<Waiting<'a>>, mpsc::UnboundedReceiver<Waiting<'a>>)> {
+async fn next_call(
+    mut queued: mpsc::UnboundedReceiver<Waiting>,
+) -> Option<(Vec<Waiting>, mpsc::UnboundedReceiver<Waiting>)> {
     let mut call = vec![queued.recv().await?];
     while call.iter().map(|(slice, _)| slice.name.bytes).sum::<u64>() < CALL_BYTES
         && let Ok(next) = queued.try_recv()
@@ -140,8 +143,7 @@ async fn next_call<'a>(
 fn framed(slices: &[Slice]) -> Body {
     let mut pieces = Vec::new();
     for Slice { name, bytes } in slices {
-        let header = SliceHeader { chunk: name.chunk, bytes: name.bytes as u32 };
-        pieces.extend([Bytes::copy_from_slice(&header.to_bytes()), bytes.clone()]);
+        pieces.extend([Bytes::copy_from_slice(&name.header().to_bytes()), bytes.clone()]);
     }
     Body::wrap_stream(stream::iter(pieces).map(Ok::<_, Infallible>))
 }

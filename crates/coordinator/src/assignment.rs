@@ -58,8 +58,8 @@ impl Assignment {
 
     pub fn sources(&self, chunk: u32) -> Sources {
         let [shard, basis] = key_sources(&self.key, chunk);
-        let SliceRef { digest, bytes } = self.slice(chunk);
-        let slice = Source { digest, key: keys::slice(self.upload, chunk, digest), bytes };
+        let stored @ SliceRef { digest, bytes, .. } = self.slice(chunk);
+        let slice = Source { digest, key: keys::slice(self.upload, chunk, &stored), bytes };
         Sources { shard, basis, slice }
     }
 }

@@ -5,6 +5,9 @@
 
 use shardproof_circuit::Digest;
 use shardproof_protocol::Id;
+use shardproof_store::part_key;
+
+use crate::SliceRef;
 
 /// Holds one folder for each upload. Collected.
 pub const UPLOADS: &str = "uploads";
@@ -22,11 +25,23 @@ pub fn upload(id: Id) -> String {
     format!("{UPLOADS}/{id}")
 }
 
-pub fn slice(id: Id, chunk: u32, digest: Digest) -> String {
-    format!("{}/{chunk}-{digest}", upload(id))
+pub fn slice(id: Id, chunk: u32, slice: &SliceRef) -> String {
+    match slice.pack {
+        Some((digest, offset)) => part_key(&pack(id, digest), offset..offset + slice.bytes),
+        None => format!("{}/{chunk}-{}", upload(id), slice.digest),
+    }
 }
 
-/// The chunk and digest that a key made by [`slice`] names.
+/// Many small slices in one blob.
+pub fn pack(id: Id, digest: Digest) -> String {
+    format!("{}/pack-{digest}", upload(id))
+}
+
+pub fn parse_pack(key: &str) -> Option<Digest> {
+    key.rsplit('/').next()?.strip_prefix("pack-")?.parse().ok()
+}
+
+/// The chunk and digest of a slice that has a blob of its own.
 pub fn parse_slice(key: &str) -> Option<(u32, Digest)> {
     let (chunk, digest) = key.rsplit('/').next()?.split_once('-')?;
     Some((chunk.parse().ok()?, digest.parse().ok()?))

@@ -123,6 +123,11 @@ impl Leader {
         session
     }
 
+    /// Whether [`Self::add_circuit`] would be let through, asked before generating keys for nothing.
+    pub async fn may_add_circuit(&self, tenant: &str, circuit: Digest) -> Result<()> {
+        self.as_tenant(tenant, move |core, tenant| core.may_add_circuit(tenant, circuit)).await
+    }
+
     /// The circuit's shards and bases must be durable.
     pub async fn add_circuit(&self, tenant: &str, circuit: Digest, key: Arc<CutKey>) -> Result<()> {
         let bytes = key.to_bytes();

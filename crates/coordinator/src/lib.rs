@@ -9,6 +9,8 @@ pub mod core;
 mod driver;
 mod entry;
 pub mod gateway;
+pub mod http;
+mod intake;
 pub mod keys;
 mod leader;
 mod node;

@@ -127,6 +127,8 @@ impl Statement {
 pub struct SliceRef {
     pub digest: Digest,
     pub bytes: u64,
+    /// If it shares a blob with others: that pack, and its offset there.
+    pub pack: Option<(Digest, u64)>,
 }
 
 /// What a try needs beside the circuit.

@@ -10,7 +10,7 @@ mod error;
 mod members;
 mod metadata;
 
-pub use blobs::Blobs;
+pub use blobs::{Blobs, part_key};
 pub use config::{Secret, StoreConfig};
 pub use error::Error;
 pub use metadata::{MAX_COMMIT_BYTES, MAX_WRITES, Metadata, Term, Write};

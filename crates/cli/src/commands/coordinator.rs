@@ -4,6 +4,8 @@ use std::sync::Arc;
 use anyhow::{Context, Result};
 use futures::FutureExt;
 use serde_json::json;
+use shardproof_coordinator::gateway::{self, GatewayConfig};
+use shardproof_coordinator::http::{self, HttpConfig};
 use shardproof_coordinator::{Node, Policy, Workshop};
 use shardproof_protocol::Identity;
 use shardproof_store::{Blobs, Metadata, StoreConfig};
@@ -28,6 +30,10 @@ pub struct Args {
     key_cache_size: u64,
     #[command(flatten)]
     store: StoreConfig,
+    #[command(flatten)]
+    gateway: GatewayConfig,
+    #[command(flatten)]
+    http: HttpConfig,
     #[command(flatten)]
     policy: Policy,
 }
@@ -70,6 +76,12 @@ async fn serve(args: Args, metadata: Arc<dyn Metadata>, blobs: Blobs) -> Result<
         }
     };
     let shutdown = shutdown.shared();
-    futures::try_join!(node.run(&args.advertise, args.policy, shutdown.clone()).map(anyhow::Ok))?;
+    let GatewayConfig { tls_cert, tls_key, .. } = &args.gateway;
+    let tls = tls_cert.as_deref().zip(tls_key.as_deref());
+    futures::try_join!(
+        http::serve(node.clone(), args.http, dir, tls, shutdown.clone()),
+        gateway::serve(node.clone(), args.gateway.clone(), shutdown.clone()),
+        node.run(&args.advertise, args.policy, shutdown.clone()).map(anyhow::Ok),
+    )?;
     Ok(())
 }

@@ -71,6 +71,15 @@ fn archive_moved() -> ApiError {
 }
 
 impl Core {
+    pub fn may_add_circuit(&mut self, tenant: &str, circuit: Digest) -> Result<(), ApiError> {
+        let circuits = &self.tenant(tenant).circuits;
+        if circuits.len() >= CIRCUITS_PER_TENANT && !circuits.contains(&circuit) {
+            let message = format!("a tenant may register {CIRCUITS_PER_TENANT} circuits");
+            return Err(ApiError::new(ErrorCode::Forbidden, message));
+        }
+        Ok(())
+    }
+
     /// `stored` is the digest under which `key` is in the blob store. A circuit keeps its first key.
     pub fn add_circuit(
         &mut self,
@@ -79,12 +88,8 @@ impl Core {
         stored: Digest,
         key: Arc<CutKey>,
     ) -> Result<(), ApiError> {
-        let circuits = &mut self.tenant(tenant).circuits;
-        if circuits.len() >= CIRCUITS_PER_TENANT && !circuits.contains(&circuit) {
-            let message = format!("a tenant may register {CIRCUITS_PER_TENANT} circuits");
-            return Err(ApiError::new(ErrorCode::Forbidden, message));
-        }
-        circuits.insert(circuit);
+        self.may_add_circuit(tenant, circuit)?;
+        self.tenant(tenant).circuits.insert(circuit);
         let known = self.circuits.entry(circuit).or_insert_with(|| Circuit::new(stored, key));
         known.used = Some(self.now);
         let write = put(key::circuit(tenant, circuit), &known.stored);

@@ -5,6 +5,7 @@ mod config;
 mod connection;
 mod door;
 mod grants;
+mod leadership;
 mod relay;
 mod session;
 
@@ -25,6 +26,7 @@ use tokio_rustls::TlsAcceptor;
 pub use config::GatewayConfig;
 use door::Door;
 use grants::Registry;
+pub use leadership::serve;
 use relay::Relay;
 
 /// A whole fleet may connect in the same instant.

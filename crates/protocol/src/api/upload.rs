@@ -53,6 +53,10 @@ impl SliceName {
         Self { chunk, digest: Digest::of(slice), bytes: slice.len() as u64 }
     }
 
+    pub fn header(&self) -> SliceHeader {
+        SliceHeader { chunk: self.chunk, bytes: self.bytes as u32 }
+    }
+
     /// Storing a blob this small costs as much as storing many, so such slices are best sent
     /// through the coordinator, which stores them together.
     pub fn is_small(&self) -> bool {

@@ -5,6 +5,7 @@
 
 mod cache;
 mod folder;
+mod parts;
 mod s3;
 
 use std::collections::BTreeSet;
@@ -23,6 +24,8 @@ use tokio_util::io::ReaderStream;
 use crate::{Error, StoreConfig};
 use cache::Cache;
 use folder::Folder;
+use parts::Wholes;
+pub use parts::part_key;
 use s3::S3;
 
 /// Files move in pieces of this size, which bounds the memory of a transfer.
@@ -36,6 +39,7 @@ type Objects = Arc<dyn ObjectStore>;
 pub struct Blobs {
     backend: Arc<Backend>,
     cache: Option<Arc<Cache>>,
+    wholes: Arc<Wholes>,
 }
 
 enum Backend {
@@ -59,7 +63,7 @@ impl Blobs {
     }
 
     fn on(backend: Backend) -> Self {
-        Self { backend: Arc::new(backend), cache: None }
+        Self { backend: Arc::new(backend), cache: None, wholes: Arc::new(Wholes::new()) }
     }
 
     /// The same blobs, with `get` reading through a cache of at most `max_bytes` in `dir`. It is
@@ -69,7 +73,7 @@ impl Blobs {
             Backend::Folder(_) => None,
             _ => Some(Arc::new(Cache::open(dir.into(), max_bytes)?)),
         };
-        Ok(Self { backend: self.backend.clone(), cache })
+        Ok(Self { cache, ..self.clone() })
     }
 
     /// Returns once the bytes are durable. A reader sees all of them or none.
@@ -81,7 +85,15 @@ impl Blobs {
         .await
     }
 
+    /// A blob, or the range of one that a [`part_key`] names.
     pub async fn get(&self, key: &str) -> Result<Bytes, Error> {
+        match parts::split(key) {
+            Some((blob, range)) => self.wholes.part(blob, range, self.get_whole(blob)).await,
+            None => self.get_whole(key).await,
+        }
+    }
+
+    async fn get_whole(&self, key: &str) -> Result<Bytes, Error> {
         let key = &parse(key)?;
         let fetch = self.read(key, USUAL_BLOB_BYTES, |objects| async move {
             Ok(objects.get(key).await?.bytes().await?)
@@ -175,7 +187,8 @@ impl Blobs {
     /// A URL that reads this one blob without credentials. `None` if the store has no URLs or
     /// cannot give one now. It names one node of the store, so after a failure ask again.
     pub async fn presign_get(&self, key: &str, ttl: Duration) -> Option<String> {
-        self.s3()?.presign_get(&parse(key).ok()?, ttl).await.ok()
+        let s3 = self.s3().filter(|_| parts::split(key).is_none())?;
+        s3.presign_get(&parse(key).ok()?, ttl).await.ok()
     }
 
     /// As `presign_get`, for writing the blob with an HTTP PUT.

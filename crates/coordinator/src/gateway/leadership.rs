@@ -1,0 +1,73 @@
+//! Connects the gateway to this coordinator's terms of leadership.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use shardproof_protocol::api::ApiError;
+use shardproof_protocol::{Address, Hello, Order, Report};
+use tokio::sync::{mpsc, watch};
+
+use super::{Gateway, GatewayConfig, Reports, Term};
+use crate::{Leader, Node, Session};
+
+const POLL: Duration = Duration::from_millis(10);
+
+/// Serves workers until `shutdown`. While this coordinator does not lead, they wait.
+pub async fn serve(
+    node: Node,
+    config: GatewayConfig,
+    shutdown: impl Future<Output = ()>,
+) -> anyhow::Result<()> {
+    let (announce, terms) = watch::channel(None);
+    let gateway = Gateway::bind(&config, node.blobs().clone(), node.key_blobs().clone(), terms)?;
+    tracing::info!(address = %gateway.address()?, "listening for workers");
+    tokio::select! {
+        never = gateway.serve() => match never {},
+        never = follow(&node, announce) => match never {},
+        () = shutdown => Ok(()),
+    }
+}
+
+async fn follow(node: &Node, announce: watch::Sender<Option<Arc<dyn Term>>>) -> Infallible {
+    loop {
+        if let Ok(leader) = node.leader()
+            && let Ok(overview) = leader.overview().await
+        {
+            let term = Leading { epoch: overview.epoch, leader: leader.clone() };
+            announce.send_replace(Some(Arc::new(term)));
+            leader.ended().await;
+            announce.send_replace(None);
+        }
+        tokio::time::sleep(POLL).await;
+    }
+}
+
+struct Leading {
+    epoch: u64,
+    leader: Leader,
+}
+
+#[async_trait]
+impl Term for Leading {
+    fn epoch(&self) -> u64 {
+        self.epoch
+    }
+
+    async fn join(
+        &self,
+        worker: Address,
+        hello: Hello,
+        orders: mpsc::Sender<Order>,
+    ) -> Result<Box<dyn Reports>, ApiError> {
+        Ok(Box::new(self.leader.join(worker, hello, orders).await?))
+    }
+}
+
+#[async_trait]
+impl Reports for Session {
+    async fn report(&self, report: Report) {
+        Session::report(self, report).await;
+    }
+}

@@ -1,0 +1,184 @@
+//! Bearer tokens. A handler says who may call it by the extractor that it takes.
+
+use std::{collections::HashMap, path::Path};
+
+use anyhow::ensure;
+use axum::extract::{FromRequestParts, Query};
+use axum::http::{header::AUTHORIZATION, request::Parts};
+use serde::Deserialize;
+use shardproof_protocol::api::{ErrorCode, Tokens};
+use utoipa::IntoParams;
+
+use super::Api;
+use super::error::{Answer, Refused, refuse};
+
+const MIN_TOKEN_CHARS: usize = 16;
+const MAX_NAME_CHARS: usize = 64;
+
+/// Anyone with a valid token.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Caller {
+    Tenant(String),
+    Operator,
+    Market,
+}
+
+/// Tokens are looked up by their hash, so the time that a guess takes says nothing about them.
+pub struct Holders(HashMap<blake3::Hash, Caller>);
+
+impl Holders {
+    pub fn read(path: &Path) -> anyhow::Result<Self> {
+        Self::parse(&std::fs::read_to_string(path)?)
+    }
+
+    fn parse(text: &str) -> anyhow::Result<Self> {
+        // Only the message: the parser's full error quotes the line, which may hold a token.
+        let tokens: Tokens =
+            toml::from_str(text).map_err(|e| anyhow::anyhow!("{}", e.message()))?;
+        let mut holders =
+            vec![(Caller::Operator, tokens.operators), (Caller::Market, tokens.markets)];
+        for (name, tokens) in tokens.tenants {
+            ensure!(is_name(&name), "{name:?} is not 1 to {MAX_NAME_CHARS} of a-z, 0-9, _ and -");
+            holders.push((Caller::Tenant(name), tokens));
+        }
+        let mut by_hash = HashMap::new();
+        for (caller, tokens) in holders {
+            for token in tokens {
+                ensure!(
+                    token.len() >= MIN_TOKEN_CHARS && token.bytes().all(|b| b.is_ascii_graphic()),
+                    "a token of {caller:?} is not {MIN_TOKEN_CHARS} or more printable characters"
+                );
+                let earlier = by_hash.insert(blake3::hash(token.as_bytes()), caller.clone());
+                ensure!(earlier.is_none(), "a token of {caller:?} is listed twice");
+            }
+        }
+        Ok(Self(by_hash))
+    }
+
+    fn caller(&self, parts: &Parts) -> Option<Caller> {
+        let (scheme, token) = parts.headers.get(AUTHORIZATION)?.to_str().ok()?.split_once(' ')?;
+        let caller = self.0.get(&blake3::hash(token.trim().as_bytes()))?;
+        scheme.eq_ignore_ascii_case("bearer").then(|| caller.clone())
+    }
+}
+
+/// Names become parts of keys in the stores.
+fn is_name(name: &str) -> bool {
+    (1..=MAX_NAME_CHARS).contains(&name.len())
+        && name.bytes().all(|byte| matches!(byte, b'a'..=b'z' | b'0'..=b'9' | b'_' | b'-'))
+}
+
+fn needs(token: &str) -> Refused {
+    refuse(ErrorCode::Forbidden, format!("this call needs {token} token"))
+}
+
+impl FromRequestParts<Api> for Caller {
+    type Rejection = Refused;
+
+    async fn from_request_parts(parts: &mut Parts, api: &Api) -> Answer<Self> {
+        let unknown = "send a valid token, as `Authorization: Bearer TOKEN`";
+        api.holders.caller(parts).ok_or_else(|| refuse(ErrorCode::Unauthenticated, unknown))
+    }
+}
+
+/// A tenant, acting for itself.
+pub struct Tenant(pub String);
+
+impl FromRequestParts<Api> for Tenant {
+    type Rejection = Refused;
+
+    async fn from_request_parts(parts: &mut Parts, api: &Api) -> Answer<Self> {
+        match Caller::from_request_parts(parts, api).await? {
+            Caller::Tenant(name) => Ok(Self(name)),
+            _ => Err(needs("a tenant's")),
+        }
+    }
+}
+
+pub struct Operator;
+
+impl FromRequestParts<Api> for Operator {
+    type Rejection = Refused;
+
+    async fn from_request_parts(parts: &mut Parts, api: &Api) -> Answer<Self> {
+        let caller = Caller::from_request_parts(parts, api).await?;
+        (caller == Caller::Operator).then_some(Self).ok_or_else(|| needs("an operator's"))
+    }
+}
+
+/// An operator or a market.
+pub struct Overseer;
+
+impl FromRequestParts<Api> for Overseer {
+    type Rejection = Refused;
+
+    async fn from_request_parts(parts: &mut Parts, api: &Api) -> Answer<Self> {
+        match Caller::from_request_parts(parts, api).await? {
+            Caller::Tenant(_) => Err(needs("an operator's or a market's")),
+            _ => Ok(Self),
+        }
+    }
+}
+
+/// The tenant whose jobs are read: the caller, or the one that an operator names.
+pub struct Viewed(pub String);
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct Whose {
+    /// For operators: the tenant whose jobs to read.
+    tenant: Option<String>,
+}
+
+impl FromRequestParts<Api> for Viewed {
+    type Rejection = Refused;
+
+    async fn from_request_parts(parts: &mut Parts, api: &Api) -> Answer<Self> {
+        let caller = Caller::from_request_parts(parts, api).await?;
+        let named = Query::<Whose>::try_from_uri(&parts.uri).ok().and_then(|whose| whose.0.tenant);
+        match (caller, named) {
+            (Caller::Tenant(name), None) => Ok(Self(name)),
+            (Caller::Tenant(name), Some(named)) if named == name => Ok(Self(name)),
+            (Caller::Operator, Some(named)) if is_name(&named) => Ok(Self(named)),
+            (Caller::Operator, _) => Err(refuse(ErrorCode::BadRequest, "add ?tenant=NAME")),
+            _ => Err(needs("that tenant's or an operator's")),
+        }
+    }
+}
+
+impl Holders {
+    /// Every tenant's name, sorted.
+    pub fn tenants(&self) -> std::collections::BTreeSet<String> {
+        self.0.values().filter_map(Caller::tenant).map(str::to_owned).collect()
+    }
+}
+
+impl Caller {
+    pub fn tenant(&self) -> Option<&str> {
+        match self {
+            Self::Tenant(name) => Some(name),
+            _ => None,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::Holders;
+
+    #[test]
+    fn unsafe_tenants_files_are_refused_without_quoting_a_token() {
+        let token = "0123456789abcdef";
+        assert!(Holders::parse(&format!("[tenants]\na = ['{token}']")).is_ok());
+        for bad in [
+            "[tenants]\na = ['short']".to_owned(),
+            format!("[tenants]\n'a/b' = ['{token}']"),
+            format!("operators = ['{token}']\n[tenants]\na = ['{token}']"),
+            format!("operator = ['{token}']"),
+            format!("[tenants]\na = ['{token}'"),
+        ] {
+            let error = Holders::parse(&bad).err().expect(&bad);
+            assert!(!format!("{error:#}").contains(token), "{error}");
+        }
+    }
+}

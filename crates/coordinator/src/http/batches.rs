@@ -1,0 +1,173 @@
+//! Following and steering jobs, and fetching proofs.
+
+use axum::Json;
+use axum::extract::{Path, Query, State};
+use futures::future::try_join_all;
+use serde::Deserialize;
+use shardproof_protocol::api::{
+    ApiError, ErrorCode, JobList, JobState, JobStatus, ProofPage, PublishedProof, Timeline,
+};
+use utoipa::IntoParams;
+use utoipa_axum::{router::OpenApiRouter, routes};
+
+use super::auth::{Tenant, Viewed, Whose};
+use super::{Api, error::Answer, poll::Wait};
+use crate::Leader;
+
+pub const MAX_JOBS: usize = 1000;
+const DEFAULT_JOBS: usize = 100;
+const PROOFS_A_PAGE: usize = 32;
+
+pub fn routes() -> OpenApiRouter<Api> {
+    OpenApiRouter::new()
+        .routes(routes!(list_batches))
+        .routes(routes!(get_batch))
+        .routes(routes!(get_proof))
+        .routes(routes!(list_proofs))
+        .routes(routes!(get_timeline))
+        .routes(routes!(cancel))
+        .routes(routes!(retry))
+        .routes(routes!(skip))
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+struct Range {
+    /// The first batch. By default, the list has the recent ones.
+    from: Option<u64>,
+    /// 100 by default, and at most 1000.
+    limit: Option<usize>,
+}
+
+/// List jobs in batch order
+#[utoipa::path(get, path = "/v1/batches", tag = "jobs", params(Range, Whose),
+    responses((status = OK, body = JobList, description = "The jobs")))]
+async fn list_batches(
+    State(api): State<Api>,
+    Viewed(tenant): Viewed,
+    Query(Range { from, limit }): Query<Range>,
+) -> Answer<Json<JobList>> {
+    let limit = limit.unwrap_or(DEFAULT_JOBS).clamp(1, MAX_JOBS);
+    Ok(Json(api.node.leader()?.jobs(&tenant, from, limit).await?))
+}
+
+/// See how a job is doing
+#[utoipa::path(get, path = "/v1/batches/{batch}", tag = "jobs",
+    params(("batch" = u64, Path), Wait, Whose),
+    responses((status = OK, body = JobStatus,
+        description = "Final when published, failed or skipped")))]
+async fn get_batch(
+    State(api): State<Api>,
+    Viewed(tenant): Viewed,
+    Path(batch): Path<u64>,
+    Query(wait): Query<Wait>,
+) -> Answer<Json<JobStatus>> {
+    let leader = api.node.leader()?;
+    let is_final =
+        |job: &Result<JobStatus, _>| job.as_ref().map_or(true, |job| job.state.is_settled());
+    Ok(Json(
+        wait.until(leader.changes(&tenant).await?, || leader.job(&tenant, batch), is_final).await?,
+    ))
+}
+
+/// Fetch a batch's proof
+///
+/// It gives `not_published` until the batch is proved and all earlier ones are published or
+/// skipped.
+#[utoipa::path(get, path = "/v1/batches/{batch}/proof", tag = "proofs",
+    params(("batch" = u64, Path), Wait, Whose),
+    responses((status = OK, body = PublishedProof, description = "A verified proof")))]
+async fn get_proof(
+    State(api): State<Api>,
+    Viewed(tenant): Viewed,
+    Path(batch): Path<u64>,
+    Query(wait): Query<Wait>,
+) -> Answer<Json<PublishedProof>> {
+    let leader = api.node.leader()?;
+    let is_final = |read: &_| !matches!(read, Err(ApiError { code: ErrorCode::NotPublished, .. }));
+    Ok(Json(
+        wait.until(leader.changes(&tenant).await?, || leader.proof(&tenant, batch), is_final)
+            .await?,
+    ))
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+struct Start {
+    /// The first batch: 0, or the `next` of the page before.
+    from: u64,
+}
+
+/// Fetch published proofs in order
+#[utoipa::path(get, path = "/v1/proofs", tag = "proofs", params(Start, Wait, Whose),
+    responses((status = OK, body = ProofPage, description = "Final when `next` is past `from`")))]
+async fn list_proofs(
+    State(api): State<Api>,
+    Viewed(tenant): Viewed,
+    Query(Start { from }): Query<Start>,
+    Query(wait): Query<Wait>,
+) -> Answer<Json<ProofPage>> {
+    let leader = api.node.leader()?;
+    let is_final =
+        |page: &Result<ProofPage, _>| page.as_ref().map_or(true, |page| page.next > from);
+    let read = || proof_page(&leader, &tenant, from);
+    Ok(Json(wait.until(leader.changes(&tenant).await?, read, is_final).await?))
+}
+
+async fn proof_page(leader: &Leader, tenant: &str, from: u64) -> Result<ProofPage, ApiError> {
+    let JobList { next_batch, mut jobs } = leader.jobs(tenant, Some(from), PROOFS_A_PAGE).await?;
+    jobs.retain(|job| job.batch < next_batch);
+    let published = jobs.iter().filter(|job| job.state == JobState::Published);
+    let proofs = try_join_all(published.map(|job| leader.proof(tenant, job.batch))).await?;
+    Ok(ProofPage { proofs, next: jobs.last().map_or(from, |job| job.batch + 1) })
+}
+
+/// See who worked on a recent job, and when
+#[utoipa::path(get, path = "/v1/batches/{batch}/timeline", tag = "jobs",
+    params(("batch" = u64, Path), Whose),
+    responses((status = OK, body = Timeline, description = "What the present leader saw")))]
+async fn get_timeline(
+    State(api): State<Api>,
+    Viewed(tenant): Viewed,
+    Path(batch): Path<u64>,
+) -> Answer<Json<Timeline>> {
+    Ok(Json(api.node.leader()?.timeline(&tenant, batch).await?))
+}
+
+/// Stop proving a batch
+///
+/// It counts as failed, and holds later batches until it is proved or skipped.
+#[utoipa::path(post, path = "/v1/batches/{batch}/cancel", tag = "jobs",
+    params(("batch" = u64, Path)),
+    responses((status = OK, body = JobStatus, description = "Cancelled")))]
+async fn cancel(
+    State(api): State<Api>,
+    Tenant(tenant): Tenant,
+    Path(batch): Path<u64>,
+) -> Answer<Json<JobStatus>> {
+    Ok(Json(api.node.leader()?.cancel(&tenant, batch).await?))
+}
+
+/// Start a new try at a failed batch, with the witness that it has
+#[utoipa::path(post, path = "/v1/batches/{batch}/retry", tag = "jobs",
+    params(("batch" = u64, Path)),
+    responses((status = OK, body = JobStatus, description = "Started")))]
+async fn retry(
+    State(api): State<Api>,
+    Tenant(tenant): Tenant,
+    Path(batch): Path<u64>,
+) -> Answer<Json<JobStatus>> {
+    Ok(Json(api.node.leader()?.retry(&tenant, batch).await?))
+}
+
+/// Give a batch up for good, so that later ones can be published
+#[utoipa::path(post, path = "/v1/batches/{batch}/skip", tag = "jobs",
+    params(("batch" = u64, Path)),
+    responses((status = OK, body = JobStatus, description = "Skipped")))]
+async fn skip(
+    State(api): State<Api>,
+    Tenant(tenant): Tenant,
+    Path(batch): Path<u64>,
+) -> Answer<Json<JobStatus>> {
+    Ok(Json(api.node.leader()?.skip(&tenant, batch).await?))
+}

@@ -1,0 +1,75 @@
+//! Bodies in and out, bounded in size and in time.
+
+use std::{convert::Infallible, mem, time::Duration};
+
+use async_trait::async_trait;
+use axum::body::{Body, BodyDataStream, HttpBody};
+use axum::extract::{FromRequest, Request};
+use bytes::Bytes;
+use futures::StreamExt;
+use serde::de::DeserializeOwned;
+use shardproof_protocol::api::{ApiError, ErrorCode};
+use tokio::time::timeout;
+
+use super::error::{Answer, Refused, refuse};
+use crate::intake::{Incoming, Pieces};
+
+/// Enough for 200,000 public inputs, or the names of 100,000 slices.
+const MAX_JSON_BYTES: u64 = 16 << 20;
+const STALL: Duration = Duration::from_secs(30);
+const LINGER: Duration = Duration::from_secs(60);
+
+/// Bytes in a format of their own, for the OpenAPI document.
+#[derive(utoipa::ToSchema)]
+#[schema(value_type = String, format = Binary)]
+pub struct Binary(#[expect(dead_code, reason = "only its schema is used")] Vec<u8>);
+
+struct RequestBody(BodyDataStream);
+
+#[async_trait]
+impl Pieces for RequestBody {
+    async fn next(&mut self) -> Result<Option<Bytes>, ApiError> {
+        let broke = |why: String| ApiError::new(ErrorCode::Unavailable, format!("the body {why}"));
+        let piece = timeout(STALL, self.0.next()).await.map_err(|_| broke("stalled".into()))?;
+        piece.transpose().map_err(|error| broke(format!("broke off: {error}")))
+    }
+}
+
+/// Closing a socket with bytes unread resets it, and the caller would lose the answer that says
+/// why they were not wanted.
+impl Drop for RequestBody {
+    fn drop(&mut self) {
+        let mut rest = mem::replace(&mut self.0, Body::empty().into_data_stream());
+        if !rest.is_end_stream() {
+            tokio::spawn(timeout(
+                LINGER,
+                async move { while let Some(Ok(_)) = rest.next().await {} },
+            ));
+        }
+    }
+}
+
+impl<S: Sync> FromRequest<S> for Incoming {
+    type Rejection = Infallible;
+
+    async fn from_request(request: Request, _: &S) -> Result<Self, Infallible> {
+        let body = request.into_body();
+        let announced = body.size_hint().exact();
+        Ok(Self::new(RequestBody(body.into_data_stream()), announced))
+    }
+}
+
+/// A JSON body, whatever its content type says.
+pub struct JsonBody<T>(pub T);
+
+impl<S: Sync, T: DeserializeOwned> FromRequest<S> for JsonBody<T> {
+    type Rejection = Refused;
+
+    async fn from_request(request: Request, state: &S) -> Answer<Self> {
+        let Ok(mut body) = Incoming::from_request(request, state).await;
+        body.limit(MAX_JSON_BYTES, "a JSON body")?;
+        let json = body.take(MAX_JSON_BYTES as usize + 1).await?;
+        let malformed = |error| refuse(ErrorCode::BadRequest, format!("bad JSON body: {error}"));
+        serde_json::from_slice(&json).map(Self).map_err(malformed)
+    }
+}

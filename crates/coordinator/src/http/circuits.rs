@@ -1,0 +1,122 @@
+//! Registering circuits and reading their keys.
+
+use axum::Json;
+use axum::extract::{Path, Query, State};
+use bytes::Bytes;
+use serde::Deserialize;
+use shardproof_circuit::Digest;
+use shardproof_protocol::api::{CircuitInfo, ErrorCode, Registration};
+use utoipa::IntoParams;
+use utoipa_axum::{router::OpenApiRouter, routes};
+
+use super::error::{Answer, refuse};
+use super::{Api, auth::Tenant, body::Binary, poll::Wait};
+use crate::intake::Incoming;
+use crate::keys;
+
+pub fn routes() -> OpenApiRouter<Api> {
+    OpenApiRouter::new()
+        .routes(routes!(register, list_circuits))
+        .routes(routes!(get_circuit))
+        .routes(routes!(get_verifying_key))
+        .routes(routes!(get_cut_key))
+        .routes(routes!(get_shard))
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+struct Cut {
+    /// Gates a chunk, a power of two. By default it suits the present fleet. It cannot be changed.
+    chunk_size: Option<u64>,
+}
+
+/// Register a circuit
+///
+/// The body is a .r1cs file or a generated circuit. Its hash is the circuit's id. Keys are
+/// generated in the background: poll the circuit until it is ready.
+#[utoipa::path(post, path = "/v1/circuits", tag = "circuits", params(Cut),
+    request_body(content = Binary, content_type = "application/octet-stream"),
+    responses((status = OK, body = Registration, description = "Received")))]
+async fn register(
+    State(api): State<Api>,
+    Tenant(tenant): Tenant,
+    Query(cut): Query<Cut>,
+    file: Incoming,
+) -> Answer<Json<Registration>> {
+    Ok(Json(
+        api.intake.registrar.register(&api.node.leader()?, &tenant, cut.chunk_size, file).await?,
+    ))
+}
+
+/// List the circuits that are ready
+#[utoipa::path(get, path = "/v1/circuits", tag = "circuits",
+    responses((status = OK, body = Vec<CircuitInfo>, description = "The tenant's circuits")))]
+async fn list_circuits(
+    State(api): State<Api>,
+    Tenant(tenant): Tenant,
+) -> Answer<Json<Vec<CircuitInfo>>> {
+    let circuits = api.node.leader()?.circuits(&tenant).await?;
+    Ok(Json(circuits.iter().map(|(id, key)| CircuitInfo::new(*id, key)).collect()))
+}
+
+/// Follow a registration
+///
+/// A file that was refused gives `bad_request` with the reason. `not_found` after a registration
+/// means that the leader changed before it was done: send the file again.
+#[utoipa::path(get, path = "/v1/circuits/{circuit}", tag = "circuits",
+    params(("circuit" = String, Path), Wait),
+    responses((status = OK, body = Registration, description = "Final when ready")))]
+async fn get_circuit(
+    State(api): State<Api>,
+    Tenant(tenant): Tenant,
+    Path(circuit): Path<Digest>,
+    Query(wait): Query<Wait>,
+) -> Answer<Json<Registration>> {
+    let (leader, registrar) = (api.node.leader()?, &api.intake.registrar);
+    let read = || registrar.status(&leader, &tenant, circuit);
+    let is_final = |read: &_| matches!(read, Ok(Registration::Ready(_)) | Err(_));
+    Ok(Json(wait.until(registrar.endings(), read, is_final).await?))
+}
+
+/// Fetch the key that proofs verify against
+#[utoipa::path(get, path = "/v1/circuits/{circuit}/verifying-key", tag = "circuits",
+    params(("circuit" = String, Path)),
+    responses((status = OK, body = Binary, content_type = "application/octet-stream",
+        description = "The file that `shardproof verify --key` reads")))]
+async fn get_verifying_key(
+    State(api): State<Api>,
+    Tenant(tenant): Tenant,
+    Path(circuit): Path<Digest>,
+) -> Answer<Vec<u8>> {
+    Ok(api.node.leader()?.circuit(&tenant, circuit).await?.verifying.to_bytes())
+}
+
+/// Fetch the list of chunks, for slicing witnesses in the client
+#[utoipa::path(get, path = "/v1/circuits/{circuit}/cut-key", tag = "circuits",
+    params(("circuit" = String, Path)),
+    responses((status = OK, body = Binary, content_type = "application/octet-stream",
+        description = "It names each chunk's shard")))]
+async fn get_cut_key(
+    State(api): State<Api>,
+    Tenant(tenant): Tenant,
+    Path(circuit): Path<Digest>,
+) -> Answer<Vec<u8>> {
+    Ok(api.node.leader()?.circuit(&tenant, circuit).await?.to_bytes())
+}
+
+/// Fetch one chunk's gates and wiring, for slicing witnesses in the client
+#[utoipa::path(get, path = "/v1/circuits/{circuit}/shards/{chunk}", tag = "circuits",
+    params(("circuit" = String, Path), ("chunk" = u32, Path)),
+    responses((status = OK, body = Binary, content_type = "application/octet-stream",
+        description = "The shard")))]
+async fn get_shard(
+    State(api): State<Api>,
+    Tenant(tenant): Tenant,
+    Path((circuit, chunk)): Path<(Digest, u32)>,
+) -> Answer<Bytes> {
+    let key = api.node.leader()?.circuit(&tenant, circuit).await?;
+    let missing = || refuse(ErrorCode::NotFound, format!("the circuit has no chunk {chunk}"));
+    let chunk = key.chunks.get(chunk as usize).ok_or_else(missing)?;
+    let allowance = api.intake.allowances.of(&tenant);
+    Ok(allowance.download(api.node.key_blobs(), &keys::key(chunk.shard), chunk.shard_bytes).await?)
+}

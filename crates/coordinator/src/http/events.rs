@@ -1,0 +1,96 @@
+//! A tenant's jobs as server-sent events.
+//!
+//! The stream carries states, not history: a job that changes twice between two reads gives one
+//! event. So it needs no log, and resuming is reading again from the first unfinished batch.
+
+use std::collections::BTreeMap;
+
+use axum::extract::{Query, State};
+use axum::http::HeaderMap;
+use axum::response::IntoResponse;
+use axum::response::sse::{Event, KeepAlive, Sse};
+use futures::{StreamExt, stream};
+use serde::Deserialize;
+use shardproof_protocol::api::{ApiError, JobList, JobState};
+use tokio::sync::watch;
+use utoipa::IntoParams;
+use utoipa_axum::{router::OpenApiRouter, routes};
+
+use super::auth::{Viewed, Whose};
+use super::{Api, batches::MAX_JOBS, error::Answer};
+use crate::Leader;
+
+pub fn routes() -> OpenApiRouter<Api> {
+    OpenApiRouter::new().routes(routes!(follow_jobs))
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+struct Start {
+    /// The first batch to report. By default, the first that is neither published nor skipped.
+    /// A `Last-Event-ID` header takes its place.
+    from: Option<u64>,
+}
+
+/// Follow jobs as they change
+///
+/// Each event is named `job`, and its data is a JobStatus. Batches are reported as published or
+/// skipped once each, and in order. The stream ends when the leader changes: reconnect with
+/// `Last-Event-ID`.
+#[utoipa::path(get, path = "/v1/events", tag = "jobs", params(Start, Whose),
+    responses((status = OK, body = String, content_type = "text/event-stream",
+        description = "Server-sent events")))]
+async fn follow_jobs(
+    State(api): State<Api>,
+    Viewed(tenant): Viewed,
+    Query(Start { from }): Query<Start>,
+    headers: HeaderMap,
+) -> Answer<impl IntoResponse> {
+    let leader = api.node.leader()?;
+    let mut changes = leader.changes(&tenant).await?;
+    changes.mark_changed();
+    let resumed = headers.get("last-event-id").and_then(|id| id.to_str().ok()?.parse().ok());
+    let from = resumed.or(from).unwrap_or(leader.jobs(&tenant, None, 1).await?.next_batch);
+    let follower = Follower { leader, tenant, changes, from, reported: BTreeMap::new() };
+    let events = stream::unfold(follower, |mut follower| async {
+        follower.changes.changed().await.ok()?;
+        Some((stream::iter(follower.news().await.ok()?), follower))
+    });
+    Ok(Sse::new(events.flatten()).keep_alive(KeepAlive::default()))
+}
+
+struct Follower {
+    leader: Leader,
+    tenant: String,
+    changes: watch::Receiver<()>,
+    /// Every batch before this has had its last event.
+    from: u64,
+    /// The state and try of each later batch, as last reported.
+    reported: BTreeMap<u64, (JobState, u32)>,
+}
+
+impl Follower {
+    async fn news(&mut self) -> Result<Vec<Result<Event, axum::Error>>, ApiError> {
+        let JobList { next_batch, jobs } =
+            self.leader.jobs(&self.tenant, Some(self.from), MAX_JOBS).await?;
+        if jobs.len() == MAX_JOBS && self.from < next_batch {
+            self.changes.mark_changed();
+        }
+        let mut events = Vec::new();
+        for job in jobs {
+            let now = (job.state, job.tries);
+            let is_news = if job.batch < next_batch {
+                self.from = job.batch + 1;
+                self.reported.remove(&job.batch);
+                true
+            } else {
+                // A skip is reported when its turn comes, like a proof.
+                job.state != JobState::Skipped && self.reported.insert(job.batch, now) != Some(now)
+            };
+            if is_news {
+                events.push(Event::default().event("job").id(self.from.to_string()).json_data(job));
+            }
+        }
+        Ok(events)
+    }
+}

@@ -1,0 +1,183 @@
+//! Verdicts, evidence and receipts: what a market pays and penalizes by.
+//!
+//! Entries are numbered from zero and never change, so a reader resumes from one past the last
+//! number that it handled.
+
+use std::future::ready;
+
+use axum::extract::{Path, Query, State};
+use axum::http::header::CONTENT_TYPE;
+use axum::response::{IntoResponse, Response};
+use axum::{BoxError, Json, body::Body};
+use bytes::Bytes;
+use futures::{Stream, StreamExt, TryStreamExt, stream};
+use serde::{Deserialize, Serialize};
+use shardproof_circuit::Digest;
+use shardproof_protocol::api::{ApiError, ErrorCode, NumberedReceipt, VerdictSummary};
+use utoipa::IntoParams;
+use utoipa_axum::{router::OpenApiRouter, routes};
+
+use super::auth::{Caller, Overseer};
+use super::error::{Answer, refuse};
+use super::{Api, body::Binary};
+use crate::{Leader, intake::store_error, keys};
+
+const VERDICTS_A_PAGE: usize = 1000;
+/// A receipt has a line for each chunk and barrier, so it can be half a megabyte.
+const RECEIPTS_A_PAGE: usize = 16;
+
+const VERDICT_COLUMNS: &str = "number,worker,tenant,batch,chunk,step,evidence,at\n";
+const RECEIPT_COLUMNS: &str =
+    "receipt,tenant,batch,run,proved,worker,chunk,rows,barrier,step,credit\n";
+
+pub fn routes() -> OpenApiRouter<Api> {
+    OpenApiRouter::new()
+        .routes(routes!(list_verdicts))
+        .routes(routes!(export_verdicts))
+        .routes(routes!(get_evidence))
+        .routes(routes!(list_receipts))
+        .routes(routes!(export_receipts))
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+struct Start {
+    /// The first number wanted.
+    #[serde(default)]
+    #[param(required = false)]
+    from: u64,
+}
+
+/// Read a page of verdicts
+///
+/// A tenant sees those from its own jobs. An empty page is the end, for now.
+#[utoipa::path(get, path = "/v1/verdicts", tag = "market", params(Start),
+    responses((status = OK, body = Vec<VerdictSummary>, description = "In order")))]
+async fn list_verdicts(
+    State(api): State<Api>,
+    caller: Caller,
+    Query(Start { from }): Query<Start>,
+) -> Answer<Json<Vec<VerdictSummary>>> {
+    Ok(Json(verdicts(api.node.leader()?, caller, from).take(VERDICTS_A_PAGE).try_collect().await?))
+}
+
+/// Export verdicts as CSV
+#[utoipa::path(get, path = "/v1/verdicts.csv", tag = "market", params(Start),
+    responses((status = OK, body = String, content_type = "text/csv",
+        description = "All from there on")))]
+async fn export_verdicts(
+    State(api): State<Api>,
+    caller: Caller,
+    Query(Start { from }): Query<Start>,
+) -> Answer<Response> {
+    Ok(csv(VERDICT_COLUMNS, verdicts(api.node.leader()?, caller, from).map_ok(|v| rows([v]))))
+}
+
+/// Fetch the evidence of a verdict
+///
+/// It holds one chunk of the tenant's witness.
+#[utoipa::path(get, path = "/v1/evidence/{evidence}", tag = "market",
+    params(("evidence" = String, Path)),
+    responses((status = OK, body = Binary, content_type = "application/octet-stream",
+        description = "The bundle that `shardproof evidence verify` reads")))]
+async fn get_evidence(
+    State(api): State<Api>,
+    caller: Caller,
+    Path(digest): Path<Digest>,
+) -> Answer<Bytes> {
+    let allowance = api.intake.allowances.of(caller.tenant().unwrap_or_default());
+    let visible = verdicts(api.node.leader()?, caller, 0);
+    if !visible.try_any(|verdict| ready(verdict.evidence == digest)).await? {
+        return Err(refuse(ErrorCode::NotFound, format!("no verdict has the evidence {digest}")));
+    }
+    let (blobs, key) = (api.node.blobs(), keys::evidence(digest));
+    Ok(allowance.download(blobs, &key, blobs.size(&key).await.map_err(store_error)?).await?)
+}
+
+/// Read a page of signed receipts (operators and markets)
+///
+/// An empty page is the end, for now.
+#[utoipa::path(get, path = "/v1/receipts", tag = "market", params(Start),
+    responses((status = OK, body = Vec<NumberedReceipt>, description = "In order")))]
+async fn list_receipts(
+    State(api): State<Api>,
+    _: Overseer,
+    Query(Start { from }): Query<Start>,
+) -> Answer<Json<Vec<NumberedReceipt>>> {
+    Ok(Json(receipt_page(api.node.leader()?, from).await?))
+}
+
+/// Export receipts as CSV, a row for each line (operators and markets)
+#[utoipa::path(get, path = "/v1/receipts.csv", tag = "market", params(Start),
+    responses((status = OK, body = String, content_type = "text/csv",
+        description = "All from there on, without signatures")))]
+async fn export_receipts(
+    State(api): State<Api>,
+    _: Overseer,
+    Query(Start { from }): Query<Start>,
+) -> Answer<Response> {
+    let leader = api.node.leader()?;
+    let receipts = feed(from, move |from| receipt_page(leader.clone(), from), |entry| entry.number);
+    Ok(csv(RECEIPT_COLUMNS, receipts.map_ok(|entry| receipt_rows(&entry))))
+}
+
+async fn receipt_page(leader: Leader, from: u64) -> Result<Vec<NumberedReceipt>, ApiError> {
+    let page = leader.receipts(from, RECEIPTS_A_PAGE).await?;
+    Ok(page.into_iter().map(|(number, receipt)| NumberedReceipt { number, receipt }).collect())
+}
+
+fn receipt_rows(entry: &NumberedReceipt) -> Vec<u8> {
+    let receipt = &entry.receipt.receipt;
+    let job = (entry.number, &receipt.tenant, receipt.batch, receipt.run, receipt.proved);
+    rows(receipt.workers.iter().flat_map(|account| {
+        account.lines.iter().map(move |line| {
+            let step = receipt.steps.get(line.barrier as usize);
+            (job, account.worker, line.chunk, receipt.chunk_rows, line.barrier, step, line.credit)
+        })
+    }))
+}
+
+fn verdicts(
+    leader: Leader,
+    caller: Caller,
+    from: u64,
+) -> impl Stream<Item = Result<VerdictSummary, ApiError>> {
+    let page = move |from| {
+        let leader = leader.clone();
+        async move { leader.verdicts(from, VERDICTS_A_PAGE).await }
+    };
+    feed(from, page, |verdict| verdict.number)
+        .try_filter(move |verdict| ready(caller.tenant().is_none_or(|own| own == verdict.tenant)))
+}
+
+/// Every entry from `from` on, a page at a time.
+fn feed<T, F: Future<Output = Result<Vec<T>, ApiError>>>(
+    from: u64,
+    page: impl Fn(u64) -> F,
+    number: fn(&T) -> u64,
+) -> impl Stream<Item = Result<T, ApiError>> {
+    let pages = stream::try_unfold(from, move |from| {
+        let page = page(from);
+        async move {
+            let page = page.await?;
+            let next = page.last().map(|last| number(last) + 1);
+            Ok::<_, ApiError>(next.map(|next| (stream::iter(page).map(Ok), next)))
+        }
+    });
+    pages.try_flatten()
+}
+
+fn rows(rows: impl IntoIterator<Item = impl Serialize>) -> Vec<u8> {
+    let mut writer = csv::WriterBuilder::new().has_headers(false).from_writer(Vec::new());
+    rows.into_iter().for_each(|row| writer.serialize(row).expect("a row is flat"));
+    writer.into_inner().expect("a vector takes every write")
+}
+
+/// A failure part way breaks the connection, so a cut-off export is never taken for a whole one.
+fn csv(
+    columns: &str,
+    rows: impl Stream<Item = Result<Vec<u8>, ApiError>> + Send + 'static,
+) -> Response {
+    let lines = stream::once(ready(Ok(columns.into()))).chain(rows).map_err(BoxError::from);
+    ([(CONTENT_TYPE, "text/csv")], Body::from_stream(lines)).into_response()
+}

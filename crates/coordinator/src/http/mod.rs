@@ -1,0 +1,79 @@
+//! The HTTP API of tenants, operators and markets. `docs/api.md` is its guide.
+//!
+//! Handlers only authenticate, parse and wait. Decisions are the leader's, and large bodies go to
+//! [`crate::intake`]. Routes and the OpenAPI document are made from the same annotations.
+
+mod auth;
+mod batches;
+mod body;
+mod circuits;
+mod error;
+mod events;
+mod feeds;
+mod fleet;
+mod listener;
+mod openapi;
+mod poll;
+mod uploads;
+
+use std::{net::SocketAddr, path::Path, path::PathBuf, sync::Arc};
+
+use anyhow::Context;
+use axum::{Router, middleware};
+
+use crate::Node;
+use crate::intake::{Intake, IntakeConfig};
+use auth::Holders;
+
+const DEFAULT_ADDRESS: &str = "127.0.0.1:7400";
+
+#[derive(Clone, Debug, clap::Args)]
+#[command(next_help_heading = "API")]
+pub struct HttpConfig {
+    /// Where the HTTP API listens
+    #[arg(long, env = "SHARDPROOF_API", default_value = DEFAULT_ADDRESS)]
+    pub api: SocketAddr,
+    /// Serve the API over TLS, with the certificate that workers are shown
+    #[arg(long, env = "SHARDPROOF_API_TLS")]
+    pub api_tls: bool,
+    /// TOML file with the tokens of tenants, operators and markets
+    #[arg(long, env = "SHARDPROOF_TENANTS")]
+    pub tenants: PathBuf,
+    #[command(flatten)]
+    pub intake: IntakeConfig,
+}
+
+/// What every handler is given.
+#[derive(Clone)]
+struct Api {
+    node: Node,
+    intake: Arc<Intake>,
+    holders: Arc<Holders>,
+}
+
+/// Serves until `shutdown`. Uploads are spooled under `dir`. `tls` is a certificate and its key.
+pub async fn serve(
+    node: Node,
+    config: HttpConfig,
+    dir: &Path,
+    tls: Option<(&Path, &Path)>,
+    shutdown: impl Future<Output = ()> + Send + 'static,
+) -> anyhow::Result<()> {
+    let holders = Holders::read(&config.tenants)
+        .with_context(|| format!("cannot use the tenants file {}", config.tenants.display()))?;
+    let tls = config.api_tls.then(|| tls.context("--api-tls needs --tls-cert and --tls-key"));
+    let intake = Arc::new(Intake::open(node.clone(), config.intake, dir.join("spool"))?);
+    let router = router(Api { node, intake: intake.clone(), holders: Arc::new(holders) });
+    tokio::select! {
+        served = listener::serve(config.api, tls.transpose()?, router, shutdown) => served,
+        never = intake.collect() => match never {},
+    }
+}
+
+fn router(api: Api) -> Router {
+    let routes = [circuits::routes, uploads::routes, batches::routes, events::routes]
+        .into_iter()
+        .chain([fleet::routes, feeds::routes])
+        .fold(openapi::frame(), |all, routes| all.merge(routes()));
+    openapi::finish(routes).layer(middleware::map_response(error::give_a_code)).with_state(api)
+}

@@ -1,0 +1,166 @@
+//! The ways to send a witness.
+
+use axum::Json;
+use axum::extract::{Path, Query, State};
+use serde::Deserialize;
+use shardproof_circuit::Digest;
+use shardproof_protocol::Id;
+use shardproof_protocol::api::{
+    JobStatus, NewUpload, SliceName, SlicedSubmission, Submission, UploadStatus,
+};
+use utoipa::IntoParams;
+use utoipa_axum::{router::OpenApiRouter, routes};
+
+use super::body::{Binary, JsonBody};
+use super::{Api, auth::Tenant, error::Answer};
+use crate::intake::Incoming;
+
+pub fn routes() -> OpenApiRouter<Api> {
+    OpenApiRouter::new()
+        .routes(routes!(submit_witness))
+        .routes(routes!(open_upload))
+        .routes(routes!(get_upload))
+        .routes(routes!(append_witness))
+        .routes(routes!(put_slices))
+        .routes(routes!(grant_slices))
+        .routes(routes!(confirm_slices))
+        .routes(routes!(submit_slices))
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+struct Batch {
+    #[param(value_type = String)]
+    circuit: Digest,
+    /// The job fails if it is not proved this long after it is acknowledged.
+    deadline_s: Option<u64>,
+}
+
+/// Submit a batch in one call
+///
+/// The body is a .wtns file, which is sliced, stored and proved as it arrives. The answer is the
+/// acknowledgement: the job and its witness are durable. A wrong witness gives a failed job.
+#[utoipa::path(put, path = "/v1/batches/{batch}/witness", tag = "submitting",
+    params(("batch" = u64, Path), Batch),
+    request_body(content = Binary, content_type = "application/octet-stream"),
+    responses((status = OK, body = JobStatus, description = "Acknowledged")))]
+async fn submit_witness(
+    State(api): State<Api>,
+    Tenant(tenant): Tenant,
+    Path(batch): Path<u64>,
+    Query(Batch { circuit, deadline_s }): Query<Batch>,
+    witness: Incoming,
+) -> Answer<Json<JobStatus>> {
+    Ok(Json(api.intake.submit_whole(&tenant, batch, circuit, deadline_s, witness).await?))
+}
+
+/// Open an upload
+///
+/// A statement that is known already is acknowledged at once, and needs no witness.
+#[utoipa::path(post, path = "/v1/uploads", tag = "submitting", request_body = NewUpload,
+    responses((status = OK, body = Submission, description = "An upload, or the job")))]
+async fn open_upload(
+    State(api): State<Api>,
+    Tenant(tenant): Tenant,
+    JsonBody(new): JsonBody<NewUpload>,
+) -> Answer<Json<Submission>> {
+    Ok(Json(api.intake.open_upload(&tenant, new).await?))
+}
+
+/// See where a broken upload continues
+///
+/// `not_found` means that it has ended or expired: open it again.
+#[utoipa::path(get, path = "/v1/uploads/{upload}", tag = "submitting",
+    params(("upload" = String, Path)),
+    responses((status = OK, body = UploadStatus, description = "What has arrived")))]
+async fn get_upload(
+    State(api): State<Api>,
+    Tenant(tenant): Tenant,
+    Path(id): Path<Id>,
+) -> Answer<Json<UploadStatus>> {
+    Ok(Json(api.intake.upload(&tenant, id).await?.status()))
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+struct Offset {
+    /// Where in the file the body starts. If bytes before it are missing, the body is ignored.
+    offset: u64,
+}
+
+/// Send part of a .wtns file
+///
+/// The answer is the offset to continue from or, after the last byte, the acknowledged job.
+#[utoipa::path(put, path = "/v1/uploads/{upload}/witness", tag = "submitting",
+    params(("upload" = String, Path), Offset),
+    request_body(content = Binary, content_type = "application/octet-stream"),
+    responses((status = OK, body = Submission, description = "The upload, or the job")))]
+async fn append_witness(
+    State(api): State<Api>,
+    Tenant(tenant): Tenant,
+    Path(id): Path<Id>,
+    Query(Offset { offset }): Query<Offset>,
+    part: Incoming,
+) -> Answer<Json<Submission>> {
+    let upload = api.intake.upload(&tenant, id).await?;
+    Ok(Json(api.intake.append(&upload, offset, part).await?))
+}
+
+/// Store slices
+///
+/// The body is any number of slices, each after its chunk and its length as big-endian 32-bit
+/// numbers. A chunk is proved as soon as its slice is stored.
+#[utoipa::path(put, path = "/v1/uploads/{upload}/slices", tag = "submitting",
+    params(("upload" = String, Path)),
+    request_body(content = Binary, content_type = "application/octet-stream"),
+    responses((status = OK, body = Vec<SliceName>, description = "These are durable")))]
+async fn put_slices(
+    State(api): State<Api>,
+    Tenant(tenant): Tenant,
+    Path(id): Path<Id>,
+    slices: Incoming,
+) -> Answer<Json<Vec<SliceName>>> {
+    Ok(Json(api.intake.upload(&tenant, id).await?.receive_slices(slices).await?))
+}
+
+/// Ask for URLs to PUT slices straight to the blob store
+#[utoipa::path(post, path = "/v1/uploads/{upload}/grants", tag = "submitting",
+    params(("upload" = String, Path)), request_body = Vec<SliceName>,
+    responses((status = OK, body = Vec<String>,
+        description = "One for each slice, or none if the store has no URLs")))]
+async fn grant_slices(
+    State(api): State<Api>,
+    Tenant(tenant): Tenant,
+    Path(id): Path<Id>,
+    JsonBody(slices): JsonBody<Vec<SliceName>>,
+) -> Answer<Json<Vec<String>>> {
+    Ok(Json(api.intake.upload(&tenant, id).await?.grant(&slices).await?))
+}
+
+/// Say that slices were PUT to the blob store, so that their chunks can start
+#[utoipa::path(post, path = "/v1/uploads/{upload}/stored", tag = "submitting",
+    params(("upload" = String, Path)), request_body = Vec<SliceName>,
+    responses((status = OK, body = Vec<SliceName>, description = "These are durable")))]
+async fn confirm_slices(
+    State(api): State<Api>,
+    Tenant(tenant): Tenant,
+    Path(id): Path<Id>,
+    JsonBody(slices): JsonBody<Vec<SliceName>>,
+) -> Answer<Json<Vec<SliceName>>> {
+    api.intake.upload(&tenant, id).await?.confirm(&slices).await?;
+    Ok(Json(slices))
+}
+
+/// Submit a batch whose slices are stored
+#[utoipa::path(post, path = "/v1/uploads/{upload}/submit", tag = "submitting",
+    params(("upload" = String, Path)), request_body = SlicedSubmission,
+    responses((status = OK, body = JobStatus, description = "Acknowledged")))]
+async fn submit_slices(
+    State(api): State<Api>,
+    Tenant(tenant): Tenant,
+    Path(id): Path<Id>,
+    JsonBody(submission): JsonBody<SlicedSubmission>,
+) -> Answer<Json<JobStatus>> {
+    let upload = api.intake.upload(&tenant, id).await?;
+    Ok(Json(api.intake.submit_sliced(&upload, submission).await?))
+}

@@ -1,0 +1,68 @@
+//! How much of the coordinator one tenant's transfers may take. Calls beyond that wait.
+
+use std::collections::HashMap;
+use std::sync::{Arc, Mutex};
+
+use bytes::Bytes;
+use shardproof_protocol::api::ApiError;
+use shardproof_store::Blobs;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+
+use super::store_error;
+
+const MEMORY_BYTES: u64 = 128 << 20;
+/// What the smallest transfer counts as, so that there are at most 2,048 at once.
+const LEAST_BYTES: u64 = 64 << 10;
+/// More would only make a backlog's first batch late.
+const PLAIN_UPLOADS_AT_ONCE: usize = 2;
+
+#[derive(Clone)]
+pub struct Allowance {
+    memory: Arc<Semaphore>,
+    turns: Arc<Semaphore>,
+}
+
+impl Default for Allowance {
+    fn default() -> Self {
+        let [memory, turns] =
+            [MEMORY_BYTES as usize, PLAIN_UPLOADS_AT_ONCE].map(|n| Arc::new(Semaphore::new(n)));
+        Self { memory, turns }
+    }
+}
+
+impl Allowance {
+    pub async fn memory(&self, bytes: u64) -> OwnedSemaphorePermit {
+        let bytes = bytes.clamp(LEAST_BYTES, MEMORY_BYTES) as u32;
+        self.memory.clone().acquire_many_owned(bytes).await.expect("it is never closed")
+    }
+
+    /// A turn to have a .wtns file sliced.
+    pub async fn turn(&self) -> OwnedSemaphorePermit {
+        self.turns.clone().acquire_owned().await.expect("it is never closed")
+    }
+
+    /// A blob that counts against the allowance until its last byte has been sent.
+    pub async fn download(&self, blobs: &Blobs, key: &str, bytes: u64) -> Result<Bytes, ApiError> {
+        struct Counted {
+            blob: Bytes,
+            _memory: OwnedSemaphorePermit,
+        }
+        impl AsRef<[u8]> for Counted {
+            fn as_ref(&self) -> &[u8] {
+                &self.blob
+            }
+        }
+        let _memory = self.memory(bytes).await;
+        let blob = blobs.get(key).await.map_err(store_error)?;
+        Ok(Bytes::from_owner(Counted { blob, _memory }))
+    }
+}
+
+#[derive(Default)]
+pub struct Allowances(Mutex<HashMap<String, Allowance>>);
+
+impl Allowances {
+    pub fn of(&self, tenant: &str) -> Allowance {
+        self.0.lock().expect("no holder panics").entry(tenant.into()).or_default().clone()
+    }
+}

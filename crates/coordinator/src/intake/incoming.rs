@@ -1,0 +1,67 @@
+//! Bytes that are still arriving, with a limit on how many may.
+
+use async_trait::async_trait;
+use bytes::{Bytes, BytesMut};
+use shardproof_protocol::api::{ApiError, ErrorCode};
+
+/// Where the bytes come from.
+#[async_trait]
+pub trait Pieces: Send {
+    /// `None` at the proper end.
+    async fn next(&mut self) -> Result<Option<Bytes>, ApiError>;
+}
+
+pub struct Incoming {
+    pieces: Box<dyn Pieces>,
+    /// Received, and not yet handed on.
+    held: Vec<Bytes>,
+    announced: Option<u64>,
+    received: u64,
+    limit: (u64, &'static str),
+}
+
+impl Incoming {
+    pub fn new(pieces: impl Pieces + 'static, announced: Option<u64>) -> Self {
+        let limit = (u64::MAX, "a body");
+        Self { pieces: Box::new(pieces), held: Vec::new(), announced, received: 0, limit }
+    }
+
+    /// Refuses at once if more than `bytes` were announced, and otherwise when they come.
+    pub fn limit(&mut self, bytes: u64, what: &'static str) -> Result<(), ApiError> {
+        self.limit = (bytes, what);
+        self.within_limit(self.announced.unwrap_or(self.received))
+    }
+
+    fn within_limit(&self, bytes: u64) -> Result<(), ApiError> {
+        let (limit, what) = self.limit;
+        let too_large =
+            || ApiError::new(ErrorCode::TooLarge, format!("{what} may have {limit} bytes"));
+        (bytes <= limit).then_some(()).ok_or_else(too_large)
+    }
+
+    pub async fn next(&mut self) -> Result<Option<Bytes>, ApiError> {
+        if let Some(piece) = self.held.pop() {
+            return Ok(Some(piece));
+        }
+        let piece = self.pieces.next().await?;
+        self.received += piece.as_ref().map_or(0, |piece| piece.len() as u64);
+        self.within_limit(self.received).map(|()| piece)
+    }
+
+    /// The next `bytes` bytes, or fewer at the end.
+    pub async fn take(&mut self, bytes: usize) -> Result<Bytes, ApiError> {
+        let expected = self.announced.map_or(bytes, |all| bytes.min(all as usize));
+        let mut taken = BytesMut::with_capacity(expected);
+        while taken.len() < bytes
+            && let Some(mut piece) = self.next().await?
+        {
+            taken.extend_from_slice(&piece.split_to(piece.len().min(bytes - taken.len())));
+            self.put_back(piece);
+        }
+        Ok(taken.freeze())
+    }
+
+    pub fn put_back(&mut self, bytes: Bytes) {
+        self.held.extend((!bytes.is_empty()).then_some(bytes));
+    }
+}

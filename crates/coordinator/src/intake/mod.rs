@@ -1,0 +1,129 @@
+//! Taking in what tenants send: circuits and witnesses, which are too large to hold.
+//!
+//! Nothing here is durable by itself. The leader records uploads and circuits, the blob store has
+//! slices and keys, and what this module keeps (spool files, lists of stored slices) only saves
+//! work, so any coordinator can carry on from another.
+
+mod allowance;
+mod incoming;
+mod packs;
+mod plain;
+mod registrar;
+mod sources;
+mod spool;
+mod submission;
+mod upload;
+
+use std::collections::HashMap;
+use std::convert::Infallible;
+use std::num::NonZero;
+use std::path::PathBuf;
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use shardproof_protocol::Id;
+use shardproof_protocol::api::{ApiError, ErrorCode};
+use shardproof_prover::Setup;
+use shardproof_slicing::Slicer;
+
+use crate::Node;
+use allowance::{Allowance, Allowances};
+pub use incoming::{Incoming, Pieces};
+use registrar::Registrar;
+use spool::Spools;
+use upload::Progress;
+
+#[derive(Clone, Debug, clap::Args)]
+pub struct IntakeConfig {
+    /// The setup from which circuits' keys are generated
+    #[arg(long, env = "SHARDPROOF_SRS")]
+    pub srs: PathBuf,
+    /// Accept a setup made from a seed, although whoever knows the seed can forge proofs
+    #[arg(long, env = "SHARDPROOF_ALLOW_INSECURE_SETUP")]
+    pub allow_insecure_setup: bool,
+    /// Largest circuit file, in MiB
+    #[arg(long, default_value_t = 16 << 10)]
+    pub max_circuit_mib: u32,
+    /// Most threads that slice plain .wtns uploads; each may take 70 MiB
+    #[arg(long, default_value = "16")]
+    pub slicing_threads: NonZero<u16>,
+    /// Seconds that the received part of a broken .wtns upload is kept
+    #[arg(long, default_value_t = 600)]
+    pub spool_expiry: u64,
+}
+
+pub struct Intake {
+    pub registrar: Arc<Registrar>,
+    pub allowances: Allowances,
+    node: Node,
+    allow_insecure: bool,
+    expiry: Duration,
+    spools: Spools,
+    slicer: Slicer,
+    /// For slices made here. A tenant's own allowance would let it stall the slicer for all.
+    storing: Allowance,
+    uploads: Mutex<HashMap<Id, Arc<Progress>>>,
+}
+
+impl Intake {
+    pub fn open(node: Node, config: IntakeConfig, spool: PathBuf) -> anyhow::Result<Self> {
+        let srs = config.srs.display();
+        let setup = Setup::open(&config.srs).with_context(|| format!("cannot read {srs}"))?;
+        ensure!(
+            config.allow_insecure_setup || !setup.is_insecure(),
+            "{srs} was made from a seed, so proofs could be forged: use a ceremony's setup, or \
+             pass --allow-insecure-setup for a test"
+        );
+        let spools = Spools::open(spool.clone())
+            .with_context(|| format!("cannot use {}", spool.display()))?;
+        let max_bytes = u64::from(config.max_circuit_mib) << 20;
+        Ok(Self {
+            registrar: Arc::new(Registrar::new(node.clone(), setup, spools.clone(), max_bytes)),
+            allowances: Allowances::default(),
+            node,
+            allow_insecure: config.allow_insecure_setup,
+            expiry: Duration::from_secs(config.spool_expiry),
+            spools,
+            slicer: Slicer::new(config.slicing_threads),
+            storing: Allowance::default(),
+            uploads: Mutex::default(),
+        })
+    }
+
+    /// Forgets uploads that nobody has touched for a while, which deletes their spool files.
+    pub async fn collect(&self) -> Infallible {
+        loop {
+            tokio::time::sleep(Duration::from_secs(1)).await;
+            let is_stale = |progress: &Arc<Progress>| {
+                Arc::strong_count(progress) == 1 && progress.idle_for() >= self.expiry
+            };
+            let stale: Vec<_> =
+                self.uploads().extract_if(|_, progress| is_stale(progress)).collect();
+            discard(stale);
+        }
+    }
+
+    fn forget(&self, id: Id) {
+        discard(self.uploads().remove(&id));
+    }
+
+    fn uploads(&self) -> std::sync::MutexGuard<'_, HashMap<Id, Arc<Progress>>> {
+        self.uploads.lock().expect("no holder panics")
+    }
+}
+
+/// Deleting a gigabyte takes a while, and nobody need wait for it.
+fn discard(garbage: impl Send + 'static) {
+    tokio::task::spawn_blocking(|| drop(garbage));
+}
+
+fn bad_request(message: impl ToString) -> ApiError {
+    ApiError::new(ErrorCode::BadRequest, message.to_string())
+}
+
+/// Whatever is wrong with a store or a disk, it is not the caller's doing.
+pub fn store_error(error: impl std::fmt::Display) -> ApiError {
+    tracing::warn!(%error, "a call failed for want of storage");
+    ApiError::new(ErrorCode::Unavailable, error.to_string()).retry_after(1000)
+}

@@ -1,0 +1,222 @@
+//! A plain .wtns file: spooled to disk, and sliced and stored while it arrives.
+//!
+//! A gate may read any earlier value, so the file is kept until its last chunk is sliced. The call
+//! that brings bytes also does the slicing, and nothing runs between calls.
+
+use std::sync::Arc;
+
+use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt, future::ready, stream};
+use shardproof_circuit::{Digest, Witness};
+use shardproof_protocol::api::{ApiError, ErrorCode, Flaw, JobStatus, SlicedWitness, Submission};
+use shardproof_prover::{CutKey, Shard};
+use shardproof_slicing::{Cutting, Stop, blocking, public_inputs};
+use shardproof_verifier::Fr;
+use tokio::sync::{Mutex, watch};
+
+use super::spool::{Spool, disk_error};
+use super::upload::{STORES_AT_ONCE, Upload};
+use super::{Incoming, Intake, bad_request, discard, store_error};
+use crate::{Opened, keys};
+
+pub struct PlainFile {
+    pub spool: Arc<Spool>,
+    slicing: Mutex<Option<Slicing>>,
+    /// A tenant that resumes has given up on its last call, even if we have not heard so.
+    newest_call: watch::Sender<()>,
+}
+
+/// From when the file's head has arrived.
+struct Slicing {
+    public: Vec<Fr>,
+    cutting: Arc<Cutting>,
+    /// All earlier chunks are stored.
+    next: u32,
+    flaw: Option<Flaw>,
+}
+
+/// Where value `address` ends in a .wtns file.
+fn end_of(address: u32) -> u64 {
+    Witness::HEADER_BYTES + 32 * (u64::from(address) + 1)
+}
+
+/// The header, the constant and the public inputs.
+fn head_bytes(key: &CutKey) -> u64 {
+    end_of(key.verifying.public_inputs as u32)
+}
+
+fn file_bytes(key: &CutKey) -> u64 {
+    end_of(key.witness_len - 1)
+}
+
+fn statement(key: &CutKey, head: bytes::Bytes) -> Result<Vec<Fr>, ApiError> {
+    Witness::from_start(head).and_then(|start| public_inputs(key, &start)).map_err(bad_request)
+}
+
+impl Intake {
+    /// A whole submission from one body, which names its own statement.
+    pub async fn submit_whole(
+        &self,
+        tenant: &str,
+        batch: u64,
+        circuit: Digest,
+        deadline_s: Option<u64>,
+        mut body: Incoming,
+    ) -> Result<JobStatus, ApiError> {
+        let leader = self.node.leader()?;
+        let key = self.trusted_key(&leader, tenant, circuit).await?;
+        let head = body.take(head_bytes(&key) as usize).await?;
+        let public = statement(&key, head.clone())?;
+        body.put_back(head);
+        let id = match leader.open(tenant, batch, circuit, public, deadline_s).await? {
+            Opened::Job(job) => return Ok(*job),
+            Opened::Upload(id) => id,
+        };
+        let upload = self.track(leader, tenant, id, circuit, key);
+        // Nobody has been told the id, so nobody could resume: however this call ends, so does it.
+        self.forget(id);
+        let appended = self.append(&upload, 0, body).await;
+        let expected = file_bytes(&upload.key);
+        discard(upload);
+        match appended? {
+            Submission::Job(job) => Ok(job),
+            Submission::Upload(status) => Err(bad_request(format!(
+                "the witness is cut off at {} of {expected} bytes",
+                status.offset
+            ))),
+        }
+    }
+
+    /// Takes more of the file, and submits the job if that was the last of it.
+    pub async fn append(
+        &self,
+        upload: &Upload,
+        offset: u64,
+        mut body: Incoming,
+    ) -> Result<Submission, ApiError> {
+        if offset > upload.status().offset {
+            return Ok(Submission::Upload(upload.status()));
+        }
+        body.limit(file_bytes(&upload.key) - offset, "the rest of this circuit's witness")?;
+        let file = self.file_of(upload)?;
+        file.newest_call.send_replace(());
+        let mut newer_call = file.newest_call.subscribe();
+        let appended = tokio::select! {
+            biased;
+            _ = newer_call.changed() => {
+                Err(ApiError::new(ErrorCode::Conflict, "a newer call continues this upload"))
+            }
+            appended = self.take_part(upload, &file, offset, body) => appended,
+        };
+        if appended.as_ref().is_err_and(|error| error.code == ErrorCode::BadRequest) {
+            upload.progress.plain.lock().expect("no holder panics").take();
+        }
+        discard(file);
+        appended
+    }
+
+    fn file_of(&self, upload: &Upload) -> Result<Arc<PlainFile>, ApiError> {
+        let mut plain = upload.progress.plain.lock().expect("no holder panics");
+        if let Some(file) = &*plain {
+            return Ok(file.clone());
+        }
+        let spool = self.spools.create(&upload.tenant, file_bytes(&upload.key))?;
+        let file = PlainFile { spool, slicing: Mutex::default(), newest_call: Default::default() };
+        Ok(plain.insert(Arc::new(file)).clone())
+    }
+
+    async fn take_part(
+        &self,
+        upload: &Upload,
+        file: &PlainFile,
+        offset: u64,
+        body: Incoming,
+    ) -> Result<Submission, ApiError> {
+        let mut slicing = file.slicing.lock().await;
+        let _turn = upload.allowance.turn().await;
+        let (key, spool) = (&upload.key, &file.spool);
+        let received = spool.receive(offset, body).boxed().shared();
+        let has_arrived = |bytes| {
+            let received = received.clone();
+            async move {
+                tokio::select! { () = spool.filled_to(bytes) => {}, _ = received => {} }
+                spool.filled() >= bytes
+            }
+        };
+        let slice = async {
+            if slicing.is_none() && has_arrived(head_bytes(key)).await {
+                *slicing = Some(Slicing::start(key, spool)?);
+            }
+            match &mut *slicing {
+                Some(slicing) if slicing.flaw.is_none() => {
+                    self.slice(upload, slicing, has_arrived).await
+                }
+                _ => Ok(()),
+            }
+        };
+        tokio::try_join!(received.clone(), slice)?;
+
+        let Some(slicing) = slicing.as_ref().filter(|_| spool.filled() == file_bytes(key)) else {
+            return Ok(Submission::Upload(upload.status()));
+        };
+        let witness = match slicing.flaw.clone() {
+            None => SlicedWitness::Slices(upload.stored()),
+            Some(flaw) => {
+                let path = spool.path().to_owned();
+                let digest = blocking(|| Digest::of_file(path)).await.map_err(disk_error)?;
+                SlicedWitness::Bad { digest, flaw }
+            }
+        };
+        let job = self.submit(upload, slicing.public.clone(), witness).await?;
+        upload.progress.plain.lock().expect("no holder panics").take();
+        Ok(Submission::Job(job))
+    }
+
+    /// Slices and stores each further chunk whose values arrive, up to the first flaw.
+    async fn slice<F: Future<Output = bool> + Send>(
+        &self,
+        upload: &Upload,
+        slicing: &mut Slicing,
+        has_arrived: impl Fn(u64) -> F + Sync,
+    ) -> Result<(), ApiError> {
+        let keys = &upload.key.chunks;
+        let chunks = stream::iter(slicing.next..keys.len() as u32)
+            .take_while(|&chunk| has_arrived(end_of(keys[chunk as usize].last_variable)))
+            .boxed();
+        let shard = |chunk| {
+            let (blobs, blob) =
+                (self.node.key_blobs().clone(), keys::key(keys[chunk as usize].shard));
+            async move {
+                let bytes = blobs.get(&blob).await.map_err(store_error)?;
+                blocking(move || Shard::from_bytes(&bytes)).await.map_err(store_error)
+            }
+        };
+        let stored = self
+            .slicer
+            .slices(slicing.cutting.clone(), chunks, shard)
+            .boxed()
+            .and_then(|slice| async { Ok((self.storing.memory(slice.name.bytes).await, slice)) })
+            .map_ok(|(memory, slice)| {
+                upload.store(slice).inspect(|_| drop(memory)).map_err(Stop::Other)
+            })
+            .try_buffered(STORES_AT_ONCE)
+            .boxed()
+            .try_for_each(|name| {
+                slicing.next = name.chunk + 1;
+                ready(Ok(()))
+            });
+        match stored.await {
+            Ok(()) => {}
+            Err(Stop::Flawed(flaw)) => slicing.flaw = Some(flaw),
+            Err(Stop::Other(error)) => return Err(error),
+        }
+        Ok(())
+    }
+}
+
+impl Slicing {
+    fn start(key: &Arc<CutKey>, spool: &Spool) -> Result<Self, ApiError> {
+        let public = statement(key, spool.head(head_bytes(key) as usize).map_err(disk_error)?)?;
+        let witness = Witness::open(spool.path()).map_err(|error| disk_error(error.into()))?;
+        Ok(Self { public, cutting: Cutting::new(key.clone(), witness), next: 0, flaw: None })
+    }
+}

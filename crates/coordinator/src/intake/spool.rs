@@ -1,0 +1,121 @@
+//! Files on the local disk that hold an upload while it is being used.
+//!
+//! They are never synced, and nothing is promised on their strength. So those of an earlier
+//! process cannot be trusted, and are deleted.
+
+use std::collections::HashMap;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex};
+use std::{fs, io};
+
+use bytes::Bytes;
+use shardproof_protocol::api::{ApiError, ErrorCode};
+use shardproof_slicing::blocking;
+use tempfile::NamedTempFile;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, watch};
+
+use super::{Incoming, store_error};
+
+/// Each is a circuit or a witness, so this bounds a tenant's use of the disk.
+const FILES_A_TENANT: usize = 16;
+const PIECES_AHEAD: usize = 16;
+
+#[derive(Clone)]
+pub struct Spools {
+    dir: PathBuf,
+    quotas: Arc<Mutex<HashMap<String, Arc<Semaphore>>>>,
+}
+
+impl Spools {
+    pub fn open(dir: PathBuf) -> io::Result<Self> {
+        if dir.exists() {
+            fs::remove_dir_all(&dir)?;
+        }
+        fs::create_dir_all(&dir)?;
+        Ok(Self { dir, quotas: Arc::default() })
+    }
+
+    /// The file has `length` bytes from the start, so that it can be mapped once, before it is
+    /// filled. They take no room until then.
+    pub fn create(&self, tenant: &str, length: u64) -> Result<Arc<Spool>, ApiError> {
+        let mut quotas = self.quotas.lock().expect("no holder panics");
+        let quota =
+            quotas.entry(tenant.into()).or_insert_with(|| Semaphore::new(FILES_A_TENANT).into());
+        let _quota = quota.clone().try_acquire_owned().map_err(|_| {
+            let message = format!("{FILES_A_TENANT} files are part way in, which is the limit");
+            ApiError::new(ErrorCode::QueueFull, message).retry_after(1000)
+        })?;
+        drop(quotas);
+        let file = NamedTempFile::new_in(&self.dir).map_err(disk_error)?;
+        file.as_file().set_len(length).map_err(disk_error)?;
+        Ok(Arc::new(Spool { file, filled: watch::Sender::new(0), writing: Mutex::new(()), _quota }))
+    }
+}
+
+pub fn disk_error(error: io::Error) -> ApiError {
+    store_error(format_args!("the coordinator cannot use its disk: {error}"))
+}
+
+/// It is filled from the front, and what is filled never changes. Dropping it deletes it.
+pub struct Spool {
+    file: NamedTempFile,
+    filled: watch::Sender<u64>,
+    writing: Mutex<()>,
+    _quota: OwnedSemaphorePermit,
+}
+
+impl Spool {
+    pub fn path(&self) -> &Path {
+        self.file.path()
+    }
+
+    pub fn filled(&self) -> u64 {
+        *self.filled.borrow()
+    }
+
+    pub async fn filled_to(&self, bytes: u64) {
+        let _ = self.filled.subscribe().wait_for(|&filled| filled >= bytes).await;
+    }
+
+    pub fn head(&self, bytes: usize) -> io::Result<Bytes> {
+        let mut head = vec![0; bytes];
+        self.file.as_file().read_exact_at(&mut head, 0).map(|()| head.into())
+    }
+
+    /// Takes in `body`, which starts at `offset`. That must not be beyond what is filled.
+    pub async fn receive(
+        self: &Arc<Self>,
+        mut offset: u64,
+        mut body: Incoming,
+    ) -> Result<(), ApiError> {
+        let (queue, mut queued) = mpsc::channel::<Bytes>(PIECES_AHEAD);
+        let spool = self.clone();
+        let write = blocking(move || {
+            while let Some(piece) = queued.blocking_recv() {
+                spool.write(offset, &piece).map_err(disk_error)?;
+                offset += piece.len() as u64;
+            }
+            Ok(())
+        });
+        let read = async move {
+            while let Some(piece) = body.next().await?
+                && queue.send(piece).await.is_ok()
+            {}
+            Ok(())
+        };
+        let (read, written) = tokio::join!(read, write);
+        written.and(read)
+    }
+
+    /// The writer of a broken call may still be at work when that of the next one starts.
+    fn write(&self, offset: u64, piece: &[u8]) -> io::Result<()> {
+        let _turn = self.writing.lock().expect("no holder panics");
+        let filled = self.filled();
+        if let Some(new) = piece.get((filled - offset) as usize..) {
+            self.file.as_file().write_all_at(new, filled)?;
+            self.filled.send_replace(filled + new.len() as u64);
+        }
+        Ok(())
+    }
+}

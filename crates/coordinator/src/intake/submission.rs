@@ -1,0 +1,123 @@
+//! The two ends of an upload: opening it, and handing it to the leader as a job.
+
+use std::sync::Arc;
+
+use shardproof_circuit::Digest;
+use shardproof_protocol::Id;
+use shardproof_protocol::api::{
+    ApiError, ErrorCode, Failure, FailureCode, Flaw, JobStatus, NewUpload, SlicedSubmission,
+    SlicedWitness, Submission,
+};
+use shardproof_prover::CutKey;
+use shardproof_verifier::{Fr, parse_public};
+
+use super::upload::{Progress, Upload};
+use super::{Intake, bad_request, sources};
+use crate::{Leader, Opened, Witness};
+
+/// The reason is the tenant's own text, and it is kept with the job.
+const MAX_REASON_CHARS: usize = 300;
+
+impl Intake {
+    pub async fn open_upload(&self, tenant: &str, new: NewUpload) -> Result<Submission, ApiError> {
+        let (leader, public) =
+            (self.node.leader()?, parse_public(&new.public).map_err(bad_request)?);
+        let key = self.trusted_key(&leader, tenant, new.circuit).await?;
+        Ok(match leader.open(tenant, new.batch, new.circuit, public, new.deadline_s).await? {
+            Opened::Job(job) => Submission::Job(*job),
+            Opened::Upload(id) => {
+                Submission::Upload(self.track(leader, tenant, id, new.circuit, key).status())
+            }
+        })
+    }
+
+    /// A circuit outlives the setting under which it was registered.
+    pub(super) async fn trusted_key(
+        &self,
+        leader: &Leader,
+        tenant: &str,
+        circuit: Digest,
+    ) -> Result<Arc<CutKey>, ApiError> {
+        let key = leader.circuit(tenant, circuit).await?;
+        if key.verifying.insecure && !self.allow_insecure {
+            let message = "the circuit's keys are from an insecure setup, which is not allowed now";
+            return Err(ApiError::new(ErrorCode::Forbidden, message));
+        }
+        Ok(key)
+    }
+
+    /// The tenant's open upload, whichever coordinator opened it.
+    pub async fn upload(&self, tenant: &str, id: Id) -> Result<Upload, ApiError> {
+        let leader = self.node.leader()?;
+        let info = leader.upload(tenant, id).await?;
+        let is_known = self.uploads().contains_key(&id);
+        let upload = self.track(leader, tenant, id, info.circuit, info.key);
+        if !is_known {
+            upload.recover().await?;
+        }
+        Ok(upload)
+    }
+
+    pub(super) fn track(
+        &self,
+        leader: Leader,
+        tenant: &str,
+        id: Id,
+        circuit: Digest,
+        key: Arc<CutKey>,
+    ) -> Upload {
+        let progress =
+            self.uploads().entry(id).or_insert_with(|| Progress::new(key.chunks.len())).clone();
+        let (blobs, allowance) = (self.node.blobs().clone(), self.allowances.of(tenant));
+        Upload { id, tenant: tenant.into(), circuit, key, leader, blobs, allowance, progress }
+    }
+
+    pub async fn submit_sliced(
+        &self,
+        upload: &Upload,
+        SlicedSubmission { public, witness }: SlicedSubmission,
+    ) -> Result<JobStatus, ApiError> {
+        self.submit(upload, parse_public(&public).map_err(bad_request)?, witness).await
+    }
+
+    /// The one way to an acknowledgement, and it leads past every slice being durable.
+    pub(super) async fn submit(
+        &self,
+        upload: &Upload,
+        public: Vec<Fr>,
+        witness: SlicedWitness,
+    ) -> Result<JobStatus, ApiError> {
+        let witness = match witness {
+            SlicedWitness::Slices(names) => {
+                let chunks = upload.key.chunks.len() as u32;
+                if !names.iter().map(|name| name.chunk).eq(0..chunks) {
+                    return Err(bad_request(format!("name all {chunks} slices, in order")));
+                }
+                Witness::Slices(upload.confirm(&names).await?)
+            }
+            SlicedWitness::Bad { digest, flaw } => {
+                Witness::Bad { digest, failure: explain(upload, flaw).await? }
+            }
+        };
+        let job = upload.leader.submit(&upload.tenant, upload.id, public, witness).await?;
+        self.forget(upload.id);
+        Ok(job)
+    }
+}
+
+async fn explain(upload: &Upload, flaw: Flaw) -> Result<Failure, ApiError> {
+    Ok(match flaw {
+        Flaw::Unsatisfied { gate } => {
+            let constraint = sources::constraint(&upload.blobs, upload.circuit, gate).await?;
+            let source = constraint.map(|number| format!(", from constraint {number} of the R1CS"));
+            let reason =
+                format!("the witness does not satisfy gate {gate}{}", source.unwrap_or_default());
+            Failure { code: FailureCode::UnsatisfiedWitness, reason }
+        }
+        Flaw::Malformed { reason } => {
+            let reason =
+                reason.chars().filter(|c| !c.is_control()).take(MAX_REASON_CHARS).collect();
+            Failure { code: FailureCode::MalformedWitness, reason }
+        }
+    })
+}

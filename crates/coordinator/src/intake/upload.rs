@@ -1,0 +1,275 @@
+//! An open upload, and getting its slices into the blob store.
+
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::{Duration, Instant};
+
+use futures::{StreamExt, TryStreamExt, stream};
+use shardproof_circuit::Digest;
+use shardproof_protocol::Id;
+use shardproof_protocol::api::{ApiError, ErrorCode, SliceHeader, SliceName, UploadStatus};
+use shardproof_prover::CutKey;
+use shardproof_slicing::{Slice, blocking};
+use shardproof_store::{Blobs, Error};
+
+use super::packs::{self, Packer};
+use super::{Allowance, Incoming, bad_request, plain::PlainFile, store_error};
+use crate::{Leader, SliceRef, keys};
+
+/// Slices of one call that may be waiting to be stored. Their bytes have a bound of their own.
+pub const STORES_AT_ONCE: usize = 1024;
+const LOOKUPS_AT_ONCE: usize = 32;
+const GRANT_LIFETIME: Duration = Duration::from_secs(300);
+
+/// What this coordinator knows of an upload from one call to the next.
+pub struct Progress {
+    /// A chunk gets one slice for good, which bounds what an upload can put in the store.
+    slots: Mutex<Vec<Slot>>,
+    packer: Packer,
+    pub plain: Mutex<Option<Arc<PlainFile>>>,
+    touched: Mutex<Instant>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Slot {
+    Empty,
+    Promised(SliceName),
+    Stored(SliceName, SliceRef),
+}
+
+impl Progress {
+    pub fn new(chunks: usize) -> Arc<Self> {
+        let slots = Mutex::new(vec![Slot::Empty; chunks]);
+        Arc::new(Self {
+            slots,
+            packer: Packer::default(),
+            plain: Mutex::default(),
+            touched: Instant::now().into(),
+        })
+    }
+
+    pub fn idle_for(&self) -> Duration {
+        self.touched.lock().expect("no holder panics").elapsed()
+    }
+}
+
+/// An upload for the length of one call, which the leader has just said is this tenant's.
+pub struct Upload {
+    pub id: Id,
+    pub tenant: String,
+    pub circuit: Digest,
+    pub key: Arc<CutKey>,
+    pub leader: Leader,
+    pub(super) blobs: Blobs,
+    pub(super) allowance: Allowance,
+    pub(super) progress: Arc<Progress>,
+}
+
+impl Drop for Upload {
+    fn drop(&mut self) {
+        *self.progress.touched.lock().expect("no holder panics") = Instant::now();
+    }
+}
+
+impl Upload {
+    pub fn status(&self) -> UploadStatus {
+        let plain = self.progress.plain.lock().expect("no holder panics").clone();
+        UploadStatus {
+            id: self.id,
+            offset: plain.map_or(0, |file| file.spool.filled()),
+            slices: self.stored(),
+        }
+    }
+
+    pub(super) fn stored(&self) -> Vec<SliceName> {
+        let stored =
+            |slot: &Slot| if let Slot::Stored(name, _) = slot { Some(*name) } else { None };
+        self.slots().iter().filter_map(stored).collect()
+    }
+
+    /// Stores each slice of `body` while the next ones arrive.
+    pub async fn receive_slices(&self, body: Incoming) -> Result<Vec<SliceName>, ApiError> {
+        let arriving = stream::try_unfold((body, 0), |(mut body, count)| async move {
+            let header = body.take(8).await?;
+            if header.is_empty() {
+                return Ok(None);
+            }
+            let cut_off = || bad_request("the body ends in the middle of a slice");
+            let header = SliceHeader::from_bytes(header[..].try_into().map_err(|_| cut_off())?);
+            self.check_shape(header.chunk, header.bytes.into())?;
+            self.check_count(count + 1)?;
+            let memory = self.allowance.memory(header.bytes.into()).await;
+            let bytes = body.take(header.bytes as usize).await?;
+            if bytes.len() < header.bytes as usize {
+                return Err(cut_off());
+            }
+            Ok(Some(((header.chunk, bytes, memory), (body, count + 1))))
+        });
+        let stores = arriving.boxed().map_ok(|(chunk, bytes, memory)| async move {
+            let slice = blocking(move || Slice { name: SliceName::of(chunk, &bytes), bytes }).await;
+            let stored = self.store(slice).await;
+            drop(memory);
+            stored
+        });
+        stores.try_buffered(STORES_AT_ONCE).try_collect().await
+    }
+
+    /// Returns once the slice is durable.
+    pub(super) async fn store(&self, slice: Slice) -> Result<SliceName, ApiError> {
+        let name = slice.name;
+        self.promise(name)?;
+        if name.is_small() {
+            self.store_in_pack(Arc::new(slice)).await?;
+        } else if self.place(name).is_none() {
+            self.blobs.put(&self.own_blob(name), slice.bytes).await.map_err(store_error)?;
+            self.announce(name.chunk, alone(name)).await;
+        }
+        Ok(name)
+    }
+
+    async fn store_in_pack(&self, slice: Arc<Slice>) -> Result<(), ApiError> {
+        let packer = &self.progress.packer;
+        packer.offer(&slice);
+        let _turn = packer.writing.lock().await;
+        if self.place(slice.name).is_none() {
+            // Slices that came in together are let through first, to join the pack.
+            tokio::task::yield_now().await;
+            let pack = packer.pack(&slice, |name| self.place(name).is_none());
+            let digest = Digest::of(&pack);
+            self.blobs
+                .put(&keys::pack(self.id, digest), pack.clone())
+                .await
+                .map_err(store_error)?;
+            self.announce_pack(digest, &pack).await;
+        }
+        Ok(())
+    }
+
+    /// URLs at which the tenant can store these slices by itself, if the store has any.
+    pub async fn grant(&self, names: &[SliceName]) -> Result<Vec<String>, ApiError> {
+        self.check_count(names.len())?;
+        let mut urls = Vec::new();
+        for &name in names {
+            self.promise(name)?;
+            match self.blobs.presign_put(&self.own_blob(name), GRANT_LIFETIME).await {
+                Some(url) => urls.push(url),
+                None => return Ok(Vec::new()),
+            }
+        }
+        Ok(urls)
+    }
+
+    /// Where these slices are durable, asking the store about any not known to be. Their content
+    /// is not read back: workers check it against the digest.
+    pub async fn confirm(&self, names: &[SliceName]) -> Result<Vec<SliceRef>, ApiError> {
+        self.check_count(names.len())?;
+        names.iter().try_for_each(|&name| self.promise(name))?;
+        let unknown: Vec<_> = names
+            .iter()
+            .filter(|&&name| self.place(name).is_none())
+            .map(|n| (n.chunk, n.digest))
+            .collect();
+        self.look_up(unknown).await?;
+        if names.iter().any(|&name| self.place(name).is_none()) {
+            self.recover().await?;
+        }
+        let missing = |chunk| bad_request(format!("the slice of chunk {chunk} is not stored"));
+        names.iter().map(|&name| self.place(name).ok_or_else(|| missing(name.chunk))).collect()
+    }
+
+    /// Learns of the slices that were stored under another leader.
+    pub(super) async fn recover(&self) -> Result<(), ApiError> {
+        let found = self.blobs.list(&keys::upload(self.id)).await.map_err(store_error)?;
+        let unpack = |digest| async move {
+            let pack = self.blobs.get(&keys::pack(self.id, digest)).await.map_err(store_error)?;
+            self.announce_pack(digest, &pack).await;
+            Ok(())
+        };
+        let packs: Vec<_> = found.iter().filter_map(|blob| keys::parse_pack(blob)).collect();
+        stream::iter(packs).map(Ok).try_for_each_concurrent(LOOKUPS_AT_ONCE, unpack).await?;
+        self.look_up(found.iter().filter_map(|blob| keys::parse_slice(blob)).collect()).await
+    }
+
+    /// Learns which of these slices have a blob of their own.
+    async fn look_up(&self, slices: Vec<(u32, Digest)>) -> Result<(), ApiError> {
+        let look_up = |(chunk, digest)| async move {
+            let name = SliceName { chunk, digest, bytes: 0 };
+            match self.blobs.size(&self.own_blob(name)).await {
+                Ok(bytes) => self.announce(chunk, SliceRef { bytes, ..alone(name) }).await,
+                Err(Error::NotFound(_)) => {}
+                Err(error) => return Err(store_error(error)),
+            }
+            Ok(())
+        };
+        stream::iter(slices).map(Ok).try_for_each_concurrent(LOOKUPS_AT_ONCE, look_up).await
+    }
+
+    /// Gives the chunk this slice, unless it has another.
+    fn promise(&self, name: SliceName) -> Result<(), ApiError> {
+        self.check_shape(name.chunk, name.bytes)?;
+        let slot = &mut self.slots()[name.chunk as usize];
+        match *slot {
+            Slot::Empty => *slot = Slot::Promised(name),
+            Slot::Promised(given) | Slot::Stored(given, _) if given == name => {}
+            _ => {
+                let message = format!("chunk {} has another slice; open a new upload", name.chunk);
+                return Err(ApiError::new(ErrorCode::Conflict, message));
+            }
+        }
+        Ok(())
+    }
+
+    /// Where a promised slice is, if it is durable.
+    fn place(&self, name: SliceName) -> Option<SliceRef> {
+        if let Slot::Stored(_, place) = self.slots()[name.chunk as usize] {
+            Some(place)
+        } else {
+            None
+        }
+    }
+
+    async fn announce_pack(&self, digest: Digest, pack: &[u8]) {
+        for (chunk, place) in packs::contents(digest, pack) {
+            self.announce(chunk, place).await;
+        }
+    }
+
+    /// Notes a durable slice, and lets its chunk start. One that is not the chunk's is ignored.
+    async fn announce(&self, chunk: u32, place: SliceRef) {
+        let name = SliceName { chunk, digest: place.digest, bytes: place.bytes };
+        if self.promise(name).is_ok() && self.place(name).is_none() {
+            self.slots()[chunk as usize] = Slot::Stored(name, place);
+            self.leader.slice_stored(self.id, chunk, place).await;
+        }
+    }
+
+    fn check_shape(&self, chunk: u32, bytes: u64) -> Result<(), ApiError> {
+        let most = self.key.max_slice_bytes();
+        if chunk as usize >= self.key.chunks.len() {
+            Err(bad_request(format!("the circuit has no chunk {chunk}")))
+        } else if bytes > most {
+            Err(ApiError::new(ErrorCode::TooLarge, format!("a slice may have {most} bytes")))
+        } else {
+            Ok(())
+        }
+    }
+
+    fn check_count(&self, slices: usize) -> Result<(), ApiError> {
+        let chunks = self.key.chunks.len();
+        let too_many =
+            || ApiError::new(ErrorCode::TooLarge, format!("a call may name {chunks} slices"));
+        (slices <= chunks).then_some(()).ok_or_else(too_many)
+    }
+
+    fn own_blob(&self, name: SliceName) -> String {
+        keys::slice(self.id, name.chunk, &alone(name))
+    }
+
+    fn slots(&self) -> MutexGuard<'_, Vec<Slot>> {
+        self.progress.slots.lock().expect("no holder panics")
+    }
+}
+
+/// A slice that is not in a pack.
+fn alone(name: SliceName) -> SliceRef {
+    SliceRef { digest: name.digest, bytes: name.bytes, pack: None }
+}
