@@ -1,0 +1,53 @@
+# The ceremony
+
+**The problem.** Multilinear KZG needs products of 25 secrets, and the public ceremonies have powers of one. So we run our own, on 2^25 points, with
+participants who have a laptop and trust nobody. [docs/ceremony.md](../docs/ceremony.md) has the result and its figures.
+
+## Which basis takes contributions
+
+The prover wants the Lagrange basis, so the first idea was to update that directly and have no `finish`.
+
+| | a contribution | at 2^25 |
+|---|---|---|
+| Lagrange, `τ → s·τ` or `τ + s` | mixes the two halves of each variable: `n·2^(n−1)` scalar multiplications | 12.5 times the next row (counted, not built) |
+| monomials, `τ → s·τ` (**kept**) | one scalar multiplication a point | 2,880 s of CPU, measured |
+
+Scaling each Lagrange point by itself does not work: `(1 − τ, τ)` becomes `(1 − τ, s·τ)`, whose sum is no longer 1, and nobody knows the number to divide by.
+
+Monomials need a change of basis at the end. It has the same `n·2^(n−1)` steps, but they are *subtractions*, and it happens once: 27 s on 12 threads.
+It runs in a scratch file, in two passes of 16 and 9 variables with 4 MiB tiles, since the table as points is over 2 GiB and grows with the circuit.
+
+## The multiplication
+
+It is nine tenths of a contribution. Every point has its own scalar, so neither an MSM nor a fixed-base table applies. arkworks offers three ways
+(2,000 full-size scalars, best of five, one thread of a busy machine):
+
+| | a point |
+|---|---:|
+| affine point × scalar, the obvious way to write it | 101 µs |
+| wNAF, window 4 | 88 µs |
+| projective point × scalar, which uses the GLV endomorphism (**kept**) | 74 µs |
+
+Batched affine steps on the vector kernels should be several times faster. That was not built: a participant pays six minutes on 12 threads, once.
+
+## What has to be verified
+
+Checking every contribution's table would cost 2 GiB and half a minute *for each participant*, for every verifier. But only the last table is used, and its
+own points in G2 fix it. So the chain is kept in G2 alone, 4 KB a record, and the last file suffices. That would leave a bad table with no author, so each proof
+also covers its table's digest, and `contribute` refuses to build on a bad one. The type `Ceremony` exists only for a file that passed.
+
+The table and the setup share one check, "these points are `τ` times those", which takes two MSMs of the table's size in all. Reusing one vector of weights
+for every block would need only one. It was left: a verification is under 30 s, and a second argument for soundness costs a reader more than that.
+
+Proofs of knowledge are Schnorr's, on the *previous* point as the base. The pairing form that Powers of Tau uses needs a hash to G2 and shows nothing more here.
+
+## Attacks that shaped it
+
+Each is a test in `crates/ceremony/src/tests.rs`, where the forger makes all checksums right.
+
+- **A factor of zero** has a perfectly good proof of knowledge, and erases everyone before it.
+- **A table multiplied by a constant** passes every pairing check. Only `M[0] = G` catches it.
+- **A factor of one** is harmless and allowed. But it leaves the points in G2 as they were, so the next proof would still fit with that record cut out, if the challenge covered only the points. It covers the chain's hash.
+- **Two errors that cancel** pass a check with equal weights; a pair of them in the setup also leaves every lower level right.
+- **A first file with a secret in it** is no danger once somebody honest contributes, but is refused: with no record, every secret must be 1.
+- **A fork** that leaves someone out is a valid ceremony. No check of one file can see it, hence `--includes`, and `verify` with two files.
