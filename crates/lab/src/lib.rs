@@ -1,4 +1,5 @@
 //! Everything that puts the service under strain: rogue workers, local clusters and the benchmark.
 
 pub mod process;
+pub mod rogue;
 pub mod stores;

@@ -18,15 +18,20 @@ enum Kind {
     Decode(Digest),
 }
 
-type Encode = Box<dyn FnOnce(Work) -> Bytes + Send>;
+type Encode = Box<dyn FnOnce(&mut Work) -> Result<Bytes, WrongInput> + Send>;
 
-/// A request that has been computed and is about to be signed.
+/// A request on the proving threads.
 pub struct Work<'a> {
     pub request: &'a Request,
-    pub truth: Answer,
     pub bench: &'a mut Workbench,
-    /// The bytes of the request's inputs.
+    /// The bytes of the request's inputs, unchecked.
     pub read: &'a dyn Fn(Digest) -> Option<Bytes>,
+}
+
+impl Work<'_> {
+    pub fn truth(&mut self) -> Result<Answer, WrongInput> {
+        self.bench.answer(self.request, self.read)
+    }
 }
 
 /// The result of a [`Task`], for the core that made it.
@@ -40,7 +45,7 @@ pub(crate) struct Outcome {
 
 impl Task {
     pub(crate) fn answer(identity: Identity, request: Arc<Request>, bench: Workbench) -> Self {
-        let encode: Encode = Box::new(|work| work.truth.to_bytes().into());
+        let encode: Encode = Box::new(|work| Ok(work.truth()?.to_bytes().into()));
         Self(Kind::Answer { identity, request, bench: Box::new(bench), encode })
     }
 
@@ -57,7 +62,10 @@ impl Task {
     }
 
     /// Lets a wrapper choose the bytes that are signed.
-    pub fn sign_instead(&mut self, choose: impl FnOnce(Work) -> Bytes + Send + 'static) {
+    pub fn sign_instead(
+        &mut self,
+        choose: impl FnOnce(&mut Work) -> Result<Bytes, WrongInput> + Send + 'static,
+    ) {
         if let Kind::Answer { encode, .. } = &mut self.0 {
             *encode = Box::new(choose);
         }
@@ -75,10 +83,9 @@ impl Task {
                         Item::Key(digest)
                     })
                 };
-                let reply = bench.answer(&request, read).map(|truth| {
-                    let answer = encode(Work { request: &request, truth, bench: &mut bench, read });
-                    Some(Reply::sign(&identity, request.digest(), answer))
-                });
+                let answer = encode(&mut Work { request: &request, bench: &mut bench, read });
+                let reply =
+                    answer.map(|bytes| Some(Reply::sign(&identity, request.digest(), bytes)));
                 Outcome { bench: *bench, reply }
             }
             Kind::Decode(key) => {

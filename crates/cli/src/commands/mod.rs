@@ -11,6 +11,7 @@ mod proof;
 mod prove;
 mod receipts;
 mod register;
+mod rogue;
 mod setup;
 mod status;
 mod steer;
@@ -48,6 +49,7 @@ pub enum Command {
     Verdicts(verdicts::Args),
     Receipts(receipts::Args),
     Evidence(evidence::Args),
+    Rogue(rogue::Args),
 }
 
 impl Command {
@@ -73,6 +75,7 @@ impl Command {
             Self::Verdicts(args) => verdicts::run(args, output),
             Self::Receipts(args) => receipts::run(args, output),
             Self::Evidence(args) => evidence::run(args, output),
+            Self::Rogue(args) => rogue::run(args, output),
         }
     }
 }

@@ -1,0 +1,39 @@
+use std::path::PathBuf;
+
+use anyhow::{Context, Result};
+use shardproof_lab::rogue::{Behaviour, Control, Log, Pact, Rogue};
+
+use super::worker;
+use crate::output::{Outcome, Output};
+
+/// Run a worker that misbehaves as told, and logs each lie that it signs.
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    worker: worker::Args,
+    /// One or more, separated by commas: honest, lie:STEP (wires, helper, rounds, table, open,
+    /// probe), other-witness, zero-helper, cancel-up, cancel-down, false-refusal, stale,
+    /// two-answers, malformed, lie-then-silent, garbage, spoiler, wait:MS, slow:FACTOR, just-late.
+    #[arg(long, value_delimiter = ',', default_value = "honest")]
+    behaviour: Vec<Behaviour>,
+    /// A file that replaces --behaviour while it is not empty. It is read for each request.
+    #[arg(long)]
+    control: Option<PathBuf>,
+    /// Where each lie is appended, as a line of JSON [default: standard error].
+    #[arg(long)]
+    log: Option<PathBuf>,
+    /// Also log each request seen, and whether it was computed or cached.
+    #[arg(long)]
+    log_requests: bool,
+    /// The folder through which spoilers collude. Without it a spoiler acts alone.
+    #[arg(long)]
+    pact: Option<PathBuf>,
+}
+
+pub fn run(args: Args, output: Output) -> Result<Outcome> {
+    let log = Log::open(args.log.as_deref(), args.log_requests).context("cannot open --log")?;
+    let pact = args.pact.map(Pact::in_folder).transpose().context("cannot use --pact")?;
+    let pact = pact.unwrap_or_else(Pact::in_memory);
+    let script = Control { file: args.control, otherwise: args.behaviour };
+    worker::run_wrapped(args.worker, output, |core| Rogue::new(core, script, pact, log))
+}

@@ -1,0 +1,99 @@
+//! The ways to misbehave, and their names on the command line.
+
+use std::fmt;
+use std::str::FromStr;
+use std::time::Duration;
+
+use shardproof_prover::Step;
+
+/// How a rogue treats a request. Of several lies the first counts, and delays add up.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Behaviour {
+    Honest,
+    /// One wrong value, at this step.
+    Lie(Step),
+    OtherWitness,
+    ZeroHelper,
+    /// With [`Self::CancelDown`] on another worker, two wrong openings whose sum is right.
+    CancelUp,
+    CancelDown,
+    FalseRefusal,
+    Stale,
+    TwoAnswers,
+    Malformed,
+    LieThenSilent,
+    Garbage,
+    Spoiler,
+    /// Holds each reply back, and works on meanwhile.
+    Wait(Duration),
+    /// Each request occupies the worker this many times as long.
+    Slow(f64),
+    JustLate,
+}
+
+const NAMES: [(&str, Behaviour); 19] = [
+    ("honest", Behaviour::Honest),
+    ("lie:wires", Behaviour::Lie(Step::Wires)),
+    ("lie:helper", Behaviour::Lie(Step::Helper)),
+    ("lie:rounds", Behaviour::Lie(Step::Rounds)),
+    ("lie:table", Behaviour::Lie(Step::Table)),
+    ("lie:open", Behaviour::Lie(Step::Open)),
+    ("lie:probe", Behaviour::Lie(Step::Probe)),
+    ("other-witness", Behaviour::OtherWitness),
+    ("zero-helper", Behaviour::ZeroHelper),
+    ("cancel-up", Behaviour::CancelUp),
+    ("cancel-down", Behaviour::CancelDown),
+    ("false-refusal", Behaviour::FalseRefusal),
+    ("stale", Behaviour::Stale),
+    ("two-answers", Behaviour::TwoAnswers),
+    ("malformed", Behaviour::Malformed),
+    ("lie-then-silent", Behaviour::LieThenSilent),
+    ("garbage", Behaviour::Garbage),
+    ("spoiler", Behaviour::Spoiler),
+    ("just-late", Behaviour::JustLate),
+];
+
+impl Behaviour {
+    /// The kinds of lie that one worker can tell alone, in a job's first attempt.
+    pub const LIES: [Self; 13] = [
+        Self::Lie(Step::Wires),
+        Self::OtherWitness,
+        Self::Lie(Step::Rounds),
+        Self::Garbage,
+        Self::Lie(Step::Open),
+        Self::ZeroHelper,
+        Self::LieThenSilent,
+        Self::Lie(Step::Table),
+        Self::TwoAnswers,
+        Self::Lie(Step::Helper),
+        Self::FalseRefusal,
+        Self::Stale,
+        Self::Malformed,
+    ];
+}
+
+impl FromStr for Behaviour {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        let behaviour = match text.split_once(':') {
+            Some(("wait", ms)) => ms.parse().ok().map(Duration::from_millis).map(Self::Wait),
+            Some(("slow", factor)) => {
+                factor.parse().ok().filter(|factor| (1.0..=1e6).contains(factor)).map(Self::Slow)
+            }
+            _ => NAMES.iter().find(|(name, _)| *name == text).map(|(_, behaviour)| *behaviour),
+        };
+        let names = || NAMES.map(|(name, _)| name).join(", ");
+        behaviour.ok_or_else(|| format!("{text:?} is none of {}, wait:MS, slow:FACTOR", names()))
+    }
+}
+
+impl fmt::Display for Behaviour {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Wait(pause) => write!(f, "wait:{}", pause.as_millis()),
+            Self::Slow(factor) => write!(f, "slow:{factor}"),
+            _ => f.write_str(NAMES.iter().find(|(_, named)| named == self).ok_or(fmt::Error)?.0),
+        }
+    }
+}

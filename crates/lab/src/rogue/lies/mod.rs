@@ -1,0 +1,36 @@
+//! False answers, one kind a file. Each depends only on the request, or says what else it reads,
+//! so two rogues that tell the same lie agree byte for byte.
+
+pub(super) mod cancelling;
+pub(super) mod false_refusal;
+pub(super) mod garbage;
+pub(super) mod malformed;
+pub(super) mod one_value;
+pub(super) mod other_witness;
+pub(super) mod stale;
+pub(super) mod two_answers;
+pub(super) mod zero_helper;
+
+use shardproof_protocol::WrongInput;
+use shardproof_prover::Answer;
+use shardproof_worker::Work;
+
+/// Runs on the proving threads, in place of the honest computation.
+pub(super) type Forgery = Box<dyn FnOnce(&mut Work) -> Result<Forged, WrongInput> + Send>;
+
+pub(super) struct Forged {
+    pub bytes: Vec<u8>,
+    pub is_lie: bool,
+}
+
+/// A forgery that starts from the true answer.
+pub(super) fn from_truth(
+    change: impl FnOnce(&mut Work, Answer) -> Vec<u8> + Send + 'static,
+) -> Forgery {
+    Box::new(|work| {
+        let truth = work.truth()?;
+        let honest = truth.to_bytes();
+        let bytes = change(work, truth);
+        Ok(Forged { is_lie: bytes != honest, bytes })
+    })
+}

@@ -1,0 +1,39 @@
+//! The smallest lie: a well-formed answer with one value changed.
+
+use ark_ec::{AffineRepr, CurveGroup};
+use ark_ff::PrimeField;
+use shardproof_circuit::Digest;
+use shardproof_protocol::Request;
+use shardproof_prover::Answer;
+use shardproof_verifier::{FIXED, Fr, G1Affine};
+
+use super::{Forgery, from_truth};
+
+/// Off the cube, so that the round still adds up to the claim before it.
+const GRID_NODE: usize = 2;
+
+pub(in crate::rogue) fn forge() -> Forgery {
+    from_truth(|work, truth| spoil(work.request, truth).to_bytes())
+}
+
+/// The error differs from request to request, so that two never cancel by accident.
+pub(in crate::rogue) fn spoil(request: &Request, answer: Answer) -> Answer {
+    shift(answer, scalar(request.digest()))
+}
+
+pub(super) fn scalar(seed: Digest) -> Fr {
+    Fr::from_le_bytes_mod_order(&seed.0)
+}
+
+pub(super) fn shift(mut answer: Answer, error: Fr) -> Answer {
+    let moved =
+        |point: &mut G1Affine| *point = (G1Affine::generator() * error + *point).into_affine();
+    match &mut answer {
+        Answer::Wires([commitment, ..]) | Answer::Helper { commitment, .. } => moved(commitment),
+        Answer::Grid(values) => values[GRID_NODE] += error,
+        Answer::Table(rows) => rows[0][FIXED] += error,
+        Answer::Opening(quotients) => quotients.iter_mut().take(1).for_each(moved),
+        Answer::Refusal(_) => {}
+    }
+    answer
+}

@@ -1,0 +1,17 @@
+//! Signs both the truth and a lie for one request.
+
+use shardproof_protocol::Request;
+use shardproof_prover::Answer;
+
+use super::one_value::spoil;
+
+/// The false twin of a true answer, if it has one.
+pub(in crate::rogue) fn twin(request: &Request, truth: &[u8]) -> Option<Vec<u8>> {
+    let answer = Answer::from_bytes(request.place, &request.query, truth).ok()?;
+    Some(spoil(request, answer).to_bytes()).filter(|twin| twin != truth)
+}
+
+/// Both orders occur: a coordinator may keep the first answer, or the last.
+pub(in crate::rogue) fn lies_first(request: &Request) -> bool {
+    !request.query.needs_basis()
+}

@@ -1,0 +1,40 @@
+//! Skips an MSM by committing to a helper column of zeros, and keeps to that story: its sums, its
+//! evaluations and its openings all say `h = 0`. Only the chunk's sum-check gives it away.
+
+use ark_ec::{AffineRepr, CurveGroup};
+use ark_ff::{AdditiveGroup, Field};
+use shardproof_protocol::Request;
+use shardproof_prover::{Answer, Query};
+use shardproof_verifier::{COLUMNS, Fr, G1Affine};
+
+use super::{Forgery, from_truth};
+
+const HELPER: usize = COLUMNS - 1;
+
+pub(in crate::rogue) fn forge() -> Forgery {
+    from_truth(|work, mut answer| {
+        match (&work.request.query, &mut answer) {
+            (_, Answer::Helper { commitment, sum }) => (*commitment, *sum) = Default::default(),
+            (Query::Rounds { width, .. }, Answer::Grid(values)) => {
+                values.iter_mut().rev().take(1 << width).for_each(|sum| *sum = Fr::ZERO);
+            }
+            (_, Answer::Table(rows)) => rows.iter_mut().for_each(|row| row[HELPER] = Fr::ZERO),
+            (Query::Probe { wiring: Some(_), .. }, Answer::Opening(quotients)) => {
+                quotients.fill(G1Affine::zero());
+            }
+            // Openings are linear, so the helper's share can be taken out.
+            (Query::Open { wiring, r, lambda }, Answer::Opening(quotients)) => {
+                let query = Query::Probe { wiring: Some(*wiring), point: r.clone(), mix: Fr::ONE };
+                let probe = Request { query, ..work.request.clone() };
+                if let Ok(Answer::Opening(helper)) = work.bench.answer(&probe, work.read) {
+                    let weight = -lambda.pow([HELPER as u64]);
+                    for (quotient, share) in quotients.iter_mut().zip(helper) {
+                        *quotient = (share * weight + *quotient).into_affine();
+                    }
+                }
+            }
+            _ => {}
+        }
+        answer.to_bytes()
+    })
+}

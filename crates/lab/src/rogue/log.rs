@@ -1,0 +1,128 @@
+//! A rogue's own account of what it saw and did, against which verdicts can be checked.
+
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::path::Path;
+use std::sync::{Arc, Mutex};
+use std::time::UNIX_EPOCH;
+
+use anyhow::Context;
+use serde::{Deserialize, Serialize};
+use shardproof_circuit::Digest;
+use shardproof_protocol::{Address, Id, Request};
+use shardproof_prover::{Query, Step};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Event {
+    /// It signed a false answer. This is written before the reply leaves.
+    Lie,
+    /// It was assigned the request.
+    Seen,
+    /// The request that it has just seen needed no new work.
+    Cached,
+    /// It started to compute the request.
+    Computed,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Record {
+    pub event: Event,
+    pub worker: Address,
+    pub tenant: String,
+    pub batch: u64,
+    pub run: Id,
+    pub chunk: u32,
+    pub step: Step,
+    /// How many variables the sum-check has bound. With the step, it names the barrier.
+    pub bound: usize,
+    pub request: Digest,
+    /// Of the query, which holds every challenge.
+    pub challenges: Digest,
+    /// Since the Unix epoch. Zero in memory, where a simulation must not see a clock.
+    pub at_ms: u64,
+}
+
+/// Clones write to the same place.
+#[derive(Clone)]
+pub struct Log {
+    sink: Arc<Mutex<Sink>>,
+    requests: bool,
+}
+
+enum Sink {
+    Memory(Vec<Record>),
+    Lines(Box<dyn Write + Send>),
+}
+
+impl Log {
+    /// Keeps every kind of event, for [`Self::take`].
+    pub fn in_memory() -> Self {
+        Self { sink: Arc::new(Mutex::new(Sink::Memory(Vec::new()))), requests: true }
+    }
+
+    /// Appends lines of JSON to `path`, or else to standard error: lies, and `requests` if asked.
+    pub fn open(path: Option<&Path>, requests: bool) -> io::Result<Self> {
+        let lines: Box<dyn Write + Send> = match path {
+            Some(path) => Box::new(File::options().create(true).append(true).open(path)?),
+            None => Box::new(io::stderr()),
+        };
+        Ok(Self { sink: Arc::new(Mutex::new(Sink::Lines(lines))), requests })
+    }
+
+    /// What a log in memory has gathered since the last call.
+    pub fn take(&self) -> Vec<Record> {
+        match &mut *self.sink.lock().expect("a rogue does not outlive a panic") {
+            Sink::Memory(records) => std::mem::take(records),
+            Sink::Lines(_) => Vec::new(),
+        }
+    }
+
+    pub(super) fn write(&self, event: Event, worker: Address, request: &Request) {
+        if event != Event::Lie && !self.requests {
+            return;
+        }
+        let record = Record {
+            event,
+            worker,
+            tenant: request.job.tenant.clone(),
+            batch: request.job.batch,
+            run: request.job.run,
+            chunk: request.place.chunk,
+            step: request.query.step(),
+            bound: bound(&request.query),
+            request: request.digest(),
+            challenges: challenges(&request.query),
+            at_ms: 0,
+        };
+        match &mut *self.sink.lock().expect("a rogue does not outlive a panic") {
+            Sink::Memory(records) => records.push(record),
+            Sink::Lines(lines) => {
+                let at_ms = UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
+                let line = format!("{}\n", serde_json::json!(Record { at_ms, ..record }));
+                lines.write_all(line.as_bytes()).expect("a lie must not leave unlogged");
+            }
+        }
+    }
+}
+
+/// The whole lines of a log, which may still be growing.
+pub fn read_log(path: impl AsRef<Path>) -> anyhow::Result<Vec<Record>> {
+    let read = || {
+        let text = fs::read_to_string(&path)?;
+        let whole = text.split_inclusive('\n').filter(|line| line.ends_with('\n'));
+        anyhow::Ok(whole.map(serde_json::from_str).collect::<Result<_, _>>()?)
+    };
+    read().with_context(|| format!("cannot read {}", path.as_ref().display()))
+}
+
+pub(super) fn bound(query: &Query) -> usize {
+    match query {
+        Query::Rounds { r, .. } | Query::Table { r, .. } | Query::Open { r, .. } => r.len(),
+        _ => 0,
+    }
+}
+
+pub(super) fn challenges(query: &Query) -> Digest {
+    Digest::of(&query.to_bytes())
+}

@@ -1,0 +1,257 @@
+//! A worker that misbehaves as told. It wraps the real [`Core`], and is a [`Logic`] itself, so the
+//! same rogue runs in a process and in the simulator.
+
+mod behaviour;
+mod just_late;
+mod lies;
+mod log;
+mod script;
+mod spoiler;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use shardproof_circuit::Digest;
+use shardproof_protocol::{Address, Hello, Id, Order, Reply, Report, Request};
+use shardproof_prover::Step;
+use shardproof_worker::{self as worker, Action, Computed, Core, Logic, Task};
+
+pub use behaviour::Behaviour;
+use lies::{
+    Forgery, cancelling, false_refusal, garbage, malformed, one_value, other_witness, stale,
+    two_answers, zero_helper,
+};
+pub use log::{Event, Log, Record, read_log};
+pub use script::{Control, Script};
+pub use spoiler::Pact;
+
+pub struct Rogue {
+    core: Core,
+    script: Box<dyn Script>,
+    pact: Pact,
+    log: Log,
+    /// By request, until its run is released.
+    plans: BTreeMap<Digest, Plan>,
+    /// When the task in hand started, and by what factor it is slowed.
+    task: (Duration, f64),
+    slowed: Option<(Duration, Computed)>,
+    /// Replies that wait for their time.
+    held: Vec<(Duration, Reply)>,
+    silent: bool,
+    past: stale::Past,
+    doubles: other_witness::Doubles,
+    cancelled_in: BTreeSet<Id>,
+    nerve: just_late::Nerve,
+}
+
+#[derive(Clone)]
+struct Plan {
+    request: Arc<Request>,
+    behaviours: Vec<Behaviour>,
+    assigned: Duration,
+}
+
+impl Plan {
+    fn has(&self, behaviour: Behaviour) -> bool {
+        self.behaviours.contains(&behaviour)
+    }
+}
+
+impl Logic for Rogue {
+    fn hello(&self) -> Hello {
+        self.core.hello()
+    }
+
+    fn handle(&mut self, now: Duration, event: worker::Event) -> Vec<Action> {
+        let mut out = Vec::new();
+        let for_core = match event {
+            worker::Event::Order(order) => {
+                self.observe(now, &order, &mut out).then_some(worker::Event::Order(order))
+            }
+            worker::Event::Computed(computed) => {
+                let (started, factor) = self.task;
+                self.slowed = Some((now + (now - started).mul_f64(factor - 1.0), computed));
+                None
+            }
+            worker::Event::Joined => {
+                self.held.clear();
+                Some(event)
+            }
+            _ => Some(event),
+        };
+        let done = self.slowed.take_if(|(due, _)| *due <= now);
+        for event in for_core.into_iter().chain(done.map(|(_, done)| worker::Event::Computed(done)))
+        {
+            for action in self.core.handle(now, event) {
+                match action {
+                    Action::Compute(task) => out.push(Action::Compute(self.rig(now, task))),
+                    Action::Report(Report::Reply(reply)) => self.deliver(now, reply),
+                    other => out.push(other),
+                }
+            }
+        }
+        self.send_what_is_due(now, out)
+    }
+
+    fn wake_at(&self) -> Option<Duration> {
+        self.held.iter().map(|(due, _)| *due).chain(self.slowed.as_ref().map(|(due, _)| *due)).min()
+    }
+}
+
+impl Rogue {
+    pub fn new(core: Core, script: impl Script + 'static, pact: Pact, log: Log) -> Self {
+        Self {
+            core,
+            script: Box::new(script),
+            pact,
+            log,
+            plans: BTreeMap::new(),
+            task: (Duration::ZERO, 1.0),
+            slowed: None,
+            held: Vec::new(),
+            silent: false,
+            past: Default::default(),
+            doubles: Default::default(),
+            cancelled_in: BTreeSet::new(),
+            nerve: Default::default(),
+        }
+    }
+
+    fn me(&self) -> Address {
+        self.core.identity().address()
+    }
+
+    /// Returns whether the core gets the order too.
+    fn observe(&mut self, now: Duration, order: &Order, out: &mut Vec<Action>) -> bool {
+        match order {
+            Order::Assign { request, .. } => return !self.silent && self.plan(now, request, out),
+            Order::Cancel { request } => match self.plans.get(request) {
+                Some(plan) if plan.has(Behaviour::Spoiler) => {
+                    self.pact.cancelled(self.me(), &plan.request)
+                }
+                Some(plan) if plan.has(Behaviour::JustLate) => {
+                    self.nerve.overdid_it(plan.request.query.step(), now - plan.assigned);
+                }
+                _ => {}
+            },
+            Order::Release { run } => {
+                self.plans.retain(|_, plan| plan.request.job.run != *run);
+                self.doubles.release(*run);
+                self.cancelled_in.remove(run);
+            }
+            Order::Dismiss { .. } => {
+                let spoiling = self.plans.values().filter(|plan| plan.has(Behaviour::Spoiler));
+                let runs: BTreeSet<_> = spoiling.map(|plan| plan.request.job.run).collect();
+                runs.into_iter().for_each(|run| self.pact.dismissed(self.me(), run));
+            }
+            Order::Prefetch { .. } | Order::Ping => {}
+        }
+        true
+    }
+
+    fn plan(&mut self, now: Duration, request: &Arc<Request>, out: &mut Vec<Action>) -> bool {
+        let digest = request.digest();
+        self.log.write(Event::Seen, self.me(), request);
+        if self.core.knows(digest) {
+            self.log.write(Event::Cached, self.me(), request);
+            return true;
+        }
+        let behaviours = self.script.behaviours(request);
+        let plan = Plan { request: request.clone(), behaviours, assigned: now };
+        if plan.has(Behaviour::Spoiler) {
+            self.pact.received(self.me(), request);
+        }
+        if plan.has(Behaviour::Stale) {
+            let old = self.past.at(request.query.step()).cloned();
+            out.extend(old.map(Report::Reply).map(Action::Report));
+        }
+        let invented = plan.has(Behaviour::Garbage).then(|| garbage::invent(request)).flatten();
+        self.plans.insert(digest, plan);
+        if let Some(answer) = &invented {
+            self.deliver(now, self.sign_lie(request, answer.to_bytes()));
+        }
+        invented.is_none()
+    }
+
+    fn sign_lie(&self, request: &Request, answer: Vec<u8>) -> Reply {
+        self.log.write(Event::Lie, self.me(), request);
+        Reply::sign(self.core.identity(), request.digest(), answer.into())
+    }
+
+    fn rig(&mut self, now: Duration, mut task: Task) -> Task {
+        self.task = (now, 1.0);
+        let plan = task.request().and_then(|request| self.plans.get(&request.digest()));
+        let Some(Plan { request, behaviours, .. }) = plan.cloned() else { return task };
+        self.log.write(Event::Computed, self.me(), &request);
+        for behaviour in &behaviours {
+            if let Behaviour::Slow(factor) = behaviour {
+                self.task.1 *= factor;
+            }
+        }
+        if let Some(forgery) = behaviours.iter().find_map(|&each| self.forgery(each, &request)) {
+            let (log, me) = (self.log.clone(), self.me());
+            task.sign_instead(move |work| {
+                let forged = forgery(work)?;
+                if forged.is_lie {
+                    log.write(Event::Lie, me, work.request);
+                }
+                Ok(forged.bytes.into())
+            });
+        }
+        task
+    }
+
+    fn forgery(&mut self, behaviour: Behaviour, request: &Request) -> Option<Forgery> {
+        let step = request.query.step();
+        let mut first_opening = || step == Step::Open && self.cancelled_in.insert(request.job.run);
+        match behaviour {
+            Behaviour::Lie(at) => (at == step).then(one_value::forge),
+            Behaviour::LieThenSilent => Some(one_value::forge()),
+            Behaviour::CancelUp => first_opening().then(|| cancelling::forge(1)),
+            Behaviour::CancelDown => first_opening().then(|| cancelling::forge(-1)),
+            Behaviour::OtherWitness => Some(self.doubles.forge()),
+            Behaviour::ZeroHelper => Some(zero_helper::forge()),
+            Behaviour::FalseRefusal => Some(false_refusal::forge()),
+            Behaviour::Stale => self.past.at(step).map(stale::forge),
+            Behaviour::Malformed => Some(malformed::forge()),
+            Behaviour::Spoiler => Some(self.pact.forge(self.me())),
+            _ => None,
+        }
+    }
+
+    fn deliver(&mut self, now: Duration, reply: Reply) {
+        let Some(plan) = self.plans.get(&reply.request()) else {
+            return self.held.push((now, reply));
+        };
+        let (request, step) = (&plan.request, plan.request.query.step());
+        self.past.remember(step, &reply);
+        let delays = plan.behaviours.iter().map(|behaviour| match behaviour {
+            Behaviour::Wait(pause) => *pause,
+            Behaviour::JustLate => self.nerve.hold(step, now - plan.assigned),
+            _ => Duration::ZERO,
+        });
+        let due = now + delays.sum::<Duration>();
+        let mut replies = vec![reply];
+        if plan.has(Behaviour::TwoAnswers)
+            && let Some(twin) = two_answers::twin(request, replies[0].answer())
+        {
+            let position = usize::from(!two_answers::lies_first(request));
+            replies.insert(position, self.sign_lie(request, twin));
+        }
+        self.held.extend(replies.into_iter().map(|reply| (due, reply)));
+    }
+
+    /// A silent rogue stays connected, and reports nothing ever again.
+    fn send_what_is_due(&mut self, now: Duration, mut out: Vec<Action>) -> Vec<Action> {
+        out.retain(|action| !(self.silent && matches!(action, Action::Report(_))));
+        for (_, reply) in self.held.extract_if(.., |(due, _)| *due <= now) {
+            if !self.silent {
+                let plan = self.plans.get(&reply.request());
+                self.silent = plan.is_some_and(|plan| plan.has(Behaviour::LieThenSilent));
+                out.push(Action::Report(Report::Reply(reply)));
+            }
+        }
+        out
+    }
+}

@@ -1,0 +1,43 @@
+//! When to misbehave.
+
+use std::path::PathBuf;
+
+use shardproof_protocol::Request;
+
+use super::Behaviour;
+
+/// Asked once for each request that is new to the worker, as it comes in.
+pub trait Script: Send {
+    fn behaviours(&mut self, request: &Request) -> Vec<Behaviour>;
+}
+
+impl Script for Vec<Behaviour> {
+    fn behaviours(&mut self, _: &Request) -> Vec<Behaviour> {
+        self.clone()
+    }
+}
+
+impl<F: FnMut(&Request) -> Vec<Behaviour> + Send> Script for F {
+    fn behaviours(&mut self, request: &Request) -> Vec<Behaviour> {
+        self(request)
+    }
+}
+
+/// Behaviours that can be switched while the rogue runs.
+pub struct Control {
+    /// Names separated by commas. It is read for each request, so replace it by renaming.
+    pub file: Option<PathBuf>,
+    /// While the file is missing or empty.
+    pub otherwise: Vec<Behaviour>,
+}
+
+impl Script for Control {
+    fn behaviours(&mut self, _: &Request) -> Vec<Behaviour> {
+        let text = self.file.as_ref().and_then(|file| std::fs::read_to_string(file).ok());
+        let Some(text) = text.filter(|text| !text.trim().is_empty()) else {
+            return self.otherwise.clone();
+        };
+        let read = |name: &str| name.trim().parse().map_err(|why| tracing::error!("{why}")).ok();
+        text.split(',').filter_map(read).collect()
+    }
+}
