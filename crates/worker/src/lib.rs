@@ -5,6 +5,8 @@
 //! is also where a test can wrap the core to watch it or to make it misbehave.
 
 mod core;
+#[cfg(feature = "fixture")]
+pub mod fixture;
 mod logic;
 mod shell;
 mod task;

@@ -1,0 +1,203 @@
+//! Rogues do what they are told, and their logs are exact: the judge convicts a reply if and only
+//! if its signer logged a lie for it.
+
+use std::collections::BTreeSet;
+use std::sync::LazyLock;
+use std::time::Duration;
+
+use shardproof_circuit::generate::Kind;
+use shardproof_lab::rogue::{Behaviour, Control, Event, Log, Pact, Rogue, Script, read_log};
+use shardproof_protocol::{Order, Reply};
+use shardproof_prover::fixture::{Fixture, History};
+use shardproof_prover::{
+    Answer, Check, Combiner, Progress, Query, Schedule, Step, check_chunk, probe_query,
+};
+use shardproof_verifier::verify;
+use shardproof_worker::fixture::{Harness, ROOMY, Store, core, request};
+
+static CUT: LazyLock<Fixture> = LazyLock::new(|| Fixture::generated(Kind::Random, 64, 0, 4));
+
+/// One rogue for each of the four chunks.
+struct Gang {
+    members: Vec<Harness<Rogue>>,
+    log: Log,
+}
+
+struct Attempt {
+    verified: bool,
+    history: History,
+    /// The chunk and step of each lie.
+    lies: Vec<(usize, Step)>,
+}
+
+fn rogue(seed: u8, script: impl Script + 'static, pact: &Pact, log: &Log) -> Harness<Rogue> {
+    Harness::new(Rogue::new(core(seed, ROOMY), script, pact.clone(), log.clone()), Store::of(&CUT))
+}
+
+fn loner(behaviour: &str) -> Harness<Rogue> {
+    rogue(0, vec![behaviour.parse().unwrap()], &Pact::in_memory(), &Log::in_memory())
+}
+
+fn is_lie(chunk: u32, query: &Query, reply: &Reply) -> bool {
+    let request = request(&CUT, chunk, query.clone());
+    Store::of(&CUT).judge(&request).convict(&request, reply).unwrap().is_some()
+}
+
+impl Gang {
+    fn new(behaviours: [Behaviour; 4], pact: &Pact) -> Self {
+        let log = Log::in_memory();
+        let member = |(seed, behaviour)| rogue(seed, vec![behaviour], pact, &log);
+        Self { members: (0..).zip(behaviours).map(member).collect(), log }
+    }
+
+    fn with(behaviour: Behaviour) -> Self {
+        let honest = Behaviour::Honest;
+        Self::new([honest, behaviour, honest, honest], &Pact::in_memory())
+    }
+
+    /// Takes each first reply, and stops where a coordinator would see at once that it cannot go on.
+    fn attempt(&mut self) -> Attempt {
+        let mut combiner = Combiner::new(CUT.key.clone(), CUT.public.clone(), Schedule(vec![1, 2]));
+        let (mut history, mut lies, mut convicted) = (Vec::new(), Vec::new(), BTreeSet::new());
+        let verified = loop {
+            let (query, mut answers) = (combiner.query().clone(), Vec::new());
+            for (chunk, member) in (0..).zip(&mut self.members) {
+                let asked = request(&CUT, chunk, query.clone());
+                let mut replies = member.ask(&asked);
+                replies.retain(|reply| reply.request() == asked.digest());
+                if replies.iter().any(|reply| is_lie(chunk, &query, reply)) {
+                    lies.push((chunk as usize, query.step()));
+                    convicted.insert(asked.digest());
+                }
+                let read =
+                    |reply: &Reply| Answer::from_bytes(asked.place, &query, reply.answer()).ok();
+                answers.extend(
+                    replies.first().and_then(read).filter(|a| !matches!(a, Answer::Refusal(_))),
+                );
+            }
+            if answers.len() < self.members.len() {
+                break false;
+            }
+            let progress = combiner.absorb(&answers);
+            history.push((query, answers));
+            match progress {
+                Progress::Next(next) => combiner = next,
+                Progress::Done(proof) => {
+                    break verify(&CUT.key.verifying, &CUT.public, &proof).is_ok();
+                }
+            }
+        };
+        let logged = self.log.take().into_iter().filter(|record| record.event == Event::Lie);
+        assert_eq!(logged.map(|record| record.request).collect::<BTreeSet<_>>(), convicted);
+        Attempt { verified, history, lies }
+    }
+}
+
+#[test]
+fn each_kind_of_lie_spoils_the_attempt_and_is_logged() {
+    assert!(Gang::with(Behaviour::Honest).attempt().verified);
+    for behaviour in Behaviour::LIES {
+        assert_eq!(behaviour.to_string().parse(), Ok(behaviour));
+        let attempt = Gang::with(behaviour).attempt();
+        assert!(!attempt.verified && !attempt.lies.is_empty(), "{behaviour}");
+    }
+}
+
+#[test]
+fn the_careful_liars_pass_the_checks_that_they_are_meant_to() {
+    for (behaviour, first_to_fail) in [
+        (Behaviour::Lie(Step::Open), Check::Opening),
+        (Behaviour::ZeroHelper, Check::SumCheck),
+        (Behaviour::OtherWitness, Check::Evaluation),
+    ] {
+        let history = Gang::with(behaviour).attempt().history;
+        let own: Vec<_> = history.iter().map(|(query, answers)| (query, &answers[1])).collect();
+        assert_eq!(check_chunk(&CUT.key, 1, &own, &mut CUT.chunk(1)), Some(first_to_fail));
+    }
+}
+
+#[test]
+fn cancelling_errors_leave_a_valid_proof() {
+    use Behaviour::{CancelDown, CancelUp, Honest};
+    let attempt = Gang::new([CancelUp, Honest, CancelDown, Honest], &Pact::in_memory()).attempt();
+    assert!(attempt.verified);
+    assert_eq!(attempt.lies, [(0, Step::Open), (2, Step::Open)]);
+}
+
+#[test]
+fn spoilers_spend_one_colluder_an_attempt() {
+    let folder = tempfile::tempdir().unwrap();
+    for pact in [Pact::in_memory(), Pact::in_folder(folder.path().into()).unwrap()] {
+        let mut gang = Gang::new([Behaviour::Spoiler; 4], &pact);
+        for (turn, step) in
+            [Step::Wires, Step::Helper, Step::Rounds, Step::Rounds].into_iter().enumerate()
+        {
+            let attempt = gang.attempt();
+            assert_eq!((attempt.verified, attempt.lies), (false, vec![(turn, step)]));
+            gang.members[turn].order(Order::Dismiss { reason: "banned".into() });
+            gang.members[turn] = loner("honest");
+        }
+        assert!(gang.attempt().verified);
+    }
+}
+
+#[test]
+fn spoilers_agree_on_a_lie_and_do_not_fail_probes() {
+    let mut gang = Gang::new([Behaviour::Spoiler; 4], &Pact::in_memory());
+    let mut ask = |member: usize, query: &Query| {
+        gang.members[member].ask(&request(&CUT, 0, query.clone())).remove(0)
+    };
+    let [one, other] = [0, 1].map(|member| ask(member, &Query::Wires));
+    assert!(is_lie(0, &Query::Wires, &one) && one.answer() == other.answer());
+    let probe = probe_query(CUT.key.place(0), None, [3; 32]);
+    assert!(!is_lie(0, &probe, &ask(2, &probe)));
+}
+
+#[test]
+fn delays_take_the_time_that_they_say_and_tell_no_lie() {
+    let task = Harness::<Rogue>::TASK;
+    for (behaviour, two_requests) in
+        [("wait:2000", 2 * task + Duration::from_secs(2)), ("slow:3", 6 * task)]
+    {
+        let mut member = loner(behaviour);
+        member.assign(&request(&CUT, 1, Query::Wires), 1);
+        let replies = member.ask(&request(&CUT, 0, Query::Wires));
+        assert_eq!((replies.len(), member.now), (2, two_requests));
+        assert!(!is_lie(0, &Query::Wires, &replies[1]));
+    }
+    let mut hasty = loner("garbage");
+    assert_eq!(hasty.ask(&request(&CUT, 0, Query::Wires)).len(), 1);
+    assert!(hasty.now.is_zero() && hasty.disk.is_empty());
+}
+
+#[test]
+fn just_late_creeps_later_until_it_is_cancelled() {
+    let mut member = loner("just-late");
+    let time = |member: &mut Harness<Rogue>, chunk| {
+        let started = member.now;
+        member.ask(&request(&CUT, chunk, Query::Wires));
+        member.now - started
+    };
+    let [first, second, third] = [0, 1, 2].map(|chunk| time(&mut member, chunk));
+    member.order(Order::Cancel { request: request(&CUT, 2, Query::Wires).digest() });
+    assert!(first < second && second < third && time(&mut member, 3) < third);
+}
+
+#[test]
+fn a_control_file_turns_an_honest_worker_and_the_log_shows_it() {
+    let folder = tempfile::tempdir().unwrap();
+    let [control, log] = ["control", "log"].map(|name| folder.path().join(name));
+    let script = Control { file: Some(control.clone()), otherwise: Vec::new() };
+    let mut member = rogue(0, script, &Pact::in_memory(), &Log::open(Some(&log), true).unwrap());
+    member.ask(&request(&CUT, 0, Query::Wires));
+    std::fs::write(control, "slow:2, lie:wires\n").unwrap();
+    for chunk in [0, 1] {
+        member.ask(&request(&CUT, chunk, Query::Wires));
+    }
+    let told: Vec<_> = read_log(log).unwrap().iter().map(|line| (line.chunk, line.event)).collect();
+    use Event::{Cached, Computed, Lie, Seen};
+    assert_eq!(
+        told,
+        [(0, Seen), (0, Computed), (0, Seen), (0, Cached), (1, Seen), (1, Computed), (1, Lie)]
+    );
+}

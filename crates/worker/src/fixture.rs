@@ -1,0 +1,145 @@
+//! A worker driven by hand, for the tests of this crate and of those above it.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use shardproof_circuit::Digest;
+use shardproof_protocol::{
+    Id, Identity, Inputs, JobName, Judge, Order, Reply, Report, Request, Source,
+};
+use shardproof_prover::Query;
+use shardproof_prover::fixture::Fixture;
+
+use crate::{Action, Core, Event, Item, Limits, Logic, Task};
+
+pub const ROOMY: Limits = Limits { threads: 1, cache_bytes: 1 << 30, memory_bytes: 1 << 30 };
+pub const RUN: Id = Id([1; 16]);
+
+pub fn core(seed: u8, limits: Limits) -> Core {
+    Core::new(Identity::from_seed([seed; 32]), limits, Vec::new())
+}
+
+pub fn request(cut: &Fixture, chunk: u32, query: Query) -> Request {
+    let [shard, basis, slice] =
+        [&cut.shards, &cut.bases, &cut.slices].map(|inputs| Digest::of(&inputs[chunk as usize]));
+    let job = JobName { tenant: "tollgate".into(), batch: 7, run: RUN };
+    Request { job, place: cut.key.place(chunk), inputs: Inputs { shard, basis, slice }, query }
+}
+
+/// A blob store, in which a blob's key is its digest.
+#[derive(Clone, Default)]
+pub struct Store(pub BTreeMap<Digest, Bytes>);
+
+impl Store {
+    pub fn of(cut: &Fixture) -> Self {
+        let inputs = cut.shards.iter().chain(&cut.bases).chain(&cut.slices);
+        Self(inputs.map(|bytes| (Digest::of(bytes), bytes.clone().into())).collect())
+    }
+
+    pub fn add(&mut self, bytes: Vec<u8>) -> Digest {
+        let digest = Digest::of(&bytes);
+        self.0.insert(digest, bytes.into());
+        digest
+    }
+
+    pub fn source(&self, digest: Digest) -> Source {
+        Source { digest, key: digest.to_string(), bytes: self.0[&digest].len() as u64 }
+    }
+
+    pub fn assign(&self, request: &Request, priority: u64) -> Order {
+        let Inputs { shard, basis, slice } = request.inputs;
+        let [shard, basis, slice] = [shard, basis, slice].map(|digest| self.source(digest));
+        Order::Assign { request: Arc::new(request.clone()), priority, shard, basis, slice }
+    }
+
+    pub fn judge(&self, Request { place, inputs, .. }: &Request) -> Judge {
+        let [shard, slice, basis] =
+            [inputs.shard, inputs.slice, inputs.basis].map(|d| self.0[&d].clone());
+        Judge::new(*place, *inputs, shard, slice, Some(basis)).unwrap()
+    }
+}
+
+/// Fetches and tasks wait until the test lets them end.
+pub struct Harness<L> {
+    pub logic: L,
+    pub store: Store,
+    pub disk: BTreeMap<Item, Bytes>,
+    pub fetches: VecDeque<(Item, Source)>,
+    pub task: Option<Task>,
+    pub reports: Vec<Report>,
+    /// The digests of the requests that were computed, in order.
+    pub computed: Vec<Digest>,
+    pub now: Duration,
+    pub exited: bool,
+}
+
+impl<L: Logic> Harness<L> {
+    /// How long each task takes.
+    pub const TASK: Duration = Duration::from_millis(10);
+
+    pub fn new(logic: L, store: Store) -> Self {
+        let (disk, fetches, task, reports, computed, now, exited) = Default::default();
+        Self { logic, store, disk, fetches, task, reports, computed, now, exited }
+    }
+
+    pub fn send(&mut self, event: Event) {
+        for action in self.logic.handle(self.now, event) {
+            match action {
+                Action::Report(report) => self.reports.push(report),
+                Action::Fetch { item, source } => self.fetches.push_back((item, source)),
+                Action::Delete(item) => drop(self.disk.remove(&item)),
+                Action::Compute(task) => assert!(self.task.replace(task).is_none(), "two tasks"),
+                Action::Exit => self.exited = true,
+            }
+        }
+    }
+
+    pub fn order(&mut self, order: Order) {
+        self.send(Event::Order(order));
+    }
+
+    pub fn assign(&mut self, request: &Request, priority: u64) {
+        self.order(self.store.assign(request, priority));
+    }
+
+    /// Stores whatever is under the source's key, unchecked.
+    pub fn finish_fetches(&mut self) {
+        while let Some((item, source)) = self.fetches.pop_front() {
+            let bytes = self.store.0.get(&source.key.parse().unwrap()).cloned();
+            let stored = bytes.map(|bytes| self.disk.insert(item, bytes)).is_some();
+            self.send(Event::Fetched { item, stored });
+        }
+    }
+
+    /// Ends the task in hand, or else waits for the next timer. False if there is neither.
+    pub fn step(&mut self) -> bool {
+        self.finish_fetches();
+        if let Some(task) = self.task.take() {
+            self.computed.extend(task.request().map(|request| request.digest()));
+            let computed = task.run(&|item| self.disk.get(&item).cloned());
+            self.now += Self::TASK;
+            self.send(Event::Computed(computed));
+        } else if let Some(due) = self.logic.wake_at() {
+            self.now = due;
+            self.send(Event::Tick);
+        } else {
+            return false;
+        }
+        true
+    }
+
+    /// Runs until nothing is left to do, and takes the reports other than those on the cache.
+    pub fn settle(&mut self) -> Vec<Report> {
+        while self.step() {}
+        self.reports.drain(..).filter(|report| !matches!(report, Report::Cached { .. })).collect()
+    }
+
+    /// Everything that it signs when it is given `request`.
+    pub fn ask(&mut self, request: &Request) -> Vec<Reply> {
+        self.assign(request, 0);
+        let reply = |report| if let Report::Reply(reply) = report { Some(reply) } else { None };
+        self.settle().into_iter().filter_map(reply).collect()
+    }
+}

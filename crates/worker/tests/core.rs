@@ -1,0 +1,167 @@
+//! The queue, the caches and sessions.
+
+use std::sync::LazyLock;
+
+use shardproof_circuit::generate::Kind;
+use shardproof_protocol::{Dropped, Order, Report, Request};
+use shardproof_prover::Query;
+use shardproof_prover::fixture::Fixture;
+use shardproof_verifier::Wiring;
+use shardproof_worker::fixture::{Harness, ROOMY, RUN, Store, core, request};
+use shardproof_worker::{Core, Event, Item, Limits, Logic};
+
+static CUT: LazyLock<Fixture> = LazyLock::new(|| Fixture::generated(Kind::Random, 128, 0, 4));
+
+fn worker(limits: Limits) -> Harness<Core> {
+    Harness::new(core(1, limits), Store::of(&CUT))
+}
+
+fn wires(chunk: u32) -> Request {
+    request(&CUT, chunk, Query::Wires)
+}
+
+fn table(chunk: u32) -> Request {
+    let wiring = Wiring { beta: 3.into(), gamma: 5.into() };
+    request(&CUT, chunk, Query::Table { wiring, r: Vec::new() })
+}
+
+fn dropped(request: &Request, why: Dropped) -> Report {
+    Report::Dropped { request: request.digest(), why }
+}
+
+/// With `first` running, and the inputs of the others on disk.
+fn busy(first: &Request, others: &[(&Request, u64)]) -> Harness<Core> {
+    let mut worker = worker(ROOMY);
+    for (request, priority) in [(first, 0)].iter().chain(others) {
+        worker.assign(request, *priority);
+        worker.finish_fetches();
+    }
+    worker
+}
+
+#[test]
+fn field_work_goes_first_then_priority_then_arrival() {
+    let [first, late, urgent, later, field] = [wires(0), wires(1), wires(2), wires(3), table(4)];
+    let mut worker = busy(&first, &[(&late, 5), (&urgent, 1), (&later, 5), (&field, 9)]);
+    assert!(!worker.disk.contains_key(&Item::Key(field.inputs.basis)));
+    worker.settle();
+    assert_eq!(worker.computed, [first, field, urgent, late, later].map(|each| each.digest()));
+}
+
+#[test]
+fn a_new_session_repeats_no_work_and_hears_only_what_it_asked_for() {
+    let [running, queued, forgotten] = [0, 1, 2].map(wires);
+    let mut worker = busy(&running, &[(&queued, 0), (&forgotten, 0)]);
+    worker.send(Event::Joined);
+    let hello = worker.logic.hello();
+    assert_eq!((hello.chunks, hello.keys.len()), (vec![(RUN, 0), (RUN, 1), (RUN, 2)], 6));
+    [&running, &queued, &queued].iter().for_each(|request| worker.assign(request, 0));
+    assert_eq!(worker.settle().len(), 3);
+    assert_eq!(worker.ask(&forgotten).len(), 1);
+    assert_eq!(worker.computed.len(), 3);
+}
+
+#[test]
+fn a_fetch_that_fails_with_the_old_session_is_tried_again() {
+    let mut worker = worker(ROOMY);
+    worker.assign(&wires(0), 0);
+    worker.send(Event::Joined);
+    worker.assign(&wires(0), 0);
+    for (item, _) in std::mem::take(&mut worker.fetches) {
+        worker.send(Event::Fetched { item, stored: false });
+    }
+    assert!(matches!(worker.settle()[..], [Report::Reply(_)]));
+}
+
+#[test]
+fn cancelling_spares_only_the_request_in_hand() {
+    let [running, queued] = [0, 1].map(wires);
+    let mut worker = busy(&running, &[(&queued, 0)]);
+    for each in [&running, &queued] {
+        worker.order(Order::Cancel { request: each.digest() });
+    }
+    let reports = worker.settle();
+    assert_eq!(reports[0], dropped(&queued, Dropped::Cancelled));
+    assert!(matches!(&reports[1..], [Report::Reply(reply)] if reply.request() == running.digest()));
+}
+
+#[test]
+fn a_release_leaves_nothing_of_the_run_and_answers_every_request() {
+    let mut worker = busy(&wires(0), &[(&wires(1), 0)]);
+    worker.step();
+    worker.assign(&wires(2), 0);
+    worker.order(Order::Release { run: RUN });
+    assert_eq!(worker.settle().len(), 3);
+    assert_eq!(worker.logic.hello().chunks, []);
+    assert!(worker.disk.keys().all(|item| matches!(item, Item::Key(_))));
+}
+
+#[test]
+fn draining_finishes_one_request_and_hands_back_the_rest() {
+    let [running, queued, new] = [0, 1, 2].map(wires);
+    let mut worker = busy(&running, &[(&queued, 0)]);
+    worker.send(Event::Drain);
+    worker.assign(&new, 0);
+    assert!(!worker.exited);
+    let reports = worker.settle();
+    let handed_back = [&queued, &new].map(|request| dropped(request, Dropped::Draining));
+    assert_eq!((&reports[0], &reports[1..3]), (&Report::Draining, &handed_back[..]));
+    assert!(matches!(reports[3..], [Report::Reply(_)]) && worker.exited);
+}
+
+#[test]
+fn small_caches_keep_their_limit_and_change_no_answer() {
+    let one_chunk = [&CUT.shards, &CUT.bases, &CUT.slices].map(|inputs| inputs[0].len() as u64);
+    let cache_bytes = one_chunk.iter().sum::<u64>() * 3 / 2;
+    let mut workers = [ROOMY, Limits { cache_bytes, memory_bytes: 0, ..ROOMY }].map(worker);
+    for worker in &mut workers {
+        (0..8).flat_map(|chunk| [wires(chunk), table(chunk)]).for_each(|r| worker.assign(&r, 0));
+    }
+    let [roomy, small] = &mut workers;
+    while small.step() {
+        let arriving = small.fetches.iter().map(|(_, source)| source.bytes);
+        let stored = small.disk.values().map(|bytes| bytes.len() as u64);
+        assert!(stored.chain(arriving).sum::<u64>() <= cache_bytes);
+    }
+    let (expected, got) = (roomy.settle(), small.settle());
+    assert!(got.len() == 16 && expected.iter().all(|reply| got.contains(reply)));
+}
+
+#[test]
+fn a_damaged_cache_is_refilled_and_never_signed_for() {
+    let mut worker = worker(Limits { memory_bytes: 0, ..ROOMY });
+    worker.ask(&table(0));
+    worker.disk.values_mut().for_each(|bytes| bytes.truncate(20));
+    assert_eq!(worker.ask(&wires(0)), self::worker(ROOMY).ask(&wires(0)));
+}
+
+#[test]
+fn an_input_that_is_missing_or_too_large_drops_the_request() {
+    let unavailable = [dropped(&wires(0), Dropped::InputUnavailable)];
+    let mut worker = worker(ROOMY);
+    worker.assign(&wires(0), 0);
+    worker.store.0.remove(&wires(0).inputs.basis);
+    assert_eq!(worker.settle(), unavailable);
+
+    let mut cramped = self::worker(Limits { cache_bytes: 100, ..ROOMY });
+    cramped.assign(&wires(0), 0);
+    assert_eq!(cramped.settle(), unavailable);
+}
+
+#[test]
+fn prefetching_yields_to_assignments_and_is_answered_even_if_it_fails() {
+    let mut worker = worker(ROOMY);
+    let (wanted, lost) = (wires(1).inputs, wires(2).inputs.shard);
+    let sources = [wanted.shard, lost, wanted.basis].map(|key| worker.store.source(key)).into();
+    worker.store.0.remove(&lost);
+    worker.assign(&table(0), 0);
+    worker.order(Order::Prefetch { sources });
+    assert_eq!(worker.fetches.len(), 2);
+    assert_eq!(worker.settle().iter().filter(|report| **report == Report::Prefetched).count(), 1);
+
+    // The keys were decoded too: the files are not read again.
+    worker.disk.clear();
+    worker.assign(&wires(1), 0);
+    assert!(matches!(worker.settle()[..], [Report::Reply(_)]));
+    assert_eq!(worker.disk.len(), 1);
+}

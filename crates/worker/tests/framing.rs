@@ -1,0 +1,221 @@
+//! A coordinator and a tenant do all they can to have an honest worker convicted, and fail.
+
+use std::sync::LazyLock;
+
+use shardproof_circuit::Digest;
+use shardproof_circuit::generate::Kind;
+use shardproof_protocol::{
+    Acquittal, Dropped, Evidence, Identity, Inputs, Mistrial, Order, Reply, Report, Request,
+};
+use shardproof_prover::fixture::Fixture;
+use shardproof_prover::{Answer, Place, Query, Refusal, Schedule, replay};
+use shardproof_verifier::{Fr, Wiring};
+use shardproof_worker::Core;
+use shardproof_worker::fixture::{Harness, ROOMY, Store, core, request};
+
+static CUT: LazyLock<Fixture> = LazyLock::new(|| Fixture::generated(Kind::Random, 32, 0, 3));
+static QUERIES: LazyLock<Vec<Query>> = LazyLock::new(|| {
+    let (_, history) = CUT.attempt(Schedule(vec![1, 1]), |_, _, _| ());
+    history.into_iter().map(|(query, _)| query).collect()
+});
+
+fn honest() -> Harness<Core> {
+    Harness::new(core(1, ROOMY), Store::of(&CUT))
+}
+
+fn accuse(store: &Store, request: &Request, reply: &Reply) -> Evidence {
+    let input = |digest| store.0[&digest].clone();
+    Evidence {
+        request: request.clone(),
+        worker: reply.worker(),
+        answer: reply.answer().clone(),
+        signature: reply.signature(),
+        shard: input(request.inputs.shard),
+        slice: input(request.inputs.slice),
+        basis: request.query.needs_basis().then(|| input(request.inputs.basis)),
+    }
+}
+
+/// Asks a worker with warm caches, takes its reply to a fresh judge, and returns the answer.
+fn try_to_frame(worker: &mut Harness<Core>, request: &Request) -> Answer {
+    let [reply] = &worker.ask(request)[..] else { panic!("no single reply to {request:?}") };
+    let evidence = accuse(&worker.store, request, reply);
+    assert_eq!(evidence.verify(), Err(Acquittal::Truthful), "{request:?}");
+    let Evidence { shard, slice, basis, .. } = &evidence;
+    let specified = replay(request.place, shard, slice, basis.as_deref(), &request.query);
+    assert_eq!(specified.to_bytes(), *reply.answer());
+    specified
+}
+
+fn flipped(bytes: &[u8], at: usize) -> Vec<u8> {
+    let mut bytes = bytes.to_vec();
+    bytes[at] ^= 1;
+    bytes
+}
+
+#[test]
+fn a_true_accusation_holds_and_no_byte_of_it_can_change() {
+    let (store, liar) = (Store::of(&CUT), Identity::from_seed([2; 32]));
+    for query in [&QUERIES[0], &QUERIES[2]] {
+        let request = request(&CUT, 1, query.clone());
+        let lie = Reply::sign(&liar, request.digest(), "nonsense".into());
+        let (verdict, evidence) = store.judge(&request).convict(&request, &lie).unwrap().unwrap();
+        assert_eq!((verdict.worker(), verdict.job()), (liar.address(), &request.job));
+        assert_eq!((verdict.chunk(), verdict.step()), (1, query.step()));
+        let convicts = |bytes: &[u8]| Evidence::from_bytes(bytes).ok()?.verify().ok();
+        let bytes = evidence.to_bytes();
+        assert_eq!(convicts(&bytes), Some(verdict));
+        for at in 0..bytes.len() {
+            assert_eq!((convicts(&flipped(&bytes, at)), convicts(&bytes[..at])), (None, None));
+        }
+        assert_eq!(convicts(&[&bytes[..], &[0]].concat()), None);
+    }
+}
+
+#[test]
+fn a_coordinator_cannot_alter_or_move_an_honest_reply() {
+    let mut worker = honest();
+    let requests: Vec<_> = QUERIES
+        .iter()
+        .flat_map(|query| [0, 1].map(|at| request(&CUT, at, query.clone())))
+        .collect();
+    for asked in &requests {
+        let reply = worker.ask(asked).remove(0);
+        for other in requests.iter().filter(|other| *other != asked) {
+            assert_eq!(
+                accuse(&worker.store, other, &reply).verify(),
+                Err(Mistrial::Unsigned.into())
+            );
+            assert!(worker.store.judge(other).convict(other, &reply).is_err());
+        }
+        let truthful = accuse(&worker.store, asked, &reply);
+        let answer = flipped(reply.answer(), 1).into();
+        let signature = Reply::sign(&Identity::generate(), asked.digest(), "x".into()).signature();
+        let other_slice = CUT.slices[3].clone().into();
+        for forged in [
+            Evidence { answer, ..truthful.clone() },
+            Evidence { answer: "x".into(), signature, ..truthful.clone() },
+            Evidence { slice: other_slice, ..truthful.clone() },
+        ] {
+            assert!(matches!(forged.verify(), Err(Acquittal::Mistrial(_))));
+        }
+    }
+}
+
+#[test]
+fn a_judge_does_not_replay_on_inputs_other_than_the_requests() {
+    let mut worker = honest();
+    let [asked, other] = [0, 1].map(|chunk| request(&CUT, chunk, Query::Wires));
+    let reply = worker.ask(&asked).remove(0);
+    assert_eq!(worker.store.judge(&other).convict(&asked, &reply), Err(Mistrial::OtherChunk));
+    let without_basis = Evidence { basis: None, ..accuse(&worker.store, &asked, &reply) };
+    assert!(matches!(without_basis.verify(), Err(Acquittal::Mistrial(Mistrial::WrongInput(_)))));
+}
+
+#[test]
+fn a_reply_forged_in_the_journal_convicts_nobody() {
+    let mut worker = honest();
+    let asked = request(&CUT, 0, Query::Wires);
+    let mut entry = serde_json::json!(worker.ask(&asked)[0]);
+    entry["answer"] = serde_json::json!([6]);
+    let forged: Reply = serde_json::from_value(entry).unwrap();
+    assert_eq!(worker.store.judge(&asked).convict(&asked, &forged), Err(Mistrial::Unsigned));
+}
+
+#[test]
+fn a_coordinator_that_serves_other_bytes_gets_no_signature() {
+    let asked = request(&CUT, 0, Query::Wires);
+    for input in 0..3 {
+        let mut worker = honest();
+        let mut order = worker.store.assign(&asked, 0);
+        let Order::Assign { shard, basis, slice, .. } = &mut order else { unreachable!() };
+        let source = [shard, basis, slice].into_iter().nth(input).unwrap();
+        let swapped = worker.store.add(flipped(&worker.store.0[&source.digest], 40));
+        *source = worker.store.source(swapped);
+        worker.order(order);
+        let why = Dropped::InputUnavailable;
+        assert_eq!(worker.settle(), [Report::Dropped { request: asked.digest(), why }]);
+    }
+}
+
+#[test]
+fn a_coordinator_cannot_poison_the_caches() {
+    let mut worker = honest();
+    let base = request(&CUT, 1, Query::Wires);
+    let Inputs { shard, basis, slice } = base.inputs;
+    let other_slice = worker.store.add(flipped(&CUT.slices[1], 40));
+    let other_shard = worker.store.add(flipped(&CUT.shards[1], 40));
+    let other_basis = Digest::of(&CUT.bases[2]);
+    let inputs = [
+        base.inputs,
+        Inputs { slice: other_slice, ..base.inputs },
+        Inputs { shard: other_shard, ..base.inputs },
+        Inputs { basis: other_basis, ..base.inputs },
+        Inputs { shard: basis, basis: shard, slice },
+        Inputs { shard, basis: shard, slice: shard },
+    ];
+    let place = base.place;
+    let places = [place, Place { log_rows: 6, ..place }, Place { chunk: 0, ..place }];
+    // Backwards too, so that no state is on the way to the next query.
+    for query in QUERIES.iter().rev().chain(&*QUERIES) {
+        for (inputs, place) in inputs.iter().flat_map(|each| places.map(|place| (*each, place))) {
+            try_to_frame(
+                &mut worker,
+                &Request { inputs, place, query: query.clone(), ..base.clone() },
+            );
+        }
+    }
+}
+
+#[test]
+fn degenerate_challenges_and_impossible_places_have_one_answer() {
+    let mut worker = honest();
+    for value in [0, 1, -1].map(Fr::from) {
+        let wiring = Wiring { beta: value, gamma: value };
+        for length in [0, 1, 3, 4, 32] {
+            let (r, z) = (vec![value; length], vec![value; 5]);
+            let rounds =
+                |width| Query::Rounds { wiring, alpha: value, z: z.clone(), r: r.clone(), width };
+            for query in [0, 1, 2, 255].map(rounds).into_iter().chain([
+                Query::Table { wiring, r: r.clone() },
+                Query::Open { wiring, r: r.clone(), lambda: value },
+                Query::Probe { wiring: Some(wiring), point: r.clone(), mix: value },
+            ]) {
+                try_to_frame(&mut worker, &request(&CUT, 0, query));
+            }
+        }
+    }
+    for (log_rows, log_chunk, chunk) in [(0, 0, 0), (5, 6, 0), (255, 255, 0), (5, 3, u32::MAX)] {
+        let place = Place { log_rows, log_chunk, chunk };
+        let answer =
+            try_to_frame(&mut worker, &Request { place, ..request(&CUT, 0, Query::Wires) });
+        assert!(matches!(answer, Answer::Refusal(_)));
+    }
+}
+
+#[test]
+fn a_tenant_cannot_frame_with_a_bad_witness_or_bad_keys() {
+    let cut = Fixture::generated(Kind::Bits, 256, 0, 5);
+    let mut worker = Harness::new(core(1, ROOMY), Store::of(&cut));
+    let helper = Query::Helper { wiring: Wiring { beta: 0.into(), gamma: 0.into() } };
+    let mut refusals = Vec::new();
+    for chunk in 0..cut.slices.len() {
+        for (input, bytes) in [&cut.shards, &cut.bases, &cut.slices].into_iter().enumerate() {
+            let bytes = &bytes[chunk];
+            for at in (0..bytes.len()).step_by(bytes.len().div_ceil(24)) {
+                let mut asked = request(&cut, chunk as u32, helper.clone());
+                let Inputs { shard, basis, slice } = &mut asked.inputs;
+                *[shard, basis, slice][input] = worker.store.add(flipped(bytes, at));
+                if let Answer::Refusal(refusal) = try_to_frame(&mut worker, &asked) {
+                    refusals.push(std::mem::discriminant(&refusal));
+                }
+            }
+        }
+    }
+    use Refusal::*;
+    for met in
+        [Unsatisfied { row: 0 }, ZeroDenominator, MalformedShard, MalformedSlice, MalformedBasis]
+    {
+        assert!(refusals.contains(&std::mem::discriminant(&met)), "never tried: {met}");
+    }
+}
