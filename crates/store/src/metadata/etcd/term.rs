@@ -58,7 +58,7 @@ impl Term for EtcdTerm {
     async fn commit(&self, writes: Vec<Write>) -> Result<(), Error> {
         let changes = changes(writes)?;
         if changes.is_empty() {
-            return self.0.while_leading(Vec::new()).await.map(drop);
+            return self.0.check().await.map(drop);
         }
         // In a task of its own, so that a caller who stops waiting cannot leave the count unknown.
         let state = self.0.clone();
@@ -119,6 +119,12 @@ impl State {
         Ok(())
     }
 
+    /// The read is not for its result. A transaction with no operation at all is answered by the
+    /// member alone, even one that is cut off and still remembers us as leading.
+    async fn check(&self) -> Result<Outcome, Error> {
+        self.while_leading(vec![Op::get(LEADER)]).await
+    }
+
     async fn while_leading(&self, then: Vec<Op>) -> Result<Outcome, Error> {
         self.send(self.if_leading(then), |outcome| outcome.succeeded).await
     }
@@ -164,7 +170,7 @@ impl State {
     }
 
     async fn compact(&self) {
-        while let Ok(now) = self.while_leading(Vec::new()).await {
+        while let Ok(now) = self.check().await {
             sleep(COMPACT_EVERY).await;
             // Scans that begin from here on read a later revision.
             drop(self.history.write().await);
