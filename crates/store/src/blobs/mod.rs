@@ -7,6 +7,7 @@ mod cache;
 mod folder;
 mod parts;
 mod s3;
+mod spare;
 
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
@@ -32,6 +33,8 @@ use s3::S3;
 const PIECE_BYTES: usize = 1 << 20;
 /// What `get` is taken to move, since it cannot know beforehand.
 const USUAL_BLOB_BYTES: u64 = 16 << 20;
+/// Garage deletes one after the other, and a request should take well under a second.
+const DELETES_AT_ONCE: usize = 32;
 
 type Objects = Arc<dyn ObjectStore>;
 
@@ -78,9 +81,9 @@ impl Blobs {
 
     /// Returns once the bytes are durable. A reader sees all of them or none.
     pub async fn put(&self, key: &str, bytes: Bytes) -> Result<(), Error> {
-        let (key, bytes) = (&parse(key)?, &bytes);
-        self.write(bytes.len() as u64, |objects| async move {
-            Ok(objects.put(key, bytes.clone().into()).await.map(drop)?)
+        let bytes = &bytes;
+        self.write(key, bytes.len() as u64, |objects, name| async move {
+            Ok(objects.put(&name, bytes.clone().into()).await.map(drop)?)
         })
         .await
     }
@@ -94,29 +97,28 @@ impl Blobs {
     }
 
     async fn get_whole(&self, key: &str) -> Result<Bytes, Error> {
-        let key = &parse(key)?;
-        let fetch = self.read(key, USUAL_BLOB_BYTES, |objects| async move {
-            Ok(objects.get(key).await?.bytes().await?)
+        let fetch = self.read(key, USUAL_BLOB_BYTES, |objects, name| async move {
+            Ok(objects.get(&name).await?.bytes().await?)
         });
         match &self.cache {
-            Some(cache) => cache.get_or(key.as_ref(), fetch).await,
+            Some(cache) => cache.get_or(key, fetch).await,
             None => fetch.await,
         }
     }
 
     pub async fn size(&self, key: &str) -> Result<u64, Error> {
-        let key = &parse(key)?;
-        self.read(key, 0, |objects| async move { Ok(objects.head(key).await?.size) }).await
+        self.read(key, 0, |objects, name| async move { Ok(objects.head(&name).await?.size) }).await
     }
 
     /// Like `put`, without holding the file in memory.
     pub async fn put_file(&self, key: &str, file: impl AsRef<Path>) -> Result<(), Error> {
-        let (key, file) = (&parse(key)?, file.as_ref());
-        if let Backend::S3(s3) = &*self.backend {
-            return s3.put_file(key, file).await;
+        let file = file.as_ref();
+        if let Some(s3) = self.s3() {
+            return s3.put_file(&parse(key)?, file).await;
         }
-        self.write(0, |objects| async move {
-            let (mut pieces, mut upload) = (pieces(file).await?, objects.put_multipart(key).await?);
+        self.write(key, 0, |objects, name| async move {
+            let mut pieces = pieces(file).await?;
+            let mut upload = objects.put_multipart(&name).await?;
             while let Some(piece) = pieces.try_next().await? {
                 upload.put_part(piece.into()).await?;
             }
@@ -127,10 +129,9 @@ impl Blobs {
 
     /// Like `get`, into a file that appears whole or not at all. The file is not synced.
     pub async fn get_file(&self, key: &str, file: impl AsRef<Path>) -> Result<(), Error> {
-        let size = self.size(key).await?;
-        let (key, file) = (&parse(key)?, file.as_ref());
-        let staged = self.read(key, size, |objects| async move {
-            let mut pieces = objects.get(key).await?.into_stream();
+        let (size, file) = (self.size(key).await?, file.as_ref());
+        let staged = self.read(key, size, |objects, name| async move {
+            let mut pieces = objects.get(&name).await?.into_stream();
             let staged = tempfile::NamedTempFile::new_in(file.with_file_name(""))?;
             let (sink, staged) = staged.into_parts();
             let sink = tokio::fs::File::from_std(sink);
@@ -146,42 +147,42 @@ impl Blobs {
 
     /// The full keys of all blobs under `prefix`, at any depth, sorted.
     pub async fn list(&self, prefix: &str) -> Result<Vec<String>, Error> {
-        let prefix = &parse(prefix)?;
-        self.gather(|objects| {
-            objects.list(Some(prefix)).map_ok(|blob| blob.location.into()).try_collect().err_into()
-        })
-        .await
+        let names = self.names(&parse(prefix)?).await?;
+        Ok(BTreeSet::from_iter(names.iter().map(spare::key_of)).into_iter().collect())
     }
 
     /// The bare names of the folders directly under `prefix`, sorted.
     pub async fn folders(&self, prefix: &str) -> Result<Vec<String>, Error> {
         let prefix = &parse(prefix)?;
-        self.gather(|objects| async move {
-            let folders = objects.list_with_delimiter(Some(prefix)).await?.common_prefixes;
-            Ok(folders.iter().filter_map(Key::filename).map(str::to_owned).collect())
-        })
-        .await
+        let folders = self.gather(|objects| async move {
+            Ok(objects.list_with_delimiter(Some(prefix)).await?.common_prefixes)
+        });
+        let folders = folders.await?;
+        let names = folders.iter().filter_map(Key::filename);
+        Ok(names.filter(|name| !name.ends_with(spare::MARK)).map(str::to_owned).collect())
     }
 
     /// Deletes every blob under `prefix`. Some may linger on a node that is behind, or be back
     /// after a crash, so collect repeatedly.
     pub async fn delete_prefix(&self, prefix: &str) -> Result<(), Error> {
-        let folder = parse(prefix)?;
-        if folder.as_ref().is_empty() {
+        let prefix = &parse(prefix)?;
+        if prefix.as_ref().is_empty() {
             return Err(Error::Invalid("refusing to delete the whole blob store".into()));
         }
-        if let Backend::Folder(files) = &*self.backend {
-            return files.remove(&folder).await;
+        let delete = |objects: Objects, names: &[Key]| {
+            let names = futures::stream::iter(Vec::from(names)).map(Ok).boxed();
+            objects.delete_stream(names).try_collect::<Vec<_>>().map_ok(drop).err_into()
+        };
+        match &*self.backend {
+            Backend::Memory(objects) => delete(objects.clone(), &self.names(prefix).await?).await,
+            Backend::Folder(folder) => folder.remove(prefix).await,
+            Backend::S3(s3) => {
+                for batch in self.names(prefix).await?.chunks(DELETES_AT_ONCE) {
+                    s3.any(0, |node| delete(node, batch)).await?;
+                }
+                Ok(())
+            }
         }
-        for batch in self.list(prefix).await?.chunks(100) {
-            let keys = batch.iter().map(|key| parse(key)).collect::<Result<Vec<_>, _>>()?;
-            self.write(0, |objects| {
-                let keys = futures::stream::iter(keys.clone()).map(Ok).boxed();
-                objects.delete_stream(keys).try_collect::<Vec<_>>().map_ok(drop).err_into()
-            })
-            .await?;
-        }
-        Ok(())
     }
 
     /// A URL that reads this one blob without credentials. `None` if the store has no URLs or
@@ -191,7 +192,8 @@ impl Blobs {
         s3.presign_get(&parse(key).ok()?, ttl).await.ok()
     }
 
-    /// As `presign_get`, for writing the blob with an HTTP PUT.
+    /// As `presign_get`, for writing the blob with an HTTP PUT. A second PUT to one key can destroy
+    /// the first on Garage, so a client that must try again needs a new key.
     pub async fn presign_put(&self, key: &str, ttl: Duration) -> Option<String> {
         self.s3()?.presign_put(&parse(key).ok()?, ttl).await.ok()
     }
@@ -200,42 +202,52 @@ impl Blobs {
         if let Backend::S3(s3) = &*self.backend { Some(s3) } else { None }
     }
 
-    /// Every request must be safe to repeat, also while it is still running.
-    async fn write<F>(&self, bytes: u64, ask: impl Fn(Objects) -> F) -> Result<(), Error>
+    async fn write<F>(
+        &self,
+        key: &str,
+        bytes: u64,
+        ask: impl Fn(Objects, Key) -> F,
+    ) -> Result<(), Error>
     where
         F: Future<Output = Result<(), Error>>,
     {
+        let key = parse(key)?;
         match &*self.backend {
-            Backend::Memory(objects) => ask(objects.clone()).await,
-            Backend::Folder(folder) => folder.run(ask).await,
-            Backend::S3(s3) => s3.any(bytes, |node| ask(node)).await.map_err(|error| match error {
-                Error::NotFound(_) => Error::Invalid("the S3 bucket does not exist".into()),
-                error => error,
-            }),
+            Backend::Memory(objects) => ask(objects.clone(), key).await,
+            Backend::Folder(folder) => folder.run(|objects| ask(objects, key.clone())).await,
+            Backend::S3(s3) => s3.put(&key, bytes, |node, name| ask(node, name)).await,
         }
     }
 
     async fn read<T, F>(
         &self,
-        key: &Key,
+        key: &str,
         bytes: u64,
-        ask: impl Fn(Objects) -> F,
+        ask: impl Fn(Objects, Key) -> F,
     ) -> Result<T, Error>
     where
         F: Future<Output = Result<T, Error>>,
     {
+        let key = parse(key)?;
         match &*self.backend {
             Backend::Memory(objects) | Backend::Folder(Folder { objects, .. }) => {
-                ask(objects.clone()).await
+                ask(objects.clone(), key).await
             }
-            Backend::S3(s3) => s3.read(key, bytes, |node| ask(node)).await,
+            Backend::S3(s3) => s3.read(&key, bytes, |node, name| ask(node, name)).await,
         }
     }
 
+    async fn names(&self, prefix: &Key) -> Result<Vec<Key>, Error> {
+        self.gather(|objects| {
+            objects.list(Some(prefix)).map_ok(|blob| blob.location).try_collect().err_into()
+        })
+        .await
+    }
+
     /// The names that any node knows, sorted.
-    async fn gather<F>(&self, ask: impl Fn(Objects) -> F) -> Result<Vec<String>, Error>
+    async fn gather<F>(&self, ask: impl Fn(Objects) -> F) -> Result<Vec<Key>, Error>
     where
-        F: Future<Output = Result<Vec<String>, Error>>,
+        F: Future<Output = Result<Vec<Key>, Error>>,
     {
         let views = match &*self.backend {
             Backend::Memory(objects) => vec![ask(objects.clone()).await?],
@@ -251,5 +263,8 @@ async fn pieces(file: &Path) -> Result<ReaderStream<tokio::fs::File>, Error> {
 }
 
 fn parse(key: &str) -> Result<Key, Error> {
+    if key.contains(spare::MARK) {
+        return Err(Error::Invalid(format!("a blob key may not contain {}: {key}", spare::MARK)));
+    }
     Key::parse(key).map_err(|error| Error::Invalid(format!("not a blob key: {error}")))
 }

@@ -6,17 +6,17 @@
 
 use std::path::Path;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
-use futures::FutureExt;
+use futures::{FutureExt, TryFutureExt};
 use object_store::aws::{AmazonS3, AmazonS3Builder};
 use object_store::signer::Signer;
 use object_store::{ClientOptions, ObjectStoreExt, RetryConfig};
 use reqwest::header::CONTENT_LENGTH;
 use reqwest::{Method, StatusCode};
 
-use super::Key;
+use super::{Key, spare};
 use crate::members::{Members, Patience};
 use crate::{Error, StoreConfig, config};
 
@@ -63,7 +63,7 @@ impl S3 {
         };
         let nodes = config.s3.iter().map(connect).collect::<Result<_, Error>>()?;
         let nodes = Members::new(nodes, |node| {
-            async move { has(node, &"probe".into()).await.is_ok() }.boxed()
+            async move { has(&node, &"probe".into()).await.is_ok() }.boxed()
         });
         Ok(Self { nodes, http: http.build().map_err(bad)?, usual_micros: AtomicU64::new(0) })
     }
@@ -89,27 +89,65 @@ impl S3 {
         self.nodes.all(self.patience(0), ask).await
     }
 
-    /// Like `any`, for a request that needs a node that has `key`.
+    /// Stores a blob of about `bytes`, by having `write` store it under some name.
+    pub(super) async fn put<F>(
+        &self,
+        key: &Key,
+        bytes: u64,
+        write: impl Fn(Node, Key) -> F,
+    ) -> Result<(), Error>
+    where
+        F: Future<Output = Result<(), Error>>,
+    {
+        let present = self.all(|node| async move { has(&node, key).await }).await?;
+        let (taken, write) = (&AtomicBool::new(present.contains(&true)), &write);
+        let attempt = |node: Node| async move {
+            let name = if taken.swap(true, Relaxed) { spare::fresh(key)? } else { key.clone() };
+            write(node, name).await
+        };
+        self.any(bytes, attempt).await.map_err(|error| match error {
+            Error::NotFound(_) => bad("the bucket does not exist"),
+            error => error,
+        })
+    }
+
+    /// Has `read` read a blob of about `bytes`, from a node and under a name that have it.
     pub(super) async fn read<T, F>(
         &self,
         key: &Key,
         bytes: u64,
-        ask: impl Fn(Node) -> F,
+        read: impl Fn(Node, Key) -> F,
     ) -> Result<T, Error>
     where
         F: Future<Output = Result<T, Error>>,
     {
-        match self.any(bytes, &ask).await {
-            Err(Error::NotFound(_)) if self.nodes.len() > 1 => {}
+        let read = &read;
+        let from = |node: Node| async move {
+            let failure = match read(node.clone(), key.clone()).await {
+                Ok(found) => return Ok(found),
+                Err(failure) => failure,
+            };
+            for name in spare::find(&node, key).await? {
+                if let Ok(found) = read(node.clone(), name).await {
+                    return Ok(found);
+                }
+            }
+            Err(failure)
+        };
+        match self.any(bytes, from).await {
+            Err(Error::NotFound(_)) => {}
             result => return result,
         }
-        if !self.all(|node| has(node, key)).await?.contains(&true) {
+        let holds = |node: Node| async move {
+            Ok(has(&node, key).await? || !spare::find(&node, key).await?.is_empty())
+        };
+        if !self.all(holds).await?.contains(&true) {
             return Err(Error::NotFound(key.to_string()));
         }
         self.any(bytes, |node| {
-            ask(node).map(|result| match result {
-                Err(Error::NotFound(key)) => Err(Error::Unavailable(format!("a node lacks {key}"))),
-                result => result,
+            from(node).map_err(|error| match error {
+                Error::NotFound(key) => Error::Unavailable(format!("a node lacks {key}")),
+                error => error,
             })
         })
         .await
@@ -119,8 +157,8 @@ impl S3 {
     /// parts, and would leave them behind when interrupted.
     pub(super) async fn put_file(&self, key: &Key, file: &Path) -> Result<(), Error> {
         let bytes = tokio::fs::metadata(file).await?.len();
-        self.any(bytes, |node| async move {
-            let url = node.signed_url(Method::PUT, key, Duration::from_secs(900)).await?;
+        self.put(key, bytes, |node, name| async move {
+            let url = node.signed_url(Method::PUT, &name, Duration::from_secs(900)).await?;
             let body = reqwest::Body::wrap_stream(super::pieces(file).await?);
             let request = self.http.put(url).header(CONTENT_LENGTH, bytes).body(body);
             let response = request.send().await.map_err(|e| Error::failed(e.without_url()))?;
@@ -136,12 +174,10 @@ impl S3 {
     }
 
     pub(super) async fn presign_get(&self, key: &Key, ttl: Duration) -> Result<String, Error> {
-        self.read(key, 0, |node| async move {
-            // Whoever gets the URL cannot ask the other nodes, so name one that has the blob.
-            if self.nodes.len() > 1 {
-                node.head(key).await?;
-            }
-            Ok(node.signed_url(Method::GET, key, ttl).await?.into())
+        self.read(key, 0, |node, name| async move {
+            // Whoever gets the URL cannot look anywhere else.
+            node.head(&name).await?;
+            Ok(node.signed_url(Method::GET, &name, ttl).await?.into())
         })
         .await
     }
@@ -162,7 +198,7 @@ fn transfer(bytes: u64) -> Duration {
     Duration::from_secs_f64(bytes as f64 / SLOW_BYTES_PER_SECOND)
 }
 
-async fn has(node: Node, key: &Key) -> Result<bool, Error> {
+async fn has(node: &Node, key: &Key) -> Result<bool, Error> {
     match node.head(key).await {
         Ok(_) => Ok(true),
         Err(object_store::Error::NotFound { .. }) => Ok(false),
