@@ -31,6 +31,28 @@ async fn main() -> Result<()> {
         garage.thaw();
         tokio::time::sleep(Duration::from_secs(2)).await;
     }
+    term.resign().await;
+    time_failover(&stores).await
+}
+
+/// The leader stops without a word: alone, and then together with each etcd member in turn.
+async fn time_failover(stores: &Stores) -> Result<()> {
+    for frozen in [None, Some(0), Some(1), Some(2)] {
+        let (config, runtime) = (stores.config(), tokio::runtime::Runtime::new()?);
+        let lead = async move { config.open().await?.0.lead("old").await };
+        let _silent = runtime.spawn(lead).await??;
+        let (metadata, _) = stores.config().open().await?;
+        let successor = tokio::spawn(async move { metadata.lead("new").await });
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        let began = Instant::now();
+        runtime.shutdown_background();
+        frozen.inspect(|&index| stores.etcd[index].freeze());
+        let term = successor.await??;
+        term.commit(record()).await?;
+        println!("failover with etcd member {frozen:?} frozen: {:.2?}", began.elapsed());
+        frozen.inspect(|&index| stores.etcd[index].thaw());
+        term.resign().await;
+    }
     Ok(())
 }
 

@@ -1,0 +1,153 @@
+//! Laws that every blob store obeys, and those of the cache.
+
+use std::fs;
+use std::time::{Duration, Instant};
+
+use shardproof_store::{Blobs, Error, StoreConfig};
+use tokio::time::timeout;
+
+use crate::{cluster, conformance, contents, eventually};
+
+conformance!(obeys_the_laws, an_interrupted_repeat_never_harms_a_blob);
+
+async fn an_interrupted_repeat_never_harms_a_blob(config: StoreConfig) {
+    let blobs = &config.open().await.unwrap().1;
+    let key = |step| format!("repeated/{step:02}");
+    for step in 0..40 {
+        let (bytes, began) = (contents(&key(step), 10_000), Instant::now());
+        blobs.put(&key(step), bytes.clone()).await.unwrap();
+        let _ = timeout(began.elapsed() * step / 32, blobs.put(&key(step), bytes)).await;
+    }
+    for step in 0..40 {
+        assert_eq!(blobs.get(&key(step)).await.map(|bytes| bytes.len()), Ok(10_000));
+    }
+    assert_eq!(blobs.list("repeated").await.unwrap(), Vec::from_iter((0..40).map(key)));
+    assert_eq!(blobs.folders("repeated").await, Ok(Vec::new()));
+    eventually("every copy is deleted", async || {
+        blobs.delete_prefix("repeated").await.unwrap();
+        blobs.folders("").await.unwrap().is_empty()
+    })
+    .await;
+}
+
+async fn obeys_the_laws(config: StoreConfig) {
+    // Spawned, since the coordinator needs every one of these futures to be `Send`.
+    tokio::spawn(laws(config.open().await.unwrap().1)).await.unwrap();
+}
+
+#[tokio::test]
+async fn memory_obeys_the_laws() {
+    laws(Blobs::in_memory()).await;
+}
+
+async fn laws(blobs: Blobs) {
+    bytes_come_back(&blobs).await;
+    absence_is_its_own_error(&blobs).await;
+    prefixes_are_folders(&blobs).await;
+    writes_survive_deletes_next_door(&blobs).await;
+}
+
+async fn bytes_come_back(blobs: &Blobs) {
+    let dir = tempfile::tempdir().unwrap();
+    let file = dir.path().join("file");
+    for length in [0, 1, 50_000, (9 << 20) + 1] {
+        let (key, copy) = (format!("sized/{length}"), format!("copies/{length}"));
+        let bytes = contents(&key, length);
+        blobs.put(&key, bytes.clone()).await.unwrap();
+        blobs.put(&key, bytes.clone()).await.unwrap();
+        assert_eq!(blobs.size(&key).await, Ok(length as u64));
+        blobs.get_file(&key, &file).await.unwrap();
+        blobs.put_file(&copy, &file).await.unwrap();
+        assert!(
+            blobs.get(&key).await.unwrap() == bytes && blobs.get(&copy).await.unwrap() == bytes
+        );
+    }
+}
+
+async fn absence_is_its_own_error(blobs: &Blobs) {
+    let dir = tempfile::tempdir().unwrap();
+    assert!(matches!(blobs.get("no/such").await, Err(Error::NotFound(_))));
+    assert!(matches!(blobs.size("sized").await, Err(Error::NotFound(_))));
+    let missing = blobs.get_file("no/such", dir.path().join("file")).await;
+    assert!(matches!(missing, Err(Error::NotFound(_))));
+    assert_eq!(fs::read_dir(dir.path()).unwrap().count(), 0);
+    assert_eq!(blobs.list("no/such").await, Ok(Vec::new()));
+    assert_eq!(blobs.folders("no/such").await, Ok(Vec::new()));
+    assert_eq!(blobs.delete_prefix("no/such").await, Ok(()));
+    assert!(matches!(blobs.get("a/../../secret").await, Err(Error::Invalid(_))));
+    assert!(matches!(blobs.delete_prefix("/").await, Err(Error::Invalid(_))));
+}
+
+async fn prefixes_are_folders(blobs: &Blobs) {
+    for key in ["jobs/1/a/x", "jobs/1/a/y", "jobs/10/x", "jobs/note"] {
+        blobs.put(key, contents(key, 10)).await.unwrap();
+    }
+    assert_eq!(blobs.list("jobs/1").await.unwrap(), ["jobs/1/a/x", "jobs/1/a/y"]);
+    assert_eq!(blobs.folders("jobs/").await.unwrap(), ["1", "10"]);
+    while blobs.folders("jobs").await.unwrap() != ["10"] {
+        blobs.delete_prefix("jobs/1/a").await.unwrap();
+    }
+    assert_eq!(blobs.list("jobs").await.unwrap(), ["jobs/10/x", "jobs/note"]);
+}
+
+async fn writes_survive_deletes_next_door(blobs: &Blobs) {
+    let churn = |side| async move {
+        for i in 0..50 {
+            let (folder, key) = (format!("busy/{side}{i}"), format!("busy/{side}{i}/x"));
+            blobs.put(&key, contents(&key, 10)).await.unwrap();
+            assert_eq!(blobs.get(&key).await, Ok(contents(&key, 10)));
+            blobs.delete_prefix(&folder).await.unwrap();
+        }
+    };
+    tokio::join!(churn('a'), churn('b'), churn('c'));
+}
+
+#[tokio::test]
+async fn presigned_urls_open_one_blob_and_spread_over_live_nodes() {
+    let (dir, stores) = cluster().await;
+    let (blobs, ttl) = (stores.config().open().await.unwrap().1, Duration::from_secs(600));
+    let (http, bytes) = (reqwest::Client::new(), contents("slice", 100_000));
+    let url = blobs.presign_put("slices/0", ttl).await.unwrap();
+    http.put(url).body(bytes.clone()).send().await.unwrap().error_for_status().unwrap();
+    let url = blobs.presign_get("slices/0", ttl).await.unwrap();
+    assert!(http.get(&url).send().await.unwrap().bytes().await.unwrap() == bytes);
+    let other = http.get(url.replace("slices/0", "slices/1")).send().await.unwrap();
+    assert_eq!(other.status(), 403);
+
+    stores.garage[0].freeze();
+    eventually("URLs name just the live nodes", async || {
+        let mut named = [false; 3];
+        for _ in 0..6 {
+            let url = blobs.presign_get("slices/0", ttl).await.unwrap();
+            named[stores.garage.iter().position(|node| url.contains(node.address())).unwrap()] =
+                true;
+        }
+        named == [false, true, true]
+    })
+    .await;
+
+    let folder = StoreConfig::embedded(dir.path()).open().await.unwrap().1;
+    assert_eq!(folder.presign_get("slices/0", ttl).await, None);
+}
+
+#[tokio::test]
+async fn the_cache_is_bounded_checked_and_kept() {
+    let (dir, blobs) = (tempfile::tempdir().unwrap(), Blobs::in_memory());
+    let cached = blobs.through_cache(dir.path(), 25_000).unwrap();
+    for (key, length) in [("k/a", 10_000), ("k/b", 10_000), ("k/c", 10_000), ("k/huge", 30_000)] {
+        blobs.put(key, contents(key, length)).await.unwrap();
+    }
+    for key in ["k/a", "k/b", "k/a", "k/c", "k/huge"] {
+        assert_eq!(cached.get(key).await, blobs.get(key).await);
+    }
+    let files = || fs::read_dir(dir.path()).unwrap().map(|entry| entry.unwrap().path());
+    assert_eq!(files().count(), 2);
+
+    // With the originals gone, only the cache can answer.
+    blobs.delete_prefix("k").await.unwrap();
+    let reopened = blobs.through_cache(dir.path(), 25_000).unwrap();
+    assert_eq!(reopened.get("k/a").await, Ok(contents("k/a", 10_000)));
+    assert!(reopened.get("k/b").await.is_err());
+    files().for_each(|file| fs::write(file, [0; 10_032]).unwrap());
+    assert!(matches!(reopened.get("k/a").await, Err(Error::NotFound(_))));
+}

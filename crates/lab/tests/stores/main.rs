@@ -1,0 +1,82 @@
+//! The stores against real disks, a real etcd and a real Garage.
+
+mod blobs;
+mod faults;
+mod fencing;
+mod load;
+mod metadata;
+mod operations;
+mod security;
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use shardproof_lab::stores::Stores;
+use shardproof_store::{StoreConfig, Write};
+use tempfile::TempDir;
+
+/// Runs each law of the conformance suite against the embedded and the clustered stores.
+macro_rules! conformance {
+    ($($law:ident),* $(,)?) => {
+        mod embedded {
+            $(#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+            async fn $law() {
+                let dir = tempfile::tempdir().unwrap();
+                super::$law(shardproof_store::StoreConfig::embedded(dir.path())).await;
+            })*
+        }
+        mod clustered {
+            $(#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+            async fn $law() {
+                let (_dir, stores) = crate::cluster().await;
+                super::$law(stores.config()).await;
+            })*
+        }
+    };
+}
+pub(crate) use conformance;
+
+/// In this order, the members are killed before their folder is removed.
+async fn cluster() -> (TempDir, Stores) {
+    let dir = tempfile::tempdir().unwrap();
+    let stores = Stores::start(dir.path()).await.unwrap();
+    (dir, stores)
+}
+
+fn put(key: &str, value: &str) -> Write {
+    Write::Put(key.into(), value.into())
+}
+
+fn record(key: &str, value: &str) -> (String, Vec<u8>) {
+    (key.into(), value.into())
+}
+
+/// Bytes that follow from their name.
+fn contents(name: &str, length: usize) -> Bytes {
+    let mut bytes = vec![0; length];
+    blake3::Hasher::new().update(name.as_bytes()).finalize_xof().fill(&mut bytes);
+    bytes.into()
+}
+
+/// Every record, as a new leader finds it.
+async fn records(config: &StoreConfig) -> Vec<(String, Vec<u8>)> {
+    let term = config.open().await.unwrap().0.lead("reader").await.unwrap();
+    let records = term.scan("").await.unwrap();
+    term.resign().await;
+    records
+}
+
+/// The limit only turns a hang into a failure.
+async fn eventually(what: &str, holds: impl AsyncFn() -> bool) {
+    let wait = async {
+        while !holds().await {
+            tokio::time::sleep(Duration::from_millis(50)).await;
+        }
+    };
+    tokio::time::timeout(Duration::from_secs(120), wait).await.expect(what);
+}
+
+async fn etcdctl(stores: &Stores, args: &[&str]) -> std::process::Output {
+    let mut etcdctl = tokio::process::Command::new("etcdctl");
+    etcdctl.args(["--endpoints", stores.etcd[0].address()]).args(args).output().await.unwrap()
+}

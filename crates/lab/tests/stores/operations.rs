@@ -1,0 +1,134 @@
+//! The procedures of docs/operations.md.
+
+use std::path::Path;
+use std::process::Command;
+
+use shardproof_lab::stores::{Member, Stores};
+use shardproof_store::Error;
+
+use crate::load::Load;
+use crate::{cluster, etcdctl, eventually, put};
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_empty_disk_does_not_count_until_it_has_caught_up() {
+    let (_dir, stores) = cluster().await;
+    worst_return(&stores, |member| {
+        member.wipe().unwrap();
+        member.restart().unwrap();
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_old_disk_does_not_count_until_it_has_caught_up() {
+    let (_dir, stores) = cluster().await;
+    let old = |member: &Member| member.disk().with_extension("old");
+    for member in machine(&stores, 1) {
+        member.kill();
+        copy(member.disk(), &old(member));
+        member.restart().unwrap();
+    }
+    stores.ready().await.unwrap();
+    worst_return(&stores, |member| {
+        member.wipe().unwrap();
+        copy(&old(member), member.disk());
+        member.rejoin().unwrap();
+    })
+    .await;
+}
+
+/// Machines 0 and 1 acknowledge writes that 2 misses. Then 0 is down and 1 has forgotten them, so
+/// 1 and 2 would be a quorum that knows nothing.
+async fn worst_return(stores: &Stores, forget_and_return: impl Fn(&Member)) {
+    machine(stores, 2).for_each(Member::kill);
+    let load = Load::start(&stores.config()).await;
+    load.progress().await;
+    let acknowledged = load.stop().await;
+    machine(stores, 0).for_each(Member::kill);
+    machine(stores, 1).for_each(forget_and_return);
+    machine(stores, 2).for_each(|member| member.restart().unwrap());
+
+    let (metadata, blobs) = stores.config().open().await.unwrap();
+    let (leader, size, list) =
+        tokio::join!(metadata.leader(), blobs.size("journal/0/000000"), blobs.list("journal"));
+    for result in [leader.map(drop), size.map(drop), list.map(drop)] {
+        assert!(matches!(result, Err(Error::Unavailable(_))), "{result:?}");
+    }
+
+    machine(stores, 0).for_each(|member| member.restart().unwrap());
+    stores.ready().await.unwrap();
+    machine(stores, 0).for_each(Member::kill);
+    acknowledged.check(&stores.config()).await;
+    stores.garage[2].kill();
+    acknowledged.check_blobs(&stores.config_through(1)).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn every_machine_can_be_replaced_in_turn_under_load() {
+    let (_dir, stores) = cluster().await;
+    let load = Load::start(&stores.config()).await;
+    for index in 0..3 {
+        load.progress().await;
+        machine(&stores, index).for_each(|member| member.wipe().unwrap());
+        load.progress().await;
+        machine(&stores, index).for_each(|member| member.restart().unwrap());
+        stores.ready().await.unwrap();
+    }
+    load.stop().await.check(&stores.config()).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_rolling_restart_fails_no_request() {
+    let (_dir, stores) = cluster().await;
+    let load = Load::start(&stores.config()).await;
+    for member in stores.etcd.iter().chain(&stores.garage) {
+        load.progress().await;
+        stop(member).await;
+        member.restart().unwrap();
+        stores.ready().await.unwrap();
+    }
+    load.stop().await.check(&stores.config()).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_backup_restores_a_cluster_that_lost_every_disk() {
+    let (dir, stores) = cluster().await;
+    let load = Load::start(&stores.config()).await;
+    load.progress().await;
+    let acknowledged = load.stop().await;
+    // A leader that was overlooked, and that the backup remembers as leading.
+    let overlooked = stores.config().open().await.unwrap().0.lead("overlooked").await.unwrap();
+
+    let (snapshot, blobs) = (dir.path().join("etcd.snapshot"), dir.path().join("garage.copy"));
+    let saved = etcdctl(&stores, &["snapshot", "save", snapshot.to_str().unwrap()]).await;
+    assert!(saved.status.success());
+    stores.garage[0].rejoin().unwrap();
+    stores.ready().await.unwrap();
+    stop(&stores.garage[0]).await;
+    copy(stores.garage[0].disk(), &blobs);
+    overlooked.commit(vec![put("after the backup", "")]).await.unwrap();
+
+    (0..3).flat_map(|index| machine(&stores, index)).for_each(|member| member.wipe().unwrap());
+    for (etcd, garage) in stores.etcd.iter().zip(&stores.garage) {
+        etcd.restore(&snapshot).unwrap();
+        copy(&blobs, garage.disk());
+        garage.restart().unwrap();
+    }
+    stores.ready().await.unwrap();
+    assert_eq!(overlooked.commit(vec![put("on a lost past", "")]).await, Err(Error::Deposed));
+    acknowledged.check(&stores.config()).await;
+    stores.config().open().await.unwrap().1.put("new", vec![1; 10_000].into()).await.unwrap();
+}
+
+fn machine(stores: &Stores, index: usize) -> impl Iterator<Item = &Member> {
+    [&stores.etcd[index], &stores.garage[index]].into_iter()
+}
+
+async fn stop(member: &Member) {
+    member.process().terminate();
+    eventually("it stops on SIGTERM", async || !member.process().is_running()).await;
+}
+
+fn copy(from: &Path, to: &Path) {
+    assert!(Command::new("cp").arg("-a").args([from, to]).status().unwrap().success());
+}
