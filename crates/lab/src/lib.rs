@@ -2,4 +2,5 @@
 
 pub mod process;
 pub mod rogue;
+pub mod simulator;
 pub mod stores;

@@ -13,6 +13,7 @@ mod receipts;
 mod register;
 mod rogue;
 mod setup;
+mod simulate;
 mod status;
 mod steer;
 mod submit;
@@ -48,6 +49,7 @@ pub enum Command {
     Workers(workers::Args),
     Verdicts(verdicts::Args),
     Receipts(receipts::Args),
+    Simulate(simulate::Args),
     Evidence(evidence::Args),
     Rogue(rogue::Args),
 }
@@ -74,6 +76,7 @@ impl Command {
             Self::Workers(args) => workers::run(args, output),
             Self::Verdicts(args) => verdicts::run(args, output),
             Self::Receipts(args) => receipts::run(args, output),
+            Self::Simulate(args) => simulate::run(args, output),
             Self::Evidence(args) => evidence::run(args, output),
             Self::Rogue(args) => rogue::run(args, output),
         }

@@ -35,6 +35,9 @@ pub struct Policy {
     /// How many rounds of the sum-check a message carries.
     #[arg(long, value_enum, default_value_t = Rounds::Several)]
     pub rounds: Rounds,
+    /// Attempts in which no step is guarded.
+    #[arg(long, default_value_t = 2)]
+    pub optimistic_attempts: u32,
     /// How steps are guarded once optimism has run out.
     #[arg(long, value_enum, default_value_t = Guard::Probe)]
     pub guard: Guard,
@@ -79,7 +82,7 @@ impl Policy {
     /// A lone cheater is the common case, so the second attempt is optimistic too. An opening is
     /// never guarded: no challenge depends on it, so blame repairs it without a rerun.
     pub(super) fn scrutiny(&self, attempt: u32, step: Step) -> Scrutiny {
-        let witnesses = 2 * attempt.saturating_sub(2) as usize;
+        let witnesses = 2 * attempt.saturating_sub(self.optimistic_attempts) as usize;
         match (self.guard, step) {
             _ if witnesses == 0 => Scrutiny::default(),
             (_, Step::Open | Step::Probe) => Scrutiny::default(),

@@ -1,0 +1,26 @@
+use anyhow::Result;
+use serde_json::json;
+use shardproof_lab::simulator::simulate_all;
+
+use crate::output::{Outcome, Output};
+use crate::progress;
+
+/// Run the coordinator and workers in virtual time under seeded faults, and check every promise.
+#[derive(clap::Args)]
+pub struct Args {
+    #[arg(long, default_value_t = 1000)]
+    seeds: u64,
+    /// The first seed. To replay a failure, give its seed here, with --seeds 1.
+    #[arg(long, default_value_t = 0)]
+    first: u64,
+}
+
+pub fn run(Args { seeds, first }: Args, output: Output) -> Result<Outcome> {
+    let bar = progress::bar("seeds", seeds);
+    match simulate_all(first..first.saturating_add(seeds), || bar.inc(1)) {
+        Ok(tally) => {
+            output.yes(json!(tally), format!("{seeds} seeds kept every promise: {tally:?}"))
+        }
+        Err(error) => output.no(json!({ "broken": format!("{error:#}") }), format!("{error:#}")),
+    }
+}

@@ -1,0 +1,264 @@
+//! Workers: the real logic inside a rogue, on a virtual disk, processor and connection.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use anyhow::Result;
+use bytes::Bytes;
+use rand::RngExt;
+use rand::seq::IndexedRandom;
+use shardproof_coordinator::core::{MILLISECOND, SessionId, Time};
+use shardproof_protocol::{Identity, Order, Report, Source};
+use shardproof_worker::{self as worker, Action, Core, Item, Limits, Logic, Task};
+
+use super::World;
+use super::leaders::{Epoch, Message};
+use crate::rogue::{Behaviour, Log, Pact, Rogue};
+
+const BEAT: Time = 250 * MILLISECOND;
+
+pub enum Event {
+    /// Connect if need be, and send a heartbeat.
+    Beat,
+    Thaw,
+    /// For one life of the process.
+    In(u32, Box<Input>),
+}
+
+pub enum Input {
+    Order(Epoch, SessionId, Order),
+    Fetch(Item, Source),
+    Compute(Box<Task>),
+    Tick,
+}
+
+/// A connection delivers in order, or breaks.
+#[derive(Clone, Copy)]
+struct Link {
+    epoch: Epoch,
+    session: SessionId,
+    last_order: Time,
+    last_report: Time,
+}
+
+struct Machine {
+    identity: Identity,
+    behaviours: Vec<Behaviour>,
+    limits: Limits,
+    disk: BTreeMap<Item, Bytes>,
+    process: Option<Rogue>,
+    life: u32,
+    link: Option<Link>,
+    /// It is dead, or cut off, until then.
+    away_until: Time,
+    backlog: Option<Vec<Event>>,
+    task_time: Time,
+}
+
+pub struct Fleet {
+    machines: Vec<Machine>,
+    pact: Pact,
+    pub log: Log,
+}
+
+impl Default for Fleet {
+    fn default() -> Self {
+        Self { machines: Vec::new(), pact: Pact::in_memory(), log: Log::in_memory() }
+    }
+}
+
+impl Fleet {
+    pub fn len(&self) -> usize {
+        self.machines.len()
+    }
+}
+
+impl World<'_> {
+    /// At least one worker is honest, though it may be slow.
+    pub(super) fn start_fleet(&mut self) {
+        let pause = Duration::from_millis(self.rng.random_range(1..600));
+        let awkward = [Behaviour::Wait(pause), Behaviour::Slow(5.0), Behaviour::JustLate];
+        let colluding = self.rng.random_bool(0.3);
+        let rogues =
+            if colluding { self.rng.random_range(2..7) } else { self.rng.random_range(0..4) };
+        let lies = [&Behaviour::LIES[..], &[Behaviour::CancelUp, Behaviour::CancelDown]].concat();
+        for number in 0..rogues + self.rng.random_range(1..5) {
+            let mut behaviours = Vec::new();
+            if number < rogues {
+                let lie = *lies.choose(&mut self.rng).expect("there are lies");
+                behaviours.push(if colluding { Behaviour::Spoiler } else { lie });
+            }
+            behaviours.extend(awkward.get(self.rng.random_range(0..12)));
+            let limits = Limits {
+                threads: 1,
+                cache_bytes: 1 << self.rng.random_range(13..18),
+                memory_bytes: 1 << self.rng.random_range(8..20),
+            };
+            self.fleet.machines.push(Machine {
+                identity: Identity::from_seed(self.rng.random()),
+                behaviours,
+                limits,
+                disk: BTreeMap::new(),
+                process: None,
+                life: 0,
+                link: None,
+                away_until: 0,
+                backlog: None,
+                task_time: self.rng.random_range(MILLISECOND..30 * MILLISECOND),
+            });
+            let start = self.rng.random_range(0..BEAT);
+            self.after(start, super::Event::Worker(number, Event::Beat));
+        }
+    }
+
+    pub(super) fn worker_event(&mut self, number: usize, event: Event) -> Result<()> {
+        let machine = &mut self.fleet.machines[number];
+        match (event, &mut machine.backlog) {
+            (Event::Thaw, backlog) => {
+                let backlog = backlog.take().unwrap_or_default();
+                return backlog.into_iter().try_for_each(|event| self.worker_event(number, event));
+            }
+            (event, Some(backlog)) => backlog.push(event),
+            (Event::Beat, None) => {
+                self.after(BEAT, super::Event::Worker(number, Event::Beat));
+                self.beat(number)?;
+            }
+            (Event::In(life, input), None) if life == machine.life => self.input(number, *input),
+            (Event::In(..), None) => {}
+        }
+        Ok(())
+    }
+
+    fn beat(&mut self, number: usize) -> Result<()> {
+        let Fleet { machines, pact, log } = &mut self.fleet;
+        let machine = &mut machines[number];
+        if self.now < machine.away_until {
+            return Ok(());
+        }
+        let process = machine.process.get_or_insert_with(|| {
+            let keys = machine.disk.iter().map(|(item, bytes)| (item.digest(), bytes.len() as u64));
+            let core = Core::new(machine.identity.clone(), machine.limits, keys.collect());
+            Rogue::new(core, machine.behaviours.clone(), pact.clone(), log.clone())
+        });
+        // It may stay with a deposed leader for a while.
+        let epoch = self.leaders.epoch;
+        let stays = |link: Link| {
+            link.epoch == epoch || self.leaders.terms.contains_key(&link.epoch) && self.rng.random()
+        };
+        if machine.link.is_some_and(stays) {
+            self.report(
+                number,
+                Report::Heartbeat { link_bytes_per_s: None, cpu_us: 0, peak_memory_bytes: 0 },
+            );
+            return Ok(());
+        }
+        let (address, hello) = (machine.identity.address(), process.hello());
+        let Some(Ok(session)) = self.core(epoch).map(|core| core.join(address, hello)) else {
+            return Ok(());
+        };
+        self.hang_up(number);
+        self.leaders.terms.get_mut(&epoch).expect("it was joined").sessions.insert(session, number);
+        self.fleet.machines[number].link =
+            Some(Link { epoch, session, last_order: 0, last_report: 0 });
+        self.handle(number, worker::Event::Joined);
+        self.flush(epoch, None)
+    }
+
+    fn input(&mut self, number: usize, input: Input) {
+        let fails = self.mishap();
+        let machine = &mut self.fleet.machines[number];
+        let event = match input {
+            Input::Order(epoch, session, order) => {
+                if machine.link.is_none_or(|link| (link.epoch, link.session) != (epoch, session)) {
+                    return;
+                }
+                machine.link.take_if(|_| matches!(order, Order::Dismiss { .. }));
+                worker::Event::Order(order)
+            }
+            Input::Fetch(item, source) => {
+                let bytes =
+                    self.runtime.block_on(self.shop.blobs.get(&source.key)).ok().filter(|_| !fails);
+                let stored = bytes.map(|bytes| machine.disk.insert(item, bytes)).is_some();
+                worker::Event::Fetched { item, stored }
+            }
+            Input::Compute(task) => {
+                worker::Event::Computed(task.run(&|item| machine.disk.get(&item).cloned()))
+            }
+            Input::Tick => worker::Event::Tick,
+        };
+        self.handle(number, event);
+    }
+
+    fn handle(&mut self, number: usize, event: worker::Event) {
+        let machine = &mut self.fleet.machines[number];
+        let Some(process) = &mut machine.process else { return };
+        let (before, life, task_time) = (process.wake_at(), machine.life, machine.task_time);
+        let actions = process.handle(Duration::from_micros(self.now), event);
+        let later = |input| super::Event::Worker(number, Event::In(life, Box::new(input)));
+        if let Some(wake) = process.wake_at().filter(|&wake| Some(wake) != before) {
+            self.at(wake.as_micros() as Time + 1, later(Input::Tick));
+        }
+        for action in actions {
+            match action {
+                Action::Report(report) => self.report(number, report),
+                Action::Fetch { item, source } => {
+                    let delay = 2 * self.delay();
+                    self.after(delay, later(Input::Fetch(item, source)));
+                }
+                Action::Delete(item) => drop(self.fleet.machines[number].disk.remove(&item)),
+                Action::Compute(task) => {
+                    let took = self.rng.random_range(task_time..2 * task_time);
+                    self.after(took, later(Input::Compute(Box::new(task))));
+                }
+                Action::Exit => unreachable!("nobody is drained"),
+            }
+        }
+    }
+
+    fn report(&mut self, number: usize, report: Report) {
+        let due = self.now + self.delay();
+        let Some(link) = &mut self.fleet.machines[number].link else { return };
+        link.last_report = link.last_report.max(due);
+        let Link { epoch, session, last_report, .. } = *link;
+        self.tell(epoch, last_report, Message::Report(session, report));
+    }
+
+    pub(super) fn send_order(&mut self, epoch: Epoch, session: SessionId, order: Order) {
+        let Some(&number) = self.leaders.terms[&epoch].sessions.get(&session) else { return };
+        let due = self.now + self.delay();
+        let machine = &mut self.fleet.machines[number];
+        let Some(link) = &mut machine.link else { return };
+        link.last_order = link.last_order.max(due);
+        let (at, event) = (
+            link.last_order,
+            Event::In(machine.life, Box::new(Input::Order(epoch, session, order))),
+        );
+        self.at(at, super::Event::Worker(number, event));
+    }
+
+    /// The coordinator finds out at once, or much later.
+    fn hang_up(&mut self, number: usize) {
+        if let Some(link) = self.fleet.machines[number].link.take() {
+            let at = self.now + if self.rng.random() { self.delay() } else { 4000 * MILLISECOND };
+            self.tell(link.epoch, at, Message::Leave(link.session));
+        }
+    }
+
+    pub(super) fn cut_worker(&mut self, number: usize, spell: Time) {
+        self.hang_up(number);
+        self.fleet.machines[number].away_until = self.now + spell;
+    }
+
+    /// It comes back with some of its keys, or none.
+    pub(super) fn crash_worker(&mut self, number: usize, spell: Time) {
+        self.cut_worker(number, spell);
+        let (machine, kept) = (&mut self.fleet.machines[number], self.rng.random_range(0.0..1.0));
+        (machine.process, machine.life) = (None, machine.life + 1);
+        machine.disk.retain(|item, _| matches!(item, Item::Key(_)) && self.rng.random_bool(kept));
+    }
+
+    pub(super) fn freeze_worker(&mut self, number: usize, spell: Time) {
+        self.fleet.machines[number].backlog.get_or_insert_default();
+        self.after(spell, super::Event::Worker(number, Event::Thaw));
+    }
+}

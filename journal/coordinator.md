@@ -1,0 +1,42 @@
+# The coordinator: one core, one way to recover
+
+**Problem.** A crash in mid job must not show workers a second challenge, lose an acknowledged job, or
+repeat work. A leader that was frozen must not answer. And all of it must be testable by the
+hundred thousand.
+
+**What was chosen.** These were decided by argument, and checked by the simulator and the fault
+campaign. Nothing here was a measured trade-off.
+
+- The core is a plain struct: calls and the time go in, actions come out. Heavy work (adding answers,
+  verifying, blame) is a *task* that depends only on immutable blobs.
+- The core changes its memory at once and queues a commit. Two rules make that safe. Challenges
+  reach a run only through an effect that waits for the commit. And every answer to a caller waits in the
+  same queue, behind a write or an empty, fenced commit. So there is no separate read path to get wrong,
+  and calls that arrive together share one trip to the disk.
+- A commit that fails or times out ends the term. The alternative, finding out whether it applied, is a
+  second recovery path that would almost never run.
+- Publication writes nothing. Proofs and skips are final, so the published batches are the unbroken
+  run of final ones. A stored cursor would be one more thing that could disagree.
+- Values up to 96 KiB ride in the metadata record, and larger ones are blobs. On the local cluster a
+  commit took about 3 ms and a small blob 16 ms ([stores](stores.md)), at each of about nine barriers.
+- Final records move to the blob store 32 at a time, so etcd does not grow with the months. A deposed
+  leader may finish such a copy, since the records never change.
+- A receipt is drawn up from the journal after the job ends, and replaces the journal in one commit.
+  That keeps it off the job's latency, and no crash can credit a chunk twice.
+- The collector lists folders first and asks the confirmed leader second. An id is recorded before its
+  folder exists, so that needs no clock and no fence in S3.
+
+**A circuit has one cut,** chosen at registration. Cutting for each job would let chunks follow the
+fleet, but shards, slices and workers' caches would all depend on it. With several chunks for each
+worker, placement gives most of the same freedom.
+
+## The simulator
+
+`shardproof simulate` runs the real core, tasks and worker logic on a 22-gate circuit with real pairings.
+
+Its first run failed at seed 50: no job was ever acknowledged. The fault was the simulator's. Its
+stand-in for the driver committed at most seven waiting items at a time even after the faults had
+stopped, and its clients repeat a call without waiting, so at 80 ms a commit the queue grew without end.
+The real driver commits all that waits. The stand-in now does too, once the faults stop.
+
+The tally showed something else: 3 probes in 1,000 seeds. See [guards](guards.md).
