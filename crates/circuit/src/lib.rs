@@ -12,6 +12,7 @@ mod error;
 mod gate;
 mod gate_block;
 pub mod generate;
+pub mod size;
 mod witness;
 
 pub use block_file::{BlockFile, BlockWriter, Format};

@@ -3,15 +3,16 @@
 mod commands;
 mod config;
 mod files;
+mod lab;
 mod logging;
 mod output;
 mod progress;
 mod service;
-mod size;
 
 use std::process::ExitCode;
 
 use clap::Parser;
+use shardproof_circuit::size;
 
 use crate::commands::Command;
 use crate::logging::LogFormat;

@@ -206,6 +206,12 @@ impl Drop for Process {
     }
 }
 
+/// Ends this process as a crash would: nothing is flushed, and nobody is told.
+pub fn kill_self() -> ! {
+    let _ = kill_process(rustix::process::getpid(), Signal::KILL);
+    std::process::abort()
+}
+
 /// A port that nobody listens on. It lies below the range that the kernel gives to outgoing
 /// connections, so none of those takes it while its server restarts.
 pub fn free_port() -> Result<u16> {

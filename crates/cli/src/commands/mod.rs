@@ -1,9 +1,14 @@
 //! One file a command, each with its `Args` and its `run`.
 
+mod bench;
+mod bench_blame;
 mod ceremony;
+mod configure;
 mod contract;
 mod coordinator;
+mod demo;
 mod evidence;
+mod fused_coordinator;
 mod generate;
 mod identity;
 mod keygen;
@@ -18,6 +23,7 @@ mod status;
 mod steer;
 mod submit;
 mod ticket;
+mod up;
 mod verdicts;
 mod verify;
 mod worker;
@@ -52,6 +58,13 @@ pub enum Command {
     Simulate(simulate::Args),
     Evidence(evidence::Args),
     Rogue(rogue::Args),
+    Demo(demo::Args),
+    Up(up::Args),
+    Configure(configure::Args),
+    Bench(bench::Args),
+    BenchBlame(bench_blame::Args),
+    #[command(hide = true)]
+    FusedCoordinator(fused_coordinator::Args),
 }
 
 impl Command {
@@ -79,6 +92,12 @@ impl Command {
             Self::Simulate(args) => simulate::run(args, output),
             Self::Evidence(args) => evidence::run(args, output),
             Self::Rogue(args) => rogue::run(args, output),
+            Self::Demo(args) => demo::run(args, output),
+            Self::Up(args) => up::run(args, output),
+            Self::Configure(args) => configure::run(args, output),
+            Self::Bench(args) => bench::run(args, output),
+            Self::BenchBlame(args) => bench_blame::run(args, output),
+            Self::FusedCoordinator(args) => fused_coordinator::run(args, output),
         }
     }
 }

@@ -1,7 +1,8 @@
 use std::path::PathBuf;
 
 use anyhow::{Context, Result};
-use shardproof_lab::rogue::{Behaviour, Control, Log, Pact, Rogue};
+use shardproof_lab::faults::Faults;
+use shardproof_lab::rogue::{Behaviour, Control, Log, Pact, Rogue, Script};
 
 use super::worker;
 use crate::output::{Outcome, Output};
@@ -28,12 +29,16 @@ pub struct Args {
     /// The folder through which spoilers collude. Without it a spoiler acts alone.
     #[arg(long)]
     pact: Option<PathBuf>,
+    #[command(flatten)]
+    faults: Faults,
 }
 
 pub fn run(args: Args, output: Output) -> Result<Outcome> {
     let log = Log::open(args.log.as_deref(), args.log_requests).context("cannot open --log")?;
     let pact = args.pact.map(Pact::in_folder).transpose().context("cannot use --pact")?;
     let pact = pact.unwrap_or_else(Pact::in_memory);
-    let script = Control { file: args.control, otherwise: args.behaviour };
+    let mut control = Control { file: args.control, otherwise: args.behaviour };
+    let script =
+        move |request: &_| [args.faults.behaviours(request), control.behaviours(request)].concat();
     worker::run_wrapped(args.worker, output, |core| Rogue::new(core, script, pact, log))
 }

@@ -43,6 +43,7 @@ pub struct Blobs {
     backend: Arc<Backend>,
     cache: Option<Arc<Cache>>,
     wholes: Arc<Wholes>,
+    watcher: Option<Arc<dyn Fn() + Send + Sync>>,
 }
 
 enum Backend {
@@ -66,7 +67,12 @@ impl Blobs {
     }
 
     fn on(backend: Backend) -> Self {
-        Self { backend: Arc::new(backend), cache: None, wholes: Arc::new(Wholes::new()) }
+        Self {
+            backend: Arc::new(backend),
+            cache: None,
+            wholes: Arc::new(Wholes::new()),
+            watcher: None,
+        }
     }
 
     /// The same blobs, with `get` reading through a cache of at most `max_bytes` in `dir`. It is
@@ -77,6 +83,11 @@ impl Blobs {
             _ => Some(Arc::new(Cache::open(dir.into(), max_bytes)?)),
         };
         Ok(Self { cache, ..self.clone() })
+    }
+
+    /// The same blobs, with `watcher` called before and after each write. Crash tests die there.
+    pub fn watched(self, watcher: impl Fn() + Send + Sync + 'static) -> Self {
+        Self { watcher: Some(Arc::new(watcher)), ..self }
     }
 
     /// Returns once the bytes are durable. A reader sees all of them or none.
@@ -212,11 +223,14 @@ impl Blobs {
         F: Future<Output = Result<(), Error>>,
     {
         let key = parse(key)?;
-        match &*self.backend {
+        self.watcher.iter().for_each(|watcher| watcher());
+        let written = match &*self.backend {
             Backend::Memory(objects) => ask(objects.clone(), key).await,
             Backend::Folder(folder) => folder.run(|objects| ask(objects, key.clone())).await,
             Backend::S3(s3) => s3.put(&key, bytes, |node, name| ask(node, name)).await,
-        }
+        };
+        self.watcher.iter().for_each(|watcher| watcher());
+        written
     }
 
     async fn read<T, F>(

@@ -1,0 +1,30 @@
+use std::path::PathBuf;
+
+use anyhow::{Result, ensure};
+use serde_json::json;
+use shardproof_lab::bench::tenant_names;
+use shardproof_lab::cluster::credentials::{CA, Credentials, TOKENS};
+
+use crate::output::{Outcome, Output};
+
+/// Write a cluster's certificates, keys and tokens into a folder, to be copied to its machines.
+#[derive(clap::Args)]
+pub struct Args {
+    /// The names or IP addresses by which coordinators are reached.
+    #[arg(long, value_delimiter = ',', required = true)]
+    hosts: Vec<String>,
+    /// Who gets a token [default: the tenants of `bench`, for up to 8 at once].
+    #[arg(long, value_delimiter = ',')]
+    tenants: Vec<String>,
+    #[arg(long)]
+    out: PathBuf,
+}
+
+pub fn run(Args { hosts, tenants, out }: Args, output: Output) -> Result<Outcome> {
+    ensure!(!out.join(TOKENS).exists(), "{} holds a cluster's secrets already", out.display());
+    let tenants = if tenants.is_empty() { tenant_names(8) } else { tenants };
+    Credentials::create(&out, &hosts, &tenants)?;
+    let text =
+        format!("wrote {}; coordinators need all of it, and workers only {CA}", out.display());
+    output.yes(json!({ "dir": out, "tenants": tenants }), text)
+}

@@ -1,0 +1,33 @@
+use std::future::pending;
+
+use anyhow::Result;
+use shardproof_lab::demo::Demo;
+
+use crate::lab::in_folder;
+use crate::output::{Outcome, Output};
+
+/// Prove a chain of rollup batches on a local cluster while one worker lies, one stalls and the
+/// coordinator is killed.
+#[derive(clap::Args)]
+pub struct Args {
+    /// Leave the cluster and its dashboard running until Ctrl-C.
+    #[arg(long)]
+    stay: bool,
+}
+
+pub fn run(args: Args, output: Output) -> Result<Outcome> {
+    let play = async |binary: &_, dir: &_| {
+        let demo = Demo::start(binary, dir).await?;
+        let summary = demo.play(dir).await?;
+        let text = format!(
+            "{} proofs verified in order, and the liar was named with evidence.",
+            summary.verified
+        );
+        let outcome = output.yes(summary, text);
+        if args.stay {
+            pending::<()>().await;
+        }
+        outcome
+    };
+    in_folder(None, play, |_| false)
+}

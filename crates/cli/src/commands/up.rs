@@ -1,0 +1,91 @@
+use std::fs;
+use std::future::pending;
+use std::path::PathBuf;
+
+use anyhow::Result;
+use serde_json::json;
+use shardproof_lab::cluster::credentials::CA;
+use shardproof_lab::cluster::{Cluster, Plan, Role};
+use shardproof_lab::one_machine::OneMachine;
+use shardproof_lab::operator::await_workers;
+
+use crate::lab::until_stopped;
+use crate::output::{Outcome, Output};
+use crate::size;
+
+const TENANT: &str = "tollgate";
+
+/// Run a cluster of real processes on this machine, until Ctrl-C.
+#[derive(clap::Args)]
+pub struct Args {
+    /// Its state, secrets and logs. A later start carries on from there.
+    #[arg(long)]
+    dir: PathBuf,
+    #[arg(long, default_value_t = 8)]
+    workers: usize,
+    /// More than one run on etcd and S3, which scripts/install provides.
+    #[arg(long, default_value = "1", value_parser = size::parse::<usize>)]
+    coordinators: usize,
+    /// The setup to use [default: an insecure one, for circuits of up to --gates].
+    #[arg(long)]
+    srs: Option<PathBuf>,
+    #[arg(long, default_value = "2^20", value_parser = size::parse::<u64>, conflicts_with = "srs")]
+    gates: u64,
+    /// More flags for each coordinator, as one string.
+    #[arg(long, value_delimiter = ' ', allow_hyphen_values = true)]
+    coordinator_flags: Vec<String>,
+}
+
+pub fn run(args: Args, output: Output) -> Result<Outcome> {
+    until_stopped(serve(args, output))?.unwrap_or(Ok(Outcome::Yes))
+}
+
+async fn serve(args: Args, output: Output) -> Result<Outcome> {
+    fs::create_dir_all(&args.dir)?;
+    let (binary, dir) = (std::env::current_exe()?, args.dir.canonicalize()?);
+    let setup = args.srs.map_or_else(|| OneMachine::new(&binary, &dir).setup(args.gates), Ok)?;
+    let mut plan = Plan::new(&binary, &dir, setup, vec![TENANT.into()]);
+    plan.coordinators = args.coordinators;
+    plan.coordinator_command.extend(args.coordinator_flags);
+    let threads = std::thread::available_parallelism()?.get() / args.workers.max(1);
+    plan.worker_flags = vec!["--threads".into(), threads.max(1).to_string()];
+    let cluster = Cluster::start(plan).await?;
+    cluster.fleet.add(vec![Role::Worker; args.workers])?;
+    await_workers(&cluster.operator()?, args.workers).await?;
+
+    let (urls, gateways, ca) = (cluster.urls(), cluster.gateways(), cluster.credentials.file(CA));
+    let (token, operator) =
+        (cluster.tenant(TENANT)?.token, cluster.credentials.operator(&urls)?.token);
+    let (dashboard, logs) = (cluster.dashboard()?, cluster.logs());
+    let text = format!(
+        "{workers} workers are up. Ctrl-C stops the cluster.
+
+Dashboard  {dashboard}
+Logs       {logs}
+
+Prove a batch as the tenant {TENANT}, in another terminal:
+
+  export SHARDPROOF_URL={urls} SHARDPROOF_TOKEN={token}
+  {shardproof} generate --kind rollup --gates 2^16 --seed 1 --batches 3 --out batches
+  CIRCUIT=$({shardproof} register --circuit batches/circuit)
+  {shardproof} submit --circuit $CIRCUIT --batch 0 --witness batches/0.wtns --wait
+  {shardproof} proof --batch 0 --proof proof.bin --public public.json
+
+See the fleet, and add a worker:
+
+  {shardproof} workers --token {operator}
+  {shardproof} worker --dir my-worker --coordinators {gateways} --ca {ca}",
+        workers = args.workers,
+        shardproof = binary.display(),
+        logs = logs.display(),
+        urls = urls.join(","),
+        gateways = gateways.join(","),
+        ca = ca.display(),
+    );
+    let json = json!({
+        "urls": urls, "gateways": gateways, "ca": ca, "dashboard": dashboard, "logs": logs,
+        "tenant": TENANT, "token": token, "operator_token": operator,
+    });
+    output.yes(json, text)?;
+    pending().await
+}

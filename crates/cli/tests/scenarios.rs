@@ -1,0 +1,105 @@
+//! A short form of each scenario of the benchmark, and the demo, on real processes.
+
+use std::process::Command;
+
+use serde_json::Value;
+
+fn shardproof(args: &str) -> Value {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_shardproof"));
+    let output = command.args(args.split_whitespace()).arg("--json").output().unwrap();
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    serde_json::from_slice(&output.stdout).unwrap()
+}
+
+fn bench(jobs: u64, args: &str) -> Value {
+    let small = "--gates 2^14 --chunk-size 2^11 --warmups 1 --clean-jobs 2 --deadline-s 120";
+    let yardstick = if args.contains("--yardstick-runs") { "" } else { "--yardstick-runs 0" };
+    let report = shardproof(&format!("bench {small} {yardstick} --jobs {jobs} {args}"));
+    assert_eq!(report["verified"], jobs, "{report}");
+    assert_eq!(report["blame_exact"], true, "{report}");
+    report
+}
+
+fn count(report: &Value, list: &str) -> usize {
+    report[list].as_array().unwrap().len()
+}
+
+fn struck(report: &Value, fault: &str) -> u64 {
+    report["faults"][fault].as_u64().unwrap_or(0)
+}
+
+#[test]
+fn the_demo_proves_its_chain_and_names_one_liar() {
+    let summary = shardproof("demo");
+    assert_eq!((&summary["verified"], count(&summary, "convicted")), (&6.into(), 1));
+}
+
+#[test]
+fn clean_proofs_are_those_of_one_machine_and_every_figure_is_there() {
+    let report =
+        bench(3, "--workers 3 --kind rollup --check-local --link-delay-ms 2 --yardstick-runs 1");
+    assert_eq!(report["equal_to_local"], 3);
+    assert_eq!(report["attempts_max"], 1);
+    assert!(report["latency_s"]["p99"].is_null());
+    let figures = "latency_s/p50 latency_s/max clean_latency_s worker_cpu_us_per_gate \
+        coordinator_cpu_us_per_gate yardstick_us worker_peak_mib coordinator_peak_mib barriers \
+        reply_bytes_per_chunk proof_bytes";
+    for figure in figures.split_whitespace() {
+        assert!(report.pointer(&format!("/{figure}")).unwrap().as_f64().unwrap() > 0.0, "{figure}");
+    }
+}
+
+#[test]
+fn stragglers_are_not_convicted() {
+    let report = bench(2, "--workers 4 --scenario straggler");
+    assert_eq!((struck(&report, "straggler"), count(&report, "convicted")), (2, 0));
+}
+
+#[test]
+fn frozen_workers_are_not_convicted() {
+    let report = bench(1, "--workers 8 --scenario rotating");
+    assert!(struck(&report, "freeze") > 1 && count(&report, "convicted") == 0, "{report}");
+}
+
+#[test]
+fn jobs_outlive_their_workers() {
+    let report = bench(3, "--workers 4 --scenario churn --slicing coordinator");
+    assert_eq!((struck(&report, "worker_killed"), count(&report, "convicted")), (3, 0));
+}
+
+#[test]
+fn cheaters_are_convicted() {
+    let report = bench(11, "--workers 4 --scenario cheater");
+    assert!(struck(&report, "liar") == 3 && count(&report, "convicted") > 0, "{report}");
+}
+
+#[test]
+fn colluders_are_convicted() {
+    let report = bench(2, "--workers 15 --scenario spoilers");
+    assert!(count(&report, "convicted") > 0, "{report}");
+}
+
+#[test]
+fn a_flood_of_fresh_liars_does_not_stop_a_job() {
+    bench(2, "--workers 4 --flood 12");
+}
+
+#[test]
+fn jobs_outlive_the_coordinator() {
+    let report = bench(4, "--workers 4 --scenario crash --check-local");
+    assert!(struck(&report, "leader_killed") > 0 && count(&report, "convicted") == 0, "{report}");
+}
+
+#[test]
+fn jobs_outlive_the_leader() {
+    let report = bench(2, "--workers 4 --scenario failover --check-local");
+    assert!(struck(&report, "leader_killed") + struck(&report, "leader_frozen") > 0, "{report}");
+}
+
+#[test]
+fn every_tenant_of_a_market_is_served() {
+    let report =
+        bench(12, "--workers 8 --scenario market --tenants 3 --load 0.6 --capacity-jobs 4");
+    let jobs = |tenant: &str| report["tenants"][tenant]["jobs"].as_u64().unwrap();
+    assert_eq!([jobs("tenant-0"), jobs("tenant-1"), jobs("tenant-2")], [6, 3, 3]);
+}

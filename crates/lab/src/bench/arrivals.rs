@@ -1,0 +1,67 @@
+//! Who sends each job, and when.
+
+use std::time::Duration;
+
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Pace {
+    /// Each job is due when the one before has ended.
+    OneAtATime,
+    Backlog,
+    /// Jobs a second.
+    Even(f64),
+    Poisson(f64),
+}
+
+impl Pace {
+    /// When each job is due, counted from the start. `None` if that depends on the service.
+    pub fn times(self, jobs: usize, seed: u64) -> Option<Vec<Duration>> {
+        let mut rng = ChaCha8Rng::seed_from_u64(seed);
+        let mut gap = || match self {
+            Self::OneAtATime => None,
+            Self::Backlog => Some(0.0),
+            Self::Even(rate) => Some(1.0 / rate),
+            Self::Poisson(rate) => Some(-(1.0 - rng.random::<f64>()).ln() / rate),
+        };
+        let mut next = Duration::ZERO;
+        let due = |_| {
+            let after = next + Duration::from_secs_f64(gap()?);
+            Some(std::mem::replace(&mut next, after))
+        };
+        (0..jobs).map(due).collect()
+    }
+}
+
+/// The tenant of each job. The first sends the share `skew`, and the others take turns.
+pub fn senders(jobs: usize, tenants: usize, skew: Option<f64>) -> Vec<usize> {
+    let share = skew.unwrap_or(1.0 / tenants as f64);
+    let mut others = (1..tenants).cycle();
+    let sent_by_first = |jobs: usize| (jobs as f64 * share - 1e-9).ceil();
+    let sender = |job| match sent_by_first(job + 1) > sent_by_first(job) {
+        true => 0,
+        false => others.next().unwrap_or(0),
+    };
+    (0..jobs).map(sender).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn tenants_get_their_shares() {
+        assert_eq!(senders(7, 3, None), [0, 1, 2, 0, 1, 2, 0]);
+        assert_eq!(senders(8, 4, Some(0.5)), [0, 1, 0, 2, 0, 3, 0, 1]);
+        assert_eq!(senders(3, 1, Some(0.5)), [0, 0, 0]);
+    }
+
+    #[test]
+    fn arrivals_keep_their_rate() {
+        let last = |pace: Pace| pace.times(10_001, 1).unwrap()[10_000].as_secs_f64();
+        assert_eq!(last(Pace::Even(4.0)), 2500.0);
+        assert!((last(Pace::Poisson(4.0)) - 2500.0).abs() < 100.0);
+        assert_eq!(Pace::OneAtATime.times(3, 1), None);
+    }
+}

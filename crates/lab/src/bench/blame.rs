@@ -1,0 +1,80 @@
+//! Whether the verdicts match what the rogues themselves wrote down.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs;
+use std::path::Path;
+
+use anyhow::{Context, Result};
+use serde::{Deserialize, Serialize};
+use shardproof_protocol::Address;
+use shardproof_protocol::api::{SpanOutcome, Timeline};
+
+use super::report::Job;
+use crate::cluster::ROGUE_LOG_SUFFIX;
+use crate::rogue::{Event, Record, read_log};
+
+/// A worker's part in one step of one chunk.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Turn {
+    worker: Address,
+    chunk: u32,
+    step: String,
+}
+
+/// The requests whose replies, if they ever came, went into no attempt.
+pub(super) fn unused(timeline: Timeline) -> Vec<Turn> {
+    let spans = timeline.spans.into_iter();
+    let unused =
+        spans.filter(|span| !matches!(span.outcome, SpanOutcome::Answered | SpanOutcome::Lie));
+    unused.map(|span| Turn { worker: span.worker, chunk: span.chunk, step: span.step }).collect()
+}
+
+/// Every record in the rogues' logs under `path`, at any depth.
+pub fn read_logs(path: &Path) -> Result<Vec<Record>> {
+    let mut records = Vec::new();
+    for entry in fs::read_dir(path).with_context(|| format!("cannot list {}", path.display()))? {
+        let path = entry?.path();
+        if path.is_dir() {
+            records.extend(read_logs(&path)?);
+        } else if path.to_string_lossy().ends_with(ROGUE_LOG_SUFFIX) {
+            records.extend(read_log(&path)?);
+        }
+    }
+    Ok(records)
+}
+
+#[derive(Debug)]
+pub struct Blame {
+    pub liars: BTreeSet<Address>,
+    pub spoilers: BTreeSet<Address>,
+}
+
+impl Blame {
+    /// A lie in a job with a failed attempt went into that attempt, unless the job's timeline shows
+    /// that it went unused. Verdicts play no part in this.
+    pub fn new(records: &[Record], jobs: &[Job]) -> Self {
+        let lies = || records.iter().filter(|record| record.event == Event::Lie);
+        let mut spoilers = BTreeSet::new();
+        for job in jobs.iter().filter(|job| job.had_failed_attempt()) {
+            let mut told = BTreeMap::<_, BTreeSet<_>>::new();
+            for lie in lies().filter(|lie| lie.tenant == job.tenant && lie.batch == job.batch) {
+                let turn =
+                    Turn { worker: lie.worker, chunk: lie.chunk, step: lie.step.to_string() };
+                told.entry(turn).or_default().insert(lie.request);
+            }
+            let unused = |turn: &Turn| job.unused.iter().filter(|&unused| unused == turn).count();
+            let used = told.into_iter().filter(|(turn, requests)| requests.len() > unused(turn));
+            spoilers.extend(used.map(|(turn, _)| turn.worker));
+        }
+        Self { liars: lies().map(|lie| lie.worker).collect(), spoilers }
+    }
+
+    /// Blame is exact if there are none: every spoiler is convicted, and every convict is a liar.
+    pub fn errors(&self, convicted: &[Address]) -> Vec<String> {
+        let free = self.spoilers.iter().filter(|spoiler| !convicted.contains(spoiler));
+        let innocent = convicted.iter().filter(|convict| !self.liars.contains(convict));
+        free.map(|spoiler| format!("{spoiler} spoiled an attempt and was not convicted"))
+            .chain(innocent.map(|convict| format!("{convict} was convicted and logged no lie")))
+            .collect()
+    }
+}

@@ -1,0 +1,191 @@
+//! A scenario on a local cluster: the processes it needs, and the blows that come from outside.
+//! What workers do wrong by themselves is in [`crate::faults`].
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use futures::future::FusedFuture;
+use rand::seq::IndexedRandom;
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use shardproof_protocol::Address;
+use tokio::task::{JoinSet, spawn_blocking};
+use tokio::time::sleep;
+
+use super::options::{Options, Scenario};
+use crate::cluster::{Cluster, Plan, Role};
+use crate::faults::Faults;
+use crate::one_machine::OneMachine;
+
+pub struct Local {
+    pub cluster: Arc<Cluster>,
+    options: Options,
+    parts: PathBuf,
+    blows: Mutex<BTreeMap<String, u64>>,
+    /// Held while a leader is down, so that overlapping jobs do not bring down its successor too.
+    leader_down: tokio::sync::Mutex<()>,
+    _keeper: JoinSet<()>,
+}
+
+impl Local {
+    pub async fn start(
+        options: &Options,
+        binary: &Path,
+        dir: &Path,
+        tenants: Vec<String>,
+    ) -> Result<Self> {
+        let setup = OneMachine::new(binary, dir).setup(options.gates)?;
+        let mut plan = Plan::new(binary, dir, setup, tenants);
+        let asked = &options.cluster;
+        plan.coordinators = options.coordinators();
+        ensure!(
+            options.scenario != Scenario::Failover || plan.coordinators > 1,
+            "failover needs several coordinators"
+        );
+        plan.coordinator_command.extend(asked.coordinator_flags.clone());
+        plan.worker_flags = [&["--threads".into(), "1".into()], &asked.worker_flags[..]].concat();
+        plan.link_delay = Duration::from_secs_f64(asked.link_delay_ms.unwrap_or(0.0) / 1e3);
+
+        let cluster = Arc::new(Cluster::start(plan).await?);
+        let parts = dir.join("parts");
+        cluster
+            .fleet
+            .add((0..options.workers).map(|seat| role(options, seat, &parts)).collect())?;
+        let mut keeper = JoinSet::new();
+        keeper.spawn(replace_convicts(cluster.clone()));
+        let (blows, leader_down) = Default::default();
+        Ok(Self { cluster, options: options.clone(), parts, blows, leader_down, _keeper: keeper })
+    }
+
+    pub fn flood(&self) -> Result<()> {
+        let garbage = Role::Rogue(vec!["--behaviour".into(), "garbage".into()]);
+        self.cluster.fleet.add(vec![garbage; self.options.cluster.flood])
+    }
+
+    /// Strikes at a random moment of a job that should take `clean_latency`, unless it ends first.
+    pub async fn strike(
+        &self,
+        number: usize,
+        clean_latency: Duration,
+        mut job: impl FusedFuture + Unpin,
+    ) -> Result<()> {
+        let mut rng = ChaCha8Rng::seed_from_u64(self.options.seed);
+        rng.set_stream(number as u64 + 1);
+        let moment = sleep(clean_latency.mul_f64(rng.random_range(0.0..0.9)));
+        match self.options.scenario {
+            Scenario::Churn | Scenario::Market => {
+                moment.await;
+                self.kill_a_tenth(number, &mut rng).await
+            }
+            Scenario::Crash | Scenario::Failover => {
+                let turn = async {
+                    moment.await;
+                    (self.leader_down.lock().await, self.cluster.leader().await)
+                };
+                let (_down, leader) =
+                    tokio::select! { biased; _ = &mut job => return Ok(()), turn = turn => turn };
+                let leader = &leader?.process;
+                if self.options.scenario == Scenario::Failover && number % 2 == 1 {
+                    self.count("leader_frozen", 1);
+                    leader.freeze();
+                    job.await;
+                    leader.thaw();
+                    return Ok(());
+                }
+                self.count("leader_killed", 1);
+                leader.kill();
+                if self.options.scenario == Scenario::Failover {
+                    job.await;
+                }
+                leader.restart()
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// How often each fault really happened.
+    pub fn faults(&self) -> BTreeMap<String, u64> {
+        let mut faults = self.blows.lock().expect("counting cannot panic").clone();
+        for part in fs::read_dir(&self.parts).into_iter().flatten().flatten() {
+            if let Some(name) = part.path().extension().filter(|&name| name != "step") {
+                *faults.entry(name.to_string_lossy().into()).or_default() += 1;
+            }
+        }
+        faults
+    }
+
+    /// Processes that ended although nobody killed or convicted them.
+    pub fn casualties(&self, convicted: &[Address]) -> Vec<String> {
+        let workers = self.cluster.fleet.workers();
+        let workers = workers.iter().filter(|worker| !convicted.contains(&worker.address));
+        let coordinators = self.cluster.coordinators.iter().map(|each| &each.process);
+        let dead = workers
+            .map(|worker| &worker.process)
+            .chain(coordinators)
+            .filter(|process| !process.is_running());
+        dead.map(|process| {
+            format!("the process of {} died:\n{}", process.log().display(), process.last_words())
+        })
+        .collect()
+    }
+
+    async fn kill_a_tenth(&self, number: usize, rng: &mut ChaCha8Rng) -> Result<()> {
+        let killed_in = |jobs: usize| (jobs * self.options.workers).div_ceil(10);
+        let count = (killed_in(number + 1) - killed_in(number)).max(1);
+        let victims: Vec<_> = self.cluster.fleet.workers().sample(rng, count).cloned().collect();
+        self.count("worker_killed", victims.len() as u64);
+        let cluster = self.cluster.clone();
+        spawn_blocking(move || {
+            victims.iter().for_each(|victim| victim.process.kill());
+            victims.iter().try_for_each(|victim| cluster.fleet.replace(victim.address))
+        })
+        .await?
+    }
+
+    fn count(&self, fault: &str, times: u64) {
+        *self.blows.lock().expect("counting cannot panic").entry(fault.into()).or_default() +=
+            times;
+    }
+}
+
+fn role(options: &Options, seat: usize, parts: &Path) -> Role {
+    let faults = match options.scenario {
+        Scenario::Straggler => Some("straggler"),
+        Scenario::Rotating => Some("rotating"),
+        Scenario::Cheater => Some("cheater"),
+        Scenario::Market => Some("straggler,cheater"),
+        Scenario::Spoilers if seat % 5 == 2 => Some("spoiler"),
+        _ => None,
+    };
+    let mut flags = faults.map_or(Vec::new(), |faults| Faults::flags(faults, options.seed, parts));
+    if faults == Some("spoiler") {
+        flags.extend(["--pact".into(), parts.with_file_name("pact").display().to_string()]);
+    }
+    let speed = options.speeds()[seat % options.speeds().len()];
+    if speed < 1.0 {
+        flags.extend(["--behaviour".into(), format!("slow:{}", 1.0 / speed)]);
+    }
+    if flags.is_empty() { Role::Worker } else { Role::Rogue(flags) }
+}
+
+/// Keeps the fleet at its size. A convict's successor has its role, so liars do not run out.
+async fn replace_convicts(cluster: Arc<Cluster>) {
+    let Ok(operator) = cluster.operator() else { return };
+    let mut seen = 0;
+    loop {
+        sleep(Duration::from_millis(200)).await;
+        for verdict in operator.verdicts(seen).await.unwrap_or_default() {
+            seen = verdict.number + 1;
+            let cluster = cluster.clone();
+            if let Ok(Err(error)) =
+                spawn_blocking(move || cluster.fleet.replace(verdict.worker)).await
+            {
+                tracing::error!("cannot replace a convict: {error:#}");
+            }
+        }
+    }
+}

@@ -1,0 +1,276 @@
+//! The benchmark: fresh batches through the public API, on a fleet that misbehaves as asked.
+//!
+//! A run warms up, times clean jobs, measures capacity if the load is a share of it, and then times
+//! the scenario. Last it checks the evidence, the blame and, if asked, the bytes of the proofs.
+
+mod arrivals;
+mod blame;
+mod local;
+mod meter;
+mod options;
+mod phase;
+mod report;
+mod yardstick;
+
+use std::fs;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use shardproof_circuit::Digest;
+use shardproof_circuit::generate::Generator;
+use shardproof_client::{Client, ClientConfig};
+
+use crate::cluster::credentials::Credentials;
+use crate::faults::SPARED;
+use crate::one_machine::OneMachine;
+use crate::operator::{await_workers, check_evidence};
+use crate::tenant::Tenant;
+use arrivals::Pace;
+use local::Local;
+use meter::{Meter, Reading, Source};
+use phase::{Measured, Phase, Rig};
+use report::Sample;
+
+pub use blame::read_logs;
+pub use options::{Options, Scenario};
+pub use report::Report;
+
+/// The tenants that a cluster needs for runs with up to `count` of them: first those that rogues
+/// spare, then as many that they do not.
+pub fn tenant_names(count: usize) -> Vec<String> {
+    let named = |prefix| (0..count).map(move |number| format!("{prefix}-{number}"));
+    named(SPARED).chain(named("tenant")).collect()
+}
+
+/// `dir` is an empty folder with an absolute path.
+pub async fn run(options: Options, binary: &Path, dir: &Path) -> Result<Report> {
+    let yardstick_us = yardstick::measure(options.yardstick_runs);
+    let generator = Generator::new(options.kind, options.gates, options.seed)?;
+    let names = tenant_names(options.tenants());
+    let (rig, credentials, urls) = connect(options, binary, dir, &names).await?;
+    let (rig, circuit) = (Arc::new(rig), dir.join("circuit"));
+    let options = &rig.options;
+    await_workers(&rig.operator, options.workers).await?;
+    let earlier_verdicts = rig.operator.verdicts(0).await?.len() as u64;
+
+    tracing::info!("registering the circuit");
+    generator.write_circuit(&circuit)?;
+    let timed_names =
+        &names[if options.has_faults() { options.tenants() } else { 0 }..][..options.tenants()];
+    let mut tenants = Vec::new();
+    for name in names[..1].iter().chain(timed_names.iter().filter(|&name| *name != names[0])) {
+        let config =
+            ClientConfig { cache: Some(dir.join("shards")), ..credentials.tenant(&urls, name)? };
+        tenants.push(Arc::new(
+            Tenant::register(name, config, generator.clone(), &circuit, options.chunk_size).await?,
+        ));
+    }
+    if !options.check_local {
+        fs::remove_file(&circuit)?;
+    }
+
+    let timings = time(&rig, &tenants[..1], &tenants[tenants.len() - options.tenants()..]).await?;
+    let mut report = timings.report(options, &tenants[0], yardstick_us)?;
+    for verdict in rig.operator.verdicts(earlier_verdicts).await? {
+        report.errors.extend(
+            check_evidence(&rig.operator, &verdict).await.err().map(|error| format!("{error:#}")),
+        );
+        report.convicted.push(verdict.worker);
+    }
+    report.convicted.sort_unstable();
+    report.convicted.dedup();
+    if let Some(local) = &rig.local {
+        report.faults = local.faults();
+        report.errors.extend(local.casualties(&report.convicted));
+        report.settle_blame(&read_logs(&local.cluster.logs())?);
+    }
+    if options.check_local {
+        let machine = OneMachine::new(binary, dir);
+        machine.keygen(&machine.setup(options.gates)?, &circuit)?;
+        compare_with_one_machine(&mut report, &machine, &tenants, dir)?;
+    }
+    Ok(report)
+}
+
+/// Starts a cluster, or joins one.
+async fn connect(
+    options: Options,
+    binary: &Path,
+    dir: &Path,
+    tenants: &[String],
+) -> Result<(Rig, Credentials, Vec<String>)> {
+    let (local, config, urls) = match &options.config {
+        Some(config) => {
+            let needs_hands =
+                [Scenario::Rotating, Scenario::Spoilers, Scenario::Crash, Scenario::Failover];
+            ensure!(
+                !needs_hands.contains(&options.scenario),
+                "that scenario needs a local cluster; leave out --join"
+            );
+            (None, config.clone(), options.join.clone())
+        }
+        None => {
+            tracing::info!("starting a cluster in {}", dir.display());
+            let local = Local::start(&options, binary, dir, tenants.to_vec()).await?;
+            let urls = local.cluster.urls();
+            (Some(local), dir.join("config"), urls)
+        }
+    };
+    let credentials = Credentials::open(&config)?;
+    let operator = Client::new(credentials.operator(&urls)?)?;
+    let meter = Meter::start(match &local {
+        Some(local) => Source::Processes(local.cluster.clone()),
+        None => Source::Reports { operator: operator.clone(), latest: Default::default() },
+    });
+    Ok((Rig { options, dir: dir.to_owned(), operator, meter, local }, credentials, urls))
+}
+
+struct Timings {
+    /// `None` if the timed jobs are clean and one at a time themselves.
+    clean: Option<Measured>,
+    capacity: Option<f64>,
+    rate: Option<f64>,
+    timed: Measured,
+}
+
+async fn time(rig: &Arc<Rig>, spared: &[Arc<Tenant>], tenants: &[Arc<Tenant>]) -> Result<Timings> {
+    let (options, load) = (&rig.options, &rig.options.load);
+    let calm = async |name, jobs, pace| {
+        rig.run(Phase { name, tenants: spared, jobs, pace, strike_within: None })
+            .await?
+            .all_verified()
+    };
+    // Each phase ends only when the workers have stopped fetching keys.
+    calm("warm-up", options.warmups, Pace::OneAtATime).await?;
+
+    let overlapping = load.backlog || load.rate.or(load.load).is_some();
+    let (mut clean, mut capacity) = (None, None);
+    if options.has_faults() || overlapping {
+        clean = Some(calm("clean", options.clean_jobs, Pace::OneAtATime).await?);
+    }
+    if load.load.is_some() {
+        let backlog = calm("capacity", load.capacity_jobs, Pace::Backlog).await?;
+        capacity = Some(load.capacity_jobs as f64 / backlog.elapsed.as_secs_f64());
+    }
+    let rate = load.rate.or(load.load.zip(capacity).map(|(share, capacity)| share * capacity));
+    let pace = match rate {
+        Some(rate) if load.even => Pace::Even(rate),
+        Some(rate) => Pace::Poisson(rate),
+        None if load.backlog => Pace::Backlog,
+        None => Pace::OneAtATime,
+    };
+    if let Some(local) = &rig.local {
+        local.flood()?;
+        await_workers(&rig.operator, options.workers + options.cluster.flood).await?;
+    }
+    let strike_within =
+        clean.as_ref().map(median_latency).transpose()?.map(Duration::from_secs_f64);
+    let timed =
+        rig.run(Phase { name: "job", tenants, jobs: options.jobs, pace, strike_within }).await?;
+    Ok(Timings { clean, capacity, rate, timed })
+}
+
+fn median_latency(phase: &Measured) -> Result<f64> {
+    let first_error = || phase.jobs.first().map(ToString::to_string).unwrap_or_default();
+    Ok(Sample::of(&phase.jobs, |job| job.latency_s).with_context(first_error)?.median())
+}
+
+impl Timings {
+    fn report(
+        self,
+        options: &Options,
+        tenant: &Tenant,
+        yardstick_us: Option<f64>,
+    ) -> Result<Report> {
+        let (timed, clean) = (&self.timed, self.clean.as_ref().unwrap_or(&self.timed));
+        let clean_latency_s = median_latency(clean)?;
+        let sample =
+            clean.jobs.iter().find_map(|job| job.outcome.as_ref()).context("no clean job")?;
+        let per_gate = |phase: &Measured, usage: fn(&Reading) -> Option<u64>| {
+            let spent = usage(&phase.after)? - usage(&phase.before)?;
+            Some(spent as f64 / (phase.jobs.len() as u64 * tenant.circuit.gates) as f64)
+        };
+        let workers =
+            |phase| per_gate(phase, |reading| Some(reading.workers.cpu_us)).unwrap_or_default();
+        let (jobs, peaks) = (&timed.jobs, timed.after);
+        let mib = |bytes: u64| bytes as f64 / f64::from(1 << 20);
+        let latency_of = |name: &String| {
+            let own = jobs.iter().filter(|job| job.tenant == *name);
+            Some((name.clone(), Sample::of(own, |job| job.latency_s)?.of_tenant()))
+        };
+        let outcomes = || jobs.iter().flat_map(|job| &job.outcome);
+        Ok(Report {
+            scenario: options.scenario,
+            kind: options.kind,
+            gates: tenant.circuit.gates,
+            chunks: tenant.circuit.chunks,
+            workers: options.workers,
+            jobs: jobs.len(),
+            verified: outcomes().count(),
+            latency_s: Sample::of(jobs, |job| job.latency_s).map(Sample::spread),
+            upload_s: Sample::of(jobs, |job| job.upload_s).map(Sample::spread),
+            ack_to_proof_s: Sample::of(jobs, |job| job.latency_s - job.upload_s)
+                .map(Sample::spread),
+            clean_latency_s,
+            tenants: tenant_names(options.tenants()).iter().filter_map(latency_of).collect(),
+            capacity_jobs_per_s: self.capacity,
+            offered_jobs_per_s: self.rate,
+            elapsed_s: timed.elapsed.as_secs_f64(),
+            witnesses_made_late: timed.witnesses_made_late,
+            worker_cpu_us_per_gate: workers(timed),
+            coordinator_cpu_us_per_gate: per_gate(timed, |reading| {
+                Some(reading.coordinators?.cpu_us)
+            }),
+            yardstick_us,
+            worker_peak_mib: mib(peaks.workers.peak_bytes),
+            coordinator_peak_mib: peaks.coordinators.map(|usage| mib(usage.peak_bytes)),
+            worker_peak_mapped_mib: mib(peaks.workers.peak_mapped_bytes),
+            coordinator_peak_mapped_mib: peaks
+                .coordinators
+                .map(|usage| mib(usage.peak_mapped_bytes)),
+            barriers: sample.barriers,
+            reply_bytes_per_chunk: sample.reply_bytes_per_chunk,
+            proof_bytes: sample.proof_bytes,
+            attempts_max: outcomes().map(|job| job.attempts).max().unwrap_or(0),
+            blame_s_max: outcomes().map(|job| job.blame_s).fold(0.0, f64::max),
+            repeated_work_share: workers(timed) / workers(clean).max(f64::MIN_POSITIVE) - 1.0,
+            faults: Default::default(),
+            liars: None,
+            spoilers: None,
+            blame_exact: None,
+            convicted: Vec::new(),
+            equal_to_local: None,
+            errors: jobs
+                .iter()
+                .filter(|job| job.error.is_some())
+                .map(ToString::to_string)
+                .collect(),
+            each_job: self.timed.jobs,
+        })
+    }
+}
+
+fn compare_with_one_machine(
+    report: &mut Report,
+    machine: &OneMachine,
+    tenants: &[Arc<Tenant>],
+    dir: &Path,
+) -> Result<()> {
+    tracing::info!("proving each batch again on one machine");
+    let mut equal = 0;
+    for tenant in tenants {
+        for job in report.each_job.iter().filter(|job| job.tenant == tenant.name) {
+            let Some(outcome) = &job.outcome else { continue };
+            if Digest::of(&machine.prove(&tenant.batch(job.batch, dir)?.witness)?) == outcome.proof
+            {
+                equal += 1;
+            } else {
+                report.errors.push(format!("{job}, but its proof differs from one machine's"));
+            }
+        }
+    }
+    report.equal_to_local = Some(equal);
+    Ok(())
+}

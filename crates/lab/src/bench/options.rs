@@ -1,0 +1,181 @@
+//! What the benchmark can be asked for.
+
+use std::path::PathBuf;
+
+use clap::ValueEnum;
+use serde::{Deserialize, Serialize};
+use shardproof_circuit::generate::Kind;
+use shardproof_circuit::size;
+use shardproof_client::Slicing;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Scenario {
+    /// Nothing goes wrong.
+    Clean,
+    /// In each job a worker in good standing starts waiting 2 s before every reply.
+    Straggler,
+    /// At each step a different busy worker is frozen for 2 s.
+    Rotating,
+    /// In each job a tenth of the workers are killed, and empty ones join.
+    Churn,
+    /// One job in five, the first included, has a new liar. The kinds of lie take turns.
+    Cheater,
+    /// A fifth of the workers collude to force as many reruns as they can.
+    Spoilers,
+    /// In each job the coordinator is killed at a random moment and restarted.
+    Crash,
+    /// Three coordinators on etcd and S3. In each job the leader is killed or frozen.
+    Failover,
+    /// Straggler, churn and cheater at once, with uneven tenants and workers.
+    Market,
+}
+
+#[derive(Clone, Debug, clap::Args)]
+pub struct Options {
+    /// The circuit: rollup, random or bits.
+    #[arg(long, default_value = "random")]
+    pub kind: Kind,
+    #[arg(long, default_value = "2^20", value_parser = size::parse::<u64>)]
+    pub gates: u64,
+    /// How many to start, each with one proving thread. With --join, how many to wait for.
+    #[arg(long, default_value = "8", value_parser = size::parse::<usize>)]
+    pub workers: usize,
+    /// Timed jobs.
+    #[arg(long, default_value = "5", value_parser = size::parse::<usize>)]
+    pub jobs: usize,
+    /// Of the circuit, the arrivals and the faults.
+    #[arg(long, default_value_t = 1)]
+    pub seed: u64,
+    #[arg(long, default_value = "clean")]
+    pub scenario: Scenario,
+    /// Untimed jobs at the start.
+    #[arg(long, default_value_t = 2)]
+    pub warmups: usize,
+    /// Jobs without faults, sent one at a time, whose median is T.
+    #[arg(long, default_value = "5", value_parser = size::parse::<usize>)]
+    pub clean_jobs: usize,
+    /// How often to time the yardstick. The best counts, and with none it is null.
+    #[arg(long, default_value_t = 3)]
+    pub yardstick_runs: usize,
+    /// Gates in a chunk [default: the coordinator's choice].
+    #[arg(long, value_parser = size::parse::<u64>)]
+    pub chunk_size: Option<u64>,
+    /// Who slices a witness: client, direct (and straight into S3) or coordinator.
+    #[arg(long)]
+    pub slicing: Option<Slicing>,
+    /// A job that takes longer than this many seconds fails.
+    #[arg(long, default_value_t = 600)]
+    pub deadline_s: u64,
+    /// Afterwards prove every timed batch on this machine alone, and compare the bytes.
+    #[arg(long)]
+    pub check_local: bool,
+    /// Save each job's timeline in this folder.
+    #[arg(long)]
+    pub timelines: Option<PathBuf>,
+    /// Work in this new folder, and keep it with its logs [default: a temporary one].
+    #[arg(long)]
+    pub dir: Option<PathBuf>,
+    #[command(flatten)]
+    pub load: LoadOptions,
+    #[command(flatten)]
+    pub cluster: ClusterOptions,
+    /// Use the running cluster with these API addresses. Its rogues bring their own faults.
+    #[arg(
+        long,
+        value_name = "URL,...",
+        value_delimiter = ',',
+        requires = "config",
+        conflicts_with = "ClusterOptions",
+        help_heading = "Separate machines"
+    )]
+    pub join: Vec<String>,
+    /// The folder that `shardproof configure` wrote for it.
+    #[arg(long, requires = "join", help_heading = "Separate machines")]
+    pub config: Option<PathBuf>,
+}
+
+#[derive(Clone, Debug, clap::Args)]
+#[command(next_help_heading = "Load (by default one job at a time)")]
+pub struct LoadOptions {
+    /// [default: 1, and 8 in market]
+    #[arg(long, value_parser = size::parse::<usize>)]
+    pub tenants: Option<usize>,
+    /// The share of jobs that the first tenant sends [default: an equal one, and 0.5 in market].
+    #[arg(long, value_parser = positive)]
+    pub skew: Option<f64>,
+    /// Jobs a second in all, sent whether or not earlier ones have ended.
+    #[arg(long, group = "arrivals", value_parser = positive)]
+    pub rate: Option<f64>,
+    /// The rate as a share of capacity, which is measured first with a backlog of clean jobs.
+    #[arg(long, group = "arrivals", value_parser = positive)]
+    pub load: Option<f64>,
+    /// All jobs are due at once.
+    #[arg(long, group = "arrivals")]
+    pub backlog: bool,
+    /// Equal gaps between arrivals, instead of a Poisson process.
+    #[arg(long)]
+    pub even: bool,
+    /// The size of the backlog that measures capacity.
+    #[arg(long, default_value = "16", value_parser = size::parse::<usize>)]
+    pub capacity_jobs: usize,
+    /// Disk for witnesses that are made ahead. Beyond it they are made while jobs run.
+    #[arg(long, default_value_t = 12.0, value_parser = positive)]
+    pub witness_gib: f64,
+}
+
+#[derive(Clone, Debug, clap::Args)]
+#[command(next_help_heading = "The local cluster")]
+pub struct ClusterOptions {
+    /// More than one run on etcd and S3 [default: 1, and 3 in failover].
+    #[arg(long, value_parser = size::parse::<usize>)]
+    pub coordinators: Option<usize>,
+    /// Speeds up to 1, dealt to the workers in turn [default: 1, and 1,1,0.333 in market].
+    #[arg(long, value_delimiter = ',', value_parser = positive)]
+    pub speeds: Vec<f64>,
+    /// Milliseconds added to each round trip between a worker and a coordinator.
+    #[arg(long, value_parser = positive)]
+    pub link_delay_ms: Option<f64>,
+    /// So many fresh identities join after the clean jobs, and answer garbage at once.
+    #[arg(long, default_value_t = 0)]
+    pub flood: usize,
+    /// More flags for each coordinator, as one string.
+    #[arg(long, value_delimiter = ' ', allow_hyphen_values = true)]
+    pub coordinator_flags: Vec<String>,
+    /// More flags for each worker, as one string.
+    #[arg(long, value_delimiter = ' ', allow_hyphen_values = true)]
+    pub worker_flags: Vec<String>,
+}
+
+impl Options {
+    pub(super) fn tenants(&self) -> usize {
+        self.load.tenants.unwrap_or(if self.scenario == Scenario::Market { 8 } else { 1 })
+    }
+
+    pub(super) fn skew(&self) -> Option<f64> {
+        self.load.skew.or((self.scenario == Scenario::Market).then_some(0.5))
+    }
+
+    pub(super) fn coordinators(&self) -> usize {
+        self.cluster.coordinators.unwrap_or(if self.scenario == Scenario::Failover { 3 } else { 1 })
+    }
+
+    pub(super) fn speeds(&self) -> &[f64] {
+        match (&self.cluster.speeds[..], self.scenario) {
+            ([], Scenario::Market) => &[1.0, 1.0, 1.0 / 3.0],
+            ([], _) => &[1.0],
+            (speeds, _) => speeds,
+        }
+    }
+
+    pub(super) fn has_faults(&self) -> bool {
+        self.scenario != Scenario::Clean || self.cluster.flood > 0
+    }
+}
+
+fn positive(text: &str) -> Result<f64, &'static str> {
+    text.parse()
+        .ok()
+        .filter(|number: &f64| number.is_normal() && *number > 0.0)
+        .ok_or("write a positive number")
+}

@@ -1,0 +1,164 @@
+//! One stretch of jobs, timed and metered.
+
+use std::fs;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use futures::FutureExt;
+use shardproof_client::{Client, SubmitOptions};
+use tokio::sync::{Semaphore, mpsc};
+use tokio::task::{JoinSet, spawn_blocking};
+
+use super::arrivals::{Pace, senders};
+use super::local::Local;
+use super::meter::{Meter, Reading};
+use super::options::Options;
+use super::report::{Job, Outcome};
+use crate::operator::await_quiet;
+use crate::tenant::{Batch, Tenant};
+
+/// What all phases of a run share.
+pub struct Rig {
+    pub options: Options,
+    pub dir: PathBuf,
+    pub operator: Client,
+    pub meter: Meter,
+    pub local: Option<Local>,
+}
+
+pub struct Phase<'a> {
+    pub name: &'static str,
+    pub tenants: &'a [Arc<Tenant>],
+    pub jobs: usize,
+    pub pace: Pace,
+    /// T, if the scenario's blows are to fall in this phase.
+    pub strike_within: Option<Duration>,
+}
+
+pub struct Measured {
+    /// In the order in which they were due.
+    pub jobs: Vec<Job>,
+    pub before: Reading,
+    pub after: Reading,
+    pub elapsed: Duration,
+    /// Witnesses that did not fit on the disk beforehand, and were made while other jobs ran.
+    pub witnesses_made_late: usize,
+}
+
+impl Measured {
+    pub fn all_verified(self) -> Result<Self> {
+        for job in &self.jobs {
+            ensure!(job.error.is_none(), "without any fault, {job}");
+        }
+        Ok(self)
+    }
+}
+
+impl Rig {
+    pub async fn run(self: &Arc<Self>, phase: Phase<'_>) -> Result<Measured> {
+        let options = &self.options;
+        let times = phase.pace.times(phase.jobs, options.seed);
+        let fitting = options.load.witness_gib * f64::from(1 << 30) / (32 * options.gates) as f64;
+        let ahead = times.as_ref().map_or(1, |_| (fitting as usize).clamp(1, phase.jobs));
+
+        let senders = senders(phase.jobs, phase.tenants.len(), options.skew());
+        let senders: Vec<_> =
+            senders.into_iter().map(|index| phase.tenants[index].clone()).collect();
+        let (made, mut stock) = mpsc::unbounded_channel();
+        let (room, dir, mut maker) =
+            (Arc::new(Semaphore::new(ahead)), self.dir.clone(), JoinSet::new());
+        maker.spawn(async move {
+            for tenant in senders {
+                let (place, dir) = (room.clone().acquire_owned().await?, dir.clone());
+                let make = move || tenant.next_batch(&dir).map(|batch| (tenant, batch, place));
+                let _ = made.send(spawn_blocking(make).await?);
+            }
+            anyhow::Ok(())
+        });
+        while stock.len() < ahead && !stock.is_closed() {
+            tokio::time::sleep(Duration::from_millis(5)).await;
+        }
+
+        let (before, start, mut running) =
+            (self.meter.read().await?, Instant::now(), JoinSet::new());
+        for number in 0..phase.jobs {
+            let (tenant, batch, place) =
+                stock.recv().await.context("generating a witness panicked")??;
+            let due = times.as_ref().map_or_else(Instant::now, |times| start + times[number]);
+            let rig = self.clone();
+            running.spawn(async move {
+                if due > Instant::now() {
+                    tokio::time::sleep_until(due.into()).await;
+                }
+                let job = rig.prove(&tenant, batch, due, start).boxed().shared();
+                let strike = async {
+                    match (&rig.local, phase.strike_within) {
+                        (Some(local), Some(within)) => {
+                            local.strike(number, within, job.clone()).await
+                        }
+                        _ => Ok(()),
+                    }
+                };
+                let (job, struck) = tokio::join!(job.clone(), strike);
+                tracing::info!("{} {}/{}: {job}", phase.name, number + 1, phase.jobs);
+                let job = rig.with_timeline(&tenant, job).await;
+                drop(place);
+                struck.and(job).map(|job| (number, job))
+            });
+        }
+        let mut jobs = running.join_all().await.into_iter().collect::<Result<Vec<_>>>()?;
+        let elapsed = start.elapsed();
+        jobs.sort_by_key(|&(number, _)| number);
+        // Work that is still running was caused by these jobs, and is theirs to pay for.
+        await_quiet(&self.operator).await?;
+        Ok(Measured {
+            jobs: jobs.into_iter().map(|(_, job)| job).collect(),
+            before,
+            after: self.meter.read().await?,
+            elapsed,
+            witnesses_made_late: times.map_or(0, |_| phase.jobs - ahead),
+        })
+    }
+
+    async fn prove(&self, tenant: &Tenant, batch: Batch, due: Instant, start: Instant) -> Job {
+        let options = SubmitOptions {
+            slicing: self.options.slicing.unwrap_or_default(),
+            deadline: Some(Duration::from_secs(self.options.deadline_s)),
+        };
+        let proved = tenant.prove(&batch, options, due).await.and_then(|proved| {
+            ensure!(proved.status.attempts > 0, "its statement had been proved before");
+            Ok(proved)
+        });
+        if proved.is_err() {
+            // Or it would hold up all later batches. These are refused if there is no need.
+            let _ = tenant.client.cancel(batch.number).await;
+            let _ = tenant.client.skip(batch.number).await;
+        }
+        Job {
+            tenant: tenant.name.clone(),
+            batch: batch.number,
+            due_s: (due - start).as_secs_f64(),
+            error: proved.as_ref().err().map(|error| format!("{error:#}")),
+            outcome: proved.ok().map(Outcome::from),
+            unused: Vec::new(),
+        }
+    }
+
+    async fn with_timeline(&self, tenant: &Tenant, mut job: Job) -> Result<Job> {
+        if job.had_failed_attempt() || self.options.timelines.is_some() {
+            // A new leader has forgotten it. Every lie in the job then counts as used.
+            let timeline = tenant.client.timeline(job.batch).await.unwrap_or_default();
+            if let Some(dir) = &self.options.timelines {
+                fs::create_dir_all(dir)?;
+                fs::write(
+                    dir.join(format!("{}.{}.json", job.tenant, job.batch)),
+                    serde_json::to_vec(&timeline)?,
+                )?;
+            }
+            job.unused = super::blame::unused(timeline);
+        }
+        Ok(job)
+    }
+}

@@ -1,0 +1,273 @@
+//! What a run measured. docs/benchmark.md says how.
+
+use std::collections::BTreeMap;
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+use shardproof_circuit::Digest;
+use shardproof_circuit::generate::Kind;
+use shardproof_protocol::Address;
+
+use super::blame::{Blame, Turn};
+use super::options::Scenario;
+use crate::rogue::Record;
+use crate::tenant::Proved;
+
+/// With fewer, the 99th percentile would rest on one or two jobs.
+const JOBS_FOR_P99: usize = 300;
+
+#[derive(Serialize, Deserialize)]
+pub struct Report {
+    pub scenario: Scenario,
+    pub kind: Kind,
+    pub gates: u64,
+    pub chunks: u32,
+    pub workers: usize,
+    pub jobs: usize,
+    pub verified: usize,
+    pub latency_s: Option<Spread>,
+    pub upload_s: Option<Spread>,
+    pub ack_to_proof_s: Option<Spread>,
+    pub clean_latency_s: f64,
+    pub tenants: BTreeMap<String, TenantLatency>,
+    pub capacity_jobs_per_s: Option<f64>,
+    pub offered_jobs_per_s: Option<f64>,
+    pub elapsed_s: f64,
+    pub witnesses_made_late: usize,
+    pub worker_cpu_us_per_gate: f64,
+    pub coordinator_cpu_us_per_gate: Option<f64>,
+    pub yardstick_us: Option<f64>,
+    pub worker_peak_mib: f64,
+    pub coordinator_peak_mib: Option<f64>,
+    pub worker_peak_mapped_mib: f64,
+    pub coordinator_peak_mapped_mib: Option<f64>,
+    pub barriers: u32,
+    pub reply_bytes_per_chunk: u64,
+    pub proof_bytes: usize,
+    pub attempts_max: u32,
+    pub blame_s_max: f64,
+    pub repeated_work_share: f64,
+    pub faults: BTreeMap<String, u64>,
+    /// Unknown on separate machines until their logs are compared, like the next two.
+    pub liars: Option<Vec<Address>>,
+    pub spoilers: Option<Vec<Address>>,
+    pub blame_exact: Option<bool>,
+    pub convicted: Vec<Address>,
+    pub equal_to_local: Option<usize>,
+    /// Every promise that was seen to be broken.
+    pub errors: Vec<String>,
+    pub each_job: Vec<Job>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Job {
+    pub tenant: String,
+    pub batch: u64,
+    pub due_s: f64,
+    #[serde(flatten)]
+    pub outcome: Option<Outcome>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub error: Option<String>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub unused: Vec<Turn>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Outcome {
+    pub latency_s: f64,
+    pub upload_s: f64,
+    pub attempts: u32,
+    pub blame_s: f64,
+    pub barriers: u32,
+    pub reply_bytes_per_chunk: u64,
+    pub proof_bytes: usize,
+    pub proof: Digest,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Spread {
+    pub p50: f64,
+    pub max: f64,
+    pub p99: Option<f64>,
+}
+
+/// Its p99 is by nearest rank however few the jobs, so under 100 it is the slowest.
+#[derive(Serialize, Deserialize)]
+pub struct TenantLatency {
+    pub jobs: usize,
+    pub p50: f64,
+    pub p99: f64,
+}
+
+impl From<Proved> for Outcome {
+    fn from(proved: Proved) -> Self {
+        Self {
+            latency_s: proved.fetched_after.as_secs_f64(),
+            upload_s: proved.acknowledged_after.as_secs_f64(),
+            attempts: proved.status.attempts,
+            blame_s: proved.status.blame_ms as f64 / 1e3,
+            barriers: proved.status.barriers,
+            reply_bytes_per_chunk: proved.status.reply_bytes_per_chunk,
+            proof_bytes: proved.proof.len(),
+            proof: Digest::of(&proved.proof),
+        }
+    }
+}
+
+impl Job {
+    pub fn had_failed_attempt(&self) -> bool {
+        self.outcome.as_ref().is_none_or(|outcome| outcome.attempts > 1)
+    }
+}
+
+/// One figure of each job that gave a proof, in rising order.
+pub(super) struct Sample(Vec<f64>);
+
+impl Sample {
+    pub fn of<'a>(
+        jobs: impl IntoIterator<Item = &'a Job>,
+        figure: impl Fn(&Outcome) -> f64,
+    ) -> Option<Self> {
+        Self::new(jobs.into_iter().flat_map(|job| &job.outcome).map(figure).collect())
+    }
+
+    pub fn new(mut values: Vec<f64>) -> Option<Self> {
+        values.sort_by(f64::total_cmp);
+        (!values.is_empty()).then_some(Self(values))
+    }
+
+    pub fn median(&self) -> f64 {
+        (self.0[(self.0.len() - 1) / 2] + self.0[self.0.len() / 2]) / 2.0
+    }
+
+    pub fn max(&self) -> f64 {
+        self.0[self.0.len() - 1]
+    }
+
+    fn p99(&self) -> f64 {
+        self.0[(self.0.len() * 99).div_ceil(100) - 1]
+    }
+
+    pub fn spread(self) -> Spread {
+        Spread {
+            p50: self.median(),
+            max: self.max(),
+            p99: (self.0.len() >= JOBS_FOR_P99).then(|| self.p99()),
+        }
+    }
+
+    pub fn of_tenant(self) -> TenantLatency {
+        TenantLatency { jobs: self.0.len(), p50: self.median(), p99: self.p99() }
+    }
+}
+
+impl Report {
+    /// Compares the verdicts with the rogues' own records.
+    pub fn settle_blame(&mut self, records: &[Record]) {
+        let blame = Blame::new(records, &self.each_job);
+        let errors = blame.errors(&self.convicted);
+        self.blame_exact = Some(errors.is_empty());
+        self.errors.extend(errors);
+        self.liars = Some(blame.liars.into_iter().collect());
+        self.spoilers = Some(blame.spoilers.into_iter().collect());
+    }
+}
+
+impl fmt::Display for Job {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "batch {} of {} ", self.batch, self.tenant)?;
+        match &self.outcome {
+            Some(Outcome { latency_s, upload_s, attempts, .. }) => {
+                write!(f, "took {latency_s:.3} s (upload {upload_s:.3} s, attempts {attempts})")
+            }
+            None => write!(f, "has no valid proof: {}", self.error.as_deref().unwrap_or_default()),
+        }
+    }
+}
+
+impl fmt::Display for Spread {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "p50 {:.3} s, max {:.3} s", self.p50, self.max)?;
+        self.p99.map_or(Ok(()), |p99| write!(f, ", p99 {p99:.3} s"))
+    }
+}
+
+impl fmt::Display for Report {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { kind, gates, chunks, workers, verified, jobs, .. } = self;
+        write!(
+            f,
+            "{kind}, {gates} gates in {chunks} chunks, {workers} workers: {verified} of {jobs} proofs verified"
+        )?;
+        let mut row = |name: &str, text: String| write!(f, "\n  {name:<14}{text}");
+        for (name, spread) in [
+            ("latency", self.latency_s),
+            ("upload", self.upload_s),
+            ("ack to proof", self.ack_to_proof_s),
+        ] {
+            spread.map_or(Ok(()), |spread| row(name, spread.to_string()))?;
+        }
+        row("T", format!("{:.3} s", self.clean_latency_s))?;
+        for (name, TenantLatency { jobs, p50, p99 }) in
+            self.tenants.iter().filter(|_| self.tenants.len() > 1)
+        {
+            row(name, format!("p50 {p50:.3} s, p99 {p99:.3} s of {jobs} jobs"))?;
+        }
+        if let Some(capacity) = self.capacity_jobs_per_s {
+            row("capacity", format!("{capacity:.3} jobs a second"))?;
+        }
+        row("elapsed", format!("{:.1} s", self.elapsed_s))?;
+        let (cpu, peak) = (self.worker_cpu_us_per_gate, self.worker_peak_mib);
+        row("workers", format!("{cpu:.2} µs a gate, peak {peak:.0} MiB"))?;
+        if let Some(unit) = self.yardstick_us {
+            row("yardstick", format!("{unit:.2} µs, so a gate costs {:.2}", cpu / unit))?;
+        }
+        if let (Some(cpu), Some(peak)) =
+            (self.coordinator_cpu_us_per_gate, self.coordinator_peak_mib)
+        {
+            row("coordinator", format!("{cpu:.2} µs a gate, peak {peak:.0} MiB"))?;
+        }
+        row(
+            "a clean job",
+            format!(
+                "{} barriers, {} bytes a chunk, proof of {} bytes",
+                self.barriers, self.reply_bytes_per_chunk, self.proof_bytes
+            ),
+        )?;
+        row(
+            "faults",
+            format!("{:?}, repeated work {:.1}%", self.faults, 100.0 * self.repeated_work_share),
+        )?;
+        row(
+            "verdicts",
+            format!(
+                "{} convicted, at most {} attempts and {:.3} s to blame",
+                self.convicted.len(),
+                self.attempts_max,
+                self.blame_s_max
+            ),
+        )?;
+        if let (Some(exact), Some(liars), Some(spoilers)) =
+            (self.blame_exact, &self.liars, &self.spoilers)
+        {
+            let exact = if exact { "exact" } else { "NOT EXACT" };
+            row("blame", format!("{exact}: {} liars, {} spoilers", liars.len(), spoilers.len()))?;
+        }
+        self.equal_to_local.map_or(Ok(()), |equal| {
+            row("one machine", format!("{equal} proofs are the same bytes"))
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn p99_needs_300_jobs() {
+        let spread =
+            |jobs: u32| Sample::new((1..=jobs).rev().map(f64::from).collect()).unwrap().spread();
+        assert_eq!(spread(299), Spread { p50: 150.0, max: 299.0, p99: None });
+        assert_eq!(spread(300), Spread { p50: 150.5, max: 300.0, p99: Some(297.0) });
+    }
+}

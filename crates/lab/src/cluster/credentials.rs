@@ -1,0 +1,75 @@
+//! The secrets of one cluster, in a folder that can be copied to separate machines.
+
+use std::fs::{self, DirBuilder};
+use std::os::unix::fs::DirBuilderExt;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result};
+use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, DnType, IsCa, KeyPair};
+use shardproof_client::ClientConfig;
+use shardproof_protocol::Identity;
+use shardproof_protocol::api::Tokens;
+
+/// What workers and clients trust. It is the only file that a worker needs.
+pub const CA: &str = "ca.pem";
+/// The certificate of every coordinator, and its key.
+pub const CERTIFICATE: &str = "coordinator.pem";
+pub const CERTIFICATE_KEY: &str = "coordinator.key";
+/// The key with which every coordinator signs receipts.
+pub const RECEIPT_KEY: &str = "receipts.key";
+pub const TOKENS: &str = "tenants.toml";
+
+pub struct Credentials {
+    dir: PathBuf,
+    tokens: Tokens,
+}
+
+impl Credentials {
+    /// Writes fresh secrets for coordinators on `hosts`, which are names or IP addresses. The
+    /// key of the certificate authority is thrown away.
+    pub fn create(dir: &Path, hosts: &[String], tenants: &[String]) -> Result<Self> {
+        DirBuilder::new().recursive(true).mode(0o700).create(dir)?;
+        let mut authority = CertificateParams::default();
+        authority.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
+        authority.distinguished_name.push(DnType::CommonName, "Shardproof cluster authority");
+        let authority = CertifiedIssuer::self_signed(authority, KeyPair::generate()?)?;
+        let key = KeyPair::generate()?;
+        let certificate = CertificateParams::new(hosts)?.signed_by(&key, &authority)?;
+        fs::write(dir.join(CA), authority.pem())?;
+        fs::write(dir.join(CERTIFICATE), certificate.pem())?;
+        fs::write(dir.join(CERTIFICATE_KEY), key.serialize_pem())?;
+        Identity::load_or_create(dir.join(RECEIPT_KEY))?;
+
+        let token = || vec![hex::encode(rand::random::<[u8; 16]>())];
+        let tenants = tenants.iter().map(|name| (name.clone(), token())).collect();
+        let tokens = Tokens { operators: token(), markets: token(), tenants };
+        fs::write(dir.join(TOKENS), toml::to_string(&tokens)?)?;
+        Ok(Self { dir: dir.to_owned(), tokens })
+    }
+
+    pub fn open(dir: &Path) -> Result<Self> {
+        let path = dir.join(TOKENS);
+        let read = || anyhow::Ok(toml::from_str(&fs::read_to_string(&path)?)?);
+        let tokens = read().with_context(|| format!("cannot read {}", path.display()))?;
+        Ok(Self { dir: dir.to_owned(), tokens })
+    }
+
+    pub fn file(&self, name: &str) -> PathBuf {
+        self.dir.join(name)
+    }
+
+    pub fn operator(&self, urls: &[String]) -> Result<ClientConfig> {
+        let token = self.tokens.operators.first();
+        Ok(self.config(urls, token.context("the credentials have no operator")?))
+    }
+
+    pub fn tenant(&self, urls: &[String], name: &str) -> Result<ClientConfig> {
+        let token = self.tokens.tenants.get(name).and_then(|tokens| tokens.first());
+        Ok(self.config(urls, token.with_context(|| format!("{TOKENS} has no tenant {name}"))?))
+    }
+
+    fn config(&self, urls: &[String], token: &str) -> ClientConfig {
+        let config = ClientConfig::new(urls.to_vec(), token.to_owned());
+        ClientConfig { ca: Some(self.file(CA)), ..config }
+    }
+}

@@ -1,0 +1,188 @@
+//! A cluster of real processes on one machine: one coordinator on the embedded stores, or several
+//! on etcd and S3, and any number of workers.
+
+pub mod credentials;
+mod fleet;
+mod link;
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail};
+use shardproof_client::{Client, ClientConfig};
+
+use crate::process::{Launch, Process, Usage, free_port};
+use crate::stores::Stores;
+use credentials::{CA, CERTIFICATE, CERTIFICATE_KEY, Credentials, RECEIPT_KEY, TOKENS};
+use link::Link;
+
+pub use fleet::{Fleet, ROGUE_LOG_SUFFIX, Role, Worker};
+
+const HOST: &str = "127.0.0.1";
+
+pub struct Plan {
+    /// The `shardproof` binary.
+    pub binary: PathBuf,
+    pub dir: PathBuf,
+    pub setup: PathBuf,
+    pub tenants: Vec<String>,
+    pub coordinators: usize,
+    /// The subcommand that runs a coordinator, and flags of its own.
+    pub coordinator_command: Vec<String>,
+    pub worker_flags: Vec<String>,
+    /// Added to every round trip between a worker and a coordinator.
+    pub link_delay: Duration,
+}
+
+impl Plan {
+    pub fn new(binary: &Path, dir: &Path, setup: PathBuf, tenants: Vec<String>) -> Self {
+        Self {
+            binary: binary.to_owned(),
+            dir: dir.to_owned(),
+            setup,
+            tenants,
+            coordinators: 1,
+            coordinator_command: vec!["coordinator".into()],
+            worker_flags: Vec::new(),
+            link_delay: Duration::ZERO,
+        }
+    }
+}
+
+pub struct Coordinator {
+    pub process: Process,
+    pub api: String,
+    /// Where workers dial.
+    pub gateway: String,
+    _link: Option<Link>,
+}
+
+/// Dropping it kills every process. Each has a log in [`Cluster::logs`].
+pub struct Cluster {
+    pub fleet: Fleet,
+    pub coordinators: Vec<Coordinator>,
+    pub stores: Option<Stores>,
+    pub credentials: Credentials,
+    dir: PathBuf,
+}
+
+impl Cluster {
+    /// Returns once a coordinator leads. There are no workers until [`Fleet::add`].
+    pub async fn start(plan: Plan) -> Result<Self> {
+        let config = plan.dir.join("config");
+        let credentials = match config.join(TOKENS).exists() {
+            true => Credentials::open(&config)?,
+            false => {
+                Credentials::create(&config, &[HOST.into(), "localhost".into()], &plan.tenants)?
+            }
+        };
+        fs::create_dir_all(plan.dir.join("logs"))?;
+        let stores = match plan.coordinators {
+            1 => None,
+            _ => Some(Stores::start(&plan.dir.join("stores")).await?),
+        };
+        let store_env = stores.as_ref().map(Stores::environment).unwrap_or_default();
+        let start = |number| Coordinator::start(&plan, number, &credentials, &store_env);
+        let coordinators = (0..plan.coordinators).map(start).collect::<Result<Vec<_>>>()?;
+
+        let gateways: Vec<_> = coordinators.iter().map(|each| each.gateway.as_str()).collect();
+        let ca = credentials.file(CA).display().to_string();
+        let flags = ["--coordinators", &gateways.join(","), "--ca", &ca].map(String::from);
+        let fleet =
+            Fleet::new(plan.binary, plan.dir.clone(), [&flags[..], &plan.worker_flags].concat());
+        let cluster = Self { fleet, coordinators, stores, credentials, dir: plan.dir };
+        tokio::select! {
+            leader = cluster.leader() => leader?,
+            stopped = cluster.first_to_stop() => bail!("a coordinator stopped:\n{}", stopped.process.last_words()),
+        };
+        Ok(cluster)
+    }
+
+    pub fn urls(&self) -> Vec<String> {
+        self.coordinators.iter().map(|coordinator| coordinator.api.clone()).collect()
+    }
+
+    pub fn gateways(&self) -> Vec<String> {
+        self.coordinators.iter().map(|coordinator| coordinator.gateway.clone()).collect()
+    }
+
+    /// With the operator's token, in the part of the address that a browser keeps to itself.
+    pub fn dashboard(&self) -> Result<String> {
+        let ClientConfig { urls, token, .. } = self.credentials.operator(&self.urls())?;
+        Ok(format!("{}/dashboard#token={token}", urls[0]))
+    }
+
+    pub fn operator(&self) -> Result<Client> {
+        Ok(Client::new(self.credentials.operator(&self.urls())?)?)
+    }
+
+    pub fn tenant(&self, name: &str) -> Result<ClientConfig> {
+        self.credentials.tenant(&self.urls(), name)
+    }
+
+    /// Waits until one leads.
+    pub async fn leader(&self) -> Result<&Coordinator> {
+        let url = self.operator()?.leader().await.context("no coordinator leads")?;
+        let leads = |each: &&Coordinator| each.api == url.trim_end_matches('/');
+        self.coordinators
+            .iter()
+            .find(leads)
+            .with_context(|| format!("{url} is not of this cluster"))
+    }
+
+    /// Waits until a coordinator is not running.
+    pub async fn first_to_stop(&self) -> &Coordinator {
+        loop {
+            if let Some(stopped) = self.coordinators.iter().find(|each| !each.process.is_running())
+            {
+                return stopped;
+            }
+            tokio::time::sleep(Duration::from_millis(20)).await;
+        }
+    }
+
+    pub fn coordinator_usage(&self) -> Usage {
+        self.coordinators
+            .iter()
+            .map(|each| each.process.usage())
+            .fold(Usage::default(), Usage::merge)
+    }
+
+    pub fn logs(&self) -> PathBuf {
+        self.dir.join("logs")
+    }
+}
+
+impl Coordinator {
+    fn start(
+        plan: &Plan,
+        number: usize,
+        credentials: &Credentials,
+        store_env: &[(&str, String)],
+    ) -> Result<Self> {
+        let (api_port, gateway_port) = (free_port()?, free_port()?);
+        let api = format!("http://{HOST}:{api_port}");
+        let launch =
+            Launch::new(&plan.binary, plan.dir.join(format!("logs/coordinator-{number}.log")))
+                .args(&plan.coordinator_command)
+                .args(["--allow-insecure-setup", "--open-admission"])
+                .flag("--dir", plan.dir.join(format!("coordinator-{number}")))
+                .flag("--srs", &plan.setup)
+                .flag("--api", format!("{HOST}:{api_port}"))
+                .flag("--gateway", format!("{HOST}:{gateway_port}"))
+                .flag("--advertise", &api)
+                .flag("--tenants", credentials.file(TOKENS))
+                .flag("--tls-cert", credentials.file(CERTIFICATE))
+                .flag("--tls-key", credentials.file(CERTIFICATE_KEY))
+                .flag("--receipt-key", credentials.file(RECEIPT_KEY));
+        let process = store_env
+            .iter()
+            .fold(launch, |launch, (name, value)| launch.env(name, value))
+            .start()?;
+        let delayed = !plan.link_delay.is_zero();
+        let link = delayed.then(|| Link::to(gateway_port, plan.link_delay)).transpose()?;
+        let gateway = format!("https://{HOST}:{}", link.as_ref().map_or(gateway_port, Link::port));
+        Ok(Self { process, api, gateway, _link: link })
+    }
+}

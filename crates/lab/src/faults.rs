@@ -1,0 +1,226 @@
+//! Who misbehaves in which job. Each rogue works that out for itself, from its command line and
+//! the request in its hands, so a fleet on separate machines needs nobody to direct it.
+
+use std::fs::{self, File};
+use std::io::Write;
+use std::path::PathBuf;
+use std::process::Command;
+use std::str::FromStr;
+use std::time::Duration;
+
+use clap::ValueEnum;
+use shardproof_circuit::Digest;
+use shardproof_protocol::{JobName, Request};
+use shardproof_prover::Step;
+
+use crate::process::kill_self;
+use crate::rogue::Behaviour;
+
+/// The jobs of tenants whose names start with this are left alone.
+pub const SPARED: &str = "clean";
+/// How long a straggler waits before each reply, and a frozen worker stays frozen.
+const PAUSE: Duration = Duration::from_secs(2);
+const JOBS_FOR_EACH_LIE: u64 = 5;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
+pub enum Fault {
+    Straggler,
+    Cheater,
+    Rotating,
+    Churn,
+    Spoiler,
+}
+
+/// A fault, in the jobs that its scenario names or in one batch alone: `cheater` or `cheater@3`.
+#[derive(Clone, Copy, Debug)]
+pub struct Cue {
+    fault: Fault,
+    batch: Option<u64>,
+}
+
+impl FromStr for Cue {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        let (fault, batch) = text.split_once('@').map_or((text, None), |(f, b)| (f, Some(b)));
+        let batch = batch.map(str::parse).transpose().map_err(|_| "write FAULT or FAULT@BATCH")?;
+        Ok(Self { fault: ValueEnum::from_str(fault, false)?, batch })
+    }
+}
+
+/// A rogue's seat in a fleet: `3/256`.
+#[derive(Clone, Copy, Debug)]
+pub struct Seat {
+    index: u64,
+    fleet: u64,
+}
+
+impl FromStr for Seat {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let read =
+            |(index, fleet): (&str, &str)| Some((index.parse::<u64>().ok()?, fleet.parse().ok()?));
+        match text.split_once('/').and_then(read) {
+            Some((index, fleet @ 1..)) => Ok(Self { index: index % fleet, fleet }),
+            _ => Err("write INDEX/FLEET, as 3/256"),
+        }
+    }
+}
+
+#[derive(Clone, Debug, clap::Args)]
+#[command(next_help_heading = "Seeded faults")]
+pub struct Faults {
+    /// Take part in these faults: straggler, cheater, rotating, churn, spoiler. With @BATCH after one, only
+    /// in that batch. Tenants whose names start with "clean" are spared.
+    #[arg(long, value_delimiter = ',', requires = "parts")]
+    faults: Vec<Cue>,
+    /// The kinds of lie that cheaters take turns at [default: all].
+    #[arg(long, value_delimiter = ',')]
+    lies: Vec<Behaviour>,
+    /// The same for the whole fleet.
+    #[arg(long, default_value_t = 1)]
+    fault_seed: u64,
+    /// INDEX/FLEET. Parts then go to seats by lot. Without it they go to whoever is first given a
+    /// chunk that is drawn by lot, and the whole fleet must share the folder of --parts.
+    #[arg(long)]
+    seat: Option<Seat>,
+    /// A folder with a file for each part that was played. It must outlast the process.
+    #[arg(long)]
+    parts: Option<PathBuf>,
+}
+
+impl Faults {
+    /// The flags for the rogues of one machine.
+    pub fn flags(faults: &str, seed: u64, parts: &std::path::Path) -> Vec<String> {
+        let (seed, parts) = (seed.to_string(), parts.display().to_string());
+        ["--faults", faults, "--fault-seed", &seed, "--parts", &parts].map(String::from).into()
+    }
+
+    /// How to treat a request that has just come in. It may first freeze the process, or end it.
+    pub fn behaviours(&self, request: &Request) -> Vec<Behaviour> {
+        let job = &request.job;
+        let cued = self.faults.iter().filter(|cue| cue.covers(job)).map(|cue| cue.fault);
+        cued.filter_map(|fault| self.play(fault, request)).collect()
+    }
+
+    fn play(&self, fault: Fault, request: &Request) -> Option<Behaviour> {
+        let job = &request.job;
+        match fault {
+            Fault::Straggler => {
+                self.is_cast("straggler", request).then_some(Behaviour::Wait(PAUSE))
+            }
+            Fault::Cheater => {
+                let turn = (turn(job) / JOBS_FOR_EACH_LIE + tenant_number(job))
+                    .wrapping_add(self.fault_seed);
+                let kinds = if self.lies.is_empty() { &Behaviour::LIES } else { &self.lies[..] };
+                let lie = kinds[(turn % kinds.len() as u64) as usize];
+                // A chunk may change hands, so the part waits for the step at which it is played.
+                let from = match lie {
+                    Behaviour::Lie(step) => step,
+                    Behaviour::ZeroHelper => Step::Helper,
+                    _ => Step::Wires,
+                };
+                (request.query.step() >= from && self.is_cast("liar", request)).then_some(lie)
+            }
+            Fault::Spoiler => Some(Behaviour::Spoiler),
+            Fault::Rotating => {
+                if self.is_first_at_step(request) {
+                    freeze();
+                }
+                None
+            }
+            Fault::Churn => {
+                if self.is_leaving(request) {
+                    kill_self();
+                }
+                None
+            }
+        }
+    }
+
+    /// Whether this process has the part for the whole of the request's job.
+    fn is_cast(&self, part: &str, request: &Request) -> bool {
+        let draw = self.draw(part, &request.job);
+        let called = match self.seat {
+            Some(seat) => draw % seat.fleet == seat.index,
+            None => {
+                // The upper half of the array may be padding, which nobody is given.
+                let place = request.place;
+                let chunks = 1u64 << place.log_rows.saturating_sub(place.log_chunk + 1);
+                u64::from(place.chunk) == draw % chunks
+            }
+        };
+        (called && self.claim(part, &request.job, "")) || self.holds(part, &request.job, "")
+    }
+
+    /// One worker for each step, and no worker twice in a job.
+    fn is_first_at_step(&self, request: &Request) -> bool {
+        let (job, me) = (&request.job, std::process::id().to_string());
+        let step = Digest::of(&request.query.to_bytes()).to_string();
+        !self.holds("freeze", job, &me)
+            && self.claim("step", job, &step)
+            && self.claim("freeze", job, &me)
+    }
+
+    /// A tenth of the seats leave in each job, each at a step of its own, and only once.
+    fn is_leaving(&self, request: &Request) -> bool {
+        const STEPS: [Step; 4] = [Step::Wires, Step::Helper, Step::Rounds, Step::Open];
+        let Some(Seat { index, .. }) = self.seat else { return false };
+        let draw = self.draw("exit", &request.job) >> 1;
+        (draw + index).is_multiple_of(10)
+            && request.query.step() >= STEPS[((draw + index) / 10 % 4) as usize]
+            && self.claim("exit", &request.job, &index.to_string())
+    }
+
+    fn draw(&self, part: &str, job: &JobName) -> u64 {
+        let lot = format!("{} {part} {} {}", self.fault_seed, job.tenant, job.batch);
+        u64::from_le_bytes(
+            *blake3::hash(lot.as_bytes()).as_bytes().first_chunk().expect("32 bytes"),
+        )
+    }
+
+    /// Takes the part, unless somebody has taken it before.
+    fn claim(&self, part: &str, job: &JobName, detail: &str) -> bool {
+        self.file(part, job, detail).is_some_and(|path| {
+            let file = fs::create_dir_all(path.with_file_name("")).and(File::create_new(path));
+            file.and_then(|mut file| write!(file, "{}", std::process::id())).is_ok()
+        })
+    }
+
+    fn holds(&self, part: &str, job: &JobName, detail: &str) -> bool {
+        let holder = self.file(part, job, detail).and_then(|path| fs::read_to_string(path).ok());
+        holder == Some(std::process::id().to_string())
+    }
+
+    fn file(&self, part: &str, job: &JobName, detail: &str) -> Option<PathBuf> {
+        let name = format!("{}.{}.{detail}.{part}", job.tenant, job.batch);
+        Some(self.parts.as_ref()?.join(name))
+    }
+}
+
+impl Cue {
+    fn covers(&self, job: &JobName) -> bool {
+        let by_scenario =
+            self.fault != Fault::Cheater || turn(job).is_multiple_of(JOBS_FOR_EACH_LIE);
+        !job.tenant.starts_with(SPARED)
+            && self.batch.map_or(by_scenario, |batch| batch == job.batch)
+    }
+}
+
+/// Tenants are set apart by their numbers, so that they do not all meet a liar at once.
+fn turn(job: &JobName) -> u64 {
+    job.batch.wrapping_add(tenant_number(job))
+}
+
+fn tenant_number(job: &JobName) -> u64 {
+    job.tenant.rsplit('-').next().and_then(|number| number.parse().ok()).unwrap_or(0)
+}
+
+/// Stops every thread of this process, heartbeats included, until a shell wakes it.
+fn freeze() {
+    let waker = format!("kill -STOP $PPID; sleep {}; kill -CONT $PPID", PAUSE.as_secs());
+    if let Err(error) = Command::new("sh").args(["-c", &waker]).status() {
+        tracing::error!("cannot freeze: {error}");
+    }
+}

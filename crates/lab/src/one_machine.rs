@@ -1,0 +1,58 @@
+//! The one-machine commands, run as a user would run them.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::{Command, Stdio};
+
+use anyhow::{Context, Result, ensure};
+
+/// Every cluster of the lab has the setup of this seed, so its proofs can be made again anywhere.
+const INSECURE_SEED: &str = "1";
+
+pub struct OneMachine {
+    binary: PathBuf,
+    dir: PathBuf,
+}
+
+impl OneMachine {
+    pub fn new(binary: &Path, dir: &Path) -> Self {
+        Self { binary: binary.to_owned(), dir: dir.to_owned() }
+    }
+
+    /// The insecure setup for up to `gates` gates, made unless it is there.
+    pub fn setup(&self, gates: u64) -> Result<PathBuf> {
+        let path = self.dir.join(format!("insecure-{gates}.srs"));
+        if !path.exists() {
+            let mut setup = self.command("setup");
+            setup.args(["--gates", &gates.to_string(), "--insecure-seed", INSECURE_SEED]);
+            run(setup.arg("--out").arg(&path))?;
+        }
+        Ok(path)
+    }
+
+    pub fn keygen(&self, setup: &Path, circuit: &Path) -> Result<()> {
+        let mut keygen = self.command("keygen");
+        run(keygen.arg("--srs").arg(setup).arg("--circuit").arg(circuit).args(["--out", "keys"]))
+    }
+
+    /// The bytes of the proof, under the keys of the last `keygen`.
+    pub fn prove(&self, witness: &Path) -> Result<Vec<u8>> {
+        let mut prove = self.command("prove");
+        prove.args(["--keys", "keys", "--proof", "proof.bin", "--public", "public.json"]);
+        run(prove.arg("--witness").arg(witness))?;
+        Ok(fs::read(self.dir.join("proof.bin"))?)
+    }
+
+    fn command(&self, name: &str) -> Command {
+        let mut command = Command::new(&self.binary);
+        command.arg(name).current_dir(&self.dir).stdin(Stdio::null());
+        command
+    }
+}
+
+fn run(command: &mut Command) -> Result<()> {
+    let output = command.output().with_context(|| format!("cannot run {command:?}"))?;
+    let complaint = String::from_utf8_lossy(&output.stderr);
+    ensure!(output.status.success(), "{command:?} failed: {}", complaint.trim());
+    Ok(())
+}

@@ -1,0 +1,67 @@
+//! What the lab waits for and checks through the operator's side of the API.
+
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use shardproof_client::Client;
+use shardproof_protocol::Evidence;
+use shardproof_protocol::api::{VerdictSummary, WorkerState, WorkerStatus};
+use tokio::task::spawn_blocking;
+use tokio::time::sleep;
+
+const POLL: Duration = Duration::from_millis(100);
+/// Longer than the time between a worker's heartbeats.
+const QUIET: Duration = Duration::from_millis(700);
+const PATIENCE: Duration = Duration::from_secs(300);
+
+pub fn is_ready(worker: &WorkerStatus) -> bool {
+    worker.connected && worker.state == WorkerState::Ready
+}
+
+pub async fn await_workers(operator: &Client, wanted: usize) -> Result<()> {
+    let start = Instant::now();
+    loop {
+        let ready = operator.workers().await?.into_iter().filter(is_ready).count();
+        if ready >= wanted {
+            return Ok(());
+        }
+        ensure!(
+            start.elapsed() < PATIENCE,
+            "only {ready} of {wanted} workers joined; see their logs"
+        );
+        sleep(POLL).await;
+    }
+}
+
+/// Waits until no worker has had work in hand, or gained a key, for a while. The figures that
+/// workers report about themselves are then up to date as well.
+pub async fn await_quiet(operator: &Client) -> Result<()> {
+    let (start, mut since, mut keys) = (Instant::now(), Instant::now(), 0);
+    while since.elapsed() < QUIET {
+        ensure!(start.elapsed() < PATIENCE, "the workers never fell idle");
+        sleep(POLL).await;
+        let workers: Vec<_> = operator.workers().await?.into_iter().filter(is_ready).collect();
+        let held: u64 = workers.iter().map(|worker| u64::from(worker.cached_keys)).sum();
+        if held != keys || workers.iter().any(|worker| worker.outstanding > 0) {
+            (since, keys) = (Instant::now(), held);
+        }
+    }
+    Ok(())
+}
+
+/// Fetches the verdict's evidence and replays it here, with no trust in the coordinator.
+pub async fn check_evidence(operator: &Client, verdict: &VerdictSummary) -> Result<()> {
+    let bundle = operator.evidence(verdict.evidence).await?;
+    let replayed = spawn_blocking(move || anyhow::Ok(Evidence::from_bytes(&bundle)?.verify()?));
+    let replayed = replayed
+        .await?
+        .with_context(|| format!("the evidence against {} is invalid", verdict.worker))?;
+    let job = replayed.job();
+    ensure!(
+        (replayed.worker(), &job.tenant, job.batch, replayed.chunk())
+            == (verdict.worker, &verdict.tenant, verdict.batch, verdict.chunk),
+        "the evidence against {} shows another lie than its verdict names",
+        verdict.worker
+    );
+    Ok(())
+}

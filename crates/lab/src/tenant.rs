@@ -1,0 +1,106 @@
+//! A tenant that sends generated batches through the public API, and trusts no proof it gets.
+
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, bail, ensure};
+use shardproof_circuit::Digest;
+use shardproof_circuit::generate::Generator;
+use shardproof_client::{CircuitInfo, Client, ClientConfig, SubmitOptions};
+use shardproof_protocol::api::{JobState, JobStatus};
+use shardproof_verifier::{Fr, Proof, VerifyingKey, verify};
+use tempfile::{NamedTempFile, TempPath};
+
+pub struct Tenant {
+    pub name: String,
+    pub client: Client,
+    pub circuit: CircuitInfo,
+    key: Arc<VerifyingKey>,
+    generator: Generator,
+    next_batch: AtomicU64,
+}
+
+/// A batch that is ready to be sent. Its witness is deleted with it.
+pub struct Batch {
+    pub number: u64,
+    pub public: Vec<Fr>,
+    pub witness: TempPath,
+}
+
+/// A proof that this side has verified against its own public inputs.
+#[derive(Clone)]
+pub struct Proved {
+    pub status: JobStatus,
+    pub proof: Vec<u8>,
+    /// Since the batch was due to be sent.
+    pub acknowledged_after: Duration,
+    pub fetched_after: Duration,
+}
+
+impl Tenant {
+    /// Registers the generator's circuit, which is in `file`, and carries on after the last batch
+    /// that the service knows.
+    pub async fn register(
+        name: &str,
+        config: ClientConfig,
+        generator: Generator,
+        file: &Path,
+        chunk_size: Option<u64>,
+    ) -> Result<Self> {
+        let client = Client::new(config)?;
+        let circuit = client.register(file, chunk_size, |_| {}).await?;
+        client.prepare(circuit.id).await?;
+        let key = Arc::new(client.verifying_key(circuit.id).await?);
+        let known = client.jobs(None, 1).await?.next_batch;
+        let unfinished = client.jobs(Some(known), 1).await?.jobs;
+        ensure!(unfinished.is_empty(), "batch {known} of {name} is unfinished; wait, or skip it");
+        Ok(Self {
+            name: name.to_owned(),
+            client,
+            circuit,
+            key,
+            generator,
+            next_batch: known.into(),
+        })
+    }
+
+    /// Generates the next batch, with its witness in `dir`. It blocks.
+    pub fn next_batch(&self, dir: &Path) -> Result<Batch> {
+        self.batch(self.next_batch.fetch_add(1, Ordering::Relaxed), dir)
+    }
+
+    /// Each tenant has its own stretch of the generator's batches, so that no two jobs share a
+    /// witness and no cache can help.
+    pub fn batch(&self, number: u64, dir: &Path) -> Result<Batch> {
+        let [a, b, c, ..] = Digest::of(self.name.as_bytes()).0;
+        let first = u64::from_le_bytes([0, 0, 0, a, b, c, 0, 0]);
+        let witness = NamedTempFile::with_suffix_in(".wtns", dir)?.into_temp_path();
+        let values = self.generator.write_witness(first + number, &witness)?;
+        Ok(Batch { number, public: values.public(self.circuit.public_inputs)?, witness })
+    }
+
+    pub async fn prove(
+        &self,
+        batch: &Batch,
+        options: SubmitOptions,
+        due: Instant,
+    ) -> Result<Proved> {
+        self.client.submit(self.circuit.id, batch.number, &batch.witness, options).await?;
+        let acknowledged_after = due.elapsed();
+        let status = self.client.wait(batch.number).await?;
+        if status.state != JobState::Published {
+            bail!(
+                "it failed: {}",
+                status.failure.map_or("skipped".into(), |failure| failure.reason)
+            );
+        }
+        let proof = self.client.proof(batch.number).await?.proof;
+        let fetched_after = due.elapsed();
+        let (key, public, decoded) =
+            (self.key.clone(), batch.public.clone(), Proof::from_bytes(&proof)?);
+        tokio::task::spawn_blocking(move || verify(&key, &public, &decoded)).await??;
+        Ok(Proved { status, proof, acknowledged_after, fetched_after })
+    }
+}
