@@ -1,0 +1,167 @@
+//! Bad witnesses, circuits and requests end in a reason that points at them, and nobody is blamed.
+
+use ark_ff::{BigInteger, PrimeField};
+use serde_json::json;
+use shardproof_circuit::Witness;
+use shardproof_client::{Error, Slicing};
+use shardproof_protocol::api::{ErrorCode, FailureCode, JobState, SliceName, WorkerState};
+use shardproof_verifier::Fr;
+
+use crate::service::{SMALL, Service, Shape, by, code};
+
+fn value_at(address: usize) -> usize {
+    Witness::HEADER_BYTES as usize + 32 * address
+}
+
+async fn nobody_is_blamed(service: &Service) {
+    let operator = service.impatient("operator");
+    assert_eq!(operator.verdicts(0).await.unwrap(), []);
+    assert!(operator.workers().await.unwrap().iter().all(|worker| worker.state != WorkerState::Faulty));
+}
+
+#[tokio::test]
+async fn a_wrong_witness_fails_alike_every_way_until_it_is_replaced() {
+    let service = Service::start(SMALL).await;
+    let (mut broken, mut unreduced) = (service.witness_bytes(0), service.witness_bytes(0));
+    broken[value_at(303)] ^= 1;
+    unreduced[value_at(303)..value_at(304)].fill(0xff);
+    let cases = [
+        (broken, FailureCode::UnsatisfiedWitness, "gate 300"),
+        (unreduced, FailureCode::MalformedWitness, "value 303"),
+    ];
+    for (tries, (bytes, expected, reason)) in (1..).zip(cases) {
+        let file = service.file("bad.wtns", &bytes);
+        let whole = format!("PUT /v1/batches/0/witness?circuit={}", service.circuit);
+        let first = service.call("alice", &whole, bytes).await.ok();
+        for slicing in Slicing::ALL {
+            let job = service.alice.submit(service.circuit, 0, &file, by(slicing)).await.unwrap();
+            assert_eq!(json!(job), first);
+            let failure = job.failure.unwrap();
+            assert_eq!((failure.code, job.tries), (expected, tries));
+            assert!(failure.reason.contains(reason), "{}", failure.reason);
+        }
+        assert_eq!(code(service.alice.retry(0).await), ErrorCode::Conflict);
+    }
+    service.submit(0, 0).await.unwrap();
+    service.proved(0, 0).await;
+    nobody_is_blamed(&service).await;
+}
+
+#[tokio::test]
+async fn a_tenant_that_slices_dishonestly_fails_its_own_job() {
+    let service = Service::start(SMALL).await;
+    let (own, other) = (service.slices(&service.witness(0)).await, service.slices(&service.witness(1)).await);
+    let with = |slice| [&own[..5], &[slice], &own[6..]].concat();
+    let garbage = (SliceName::of(5, b"garbage"), b"garbage".to_vec());
+    for (slices, expected) in [
+        (with(other[5].clone()), FailureCode::InconsistentWitness),
+        (other.clone(), FailureCode::InconsistentWitness),
+        (with(garbage), FailureCode::MalformedWitness),
+    ] {
+        let upload = service.open(0, 0).await;
+        service.put_slices(&upload, &slices).await.ok();
+        service.submit_slices(&upload, 0, &slices).await.ok();
+        assert_eq!(service.settled(0).await.failure.unwrap().code, expected);
+    }
+    nobody_is_blamed(&service).await;
+}
+
+#[tokio::test]
+async fn what_is_not_a_witness_for_the_circuit_makes_no_job() {
+    let service = Service::start(Shape { workers: 0, ..SMALL }).await;
+    let good = service.witness_bytes(0);
+    let whole = format!("PUT /v1/batches/0/witness?circuit={}", service.circuit);
+    for (bytes, refusal) in [
+        (Vec::new(), "400 bad_request"),
+        (vec![7; 1 << 20], "400 bad_request"),
+        (good[..good.len() - 1].to_vec(), "400 bad_request"),
+        (Witness::from_values(&[Fr::from(1); 3]).to_bytes(), "400 bad_request"),
+        ([&good[..], &[0]].concat(), "413 too_large"),
+    ] {
+        let file = service.file("bad.wtns", &bytes);
+        let submitted = service.alice.submit(service.circuit, 0, &file, Default::default()).await;
+        assert!(matches!(submitted, Err(Error::Input(_))));
+        assert_eq!(service.call("alice", &whole, bytes).await.refusal(), refusal);
+    }
+    let append = format!("PUT {}/witness?offset=0", service.open(0, 1).await);
+    assert_eq!(service.call("alice", &append, good).await.refusal(), "400 bad_request");
+
+    let (upload, slices) = (service.open(0, 0).await, service.slices(&service.witness(0)).await);
+    let huge = vec![0; 1 << 16];
+    for (slice, refusal) in [
+        ((SliceName::of(8, b""), Vec::new()), "400 bad_request"),
+        ((SliceName::of(0, &huge), huge.clone()), "413 too_large"),
+        ((slices[0].0, Vec::new()), "400 bad_request"),
+    ] {
+        assert_eq!(service.put_slices(&upload, &[slice]).await.refusal(), refusal);
+    }
+    service.put_slices(&upload, &slices[1..]).await.ok();
+    let replacement = (SliceName::of(1, b"other"), b"other".to_vec());
+    assert_eq!(service.put_slices(&upload, &[replacement]).await.refusal(), "409 conflict");
+    for claimed in [&slices[..], &slices[1..]] {
+        assert_eq!(service.submit_slices(&upload, 0, claimed).await.refusal(), "400 bad_request");
+    }
+    assert_eq!(code(service.alice.status(0).await), ErrorCode::NotFound);
+}
+
+#[tokio::test]
+async fn malformed_requests_and_circuits_get_a_code() {
+    let service = Service::start(Shape { workers: 0, flags: "--max-circuit-mib 1", ..SMALL }).await;
+    let unreduced = json!({ "batch": 0, "circuit": service.circuit, "public": [Fr::MODULUS.to_string(), "1"] });
+    for (request, body, refusal) in [
+        ("GET /v1/nothing", String::new(), "404 not_found"),
+        ("DELETE /v1/batches", String::new(), "405 bad_request"),
+        ("GET /v1/batches/-1", String::new(), "400 bad_request"),
+        ("GET /v1/batches/0?wait_ms=soon", String::new(), "400 bad_request"),
+        ("POST /v1/batches/18446744073709551615/skip", String::new(), "429 queue_full"),
+        ("POST /v1/uploads", "{".into(), "400 bad_request"),
+        ("POST /v1/uploads", unreduced.to_string(), "400 bad_request"),
+        ("POST /v1/uploads", " ".repeat(17 << 20), "413 too_large"),
+        ("POST /v1/circuits", " ".repeat(2 << 20), "413 too_large"),
+        ("POST /v1/circuits?chunk_size=3", String::new(), "400 bad_request"),
+    ] {
+        assert_eq!(service.call("alice", request, body).await.refusal(), refusal, "{request}");
+    }
+    let circuit = std::fs::read(service.folder.path("circuit")).unwrap();
+    for (bytes, reason) in [(&circuit[..circuit.len() - 9], "cut off"), (b"text", "neither"), (&r1cs(600), "setup")] {
+        let refused = service.alice.register(&service.file("bad", bytes), None, |_| {}).await.unwrap_err();
+        assert_eq!(refused.code(), Some(ErrorCode::BadRequest));
+        assert!(refused.to_string().contains(reason), "{refused}");
+    }
+    assert_eq!(service.alice.circuits().await.unwrap().len(), 1);
+}
+
+/// Two constraints: wire 2 is its own square, and the public wire 1 is the sum of `terms` others.
+fn r1cs(terms: u32) -> Vec<u8> {
+    let words = |words: &[u32]| words.iter().flat_map(|word| word.to_le_bytes()).collect::<Vec<_>>();
+    let sum = |wires: std::ops::Range<u32>| {
+        let terms = wires.clone().flat_map(|wire| words(&[wire, 1, 0, 0, 0, 0, 0, 0, 0]));
+        [words(&[wires.len() as u32]), terms.collect()].concat()
+    };
+    let header = [words(&[32]), Fr::MODULUS.to_bytes_le(), words(&[terms + 2, 1, 0, terms, 0, 0, 2])];
+    let constraints = [2..3, 2..3, 2..3, 2..terms + 2, 0..1, 1..2].map(sum);
+    let section = |kind, body: Vec<u8>| [words(&[kind, body.len() as u32, 0]), body].concat();
+    [b"r1cs".to_vec(), words(&[1, 2]), section(1, header.concat()), section(2, constraints.concat())].concat()
+}
+
+#[tokio::test]
+async fn an_r1cs_is_proved_across_chunks_and_its_constraint_is_named() {
+    let service = Service::start(SMALL).await;
+    let file = service.file("sum.r1cs", &r1cs(200));
+    let circuit = service.alice.register(&file, Some(16), |_| {}).await.unwrap();
+    assert!(circuit.chunks > 10);
+    let witness = |total: u64, last: u64| {
+        let values = [&[total][..], &[1; 199], &[last]].concat();
+        let bytes = Witness::from_values(&values.into_iter().map(Fr::from).collect::<Vec<_>>()).to_bytes();
+        service.file(&format!("{total}-{last}.wtns"), &bytes)
+    };
+    for (batch, slicing) in (0..).zip(Slicing::ALL) {
+        let submit = async |last| {
+            service.alice.submit(circuit.id, batch, &witness(199 + batch, last), by(slicing)).await.unwrap()
+        };
+        let reason = submit(batch + 1).await.failure.unwrap().reason;
+        assert!(reason.contains("constraint 1 "), "{reason}");
+        submit(batch).await;
+        assert_eq!(service.settled(batch).await.state, JobState::Published);
+    }
+}

@@ -1,0 +1,49 @@
+//! The commands that call a service: what they print, and how they exit.
+
+use serde_json::json;
+use shardproof_circuit::Witness;
+
+use crate::service::{SMALL, Service};
+
+#[tokio::test]
+async fn a_tenant_gets_from_a_circuit_to_a_verified_proof() {
+    let service = Service::start(SMALL).await;
+    let run_as = |who, status, command: &str| {
+        let (url, token) = (&service.cluster.urls()[0], service.token(who));
+        service.folder.run(status, &format!("{command} --url {url} --token {token} --cache cache"))
+    };
+    let run = |status, command: &str| run_as("bob", status, command);
+    let circuit = run(0, "register --circuit circuit --key key")["id"].as_str().unwrap().to_owned();
+    let submit = |status, rest| run(status, &format!("submit --circuit {circuit} {rest}"));
+
+    let mut broken = service.witness_bytes(0);
+    broken[Witness::HEADER_BYTES as usize + 32 * 9] ^= 1;
+    service.file("broken.wtns", &broken);
+    assert_eq!(submit(1, "--batch 0 --witness broken.wtns")["failure"]["code"], "unsatisfied_witness");
+    submit(2, "--batch 1 --witness circuit");
+
+    // Damaged shards in the cache must not make a good witness look wrong.
+    for shard in std::fs::read_dir(service.folder.path("cache")).unwrap() {
+        let path = shard.unwrap().path();
+        let mut bytes = std::fs::read(&path).unwrap();
+        bytes[40] ^= 1;
+        std::fs::write(path, bytes).unwrap();
+    }
+    service.witness(1);
+    submit(0, "--batch 1 --witness 1.wtns");
+    run(1, "status --batch 0");
+    run(1, "proof --batch 1 --proof proof");
+    run(2, "retry --batch 0");
+    run(0, "cancel --batch 0");
+    assert_eq!(run(0, "skip --batch 0")["state"], "skipped");
+    run(0, "proof --batch 1 --wait --proof proof --public public");
+    service.folder.run(0, "verify --key key --proof proof --public public");
+    assert_eq!(submit(0, "--batch 2 --witness 1.wtns --slicing coordinator --wait")["state"], "published");
+    assert_eq!(run(0, "status")["next_batch"], 3);
+
+    run(2, "workers");
+    assert!(run_as("operator", 0, "workers")[0]["address"].is_string());
+    assert_eq!(run_as("market", 0, "verdicts"), json!([]));
+    assert!(run_as("market", 0, "receipts").is_array());
+    service.folder.run(2, "status --url http://127.0.0.1:1 --token any --patience 0");
+}

@@ -1,0 +1,12 @@
+//! The HTTP API, the client and their commands, against clusters of real processes.
+
+mod access;
+mod bad_input;
+mod commands;
+#[path = "../common/mod.rs"]
+mod common;
+mod document;
+mod jobs;
+mod resuming;
+mod service;
+mod storage;

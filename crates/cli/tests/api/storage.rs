@@ -1,0 +1,78 @@
+//! Acknowledged means durable, a full disk means no acknowledgement, and nothing is left behind.
+
+use std::fs;
+use std::process::Command;
+
+use shardproof_client::Slicing;
+use shardproof_lab::cluster::Role;
+use shardproof_protocol::api::ErrorCode;
+
+use crate::service::{MIXED, SMALL, Service, Shape, by, code, eventually};
+
+fn is_empty(service: &Service, folder: &str) -> bool {
+    fs::read_dir(service.disk(folder)).map_or(true, |mut files| files.next().is_none())
+}
+
+async fn nothing_is_acknowledged(service: &Service, batch: u64) {
+    let (alice, witness) = (service.impatient("alice"), service.witness(batch));
+    for slicing in Slicing::ALL {
+        let submitted = alice.submit(service.circuit, batch, &witness, by(slicing)).await;
+        assert_eq!(code(submitted), ErrorCode::Unavailable, "{slicing}");
+    }
+}
+
+#[tokio::test]
+async fn a_full_disk_acknowledges_nothing_and_loses_nothing() {
+    let service = Service::start(Shape { workers: 0, ..MIXED }).await;
+    let coordinator = &service.cluster.coordinators[0].process;
+
+    // Slices cannot be stored, although the metadata store works.
+    fs::write(service.disk("blobs/uploads"), "in the way").unwrap();
+    nothing_is_acknowledged(&service, 0).await;
+    assert_eq!(code(service.alice.status(0).await), ErrorCode::NotFound);
+    fs::remove_file(service.disk("blobs/uploads")).unwrap();
+    service.submit(0, 0).await.unwrap();
+
+    // Nothing at all can be written. A limit on the size of files does that without privileges.
+    let limit_files = |bytes: &str| {
+        let flags = [format!("--pid={}", coordinator.id().unwrap()), format!("--fsize={bytes}:")];
+        assert!(Command::new("prlimit").args(flags).status().unwrap().success());
+    };
+    limit_files("0");
+    nothing_is_acknowledged(&service, 1).await;
+    limit_files("unlimited");
+    assert_eq!(code(service.alice.status(1).await), ErrorCode::NotFound);
+    service.alice.submit(service.circuit, 1, &service.witness(1), by(Slicing::Coordinator)).await.unwrap();
+
+    coordinator.kill();
+    coordinator.restart().unwrap();
+    service.cluster.fleet.add(vec![Role::Worker]).unwrap();
+    for batch in 0..2 {
+        service.proved(batch, batch).await;
+    }
+}
+
+#[tokio::test]
+async fn witnesses_and_abandoned_uploads_are_collected() {
+    let service = Service::start(Shape { flags: "--upload-expiry 4 --spool-expiry 4", ..SMALL }).await;
+    for (batch, slicing) in (0..).zip(Slicing::ALL) {
+        service.alice.submit(service.circuit, batch, &service.witness(batch), by(slicing)).await.unwrap();
+    }
+    let witness = service.witness_bytes(3);
+    let abandoned = service.open(3, 3).await;
+    service.call("alice", &format!("PUT {abandoned}/witness?offset=0"), &witness[..9000]).await.ok();
+    assert!(!is_empty(&service, "spool") && !is_empty(&service, "blobs/uploads"));
+
+    let folders = ["spool", "blobs/uploads", "blobs/journals"];
+    eventually("collection", async || folders.iter().all(|folder| is_empty(&service, folder))).await;
+    assert_eq!(service.get("alice", &abandoned).await.refusal(), "404 not_found");
+
+    let coordinator = &service.cluster.coordinators[0].process;
+    coordinator.kill();
+    fs::write(service.disk("spool/left-by-a-crash"), "").unwrap();
+    coordinator.restart().unwrap();
+    for batch in 0..3 {
+        service.proved(batch, batch).await;
+    }
+    assert!(is_empty(&service, "spool"));
+}
