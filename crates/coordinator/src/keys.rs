@@ -7,7 +7,7 @@ use shardproof_circuit::Digest;
 use shardproof_protocol::Id;
 use shardproof_store::part_key;
 
-use crate::SliceRef;
+use crate::records::{Home, SliceRef};
 
 /// Holds one folder for each upload. Collected.
 pub const UPLOADS: &str = "uploads";
@@ -15,6 +15,8 @@ pub const UPLOADS: &str = "uploads";
 pub const JOURNALS: &str = "journals";
 pub const PROOFS: &str = "proofs";
 pub const RECEIPTS: &str = "receipts";
+
+const GRANTED: &str = ".granted";
 
 /// A shard, a basis or a circuit's `CutKey`.
 pub fn key(digest: Digest) -> String {
@@ -26,9 +28,11 @@ pub fn upload(id: Id) -> String {
 }
 
 pub fn slice(id: Id, chunk: u32, slice: &SliceRef) -> String {
-    match slice.pack {
-        Some((digest, offset)) => part_key(&pack(id, digest), offset..offset + slice.bytes),
-        None => format!("{}/{chunk}-{}", upload(id), slice.digest),
+    let SliceRef { digest, bytes, home } = *slice;
+    match home {
+        Home::Own => format!("{}/{chunk}-{digest}", upload(id)),
+        Home::Granted => format!("{}/{chunk}-{digest}{GRANTED}", upload(id)),
+        Home::Pack { digest, offset } => part_key(&pack(id, digest), offset..offset + bytes),
     }
 }
 
@@ -41,10 +45,11 @@ pub fn parse_pack(key: &str) -> Option<Digest> {
     key.rsplit('/').next()?.strip_prefix("pack-")?.parse().ok()
 }
 
-/// The chunk and digest of a slice that has a blob of its own.
-pub fn parse_slice(key: &str) -> Option<(u32, Digest)> {
+/// The chunk, digest and home of a slice that is not in a pack.
+pub fn parse_slice(key: &str) -> Option<(u32, Digest, Home)> {
+    let (key, home) = key.strip_suffix(GRANTED).map_or((key, Home::Own), |key| (key, Home::Granted));
     let (chunk, digest) = key.rsplit('/').next()?.split_once('-')?;
-    Some((chunk.parse().ok()?, digest.parse().ok()?))
+    Some((chunk.parse().ok()?, digest.parse().ok()?, home))
 }
 
 pub fn journal(run: Id) -> String {

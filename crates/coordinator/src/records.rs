@@ -127,8 +127,20 @@ impl Statement {
 pub struct SliceRef {
     pub digest: Digest,
     pub bytes: u64,
-    /// If it shares a blob with others: that pack, and its offset there.
-    pub pack: Option<(Digest, u64)>,
+    pub home: Home,
+}
+
+/// Which blob of its upload a slice is in.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Home {
+    /// One of its own, which a coordinator wrote.
+    #[default]
+    Own,
+    /// One that the tenant wrote. Its key differs, because a write that the tenant gave up on
+    /// could otherwise land on the copy that it then sent through a coordinator.
+    Granted,
+    /// One that it shares with other small slices.
+    Pack { digest: Digest, offset: u64 },
 }
 
 /// What a try needs beside the circuit.

@@ -178,6 +178,10 @@ impl Process {
         life.past.merge(now)
     }
 
+    pub fn id(&self) -> Option<u32> {
+        self.life().child.as_ref().map(Child::id)
+    }
+
     pub fn log(&self) -> &Path {
         &self.launch.log
     }

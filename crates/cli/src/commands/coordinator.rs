@@ -67,6 +67,8 @@ async fn serve(args: Args, metadata: Arc<dyn Metadata>, blobs: Blobs) -> Result<
     let key_blobs = blobs.through_cache(dir.join("key-cache"), args.key_cache_size)?;
     let node = Node::new(metadata, Workshop::new(blobs, key_blobs, identity));
 
+    // With a handler, a write beyond a limit on file sizes fails as on a full disk, and does not kill.
+    let _too_large = signal(SignalKind::from_raw(rustix::process::Signal::XFSZ.as_raw()))?;
     let (mut terminate, mut interrupt) =
         (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
     let shutdown = async move {

@@ -124,6 +124,8 @@ async fn put_slices(
 }
 
 /// Ask for URLs to PUT slices straight to the blob store
+///
+/// Use each URL once. If a PUT fails, send that slice through the coordinator.
 #[utoipa::path(post, path = "/v1/uploads/{upload}/grants", tag = "submitting",
     params(("upload" = String, Path)), request_body = Vec<SliceName>,
     responses((status = OK, body = Vec<String>,

@@ -11,7 +11,7 @@ use shardproof_circuit::Digest;
 use shardproof_protocol::api::{SliceHeader, SliceName};
 use shardproof_slicing::Slice;
 
-use crate::SliceRef;
+use crate::records::{Home, SliceRef};
 
 /// A pack takes no more slices once it has this many bytes.
 const PACK_BYTES: usize = 1 << 20;
@@ -55,8 +55,8 @@ pub fn contents(digest: Digest, pack: &[u8]) -> Vec<(u32, SliceRef)> {
         && let SliceHeader { chunk, bytes } = SliceHeader::from_bytes(*header)
         && let Some((slice, after_slice)) = after.split_at_checked(bytes as usize)
     {
-        let pack = Some((digest, (pack.len() - after.len()) as u64));
-        slices.push((chunk, SliceRef { digest: Digest::of(slice), bytes: bytes.into(), pack }));
+        let home = Home::Pack { digest, offset: (pack.len() - after.len()) as u64 };
+        slices.push((chunk, SliceRef { digest: Digest::of(slice), bytes: bytes.into(), home }));
         rest = after_slice;
     }
     slices

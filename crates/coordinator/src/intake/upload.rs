@@ -13,7 +13,8 @@ use shardproof_store::{Blobs, Error};
 
 use super::packs::{self, Packer};
 use super::{Allowance, Incoming, bad_request, plain::PlainFile, store_error};
-use crate::{Leader, SliceRef, keys};
+use crate::records::{Home, SliceRef};
+use crate::{Leader, keys};
 
 /// Slices of one call that may be waiting to be stored. Their bytes have a bound of their own.
 pub const STORES_AT_ONCE: usize = 1024;
@@ -120,8 +121,8 @@ impl Upload {
         if name.is_small() {
             self.store_in_pack(Arc::new(slice)).await?;
         } else if self.place(name).is_none() {
-            self.blobs.put(&self.own_blob(name), slice.bytes).await.map_err(store_error)?;
-            self.announce(name.chunk, alone(name)).await;
+            self.blobs.put(&self.blob(name, Home::Own), slice.bytes).await.map_err(store_error)?;
+            self.announce(name.chunk, at(name, Home::Own)).await;
         }
         Ok(name)
     }
@@ -150,7 +151,7 @@ impl Upload {
         let mut urls = Vec::new();
         for &name in names {
             self.promise(name)?;
-            match self.blobs.presign_put(&self.own_blob(name), GRANT_LIFETIME).await {
+            match self.blobs.presign_put(&self.blob(name, Home::Granted), GRANT_LIFETIME).await {
                 Some(url) => urls.push(url),
                 None => return Ok(Vec::new()),
             }
@@ -166,7 +167,7 @@ impl Upload {
         let unknown: Vec<_> = names
             .iter()
             .filter(|&&name| self.place(name).is_none())
-            .map(|n| (n.chunk, n.digest))
+            .map(|n| (n.chunk, n.digest, Home::Granted))
             .collect();
         self.look_up(unknown).await?;
         if names.iter().any(|&name| self.place(name).is_none()) {
@@ -189,12 +190,12 @@ impl Upload {
         self.look_up(found.iter().filter_map(|blob| keys::parse_slice(blob)).collect()).await
     }
 
-    /// Learns which of these slices have a blob of their own.
-    async fn look_up(&self, slices: Vec<(u32, Digest)>) -> Result<(), ApiError> {
-        let look_up = |(chunk, digest)| async move {
+    /// Learns which of these slices, none of them packed, are in the store.
+    async fn look_up(&self, slices: Vec<(u32, Digest, Home)>) -> Result<(), ApiError> {
+        let look_up = |(chunk, digest, home)| async move {
             let name = SliceName { chunk, digest, bytes: 0 };
-            match self.blobs.size(&self.own_blob(name)).await {
-                Ok(bytes) => self.announce(chunk, SliceRef { bytes, ..alone(name) }).await,
+            match self.blobs.size(&self.blob(name, home)).await {
+                Ok(bytes) => self.announce(chunk, SliceRef { digest, bytes, home }).await,
                 Err(Error::NotFound(_)) => {}
                 Err(error) => return Err(store_error(error)),
             }
@@ -260,8 +261,8 @@ impl Upload {
         (slices <= chunks).then_some(()).ok_or_else(too_many)
     }
 
-    fn own_blob(&self, name: SliceName) -> String {
-        keys::slice(self.id, name.chunk, &alone(name))
+    fn blob(&self, name: SliceName, home: Home) -> String {
+        keys::slice(self.id, name.chunk, &at(name, home))
     }
 
     fn slots(&self) -> MutexGuard<'_, Vec<Slot>> {
@@ -269,7 +270,6 @@ impl Upload {
     }
 }
 
-/// A slice that is not in a pack.
-fn alone(name: SliceName) -> SliceRef {
-    SliceRef { digest: name.digest, bytes: name.bytes, pack: None }
+fn at(name: SliceName, home: Home) -> SliceRef {
+    SliceRef { digest: name.digest, bytes: name.bytes, home }
 }
