@@ -47,7 +47,8 @@ pub fn parse_pack(key: &str) -> Option<Digest> {
 
 /// The chunk, digest and home of a slice that is not in a pack.
 pub fn parse_slice(key: &str) -> Option<(u32, Digest, Home)> {
-    let (key, home) = key.strip_suffix(GRANTED).map_or((key, Home::Own), |key| (key, Home::Granted));
+    let (key, home) =
+        key.strip_suffix(GRANTED).map_or((key, Home::Own), |key| (key, Home::Granted));
     let (chunk, digest) = key.rsplit('/').next()?.split_once('-')?;
     Some((chunk.parse().ok()?, digest.parse().ok()?, home))
 }

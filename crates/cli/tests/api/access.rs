@@ -29,9 +29,16 @@ async fn each_operation_admits_only_its_roles() {
         }
         for who in ["alice", "operator", "market"] {
             if !admitted.contains(who) {
-                assert_eq!(service.call(who, &request, "").await.refusal(), "403 forbidden", "{who} {request}");
+                assert_eq!(
+                    service.call(who, &request, "").await.refusal(),
+                    "403 forbidden",
+                    "{who} {request}"
+                );
             } else if path != "/v1/events" {
-                assert!(![401, 403].contains(&service.call(who, &request, "").await.status), "{who} {request}");
+                assert!(
+                    ![401, 403].contains(&service.call(who, &request, "").await.status),
+                    "{who} {request}"
+                );
             }
         }
     }
@@ -46,8 +53,10 @@ async fn a_tenant_sees_nothing_of_another() {
     let upload = service.open(1, 1).await;
 
     let circuit_path = format!("/v1/circuits/{circuit}");
-    let keys = ["", "/verifying-key", "/cut-key", "/shards/0"].map(|end| format!("GET {circuit_path}{end}"));
-    let batches = ["GET /v1/batches/0", "GET /v1/batches/0/proof", "POST /v1/batches/0/cancel"].map(String::from);
+    let keys = ["", "/verifying-key", "/cut-key", "/shards/0"]
+        .map(|end| format!("GET {circuit_path}{end}"));
+    let batches = ["GET /v1/batches/0", "GET /v1/batches/0/proof", "POST /v1/batches/0/cancel"]
+        .map(String::from);
     let uploads = [
         format!("GET {upload}"),
         format!("PUT {upload}/witness?offset=0"),
@@ -57,11 +66,21 @@ async fn a_tenant_sees_nothing_of_another() {
         format!("PUT /v1/batches/0/witness?circuit={circuit}"),
     ];
     for request in keys.iter().chain(&batches).chain(&uploads) {
-        assert_eq!(service.call("bob", request, "[]").await.refusal(), "404 not_found", "{request}");
+        assert_eq!(
+            service.call("bob", request, "[]").await.refusal(),
+            "404 not_found",
+            "{request}"
+        );
     }
     assert_eq!(service.get("bob", "/v1/batches/0?tenant=alice").await.refusal(), "403 forbidden");
-    assert_eq!(service.get("operator", "/v1/batches/0?tenant=alice").await.ok()["state"], "published");
-    assert_eq!(service.get("bob", "/v1/batches").await.ok(), json!({ "next_batch": 0, "jobs": [] }));
+    assert_eq!(
+        service.get("operator", "/v1/batches/0?tenant=alice").await.ok()["state"],
+        "published"
+    );
+    assert_eq!(
+        service.get("bob", "/v1/batches").await.ok(),
+        json!({ "next_batch": 0, "jobs": [] })
+    );
     assert_eq!(bob.circuits().await.unwrap(), []);
 
     // The same file is Bob's once he has sent it, but Alice's proof of a statement is not.
@@ -96,7 +115,11 @@ async fn tls_is_checked_and_an_insecure_setup_must_be_asked_for() {
     let _running = launch().args(["--allow-insecure-setup"]).start().unwrap();
     let config = ClientConfig::new(vec![url.clone()], service.token("alice"));
     let trusting = Client::new(ClientConfig { ca: Some(file(CA)), ..config.clone() }).unwrap();
-    assert!(trusting.register(&service.folder.path("circuit"), None, |_| {}).await.unwrap().insecure);
+    assert!(
+        trusting.register(&service.folder.path("circuit"), None, |_| {}).await.unwrap().insecure
+    );
     let wary = Client::new(ClientConfig { patience: Duration::ZERO, ..config }).unwrap();
-    assert!(matches!(wary.circuits().await, Err(Error::Unreachable(why)) if why.contains("certificate")));
+    assert!(
+        matches!(wary.circuits().await, Err(Error::Unreachable(why)) if why.contains("certificate"))
+    );
 }

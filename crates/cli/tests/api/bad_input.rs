@@ -16,7 +16,9 @@ fn value_at(address: usize) -> usize {
 async fn nobody_is_blamed(service: &Service) {
     let operator = service.impatient("operator");
     assert_eq!(operator.verdicts(0).await.unwrap(), []);
-    assert!(operator.workers().await.unwrap().iter().all(|worker| worker.state != WorkerState::Faulty));
+    assert!(
+        operator.workers().await.unwrap().iter().all(|worker| worker.state != WorkerState::Faulty)
+    );
 }
 
 #[tokio::test]
@@ -50,7 +52,8 @@ async fn a_wrong_witness_fails_alike_every_way_until_it_is_replaced() {
 #[tokio::test]
 async fn a_tenant_that_slices_dishonestly_fails_its_own_job() {
     let service = Service::start(SMALL).await;
-    let (own, other) = (service.slices(&service.witness(0)).await, service.slices(&service.witness(1)).await);
+    let (own, other) =
+        (service.slices(&service.witness(0)).await, service.slices(&service.witness(1)).await);
     let with = |slice| [&own[..5], &[slice], &own[6..]].concat();
     let garbage = (SliceName::of(5, b"garbage"), b"garbage".to_vec());
     for (slices, expected) in [
@@ -107,7 +110,8 @@ async fn what_is_not_a_witness_for_the_circuit_makes_no_job() {
 #[tokio::test]
 async fn malformed_requests_and_circuits_get_a_code() {
     let service = Service::start(Shape { workers: 0, flags: "--max-circuit-mib 1", ..SMALL }).await;
-    let unreduced = json!({ "batch": 0, "circuit": service.circuit, "public": [Fr::MODULUS.to_string(), "1"] });
+    let unreduced =
+        json!({ "batch": 0, "circuit": service.circuit, "public": [Fr::MODULUS.to_string(), "1"] });
     for (request, body, refusal) in [
         ("GET /v1/nothing", String::new(), "404 not_found"),
         ("DELETE /v1/batches", String::new(), "405 bad_request"),
@@ -123,8 +127,11 @@ async fn malformed_requests_and_circuits_get_a_code() {
         assert_eq!(service.call("alice", request, body).await.refusal(), refusal, "{request}");
     }
     let circuit = std::fs::read(service.folder.path("circuit")).unwrap();
-    for (bytes, reason) in [(&circuit[..circuit.len() - 9], "cut off"), (b"text", "neither"), (&r1cs(600), "setup")] {
-        let refused = service.alice.register(&service.file("bad", bytes), None, |_| {}).await.unwrap_err();
+    for (bytes, reason) in
+        [(&circuit[..circuit.len() - 9], "cut off"), (b"text", "neither"), (&r1cs(600), "setup")]
+    {
+        let refused =
+            service.alice.register(&service.file("bad", bytes), None, |_| {}).await.unwrap_err();
         assert_eq!(refused.code(), Some(ErrorCode::BadRequest));
         assert!(refused.to_string().contains(reason), "{refused}");
     }
@@ -133,15 +140,23 @@ async fn malformed_requests_and_circuits_get_a_code() {
 
 /// Two constraints: wire 2 is its own square, and the public wire 1 is the sum of `terms` others.
 fn r1cs(terms: u32) -> Vec<u8> {
-    let words = |words: &[u32]| words.iter().flat_map(|word| word.to_le_bytes()).collect::<Vec<_>>();
+    let words =
+        |words: &[u32]| words.iter().flat_map(|word| word.to_le_bytes()).collect::<Vec<_>>();
     let sum = |wires: std::ops::Range<u32>| {
         let terms = wires.clone().flat_map(|wire| words(&[wire, 1, 0, 0, 0, 0, 0, 0, 0]));
         [words(&[wires.len() as u32]), terms.collect()].concat()
     };
-    let header = [words(&[32]), Fr::MODULUS.to_bytes_le(), words(&[terms + 2, 1, 0, terms, 0, 0, 2])];
+    let header =
+        [words(&[32]), Fr::MODULUS.to_bytes_le(), words(&[terms + 2, 1, 0, terms, 0, 0, 2])];
     let constraints = [2..3, 2..3, 2..3, 2..terms + 2, 0..1, 1..2].map(sum);
     let section = |kind, body: Vec<u8>| [words(&[kind, body.len() as u32, 0]), body].concat();
-    [b"r1cs".to_vec(), words(&[1, 2]), section(1, header.concat()), section(2, constraints.concat())].concat()
+    [
+        b"r1cs".to_vec(),
+        words(&[1, 2]),
+        section(1, header.concat()),
+        section(2, constraints.concat()),
+    ]
+    .concat()
 }
 
 #[tokio::test]
@@ -152,12 +167,17 @@ async fn an_r1cs_is_proved_across_chunks_and_its_constraint_is_named() {
     assert!(circuit.chunks > 10);
     let witness = |total: u64, last: u64| {
         let values = [&[total][..], &[1; 199], &[last]].concat();
-        let bytes = Witness::from_values(&values.into_iter().map(Fr::from).collect::<Vec<_>>()).to_bytes();
+        let bytes =
+            Witness::from_values(&values.into_iter().map(Fr::from).collect::<Vec<_>>()).to_bytes();
         service.file(&format!("{total}-{last}.wtns"), &bytes)
     };
     for (batch, slicing) in (0..).zip(Slicing::ALL) {
         let submit = async |last| {
-            service.alice.submit(circuit.id, batch, &witness(199 + batch, last), by(slicing)).await.unwrap()
+            service
+                .alice
+                .submit(circuit.id, batch, &witness(199 + batch, last), by(slicing))
+                .await
+                .unwrap()
         };
         let reason = submit(batch + 1).await.failure.unwrap().reason;
         assert!(reason.contains("constraint 1 "), "{reason}");

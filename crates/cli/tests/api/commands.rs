@@ -19,7 +19,10 @@ async fn a_tenant_gets_from_a_circuit_to_a_verified_proof() {
     let mut broken = service.witness_bytes(0);
     broken[Witness::HEADER_BYTES as usize + 32 * 9] ^= 1;
     service.file("broken.wtns", &broken);
-    assert_eq!(submit(1, "--batch 0 --witness broken.wtns")["failure"]["code"], "unsatisfied_witness");
+    assert_eq!(
+        submit(1, "--batch 0 --witness broken.wtns")["failure"]["code"],
+        "unsatisfied_witness"
+    );
     submit(2, "--batch 1 --witness circuit");
 
     // Damaged shards in the cache must not make a good witness look wrong.
@@ -38,7 +41,10 @@ async fn a_tenant_gets_from_a_circuit_to_a_verified_proof() {
     assert_eq!(run(0, "skip --batch 0")["state"], "skipped");
     run(0, "proof --batch 1 --wait --proof proof --public public");
     service.folder.run(0, "verify --key key --proof proof --public public");
-    assert_eq!(submit(0, "--batch 2 --witness 1.wtns --slicing coordinator --wait")["state"], "published");
+    assert_eq!(
+        submit(0, "--batch 2 --witness 1.wtns --slicing coordinator --wait")["state"],
+        "published"
+    );
     assert_eq!(run(0, "status")["next_batch"], 3);
 
     run(2, "workers");

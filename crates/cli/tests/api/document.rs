@@ -18,7 +18,8 @@ pub struct Operation<'a> {
 
 impl Document {
     pub async fn fetch(url: &str) -> Self {
-        let text = reqwest::get(format!("{url}/openapi.json")).await.unwrap().bytes().await.unwrap();
+        let text =
+            reqwest::get(format!("{url}/openapi.json")).await.unwrap().bytes().await.unwrap();
         let mut document: Value = serde_json::from_slice(&text).unwrap();
         // A field that the document does not know is a lie too.
         for schema in document["components"]["schemas"].as_object_mut().unwrap().values_mut() {
@@ -32,7 +33,11 @@ impl Document {
     pub fn operations(&self) -> impl Iterator<Item = Operation<'_>> {
         self.0["paths"].as_object().unwrap().iter().flat_map(|(path, methods)| {
             let methods = methods.as_object().unwrap().iter();
-            methods.map(|(method, description)| Operation { method: method.to_uppercase(), path, description })
+            methods.map(|(method, description)| Operation {
+                method: method.to_uppercase(),
+                path,
+                description,
+            })
         })
     }
 
@@ -41,17 +46,26 @@ impl Document {
         let path = path.split('?').next().unwrap();
         let fits = |template: &str| {
             template.split('/').count() == path.split('/').count()
-                && template.split('/').zip(path.split('/')).all(|(t, p)| t == p || t.starts_with('{'))
+                && template
+                    .split('/')
+                    .zip(path.split('/'))
+                    .all(|(t, p)| t == p || t.starts_with('{'))
         };
         let operation = self.operations().find(|each| each.method == method && fits(each.path))?;
-        let response = &operation.description["responses"][if reply.status == 200 { "200" } else { "default" }];
+        let response = &operation.description["responses"]
+            [if reply.status == 200 { "200" } else { "default" }];
         let media = reply.headers["content-type"].to_str().unwrap().split(';').next().unwrap();
         let mut schema = response["content"][media]["schema"].clone();
         assert!(schema.is_object(), "{method} {path} gave {media}, which is not documented");
         if media == "application/json" {
             schema["components"] = self.0["components"].clone();
             let body = serde_json::from_slice(&reply.body).unwrap();
-            jsonschema::validate(&schema, &body).unwrap_or_else(|error| panic!("{method} {path}: {error}"));
+            let (mut compiler, mut schemas) = (boon::Compiler::new(), boon::Schemas::new());
+            compiler.add_resource("urn:reply", schema).unwrap();
+            let schema = compiler.compile("urn:reply", &mut schemas).unwrap();
+            schemas
+                .validate(&body, schema)
+                .unwrap_or_else(|error| panic!("{method} {path}: {error:#}"));
         }
         Some(format!("{method} {}", operation.path))
     }
@@ -60,13 +74,17 @@ impl Document {
 #[tokio::test]
 async fn every_operation_succeeds_as_documented() {
     let service = Service::start(Shape { workers: 0, ..SMALL }).await;
-    let (circuit, liar) = (service.circuit, Role::Rogue(vec!["--behaviour".into(), "lie:open".into()]));
+    let (circuit, liar) =
+        (service.circuit, Role::Rogue(vec!["--behaviour".into(), "lie:open".into()]));
     let file = std::fs::read(service.folder.path("circuit")).unwrap();
     assert_eq!(service.call("alice", "POST /v1/circuits", file).await.ok()["state"], "ready");
 
     let whole = format!("PUT /v1/batches/0/witness?circuit={circuit}&deadline_s=600");
     service.call("alice", &whole, service.witness_bytes(0)).await.ok();
-    assert_eq!(service.call("alice", "POST /v1/batches/0/cancel", "").await.ok()["state"], "failed");
+    assert_eq!(
+        service.call("alice", "POST /v1/batches/0/cancel", "").await.ok()["state"],
+        "failed"
+    );
     service.call("alice", "POST /v1/batches/0/retry", "").await.ok();
     service.cluster.fleet.add(vec![liar]).unwrap();
     let convicted = async || service.get("market", "/v1/verdicts").await.ok() != json!([]);
@@ -75,18 +93,25 @@ async fn every_operation_succeeds_as_documented() {
 
     let upload = service.open(1, 1).await;
     service.get("alice", &upload).await.ok();
-    service.call("alice", &format!("PUT {upload}/witness?offset=0"), service.witness_bytes(1)).await.ok();
+    service
+        .call("alice", &format!("PUT {upload}/witness?offset=0"), service.witness_bytes(1))
+        .await
+        .ok();
     service.call("alice", "POST /v1/batches/2/skip", "").await.ok();
     let (upload, slices) = (service.open(3, 3).await, service.slices(&service.witness(3)).await);
     assert_eq!(service.put_slices(&upload, &slices).await.ok(), names(&slices));
     for step in ["grants", "stored"] {
-        service.call("alice", &format!("POST {upload}/{step}"), names(&slices).to_string()).await.ok();
+        service
+            .call("alice", &format!("POST {upload}/{step}"), names(&slices).to_string())
+            .await
+            .ok();
     }
     service.submit_slices(&upload, 3, &slices).await.ok();
     service.proved(3, 3).await;
 
     let circuit = format!("/v1/circuits/{circuit}");
-    for path in ["/v1/circuits", &circuit, &format!("{circuit}/verifying-key"), "/v1/proofs?from=0"] {
+    for path in ["/v1/circuits", &circuit, &format!("{circuit}/verifying-key"), "/v1/proofs?from=0"]
+    {
         service.get("alice", path).await.ok();
     }
     for path in ["", "/0", "/0/proof", "/0/timeline"] {
@@ -100,7 +125,8 @@ async fn every_operation_succeeds_as_documented() {
     let mut exercised = service.exercised.lock().unwrap().clone();
     // It never ends, so `jobs` reads it by itself.
     exercised.insert("GET /v1/events".into());
-    let documented = service.document.operations().map(|each| format!("{} {}", each.method, each.path));
+    let documented =
+        service.document.operations().map(|each| format!("{} {}", each.method, each.path));
     assert_eq!(exercised, documented.collect::<BTreeSet<_>>());
 }
 
@@ -109,7 +135,12 @@ async fn check_feeds(service: &Service) {
     let market = service.impatient("market");
     eventually("four receipts", async || market.receipts(0).await.unwrap().len() == 4).await;
     let receipts = market.receipts(0).await.unwrap();
-    assert!(receipts.iter().zip(0..).all(|(entry, number)| entry.number == number && entry.receipt.verify()));
+    assert!(
+        receipts
+            .iter()
+            .zip(0..)
+            .all(|(entry, number)| entry.number == number && entry.receipt.verify())
+    );
     assert_eq!(service.get("market", "/v1/receipts?from=2").await.ok(), json!(receipts[2..]));
     let workers = receipts.iter().flat_map(|entry| &entry.receipt.receipt.workers);
     let csv = service.get("market", "/v1/receipts.csv").await.text();
@@ -126,7 +157,10 @@ async fn check_feeds(service: &Service) {
 
     let evidence = format!("/v1/evidence/{}", verdict.evidence);
     assert_eq!(service.alice.verdicts(0).await.unwrap(), verdicts);
-    assert_eq!(service.get("alice", &evidence).await.body, market.evidence(verdict.evidence).await.unwrap());
+    assert_eq!(
+        service.get("alice", &evidence).await.body,
+        market.evidence(verdict.evidence).await.unwrap()
+    );
     assert_eq!(service.get("bob", "/v1/verdicts").await.ok(), json!([]));
     assert_eq!(service.get("bob", "/v1/verdicts.csv").await.text().lines().count(), 1);
     assert_eq!(service.get("bob", &evidence).await.refusal(), "404 not_found");

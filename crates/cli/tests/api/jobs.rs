@@ -13,14 +13,23 @@ use crate::service::{MIXED, SMALL, Service, Shape, by, code, eventually};
 async fn every_way_of_sending_gives_the_proof_of_one_machine() {
     let service = Service::start(MIXED).await;
     for (batch, slicing) in (0..).zip(Slicing::ALL) {
-        service.alice.submit(service.circuit, batch, &service.witness(batch), by(slicing)).await.unwrap();
+        service
+            .alice
+            .submit(service.circuit, batch, &service.witness(batch), by(slicing))
+            .await
+            .unwrap();
     }
     let whole = format!("PUT /v1/batches/3/witness?circuit={}", service.circuit);
     service.call("alice", &whole, service.witness_bytes(3)).await.ok();
     service.folder.run(0, "keygen --srs srs --circuit circuit --out keys");
     for batch in 0..4 {
-        service.folder.run(0, &format!("prove --keys keys --witness {batch}.wtns --proof p --public q"));
-        assert_eq!(service.proved(batch, batch).await, std::fs::read(service.folder.path("p")).unwrap());
+        service
+            .folder
+            .run(0, &format!("prove --keys keys --witness {batch}.wtns --proof p --public q"));
+        assert_eq!(
+            service.proved(batch, batch).await,
+            std::fs::read(service.folder.path("p")).unwrap()
+        );
     }
 }
 
@@ -31,7 +40,11 @@ async fn a_statement_sent_again_gives_the_same_bytes_and_no_work() {
     let proof = service.proved(0, 0).await;
     for (batch, slicing) in (1..).zip(Slicing::ALL) {
         for batch in [0, batch] {
-            let job = service.alice.submit(service.circuit, batch, &service.witness(0), by(slicing)).await.unwrap();
+            let job = service
+                .alice
+                .submit(service.circuit, batch, &service.witness(0), by(slicing))
+                .await
+                .unwrap();
             assert_eq!((job.state, job.attempts), (JobState::Published, u32::from(batch == 0)));
             assert_eq!(service.proved(batch, 0).await, proof);
         }
@@ -52,8 +65,14 @@ async fn proofs_and_events_come_in_batch_order() {
     service.alice.skip(2).await.unwrap();
     for batch in [3, 1] {
         service.submit(batch, batch).await.unwrap();
-        eventually("a proof", async || service.alice.status(batch).await.unwrap().state == JobState::Proved).await;
-        assert_eq!(service.alice.status(batch).await.unwrap().waiting, Some(Waiting::Batch { batch: 0 }));
+        eventually("a proof", async || {
+            service.alice.status(batch).await.unwrap().state == JobState::Proved
+        })
+        .await;
+        assert_eq!(
+            service.alice.status(batch).await.unwrap().waiting,
+            Some(Waiting::Batch { batch: 0 })
+        );
         assert_eq!(code(service.alice.proof(batch).await), ErrorCode::NotPublished);
     }
     let held = service.get("alice", "/v1/proofs?from=0&wait_ms=50").await.ok();
@@ -76,7 +95,8 @@ impl Events {
     async fn follow(service: &Service, last_id: Option<&str>) -> Self {
         let url = format!("{}/v1/events", service.cluster.urls()[0]);
         let request = reqwest::Client::new().get(url).bearer_auth(service.token("alice"));
-        let request = last_id.into_iter().fold(request, |request, id| request.header("Last-Event-ID", id));
+        let request =
+            last_id.into_iter().fold(request, |request, id| request.header("Last-Event-ID", id));
         Self(request.timeout(Duration::from_secs(120)).send().await.unwrap())
     }
 
@@ -106,7 +126,8 @@ async fn a_batch_can_be_cancelled_retried_and_skipped() {
     assert_eq!(code(alice.skip(0).await), ErrorCode::Conflict);
     let cancelled = alice.cancel(0).await.unwrap();
     assert_eq!(cancelled.failure.as_ref().unwrap().code, FailureCode::Cancelled);
-    let again = alice.submit(service.circuit, 0, &service.witness(0), by(Slicing::Coordinator)).await;
+    let again =
+        alice.submit(service.circuit, 0, &service.witness(0), by(Slicing::Coordinator)).await;
     assert_eq!(again.unwrap(), cancelled);
 
     let hurried = SubmitOptions { deadline: Some(Duration::from_secs(1)), ..Default::default() };

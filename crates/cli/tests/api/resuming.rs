@@ -17,7 +17,10 @@ async fn start_sending(service: &Service, upload: &str, witness: &[u8], sent: us
         witness.len()
     );
     socket.write_all(&[head.as_bytes(), &witness[..sent]].concat()).await.unwrap();
-    eventually("the bytes arrive", async || service.get("alice", upload).await.ok()["offset"] == sent).await;
+    eventually("the bytes arrive", async || {
+        service.get("alice", upload).await.ok()["offset"] == sent
+    })
+    .await;
     socket
 }
 
@@ -31,10 +34,14 @@ async fn a_plain_upload_is_proved_as_it_arrives_and_resumes_by_offset() {
     let stored = async || service.get("alice", &upload).await.ok()["slices"] == names(&slices[..2]);
     eventually("the first half is sliced", stored).await;
     let operator = service.impatient("operator");
-    eventually("a chunk is started", async || operator.overview().await.unwrap().requests > 0).await;
+    eventually("a chunk is started", async || operator.overview().await.unwrap().requests > 0)
+        .await;
 
     let append = async |from: usize, to: usize| {
-        service.call("alice", &format!("PUT {upload}/witness?offset={from}"), &witness[from..to]).await.ok()
+        service
+            .call("alice", &format!("PUT {upload}/witness?offset={from}"), &witness[from..to])
+            .await
+            .ok()
     };
     assert_eq!(append(half + 1, half + 9).await["upload"]["offset"], half, "a gap");
     assert_eq!(append(half - 7, half + 9).await["upload"]["offset"], half + 9, "an overlap");
@@ -61,7 +68,10 @@ async fn uploads_outlive_their_leader() {
     let (sliced, slices) = (service.open(0, 0).await, service.slices(&service.witness(0)).await);
     assert!(slices[0].0.is_small() && !slices[2].0.is_small());
     service.put_slices(&sliced, &slices[..2]).await.ok();
-    let urls = service.call("alice", &format!("POST {sliced}/grants"), names(&slices[2..3]).to_string()).await.ok();
+    let urls = service
+        .call("alice", &format!("POST {sliced}/grants"), names(&slices[2..3]).to_string())
+        .await
+        .ok();
     let direct = reqwest::Client::new().put(urls[0].as_str().unwrap()).body(slices[2].1.clone());
     direct.send().await.unwrap().error_for_status().unwrap();
     let (plain, witness) = (service.open(1, 1).await, service.witness_bytes(1));
@@ -88,7 +98,11 @@ async fn uploads_outlive_their_leader() {
         let frozen = service.cluster.leader().await.unwrap();
         service.alice.status(0).await.unwrap();
         frozen.process.freeze();
-        service.alice.submit(service.circuit, batch, &service.witness(batch), by(slicing)).await.unwrap();
+        service
+            .alice
+            .submit(service.circuit, batch, &service.witness(batch), by(slicing))
+            .await
+            .unwrap();
         frozen.process.thaw();
         service.proved(batch, batch).await;
     }

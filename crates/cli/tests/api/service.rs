@@ -28,7 +28,8 @@ pub struct Shape {
     pub flags: &'static str,
 }
 
-pub const SMALL: Shape = Shape { log_gates: 9, log_chunk: 6, coordinators: 1, workers: 2, flags: "" };
+pub const SMALL: Shape =
+    Shape { log_gates: 9, log_chunk: 6, coordinators: 1, workers: 2, flags: "" };
 /// Its first slices are small enough to be packed, and the later ones are not.
 pub const MIXED: Shape = Shape { log_gates: 13, log_chunk: 11, ..SMALL };
 
@@ -50,15 +51,25 @@ impl Service {
         folder.run(0, &format!("setup --gates 2^{} --insecure-seed 1 --out srs", shape.log_gates));
         let generator = Generator::new(Kind::Random, 1 << shape.log_gates, 1).unwrap();
         generator.write_circuit(folder.path("circuit")).unwrap();
-        let (binary, tenants) = (env!("CARGO_BIN_EXE_shardproof"), ["alice", "bob"].map(String::from));
-        let mut plan = Plan::new(Path::new(binary), &folder.path("cluster"), folder.path("srs"), tenants.into());
+        let (binary, tenants) =
+            (env!("CARGO_BIN_EXE_shardproof"), ["alice", "bob"].map(String::from));
+        let mut plan = Plan::new(
+            Path::new(binary),
+            &folder.path("cluster"),
+            folder.path("srs"),
+            tenants.into(),
+        );
         plan.coordinators = shape.coordinators;
         plan.coordinator_command.extend(shape.flags.split_whitespace().map(String::from));
         plan.worker_flags.extend(["--threads", "1"].map(String::from));
         let cluster = Cluster::start(plan).await.unwrap();
         cluster.fleet.add(vec![Role::Worker; shape.workers]).unwrap();
         let alice = Client::new(cluster.tenant("alice").unwrap()).unwrap();
-        let circuit = alice.register(&folder.path("circuit"), Some(1 << shape.log_chunk), |_| {}).await.unwrap().id;
+        let circuit = alice
+            .register(&folder.path("circuit"), Some(1 << shape.log_chunk), |_| {})
+            .await
+            .unwrap()
+            .id;
         let document = Document::fetch(&cluster.urls()[0]).await;
         Self { cluster, alice, circuit, document, exercised: Mutex::default(), generator, folder }
     }
@@ -108,7 +119,9 @@ impl Service {
     }
 
     pub async fn submit(&self, batch: u64, statement: u64) -> Result<JobStatus, Error> {
-        self.alice.submit(self.circuit, batch, &self.witness(statement), SubmitOptions::default()).await
+        self.alice
+            .submit(self.circuit, batch, &self.witness(statement), SubmitOptions::default())
+            .await
     }
 
     pub async fn settled(&self, batch: u64) -> JobStatus {
@@ -134,7 +147,11 @@ impl Service {
         let call = reqwest::Client::new().request(method.parse().unwrap(), url);
         let response = call.bearer_auth(self.token(who)).body(body.into()).send().await.unwrap();
         let (status, headers) = (response.status(), response.headers().clone());
-        let reply = Reply { status: status.as_u16(), headers, body: response.bytes().await.unwrap().into() };
+        let reply = Reply {
+            status: status.as_u16(),
+            headers,
+            body: response.bytes().await.unwrap().into(),
+        };
         let operation = self.document.check(method, path, &reply);
         self.exercised.lock().unwrap().extend(operation.filter(|_| status.is_success()));
         reply
@@ -146,7 +163,8 @@ impl Service {
 
     /// Opens an upload of Alice's, and returns its path.
     pub async fn open(&self, batch: u64, statement: u64) -> String {
-        let new = json!({ "batch": batch, "circuit": self.circuit, "public": self.public(statement) });
+        let new =
+            json!({ "batch": batch, "circuit": self.circuit, "public": self.public(statement) });
         let opened = self.call("alice", "POST /v1/uploads", new.to_string()).await.ok();
         format!("/v1/uploads/{}", opened["upload"]["id"].as_str().unwrap())
     }
@@ -158,19 +176,28 @@ impl Service {
         let (witness, mut slices) = (Witness::open(witness).unwrap(), Vec::new());
         for chunk in 0..key.unwrap().chunks.len() as u32 {
             let shard = self.get("alice", &format!("{circuit}/shards/{chunk}")).await.body;
-            let bytes = slice(&Shard::from_bytes(&shard).unwrap(), &witness, &Carried::default()).unwrap();
+            let bytes =
+                slice(&Shard::from_bytes(&shard).unwrap(), &witness, &Carried::default()).unwrap();
             slices.push((SliceName::of(chunk, &bytes), bytes));
         }
         slices
     }
 
     pub async fn put_slices(&self, upload: &str, slices: &[(SliceName, Vec<u8>)]) -> Reply {
-        let framed = slices.iter().map(|(name, bytes)| [&name.header().to_bytes(), &bytes[..]].concat());
-        self.call("alice", &format!("PUT {upload}/slices"), framed.flatten().collect::<Vec<_>>()).await
+        let framed =
+            slices.iter().map(|(name, bytes)| [&name.header().to_bytes(), &bytes[..]].concat());
+        self.call("alice", &format!("PUT {upload}/slices"), framed.flatten().collect::<Vec<_>>())
+            .await
     }
 
-    pub async fn submit_slices(&self, upload: &str, statement: u64, slices: &[(SliceName, Vec<u8>)]) -> Reply {
-        let body = json!({ "public": self.public(statement), "witness": { "slices": names(slices) } });
+    pub async fn submit_slices(
+        &self,
+        upload: &str,
+        statement: u64,
+        slices: &[(SliceName, Vec<u8>)],
+    ) -> Reply {
+        let body =
+            json!({ "public": self.public(statement), "witness": { "slices": names(slices) } });
         self.call("alice", &format!("POST {upload}/submit"), body.to_string()).await
     }
 }
@@ -209,7 +236,8 @@ impl Reply {
     /// The status and the code, as in "404 not_found".
     #[track_caller]
     pub fn refusal(&self) -> String {
-        let error: Value = serde_json::from_slice(&self.body).unwrap_or_else(|_| panic!("{}", self.text()));
+        let error: Value =
+            serde_json::from_slice(&self.body).unwrap_or_else(|_| panic!("{}", self.text()));
         format!("{} {}", self.status, error["code"].as_str().unwrap_or("and no code"))
     }
 }

@@ -42,7 +42,11 @@ async fn a_full_disk_acknowledges_nothing_and_loses_nothing() {
     nothing_is_acknowledged(&service, 1).await;
     limit_files("unlimited");
     assert_eq!(code(service.alice.status(1).await), ErrorCode::NotFound);
-    service.alice.submit(service.circuit, 1, &service.witness(1), by(Slicing::Coordinator)).await.unwrap();
+    service
+        .alice
+        .submit(service.circuit, 1, &service.witness(1), by(Slicing::Coordinator))
+        .await
+        .unwrap();
 
     coordinator.kill();
     coordinator.restart().unwrap();
@@ -54,17 +58,26 @@ async fn a_full_disk_acknowledges_nothing_and_loses_nothing() {
 
 #[tokio::test]
 async fn witnesses_and_abandoned_uploads_are_collected() {
-    let service = Service::start(Shape { flags: "--upload-expiry 4 --spool-expiry 4", ..SMALL }).await;
+    let service =
+        Service::start(Shape { flags: "--upload-expiry 4 --spool-expiry 4", ..SMALL }).await;
     for (batch, slicing) in (0..).zip(Slicing::ALL) {
-        service.alice.submit(service.circuit, batch, &service.witness(batch), by(slicing)).await.unwrap();
+        service
+            .alice
+            .submit(service.circuit, batch, &service.witness(batch), by(slicing))
+            .await
+            .unwrap();
     }
     let witness = service.witness_bytes(3);
     let abandoned = service.open(3, 3).await;
-    service.call("alice", &format!("PUT {abandoned}/witness?offset=0"), &witness[..9000]).await.ok();
+    service
+        .call("alice", &format!("PUT {abandoned}/witness?offset=0"), &witness[..9000])
+        .await
+        .ok();
     assert!(!is_empty(&service, "spool") && !is_empty(&service, "blobs/uploads"));
 
     let folders = ["spool", "blobs/uploads", "blobs/journals"];
-    eventually("collection", async || folders.iter().all(|folder| is_empty(&service, folder))).await;
+    eventually("collection", async || folders.iter().all(|folder| is_empty(&service, folder)))
+        .await;
     assert_eq!(service.get("alice", &abandoned).await.refusal(), "404 not_found");
 
     let coordinator = &service.cluster.coordinators[0].process;
