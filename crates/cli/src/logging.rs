@@ -19,6 +19,8 @@ pub fn start(format: LogFormat) {
         .with_default_directive(LevelFilter::INFO.into())
         .from_env_lossy();
     let logs = tracing_subscriber::fmt().with_env_filter(filter).with_writer(stderr);
+    // A log on a full disk would be reported to that same log, by a macro that panics if it fails.
+    let logs = logs.log_internal_errors(false);
     match format {
         LogFormat::Text => logs.with_ansi(stderr().is_terminal()).with_target(false).init(),
         LogFormat::Json => logs.json().init(),

@@ -29,10 +29,11 @@ impl Client {
         let mut sends = 0;
         loop {
             let registration = match self.transport.get(&status).await {
-                // A refusal of an earlier send may have had a cause that is gone.
+                // The refusal of a send before ours may have had a cause that is gone.
                 Err(Error::Api(ApiError { code, .. }))
                     if (code == ErrorCode::NotFound && sends < MAX_SENDS)
-                        || (code == ErrorCode::BadRequest && sends == 0) =>
+                        || (matches!(code, ErrorCode::BadRequest | ErrorCode::Conflict)
+                            && sends == 0) =>
                 {
                     sends += 1;
                     self.transport.repeat(|| self.send_circuit(file, chunk_size)).await?

@@ -22,8 +22,9 @@ impl Document {
             reqwest::get(format!("{url}/openapi.json")).await.unwrap().bytes().await.unwrap();
         let mut document: Value = serde_json::from_slice(&text).unwrap();
         // A field that the document does not know is a lie too.
-        for schema in document["components"]["schemas"].as_object_mut().unwrap().values_mut() {
-            if schema["type"] == "object" {
+        for (name, schema) in document["components"]["schemas"].as_object_mut().unwrap() {
+            // A ready Registration is a CircuitInfo with one more field.
+            if schema["type"] == "object" && name != "CircuitInfo" {
                 schema["additionalProperties"] = false.into();
             }
         }
