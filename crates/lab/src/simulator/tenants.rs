@@ -133,7 +133,7 @@ impl World<'_> {
         let name = |bytes: &[u8]| SliceRef {
             digest: Digest::of(bytes),
             bytes: bytes.len() as u64,
-            pack: None,
+            home: Default::default(),
         };
         slices.into_iter().map(|bytes| (name(&bytes), bytes.into())).collect()
     }
