@@ -12,6 +12,7 @@ use shardproof_protocol::{
 use shardproof_prover::Query;
 use shardproof_prover::fixture::Fixture;
 
+pub use crate::shell::dial::{Dialer, Line, read_authorities};
 use crate::{Action, Core, Event, Item, Limits, Logic, Task};
 
 pub const ROOMY: Limits = Limits { threads: 1, cache_bytes: 1 << 30, memory_bytes: 1 << 30 };

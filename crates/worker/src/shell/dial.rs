@@ -26,7 +26,7 @@ const PING_TIMEOUT: Duration = Duration::from_secs(5);
 const WINDOW_BYTES: u32 = 16 << 20;
 
 /// How to reach one coordinator.
-pub(super) struct Dialer {
+pub struct Dialer {
     pub url: Uri,
     tls: TlsConnector,
     identity: Identity,
@@ -35,12 +35,12 @@ pub(super) struct Dialer {
 
 /// One TLS connection. It never reconnects, since its login is good for no other.
 #[derive(Clone)]
-pub(super) struct Line {
+pub struct Line {
     pub client: GatewayClient<Channel>,
     pub login: Login,
 }
 
-pub(super) fn read_authorities(path: &Path) -> Result<Vec<CertificateDer<'static>>> {
+pub fn read_authorities(path: &Path) -> Result<Vec<CertificateDer<'static>>> {
     let certificates = CertificateDer::pem_file_iter(path)?.collect::<Result<Vec<_>, _>>()?;
     ensure!(!certificates.is_empty(), "it holds no PEM certificate");
     Ok(certificates)

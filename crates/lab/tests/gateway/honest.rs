@@ -1,0 +1,88 @@
+//! A real worker joins, fetches, follows the leader and leaves.
+
+use shardproof_lab::stores::Stores;
+use shardproof_protocol::{Order, Report};
+use shardproof_store::Blobs;
+use shardproof_worker::Departure;
+use shardproof_worker::fixture::RUN;
+
+use crate::patiently;
+use crate::rig::{Coordinator, STORE, Site, filled, wires};
+
+#[tokio::test]
+async fn a_worker_drains_and_comes_back_with_its_identity_and_its_keys() {
+    patiently(async {
+        let site = Site::new();
+        let coordinator = Coordinator::start(site.open_admission()).await;
+        let (mut joins, worker) = (coordinator.lead(1), site.worker(&[&coordinator]));
+        let mut first = joins.recv().await.unwrap();
+        first.expect_truth(&wires(0)).await;
+        first.orders.send(Order::Ping).await.unwrap();
+        assert_eq!(first.report().await, Some(Report::Pong));
+        worker.drain.send(()).unwrap();
+        assert_eq!((first.report().await, first.report().await), (Some(Report::Draining), None));
+        assert_eq!(worker.departure.await.unwrap(), Departure::Drained);
+
+        let _again = site.worker(&[&coordinator]);
+        let second = joins.recv().await.unwrap();
+        assert_eq!((second.worker, second.hello.keys.len()), (first.worker, 2));
+        assert_eq!(site.dir.path().join("worker/slices").read_dir().unwrap().count(), 0);
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_worker_follows_the_latest_term_while_older_leaders_hold_on() {
+    patiently(async {
+        let site = Site::new();
+        let old = Coordinator::start(site.open_admission()).await;
+        let new = Coordinator::start(site.open_admission()).await;
+        let (mut old_joins, _worker) = (old.lead(1), site.worker(&[&old, &new]));
+        let mut before = old_joins.recv().await.unwrap();
+        before.expect_truth(&wires(0)).await;
+
+        let mut new_joins = new.lead(2);
+        let mut after = new_joins.recv().await.unwrap();
+        assert_eq!((before.report().await, &after.hello.chunks), (None, &vec![(RUN, 0)]));
+        // The old leader goes on offering its term each time that the worker dials it.
+        tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+        after.expect_truth(&wires(1)).await;
+        assert!(old_joins.is_empty() && new_joins.is_empty());
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_banned_worker_stops() {
+    patiently(async {
+        let site = Site::new();
+        let coordinator = Coordinator::start(site.open_admission()).await;
+        let (mut joins, worker) = (coordinator.lead(1), site.worker(&[&coordinator]));
+        let session = joins.recv().await.unwrap();
+        drop(joins);
+        session.orders.send(Order::Dismiss { reason: "convicted".into() }).await.unwrap();
+        assert_eq!(worker.departure.await.unwrap(), Departure::Banned("banned".into()));
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_worker_reads_s3_itself_and_asks_the_coordinator_when_that_fails() {
+    patiently(async {
+        let site = Site::new();
+        let stores = Stores::start(&site.dir.path().join("stores")).await.unwrap();
+        let (_, s3) = stores.config().open().await.unwrap();
+        let s3 = filled(s3).await;
+        // The coordinator can supply only the one key that is damaged in S3.
+        let (damaged, relayed) = (wires(1).inputs.basis, Blobs::in_memory());
+        s3.put(&damaged.to_string(), "damaged".into()).await.unwrap();
+        relayed.put(&damaged.to_string(), STORE.0[&damaged].clone()).await.unwrap();
+
+        let coordinator = Coordinator::on(site.open_admission(), s3, relayed);
+        let (mut joins, _worker) = (coordinator.lead(1), site.worker(&[&coordinator]));
+        let mut session = joins.recv().await.unwrap();
+        session.expect_truth(&wires(0)).await;
+        session.expect_truth(&wires(1)).await;
+    })
+    .await;
+}

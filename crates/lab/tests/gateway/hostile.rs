@@ -1,0 +1,158 @@
+//! Strangers and workers try to get in, to read what is not theirs, and to speak for others.
+
+use futures::TryStreamExt;
+use shardproof_circuit::Digest;
+use shardproof_coordinator::gateway::GatewayConfig;
+use shardproof_protocol::wire::{MAX_MESSAGE_BYTES, pb};
+use shardproof_protocol::{Hello, Identity, Order, Reply, Report, Ticket};
+use shardproof_worker::fixture::{Line, RUN};
+use tokio::io::AsyncReadExt;
+use tokio::net::TcpStream;
+use tonic::{Code, Streaming};
+
+use crate::patiently;
+use crate::rig::{Coordinator, STORE, Site, wires};
+
+/// A worker's end of a session, without a worker.
+struct Raw {
+    reports: futures::channel::mpsc::UnboundedSender<pb::FromWorker>,
+    orders: Streaming<pb::ToWorker>,
+}
+
+async fn join(line: &Line) -> Result<Raw, Code> {
+    let (reports, outbound) = futures::channel::mpsc::unbounded();
+    reports.unbounded_send(Hello::default().into()).unwrap();
+    let call = line.client.clone().session(line.login.call(outbound)).await;
+    let mut orders = call.map_err(|status| status.code())?.into_inner();
+    orders.message().await.unwrap().unwrap().into_welcome().unwrap();
+    Ok(Raw { reports, orders })
+}
+
+async fn fetch(line: &Line, digest: Digest) -> Result<Digest, Code> {
+    let wanted = line.login.call(pb::Wanted { digest: digest.0.into() });
+    let pieces = line.client.clone().fetch(wanted).await.map_err(|status| status.code())?;
+    Ok(Digest::of(&pieces.into_inner().map_ok(|piece| piece.data).try_concat().await.unwrap()))
+}
+
+#[tokio::test]
+async fn only_a_valid_ticket_opens_a_markets_gateway() {
+    patiently(async {
+        let (site, market, worker) = (Site::new(), Identity::generate(), Identity::generate());
+        let config = GatewayConfig {
+            market: Some(market.address()),
+            open_admission: false,
+            ..site.open_admission()
+        };
+        let coordinator = Coordinator::start(config).await;
+        let _joins = coordinator.lead(1);
+        let refused = Some(Code::Unauthenticated);
+        for (ticket, expected) in [
+            (None, refused),
+            (Some(Ticket::issue(&worker, worker.address(), u64::MAX)), refused),
+            (Some(Ticket::issue(&market, market.address(), u64::MAX)), refused),
+            (Some(Ticket::issue(&market, worker.address(), 1)), refused),
+            (Some(Ticket::issue(&market, worker.address(), u64::MAX)), None),
+        ] {
+            let file = site.dir.path().join("ticket");
+            std::fs::write(&file, serde_json::to_vec(&ticket).unwrap()).unwrap();
+            let line = site.dial(&coordinator.url, &worker, ticket.map(|_| file)).await.unwrap();
+            assert_eq!(join(&line).await.err(), expected);
+        }
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_login_cannot_be_replayed_or_relayed_and_a_false_coordinator_gets_none() {
+    patiently(async {
+        let (site, victim) = (Site::new(), Identity::generate());
+        let real = Coordinator::start(site.open_admission()).await;
+        let accomplice = Coordinator::start(site.open_admission()).await;
+        let _joins = real.lead(1);
+        for overheard_at in [&real, &accomplice] {
+            let login = site.dial(&overheard_at.url, &victim, None).await.unwrap().login;
+            let own = site.dial(&real.url, &Identity::generate(), None).await.unwrap();
+            assert_eq!(join(&Line { login, ..own }).await.err(), Some(Code::Unauthenticated));
+        }
+        let elsewhere = Site::new();
+        let impostor = Coordinator::start(elsewhere.open_admission()).await;
+        assert!(site.dial(&impostor.url, &victim, None).await.is_err());
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_worker_fetches_only_what_it_was_assigned_and_only_while_that_lasts() {
+    patiently(async {
+        let site = Site::new();
+        let coordinator = Coordinator::start(site.open_admission()).await;
+        let mut joins = coordinator.lead(1);
+        let line = site.dial(&coordinator.url, &Identity::generate(), None).await.unwrap();
+        let neighbour = site.dial(&coordinator.url, &Identity::generate(), None).await.unwrap();
+        let (mut raw, session) = (join(&line).await.unwrap(), joins.recv().await.unwrap());
+        let (_also, _joined) = (join(&neighbour).await.unwrap(), joins.recv().await.unwrap());
+        let (own, other, denied) = (wires(0).inputs, wires(1).inputs, Err(Code::PermissionDenied));
+        assert_eq!(fetch(&line, own.slice).await, denied);
+
+        session.assign(&wires(0)).await;
+        let order = raw.orders.message().await.unwrap().unwrap().into_order().unwrap();
+        assert!(matches!(order, Order::Assign { slice, .. } if slice.key.is_empty()));
+        for &digest in STORE.0.keys() {
+            let assigned = [own.shard, own.basis, own.slice].contains(&digest);
+            assert_eq!(fetch(&line, digest).await, if assigned { Ok(digest) } else { denied });
+            assert_eq!(fetch(&neighbour, digest).await, denied);
+        }
+        assert_ne!(own.slice, other.slice);
+
+        session.orders.send(Order::Release { run: RUN }).await.unwrap();
+        raw.orders.message().await.unwrap();
+        assert_eq!(
+            (fetch(&line, own.slice).await, fetch(&line, own.shard).await),
+            (denied, Ok(own.shard))
+        );
+        session.orders.send(Order::Dismiss { reason: "banned".into() }).await.unwrap();
+        while raw.orders.message().await.is_ok() {}
+        assert_eq!(fetch(&line, own.shard).await, denied);
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_reply_by_another_key_or_of_too_many_bytes_ends_the_session_unheard() {
+    patiently(async {
+        let (site, worker) = (Site::new(), Identity::generate());
+        let coordinator = Coordinator::start(site.open_admission()).await;
+        let mut joins = coordinator.lead(1);
+        let reply =
+            |by, bytes| Report::Reply(Reply::sign(by, Digest::default(), vec![0; bytes].into()));
+        for bad in [reply(&Identity::generate(), 1), reply(&worker, MAX_MESSAGE_BYTES)] {
+            let line = site.dial(&coordinator.url, &worker, None).await.unwrap();
+            let (raw, mut session) = (join(&line).await.unwrap(), joins.recv().await.unwrap());
+            let good = Report::Reply(Reply::sign(&worker, Digest::default(), "any bytes".into()));
+            raw.reports.unbounded_send(good.clone().into()).unwrap();
+            raw.reports.unbounded_send(bad.into()).unwrap();
+            assert_eq!((session.report().await, session.report().await), (Some(good), None));
+        }
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn idle_strangers_cannot_keep_a_worker_out() {
+    patiently(async {
+        let site = Site::new();
+        let config = GatewayConfig { max_strangers: 4, ..site.open_admission() };
+        let coordinator = Coordinator::start(config).await;
+        let mut idlers = Vec::new();
+        for _ in 0..64 {
+            let address = coordinator.url.trim_start_matches("https://");
+            idlers.push(TcpStream::connect(address).await.unwrap());
+        }
+        let (mut joins, _worker) = (coordinator.lead(1), site.worker(&[&coordinator]));
+        joins.recv().await.unwrap().expect_truth(&wires(0)).await;
+        for idler in &mut idlers[..60] {
+            assert_eq!(idler.read(&mut [0]).await.unwrap_or(0), 0);
+        }
+    })
+    .await;
+}

@@ -1,0 +1,177 @@
+//! A real gateway, in front of a coordinator that the test plays by hand.
+
+use std::path::PathBuf;
+use std::sync::{Arc, LazyLock};
+
+use async_trait::async_trait;
+use shardproof_circuit::generate::Kind;
+use shardproof_coordinator::gateway::{Gateway, GatewayConfig, Reports, Term};
+use shardproof_lab::cluster::credentials::{CA, CERTIFICATE, CERTIFICATE_KEY, Credentials};
+use shardproof_protocol::api::{ApiError, ErrorCode};
+use shardproof_protocol::{Address, Hello, Identity, Order, Report, Request};
+use shardproof_prover::Query;
+use shardproof_prover::fixture::Fixture;
+use shardproof_store::Blobs;
+use shardproof_worker::fixture::{Dialer, Line, ROOMY, Store, read_authorities, request};
+use shardproof_worker::{Config, Departure};
+use tempfile::TempDir;
+use tokio::sync::{mpsc, oneshot, watch};
+use tokio::task::JoinHandle;
+
+/// Its bases take two pieces each.
+static CUT: LazyLock<Fixture> = LazyLock::new(|| Fixture::generated(Kind::Bits, 1 << 13, 0, 12));
+pub static STORE: LazyLock<Store> = LazyLock::new(|| Store::of(&CUT));
+
+pub fn wires(chunk: u32) -> Request {
+    request(&CUT, chunk, Query::Wires)
+}
+
+pub async fn filled(blobs: Blobs) -> Blobs {
+    for (digest, bytes) in &STORE.0 {
+        blobs.put(&digest.to_string(), bytes.clone()).await.unwrap();
+    }
+    blobs
+}
+
+/// A folder with certificates for this machine.
+pub struct Site {
+    pub dir: TempDir,
+    credentials: Credentials,
+}
+
+pub struct Coordinator {
+    pub url: String,
+    terms: watch::Sender<Option<Arc<dyn Term>>>,
+}
+
+/// The coordinator's end of a session.
+pub struct Joined {
+    pub worker: Address,
+    pub hello: Hello,
+    pub orders: mpsc::Sender<Order>,
+    reports: mpsc::UnboundedReceiver<Report>,
+}
+
+pub struct Worker {
+    pub drain: oneshot::Sender<()>,
+    pub departure: JoinHandle<Departure>,
+}
+
+impl Site {
+    pub fn new() -> Self {
+        let dir = tempfile::tempdir().unwrap();
+        let credentials = Credentials::create(dir.path(), &["127.0.0.1".into()], &[]).unwrap();
+        Self { dir, credentials }
+    }
+
+    pub fn open_admission(&self) -> GatewayConfig {
+        GatewayConfig {
+            gateway: ([127, 0, 0, 1], 0).into(),
+            tls_cert: Some(self.credentials.file(CERTIFICATE)),
+            tls_key: Some(self.credentials.file(CERTIFICATE_KEY)),
+            open_admission: true,
+            ..GatewayConfig::default()
+        }
+    }
+
+    pub async fn dial(
+        &self,
+        url: &str,
+        who: &Identity,
+        ticket: Option<PathBuf>,
+    ) -> anyhow::Result<Line> {
+        let authorities = read_authorities(&self.credentials.file(CA))?;
+        Dialer::new(url, &authorities, who.clone(), ticket)?.dial().await
+    }
+
+    pub fn worker(&self, coordinators: &[&Coordinator]) -> Worker {
+        let config = Config {
+            dir: self.dir.path().join("worker"),
+            coordinators: coordinators.iter().map(|each| each.url.clone()).collect(),
+            ca: self.credentials.file(CA),
+            ticket: None,
+            limits: ROOMY,
+        };
+        let (drain, drained) = oneshot::channel();
+        let running = shardproof_worker::run(config, |core| core, async { drop(drained.await) });
+        Worker { drain, departure: tokio::spawn(async { running.await.unwrap() }) }
+    }
+}
+
+impl Coordinator {
+    pub async fn start(config: GatewayConfig) -> Self {
+        let blobs = filled(Blobs::in_memory()).await;
+        Self::on(config, blobs.clone(), blobs)
+    }
+
+    pub fn on(config: GatewayConfig, blobs: Blobs, key_blobs: Blobs) -> Self {
+        let (terms, watched) = watch::channel(None);
+        let gateway = Gateway::bind(&config, blobs, key_blobs, watched).unwrap();
+        let url = format!("https://{}", gateway.address().unwrap());
+        tokio::spawn(gateway.serve());
+        Self { url, terms }
+    }
+
+    /// Starts a term. Once the result is dropped, whoever joins is told that it is banned.
+    pub fn lead(&self, epoch: u64) -> mpsc::UnboundedReceiver<Joined> {
+        let (joins, joined) = mpsc::unbounded_channel();
+        self.terms.send_replace(Some(Arc::new(Puppet { epoch, joins })));
+        joined
+    }
+}
+
+impl Joined {
+    pub async fn assign(&self, request: &Request) {
+        self.orders.send(STORE.assign(request, 0)).await.unwrap();
+    }
+
+    /// The next report that is not routine. `None` once the session has ended.
+    pub async fn report(&mut self) -> Option<Report> {
+        loop {
+            match self.reports.recv().await? {
+                Report::Heartbeat { .. } | Report::Cached { .. } => {}
+                report => return Some(report),
+            }
+        }
+    }
+
+    pub async fn expect_truth(&mut self, request: &Request) {
+        self.assign(request).await;
+        let Some(Report::Reply(reply)) = self.report().await else { panic!("no reply") };
+        assert_eq!(reply.worker(), self.worker);
+        assert_eq!(STORE.judge(request).convict(request, &reply), Ok(None));
+    }
+}
+
+struct Puppet {
+    epoch: u64,
+    joins: mpsc::UnboundedSender<Joined>,
+}
+
+struct Inbox(mpsc::UnboundedSender<Report>);
+
+#[async_trait]
+impl Term for Puppet {
+    fn epoch(&self) -> u64 {
+        self.epoch
+    }
+
+    async fn join(
+        &self,
+        worker: Address,
+        hello: Hello,
+        orders: mpsc::Sender<Order>,
+    ) -> Result<Box<dyn Reports>, ApiError> {
+        let (inbox, reports) = mpsc::unbounded_channel();
+        let joined = self.joins.send(Joined { worker, hello, orders, reports });
+        joined.map_err(|_| ApiError::new(ErrorCode::Forbidden, "banned"))?;
+        Ok(Box::new(Inbox(inbox)))
+    }
+}
+
+#[async_trait]
+impl Reports for Inbox {
+    async fn report(&self, report: Report) {
+        let _ = self.0.send(report);
+    }
+}
