@@ -37,6 +37,13 @@ Two more faults gave no count: without the gate term a forger divides by zero, a
 and flipping the key's *insecure* flag left its proof valid in both verifiers. That proof has no rounds and a helper of zero,
 so no challenge enters it: it is the honest proof under either key, of a true statement. The specification had claimed
 otherwise and was corrected. The suite now has one circuit of one gate and another with no inputs, and changes the keys of both.
+An independent review brought the first circuit back beside them, as `no-challenges`, spared that one change only.
+
+## A third, from the specification alone
+
+Two verifiers by one author share the author's misreadings. `tests/python/verifier.py` was written on py_ecc from
+`docs/protocol.md` by a reviewer who had seen no code. It accepted all five vectors at its first run, and passes the same
+suite, each forgery stopping at the same step. What the document had left to guesswork is in [docs/reviews.md](../docs/reviews.md).
 
 ## Time
 

@@ -8,7 +8,15 @@ use shardproof_verifier::Fr;
 use crate::Case;
 use crate::reference::Instance;
 
-/// The least there is: a public bit.
+/// The least there is: a private bit. It has no rounds, no reads and a helper of zero, so no
+/// challenge enters its proof.
+fn no_challenges() -> (Circuit, Witness) {
+    let mut builder = Builder::new();
+    builder.bit(true);
+    builder.finish().expect("the circuit is well formed")
+}
+
+/// A public bit.
 fn one_gate() -> (Circuit, Witness) {
     let mut builder = Builder::new();
     let bit = builder.bit(true);
@@ -41,8 +49,13 @@ pub fn transition(old_state: Fr) -> (Circuit, Witness) {
 }
 
 /// The circuits by name.
-pub fn all() -> [(&'static str, (Circuit, Witness)); 3] {
-    [("one-gate", one_gate()), ("no-inputs", no_inputs()), ("transition", transition(Fr::ONE))]
+pub fn all() -> [(&'static str, (Circuit, Witness)); 4] {
+    [
+        ("no-challenges", no_challenges()),
+        ("one-gate", one_gate()),
+        ("no-inputs", no_inputs()),
+        ("transition", transition(Fr::ONE)),
+    ]
 }
 
 /// A circuit as the reference prover takes it, under the insecure setup of seed 1.
@@ -51,6 +64,6 @@ pub fn instance(circuit: &(Circuit, Witness)) -> Instance {
 }
 
 /// The cases that tampering starts from.
-pub fn valid() -> [Case; 3] {
+pub fn valid() -> [Case; 4] {
     all().map(|(name, circuit)| instance(&circuit).prove(name))
 }

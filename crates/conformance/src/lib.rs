@@ -1,5 +1,5 @@
 //! One suite that every verifier must pass: proofs to accept, and tampered, malformed and forged
-//! ones to reject. This crate's tests put the Rust and the Solidity verifier through it.
+//! ones to reject. This crate's tests put the Rust, Solidity and Python verifiers through it.
 
 pub mod circuits;
 pub mod forged;

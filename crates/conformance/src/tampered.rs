@@ -52,7 +52,6 @@ pub fn fields(valid: &Case) -> Vec<Case> {
 /// Each field of the key, changed.
 pub fn keys(valid: &Case) -> Vec<Case> {
     let mut cases = vec![
-        changed(valid, "the insecure flag flipped".into(), |case| case.key.insecure ^= true),
         changed(valid, "a key with an input more".into(), |case| {
             case.key.public_inputs += 1;
             case.public.push(Word::default());
@@ -62,6 +61,10 @@ pub fn keys(valid: &Case) -> Vec<Case> {
             case.key.tau.push(G2Affine::generator());
         }),
     ];
+    // The flag acts only through the challenges. A proof that uses none is honest under either.
+    if valid.key.log_rows > 0 || !valid.public.is_empty() {
+        cases.push(changed(valid, "the insecure flag flipped".into(), |c| c.key.insecure ^= true));
+    }
     for k in 0..valid.key.fixed.len() {
         cases.push(changed(valid, format!("fixed column {k} moved"), |case| {
             case.key.fixed[k] = (case.key.fixed[k] + G1Affine::generator()).into_affine();
