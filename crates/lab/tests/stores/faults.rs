@@ -66,6 +66,23 @@ async fn without_a_quorum_nothing_is_acknowledged_and_with_one_all_resumes() {
 }
 
 #[tokio::test]
+async fn garage_survives_losing_the_files_that_it_never_syncs() {
+    let (_dir, stores) = cluster().await;
+    let (blobs, bytes) = (stores.config().open().await.unwrap().1, contents("blob", 10_000));
+    blobs.put("blob", bytes.clone()).await.unwrap();
+    stores.garage.iter().for_each(|node| node.kill());
+    for node in &stores.garage {
+        for file in ["meta/cluster_layout", "meta/peer_list", "meta/node_key", "data/garage-marker"]
+        {
+            std::fs::write(node.disk().join(file), "").unwrap();
+        }
+        node.restart().unwrap();
+    }
+    stores.ready().await.unwrap();
+    assert_eq!(blobs.get("blob").await, Ok(bytes));
+}
+
+#[tokio::test]
 async fn one_node_that_has_a_blob_outweighs_two_that_lack_it() {
     let (_dir, stores) = cluster().await;
     let (bytes, holder) = (contents("blob", 10_000), stores.config_through(0));
