@@ -1,7 +1,10 @@
 //! The arithmetic that a prover spends its time in.
+#![deny(clippy::undocumented_unsafe_blocks)]
 
-mod mapping;
+mod field;
+mod kernel;
 mod msm;
 
-pub use mapping::map_file;
+pub use field::{Field, Packed, invert_all};
+pub use kernel::{Kernel, Pass};
 pub use msm::Bases;

@@ -1,0 +1,97 @@
+//! Choosing the instructions at run time, so that one ordinary build serves a mixed fleet.
+
+use std::{fmt, sync::LazyLock};
+
+use ark_bn254::Fr;
+
+#[cfg(target_arch = "x86_64")]
+use crate::field::ifma;
+use crate::field::{Field, Packed, portable::Portable};
+
+/// A loop written once over [`Packed`], and compiled once for each kernel.
+///
+/// Mark `run`, and the generic functions it calls, `#[inline(always)]`: only code that is inlined
+/// into [`Kernel::run`] may use the kernel's instructions. Code that is not (a rayon closure, say)
+/// is still correct but pays a call for each operation, so split the work among threads first and
+/// run a pass on each piece.
+///
+/// ```
+/// use ark_bn254::Fr;
+/// use shardproof_kernels::{Kernel, Packed, Pass};
+///
+/// struct InnerProduct<'a>(&'a [Fr], &'a [Fr]);
+///
+/// impl Pass for InnerProduct<'_> {
+///     type Output = Fr;
+///
+///     #[inline(always)]
+///     fn run<P: Packed>(self) -> Fr {
+///         let mut total = P::zero();
+///         for (a, b) in self.0.chunks(P::LANES).zip(self.1.chunks(P::LANES)) {
+///             total += P::load(a) * P::load(b);
+///         }
+///         total.sum()
+///     }
+/// }
+///
+/// let values = [1, 2, 3].map(Fr::from);
+/// assert_eq!(Kernel::current().run(InnerProduct(&values, &values)), Fr::from(14));
+/// ```
+pub trait Pass<F: Field = Fr> {
+    type Output;
+
+    fn run<P: Packed<F>>(self) -> Self::Output;
+}
+
+/// An implementation of the arithmetic that this processor can run. All give the same results.
+#[derive(Clone, Copy, Debug)]
+pub struct Kernel(Instructions);
+
+#[derive(Clone, Copy, Debug)]
+enum Instructions {
+    Portable,
+    #[cfg(target_arch = "x86_64")]
+    Ifma(ifma::Detected),
+}
+
+impl Kernel {
+    pub const PORTABLE: Self = Self(Instructions::Portable);
+
+    /// The fastest kernel, unless `SHARDPROOF_KERNEL` names another that is available.
+    pub fn current() -> Self {
+        static CURRENT: LazyLock<Kernel> = LazyLock::new(|| {
+            let wanted = std::env::var("SHARDPROOF_KERNEL").unwrap_or_default();
+            let available = Kernel::available();
+            *available.iter().find(|kernel| kernel.to_string() == wanted).unwrap_or(&available[0])
+        });
+        *CURRENT
+    }
+
+    /// Every kernel that this processor can run, fastest first.
+    pub fn available() -> Vec<Self> {
+        #[cfg(target_arch = "x86_64")]
+        if let Some(detected) = ifma::Detected::new() {
+            return vec![Self(Instructions::Ifma(detected)), Self::PORTABLE];
+        }
+        vec![Self::PORTABLE]
+    }
+
+    /// Runs `pass` on the calling thread.
+    pub fn run<F: Field, T: Pass<F>>(self, pass: T) -> T::Output {
+        match self.0 {
+            Instructions::Portable => pass.run::<Portable<F>>(),
+            #[cfg(target_arch = "x86_64")]
+            Instructions::Ifma(detected) => detected.run(pass),
+        }
+    }
+}
+
+impl fmt::Display for Kernel {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(match self.0 {
+            Instructions::Portable => "portable",
+            #[cfg(target_arch = "x86_64")]
+            Instructions::Ifma(_) => "ifma",
+        })
+    }
+}

@@ -1,0 +1,156 @@
+//! One suite of laws, for both fields on every kernel that this processor has, against arkworks.
+
+use ark_bn254::{Fq, Fr};
+use rand::{RngExt, SeedableRng, seq::IndexedRandom};
+use rand_chacha::ChaCha8Rng;
+use shardproof_kernels::{Field, Kernel, Packed, Pass, invert_all};
+
+/// Elements whose *representations* sit on the edges of limbs, of words and of the field.
+fn edges<F: Field>() -> Vec<F> {
+    let unit = F::from(2u64).pow([256]).inverse().unwrap();
+    let powers = [0, 1, 48, 52, 64, 104, 128, 156, 192, 208, 212, 252, 253, 254, 255, 256];
+    let near = |power| [-1, 0, 1].map(|offset| F::from(2u64).pow([power]) + F::from(offset));
+    powers.into_iter().flat_map(near).flat_map(|x| [x * unit, -x * unit]).collect()
+}
+
+/// Half edges and half uniform.
+fn elements<F: Field>(rng: &mut ChaCha8Rng, count: usize) -> Vec<F> {
+    let edges = edges();
+    let element = |_| match rng.random() {
+        true => *edges.choose(rng).unwrap(),
+        false => F::from_le_bytes_mod_order(&rng.random::<[u8; 32]>()),
+    };
+    (0..count).map(element).collect()
+}
+
+fn lanes<F: Field, P: Packed<F>>(value: P) -> Vec<F> {
+    let mut out = vec![F::ZERO; P::LANES];
+    value.store(&mut out);
+    out
+}
+
+macro_rules! law {
+    ($name:ident) => {
+        mod $name {
+            use super::*;
+
+            struct Law;
+
+            impl<F: Field> Pass<F> for Law {
+                type Output = ();
+
+                fn run<P: Packed<F>>(self) {
+                    $name::<F, P>(&mut ChaCha8Rng::seed_from_u64(1));
+                }
+            }
+
+            #[test]
+            fn on_every_kernel() {
+                for kernel in Kernel::available() {
+                    kernel.run::<Fr, _>(Law);
+                    kernel.run::<Fq, _>(Law);
+                }
+            }
+        }
+    };
+}
+
+law!(operators_agree_on_every_pair_of_edges);
+fn operators_agree_on_every_pair_of_edges<F: Field, P: Packed<F>>(_: &mut ChaCha8Rng) {
+    let edges = edges::<F>();
+    for (&a, b) in edges.iter().flat_map(|a| edges.chunks(P::LANES).map(move |b| (a, b))) {
+        let expect = |f: fn(F, F) -> F| b.iter().map(|&b| f(a, b)).collect::<Vec<_>>();
+        let (x, y) = (P::splat(a), P::load(b));
+        assert_eq!(lanes(x + y), expect(|a, b| a + b));
+        assert_eq!(lanes(x - y), expect(|a, b| a - b));
+        assert_eq!(lanes(x * y), expect(|a, b| a * b));
+        assert_eq!(lanes(y.square()), expect(|_, b| b.square()));
+        assert_eq!(lanes(-y), expect(|_, b| -b));
+    }
+}
+
+// Results feed later operations unreduced, so a bound that creeps shows here.
+law!(random_programs_agree);
+fn random_programs_agree<F: Field, P: Packed<F>>(rng: &mut ChaCha8Rng) {
+    for start in elements::<F>(rng, 2000 * 4 * P::LANES).chunks(4 * P::LANES) {
+        let mut model: Vec<_> = start.chunks(P::LANES).map(<[F]>::to_vec).collect();
+        let mut packed: Vec<_> = start.chunks(P::LANES).map(P::load).collect();
+        for _ in 0..100 {
+            let [i, j, k, out] = [(); 4].map(|()| rng.random_range(0..4));
+            let (a, b, c) = (packed[i], packed[j], packed[k]);
+            let (result, law): (P, fn(F, F, F) -> F) = match rng.random_range(0..7) {
+                0 => (a + b, |a, b, _| a + b),
+                1 => (a - b, |a, b, _| a - b),
+                2 => (a * b, |a, b, _| a * b),
+                3 => (a.square(), |a, _, _| a * a),
+                4 => (a.double(), |a, _, _| a + a),
+                5 => (-a, |a, _, _| -a),
+                _ => (P::fold(a, b, c), |a, b, c| a + c * (b - a)),
+            };
+            packed[out] = result;
+            model[out] =
+                (0..P::LANES).map(|l| law(model[i][l], model[j][l], model[k][l])).collect();
+            assert_eq!(lanes(result), model[out]);
+            let zeros =
+                model[out].iter().rev().fold(0, |mask, x| mask << 1 | u32::from(x.is_zero()));
+            assert_eq!(result.zeros(), zeros);
+        }
+    }
+}
+
+law!(loads_pad_and_stores_stop_at_the_end);
+fn loads_pad_and_stores_stop_at_the_end<F: Field, P: Packed<F>>(rng: &mut ChaCha8Rng) {
+    for len in 0..=4 * P::LANES + 1 {
+        let values = elements::<F>(rng, len);
+        let at = |i: usize| values.get(i).copied().unwrap_or(F::ZERO);
+        assert_eq!(P::load(&values).sum(), (0..P::LANES).map(at).sum());
+        let parts = P::load_interleaved::<4>(&values);
+        for (k, part) in parts.into_iter().enumerate() {
+            assert_eq!(lanes(part), (0..P::LANES).map(|l| at(4 * l + k)).collect::<Vec<_>>());
+        }
+        let mut out = vec![F::ONE; len];
+        P::store_interleaved(parts, &mut out);
+        let expected = (0..len).map(|i| if i < 4 * P::LANES { at(i) } else { F::ONE });
+        assert_eq!(out, expected.collect::<Vec<_>>());
+    }
+}
+
+law!(gather_and_select_keep_lanes_apart);
+fn gather_and_select_keep_lanes_apart<F: Field, P: Packed<F>>(rng: &mut ChaCha8Rng) {
+    let dictionary = elements::<F>(rng, 32);
+    for mask in 0..256 {
+        let [set, clear] = [0, 1].map(|k| P::gather(|lane| &dictionary[3 * lane + k]));
+        let expected = (0..P::LANES).map(|l| dictionary[3 * l + usize::from(mask >> l & 1 == 0)]);
+        assert_eq!(lanes(P::select(mask, set, clear)), expected.collect::<Vec<_>>());
+    }
+}
+
+law!(integers_convert);
+fn integers_convert<F: Field, P: Packed<F>>(rng: &mut ChaCha8Rng) {
+    let mut integers = vec![0, 1, -1, i64::MAX, i64::MIN, 1 << 52, -(1 << 52), (1 << 52) - 1];
+    integers.extend((0..1024).map(|i| rng.random::<i64>() >> (i % 64)));
+    for chunk in integers.chunks(P::LANES) {
+        let expected: Vec<_> = chunk.iter().map(|&value| F::from(value)).collect();
+        assert_eq!(lanes(P::from_integers(|lane| chunk[lane])), expected);
+    }
+}
+
+law!(inversion_is_exact_and_reports_any_zero);
+fn inversion_is_exact_and_reports_any_zero<F: Field, P: Packed<F>>(rng: &mut ChaCha8Rng) {
+    let mut pool = elements::<F>(rng, 20_000);
+    pool.retain(|x| !x.is_zero());
+    for values in [1, 2, 3, 50].iter().flat_map(|len| pool.chunks_exact(len * P::LANES)) {
+        let mut packed: Vec<_> = values.chunks(P::LANES).map(P::load).collect();
+        assert!(invert_all(&mut packed));
+        let inverses = packed.iter().flat_map(|&value| lanes(value));
+        assert!(inverses.zip(values).all(|(inverse, value)| inverse * value == F::ONE));
+
+        let mut values = values.to_vec();
+        let spoiled = rng.random_range(0..values.len());
+        values[spoiled] = F::ZERO;
+        let mut packed: Vec<_> = values.chunks(P::LANES).map(P::load).collect();
+        assert!(!invert_all(&mut packed));
+        assert_eq!(packed.into_iter().flat_map(lanes).collect::<Vec<_>>(), values);
+    }
+    assert!(invert_all::<F, P>(&mut []));
+}
