@@ -17,6 +17,7 @@ use std::ops::{Add, AddAssign, Mul, MulAssign, Neg, Sub, SubAssign};
 use ark_ff::{BigInt, Fp256, MontBackend, MontConfig, PrimeField};
 
 pub use invert::invert_all;
+pub(crate) use invert::invert_lanes;
 
 /// A 256-bit integer, lowest word first.
 pub(crate) type Words = [u64; 4];
@@ -68,6 +69,10 @@ pub trait Raw: Sized {
 
     /// The same residues, below `p`.
     fn canonical(self) -> Self;
+
+    /// Calls `body`, which should be `#[inline(always)]`, as a function of its own that may still
+    /// use the kernel's instructions.
+    fn out_of_line<T>(body: impl FnOnce() -> T) -> T;
 }
 
 /// [`LANES`](Self::LANES) field elements, with every operator acting lane by lane.

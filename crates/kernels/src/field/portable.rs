@@ -116,6 +116,11 @@ impl<F: Field> Raw for Portable<F> {
     fn canonical(self) -> Self {
         Self::wrapped_difference(self.0, F::P, F::P)
     }
+
+    #[inline(never)]
+    fn out_of_line<T>(body: impl FnOnce() -> T) -> T {
+        body()
+    }
 }
 
 impl<F: Field> Packed<F> for Portable<F> {

@@ -39,6 +39,12 @@ const fn multiples(p: [i64; 5]) -> [[i64; 16]; 5] {
     table
 }
 
+/// Whatever is inlined into `body` is compiled with these instructions.
+#[target_feature(enable = "avx512f,avx512ifma")]
+pub(super) fn call<T>(body: impl FnOnce() -> T) -> T {
+    body()
+}
+
 #[inline]
 #[target_feature(enable = "avx512f")]
 fn vector(v: &[i64]) -> __m512i {

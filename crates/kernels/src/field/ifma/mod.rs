@@ -1,4 +1,4 @@
-//! Eight elements at once on AVX-512 IFMA. This file holds all of the project's unsafe code.
+//! Eight elements at once on AVX-512 IFMA. This file holds all of the arithmetic's unsafe code.
 //!
 //! The arithmetic in [`limbs`] is safe code that may only run on a processor with those
 //! instructions. **Why it never runs elsewhere:** [`Ifma`] is private to this file, and the one
@@ -29,12 +29,10 @@ impl Detected {
     }
 
     pub(crate) fn run<F: Field, T: Pass<F>>(self, pass: T) -> T::Output {
-        #[target_feature(enable = "avx512f,avx512ifma")]
-        fn with_instructions<F: Field, T: Pass<F>>(pass: T) -> T::Output {
-            pass.run::<Ifma<F>>()
-        }
-        // SAFETY: `self` exists, so both features were detected.
-        unsafe { with_instructions(pass) }
+        Ifma::<F>::out_of_line(
+            #[inline(always)]
+            || pass.run::<Ifma<F>>(),
+        )
     }
 }
 
@@ -118,6 +116,11 @@ impl<F: Field> Raw for Ifma<F> {
     #[inline(always)]
     fn canonical(self) -> Self {
         Self(detected!(canonical::<F>(self.0)), PhantomData)
+    }
+
+    #[inline(never)]
+    fn out_of_line<T>(body: impl FnOnce() -> T) -> T {
+        detected!(call(body))
     }
 }
 

@@ -1,0 +1,128 @@
+//! Lists of points of G1, and the sums of them that a prover needs.
+//!
+//! Everything here rests on one operation, [`Accumulator`]: add each point of a stream to the
+//! bucket that its key names.
+
+mod accumulator;
+mod batch;
+mod digits;
+mod encoding;
+mod fixed_base;
+mod msm;
+mod point;
+
+use ark_bn254::{Fq, Fr, G1Affine, G1Projective};
+use rayon::prelude::*;
+
+use crate::{Kernel, Packed, Pass};
+use accumulator::Accumulator;
+pub use fixed_base::FixedBase;
+use point::Point;
+
+/// Points that one thread takes at a time.
+const GRAIN: usize = 4096;
+
+/// Points of G1, held in the form that multiplies fastest: 64 bytes each.
+///
+/// Methods use the threads of the current rayon pool. They accept any points of the curve, equal,
+/// opposite or the identity.
+#[derive(Clone)]
+pub struct Bases {
+    kernel: Kernel,
+    points: Vec<Point>,
+}
+
+impl Bases {
+    pub fn new(points: &[G1Affine]) -> Self {
+        Self { kernel: Kernel::current(), points: points.iter().map(Point::from).collect() }
+    }
+
+    /// The same points, worked on by `kernel`.
+    pub fn on(self, kernel: Kernel) -> Self {
+        Self { kernel, ..self }
+    }
+
+    /// Reads `x ‖ y` as big-endian words, with zeros for the identity. `None` if the bytes end
+    /// inside a point, a coordinate is not reduced or a point is not on the curve.
+    pub fn from_bytes(kernel: Kernel, bytes: &[u8]) -> Option<Self> {
+        encoding::decode(kernel, bytes).map(|points| Self { kernel, points })
+    }
+
+    /// The inverse of [`from_bytes`](Self::from_bytes).
+    pub fn to_bytes(&self) -> Vec<u8> {
+        encoding::encode(self.kernel, &self.points)
+    }
+
+    pub fn len(&self) -> usize {
+        self.points.len()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.points.is_empty()
+    }
+
+    pub fn to_affine(&self) -> Vec<G1Affine> {
+        self.points.iter().map(Point::to_affine).collect()
+    }
+
+    /// Point `i` of the result is the sum of points `2i` and `2i + 1`.
+    pub fn pairwise_sums(&self) -> Self {
+        Self::collect(self.kernel, self.len() / 2, GRAIN, |first, sums| {
+            let points = self.points[2 * first..][..2 * sums.len()].iter();
+            self.kernel.run(Sums(points.enumerate().map(|(i, point)| (i / 2, point, false)), sums));
+        })
+    }
+
+    /// Point `g < groups` of the result is the sum of the points `i` with `group_of[i] = g`.
+    /// Points with a larger group, or beyond the end of `group_of`, are left out.
+    pub fn sum_groups(&self, group_of: &[u32], groups: usize) -> Self {
+        // Each thread scans the whole list for its own groups, so the pieces are large.
+        let piece = groups.div_ceil(rayon::current_num_threads()).max(GRAIN);
+        Self::collect(self.kernel, groups, piece, |first, sums| {
+            let own = first..first + sums.len();
+            let members = group_of.iter().map(|&group| group as usize).zip(&self.points);
+            let members = members.filter(|(group, _)| own.contains(group));
+            self.kernel
+                .run(Sums(members.map(|(group, point)| (group - first, point, false)), sums));
+        })
+    }
+
+    /// `Σ scalars[i] · point[i]`. Points beyond the last scalar count as multiplied by zero.
+    ///
+    /// # Panics
+    /// If there are more scalars than points.
+    pub fn msm(&self, scalars: &[Fr]) -> G1Projective {
+        msm::msm(self.kernel, &self.points[..scalars.len()], scalars)
+    }
+
+    /// `len` new points. `fill` gets each piece of them, and the index of the piece's first point.
+    fn collect(
+        kernel: Kernel,
+        len: usize,
+        piece: usize,
+        fill: impl Fn(usize, &mut [Point]) + Sync,
+    ) -> Self {
+        let mut points = vec![Point::IDENTITY; len];
+        points.par_chunks_mut(piece).enumerate().for_each(|(i, out)| fill(i * piece, out));
+        Self { kernel, points }
+    }
+}
+
+/// Sums a stream of `(key, point, negated)` by key, into a slice that holds the identity.
+struct Sums<'a, Stream>(Stream, &'a mut [Point]);
+
+impl<'a, Stream: Iterator<Item = (usize, &'a Point, bool)>> Pass<Fq> for Sums<'_, Stream> {
+    type Output = ();
+
+    #[inline(always)]
+    fn run<P: Packed<Fq>>(self) {
+        let Self(stream, sums) = self;
+        let mut accumulator = Accumulator::<P>::new(sums.len());
+        for (key, point, negated) in stream {
+            accumulator.add(key, point, negated);
+        }
+        for (key, sum, negated) in accumulator.finish().iter() {
+            sums[key] = sum.negated_if(negated);
+        }
+    }
+}
