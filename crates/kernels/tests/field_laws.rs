@@ -117,8 +117,8 @@ fn loads_pad_and_stores_stop_at_the_end<F: Field, P: Packed<F>>(rng: &mut ChaCha
 
 law!(gather_and_select_keep_lanes_apart);
 fn gather_and_select_keep_lanes_apart<F: Field, P: Packed<F>>(rng: &mut ChaCha8Rng) {
-    let dictionary = elements::<F>(rng, 32);
-    for mask in 0..256 {
+    let dictionary = elements::<F>(rng, 3 * P::LANES);
+    for mask in 0..1 << P::LANES {
         let [set, clear] = [0, 1].map(|k| P::gather(|lane| &dictionary[3 * lane + k]));
         let expected = (0..P::LANES).map(|l| dictionary[3 * l + usize::from(mask >> l & 1 == 0)]);
         assert_eq!(lanes(P::select(mask, set, clear)), expected.collect::<Vec<_>>());
@@ -129,7 +129,7 @@ law!(integers_convert);
 fn integers_convert<F: Field, P: Packed<F>>(rng: &mut ChaCha8Rng) {
     let mut integers = vec![0, 1, -1, i64::MAX, i64::MIN, 1 << 52, -(1 << 52), (1 << 52) - 1];
     integers.extend((0..1024).map(|i| rng.random::<i64>() >> (i % 64)));
-    for chunk in integers.chunks(P::LANES) {
+    for chunk in integers.chunks_exact(P::LANES) {
         let expected: Vec<_> = chunk.iter().map(|&value| F::from(value)).collect();
         assert_eq!(lanes(P::from_integers(|lane| chunk[lane])), expected);
     }

@@ -121,8 +121,11 @@ impl<'a, Stream: Iterator<Item = (usize, &'a Point, bool)>> Pass<Fq> for Sums<'_
         for (key, point, negated) in stream {
             accumulator.add(key, point, negated);
         }
-        for (key, sum, negated) in accumulator.finish().iter() {
-            sums[key] = sum.negated_if(negated);
+        let buckets = accumulator.finish();
+        for (key, out) in sums.iter_mut().enumerate() {
+            if let Some((sum, negated)) = buckets.get(key) {
+                *out = sum.negated_if(negated);
+            }
         }
     }
 }

@@ -1,6 +1,8 @@
 //! Montgomery's trick: many inverses for one inversion and three multiplications each.
 
-use super::{Field, MAX_LANES, Packed, portable::Portable};
+use crypto_bigint::{Odd, U256};
+
+use super::{Field, MAX_LANES, Packed, Raw, portable::Portable};
 
 /// Replaces every element by its inverse. If any is zero, returns `false` and changes nothing.
 ///
@@ -22,13 +24,24 @@ pub(crate) fn invert_lanes<F: Field, P: Packed<F>>(value: P) -> Option<P> {
 
 fn invert_elements<F: Field>(elements: &mut [F]) -> bool {
     let mut values: Vec<_> = elements.iter().map(|&element| Portable::splat(element)).collect();
-    let inverted = with_one_inversion(&mut values, |product| {
-        product.sum().inverse().map(Portable::<F>::splat)
-    });
+    let inverted = with_one_inversion(&mut values, invert_element);
     for (value, element) in values.iter().zip(elements.chunks_mut(1)) {
         value.store(element);
     }
     inverted
+}
+
+/// `crypto-bigint` inverts the representation `x·R` as an integer. Two products with `R²` take
+/// `1/(x·R)` to `R/x`.
+fn invert_element<F: Field>(element: Portable<F>) -> Option<Portable<F>> {
+    let modulus = Odd::new(U256::from_words(F::P)).expect("the modulus is odd");
+    let inverse = U256::from_words(*element.sum().words()).invert_odd_mod_vartime(&modulus);
+    let (inverse, r_squared) = (inverse.into_option()?.to_words(), F::R_SQUARED);
+    Some(
+        Portable::read(|_| &inverse)
+            * Portable::read(|_| &r_squared)
+            * Portable::read(|_| &r_squared),
+    )
 }
 
 #[inline(always)]

@@ -23,7 +23,7 @@ pub(crate) use invert::invert_lanes;
 pub(crate) type Words = [u64; 4];
 
 /// No kernel has more lanes than this.
-pub(crate) const MAX_LANES: usize = 8;
+pub(crate) const MAX_LANES: usize = 16;
 
 /// BN254's scalar field or its base field.
 pub trait Field: PrimeField + Montgomery {}
@@ -59,8 +59,8 @@ impl<C: MontConfig<4>> Montgomery for Fp256<MontBackend<C, 4>> {
     }
 }
 
-/// Lanes as bare integers. Other crates cannot name this trait, which seals [`Packed`].
-pub trait Raw: Sized {
+/// What only this crate needs of a kernel. Other crates cannot name it, which seals [`Packed`].
+pub trait Raw: Copy + Add<Output = Self> + Sub<Output = Self> + Mul<Output = Self> {
     /// Lane `i` is `words(i)`, which must be below `2p`.
     fn read<'a>(words: impl Fn(usize) -> &'a Words) -> Self;
 
@@ -69,6 +69,15 @@ pub trait Raw: Sized {
 
     /// The same residues, below `p`.
     fn canonical(self) -> Self;
+
+    /// `self + other` in the lanes of `mask`, and `self − other` in the rest.
+    fn plus_or_minus(self, mask: u32, other: Self) -> Self;
+
+    /// `self² − a − b`.
+    fn square_minus(self, a: Self, b: Self) -> Self;
+
+    /// `self + slope · (to − from)`.
+    fn advance(self, slope: Self, from: Self, to: Self) -> Self;
 
     /// Calls `body`, which should be `#[inline(always)]`, as a function of its own that may still
     /// use the kernel's instructions.
@@ -80,19 +89,9 @@ pub trait Raw: Sized {
 /// Loads read zeros beyond the end of a slice and stores stop at it, so a loop over
 /// `chunks(P::LANES)` needs no special case for its tail.
 pub trait Packed<F: Field = ark_bn254::Fr>:
-    Raw
-    + Copy
-    + Send
-    + Sync
-    + Add<Output = Self>
-    + Sub<Output = Self>
-    + Mul<Output = Self>
-    + Neg<Output = Self>
-    + AddAssign
-    + SubAssign
-    + MulAssign
+    Raw + Send + Sync + Neg<Output = Self> + AddAssign + SubAssign + MulAssign
 {
-    /// A power of two, at most 8.
+    /// A power of two, at most 16.
     const LANES: usize;
 
     /// Lane `i` is the integer `value(i)`. Costs about one multiplication.
@@ -177,7 +176,7 @@ pub trait Packed<F: Field = ark_bn254::Fr>:
     /// `low + r · (high − low)`: one variable of a multilinear table bound to `r`.
     #[inline(always)]
     fn fold(low: Self, high: Self, r: Self) -> Self {
-        low + r * (high - low)
+        low.advance(r, low, high)
     }
 
     /// The sum of the lanes. Slow: call it after a loop, not inside.
@@ -222,3 +221,12 @@ macro_rules! derive_operators {
     };
 }
 pub(crate) use derive_operators;
+
+#[inline(always)]
+#[allow(unsafe_code)]
+pub(crate) fn prefetch<T>(address: *const T) {
+    // SAFETY: x
+    unsafe {
+        std::arch::x86_64::_mm_prefetch::<{ std::arch::x86_64::_MM_HINT_T0 }>(address.cast());
+    }
+}

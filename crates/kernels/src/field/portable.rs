@@ -117,6 +117,21 @@ impl<F: Field> Raw for Portable<F> {
         Self::wrapped_difference(self.0, F::P, F::P)
     }
 
+    #[inline(always)]
+    fn plus_or_minus(self, mask: u32, other: Self) -> Self {
+        self - Self::select(mask, -other, other)
+    }
+
+    #[inline(always)]
+    fn square_minus(self, a: Self, b: Self) -> Self {
+        self.square() - a - b
+    }
+
+    #[inline(always)]
+    fn advance(self, slope: Self, from: Self, to: Self) -> Self {
+        self + slope * (to - from)
+    }
+
     #[inline(never)]
     fn out_of_line<T>(body: impl FnOnce() -> T) -> T {
         body()

@@ -1,12 +1,13 @@
-//! Eight elements at once on AVX-512 IFMA. This file holds all of the arithmetic's unsafe code.
+//! Sixteen elements at once on AVX-512 IFMA. This file holds all of the arithmetic's unsafe code.
 //!
-//! The arithmetic in [`limbs`] is safe code that may only run on a processor with those
+//! The arithmetic in [`limbs`] and [`product`] is safe code that may only run on a processor with those
 //! instructions. **Why it never runs elsewhere:** [`Ifma`] is private to this file, and the one
 //! place that hands it to generic code is [`Detected::run`]. So if any of its methods is called,
 //! detection has succeeded.
 #![allow(unsafe_code)]
 
 mod limbs;
+mod product;
 
 use std::{
     arch::x86_64::__m256i,
@@ -17,6 +18,7 @@ use std::{
 
 use super::{Field, Packed, Raw, Words, derive_operators};
 use crate::Pass;
+use limbs::Limbs;
 
 /// Proof that this processor has AVX-512 F and IFMA.
 #[derive(Clone, Copy, Debug)]
@@ -36,15 +38,35 @@ impl Detected {
     }
 }
 
+/// Lanes 0 to 7, and lanes 8 to 15. Two halves give the multiplier independent work.
 #[derive(Clone, Copy)]
-struct Ifma<F>(limbs::Limbs, PhantomData<F>);
+struct Ifma<F>([Limbs; 2], PhantomData<F>);
 
-/// Calls a function of [`limbs`] from a method of [`Ifma`].
+/// Calls a function of [`limbs`] or [`product`] from a method of [`Ifma`].
 macro_rules! detected {
-    ($function:ident $(::<$field:ty>)? ($($argument:expr),*)) => {
+    ($function:path, $($argument:expr),*) => {
         // SAFETY: the function is safe but for the features it enables, and a method of `Ifma`
         // runs only after they were detected (see the top of this file).
-        unsafe { limbs::$function $(::<$field>)? ($($argument),*) }
+        unsafe { $function($($argument),*) }
+    };
+}
+
+/// An [`Ifma`] from an expression for each half.
+macro_rules! by_halves {
+    ($half:ident => $limbs:expr) => {
+        Ifma(
+            [
+                {
+                    let $half = 0;
+                    $limbs
+                },
+                {
+                    let $half = 1;
+                    $limbs
+                },
+            ],
+            PhantomData,
+        )
     };
 }
 
@@ -60,10 +82,16 @@ fn to_words(vector: __m256i) -> Words {
     unsafe { transmute(vector) }
 }
 
-/// `[f(0), …, f(7)]`, spelled out because `array::from_fn` is not reliably inlined.
+/// `f` of each lane of a half, spelled out because `array::from_fn` is not reliably inlined.
 #[inline(always)]
-fn each_lane<T>(f: impl Fn(usize) -> T) -> [T; 8] {
-    [f(0), f(1), f(2), f(3), f(4), f(5), f(6), f(7)]
+fn each_lane<T>(half: usize, f: impl Fn(usize) -> T) -> [T; 8] {
+    let i = 8 * half;
+    [f(i), f(i + 1), f(i + 2), f(i + 3), f(i + 4), f(i + 5), f(i + 6), f(i + 7)]
+}
+
+#[inline(always)]
+fn half_mask(mask: u32, half: usize) -> u8 {
+    (mask >> (8 * half)) as u8
 }
 
 impl<F: Field> Add for Ifma<F> {
@@ -71,7 +99,7 @@ impl<F: Field> Add for Ifma<F> {
 
     #[inline(always)]
     fn add(self, other: Self) -> Self {
-        Self(detected!(add::<F>(self.0, other.0)), PhantomData)
+        by_halves!(h => detected!(limbs::add::<F>, self.0[h], other.0[h]))
     }
 }
 
@@ -80,7 +108,7 @@ impl<F: Field> Sub for Ifma<F> {
 
     #[inline(always)]
     fn sub(self, other: Self) -> Self {
-        Self(detected!(sub::<F>(self.0, other.0)), PhantomData)
+        by_halves!(h => detected!(limbs::sub::<F>, self.0[h], other.0[h]))
     }
 }
 
@@ -89,7 +117,7 @@ impl<F: Field> Mul for Ifma<F> {
 
     #[inline(always)]
     fn mul(self, other: Self) -> Self {
-        Self(detected!(mul::<F>(self.0, other.0)), PhantomData)
+        Self(detected!(product::mul::<F>, self.0, other.0), PhantomData)
     }
 }
 
@@ -98,53 +126,75 @@ derive_operators!(Ifma);
 impl<F: Field> Raw for Ifma<F> {
     #[inline(always)]
     fn read<'a>(words: impl Fn(usize) -> &'a Words) -> Self {
-        let rows = each_lane(
-            #[inline(always)]
-            |lane| to_vector(*words(lane)),
-        );
-        Self(detected!(from_rows(rows)), PhantomData)
+        by_halves!(h => {
+            let rows = each_lane(h, #[inline(always)] |lane| to_vector(*words(lane)));
+            detected!(limbs::from_rows, rows)
+        })
     }
 
     #[inline(always)]
     fn write(self, mut sink: impl FnMut(usize, Words)) {
-        let rows = detected!(to_rows(self.0));
-        for (lane, row) in rows.iter().enumerate() {
-            sink(lane, to_words(*row));
+        for half in 0..2 {
+            let rows = detected!(limbs::to_rows, self.0[half]);
+            for (lane, row) in rows.iter().enumerate() {
+                sink(8 * half + lane, to_words(*row));
+            }
         }
     }
 
     #[inline(always)]
     fn canonical(self) -> Self {
-        Self(detected!(canonical::<F>(self.0)), PhantomData)
+        by_halves!(h => detected!(limbs::canonical::<F>, self.0[h]))
+    }
+
+    #[inline(always)]
+    fn plus_or_minus(self, mask: u32, other: Self) -> Self {
+        by_halves!(h => {
+            detected!(limbs::plus_or_minus::<F>, self.0[h], half_mask(mask, h), other.0[h])
+        })
+    }
+
+    #[inline(always)]
+    fn square_minus(self, a: Self, b: Self) -> Self {
+        Self(detected!(product::square_minus::<F>, self.0, a.0, b.0), PhantomData)
+    }
+
+    #[inline(always)]
+    fn advance(self, slope: Self, from: Self, to: Self) -> Self {
+        Self(detected!(product::advance::<F>, self.0, slope.0, from.0, to.0), PhantomData)
     }
 
     #[inline(never)]
     fn out_of_line<T>(body: impl FnOnce() -> T) -> T {
-        detected!(call(body))
+        detected!(limbs::call, body)
     }
 }
 
 impl<F: Field> Packed<F> for Ifma<F> {
-    const LANES: usize = 8;
+    const LANES: usize = 16;
 
     #[inline(always)]
     fn from_integers(value: impl Fn(usize) -> i64) -> Self {
-        let values = each_lane(value);
-        Self(detected!(from_integers::<F>(values)), PhantomData)
+        let integers: Self = by_halves!(h => {
+            let values = each_lane(h, &value);
+            detected!(limbs::from_integers::<F>, values)
+        });
+        Self::read(|_| const { &F::R_SQUARED }) * integers
     }
 
     #[inline(always)]
     fn square(self) -> Self {
-        Self(detected!(square::<F>(self.0)), PhantomData)
+        Self(detected!(product::square::<F>, self.0), PhantomData)
     }
 
     #[inline(always)]
     fn zeros(self) -> u32 {
-        detected!(zeros::<F>(self.0)).into()
+        let low = detected!(limbs::zeros::<F>, self.0[0]);
+        u16::from_le_bytes([low, detected!(limbs::zeros::<F>, self.0[1])]).into()
     }
 
     #[inline(always)]
     fn select(mask: u32, set: Self, clear: Self) -> Self {
-        Self(detected!(select(mask as u8, set.0, clear.0)), PhantomData)
+        by_halves!(h => detected!(limbs::select, half_mask(mask, h), set.0[h], clear.0[h]))
     }
 }
