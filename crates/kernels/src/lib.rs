@@ -4,6 +4,7 @@
 mod curve;
 mod field;
 mod kernel;
+mod prefetch;
 
 pub use curve::{Bases, FixedBase};
 pub use field::{Field, Packed, invert_all};

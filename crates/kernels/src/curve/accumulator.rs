@@ -13,10 +13,10 @@ use std::hint::select_unpredictable;
 use ark_bn254::Fq;
 
 use super::{
-    batch::{Adder, Handle, Pair},
+    batch::{AHEAD, Adder, Handle, Pair},
     point::Point,
 };
-use crate::Packed;
+use crate::{Packed, prefetch::prefetch};
 
 /// Additions that share an inversion. Their data must stay in the second-level cache.
 const BATCH: usize = 1024;
@@ -29,8 +29,12 @@ pub(super) struct Buckets {
 
 impl Buckets {
     /// The sum for `key` and whether to negate it, unless it is the identity.
+    /// Fastest when keys are read in order.
     #[inline(always)]
     pub fn get(&self, key: usize) -> Option<(&Point, bool)> {
+        if let Some(later) = self.held.get(key + AHEAD) {
+            prefetch(&self.pool, later.place());
+        }
         let handle = self.held[key];
         (handle != Handle::NONE).then(|| (&self.pool[handle.place()], handle.negated()))
     }

@@ -12,10 +12,11 @@
 use ark_bn254::Fq;
 
 use super::point::Point;
-use crate::field::{MAX_LANES, Packed, invert_lanes, prefetch};
+use crate::field::{MAX_LANES, Packed, invert_lanes};
+use crate::prefetch::prefetch;
 
-/// How many pairs ahead points are fetched.
-const AHEAD: usize = 32;
+/// How many items ahead points are fetched.
+pub(super) const AHEAD: usize = 32;
 
 /// A point of a pool, or its negative.
 #[derive(Clone, Copy, Default, PartialEq)]
@@ -94,8 +95,8 @@ impl<P: Packed<Fq>> Adder<P> {
         let mut product = P::one();
         for (group, own) in pairs.chunks(P::LANES).enumerate() {
             for pair in pairs.iter().skip(group * P::LANES + AHEAD).take(P::LANES) {
-                prefetch(pool.as_ptr().wrapping_add(pair.first.place()));
-                prefetch(pool.as_ptr().wrapping_add(pair.second.place()));
+                prefetch(pool, pair.first.place());
+                prefetch(pool, pair.second.place());
             }
             let (mut first, mut second) = ([&Point::IDENTITY; MAX_LANES], [&SPARE; MAX_LANES]);
             let mut signs_differ = 0;

@@ -13,10 +13,11 @@ use rayon::prelude::*;
 
 use super::{
     accumulator::{Accumulator, Buckets},
+    batch::AHEAD,
     digits::{Terms, Window},
     point::Point,
 };
-use crate::{Kernel, Packed, Pass};
+use crate::{Kernel, Packed, Pass, prefetch::prefetch};
 
 /// Scalars that are recoded together. Their points stay in cache from one window to the next.
 const BLOCK: usize = 1024;
@@ -133,6 +134,7 @@ impl Pass<Fq> for Task<'_> {
         for block in self.blocks {
             for (&window, run) in self.windows.iter().zip(&runs) {
                 for (index, digit) in block.terms.digits(window) {
+                    prefetch(block.points, index + AHEAD);
                     if digit != 0 {
                         let key = run.first + digit.unsigned_abs() as usize - 1;
                         accumulator.add(key, &block.points[index], digit < 0);

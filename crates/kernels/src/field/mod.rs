@@ -7,6 +7,7 @@
 //! with the right residue. Every operation takes and returns such integers, so no caller tracks a
 //! bound. Both moduli lie between `1.512 · 2^253` and `1.513 · 2^253`, so `2^256 > 5.28 p`.
 
+mod divsteps;
 #[cfg(target_arch = "x86_64")]
 pub(crate) mod ifma;
 mod invert;
@@ -221,12 +222,3 @@ macro_rules! derive_operators {
     };
 }
 pub(crate) use derive_operators;
-
-#[inline(always)]
-#[allow(unsafe_code)]
-pub(crate) fn prefetch<T>(address: *const T) {
-    // SAFETY: x
-    unsafe {
-        std::arch::x86_64::_mm_prefetch::<{ std::arch::x86_64::_MM_HINT_T0 }>(address.cast());
-    }
-}
