@@ -13,16 +13,13 @@ use std::hint::select_unpredictable;
 use ark_bn254::Fq;
 
 use super::{
-    batch::{AHEAD, Adder, Handle},
+    batch::{AHEAD, Adder, Handle, Pair},
     point::Point,
 };
-use crate::{Packed, field::MAX_LANES, prefetch::prefetch};
+use crate::{Packed, prefetch::prefetch};
 
 /// Additions that share an inversion. Their data must stay in the second-level cache.
 const BATCH: usize = 1024;
-
-/// Arrivals between two looks at whether the batch is full.
-const BURST: usize = 128;
 
 /// One sum for each key.
 pub(super) struct Buckets {
@@ -41,144 +38,83 @@ impl Buckets {
         let handle = self.held[key];
         (handle != Handle::NONE).then(|| (&self.pool[handle.place()], handle.negated()))
     }
-
-    #[inline(always)]
-    pub fn copy_to(&self, sums: &mut [Point]) {
-        for (key, out) in sums.iter_mut().enumerate() {
-            *out = self.get(key).map_or(Point::IDENTITY, |(sum, negated)| sum.negated_if(negated));
-        }
-    }
-}
-
-/// Pairs of points that have left their buckets, and after them points that are arriving.
-struct Queue {
-    pairs: usize,
-    keys: [u32; Self::ROOM],
-    firsts: [Handle; Self::ROOM],
-    seconds: [Handle; Self::ROOM],
-}
-
-impl Queue {
-    const ROOM: usize = BATCH + BURST + MAX_LANES;
-
-    /// Each of the `count` arrivals in `seconds` stays in its bucket, or makes a pair with the point
-    /// that was there. An arrival of `NONE` does nothing.
-    ///
-    /// In a single loop, where to store would depend on each bucket read, and the reads would wait
-    /// for one another.
-    #[inline(always)]
-    fn settle(&mut self, count: usize, held: &mut [Handle]) {
-        let arrivals = self.pairs..self.pairs + count;
-        let keys = &mut self.keys[arrivals.clone()];
-        let (firsts, seconds) = (&mut self.firsts[arrivals.clone()], &mut self.seconds[arrivals]);
-        for ((&key, first), &second) in keys.iter().zip(&mut *firsts).zip(&*seconds) {
-            let bucket = &mut held[key as usize];
-            if second == Handle::NONE {
-                *first = Handle::NONE;
-            } else {
-                *first = *bucket;
-                *bucket = select_unpredictable(*first == Handle::NONE, second, Handle::NONE);
-            }
-        }
-        let mut paired = 0;
-        for i in 0..count {
-            let (key, first, second) = (keys[i], firsts[i], seconds[i]);
-            (keys[paired], firsts[paired], seconds[paired]) = (key, first, second);
-            paired += usize::from(first != Handle::NONE);
-        }
-        self.pairs += paired;
-    }
 }
 
 pub(super) struct Accumulator<P> {
     buckets: Buckets,
-    /// Places in the pool that hold no point.
+    /// Places in the pool whose points have been added to others.
     free: Vec<u32>,
-    queue: Box<Queue>,
+    batch: Box<[Pair; BATCH]>,
+    batched: usize,
     adder: Adder<P>,
 }
 
 impl<P: Packed<Fq>> Accumulator<P> {
     pub fn new(keys: usize) -> Self {
-        let mut pool = Vec::with_capacity(keys + 2 * Queue::ROOM + BURST);
-        pool.resize(Handle::RESERVED_PLACES, Point::IDENTITY);
-        let none = [Handle::NONE; Queue::ROOM];
+        let mut pool = Vec::with_capacity(keys + 2 * BATCH + 1);
+        pool.push(Point::IDENTITY); // The place of `Handle::NONE`.
         Self {
             buckets: Buckets { held: vec![Handle::NONE; keys], pool },
             free: Vec::new(),
-            queue: Box::new(Queue {
-                pairs: 0,
-                keys: [0; Queue::ROOM],
-                firsts: none,
-                seconds: none,
-            }),
+            batch: Box::new([Pair::default(); BATCH]),
+            batched: 0,
             adder: Adder::new(),
         }
     }
 
-    /// Adds each `(key, point, negated)`.
     #[inline(always)]
-    pub fn extend<'a>(&mut self, stream: impl Iterator<Item = (usize, &'a Point, bool)>) {
-        let mut stream = stream.filter(|(_, point, _)| !point.is_identity());
-        loop {
-            if self.free.len() < BURST {
-                self.grow();
-            }
-            let (pool, queue) = (&mut self.buckets.pool[..], &mut *self.queue);
-            let keys = &mut queue.keys[queue.pairs..][..BURST];
-            let handles = &mut queue.seconds[queue.pairs..][..BURST];
-            let places = &self.free[self.free.len() - BURST..][..BURST];
-            let mut taken = 0;
-            while taken < BURST
-                && let Some((key, point, negated)) = stream.next()
-            {
-                let place = places[BURST - 1 - taken];
-                pool[place as usize] = *point;
-                (keys[taken], handles[taken]) = (key as u32, Handle::new(place, negated));
-                taken += 1;
-            }
-            self.free.truncate(self.free.len() - taken);
-            queue.settle(taken, &mut self.buckets.held);
-            while self.queue.pairs >= BATCH {
-                self.flush();
-            }
-            if taken < BURST {
-                return;
-            }
+    pub fn add(&mut self, key: usize, point: &Point, negated: bool) {
+        if point.is_identity() {
+            return;
+        }
+        let pool = &mut self.buckets.pool;
+        let place = self.free.pop().map_or_else(
+            || {
+                pool.push(Point::IDENTITY);
+                pool.len() - 1
+            },
+            |place| place as usize,
+        );
+        pool[place] = *point;
+        self.arrive(key, Handle::new(place, negated));
+        while self.batched == BATCH {
+            self.flush();
         }
     }
 
     /// Each pass halves the points that wait for any one key.
+    #[inline(always)]
     pub fn finish(mut self) -> Buckets {
-        while self.queue.pairs > 0 {
+        while self.batched > 0 {
             self.flush();
         }
         self.buckets
     }
 
     #[inline(always)]
-    fn grow(&mut self) {
-        let pool = &mut self.buckets.pool;
-        let places = pool.len()..pool.len() + BURST - self.free.len();
-        pool.resize(places.end, Point::IDENTITY);
-        self.free.extend(places.map(|place| place as u32));
+    fn arrive(&mut self, key: usize, handle: Handle) {
+        let held = &mut self.buckets.held[key];
+        let occupied = *held != Handle::NONE;
+        self.batch[self.batched] = Pair { key: key as u32, first: *held, second: handle };
+        self.batched += usize::from(occupied);
+        *held = select_unpredictable(occupied, Handle::NONE, handle);
     }
 
+    #[inline(always)]
     fn flush(&mut self) {
         P::out_of_line(
             #[inline(always)]
             || {
-                let queue = &mut *self.queue;
-                let len = std::mem::take(&mut queue.pairs);
-                self.adder.add_all(
-                    &mut self.buckets.pool,
-                    &mut queue.firsts,
-                    &mut queue.seconds,
-                    len,
-                );
-                self.free.extend(queue.seconds[..len].iter().map(|handle| handle.place() as u32));
-                queue.seconds[..len].copy_from_slice(&queue.firsts[..len]);
-                queue.settle(len, &mut self.buckets.held);
+                let len = std::mem::take(&mut self.batched);
+                self.adder.add_all(&mut self.buckets.pool, &mut self.batch[..len]);
+                self.free.extend(self.batch[..len].iter().map(|pair| pair.second.place() as u32));
+                // Sum `i` is queued at `i` or earlier, so it overwrites none that is still unread.
+                for i in 0..len {
+                    let Pair { key, first: sum, .. } = self.batch[i];
+                    if sum != Handle::NONE {
+                        self.arrive(key as usize, sum);
+                    }
+                }
             },
         );
     }

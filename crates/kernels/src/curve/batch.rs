@@ -12,25 +12,23 @@
 use ark_bn254::Fq;
 
 use super::point::Point;
-use crate::field::{Packed, invert_lanes};
+use crate::field::{MAX_LANES, Packed, invert_lanes};
 use crate::prefetch::prefetch;
 
 /// How many items ahead points are fetched.
 pub(super) const AHEAD: usize = 32;
 
 /// A point of a pool, or its negative.
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, Copy, Default, PartialEq)]
 pub(super) struct Handle(u32);
 
 impl Handle {
-    /// No point. Lanes beyond the end of a batch add its place and that of `SPARE`.
+    /// No point. Its place, 0, is scratch space.
     pub const NONE: Self = Self(0);
-    const SPARE: Self = Self(2);
-    pub const RESERVED_PLACES: usize = 2;
 
     #[inline(always)]
-    pub fn new(place: u32, negated: bool) -> Self {
-        Self(place << 1 | u32::from(negated))
+    pub fn new(place: usize, negated: bool) -> Self {
+        Self((place as u32) << 1 | u32::from(negated))
     }
 
     #[inline(always)]
@@ -42,6 +40,14 @@ impl Handle {
     pub fn negated(self) -> bool {
         self.0 & 1 == 1
     }
+}
+
+/// Two points to add, neither the identity, and what their sum is for.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Pair {
+    pub key: u32,
+    pub first: Handle,
+    pub second: Handle,
 }
 
 /// The lines through `LANES` pairs, as they wait for the inversion.
@@ -70,27 +76,12 @@ impl<P: Packed<Fq>> Adder<P> {
         Self(Vec::new())
     }
 
-    /// Makes each of the first `len` of `firsts` its sum with the like one of `seconds`, or `NONE`
-    /// for the identity. No point may occur twice, or be the identity. Both slices need room for
-    /// `len` rounded up to whole registers.
+    /// Makes each pair's `first` its sum, or `NONE` for the identity. No point may occur twice.
     #[inline(always)]
-    pub fn add_all(
-        &mut self,
-        pool: &mut [Point],
-        firsts: &mut [Handle],
-        seconds: &mut [Handle],
-        len: usize,
-    ) {
-        let padded = len.next_multiple_of(P::LANES);
-        let (firsts, seconds) = (&mut firsts[..padded], &mut seconds[..padded]);
-        firsts[len..].fill(Handle::NONE);
-        seconds[len..].fill(Handle::SPARE);
-        // Any two with different `x` would do.
-        pool[Handle::NONE.place()] = Point::IDENTITY;
-        pool[Handle::SPARE.place()].x[0] = 1;
+    pub fn add_all(&mut self, pool: &mut [Point], pairs: &mut [Pair]) {
         for law in [Law::Chord, Law::ChordOrTangent] {
-            if let Some(inverse) = invert_lanes(self.draw_lines(pool, firsts, seconds, law)) {
-                return self.meet_curve(pool, firsts, inverse);
+            if let Some(inverse) = invert_lanes(self.draw_lines(pool, pairs, law)) {
+                return self.meet_curve(pool, pairs, inverse);
             }
         }
         unreachable!("a tangent's run is 2y, and y is never zero on this curve");
@@ -98,24 +89,24 @@ impl<P: Packed<Fq>> Adder<P> {
 
     /// Returns the product of the runs.
     #[inline(always)]
-    fn draw_lines(&mut self, pool: &[Point], firsts: &[Handle], seconds: &[Handle], law: Law) -> P {
+    fn draw_lines(&mut self, pool: &[Point], pairs: &[Pair], law: Law) -> P {
         self.0.clear();
-        self.0.reserve(firsts.len() / P::LANES);
+        self.0.reserve(pairs.len().div_ceil(P::LANES));
         let mut product = P::one();
-        let groups = firsts.chunks_exact(P::LANES).zip(seconds.chunks_exact(P::LANES));
-        for (group, (first, second)) in groups.enumerate() {
-            // The second of a pair has only just arrived, so it is in cache.
-            let later = group * P::LANES + AHEAD;
-            if let Some(later) = firsts.get(later..later + P::LANES) {
-                later.iter().for_each(|handle| prefetch(pool, handle.place()));
+        for (group, own) in pairs.chunks(P::LANES).enumerate() {
+            for pair in pairs.iter().skip(group * P::LANES + AHEAD).take(P::LANES) {
+                prefetch(pool, pair.first.place());
+                prefetch(pool, pair.second.place());
             }
+            let (mut first, mut second) = ([&Point::IDENTITY; MAX_LANES], [&SPARE; MAX_LANES]);
             let mut signs_differ = 0;
-            for i in 0..P::LANES {
-                signs_differ |= ((first[i].0 ^ second[i].0) & 1) << i;
+            for (i, pair) in own.iter().enumerate() {
+                (first[i], second[i]) = (&pool[pair.first.place()], &pool[pair.second.place()]);
+                signs_differ |= u32::from(pair.first.negated() != pair.second.negated()) << i;
             }
-            let (x1, y1) = read::<P>(pool, first);
-            let (x2, y2) = read::<P>(pool, second);
-            let mut rise = y1.plus_or_minus(signs_differ, y2);
+            let (x1, x2) = (P::read(|i| &first[i].x), P::read(|i| &second[i].x));
+            let y1 = P::read(|i| &first[i].y);
+            let mut rise = y1.plus_or_minus(signs_differ, P::read(|i| &second[i].y));
             let (mut run, mut cancelled) = (x1 - x2, 0);
             if law == Law::ChordOrTangent {
                 let (vertical, square) = (run.zeros(), x1.square());
@@ -131,22 +122,25 @@ impl<P: Packed<Fq>> Adder<P> {
 
     /// `inverse` is that of the product of the runs.
     #[inline(always)]
-    fn meet_curve(&self, pool: &mut [Point], firsts: &mut [Handle], mut inverse: P) {
-        for (sums, lines) in firsts.chunks_exact_mut(P::LANES).zip(&self.0).rev() {
+    fn meet_curve(&self, pool: &mut [Point], pairs: &mut [Pair], mut inverse: P) {
+        for (own, lines) in pairs.chunks_mut(P::LANES).zip(&self.0).rev() {
             let slope = lines.scaled_rise * inverse;
             inverse *= lines.run;
             let x3 = slope.square_minus(lines.x1, lines.x2);
-            x3.write(|i, x| pool[sums[i].place()].x = x);
-            lines.y1.advance(slope, lines.x1, x3).write(|i, y| pool[sums[i].place()].y = y);
-            for (i, sum) in sums.iter_mut().enumerate() {
-                let negative = Handle(sum.0 ^ 1);
-                *sum = if lines.cancelled >> i & 1 == 0 { negative } else { Handle::NONE };
+            let minus_y3 = lines.y1.advance(slope, lines.x1, x3);
+            let mut places = [Handle::NONE.place(); MAX_LANES];
+            for (i, pair) in own.iter_mut().enumerate() {
+                places[i] = pair.first.place();
+                pair.first = match lines.cancelled >> i & 1 {
+                    0 => Handle::new(places[i], !pair.first.negated()),
+                    _ => Handle::NONE,
+                };
             }
+            x3.write(|i, x| pool[places[i]].x = x);
+            minus_y3.write(|i, y| pool[places[i]].y = y);
         }
     }
 }
 
-#[inline(always)]
-fn read<P: Packed<Fq>>(pool: &[Point], handles: &[Handle]) -> (P, P) {
-    (P::read(|i| &pool[handles[i].place()].x), P::read(|i| &pool[handles[i].place()].y))
-}
+/// Unused lanes add this to the identity: any two with different `x` would do.
+static SPARE: Point = Point { x: [1, 0, 0, 0], y: [0; 4] };

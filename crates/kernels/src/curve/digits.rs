@@ -81,26 +81,17 @@ impl Terms {
         self.indices.len()
     }
 
-    /// `(index, |digit| − 1, digit < 0)` for each nonzero digit in `window`.
-    ///
-    /// They pass through `scratch` so that the loop which finds them can be vectorized.
+    /// Each scalar's index and its digit in `window`.
     #[inline(always)]
-    pub fn digits(
-        &self,
-        Window { offset, width }: Window,
-        scratch: &mut Vec<i32>,
-    ) -> impl Iterator<Item = (usize, usize, bool)> {
+    pub fn digits(&self, Window { offset, width }: Window) -> impl Iterator<Item = (usize, i64)> {
+        // The 64 bits that end with the window's top bit start `unused` bits into `low`.
         let top = offset + width;
         let (high, low) = (&self.doubled[top / 64], &self.doubled[(top / 64).saturating_sub(1)]);
         let up = 63 - top % 64;
-        scratch.resize(self.len(), 0);
-        for ((digit, high), low) in scratch.iter_mut().zip(high).zip(low) {
-            let top_aligned = (high << up | low >> 1 >> (63 - up)) as i64;
-            *digit = ((top_aligned >> (63 - width)) as i32 + 1) >> 1;
-        }
-        let nonzero = self.indices.iter().zip(&*scratch).filter(|&(_, &digit)| digit != 0);
-        nonzero
-            .map(|(&index, &digit)| (index as usize, digit.unsigned_abs() as usize - 1, digit < 0))
+        self.indices.iter().zip(high).zip(low).map(move |((&index, &high), &low)| {
+            let aligned = (high << up | low >> 1 >> (63 - up)) as i64;
+            (index as usize, ((aligned >> (63 - width)) + 1) >> 1)
+        })
     }
 }
 

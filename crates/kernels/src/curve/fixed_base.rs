@@ -1,17 +1,16 @@
 //! Many multiples of one point, as a setup needs: one table entry for each digit of each scalar.
 
-use ark_bn254::{Fq, Fr, G1Affine, G1Projective};
+use ark_bn254::{Fr, G1Affine, G1Projective};
 use ark_ec::CurveGroup;
 use ark_ff::Field;
 use rayon::prelude::*;
 
 use super::{
-    Bases, GRAIN,
-    accumulator::Accumulator,
+    Bases, GRAIN, Sums,
     digits::{FULL_BITS, Terms, Window},
     point::Point,
 };
-use crate::{Kernel, Packed, Pass, prefetch::prefetch};
+use crate::Kernel;
 
 /// Beyond this a window's entries no longer stay in cache.
 const WIDEST: usize = 13;
@@ -47,29 +46,13 @@ impl FixedBase {
     pub fn multiples(&self, scalars: &[Fr]) -> Bases {
         Bases::collect(self.kernel, scalars.len(), GRAIN, |first, sums| {
             let classes = Terms::short_and_long(self.kernel, &scalars[first..][..sums.len()]);
-            self.kernel.run(Multiples(self, &classes, sums));
+            let stream = self.table.iter().flat_map(|(window, entries)| {
+                let digits = classes.iter().flat_map(|terms| terms.digits(*window));
+                digits.filter(|&(_, digit)| digit != 0).map(|(index, digit)| {
+                    (index, &entries[digit.unsigned_abs() as usize - 1], digit < 0)
+                })
+            });
+            self.kernel.run(Sums(stream, sums));
         })
-    }
-}
-
-struct Multiples<'a>(&'a FixedBase, &'a [Terms], &'a mut [Point]);
-
-impl Pass<Fq> for Multiples<'_> {
-    type Output = ();
-
-    #[inline(always)]
-    fn run<P: Packed<Fq>>(self) {
-        let Self(FixedBase { table, .. }, classes, sums) = self;
-        let (mut accumulator, mut scratch) = (Accumulator::<P>::new(sums.len()), Vec::new());
-        for (window, entries) in table {
-            // Nearly every entry is about to be read, and in order they load far faster.
-            (0..entries.len().min(sums.len())).for_each(|entry| prefetch(entries, entry));
-            for terms in classes {
-                let digits = terms.digits(*window, &mut scratch);
-                accumulator
-                    .extend(digits.map(|(index, digit, sign)| (index, &entries[digit], sign)));
-            }
-        }
-        accumulator.finish().copy_to(sums);
     }
 }

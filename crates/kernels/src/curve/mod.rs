@@ -108,7 +108,7 @@ impl Bases {
     }
 }
 
-/// Sums a stream of `(key, point, negated)` by key.
+/// Sums a stream of `(key, point, negated)` by key, into a slice that holds the identity.
 struct Sums<'a, Stream>(Stream, &'a mut [Point]);
 
 impl<'a, Stream: Iterator<Item = (usize, &'a Point, bool)>> Pass<Fq> for Sums<'_, Stream> {
@@ -118,7 +118,14 @@ impl<'a, Stream: Iterator<Item = (usize, &'a Point, bool)>> Pass<Fq> for Sums<'_
     fn run<P: Packed<Fq>>(self) {
         let Self(stream, sums) = self;
         let mut accumulator = Accumulator::<P>::new(sums.len());
-        accumulator.extend(stream);
-        accumulator.finish().copy_to(sums);
+        for (key, point, negated) in stream {
+            accumulator.add(key, point, negated);
+        }
+        let buckets = accumulator.finish();
+        for (key, out) in sums.iter_mut().enumerate() {
+            if let Some((sum, negated)) = buckets.get(key) {
+                *out = sum.negated_if(negated);
+            }
+        }
     }
 }

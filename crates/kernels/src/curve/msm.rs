@@ -131,15 +131,15 @@ impl Pass<Fq> for Task<'_> {
         let shapes = self.windows.iter().map(|w| (w.offset - base, w.largest_digit()));
         let (mut runs, keys) = Run::lay_out(shapes);
         let mut accumulator = Accumulator::<P>::new(keys);
-        let mut digits = Vec::new();
-        for Block { points, terms } in self.blocks {
-            for (&window, &Run { first, .. }) in self.windows.iter().zip(&runs) {
-                accumulator.extend(terms.digits(window, &mut digits).map(
-                    |(index, digit, negated)| {
-                        prefetch(points, index + AHEAD);
-                        (first + digit, &points[index], negated)
-                    },
-                ));
+        for block in self.blocks {
+            for (&window, run) in self.windows.iter().zip(&runs) {
+                for (index, digit) in block.terms.digits(window) {
+                    prefetch(block.points, index + AHEAD);
+                    if digit != 0 {
+                        let key = run.first + digit.unsigned_abs() as usize - 1;
+                        accumulator.add(key, &block.points[index], digit < 0);
+                    }
+                }
             }
         }
         let mut buckets = accumulator.finish();
@@ -161,15 +161,12 @@ fn halve<P: Packed<Fq>>(runs: &[Run], buckets: &Buckets) -> (Vec<Run>, Buckets) 
     let mut accumulator = Accumulator::<P>::new(keys);
     for (run, [low, high]) in runs.iter().zip(halves.as_chunks().0) {
         let h = run.low_bits();
-        let bucket = |weight: usize| buckets.get(run.first + weight - 1);
-        for upper in 0..=high.count {
-            let row = upper << h..((upper + 1) << h).min(run.count + 1);
-            accumulator.extend((row.start + 1..row.end).filter_map(|weight| {
-                bucket(weight).map(|(sum, sign)| (low.first + weight - row.start - 1, sum, sign))
-            }));
-            if upper > 0 {
-                let key = high.first + upper - 1;
-                accumulator.extend(row.filter_map(bucket).map(|(sum, sign)| (key, sum, sign)));
+        for weight in 1..=run.count {
+            let Some((sum, negated)) = buckets.get(run.first + weight - 1) else { continue };
+            for (half, weight) in [(low, weight % (1 << h)), (high, weight >> h)] {
+                if weight != 0 {
+                    accumulator.add(half.first + weight - 1, sum, negated);
+                }
             }
         }
     }
