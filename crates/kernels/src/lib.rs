@@ -1,4 +1,11 @@
-//! The arithmetic that a prover spends its time in.
+//! The arithmetic that a prover spends its time in, behind a safe interface.
+//!
+//! - [`Packed`] is several field elements in registers, and a [`Pass`] a loop over them.
+//! - [`Bases`] is a list of points of G1: multi-scalar multiplication, sums, and bytes.
+//! - [`FixedBase`] makes many multiples of one point.
+//!
+//! Each runs on a [`Kernel`] chosen at run time, and gives the same result on all of them.
+//! Nothing here is constant-time. `docs/kernels.md` is a guide for reviewers.
 #![deny(clippy::undocumented_unsafe_blocks)]
 
 mod curve;
@@ -7,5 +14,5 @@ mod kernel;
 mod prefetch;
 
 pub use curve::{Bases, FixedBase};
-pub use field::{Field, Packed, invert_all};
+pub use field::{Field, MAX_LANES, Packed, invert_all};
 pub use kernel::{Kernel, Pass};

@@ -1,9 +1,10 @@
 //! One suite of laws, for both fields on every kernel that this processor has, against arkworks.
 
 use ark_bn254::{Fq, Fr};
+use ark_ff::{BigInt, BigInteger};
 use rand::{RngExt, SeedableRng, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
-use shardproof_kernels::{Field, Kernel, Packed, Pass, invert_all};
+use shardproof_kernels::{Field, Kernel, MAX_LANES, Packed, Pass, invert_all};
 
 /// Elements whose *representations* sit on the edges of limbs, of words and of the field.
 fn edges<F: Field>() -> Vec<F> {
@@ -55,17 +56,45 @@ macro_rules! law {
     };
 }
 
-law!(operators_agree_on_every_pair_of_edges);
-fn operators_agree_on_every_pair_of_edges<F: Field, P: Packed<F>>(_: &mut ChaCha8Rng) {
+/// The largest integers that a register may hold for these elements: `p` more than in memory.
+fn unreduced<F: Field, P: Packed<F>>(values: &[F]) -> P {
+    let plus_p = |value: &F| {
+        let mut words = BigInt(*value.words());
+        words.add_with_carry(&BigInt(F::P));
+        words.0
+    };
+    let words: Vec<_> = values.iter().map(plus_p).collect();
+    P::read(|lane| &words[lane])
+}
+
+/// The lanes, after a check that they keep the invariant.
+fn checked_lanes<F: Field, P: Packed<F>>(value: P) -> Vec<F> {
+    value.write(|_, words| assert!(BigInt(words) < BigInt(F::P) << 1));
+    lanes(value)
+}
+
+law!(operators_agree_on_edges_however_reduced);
+fn operators_agree_on_edges_however_reduced<F: Field, P: Packed<F>>(rng: &mut ChaCha8Rng) {
     let edges = edges::<F>();
     for (&a, b) in edges.iter().flat_map(|a| edges.chunks(P::LANES).map(move |b| (a, b))) {
-        let expect = |f: fn(F, F) -> F| b.iter().map(|&b| f(a, b)).collect::<Vec<_>>();
-        let (x, y) = (P::splat(a), P::load(b));
-        assert_eq!(lanes(x + y), expect(|a, b| a + b));
-        assert_eq!(lanes(x - y), expect(|a, b| a - b));
-        assert_eq!(lanes(x * y), expect(|a, b| a * b));
-        assert_eq!(lanes(y.square()), expect(|_, b| b.square()));
-        assert_eq!(lanes(-y), expect(|_, b| -b));
+        let c = *edges.choose(rng).unwrap();
+        let expect = |f: fn(F, F, F) -> F| b.iter().map(|&b| f(a, b, c)).collect::<Vec<_>>();
+        for forms in 0..8 {
+            let form = |bit: u8, values: &[F]| match forms >> bit & 1 {
+                0 => P::load(values),
+                _ => unreduced(values),
+            };
+            let (x, y, z) = (form(0, &[a; MAX_LANES]), form(1, b), form(2, &[c; MAX_LANES]));
+            assert_eq!(checked_lanes(x + y), expect(|a, b, _| a + b));
+            assert_eq!(checked_lanes(x - y), expect(|a, b, _| a - b));
+            assert_eq!(checked_lanes(x * y), expect(|a, b, _| a * b));
+            assert_eq!(checked_lanes(y.square()), expect(|_, b, _| b * b));
+            assert_eq!(checked_lanes(-y), expect(|_, b, _| -b));
+            assert_eq!(checked_lanes(x.plus_or_minus(0, y)), expect(|a, b, _| a - b));
+            assert_eq!(checked_lanes(x.plus_or_minus(!0, y)), expect(|a, b, _| a + b));
+            assert_eq!(checked_lanes(z.square_minus(x, y)), expect(|a, b, c| c * c - a - b));
+            assert_eq!(checked_lanes(x.advance(x, z, y)), expect(|a, b, c| a + a * (b - c)));
+        }
     }
 }
 
@@ -90,7 +119,7 @@ fn random_programs_agree<F: Field, P: Packed<F>>(rng: &mut ChaCha8Rng) {
             packed[out] = result;
             model[out] =
                 (0..P::LANES).map(|l| law(model[i][l], model[j][l], model[k][l])).collect();
-            assert_eq!(lanes(result), model[out]);
+            assert_eq!(checked_lanes(result), model[out]);
             let zeros =
                 model[out].iter().rev().fold(0, |mask, x| mask << 1 | u32::from(x.is_zero()));
             assert_eq!(result.zeros(), zeros);

@@ -7,7 +7,7 @@ use rayon::prelude::*;
 
 use super::{
     Bases, GRAIN, Sums,
-    digits::{FULL_BITS, Terms, Window},
+    digits::{FULL_BITS, Recode, Window},
     point::Point,
 };
 use crate::Kernel;
@@ -45,7 +45,7 @@ impl FixedBase {
     /// Point `i` of the result is `scalars[i] · point`.
     pub fn multiples(&self, scalars: &[Fr]) -> Bases {
         Bases::collect(self.kernel, scalars.len(), GRAIN, |first, sums| {
-            let classes = Terms::short_and_long(self.kernel, &scalars[first..][..sums.len()]);
+            let classes = self.kernel.run(Recode(&scalars[first..][..sums.len()]));
             let stream = self.table.iter().flat_map(|(window, entries)| {
                 let digits = classes.iter().flat_map(|terms| terms.digits(*window));
                 digits.filter(|&(_, digit)| digit != 0).map(|(index, digit)| {

@@ -62,7 +62,7 @@ impl Bases {
     }
 
     pub fn to_affine(&self) -> Vec<G1Affine> {
-        self.points.iter().map(Point::to_affine).collect()
+        self.points.iter().map(|point| point.to_affine()).collect()
     }
 
     /// Point `i` of the result is the sum of points `2i` and `2i + 1`.

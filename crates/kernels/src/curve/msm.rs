@@ -14,7 +14,7 @@ use rayon::prelude::*;
 use super::{
     accumulator::{Accumulator, Buckets},
     batch::AHEAD,
-    digits::{Terms, Window},
+    digits::{Recode, Terms, Window},
     point::Point,
 };
 use crate::{Kernel, Packed, Pass, prefetch::prefetch};
@@ -22,13 +22,19 @@ use crate::{Kernel, Packed, Pass, prefetch::prefetch};
 /// Scalars that are recoded together. Their points stay in cache from one window to the next.
 const BLOCK: usize = 1024;
 
-pub(crate) fn knob(name: &str, default: usize) -> usize {
-    std::env::var(name).map_or(default, |v| v.parse().unwrap())
-}
+/// With fewer, waking a thread takes longer than the work that it would do.
+const TERMS_A_THREAD: usize = 64;
+
+/// Wider windows save additions, but lose as much to cache misses.
+const WIDEST: usize = 15;
+
+/// A task takes several windows, to share its batches and its reading of the points, while their
+/// buckets fit the second-level cache.
+const BUCKETS_A_TASK: usize = 1 << 14;
 
 pub(super) fn msm(kernel: Kernel, points: &[Point], scalars: &[Fr]) -> G1Projective {
     let recode = |(points, scalars)| {
-        let [short, long] = Terms::short_and_long(kernel, scalars);
+        let [short, long] = kernel.run(Recode(scalars));
         (Block { points, terms: short }, Block { points, terms: long })
     };
     let (short, long): (Vec<_>, Vec<_>) =
@@ -66,19 +72,17 @@ struct Plan {
 impl Plan {
     /// The plan that should finish first, by a count of additions.
     fn cheapest(terms: usize, bits: usize, threads: usize) -> Self {
-        let widest = knob("WIDEST", 15);
-        let task_buckets = knob("TASK_BUCKETS", 4096);
-        let bucket_cost = knob("BUCKET_COST", 3);
-        let threads = threads.min(terms.div_ceil(32));
-        let plans = (1..=widest).flat_map(|width| {
+        let threads = threads.min(terms.div_ceil(TERMS_A_THREAD));
+        let plans = (1..=WIDEST).flat_map(|width| {
             let windows = bits.div_ceil(width);
-            // Of the windows, `bits % windows` are one bit wider than the others.
+            // On average: `bits % windows` of the windows are one bit wider than the others.
             let buckets = ((windows + bits % windows) << (bits / windows - 1)) / windows;
             (1..=threads.min(terms.div_ceil(BLOCK))).map(move |shares| {
-                let windows_a_task = (task_buckets / buckets)
-                    .clamp(1, (windows * shares).div_ceil(threads).min(windows));
-                let rounds = (windows * shares).div_ceil(threads);
-                let time = rounds * (terms / shares + bucket_cost * buckets / 2);
+                let windows_a_thread = (windows * shares).div_ceil(threads).min(windows);
+                let tasks_a_thread = (windows_a_thread * buckets).div_ceil(BUCKETS_A_TASK);
+                let windows_a_task = windows_a_thread.div_ceil(tasks_a_thread);
+                // Summing the buckets takes two additions for each.
+                let time = windows_a_thread * (terms / shares + 2 * buckets);
                 (time, Self { windows, windows_a_task, shares })
             })
         });
@@ -113,7 +117,7 @@ impl Run {
 
     /// How many bits of a weight count as `low`.
     fn low_bits(self) -> usize {
-        (self.count.ilog2() as usize + 1) / 2
+        self.count.ilog2().div_ceil(2) as usize
     }
 
     fn halves(self) -> [(usize, usize); 2] {

@@ -30,7 +30,7 @@ impl Point {
         self
     }
 
-    pub fn to_affine(&self) -> G1Affine {
+    pub fn to_affine(self) -> G1Affine {
         if self.is_identity() {
             return G1Affine::identity();
         }

@@ -24,7 +24,7 @@ pub(crate) use invert::invert_lanes;
 pub(crate) type Words = [u64; 4];
 
 /// No kernel has more lanes than this.
-pub(crate) const MAX_LANES: usize = 16;
+pub const MAX_LANES: usize = 16;
 
 /// BN254's scalar field or its base field.
 pub trait Field: PrimeField + Montgomery {}
@@ -92,7 +92,7 @@ pub trait Raw: Copy + Add<Output = Self> + Sub<Output = Self> + Mul<Output = Sel
 pub trait Packed<F: Field = ark_bn254::Fr>:
     Raw + Send + Sync + Neg<Output = Self> + AddAssign + SubAssign + MulAssign
 {
-    /// A power of two, at most 16.
+    /// A power of two, at most [`MAX_LANES`].
     const LANES: usize;
 
     /// Lane `i` is the integer `value(i)`. Costs about one multiplication.
@@ -106,7 +106,7 @@ pub trait Packed<F: Field = ark_bn254::Fr>:
     /// Lane `i` is from `set` if bit `i` of `mask` is set, and otherwise from `clear`.
     fn select(mask: u32, set: Self, clear: Self) -> Self;
 
-    /// Lane `i` is `*element(i)`. As fast as a load from consecutive addresses.
+    /// Lane `i` is `*element(i)`. It takes the same instructions as a load.
     #[inline(always)]
     fn gather<'a>(element: impl Fn(usize) -> &'a F) -> Self {
         Self::read(|lane| element(lane).words())

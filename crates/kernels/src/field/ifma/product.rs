@@ -4,6 +4,7 @@
 //! keep the radix `2^256` that they have in memory. The reduction is a chain of dependent steps,
 //! so each function takes two independent halves and alternates between them.
 #![deny(unsafe_code)]
+#![expect(clippy::needless_range_loop, reason = "the indices are the weights of the limbs")]
 
 use std::arch::x86_64::*;
 
