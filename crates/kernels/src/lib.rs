@@ -11,8 +11,10 @@
 mod curve;
 mod field;
 mod kernel;
+mod mapping;
 mod prefetch;
 
 pub use curve::{Bases, FixedBase};
 pub use field::{Field, MAX_LANES, Packed, invert_all};
 pub use kernel::{Kernel, Pass};
+pub use mapping::map_file;
