@@ -8,7 +8,9 @@ use std::time::Instant;
 
 use shardproof_circuit::generate::{Generator, Kind};
 use shardproof_prover::fixture::Fixture;
-use shardproof_prover::{Basis, Carried, Chunk, Schedule, Shard, check_chunk, slice};
+use shardproof_prover::{
+    Basis, Carried, Chunk, Combiner, Progress, Schedule, Shard, check_chunk, slice,
+};
 
 const RUNS: usize = 5;
 
@@ -45,7 +47,8 @@ fn measure(kind: Kind, log_chunk: u8) {
     let circuit = generator.write_circuit(folder.path().join("circuit")).unwrap();
     let witness = generator.write_witness(0, folder.path().join("witness")).unwrap();
     let cut = Fixture::new(&circuit, &witness, log_chunk);
-    let (_, history) = cut.attempt(Schedule::few_barriers(log_chunk), |_, _, _| ());
+    let schedule = Schedule::few_barriers(log_chunk);
+    let (_, history) = cut.attempt(schedule.clone(), |_, _, _| ());
     let middle = cut.shards.len() / 2;
     let own: Vec<_> = history.iter().map(|(query, answers)| (query, &answers[middle])).collect();
     let place = cut.key.place(middle as u32);
@@ -66,8 +69,24 @@ fn measure(kind: Kind, log_chunk: u8) {
         others.time("takeover", || load().answer(own[own.len() - 3].0, None));
         others.time("check", || check_chunk(&cut.key, place.chunk, &own, &mut load()));
     };
-    let one_thread = rayon::ThreadPoolBuilder::new().num_threads(1).build().unwrap();
+    let pool = |threads| rayon::ThreadPoolBuilder::new().num_threads(threads).build().unwrap();
+    let one_thread = pool(1);
     one_thread.install(|| (0..RUNS).for_each(|_| run()));
+
+    let (mut shared, mut combining) = (Stopwatch::default(), Stopwatch::default());
+    let (basis, four_threads) = (cut.basis(place.chunk), pool(4));
+    for _ in 0..RUNS {
+        let mut chunk = cut.chunk(place.chunk);
+        let mut combiner = Combiner::new(cut.key.clone(), cut.public.clone(), schedule.clone());
+        for (barrier, (query, answers)) in history.iter().enumerate() {
+            let stage = format!("{barrier}:{}", query.step());
+            shared.time(&stage, || four_threads.install(|| chunk.answer(query, Some(&basis))));
+            let absorb = || one_thread.install(|| combiner.absorb(answers));
+            if let Progress::Next(next) = combining.time(&stage, absorb) {
+                combiner = next;
+            }
+        }
+    }
 
     let each = |inputs: &[Vec<u8>]| inputs.iter().map(Vec::len).sum::<usize>() as f64 / 1048576.0;
     let replies: usize = own.iter().map(|(_, answer)| answer.to_bytes().len()).sum();
@@ -80,7 +99,9 @@ fn measure(kind: Kind, log_chunk: u8) {
     let rows = f64::from(1 << log_chunk);
     keys.print("once a circuit", rows);
     job.print("each job", rows);
+    shared.print("on four threads", rows);
     others.print("elsewhere", rows);
+    combining.print("combining, in µs a proof", 1000.0);
 }
 
 fn main() {

@@ -3,15 +3,23 @@
 
 use std::sync::Arc;
 
+use ark_bn254::G1Projective;
 use ark_ec::CurveGroup;
-use ark_ff::{AdditiveGroup, batch_inversion};
+use ark_ff::{AdditiveGroup, Field};
 use rayon::prelude::*;
+use shardproof_kernels::Bases;
 use shardproof_verifier::opening::mix_values;
-use shardproof_verifier::{FIXED, Fr, Wiring};
+use shardproof_verifier::{Fr, Wiring};
 
 use crate::multilinear::{GRAIN, eq_at};
-use crate::table::{self, Table};
-use crate::{Answer, Basis, Place, Query, Refusal, Shard, packing};
+use crate::rows::{self, Bound, ShardRows};
+use crate::sum_check::Rounds;
+use crate::table::Table;
+use crate::{Answer, Basis, Place, Query, Refusal, Shard, gates, helper, packing};
+
+/// A table is kept from this many bound variables on. A larger one costs more to write out than to
+/// work out again from the shard.
+const KEPT_FROM: usize = 3;
 
 /// The answer to one request from its bytes alone, as a judge needs it.
 pub fn replay(
@@ -38,7 +46,7 @@ pub struct Chunk {
     shard: Arc<Shard>,
     /// By position in the shard.
     values: Vec<Fr>,
-    helper: Option<(Wiring, Arc<[Fr]>)>,
+    helper: Option<(Wiring, Arc<Vec<Fr>>)>,
     /// The table for that helper column, and the point at which it is bound.
     bound: Option<(Vec<Fr>, Table)>,
 }
@@ -54,7 +62,7 @@ impl Chunk {
         }
         let mut values = vec![Fr::ZERO; shard.variables.len()];
         packing::unpack(slice, &shard.given, &mut values).ok_or(Refusal::MalformedSlice)?;
-        shard.run(&mut values, |_| true).map_err(|row| Refusal::Unsatisfied { row })?;
+        gates::run(&shard, &mut values, |_| true).map_err(|row| Refusal::Unsatisfied { row })?;
         Ok(Self { place, shard, values, helper: None, bound: None })
     }
 
@@ -66,7 +74,7 @@ impl Chunk {
     pub fn memory_bytes(&self) -> usize {
         size_of_val(&self.values[..])
             + self.helper.as_ref().map_or(0, |(_, helper)| size_of_val(&helper[..]))
-            + self.bound.as_ref().map_or(0, |(_, table)| table.memory_bytes())
+            + self.bound.as_ref().map_or(0, |(_, table)| size_of_val(&table.0[..]))
     }
 
     /// Runs on the current rayon pool. A basis that does not decode is passed as `None`.
@@ -86,7 +94,7 @@ impl Chunk {
         Ok(match query {
             Query::Wires => {
                 let rows = basis?.rows();
-                let commit = |column| rows.msm(&self.wire(column)).into_affine();
+                let commit = |column| self.commit_wire(rows, column).into_affine();
                 let commitments: Vec<_> = (0..3).into_par_iter().map(commit).collect();
                 Answer::Wires([0, 1, 2].map(|column| commitments[column]))
             }
@@ -98,16 +106,21 @@ impl Chunk {
             Query::Rounds { wiring, alpha, z, r, width } => {
                 let width = usize::from(*width);
                 let scale = eq_at(&z[variables..], self.place.chunk.into());
-                let rest = &z[r.len() + width..variables];
-                Answer::Grid(self.table(wiring, r)?.grid(wiring, *alpha, width, rest, scale))
+                let z = &z[r.len() + width..variables];
+                let rounds = Rounds { wiring, alpha: *alpha, width, z, scale };
+                Answer::Grid(if r.len() < knob("KEPT_FROM", KEPT_FROM) {
+                    let helper = self.helper(wiring)?;
+                    rounds.grid(&Bound::new(&self.rows(&helper), r))
+                } else {
+                    rounds.grid(&self.table(wiring, r)?.0[..])
+                })
             }
             Query::Table { wiring, r } => {
                 Answer::Table(self.table(wiring, r)?.rows(1 << (variables - r.len())))
             }
             Query::Open { wiring, r, lambda } => {
                 let helper = self.helper(wiring)?;
-                let mixed = self.rows(&helper).map(|row| mix_values(&row, *lambda)).collect();
-                Answer::Opening(basis?.open(mixed, r))
+                Answer::Opening(basis?.open(rows::mix(&self.rows(&helper), *lambda), r))
             }
             Query::Probe { wiring, point, mix } => {
                 Answer::Opening(basis?.open(self.probed(wiring.as_ref(), *mix)?, point))
@@ -120,6 +133,30 @@ impl Chunk {
         self.shard.rows.iter().map(|row| self.values[row.cells[column] as usize]).collect()
     }
 
+    /// A variable that is in several cells of the column is multiplied once, by the sum of their
+    /// points: an addition for each repeat, where a term of an MSM takes about 19.
+    fn commit_wire(&self, bases: &Bases, column: usize) -> G1Projective {
+        if knob("GROUP", 1) == 0 {
+            return bases.msm(&self.wire(column));
+        }
+        const NONE: u32 = u32::MAX;
+        let (mut group_of_variable, mut scalars) = (vec![NONE; self.values.len()], vec![Fr::ONE]);
+        let mut group = |cell: u32| {
+            let (group, value) =
+                (&mut group_of_variable[cell as usize], self.values[cell as usize]);
+            if value == Fr::ONE {
+                return 0;
+            }
+            if *group == NONE && value != Fr::ZERO {
+                *group = scalars.len() as u32;
+                scalars.push(value);
+            }
+            *group
+        };
+        let groups: Vec<u32> = self.shard.rows.iter().map(|row| group(row.cells[column])).collect();
+        bases.sum_groups(&groups, scalars.len()).msm(&scalars)
+    }
+
     /// The column that a probe opens.
     pub(crate) fn probed(&mut self, wiring: Option<&Wiring>, mix: Fr) -> Result<Vec<Fr>, Refusal> {
         if let Some(wiring) = wiring {
@@ -129,47 +166,34 @@ impl Chunk {
         Ok(rows.map(|row| mix_values(&row.cells.map(|c| self.values[c as usize]), mix)).collect())
     }
 
-    /// `h = Σ_j mult_j / (β + w_j + γ·addr_j)`, with one inversion for each variable.
-    fn helper(&mut self, wiring: &Wiring) -> Result<Arc<[Fr]>, Refusal> {
+    fn helper(&mut self, wiring: &Wiring) -> Result<Arc<Vec<Fr>>, Refusal> {
         if let Some((_, helper)) = self.helper.as_ref().filter(|(known, _)| known == wiring) {
             return Ok(helper.clone());
         }
-        let mut inverses: Vec<Fr> = (self.shard.variables.par_iter().zip(&self.values))
-            .with_min_len(GRAIN)
-            .map(|(variable, value)| wiring.denominator(*value, variable.address.into()))
-            .collect();
-        // Unused cells have multiplicity zero, so their denominator does not matter.
-        if inverses[1..].contains(&Fr::ZERO) {
-            return Err(Refusal::ZeroDenominator);
-        }
-        inverses[1..].par_chunks_mut(GRAIN).for_each(batch_inversion);
-        let term = |(cell, mult): (u32, i32)| match mult {
-            0 => Fr::ZERO,
-            1 => inverses[cell as usize],
-            _ => inverses[cell as usize] * Fr::from(mult),
-        };
-        let helper: Arc<[Fr]> = (self.shard.rows.par_iter().with_min_len(GRAIN))
-            .map(|row| row.cells.into_iter().zip(row.mults).map(term).sum::<Fr>())
-            .collect();
+        let helper = helper::column(&self.shard, &self.values, wiring);
+        let helper = Arc::new(helper.ok_or(Refusal::ZeroDenominator)?);
         (self.helper, self.bound) = (Some((*wiring, helper.clone())), None);
         Ok(helper)
     }
 
-    fn rows(&self, helper: &[Fr]) -> impl IndexedParallelIterator<Item = table::Row> {
-        self.shard.rows.par_iter().zip(helper).with_min_len(GRAIN).map(|(row, h)| {
-            let (fixed, wires) =
-                (self.shard.fixed(row), row.cells.map(|c| self.values[c as usize]));
-            std::array::from_fn(|k| *fixed.get(k).or_else(|| wires.get(k - FIXED)).unwrap_or(h))
-        })
+    fn rows<'a>(&'a self, helper: &'a [Fr]) -> ShardRows<'a> {
+        ShardRows { shard: &self.shard, values: &self.values, helper }
     }
 
     /// All columns bound at `r`, going on from the last query's table if that is on the way.
     fn table(&mut self, wiring: &Wiring, r: &[Fr]) -> Result<&Table, Refusal> {
         let helper = self.helper(wiring)?;
-        let known = self.bound.take().filter(|(point, _)| r.starts_with(point));
-        let (point, mut table) =
-            known.unwrap_or_else(|| (Vec::new(), Table::new(self.rows(&helper).collect())));
-        table.bind(&r[point.len()..]);
+        let table = match self.bound.take().filter(|(point, _)| r.starts_with(point)) {
+            Some((point, mut table)) => {
+                table.bind(&r[point.len()..]);
+                table
+            }
+            None => Table::bound(&self.rows(&helper), r),
+        };
         Ok(&self.bound.insert((r.to_vec(), table)).1)
     }
+}
+
+fn knob(name: &str, default: usize) -> usize {
+    std::env::var(name).map_or(default, |value| value.parse().unwrap())
 }

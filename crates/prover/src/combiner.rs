@@ -6,10 +6,12 @@ use std::sync::Arc;
 use ark_bn254::G1Projective;
 use ark_ec::CurveGroup;
 use ark_ff::{AdditiveGroup, Field};
+use shardproof_kernels::Bases;
 use shardproof_verifier::opening::mix_values;
 use shardproof_verifier::{COLUMNS, Fr, G1Affine, Proof, Transcript, VerifyingKey, Wiring};
 
 use crate::grid::{self, Grid};
+use crate::sum_check::Rounds;
 use crate::table::Table;
 use crate::{Answer, Basis, CutKey, Query, Schedule};
 
@@ -109,7 +111,7 @@ impl Combiner {
             }
             Query::Table { wiring, .. } => {
                 let rows = answers.iter().flat_map(|answer| answer.scalars().as_chunks().0);
-                next.finish_sum_check(wiring, Table::new(rows.copied().collect()))
+                next.finish_sum_check(wiring, Table(rows.copied().collect()))
             }
             Query::Open { .. } => {
                 next.proof.opening.splice(..0, add_points(answers, self.cut.log_chunk));
@@ -145,7 +147,8 @@ impl Combiner {
     /// Plays rounds on the table until `end` variables are bound.
     fn play_table(&mut self, wiring: &Wiring, table: &mut Table, end: usize) {
         for variable in self.r.len()..end {
-            self.play(&table.grid(wiring, self.alpha, 1, &self.z[variable + 1..], Fr::ONE), 1);
+            let (alpha, z) = (self.alpha, &self.z[variable + 1..]);
+            self.play(&Rounds { wiring, alpha, width: 1, z, scale: Fr::ONE }.grid(&table.0[..]), 1);
             table.bind(&self.r[variable..]);
         }
     }
@@ -159,7 +162,7 @@ impl Combiner {
 
         let (near, far) = self.r.split_at(self.cut.log_chunk);
         let mixed = chunks.iter().map(|row| mix_values(row, lambda)).collect();
-        self.proof.opening = Basis::new(&self.cut.units).open(mixed, far);
+        self.proof.opening = Basis::new(Bases::new(&self.cut.units)).open(mixed, far);
         Query::Open { wiring, r: near.to_vec(), lambda }
     }
 }

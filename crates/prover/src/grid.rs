@@ -13,7 +13,7 @@
 use ark_ff::{AdditiveGroup, Field};
 use shardproof_verifier::{Fr, NODES, eq, interpolate};
 
-use crate::multilinear::{eq_at, fold};
+use crate::multilinear::{bind, eq_at};
 
 /// The constraints have degree 4 in each variable.
 pub(crate) const POINTS: usize = 5;
@@ -79,7 +79,7 @@ impl<'a> Grid<'a> {
     pub fn bind(&mut self, r: Fr) {
         let lines = self.constraints.as_chunks().0.iter();
         self.constraints = lines.map(|line| interpolate(&extend(line), r)).collect();
-        self.helper = fold(&self.helper, r);
+        self.helper = bind(std::mem::take(&mut self.helper), &[r]);
         self.bound *= eq(self.z, &[r]);
         self.z = &self.z[1..];
     }

@@ -7,10 +7,12 @@ use ark_ec::CurveGroup;
 use rayon::prelude::*;
 use shardproof_circuit::{Circuit, Digest, Error, Result};
 use shardproof_kernels::Bases;
-use shardproof_verifier::{FIXED, G1Affine, VerifyingKey};
+use shardproof_verifier::{FIXED, Fr, G1Affine, VerifyingKey};
 
 use crate::cutter::{cut, log_rows};
+use crate::rows::{ADDRESSES, MULTS};
 use crate::setup::checked_points;
+use crate::shard::Row;
 use crate::{ChunkKey, CutKey, Setup, Shard};
 
 /// Cuts the circuit into chunks of `2^log_chunk` rows, or into one if it is smaller than that.
@@ -32,7 +34,7 @@ pub fn cut_keys(
     let chunk_key = |chunk: u32, shard: Shard| {
         let basis =
             setup.point_bytes(log_rows, shard.first_row..shard.first_row + (1 << log_chunk))?;
-        let fixed = commit_fixed(&shard, &Bases::new(&checked_points(&basis)?));
+        let fixed = commit_fixed(&shard, &checked_points(&basis)?);
         let (last_variable, shard) = (shard.last_variable(), shard.to_bytes());
         sink(chunk, &shard, &basis)?;
         let (shard_bytes, basis_bytes) = (shard.len() as u64, basis.len() as u64);
@@ -58,10 +60,19 @@ pub fn cut_keys(
 }
 
 fn commit_fixed(shard: &Shard, bases: &Bases) -> [G1Affine; FIXED] {
-    let mut commitments = [G1Affine::default(); FIXED];
-    commitments.par_iter_mut().enumerate().for_each(|(column, commitment)| {
-        let entries: Vec<_> = shard.rows.iter().map(|row| shard.fixed_entry(row, column)).collect();
-        *commitment = bases.msm(&entries).into_affine();
-    });
-    commitments
+    // Rows of one kind share all five selectors, so their points are summed once for the five.
+    let kinds: Vec<u32> = shard.rows.iter().map(|row| row.kind).collect();
+    let by_kind = bases.sum_groups(&kinds, shard.selectors.len());
+    let integer = |row: &Row, column: usize| match column {
+        ..MULTS => Fr::from(shard.variables[row.cells[column - ADDRESSES] as usize].address),
+        _ => Fr::from(row.mults[column - MULTS]),
+    };
+    let commit = |column: usize| match column {
+        ..ADDRESSES => {
+            by_kind.msm(&shard.selectors.iter().map(|kind| kind[column]).collect::<Vec<_>>())
+        }
+        _ => bases.msm(&shard.rows.iter().map(|row| integer(row, column)).collect::<Vec<_>>()),
+    };
+    let commitments: Vec<_> = (0..FIXED).into_par_iter().map(commit).collect();
+    G1Projective::normalize_batch(&commitments).try_into().expect("one for each column")
 }

@@ -17,7 +17,9 @@ mod cut_key;
 mod cutter;
 #[cfg(feature = "fixture")]
 pub mod fixture;
+mod gates;
 mod grid;
+mod helper;
 mod keygen;
 mod local;
 mod localize;
@@ -26,11 +28,14 @@ mod packing;
 mod place;
 mod probe;
 mod query;
+mod rows;
 mod schedule;
 mod setup;
 mod shard;
 mod slicer;
+mod sum_check;
 mod table;
+mod words;
 
 pub use answer::{Answer, Refusal};
 pub use basis::Basis;

@@ -11,6 +11,7 @@ use shardproof_circuit::{Circuit, Error, Result, Witness};
 use shardproof_verifier::{VerifiedProof, VerifyingKey, verify};
 
 use crate::cutter::{cut, log_rows};
+use crate::setup::checked_points;
 use crate::{
     Answer, Basis, Carried, Chunk, Combiner, Place, Progress, Query, Schedule, Setup, Shard,
     SliceError, cut_keys, slice_in_order,
@@ -136,7 +137,8 @@ impl Keys {
     ) -> Result<Answer> {
         if query.needs_basis() && loaded.basis.is_none() {
             let rows = place.first_row()..place.first_row() + (1 << place.log_chunk);
-            loaded.basis = Some(Basis::new(&self.setup.points(place.log_rows, rows)?));
+            loaded.basis =
+                Some(Basis::new(checked_points(&self.setup.point_bytes(place.log_rows, rows)?)?));
         }
         let chunk = match &mut loaded.chunk {
             Some(chunk) => chunk,

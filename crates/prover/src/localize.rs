@@ -9,11 +9,11 @@ use ark_ff::{AdditiveGroup, Field};
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 use shardproof_verifier::opening::{mix_commitments, mix_values};
-use shardproof_verifier::{COLUMNS, FIXED, Fr, eq, interpolate, opens, summand};
+use shardproof_verifier::{Fr, eq, interpolate, opens, summand};
 
 use crate::grid::{self, Grid};
 use crate::multilinear::{bind, eq_at, eq_table};
-use crate::table::Row;
+use crate::rows::{HELPER, WIRES};
 use crate::{Answer, Chunk, CutKey, Query};
 
 /// The first check that a chunk fails.
@@ -105,7 +105,7 @@ fn sum_check_holds(key: &CutKey, chunk: u32, history: &[(&Query, &Answer)]) -> b
     };
     let Some((Query::Rounds { alpha, z, .. }, _)) = grids.first() else {
         // With no rounds the table is the chunk itself, which `matches_witness` compares in full.
-        return rows.iter().map(|row| row[COLUMNS - 1]).sum::<Fr>() == *sum;
+        return rows.iter().map(|row| row[HELPER]).sum::<Fr>() == *sum;
     };
     let mut claim = alpha.square() * sum;
     for step in grids {
@@ -141,6 +141,6 @@ fn matches_witness(history: &[(&Query, &Answer)], truth: &mut Chunk) -> bool {
     (0..3).all(|column| {
         let mut wire = bind(truth.wire(column), r);
         wire.resize(rows.len(), Fr::ZERO);
-        rows.iter().map(|row: &Row| row[FIXED + column]).eq(wire)
+        rows.iter().map(|row| row[WIRES + column]).eq(wire)
     })
 }

@@ -4,7 +4,7 @@
 use ark_ec::CurveGroup;
 use ark_ff::{AdditiveGroup, Field};
 use rayon::prelude::*;
-use shardproof_kernels::Bases;
+use shardproof_kernels::{Bases, Kernel, Packed, Pass};
 use shardproof_verifier::{Fr, G1Affine};
 
 /// The fewest items worth handing to another thread.
@@ -29,18 +29,44 @@ pub(crate) fn eq_table(point: &[Fr], scale: Fr, length: usize) -> Vec<Fr> {
     table
 }
 
-fn slope(pair: &[Fr]) -> Fr {
-    *pair.get(1).unwrap_or(&Fr::ZERO) - pair[0]
+/// Binds the lowest variable to `r`. Also gives the slopes along it.
+fn fold(values: &[Fr], r: Fr) -> (Vec<Fr>, Vec<Fr>) {
+    let zeros = || vec![Fr::ZERO; values.len().div_ceil(2)];
+    let (mut folded, mut slopes) = (zeros(), zeros());
+    (values.par_chunks(2 * GRAIN), folded.par_chunks_mut(GRAIN), slopes.par_chunks_mut(GRAIN))
+        .into_par_iter()
+        .for_each(|(values, folded, slopes)| {
+            Kernel::current().run(Fold { values, r, folded, slopes })
+        });
+    (folded, slopes)
 }
 
-/// Binds the lowest variable to `r`.
-pub(crate) fn fold(values: &[Fr], r: Fr) -> Vec<Fr> {
-    values.par_chunks(2).with_min_len(GRAIN).map(|pair| pair[0] + slope(pair) * r).collect()
+struct Fold<'a> {
+    values: &'a [Fr],
+    r: Fr,
+    folded: &'a mut [Fr],
+    slopes: &'a mut [Fr],
+}
+
+impl Pass for Fold<'_> {
+    type Output = ();
+
+    #[inline(always)]
+    fn run<P: Packed>(self) {
+        let r = P::splat(self.r);
+        let outputs = self.folded.chunks_mut(P::LANES).zip(self.slopes.chunks_mut(P::LANES));
+        for (pairs, (folded, slopes)) in self.values.chunks(2 * P::LANES).zip(outputs) {
+            let [low, high] = P::load_interleaved(pairs);
+            let slope = high - low;
+            slope.store(slopes);
+            (low + r * slope).store(folded);
+        }
+    }
 }
 
 /// Binds the lowest variables to `point`.
 pub(crate) fn bind(values: Vec<Fr>, point: &[Fr]) -> Vec<Fr> {
-    point.iter().fold(values, |values, &r| fold(&values, r))
+    point.iter().fold(values, |values, &r| fold(&values, r).0)
 }
 
 /// Commitments to the `q_i` of `f − f(point) = Σ (X_i − point_i)·q_i`. Quotient `i` is the slope
@@ -48,8 +74,9 @@ pub(crate) fn bind(values: Vec<Fr>, point: &[Fr]) -> Vec<Fr> {
 pub(crate) fn quotients(mut values: Vec<Fr>, point: &[Fr], bases: &[Bases]) -> Vec<G1Affine> {
     let mut slopes: Vec<Vec<Fr>> = Vec::new();
     for &r in point {
-        slopes.push(values.chunks(2).map(slope).collect());
-        values = fold(&values, r);
+        let level;
+        (values, level) = fold(&values, r);
+        slopes.push(level);
     }
     let commit = |(slopes, bases): (&Vec<Fr>, &Bases)| bases.msm(slopes);
     CurveGroup::normalize_batch(&slopes.par_iter().zip(bases).map(commit).collect::<Vec<_>>())

@@ -4,6 +4,8 @@
 use ark_ff::{AdditiveGroup, BigInt, BigInteger, Field, PrimeField};
 use shardproof_verifier::Fr;
 
+use crate::words;
+
 const MAGIC: &[u8; 8] = b"SPslice1";
 
 const ZERO: u8 = 0;
@@ -55,22 +57,21 @@ pub(crate) fn unpack(slice: &[u8], positions: &[u32], values: &mut [Fr]) -> Opti
     let count = positions.len();
     let (tags, mut rest) = slice.strip_prefix(MAGIC)?.split_at_checked(count.div_ceil(4))?;
     let tag = |index: usize| tags[index / 4] >> (index % 4 * 2) & 3;
-    for (index, &position) in positions.iter().enumerate() {
-        values[position as usize] = match tag(index) {
-            ZERO => Fr::ZERO,
-            ONE => Fr::ONE,
+    let mut given = Vec::with_capacity(count);
+    for index in 0..count {
+        given.push(match tag(index) {
+            tag @ (ZERO | ONE) => Fr::new_unchecked(tag.into()),
             SMALL => {
                 let head = *rest.split_off_first()?;
-                let (length, mut magnitude) = (usize::from(head & !NEGATIVE), [0; 16]);
-                magnitude.get_mut(..length)?.copy_from_slice(rest.split_off(..length)?);
-                let magnitude = Fr::from(u128::from_le_bytes(magnitude));
+                let (length, mut magnitude) = (usize::from(head & !NEGATIVE), [0; 32]);
+                magnitude[..16].get_mut(..length)?.copy_from_slice(rest.split_off(..length)?);
+                let magnitude = words::held_as(&magnitude)?;
                 if head & NEGATIVE == 0 { magnitude } else { -magnitude }
             }
-            _ => {
-                let limbs = rest.split_off(..32)?.as_chunks().0;
-                Fr::from_bigint(BigInt(std::array::from_fn(|i| u64::from_le_bytes(limbs[i]))))?
-            }
-        };
+            _ => words::held_as(rest.split_off(..32)?.first_chunk()?)?,
+        });
     }
+    words::convert(&mut given);
+    positions.iter().zip(given).for_each(|(&position, value)| values[position as usize] = value);
     (rest.is_empty() && (count..4 * tags.len()).all(|index| tag(index) == ZERO)).then_some(())
 }

@@ -7,18 +7,15 @@
 use std::ops::Range;
 use std::path::Path;
 
-use ark_bn254::G1Projective;
-use ark_ec::scalar_mul::BatchMulPreprocessing;
-use ark_ec::{AffineRepr, CurveGroup, PrimeGroup};
+use ark_ec::{AffineRepr, CurveGroup};
 use ark_ff::PrimeField;
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 use shardproof_circuit::{BlockFile, BlockWriter, Digest, Error, Format, Result};
-use shardproof_kernels::Bases;
+use shardproof_kernels::{Bases, FixedBase, Kernel};
 use shardproof_verifier::encoding::{G1_BYTES, G2_BYTES, Reader, write_g2};
 use shardproof_verifier::{Fr, G1Affine, G2Affine, MAX_LOG_ROWS};
 
-use crate::basis::{decode_points, encode_points};
 use crate::multilinear::{eq_at, eq_table};
 
 const FORMAT: Format = Format { name: "setup", magic: *b"SHPFsrs\0", version: 1 };
@@ -63,13 +60,12 @@ impl Setup {
         let tau: Vec<_> =
             secrets.iter().map(|s| (G2Affine::generator() * s).into_affine()).collect();
         let (near, far) = secrets.split_at(log_rows.min(LOG_BLOCK).into());
-        let multiples =
-            BatchMulPreprocessing::new(G1Projective::generator(), 1 << log_rows.min(20));
+        let generator = FixedBase::new(Kernel::current(), G1Affine::generator(), 1 << log_rows);
         Self::write(path, &tau, true, |range| {
             let length = range.end - range.start;
             progress(length);
             let scale = eq_at(far, range.start >> LOG_BLOCK);
-            Ok(multiples.batch_mul(&eq_table(near, scale, length as usize)))
+            Ok(generator.multiples(&eq_table(near, scale, length as usize)).to_affine())
         })
     }
 
@@ -165,12 +161,12 @@ impl Setup {
 
     /// Some of a level's points.
     pub fn points(&self, level: u8, range: Range<u64>) -> Result<Vec<G1Affine>> {
-        checked_points(&self.point_bytes(level, range)?)
+        Ok(checked_points(&self.point_bytes(level, range)?)?.to_affine())
     }
 }
 
-pub(crate) fn checked_points(bytes: &[u8]) -> Result<Vec<G1Affine>> {
-    decode_points(bytes)
+pub(crate) fn checked_points(bytes: &[u8]) -> Result<Bases> {
+    Bases::from_bytes(Kernel::current(), bytes)
         .ok_or_else(|| Error::Malformed("the setup has a point off the curve".into()))
 }
 
@@ -193,13 +189,13 @@ impl LevelWriter {
             return Ok(());
         }
         let points = std::mem::take(&mut self.pending[level]);
-        let blocks: Vec<_> = points.chunks(block_points(level)).collect();
-        self.file.push_all(blocks.len(), |number| Result::Ok(encode_points(blocks[number])))?;
+        let blocks: Vec<_> = points.par_chunks(block_points(level)).map(Bases::new).collect();
+        self.file.push_all(blocks.len(), |number| Result::Ok(blocks[number].to_bytes()))?;
         self.header.levels.extend(blocks.iter().map(|_| level as u8));
         if level == 0 {
             return Ok(());
         }
-        let sums = blocks.par_iter().map(|block| Bases::new(block).pairwise_sums().to_affine());
+        let sums = blocks.par_iter().map(|block| block.pairwise_sums().to_affine());
         self.push(level - 1, sums.collect::<Vec<_>>().concat())
     }
 }

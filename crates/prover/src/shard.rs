@@ -3,14 +3,15 @@
 
 use std::collections::HashMap;
 
-use ark_ff::{AdditiveGroup, BigInt, Field, MontFp, PrimeField};
+use ark_ff::{AdditiveGroup, MontFp};
 use shardproof_circuit::Gate;
-use shardproof_verifier::{FIXED, Fr};
+use shardproof_verifier::Fr;
 
 use crate::Refusal;
+use crate::words::held_as;
 
 const MAGIC: &[u8; 8] = b"SPshard1";
-const MINUS_ONE: Fr = MontFp!("-1");
+pub(crate) const MINUS_ONE: Fr = MontFp!("-1");
 
 /// A variable that the chunk's cells name by its position in the shard's list.
 #[derive(Clone, Copy, Debug)]
@@ -111,18 +112,20 @@ impl Shard {
         if rows == 0 || bytes.len() != rows as usize * 16 {
             return None;
         }
-        let selectors: Vec<[Fr; 5]> = (selectors.as_chunks().0.as_chunks().0.iter())
-            .map(|kind: &[_; 5]| kind.each_ref().map(montgomery_form))
-            .collect();
+        // Selectors are stored as they are held, so reading one takes no multiplication.
+        let mut kinds = vec![[Fr::ZERO; 5]; kinds as usize];
+        for (selector, bytes) in kinds.as_flattened_mut().iter_mut().zip(selectors.as_chunks().0) {
+            *selector = held_as(bytes)?;
+        }
         let variables: Vec<_> = (variables.chunks_exact(8).map(words))
             .map(|[address, first]| Variable { address, first: first as i32 })
             .collect();
-        let well_formed = selectors.as_flattened().iter().all(|selector| selector.0 < Fr::MODULUS)
-            && matches!(variables[..], [Variable { address: 0, first: 0 }, ..])
+        let well_formed = matches!(variables[..], [Variable { address: 0, first: 0 }, ..])
             && variables.is_sorted_by(|one, next| one.address < next.address);
         let rows = bytes.chunks_exact(16).map(words).map(Row::new).collect();
         let first_row = u64::from_le_bytes(*first_row);
-        let shard = Self { first_row, witness_len, selectors, variables, rows, given: Vec::new() };
+        let shard =
+            Self { first_row, witness_len, selectors: kinds, variables, rows, given: Vec::new() };
         well_formed.then_some(shard)?.wired()
     }
 
@@ -159,67 +162,14 @@ impl Shard {
     pub(crate) fn first_beyond_witness(&self) -> usize {
         self.variables.partition_point(|variable| variable.address < self.witness_len.max(1))
     }
-
-    /// A row's fixed columns.
-    pub(crate) fn fixed(&self, row: &Row) -> [Fr; FIXED] {
-        std::array::from_fn(|column| self.fixed_entry(row, column))
-    }
-
-    pub(crate) fn fixed_entry(&self, row: &Row, column: usize) -> Fr {
-        match column {
-            0..5 => self.selectors[row.kind as usize][column],
-            5..8 => self.variables[row.cells[column - 5] as usize].address.into(),
-            _ => row.mults[column - 8].into(),
-        }
-    }
-
-    /// `ql·a + qr·b + qm·a·b + qc`, for the variables' `values`.
-    pub(crate) fn output(&self, row: &Row, values: &[Fr]) -> Fr {
-        let [ql, qr, _, qm, qc] = &self.selectors[row.kind as usize];
-        let (a, b) = (&values[row.cells[0] as usize], &values[row.cells[1] as usize]);
-        times(&(times(qm, b) + ql), a) + times(qr, b) + qc
-    }
-
-    /// Goes through the rows. One that derives a variable whose position is `unknown` computes
-    /// it, and any other must hold. The error is the first that does not, counted in the array.
-    pub(crate) fn run(
-        &self,
-        values: &mut [Fr],
-        unknown: impl Fn(usize) -> bool,
-    ) -> Result<(), u64> {
-        for (index, row) in (0..).zip(&self.rows) {
-            let (output, c) = (self.output(row, values), row.cells[2] as usize);
-            if row.derives && unknown(c) {
-                values[c] = output;
-            } else if output + times(&self.selectors[row.kind as usize][2], &values[c]) != Fr::ZERO
-            {
-                return Err(self.first_row.saturating_add(index));
-            }
-        }
-        Ok(())
-    }
 }
 
 impl Row {
-    fn new([kind, a, b, c]: [u32; 4]) -> Self {
+    pub const UNUSED: Self = Self::new([0; 4]);
+
+    const fn new([kind, a, b, c]: [u32; 4]) -> Self {
         Self { kind, cells: [a, b, c], mults: [0; 3], derives: false }
     }
-}
-
-/// Most selectors are 0, 1 or -1, and a comparison costs less than a multiplication.
-#[inline(always)]
-fn times(selector: &Fr, value: &Fr) -> Fr {
-    match *selector {
-        selector if selector == Fr::ZERO => Fr::ZERO,
-        selector if selector == Fr::ONE => *value,
-        selector if selector == MINUS_ONE => -*value,
-        selector => selector * value,
-    }
-}
-
-/// Selectors are stored as they are held, `x·2^256 mod p`. The caller checks the range.
-fn montgomery_form(bytes: &[u8; 32]) -> Fr {
-    Fr::new_unchecked(BigInt(std::array::from_fn(|i| u64::from_le_bytes(bytes.as_chunks().0[i]))))
 }
 
 fn words<const N: usize>(bytes: &[u8]) -> [u32; N] {

@@ -9,7 +9,7 @@ use rayon::prelude::*;
 use shardproof_circuit::{Error, Witness};
 use shardproof_verifier::Fr;
 
-use crate::{Shard, packing};
+use crate::{Shard, gates, packing, words};
 
 /// Why a witness has no slice, or no proof.
 #[derive(Debug, thiserror::Error)]
@@ -26,7 +26,8 @@ pub enum SliceError {
 pub fn slice(shard: &Shard, witness: &Witness, carried: &Carried) -> Result<Vec<u8>, SliceError> {
     let mut values = carried.known_values(shard, witness, |_| true)?;
     let defined_here = |position| is_defined_here(shard, position);
-    shard.run(&mut values, defined_here).map_err(|gate| SliceError::Unsatisfied { gate })?;
+    gates::run(shard, &mut values, defined_here)
+        .map_err(|gate| SliceError::Unsatisfied { gate })?;
     Ok(packing::pack(shard.given.iter().map(|&position| values[position as usize])))
 }
 
@@ -72,7 +73,7 @@ impl Carried {
         }
         let mut values = self.known_values(shard, witness, |position| needed[position])?;
         for row in rows.into_iter().rev() {
-            values[row.cells[2] as usize] = shard.output(row, &values);
+            values[row.cells[2] as usize] = gates::output(shard, row, &values);
         }
         self.0.extend(leaving.into_iter().map(|at| (shard.variables[at].address, values[at])));
         Ok(())
@@ -94,15 +95,22 @@ impl Carried {
         let needs = shard.witness_len;
         witness.check_len(needs)?;
         let mut values = vec![Fr::ZERO; shard.variables.len()];
-        for position in (1..values.len()).filter(|&at| wanted(at) && !is_defined_here(shard, at)) {
+        let beyond = shard.first_beyond_witness();
+        for position in (1..beyond).filter(|&position| wanted(position)) {
+            let address = shard.variables[position].address;
+            match witness.words().get(address as usize).and_then(words::held_as) {
+                Some(held) => values[position] = held,
+                None => return Err(witness.get(address).expect_err("missing or unreduced")),
+            }
+        }
+        words::convert(&mut values[..beyond]);
+        for position in
+            (beyond..values.len()).filter(|&at| wanted(at) && !is_defined_here(shard, at))
+        {
             let address = shard.variables[position].address;
             let undefined =
                 || Error::Malformed(format!("no earlier chunk defines variable {address}"));
-            values[position] = if address < needs {
-                witness.get(address)?
-            } else {
-                *self.0.get(&address).ok_or_else(undefined)?
-            };
+            values[position] = *self.0.get(&address).ok_or_else(undefined)?;
         }
         Ok(values)
     }

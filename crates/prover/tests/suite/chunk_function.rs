@@ -1,5 +1,7 @@
 //! The chunk function against its reference, on queries in any order with any challenges.
 
+use std::process::Command;
+
 use ark_ff::AdditiveGroup;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -73,6 +75,18 @@ fn small_chunks_agree_with_the_reference() {
 #[test]
 fn chunks_that_are_shared_among_threads_agree_with_the_reference() {
     agrees_with_the_reference(13_001, 13, 30);
+}
+
+/// The kernel is chosen once for a process, so the portable one needs a process of its own.
+#[test]
+fn the_portable_kernel_passes_the_same_tests() {
+    let output = Command::new(std::env::current_exe().unwrap())
+        .args(["with_the_reference", "hostile::", "slicing::", "the_proof_has_not_changed"])
+        .env("SHARDPROOF_KERNEL", "portable")
+        .output()
+        .unwrap();
+    let report = String::from_utf8_lossy(&output.stdout);
+    assert!(output.status.success() && !report.contains(" 0 passed"), "{report}");
 }
 
 #[test]

@@ -1,8 +1,8 @@
 //! The slicer: what travels, and what it says of a bad witness.
 
 use ark_ff::Field;
-use shardproof_circuit::Witness;
 use shardproof_circuit::generate::Kind;
+use shardproof_circuit::{Circuit, Gate, Witness};
 use shardproof_prover::fixture::Fixture;
 use shardproof_prover::{Carried, Schedule, Shard, SliceError, slice, slice_in_order};
 use shardproof_verifier::{Fr, verify};
@@ -38,6 +38,23 @@ fn any_wrong_value_names_the_lowest_gate_that_fails() {
             other => other.map(|_| None).unwrap(),
         };
         assert_eq!(found, expected, "value {address}");
+    }
+}
+
+/// Rows that do not read each other's results are run a vector at a time.
+#[test]
+fn a_wrong_value_is_found_in_every_lane() {
+    let row = |row: u32| Gate::defining([1, 0, 0, 1].map(Fr::from), [row + 1, 0, row + 51]);
+    let circuit = Circuit::from_gates(0, 101, (0..50).map(row)).unwrap();
+    let values: Vec<Fr> = (0..50).chain(1..51).map(Fr::from).collect();
+    let cut = Fixture::new(&circuit, &Witness::from_values(&values), 6);
+    let (proof, _) = cut.attempt(Schedule::single(6), |_, _, _| ());
+    verify(&cut.key.verifying, &[], &proof).unwrap();
+    for row in 0..50 {
+        let mut wrong = values.clone();
+        wrong[50 + row..].iter_mut().for_each(|value| *value += Fr::ONE);
+        let sliced = slice(&shards(&cut)[0], &Witness::from_values(&wrong), &Carried::default());
+        assert!(matches!(sliced, Err(SliceError::Unsatisfied { gate }) if gate == row as u64));
     }
 }
 
