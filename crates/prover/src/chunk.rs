@@ -3,11 +3,9 @@
 
 use std::sync::Arc;
 
-use ark_bn254::G1Projective;
 use ark_ec::CurveGroup;
-use ark_ff::{AdditiveGroup, Field};
+use ark_ff::AdditiveGroup;
 use rayon::prelude::*;
-use shardproof_kernels::Bases;
 use shardproof_verifier::opening::mix_values;
 use shardproof_verifier::{Fr, Wiring};
 
@@ -15,10 +13,10 @@ use crate::multilinear::{GRAIN, eq_at};
 use crate::rows::{self, Bound, ShardRows};
 use crate::sum_check::Rounds;
 use crate::table::Table;
-use crate::{Answer, Basis, Place, Query, Refusal, Shard, gates, helper, packing};
+use crate::{Answer, Basis, Place, Query, Refusal, Shard, gates, helper, packing, wires};
 
-/// A table is kept from this many bound variables on. A larger one costs more to write out than to
-/// work out again from the shard.
+/// A table is kept from this many bound variables on. A larger one costs as much to write out as to
+/// work out again from the shard, and would be a third of a chunk's memory.
 const KEPT_FROM: usize = 3;
 
 /// The answer to one request from its bytes alone, as a judge needs it.
@@ -94,7 +92,8 @@ impl Chunk {
         Ok(match query {
             Query::Wires => {
                 let rows = basis?.rows();
-                let commit = |column| self.commit_wire(rows, column).into_affine();
+                let commit =
+                    |column| wires::commit(&self.shard, &self.values, column, rows).into_affine();
                 let commitments: Vec<_> = (0..3).into_par_iter().map(commit).collect();
                 Answer::Wires([0, 1, 2].map(|column| commitments[column]))
             }
@@ -108,7 +107,7 @@ impl Chunk {
                 let scale = eq_at(&z[variables..], self.place.chunk.into());
                 let z = &z[r.len() + width..variables];
                 let rounds = Rounds { wiring, alpha: *alpha, width, z, scale };
-                Answer::Grid(if r.len() < knob("KEPT_FROM", KEPT_FROM) {
+                Answer::Grid(if r.len() < KEPT_FROM {
                     let helper = self.helper(wiring)?;
                     rounds.grid(&Bound::new(&self.rows(&helper), r))
                 } else {
@@ -131,30 +130,6 @@ impl Chunk {
     /// One of `w0 w1 w2`.
     pub(crate) fn wire(&self, column: usize) -> Vec<Fr> {
         self.shard.rows.iter().map(|row| self.values[row.cells[column] as usize]).collect()
-    }
-
-    /// A variable that is in several cells of the column is multiplied once, by the sum of their
-    /// points: an addition for each repeat, where a term of an MSM takes about 19.
-    fn commit_wire(&self, bases: &Bases, column: usize) -> G1Projective {
-        if knob("GROUP", 1) == 0 {
-            return bases.msm(&self.wire(column));
-        }
-        const NONE: u32 = u32::MAX;
-        let (mut group_of_variable, mut scalars) = (vec![NONE; self.values.len()], vec![Fr::ONE]);
-        let mut group = |cell: u32| {
-            let (group, value) =
-                (&mut group_of_variable[cell as usize], self.values[cell as usize]);
-            if value == Fr::ONE {
-                return 0;
-            }
-            if *group == NONE && value != Fr::ZERO {
-                *group = scalars.len() as u32;
-                scalars.push(value);
-            }
-            *group
-        };
-        let groups: Vec<u32> = self.shard.rows.iter().map(|row| group(row.cells[column])).collect();
-        bases.sum_groups(&groups, scalars.len()).msm(&scalars)
     }
 
     /// The column that a probe opens.
@@ -192,8 +167,4 @@ impl Chunk {
         };
         Ok(&self.bound.insert((r.to_vec(), table)).1)
     }
-}
-
-fn knob(name: &str, default: usize) -> usize {
-    std::env::var(name).map_or(default, |value| value.parse().unwrap())
 }

@@ -35,6 +35,7 @@ mod shard;
 mod slicer;
 mod sum_check;
 mod table;
+mod wires;
 mod words;
 
 pub use answer::{Answer, Refusal};

@@ -1,10 +1,11 @@
 //! The sum-check's table, once it has shrunk enough to be worth keeping.
 
-use crate::rows::{Bound, PADDING, Row, Rows};
 use shardproof_verifier::Fr;
 
+use crate::rows::{Bound, PADDING, Row, Rows};
+
 /// The most variables that one pass binds. With more, the last passes could not fill a vector.
-pub(crate) const BOUND_AT_ONCE: usize = 3;
+const BOUND_AT_ONCE: usize = 3;
 
 /// Rows, followed by as much padding as the cube needs.
 #[derive(Clone)]
