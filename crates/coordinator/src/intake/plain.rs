@@ -107,7 +107,11 @@ impl Intake {
             }
             appended = self.take_part(upload, &file, offset, body) => appended,
         };
-        if appended.as_ref().is_err_and(|error| error.code == ErrorCode::BadRequest) {
+        // A file that filled the disk would keep the embedded stores from writing until it expired.
+        if appended
+            .as_ref()
+            .is_err_and(|e| e.code == ErrorCode::BadRequest || file.spool.has_failed())
+        {
             upload.progress.plain.lock().expect("no holder panics").take();
         }
         discard(file);

@@ -49,7 +49,7 @@ impl Spools {
         drop(quotas);
         let file = NamedTempFile::new_in(&self.dir).map_err(disk_error)?;
         file.as_file().set_len(length).map_err(disk_error)?;
-        Ok(Arc::new(Spool { file, filled: watch::Sender::new(0), writing: Mutex::new(()), _quota }))
+        Ok(Arc::new(Spool { file, filled: watch::Sender::new(0), failed: false.into(), _quota }))
     }
 }
 
@@ -61,7 +61,8 @@ pub fn disk_error(error: io::Error) -> ApiError {
 pub struct Spool {
     file: NamedTempFile,
     filled: watch::Sender<u64>,
-    writing: Mutex<()>,
+    /// Held while writing.
+    failed: Mutex<bool>,
     _quota: OwnedSemaphorePermit,
 }
 
@@ -72,6 +73,11 @@ impl Spool {
 
     pub fn filled(&self) -> u64 {
         *self.filled.borrow()
+    }
+
+    /// Whether a write has failed, most likely on a full disk.
+    pub fn has_failed(&self) -> bool {
+        *self.failed.lock().expect("no holder panics")
     }
 
     pub async fn filled_to(&self, bytes: u64) {
@@ -110,10 +116,10 @@ impl Spool {
 
     /// The writer of a broken call may still be at work when that of the next one starts.
     fn write(&self, offset: u64, piece: &[u8]) -> io::Result<()> {
-        let _turn = self.writing.lock().expect("no holder panics");
+        let mut failed = self.failed.lock().expect("no holder panics");
         let filled = self.filled();
         if let Some(new) = piece.get((filled - offset) as usize..) {
-            self.file.as_file().write_all_at(new, filled)?;
+            self.file.as_file().write_all_at(new, filled).inspect_err(|_| *failed = true)?;
             self.filled.send_replace(filled + new.len() as u64);
         }
         Ok(())
