@@ -13,11 +13,10 @@ use rayon::prelude::*;
 
 use super::{
     accumulator::{Accumulator, Buckets},
-    batch::AHEAD,
     digits::{Recode, Terms, Window},
     point::Point,
 };
-use crate::{Kernel, Packed, Pass, prefetch::prefetch};
+use crate::{Kernel, Packed, Pass};
 
 /// Scalars that are recoded together. Their points stay in cache from one window to the next.
 const BLOCK: usize = 1024;
@@ -33,21 +32,20 @@ const WIDEST: usize = 15;
 const BUCKETS_A_TASK: usize = 1 << 14;
 
 pub(super) fn msm(kernel: Kernel, points: &[Point], scalars: &[Fr]) -> G1Projective {
-    let recode = |(points, scalars)| {
-        let [short, long] = kernel.run(Recode(scalars));
-        (Block { points, terms: short }, Block { points, terms: long })
+    let recode = |(block, scalars)| {
+        let ([short, long], first) = (kernel.run(Recode(scalars)), block * BLOCK);
+        (Block { first, terms: short }, Block { first, terms: long })
     };
-    let (short, long): (Vec<_>, Vec<_>) =
-        points.par_chunks(BLOCK).zip(scalars.par_chunks(BLOCK)).map(recode).unzip();
-    sum_class(kernel, &short) + sum_class(kernel, &long)
+    let (short, long): (Vec<_>, Vec<_>) = scalars.par_chunks(BLOCK).enumerate().map(recode).unzip();
+    sum_class(kernel, points, &short) + sum_class(kernel, points, &long)
 }
 
-struct Block<'a> {
-    points: &'a [Point],
+struct Block {
+    first: usize,
     terms: Terms,
 }
 
-fn sum_class(kernel: Kernel, blocks: &[Block]) -> G1Projective {
+fn sum_class(kernel: Kernel, points: &[Point], blocks: &[Block]) -> G1Projective {
     let terms = blocks.iter().map(|block| block.terms.len()).sum();
     let Some(bits) = blocks.iter().map(|block| block.terms.bits).max().filter(|_| terms > 0) else {
         return G1Projective::ZERO;
@@ -56,7 +54,7 @@ fn sum_class(kernel: Kernel, blocks: &[Block]) -> G1Projective {
     let windows = Window::covering(bits, plan.windows);
     let tasks = windows.par_chunks(plan.windows_a_task).flat_map(|windows| {
         let shares = blocks.par_chunks(blocks.len().div_ceil(plan.shares));
-        shares.map(move |blocks| (windows[0].offset, kernel.run(Task { blocks, windows })))
+        shares.map(move |blocks| (windows[0].offset, kernel.run(Task { points, blocks, windows })))
     });
     horner(tasks.collect())
 }
@@ -92,7 +90,8 @@ impl Plan {
 
 /// Some windows of some blocks. The result is relative to the first window's offset.
 struct Task<'a> {
-    blocks: &'a [Block<'a>],
+    points: &'a [Point],
+    blocks: &'a [Block],
     windows: &'a [Window],
 }
 
@@ -134,14 +133,13 @@ impl Pass<Fq> for Task<'_> {
         let base = self.windows[0].offset;
         let shapes = self.windows.iter().map(|w| (w.offset - base, w.largest_digit()));
         let (mut runs, keys) = Run::lay_out(shapes);
-        let mut accumulator = Accumulator::<P>::new(keys);
+        let mut accumulator = Accumulator::<P>::new(keys, self.points);
         for block in self.blocks {
             for (&window, run) in self.windows.iter().zip(&runs) {
                 for (index, digit) in block.terms.digits(window) {
-                    prefetch(block.points, index + AHEAD);
                     if digit != 0 {
                         let key = run.first + digit.unsigned_abs() as usize - 1;
-                        accumulator.add(key, &block.points[index], digit < 0);
+                        accumulator.add(key, block.first + index, digit < 0);
                     }
                 }
             }
@@ -162,11 +160,11 @@ impl Pass<Fq> for Task<'_> {
 #[inline(always)]
 fn halve<P: Packed<Fq>>(runs: &[Run], buckets: &Buckets) -> (Vec<Run>, Buckets) {
     let (mut halves, keys) = Run::lay_out(runs.iter().flat_map(|run| run.halves()));
-    let mut accumulator = Accumulator::<P>::new(keys);
+    let mut accumulator = Accumulator::<P>::new(keys, &buckets.points);
     for (run, [low, high]) in runs.iter().zip(halves.as_chunks().0) {
         let h = run.low_bits();
         for weight in 1..=run.count {
-            let Some((sum, negated)) = buckets.get(run.first + weight - 1) else { continue };
+            let Some((sum, negated)) = buckets.index(run.first + weight - 1) else { continue };
             for (half, weight) in [(low, weight % (1 << h)), (high, weight >> h)] {
                 if weight != 0 {
                     accumulator.add(half.first + weight - 1, sum, negated);
