@@ -13,11 +13,10 @@ use std::hint::select_unpredictable;
 use ark_bn254::Fq;
 
 use super::{
-    batch::{Adder, Pair},
+    batch::{AHEAD, Adder, Handle, Pair},
     point::Point,
-    pool::{Handle, Pool},
 };
-use crate::Packed;
+use crate::{Packed, prefetch::prefetch};
 
 /// Additions that share an inversion. Their data must stay in the second-level cache.
 const BATCH: usize = 1024;
@@ -25,61 +24,60 @@ const BATCH: usize = 1024;
 /// One sum for each key.
 pub(super) struct Buckets {
     held: Vec<Handle>,
-    pub points: Vec<Point>,
+    pool: Vec<Point>,
 }
 
 impl Buckets {
-    #[inline(always)]
-    pub fn index(&self, key: usize) -> Option<(usize, bool)> {
-        let handle = self.held[key];
-        (handle != Handle::NONE).then(|| (handle.index(), handle.negated()))
-    }
+    /// The sum for `key` and whether to negate it, unless it is the identity.
+    /// Fastest when keys are read in order.
     #[inline(always)]
     pub fn get(&self, key: usize) -> Option<(&Point, bool)> {
-        self.index(key).map(|(i, n)| (&self.points[i], n))
+        if let Some(later) = self.held.get(key + AHEAD) {
+            prefetch(&self.pool, later.place());
+        }
+        let handle = self.held[key];
+        (handle != Handle::NONE).then(|| (&self.pool[handle.place()], handle.negated()))
     }
 }
 
-struct Queue {
-    keys: [u32; BATCH],
-    pairs: [Pair; BATCH],
-}
-
-impl Queue {
-    #[inline(always)]
-    fn arrive(&mut self, len: usize, held: &mut [Handle], key: usize, handle: Handle) -> usize {
-        let first = held[key];
-        let occupied = first != Handle::NONE;
-        held[key] = select_unpredictable(occupied, Handle::NONE, handle);
-        (self.keys[len], self.pairs[len]) = (key as u32, [first, handle]);
-        len + usize::from(occupied)
-    }
-}
-
-pub(super) struct Accumulator<'a, P> {
-    held: Vec<Handle>,
-    pool: Pool<'a>,
-    queue: Box<Queue>,
-    queued: usize,
+pub(super) struct Accumulator<P> {
+    buckets: Buckets,
+    /// Places in the pool whose points have been added to others.
+    free: Vec<u32>,
+    batch: Box<[Pair; BATCH]>,
+    batched: usize,
     adder: Adder<P>,
 }
 
-impl<'a, P: Packed<Fq>> Accumulator<'a, P> {
-    pub fn new(keys: usize, points: &'a [Point]) -> Self {
+impl<P: Packed<Fq>> Accumulator<P> {
+    pub fn new(keys: usize) -> Self {
+        let mut pool = Vec::with_capacity(keys + 2 * BATCH + 1);
+        pool.push(Point::IDENTITY); // The place of `Handle::NONE`.
         Self {
-            held: vec![Handle::NONE; keys],
-            pool: Pool::new(points, keys + 2 * BATCH),
-            queue: Box::new(Queue { keys: [0; BATCH], pairs: [[Handle::NONE; 2]; BATCH] }),
-            queued: 0,
+            buckets: Buckets { held: vec![Handle::NONE; keys], pool },
+            free: Vec::new(),
+            batch: Box::new([Pair::default(); BATCH]),
+            batched: 0,
             adder: Adder::new(),
         }
     }
 
     #[inline(always)]
-    pub fn add(&mut self, key: usize, index: usize, negated: bool) {
-        self.queued =
-            self.queue.arrive(self.queued, &mut self.held, key, Handle::given(index, negated));
-        while self.queued == BATCH {
+    pub fn add(&mut self, key: usize, point: &Point, negated: bool) {
+        if point.is_identity() {
+            return;
+        }
+        let pool = &mut self.buckets.pool;
+        let place = self.free.pop().map_or_else(
+            || {
+                pool.push(Point::IDENTITY);
+                pool.len() - 1
+            },
+            |place| place as usize,
+        );
+        pool[place] = *point;
+        self.arrive(key, Handle::new(place, negated));
+        while self.batched == BATCH {
             self.flush();
         }
     }
@@ -87,15 +85,19 @@ impl<'a, P: Packed<Fq>> Accumulator<'a, P> {
     /// Each pass halves the points that wait for any one key.
     #[inline(always)]
     pub fn finish(mut self) -> Buckets {
-        while self.queued > 0 {
+        while self.batched > 0 {
             self.flush();
         }
-        for handle in self.held.iter_mut().filter(|handle| !handle.is_sum()) {
-            let point = *self.pool.get(*handle);
-            *handle = Handle::sum(self.pool.sums.len(), handle.negated());
-            self.pool.sums.push(point);
-        }
-        Buckets { held: self.held, points: self.pool.sums }
+        self.buckets
+    }
+
+    #[inline(always)]
+    fn arrive(&mut self, key: usize, handle: Handle) {
+        let held = &mut self.buckets.held[key];
+        let occupied = *held != Handle::NONE;
+        self.batch[self.batched] = Pair { key: key as u32, first: *held, second: handle };
+        self.batched += usize::from(occupied);
+        *held = select_unpredictable(occupied, Handle::NONE, handle);
     }
 
     #[inline(always)]
@@ -103,17 +105,16 @@ impl<'a, P: Packed<Fq>> Accumulator<'a, P> {
         P::out_of_line(
             #[inline(always)]
             || {
-                let (queue, len) = (&mut *self.queue, self.queued);
-                self.adder.add_all(&mut self.pool, &mut queue.pairs[..len]);
+                let len = std::mem::take(&mut self.batched);
+                self.adder.add_all(&mut self.buckets.pool, &mut self.batch[..len]);
+                self.free.extend(self.batch[..len].iter().map(|pair| pair.second.place() as u32));
                 // Sum `i` is queued at `i` or earlier, so it overwrites none that is still unread.
-                let (held, mut queued) = (&mut self.held[..], 0);
                 for i in 0..len {
-                    let [sum, _] = queue.pairs[i];
+                    let Pair { key, first: sum, .. } = self.batch[i];
                     if sum != Handle::NONE {
-                        queued = queue.arrive(queued, held, queue.keys[i] as usize, sum);
+                        self.arrive(key as usize, sum);
                     }
                 }
-                self.queued = queued;
             },
         );
     }

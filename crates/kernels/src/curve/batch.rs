@@ -12,11 +12,43 @@
 use ark_bn254::Fq;
 
 use super::point::Point;
-use super::pool::{AHEAD, Handle, Pool};
 use crate::field::{MAX_LANES, Packed, invert_lanes};
+use crate::prefetch::prefetch;
 
-/// Two points to add, neither the identity.
-pub(super) type Pair = [Handle; 2];
+/// How many items ahead points are fetched.
+pub(super) const AHEAD: usize = 32;
+
+/// A point of a pool, or its negative.
+#[derive(Clone, Copy, Default, PartialEq)]
+pub(super) struct Handle(u32);
+
+impl Handle {
+    /// No point. Its place, 0, is scratch space.
+    pub const NONE: Self = Self(0);
+
+    #[inline(always)]
+    pub fn new(place: usize, negated: bool) -> Self {
+        Self((place as u32) << 1 | u32::from(negated))
+    }
+
+    #[inline(always)]
+    pub fn place(self) -> usize {
+        self.0 as usize >> 1
+    }
+
+    #[inline(always)]
+    pub fn negated(self) -> bool {
+        self.0 & 1 == 1
+    }
+}
+
+/// Two points to add, neither the identity, and what their sum is for.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Pair {
+    pub key: u32,
+    pub first: Handle,
+    pub second: Handle,
+}
 
 /// The lines through `LANES` pairs, as they wait for the inversion.
 #[derive(Clone, Copy)]
@@ -31,10 +63,7 @@ struct Lines<P> {
     cancelled: u32,
 }
 
-pub(super) struct Adder<P> {
-    lines: Vec<Lines<P>>,
-    places: Vec<u32>,
-}
+pub(super) struct Adder<P>(Vec<Lines<P>>);
 
 #[derive(Clone, Copy, PartialEq)]
 enum Law {
@@ -44,18 +73,15 @@ enum Law {
 
 impl<P: Packed<Fq>> Adder<P> {
     pub fn new() -> Self {
-        Self { lines: Vec::new(), places: Vec::new() }
+        Self(Vec::new())
     }
 
-    /// Makes the first of each pair its sum, or `NONE` for the identity. No sum may occur twice.
+    /// Makes each pair's `first` its sum, or `NONE` for the identity. No point may occur twice.
     #[inline(always)]
-    pub fn add_all(&mut self, pool: &mut Pool, pairs: &mut [Pair]) {
+    pub fn add_all(&mut self, pool: &mut [Point], pairs: &mut [Pair]) {
         for law in [Law::Chord, Law::ChordOrTangent] {
             if let Some(inverse) = invert_lanes(self.draw_lines(pool, pairs, law)) {
-                let count = pairs.len().next_multiple_of(P::LANES);
-                pool.exchange(pairs.as_flattened(), &mut self.places, count);
-                self.meet_curve(&mut pool.sums, pairs, inverse);
-                return pool.release(&self.places[pairs.len()..]);
+                return self.meet_curve(pool, pairs, inverse);
             }
         }
         unreachable!("a tangent's run is 2y, and y is never zero on this curve");
@@ -63,20 +89,20 @@ impl<P: Packed<Fq>> Adder<P> {
 
     /// Returns the product of the runs.
     #[inline(always)]
-    fn draw_lines(&mut self, pool: &Pool, pairs: &[Pair], law: Law) -> P {
-        self.lines.clear();
-        self.lines.reserve(pairs.len().div_ceil(P::LANES));
+    fn draw_lines(&mut self, pool: &[Point], pairs: &[Pair], law: Law) -> P {
+        self.0.clear();
+        self.0.reserve(pairs.len().div_ceil(P::LANES));
         let mut product = P::one();
         for (group, own) in pairs.chunks(P::LANES).enumerate() {
-            let later = group * P::LANES + AHEAD;
-            if let Some(later) = pairs.get(later..later + P::LANES) {
-                later.as_flattened().iter().for_each(|&handle| pool.prefetch(handle));
+            for pair in pairs.iter().skip(group * P::LANES + AHEAD).take(P::LANES) {
+                prefetch(pool, pair.first.place());
+                prefetch(pool, pair.second.place());
             }
             let (mut first, mut second) = ([&Point::IDENTITY; MAX_LANES], [&SPARE; MAX_LANES]);
             let mut signs_differ = 0;
-            for (i, &[a, b]) in own.iter().enumerate() {
-                (first[i], second[i]) = (pool.get(a), pool.get(b));
-                signs_differ |= u32::from(a.negated() != b.negated()) << i;
+            for (i, pair) in own.iter().enumerate() {
+                (first[i], second[i]) = (&pool[pair.first.place()], &pool[pair.second.place()]);
+                signs_differ |= u32::from(pair.first.negated() != pair.second.negated()) << i;
             }
             let (x1, x2) = (P::read(|i| &first[i].x), P::read(|i| &second[i].x));
             let y1 = P::read(|i| &first[i].y);
@@ -88,7 +114,7 @@ impl<P: Packed<Fq>> Adder<P> {
                 rise = P::select(vertical, square.double() + square, rise);
                 run = P::select(vertical, y1.double(), run);
             }
-            self.lines.push(Lines { x1, y1, x2, scaled_rise: rise * product, run, cancelled });
+            self.0.push(Lines { x1, y1, x2, scaled_rise: rise * product, run, cancelled });
             product *= run;
         }
         product
@@ -96,21 +122,22 @@ impl<P: Packed<Fq>> Adder<P> {
 
     /// `inverse` is that of the product of the runs.
     #[inline(always)]
-    fn meet_curve(&self, sums: &mut [Point], pairs: &mut [Pair], mut inverse: P) {
-        let groups = pairs.chunks_mut(P::LANES).zip(self.places.chunks_exact(P::LANES));
-        for ((own, places), lines) in groups.zip(&self.lines).rev() {
+    fn meet_curve(&self, pool: &mut [Point], pairs: &mut [Pair], mut inverse: P) {
+        for (own, lines) in pairs.chunks_mut(P::LANES).zip(&self.0).rev() {
             let slope = lines.scaled_rise * inverse;
             inverse *= lines.run;
             let x3 = slope.square_minus(lines.x1, lines.x2);
             let minus_y3 = lines.y1.advance(slope, lines.x1, x3);
-            x3.write(|i, x| sums[places[i] as usize].x = x);
-            minus_y3.write(|i, y| sums[places[i] as usize].y = y);
-            for (i, ([sum, _], &place)) in own.iter_mut().zip(places).enumerate() {
-                *sum = match lines.cancelled >> i & 1 {
-                    0 => Handle::sum(place as usize, !sum.negated()),
+            let mut places = [Handle::NONE.place(); MAX_LANES];
+            for (i, pair) in own.iter_mut().enumerate() {
+                places[i] = pair.first.place();
+                pair.first = match lines.cancelled >> i & 1 {
+                    0 => Handle::new(places[i], !pair.first.negated()),
                     _ => Handle::NONE,
                 };
             }
+            x3.write(|i, x| pool[places[i]].x = x);
+            minus_y3.write(|i, y| pool[places[i]].y = y);
         }
     }
 }

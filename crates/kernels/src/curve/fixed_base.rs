@@ -23,8 +23,7 @@ const ENTRY_COST: usize = 25;
 pub struct FixedBase {
     kernel: Kernel,
     /// For each window, `d · 2^offset · point` for `d = 1, 2, …`.
-    table: Vec<Point>,
-    windows: Vec<Window>,
+    table: Vec<(Window, Vec<Point>)>,
 }
 
 impl FixedBase {
@@ -33,30 +32,27 @@ impl FixedBase {
         let cost =
             |width: &usize| FULL_BITS.div_ceil(*width) * (count + (ENTRY_COST << (width - 1)));
         let width = (1..=WIDEST).min_by_key(cost).expect("there is a width");
-        let entries = |window: &Window| {
+        let entries = |window: Window| {
             let unit = point * Fr::from(2).pow([window.offset as u64]);
             let multiples = std::iter::successors(Some(unit), |multiple| Some(*multiple + unit));
             let multiples: Vec<G1Projective> = multiples.take(window.largest_digit()).collect();
-            G1Projective::normalize_batch(&multiples).into_iter().map(|entry| Point::from(&entry))
+            (window, G1Projective::normalize_batch(&multiples).iter().map(Point::from).collect())
         };
         let windows = Window::covering(FULL_BITS, FULL_BITS.div_ceil(width));
-        Self { kernel, table: windows.par_iter().flat_map_iter(entries).collect(), windows }
+        Self { kernel, table: windows.into_par_iter().map(entries).collect() }
     }
 
     /// Point `i` of the result is `scalars[i] · point`.
     pub fn multiples(&self, scalars: &[Fr]) -> Bases {
         Bases::collect(self.kernel, scalars.len(), GRAIN, |first, sums| {
             let classes = self.kernel.run(Recode(&scalars[first..][..sums.len()]));
-            let mut next = 0;
-            let stream = self.windows.iter().flat_map(|window| {
-                let first = next;
-                next += window.largest_digit();
+            let stream = self.table.iter().flat_map(|(window, entries)| {
                 let digits = classes.iter().flat_map(|terms| terms.digits(*window));
-                digits.filter(|&(_, digit)| digit != 0).map(move |(index, digit)| {
-                    (index, first + digit.unsigned_abs() as usize - 1, digit < 0)
+                digits.filter(|&(_, digit)| digit != 0).map(|(index, digit)| {
+                    (index, &entries[digit.unsigned_abs() as usize - 1], digit < 0)
                 })
             });
-            self.kernel.run(Sums(&self.table, stream, sums));
+            self.kernel.run(Sums(stream, sums));
         })
     }
 }

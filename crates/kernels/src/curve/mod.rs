@@ -10,7 +10,6 @@ mod encoding;
 mod fixed_base;
 mod msm;
 mod point;
-mod pool;
 
 use ark_bn254::{Fq, Fr, G1Affine, G1Projective};
 use rayon::prelude::*;
@@ -69,8 +68,8 @@ impl Bases {
     /// Point `i` of the result is the sum of points `2i` and `2i + 1`.
     pub fn pairwise_sums(&self) -> Self {
         Self::collect(self.kernel, self.len() / 2, GRAIN, |first, sums| {
-            let points = &self.points[2 * first..][..2 * sums.len()];
-            self.kernel.run(Sums(points, (0..points.len()).map(|i| (i / 2, i, false)), sums));
+            let points = self.points[2 * first..][..2 * sums.len()].iter();
+            self.kernel.run(Sums(points.enumerate().map(|(i, point)| (i / 2, point, false)), sums));
         })
     }
 
@@ -81,13 +80,10 @@ impl Bases {
         let piece = groups.div_ceil(rayon::current_num_threads()).max(GRAIN);
         Self::collect(self.kernel, groups, piece, |first, sums| {
             let own = first..first + sums.len();
-            let members = group_of.iter().map(|&group| group as usize).zip(0..self.len());
+            let members = group_of.iter().map(|&group| group as usize).zip(&self.points);
             let members = members.filter(|(group, _)| own.contains(group));
-            self.kernel.run(Sums(
-                &self.points,
-                members.map(|(group, point)| (group - first, point, false)),
-                sums,
-            ));
+            self.kernel
+                .run(Sums(members.map(|(group, point)| (group - first, point, false)), sums));
         })
     }
 
@@ -113,19 +109,17 @@ impl Bases {
 }
 
 /// Sums a stream of `(key, point, negated)` by key, into a slice that holds the identity.
-struct Sums<'a, Stream>(&'a [Point], Stream, &'a mut [Point]);
+struct Sums<'a, Stream>(Stream, &'a mut [Point]);
 
-impl<Stream: Iterator<Item = (usize, usize, bool)>> Pass<Fq> for Sums<'_, Stream> {
+impl<'a, Stream: Iterator<Item = (usize, &'a Point, bool)>> Pass<Fq> for Sums<'_, Stream> {
     type Output = ();
 
     #[inline(always)]
     fn run<P: Packed<Fq>>(self) {
-        let Self(points, stream, sums) = self;
-        let mut accumulator = Accumulator::<P>::new(sums.len(), points);
+        let Self(stream, sums) = self;
+        let mut accumulator = Accumulator::<P>::new(sums.len());
         for (key, point, negated) in stream {
-            if !points[point].is_identity() {
-                accumulator.add(key, point, negated);
-            }
+            accumulator.add(key, point, negated);
         }
         let buckets = accumulator.finish();
         for (key, out) in sums.iter_mut().enumerate() {

@@ -13,10 +13,11 @@ use rayon::prelude::*;
 
 use super::{
     accumulator::{Accumulator, Buckets},
+    batch::AHEAD,
     digits::{Recode, Terms, Window},
     point::Point,
 };
-use crate::{Kernel, Packed, Pass};
+use crate::{Kernel, Packed, Pass, prefetch::prefetch};
 
 /// Scalars that are recoded together. Their points stay in cache from one window to the next.
 const BLOCK: usize = 1024;
@@ -32,20 +33,21 @@ const WIDEST: usize = 15;
 const BUCKETS_A_TASK: usize = 1 << 14;
 
 pub(super) fn msm(kernel: Kernel, points: &[Point], scalars: &[Fr]) -> G1Projective {
-    let recode = |(block, scalars)| {
-        let ([short, long], first) = (kernel.run(Recode(scalars)), block * BLOCK);
-        (Block { first, terms: short }, Block { first, terms: long })
+    let recode = |(points, scalars)| {
+        let [short, long] = kernel.run(Recode(scalars));
+        (Block { points, terms: short }, Block { points, terms: long })
     };
-    let (short, long): (Vec<_>, Vec<_>) = scalars.par_chunks(BLOCK).enumerate().map(recode).unzip();
-    sum_class(kernel, points, &short) + sum_class(kernel, points, &long)
+    let (short, long): (Vec<_>, Vec<_>) =
+        points.par_chunks(BLOCK).zip(scalars.par_chunks(BLOCK)).map(recode).unzip();
+    sum_class(kernel, &short) + sum_class(kernel, &long)
 }
 
-struct Block {
-    first: usize,
+struct Block<'a> {
+    points: &'a [Point],
     terms: Terms,
 }
 
-fn sum_class(kernel: Kernel, points: &[Point], blocks: &[Block]) -> G1Projective {
+fn sum_class(kernel: Kernel, blocks: &[Block]) -> G1Projective {
     let terms = blocks.iter().map(|block| block.terms.len()).sum();
     let Some(bits) = blocks.iter().map(|block| block.terms.bits).max().filter(|_| terms > 0) else {
         return G1Projective::ZERO;
@@ -54,7 +56,7 @@ fn sum_class(kernel: Kernel, points: &[Point], blocks: &[Block]) -> G1Projective
     let windows = Window::covering(bits, plan.windows);
     let tasks = windows.par_chunks(plan.windows_a_task).flat_map(|windows| {
         let shares = blocks.par_chunks(blocks.len().div_ceil(plan.shares));
-        shares.map(move |blocks| (windows[0].offset, kernel.run(Task { points, blocks, windows })))
+        shares.map(move |blocks| (windows[0].offset, kernel.run(Task { blocks, windows })))
     });
     horner(tasks.collect())
 }
@@ -90,8 +92,7 @@ impl Plan {
 
 /// Some windows of some blocks. The result is relative to the first window's offset.
 struct Task<'a> {
-    points: &'a [Point],
-    blocks: &'a [Block],
+    blocks: &'a [Block<'a>],
     windows: &'a [Window],
 }
 
@@ -133,13 +134,14 @@ impl Pass<Fq> for Task<'_> {
         let base = self.windows[0].offset;
         let shapes = self.windows.iter().map(|w| (w.offset - base, w.largest_digit()));
         let (mut runs, keys) = Run::lay_out(shapes);
-        let mut accumulator = Accumulator::<P>::new(keys, self.points);
+        let mut accumulator = Accumulator::<P>::new(keys);
         for block in self.blocks {
             for (&window, run) in self.windows.iter().zip(&runs) {
                 for (index, digit) in block.terms.digits(window) {
+                    prefetch(block.points, index + AHEAD);
                     if digit != 0 {
                         let key = run.first + digit.unsigned_abs() as usize - 1;
-                        accumulator.add(key, block.first + index, digit < 0);
+                        accumulator.add(key, &block.points[index], digit < 0);
                     }
                 }
             }
@@ -160,11 +162,11 @@ impl Pass<Fq> for Task<'_> {
 #[inline(always)]
 fn halve<P: Packed<Fq>>(runs: &[Run], buckets: &Buckets) -> (Vec<Run>, Buckets) {
     let (mut halves, keys) = Run::lay_out(runs.iter().flat_map(|run| run.halves()));
-    let mut accumulator = Accumulator::<P>::new(keys, &buckets.points);
+    let mut accumulator = Accumulator::<P>::new(keys);
     for (run, [low, high]) in runs.iter().zip(halves.as_chunks().0) {
         let h = run.low_bits();
         for weight in 1..=run.count {
-            let Some((sum, negated)) = buckets.index(run.first + weight - 1) else { continue };
+            let Some((sum, negated)) = buckets.get(run.first + weight - 1) else { continue };
             for (half, weight) in [(low, weight % (1 << h)), (high, weight >> h)] {
                 if weight != 0 {
                     accumulator.add(half.first + weight - 1, sum, negated);
