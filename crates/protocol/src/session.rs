@@ -44,6 +44,8 @@ pub struct Hello {
     pub keys: Vec<Digest>,
     /// Each run and chunk for which it has state, work in hand or replies.
     pub chunks: Vec<(Id, u32)>,
+    /// The requests that it has in hand, then those that it has answered, the latest first.
+    pub requests: Vec<Digest>,
 }
 
 /// From a worker to the coordinator.

@@ -72,6 +72,8 @@ pub struct Worker {
     pub keys: BTreeSet<Digest>,
     /// The chunks that it held when it joined.
     claims: Vec<(Id, u32)>,
+    /// The requests that it had in hand or had answered when it joined.
+    pub head_start: BTreeSet<Digest>,
     /// The runs that it must be told to forget.
     pub runs: BTreeSet<Id>,
     /// In the order in which it is expected to answer.
@@ -102,6 +104,7 @@ impl Worker {
             cache_bytes: 0,
             keys: BTreeSet::new(),
             claims: Vec::new(),
+            head_start: BTreeSet::new(),
             runs: BTreeSet::new(),
             errands: Vec::new(),
             pace: Pace::new(now),
@@ -235,6 +238,7 @@ impl Core {
             }
         }
         worker.claims = hello.chunks;
+        worker.head_start = hello.requests.into_iter().take(MAX_CLAIMS).collect();
         fleet.cache_changed(address, hello.keys, Vec::new());
         self.ping(address);
         self.next_plan = self.next_plan.min(now + 5 * MILLISECOND);
@@ -275,6 +279,7 @@ impl Core {
         (worker.draining, worker.overdue) = (false, false);
         (worker.pinged, worker.prefetching) = (None, None);
         worker.claims.clear();
+        worker.head_start.clear();
         let keys = worker.keys.iter().copied().collect();
         let (errands, runs) =
             (std::mem::take(&mut worker.errands), std::mem::take(&mut worker.runs));

@@ -156,8 +156,8 @@ impl Core {
         let tenths = 2 * u64::from(key_bytes > 0) + 3 * u64::from(!hot && !first);
         let scaled = |time: Time| (time as f64 * lane.slowness) as Time;
         let setup = fetch + scaled(market.wires_cost * tenths / 10);
-        // A new leader's first barrier may be waiting in the holder's cache.
-        let cached = hot && (first || run.resumed);
+        // A new leader's first barrier may be waiting in the cache of one of the holders.
+        let cached = hot && (first || worker.head_start.contains(&seat.digest));
         let work = scaled(self.costs.of(run.kind(query)).usual);
         let eta = lane.free + setup + work;
         let score = if cached { 0 } else { eta + lane.burden };

@@ -17,6 +17,7 @@ impl pb::FromWorker {
             cache_bytes: hello.cache_bytes,
             keys: read_digests(hello.keys)?,
             chunks: chunks.collect::<Result<_, Status>>()?,
+            requests: read_digests(hello.requests)?,
         })
     }
 
@@ -52,12 +53,15 @@ impl pb::FromWorker {
 
 impl From<Hello> for pb::FromWorker {
     /// The lists only guide placement, so it does no harm to cut them short.
-    fn from(hello: Hello) -> Self {
+    fn from(mut hello: Hello) -> Self {
+        // What a message has room for, beside the two other lists at their longest.
+        hello.requests.truncate(MAX_LISTED / 16);
         let chunks = hello.chunks.into_iter().take(MAX_LISTED);
         let hello = pb::Hello {
             threads: hello.threads,
             cache_bytes: hello.cache_bytes,
             keys: write_digests(hello.keys),
+            requests: write_digests(hello.requests),
             chunks: chunks
                 .map(|(run, chunk)| pb::hello::Chunk { run: run.0.into(), chunk })
                 .collect(),

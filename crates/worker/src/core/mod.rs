@@ -64,6 +64,8 @@ enum Running {
 impl Logic for Core {
     fn hello(&self) -> Hello {
         let in_hand = self.queue.iter().chain(self.running_request());
+        let answered = self.replies.iter().rev().map(|(digest, _)| digest);
+        let requests = in_hand.clone().map(|held| held.digest).chain(answered).collect();
         let chunks: BTreeSet<_> = (in_hand
             .map(|held| (held.request.job.run, held.request.place.chunk)))
         .chain(self.memory.chunks())
@@ -74,6 +76,7 @@ impl Logic for Core {
             cache_bytes: self.limits.cache_bytes,
             keys: self.shelf.keys(),
             chunks: chunks.into_iter().collect(),
+            requests,
         }
     }
 
