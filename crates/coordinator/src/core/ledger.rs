@@ -196,7 +196,6 @@ impl Core {
             let journal = self.journals.get_mut(&run).expect("a live job has a journal");
             journal.record.proved.get_or_insert(false);
             writes.push(put(key::run(run), &journal.record));
-            self.release(run);
         }
         job.stage = stage;
         job.finished_at = Some(self.now);
@@ -207,6 +206,7 @@ impl Core {
         }
         self.record(tenant, batch, job, writes);
         if let Some(run) = ended {
+            self.release(run);
             self.once_durable(Effect::Account(run));
         }
     }

@@ -94,6 +94,11 @@ enum Effect {
         repair: Repair,
     },
     Dismiss(Address),
+    /// Until the end of a try is on record, a new leader may ask for its last replies again.
+    Release {
+        session: SessionId,
+        run: Id,
+    },
     /// The try is on record as over, so its receipt can be drawn up.
     Account(Id),
     Archive(Archive),
@@ -260,6 +265,9 @@ impl Core {
             Effect::Advance { run, stand } => self.advance(run, stand),
             Effect::Repair { run, repair } => self.repair(run, repair),
             Effect::Dismiss(worker) => self.dismiss(worker, "convicted of a lie, and banned"),
+            Effect::Release { session, run } => {
+                self.actions.push(Action::Order(session, Order::Release { run }))
+            }
             Effect::Account(run) => self.account(run),
             Effect::Archive(archive) => self.spawn(Task::Archive(archive)),
         }

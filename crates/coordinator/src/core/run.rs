@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, sync::Arc};
 use rand::RngExt;
 use shardproof_circuit::Digest;
 use shardproof_protocol::{
-    Address, Id, JobName, Order,
+    Address, Id, JobName,
     api::{ApiError, Credit, Failure, FailureCode},
 };
 use shardproof_prover::Combiner;
@@ -286,7 +286,7 @@ impl Core {
     pub(super) fn release(&mut self, id: Id) {
         if self.runs.remove(&id).is_some() {
             for session in self.fleet.forget_run(id) {
-                self.actions.push(Action::Order(session, Order::Release { run: id }));
+                self.once_durable(Effect::Release { session, run: id });
             }
             self.replan();
         }

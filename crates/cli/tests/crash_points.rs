@@ -1,0 +1,155 @@
+//! Kills a real coordinator before and after every durable write of a job, one write a job, and
+//! reads in the workers' own logs what they were asked and what they computed.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+
+use shardproof_circuit::generate::{Generator, Kind};
+use shardproof_client::SubmitOptions;
+use shardproof_lab::bench::read_logs;
+use shardproof_lab::cluster::{Cluster, Plan, Role};
+use shardproof_lab::faults::Faults;
+use shardproof_lab::one_machine::OneMachine;
+use shardproof_lab::operator::{await_workers, check_evidence};
+use shardproof_lab::rogue::{Event, Record};
+use shardproof_lab::tenant::{Proved, Tenant};
+use tempfile::TempDir;
+
+const GATES: u64 = 1 << 12;
+const CHUNKS: u64 = 4;
+const WORKERS: usize = 3;
+
+struct Rig {
+    cluster: Cluster,
+    tenant: Tenant,
+    fuse: PathBuf,
+    dir: TempDir,
+}
+
+impl Rig {
+    async fn start(faults: Option<&str>) -> Self {
+        let (binary, dir) = (Path::new(env!("CARGO_BIN_EXE_shardproof")), TempDir::new().unwrap());
+        let setup = OneMachine::new(binary, dir.path()).setup(GATES).unwrap();
+        let mut plan = Plan::new(binary, dir.path(), setup, vec!["tenant".into()]);
+        let fuse = dir.path().join("fuse");
+        // A hedge repeats work on purpose, and would hide work that a crash repeats.
+        let command = ["fused-coordinator", "--no-hedging", "--fuse", fuse.to_str().unwrap()];
+        plan.coordinator_command = command.map(String::from).into();
+        plan.worker_flags = vec!["--threads".into(), "1".into()];
+        let cluster = Cluster::start(plan).await.unwrap();
+        let mut flags = ["--log-requests", "--lies", "lie:helper"].map(String::from).to_vec();
+        flags.extend(
+            faults
+                .into_iter()
+                .flat_map(|faults| Faults::flags(faults, 1, &dir.path().join("parts"))),
+        );
+        cluster.fleet.add(vec![Role::Rogue(flags); WORKERS]).unwrap();
+        await_workers(&cluster.operator().unwrap(), WORKERS).await.unwrap();
+
+        let (generator, circuit) =
+            (Generator::new(Kind::Random, GATES, 1).unwrap(), dir.path().join("circuit"));
+        generator.write_circuit(&circuit).unwrap();
+        let config = cluster.tenant("tenant").unwrap();
+        let tenant = Tenant::register("tenant", config, generator, &circuit, Some(GATES / CHUNKS))
+            .await
+            .unwrap();
+        Self { cluster, tenant, fuse, dir }
+    }
+
+    /// Proves one batch, with a crash at the given side of a write. `None` if it has fewer.
+    async fn prove_with_crash(&self, moment: u64) -> Option<Proved> {
+        let batch = self.tenant.next_batch(self.dir.path()).unwrap();
+        fs::write(&self.fuse, moment.to_string()).unwrap();
+        let options =
+            SubmitOptions { deadline: Some(Duration::from_secs(120)), ..SubmitOptions::default() };
+        let mut job = Box::pin(self.tenant.prove(&batch, options, Instant::now()));
+        let mut early = None;
+        // Some writes, such as the receipt's, come after the proof is published.
+        let afterwards = async {
+            early = Some((&mut job).await);
+            tokio::time::sleep(Duration::from_secs(2)).await;
+        };
+        let crashed = tokio::select! {
+            stopped = self.cluster.first_to_stop() => Some(&stopped.process),
+            () = afterwards => None,
+        };
+        if let Some(process) = crashed {
+            assert!(!self.fuse.exists(), "it died of something else:\n{}", process.last_words());
+            process.restart().unwrap();
+        }
+        let proved = match early {
+            Some(proved) => proved,
+            None => job.await,
+        };
+        let proved = proved.unwrap_or_else(|error| panic!("after a crash at {moment}: {error:#}"));
+        assert_eq!(self.tenant.client.proof(batch.number).await.unwrap().proof, proved.proof);
+        crashed.map(|_| proved)
+    }
+
+    fn records(&self, event: Event) -> Vec<Record> {
+        let records = read_logs(&self.cluster.logs()).unwrap();
+        records.into_iter().filter(|record| record.event == event).collect()
+    }
+
+    /// For each batch, the most different challenges that workers saw for one of its steps.
+    fn challenges_shown(&self) -> BTreeMap<u64, usize> {
+        let mut shown = BTreeMap::<_, BTreeSet<_>>::new();
+        for seen in self.records(Event::Seen) {
+            shown.entry((seen.batch, seen.step, seen.bound)).or_default().insert(seen.challenges);
+        }
+        let mut most = BTreeMap::new();
+        for ((batch, ..), challenges) in shown {
+            let so_far = most.entry(batch).or_insert(0);
+            *so_far = challenges.len().max(*so_far);
+        }
+        most
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn no_crash_shows_a_second_challenge_or_redoes_a_chunk() {
+    let rig = Rig::start(None).await;
+    let (mut crashes, mut barriers) = (0, 0);
+    while let Some(proved) = rig.prove_with_crash(crashes).await {
+        assert_eq!((proved.status.tries, proved.status.attempts), (1, 1));
+        (crashes, barriers) = (crashes + 1, u64::from(proved.status.barriers));
+    }
+    assert!(crashes > 2 * (barriers + CHUNKS), "only {crashes} crashes");
+    assert_eq!(rig.challenges_shown(), (0..=crashes).map(|batch| (batch, 1)).collect());
+
+    let mut computed = BTreeSet::new();
+    for Record { batch, step, bound, chunk, .. } in rig.records(Event::Computed) {
+        assert!(
+            computed.insert((batch, step, bound, chunk)),
+            "a crash at {batch} redid {step} of chunk {chunk}"
+        );
+    }
+    assert_eq!(computed.len() as u64, (crashes + 1) * barriers * CHUNKS);
+    assert_eq!(rig.cluster.operator().unwrap().verdicts(0).await.unwrap(), []);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn no_crash_during_blame_lets_a_liar_go_or_shows_a_challenge_without_a_verdict() {
+    let liar_in_every_job: Vec<_> = (0..200).map(|batch| format!("cheater@{batch}")).collect();
+    let rig = Rig::start(Some(&liar_in_every_job.join(","))).await;
+    let (operator, mut verdicts) = (rig.cluster.operator().unwrap(), 0);
+    for moment in 0.. {
+        let crashed = rig.prove_with_crash(moment).await.is_some();
+        let new = operator.verdicts(verdicts).await.unwrap();
+        let lies = rig.records(Event::Lie).into_iter().filter(|lie| lie.batch == moment);
+        let liars: BTreeSet<_> = lies.map(|lie| lie.worker).collect();
+        assert_eq!(liars.len(), 1, "crash at {moment}");
+        assert_eq!(liars, new.iter().map(|verdict| verdict.worker).collect(), "crash at {moment}");
+        assert!(rig.challenges_shown()[&moment] <= 2, "crash at {moment}");
+        for verdict in new {
+            check_evidence(&operator, &verdict).await.unwrap();
+            rig.cluster.fleet.replace(verdict.worker).unwrap();
+            verdicts += 1;
+        }
+        if !crashed {
+            break;
+        }
+    }
+}
