@@ -42,3 +42,8 @@ new leader had asked the wrong one of two holders. That can happen, and workers 
 when they join, but the test failed again at the same moment. The real cause was that workers were told to
 forget a run as soon as its proof verified, before the proof was durable. That order now waits for the
 commit. The random kills of `bench --scenario crash` had not shown it: the window is one commit wide.
+
+With honest workers the check for a second challenge is nearly one that cannot fail: the same answers give
+the same challenges, however early they are sent. So after each crash the test freezes the workers, asks the
+restarted coordinator how many barriers are on record, and requires that no worker has seen a step beyond
+them. With `advance` moved ahead of its commit on purpose, it fails at the first barrier.

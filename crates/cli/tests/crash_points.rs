@@ -13,8 +13,10 @@ use shardproof_lab::cluster::{Cluster, Plan, Role};
 use shardproof_lab::faults::Faults;
 use shardproof_lab::one_machine::OneMachine;
 use shardproof_lab::operator::{await_workers, check_evidence};
+use shardproof_lab::process::Process;
 use shardproof_lab::rogue::{Event, Record};
 use shardproof_lab::tenant::{Proved, Tenant};
+use shardproof_protocol::api::ErrorCode;
 use tempfile::TempDir;
 
 const GATES: u64 = 1 << 12;
@@ -77,7 +79,7 @@ impl Rig {
         };
         if let Some(process) = crashed {
             assert!(!self.fuse.exists(), "it died of something else:\n{}", process.last_words());
-            process.restart().unwrap();
+            self.restart_and_compare_with_journal(process, batch.number).await;
         }
         let proved = match early {
             Some(proved) => proved,
@@ -86,6 +88,26 @@ impl Rig {
         let proved = proved.unwrap_or_else(|error| panic!("after a crash at {moment}: {error:#}"));
         assert_eq!(self.tenant.client.proof(batch.number).await.unwrap().proof, proved.proof);
         crashed.map(|_| proved)
+    }
+
+    /// Honest answers give the same challenges whenever they are sent, so a challenge that left too
+    /// early would not show as a second one. With the workers frozen, the journal can be asked.
+    async fn restart_and_compare_with_journal(&self, coordinator: &Process, batch: u64) {
+        let workers = self.cluster.fleet.workers();
+        workers.iter().for_each(|worker| worker.process.freeze());
+        coordinator.restart().unwrap();
+        let (passed, attempts) = match self.tenant.client.status(batch).await {
+            Err(error) if error.code() == Some(ErrorCode::NotFound) => (0, 1),
+            status => status.map(|status| (status.barriers_passed, status.attempts)).unwrap(),
+        };
+        let seen = self.records(Event::Seen).into_iter().filter(|seen| seen.batch == batch);
+        let steps: BTreeSet<_> = seen.map(|seen| (seen.step, seen.bound)).collect();
+        // A verdict rewinds the journal behind what workers have seen.
+        assert!(
+            steps.len() <= passed as usize + 1 || attempts > 1,
+            "workers saw {steps:?} with {passed} barriers on record"
+        );
+        workers.iter().for_each(|worker| worker.process.thaw());
     }
 
     fn records(&self, event: Event) -> Vec<Record> {

@@ -101,7 +101,7 @@ async fn connect(
     dir: &Path,
     tenants: &[String],
 ) -> Result<(Rig, Credentials, Vec<String>)> {
-    let (local, config, urls) = match &options.config {
+    let (local, config, urls) = match &options.credentials {
         Some(config) => {
             let needs_hands =
                 [Scenario::Rotating, Scenario::Spoilers, Scenario::Crash, Scenario::Failover];

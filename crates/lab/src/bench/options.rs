@@ -85,14 +85,14 @@ pub struct Options {
         long,
         value_name = "URL,...",
         value_delimiter = ',',
-        requires = "config",
+        requires = "credentials",
         conflicts_with = "ClusterOptions",
         help_heading = "Separate machines"
     )]
     pub join: Vec<String>,
     /// The folder that `shardproof configure` wrote for it.
     #[arg(long, requires = "join", help_heading = "Separate machines")]
-    pub config: Option<PathBuf>,
+    pub credentials: Option<PathBuf>,
 }
 
 #[derive(Clone, Debug, clap::Args)]
