@@ -118,7 +118,7 @@ impl<L: Logic> Harness<L> {
     pub fn step(&mut self) -> bool {
         self.finish_fetches();
         if let Some(task) = self.task.take() {
-            self.computed.extend(task.request().map(|request| request.digest()));
+            self.computed.push(task.request().digest());
             let computed = task.run(&|item| self.disk.get(&item).cloned());
             self.now += Self::TASK;
             self.send(Event::Computed(computed));

@@ -159,9 +159,8 @@ fn prefetching_yields_to_assignments_and_is_answered_even_if_it_fails() {
     assert_eq!(worker.fetches.len(), 2);
     assert_eq!(worker.settle().iter().filter(|report| **report == Report::Prefetched).count(), 1);
 
-    // The keys were decoded too: the files are not read again.
-    worker.disk.clear();
+    // Only the slice is left to fetch.
     worker.assign(&wires(1), 0);
+    assert_eq!(worker.fetches.len(), 1);
     assert!(matches!(worker.settle()[..], [Report::Reply(_)]));
-    assert_eq!(worker.disk.len(), 1);
 }

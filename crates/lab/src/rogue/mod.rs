@@ -181,7 +181,7 @@ impl Rogue {
 
     fn rig(&mut self, now: Duration, mut task: Task) -> Task {
         self.task = (now, 1.0);
-        let plan = task.request().and_then(|request| self.plans.get(&request.digest()));
+        let plan = self.plans.get(&task.request().digest());
         let Some(Plan { request, behaviours, .. }) = plan.cloned() else { return task };
         self.log.write(Event::Computed, self.me(), &request);
         for behaviour in &behaviours {

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use shardproof_circuit::Digest;
-use shardproof_protocol::{Id, Request, Workbench};
+use shardproof_protocol::{Id, Inputs, Request, Workbench};
 use shardproof_prover::{Basis, Chunk, Place, Shard};
 
 use super::weighed::Weighed;
@@ -54,10 +54,7 @@ impl Memory {
             let bytes = (chunk.memory_bytes() + size_of::<Chunk>()) as u64;
             self.parts.insert(chunk_of(request), bytes, Part::Chunk(Box::new(chunk)));
         }
-        self.keep_keys(request.inputs.shard, request.inputs.basis, bench);
-    }
-
-    pub fn keep_keys(&mut self, shard: Digest, basis: Digest, bench: Workbench) {
+        let Inputs { shard, basis, .. } = request.inputs;
         if let Some(part) = bench.basis {
             self.parts.insert(Name::Basis(basis), part.memory_bytes() as u64, Part::Basis(part));
         }
@@ -65,13 +62,6 @@ impl Memory {
             self.parts.insert(Name::Shard(shard), part.memory_bytes() as u64, Part::Shard(part));
         }
         self.parts.shrink_to(self.limit);
-    }
-
-    /// Keys are decoded on a guess only while half the memory is left for what is certain.
-    pub fn would_decode(&self, key: Digest) -> bool {
-        let known =
-            [Name::Shard(key), Name::Basis(key)].iter().any(|name| self.parts.contains(name));
-        !known && self.parts.bytes() < self.limit / 2
     }
 
     pub fn release(&mut self, released: Id) {

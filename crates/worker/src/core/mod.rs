@@ -52,13 +52,12 @@ pub struct Core {
     running: Option<Running>,
     /// Keys to prefetch. `None` marks the end of an order.
     wishes: VecDeque<Option<Source>>,
-    undecoded: BTreeSet<Digest>,
     draining: bool,
 }
 
-enum Running {
-    Request { assignment: Assignment, released: bool },
-    Decode(Digest),
+struct Running {
+    assignment: Assignment,
+    released: bool,
 }
 
 impl Logic for Core {
@@ -101,7 +100,6 @@ impl Logic for Core {
             self.start_computing(out);
             let pinned = self.fetch_for_queue(out);
             self.prefetch(&pinned, out);
-            self.decode_when_idle(out);
         }
         actions
     }
@@ -119,7 +117,6 @@ impl Core {
             queue: Vec::new(),
             running: None,
             wishes: VecDeque::new(),
-            undecoded: BTreeSet::new(),
             draining: false,
         }
     }
@@ -135,17 +132,11 @@ impl Core {
     }
 
     fn running_request(&self) -> Option<&Assignment> {
-        match &self.running {
-            Some(Running::Request { assignment, .. }) => Some(assignment),
-            _ => None,
-        }
+        self.running.as_ref().map(|running| &running.assignment)
     }
 
     fn in_hand(&mut self) -> impl Iterator<Item = &mut Assignment> {
-        let running = match &mut self.running {
-            Some(Running::Request { assignment, .. }) => Some(assignment),
-            _ => None,
-        };
+        let running = self.running.as_mut().map(|running| &mut running.assignment);
         self.queue.iter_mut().chain(running)
     }
 
@@ -193,7 +184,7 @@ impl Core {
         self.replies.remove_if(|_, ((of, _), _)| *of == run);
         self.memory.release(run);
         self.shelf.release(run, out);
-        if let Some(Running::Request { assignment, released }) = &mut self.running {
+        if let Some(Running { assignment, released }) = &mut self.running {
             *released |= assignment.request.job.run == run;
         }
     }
@@ -222,19 +213,12 @@ impl Core {
     }
 
     fn computed(&mut self, Outcome { bench, reply }: Outcome, out: &mut Vec<Action>) {
-        let (mut assignment, released) = match self.running.take() {
-            Some(Running::Request { assignment, released }) => (assignment, released),
-            Some(Running::Decode(key)) if reply.is_ok() => {
-                return self.memory.keep_keys(key, key, bench);
-            }
-            Some(Running::Decode(key)) => return self.shelf.discard(Item::Key(key), out),
-            None => unreachable!("only a task that started can end"),
-        };
+        let Running { mut assignment, released } =
+            self.running.take().expect("only a task that started can end");
         let request = assignment.request.clone();
         self.memory.take_back(&request, bench);
         match reply {
             Ok(reply) => {
-                let reply = reply.expect("a request's task signs a reply");
                 assignment.settle(&Report::Reply(reply.clone()), out);
                 let bytes = reply.answer().len() as u64 + REPLY_OVERHEAD;
                 let chunk = (request.job.run, request.place.chunk);
@@ -267,8 +251,8 @@ impl Core {
             assignment.items().for_each(|item| self.shelf.touch(item));
             let request = assignment.request.clone();
             let bench = self.memory.lend(&request);
-            out.push(Action::Compute(Task::answer(self.identity.clone(), request, bench)));
-            self.running = Some(Running::Request { assignment, released: false });
+            out.push(Action::Compute(Task::new(self.identity.clone(), request, bench)));
+            self.running = Some(Running { assignment, released: false });
         }
     }
 
@@ -277,9 +261,6 @@ impl Core {
     fn fetch_for_queue(&mut self, out: &mut Vec<Action>) -> BTreeSet<Item> {
         let (mut pinned, mut room, mut missing) =
             (BTreeSet::new(), self.limits.cache_bytes, vec![]);
-        if let Some(Running::Decode(key)) = self.running {
-            pinned.insert(Item::Key(key));
-        }
         let in_hand = self.running_request().into_iter().chain(&self.queue);
         for (item, source) in in_hand.flat_map(|held| &held.needs) {
             if pinned.contains(item) {
@@ -301,7 +282,8 @@ impl Core {
         pinned
     }
 
-    /// One key at a time, and only while the link is otherwise idle.
+    /// One key at a time, and only while the link is otherwise idle. Keys go no further than the
+    /// disk: decoding one takes 3% of a job's work on it, and holding it takes up to 45 MiB.
     fn prefetch(&mut self, pinned: &BTreeSet<Item>, out: &mut Vec<Action>) {
         while let Some(wish) = self.wishes.front() {
             match wish {
@@ -310,7 +292,6 @@ impl Core {
                     let item = Item::Key(source.digest);
                     if self.shelf.has(item) {
                         self.shelf.touch(item);
-                        self.undecoded.insert(source.digest);
                     } else if self.shelf.fetches() > 0
                         || self.shelf.fetch(item, source, pinned, out)
                     {
@@ -319,17 +300,6 @@ impl Core {
                 }
             }
             self.wishes.pop_front();
-        }
-    }
-
-    fn decode_when_idle(&mut self, out: &mut Vec<Action>) {
-        while self.running.is_none()
-            && let Some(key) = self.undecoded.pop_first()
-        {
-            if self.shelf.has(Item::Key(key)) && self.memory.would_decode(key) {
-                out.push(Action::Compute(Task::decode(key)));
-                self.running = Some(Running::Decode(key));
-            }
         }
     }
 }
