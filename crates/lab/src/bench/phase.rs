@@ -61,7 +61,7 @@ impl Rig {
         let options = &self.options;
         let times = phase.pace.times(phase.jobs, options.seed);
         let fitting = options.load.witness_gib * f64::from(1 << 30) / (32 * options.gates) as f64;
-        let ahead = times.as_ref().map_or(1, |_| (fitting as usize).clamp(1, phase.jobs));
+        let ahead = times.as_ref().map_or(1, |_| (fitting as usize).min(phase.jobs).max(1));
 
         let senders = senders(phase.jobs, phase.tenants.len(), options.skew());
         let senders: Vec<_> =
