@@ -1,6 +1,7 @@
 //! Everything that puts the service under strain: rogue workers, local clusters and the benchmark.
 
 pub mod bench;
+pub mod campaign;
 pub mod cluster;
 pub mod demo;
 pub mod faults;

@@ -4,8 +4,8 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use shardproof_client::Client;
-use shardproof_protocol::Evidence;
 use shardproof_protocol::api::{VerdictSummary, WorkerState, WorkerStatus};
+use shardproof_protocol::{Evidence, Verdict};
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 
@@ -56,6 +56,11 @@ pub async fn check_evidence(operator: &Client, verdict: &VerdictSummary) -> Resu
     let replayed = replayed
         .await?
         .with_context(|| format!("the evidence against {} is invalid", verdict.worker))?;
+    check_names(&replayed, verdict)
+}
+
+/// Whether the lie that was replayed is the one that the verdict names.
+pub fn check_names(replayed: &Verdict, verdict: &VerdictSummary) -> Result<()> {
     let job = replayed.job();
     ensure!(
         (replayed.worker(), &job.tenant, job.batch, replayed.chunk())

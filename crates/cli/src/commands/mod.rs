@@ -2,6 +2,7 @@
 
 mod bench;
 mod bench_blame;
+mod campaign;
 mod ceremony;
 mod configure;
 mod contract;
@@ -63,6 +64,7 @@ pub enum Command {
     Configure(configure::Args),
     Bench(bench::Args),
     BenchBlame(bench_blame::Args),
+    Campaign(campaign::Args),
     #[command(hide = true)]
     FusedCoordinator(fused_coordinator::Args),
 }
@@ -96,6 +98,7 @@ impl Command {
             Self::Up(args) => up::run(args, output),
             Self::Configure(args) => configure::run(args, output),
             Self::Bench(args) => bench::run(args, output),
+            Self::Campaign(args) => campaign::run(args, output),
             Self::BenchBlame(args) => bench_blame::run(args, output),
             Self::FusedCoordinator(args) => fused_coordinator::run(args, output),
         }

@@ -1,11 +1,11 @@
-//! A long link on one machine: a TCP proxy that holds every byte back.
+//! A long link on one machine: a TCP proxy that holds every byte back, and that can be cut.
 //!
 //! It uses threads, because the runtime's timers round up to whole milliseconds.
 
 use std::io::{self, Read, Write};
 use std::net::{Shutdown, TcpListener, TcpStream};
 use std::sync::mpsc::sync_channel;
-use std::sync::{Arc, Weak};
+use std::sync::{Arc, Condvar, Mutex, Weak};
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -13,10 +13,34 @@ use std::time::{Duration, Instant};
 const READ_BYTES: usize = 64 << 10;
 const READS_UNDER_WAY: usize = 1024;
 
+/// What a link holds back until it is mended, as TCP does across a partition.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub enum Cut {
+    #[default]
+    Nothing,
+    /// All that the target sends.
+    Replies,
+    Both,
+}
+
+#[derive(Default)]
+struct Gate {
+    cut: Mutex<Cut>,
+    changed: Condvar,
+}
+
+impl Gate {
+    fn pass(&self, closed_by: &[Cut]) {
+        let cut = self.cut.lock().expect("no holder panics");
+        drop(self.changed.wait_while(cut, |cut| closed_by.contains(cut)));
+    }
+}
+
 /// Takes connections until it is dropped.
 pub struct Link {
     port: u16,
     open: Option<Arc<()>>,
+    gate: Arc<Gate>,
 }
 
 impl Link {
@@ -25,8 +49,15 @@ impl Link {
         let port = listener.local_addr()?.port();
         let open = Arc::new(());
         let still_open = Arc::downgrade(&open);
-        thread::spawn(move || accept(&listener, target_port, round_trip / 2, &still_open));
-        Ok(Self { port, open: Some(open) })
+        let gate = Arc::<Gate>::default();
+        let shared = gate.clone();
+        thread::spawn(move || accept(&listener, target_port, round_trip / 2, &shared, &still_open));
+        Ok(Self { port, open: Some(open), gate })
+    }
+
+    pub fn cut(&self, cut: Cut) {
+        *self.gate.cut.lock().expect("no holder panics") = cut;
+        self.gate.changed.notify_all();
     }
 
     pub fn port(&self) -> u16 {
@@ -37,25 +68,40 @@ impl Link {
 impl Drop for Link {
     fn drop(&mut self) {
         self.open = None;
+        self.cut(Cut::Nothing);
         // Wakes the listener, so that it notices.
         let _ = TcpStream::connect(("127.0.0.1", self.port));
     }
 }
 
-fn accept(listener: &TcpListener, target_port: u16, delay: Duration, open: &Weak<()>) {
+fn accept(
+    listener: &TcpListener,
+    target_port: u16,
+    delay: Duration,
+    gate: &Arc<Gate>,
+    open: &Weak<()>,
+) {
     for near in listener.incoming().take_while(|_| open.strong_count() > 0).flatten() {
+        let (gate, back_gate) = (gate.clone(), gate.clone());
         // Connecting to a frozen target can block, and must not hold up the others.
         thread::spawn(move || {
             let far = Arc::new(TcpStream::connect(("127.0.0.1", target_port))?);
             let near = Arc::new(near);
             let (back_from, back_to) = (far.clone(), near.clone());
-            thread::spawn(move || carry(&back_from, &back_to, delay));
-            carry(&near, &far, delay)
+            thread::spawn(move || {
+                carry(&back_from, &back_to, delay, || back_gate.pass(&[Cut::Replies, Cut::Both]))
+            });
+            carry(&near, &far, delay, || gate.pass(&[Cut::Both]))
         });
     }
 }
 
-fn carry(mut from: &TcpStream, mut to: &TcpStream, delay: Duration) -> io::Result<()> {
+fn carry(
+    mut from: &TcpStream,
+    mut to: &TcpStream,
+    delay: Duration,
+    pass: impl Fn(),
+) -> io::Result<()> {
     to.set_nodelay(true)?;
     let (sender, under_way) = sync_channel::<(Instant, Vec<u8>)>(READS_UNDER_WAY);
     thread::scope(|scope| {
@@ -68,8 +114,10 @@ fn carry(mut from: &TcpStream, mut to: &TcpStream, delay: Duration) -> io::Resul
         });
         let carried = under_way.into_iter().try_for_each(|(due, bytes)| {
             thread::sleep(due.saturating_duration_since(Instant::now()));
+            pass();
             to.write_all(&bytes)
         });
+        pass();
         let _ = from.shutdown(Shutdown::Read);
         carried.and(to.shutdown(Shutdown::Write))
     })

@@ -15,9 +15,9 @@ use shardproof_client::{Client, ClientConfig};
 use crate::process::{Launch, Process, Usage, free_port};
 use crate::stores::Stores;
 use credentials::{CA, CERTIFICATE, CERTIFICATE_KEY, Credentials, RECEIPT_KEY, TOKENS};
-use link::Link;
 
 pub use fleet::{Fleet, ROGUE_LOG_SUFFIX, Role, Worker};
+pub use link::{Cut, Link};
 
 const HOST: &str = "127.0.0.1";
 
@@ -33,6 +33,8 @@ pub struct Plan {
     pub worker_flags: Vec<String>,
     /// Added to every round trip between a worker and a coordinator.
     pub link_delay: Duration,
+    /// Gives each coordinator links of its own to workers and stores, so that it can be cut off.
+    pub cuttable: bool,
 }
 
 impl Plan {
@@ -46,6 +48,7 @@ impl Plan {
             coordinator_command: vec!["coordinator".into()],
             worker_flags: Vec::new(),
             link_delay: Duration::ZERO,
+            cuttable: false,
         }
     }
 }
@@ -55,7 +58,11 @@ pub struct Coordinator {
     pub api: String,
     /// Where workers dial.
     pub gateway: String,
-    _link: Option<Link>,
+    pub disk: PathBuf,
+    pub from_workers: Option<Link>,
+    /// One for each member, if the plan is cuttable.
+    pub to_etcd: Vec<Link>,
+    pub to_storage: Vec<Link>,
 }
 
 /// Dropping it kills every process. Each has a log in [`Cluster::logs`].
@@ -163,11 +170,12 @@ impl Coordinator {
     ) -> Result<Self> {
         let (api_port, gateway_port) = (free_port()?, free_port()?);
         let api = format!("http://{HOST}:{api_port}");
+        let disk = plan.dir.join(format!("coordinator-{number}"));
         let launch =
             Launch::new(&plan.binary, plan.dir.join(format!("logs/coordinator-{number}.log")))
                 .args(&plan.coordinator_command)
                 .args(["--allow-insecure-setup", "--open-admission"])
-                .flag("--dir", plan.dir.join(format!("coordinator-{number}")))
+                .flag("--dir", &disk)
                 .flag("--srs", &plan.setup)
                 .flag("--api", format!("{HOST}:{api_port}"))
                 .flag("--gateway", format!("{HOST}:{gateway_port}"))
@@ -176,13 +184,34 @@ impl Coordinator {
                 .flag("--tls-cert", credentials.file(CERTIFICATE))
                 .flag("--tls-key", credentials.file(CERTIFICATE_KEY))
                 .flag("--receipt-key", credentials.file(RECEIPT_KEY));
+        let (mut store_env, mut to_etcd, mut to_storage) = (store_env.to_vec(), vec![], vec![]);
+        for (name, urls) in store_env.iter_mut().filter(|_| plan.cuttable) {
+            match *name {
+                "SHARDPROOF_ETCD" => to_etcd = reroute(urls)?,
+                "SHARDPROOF_S3" => to_storage = reroute(urls)?,
+                _ => {}
+            }
+        }
         let process = store_env
             .iter()
             .fold(launch, |launch, (name, value)| launch.env(name, value))
             .start()?;
-        let delayed = !plan.link_delay.is_zero();
-        let link = delayed.then(|| Link::to(gateway_port, plan.link_delay)).transpose()?;
+        let linked = plan.cuttable || !plan.link_delay.is_zero();
+        let link = linked.then(|| Link::to(gateway_port, plan.link_delay)).transpose()?;
         let gateway = format!("https://{HOST}:{}", link.as_ref().map_or(gateway_port, Link::port));
-        Ok(Self { process, api, gateway, _link: link })
+        Ok(Self { process, api, gateway, disk, from_workers: link, to_etcd, to_storage })
     }
+}
+
+/// Puts a link in front of each of a list of local URLs, and rewrites the list.
+fn reroute(urls: &mut String) -> Result<Vec<Link>> {
+    let (mut links, mut rerouted) = (Vec::new(), Vec::new());
+    for url in urls.split(',') {
+        let (host, port) = url.rsplit_once(':').context("a store's URL has no port")?;
+        let link = Link::to(port.parse()?, Duration::ZERO)?;
+        rerouted.push(format!("{host}:{}", link.port()));
+        links.push(link);
+    }
+    *urls = rerouted.join(",");
+    Ok(links)
 }

@@ -1,0 +1,86 @@
+//! A short fault campaign on real processes, and forgeries of its record that must not pass.
+
+use std::process::Command;
+
+use shardproof_lab::campaign::check::{Promise, Record};
+use shardproof_lab::campaign::history::{Answer, Ask, Call, Entry};
+use shardproof_lab::rogue::Event;
+use shardproof_protocol::api::{ErrorCode, JobState, WorkerState};
+use shardproof_prover::Step;
+
+const FAULTS: &str = "freeze-leader,cut-leader-from-etcd,freeze-etcd-quorum,kill-everything";
+
+#[test]
+fn the_promises_hold_under_faults_and_each_check_can_fail() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut command = Command::new(env!("CARGO_BIN_EXE_shardproof"));
+    command.args(["campaign", "run", "--log-gates", "10", "--faults", FAULTS, "--dir"]);
+    let output = command.arg(dir.path()).output().unwrap();
+    if !output.status.success() {
+        panic!("{}\nsee {}", String::from_utf8_lossy(&output.stderr), dir.keep().display());
+    }
+    let logs = dir.path().join("logs");
+    let record = Record::read(&logs, std::slice::from_ref(&logs)).unwrap();
+    assert!(record.check().unwrap().seen["batches published"] >= 10);
+
+    let caught = |promise, forge: fn(&mut Record)| {
+        let mut forged = record.clone();
+        forge(&mut forged);
+        let report = forged.check().unwrap();
+        assert!(report.broken().contains(&promise), "{promise:?} went unnoticed:\n{report}");
+    };
+    caught(Promise::Verified, |record| {
+        let proof = last(record, |call| matches!(call.answer, Answer::Proof(_)));
+        let Answer::Proof(proof) = &mut proof.answer else { unreachable!() };
+        *proof.proof.last_mut().unwrap() ^= 1;
+    });
+    caught(Promise::Survival, |record| {
+        last(record, is_published).answer = Answer::Refused(ErrorCode::NotFound);
+    });
+    caught(Promise::SameResult, |record| {
+        let Answer::Job(job) = &mut last(record, is_published).answer else { unreachable!() };
+        job.tries += 1;
+    });
+    for promise in [Promise::Order, Promise::Freshness] {
+        caught(promise, |record| {
+            let Answer::Job(job) = &mut last(record, is_published).answer else { unreachable!() };
+            job.state = JobState::Proving;
+        });
+    }
+    caught(Promise::Blame, |record| {
+        let workers = last(record, |call| matches!(call.answer, Answer::Workers(_)));
+        let Answer::Workers(workers) = &mut workers.answer else { unreachable!() };
+        workers.iter_mut().for_each(|each| each.1 = WorkerState::Faulty);
+    });
+    caught(Promise::Challenges, |record| {
+        record.logs.retain(|seen| seen.event != Event::Lie);
+        let mut again = record.logs.iter().find(|seen| seen.step == Step::Helper).unwrap().clone();
+        again.challenges.0[0] ^= 1;
+        record.logs.push(again);
+    });
+    caught(Promise::Quorum, |record| {
+        for entry in &mut record.entries {
+            if let Entry::Fault(fault) = entry {
+                (fault.start, fault.no_metadata_quorum) = (0, true);
+            }
+        }
+    });
+    caught(Promise::Receipts, |record| {
+        let feed = last(record, |call| matches!(call.answer, Answer::Receipts(_)));
+        let Answer::Receipts(feed) = &mut feed.answer else { unreachable!() };
+        feed[1].receipt = feed[0].receipt.clone();
+    });
+}
+
+fn is_published(call: &Call) -> bool {
+    matches!((&call.ask, &call.answer),
+        (Ask::Status { .. }, Answer::Job(job)) if job.state == JobState::Published)
+}
+
+fn last(record: &mut Record, wanted: fn(&Call) -> bool) -> &mut Call {
+    let found = record.entries.iter_mut().rev().find_map(|entry| match entry {
+        Entry::Call(call) if wanted(call) => Some(&mut **call),
+        _ => None,
+    });
+    found.expect("the closing reads everything")
+}

@@ -1,0 +1,114 @@
+//! Only liars are convicted, on evidence that holds, and only a conviction changes a challenge.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs;
+
+use anyhow::{Result, ensure};
+use shardproof_circuit::Digest;
+use shardproof_protocol::Evidence;
+use shardproof_protocol::api::{VerdictSummary, WorkerState};
+use shardproof_prover::Step;
+
+use super::receipts::check_feed;
+use super::report::{Promise, Report, hold};
+use super::view::{Known, View};
+use crate::campaign::history::{Answer, Ask, evidence_file};
+use crate::rogue::Event;
+
+pub fn check(view: &View, report: &mut Report) {
+    let pages = view.calls.iter().filter_map(|line| match (line.ask(), line.answer()) {
+        (Ask::Verdicts { from }, Answer::Verdicts(page)) => Some((*line, *from, &page[..])),
+        _ => None,
+    });
+    check_feed(Promise::Blame, view.verdicts, pages.clone().collect(), |each| each.number, report);
+    let verdicts = view.verdicts.unwrap_or_default();
+    let lies: Vec<_> = view.record.logs.iter().filter(|each| each.event == Event::Lie).collect();
+
+    let mut first_verdicts = BTreeMap::new();
+    for verdict in verdicts {
+        let (number, worker) = (verdict.number, verdict.worker);
+        first_verdicts.entry(worker).or_insert(number);
+        match replay(view, verdict) {
+            Ok(request) => {
+                let owned = lies.iter().any(|lie| (lie.worker, lie.request) == (worker, request));
+                hold!(
+                    report,
+                    Blame,
+                    owned,
+                    "verdict {number} convicts {worker} of no lie it logged"
+                );
+            }
+            Err(why) => hold!(report, Blame, false, "verdict {number} against {worker}: {why:#}"),
+        }
+    }
+
+    let announced =
+        Known::new(pages.filter_map(|(line, _, page)| Some((line, page.last()?.number))));
+    for line in &view.calls {
+        let Answer::Workers(workers) = line.answer() else { continue };
+        let announced = announced.before(*line).map(|(number, _)| number);
+        for (worker, state) in workers {
+            let verdict = first_verdicts.get(worker).copied();
+            if *state == WorkerState::Faulty {
+                hold!(
+                    report,
+                    Blame,
+                    verdict.is_some(),
+                    "{worker} is faulty on {line}, with no verdict"
+                );
+            } else if verdict.is_some() {
+                hold!(
+                    report,
+                    Blame,
+                    verdict > announced,
+                    "{worker} is back on {line} after its verdict"
+                );
+            }
+        }
+    }
+
+    let punished: Vec<_> =
+        lies.iter().filter(|lie| first_verdicts.contains_key(&lie.worker)).collect();
+    for (name, batch) in &view.batches {
+        let failed_proofs = batch.statuses().map(|(_, job)| job.attempts.saturating_sub(1)).max();
+        if let Some(failed @ 1..) = failed_proofs {
+            let here = punished
+                .iter()
+                .filter(|lie| (&*lie.tenant, lie.batch) == (name.tenant, name.batch));
+            let named = here.count() >= failed as usize;
+            hold!(
+                report,
+                Blame,
+                named,
+                "{name}: {failed} proofs failed, with fewer convicts' lies"
+            );
+        }
+    }
+
+    // Honest answers are unique, so challenges can differ only where a lie was taken back.
+    let mut challenges = BTreeMap::<_, BTreeSet<_>>::new();
+    for seen in view.record.logs.iter().filter(|seen| seen.step != Step::Probe) {
+        let barrier = (&seen.tenant, seen.batch, seen.run, seen.step, seen.bound);
+        challenges.entry(barrier).or_default().insert(seen.challenges);
+    }
+    for ((tenant, batch, run, step, bound), shown) in challenges {
+        let earlier =
+            |lie: &&&&crate::rogue::Record| lie.run == run && (lie.step, lie.bound) < (step, bound);
+        let (shown, rewinds) = (shown.len(), punished.iter().filter(earlier).count());
+        hold!(
+            report,
+            Challenges,
+            shown <= 1 + rewinds,
+            "batch {batch} of {tenant}: {shown} challenges for {step}, after {rewinds} convicts' lies"
+        );
+    }
+}
+
+/// The request to which the evidence shows a false answer.
+fn replay(view: &View, verdict: &VerdictSummary) -> Result<Digest> {
+    let bundle = fs::read(evidence_file(&view.record.dir, verdict.evidence))?;
+    ensure!(Digest::of(&bundle) == verdict.evidence, "the evidence has another digest");
+    let evidence = Evidence::from_bytes(&bundle)?;
+    crate::operator::check_names(&evidence.verify()?, verdict)?;
+    Ok(evidence.request.digest())
+}

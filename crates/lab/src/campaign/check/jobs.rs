@@ -1,0 +1,177 @@
+//! The life of one batch: it only moves forward, each move has a cause, and it ends.
+
+use std::collections::BTreeMap;
+
+use shardproof_protocol::api::{ErrorCode, FailureCode, JobState, JobStatus};
+
+use super::report::{Report, hold};
+use super::view::{Batch, Known, Line, Name, Seen, View};
+use crate::campaign::history::{Answer, Ask};
+
+const MOST_ATTEMPTS: u32 = 12;
+
+pub fn check(view: &View, report: &mut Report) {
+    for line in &view.calls {
+        let sense = !matches!(line.answer, Answer::Nonsense(_));
+        hold!(report, Survival, sense, "{line} got {:?}", line.answer);
+    }
+    for (&name, batch) in &view.batches {
+        moves_forward(name, batch, report);
+        one_outcome_a_try(name, batch, report);
+        for (line, job) in batch.statuses() {
+            let own = (job.tenant.as_str(), job.batch) == (name.tenant, name.batch);
+            hold!(report, Verified, own, "{name}: {line} shows another job");
+            has_causes(name, batch, line, job, report);
+        }
+        batch.deeds.iter().for_each(|&deed| answered_in_kind(name, batch, deed, report));
+        if !batch.deeds.is_empty() {
+            let closing = || batch.sightings.iter().filter(|(line, _)| line.start >= view.closing);
+            let ended = closing().any(|(_, seen)| matches!(seen, Seen::Proof(_)))
+                || closing().any(|(_, seen)| seen.state() == Some(JobState::Skipped));
+            let last = batch.last_status().map(|(_, job)| (job.state, job.waiting));
+            hold!(
+                report,
+                Survival,
+                ended,
+                "{name} has no end after the faults; last seen {last:?}"
+            );
+        }
+    }
+}
+
+/// A new leader may queue a job again, so queued and proving count as one stage.
+fn progress(seen: Seen) -> Option<(u32, u8)> {
+    let Seen::Job(job) = seen else { return matches!(seen, Seen::Missing).then_some((0, 0)) };
+    let stage = match job.state {
+        JobState::Queued | JobState::Proving => 1,
+        JobState::Failed | JobState::Proved => 2,
+        JobState::Published | JobState::Skipped => 3,
+    };
+    Some((job.tries, stage))
+}
+
+fn moves_forward(name: Name, batch: &Batch, report: &mut Report) {
+    let steps = || batch.sightings.iter().filter_map(|&(line, seen)| Some((line, progress(seen)?)));
+    let known = Known::new(steps());
+    for (line, now) in steps() {
+        let Some((most, earlier)) = known.before(line) else { continue };
+        hold!(
+            report,
+            Survival,
+            now != (0, 0) || most == now,
+            "{name}: on {earlier}, gone on {line}"
+        );
+        hold!(
+            report,
+            Freshness,
+            now >= most,
+            "{name}: {line} is behind {earlier}, which had ended"
+        );
+    }
+    let published = batch.sightings.iter().filter(|(_, s)| s.state() == Some(JobState::Published));
+    let published = Known::new(published.map(|(line, _)| (*line, ())));
+    for &(line, seen) in &batch.sightings {
+        if let Some(((), earlier)) = published.before(line) {
+            let still = seen.state() == Some(JobState::Published);
+            hold!(report, Freshness, still, "{name}: published on {earlier}, but not on {line}");
+        }
+    }
+}
+
+fn one_outcome_a_try(name: Name, batch: &Batch, report: &mut Report) {
+    let (mut statements, mut failures) = (BTreeMap::new(), BTreeMap::new());
+    let last_try = batch.statuses().map(|(_, job)| job.tries).max();
+    let seen_as = |state| batch.sightings.iter().any(|(_, seen)| seen.state() == Some(state));
+    let skipped = seen_as(JobState::Skipped);
+    hold!(report, SameResult, !(skipped && seen_as(JobState::Published)), "{name} had two ends");
+    for (line, job) in batch.statuses() {
+        let (first, at) = *statements.entry(job.tries).or_insert((job.statement, line));
+        hold!(
+            report,
+            SameResult,
+            first == job.statement,
+            "{name}: {at} and {line} differ in statement"
+        );
+        if matches!(job.state, JobState::Failed | JobState::Proved | JobState::Published) {
+            let (first, at) = *failures.entry(job.tries).or_insert((&job.failure, line));
+            hold!(
+                report,
+                SameResult,
+                *first == job.failure,
+                "{name}: {at} and {line} differ in result"
+            );
+        }
+        if matches!(job.state, JobState::Proved | JobState::Published | JobState::Skipped) {
+            let kept = Some(job.tries) == last_try && skipped == (job.state == JobState::Skipped);
+            hold!(report, SameResult, kept, "{name} changed after it was final on {line}");
+        }
+    }
+}
+
+fn has_causes(name: Name, batch: &Batch, line: Line, job: &JobStatus, report: &mut Report) {
+    let any = |test: fn(&Ask) -> bool| batch.may_have_acted(line.end).any(|deed| test(&deed.ask));
+    let cancelled = any(|ask| matches!(ask, Ask::Cancel { .. }));
+    let broken = any(|ask| matches!(ask, Ask::Submit { sound: false, .. }));
+    let hurried = any(|ask| matches!(ask, Ask::Submit { deadline_s: Some(_), .. }));
+    if job.state == JobState::Failed {
+        let reason = job.failure.as_ref().filter(|failure| !failure.reason.is_empty());
+        let earned = reason.is_some_and(|failure| match failure.code {
+            FailureCode::Cancelled => cancelled,
+            FailureCode::UnsatisfiedWitness => broken,
+            FailureCode::DeadlinePassed => hurried,
+            FailureCode::TooManyAttempts => job.attempts >= MOST_ATTEMPTS,
+            // The load sends no such witness, and no fault destroys every copy of one.
+            FailureCode::MalformedWitness
+            | FailureCode::InconsistentWitness
+            | FailureCode::WitnessLost => false,
+        });
+        hold!(report, Survival, earned, "{name} failed for no cause on {line}: {:?}", job.failure);
+    }
+    let skipped = job.state == JobState::Skipped;
+    if skipped {
+        let asked = any(|ask| matches!(ask, Ask::Skip { .. }));
+        hold!(report, Survival, asked, "{name} is skipped on {line}, and nobody asked for it");
+    }
+    if job.tries + u32::from(skipped) > 1 {
+        let failed = batch.statuses().any(|(_, job)| job.state == JobState::Failed);
+        let could_fail = failed || cancelled || broken || hurried;
+        hold!(report, SameResult, could_fail, "{name} was replaced or skipped while live: {line}");
+    }
+    let allowed = tries_allowed(batch, line.end);
+    hold!(report, SameResult, job.tries <= allowed, "{name}: {line} shows over {allowed} tries");
+}
+
+/// Only a retry, or a submission that differs from the one before, starts a try. One that got no
+/// answer may arrive at any time, and so come between two others.
+fn tries_allowed(batch: &Batch, time: u64) -> u32 {
+    let (mut retries, mut unanswered, mut offers) = (0, 0, Vec::new());
+    for deed in batch.may_have_acted(time) {
+        match deed.ask() {
+            Ask::Retry { .. } => retries += 1,
+            Ask::Submit { public, sound, .. } => {
+                offers.push((public, sound));
+                unanswered += u32::from(deed.answer.is_unknown());
+            }
+            _ => {}
+        }
+    }
+    offers.dedup();
+    retries + offers.len() as u32 + if offers.len() > 1 { 2 * unanswered } else { 0 }
+}
+
+fn answered_in_kind(name: Name, batch: &Batch, deed: Line, report: &mut Report) {
+    let fits = match (deed.ask(), deed.answer()) {
+        (Ask::Skip { .. }, Answer::Job(job)) => job.state == JobState::Skipped,
+        (Ask::Cancel { .. }, Answer::Job(job)) => {
+            !matches!(job.state, JobState::Queued | JobState::Proving)
+        }
+        (Ask::Submit { public, .. }, Answer::Refused(ErrorCode::Conflict)) => {
+            batch.may_have_acted(deed.end).any(|other| match other.ask() {
+                Ask::Submit { public: theirs, .. } => theirs != public,
+                other => matches!(other, Ask::Skip { .. }),
+            })
+        }
+        _ => return,
+    };
+    hold!(report, SameResult, fits, "{name}: the answer on {deed} does not fit the call");
+}

@@ -1,0 +1,88 @@
+//! Feeds never change, a try has one receipt, no work is paid twice, and a liar earns nothing.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use shardproof_protocol::api::{Credit, JobState, Receipt};
+
+use super::report::{Promise, Report, hold};
+use super::view::{Known, Line, Name, View};
+use crate::campaign::history::{Answer, Ask};
+
+/// Every page, read from some number on, is part of the feed as it is at the end.
+pub fn check_feed<T: PartialEq>(
+    promise: Promise,
+    whole: Option<&[T]>,
+    pages: Vec<(Line, u64, &[T])>,
+    number: impl Fn(&T) -> u64,
+    report: &mut Report,
+) {
+    report.hold(promise, whole.is_some(), format_args!("its feed could not be read at the end"));
+    let Some(whole) = whole else { return };
+    let consecutive = whole.iter().map(&number).eq(0..whole.len() as u64);
+    report.hold(promise, consecutive, format_args!("its feed has a gap or a repeat"));
+    let lengths =
+        pages.iter().filter_map(|(line, _, page)| Some((*line, number(page.last()?) + 1)));
+    let known = Known::new(lengths);
+    for (line, from, page) in pages {
+        let kept = whole.get(from as usize..).is_some_and(|rest| rest.starts_with(page));
+        report.hold(promise, kept, format_args!("the feed on {line} was changed later"));
+        let fresh = known.before(line).is_none_or(|(length, _)| length <= from + page.len() as u64);
+        hold!(report, Freshness, fresh, "the feed on {line} lacks an entry that was seen before");
+    }
+}
+
+pub fn check(view: &View, report: &mut Report) {
+    let pages = view.calls.iter().filter_map(|line| match (line.ask(), line.answer()) {
+        (Ask::Receipts { from }, Answer::Receipts(page)) => Some((*line, *from, &page[..])),
+        _ => None,
+    });
+    check_feed(Promise::Receipts, view.receipts, pages.collect(), |each| each.number, report);
+    let Some(feed) = view.receipts else { return };
+
+    let (mut runs, mut of_batch) = (BTreeSet::new(), BTreeMap::<_, Vec<_>>::new());
+    for entry in feed {
+        let (number, signed, receipt) = (entry.number, &entry.receipt, &entry.receipt.receipt);
+        let genuine = signed.verify() && signed.signer == feed[0].receipt.signer;
+        hold!(report, Receipts, genuine, "receipt {number} lacks the service's signature");
+        hold!(report, Receipts, runs.insert(receipt.run), "receipt {number} is its try's second");
+        pays_fairly(view, number, receipt, report);
+        let name = Name { tenant: &receipt.tenant, batch: receipt.batch };
+        of_batch.entry(name).or_default().push(receipt.proved);
+    }
+    for (name, batch) in &view.batches {
+        let Some((_, job)) = batch.last_status() else { continue };
+        let receipts = of_batch.remove(name).unwrap_or_default();
+        let (all, proved) = (receipts.len(), receipts.iter().filter(|proved| **proved).count());
+        let published = job.state == JobState::Published;
+        let due = usize::from(published && job.attempts > 0)..=usize::from(published);
+        let right = all <= job.tries as usize && due.contains(&proved);
+        hold!(report, Receipts, right, "{name} has {all} receipts, {proved} of them for a proof");
+    }
+}
+
+fn pays_fairly(view: &View, number: u64, receipt: &Receipt, report: &mut Report) {
+    let mut used = BTreeSet::new();
+    for earner in &receipt.workers {
+        let worker = earner.worker;
+        let verdicts = || view.verdicts.into_iter().flatten().filter(|each| each.worker == worker);
+        let lied_here = verdicts().any(|verdict| {
+            (&verdict.tenant, verdict.batch) == (&receipt.tenant, receipt.batch)
+                && view.record.logs.iter().any(|lie| {
+                    (lie.event, lie.worker, lie.run)
+                        == (crate::rogue::Event::Lie, worker, receipt.run)
+                })
+        });
+        for line in &earner.lines {
+            if matches!(line.credit, Credit::Used | Credit::UsedHedge) {
+                let once = used.insert((line.chunk, line.barrier));
+                hold!(report, Receipts, once, "receipt {number} credits a step of a chunk twice");
+            }
+            let fair = match line.credit {
+                Credit::Forfeited => verdicts().next().is_some(),
+                Credit::Late => true,
+                _ => !lied_here,
+            };
+            hold!(report, Receipts, fair, "receipt {number} gives {worker} {:?}", line.credit);
+        }
+    }
+}

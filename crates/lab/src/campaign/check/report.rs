@@ -1,0 +1,112 @@
+//! What was checked, how often, and what did not hold.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fmt;
+
+use serde::Serialize;
+
+use super::view::View;
+use crate::campaign::history::{Answer, Ask};
+use crate::rogue::Event;
+
+const EXAMPLES: usize = 5;
+
+/// `docs/fault-campaign.md` spells each out.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Promise {
+    Verified,
+    Blame,
+    Survival,
+    SameResult,
+    Order,
+    Freshness,
+    Challenges,
+    Quorum,
+    Receipts,
+}
+
+#[derive(Default, Serialize)]
+pub struct Tally {
+    pub checks: u64,
+    pub violations: u64,
+    pub examples: Vec<String>,
+}
+
+#[derive(Serialize)]
+pub struct Report {
+    /// How much happened. A record in which nothing did keeps every promise.
+    pub seen: BTreeMap<String, usize>,
+    pub faults: BTreeMap<String, usize>,
+    pub promises: BTreeMap<Promise, Tally>,
+}
+
+impl Report {
+    pub(super) fn about(view: &View) -> Self {
+        let (mut seen, mut faults) = (BTreeMap::new(), BTreeMap::new());
+        let mut count = |what: &str, times| *seen.entry(what.to_owned()).or_default() += times;
+        for line in &view.calls {
+            count("calls", 1);
+            count("calls with no answer", line.answer.is_unknown().into());
+            if let Ask::Submit { .. } = line.ask {
+                count("submissions", 1);
+                count("submissions refused", matches!(line.answer, Answer::Refused(_)).into());
+            }
+        }
+        for batch in view.batches.values() {
+            let Some((_, last)) = batch.last_status() else { continue };
+            count("jobs", (last.tries > 0).into());
+            count(&format!("batches {:?}", last.state).to_lowercase(), 1);
+            count("jobs with a failed proof", (last.attempts > 1).into());
+            let failures = batch.statuses().filter_map(|(_, job)| job.failure.as_ref());
+            let codes: BTreeSet<_> = failures.map(|each| format!("{:?}", each.code)).collect();
+            codes.iter().for_each(|code| count(&format!("jobs once failed as {code}"), 1));
+        }
+        count("lies", view.record.logs.iter().filter(|each| each.event == Event::Lie).count());
+        count("verdicts", view.verdicts.unwrap_or_default().len());
+        count("receipts", view.receipts.unwrap_or_default().len());
+        for fault in &view.faults {
+            *faults.entry(fault.name.clone()).or_default() += 1;
+        }
+        Self { seen, faults, promises: BTreeMap::new() }
+    }
+
+    pub(super) fn hold(&mut self, promise: Promise, holds: bool, otherwise: fmt::Arguments) {
+        let tally = self.promises.entry(promise).or_default();
+        tally.checks += 1;
+        tally.violations += u64::from(!holds);
+        if !holds && tally.examples.len() < EXAMPLES {
+            tally.examples.push(otherwise.to_string());
+        }
+    }
+
+    pub fn broken(&self) -> Vec<Promise> {
+        let broken = self.promises.iter().filter(|(_, tally)| tally.violations > 0);
+        broken.map(|(promise, _)| *promise).collect()
+    }
+}
+
+impl fmt::Display for Report {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        for (what, times) in self.seen.iter().chain(&self.faults) {
+            writeln!(f, "{times:>8} {what}")?;
+        }
+        for (promise, Tally { checks, violations, examples }) in &self.promises {
+            write!(
+                f,
+                "\n{:<11} {checks:>8} checks, {violations} violations",
+                format!("{promise:?}")
+            )?;
+            examples.iter().try_for_each(|example| write!(f, "\n    {example}"))?;
+        }
+        Ok(())
+    }
+}
+
+/// `hold!(report, Promise, condition, "what went wrong", ..)`
+macro_rules! hold {
+    ($report:expr, $promise:ident, $holds:expr, $($otherwise:tt)+) => {
+        $report.hold(super::Promise::$promise, $holds, format_args!($($otherwise)+))
+    };
+}
+pub(super) use hold;

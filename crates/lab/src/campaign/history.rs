@@ -1,0 +1,173 @@
+//! The record: one JSON value a line, and a folder of evidence beside it.
+//!
+//! Times are microseconds since the Unix epoch, from one clock that cannot jump.
+
+use std::fs::{self, File};
+use std::io::Write;
+use std::path::{Path, PathBuf};
+use std::sync::Mutex;
+use std::time::{Instant, UNIX_EPOCH};
+
+use anyhow::{Context, Result};
+use serde::{Deserialize, Serialize};
+use shardproof_circuit::Digest;
+use shardproof_protocol::Address;
+use shardproof_protocol::api::{
+    ErrorCode, JobList, JobStatus, NumberedReceipt, ProofPage, PublishedProof, VerdictSummary,
+    WorkerState,
+};
+
+const HISTORY: &str = "history.jsonl";
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Entry {
+    Tenant(Enrolment),
+    Call(Box<Call>),
+    Fault(Fault),
+    /// The faults are over and the service has had its time. What is read from now on is final.
+    Closing {
+        at: u64,
+    },
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Enrolment {
+    pub name: String,
+    /// Earlier batches are not of this record.
+    pub first_batch: u64,
+    pub circuit: Digest,
+    #[serde(with = "hex")]
+    pub verifying_key: Vec<u8>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Call {
+    /// Empty for the operator.
+    pub tenant: String,
+    /// The one coordinator that was asked, once. Otherwise the client looked for the leader.
+    pub aimed_at: Option<usize>,
+    pub start: u64,
+    pub end: u64,
+    pub ask: Ask,
+    pub answer: Answer,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Ask {
+    Submit {
+        batch: u64,
+        public: Vec<String>,
+        sound: bool,
+        deadline_s: Option<u64>,
+        slicing: String,
+    },
+    Cancel {
+        batch: u64,
+    },
+    Retry {
+        batch: u64,
+    },
+    Skip {
+        batch: u64,
+    },
+    Status {
+        batch: u64,
+    },
+    Wait {
+        batch: u64,
+    },
+    Proof {
+        batch: u64,
+    },
+    Jobs {
+        from: u64,
+    },
+    Proofs {
+        from: u64,
+    },
+    Workers,
+    Verdicts {
+        from: u64,
+    },
+    Receipts {
+        from: u64,
+    },
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Answer {
+    Job(JobStatus),
+    Proof(PublishedProof),
+    Jobs(JobList),
+    Proofs(ProofPage),
+    Workers(Vec<(Address, WorkerState)>),
+    Verdicts(Vec<VerdictSummary>),
+    Receipts(Vec<NumberedReceipt>),
+    /// A statement about the service's state, like any other answer.
+    Refused(ErrorCode),
+    /// The call may have taken effect, or may still do so at any later time.
+    Unknown(String),
+    /// Neither an answer of the API nor an outage.
+    Nonsense(String),
+}
+
+impl Answer {
+    pub fn is_unknown(&self) -> bool {
+        matches!(self, Self::Unknown(_) | Self::Nonsense(_))
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Fault {
+    pub name: String,
+    /// It was in full force from `start` to `end`.
+    pub start: u64,
+    pub end: u64,
+    pub no_metadata_quorum: bool,
+}
+
+pub struct History {
+    dir: PathBuf,
+    file: Mutex<File>,
+    opened: (u64, Instant),
+}
+
+impl History {
+    pub fn create(dir: &Path) -> Result<Self> {
+        fs::create_dir_all(dir.join("evidence"))?;
+        let file = File::create_new(dir.join(HISTORY))
+            .with_context(|| format!("cannot start a new record in {}", dir.display()))?;
+        let opened = (UNIX_EPOCH.elapsed()?.as_micros() as u64, Instant::now());
+        Ok(Self { dir: dir.to_owned(), file: Mutex::new(file), opened })
+    }
+
+    pub fn dir(&self) -> &Path {
+        &self.dir
+    }
+
+    pub fn now(&self) -> u64 {
+        self.opened.0 + self.opened.1.elapsed().as_micros() as u64
+    }
+
+    pub fn write(&self, entry: &Entry) {
+        let line = format!("{}\n", serde_json::json!(entry));
+        let mut file = self.file.lock().expect("no holder panics");
+        file.write_all(line.as_bytes()).expect("a record with holes is worth nothing");
+    }
+}
+
+pub fn read(dir: &Path) -> Result<Vec<Entry>> {
+    let path = dir.join(HISTORY);
+    let read = || {
+        let text = fs::read_to_string(&path)?;
+        anyhow::Ok(text.lines().map(serde_json::from_str).collect::<Result<_, _>>()?)
+    };
+    read().with_context(|| format!("cannot read {}", path.display()))
+}
+
+pub fn evidence_file(dir: &Path, digest: Digest) -> PathBuf {
+    dir.join(format!("evidence/{digest}"))
+}

@@ -1,0 +1,119 @@
+//! The whole campaign on one machine: three coordinators, etcd, Garage, workers and liars.
+
+use std::fs;
+use std::path::Path;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use clap::ValueEnum;
+use futures::future::try_join_all;
+use rand::SeedableRng;
+use rand::seq::SliceRandom;
+use rand_chacha::ChaCha8Rng;
+use tokio::time::sleep;
+
+use super::blows::{Blow, Striker};
+use super::check::{Record, Report};
+use super::history::History;
+use super::record::{Load, Recorder};
+use crate::cluster::{Cluster, Plan, Role};
+use crate::one_machine::OneMachine;
+use crate::operator::await_workers;
+use crate::rogue::Behaviour;
+
+const TENANTS: [&str; 3] = ["tollgate", "turnpike", "ferry"];
+/// What each honest worker does. A slow one must never be convicted either.
+const HONEST: [&str; 6] = ["honest", "honest", "honest", "honest", "wait:100", "slow:3"];
+const LIARS: usize = 2;
+/// A new liar works honestly for this long, so that it is given work.
+const PROBATION: Duration = Duration::from_secs(2);
+/// A lie that does no harm, or is never asked for, makes way for the next kind.
+const TURN: Duration = Duration::from_secs(6);
+
+#[derive(clap::Args)]
+pub struct Options {
+    #[command(flatten)]
+    load: Load,
+    /// How often each fault is dealt. Each round has an order of its own.
+    #[arg(long, default_value_t = 1)]
+    rounds: usize,
+    /// Only these faults [default: all]. Workers fail and lie in any case.
+    #[arg(long, value_delimiter = ',')]
+    faults: Vec<Blow>,
+}
+
+/// Leaves the record among the cluster's logs, in `dir/logs`.
+pub async fn run(options: &Options, binary: &Path, dir: &Path) -> Result<Report> {
+    let Options { load, rounds, faults } = options;
+    let setup = OneMachine::new(binary, dir).setup(1 << load.log_gates)?;
+    let tenants = TENANTS.map(String::from);
+    let mut plan = Plan::new(binary, dir, setup, tenants.to_vec());
+    (plan.coordinators, plan.cuttable) = (3, true);
+    // The checker needs every worker's log, so the honest ones run as rogues that never lie.
+    plan.worker_flags = ["--threads", "1", "--log-requests"].map(String::from).into();
+    let cluster = &Cluster::start(plan).await?;
+    let control = |liar| dir.join(format!("liar-{liar}"));
+    let honest = HONEST.map(|conduct| Role::Rogue(vec!["--behaviour".into(), conduct.into()]));
+    let liar = |liar| Role::Rogue(vec!["--control".into(), control(liar).display().to_string()]);
+    cluster.fleet.add(honest.into_iter().chain((0..LIARS).map(liar)).collect())?;
+    await_workers(&cluster.operator()?, HONEST.len() + LIARS).await?;
+
+    let history = &History::create(&cluster.logs())?;
+    let stores = cluster.stores.as_ref().context("three coordinators need stores")?;
+    let rng = |stream| {
+        let mut rng = ChaCha8Rng::seed_from_u64(load.seed);
+        rng.set_stream(stream);
+        rng
+    };
+    let striker = |rng| Striker { cluster, stores, history, honest: HONEST.len(), rng };
+    let (mut of_service, mut of_workers) = (striker(rng(1)), striker(rng(2)));
+    let schedule = async {
+        let mut deck = if faults.is_empty() { Blow::value_variants() } else { faults }.to_vec();
+        sleep(PROBATION).await;
+        for _ in 0..*rounds {
+            deck.shuffle(&mut of_service.rng);
+            for &blow in &deck {
+                of_service.strike(blow).await.with_context(|| format!("around {blow:?}"))?;
+            }
+        }
+        anyhow::Ok(())
+    };
+    let all_faults = async {
+        let liars = (0..LIARS).map(async |liar| lie(cluster, liar, &control(liar)).await);
+        tokio::select! {
+            done = schedule => done?,
+            failed = of_workers.harass_workers() => failed?,
+            failed = try_join_all(liars) => drop(failed?),
+        }
+        for worker in &cluster.fleet.workers()[..HONEST.len()] {
+            worker.process.thaw();
+            if !worker.process.is_running() {
+                worker.process.restart()?;
+            }
+        }
+        Ok(())
+    };
+    let recorder =
+        Recorder::enrol(history, load, &cluster.urls(), &cluster.credentials, &tenants).await?;
+    recorder.record(all_faults).await?;
+    Record::read(&cluster.logs(), &[cluster.logs()])?.check()
+}
+
+/// Goes through the kinds of lie for ever, with a new identity after each ban.
+async fn lie(cluster: &Cluster, liar: usize, control: &Path) -> Result<()> {
+    let tell = |behaviour: &Behaviour| {
+        fs::write(control.with_extension("next"), behaviour.to_string())?;
+        fs::rename(control.with_extension("next"), control)
+    };
+    for kind in Behaviour::LIES.iter().cycle().skip(liar * Behaviour::LIES.len() / LIARS) {
+        sleep(PROBATION).await;
+        tell(kind)?;
+        sleep(TURN).await;
+        tell(&Behaviour::Honest)?;
+        let worker = &cluster.fleet.workers()[HONEST.len() + liar];
+        if !worker.process.is_running() {
+            cluster.fleet.replace(worker.address)?;
+        }
+    }
+    Ok(())
+}
