@@ -212,7 +212,12 @@ impl Core {
     }
 
     /// Gives a job the proof that its statement already has.
-    pub(super) fn adopt(&mut self, tenant: &str, batch: u64, job: JobRecord, proof: Stored) {
+    pub(super) fn adopt(&mut self, tenant: &str, batch: u64, mut job: JobRecord, proof: Stored) {
+        // A try has one result, so unless one is under way this is a new one, with no work in it.
+        if job.run().is_none() {
+            let earlier = self.tenant(tenant).jobs.get(&batch).map_or(0, |job| job.tries);
+            (job.tries, job.effort) = (earlier + 1, Effort::default());
+        }
         self.conclude(tenant, batch, job, Stage::Proved(proof), Vec::new());
     }
 
