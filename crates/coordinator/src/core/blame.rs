@@ -17,7 +17,23 @@ use crate::{
 /// Beyond this many identities with verified work, those that have gone are forgotten.
 const MAX_PROVEN: usize = 32_768;
 
+/// The tasks under way that may convict a worker of a lie in one run.
+#[derive(Default)]
+pub struct Hearings {
+    pub open: u32,
+    /// The run is over. Its receipt waits, or it might pay a liar.
+    pub receipt_due: bool,
+}
+
 impl Core {
+    pub(super) fn heard(&mut self, run: Id) {
+        let hearings = self.hearings.get_mut(&run).expect("it was counted when it began");
+        hearings.open -= 1;
+        if hearings.open == 0 && self.hearings.remove(&run).is_some_and(|last| last.receipt_due) {
+            self.account(run);
+        }
+    }
+
     pub(super) fn start_blame(&mut self, id: Id) {
         let Some(run) = self.runs.get(&id) else { return };
         let job = &run.assignment.job;

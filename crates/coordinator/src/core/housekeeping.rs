@@ -69,6 +69,10 @@ impl Core {
     }
 
     pub(super) fn account(&mut self, run: Id) {
+        if let Some(hearings) = self.hearings.get_mut(&run) {
+            hearings.receipt_due = true;
+            return;
+        }
         let (journal, liars) = (self.journals[&run].clone(), self.fleet.banned.clone());
         self.spawn(Task::Account(Account { run, journal, liars }));
     }

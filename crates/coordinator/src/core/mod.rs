@@ -40,8 +40,8 @@ use shardproof_prover::CutKey;
 use shardproof_store::Write;
 
 use self::{
-    fleet::Fleet, ledger::Tenant, run::Run, submission::Upload, timing::Costs, views::Timelines,
-    warming::Circuit,
+    blame::Hearings, fleet::Fleet, ledger::Tenant, run::Run, submission::Upload, timing::Costs,
+    views::Timelines, warming::Circuit,
 };
 pub use self::{
     fleet::SessionId,
@@ -117,6 +117,7 @@ pub struct Core {
     verdicts: Vec<VerdictSummary>,
     receipts: BTreeMap<u64, Stored>,
     receipt_count: u64,
+    hearings: BTreeMap<Id, Hearings>,
     proven: BTreeSet<Address>,
 
     fleet: Fleet,
@@ -160,6 +161,7 @@ impl Core {
             verdicts: records.verdicts,
             receipts: records.receipts,
             receipt_count: records.receipt_count,
+            hearings: BTreeMap::new(),
             proven: records.proven,
             fleet: Fleet::new(banned),
             costs: Costs::default(),
@@ -221,8 +223,16 @@ impl Core {
         match outcome {
             Outcome::Resumed(resumed) => self.resumed(resumed),
             Outcome::Combined(combined) => self.combined(combined),
-            Outcome::Blamed(blamed) => self.blamed(blamed),
-            Outcome::Ruled(ruling) => self.ruled(ruling),
+            Outcome::Blamed(blamed) => {
+                let run = blamed.run;
+                self.blamed(blamed);
+                self.heard(run);
+            }
+            Outcome::Ruled(ruling) => {
+                let run = ruling.request.job.run;
+                self.ruled(ruling);
+                self.heard(run);
+            }
             Outcome::Accounted { run, receipt } => self.accounted(run, receipt),
             Outcome::Archived(shelf) => self.archived(shelf),
         }
@@ -230,6 +240,9 @@ impl Core {
 
     /// A task could not reach the blob store. It is tried again for as long as it matters.
     pub fn stalled(&mut self, task: Task) {
+        if let Some(run) = task.may_convict_in() {
+            self.heard(run);
+        }
         self.stalled.push_back((self.now + TASK_RETRY_DELAY, task));
     }
 
@@ -242,6 +255,9 @@ impl Core {
     }
 
     fn spawn(&mut self, task: Task) {
+        if let Some(run) = task.may_convict_in() {
+            self.hearings.entry(run).or_default().open += 1;
+        }
         self.actions.push(Action::Run(task));
     }
 

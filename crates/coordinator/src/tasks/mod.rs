@@ -61,6 +61,11 @@ impl Workshop {
 }
 
 impl Task {
+    /// The run in which this task may find a lie.
+    pub fn may_convict_in(&self) -> Option<Id> {
+        self.serves().filter(|_| matches!(self, Self::Blame(_) | Self::Settle(_)))
+    }
+
     /// The run without which this task is pointless.
     pub fn serves(&self) -> Option<Id> {
         match self {
