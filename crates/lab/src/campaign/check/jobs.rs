@@ -137,7 +137,9 @@ fn has_causes(name: Name, batch: &Batch, line: Line, job: &JobStatus, report: &m
         let could_fail = failed || cancelled || broken || hurried;
         hold!(report, SameResult, could_fail, "{name} was replaced or skipped while live: {line}");
     }
-    let allowed = tries_allowed(batch, line.end);
+    // Once its statement is proved elsewhere, even a submission that had failed gets that proof.
+    let adopted = matches!(job.state, JobState::Proved | JobState::Published) && job.attempts == 0;
+    let allowed = tries_allowed(batch, line.end) + u32::from(adopted);
     hold!(report, SameResult, job.tries <= allowed, "{name}: {line} shows over {allowed} tries");
 }
 

@@ -49,14 +49,23 @@ pub fn check(view: &View, report: &mut Report) {
         let name = Name { tenant: &receipt.tenant, batch: receipt.batch };
         of_batch.entry(name).or_default().push(receipt.proved);
     }
+    // Batches with one statement race, and all take the first proof. So it is a statement that
+    // is proved exactly once.
+    let mut proofs = BTreeMap::new();
     for (name, batch) in &view.batches {
         let Some((_, job)) = batch.last_status() else { continue };
         let receipts = of_batch.remove(name).unwrap_or_default();
         let (all, proved) = (receipts.len(), receipts.iter().filter(|proved| **proved).count());
         let published = job.state == JobState::Published;
-        let due = usize::from(published && job.attempts > 0)..=usize::from(published);
-        let right = all <= job.tries as usize && due.contains(&proved);
+        let due = usize::from(job.attempts > 0)..=job.tries as usize;
+        let right = due.contains(&all) && (published || proved == 0);
         hold!(report, Receipts, right, "{name} has {all} receipts, {proved} of them for a proof");
+        if published {
+            proofs.entry((name.tenant, job.statement)).or_insert((name, 0)).1 += proved;
+        }
+    }
+    for (name, proved) in proofs.into_values() {
+        hold!(report, Receipts, proved == 1, "the statement of {name} has {proved} paid proofs");
     }
 }
 

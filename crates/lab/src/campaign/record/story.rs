@@ -46,7 +46,7 @@ impl<'a> Story<'a> {
         let (cancel, skip) = (Ask::Cancel { batch }, Ask::Skip { batch });
         let (plot, back) = (self.rng.random_range(0..16), self.rng.random_range(1..12));
         // Each batch owns two statements. Some borrow the first of an earlier batch instead.
-        let owner = if plot < 2 { batch.saturating_sub(back) } else { batch };
+        let owner = if plot < 2 { batch.saturating_sub(back).max(self.seat.first) } else { batch };
         let mut offer = self.offer(2 * owner).await?;
         // Stories overlap, so this is what makes batches arrive out of order.
         self.dawdle(600).await;
