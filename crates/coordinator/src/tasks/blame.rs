@@ -115,12 +115,18 @@ impl Blame {
         let _bench = shop.benches.acquire().await?;
         let case = Arc::new(Case::fetch(shop, &self.assignment, chunk).await?);
         let (task, checked) = (self.clone(), case.clone());
-        if !sums_only && compute(move || task.passes_checks(&checked)).await?? {
+        let cleared = if sums_only {
+            let (judge, first) = (case.judge(shop, false).await?, FIRST_ROUND..FIRST_ROUND + 1);
+            compute(move || task.replay(judge, chunk, first)).await??.liars.is_empty()
+        } else {
+            compute(move || task.passes_checks(&checked)).await??
+        };
+        if cleared {
             return Ok(Findings::default());
         }
-        let barriers = if sums_only { FIRST_ROUND..FIRST_ROUND + 1 } else { 0..self.passed.len() };
-        let judge = case.judge(shop, !sums_only).await?;
-        compute(move || self.replay(judge, chunk, barriers)).await?
+        // From the start even after a false first round, which may only be covering for a false helper.
+        let judge = case.judge(shop, true).await?;
+        compute(move || self.replay(judge, chunk, 0..self.passed.len())).await?
     }
 
     fn passes_checks(&self, case: &Case) -> Result<bool, Obstacle> {
@@ -194,3 +200,6 @@ impl Blame {
         Ok(Repair { barrier, passed: Passed { combiner, entry: Arc::new(entry) }, discarded })
     }
 }
+
+#[cfg(test)]
+mod tests;
