@@ -8,8 +8,9 @@ interface IVerifier {
 
 /// An example: a rollup's state root, moved on by proofs whose public inputs are the old root and the new.
 ///
-/// Anyone may post, since only a valid proof moves the root. A real rollup would also publish each batch's
-/// data, and bind it to the proof as a further public input.
+/// Anyone may post, so the circuit must check who authorized each change: the generated `rollup` circuit has
+/// no signatures, and with it anyone who knows the state can move any balance. A real rollup would also
+/// publish each batch's data, and bind it to the proof as a further public input.
 contract Rollup {
     IVerifier public immutable verifier;
     uint256 public stateRoot;

@@ -10,7 +10,8 @@ pub(crate) const MINUS_ONE: Fr = MontFp!("-1");
 pub struct Gate {
     /// `ql, qr, qo, qm, qc`.
     pub selectors: [Fr; 5],
-    /// The addresses of `a, b, c`. Address 0 marks an unused cell, whose value is zero.
+    /// The addresses of `a, b, c`. Address 0 marks an unused cell. An honest prover puts zero there,
+    /// but no proof shows that.
     pub cells: [u32; 3],
 }
 
@@ -29,6 +30,13 @@ impl Gate {
     pub fn output(&self, a: Fr, b: Fr) -> Fr {
         let [ql, qr, _, qm, qc] = self.selectors;
         (ql + qm * b) * a + qr * b + qc
+    }
+
+    /// Whether a selector multiplies an unused cell, in which a forger may put any value.
+    pub(crate) fn reads_unused_cell(&self) -> bool {
+        let ([ql, qr, qo, qm, _], [a, b, c]) = (self.selectors, self.cells);
+        let uses = [(ql, a), (qm, a), (qr, b), (qm, b), (qo, c)];
+        uses.iter().any(|&(selector, cell)| cell == 0 && selector != Fr::ZERO)
     }
 
     pub fn holds(&self, [a, b, c]: [Fr; 3]) -> bool {

@@ -1,7 +1,8 @@
 //! The suite, against the Rust verifier.
 
-use shardproof_conformance::{Case, circuits, forged, tampered, vectors};
-use shardproof_verifier::{Rejection, verify};
+use shardproof_circuit::{Builder, Circuit, Gate, Variable, Witness};
+use shardproof_conformance::{Case, circuits, forged, reference::WIRE, tampered, vectors};
+use shardproof_verifier::{Fr, Rejection, verify};
 
 fn verdict(case: &Case) -> Result<(), Rejection> {
     let (public, proof) = case.decode().unwrap_or_else(|error| panic!("{}: {error}", case.name));
@@ -35,5 +36,24 @@ fn each_forgery_is_stopped_by_the_check_meant_for_it() {
 fn malformed_bytes_are_refused_with_their_reason() {
     for (case, error) in circuits::valid().iter().flat_map(tampered::malformed) {
         assert_eq!(case.decode().err(), Some(error), "{}", case.name);
+    }
+}
+
+#[test]
+fn a_forger_may_fill_an_unused_cell_so_the_builder_refuses_gates_that_read_one() {
+    // Meant as `x = 0`, with an unused cell for the zero.
+    let gate = Gate { selectors: [1, -1, 0, 0, 0].map(Fr::from), cells: [1, 0, 0] };
+    let five = Fr::from(5);
+    let circuit = (Circuit::from_gates(1, 2, [gate]).unwrap(), Witness::from_values(&[five]));
+    let mut forger = circuits::instance(&circuit);
+    forger.rows[0][WIRE + 1] = five;
+    assert_eq!(verdict(&forger.prove("5 = 0")), Ok(()));
+
+    for (selector, unused) in [(0, 0), (1, 1), (2, 2), (3, 0), (3, 1)] {
+        let mut builder = Builder::new();
+        let (mut selectors, mut cells) = ([Fr::from(0); 5], [builder.input(five); 3]);
+        (selectors[selector], cells[unused]) = (five, Variable::UNUSED);
+        builder.constrain(selectors, cells);
+        assert!(builder.finish().map(drop).unwrap_err().to_string().contains("unused cell"));
     }
 }
