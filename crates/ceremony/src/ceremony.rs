@@ -133,8 +133,12 @@ impl Ceremony {
         flaw.map_or(Ok(()), |flaw| Err(Rejection::Setup(flaw).into()))
     }
 
-    /// Checks that this chain begins with all of `earlier`'s.
+    /// Checks that this chain is of `earlier`'s size, and begins with all of its contributions.
     pub fn verify_continues(&self, earlier: &Self) -> Result<()> {
+        // Hashes cover the size, but the first file has no contribution and so no hash.
+        if self.log_rows() != earlier.log_rows() {
+            return Err(Rejection::Resized { from: earlier.log_rows(), to: self.log_rows() }.into());
+        }
         let lost = |&(at, was): &(usize, &Contribution)| self.contributions.get(at) != Some(was);
         match earlier.contributions.iter().enumerate().find(lost) {
             Some((at, was)) => {

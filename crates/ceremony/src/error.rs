@@ -35,6 +35,8 @@ pub enum Rejection {
     Setup(Flaw),
     #[error("contribution {number} (by {name:?}) of the earlier file is not in the later one")]
     Dropped { number: usize, name: String },
+    #[error("the earlier file is for 2^{from} gates and the later one for 2^{to}")]
+    Resized { from: u8, to: u8 },
     #[error("no contribution in the chain has the hash {0}")]
     Missing(Digest),
     #[error("nobody has contributed, so everybody knows the secrets")]

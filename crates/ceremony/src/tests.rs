@@ -181,6 +181,12 @@ fn a_fork_is_valid_alone_but_does_not_continue_the_file_that_it_left_out() {
 }
 
 #[test]
+fn the_first_participant_cannot_change_the_size() {
+    let (start, smaller) = (verified(&honest(3, &[])), verified(&honest(2, &["ann"])));
+    assert_eq!(rejection(smaller.verify_continues(&start)), Rejection::Resized { from: 3, to: 2 });
+}
+
+#[test]
 fn any_wrong_point_names_the_contributor_who_vouched_for_it() {
     for (log_rows, rows) in [(5, (0..32).collect()), (13, vec![4095, 4096, 8191usize])] {
         let parts = Parts::of(&honest(log_rows, &["ann"]));
