@@ -1,5 +1,7 @@
 //! Whatever the bytes, a request has one answer or one specified refusal.
 
+mod crafted;
+
 use std::sync::Arc;
 
 use ark_ff::Field;
