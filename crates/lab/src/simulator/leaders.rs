@@ -240,7 +240,8 @@ impl World<'_> {
             }
         }
 
-        // The real driver commits all that waits as one. Smaller groups put crashes between them.
+        // The real driver commits as one all that waits and fits. Smaller groups put crashes
+        // between them, but cannot keep up with the tenants for ever.
         let group = if self.is_calm() { usize::MAX } else { self.rng.random_range(1..8) };
         let (now, delay) = (self.now, self.delay());
         let term = self.leaders.terms.get_mut(&epoch).expect("it is running");
@@ -248,7 +249,12 @@ impl World<'_> {
         let wake = term.core.next_wake() - term.clock;
         let sooner = (term.wake <= now || wake < term.wake).then(|| term.wake = wake).is_some();
         if term.in_flight.is_empty() && !term.waiting.is_empty() {
-            term.in_flight.extend(term.waiting.drain(..group.min(term.waiting.len())));
+            let mut writes = 0;
+            let fitting = term.waiting.iter().take(group).take_while(|pending| {
+                writes += if let Pending::Commit(_, own) = pending { own.len() } else { 0 };
+                writes <= MAX_WRITES
+            });
+            term.in_flight.extend(term.waiting.drain(..fitting.count()));
             let writes = term.in_flight.iter_mut().flat_map(|pending| match pending {
                 Pending::Commit(_, writes) => std::mem::take(writes),
                 _ => Vec::new(),
