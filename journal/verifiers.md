@@ -5,8 +5,8 @@ inputs and broken wiring ([proof-system.md](proof-system.md)). We have a verifie
 
 ## One suite
 
-`crates/conformance` makes the cases, and both verifiers get the same bytes: 163 changes to fields of proofs and inputs,
-50 changes to keys, 197 malformed encodings and 25 forgeries.
+`crates/conformance` makes the cases, and both verifiers get the same bytes: over 160 changes to fields of proofs and inputs,
+over 50 changes to keys, over 190 malformed encodings and 25 forgeries.
 
 Changing a field is a weak test. Almost any change moves the challenges, so the sum-check fails at once and the later
 checks never run. Hence the forgers: each starts from a lie (a gate, a wire, the helper, an input) and carries it as far
