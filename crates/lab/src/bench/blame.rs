@@ -78,3 +78,41 @@ impl Blame {
             .collect()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use serde_json::json;
+
+    use super::*;
+
+    const USED: Address = Address([1; 20]);
+    const OVERTAKEN: Address = Address([2; 20]);
+    const HONEST: Address = Address([3; 20]);
+
+    fn blame(attempts: u32) -> Blame {
+        let zeros = |bytes| "00".repeat(bytes);
+        let lie = |worker| {
+            json!({ "event": "lie", "worker": worker, "tenant": "t", "batch": 7, "run": zeros(16),
+                "chunk": 1, "step": "helper", "bound": 0, "request": zeros(32),
+                "challenges": zeros(32), "at_ms": 0 })
+        };
+        let job = json!({ "tenant": "t", "batch": 7, "due_s": 0, "latency_s": 1, "upload_s": 0,
+            "attempts": attempts, "blame_s": 0, "barriers": 8, "reply_bytes_per_chunk": 1,
+            "proof_bytes": 1, "proof": zeros(32),
+            "unused": [{ "worker": OVERTAKEN, "chunk": 1, "step": "helper" }] });
+        let lies = [USED, OVERTAKEN].map(|worker| serde_json::from_value(lie(worker)).unwrap());
+        Blame::new(&lies, &[serde_json::from_value(job).unwrap()])
+    }
+
+    #[test]
+    fn a_free_spoiler_and_an_honest_convict_are_both_errors() {
+        let errors = |convicted: &[Address]| blame(2).errors(convicted).len();
+        assert_eq!([errors(&[USED]), errors(&[USED, OVERTAKEN])], [0, 0]);
+        assert_eq!([errors(&[OVERTAKEN]), errors(&[USED, HONEST])], [1, 1]);
+    }
+
+    #[test]
+    fn a_job_without_a_failed_attempt_has_no_spoilers() {
+        assert_eq!((blame(1).liars.len(), blame(1).spoilers.len()), (2, 0));
+    }
+}
