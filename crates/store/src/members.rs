@@ -58,6 +58,10 @@ impl<C: Clone + Send + Sync + 'static> Members<C> {
         self.members.len()
     }
 
+    pub(crate) fn majority(&self) -> usize {
+        self.len() / 2 + 1
+    }
+
     /// The first success from any member. Attempts overlap, and one may take effect long after
     /// this has returned: the request must be harmless then.
     ///
@@ -122,7 +126,7 @@ impl<C: Clone + Send + Sync + 'static> Members<C> {
         }
     }
 
-    /// The answers of every member that is not silent, which must be at least half of them.
+    /// The answers of every member that is not silent, which must be most of them.
     pub(crate) async fn all<T, F>(
         &self,
         patience: Patience,
@@ -131,7 +135,7 @@ impl<C: Clone + Send + Sync + 'static> Members<C> {
     where
         F: Future<Output = Result<T, Error>>,
     {
-        let (deadline, enough) = (Instant::now() + patience.total, self.len().div_ceil(2));
+        let (deadline, enough) = (Instant::now() + patience.total, self.majority());
         let (answered, request) = (&watch::Sender::new(0), &request);
         let mut asks = Vec::new();
         for member in &self.members {

@@ -181,7 +181,9 @@ impl Upload {
     pub(super) async fn recover(&self) -> Result<(), ApiError> {
         let found = self.blobs.list(&keys::upload(self.id)).await.map_err(store_error)?;
         let unpack = |digest| async move {
-            let pack = self.blobs.get(&keys::pack(self.id, digest)).await.map_err(store_error)?;
+            let key = keys::pack(self.id, digest);
+            self.blobs.adopt(&key).await.map_err(store_error)?;
+            let pack = self.blobs.get(&key).await.map_err(store_error)?;
             self.announce_pack(digest, &pack).await;
             Ok(())
         };
@@ -194,7 +196,7 @@ impl Upload {
     async fn look_up(&self, slices: Vec<(u32, Digest, Home)>) -> Result<(), ApiError> {
         let look_up = |(chunk, digest, home)| async move {
             let name = SliceName { chunk, digest, bytes: 0 };
-            match self.blobs.size(&self.blob(name, home)).await {
+            match self.blobs.adopt(&self.blob(name, home)).await {
                 Ok(bytes) => self.announce(chunk, SliceRef { digest, bytes, home }).await,
                 Err(Error::NotFound(_)) => {}
                 Err(error) => return Err(store_error(error)),

@@ -130,6 +130,25 @@ async fn presigned_urls_open_one_blob_and_spread_over_live_nodes() {
     assert_eq!(folder.presign_get("slices/0", ttl).await, None);
 }
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_interrupted_put_to_a_second_url_never_harms_a_blob() {
+    let (_dir, stores) = cluster().await;
+    let (blobs, http) = (stores.config().open().await.unwrap().1, reqwest::Client::new());
+    let key = |step| format!("granted/{step:02}");
+    let grant = async |step| {
+        let url = blobs.presign_put(&key(step), Duration::from_secs(600)).await.unwrap();
+        http.put(url).body(contents(&key(step), 10_000))
+    };
+    for step in 0..80 {
+        let (first, second, began) = (grant(step).await, grant(step).await, Instant::now());
+        first.send().await.unwrap().error_for_status().unwrap();
+        let _ = timeout(began.elapsed() * step / 64, second.send()).await;
+    }
+    for step in 0..80 {
+        assert_eq!(blobs.get(&key(step)).await.map(|bytes| bytes.len()), Ok(10_000));
+    }
+}
+
 #[tokio::test]
 async fn the_cache_is_bounded_checked_and_kept() {
     let (dir, blobs) = (tempfile::tempdir().unwrap(), Blobs::in_memory());

@@ -99,6 +99,53 @@ async fn one_node_that_has_a_blob_outweighs_two_that_lack_it() {
     }
 }
 
+/// Nodes 0 and 1 acknowledged the blob. Now 0 is down, so all hangs on 1.
+#[tokio::test]
+async fn a_node_that_missed_a_write_is_not_believed_while_the_last_holder_is_silent() {
+    let (_dir, stores) = cluster().await;
+    let (bytes, mut config) = (contents("blob", 10_000), stores.config());
+    stores.garage[2].kill();
+    config.open().await.unwrap().1.put("a/b/blob", bytes.clone()).await.unwrap();
+    stores.garage[0].kill();
+    config.s3[2] = empty_node().await;
+    let blobs = config.open().await.unwrap().1;
+    let read = async || {
+        let key = "a/b/blob";
+        tokio::join!(blobs.get(key), blobs.size(key), blobs.list("a"), blobs.folders("a"))
+    };
+    let whole = (Ok(bytes), Ok(10_000), Ok(vec!["a/b/blob".into()]), Ok(vec!["b".into()]));
+    assert_eq!(read().await, whole);
+
+    stores.garage[1].freeze();
+    let thaw = async {
+        tokio::time::sleep(Duration::from_secs(3)).await;
+        stores.garage[1].thaw();
+    };
+    assert_eq!(tokio::join!(read(), thaw).0, whole);
+
+    stores.garage[1].kill();
+    let (get, size, list, folders) = read().await;
+    for result in [get.map(drop), size.map(drop), list.map(drop), folders.map(drop)] {
+        assert!(matches!(result, Err(Error::Unavailable(_))), "{result:?}");
+    }
+}
+
+#[tokio::test]
+async fn a_blob_is_not_adopted_on_the_word_of_one_node() {
+    let (_dir, stores) = cluster().await;
+    let (bytes, holder) = (contents("blob", 10_000), stores.config_through(0));
+    holder.open().await.unwrap().1.put("a/blob", bytes).await.unwrap();
+    let adopt = async |s3| {
+        StoreConfig { s3, ..stores.config() }.open().await.unwrap().1.adopt("a/blob").await
+    };
+    assert_eq!(adopt(stores.config().s3).await, Ok(10_000));
+
+    // The two that lack it take no writes, and nor can the holder without them.
+    stores.garage[1..].iter().for_each(|node| node.kill());
+    let alone = adopt(vec![empty_node().await, empty_node().await, holder.s3[0].clone()]).await;
+    assert!(alone.is_err(), "{alone:?}");
+}
+
 /// An S3 node that has missed every write.
 async fn empty_node() -> String {
     let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();

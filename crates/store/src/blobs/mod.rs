@@ -121,6 +121,18 @@ impl Blobs {
         self.read(key, 0, |objects, name| async move { Ok(objects.head(&name).await?.size) }).await
     }
 
+    /// Like `size`, for a blob whose writer may have been interrupted. One node can show a blob
+    /// that no other has, so this returns only once it is as durable as after `put`.
+    pub async fn adopt(&self, key: &str) -> Result<u64, Error> {
+        let size = self.size(key).await?;
+        if let Some(s3) = self.s3()
+            && !s3.most_hold(&parse(key)?).await?
+        {
+            self.put(key, self.get_whole(key).await?).await?;
+        }
+        Ok(size)
+    }
+
     /// Like `put`, without holding the file in memory.
     pub async fn put_file(&self, key: &str, file: impl AsRef<Path>) -> Result<(), Error> {
         let file = file.as_ref();
@@ -203,8 +215,8 @@ impl Blobs {
         s3.presign_get(&parse(key).ok()?, ttl).await.ok()
     }
 
-    /// As `presign_get`, for writing the blob with an HTTP PUT. A second PUT to one key can destroy
-    /// the first on Garage, so a client that must try again needs a new key.
+    /// As `presign_get`, for writing the blob with an HTTP PUT. Each URL writes a copy of its own,
+    /// and is for one PUT: on Garage a second can destroy the first.
     pub async fn presign_put(&self, key: &str, ttl: Duration) -> Option<String> {
         self.s3()?.presign_put(&parse(key).ok()?, ttl).await.ok()
     }

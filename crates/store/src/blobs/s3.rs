@@ -138,10 +138,7 @@ impl S3 {
             Err(Error::NotFound(_)) => {}
             result => return result,
         }
-        let holds = |node: Node| async move {
-            Ok(has(&node, key).await? || !spare::find(&node, key).await?.is_empty())
-        };
-        if !self.all(holds).await?.contains(&true) {
+        if self.holders(key).await? == 0 {
             return Err(Error::NotFound(key.to_string()));
         }
         self.any(bytes, |node| {
@@ -151,6 +148,18 @@ impl S3 {
             })
         })
         .await
+    }
+
+    /// Whether most nodes have the blob, so that any later majority will find it.
+    pub(super) async fn most_hold(&self, key: &Key) -> Result<bool, Error> {
+        Ok(self.holders(key).await? >= self.nodes.majority())
+    }
+
+    async fn holders(&self, key: &Key) -> Result<usize, Error> {
+        let holds = |node: Node| async move {
+            Ok(has(&node, key).await? || !spare::find(&node, key).await?.is_empty())
+        };
+        Ok(self.all(holds).await?.into_iter().filter(|&held| held).count())
     }
 
     /// One streamed request. A multipart upload would be assembled from one node's view of its
@@ -183,7 +192,9 @@ impl S3 {
     }
 
     pub(super) async fn presign_put(&self, key: &Key, ttl: Duration) -> Result<String, Error> {
-        let sign = |node: Node| async move { Ok(node.signed_url(Method::PUT, key, ttl).await?) };
+        // An earlier URL may have been used, or be in use, and no node can tell.
+        let name = &spare::fresh(key)?;
+        let sign = |node: Node| async move { Ok(node.signed_url(Method::PUT, name, ttl).await?) };
         Ok(self.nodes.any(self.patience(0), sign).await?.into())
     }
 
