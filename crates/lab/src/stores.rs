@@ -134,7 +134,7 @@ fn cluster(
         let disk = dir.join(format!("{name}{index}"));
         let (addresses, env) = (addresses.clone(), env.to_vec());
         let seat = Seat { script, disk, index, addresses, env, _claim: claims.pop() };
-        Ok(Member { process: Mutex::new(seat.launch(verb, None)?), seat })
+        Ok(Member { process: Mutex::new(seat.launch(verb, None, None)?), seat })
     };
     (0..MEMBERS).map(member).collect()
 }
@@ -169,13 +169,21 @@ struct Seat {
 }
 
 impl Seat {
-    fn launch(&self, verb: &str, snapshot: Option<&Path>) -> Result<Arc<Process>> {
+    fn launch(
+        &self,
+        verb: &str,
+        snapshot: Option<&Path>,
+        preload: Option<&Path>,
+    ) -> Result<Arc<Process>> {
         let launch = Launch::new("bash", self.disk.with_extension("log"))
             .args(["-c", self.script, "deploy", verb])
             .args([&self.disk])
             .args([&self.index.to_string(), &self.addresses])
             .args(snapshot);
         let launch = self.env.iter().fold(launch, |launch, (name, value)| launch.env(name, value));
+        let launch = preload
+            .iter()
+            .fold(launch, |launch, library| launch.env("LD_PRELOAD", library.to_string_lossy()));
         Ok(Arc::new(launch.start()?))
     }
 }
@@ -214,17 +222,22 @@ impl Member {
 
     /// Kills it if it runs, and starts it on the disk that it has.
     pub fn restart(&self) -> Result<()> {
-        self.relaunch("start", None)
+        self.relaunch("start", None, None)
     }
 
-    /// Like `restart`, for a disk that may be an old copy.
+    /// Like `restart`, for a disk that is known to be old.
     pub fn rejoin(&self) -> Result<()> {
-        self.relaunch("rejoin", None)
+        self.relaunch("rejoin", None, None)
+    }
+
+    /// Like `restart`, vouching for the disk, and perhaps with a library preloaded.
+    pub fn resume(&self, preload: Option<&Path>) -> Result<()> {
+        self.relaunch("resume", None, preload)
     }
 
     /// Starts a wiped etcd member from a snapshot. All three must be restored together.
     pub fn restore(&self, snapshot: &Path) -> Result<()> {
-        self.relaunch("restore", Some(snapshot))
+        self.relaunch("restore", Some(snapshot), None)
     }
 
     /// For its log, and what it has cost since it was last started.
@@ -232,10 +245,10 @@ impl Member {
         self.process.lock().expect("no holder panics").clone()
     }
 
-    fn relaunch(&self, verb: &str, snapshot: Option<&Path>) -> Result<()> {
+    fn relaunch(&self, verb: &str, snapshot: Option<&Path>, preload: Option<&Path>) -> Result<()> {
         let mut process = self.process.lock().expect("no holder panics");
         process.kill();
-        *process = self.seat.launch(verb, snapshot)?;
+        *process = self.seat.launch(verb, snapshot, preload)?;
         Ok(())
     }
 

@@ -6,6 +6,7 @@ mod fencing;
 mod load;
 mod metadata;
 mod operations;
+mod power;
 mod security;
 
 use std::time::Duration;

@@ -7,7 +7,7 @@ use shardproof_lab::stores::{Member, Stores};
 use shardproof_store::Error;
 
 use crate::load::Load;
-use crate::{cluster, etcdctl, eventually, put};
+use crate::{cluster, etcdctl, eventually, put, record, records};
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn an_empty_disk_does_not_count_until_it_has_caught_up() {
@@ -21,6 +21,15 @@ async fn an_empty_disk_does_not_count_until_it_has_caught_up() {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn an_old_disk_does_not_count_until_it_has_caught_up() {
+    returns_with_an_old_disk(Member::rejoin).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn nobody_has_to_say_that_a_disk_is_old() {
+    returns_with_an_old_disk(Member::restart).await;
+}
+
+async fn returns_with_an_old_disk(start: fn(&Member) -> anyhow::Result<()>) {
     let (_dir, stores) = cluster().await;
     let old = |member: &Member| member.disk().with_extension("old");
     for member in machine(&stores, 1) {
@@ -32,9 +41,53 @@ async fn an_old_disk_does_not_count_until_it_has_caught_up() {
     worst_return(&stores, |member| {
         member.wipe().unwrap();
         copy(&old(member), member.disk());
-        member.rejoin().unwrap();
+        start(member).unwrap();
     })
     .await;
+}
+
+/// The third member runs, so it votes for whoever asks, and it knows nothing of the second's past.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_old_disk_makes_no_quorum_with_a_member_that_was_cut_off() {
+    let (_dir, stores) = cluster().await;
+    let [first, second, third] = &stores.etcd[..] else { panic!("three members") };
+    let old = second.disk().with_extension("old");
+    stores.etcd.iter().for_each(Member::kill);
+    copy(second.disk(), &old);
+    [first, second].into_iter().for_each(|member| member.resume(None).unwrap());
+    let metadata = stores.config().open().await.unwrap().0;
+    let term = metadata.lead("a").await.unwrap();
+    term.commit(vec![put("k", "v")]).await.unwrap();
+    term.resign().await;
+
+    first.kill();
+    second.wipe().unwrap();
+    copy(&old, second.disk());
+    third.resume(None).unwrap();
+    second.restart().unwrap();
+    assert!(matches!(metadata.leader().await, Err(Error::Unavailable(_))));
+    first.restart().unwrap();
+    stores.ready().await.unwrap();
+    assert_eq!(records(&stores.config()).await, [record("k", "v")]);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn two_machines_go_on_without_the_third_if_vouched_for_or_if_it_is_replaced() {
+    let (_dir, stores) = cluster().await;
+    let load = Load::start(&stores.config()).await;
+    load.progress().await;
+    let acknowledged = load.stop().await;
+    machine(&stores, 0).for_each(|member| member.wipe().unwrap());
+    machine(&stores, 1).for_each(|member| member.resume(None).unwrap());
+    eventually("two are a quorum", async || {
+        let (metadata, blobs) = stores.config().open().await.unwrap();
+        metadata.leader().await.is_ok() && blobs.list("journal").await.is_ok()
+    })
+    .await;
+
+    (0..2).flat_map(|index| machine(&stores, index)).for_each(|member| member.restart().unwrap());
+    stores.ready().await.unwrap();
+    acknowledged.check(&stores.config()).await;
 }
 
 /// Machines 0 and 1 acknowledge writes that 2 misses. Then 0 is down and 1 has forgotten them, so
