@@ -10,3 +10,4 @@ mod jobs;
 mod resuming;
 mod service;
 mod storage;
+mod upgrade;
