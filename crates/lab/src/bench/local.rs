@@ -47,7 +47,10 @@ impl Local {
             "failover needs several coordinators"
         );
         plan.coordinator_command.extend(asked.coordinator_flags.clone());
-        plan.worker_flags = [&["--threads".into(), "1".into()], &asked.worker_flags[..]].concat();
+        let cache = ((u64::from(asked.cache_gib) << 30) / options.workers as u64).max(256 << 20);
+        plan.worker_flags =
+            ["--threads", "1", "--cache-size", &cache.to_string()].map(String::from).into();
+        plan.worker_flags.extend(asked.worker_flags.clone());
         plan.link_delay = Duration::from_secs_f64(asked.link_delay_ms.unwrap_or(0.0) / 1e3);
 
         let cluster = Arc::new(Cluster::start(plan).await?);

@@ -139,6 +139,9 @@ pub struct ClusterOptions {
     /// So many fresh identities join after the clean jobs, and answer garbage at once.
     #[arg(long, default_value_t = 0)]
     pub flood: usize,
+    /// Disk for the caches of all workers together, though each gets at least 256 MiB.
+    #[arg(long, default_value_t = 16)]
+    pub cache_gib: u32,
     /// More flags for each coordinator, as one string.
     #[arg(long, value_delimiter = ' ', allow_hyphen_values = true)]
     pub coordinator_flags: Vec<String>,
