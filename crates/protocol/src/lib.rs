@@ -12,6 +12,7 @@ mod reply;
 mod request;
 mod session;
 mod signature;
+mod tally;
 pub mod wire;
 mod workbench;
 
@@ -25,4 +26,5 @@ pub use reply::Reply;
 pub use request::{Inputs, JobName, Request};
 pub use session::{Dropped, Hello, Order, Report, Source};
 pub use signature::Signature;
+pub use tally::{BadReceipt, Tally};
 pub use workbench::{Workbench, WrongInput};

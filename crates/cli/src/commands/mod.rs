@@ -23,6 +23,7 @@ mod simulate;
 mod status;
 mod steer;
 mod submit;
+mod tally;
 mod ticket;
 mod up;
 mod verdicts;
@@ -56,6 +57,7 @@ pub enum Command {
     Workers(workers::Args),
     Verdicts(verdicts::Args),
     Receipts(receipts::Args),
+    Tally(tally::Args),
     Simulate(simulate::Args),
     Evidence(evidence::Args),
     Rogue(rogue::Args),
@@ -91,6 +93,7 @@ impl Command {
             Self::Workers(args) => workers::run(args, output),
             Self::Verdicts(args) => verdicts::run(args, output),
             Self::Receipts(args) => receipts::run(args, output),
+            Self::Tally(args) => tally::run(args, output),
             Self::Simulate(args) => simulate::run(args, output),
             Self::Evidence(args) => evidence::run(args, output),
             Self::Rogue(args) => rogue::run(args, output),

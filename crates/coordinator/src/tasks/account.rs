@@ -26,7 +26,7 @@ pub struct Account {
 }
 
 impl Account {
-    /// The receipt is drawn from the journal alone, so it is the same whoever draws it up.
+    /// It needs only the journal and the verdicts, so any later leader can draw it up as well.
     pub(super) async fn run(&self, shop: &Workshop) -> anyhow::Result<Outcome> {
         let Journal { record, entries } = &self.journal;
         let mut work: Vec<Work> = match &record.discarded {

@@ -41,7 +41,7 @@ pub struct ReceiptLine {
     pub credit: Credit,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum Credit {
     /// Went into the result. At most one line for each chunk and barrier has this or the next.
