@@ -23,6 +23,6 @@ pub fn start(format: LogFormat) {
     let logs = logs.log_internal_errors(false);
     match format {
         LogFormat::Text => logs.with_ansi(stderr().is_terminal()).with_target(false).init(),
-        LogFormat::Json => logs.json().init(),
+        LogFormat::Json => logs.json().flatten_event(true).init(),
     }
 }

@@ -167,7 +167,8 @@ impl Driver {
                     self.tasks.spawn(async move {
                         let outcome = task.run(&shop).await;
                         outcome.map_err(|error| {
-                            tracing::warn!(run = ?task.serves(), "a task will be tried again: {error:#}");
+                            let run = task.serves().map(tracing::field::display);
+                            tracing::warn!(run, "a task will be tried again: {error:#}");
                             Box::new(task)
                         })
                     });

@@ -41,6 +41,7 @@ pub struct Verdict {
     job: JobName,
     chunk: u32,
     step: Step,
+    request: Digest,
 }
 
 impl Judge {
@@ -103,6 +104,7 @@ impl Judge {
             job: request.job.clone(),
             chunk: request.place.chunk,
             step: request.query.step(),
+            request: reply.request(),
         };
         let evidence = Evidence {
             request: request.clone(),
@@ -126,6 +128,10 @@ impl Verdict {
         &self.job
     }
 
+    pub fn request(&self) -> Digest {
+        self.request
+    }
+
     pub fn chunk(&self) -> u32 {
         self.chunk
     }
@@ -137,7 +143,7 @@ impl Verdict {
 
 impl fmt::Display for Verdict {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { worker, job: JobName { tenant, batch, .. }, chunk, step } = self;
+        let Self { worker, job: JobName { tenant, batch, .. }, chunk, step, .. } = self;
         write!(
             f,
             "worker {worker} lied: tenant {tenant:?}, batch {batch}, chunk {chunk}, step {step}"

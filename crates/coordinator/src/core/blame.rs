@@ -38,9 +38,10 @@ impl Core {
         let Some(run) = self.runs.get(&id) else { return };
         let job = &run.assignment.job;
         tracing::warn!(
-            job.tenant,
-            job.batch,
-            run.attempt,
+            tenant = job.tenant,
+            batch = job.batch,
+            run = %id,
+            attempt = run.attempt,
             "the proof failed; looking for the cause"
         );
         self.counts.failed_attempts += 1;
@@ -94,11 +95,12 @@ impl Core {
     pub(super) fn convict(&mut self, convictions: Vec<Conviction>) {
         for Conviction { verdict, evidence } in convictions {
             let (worker, job) = (verdict.worker(), verdict.job());
-            self.timelines.mark_lie(&verdict);
+            let sent = self.runs.get(&job.run).and_then(|run| run.sent.get(&verdict.request()));
+            self.timelines.mark_lie(&verdict, sent.map(|&(barrier, _)| barrier as u32));
             if !self.fleet.banned.insert(worker) {
                 continue;
             }
-            tracing::warn!(job.tenant, job.batch, %evidence, "{verdict}");
+            tracing::warn!(tenant = job.tenant, batch = job.batch, run = %job.run, %worker, %evidence, "{verdict}");
             let summary = VerdictSummary {
                 number: self.verdicts.len() as u64,
                 worker,

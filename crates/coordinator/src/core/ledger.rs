@@ -12,7 +12,7 @@ use shardproof_protocol::{
 };
 use shardproof_store::Write;
 
-use super::{Action, Core, Effect, SECOND, Time, submission::Prior};
+use super::{Action, Core, Effect, MILLISECOND, SECOND, Time, submission::Prior};
 use crate::{
     records::{Effort, JobRecord, Stage, Statement, Stored, TenantRecords, key, put},
     tasks::Proved,
@@ -224,19 +224,16 @@ impl Core {
     pub(super) fn fail_run(&mut self, run: Id, failure: Failure) {
         // An early run is only dropped. If its upload is submitted, the try will meet the same end.
         let Some((tenant, batch, job)) = self.job_of(run) else { return self.release(run) };
-        tracing::warn!(tenant, batch, reason = failure.reason, "job failed");
+        tracing::warn!(tenant, batch, %run, reason = failure.reason, "job failed");
         self.counts.failures += 1;
         self.conclude(&tenant, batch, job, Stage::Failed(failure), Vec::new());
     }
 
     pub(super) fn prove_run(&mut self, run: Id, proved: Proved, last_entry: Write) {
         let Some((tenant, batch, job)) = self.job_of(run) else { return };
-        tracing::info!(
-            tenant,
-            batch,
-            ms = (self.now - job.acknowledged_at.min(self.now)) / 1000,
-            "proved"
-        );
+        let ms = self.now.saturating_sub(job.acknowledged_at) / MILLISECOND;
+        tracing::info!(tenant, batch, %run, ms, "proved");
+        self.counts.latency.add(ms);
         self.counts.proofs += 1;
         self.journals.get_mut(&run).expect("a live job has a journal").record.proved = Some(true);
         self.conclude(&tenant, batch, job, Stage::Proved(proved.into_stored()), vec![last_entry]);

@@ -55,12 +55,14 @@ impl Timelines {
         }
     }
 
-    pub fn mark_lie(&mut self, verdict: &Verdict) {
-        let lie = (verdict.worker(), verdict.chunk(), verdict.step().to_string());
-        let mut spans = self.spans(verdict.job()).into_iter().flatten().rev();
-        if let Some(span) =
-            spans.find(|span| (span.worker, span.chunk) == (lie.0, lie.1) && span.step == lie.2)
-        {
+    /// Several barriers have the same step. `barrier` is not known once the run is over.
+    pub fn mark_lie(&mut self, verdict: &Verdict, barrier: Option<u32>) {
+        let step = verdict.step().to_string();
+        let is_lie = |span: &&mut Span| {
+            (span.worker, span.chunk, &span.step) == (verdict.worker(), verdict.chunk(), &step)
+                && barrier.is_none_or(|barrier| barrier == span.barrier)
+        };
+        if let Some(span) = self.spans(verdict.job()).into_iter().flatten().rfind(is_lie) {
             span.outcome = SpanOutcome::Lie;
         }
     }
@@ -196,7 +198,8 @@ impl Core {
 
     /// The driver fills in the epoch and the core's busy time.
     pub fn overview(&self) -> Overview {
-        let mut overview = Overview { verdicts: self.verdicts.len() as u64, ..self.counts.clone() };
+        let (now, verdicts) = (self.now / MILLISECOND, self.verdicts.len() as u64);
+        let mut overview = Overview { now, verdicts, ..self.counts.clone() };
         for job in
             self.tenants.values().flat_map(|t| t.jobs.range(t.next_batch..)).map(|(_, job)| job)
         {
@@ -211,6 +214,9 @@ impl Core {
             if job.run().is_some() {
                 let age = self.now.saturating_sub(job.acknowledged_at) / MILLISECOND;
                 overview.oldest_job_ms = overview.oldest_job_ms.max(age);
+                let deadline = job.deadline / MILLISECOND;
+                overview.next_deadline =
+                    Some(overview.next_deadline.unwrap_or(deadline).min(deadline));
             }
         }
         overview

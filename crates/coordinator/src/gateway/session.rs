@@ -30,7 +30,7 @@ pub(super) fn start(
         let mut session = Session { shared, worker, inbound, outbox: outbox.clone() };
         tokio::select! {
             Err(why) = session.run() => {
-                tracing::debug!(%worker, why = why.message(), "a session ended");
+                tracing::info!(%worker, why = why.message(), "a session ended");
                 drop(session);
                 let _ = outbox.send(Err(why)).await;
             }
@@ -72,6 +72,7 @@ impl Session {
                 ErrorCode::Forbidden => Status::permission_denied(error.message),
                 _ => Status::unavailable(error.message),
             })?;
+        tracing::info!(%worker, "a worker joined");
         let grants = shared.grants.open(*worker);
         let down = async {
             while let Some(order) = unsent.recv().await {

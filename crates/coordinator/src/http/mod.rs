@@ -7,11 +7,13 @@ mod auth;
 mod batches;
 mod body;
 mod circuits;
+mod dashboard;
 mod error;
 mod events;
 mod feeds;
 mod fleet;
 mod listener;
+mod metrics;
 mod openapi;
 mod poll;
 mod uploads;
@@ -75,5 +77,10 @@ fn router(api: Api) -> Router {
         .into_iter()
         .chain([fleet::routes, feeds::routes])
         .fold(openapi::frame(), |all, routes| all.merge(routes()));
-    openapi::finish(routes).layer(middleware::map_response(error::give_a_code)).with_state(api)
+    openapi::finish(routes)
+        .merge(dashboard::routes())
+        .merge(metrics::routes())
+        .layer(middleware::map_response(error::give_a_code))
+        .layer(dashboard::reads_from_other_coordinators())
+        .with_state(api)
 }

@@ -117,7 +117,8 @@ impl Cluster {
     /// With the operator's token, in the part of the address that a browser keeps to itself.
     pub fn dashboard(&self) -> Result<String> {
         let ClientConfig { urls, token, .. } = self.credentials.operator(&self.urls())?;
-        Ok(format!("{}/dashboard#token={token}", urls[0]))
+        let others = urls[1..].iter().map(|url| format!("&also={url}")).collect::<String>();
+        Ok(format!("{}/dashboard#token={token}{others}", urls[0]))
     }
 
     pub fn operator(&self) -> Result<Client> {

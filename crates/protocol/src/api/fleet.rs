@@ -59,6 +59,8 @@ pub struct VerdictSummary {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Overview {
     pub epoch: u64,
+    /// The leader's clock, by which deadlines pass.
+    pub now: u64,
     pub jobs_queued: u64,
     pub jobs_proving: u64,
     /// Proved, but behind a batch that is not.
@@ -67,7 +69,11 @@ pub struct Overview {
     pub jobs_blocking: u64,
     /// Since the oldest unfinished job was acknowledged.
     pub oldest_job_ms: u64,
+    /// The earliest of any unfinished job.
+    pub next_deadline: Option<u64>,
     pub proofs: u64,
+    /// From acknowledgement to proof.
+    pub latency: Latency,
     pub failures: u64,
     pub failed_attempts: u64,
     pub requests: u64,
@@ -75,4 +81,26 @@ pub struct Overview {
     pub verdicts: u64,
     /// Time spent in the coordinator's core, which runs on one thread.
     pub core_busy_us: u64,
+}
+
+/// A histogram of durations.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Latency {
+    /// How many took at most 0.25, 0.5, 1, 2, 4, 6, 8, 10, 15, 20, 30, 45, 60, 120, 300, 900 and 3600 s.
+    pub within: [u64; 17],
+    pub count: u64,
+    pub total_ms: u64,
+}
+
+impl Latency {
+    pub const BOUNDS_S: [f64; 17] =
+        [0.25, 0.5, 1., 2., 4., 6., 8., 10., 15., 20., 30., 45., 60., 120., 300., 900., 3600.];
+
+    pub fn add(&mut self, ms: u64) {
+        for (within, bound) in self.within.iter_mut().zip(Self::BOUNDS_S) {
+            *within += u64::from(ms as f64 <= bound * 1e3);
+        }
+        self.count += 1;
+        self.total_ms += ms;
+    }
 }

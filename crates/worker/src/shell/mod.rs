@@ -12,7 +12,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use shardproof_protocol::{Identity, Order, Report};
+use shardproof_protocol::{Identity, Order, Report, Request};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
@@ -126,7 +126,10 @@ impl<L: Logic> Shell<L> {
             // Orders before results: a request that is cancelled or outranked should not start.
             let event = tokio::select! {
                 biased;
-                () = &mut drain => Some(Event::Drain),
+                () = &mut drain => {
+                    tracing::info!("draining");
+                    Some(Event::Drain)
+                }
                 Some(offer) = offers.recv() => self.consider(offer),
                 _ = heartbeat.tick() => {
                     self.beat();
@@ -209,6 +212,9 @@ impl<L: Logic> Shell<L> {
                 }
                 Action::Delete(item) => self.disk.delete(item),
                 Action::Compute(task) => {
+                    let Request { job, place, query, .. } = task.request();
+                    let (tenant, batch, chunk) = (&job.tenant, job.batch, place.chunk);
+                    tracing::debug!(tenant, batch, run = %job.run, chunk, step = %query.step(), "computing");
                     let disk = self.disk.clone();
                     self.pool.spawn(move || {
                         let _ = finish.send(Event::Computed(task.run(&|item| disk.read(item))));

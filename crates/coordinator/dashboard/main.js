@@ -1,0 +1,128 @@
+// Asks the leader, and hands each panel its part.
+
+import { $, duration, el, fill, median } from "./display.js";
+import { showFleet } from "./fleet.js";
+import { isLive, showJobs, tookMs } from "./jobs.js";
+import { Unauthorized, leader, read, signIn, signInByAddress } from "./service.js";
+import { showTimeline } from "./timeline.js";
+import { showVerdicts } from "./verdicts.js";
+
+const PERIOD_MS = 400;
+const FLEET_PERIOD_MS = 1500;
+/** A full queue and the recent batches before it. */
+const JOBS = 100;
+
+const verdicts = [];
+let fleet = { workers: [], at: -Infinity };
+/** The job that the operator chose. Without one, the timeline follows the work. */
+let pinned = null;
+/** The spans of a finished job do not change, unless a verdict comes in. */
+let timeline = { version: null, spans: [] };
+let wake = () => {};
+
+function pin(job) {
+  pinned = job && { tenant: job.tenant, batch: job.batch };
+  wake();
+}
+
+/** The oldest job being proved, or else the one that ended last. */
+function mostTelling(jobs) {
+  const proving = jobs.filter((job) => job.state === "proving");
+  const ended = jobs.filter((job) => job.finished_at && job.attempts);
+  proving.sort((a, b) => a.acknowledged_at - b.acknowledged_at);
+  return proving[0] ?? ended.sort((a, b) => b.finished_at - a.finished_at)[0];
+}
+
+async function spansOf(job, overview) {
+  const path = `/v1/batches/${job.batch}/timeline?tenant=${job.tenant}`;
+  const version = [path, job.finished_at, overview.epoch, overview.verdicts].join();
+  if (isLive(job) || version !== timeline.version) timeline = { version, ...(await read(path)) };
+  return timeline.spans;
+}
+
+async function refresh() {
+  const [overview, names] = await Promise.all([read("/v1/overview"), read("/v1/tenants")]);
+  const jobsOf = async (name) => ({ name, ...(await read(`/v1/batches?tenant=${name}&limit=${JOBS}`)) });
+  const tenants = await Promise.all(names.map(jobsOf));
+  const jobs = tenants.flatMap((tenant) => tenant.jobs);
+  const shown = pinned ? await read(`/v1/batches/${pinned.batch}?tenant=${pinned.tenant}`) : mostTelling(jobs);
+  const spans = shown ? await spansOf(shown, overview) : [];
+  if (verdicts.length < overview.verdicts) verdicts.push(...(await read(`/v1/verdicts?from=${verdicts.length}`)));
+  if (performance.now() > fleet.at + FLEET_PERIOD_MS) {
+    fleet = { workers: await read("/v1/workers"), at: performance.now() };
+  }
+
+  $("main").hidden = false;
+  showFigures(overview, jobs);
+  showJobs(tenants, overview.now, shown, pin);
+  showTimeline(shown, spans, overview.now);
+  showFleet(fleet.workers);
+  showVerdicts(verdicts, overview.now, pin);
+  $("#follow").ariaPressed = !pinned;
+  $("#follow").textContent = pinned ? "Follow live" : "Following live";
+  return overview.epoch;
+}
+
+function showFigures(overview, jobs) {
+  const { jobs_proving, jobs_queued, jobs_held, jobs_blocking, requests, hedges } = overview;
+  const times = jobs.map(tookMs).filter((ms) => ms != null);
+  const ready = fleet.workers.filter((worker) => worker.state === "ready").length;
+  const figures = [
+    ["proving", jobs_proving, jobs_proving && "live"],
+    ["queued", jobs_queued],
+    ["held back", jobs_held, jobs_held && jobs_blocking && "warn"],
+    ["failed", jobs_blocking, jobs_blocking && "bad"],
+    ["recent median", times.length ? duration(median(times)) : "–"],
+    ["recent slowest", times.length ? duration(Math.max(...times)) : "–"],
+    ["hedged", requests ? `${((100 * hedges) / requests).toFixed(1)}%` : "–"],
+    ["workers ready", ready.toLocaleString("en"), ready ? "good" : "bad"],
+    ["convicted", overview.verdicts, overview.verdicts && "bad"],
+  ];
+  const figure = ([name, value, tone]) => el(`div.${tone || ""}`, null, el("dt", null, name), el("dd", null, value));
+  fill($("#figures"), figures.map(figure));
+}
+
+function showContact(tone, text) {
+  Object.assign($("#leader"), { className: tone, textContent: text });
+  $("main").classList.toggle("stale", tone !== "good");
+}
+
+function askForToken(why) {
+  showContact("gone", "not signed in");
+  $("#refusal").textContent = why;
+  $("#figures").replaceChildren();
+  $("main").hidden = true;
+  $("#login").hidden = false;
+}
+
+$("#follow").onclick = () => pin(null);
+$("#login").onsubmit = (event) => {
+  event.preventDefault();
+  signIn(event.target.token.value.trim());
+  wake();
+};
+onhashchange = () => {
+  signInByAddress();
+  wake();
+};
+document.onvisibilitychange = () => wake();
+
+signInByAddress();
+for (;;) {
+  const start = performance.now();
+  let signedIn = true;
+  const woken = new Promise((resolve) => (wake = resolve));
+  try {
+    const epoch = await refresh();
+    $("#login").hidden = true;
+    showContact("good", `led by ${new URL(leader()).host}, term ${epoch}`);
+  } catch (error) {
+    signedIn = !(error instanceof Unauthorized);
+    if (signedIn) showContact("bad", `out of date: ${error.message}`);
+    else askForToken(error.message);
+  }
+  // A leader that is slow to answer is asked less often.
+  const pause = Math.min(PERIOD_MS + 2 * (performance.now() - start), 3000);
+  if (signedIn && !document.hidden) setTimeout(wake, pause);
+  await woken;
+}

@@ -1,0 +1,53 @@
+# Prometheus rules for one service, scraped as job="shardproof". docs/operations.md says what to do
+# about each. Counts move between coordinators with the leadership, so each rule first joins them.
+groups:
+  - name: shardproof
+    rules:
+      - alert: ShardproofNoLeader
+        expr: absent(shardproof_leader == 1)
+        for: 1m
+        labels: { severity: page }
+        annotations: { summary: "No coordinator leads, so no job is taken or proved." }
+      - alert: ShardproofNoWorkers
+        expr: sum(shardproof_workers{state="ready"}) == 0 and sum(shardproof_jobs{state=~"queued|proving"}) > 0
+        for: 2m
+        labels: { severity: page }
+        annotations: { summary: "Jobs are waiting and no worker is ready." }
+      - alert: ShardproofDeadlineNear
+        # The second half leaves out jobs that asked for a short deadline and have only just come.
+        expr: min(shardproof_next_deadline_seconds) < 1800 and max(shardproof_oldest_job_age_seconds) > 300
+        labels: { severity: page }
+        annotations: { summary: "A deadline is less than half an hour away, and jobs are not moving." }
+      - alert: ShardproofBatchesBlocked
+        expr: sum(shardproof_jobs{state=~"failed|held"}) > 0
+        for: 15m
+        labels: { severity: ticket }
+        annotations: { summary: "A failed or missing batch holds back a tenant's proofs." }
+      - alert: ShardproofSlowJobs
+        expr: histogram_quantile(0.99, sum by (le) (rate(shardproof_job_duration_seconds_bucket[30m]))) > 60
+        for: 10m
+        labels: { severity: ticket }
+        annotations: { summary: "More than one job in a hundred takes over a minute." }
+      - alert: ShardproofWorkerConvicted
+        expr: max(shardproof_verdicts_total) > min(min_over_time(shardproof_verdicts_total[30m]))
+        labels: { severity: ticket }
+        annotations: { summary: "A worker was convicted of a lie." }
+      - alert: ShardproofFleetUnresponsive
+        expr: sum(shardproof_workers{state="unresponsive"}) > 0.2 * sum(shardproof_workers{state=~"ready|unresponsive"})
+        for: 10m
+        labels: { severity: ticket }
+        annotations: { summary: "Over a fifth of the connected workers do not answer in time." }
+      - alert: ShardproofCoordinatorDown
+        expr: up{job="shardproof"} == 0
+        for: 5m
+        labels: { severity: ticket }
+        annotations: { summary: "{{ $labels.instance }} cannot be scraped." }
+      - alert: ShardproofLeadershipUnsteady
+        expr: changes(max(shardproof_epoch)[15m:30s]) > 4
+        labels: { severity: ticket }
+        annotations: { summary: "Terms keep ending, as they do when the stores are slow or full." }
+      - alert: ShardproofCoreSaturated
+        expr: max(rate(shardproof_core_busy_seconds_total[5m])) > 0.8
+        for: 10m
+        labels: { severity: ticket }
+        annotations: { summary: "The leader's deciding thread is nearly always busy." }
