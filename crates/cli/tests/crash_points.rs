@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 use shardproof_circuit::generate::{Generator, Kind};
 use shardproof_client::SubmitOptions;
 use shardproof_lab::bench::read_logs;
+use shardproof_lab::cluster::credentials::RECEIPT_KEY;
 use shardproof_lab::cluster::{Cluster, Plan, Role};
 use shardproof_lab::faults::Faults;
 use shardproof_lab::one_machine::OneMachine;
@@ -16,7 +17,8 @@ use shardproof_lab::operator::{await_workers, check_evidence};
 use shardproof_lab::process::Process;
 use shardproof_lab::rogue::{Event, Record};
 use shardproof_lab::tenant::{Proved, Tenant};
-use shardproof_protocol::api::ErrorCode;
+use shardproof_protocol::api::{Credit, ErrorCode, Receipt, WorkerReceipt};
+use shardproof_protocol::{Identity, Tally};
 use tempfile::TempDir;
 
 const GATES: u64 = 1 << 12;
@@ -115,6 +117,18 @@ impl Rig {
         records.into_iter().filter(|record| record.event == event).collect()
     }
 
+    /// Checks that each of the first `jobs` has one valid receipt, and adds them up.
+    async fn receipts(&self, jobs: u64) -> (Vec<Receipt>, Tally) {
+        let feed = self.cluster.operator().unwrap().receipts(0).await.unwrap();
+        let key = Identity::load(self.cluster.credentials.file(RECEIPT_KEY)).unwrap();
+        let mut tally = Tally::new(key.address());
+        feed.iter().for_each(|entry| tally.add(&entry.receipt).unwrap());
+        let mut receipts: Vec<_> = feed.into_iter().map(|entry| entry.receipt.receipt).collect();
+        receipts.sort_by_key(|receipt| receipt.batch);
+        assert!(receipts.iter().map(|receipt| receipt.batch).eq(0..jobs));
+        (receipts, tally)
+    }
+
     /// For each batch, the most different challenges that workers saw for one of its steps.
     fn challenges_shown(&self) -> BTreeMap<u64, usize> {
         let mut shown = BTreeMap::<_, BTreeSet<_>>::new();
@@ -150,6 +164,11 @@ async fn no_crash_shows_a_second_challenge_or_redoes_a_chunk() {
     }
     assert_eq!(computed.len() as u64, (crashes + 1) * barriers * CHUNKS);
     assert_eq!(rig.cluster.operator().unwrap().verdicts(0).await.unwrap(), []);
+
+    let (_, tally) = rig.receipts(crashes + 1).await;
+    let credited = tally.proved.values().flatten();
+    assert!(credited.clone().all(|(credit, _)| *credit == Credit::Used));
+    assert_eq!(credited.map(|(_, rows)| rows).sum::<u64>(), (crashes + 1) * barriers * GATES);
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -172,6 +191,15 @@ async fn no_crash_during_blame_lets_a_liar_go_or_shows_a_challenge_without_a_ver
         }
         if !crashed {
             break;
+        }
+    }
+
+    let (receipts, _) = rig.receipts(verdicts).await;
+    for (receipt, verdict) in receipts.iter().zip(operator.verdicts(0).await.unwrap()) {
+        for WorkerReceipt { worker, lines } in &receipt.workers {
+            let lied = *worker == verdict.worker;
+            let is_fair = lines.iter().all(|line| lied == (line.credit == Credit::Forfeited));
+            assert!(is_fair, "crash at {}: {worker} has {lines:?}", receipt.batch);
         }
     }
 }

@@ -43,7 +43,10 @@ pub struct Checker {
     /// The challenges that each barrier of each try was asked with.
     asked: BTreeMap<(Id, usize), BTreeSet<Digest>>,
     liars: BTreeSet<Address>,
-    receipts: BTreeSet<Id>,
+    /// Each with the try in which it lied.
+    convicts: BTreeSet<(Id, Address)>,
+    /// Whom each try's receipt credits.
+    receipts: BTreeMap<Id, BTreeSet<Address>>,
 }
 
 impl Checker {
@@ -201,13 +204,27 @@ impl World<'_> {
             self.runtime.block_on(self.shop.blobs.get(&keys::evidence(verdict.evidence)))?;
         let judged = Evidence::from_bytes(&bytes)?.verify()?;
         ensure!(judged.worker() == verdict.worker, "the evidence names another worker");
+        let credited = self.checker.receipts.get(&judged.job().run);
+        ensure!(
+            credited.is_none_or(|credited| !credited.contains(&verdict.worker)),
+            "{} was credited for the try in which it lied",
+            verdict.worker
+        );
+        self.checker.convicts.insert((judged.job().run, verdict.worker));
         Ok(())
     }
 
     fn check_receipt(&mut self, stored: Stored) -> Result<()> {
         let signed: SignedReceipt = self.runtime.block_on(stored.load(&self.shop.blobs))?;
         let run = signed.receipt.run;
-        ensure!(signed.verify() && self.checker.receipts.insert(run), "{run} has a second receipt");
+        let credited = signed.receipt.workers.iter();
+        let credited =
+            credited.filter(|w| w.lines.iter().any(|line| line.credit != Credit::Forfeited));
+        let credited: BTreeSet<_> = credited.map(|account| account.worker).collect();
+        let is_convict = |&worker: &Address| self.checker.convicts.contains(&(run, worker));
+        ensure!(!credited.iter().any(is_convict), "{run} credits a worker that lied in it");
+        let first = self.checker.receipts.insert(run, credited).is_none();
+        ensure!(signed.verify() && first, "{run} has a second receipt");
         let lines = signed.receipt.workers.iter().flat_map(|worker| &worker.lines);
         let mut paid = BTreeSet::new();
         for line in lines.filter(|line| matches!(line.credit, Credit::Used | Credit::UsedHedge)) {
@@ -226,7 +243,7 @@ impl World<'_> {
     pub(super) fn final_checks(&mut self) -> Result<()> {
         self.read_lies();
         let mut tries = self.checker.runs.iter().filter(|(_, recorded)| recorded.attempt > 0);
-        match tries.find(|(run, _)| !self.checker.receipts.contains(run)) {
+        match tries.find(|(run, _)| !self.checker.receipts.contains_key(run)) {
             Some((run, _)) => bail!("{run} has no receipt"),
             None => Ok(()),
         }

@@ -1,0 +1,9 @@
+//! What operators and markets see of a cluster of real processes.
+
+#[path = "../common/mod.rs"]
+mod common;
+mod dashboard;
+mod draining;
+mod metrics;
+mod receipts;
+mod rig;

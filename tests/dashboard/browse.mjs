@@ -1,0 +1,133 @@
+// An operator's visit. crates/cli/tests/operator/dashboard.rs runs it, and does what it prints.
+
+import assert from "node:assert/strict";
+import { execFileSync } from "node:child_process";
+import { chromium } from "playwright-core";
+
+const [address, leader, follower, tenantToken] = process.argv.slice(2);
+const token = new URLSearchParams(new URL(address).hash.slice(1)).get("token");
+const coordinators = address.match(/http:\/\/[\d.:]+/g);
+const cue = console.log;
+
+const browser = await chromium.launch({
+  executablePath: process.env.CHROMIUM ?? execFileSync("which", ["chromium"]).toString().trim(),
+  args: ["--disable-gpu", "--disable-quic"],
+});
+const complaints = [];
+
+async function open(url) {
+  const page = await browser.newPage({ viewport: { width: 1440, height: 900 } });
+  page.setDefaultTimeout(120e3);
+  page.on("pageerror", (error) => complaints.push(error.stack));
+  page.on("console", (line) => /Content Security Policy/.test(line.text()) && complaints.push(line.text()));
+  page.on("request", (request) => {
+    if (!coordinators.includes(new URL(request.url()).origin)) complaints.push(`asked ${request.url()}`);
+  });
+  await page.goto(url);
+  return Object.assign(page, { sees: (selector, hasText) => page.locator(selector, { hasText }).first().waitFor() });
+}
+
+/** Where the timeline has a patch of 3 by 3 pixels in this kind's colour, if anywhere. */
+const patchOf = (page, kind) =>
+  page.locator("canvas").evaluate((canvas, kind) => {
+    const rgb = parseInt(getComputedStyle(canvas).getPropertyValue(`--${kind}`).trim().slice(1), 16);
+    const { data, width, height } = canvas.getContext("2d").getImageData(0, 0, canvas.width, canvas.height);
+    const has = (at) => new DataView(data.buffer).getUint32(4 * at) === rgb * 256 + 255;
+    const around = [-width, 0, width].flatMap((row) => [row - 1, row, row + 1]);
+    // From below, so that the headings do not count.
+    for (let at = width * (height - 2); at > width * 26; at--) {
+      if (around.every((step) => has(at + step))) return { x: at % width, y: Math.floor(at / width) };
+    }
+  }, kind);
+
+async function signsIn() {
+  const page = await open(`${follower}/dashboard`);
+  await page.sees("#refusal", "needs an operator's token");
+  const enter = (token) => page.fill("[name=token]", token).then(() => page.press("[name=token]", "Enter"));
+  await enter(tenantToken);
+  await page.sees("#refusal", "not an operator's token");
+  assert(await page.isHidden("main"));
+  await enter(token);
+  await page.sees("#leader.good", new URL(leader).host);
+  await page.goto(`${follower}/dashboard#also=http://stranger.invalid`);
+  await page.reload();
+  await page.sees("#leader.good");
+  assert(!(await page.evaluate(() => sessionStorage.access)).includes("stranger"));
+  await page.close();
+}
+
+async function showsJobs(page) {
+  await page.sees("#jobs", "No batch has been submitted");
+  assert(!page.url().includes(token));
+  cue("freeze workers");
+  cue("submit 0");
+  await page.sees(".job", /#0.*waits for workers.* of 6 h/);
+  cue("thaw workers");
+  for (const batch of [0, 1, 2]) {
+    if (batch) cue(`submit ${batch}`);
+    await page.sees(".job.published", `#${batch}`);
+    await page.sees("#shown", `#${batch}`);
+  }
+  cue("submit 4");
+  await page.sees(".job.held", /#4.*waits for #3/);
+  assert.deepEqual(await page.locator(".job code").allTextContents(), ["#0", "#1", "#2", "#3", "#4"]);
+  await page.sees(".job.missing", "#3");
+}
+
+async function showsTrouble(page) {
+  await page.click(".job:has-text('#1')");
+  await page.sees("#shown", "#1");
+  await page.sees("#findings .straggler");
+  await page.sees("#findings .hedge", /[1-9]\d* won/);
+  assert(await patchOf(page, "straggler"), "no straggler is drawn");
+  assert(await patchOf(page, "hedge"), "no hedge is drawn");
+  assert(!(await patchOf(page, "lie")), "a lie is drawn where there was none");
+
+  await page.click("#verdicts .link");
+  const liar = await page.getAttribute("#verdicts code", "title");
+  await page.sees("#findings .lie", `${liar.slice(0, 8)} lied at helper`);
+  await page.hover("canvas", { position: await patchOf(page, "lie") });
+  await page.sees("#tip", liar);
+  await page.sees("#states .faulty", "1 faulty");
+
+  const [download] = await Promise.all([page.waitForEvent("download"), page.click("text=↓ Evidence")]);
+  await download.saveAs(download.suggestedFilename());
+}
+
+/** The only part on made-up data: a real worker's status, a thousand times. */
+async function fitsAThousandWorkers(page) {
+  await page.route("**/v1/workers", async (route) => {
+    const response = await route.fetch();
+    const real = (await response.json()).find((worker) => worker.connected);
+    const copy = (_, n) => ({ ...real, address: `0x${`${n}`.padStart(6, "0").padEnd(40, "f")}`, state: n === 777 ? "unresponsive" : "ready" });
+    await route.fulfill({ response, json: Array.from({ length: 1000 }, copy) });
+  });
+  await page.sees("#tiles i:nth-child(1000)");
+  assert((await page.locator("#fleet").boundingBox()).height < 500);
+  await page.sees("#workers tr:nth-child(2)", "0x000777");
+  await page.fill("#search", "0x000123");
+  await page.sees("#workers tr:nth-child(2)", "0x000123");
+  assert.equal(await page.locator("#tiles i:not(.unmatched)").count(), 1);
+  await page.unrouteAll({ behavior: "wait" });
+}
+
+async function followsTheLeader(page) {
+  await page.click("#follow");
+  cue("kill leader");
+  cue("submit 3");
+  await page.sees(".job.published", "#4");
+  await page.sees("#shown", "#3");
+  await page.sees("#leader.good");
+  assert(!(await page.textContent("#leader")).includes(new URL(leader).host));
+}
+
+try {
+  await signsIn();
+  // Served by the leader, which will be killed, and told of the others by its address.
+  const page = await open(`${leader}/dashboard${new URL(address).hash}&also=${coordinators[0]}`);
+  for (const scene of [showsJobs, showsTrouble, fitsAThousandWorkers, followsTheLeader]) await scene(page);
+} finally {
+  await browser.close();
+  if (complaints.length) console.error(complaints);
+}
+assert.deepEqual(complaints, []);
