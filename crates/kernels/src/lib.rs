@@ -10,11 +10,13 @@
 
 mod curve;
 mod field;
+mod heaps;
 mod kernel;
 mod mapping;
 mod prefetch;
 
 pub use curve::{Bases, FixedBase};
 pub use field::{Field, MAX_LANES, Packed, invert_all};
+pub use heaps::share_heaps;
 pub use kernel::{Kernel, Pass};
 pub use mapping::map_file;

@@ -47,6 +47,7 @@ pub fn run_wrapped(
     output: Output,
     wrap: impl FnOnce(Arc<dyn Metadata>, Blobs) -> (Arc<dyn Metadata>, Blobs),
 ) -> Result<Outcome> {
+    shardproof_kernels::share_heaps();
     let runtime = tokio::runtime::Runtime::new()?;
     let served = runtime.block_on(async {
         let (metadata, blobs) = args.store.open().await.context("cannot open the stores")?;

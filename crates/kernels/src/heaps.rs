@@ -1,0 +1,14 @@
+//! The C library's heaps. This lives here because setting them up takes `unsafe`.
+
+/// Call it before starting threads, in a process where many threads take turns at large buffers.
+///
+/// glibc gives each thread a heap, up to eight for each core, and what one heap has freed no other
+/// can use. `journal/witness-path.md` has what that did to a coordinator's memory.
+#[allow(unsafe_code)]
+pub fn share_heaps() {
+    // SAFETY: it takes two integers, and only changes a setting of the allocator.
+    #[cfg(all(target_os = "linux", target_env = "gnu"))]
+    unsafe {
+        libc::mallopt(libc::M_ARENA_MAX, 4);
+    }
+}
