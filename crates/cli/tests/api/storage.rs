@@ -89,3 +89,13 @@ async fn witnesses_and_abandoned_uploads_are_collected() {
     }
     assert!(is_empty(&service, "spool"));
 }
+
+#[tokio::test]
+async fn small_slices_share_blobs() {
+    let service = Service::start(Shape { log_chunk: 2, workers: 0, ..SMALL }).await;
+    let (upload, slices) = (service.open(0, 0).await, service.slices(&service.witness(0)).await);
+    service.put_slices(&upload, &slices).await.ok();
+    let upload = fs::read_dir(service.disk("blobs/uploads")).unwrap().next().unwrap().unwrap();
+    let blobs = fs::read_dir(upload.path()).unwrap().count();
+    assert!(blobs < slices.len() / 2, "{blobs} blobs for {} slices", slices.len());
+}

@@ -5,22 +5,51 @@
 //! write. A pack is its slices, each after its [`SliceHeader`], so a new leader can read it back.
 
 use std::sync::{Arc, Mutex, Weak};
+use std::time::Duration;
 
 use bytes::Bytes;
 use shardproof_circuit::Digest;
 use shardproof_protocol::api::{SliceHeader, SliceName};
 use shardproof_slicing::Slice;
+use tokio::time::{Instant, sleep_until};
 
 use crate::records::{Home, SliceRef};
 
 /// A pack takes no more slices once it has this many bytes.
 const PACK_BYTES: usize = 1 << 20;
+const UNSPACED_PACKS: u32 = 8;
+const SPACING: Duration = Duration::from_millis(50);
 
 #[derive(Default)]
 pub struct Packer {
     /// The calls that brought these own them, so a broken call leaves nothing behind.
     waiting: Mutex<Vec<Weak<Slice>>>,
-    pub writing: tokio::sync::Mutex<()>,
+    /// Held while a pack is written.
+    pub writing: tokio::sync::Mutex<Pace>,
+}
+
+/// When slices trickle in, each would be a pack of its own, and the upload would take all the
+/// writes that the store can do. So after the first few, packs are spaced out.
+#[derive(Default)]
+pub struct Pace {
+    packs: u32,
+    next: Option<Instant>,
+}
+
+impl Pace {
+    pub async fn wait(&self) {
+        match self.next {
+            Some(next) if self.packs >= UNSPACED_PACKS => sleep_until(next).await,
+            // Slices that came in together are let through first, to join the pack.
+            _ => tokio::task::yield_now().await,
+        }
+    }
+
+    /// A full pack is no trickle, and the next may follow at once.
+    pub fn started(&mut self, pack: &[u8]) {
+        self.packs += 1;
+        self.next = (pack.len() < PACK_BYTES).then(|| Instant::now() + SPACING);
+    }
 }
 
 impl Packer {

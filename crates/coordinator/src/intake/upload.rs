@@ -130,11 +130,11 @@ impl Upload {
     async fn store_in_pack(&self, slice: Arc<Slice>) -> Result<(), ApiError> {
         let packer = &self.progress.packer;
         packer.offer(&slice);
-        let _turn = packer.writing.lock().await;
+        let mut pace = packer.writing.lock().await;
         if self.place(slice.name).is_none() {
-            // Slices that came in together are let through first, to join the pack.
-            tokio::task::yield_now().await;
+            pace.wait().await;
             let pack = packer.pack(&slice, |name| self.place(name).is_none());
+            pace.started(&pack);
             let digest = Digest::of(&pack);
             self.blobs
                 .put(&keys::pack(self.id, digest), pack.clone())
