@@ -1,0 +1,125 @@
+# The witness's path
+
+**The problem.** A batch of 2^25 gates is a 1 GiB `.wtns` file, and a job's clock starts at its first
+byte. Proving it on 256 workers should take a few seconds, so whatever happens between that byte and
+the last durable slice could easily be most of the job. Papers leave this part untimed.
+
+**The result.** For `rollup` at 2^25 it takes 0.34 s on etcd and S3, and 1.5 MB leaves the tenant.
+
+## The three ways
+
+All three are kept, because a tenant with only curl must be served. They share one slicer
+(`crates/slicing`), so they store the same slices and find the same flaw.
+
+- **coordinator:** the file is sent as it is. The leader spools it to disk, and slices and stores each
+  chunk once the file has reached the chunk's last variable.
+- **client:** the tenant slices on all its cores, and sends slices through the leader.
+- **direct:** the same, with slices of 64 KiB or more PUT straight to S3.
+
+Seconds from the call to the acknowledgement, as median (fastest to slowest) of 4 to 7 runs, the ways
+taking turns, with no workers. Everything ran on one shared 32-core machine with one disk, at a load
+of 28 to 40 (our own included), over loopback. So **no link is the limit here**, and S3 is three
+Garage nodes on that one disk.
+
+```sh
+cargo build --release -p shardproof -p shardproof-lab --bins --examples
+target/release/examples/uploads --dir DIR --srs SRS --batches GENERATED [--coordinators 3] [--log-chunk 17]
+```
+
+| circuit | chunks | stores | client | direct | coordinator |
+|---|---|---|---|---|---|
+| `rollup` 2^25 | 1,024 | embedded | **0.33** (0.27 to 0.43) | 0.33 (0.29 to 0.33) | 0.89 (0.84 to 0.94) |
+| `rollup` 2^25 | 1,024 | etcd, S3 | **0.34** (0.30 to 0.43) | 0.33 (0.31 to 0.47) | 0.86 (0.81 to 0.98) |
+| `random` 2^24 | 128 | embedded | 0.89 (0.87 to 1.09) | 0.91 (0.82 to 0.99) | 0.83 (0.77 to 1.14) |
+| `random` 2^22 | 128 | etcd, S3 | 1.98 (1.39 to 2.15) | 1.72 (1.47 to 2.28) | 1.84 (1.36 to 1.89) |
+
+`direct` is `client` when the store has no URLs or the slices are small, so in the first three rows the
+two columns only show the noise. `random` on S3 is at 2^22 because three copies of every upload of 2^24
+did not fit the disk.
+
+| | the file | its slices | shards that the client keeps | CPU: client + leader, slicing here | slicing there |
+|---|---|---|---|---|---|
+| `rollup` 2^25 | 1,075 MB | 1.5 MB | 0.8 GiB | 3.5 + 0.3 s | 0.8 + 3.9 s |
+| `random` 2^24 | 537 MB | 1,030 MB | 3.2 GiB | 9.8 + 3.7 s | 0.5 + 10.6 s |
+
+**`client` is the default.** For a rollup it is 2.5 times faster on loopback, and sends 700 times less,
+which on a real link is the whole difference: the file alone needs 8.6 s of a 1 Gbit/s link (computed,
+not measured). It also takes 3.6 s of CPU a batch off the leader. The price is fetching the shards
+once, 0.6 to 4.1 s here; `Client::prepare` does it ahead of the first batch.
+
+**For `random` no way wins here,** because the disk decides: Garage takes about 130 MB/s. On real links
+the bytes will. Wires that reach everywhere put a value in about two slices, so the *file* is the
+smaller thing to send, and `direct` is the only way that keeps the bytes off the leader's link.
+`direct` is not the default for them, since it gained nothing beyond the noise, and a frozen storage
+node costs it a timeout of two seconds where the leader would just write to another node. Choosing
+by circuit was not built: it needs figures from real links.
+
+## The first bottleneck: a blob for each slice
+
+The design had one blob for each chunk. A rollup's slice is about 1.4 KB, and Garage with synced writes
+takes little over 100 objects a second whatever their size ([stores](stores.md)). So slices under 64 KiB are stored in
+*packs*: an upload writes one at a time, holding all that arrived during the last write. Workers get
+such slices from the leader, which keeps recent packs in memory.
+
+`rollup` 2^25, `client`. The variant is the same code with the test for a small slice in
+`intake/upload.rs` turned off, so it has no commit of its own. The machine was overloaded (50 to 90).
+
+| | a blob for each slice | packs |
+|---|---|---|
+| etcd, S3 | 7.0 s (3.8 to 7.2), and one `direct` run of 32 s | 0.46 s and 0.76 s, in two series |
+| embedded | 0.32 s, 1.6 s of the leader's CPU | 0.41 s, 0.5 s of the leader's CPU |
+
+On a local disk the syncs run in parallel and packs save only CPU. On S3 the cost came twice: the run
+with packs straight after the one without took 1.9 s, most likely because the collector was still
+deleting those 12,000 objects.
+
+**A wrong guess:** that this group commit would make a handful of packs. Where writes are quick it
+made 139 to 489 an upload, and slices that trickle in over a slow link would each get their own. Now
+packs after the eighth are 50 ms apart unless they are full. The first table is with that spacing.
+
+## The second: memory that was already freed
+
+Nothing holds a circuit or a witness, and transfers wait for an allowance. Even so the coordinator
+peaked at 3.2 GiB on `random` 2^24. Hundreds of threads take turns at buffers of 8 to 30 MB, glibc
+gives each thread a heap, and what one has freed no other can use. Chunks of 2^17, load 105 to 165:
+
+| | peak after registering | after uploads | leader's CPU for a plain upload |
+|---|---|---|---|
+| as it was | 2,061 MiB | 3,211 MiB | 7.8 s |
+| large buffers always mapped afresh (`MALLOC_MMAP_THRESHOLD_`) | 976 | 976 | 15.4 s |
+| two heaps | 1,087 | 1,087 | 8.4 s |
+| **four heaps** (`share_heaps`) | 1,192 | 1,192 | 10.2 s |
+
+Four were chosen over two so that the core's thread shares its heap with fewer others; that benefit
+was not measured. A later run with four, on a quieter machine, peaked at 1,438 MiB. Registering
+`rollup` 2^25 peaks at 474 to 585 MiB and takes 9 s on the embedded stores. `random` 2^25 was not run.
+
+## What is left
+
+Slicing in the client is 100 ns of CPU a gate for `rollup`, with no peak in its profile: converting
+values and checking gates on the kernels are about 60%, and reading, hashing and decoding shards most of the
+rest. A cache of decoded shards was planned and not built, since it would cost the client over a
+gigabyte to save a tenth of a second. A plain upload runs at about 1.2 GB/s, one connection into one file.
+
+In one series of `random` 2^22 on S3, at a load over 110 and with a 16 MiB allowance in place of 128,
+two runs took 18 and 41 s where the medians were 2.5 and 3.7 s. The logs were not kept and the cause is
+not known. The smaller allowance was no clear gain otherwise, and was dropped.
+
+## Resuming
+
+Slices are the unit that survives. They are durable when answered for, and a new leader finds them
+by listing the upload's folder and reading its packs, so the metadata store is written only twice an
+upload: at the opening and at the acknowledgement.
+
+A plain file resumes by offset from the spool, which is local and never synced. After a change of
+leader it starts again from byte 0, and only storing is saved. A gate may read any earlier value, so
+resuming there would mean putting the whole file in S3 as well: 1 GiB for each rollup batch, to spare
+a resend on the rare failover, for a way that is not the default.
+
+## What a full disk found
+
+- The coordinator died when its *log* could not be written: the logger reported the failure to
+  standard error, by a macro that panics. The test with a limit on file sizes caught it.
+- On a real 20 MB tmpfs, 13 batches were acknowledged and 9 refused, and after a kill and more room
+  exactly those 13 were published. But the refused uploads' spool files kept the disk full, and the
+  metadata store with it. A spool whose write fails is now deleted at once.
