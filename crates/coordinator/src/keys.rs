@@ -16,8 +16,6 @@ pub const JOURNALS: &str = "journals";
 pub const PROOFS: &str = "proofs";
 pub const RECEIPTS: &str = "receipts";
 
-const GRANTED: &str = ".granted";
-
 /// A shard, a basis or a circuit's `CutKey`.
 pub fn key(digest: Digest) -> String {
     format!("keys/{digest}")
@@ -31,7 +29,6 @@ pub fn slice(id: Id, chunk: u32, slice: &SliceRef) -> String {
     let SliceRef { digest, bytes, home } = *slice;
     match home {
         Home::Own => format!("{}/{chunk}-{digest}", upload(id)),
-        Home::Granted => format!("{}/{chunk}-{digest}{GRANTED}", upload(id)),
         Home::Pack { digest, offset } => part_key(&pack(id, digest), offset..offset + bytes),
     }
 }
@@ -45,12 +42,10 @@ pub fn parse_pack(key: &str) -> Option<Digest> {
     key.rsplit('/').next()?.strip_prefix("pack-")?.parse().ok()
 }
 
-/// The chunk, digest and home of a slice that is not in a pack.
-pub fn parse_slice(key: &str) -> Option<(u32, Digest, Home)> {
-    let (key, home) =
-        key.strip_suffix(GRANTED).map_or((key, Home::Own), |key| (key, Home::Granted));
+/// The chunk and digest of a slice that is not in a pack.
+pub fn parse_slice(key: &str) -> Option<(u32, Digest)> {
     let (chunk, digest) = key.rsplit('/').next()?.split_once('-')?;
-    Some((chunk.parse().ok()?, digest.parse().ok()?, home))
+    Some((chunk.parse().ok()?, digest.parse().ok()?))
 }
 
 pub fn journal(run: Id) -> String {

@@ -133,12 +133,9 @@ pub struct SliceRef {
 /// Which blob of its upload a slice is in.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Home {
-    /// One of its own, which a coordinator wrote.
+    /// One of its own.
     #[default]
     Own,
-    /// One that the tenant wrote. Its key differs, because a write that the tenant gave up on
-    /// could otherwise land on the copy that it then sent through a coordinator.
-    Granted,
     /// One that it shares with other small slices.
     Pack { digest: Digest, offset: u64 },
 }

@@ -121,8 +121,8 @@ impl Upload {
         if name.is_small() {
             self.store_in_pack(Arc::new(slice)).await?;
         } else if self.place(name).is_none() {
-            self.blobs.put(&self.blob(name, Home::Own), slice.bytes).await.map_err(store_error)?;
-            self.announce(name.chunk, at(name, Home::Own)).await;
+            self.blobs.put(&self.own_blob(name), slice.bytes).await.map_err(store_error)?;
+            self.announce(name.chunk, alone(name)).await;
         }
         Ok(name)
     }
@@ -151,7 +151,7 @@ impl Upload {
         let mut urls = Vec::new();
         for &name in names {
             self.promise(name)?;
-            match self.blobs.presign_put(&self.blob(name, Home::Granted), GRANT_LIFETIME).await {
+            match self.blobs.presign_put(&self.own_blob(name), GRANT_LIFETIME).await {
                 Some(url) => urls.push(url),
                 None => return Ok(Vec::new()),
             }
@@ -167,7 +167,7 @@ impl Upload {
         let unknown: Vec<_> = names
             .iter()
             .filter(|&&name| self.place(name).is_none())
-            .map(|n| (n.chunk, n.digest, Home::Granted))
+            .map(|n| (n.chunk, n.digest))
             .collect();
         self.look_up(unknown).await?;
         if names.iter().any(|&name| self.place(name).is_none()) {
@@ -193,11 +193,11 @@ impl Upload {
     }
 
     /// Learns which of these slices, none of them packed, are in the store.
-    async fn look_up(&self, slices: Vec<(u32, Digest, Home)>) -> Result<(), ApiError> {
-        let look_up = |(chunk, digest, home)| async move {
+    async fn look_up(&self, slices: Vec<(u32, Digest)>) -> Result<(), ApiError> {
+        let look_up = |(chunk, digest)| async move {
             let name = SliceName { chunk, digest, bytes: 0 };
-            match self.blobs.adopt(&self.blob(name, home)).await {
-                Ok(bytes) => self.announce(chunk, SliceRef { digest, bytes, home }).await,
+            match self.blobs.adopt(&self.own_blob(name)).await {
+                Ok(bytes) => self.announce(chunk, SliceRef { bytes, ..alone(name) }).await,
                 Err(Error::NotFound(_)) => {}
                 Err(error) => return Err(store_error(error)),
             }
@@ -263,8 +263,8 @@ impl Upload {
         (slices <= chunks).then_some(()).ok_or_else(too_many)
     }
 
-    fn blob(&self, name: SliceName, home: Home) -> String {
-        keys::slice(self.id, name.chunk, &at(name, home))
+    fn own_blob(&self, name: SliceName) -> String {
+        keys::slice(self.id, name.chunk, &alone(name))
     }
 
     fn slots(&self) -> MutexGuard<'_, Vec<Slot>> {
@@ -272,6 +272,6 @@ impl Upload {
     }
 }
 
-fn at(name: SliceName, home: Home) -> SliceRef {
-    SliceRef { digest: name.digest, bytes: name.bytes, home }
+fn alone(name: SliceName) -> SliceRef {
+    SliceRef { digest: name.digest, bytes: name.bytes, home: Home::Own }
 }
