@@ -102,7 +102,7 @@ The first script took "the resync workers are idle" for done, and a test then fo
 block falls due only two RPC timeouts later. The second was right, but under a full-speed load a replaced node
 had not caught up after two minutes, paying the same fsyncs as its peers for the load and more for the backlog.
 An empty node now copies without fsync, syncs once, and starts afresh if interrupted; three replacements
-under load take 48 s in all.
+under load take 48 s in all. [Old disks and power cuts](old-disks-and-power-cuts.md) came later.
 
 ## Checked by hand
 

@@ -2,6 +2,7 @@
 
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
+use std::path::PathBuf;
 use std::process::Command;
 
 use shardproof_lab::stores::Member;
@@ -16,26 +17,39 @@ async fn a_put_that_returned_survives_a_power_cut_everywhere() {
     let built = Command::new("cc").args(["-shared", "-fPIC", source, "-o"]).arg(&disk).status();
     assert!(built.unwrap().success());
 
-    // Garage keeps a small blob in its database, and a larger one in a file.
-    for (key, length) in [("small", 100), ("large", 10_000)] {
-        stores.garage.iter().for_each(|node| node.resume(Some(&disk)).unwrap());
-        stores.ready().await.unwrap();
-        let blobs = stores.config().open().await.unwrap().1;
+    // With two nodes, each must keep the blob. Background work may happen to sync it in time,
+    // hence the rounds. Garage keeps a small blob in its database, and a larger one in a file.
+    stores.garage.iter().for_each(Member::kill);
+    let (pair, blobs) = (&stores.garage[..2], stores.config().open().await.unwrap().1);
+    for (round, length) in [100, 10_000].repeat(3).into_iter().enumerate() {
+        let key = &format!("blob{round}");
+        pair.iter().for_each(|node| node.resume(Some(&disk)).unwrap());
+        blobs.put(&format!("warm-up{round}"), contents(key, length)).await.unwrap();
+        pair.iter().for_each(|node| fs::write(slow(node), "").unwrap());
         blobs.put(key, contents(key, length)).await.unwrap();
-        stores.garage.iter().for_each(Member::freeze);
-        stores.garage.iter().for_each(lose_power);
+        pair.iter().for_each(Member::freeze);
+        pair.iter().for_each(lose_power);
 
-        stores.garage.iter().for_each(|node| node.resume(None).unwrap());
-        stores.ready().await.unwrap();
-        assert_eq!(blobs.get(key).await, Ok(contents(key, length)));
+        for (index, node) in pair.iter().enumerate() {
+            node.resume(None).unwrap();
+            let alone = stores.config_through(index).open().await.unwrap().1;
+            assert_eq!(alone.get(key).await, Ok(contents(key, length)));
+            node.kill();
+        }
     }
+}
+
+fn slow(node: &Member) -> PathBuf {
+    database(node).with_extension("mdb.slow")
+}
+
+fn database(node: &Member) -> PathBuf {
+    node.disk().join("meta/db.lmdb/data.mdb")
 }
 
 fn lose_power(node: &Member) {
     node.kill();
-    let database = node.disk().join("meta/db.lmdb/data.mdb");
-    let kept = database.with_extension("mdb.synced");
-    let file = File::options().write(true).open(database).unwrap();
-    file.write_all_at(&fs::read(&kept).unwrap(), 0).unwrap();
-    fs::remove_file(kept).unwrap();
+    fs::remove_file(slow(node)).unwrap();
+    let synced = fs::read(database(node).with_extension("mdb.synced")).unwrap();
+    File::options().write(true).open(database(node)).unwrap().write_all_at(&synced, 0).unwrap();
 }
