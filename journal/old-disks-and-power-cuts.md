@@ -47,8 +47,8 @@ fault campaign failed: a wiped node had not caught up in two minutes, because it
 waits for that lock 256 times, and the script pulled from one peer after the other. It now waits for the
 layout and pulls from both at once. With both changes the same fault was over in 32 s.
 
-The first test was wrong twice. Its disk failed syncs that overlap, which the chosen variant makes, and it
-caught the unsafe variant in only some runs, since one lucky node of three saves the blob. It now runs two
+The first test was wrong. Its disk failed syncs that overlap, which the chosen variant makes; taking them
+in turn at 100 ms each made some puts time out, so they now overlap. And it caught the unsafe variant in only some runs, since one lucky node of three saves the blob. It now runs two
 nodes and asks each alone. The disk models only the pointer. That a synced block's new parent folder is durable too is left to
 the file system, and is not tested.
 

@@ -8,22 +8,28 @@
 #include <sys/syscall.h>
 #include <unistd.h>
 
-static pthread_mutex_t one_at_a_time = PTHREAD_MUTEX_INITIALIZER;
+// Syncs may overlap, as on a real disk. The one that began last counts.
+static pthread_mutex_t lock = PTHREAD_MUTEX_INITIALIZER;
+static long begun, counted;
 
 int fdatasync(int fd) {
     char link[64], path[4096] = {0}, slow[4200], staged[4200], kept[4200], head[2 * getpagesize()];
     sprintf(link, "/proc/self/fd/%d", fd);
     if (readlink(link, path, sizeof path - 1) > 0 && strstr(path, "/data.mdb")) {
-        pthread_mutex_lock(&one_at_a_time);
-        ssize_t length = pread(fd, head, sizeof head, 0);
         sprintf(slow, "%s.slow", path);
-        if (!access(slow, F_OK)) usleep(100000);
         sprintf(staged, "%s.staged", path);
         sprintf(kept, "%s.synced", path);
-        int out = open(staged, O_WRONLY | O_CREAT | O_TRUNC, 0600);
-        int failed = write(out, head, length) != length || close(out) || rename(staged, kept);
-        pthread_mutex_unlock(&one_at_a_time);
-        if (failed) return -1;
+        pthread_mutex_lock(&lock);
+        long turn = ++begun, length = pread(fd, head, sizeof head, 0);
+        pthread_mutex_unlock(&lock);
+        if (!access(slow, F_OK)) usleep(100000);
+        pthread_mutex_lock(&lock);
+        if (turn > counted) {
+            counted = turn;
+            int out = open(staged, O_WRONLY | O_CREAT | O_TRUNC, 0600);
+            if (write(out, head, length) != length || close(out) || rename(staged, kept)) _exit(1);
+        }
+        pthread_mutex_unlock(&lock);
     }
     return syscall(SYS_fdatasync, fd);
 }
