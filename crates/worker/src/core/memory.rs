@@ -1,5 +1,9 @@
 //! Decoded inputs, kept between requests. Losing any of them costs time and changes no answer.
+//!
+//! Decoding a chunk's keys costs a twentieth of its work, and they are half of its memory. So keys
+//! that no chunk is using give way when others must be decoded, unless they keep being wanted.
 
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use shardproof_circuit::Digest;
@@ -7,6 +11,10 @@ use shardproof_protocol::{Id, Inputs, Request, Workbench};
 use shardproof_prover::{Basis, Chunk, Place, Shard};
 
 use super::weighed::Weighed;
+
+/// Keys are regular if this many of the worker's last `RUNS_RECALLED` runs used them.
+const REGULAR: usize = 3;
+const RUNS_RECALLED: usize = 32;
 
 /// Each name holds all that its part was made from. Were a chunk named by its job alone, a
 /// coordinator could ask again with another slice, and have a false answer signed.
@@ -20,17 +28,19 @@ enum Name {
 enum Part {
     Shard(Arc<Shard>),
     Basis(Arc<Basis>),
-    Chunk(Box<Chunk>),
+    Chunk(Box<Chunk>, Inputs),
 }
 
 pub(super) struct Memory {
     parts: Weighed<Name, Part>,
     limit: u64,
+    /// The keys that each of the last runs used, the oldest first.
+    runs: VecDeque<(Id, BTreeSet<Digest>)>,
 }
 
 impl Memory {
     pub fn new(limit: u64) -> Self {
-        Self { parts: Weighed::new(), limit }
+        Self { parts: Weighed::new(), limit, runs: VecDeque::new() }
     }
 
     /// Takes out whatever is decoded already for `request`.
@@ -41,18 +51,52 @@ impl Memory {
             match self.parts.remove(&name) {
                 Some(Part::Shard(shard)) => bench.shard = Some(shard),
                 Some(Part::Basis(basis)) => bench.basis = Some(basis),
-                Some(Part::Chunk(chunk)) => bench.chunk = Some(*chunk),
+                Some(Part::Chunk(chunk, _)) => bench.chunk = Some(*chunk),
                 None => {}
             }
         }
+        self.recall(request);
+        if (bench.chunk.is_none() && bench.shard.is_none())
+            || (bench.basis.is_none() && request.query.needs_basis())
+        {
+            self.drop_idle_keys();
+        }
         bench
+    }
+
+    fn recall(&mut self, Request { job, inputs, .. }: &Request) {
+        let keys = [inputs.shard, inputs.basis];
+        match self.runs.iter_mut().find(|(run, _)| *run == job.run) {
+            Some((_, used)) => used.extend(keys),
+            None => self.runs.push_back((job.run, keys.into())),
+        }
+        if self.runs.len() > RUNS_RECALLED {
+            self.runs.pop_front();
+        }
+    }
+
+    fn drop_idle_keys(&mut self) {
+        let in_use = self.parts.iter().filter_map(|(_, part)| match part {
+            Part::Chunk(_, inputs) => Some([inputs.shard, inputs.basis]),
+            _ => None,
+        });
+        let in_use: BTreeSet<_> = in_use.flatten().collect();
+        let uses = |key| self.runs.iter().filter(|(_, used)| used.contains(&key)).count();
+        self.parts.remove_if(|name, _| match name {
+            Name::Shard(key) | Name::Basis(key) => !in_use.contains(&key) && uses(key) < REGULAR,
+            Name::Chunk { .. } => false,
+        });
     }
 
     /// A chunk keeps its shard alive, so it goes in first, to be evicted first.
     pub fn take_back(&mut self, request: &Request, mut bench: Workbench) {
         if let Some(chunk) = bench.chunk.take() {
             let bytes = (chunk.memory_bytes() + size_of::<Chunk>()) as u64;
-            self.parts.insert(chunk_of(request), bytes, Part::Chunk(Box::new(chunk)));
+            self.parts.insert(
+                chunk_of(request),
+                bytes,
+                Part::Chunk(Box::new(chunk), request.inputs),
+            );
         }
         let Inputs { shard, basis, .. } = request.inputs;
         if let Some(part) = bench.basis {
@@ -78,4 +122,49 @@ impl Memory {
 
 fn chunk_of(Request { job, place, inputs, .. }: &Request) -> Name {
     Name::Chunk { run: job.run, place: *place, shard: inputs.shard, slice: inputs.slice }
+}
+
+#[cfg(test)]
+mod tests {
+    use shardproof_circuit::generate::Kind;
+    use shardproof_prover::{Query, fixture::Fixture};
+
+    use super::*;
+    use crate::fixture::request;
+
+    /// Serves runs one after another, each with its chunks. Returns how often keys were decoded, and
+    /// the most chunks whose keys were held together.
+    fn serve(runs: impl IntoIterator<Item = Vec<u32>>) -> (usize, usize) {
+        let (cut, mut memory) = (Fixture::generated(Kind::Random, 128, 0, 4), Memory::new(1 << 30));
+        let (mut decoded, mut most) = (0, 0);
+        for (chunks, run) in runs.into_iter().zip(0..) {
+            let run = Id([run; 16]);
+            for chunk in chunks {
+                let mut request = request(&cut, chunk, Query::Wires);
+                request.job.run = run;
+                let mut bench = memory.lend(&request);
+                decoded += usize::from(bench.basis.is_none());
+                bench.basis = Some(Arc::new(cut.basis(chunk)));
+                bench.shard = Shard::from_bytes(&cut.shards[chunk as usize]).ok().map(Arc::new);
+                bench.chunk = Some(cut.chunk(chunk));
+                memory.take_back(&request, bench);
+                let held = memory.parts.iter().filter(|(name, _)| matches!(name, Name::Basis(_)));
+                most = most.max(held.count());
+            }
+            memory.release(run);
+        }
+        (decoded, most)
+    }
+
+    #[test]
+    fn keys_that_were_used_in_passing_make_room() {
+        assert_eq!(serve((0..16).map(|run| vec![run % 8])), (16, 1));
+        assert_eq!(serve((1..8).map(|hedge| vec![0, hedge])), (8, 2));
+    }
+
+    #[test]
+    fn keys_that_keep_coming_back_stay() {
+        assert_eq!(serve(vec![vec![0, 1, 2]; 40]), (3, 3));
+        assert_eq!(serve((0..96).map(|run| vec![run % 8])), (8 * REGULAR, 8));
+    }
 }
