@@ -13,12 +13,22 @@ use crate::records::{Home, SliceRef};
 pub const UPLOADS: &str = "uploads";
 /// Holds one folder for each try at a job. Collected.
 pub const JOURNALS: &str = "journals";
+/// Holds a mark for each `CutKey`, by which followers learn of circuits.
+pub const CUTS: &str = "cuts";
 pub const PROOFS: &str = "proofs";
 pub const RECEIPTS: &str = "receipts";
 
 /// A shard, a basis or a circuit's `CutKey`.
 pub fn key(digest: Digest) -> String {
     format!("keys/{digest}")
+}
+
+pub fn cut(stored: Digest) -> String {
+    format!("{CUTS}/{stored}")
+}
+
+pub fn parse_cut(key: &str) -> Option<Digest> {
+    key.rsplit('/').next()?.parse().ok()
 }
 
 pub fn upload(id: Id) -> String {

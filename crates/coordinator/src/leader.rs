@@ -133,6 +133,7 @@ impl Leader {
         let bytes = key.to_bytes();
         let stored = Digest::of(&bytes);
         self.shop.key_blobs.put(&keys::key(stored), bytes.into()).await.map_err(unavailable)?;
+        self.shop.blobs.put(&keys::cut(stored), "key".into()).await.map_err(unavailable)?;
         self.as_tenant(tenant, move |core, tenant| core.add_circuit(tenant, circuit, stored, key))
             .await
     }

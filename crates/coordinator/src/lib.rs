@@ -15,6 +15,7 @@ pub mod keys;
 mod leader;
 mod node;
 pub mod records;
+mod stocking;
 pub mod tasks;
 
 pub use self::{

@@ -9,7 +9,7 @@ use shardproof_protocol::api::{ApiError, ErrorCode};
 use shardproof_store::{Blobs, Metadata};
 use tokio::sync::{mpsc, watch};
 
-use crate::{Leader, collector, core::Policy, driver::Driver, tasks::Workshop};
+use crate::{Leader, collector, core::Policy, driver::Driver, stocking, tasks::Workshop};
 
 const INBOX: usize = 8192;
 const PAUSE: Duration = Duration::from_millis(200);
@@ -46,6 +46,9 @@ impl Node {
     /// Leads whenever elected, until `shutdown`. Then it resigns, so that a successor need not wait.
     pub async fn run(&self, advertise: &str, policy: Policy, shutdown: impl Future<Output = ()>) {
         let mut shutdown = std::pin::pin!(shutdown);
+        let (mut background, key_blobs) =
+            (tokio::task::JoinSet::<()>::new(), self.key_blobs().clone());
+        background.spawn(async move { stocking::stock(&key_blobs).await });
         loop {
             let elected = tokio::select! {
                 elected = self.metadata.lead(advertise) => elected,

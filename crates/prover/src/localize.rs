@@ -1,18 +1,19 @@
 //! Finding the chunks that spoiled a proof, without an MSM over any of them.
 //!
 //! A failed check names a chunk and not a worker: only replay is evidence. Each chunk is checked
-//! by itself, so errors that cancel in the sum are found like any other.
+//! by itself or under a random weight, so errors that cancel in the sum are found like any other.
 
+use std::collections::BTreeSet;
 use std::fmt;
 
 use ark_ff::{AdditiveGroup, Field};
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
-use shardproof_verifier::opening::{mix_commitments, mix_values};
-use shardproof_verifier::{Fr, eq, interpolate, opens, summand};
+use shardproof_verifier::{Fr, eq, interpolate, summand};
 
 use crate::grid::{self, Grid};
 use crate::multilinear::{bind, eq_at, eq_table};
+use crate::openings::{Claim, false_claims};
 use crate::rows::{HELPER, WIRES};
 use crate::{Answer, Chunk, CutKey, Query};
 
@@ -38,6 +39,9 @@ impl fmt::Display for Check {
     }
 }
 
+/// One chunk's answer at each barrier of a whole attempt.
+type History<'a> = [(&'a Query, &'a Answer)];
+
 /// Every chunk that fails a check. `history` has each barrier of a whole attempt with all its
 /// answers, and `load` makes a chunk from its true inputs.
 pub fn localize<E: Send>(
@@ -45,54 +49,53 @@ pub fn localize<E: Send>(
     history: &[(&Query, &[Answer])],
     load: impl Fn(u32) -> Result<Chunk, E> + Sync,
 ) -> Result<Vec<(u32, Check)>, E> {
-    let check = |chunk: u32| {
-        let own: Vec<_> =
-            history.iter().map(|(query, all)| (*query, &all[chunk as usize])).collect();
-        let failed = load(chunk).map(|mut truth| check_chunk(key, chunk, &own, &mut truth));
+    let check = |(chunk, failed): (u32, Option<Check>)| {
+        let failed = match failed {
+            None => load(chunk).map(|mut truth| evaluate(&own(history, chunk), &mut truth)),
+            failed => Ok(failed),
+        };
         failed.map(|failed| failed.map(|check| (chunk, check))).transpose()
     };
-    (0..key.chunks.len() as u32).into_par_iter().filter_map(check).collect()
+    let chunks = (0..key.chunks.len() as u32).into_par_iter();
+    chunks.zip(check_answers(key, history)).filter_map(check).collect()
 }
 
 /// All checks on one chunk's answers to a whole attempt. `truth` is made from its true inputs.
 pub fn check_chunk(
     key: &CutKey,
     chunk: u32,
-    history: &[(&Query, &Answer)],
+    history: &History,
     truth: &mut Chunk,
 ) -> Option<Check> {
-    check_answers(key, chunk, history)
-        .or_else(|| (!matches_witness(history, truth)).then_some(Check::Evaluation))
+    check_together(key, &[(chunk, history.to_vec())])[0].or_else(|| evaluate(history, truth))
 }
 
-/// The checks that need none of the chunk's inputs. They catch all but a flawless run on other values.
-pub fn check_answers(key: &CutKey, chunk: u32, history: &[(&Query, &Answer)]) -> Option<Check> {
-    if !check_opening(key, chunk, history) {
-        return Some(Check::Opening);
+/// For each chunk, the checks that need none of its inputs. They catch all but a flawless run on
+/// other values, which is left to [`check_wires`].
+pub fn check_answers(key: &CutKey, history: &[(&Query, &[Answer])]) -> Vec<Option<Check>> {
+    let chunks = (0..key.chunks.len() as u32).map(|chunk| (chunk, own(history, chunk)));
+    check_together(key, &chunks.collect::<Vec<_>>())
+}
+
+fn own<'a>(history: &[(&'a Query, &'a [Answer])], chunk: u32) -> Vec<(&'a Query, &'a Answer)> {
+    history.iter().map(|(query, all)| (*query, &all[chunk as usize])).collect()
+}
+
+fn check_together(key: &CutKey, chunks: &[(u32, Vec<(&Query, &Answer)>)]) -> Vec<Option<Check>> {
+    let claims: Vec<_> =
+        chunks.par_iter().filter_map(|(chunk, own)| Claim::new(key, *chunk, own)).collect();
+    let mut opened: BTreeSet<_> = claims.iter().map(|claim| claim.chunk).collect();
+    for chunk in false_claims(&key.verifying.tau, &claims) {
+        opened.remove(&chunk);
     }
-    (!sum_check_holds(key, chunk, history)).then_some(Check::SumCheck)
-}
-
-/// Whether the chunk's opening fits its own commitments and table.
-pub fn check_opening(key: &CutKey, chunk: u32, history: &[(&Query, &Answer)]) -> bool {
-    let [
-        (_, Answer::Wires(wires)),
-        (_, Answer::Helper { commitment, .. }),
-        ..,
-        (Query::Table { r: bound, .. }, Answer::Table(rows)),
-        (Query::Open { r, lambda, .. }, Answer::Opening(quotients)),
-    ] = history
-    else {
-        return false;
+    let check = |(chunk, own): &(u32, Vec<_>)| match opened.contains(chunk) {
+        true => (!sum_check_holds(key, *chunk, own)).then_some(Check::SumCheck),
+        false => Some(Check::Opening),
     };
-    let commitments = [&key.chunks[chunk as usize].fixed[..], wires, &[*commitment]].concat();
-    let mixed = rows.iter().map(|row| mix_values(row, *lambda)).collect();
-    let value = bind(mixed, &r[bound.len()..]).iter().sum();
-    let (commitment, unit) = (mix_commitments(&commitments, *lambda), key.units[chunk as usize]);
-    opens(&key.verifying.tau, commitment, value, unit, r, quotients)
+    chunks.par_iter().map(check).collect()
 }
 
-fn sum_check_holds(key: &CutKey, chunk: u32, history: &[(&Query, &Answer)]) -> bool {
+fn sum_check_holds(key: &CutKey, chunk: u32, history: &History) -> bool {
     let [
         _,
         (_, Answer::Helper { sum, .. }),
@@ -104,7 +107,7 @@ fn sum_check_holds(key: &CutKey, chunk: u32, history: &[(&Query, &Answer)]) -> b
         return false;
     };
     let Some((Query::Rounds { alpha, z, .. }, _)) = grids.first() else {
-        // With no rounds the table is the chunk itself, which `matches_witness` compares in full.
+        // With no rounds the table is the chunk itself, which `check_wires` compares in full.
         return rows.iter().map(|row| row[HELPER]).sum::<Fr>() == *sum;
     };
     let mut claim = alpha.square() * sum;
@@ -130,13 +133,17 @@ fn sum_check_holds(key: &CutKey, chunk: u32, history: &[(&Query, &Answer)]) -> b
     claim == rows.iter().zip(weights).map(|(row, eq)| summand(row, eq, wiring, *alpha)).sum()
 }
 
-/// Whether the table's wires are the true ones. The sum-check has tied `h` to them.
-fn matches_witness(history: &[(&Query, &Answer)], truth: &mut Chunk) -> bool {
-    let [.., (query @ Query::Table { r, .. }, answer @ Answer::Table(rows)), _] = history else {
-        return false;
-    };
+fn evaluate(history: &History, truth: &mut Chunk) -> Option<Check> {
+    let holds = matches!(history, [.., (query, table), _] if check_wires(query, table, truth));
+    (!holds).then_some(Check::Evaluation)
+}
+
+/// Whether the wires in the answer to the table step are the true ones. The sum-check has tied `h`
+/// to them.
+pub fn check_wires(query: &Query, answer: &Answer, truth: &mut Chunk) -> bool {
+    let (Query::Table { r, .. }, Answer::Table(rows)) = (query, answer) else { return false };
     if r.is_empty() {
-        return truth.answer(query, None) == **answer;
+        return truth.answer(query, None) == *answer;
     }
     (0..3).all(|column| {
         let mut wire = bind(truth.wire(column), r);

@@ -3,16 +3,16 @@
 use std::{collections::BTreeMap, ops::Range, sync::Arc};
 
 use bytes::Bytes;
-use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
+use futures::{StreamExt, TryFutureExt, TryStreamExt, future::try_join_all, stream};
 use shardproof_protocol::{
     Address, Evidence, Id, Judge, Verdict,
     api::{Credit, Failure, FailureCode},
 };
-use shardproof_prover::check_chunk;
+use shardproof_prover::{check_answers, check_wires};
 
 use super::{
-    Conviction, Passed, Workshop, compute,
-    court::{Case, Obstacle, usable},
+    Conviction, Passed, Purpose, Workshop, compute,
+    court::{Case, Obstacle, usable, without_inputs},
 };
 use crate::{
     assignment::Assignment,
@@ -51,32 +51,54 @@ pub struct Repair {
 struct Findings {
     /// The true answer at each spoiled chunk's first wrong barrier, by barrier and chunk.
     truths: BTreeMap<(usize, u32), Bytes>,
-    /// One piece of evidence for each liar.
+    /// One piece of evidence for each liar, without its inputs.
     liars: BTreeMap<Address, (Verdict, Evidence)>,
+}
+
+/// What may clear a chunk without a full replay.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Defence {
+    /// Its answers do not fit each other.
+    Nothing,
+    TrueWires,
+    TrueFirstRound,
 }
 
 impl Blame {
     pub(super) async fn run(&self, shop: &Workshop) -> anyhow::Result<Blamed> {
         let run = self.assignment.job.run;
-        let Findings { truths, liars } = match Obstacle::split(self.investigate(shop).await)? {
-            Ok(findings) => findings,
-            Err(failure) => {
-                return Ok(Blamed { run, convictions: Vec::new(), repair: Err(failure) });
-            }
+        let (convictions, repair) = match Obstacle::split(self.conclude(shop).await)? {
+            Ok((convictions, repair)) => (convictions, Ok(repair)),
+            Err(failure) => (Vec::new(), Err(failure)),
         };
-        let filed = liars
-            .into_values()
-            .map(|(verdict, evidence)| Conviction::file(shop, verdict, evidence));
-        let (convictions, repair) =
-            futures::try_join!(try_join_all(filed), self.repair(shop, truths))?;
-        Ok(Blamed { run, convictions, repair: Ok(repair) })
+        Ok(Blamed { run, convictions, repair })
+    }
+
+    async fn conclude(&self, shop: &Workshop) -> Result<(Vec<Conviction>, Repair), Obstacle> {
+        let Findings { truths, liars } = self.investigate(shop).await?;
+        let filed = liars.into_values().map(|(verdict, bare)| self.file(shop, verdict, bare));
+        futures::try_join!(try_join_all(filed), self.repair(shop, truths).err_into())
+    }
+
+    async fn file(
+        &self,
+        shop: &Workshop,
+        verdict: Verdict,
+        bare: Evidence,
+    ) -> Result<Conviction, Obstacle> {
+        let _bench = shop.benches.take(&self.assignment, verdict.chunk(), Purpose::Replay).await?;
+        let case = Case::fetch(shop, &self.assignment, verdict.chunk()).await?;
+        Ok(Conviction::file(shop, verdict, case.complete(shop, bare).await?).await?)
     }
 
     async fn investigate(&self, shop: &Workshop) -> Result<Findings, Obstacle> {
+        let task = self.clone();
+        let defences = compute(move || task.defences()).await??;
         // If each chunk is consistent, it is their sums of the helper column that do not cancel.
         // The job does not fail on the workers' word for that, so those are replayed.
-        for sums_only in [false, true] {
-            let findings = self.examine_all(shop, sums_only).await?;
+        let sums = vec![Defence::TrueFirstRound; defences.len()];
+        for defences in [defences, sums] {
+            let findings = self.examine_all(shop, defences).await?;
             if !findings.truths.is_empty() {
                 return Ok(findings);
             }
@@ -89,10 +111,28 @@ impl Blame {
         }))
     }
 
-    async fn examine_all(&self, shop: &Workshop, sums_only: bool) -> Result<Findings, Obstacle> {
+    /// What each chunk has left after the checks that need none of its inputs.
+    fn defences(&self) -> anyhow::Result<Vec<Defence>> {
+        let key = &self.assignment.key;
+        let answers = self.passed.iter().map(|passed| passed.answers(key));
+        let answers = answers.collect::<anyhow::Result<Vec<_>>>()?;
+        let queries = self.passed.iter().map(|passed| passed.combiner.query());
+        let history: Vec<_> = queries.zip(answers.iter().map(Vec::as_slice)).collect();
+        let failed = check_answers(key, &history).into_iter();
+        Ok(failed.map(|check| check.map_or(Defence::TrueWires, |_| Defence::Nothing)).collect())
+    }
+
+    async fn examine_all(
+        &self,
+        shop: &Workshop,
+        defences: Vec<Defence>,
+    ) -> Result<Findings, Obstacle> {
+        // Replays take longest, so they start first, and the other chunks are checked meanwhile.
+        let mut order: Vec<(Defence, u32)> = defences.into_iter().zip(0..).collect();
+        order.sort_unstable();
         let task = Arc::new(self.clone());
         let chunks =
-            (0..self.assignment.chunks()).map(|chunk| task.clone().examine(shop, chunk, sums_only));
+            order.into_iter().map(|(defence, chunk)| task.clone().examine(shop, chunk, defence));
         let merge = |mut all: Findings, found: Findings| async {
             all.truths.extend(found.truths);
             for (worker, lie) in found.liars {
@@ -110,32 +150,38 @@ impl Blame {
         self: Arc<Self>,
         shop: &Workshop,
         chunk: u32,
-        sums_only: bool,
+        defence: Defence,
     ) -> Result<Findings, Obstacle> {
-        let _bench = shop.benches.acquire().await?;
-        let case = Arc::new(Case::fetch(shop, &self.assignment, chunk).await?);
-        let (task, checked) = (self.clone(), case.clone());
-        let cleared = if sums_only {
-            let (judge, first) = (case.judge(shop, false).await?, FIRST_ROUND..FIRST_ROUND + 1);
-            compute(move || task.replay(judge, chunk, first)).await??.liars.is_empty()
-        } else {
-            compute(move || task.passes_checks(&checked)).await??
-        };
-        if cleared {
+        if defence == Defence::TrueWires && self.clone().has_true_wires(shop, chunk).await? {
             return Ok(Findings::default());
+        }
+        let _bench = shop.benches.take(&self.assignment, chunk, Purpose::Replay).await?;
+        let case = Case::fetch(shop, &self.assignment, chunk).await?;
+        if defence == Defence::TrueFirstRound {
+            let (task, judge) = (self.clone(), case.judge(shop, false).await?);
+            let first = FIRST_ROUND..FIRST_ROUND + 1;
+            if compute(move || task.replay(judge, chunk, first)).await??.liars.is_empty() {
+                return Ok(Findings::default());
+            }
         }
         // From the start even after a false first round, which may only be covering for a false helper.
         let judge = case.judge(shop, true).await?;
         compute(move || self.replay(judge, chunk, 0..self.passed.len())).await?
     }
 
-    fn passes_checks(&self, case: &Case) -> Result<bool, Obstacle> {
-        let key = &self.assignment.key;
-        let answers = self.passed.iter().map(|passed| passed.answer(key, case.chunk as usize));
-        let answers = answers.collect::<anyhow::Result<Vec<_>>>()?;
-        let history: Vec<_> =
-            self.passed.iter().map(|passed| passed.combiner.query()).zip(&answers).collect();
-        Ok(check_chunk(key, case.chunk, &history, &mut case.true_chunk()?).is_none())
+    async fn has_true_wires(
+        self: Arc<Self>,
+        shop: &Workshop,
+        chunk: u32,
+    ) -> Result<bool, Obstacle> {
+        let _bench = shop.benches.take(&self.assignment, chunk, Purpose::Check).await?;
+        let case = Case::fetch(shop, &self.assignment, chunk).await?;
+        compute(move || {
+            let [.., table, _] = &self.passed[..] else { return Ok(false) };
+            let answer = table.answer(&self.assignment.key, chunk as usize)?;
+            Ok(check_wires(table.combiner.query(), &answer, &mut case.true_chunk()?))
+        })
+        .await?
     }
 
     /// A chunk may have passed through several hands. Each is tried until it is convicted.
@@ -151,9 +197,9 @@ impl Blame {
             let request = self.assignment.request(chunk, combiner.query().clone());
             for reply in &entry.chunks[chunk as usize].replies {
                 if !found.liars.contains_key(&reply.worker())
-                    && let Some(lie) = judge.convict(&request, reply)?
+                    && let Some((verdict, evidence)) = judge.convict(&request, reply)?
                 {
-                    found.liars.insert(reply.worker(), lie);
+                    found.liars.insert(reply.worker(), (verdict, without_inputs(evidence)));
                     if found.truths.is_empty() {
                         found
                             .truths

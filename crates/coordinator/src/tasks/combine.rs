@@ -55,15 +55,14 @@ impl Passed {
             .context("the journal holds a malformed answer")
     }
 
+    /// Every chunk's answer. It takes a while.
+    pub(super) fn answers(&self, key: &CutKey) -> anyhow::Result<Vec<Answer>> {
+        let chunks = (0..key.chunks.len()).into_par_iter().with_min_len(32);
+        chunks.map(|chunk| self.answer(key, chunk)).collect()
+    }
+
     async fn absorb(self, key: Arc<CutKey>) -> anyhow::Result<Progress> {
-        compute(move || {
-            let answers = (0..key.chunks.len())
-                .into_par_iter()
-                .with_min_len(32)
-                .map(|c| self.answer(&key, c));
-            Ok(self.combiner.absorb(&answers.collect::<anyhow::Result<Vec<_>>>()?))
-        })
-        .await?
+        compute(move || Ok(self.combiner.absorb(&self.answers(&key)?))).await?
     }
 }
 

@@ -81,6 +81,11 @@ pub fn usable(chunk: u32, truth: Answer) -> Result<Bytes, Obstacle> {
     }
 }
 
+/// What is kept of evidence until it is filed: a chunk's inputs are megabytes, and liars are many.
+pub fn without_inputs(evidence: Evidence) -> Evidence {
+    Evidence { shard: Bytes::new(), slice: Bytes::new(), basis: None, ..evidence }
+}
+
 /// A chunk's shard and slice, fetched.
 pub struct Case {
     pub assignment: Arc<Assignment>,
@@ -118,12 +123,22 @@ impl Case {
             .map_err(|refusal| Obstacle::refused(self.chunk, refusal))
     }
 
+    /// Puts back the inputs that [`without_inputs`] took out.
+    pub async fn complete(self, shop: &Workshop, bare: Evidence) -> anyhow::Result<Evidence> {
+        let basis = self.basis(shop, bare.request.query.needs_basis()).await?;
+        Ok(Evidence { shard: self.shard, slice: self.slice, basis, ..bare })
+    }
+
+    async fn basis(&self, shop: &Workshop, wanted: bool) -> anyhow::Result<Option<Bytes>> {
+        match wanted {
+            true => key(shop, &self.assignment.sources(self.chunk).basis).await.map(Some),
+            false => Ok(None),
+        }
+    }
+
     pub async fn judge(&self, shop: &Workshop, with_basis: bool) -> Result<Judge, Obstacle> {
         let Self { assignment, chunk, shard, slice } = self;
-        let basis = match with_basis {
-            true => Some(key(shop, &assignment.sources(*chunk).basis).await?),
-            false => None,
-        };
+        let basis = self.basis(shop, with_basis).await?;
         let (place, inputs) = (assignment.key.place(*chunk), assignment.inputs(*chunk));
         Ok(Judge::new(place, inputs, shard.clone(), slice.clone(), basis)?)
     }

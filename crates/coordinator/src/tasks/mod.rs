@@ -3,17 +3,16 @@
 //! A task's outcome depends only on the task and on immutable blobs, so it can be run again.
 
 mod account;
+mod benches;
 mod blame;
 mod combine;
 mod court;
 mod settle;
 
-use std::sync::Arc;
-
 use shardproof_protocol::{Id, Identity};
 use shardproof_store::Blobs;
-use tokio::sync::Semaphore;
 
+use self::benches::{Benches, Purpose};
 pub use self::{
     account::{Account, Archive, Shelf},
     blame::{Blame, Blamed, Repair},
@@ -49,14 +48,12 @@ pub struct Workshop {
     pub key_blobs: Blobs,
     /// Signs receipts.
     pub identity: Identity,
-    /// Bounds how many chunks are in memory.
-    benches: Arc<Semaphore>,
+    benches: Benches,
 }
 
 impl Workshop {
     pub fn new(blobs: Blobs, key_blobs: Blobs, identity: Identity) -> Self {
-        let benches = Arc::new(Semaphore::new((2 * rayon::current_num_threads()).min(24)));
-        Self { blobs, key_blobs, identity, benches }
+        Self { blobs, key_blobs, identity, benches: Benches::new() }
     }
 }
 

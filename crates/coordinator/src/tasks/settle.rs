@@ -7,7 +7,7 @@ use shardproof_protocol::{Address, Reply, Request, api::Failure};
 use shardproof_prover::{Answer, check_probe};
 
 use super::{
-    Conviction, Workshop, compute,
+    Conviction, Purpose, Workshop, compute,
     court::{Case, Obstacle, usable},
 };
 use crate::assignment::Assignment;
@@ -32,7 +32,8 @@ pub struct Ruling {
 
 impl Settle {
     pub(super) async fn run(&self, shop: &Workshop) -> anyhow::Result<Ruling> {
-        let _bench = shop.benches.acquire().await?;
+        let chunk = self.request.place.chunk;
+        let _bench = shop.benches.take(&self.assignment, chunk, Purpose::Replay).await?;
         let mut convictions = Vec::new();
         let truth = Obstacle::split(self.decide(shop, &mut convictions).await)?;
         let tried = self.signed.iter().map(|(_, reply)| reply.worker()).collect();

@@ -124,6 +124,18 @@ fn errors_that_cancel_are_found_when_a_third_liar_spoils_the_proof() {
 }
 
 #[test]
+fn false_openings_that_cancel_within_a_group_are_found_among_many_chunks() {
+    let (cut, liars) = (Sample::new(300, 4).cut(2), [0, 1, 9, 10, 73, 74]);
+    let found = run(&cut, &Schedule(vec![1]), |chunk, query, answer| {
+        if let (Some(at), Step::Open) = (liars.iter().position(|liar| *liar == chunk), query.step())
+        {
+            shift(answer, [5, -5][at % 2]);
+        }
+    });
+    assert_eq!(found, (true, liars.map(|liar| (liar, Check::Opening)).into()));
+}
+
+#[test]
 fn a_flawless_run_on_another_witness_fails_the_evaluation() {
     let [cut, other] = [0, 1].map(|batch| Fixture::generated(Kind::Random, 128, batch, 4));
     for schedule in schedules() {

@@ -17,7 +17,7 @@ use crate::Error;
 
 pub(super) struct Cache {
     dir: PathBuf,
-    max_bytes: u64,
+    pub(super) max_bytes: u64,
     index: Mutex<Index>,
     /// A thousand workers that miss one key at once cause one fetch.
     fetching: Mutex<HashMap<Hash, Weak<tokio::sync::Mutex<()>>>>,

@@ -85,6 +85,11 @@ impl Blobs {
         Ok(Self { cache, ..self.clone() })
     }
 
+    /// The size of the cache, if `get` reads through one.
+    pub fn cache_bytes(&self) -> Option<u64> {
+        self.cache.as_ref().map(|cache| cache.max_bytes)
+    }
+
     /// The same blobs, with `watcher` called before and after each write. Crash tests die there.
     pub fn watched(self, watcher: impl Fn() + Send + Sync + 'static) -> Self {
         Self { watcher: Some(Arc::new(watcher)), ..self }

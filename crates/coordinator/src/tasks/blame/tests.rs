@@ -6,7 +6,9 @@
 use ark_ec::CurveGroup;
 use shardproof_circuit::{Digest, generate::Kind};
 use shardproof_protocol::{Identity, JobName, Reply};
-use shardproof_prover::{Answer, Chunk, Progress, Query, Schedule, Step, fixture::Fixture};
+use shardproof_prover::{
+    Answer, Chunk, Progress, Query, Schedule, Step, check_chunk, fixture::Fixture,
+};
 use shardproof_store::Blobs;
 use shardproof_verifier::{COLUMNS, Fr, eq, summand, verify};
 
