@@ -12,3 +12,19 @@ pub fn share_heaps() {
         libc::mallopt(libc::M_ARENA_MAX, 4);
     }
 }
+
+/// Call it before starting threads, in a process that proves chunk after chunk on `threads` of them.
+///
+/// Each step frees tens of megabytes that the next one needs. Left alone, glibc returns them to the
+/// kernel, which clears every page again, and the thread that fetches inputs has a heap to itself.
+#[allow(unsafe_code)]
+pub fn keep_heaps(threads: u32) {
+    // SAFETY: as in `share_heaps`.
+    #[cfg(all(target_os = "linux", target_env = "gnu"))]
+    unsafe {
+        libc::mallopt(libc::M_ARENA_MAX, threads as i32);
+        libc::mallopt(libc::M_MMAP_THRESHOLD, 32 << 20);
+        libc::mallopt(libc::M_TRIM_THRESHOLD, 128 << 20);
+    }
+    let _ = threads;
+}
