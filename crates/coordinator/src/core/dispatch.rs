@@ -14,7 +14,7 @@ use super::{
 };
 use crate::assignment::Sources;
 
-/// A hedge must promise to win by this much, and by half of its own time.
+/// A hedge must promise to win by this much, by half of its work, and by all that it takes to set up.
 const MARGIN: Time = 10 * MILLISECOND;
 
 enum Move {
@@ -82,12 +82,15 @@ impl Core {
         // The barrier waits for its last answer, so that one has first pick.
         empty.sort_by_key(|&(eta, at)| (std::cmp::Reverse(eta), at.seat));
 
-        let mut waived = Vec::new();
+        // Nothing is gained by hurrying a seat that is due before one that cannot be hurried.
+        let (mut waived, mut end) = (Vec::new(), self.now);
         for (eta, at) in empty {
-            match self.choose(&market, at, eta) {
-                Move::Stay => {}
+            match self.choose(&market, at, eta, end) {
+                Move::Stay if eta == Time::MAX => {}
+                Move::Stay => end = end.max(eta),
                 Move::Waive => waived.push(at),
                 Move::Ask(offer) => {
+                    end = end.max(offer.eta);
                     market.book(&offer);
                     self.ask(at, offer);
                 }
@@ -120,14 +123,15 @@ impl Core {
         (run, slot, &slot.seats[at.seat])
     }
 
-    fn choose(&mut self, market: &Market, at: At, eta: Time) -> Move {
+    fn choose(&mut self, market: &Market, at: At, eta: Time, end: Time) -> Move {
         let (run, slot, seat) = self.seat(at);
         let cost = self.costs.of(run.kind(&seat.request.query));
         let unasked = seat.asked.is_empty();
         let abandoned = seat.asked.iter().all(|worker| self.fleet.workers[worker].overdue);
         let late = self.errands(seat).all(|(_, _, errand)| errand.is_late);
-        let could_gain =
-            market.healthy && (late || cost.measured && !run.resumed) && eta > self.now + MARGIN;
+        let could_gain = market.healthy
+            && (late || cost.measured && !run.resumed)
+            && eta > MARGIN + if abandoned { self.now } else { end };
         let spare = seat.role != Role::Probe && slot.replies().next().is_some();
 
         let offer = match seat.role {
@@ -136,7 +140,9 @@ impl Core {
             Role::Drawn(index) => self.draw(market, at, index),
             _ if !unasked && !could_gain => return Move::Stay,
             _ => match self.best_offer(market, run, slot, seat) {
-                Some(offer) if !unasked && offer.eta + offer.work / 2 + MARGIN >= eta => {
+                Some(offer)
+                    if !unasked && offer.eta + offer.setup + offer.work / 2 + MARGIN >= eta =>
+                {
                     return Move::Stay;
                 }
                 offer => offer,

@@ -71,14 +71,19 @@ impl Core {
             // A stall shows in the first answer after a rest, and not between answers in a row.
             let rested = since == errand.sent + worker.pace.round_trip();
             if rested || now > errand.due {
-                let stall = if rested { took.saturating_sub(expected) } else { now - errand.due };
+                let stall = if rested {
+                    took.saturating_sub(expected + cost.noise)
+                } else {
+                    now - errand.due
+                };
                 worker.pace.add_stall(now, errand.sent, stall);
             }
+            self.costs.add_overrun(errand.kind, took.saturating_sub(expected));
         }
         if errand.typical {
             let work = took.saturating_sub(errand.setup).max(took / 2);
             if cost.measured && errand.request.query.needs_basis() {
-                worker.pace.add_speed(now, work, cost.usual);
+                worker.pace.add_speed(now, work, cost.usual, worker.threads);
             }
             // Strangers who answer at once must not make the honest look late.
             if proven || self.proven.is_empty() || !cost.measured {

@@ -160,7 +160,8 @@ impl Core {
         let cached = hot && (first || worker.head_start.contains(&seat.digest));
         let work = scaled(self.costs.of(run.kind(query)).usual);
         let eta = lane.free + setup + work;
-        let score = if cached { 0 } else { eta + lane.burden };
+        // Setting up is paid for as well as waited for, so it counts twice.
+        let score = if cached { 0 } else { eta + setup + lane.burden };
         let typical = key_bytes == 0 && hot != first && !run.resumed;
         Some(Offer { worker: address, eta, work, setup, typical, score })
     }

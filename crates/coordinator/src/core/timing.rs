@@ -16,12 +16,13 @@ use super::{SECOND, Time};
 pub struct Recent<const N: usize> {
     samples: VecDeque<u64>,
     median: Option<u64>,
+    upper_quartile: u64,
 }
 
 impl<const N: usize> Recent<N> {
     /// As if every sample so far had been `usual`.
     pub fn of(usual: u64) -> Self {
-        Self { samples: [usual; N].into(), median: Some(usual) }
+        Self { samples: [usual; N].into(), median: Some(usual), upper_quartile: usual }
     }
 
     pub fn add(&mut self, sample: u64) {
@@ -32,6 +33,7 @@ impl<const N: usize> Recent<N> {
         let mut sorted: Vec<_> = self.samples.iter().copied().collect();
         sorted.sort_unstable();
         self.median = Some(sorted[sorted.len() / 2]);
+        self.upper_quartile = sorted[sorted.len() * 3 / 4];
     }
 
     pub fn median(&self) -> Option<u64> {
@@ -68,6 +70,9 @@ impl Kind {
 #[derive(Clone, Copy, Debug)]
 pub struct Cost {
     pub usual: Time,
+    /// By how much ordinary requests overrun what was expected of them. A quarter of the fleet
+    /// cannot stretch it.
+    pub noise: Time,
     /// False while `usual` is only a guess from the number of rows.
     pub measured: bool,
 }
@@ -75,16 +80,23 @@ pub struct Cost {
 impl Cost {
     /// How long to wait for work that should take `expected`, before it counts as late.
     pub fn allow(&self, expected: Time) -> Time {
-        if self.measured { expected } else { 10 * expected + SECOND }
+        if self.measured { expected + 3 * self.noise } else { 10 * expected + SECOND }
     }
 }
 
 #[derive(Default)]
-pub struct Costs(BTreeMap<Kind, Recent<15>>);
+pub struct Costs {
+    work: BTreeMap<Kind, Recent<21>>,
+    overrun: BTreeMap<Kind, Recent<32>>,
+}
 
 impl Costs {
     pub fn add(&mut self, kind: Kind, took: Time) {
-        self.0.entry(kind).or_default().add(took);
+        self.work.entry(kind).or_default().add(took);
+    }
+
+    pub fn add_overrun(&mut self, kind: Kind, overrun: Time) {
+        self.overrun.entry(kind).or_default().add(overrun);
     }
 
     pub fn of(&self, kind: Kind) -> Cost {
@@ -95,9 +107,10 @@ impl Costs {
             Rounds => 400 >> kind.depth.min(8),
             Table => 2,
         };
-        let measured = self.0.get(&kind).and_then(Recent::median);
+        let measured = self.work.get(&kind).and_then(Recent::median);
         let guess = (nanoseconds_a_row << kind.log_chunk) / 1000;
-        Cost { usual: measured.unwrap_or(guess).max(1), measured: measured.is_some() }
+        let noise = self.overrun.get(&kind).map_or(0, |overrun| overrun.upper_quartile);
+        Cost { usual: measured.unwrap_or(guess).max(1), noise, measured: measured.is_some() }
     }
 }
 
@@ -137,7 +150,7 @@ impl Pace {
         let measured = self.slowness.median().unwrap_or(USUAL);
         let slowness = match measured.checked_sub(USUAL) {
             Some(excess) => USUAL + forgiven(excess, now - self.speed_sampled),
-            None if proven => measured.max(USUAL / 64),
+            None if proven => measured.max(1),
             None => USUAL,
         };
         slowness as f64 / USUAL as f64
@@ -156,9 +169,10 @@ impl Pace {
         self.round_trip.add(took);
     }
 
-    pub fn add_speed(&mut self, now: Time, took: Time, usual: Time) {
+    /// Replies that were bunched on their way look impossibly fast, hence the limit.
+    pub fn add_speed(&mut self, now: Time, took: Time, usual: Time, threads: u32) {
         self.speed_sampled = now;
-        self.slowness.add(took * USUAL / usual);
+        self.slowness.add((took * USUAL / usual).max(USUAL / 3 / u64::from(threads)));
     }
 
     /// One hiccup delays all that was sent before it ended, and counts once.
