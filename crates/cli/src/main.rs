@@ -22,6 +22,7 @@ use crate::output::{Outcome, Output};
 #[derive(Parser)]
 #[command(
     version,
+    args_override_self = true,
     after_help = "Exit status: 0 for success, 1 for a \"no\" (an invalid proof, an unsatisfied \
                   witness, a failed job), 2 for bad usage or unreadable input."
 )]

@@ -79,6 +79,12 @@ impl Core {
             .filter(|(_, _, seat)| seat.reply.is_none())
             .map(|(chunk, index, seat)| (self.eta(seat), At { run: id, chunk, seat: index }))
             .collect();
+        let unasked = empty.iter().filter(|(eta, _)| *eta == Time::MAX).count();
+        if unasked > 0 {
+            market.expect(
+                unasked + barrier.slots.iter().filter(|slot| slot.seats.is_empty()).count(),
+            );
+        }
         // The barrier waits for its last answer, so that one has first pick.
         empty.sort_by_key(|&(eta, at)| (std::cmp::Reverse(eta), at.seat));
 

@@ -1,6 +1,9 @@
 //! Who would answer a request soonest, given speed, link, cache and queue.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, BTreeSet, BinaryHeap},
+};
 
 use rand::{Rng, seq::IndexedRandom};
 use shardproof_protocol::Address;
@@ -37,7 +40,8 @@ pub struct Offer {
     pub work: Time,
     pub setup: Time,
     pub typical: bool,
-    score: Time,
+    /// Lower is better.
+    score: (Time, Time),
 }
 
 /// The workers that one barrier may use, kept up to date as its requests are placed.
@@ -46,6 +50,9 @@ pub struct Market {
     by_score: BTreeSet<(Time, Address)>,
     step_cost: Time,
     wires_cost: Time,
+    /// When the barrier would end if its unplaced requests were spread perfectly. Offers that are
+    /// done by then are equally quick, so the one with the least to set up wins.
+    horizon: Time,
     /// False if no worker is in good standing, so that these are a last resort.
     pub healthy: bool,
 }
@@ -57,6 +64,18 @@ impl Lane {
 }
 
 impl Market {
+    pub fn expect(&mut self, unplaced: usize) {
+        let step = |lane: &Lane| (self.step_cost as f64 * lane.slowness) as Time;
+        let ends =
+            self.lanes.values().map(|lane| Reverse((lane.score(self.step_cost), step(lane))));
+        let mut ends: BinaryHeap<_> = ends.collect();
+        for _ in 0..unplaced {
+            let Some(Reverse((end, step))) = ends.pop() else { return };
+            self.horizon = end + self.step_cost / 4;
+            ends.push(Reverse((end + step, step)));
+        }
+    }
+
     pub fn book(&mut self, offer: &Offer) {
         let lane = self.lanes.get_mut(&offer.worker).expect("offers come from lanes");
         self.by_score.remove(&(lane.score(self.step_cost), offer.worker));
@@ -109,7 +128,7 @@ impl Core {
         let by_score =
             lanes.iter().map(|(&address, lane)| (lane.score(step_cost), address)).collect();
         let wires_cost = self.costs.of(run.kind(&Query::Wires)).usual;
-        Market { lanes, by_score, step_cost, wires_cost, healthy }
+        Market { lanes, by_score, step_cost, wires_cost, horizon: 0, healthy }
     }
 
     /// Work that other runs will soon want from each worker, though its queue does not show it.
@@ -153,15 +172,21 @@ impl Core {
         let fetch = if bytes == 0 { 0 } else { worker.pace.round_trip() + bytes * SECOND / link };
 
         // In tenths of the first step: decoding keys, and rebuilding the table without any MSM.
-        let tenths = 2 * u64::from(key_bytes > 0) + 3 * u64::from(!hot && !first);
+        let decoded =
+            hot || self.circuits[&run.assignment.circuit].last_hands[chunk] == Some(address);
+        let tenths = u64::from(key_bytes > 0) + u64::from(!decoded) + 3 * u64::from(!hot && !first);
         let scaled = |time: Time| (time as f64 * lane.slowness) as Time;
         let setup = fetch + scaled(market.wires_cost * tenths / 10);
         // A new leader's first barrier may be waiting in the cache of one of the holders.
         let cached = hot && (first || worker.head_start.contains(&seat.digest));
         let work = scaled(self.costs.of(run.kind(query)).usual);
         let eta = lane.free + setup + work;
-        // Setting up is paid for as well as waited for, so it counts twice.
-        let score = if cached { 0 } else { eta + setup + lane.burden };
+        let horizon = if seat.asked.is_empty() { market.horizon } else { 0 };
+        let score = if cached {
+            (0, 0)
+        } else {
+            ((lane.free + work + lane.burden).max(horizon) + setup, eta)
+        };
         let typical = key_bytes == 0 && hot != first && !run.resumed;
         Some(Offer { worker: address, eta, work, setup, typical, score })
     }

@@ -64,6 +64,10 @@ impl Core {
             self.call_off(rival, digest);
         }
         self.timelines.close(&errand, self.now, SpanOutcome::Answered);
+        if errand.role == Role::Placed && errand.request.query.needs_basis() {
+            let circuit = self.circuits.get_mut(&errand.kind.circuit).expect("circuits are kept");
+            circuit.last_hands[errand.request.place.chunk as usize] = Some(address);
+        }
         self.review(errand.request.job.run, errand.request.place.chunk);
     }
 

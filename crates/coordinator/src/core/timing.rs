@@ -48,7 +48,7 @@ impl<const N: usize> Recent<N> {
 /// Requests of one kind cost an honest worker about the same.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Kind {
-    circuit: Digest,
+    pub circuit: Digest,
     step: shardproof_prover::Step,
     /// Variables already bound, or for a probe, which commitment it opens.
     depth: usize,

@@ -26,11 +26,13 @@ pub struct Circuit {
     pub stored: Digest,
     pub key: Arc<CutKey>,
     pub used: Option<Time>,
+    /// Who last committed to each chunk, and so has its keys decoded.
+    pub last_hands: Vec<Option<Address>>,
 }
 
 impl Circuit {
     pub fn new(stored: Digest, key: Arc<CutKey>) -> Self {
-        Self { stored, key, used: None }
+        Self { stored, last_hands: vec![None; key.chunks.len()], key, used: None }
     }
 }
 
