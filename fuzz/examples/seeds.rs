@@ -1,0 +1,147 @@
+//! Writes valid inputs into `corpus/TARGET/`, for the fuzzer to start from.
+
+use std::fs;
+
+use ark_bn254::Fr;
+use ark_ff::{BigInteger, PrimeField};
+use prost::Message;
+use shardproof_ceremony::Ceremony;
+use shardproof_circuit::generate::{Generator, Kind};
+use shardproof_circuit::{Circuit, Digest};
+use shardproof_fuzz::{BINDING, LIE, SEPARATOR, honest, quiet, worker};
+use shardproof_protocol::api::{Credit, Receipt, ReceiptLine, WorkerReceipt};
+use shardproof_protocol::wire::pb;
+use shardproof_protocol::{
+    Dropped, Evidence, Hello, Id, Inputs, JobName, Login, Order, Reply, Report, Request,
+    SignedReceipt, Source, Ticket,
+};
+use shardproof_prover::Setup;
+use shardproof_verifier::format_public;
+
+const RUN: Id = Id([1; 16]);
+
+fn seed(target: &str, bytes: Vec<u8>) {
+    let folder = format!("{}/corpus/{target}", env!("CARGO_MANIFEST_DIR"));
+    fs::create_dir_all(&folder).unwrap();
+    fs::write(format!("{folder}/seed-{}", Digest::of(&bytes)), bytes).unwrap();
+}
+
+fn main() {
+    let honest = honest();
+    seed("proof", honest.proof.to_bytes());
+    seed("key", honest.cut.key.to_bytes());
+    seed("key", honest.cut.key.verifying.to_bytes());
+    seed("wtns", honest.witness.to_bytes());
+    seed("r1cs", r1cs());
+    steps();
+    session();
+    files();
+    json();
+}
+
+/// Every step of the last chunk, answered truly and falsely.
+fn steps() {
+    let cut = &honest().cut;
+    let [shard, basis, slice] = [&cut.shards, &cut.bases, &cut.slices].map(|all| &all[1]);
+    let [shard_at, basis_at, slice_at] = [shard, basis, slice].map(|bytes| source(bytes));
+    let inputs = Inputs { shard: shard_at.digest, basis: basis_at.digest, slice: slice_at.digest };
+    for (query, answers) in &honest().history {
+        let job = JobName { tenant: "tollgate".into(), batch: 7, run: RUN };
+        let request = Request { job, place: cut.key.place(1), inputs, query: query.clone() };
+        let (asked, truth) = (request.to_bytes(), answers[1].to_bytes());
+        seed("answer", [&asked[..], &truth].join(SEPARATOR));
+        seed("chunk", [&asked[..], shard, slice, basis].join(SEPARATOR));
+        for answer in [truth, LIE.to_vec()] {
+            let reply = Reply::sign(worker(), request.digest(), answer.into());
+            let evidence = Evidence {
+                request: request.clone(),
+                worker: reply.worker(),
+                answer: reply.answer().clone(),
+                signature: reply.signature(),
+                shard: shard.clone().into(),
+                slice: slice.clone().into(),
+                basis: query.needs_basis().then(|| basis.clone().into()),
+            };
+            seed("evidence", evidence.to_bytes());
+            seed("session", pb::FromWorker::from(Report::Reply(reply)).encode_to_vec());
+        }
+        let (shard, basis, slice) = (shard_at.clone(), basis_at.clone(), slice_at.clone());
+        let order = Order::Assign { request: request.into(), priority: 1, shard, basis, slice };
+        seed("session", pb::ToWorker::from(order).encode_to_vec());
+    }
+}
+
+fn source(bytes: &[u8]) -> Source {
+    Source { digest: Digest::of(bytes), key: "https://store/key".into(), bytes: bytes.len() as u64 }
+}
+
+fn session() {
+    let request = Digest::of(b"");
+    let (keys, chunks) = (vec![request], vec![(RUN, 1)]);
+    let hello = Hello { threads: 1, cache_bytes: 1 << 30, requests: keys.clone(), keys, chunks };
+    seed("session", pb::FromWorker::from(hello).encode_to_vec());
+    for report in [
+        Report::Dropped { request, why: Dropped::Draining },
+        Report::Cached { gained: vec![request], lost: vec![request] },
+        Report::Heartbeat { link_bytes_per_s: Some(1), cpu_us: 2, peak_memory_bytes: 3 },
+    ] {
+        seed("session", pb::FromWorker::from(report).encode_to_vec());
+    }
+    for order in [
+        Order::Cancel { request },
+        Order::Prefetch { sources: vec![source(b"")] },
+        Order::Release { run: RUN },
+        Order::Dismiss { reason: "banned".into() },
+    ] {
+        seed("session", pb::ToWorker::from(order).encode_to_vec());
+    }
+}
+
+/// Two constraints on five wires, with a constant and a sum too long for one gate.
+fn r1cs() -> Vec<u8> {
+    let words = |words: &[u32]| words.iter().flat_map(|w| w.to_le_bytes()).collect::<Vec<_>>();
+    let section = |kind, body: Vec<u8>| [words(&[kind, body.len() as u32, 0]), body].concat();
+    let term = |&wire: &u32| [words(&[wire]), Fr::from(wire + 1).into_bigint().to_bytes_le()];
+    let side = |wires: &[u32]| {
+        [words(&[wires.len() as u32]), wires.iter().flat_map(term).flatten().collect()].concat()
+    };
+    let header = [words(&[32]), Fr::MODULUS.to_bytes_le(), words(&[5, 1, 1, 2, 5, 0, 2])].concat();
+    let sides = [&[1][..], &[0, 2], &[3], &[], &[], &[0, 1, 2, 3, 4]].map(side).concat();
+    [b"r1cs".to_vec(), words(&[1, 2]), section(1, header), section(2, sides)].concat()
+}
+
+fn files() {
+    let folder = tempfile::tempdir().unwrap();
+    let [path, next] = ["file", "next"].map(|name| folder.path().join(name));
+    for kind in [Kind::Random, Kind::Bits] {
+        Generator::new(kind, 12, 1).unwrap().write_circuit(&path).unwrap();
+        seed("circuit", fs::read(&path).unwrap());
+    }
+    Circuit::from_r1cs(&r1cs()).unwrap().write_to(&path).unwrap();
+    seed("circuit", fs::read(&path).unwrap());
+    for log_rows in 1..3 {
+        Setup::insecure(&path, log_rows, 1, |_| ()).unwrap();
+        seed("setup", fs::read(&path).unwrap());
+        let start = Ceremony::start(&path, log_rows, &quiet).unwrap();
+        start.contribute(&next, "first", b"", &quiet).unwrap();
+        [&path, &next].map(|file| seed("ceremony", fs::read(file).unwrap()));
+    }
+}
+
+fn json() {
+    let address = worker().address();
+    let login = Login::sign(worker(), BINDING, Some(Ticket::issue(worker(), address, 1)));
+    let lines = vec![ReceiptLine { chunk: 0, barrier: 0, credit: Credit::Used }];
+    let receipt = Receipt {
+        tenant: "tollgate".into(),
+        batch: 7,
+        run: RUN,
+        proved: true,
+        chunk_rows: 16,
+        steps: vec!["wires".into()],
+        workers: vec![WorkerReceipt { worker: address, lines }],
+    };
+    seed("json", serde_json::to_vec(&login).unwrap());
+    seed("json", serde_json::to_vec(&SignedReceipt::sign(worker(), receipt)).unwrap());
+    seed("json", serde_json::to_vec(&format_public(&honest().cut.public)).unwrap());
+}

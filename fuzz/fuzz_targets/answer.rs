@@ -1,0 +1,16 @@
+//! A request and an answer to it: one encoding of each.
+#![no_main]
+
+use libfuzzer_sys::fuzz_target;
+use shardproof_fuzz::split;
+use shardproof_protocol::Request;
+use shardproof_prover::Answer;
+
+fuzz_target!(|bytes: &[u8]| {
+    let [asked, answered] = split(bytes);
+    let Ok(request) = Request::from_bytes(asked) else { return };
+    assert_eq!(request.to_bytes(), asked);
+    if let Ok(answer) = Answer::from_bytes(request.place, &request.query, answered) {
+        assert_eq!(answer.to_bytes(), answered);
+    }
+});

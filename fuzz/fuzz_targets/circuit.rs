@@ -1,0 +1,16 @@
+//! Circuit files, through key generation: every shard that it makes can be read.
+#![no_main]
+
+use libfuzzer_sys::fuzz_target;
+use shardproof_circuit::Circuit;
+use shardproof_fuzz::{honest, resealed};
+use shardproof_prover::{Shard, cut_keys};
+
+fuzz_target!(|bytes: &[u8]| {
+    let Ok(circuit) = Circuit::open(resealed(bytes)) else { return };
+    let _ = circuit.source_constraint(circuit.gates() - 1);
+    let _ = cut_keys(&honest().setup, &circuit, 3, |_, shard, _| {
+        assert!(Shard::from_bytes(shard).is_ok());
+        Ok(())
+    });
+});

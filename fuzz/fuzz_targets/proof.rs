@@ -1,0 +1,14 @@
+//! Proofs: one encoding, and none verifies but the true one.
+#![no_main]
+
+use libfuzzer_sys::fuzz_target;
+use shardproof_fuzz::honest;
+use shardproof_verifier::{Proof, verify};
+
+fuzz_target!(|bytes: &[u8]| {
+    let Ok(proof) = Proof::from_bytes(bytes) else { return };
+    assert_eq!(proof.to_bytes(), bytes);
+    let honest = honest();
+    let verified = verify(&honest.cut.key.verifying, &honest.cut.public, &proof);
+    assert_eq!(verified.is_ok(), proof == honest.proof);
+});

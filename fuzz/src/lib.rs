@@ -1,0 +1,83 @@
+//! What the fuzz targets and their seeds share: one small honest job, and ways past checksums.
+
+use std::sync::LazyLock;
+
+use shardproof_circuit::generate::{Generator, Kind};
+use shardproof_circuit::{Circuit, Digest, Witness};
+use shardproof_protocol::{Binding, Identity};
+use shardproof_prover::fixture::{Fixture, History};
+use shardproof_prover::{Schedule, Setup};
+use shardproof_verifier::Proof;
+use tempfile::NamedTempFile;
+
+/// The only false answer that [`worker`] ever signs.
+pub const LIE: &[u8] = b"a lie";
+pub const BINDING: Binding = Binding([7; 32]);
+/// Parts are separated, and not counted, so that a mutation may change the length of one.
+pub const SEPARATOR: &[u8] = b"\n-part-\n";
+
+pub struct Honest {
+    pub setup: Setup,
+    pub circuit: Circuit,
+    pub witness: Witness,
+    pub cut: Fixture,
+    pub proof: Proof,
+    pub history: History,
+}
+
+pub fn honest() -> &'static Honest {
+    static HONEST: LazyLock<Honest> = LazyLock::new(|| {
+        let folder = tempfile::tempdir().unwrap();
+        let generator = Generator::new(Kind::Random, 32, 1).unwrap();
+        let setup = Setup::insecure(folder.path().join("setup"), 6, 1, |_| ()).unwrap();
+        let circuit = generator.write_circuit(folder.path().join("circuit")).unwrap();
+        let witness = generator.write_witness(0, folder.path().join("wtns")).unwrap();
+        let cut = Fixture::new(&circuit, &witness, 4);
+        let (proof, history) = cut.attempt(Schedule(vec![1, 2]), |_, _, _| ());
+        Honest { setup, circuit, witness, cut, proof, history }
+    });
+    &HONEST
+}
+
+pub fn worker() -> &'static Identity {
+    static WORKER: LazyLock<Identity> = LazyLock::new(|| Identity::from_seed([1; 32]));
+    &WORKER
+}
+
+pub fn quiet(_: &str, _: u64) -> Box<dyn Fn(u64) + Sync> {
+    Box::new(|_| ())
+}
+
+/// The first `N` parts. Those that are missing are empty.
+pub fn split<const N: usize>(mut bytes: &[u8]) -> [&[u8]; N] {
+    std::array::from_fn(|_| {
+        let end = bytes.windows(SEPARATOR.len()).position(|window| window == SEPARATOR);
+        let (part, rest) = bytes.split_at(end.unwrap_or(bytes.len()));
+        bytes = rest.strip_prefix(SEPARATOR).unwrap_or(rest);
+        part
+    })
+}
+
+/// A block file with its checksums put right where that can be done, as an attacker would.
+pub fn resealed(bytes: &[u8]) -> NamedTempFile {
+    let file = NamedTempFile::new().unwrap();
+    std::fs::write(&file, reseal(bytes).as_deref().unwrap_or(bytes)).unwrap();
+    file
+}
+
+fn reseal(bytes: &[u8]) -> Option<Vec<u8>> {
+    let (prefix, rest) = bytes.split_first_chunk::<12>()?;
+    let (rest, length) = rest.split_last_chunk::<32>()?.0.split_last_chunk()?;
+    let (blocks, index) = rest.split_at(rest.len().checked_sub(usize::from_le_bytes(*length))?);
+    let (mut entries, header) = postcard::take_from_bytes::<Vec<(u32, Digest)>>(index).ok()?;
+    let (last, mut unread) = (entries.len().checked_sub(1)?, blocks);
+    for (number, (length, digest)) in entries.iter_mut().enumerate() {
+        if number == last {
+            *length = unread.len() as u32;
+        }
+        *digest = Digest::of(unread.split_off(..*length as usize)?);
+    }
+    let index = [&postcard::to_stdvec(&entries).ok()?, header].concat();
+    let seal = Digest::of(&[prefix, &index[..]].concat());
+    Some([prefix, blocks, &index, &index.len().to_le_bytes(), &seal.0].concat())
+}
