@@ -124,7 +124,8 @@ fn files() {
         seed("setup", fs::read(&path).unwrap());
         let start = Ceremony::start(&path, log_rows, &quiet).unwrap();
         start.contribute(&next, "first", b"", &quiet).unwrap();
-        [&path, &next].map(|file| seed("ceremony", fs::read(file).unwrap()));
+        seed("ceremony", fs::read(&path).unwrap());
+        seed("ceremony", fs::read(&next).unwrap());
     }
 }
 

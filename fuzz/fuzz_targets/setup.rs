@@ -8,7 +8,7 @@ use shardproof_prover::Setup;
 fuzz_target!(|bytes: &[u8]| {
     let Ok(setup) = Setup::open(resealed(bytes)) else { return };
     for level in 0..=setup.log_rows() {
-        assert_eq!(setup.tau(level).len(), level.into());
+        assert_eq!(setup.tau(level).len(), usize::from(level));
         let _ = setup.points(level, 0..1 << level);
     }
 });
