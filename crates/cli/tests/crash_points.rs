@@ -33,7 +33,7 @@ struct Rig {
 }
 
 impl Rig {
-    async fn start(faults: Option<&str>) -> Self {
+    async fn start(lie: Option<&str>) -> Self {
         let (binary, dir) = (Path::new(env!("CARGO_BIN_EXE_shardproof")), TempDir::new().unwrap());
         let setup = OneMachine::new(binary, dir.path()).setup(GATES).unwrap();
         let mut plan = Plan::new(binary, dir.path(), setup, vec!["tenant".into()]);
@@ -43,12 +43,12 @@ impl Rig {
         plan.coordinator_command = command.map(String::from).into();
         plan.worker_flags = vec!["--threads".into(), "1".into()];
         let cluster = Cluster::start(plan).await.unwrap();
-        let mut flags = ["--log-requests", "--lies", "lie:helper"].map(String::from).to_vec();
-        flags.extend(
-            faults
-                .into_iter()
-                .flat_map(|faults| Faults::flags(faults, 1, &dir.path().join("parts"))),
-        );
+        let mut flags = vec!["--log-requests".to_owned()];
+        if let Some(lie) = lie {
+            let every_job: Vec<_> = (0..200).map(|batch| format!("cheater@{batch}")).collect();
+            flags.extend(Faults::flags(&every_job.join(","), 1, &dir.path().join("parts")));
+            flags.extend(["--lies", lie].map(String::from));
+        }
         cluster.fleet.add(vec![Role::Rogue(flags); WORKERS]).unwrap();
         await_workers(&cluster.operator().unwrap(), WORKERS).await.unwrap();
 
@@ -173,8 +173,21 @@ async fn no_crash_shows_a_second_challenge_or_redoes_a_chunk() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn no_crash_during_blame_lets_a_liar_go_or_shows_a_challenge_without_a_verdict() {
-    let liar_in_every_job: Vec<_> = (0..200).map(|batch| format!("cheater@{batch}")).collect();
-    let rig = Rig::start(Some(&liar_in_every_job.join(","))).await;
+    crash_at_every_write_with_a_liar("lie:helper").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn nor_does_one_while_a_false_opening_is_repaired_in_place() {
+    crash_at_every_write_with_a_liar("lie:open").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn nor_does_one_while_a_malformed_answer_is_replayed_at_once() {
+    crash_at_every_write_with_a_liar("malformed").await;
+}
+
+async fn crash_at_every_write_with_a_liar(lie: &str) {
+    let rig = Rig::start(Some(lie)).await;
     let (operator, mut verdicts) = (rig.cluster.operator().unwrap(), 0);
     for moment in 0.. {
         let crashed = rig.prove_with_crash(moment).await.is_some();
