@@ -1,6 +1,7 @@
 //! The secrets of one cluster, in a folder that can be copied to separate machines.
 
 use std::fs::{self, DirBuilder};
+use std::io::Write;
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 
@@ -37,13 +38,13 @@ impl Credentials {
         let certificate = CertificateParams::new(hosts)?.signed_by(&key, &authority)?;
         fs::write(dir.join(CA), authority.pem())?;
         fs::write(dir.join(CERTIFICATE), certificate.pem())?;
-        fs::write(dir.join(CERTIFICATE_KEY), key.serialize_pem())?;
+        write_secret(dir, CERTIFICATE_KEY, &key.serialize_pem())?;
         Identity::load_or_create(dir.join(RECEIPT_KEY))?;
 
         let token = || vec![hex::encode(rand::random::<[u8; 16]>())];
         let tenants = tenants.iter().map(|name| (name.clone(), token())).collect();
         let tokens = Tokens { operators: token(), markets: token(), tenants };
-        fs::write(dir.join(TOKENS), toml::to_string(&tokens)?)?;
+        write_secret(dir, TOKENS, &toml::to_string(&tokens)?)?;
         Ok(Self { dir: dir.to_owned(), tokens })
     }
 
@@ -71,5 +72,28 @@ impl Credentials {
     fn config(&self, urls: &[String], token: &str) -> ClientConfig {
         let config = ClientConfig::new(urls.to_vec(), token.to_owned());
         ClientConfig { ca: Some(self.file(CA)), ..config }
+    }
+}
+
+/// For its owner alone, as a temporary file is: the folder may have been there already, open to all.
+fn write_secret(dir: &Path, name: &str, secret: &str) -> Result<()> {
+    let mut file = tempfile::NamedTempFile::new_in(dir)?;
+    file.write_all(secret.as_bytes())?;
+    Ok(file.persist(dir.join(name)).map(drop)?)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::os::unix::fs::MetadataExt;
+
+    use super::*;
+
+    #[test]
+    fn only_their_owner_can_read_secrets() {
+        let dir = tempfile::tempdir().unwrap();
+        let credentials = Credentials::create(dir.path(), &["localhost".into()], &[]).unwrap();
+        for name in [CERTIFICATE_KEY, RECEIPT_KEY, TOKENS] {
+            assert_eq!(credentials.file(name).metadata().unwrap().mode() & 0o077, 0, "{name}");
+        }
     }
 }
