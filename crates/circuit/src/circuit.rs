@@ -2,6 +2,7 @@
 
 use std::{fs::File, io::Read, ops::Range, path::Path};
 
+use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 use shardproof_kernels::map_file;
 
@@ -63,6 +64,7 @@ impl Circuit {
     }
 
     /// The given gates in a temporary file, followed by a cell for each public input that has none.
+    /// They are not yet checked: see [`Self::check_gates`].
     pub fn from_gates(
         public_inputs: u32,
         witness_len: u32,
@@ -138,6 +140,24 @@ impl Circuit {
     /// All the gates in order, a few thousand at a time.
     pub fn stream(&self) -> impl Iterator<Item = Result<Vec<Gate>>> {
         (0..self.file.blocks()).map(|number| Ok(self.block(number)?.gates))
+    }
+
+    /// Refuses a circuit with a gate that reads an unused cell, which constrains nothing. It reads
+    /// every gate, so it is for when keys are made.
+    pub fn check_gates(&self) -> Result<()> {
+        let check =
+            |number| match self.block(number)?.gates.iter().position(Gate::reads_unused_cell) {
+                None => Ok(()),
+                Some(at) => Err(malformed!(
+                    "gate {} reads an unused cell, in which a forger may put any value",
+                    number * BLOCK_GATES + at
+                )),
+            };
+        (0..self.file.blocks())
+            .into_par_iter()
+            .map(check)
+            .find_first(Result::is_err)
+            .unwrap_or(Ok(()))
     }
 
     /// The number of the R1CS constraint that a gate came from, if it came from one.

@@ -11,7 +11,7 @@ use shardproof_protocol::Order;
 use shardproof_prover::CutKey;
 use shardproof_store::{Error, MAX_COMMIT_BYTES, MAX_WRITES, Term, Write};
 use tokio::{
-    sync::{mpsc, oneshot, watch},
+    sync::{OwnedSemaphorePermit, mpsc, oneshot, watch},
     task::JoinSet,
     time::Instant,
 };
@@ -28,10 +28,16 @@ const BATCH: usize = 256;
 
 pub type Call = Box<dyn FnOnce(&mut Driver) + Send>;
 
+pub struct Caller {
+    pub confirm: oneshot::Sender<()>,
+    /// Held here and not by the caller, who may hang up and leave its writes behind.
+    pub _place: OwnedSemaphorePermit,
+}
+
 /// A commit, or a caller who waits for all before it and for a check of leadership.
 enum Pending {
     Commit { number: u64, writes: Vec<Write> },
-    Caller(oneshot::Sender<()>),
+    Caller(Caller),
 }
 
 pub struct Driver {
@@ -42,7 +48,7 @@ pub struct Driver {
     /// The wall clock is read once, so that its jumps do not disturb a term.
     origin: (Instant, Time),
     shop: Workshop,
-    callers: Vec<oneshot::Sender<()>>,
+    callers: Vec<Caller>,
     pending: VecDeque<Pending>,
     tasks: JoinSet<Result<Outcome, Box<Task>>>,
 }
@@ -94,7 +100,7 @@ impl Driver {
     }
 
     /// Tells `caller` once all that the core has done so far is durable, under this term.
-    pub fn confirm(&mut self, caller: oneshot::Sender<()>) {
+    pub fn confirm(&mut self, caller: Caller) {
         self.callers.push(caller);
     }
 
@@ -124,7 +130,7 @@ impl Driver {
             for pending in committed.into_iter().flatten() {
                 match pending {
                     Pending::Commit { number, .. } => self.core.committed(number),
-                    Pending::Caller(caller) => drop(caller.send(())),
+                    Pending::Caller(caller) => drop(caller.confirm.send(())),
                 }
             }
             match finished {

@@ -18,11 +18,11 @@ use shardproof_protocol::{
 use shardproof_prover::CutKey;
 use shardproof_store::Error;
 use shardproof_verifier::{Fr, format_public};
-use tokio::sync::{mpsc, oneshot, watch};
+use tokio::sync::{Semaphore, mpsc, oneshot, watch};
 
 use crate::{
     core::{Core, Lookup, Opened, Prior, SessionId, Submission, UploadInfo, status_of},
-    driver::{Call, Driver},
+    driver::{Call, Caller, Driver},
     keys,
     records::{JobRecord, Manifest, ProofRecord, SliceRef, Statement, Stored, decode, encode, key},
     tasks::Workshop,
@@ -30,10 +30,14 @@ use crate::{
 
 type Result<T> = std::result::Result<T, ApiError>;
 
+/// Calls whose writes may wait for the store, and so be ahead of a job's next journal entry.
+const CALLS_AT_ONCE: usize = 1024;
+
 /// One term of leadership.
 #[derive(Clone)]
 pub struct Leader {
-    pub(crate) inbox: mpsc::Sender<Call>,
+    inbox: mpsc::Sender<Call>,
+    places: Arc<Semaphore>,
     pub(crate) shop: Workshop,
     pub(crate) epoch: u64,
 }
@@ -62,6 +66,10 @@ fn unavailable(error: impl Into<anyhow::Error>) -> ApiError {
 }
 
 impl Leader {
+    pub(crate) fn new(inbox: mpsc::Sender<Call>, shop: Workshop, epoch: u64) -> Self {
+        Self { inbox, places: Arc::new(Semaphore::new(CALLS_AT_ONCE)), shop, epoch }
+    }
+
     async fn tell(&self, call: impl FnOnce(&mut Driver) + Send + 'static) {
         // Once the term is over, nobody is left to care.
         drop(self.inbox.send(Box::new(call)).await);
@@ -81,9 +89,10 @@ impl Leader {
         &self,
         call: impl FnOnce(&mut Core) -> T + Send + 'static,
     ) -> Result<T> {
+        let _place = self.places.clone().acquire_owned().await.expect("it is never closed");
         let (confirm, confirmed) = oneshot::channel();
         let answer = self.peek(move |driver| {
-            driver.confirm(confirm);
+            driver.confirm(Caller { confirm, _place });
             call(&mut driver.core)
         });
         let answer = answer.await?;
@@ -356,3 +365,6 @@ impl Drop for Session {
         }
     }
 }
+
+#[cfg(test)]
+mod tests;

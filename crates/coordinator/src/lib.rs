@@ -6,6 +6,7 @@
 mod assignment;
 mod collector;
 pub mod core;
+mod door;
 mod driver;
 mod entry;
 pub mod gateway;
@@ -15,6 +16,7 @@ pub mod keys;
 mod leader;
 mod node;
 pub mod records;
+mod sockets;
 mod stocking;
 pub mod tasks;
 

@@ -82,7 +82,7 @@ impl Node {
             Err(error) => return error.context("cannot recover"),
         };
         let (inbox, calls) = mpsc::channel(INBOX);
-        let leader = Leader { inbox, shop: self.shop.clone(), epoch: term.epoch() };
+        let leader = Leader::new(inbox, self.shop.clone(), term.epoch());
         tracing::info!(epoch = leader.epoch, "leading");
         // Its own task, so that the core runs beside whatever polls this. Dropping the set stops it.
         let mut running = tokio::task::JoinSet::new();

@@ -39,6 +39,7 @@ impl Keys {
         folder: impl AsRef<Path>,
         progress: impl Fn(u64) + Sync,
     ) -> Result<Self> {
+        circuit.check_gates()?;
         let report = |_, _: &[u8], _: &[u8]| {
             progress(1 << KEYGEN_LOG_CHUNK);
             Ok(())

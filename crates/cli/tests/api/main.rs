@@ -6,6 +6,7 @@ mod commands;
 #[path = "../common/mod.rs"]
 mod common;
 mod document;
+mod exhaustion;
 mod jobs;
 mod resuming;
 mod service;

@@ -22,7 +22,9 @@ const MAX_WORKERS: usize = 16_384;
 /// Bounds what one worker can make the coordinator remember.
 const MAX_CLAIMS: usize = 16_384;
 const MAX_THREADS: u32 = 256;
-/// Three missed heartbeats.
+/// Bytes a second. Deadlines allow for the link that a worker claims, but for none slower.
+const SLOWEST_LINK: u64 = 1_000_000;
+/// Three missed heartbeats. No longer round trip is allowed for, either.
 const SILENCE: Time = 1500 * MILLISECOND;
 /// A new leader assigns nothing until workers have stopped arriving for this long, so that chunks
 /// go back to those who hold them.
@@ -200,6 +202,10 @@ impl Core {
             let message = format!("worker {address} was convicted of a lie, and is banned");
             return Err(ApiError::new(ErrorCode::Forbidden, message));
         }
+        if self.fleet.workers.len() >= MAX_WORKERS {
+            // Those who have gone are only listed, and must not keep newcomers out.
+            self.fleet.workers.retain(|_, worker| worker.session.is_some());
+        }
         if self.fleet.workers.len() >= MAX_WORKERS && !self.fleet.workers.contains_key(&address) {
             let message = format!("the fleet is full at {MAX_WORKERS} workers");
             return Err(ApiError::new(ErrorCode::QueueFull, message).retry_after(10_000));
@@ -257,11 +263,11 @@ impl Core {
             Report::Prefetched => self.prefetched(address),
             Report::Pong => {
                 if let Some(sent) = worker.pinged.take() {
-                    worker.pace.add_round_trip(now - sent);
+                    worker.pace.add_round_trip((now - sent).min(SILENCE));
                 }
             }
             Report::Heartbeat { link_bytes_per_s, cpu_us, peak_memory_bytes } => {
-                worker.pace.link_bytes_per_s = link_bytes_per_s;
+                worker.pace.link_bytes_per_s = link_bytes_per_s.map(|link| link.max(SLOWEST_LINK));
                 (worker.cpu_us, worker.peak_memory_bytes) = (cpu_us, peak_memory_bytes);
                 self.ping(address);
             }

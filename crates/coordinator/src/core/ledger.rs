@@ -54,6 +54,10 @@ impl Tenant {
         }
     }
 
+    pub fn is_final(&self, batch: u64) -> bool {
+        batch < self.floor || self.jobs.get(&batch).is_some_and(JobRecord::is_final)
+    }
+
     pub fn proof_of(&self, statement: Statement) -> Option<&Stored> {
         self.jobs.values().filter(|job| job.states(statement)).find_map(JobRecord::proof)
     }

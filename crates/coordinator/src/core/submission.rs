@@ -18,6 +18,7 @@ use crate::records::{
 
 /// Opening one more for the same batch abandons the stalest.
 const UPLOADS_PER_BATCH: usize = 3;
+const LEFTOVER_UPLOADS: usize = 32;
 const CIRCUITS_PER_TENANT: usize = 64;
 
 pub struct Upload {
@@ -154,6 +155,7 @@ impl Core {
             let stalest = rivals.min_by_key(|(_, upload)| upload.touched).map(|(&id, _)| id);
             self.abandon(stalest.expect("there are rivals"));
         }
+        self.abandon_leftovers(tenant);
         let id = self.fresh_id();
         self.commit(vec![put(key::upload(id), &record)]);
         self.start_early(id, &record, public);
@@ -291,9 +293,7 @@ impl Core {
         let mut queue: BTreeSet<_> = uploads.map(|upload| upload.record.batch).collect();
         let limit = self.policy.queue_limit;
         let ledger = self.tenant(tenant);
-        queue.retain(|batch| {
-            !ledger.jobs.get(batch).is_some_and(JobRecord::is_final) && *batch >= ledger.floor
-        });
+        queue.retain(|&batch| !ledger.is_final(batch));
         queue.extend(ledger.live().map(|(batch, _)| batch));
         if queue.len() < limit || queue.contains(&batch) || batch == ledger.next_batch {
             return Ok(());
@@ -304,6 +304,19 @@ impl Core {
         let message = format!("{limit} batches are unfinished, which is the limit");
         Err(ApiError::new(ErrorCode::QueueFull, message)
             .retry_after((wait / 1000).clamp(200, 30_000)))
+    }
+
+    /// An upload whose batch has become final is outside the queue, and needs a bound of its own.
+    fn abandon_leftovers(&mut self, tenant: &str) {
+        let ledger = &self.tenants[tenant];
+        let is_leftover =
+            |record: &UploadRecord| record.tenant == tenant && ledger.is_final(record.batch);
+        let leftovers = self.uploads.iter().filter(|(_, upload)| is_leftover(&upload.record));
+        let mut leftovers: Vec<_> = leftovers.map(|(&id, upload)| (upload.touched, id)).collect();
+        leftovers.sort_unstable();
+        for (_, id) in leftovers.into_iter().rev().skip(LEFTOVER_UPLOADS) {
+            self.abandon(id);
+        }
     }
 
     pub(super) fn abandon(&mut self, upload: Id) {

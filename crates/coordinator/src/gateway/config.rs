@@ -2,16 +2,14 @@
 
 use std::net::SocketAddr;
 use std::path::PathBuf;
-use std::sync::Arc;
 
-use anyhow::{Context, Result, bail};
-use rustls::ServerConfig;
-use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use anyhow::{Result, bail};
 use serde::{Deserialize, Serialize};
 use shardproof_protocol::wire::ALPN;
 use shardproof_protocol::{Address, Admission};
 use tokio_rustls::TlsAcceptor;
+
+use crate::sockets;
 
 #[derive(Clone, Debug, clap::Args, Serialize, Deserialize)]
 #[serde(default)]
@@ -67,18 +65,6 @@ impl GatewayConfig {
         let (Some(chain), Some(key)) = (&self.tls_cert, &self.tls_key) else {
             bail!("workers connect over TLS: give --tls-cert and --tls-key");
         };
-        let chain = CertificateDer::pem_file_iter(chain)
-            .and_then(Iterator::collect)
-            .with_context(|| format!("cannot read {}", chain.display()))?;
-        let key = PrivateKeyDer::from_pem_file(key)
-            .with_context(|| format!("cannot read {}", key.display()))?;
-        let provider = rustls::crypto::aws_lc_rs::default_provider();
-        let mut tls = ServerConfig::builder_with_provider(provider.into())
-            .with_protocol_versions(&[&rustls::version::TLS13])?
-            .with_no_client_auth()
-            .with_single_cert(chain, key)
-            .context("cannot use --tls-cert with --tls-key")?;
-        tls.alpn_protocols = vec![ALPN.to_vec()];
-        Ok(Arc::new(tls).into())
+        sockets::tls(chain, key, &[&rustls::version::TLS13], ALPN)
     }
 }

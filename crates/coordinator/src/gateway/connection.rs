@@ -16,8 +16,8 @@ use tokio_stream::wrappers::ReceiverStream;
 use tonic::service::interceptor::InterceptedService;
 use tonic::{Request, Response, Status, Streaming};
 
-use super::door::Pass;
 use super::{Shared, session};
+use crate::door::Pass;
 
 /// For the handshake, and again for the login.
 const STRANGER_PATIENCE: Duration = Duration::from_secs(10);
@@ -31,20 +31,16 @@ const WINDOW_BYTES: u32 = 256 << 10;
 
 struct Connection {
     shared: Arc<Shared>,
-    pass: Pass,
+    pass: Pass<Address>,
     binding: Binding,
     admitted: OnceLock<Admitted>,
 }
 
-pub(super) async fn serve(shared: Arc<Shared>, socket: TcpStream, pass: Pass) {
-    let (evicted, peer) = (pass.evicted.clone(), socket.peer_addr().ok());
-    if let Some(Err(error)) = evicted.run_until_cancelled(converse(shared, socket, pass)).await {
-        tracing::debug!(?peer, "a worker's connection broke: {error:#}");
-    }
-}
-
-async fn converse(shared: Arc<Shared>, socket: TcpStream, pass: Pass) -> anyhow::Result<()> {
-    socket.set_nodelay(true)?;
+pub(super) async fn converse(
+    shared: Arc<Shared>,
+    socket: TcpStream,
+    pass: Pass<Address>,
+) -> anyhow::Result<()> {
     let stream = timeout(STRANGER_PATIENCE, shared.tls.accept(socket)).await??;
     let binding = Binding::of(stream.get_ref().1)?;
     let connection = Arc::new(Connection { shared, pass, binding, admitted: OnceLock::new() });
@@ -74,7 +70,7 @@ impl Connection {
                 .ok_or_else(|| Status::unauthenticated("the call has no login"))?;
             let admitted = (self.shared.admission.admit(&login, self.binding, unix_seconds()))
                 .map_err(|why| Status::unauthenticated(why.to_string()))?;
-            if !self.pass.log_in(admitted.worker) {
+            if !self.pass.log_in(&admitted.worker) {
                 return Err(Status::resource_exhausted("the service has no room for more workers"));
             }
             self.admitted.get_or_init(|| admitted);

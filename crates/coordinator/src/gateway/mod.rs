@@ -3,35 +3,36 @@
 
 mod config;
 mod connection;
-mod door;
 mod grants;
 mod leadership;
 mod relay;
 mod session;
+mod toll;
 
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::time::Duration;
 
 use anyhow::Context;
 use async_trait::async_trait;
 use shardproof_protocol::api::ApiError;
 use shardproof_protocol::{Address, Admission, Hello, Order, Report};
 use shardproof_store::Blobs;
-use tokio::net::{TcpListener, TcpSocket};
+use tokio::net::TcpListener;
 use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 use tokio_rustls::TlsAcceptor;
 
 pub use config::GatewayConfig;
-use door::Door;
 use grants::Registry;
 pub use leadership::serve;
 use relay::Relay;
+use toll::Toll;
 
-/// A whole fleet may connect in the same instant.
-const BACKLOG: u32 = 4096;
-const ACCEPT_PAUSE: Duration = Duration::from_millis(50);
+use crate::door::{Door, Limits};
+use crate::sockets;
+
+/// One for its session and one for fetching, and the two that a reconnection leaves behind.
+const CONNECTIONS_PER_WORKER: usize = 4;
 
 /// What the gateway needs of a term of leadership.
 #[async_trait]
@@ -59,13 +60,14 @@ pub type Terms = watch::Receiver<Option<Arc<dyn Term>>>;
 
 pub struct Gateway {
     listener: TcpListener,
+    door: Door<Address>,
     shared: Arc<Shared>,
 }
 
 struct Shared {
     tls: TlsAcceptor,
     admission: Admission,
-    door: Door,
+    toll: Toll,
     grants: Registry,
     relay: Relay,
     terms: Terms,
@@ -82,15 +84,19 @@ impl Gateway {
         let shared = Arc::new(Shared {
             admission: config.admission()?,
             tls: config.acceptor()?,
-            door: Door::new(config.max_strangers, config.max_workers),
+            toll: Toll::default(),
             grants: Registry::new(blobs.clone()),
             relay: Relay::new(blobs, key_blobs),
             terms,
         });
-        raise_file_limit();
-        let listener = listen(config.gateway)
+        let door = Door::new(Limits {
+            strangers: config.max_strangers,
+            members: config.max_workers,
+            each_member: CONNECTIONS_PER_WORKER,
+        });
+        let listener = sockets::listen(config.gateway)
             .with_context(|| format!("cannot listen for workers on {}", config.gateway))?;
-        Ok(Self { listener, shared })
+        Ok(Self { listener, door, shared })
     }
 
     pub fn address(&self) -> std::io::Result<SocketAddr> {
@@ -99,35 +105,7 @@ impl Gateway {
 
     /// Dropping the future closes every connection.
     pub async fn serve(self) -> std::convert::Infallible {
-        let mut connections = JoinSet::new();
-        loop {
-            match self.listener.accept().await {
-                Ok((socket, _)) => {
-                    let pass = self.shared.door.enter();
-                    connections.spawn(connection::serve(self.shared.clone(), socket, pass));
-                }
-                Err(error) => {
-                    tracing::warn!(%error, "cannot accept a worker's connection");
-                    tokio::time::sleep(ACCEPT_PAUSE).await;
-                }
-            }
-            while connections.try_join_next().is_some() {}
-        }
-    }
-}
-
-fn listen(address: SocketAddr) -> std::io::Result<TcpListener> {
-    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
-    socket.set_reuseaddr(true)?;
-    socket.bind(address)?;
-    socket.listen(BACKLOG)
-}
-
-/// The usual soft limit of 1,024 open files would stop at about 500 workers.
-fn raise_file_limit() {
-    use rustix::process::{Resource::Nofile, Rlimit, getrlimit, setrlimit};
-    let maximum = getrlimit(Nofile).maximum;
-    if let Err(error) = setrlimit(Nofile, Rlimit { current: maximum, maximum }) {
-        tracing::debug!(%error, "cannot raise the limit on open files");
+        let converse = |socket, pass| connection::converse(self.shared.clone(), socket, pass);
+        sockets::accept(self.listener, &self.door, &mut JoinSet::new(), converse).await
     }
 }

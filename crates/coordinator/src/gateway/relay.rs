@@ -47,6 +47,7 @@ impl Relay {
 
     async fn transfer(&self, grant: &Grant, out: &mpsc::Sender<Outgoing>) -> Result<(), Status> {
         let store = if grant.is_slice { &self.blobs } else { &self.key_blobs };
+        let store = store.at_most(grant.source.bytes);
         let share = grant.source.bytes.div_ceil(1 << 10).min(BUDGET_KIB.into()) as u32;
         let _slot = grant.transfers.acquire().await;
         let mut sent = 0;
@@ -68,5 +69,39 @@ impl Relay {
             }
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use shardproof_circuit::Digest;
+    use shardproof_protocol::Source;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn workers_that_stop_reading_stay_within_the_budget_and_give_it_back() {
+        let blobs = Blobs::in_memory();
+        blobs.put("blob", vec![0; 8 * PIECE_BYTES].into()).await.unwrap();
+        let relay = Relay::new(blobs.clone(), blobs);
+        // Each is charged for a quarter of the budget.
+        let bytes = u64::from(BUDGET_KIB) << 8;
+        let source = Source { digest: Digest::default(), key: "blob".into(), bytes };
+        let start = |_| {
+            let transfers = Arc::new(Semaphore::new(1));
+            relay.start(Grant { source: source.clone(), is_slice: true, transfers })
+        };
+        let mut stalled: Vec<_> = (0..12).map(start).collect();
+        tokio::time::sleep(TURN / 2).await;
+        for served in [4, 8, 12] {
+            assert_eq!(stalled.iter().filter(|pieces| !pieces.is_empty()).count(), served);
+            tokio::time::sleep(TURN).await;
+        }
+        assert_eq!(relay.budget.available_permits(), BUDGET_KIB as usize);
+        let mut received = 0;
+        while let Some(piece) = stalled[0].recv().await {
+            received += piece.unwrap().data.len();
+        }
+        assert_eq!(received, 8 * PIECE_BYTES);
     }
 }

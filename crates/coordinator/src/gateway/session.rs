@@ -50,6 +50,7 @@ struct Session {
 impl Session {
     async fn run(&mut self) -> Result<Infallible, Status> {
         let over = || Status::unavailable("this coordinator no longer leads");
+        self.shared.toll.session(self.worker).await;
         let mut terms = self.shared.terms.clone();
         let term = terms.wait_for(Option::is_some).await.ok().and_then(|term| term.clone());
         let term = term.ok_or_else(over)?;
@@ -66,6 +67,7 @@ impl Session {
         let first = tokio::time::timeout(HELLO_TIMEOUT, inbound.message()).await;
         let first = first.map_err(|_| Status::deadline_exceeded("no hello came"))?;
         let hello = first?.ok_or_else(left)?.into_hello()?;
+        shared.toll.hello(*worker, &hello).await;
         let (orders, mut unsent) = mpsc::channel(MAX_UNSENT_ORDERS);
         let reports =
             term.join(*worker, hello, orders).await.map_err(|error| match error.code {
@@ -85,8 +87,9 @@ impl Session {
         };
         let up = async {
             loop {
-                let message = inbound.message().await?.ok_or_else(left)?;
-                reports.report(message.into_report(*worker)?).await;
+                let report = inbound.message().await?.ok_or_else(left)?.into_report(*worker)?;
+                shared.toll.report(*worker, &report).await;
+                reports.report(report).await;
             }
         };
         tokio::select! { ended = down => ended, ended = up => ended }

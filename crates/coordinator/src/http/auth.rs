@@ -1,6 +1,6 @@
 //! Bearer tokens. A handler says who may call it by the extractor that it takes.
 
-use std::{collections::HashMap, path::Path};
+use std::{collections::HashMap, path::Path, sync::Arc};
 
 use anyhow::ensure;
 use axum::extract::{FromRequestParts, Query};
@@ -11,12 +11,13 @@ use utoipa::IntoParams;
 
 use super::Api;
 use super::error::{Answer, Refused, refuse};
+use crate::door::Pass;
 
 const MIN_TOKEN_CHARS: usize = 16;
 const MAX_NAME_CHARS: usize = 64;
 
 /// Anyone with a valid token.
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Caller {
     Tenant(String),
     Operator,
@@ -77,7 +78,12 @@ impl FromRequestParts<Api> for Caller {
 
     async fn from_request_parts(parts: &mut Parts, api: &Api) -> Answer<Self> {
         let unknown = "send a valid token, as `Authorization: Bearer TOKEN`";
-        api.holders.caller(parts).ok_or_else(|| refuse(ErrorCode::Unauthenticated, unknown))
+        let caller =
+            api.holders.caller(parts).ok_or_else(|| refuse(ErrorCode::Unauthenticated, unknown))?;
+        if let Some(connection) = parts.extensions.get::<Arc<Pass<Self>>>() {
+            connection.log_in(&caller);
+        }
+        Ok(caller)
     }
 }
 

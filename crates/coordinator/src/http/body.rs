@@ -4,18 +4,22 @@ use std::{convert::Infallible, mem, time::Duration};
 
 use async_trait::async_trait;
 use axum::body::{Body, BodyDataStream, HttpBody};
-use axum::extract::{FromRequest, Request};
+use axum::extract::{FromRequest, FromRequestParts, Request};
 use bytes::Bytes;
 use futures::StreamExt;
 use serde::de::DeserializeOwned;
 use shardproof_protocol::api::{ApiError, ErrorCode};
+use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::timeout;
 
 use super::error::{Answer, Refused, refuse};
+use super::{Api, auth::Tenant};
 use crate::intake::{Incoming, Pieces};
 
 /// Enough for 200,000 public inputs, or the names of 100,000 slices.
 const MAX_JSON_BYTES: u64 = 16 << 20;
+/// A list of empty strings takes this many times its length once it is parsed.
+const PARSED_GROWTH: u64 = 8;
 const STALL: Duration = Duration::from_secs(30);
 const LINGER: Duration = Duration::from_secs(60);
 
@@ -59,17 +63,21 @@ impl<S: Sync> FromRequest<S> for Incoming {
     }
 }
 
-/// A JSON body, whatever its content type says.
-pub struct JsonBody<T>(pub T);
+/// A tenant's JSON body, whatever its content type says, and its share of the tenant's allowance.
+pub struct JsonBody<T>(pub T, pub OwnedSemaphorePermit);
 
-impl<S: Sync, T: DeserializeOwned> FromRequest<S> for JsonBody<T> {
+impl<T: DeserializeOwned> FromRequest<Api> for JsonBody<T> {
     type Rejection = Refused;
 
-    async fn from_request(request: Request, state: &S) -> Answer<Self> {
-        let Ok(mut body) = Incoming::from_request(request, state).await;
+    async fn from_request(request: Request, api: &Api) -> Answer<Self> {
+        let (mut parts, body) = request.into_parts();
+        let Tenant(tenant) = Tenant::from_request_parts(&mut parts, api).await?;
+        let bytes = body.size_hint().exact().unwrap_or(MAX_JSON_BYTES);
+        let Ok(mut body) = Incoming::from_request(Request::from_parts(parts, body), api).await;
         body.limit(MAX_JSON_BYTES, "a JSON body")?;
+        let memory = api.intake.allowances.of(&tenant).memory(bytes * PARSED_GROWTH).await;
         let json = body.take(MAX_JSON_BYTES as usize + 1).await?;
         let malformed = |error| refuse(ErrorCode::BadRequest, format!("bad JSON body: {error}"));
-        serde_json::from_slice(&json).map(Self).map_err(malformed)
+        Ok(Self(serde_json::from_slice(&json).map_err(malformed)?, memory))
     }
 }

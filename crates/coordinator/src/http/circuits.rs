@@ -100,8 +100,10 @@ async fn get_cut_key(
     State(api): State<Api>,
     Tenant(tenant): Tenant,
     Path(circuit): Path<Digest>,
-) -> Answer<Vec<u8>> {
-    Ok(api.node.leader()?.circuit(&tenant, circuit).await?.to_bytes())
+) -> Answer<Bytes> {
+    let key = api.node.leader()?.circuit(&tenant, circuit).await?;
+    let (allowance, kib) = (api.intake.allowances.of(&tenant), key.units.len() as u64);
+    Ok(allowance.answer(kib << 10, async { Ok(key.to_bytes().into()) }).await?)
 }
 
 /// Fetch one chunk's gates and wiring, for slicing witnesses in the client

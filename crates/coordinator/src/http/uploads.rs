@@ -62,7 +62,7 @@ async fn submit_witness(
 async fn open_upload(
     State(api): State<Api>,
     Tenant(tenant): Tenant,
-    JsonBody(new): JsonBody<NewUpload>,
+    JsonBody(new, _memory): JsonBody<NewUpload>,
 ) -> Answer<Json<Submission>> {
     Ok(Json(api.intake.open_upload(&tenant, new).await?))
 }
@@ -134,7 +134,7 @@ async fn grant_slices(
     State(api): State<Api>,
     Tenant(tenant): Tenant,
     Path(id): Path<Id>,
-    JsonBody(slices): JsonBody<Vec<SliceName>>,
+    JsonBody(slices, _memory): JsonBody<Vec<SliceName>>,
 ) -> Answer<Json<Vec<String>>> {
     Ok(Json(api.intake.upload(&tenant, id).await?.grant(&slices).await?))
 }
@@ -147,7 +147,7 @@ async fn confirm_slices(
     State(api): State<Api>,
     Tenant(tenant): Tenant,
     Path(id): Path<Id>,
-    JsonBody(slices): JsonBody<Vec<SliceName>>,
+    JsonBody(slices, _memory): JsonBody<Vec<SliceName>>,
 ) -> Answer<Json<Vec<SliceName>>> {
     api.intake.upload(&tenant, id).await?.confirm(&slices).await?;
     Ok(Json(slices))
@@ -161,7 +161,7 @@ async fn submit_slices(
     State(api): State<Api>,
     Tenant(tenant): Tenant,
     Path(id): Path<Id>,
-    JsonBody(submission): JsonBody<SlicedSubmission>,
+    JsonBody(submission, _memory): JsonBody<SlicedSubmission>,
 ) -> Answer<Json<JobStatus>> {
     let upload = api.intake.upload(&tenant, id).await?;
     Ok(Json(api.intake.submit_sliced(&upload, submission).await?))

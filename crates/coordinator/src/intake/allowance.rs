@@ -41,8 +41,16 @@ impl Allowance {
         self.turns.clone().acquire_owned().await.expect("it is never closed")
     }
 
-    /// A blob that counts against the allowance until its last byte has been sent.
     pub async fn download(&self, blobs: &Blobs, key: &str, bytes: u64) -> Result<Bytes, ApiError> {
+        self.answer(bytes, async { blobs.get(key).await.map_err(store_error) }).await
+    }
+
+    /// Makes an answer of at most `bytes`, which counts until its last byte has been sent.
+    pub async fn answer(
+        &self,
+        bytes: u64,
+        make: impl Future<Output = Result<Bytes, ApiError>>,
+    ) -> Result<Bytes, ApiError> {
         struct Counted {
             blob: Bytes,
             _memory: OwnedSemaphorePermit,
@@ -53,8 +61,7 @@ impl Allowance {
             }
         }
         let _memory = self.memory(bytes).await;
-        let blob = blobs.get(key).await.map_err(store_error)?;
-        Ok(Bytes::from_owner(Counted { blob, _memory }))
+        Ok(Bytes::from_owner(Counted { blob: make.await?, _memory }))
     }
 }
 

@@ -34,6 +34,9 @@ use registrar::Registrar;
 use spool::Spools;
 use upload::Progress;
 
+/// More than a full queue has open, so the ones forgotten are those that the leader has abandoned.
+const UPLOADS_A_TENANT: usize = 256;
+
 #[derive(Clone, Debug, clap::Args)]
 pub struct IntakeConfig {
     /// The setup from which circuits' keys are generated
@@ -45,6 +48,9 @@ pub struct IntakeConfig {
     /// Largest circuit file, in MiB
     #[arg(long, default_value_t = 16 << 10)]
     pub max_circuit_mib: u32,
+    /// Most public inputs of a circuit; each upload and proof holds them all in memory
+    #[arg(long, default_value_t = 4096)]
+    pub max_public_inputs: u32,
     /// Most threads that slice plain .wtns uploads; each may take 70 MiB
     #[arg(long, default_value = "16")]
     pub slicing_threads: NonZero<u16>,
@@ -77,9 +83,8 @@ impl Intake {
         );
         let spools = Spools::open(spool.clone())
             .with_context(|| format!("cannot use {}", spool.display()))?;
-        let max_bytes = u64::from(config.max_circuit_mib) << 20;
         Ok(Self {
-            registrar: Arc::new(Registrar::new(node.clone(), setup, spools.clone(), max_bytes)),
+            registrar: Arc::new(Registrar::new(node.clone(), setup, spools.clone(), &config)),
             allowances: Allowances::default(),
             node,
             allow_insecure: config.allow_insecure_setup,
@@ -102,6 +107,21 @@ impl Intake {
                 self.uploads().extract_if(|_, progress| is_stale(progress)).collect();
             discard(stale);
         }
+    }
+
+    /// What is known of an upload. A new one may push out the tenant's stalest.
+    fn progress(&self, tenant: &str, id: Id, chunks: usize) -> Arc<Progress> {
+        let mut uploads = self.uploads();
+        if let Some(known) = uploads.get(&id) {
+            return known.clone();
+        }
+        let own: Vec<_> = uploads.iter().filter(|(_, known)| known.tenant == tenant).collect();
+        if own.len() >= UPLOADS_A_TENANT {
+            let idle = own.into_iter().filter(|(_, known)| Arc::strong_count(known) == 1);
+            let stalest = idle.max_by_key(|(_, known)| known.idle_for()).map(|(&id, _)| id);
+            discard(stalest.and_then(|id| uploads.remove(&id)));
+        }
+        uploads.entry(id).or_insert(Progress::new(tenant, chunks)).clone()
     }
 
     fn forget(&self, id: Id) {

@@ -17,7 +17,7 @@ use tokio::runtime::Handle;
 use tokio::sync::watch;
 
 use super::spool::{Spool, Spools, disk_error};
-use super::{Incoming, bad_request, discard, sources};
+use super::{Incoming, IntakeConfig, bad_request, discard, sources};
 use crate::{Leader, Node, keys};
 
 /// A worker, the slicer and the judge each hold a whole chunk.
@@ -33,6 +33,7 @@ pub struct Registrar {
     setup: Setup,
     spools: Spools,
     max_bytes: u64,
+    max_public_inputs: u32,
     /// Key generation takes every core, and a good part of the memory, so circuits take turns.
     turn: tokio::sync::Mutex<()>,
     /// Each tenant's unfinished registrations and latest failures, oldest first.
@@ -49,9 +50,11 @@ struct Order {
 }
 
 impl Registrar {
-    pub fn new(node: Node, setup: Setup, spools: Spools, max_bytes: u64) -> Self {
+    pub fn new(node: Node, setup: Setup, spools: Spools, config: &IntakeConfig) -> Self {
+        let (max_bytes, max_public_inputs) =
+            (u64::from(config.max_circuit_mib) << 20, config.max_public_inputs);
         let (turn, standings, endings) = Default::default();
-        Self { node, setup, spools, max_bytes, turn, standings, endings }
+        Self { node, setup, spools, max_bytes, max_public_inputs, turn, standings, endings }
     }
 
     /// Fires whenever a registration succeeds or fails.
@@ -141,6 +144,13 @@ impl Registrar {
     ) -> Result<Arc<CutKey>, ApiError> {
         let path = spool.path().to_owned();
         let circuit = blocking(|| Circuit::open(path)).await.map_err(refusal)?;
+        let (public, most) = (circuit.public_inputs(), self.max_public_inputs);
+        if public > most {
+            return Err(bad_request(format!(
+                "the circuit has {public} public inputs, and --max-public-inputs is {most}: \
+                 make their hash public instead"
+            )));
+        }
         let log_chunk = match order.chunk_size {
             Some(size) => size.ilog2() as u8,
             None => leader.chunk_size_for(circuit.gates()).await?,
@@ -177,6 +187,7 @@ impl Registrar {
         };
         let done = AtomicU32::new(0);
         report(0);
+        circuit.check_gates()?;
         let key = cut_keys(&self.setup, circuit, log_chunk, |_, shard, basis| {
             put(&keys::key(Digest::of(shard)), shard)?;
             put(&keys::key(Digest::of(basis)), basis)?;

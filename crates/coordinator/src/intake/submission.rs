@@ -11,7 +11,7 @@ use shardproof_protocol::api::{
 use shardproof_prover::CutKey;
 use shardproof_verifier::{Fr, parse_public};
 
-use super::upload::{Progress, Upload};
+use super::upload::Upload;
 use super::{Intake, bad_request, sources};
 use crate::{Leader, Opened, Witness};
 
@@ -66,8 +66,7 @@ impl Intake {
         circuit: Digest,
         key: Arc<CutKey>,
     ) -> Upload {
-        let progress =
-            self.uploads().entry(id).or_insert_with(|| Progress::new(key.chunks.len())).clone();
+        let progress = self.progress(tenant, id, key.chunks.len());
         let (blobs, allowance) = (self.node.blobs().clone(), self.allowances.of(tenant));
         Upload { id, tenant: tenant.into(), circuit, key, leader, blobs, allowance, progress }
     }

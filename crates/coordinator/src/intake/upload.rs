@@ -23,6 +23,7 @@ const GRANT_LIFETIME: Duration = Duration::from_secs(300);
 
 /// What this coordinator knows of an upload from one call to the next.
 pub struct Progress {
+    pub tenant: String,
     /// A chunk gets one slice for good, which bounds what an upload can put in the store.
     slots: Mutex<Vec<Slot>>,
     packer: Packer,
@@ -38,9 +39,10 @@ enum Slot {
 }
 
 impl Progress {
-    pub fn new(chunks: usize) -> Arc<Self> {
+    pub fn new(tenant: &str, chunks: usize) -> Arc<Self> {
         let slots = Mutex::new(vec![Slot::Empty; chunks]);
         Arc::new(Self {
+            tenant: tenant.into(),
             slots,
             packer: Packer::default(),
             plain: Mutex::default(),
@@ -194,9 +196,10 @@ impl Upload {
 
     /// Learns which of these slices, none of them packed, are in the store.
     async fn look_up(&self, slices: Vec<(u32, Digest)>) -> Result<(), ApiError> {
+        let blobs = &self.blobs.at_most(self.key.max_slice_bytes());
         let look_up = |(chunk, digest)| async move {
             let name = SliceName { chunk, digest, bytes: 0 };
-            match self.blobs.adopt(&self.own_blob(name)).await {
+            match blobs.adopt(&self.own_blob(name)).await {
                 Ok(bytes) => self.announce(chunk, SliceRef { bytes, ..alone(name) }).await,
                 Err(Error::NotFound(_)) => {}
                 Err(error) => return Err(store_error(error)),

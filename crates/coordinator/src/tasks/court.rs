@@ -101,7 +101,8 @@ impl Case {
         chunk: u32,
     ) -> Result<Self, Obstacle> {
         let Sources { shard, slice, .. } = assignment.sources(chunk);
-        let (shard, stored) = futures::join!(key(shop, &shard), shop.blobs.get(&slice.key));
+        let slices = shop.blobs.at_most(slice.bytes);
+        let (shard, stored) = futures::join!(key(shop, &shard), slices.get(&slice.key));
         match stored {
             Ok(bytes) if Digest::of(&bytes) == slice.digest => {
                 Ok(Self { assignment: assignment.clone(), chunk, shard: shard?, slice: bytes })

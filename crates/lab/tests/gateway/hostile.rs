@@ -1,9 +1,11 @@
 //! Strangers and workers try to get in, to read what is not theirs, and to speak for others.
 
+use std::time::{Duration, Instant, UNIX_EPOCH};
+
 use futures::TryStreamExt;
 use shardproof_circuit::Digest;
 use shardproof_coordinator::gateway::GatewayConfig;
-use shardproof_protocol::wire::{MAX_MESSAGE_BYTES, pb};
+use shardproof_protocol::wire::{MAX_LISTED, MAX_MESSAGE_BYTES, pb};
 use shardproof_protocol::{Hello, Identity, Order, Reply, Report, Ticket};
 use shardproof_worker::fixture::{Line, RUN};
 use tokio::io::AsyncReadExt;
@@ -153,6 +155,64 @@ async fn idle_strangers_cannot_keep_a_worker_out() {
         for idler in &mut idlers[..60] {
             assert_eq!(idler.read(&mut [0]).await.unwrap_or(0), 0);
         }
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_session_ends_with_its_ticket_and_a_stranger_is_shown_out() {
+    patiently(async {
+        let (site, market) = (Site::new(), Identity::generate());
+        let config = GatewayConfig {
+            market: Some(market.address()),
+            open_admission: false,
+            ..site.open_admission()
+        };
+        let coordinator = Coordinator::start(config).await;
+        let mut joins = coordinator.lead(1);
+        let mut enter = async |expires| {
+            let (worker, file) = (Identity::generate(), site.dir.path().join("ticket"));
+            let ticket = Ticket::issue(&market, worker.address(), expires);
+            std::fs::write(&file, serde_json::to_vec(&ticket).unwrap()).unwrap();
+            let line = site.dial(&coordinator.url, &worker, Some(file)).await.unwrap();
+            (join(&line).await.unwrap(), joins.recv().await.unwrap(), line)
+        };
+        let (lasting, mut stays, _line) = enter(u64::MAX).await;
+        let shaken = site.dial(&coordinator.url, &Identity::generate(), None).await.unwrap();
+        let address = coordinator.url.trim_start_matches("https://");
+        let mut silent = TcpStream::connect(address).await.unwrap();
+        let expires = UNIX_EPOCH.elapsed().unwrap().as_secs() + 15;
+        let (_raw, mut ends, _line) = enter(expires).await;
+
+        assert_eq!(ends.report().await, None);
+        assert!(UNIX_EPOCH.elapsed().unwrap().as_secs() >= expires);
+        assert_eq!(silent.read(&mut [0]).await.unwrap_or(0), 0);
+        // On a connection that was still open, it would be told that it has no ticket.
+        assert!(join(&shaken).await.is_err_and(|code| code != Code::Unauthenticated));
+        lasting.reports.unbounded_send(Report::Pong.into()).unwrap();
+        assert_eq!(stays.report().await, Some(Report::Pong));
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_flood_of_reports_is_slowed_even_across_connections() {
+    patiently(async {
+        let (site, worker) = (Site::new(), Identity::generate());
+        let coordinator = Coordinator::start(site.open_admission()).await;
+        let (mut joins, began) = (coordinator.lead(1), Instant::now());
+        let keys = vec![Digest::default(); MAX_LISTED];
+        let flood = Report::Cached { gained: keys, lost: Vec::new() };
+        for _ in 0..4 {
+            let line = site.dial(&coordinator.url, &worker, None).await.unwrap();
+            let (raw, mut session) = (join(&line).await.unwrap(), joins.recv().await.unwrap());
+            for report in std::iter::repeat_n(flood.clone(), 5).chain([Report::Pong]) {
+                raw.reports.unbounded_send(report.into()).unwrap();
+            }
+            assert_eq!(session.report().await, Some(Report::Pong));
+        }
+        // 20 lists at a third of a second each, less two seconds of credit.
+        assert!(began.elapsed() > Duration::from_secs(4));
     })
     .await;
 }

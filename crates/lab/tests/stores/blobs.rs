@@ -170,3 +170,18 @@ async fn the_cache_is_bounded_checked_and_kept() {
     files().for_each(|file| fs::write(file, [0; 10_032]).unwrap());
     assert!(matches!(reopened.get("k/a").await, Err(Error::NotFound(_))));
 }
+
+#[tokio::test]
+async fn a_granted_url_can_neither_copy_a_blob_nor_make_us_fetch_a_longer_one() {
+    let (_dir, stores) = cluster().await;
+    let (blobs, http) = (stores.config().open().await.unwrap().1, reqwest::Client::new());
+    blobs.put("secret", contents("secret", 100)).await.unwrap();
+    let url = blobs.presign_put("granted", Duration::from_secs(600)).await.unwrap();
+    let source = format!("/{}/secret", url.split('/').nth(3).unwrap());
+    let copy = http.put(&url).header("x-amz-copy-source", source).body("");
+    assert!(copy.send().await.unwrap().status().is_client_error());
+
+    http.put(&url).body(vec![0; 11]).send().await.unwrap().error_for_status().unwrap();
+    assert!(matches!(blobs.at_most(10).get("granted").await, Err(Error::NotFound(_))));
+    assert_eq!(blobs.at_most(11).get("granted").await, Ok(vec![0; 11].into()));
+}

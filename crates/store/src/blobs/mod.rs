@@ -44,6 +44,7 @@ pub struct Blobs {
     cache: Option<Arc<Cache>>,
     wholes: Arc<Wholes>,
     watcher: Option<Arc<dyn Fn() + Send + Sync>>,
+    longest: u64,
 }
 
 enum Backend {
@@ -72,6 +73,7 @@ impl Blobs {
             cache: None,
             wholes: Arc::new(Wholes::new()),
             watcher: None,
+            longest: u64::MAX,
         }
     }
 
@@ -95,6 +97,12 @@ impl Blobs {
         Self { watcher: Some(Arc::new(watcher)), ..self }
     }
 
+    /// The same blobs, except that one of more than `bytes` is not fetched, and is not found.
+    /// Whoever has a URL from [`Self::presign_put`] can store a blob of any length there.
+    pub fn at_most(&self, bytes: u64) -> Self {
+        Self { longest: bytes, ..self.clone() }
+    }
+
     /// Returns once the bytes are durable. A reader sees all of them or none.
     pub async fn put(&self, key: &str, bytes: Bytes) -> Result<(), Error> {
         let bytes = &bytes;
@@ -107,15 +115,20 @@ impl Blobs {
     /// A blob, or the range of one that a [`part_key`] names.
     pub async fn get(&self, key: &str) -> Result<Bytes, Error> {
         match parts::split(key) {
-            Some((blob, range)) => self.wholes.part(blob, range, self.get_whole(blob)).await,
-            None => self.get_whole(key).await,
+            Some((blob, range)) => {
+                self.wholes.part(blob, range, self.get_whole(blob, u64::MAX)).await
+            }
+            None => self.get_whole(key, self.longest).await,
         }
     }
 
-    async fn get_whole(&self, key: &str) -> Result<Bytes, Error> {
+    async fn get_whole(&self, key: &str, longest: u64) -> Result<Bytes, Error> {
         let fetch = self.read(key, USUAL_BLOB_BYTES, |objects, name| async move {
-            Ok(objects.get(&name).await?.bytes().await?)
+            let found = objects.get(&name).await?;
+            Ok(if found.meta.size <= longest { Some(found.bytes().await?) } else { None })
         });
+        let too_long = || Error::NotFound(format!("{key} with at most {longest} bytes"));
+        let fetch = async { fetch.await?.ok_or_else(too_long) };
         match &self.cache {
             Some(cache) => cache.get_or(key, fetch).await,
             None => fetch.await,
@@ -133,7 +146,7 @@ impl Blobs {
         if let Some(s3) = self.s3()
             && !s3.most_hold(&parse(key)?).await?
         {
-            self.put(key, self.get_whole(key).await?).await?;
+            self.put(key, self.get_whole(key, self.longest).await?).await?;
         }
         Ok(size)
     }

@@ -1,0 +1,49 @@
+//! A real driver, over a store that never answers.
+
+use std::future::pending;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
+
+use shardproof_protocol::Identity;
+use shardproof_store::{Blobs, Term, Write};
+
+use super::*;
+use crate::Policy;
+
+struct Stalled;
+
+#[async_trait::async_trait]
+impl Term for Stalled {
+    fn epoch(&self) -> u64 {
+        1
+    }
+
+    async fn commit(&self, _: Vec<Write>) -> std::result::Result<(), Error> {
+        pending().await
+    }
+
+    async fn scan(&self, _: &str) -> std::result::Result<Vec<(String, Vec<u8>)>, Error> {
+        Ok(Vec::new())
+    }
+
+    async fn lost(&self) {
+        pending().await
+    }
+
+    async fn resign(&self) {}
+}
+
+#[tokio::test(start_paused = true)]
+async fn callers_who_hang_up_cannot_pile_up_writes() {
+    let shop = Workshop::new(Blobs::in_memory(), Blobs::in_memory(), Identity::generate());
+    let driver = Driver::recover(&Stalled, shop.clone(), Policy::default()).await.unwrap();
+    let (inbox, calls) = mpsc::channel(8);
+    tokio::spawn(driver.run(Arc::new(Stalled), calls));
+    let (leader, taken) = (Leader::new(inbox, shop, 1), Arc::new(AtomicUsize::new(0)));
+    for _ in 0..3 * CALLS_AT_ONCE {
+        let taken = taken.clone();
+        let skip = leader.call(move |core| core.skip("eve", taken.fetch_add(1, Relaxed) as u64));
+        assert!(tokio::time::timeout(Duration::from_millis(1), skip).await.is_err());
+    }
+    assert_eq!(taken.load(Relaxed), CALLS_AT_ONCE);
+}

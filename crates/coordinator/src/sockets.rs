@@ -1,0 +1,87 @@
+//! Listening, for workers and for the API alike.
+
+use std::{convert::Infallible, io, net::SocketAddr, path::Path, sync::Arc, time::Duration};
+
+use anyhow::Context;
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use rustls::{ServerConfig, SupportedProtocolVersion};
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio::task::JoinSet;
+use tokio_rustls::TlsAcceptor;
+
+use crate::door::{Door, Pass};
+
+/// A whole fleet may connect in the same instant.
+const BACKLOG: u32 = 4096;
+const ACCEPT_PAUSE: Duration = Duration::from_millis(50);
+
+pub fn listen(address: SocketAddr) -> io::Result<TcpListener> {
+    raise_file_limit();
+    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    socket.set_reuseaddr(true)?;
+    socket.bind(address)?;
+    socket.listen(BACKLOG)
+}
+
+/// Runs `converse` on each connection, until it ends or `door` pushes it out.
+pub async fn accept<Member: Ord, F>(
+    listener: TcpListener,
+    door: &Door<Member>,
+    connections: &mut JoinSet<()>,
+    converse: impl Fn(TcpStream, Pass<Member>) -> F,
+) -> Infallible
+where
+    F: Future<Output = anyhow::Result<()>> + Send + 'static,
+{
+    loop {
+        match listener.accept().await {
+            Ok((socket, peer)) => {
+                // It fails only on a socket that is broken already, as the first read will show.
+                let _ = socket.set_nodelay(true);
+                let pass = door.enter();
+                let (evicted, talk) = (pass.evicted.clone(), converse(socket, pass));
+                connections.spawn(async move {
+                    if let Some(Err(error)) = evicted.run_until_cancelled(talk).await {
+                        tracing::debug!(%peer, "a connection broke: {error:#}");
+                    }
+                });
+            }
+            Err(error) => {
+                tracing::warn!(%error, "cannot accept a connection");
+                tokio::time::sleep(ACCEPT_PAUSE).await;
+            }
+        }
+        while connections.try_join_next().is_some() {}
+    }
+}
+
+pub fn tls(
+    chain: &Path,
+    key: &Path,
+    versions: &[&'static SupportedProtocolVersion],
+    protocol: &[u8],
+) -> anyhow::Result<TlsAcceptor> {
+    let chain = CertificateDer::pem_file_iter(chain)
+        .and_then(Iterator::collect)
+        .with_context(|| format!("cannot read {}", chain.display()))?;
+    let key = PrivateKeyDer::from_pem_file(key)
+        .with_context(|| format!("cannot read {}", key.display()))?;
+    let provider = rustls::crypto::aws_lc_rs::default_provider();
+    let mut tls = ServerConfig::builder_with_provider(provider.into())
+        .with_protocol_versions(versions)?
+        .with_no_client_auth()
+        .with_single_cert(chain, key)
+        .context("cannot use --tls-cert with --tls-key")?;
+    tls.alpn_protocols = vec![protocol.to_vec()];
+    Ok(Arc::new(tls).into())
+}
+
+/// The usual soft limit of 1,024 open files would stop at about 500 workers.
+fn raise_file_limit() {
+    use rustix::process::{Resource::Nofile, Rlimit, getrlimit, setrlimit};
+    let maximum = getrlimit(Nofile).maximum;
+    if let Err(error) = setrlimit(Nofile, Rlimit { current: maximum, maximum }) {
+        tracing::debug!(%error, "cannot raise the limit on open files");
+    }
+}
