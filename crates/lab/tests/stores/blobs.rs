@@ -56,7 +56,7 @@ async fn bytes_come_back(blobs: &Blobs) {
         blobs.put(&key, bytes.clone()).await.unwrap();
         blobs.put(&key, bytes.clone()).await.unwrap();
         assert_eq!(blobs.size(&key).await, Ok(length as u64));
-        blobs.get_file(&key, &file).await.unwrap();
+        fs::write(&file, &bytes).unwrap();
         blobs.put_file(&copy, &file).await.unwrap();
         assert!(
             blobs.get(&key).await.unwrap() == bytes && blobs.get(&copy).await.unwrap() == bytes
@@ -65,12 +65,8 @@ async fn bytes_come_back(blobs: &Blobs) {
 }
 
 async fn absence_is_its_own_error(blobs: &Blobs) {
-    let dir = tempfile::tempdir().unwrap();
     assert!(matches!(blobs.get("no/such").await, Err(Error::NotFound(_))));
     assert!(matches!(blobs.size("sized").await, Err(Error::NotFound(_))));
-    let missing = blobs.get_file("no/such", dir.path().join("file")).await;
-    assert!(matches!(missing, Err(Error::NotFound(_))));
-    assert_eq!(fs::read_dir(dir.path()).unwrap().count(), 0);
     assert_eq!(blobs.list("no/such").await, Ok(Vec::new()));
     assert_eq!(blobs.folders("no/such").await, Ok(Vec::new()));
     assert_eq!(blobs.delete_prefix("no/such").await, Ok(()));

@@ -19,7 +19,6 @@ use futures::{StreamExt, TryFutureExt, TryStreamExt};
 use object_store::memory::InMemory;
 use object_store::path::Path as Key;
 use object_store::{ObjectStore, ObjectStoreExt};
-use tokio::io::AsyncWriteExt;
 use tokio_util::io::ReaderStream;
 
 use crate::{Error, StoreConfig};
@@ -166,24 +165,6 @@ impl Blobs {
             Ok(upload.complete().await.map(drop)?)
         })
         .await
-    }
-
-    /// Like `get`, into a file that appears whole or not at all. The file is not synced.
-    pub async fn get_file(&self, key: &str, file: impl AsRef<Path>) -> Result<(), Error> {
-        let (size, file) = (self.size(key).await?, file.as_ref());
-        let staged = self.read(key, size, |objects, name| async move {
-            let mut pieces = objects.get(&name).await?.into_stream();
-            let staged = tempfile::NamedTempFile::new_in(file.with_file_name(""))?;
-            let (sink, staged) = staged.into_parts();
-            let sink = tokio::fs::File::from_std(sink);
-            let mut sink = tokio::io::BufWriter::with_capacity(PIECE_BYTES, sink);
-            while let Some(piece) = pieces.try_next().await? {
-                sink.write_all(&piece).await?;
-            }
-            sink.flush().await?;
-            Ok(staged)
-        });
-        staged.await?.persist(file).map_err(Error::failed)
     }
 
     /// The full keys of all blobs under `prefix`, at any depth, sorted.
