@@ -66,7 +66,7 @@ Logs       {logs}
 Prove a batch as the tenant {TENANT}, in another terminal:
 
   export SHARDPROOF_URL={urls} SHARDPROOF_TOKEN={token}
-  {shardproof} generate --kind rollup --gates 2^16 --seed 1 --batches 3 --out batches
+  {shardproof} generate --kind rollup --gates {gates} --seed 1 --batches 3 --out batches
   CIRCUIT=$({shardproof} register --circuit batches/circuit)
   {shardproof} submit --circuit $CIRCUIT --batch 0 --witness batches/0.wtns --wait
   {shardproof} proof --batch 0 --proof proof.bin --public public.json
@@ -76,6 +76,7 @@ See the fleet, and add a worker:
   {shardproof} workers --token {operator}
   {shardproof} worker --dir my-worker --coordinators {gateways} --ca {ca}",
         workers = args.workers,
+        gates = args.gates.min(1 << 16),
         shardproof = binary.display(),
         logs = logs.display(),
         urls = urls.join(","),
