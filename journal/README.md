@@ -1,0 +1,44 @@
+# The journal
+
+Why things are as they are: each problem, the options with their numbers, and what failed. The entries
+are not kept up to date with the code; [`docs/`](../docs) is.
+
+## The proof
+
+| entry | the question |
+|---|---|
+| [proof-system](proof-system.md) | What is taken from Cirrus and HyperPianist, what differs, and which of their faults are excluded? |
+| [verifiers](verifiers.md) | How do we know that three verifiers can say no, and what do they cost in time and gas? |
+| [ceremony](ceremony.md) | How can strangers make a setup for multilinear KZG, and check it? |
+| [circom-import](circom-import.md) | How does R1CS become few gates that accept exactly the same witnesses? |
+| [generators](generators.md) | How is any batch of 2^25 gates made in seconds, without the ones before? |
+
+## The prover
+
+| entry | the question |
+|---|---|
+| [chunk-function](chunk-function.md) | Why does a query carry all its challenges, and have exactly one answer? |
+| [derivable-values](derivable-values.md) | Which witness values need not travel, and what does leaving them out cost? |
+| [field-kernels](field-kernels.md) | How do AVX-512 IFMA and portable arithmetic give the same bytes, with little written twice? |
+| [msm](msm.md) | How is a batch-affine MSM made complete, with no slow inputs? |
+| [fast-chunks](fast-chunks.md) | How did a gate go from 38 to under 4 µs? |
+
+## The service
+
+| entry | the question |
+|---|---|
+| [coordinator](coordinator.md) | Why one core with no I/O and one way to recover, and what did the simulator find? |
+| [witness-path](witness-path.md) | Who slices a 1 GiB witness, and where does the time before the acknowledgement go? |
+| [worker-link](worker-link.md) | How does a worker log in, fetch, and find a new leader within seconds? |
+| [stores](stores.md) | How are etcd and Garage held to a latency budget, with a member frozen? |
+| [old-disks-and-power-cuts](old-disks-and-power-cuts.md) | In which four ways could the stores lose or deny an acknowledged write? |
+| [operator](operator.md) | What should the dashboard, the metrics and the receipts show? |
+
+## Testing and measuring
+
+| entry | the question |
+|---|---|
+| [rogues](rogues.md) | How does a misbehaving worker lie, so that exact blame can be checked? |
+| [benchmark](benchmark.md) | How are faults made to strike, and how do we know that they did? |
+| [baseline](baseline.md) | What did the first working service measure? |
+| [fault-campaign](fault-campaign.md) | What did checking every promise against a record of calls find? |
