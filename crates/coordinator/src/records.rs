@@ -231,8 +231,6 @@ pub struct RunRecord {
     pub log_chunk: u8,
     pub schedule: Schedule,
     pub attempt: u32,
-    /// Seeds the probes' points, so that they too are the same after a crash.
-    pub secret: [u8; 32],
     /// A list of `Work` that rewinding threw away.
     pub discarded: Option<Stored>,
     /// Once the try is over: whether it gave a proof.

@@ -9,9 +9,7 @@ use shardproof_circuit::generate::Kind;
 use shardproof_lab::rogue::{Behaviour, Control, Event, Log, Pact, Rogue, Script, read_log};
 use shardproof_protocol::{Order, Reply};
 use shardproof_prover::fixture::{Fixture, History};
-use shardproof_prover::{
-    Answer, Check, Combiner, Progress, Query, Schedule, Step, check_chunk, probe_query,
-};
+use shardproof_prover::{Answer, Check, Combiner, Progress, Query, Schedule, Step, check_chunk};
 use shardproof_verifier::verify;
 use shardproof_worker::fixture::{Harness, ROOMY, Store, core, request};
 
@@ -142,15 +140,13 @@ fn spoilers_spend_one_colluder_an_attempt() {
 }
 
 #[test]
-fn spoilers_agree_on_a_lie_and_do_not_fail_probes() {
+fn spoilers_agree_on_a_lie() {
     let mut gang = Gang::new([Behaviour::Spoiler; 4], &Pact::in_memory());
     let mut ask = |member: usize, query: &Query| {
         gang.members[member].ask(&request(&CUT, 0, query.clone())).remove(0)
     };
     let [one, other] = [0, 1].map(|member| ask(member, &Query::Wires));
     assert!(is_lie(0, &Query::Wires, &one) && one.answer() == other.answer());
-    let probe = probe_query(CUT.key.place(0), None, [3; 32]);
-    assert!(!is_lie(0, &probe, &ask(2, &probe)));
 }
 
 #[test]

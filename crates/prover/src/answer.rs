@@ -19,7 +19,7 @@ pub enum Answer {
     Grid(Vec<Fr>),
     /// The rows that are left after binding.
     Table(Vec<[Fr; COLUMNS]>),
-    /// One quotient commitment for each of the chunk's variables, to an opening or a probe.
+    /// One quotient commitment for each of the chunk's variables.
     Opening(Vec<G1Affine>),
     Refusal(Refusal),
 }
@@ -93,9 +93,7 @@ impl Answer {
             Query::Table { r, .. } => {
                 Self::Table(from.list(1 << (variables - r.len()), |row| row.array(Reader::scalar))?)
             }
-            Query::Open { .. } | Query::Probe { .. } => {
-                Self::Opening(from.list(variables, Reader::g1)?)
-            }
+            Query::Open { .. } => Self::Opening(from.list(variables, Reader::g1)?),
         })
     }
 }

@@ -6,10 +6,9 @@ use std::sync::Arc;
 use ark_ec::CurveGroup;
 use ark_ff::AdditiveGroup;
 use rayon::prelude::*;
-use shardproof_verifier::opening::mix_values;
 use shardproof_verifier::{Fr, Wiring};
 
-use crate::multilinear::{GRAIN, eq_at};
+use crate::multilinear::eq_at;
 use crate::rows::{self, Bound, ShardRows};
 use crate::sum_check::Rounds;
 use crate::table::Table;
@@ -121,9 +120,6 @@ impl Chunk {
                 let helper = self.helper(wiring)?;
                 Answer::Opening(basis?.open(rows::mix(&self.rows(&helper), *lambda), r))
             }
-            Query::Probe { wiring, point, mix } => {
-                Answer::Opening(basis?.open(self.probed(wiring.as_ref(), *mix)?, point))
-            }
         })
     }
 
@@ -132,16 +128,7 @@ impl Chunk {
         self.shard.rows.iter().map(|row| self.values[row.cells[column] as usize]).collect()
     }
 
-    /// The column that a probe opens.
-    pub(crate) fn probed(&mut self, wiring: Option<&Wiring>, mix: Fr) -> Result<Vec<Fr>, Refusal> {
-        if let Some(wiring) = wiring {
-            return Ok(self.helper(wiring)?.to_vec());
-        }
-        let rows = self.shard.rows.par_iter().with_min_len(GRAIN);
-        Ok(rows.map(|row| mix_values(&row.cells.map(|c| self.values[c as usize]), mix)).collect())
-    }
-
-    fn helper(&mut self, wiring: &Wiring) -> Result<Arc<Vec<Fr>>, Refusal> {
+    pub(crate) fn helper(&mut self, wiring: &Wiring) -> Result<Arc<Vec<Fr>>, Refusal> {
         if let Some((_, helper)) = self.helper.as_ref().filter(|(known, _)| known == wiring) {
             return Ok(helper.clone());
         }

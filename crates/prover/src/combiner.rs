@@ -117,7 +117,6 @@ impl Combiner {
                 next.proof.opening.splice(..0, add_points(answers, self.cut.log_chunk));
                 return Progress::Done(next.proof);
             }
-            Query::Probe { .. } => unreachable!("a probe is no part of a proof"),
         };
         Progress::Next(next)
     }

@@ -5,11 +5,11 @@ use std::sync::{Arc, Mutex};
 use rayon::prelude::*;
 use shardproof_circuit::generate::{Generator, Kind};
 use shardproof_circuit::{Circuit, Witness};
-use shardproof_verifier::{Fr, Proof};
+use shardproof_verifier::{Fr, G1Affine, Proof, Wiring};
 
 use crate::{
-    Answer, Basis, Carried, Chunk, Combiner, CutKey, Progress, Query, Schedule, Setup, Shard,
-    cut_keys, log_rows, slice_in_order,
+    Answer, Basis, Carried, Chunk, Combiner, CutKey, Place, Progress, Query, Refusal, Schedule,
+    Setup, Shard, cut_keys, log_rows, slice_in_order,
 };
 
 /// The inputs of every chunk, on the insecure setup of seed 1. It panics if anything is amiss.
@@ -91,4 +91,15 @@ impl Fixture {
             }
         }
     }
+}
+
+/// The helper column's share of an opening, from a chunk's shard, slice and basis.
+pub fn open_helper(
+    place: Place,
+    [shard, slice, basis]: [&[u8]; 3],
+    wiring: &Wiring,
+    r: &[Fr],
+) -> Result<Vec<G1Affine>, Refusal> {
+    let mut chunk = Chunk::new(place, Arc::new(Shard::from_bytes(shard)?), slice)?;
+    Ok(Basis::from_bytes(basis)?.open(chunk.helper(wiring)?.to_vec(), r))
 }

@@ -27,7 +27,7 @@ mod multilinear;
 mod openings;
 mod packing;
 mod place;
-mod probe;
+
 mod query;
 mod rows;
 mod schedule;
@@ -49,7 +49,7 @@ pub use keygen::cut_keys;
 pub use local::Keys;
 pub use localize::{Check, check_answers, check_chunk, check_wires, localize};
 pub use place::Place;
-pub use probe::{check_probe, probe_query};
+
 pub use query::{MAX_LOG_TABLE, MAX_WIDTH, Query, Step};
 pub use schedule::Schedule;
 pub use setup::Setup;

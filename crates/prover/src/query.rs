@@ -27,8 +27,6 @@ pub enum Query {
     Table { wiring: Wiring, r: Vec<Fr> },
     /// Open the columns, mixed by powers of `lambda`, at `r`.
     Open { wiring: Wiring, r: Vec<Fr>, lambda: Fr },
-    /// Open the helper column, or without `wiring` the wires mixed by powers of `mix`, at `point`.
-    Probe { wiring: Option<Wiring>, point: Vec<Fr>, mix: Fr },
 }
 
 /// The kind of a query.
@@ -40,7 +38,6 @@ pub enum Step {
     Rounds,
     Table,
     Open,
-    Probe,
 }
 
 impl fmt::Display for Step {
@@ -51,7 +48,6 @@ impl fmt::Display for Step {
             Self::Rounds => "rounds",
             Self::Table => "table",
             Self::Open => "open",
-            Self::Probe => "probe",
         })
     }
 }
@@ -64,7 +60,6 @@ impl Query {
             Self::Rounds { .. } => Step::Rounds,
             Self::Table { .. } => Step::Table,
             Self::Open { .. } => Step::Open,
-            Self::Probe { .. } => Step::Probe,
         }
     }
 
@@ -87,7 +82,7 @@ impl Query {
                 Self::Table { r, .. } => {
                     (r.len()..=r.len() + usize::from(MAX_LOG_TABLE)).contains(&variables)
                 }
-                Self::Open { r: point, .. } | Self::Probe { point, .. } => point.len() == variables,
+                Self::Open { r, .. } => r.len() == variables,
             }
     }
 
@@ -99,9 +94,6 @@ impl Query {
             Self::Rounds { wiring, alpha, z, r, .. } => (2, Some(wiring), Some(alpha), &[z, r]),
             Self::Table { wiring, r } => (3, Some(wiring), None, &[r]),
             Self::Open { wiring, r, lambda } => (4, Some(wiring), Some(lambda), &[r]),
-            Self::Probe { wiring, point, mix } => {
-                (5 + u8::from(wiring.is_some()), wiring.as_ref(), Some(mix), &[point])
-            }
         };
         let mut out = vec![tag];
         let scalars = wiring.into_iter().flat_map(|wiring| [&wiring.beta, &wiring.gamma]);
@@ -140,11 +132,6 @@ impl Query {
                 wiring: read_wiring(from)?,
                 lambda: from.scalar()?,
                 r: read_point(from)?,
-            },
-            [tag @ (5 | 6)] => Self::Probe {
-                wiring: (tag == 6).then(|| read_wiring(from)).transpose()?,
-                mix: from.scalar()?,
-                point: read_point(from)?,
             },
             _ => return Err(DecodeError::Header("step")),
         })

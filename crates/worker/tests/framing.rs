@@ -179,7 +179,6 @@ fn degenerate_challenges_and_impossible_places_have_one_answer() {
             for query in [0, 1, 2, 255].map(rounds).into_iter().chain([
                 Query::Table { wiring, r: r.clone() },
                 Query::Open { wiring, r: r.clone(), lambda: value },
-                Query::Probe { wiring: Some(wiring), point: r.clone(), mix: value },
             ]) {
                 try_to_frame(&mut worker, &request(&CUT, 0, query));
             }

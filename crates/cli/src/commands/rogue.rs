@@ -12,8 +12,8 @@ use crate::output::{Outcome, Output};
 pub struct Args {
     #[command(flatten)]
     worker: worker::Args,
-    /// One or more, separated by commas: honest, lie:STEP (wires, helper, rounds, table, open,
-    /// probe), other-witness, zero-helper, cancel-up, cancel-down, false-refusal, stale,
+    /// One or more, separated by commas: honest, lie:STEP (wires, helper, rounds, table, open),
+    /// other-witness, zero-helper, cancel-up, cancel-down, false-refusal, stale,
     /// two-answers, malformed, lie-then-silent, garbage, spoiler, wait:MS, slow:FACTOR, just-late.
     #[arg(long, value_delimiter = ',', default_value = "honest")]
     behaviour: Vec<Behaviour>,

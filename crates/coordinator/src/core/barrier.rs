@@ -10,7 +10,6 @@ use shardproof_circuit::Digest;
 use shardproof_protocol::{Address, Reply, Request};
 use shardproof_prover::Combiner;
 
-use super::policy::Scrutiny;
 use crate::{
     entry::{Entry, Settled},
     tasks::Passed,
@@ -22,8 +21,6 @@ pub enum Role {
     Placed,
     /// Goes only to randomly drawn workers, so that being quick cannot win it.
     Drawn(usize),
-    /// Asks for an opening of the placed answer at a private point.
-    Probe,
 }
 
 pub struct Seat {
@@ -72,33 +69,30 @@ impl Slot {
         matches!(self.state, State::Open)
     }
 
-    pub fn involves(&self, worker: Address, digest: Digest) -> bool {
-        self.seats.iter().filter(|seat| seat.digest == digest).any(|seat| {
+    pub fn involves(&self, worker: Address) -> bool {
+        self.seats.iter().any(|seat| {
             seat.asked.contains(&worker)
                 || seat.reply.as_ref().is_some_and(|r| r.worker() == worker)
         })
     }
 
-    /// The replies to the step itself.
     pub fn replies(&self) -> impl Iterator<Item = &Reply> {
-        self.seats
-            .iter()
-            .filter(|seat| seat.role != Role::Probe)
-            .filter_map(|seat| seat.reply.as_ref())
+        self.seats.iter().filter_map(|seat| seat.reply.as_ref())
     }
 }
 
 pub struct Barrier {
     pub combiner: Arc<Combiner>,
-    pub scrutiny: Scrutiny,
+    /// How many drawn seats each chunk has.
+    pub witnesses: usize,
     pub slots: Vec<Slot>,
     unsettled: usize,
 }
 
 impl Barrier {
-    pub fn new(combiner: Arc<Combiner>, chunks: u32, scrutiny: Scrutiny) -> Self {
+    pub fn new(combiner: Arc<Combiner>, chunks: u32, witnesses: usize) -> Self {
         let slots = (0..chunks).map(|_| Slot::default()).collect();
-        Self { combiner, scrutiny, slots, unsettled: chunks as usize }
+        Self { combiner, witnesses, slots, unsettled: chunks as usize }
     }
 
     pub fn is_settled(&self) -> bool {
@@ -136,7 +130,7 @@ impl Barrier {
                 _ => continue,
             }
             slot.state = State::Open;
-            slot.seats.retain(|seat| seat.role != Role::Probe);
+
             for seat in &mut slot.seats {
                 seat.reply.take_if(|reply| reply.worker() == liar);
             }

@@ -58,8 +58,8 @@ impl Core {
         for (slot, chunk) in barrier.slots.iter_mut().zip(0..) {
             if slot.is_open() && slot.seats.is_empty() && run.assignment.has_slice(chunk) {
                 let request = run.assignment.request(chunk, barrier.combiner.query().clone());
-                let drawn = (0..barrier.scrutiny.witnesses)
-                    .map(|i| Seat::new(Role::Drawn(i), request.clone()));
+                let drawn =
+                    (0..barrier.witnesses).map(|i| Seat::new(Role::Drawn(i), request.clone()));
                 slot.seats = std::iter::once(Seat::new(Role::Placed, request.clone()))
                     .chain(drawn)
                     .collect();
@@ -138,7 +138,7 @@ impl Core {
         let could_gain = market.healthy
             && (late || cost.measured && !run.resumed)
             && eta > MARGIN + if abandoned { self.now } else { end };
-        let spare = seat.role != Role::Probe && slot.replies().next().is_some();
+        let spare = slot.replies().next().is_some();
 
         let offer = match seat.role {
             _ if self.policy.no_hedging && !unasked => return Move::Stay,

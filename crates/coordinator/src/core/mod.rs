@@ -46,7 +46,7 @@ use self::{
 pub use self::{
     fleet::SessionId,
     housekeeping::Keep,
-    policy::{Guard, Policy, Rounds},
+    policy::{Policy, Rounds},
     submission::{Opened, Prior, Submission, UploadInfo},
     views::{Lookup, status_of},
 };

@@ -147,7 +147,7 @@ impl Core {
     pub(super) fn may_ask(&self, worker: Address, slot: &Slot, seat: &Seat) -> bool {
         let owes =
             |worker: &Worker| worker.errands.iter().any(|errand| errand.digest == seat.digest);
-        !slot.involves(worker, seat.digest) && !self.fleet.workers.get(&worker).is_none_or(owes)
+        !slot.involves(worker) && !self.fleet.workers.get(&worker).is_none_or(owes)
     }
 
     pub(super) fn offer(

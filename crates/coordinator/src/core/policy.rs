@@ -35,12 +35,9 @@ pub struct Policy {
     /// How many rounds of the sum-check a message carries.
     #[arg(long, value_enum, default_value_t = Rounds::Several)]
     pub rounds: Rounds,
-    /// Attempts in which no step is guarded.
+    /// Attempts in which no step is repeated as a check. Two spare a lone cheater's job that cost.
     #[arg(long, default_value_t = 2)]
     pub optimistic_attempts: u32,
-    /// How steps are guarded once optimism has run out.
-    #[arg(long, value_enum, default_value_t = Guard::Probe)]
-    pub guard: Guard,
 }
 
 impl Default for Policy {
@@ -55,22 +52,6 @@ pub enum Rounds {
     Several,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
-pub enum Guard {
-    /// Randomly drawn workers repeat every step.
-    Replicate,
-    /// Commitments are opened at a private point, and only the sum-check is repeated.
-    Probe,
-}
-
-/// What an answer must pass before it may enter the transcript.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Scrutiny {
-    /// Randomly drawn workers that must give the same answer.
-    pub witnesses: usize,
-    pub probe: bool,
-}
-
 impl Policy {
     pub(super) fn schedule(&self, log_chunk: u8) -> Schedule {
         match self.rounds {
@@ -79,15 +60,13 @@ impl Policy {
         }
     }
 
-    /// A lone cheater is the common case, so the second attempt is optimistic too. An opening is
-    /// never guarded: no challenge depends on it, so blame repairs it without a rerun.
-    pub(super) fn scrutiny(&self, attempt: u32, step: Step) -> Scrutiny {
-        let witnesses = 2 * attempt.saturating_sub(self.optimistic_attempts) as usize;
-        match (self.guard, step) {
-            _ if witnesses == 0 => Scrutiny::default(),
-            (_, Step::Open | Step::Probe) => Scrutiny::default(),
-            (Guard::Probe, Step::Wires | Step::Helper) => Scrutiny { witnesses: 0, probe: true },
-            _ => Scrutiny { witnesses, probe: false },
+    /// How many randomly drawn workers must repeat an answer before it may enter the transcript.
+    /// An opening needs none: no challenge depends on it, so blame repairs it without a rerun.
+    pub(super) fn witnesses(&self, attempt: u32, step: Step) -> usize {
+        if step == Step::Open {
+            0
+        } else {
+            2 * attempt.saturating_sub(self.optimistic_attempts) as usize
         }
     }
 

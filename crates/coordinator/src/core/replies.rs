@@ -5,17 +5,14 @@ use std::sync::Arc;
 
 use shardproof_circuit::Digest;
 use shardproof_protocol::{Address, Dropped, Id, Reply, Request, api::SpanOutcome};
-use shardproof_prover::{Answer, Query, probe_query};
+use shardproof_prover::Answer;
 
 use super::{
     Core, MILLISECOND, SECOND, Time,
-    barrier::{Role, Seat, Slot, State},
+    barrier::{Role, Slot, State},
     fleet::Errand,
 };
-use crate::{
-    records::encode,
-    tasks::{Ruling, Settle, Task},
-};
+use crate::tasks::{Ruling, Settle, Task};
 
 /// How long a worker under suspicion is given nothing, if the replay takes that long.
 const SUSPICION: Time = 5 * SECOND;
@@ -93,7 +90,7 @@ impl Core {
         if let Some(slot) = self.slot(&errand.request, request).filter(|slot| slot.is_open()) {
             slot.unavailable += u32::from(why == Dropped::InputUnavailable);
             if slot.unavailable >= UNAVAILABLE_LIMIT {
-                self.doubt(errand.request.job.run, chunk, false);
+                self.doubt(errand.request.job.run, chunk);
             }
         }
     }
@@ -125,37 +122,23 @@ impl Core {
         let usable =
             !matches!(Answer::from_bytes(place, query, &answer), Err(_) | Ok(Answer::Refusal(_)));
         if !usable || slot.replies().any(|reply| *reply.answer() != answer) {
-            return self.doubt(id, chunk, false);
+            return self.doubt(id, chunk);
         }
-        if slot.seats.iter().any(|seat| seat.reply.is_none()) {
-            return;
-        }
-        if !barrier.scrutiny.probe {
+        if slot.seats.iter().all(|seat| seat.reply.is_some()) {
             barrier.settle(chunk, None);
             self.close_if_settled(id);
-        } else if slot.seats.iter().any(|seat| seat.role == Role::Probe) {
-            self.doubt(id, chunk, true);
-        } else {
-            // The point depends on the commitment, so no worker can know it before committing.
-            let seed = Digest::of(&encode(&(run.secret, slot.seats[0].digest, answer))).0;
-            let wiring = if let Query::Helper { wiring } = query { Some(*wiring) } else { None };
-            let request = run.assignment.request(chunk, probe_query(place, wiring, seed));
-            slot.seats.push(Seat::new(Role::Probe, request));
-            self.replan();
         }
     }
 
-    /// Has a task decide a chunk: by its probe if `by_probe` and that passes, or else by replay.
-    fn doubt(&mut self, id: Id, chunk: u32, by_probe: bool) {
+    /// Has a task decide a chunk by replay.
+    fn doubt(&mut self, id: Id, chunk: u32) {
         let run = self.runs.get_mut(&id).expect("the chunk is open");
         let barrier = run.barrier.as_mut().expect("the chunk is open");
         let request = Arc::new(run.assignment.request(chunk, barrier.combiner.query().clone()));
         let slot = &mut barrier.slots[chunk as usize];
         slot.state = State::Doubted;
-        let signed =
-            slot.seats.iter().filter_map(|seat| Some((seat.request.clone(), seat.reply.clone()?)));
-        let (signed, assignment) = (signed.collect(), run.assignment.clone());
-        self.settle(Settle { assignment, request, signed, by_probe });
+        let (replies, assignment) = (slot.replies().cloned().collect(), run.assignment.clone());
+        self.settle(Settle { assignment, request, replies });
     }
 
     /// Checks a reply that no seat wants against the answer that was taken.
@@ -180,18 +163,13 @@ impl Core {
         let request = Arc::new(run.assignment.request(chunk, combiner.query().clone()));
         if request.digest() == digest {
             taken.push(reply);
-            let signed = taken.into_iter().map(|reply| (request.clone(), reply)).collect();
-            self.settle(Settle {
-                assignment: run.assignment.clone(),
-                request,
-                signed,
-                by_probe: false,
-            });
+
+            self.settle(Settle { assignment: run.assignment.clone(), request, replies: taken });
         }
     }
 
     fn settle(&mut self, task: Settle) {
-        for (_, reply) in task.signed.iter().filter(|_| !task.by_probe) {
+        for reply in &task.replies {
             if let Some(worker) = self.fleet.workers.get_mut(&reply.worker()) {
                 worker.resting = self.now + SUSPICION;
             }
@@ -212,7 +190,7 @@ impl Core {
             Ok(truth) => {
                 if self.slot(&request, request.digest()).is_some() {
                     let barrier = self.runs.get_mut(&id).and_then(|run| run.barrier.as_mut());
-                    barrier.expect("it has the slot").settle(chunk, truth);
+                    barrier.expect("it has the slot").settle(chunk, Some(truth));
                 }
             }
         }

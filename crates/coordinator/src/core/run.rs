@@ -2,7 +2,6 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use rand::RngExt;
 use shardproof_circuit::Digest;
 use shardproof_protocol::{
     Address, Id, JobName,
@@ -25,7 +24,7 @@ const MAX_ADMITTED: usize = 32;
 pub struct Run {
     pub assignment: Arc<Assignment>,
     pub attempt: u32,
-    pub secret: [u8; 32],
+
     pub passed: Vec<Passed>,
     /// Absent while a task or a commit has the run's next move.
     pub barrier: Option<Barrier>,
@@ -56,7 +55,7 @@ impl Run {
 }
 
 impl Core {
-    fn insert_run(&mut self, assignment: Assignment, attempt: u32, secret: [u8; 32]) -> &mut Run {
+    fn insert_run(&mut self, assignment: Assignment, attempt: u32) -> &mut Run {
         let (id, chunks) = (assignment.job.run, assignment.chunks() as usize);
         if let Some(circuit) = self.circuits.get_mut(&assignment.circuit) {
             circuit.used = Some(self.now);
@@ -70,7 +69,6 @@ impl Core {
         self.runs.entry(id).or_insert(Run {
             assignment: Arc::new(assignment),
             attempt,
-            secret,
             passed: Vec::new(),
             barrier: None,
             acknowledged: false,
@@ -97,8 +95,8 @@ impl Core {
             slices: vec![None; key.chunks.len()],
             key,
         };
-        let (combiner, secret) = (assignment.combiner(), self.rng.random());
-        self.insert_run(assignment, 1, secret);
+        let combiner = assignment.combiner();
+        self.insert_run(assignment, 1);
         self.open_barrier(id, combiner);
     }
 
@@ -142,7 +140,7 @@ impl Core {
             log_chunk,
             schedule: self.policy.schedule(log_chunk),
             attempt: 1,
-            secret: self.runs.get(&id).map_or_else(|| self.rng.random(), |run| run.secret),
+
             discarded: None,
             proved: None,
         };
@@ -189,9 +187,9 @@ impl Core {
         if self.job_of(id).is_none() {
             return;
         }
-        let RunRecord { attempt, secret, .. } = self.journals[&id].record;
+        let attempt = self.journals[&id].record.attempt;
         let now = self.now;
-        let run = self.insert_run(assignment, attempt, secret);
+        let run = self.insert_run(assignment, attempt);
         (run.passed, run.acknowledged, run.resumed, run.failed_at) = (passed, true, true, now);
         self.advance(id, stand);
     }
@@ -235,8 +233,8 @@ impl Core {
 
     pub(super) fn open_barrier(&mut self, id: Id, combiner: Arc<Combiner>) {
         let Some(run) = self.runs.get_mut(&id) else { return };
-        let scrutiny = self.policy.scrutiny(run.attempt, combiner.query().step());
-        run.barrier = Some(Barrier::new(combiner, run.assignment.chunks(), scrutiny));
+        let witnesses = self.policy.witnesses(run.attempt, combiner.query().step());
+        run.barrier = Some(Barrier::new(combiner, run.assignment.chunks(), witnesses));
         self.replan();
     }
 

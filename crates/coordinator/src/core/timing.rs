@@ -50,7 +50,7 @@ impl<const N: usize> Recent<N> {
 pub struct Kind {
     pub circuit: Digest,
     step: shardproof_prover::Step,
-    /// Variables already bound, or for a probe, which commitment it opens.
+    /// Variables already bound.
     depth: usize,
     log_chunk: u8,
 }
@@ -59,7 +59,7 @@ impl Kind {
     pub fn of(circuit: Digest, log_chunk: u8, query: &Query) -> Self {
         let depth = match query {
             Query::Rounds { r, .. } => r.len(),
-            Query::Probe { wiring, .. } => usize::from(wiring.is_some()),
+
             _ => 0,
         };
         Self { circuit, step: query.step(), depth, log_chunk }
@@ -100,10 +100,10 @@ impl Costs {
     }
 
     pub fn of(&self, kind: Kind) -> Cost {
-        use shardproof_prover::Step::{Helper, Open, Probe, Rounds, Table, Wires};
+        use shardproof_prover::Step::{Helper, Open, Rounds, Table, Wires};
         let nanoseconds_a_row: u64 = match kind.step {
             Wires => 3000,
-            Helper | Open | Probe => 1200,
+            Helper | Open => 1200,
             Rounds => 400 >> kind.depth.min(8),
             Table => 2,
         };

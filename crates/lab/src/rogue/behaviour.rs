@@ -31,14 +31,13 @@ pub enum Behaviour {
     JustLate,
 }
 
-const NAMES: [(&str, Behaviour); 19] = [
+const NAMES: [(&str, Behaviour); 18] = [
     ("honest", Behaviour::Honest),
     ("lie:wires", Behaviour::Lie(Step::Wires)),
     ("lie:helper", Behaviour::Lie(Step::Helper)),
     ("lie:rounds", Behaviour::Lie(Step::Rounds)),
     ("lie:table", Behaviour::Lie(Step::Table)),
     ("lie:open", Behaviour::Lie(Step::Open)),
-    ("lie:probe", Behaviour::Lie(Step::Probe)),
     ("other-witness", Behaviour::OtherWitness),
     ("zero-helper", Behaviour::ZeroHelper),
     ("cancel-up", Behaviour::CancelUp),

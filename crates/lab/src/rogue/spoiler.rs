@@ -6,8 +6,6 @@
 //! - Whoever is given a request that a colluder has answered gives the same answer.
 //! - A liar that is dismissed before the opening was caught by a guard. From then on a lie needs
 //!   one more colluder to hold the same request, except at the opening, their last chance.
-//! - No opening fits a false commitment at a point that they could not foresee. So they answer
-//!   probes truthfully, and once they have seen one they waste nobody on commitments.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
@@ -48,7 +46,6 @@ struct Plot {
     /// Whose lie is spoiling this attempt.
     liar: Option<Address>,
     caught_by_guards: usize,
-    probed: bool,
 }
 
 impl Pact {
@@ -120,10 +117,7 @@ fn confer_in_file<T>(path: &Path, talk: impl FnOnce(&mut Plot) -> T) -> io::Resu
 impl Plot {
     fn received(&mut self, me: Address, request: &Request) {
         let barrier = (request.query.step(), bound(&request.query));
-        if barrier.0 == Step::Probe {
-            self.probed = true;
-            return;
-        }
+
         if self.queries.insert(challenges(&request.query)) {
             if self.barrier.replace(barrier).is_some_and(|last| barrier <= last) {
                 self.liar = None;
@@ -138,8 +132,6 @@ impl Plot {
         let digest = request.digest();
         let holders = self.holders.get(&digest).map_or(0, BTreeSet::len);
         let promising = match request.query.step() {
-            Step::Probe => false,
-            Step::Wires | Step::Helper if self.probed => false,
             Step::Open => holders > 0,
             _ => holders > self.caught_by_guards,
         };

@@ -135,10 +135,6 @@ impl World<'_> {
             starts.filter(|&start| start < bound).count()
         };
         let barrier = match &request.query {
-            Query::Probe { .. } => {
-                self.tally.probes += 1;
-                return Ok(());
-            }
             Query::Wires => 0,
             Query::Helper { .. } => 1,
             Query::Rounds { r, .. } | Query::Table { r, .. } => 2 + rounds_before(r.len()),

@@ -18,7 +18,7 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use serde::Serialize;
 use shardproof_circuit::generate::Kind;
-use shardproof_coordinator::core::{Guard, MILLISECOND, Rounds, SECOND, Time};
+use shardproof_coordinator::core::{MILLISECOND, Rounds, SECOND, Time};
 use shardproof_coordinator::{Policy, Workshop};
 use shardproof_protocol::Identity;
 use shardproof_prover::fixture::Fixture;
@@ -55,7 +55,7 @@ pub struct Tally {
     pub lies: u64,
     pub verdicts: u64,
     pub rewinds: u64,
-    pub probes: u64,
+
     pub archived: u64,
     /// A hash of when every event happened. Equal seeds give equal traces.
     pub trace: u64,
@@ -75,7 +75,7 @@ impl std::ops::Add for Tally {
             lies: self.lies + other.lies,
             verdicts: self.verdicts + other.verdicts,
             rewinds: self.rewinds + other.rewinds,
-            probes: self.probes + other.probes,
+
             archived: self.archived + other.archived,
             trace: self.trace ^ other.trace,
         }
@@ -147,7 +147,7 @@ impl<'a> World<'a> {
             optimistic_attempts: rng.random_range(0..3),
             key_copies: rng.random_range(0..4),
             rounds: if rng.random() { Rounds::One } else { Rounds::Several },
-            guard: if rng.random() { Guard::Probe } else { Guard::Replicate },
+
             ..Policy::default()
         };
         Ok(Self {
@@ -207,9 +207,9 @@ mod tests {
     #[test]
     fn a_thousand_seeds_keep_every_promise() {
         let tally = simulate_all(0..1000, || ()).unwrap();
-        let Tally { fenced, failures, verdicts, rewinds, probes, archived, .. } = tally;
+        let Tally { fenced, failures, verdicts, rewinds, archived, .. } = tally;
         assert!(
-            [fenced, failures, verdicts, rewinds, probes, archived].iter().all(|&n| n > 0),
+            [fenced, failures, verdicts, rewinds, archived].iter().all(|&n| n > 0),
             "{tally:?}"
         );
     }

@@ -30,11 +30,7 @@ pub fn queries(place: Place, count: usize, rng: &mut ChaCha8Rng) -> Vec<Query> {
             0 => Query::Wires,
             1 => Query::Helper { wiring },
             2 => Query::Open { wiring, r: point.clone(), lambda: challenge },
-            3 => {
-                let wiring = rng.random_bool(0.5).then_some(wiring);
-                Query::Probe { wiring, point: point.clone(), mix: challenge }
-            }
-            4..9 if bound < variables => Query::Rounds {
+            3..9 if bound < variables => Query::Rounds {
                 wiring,
                 alpha: challenge,
                 z: (0..place.log_rows).map(|_| scalar(rng)).collect(),

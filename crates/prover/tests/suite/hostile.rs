@@ -61,7 +61,7 @@ fn damaged_inputs_get_the_same_answers_everywhere() {
     let digest = Digest::of(&answers.collect::<Vec<_>>().concat());
     assert_eq!(
         digest.to_string(),
-        "daed2ffb2e44c6784e22eaae6e0248fcecbe3ce53ea2a463df90888a73da2317"
+        "f89bdc784c63a5152b78f33a464b299fec87b83970e65bad66cc56bf70d13fbf"
     );
 }
 

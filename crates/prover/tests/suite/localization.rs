@@ -1,12 +1,12 @@
-//! Localization names exactly the chunks at fault, and a probe exactly the false commitments.
+//! Localization names exactly the chunks at fault.
 
 use std::convert::Infallible;
 
 use ark_ec::{AffineRepr, CurveGroup};
 use shardproof_circuit::generate::Kind;
 use shardproof_prover::fixture::Fixture;
-use shardproof_prover::{Answer, Check, Query, Schedule, Step, check_probe, localize, probe_query};
-use shardproof_verifier::{Fr, G1Affine, Wiring, verify};
+use shardproof_prover::{Answer, Check, Query, Schedule, Step, localize};
+use shardproof_verifier::{Fr, G1Affine, verify};
 
 use crate::reference::Reference;
 use crate::sample::Sample;
@@ -161,33 +161,5 @@ fn a_consistent_run_with_no_helper_column_is_found() {
         });
         let check = if schedule.0.is_empty() { Check::Evaluation } else { Check::SumCheck };
         assert_eq!(found, (false, vec![(2, check)]));
-    }
-}
-
-#[test]
-fn a_probe_passes_only_the_true_commitments() {
-    let [cut, other] = [0, 1].map(|batch| Fixture::generated(Kind::Random, 100, batch, 5));
-    let wiring = Wiring { beta: Fr::from(11), gamma: Fr::from(13) };
-    for (query, wiring) in [(Query::Wires, None), (Query::Helper { wiring }, Some(wiring))] {
-        let probe = probe_query(cut.key.place(3), wiring, [9; 32]);
-        let ask =
-            |of: &Fixture| [&query, &probe].map(|q| of.chunk(3).answer(q, Some(&of.basis(3))));
-        let passes = |[committed, opening]: &[Answer; 2]| {
-            check_probe(&cut.key, 3, committed, &probe, opening, &mut cut.chunk(3))
-        };
-        assert!(passes(&ask(&cut)));
-        assert!(!passes(&ask(&other)));
-        for which in 0..2 {
-            let mut answers = ask(&cut);
-            shift(&mut answers[which], 1);
-            assert!(!passes(&answers));
-        }
-        let mut answers = ask(&cut);
-        match &mut answers[0] {
-            Answer::Wires(wires) => wires.swap(1, 2),
-            Answer::Helper { sum, .. } => *sum += Fr::from(1),
-            _ => unreachable!(),
-        }
-        assert!(!passes(&answers));
     }
 }

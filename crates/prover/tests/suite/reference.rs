@@ -49,7 +49,6 @@ impl Reference {
     pub fn answer(&self, query: &Query) -> Answer {
         let wiring = match query {
             Query::Wires => None,
-            Query::Probe { wiring, .. } => wiring.as_ref(),
             Query::Helper { wiring }
             | Query::Rounds { wiring, .. }
             | Query::Table { wiring, .. }
@@ -75,8 +74,6 @@ impl Reference {
             }
             Query::Table { r, .. } => Answer::Table(bind(&rows, r)),
             Query::Open { r, lambda, .. } => open(0..COLUMNS, *lambda, r),
-            Query::Probe { wiring: None, point, mix } => open(11..H, *mix, point),
-            Query::Probe { point, mix, .. } => open(H..COLUMNS, *mix, point),
         }
     }
 

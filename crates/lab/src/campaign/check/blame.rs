@@ -7,7 +7,6 @@ use anyhow::{Result, ensure};
 use shardproof_circuit::Digest;
 use shardproof_protocol::Evidence;
 use shardproof_protocol::api::{VerdictSummary, WorkerState};
-use shardproof_prover::Step;
 
 use super::receipts::check_feed;
 use super::report::{Promise, Report, hold};
@@ -87,7 +86,7 @@ pub fn check(view: &View, report: &mut Report) {
 
     // Honest answers are unique, so challenges can differ only where a lie was taken back.
     let mut challenges = BTreeMap::<_, BTreeSet<_>>::new();
-    for seen in view.record.logs.iter().filter(|seen| seen.step != Step::Probe) {
+    for seen in &view.record.logs {
         let barrier = (&seen.tenant, seen.batch, seen.run, seen.step, seen.bound);
         challenges.entry(barrier).or_default().insert(seen.challenges);
     }

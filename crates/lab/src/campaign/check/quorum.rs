@@ -4,8 +4,6 @@
 
 use std::collections::BTreeMap;
 
-use shardproof_prover::Step;
-
 use super::report::{Report, hold};
 use super::view::View;
 use crate::rogue::Event;
@@ -13,8 +11,7 @@ use crate::rogue::Event;
 pub fn check(view: &View, report: &mut Report) {
     // For each try and each of its barriers, when each chunk was first asked.
     let mut runs = BTreeMap::<_, BTreeMap<_, BTreeMap<u32, u64>>>::new();
-    for seen in view.record.logs.iter().filter(|s| s.event == Event::Seen && s.step != Step::Probe)
-    {
+    for seen in view.record.logs.iter().filter(|s| s.event == Event::Seen) {
         let run = runs.entry((&seen.tenant, seen.batch, seen.run)).or_default();
         let barrier = run.entry(((seen.step, seen.bound), seen.challenges)).or_default();
         let first = barrier.entry(seen.chunk).or_insert(u64::MAX);

@@ -1,11 +1,12 @@
 //! Skips an MSM by committing to a helper column of zeros, and keeps to that story: its sums, its
 //! evaluations and its openings all say `h = 0`. Only the chunk's sum-check gives it away.
 
-use ark_ec::{AffineRepr, CurveGroup};
+use ark_ec::CurveGroup;
 use ark_ff::{AdditiveGroup, Field};
 use shardproof_protocol::Request;
+use shardproof_prover::fixture::open_helper;
 use shardproof_prover::{Answer, Query};
-use shardproof_verifier::{COLUMNS, Fr, G1Affine};
+use shardproof_verifier::{COLUMNS, Fr};
 
 use super::{Forgery, from_truth};
 
@@ -19,14 +20,13 @@ pub(in crate::rogue) fn forge() -> Forgery {
                 values.iter_mut().rev().take(1 << width).for_each(|sum| *sum = Fr::ZERO);
             }
             (_, Answer::Table(rows)) => rows.iter_mut().for_each(|row| row[HELPER] = Fr::ZERO),
-            (Query::Probe { wiring: Some(_), .. }, Answer::Opening(quotients)) => {
-                quotients.fill(G1Affine::zero());
-            }
             // Openings are linear, so the helper's share can be taken out.
             (Query::Open { wiring, r, lambda }, Answer::Opening(quotients)) => {
-                let query = Query::Probe { wiring: Some(*wiring), point: r.clone(), mix: Fr::ONE };
-                let probe = Request { query, ..work.request.clone() };
-                if let Ok(Answer::Opening(helper)) = work.bench.answer(&probe, work.read) {
+                let Request { place, inputs, .. } = *work.request;
+                let inputs = [inputs.shard, inputs.slice, inputs.basis].map(work.read);
+                if let [Some(shard), Some(slice), Some(basis)] = inputs
+                    && let Ok(helper) = open_helper(place, [&shard, &slice, &basis], wiring, r)
+                {
                     let weight = -lambda.pow([HELPER as u64]);
                     for (quotient, share) in quotients.iter_mut().zip(helper) {
                         *quotient = (share * weight + *quotient).into_affine();

@@ -104,7 +104,6 @@ fn queries(place: Place, rng: &mut ChaCha8Rng) -> Vec<Query> {
             },
             Query::Table { wiring, r: r[..variables - left].to_vec() },
             Query::Open { wiring, r: r.clone(), lambda: scalar },
-            Query::Probe { wiring: rng.random::<bool>().then_some(wiring), point: r, mix: scalar },
         ]);
     }
     all.shuffle(rng);
@@ -139,6 +138,6 @@ fn crafted_inputs_get_the_same_answers_with_any_history_and_threads() {
     assert!((1..answers.len() / 4).contains(&refusals), "{refusals}");
     assert_eq!(
         Digest::of(&answers.iter().flat_map(Answer::to_bytes).collect::<Vec<_>>()).to_string(),
-        "268730e20ff8a18fe803986239474b93f67cb1c6005046f2836620cd19e7baa4"
+        "812b150255b16e5629fb5bd5e8ff053a66bf182be8f50ac9205604ab04bb1935"
     );
 }
