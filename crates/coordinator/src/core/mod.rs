@@ -63,6 +63,8 @@ pub const SECOND: Time = 1_000_000;
 
 /// How often late requests are looked for, while there are any requests.
 const PLANNING_PERIOD: Time = 10 * MILLISECOND;
+/// Each look costs a little for every request, and must not crowd out the replies.
+const PLANNING_PERIOD_A_REQUEST: Time = 20;
 const HOUSEKEEPING_PERIOD: Time = 100 * MILLISECOND;
 const TASK_RETRY_DELAY: Time = 250 * MILLISECOND;
 
@@ -202,7 +204,9 @@ impl Core {
             self.admit();
             self.dispatch();
             let busy = self.runs.values().any(Run::is_asking);
-            self.next_plan = if busy { self.now + PLANNING_PERIOD } else { Time::MAX };
+            let requests: usize = self.fleet.connected().map(|worker| worker.errands.len()).sum();
+            let period = PLANNING_PERIOD + requests as Time * PLANNING_PERIOD_A_REQUEST;
+            self.next_plan = if busy { self.now + period } else { Time::MAX };
         }
         std::mem::take(&mut self.actions)
     }
