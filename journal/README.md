@@ -22,6 +22,7 @@ are not kept up to date with the code; [`docs/`](../docs) is.
 | [field-kernels](field-kernels.md) | How do AVX-512 IFMA and portable arithmetic give the same bytes, with little written twice? |
 | [msm](msm.md) | How is a batch-affine MSM made complete, with no slow inputs? |
 | [fast-chunks](fast-chunks.md) | How did a gate go from 38 to under 4 µs? |
+| [lean-workers](lean-workers.md) | What does a worker spend beyond the chunk function? |
 
 ## The service
 
@@ -30,6 +31,7 @@ are not kept up to date with the code; [`docs/`](../docs) is.
 | [coordinator](coordinator.md) | Why one core with no I/O and one way to recover, and what did the simulator find? |
 | [witness-path](witness-path.md) | Who slices a 1 GiB witness, and where does the time before the acknowledgement go? |
 | [worker-link](worker-link.md) | How does a worker log in, fetch, and find a new leader within seconds? |
+| [blame-at-scale](blame-at-scale.md) | What does blame cost with a thousand chunks, and what bounds its memory? |
 | [stores](stores.md) | How are etcd and Garage held to a latency budget, with a member frozen? |
 | [old-disks-and-power-cuts](old-disks-and-power-cuts.md) | In which four ways could the stores lose or deny an acknowledged write? |
 | [operator](operator.md) | What should the dashboard, the metrics and the receipts show? |
