@@ -25,7 +25,7 @@ other chunks' wires are checked beside them.
 is kept without its inputs, which are read again when it is filed.
 
 **Every coordinator copies a new circuit's shards to its disk.** Only the leader can read the metadata, so registration leaves a mark in the
-blob store. At 2^25 on Garage, both followers had all shards 10 to 11 s after registration, in both runs.
+blob store. At 2^25 on Garage, all three coordinators had every shard within 11 s of registration, in both runs.
 
 ## What came of it
 
@@ -45,8 +45,8 @@ Under `scripts/figures flood` the peak is now 791 MiB, with 923 convictions. Lim
 
 ## A wrong guess, and what is left
 
-We expected a liar to hold a few chunks. One who holds an eighth of them, scattered, makes nearly every group of eight fail, and grouping
-gains little: with 1,024 tiny chunks on 4 workers, blame took 1.7 s against 1.2 s before. With chunks of a real size, replaying one
+We expected a liar to hold a few chunks. One who holds an eighth of them or more, scattered, makes most groups of eight fail, and grouping
+gains nothing: with 1,024 tiny chunks on 4 workers, blame took 1.7 s against 1.2 s before. With chunks of a real size, replaying one
 costs more than finding it. Not built:
 
 - Grouping chunks by who signed them, and preparing the G2 points once. Both cut only the pairings.
