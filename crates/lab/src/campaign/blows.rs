@@ -11,7 +11,7 @@ use rand_chacha::ChaCha8Rng;
 use tokio::time::sleep;
 
 use super::history::{Entry, Fault, History};
-use crate::cluster::{Cluster, Cut, Link};
+use crate::cluster::{Cluster, Coordinator, Cut, Link};
 use crate::process::Process;
 use crate::stores::{Member, Stores};
 
@@ -62,12 +62,13 @@ pub struct Striker<'a> {
     pub rng: ChaCha8Rng,
 }
 
-impl Striker<'_> {
-    /// Returns once every store serves again: two disks must never be empty at once.
-    pub async fn strike(&mut self, blow: Blow) -> Result<()> {
+impl<'a> Striker<'a> {
+    /// Waits until every store serves again, as two disks must never be empty at once. Returns
+    /// whether the service has come back.
+    pub async fn strike(&mut self, blow: Blow) -> Result<bool> {
         use Blow::*;
         let (cluster, stores) = (self.cluster, self.stores);
-        let leader = cluster.leader().await?;
+        let Some(leader) = self.leader().await else { return Ok(false) };
         let member = self.rng.random_range(0..stores.etcd.len());
         let (etcd, node) = (&stores.etcd[member], &stores.garage[member]);
         let others = |all| Self::all_but(all, member);
@@ -142,9 +143,16 @@ impl Striker<'_> {
             }
         }
         stores.ready().await?;
-        cluster.leader().await?;
+        let recovered = self.leader().await.is_some();
         sleep(Duration::from_millis(self.rng.random_range(500..2500))).await;
-        Ok(())
+        Ok(recovered)
+    }
+
+    async fn leader(&self) -> Option<&'a Coordinator> {
+        let leader = self.cluster.leader().await;
+        let recovery = leader.as_ref().map(drop).map_err(|error| format!("{error:#}"));
+        self.history.write(&Entry::Recovery(recovery));
+        leader.ok()
     }
 
     /// Never ends. Dropping it may leave a worker down.

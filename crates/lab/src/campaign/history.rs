@@ -25,6 +25,8 @@ pub enum Entry {
     Tenant(Enrolment),
     Call(Box<Call>),
     Fault(Fault),
+    /// A fault was undone and the stores serve. Then a coordinator led, or none did for a minute.
+    Recovery(Result<(), String>),
     /// The faults are over and the service has had its time. What is read from now on is final.
     Closing {
         at: u64,

@@ -73,7 +73,9 @@ pub async fn run(options: &Options, binary: &Path, dir: &Path) -> Result<Report>
         for _ in 0..*rounds {
             deck.shuffle(&mut of_service.rng);
             for &blow in &deck {
-                of_service.strike(blow).await.with_context(|| format!("around {blow:?}"))?;
+                if !of_service.strike(blow).await.with_context(|| format!("around {blow:?}"))? {
+                    return Ok(());
+                }
             }
         }
         anyhow::Ok(())

@@ -1,4 +1,5 @@
 //! While the metadata store has no quorum, nothing is answered and no new challenge goes out.
+//! Afterwards the service resumes by itself.
 //!
 //! This needs the faults in the record, and every worker's log of requests on the same clock.
 
@@ -6,9 +7,15 @@ use std::collections::BTreeMap;
 
 use super::report::{Report, hold};
 use super::view::View;
+use crate::campaign::history::Entry;
 use crate::rogue::Event;
 
 pub fn check(view: &View, report: &mut Report) {
+    for entry in &view.record.entries {
+        if let Entry::Recovery(recovery) = entry {
+            hold!(report, Quorum, recovery.is_ok(), "the service did not resume: {recovery:?}");
+        }
+    }
     // For each try and each of its barriers, when each chunk was first asked.
     let mut runs = BTreeMap::<_, BTreeMap<_, BTreeMap<u32, u64>>>::new();
     for seen in view.record.logs.iter().filter(|s| s.event == Event::Seen) {

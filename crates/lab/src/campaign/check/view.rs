@@ -130,6 +130,7 @@ impl<'a> View<'a> {
             match entry {
                 Entry::Tenant(tenant) => drop(tenants.insert(tenant.name.as_str(), tenant)),
                 Entry::Fault(fault) => faults.push(fault),
+                Entry::Recovery(_) => {}
                 Entry::Closing { at } => closing = Some(*at),
                 Entry::Call(call) => {
                     calls.push(Line { number: index + 1, call });
