@@ -5,22 +5,24 @@ use std::fs;
 
 use anyhow::{Result, ensure};
 use shardproof_circuit::Digest;
-use shardproof_protocol::Evidence;
 use shardproof_protocol::api::{VerdictSummary, WorkerState};
+use shardproof_protocol::{Address, Evidence, Id, Request};
 
 use super::receipts::check_feed;
 use super::report::{Promise, Report, hold};
 use super::view::{Known, View};
 use crate::campaign::history::{Answer, Ask, evidence_file};
-use crate::rogue::Event;
+use crate::rogue::{self, Event};
 
-pub fn check(view: &View, report: &mut Report) {
+/// Returns each convict, with the try that its evidence is from.
+pub fn check(view: &View, report: &mut Report) -> BTreeSet<(Address, Id)> {
     let pages = view.calls.iter().filter_map(|line| match (line.ask(), line.answer()) {
         (Ask::Verdicts { from }, Answer::Verdicts(page)) => Some((*line, *from, &page[..])),
         _ => None,
     });
     check_feed(Promise::Blame, view.verdicts, pages.clone().collect(), |each| each.number, report);
-    let verdicts = view.verdicts.unwrap_or_default();
+    let mut convicts = BTreeSet::new();
+    let Some(verdicts) = view.verdicts else { return convicts };
     let lies: Vec<_> = view.record.logs.iter().filter(|each| each.event == Event::Lie).collect();
 
     let mut first_verdicts = BTreeMap::new();
@@ -29,6 +31,8 @@ pub fn check(view: &View, report: &mut Report) {
         first_verdicts.entry(worker).or_insert(number);
         match replay(view, verdict) {
             Ok(request) => {
+                convicts.insert((worker, request.job.run));
+                let request = request.digest();
                 let owned = lies.iter().any(|lie| (lie.worker, lie.request) == (worker, request));
                 hold!(
                     report,
@@ -92,7 +96,7 @@ pub fn check(view: &View, report: &mut Report) {
     }
     for ((tenant, batch, run, step, bound), shown) in challenges {
         let earlier =
-            |lie: &&&&crate::rogue::Record| lie.run == run && (lie.step, lie.bound) < (step, bound);
+            |lie: &&&&rogue::Record| lie.run == run && (lie.step, lie.bound) < (step, bound);
         let (shown, rewinds) = (shown.len(), punished.iter().filter(earlier).count());
         hold!(
             report,
@@ -101,13 +105,14 @@ pub fn check(view: &View, report: &mut Report) {
             "batch {batch} of {tenant}: {shown} challenges for {step}, after {rewinds} convicts' lies"
         );
     }
+    convicts
 }
 
 /// The request to which the evidence shows a false answer.
-fn replay(view: &View, verdict: &VerdictSummary) -> Result<Digest> {
+fn replay(view: &View, verdict: &VerdictSummary) -> Result<Request> {
     let bundle = fs::read(evidence_file(&view.record.dir, verdict.evidence))?;
     ensure!(Digest::of(&bundle) == verdict.evidence, "the evidence has another digest");
     let evidence = Evidence::from_bytes(&bundle)?;
     crate::operator::check_names(&evidence.verify()?, verdict)?;
-    Ok(evidence.request.digest())
+    Ok(evidence.request)
 }

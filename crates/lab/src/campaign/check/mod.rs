@@ -52,8 +52,8 @@ impl Record {
         proofs::check(&view, &mut report)?;
         jobs::check(&view, &mut report);
         order::check(&view, &mut report);
-        blame::check(&view, &mut report);
-        receipts::check(&view, &mut report);
+        let convicts = blame::check(&view, &mut report);
+        receipts::check(&view, &convicts, &mut report);
         quorum::check(&view, &mut report);
         Ok(report)
     }

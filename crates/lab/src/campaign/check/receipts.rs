@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use shardproof_protocol::api::{Credit, JobState, Receipt};
+use shardproof_protocol::{Address, Id};
 
 use super::report::{Promise, Report, hold};
 use super::view::{Known, Line, Name, View};
@@ -31,7 +32,7 @@ pub fn check_feed<T: PartialEq>(
     }
 }
 
-pub fn check(view: &View, report: &mut Report) {
+pub fn check(view: &View, convicts: &BTreeSet<(Address, Id)>, report: &mut Report) {
     let pages = view.calls.iter().filter_map(|line| match (line.ask(), line.answer()) {
         (Ask::Receipts { from }, Answer::Receipts(page)) => Some((*line, *from, &page[..])),
         _ => None,
@@ -45,7 +46,7 @@ pub fn check(view: &View, report: &mut Report) {
         let genuine = signed.verify() && signed.signer == feed[0].receipt.signer;
         hold!(report, Receipts, genuine, "receipt {number} lacks the service's signature");
         hold!(report, Receipts, runs.insert(receipt.run), "receipt {number} is its try's second");
-        pays_fairly(view, number, receipt, report);
+        pays_fairly(view, convicts, number, receipt, report);
         let name = Name { tenant: &receipt.tenant, batch: receipt.batch };
         of_batch.entry(name).or_default().push(receipt.proved);
     }
@@ -69,18 +70,21 @@ pub fn check(view: &View, report: &mut Report) {
     }
 }
 
-fn pays_fairly(view: &View, number: u64, receipt: &Receipt, report: &mut Report) {
+fn pays_fairly(
+    view: &View,
+    convicts: &BTreeSet<(Address, Id)>,
+    number: u64,
+    receipt: &Receipt,
+    report: &mut Report,
+) {
     let mut used = BTreeSet::new();
     for earner in &receipt.workers {
         let worker = earner.worker;
         let verdicts = || view.verdicts.into_iter().flatten().filter(|each| each.worker == worker);
-        let lied_here = verdicts().any(|verdict| {
-            (&verdict.tenant, verdict.batch) == (&receipt.tenant, receipt.batch)
-                && view.record.logs.iter().any(|lie| {
-                    (lie.event, lie.worker, lie.run)
-                        == (crate::rogue::Event::Lie, worker, receipt.run)
-                })
-        });
+        // An earlier try's receipt may be signed before the verdict, but then it says "not proved".
+        let of_job =
+            verdicts().any(|each| (&each.tenant, each.batch) == (&receipt.tenant, receipt.batch));
+        let lied_here = convicts.contains(&(worker, receipt.run)) || (of_job && receipt.proved);
         for line in &earner.lines {
             if matches!(line.credit, Credit::Used | Credit::UsedHedge) {
                 let once = used.insert((line.chunk, line.barrier));
