@@ -179,10 +179,24 @@ impl Core {
     ) {
         writes.push(put(key::job(tenant, batch), &job));
         self.commit(writes);
+        if !matches!(job.stage, Stage::Failed(_)) {
+            self.release_rivals(tenant, batch);
+        }
         let ledger = self.tenant(tenant);
         ledger.jobs.insert(batch, job);
         ledger.publish();
         self.actions.push(Action::Changed(tenant.into()));
+    }
+
+    /// The batch is taken, so early work on its other uploads would be neither used nor paid.
+    fn release_rivals(&mut self, tenant: &str, batch: u64) {
+        let rivals = self
+            .uploads
+            .iter()
+            .filter(|(_, u)| u.record.tenant == tenant && u.record.batch == batch);
+        for upload in rivals.map(|(&id, _)| id).collect::<Vec<_>>() {
+            self.release(upload);
+        }
     }
 
     /// Moves a job to a stage that needs no workers, and ends its try if it has one.
