@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use futures::future::FusedFuture;
@@ -28,6 +28,8 @@ pub struct Local {
     blows: Mutex<BTreeMap<String, u64>>,
     /// Held while a leader is down, so that overlapping jobs do not bring down its successor too.
     leader_down: tokio::sync::Mutex<()>,
+    /// How long the last job took, if it ended before its blow.
+    escaped_in: Mutex<Option<Duration>>,
     _keeper: JoinSet<()>,
 }
 
@@ -60,8 +62,9 @@ impl Local {
             .add((0..options.workers).map(|seat| role(options, seat, &parts)).collect())?;
         let mut keeper = JoinSet::new();
         keeper.spawn(replace_convicts(cluster.clone()));
-        let (blows, leader_down) = Default::default();
-        Ok(Self { cluster, options: options.clone(), parts, blows, leader_down, _keeper: keeper })
+        let (blows, leader_down, escaped_in) = Default::default();
+        let options = options.clone();
+        Ok(Self { cluster, options, parts, blows, leader_down, escaped_in, _keeper: keeper })
     }
 
     pub fn flood(&self) -> Result<()> {
@@ -70,6 +73,7 @@ impl Local {
     }
 
     /// Strikes at a random moment of a job that should take `clean_latency`, unless it ends first.
+    /// Then that estimate is too long, and the next blow aims at the first half of what a job took.
     pub async fn strike(
         &self,
         number: usize,
@@ -78,7 +82,10 @@ impl Local {
     ) -> Result<()> {
         let mut rng = ChaCha8Rng::seed_from_u64(self.options.seed);
         rng.set_stream(number as u64 + 1);
-        let moment = sleep(clean_latency.mul_f64(rng.random_range(0.0..0.9)));
+        let escaped_in = || self.escaped_in.lock().expect("no holder panics");
+        let within = escaped_in().take().map_or(clean_latency, |took| clean_latency.min(took / 2));
+        let start = Instant::now();
+        let moment = sleep(within.mul_f64(rng.random_range(0.0..0.9)));
         match self.options.scenario {
             Scenario::Churn | Scenario::Market => {
                 moment.await;
@@ -89,8 +96,14 @@ impl Local {
                     moment.await;
                     (self.leader_down.lock().await, self.cluster.leader().await)
                 };
-                let (_down, leader) =
-                    tokio::select! { biased; _ = &mut job => return Ok(()), turn = turn => turn };
+                let (_down, leader) = tokio::select! {
+                    biased;
+                    _ = &mut job => {
+                        *escaped_in() = Some(start.elapsed());
+                        return Ok(());
+                    }
+                    turn = turn => turn,
+                };
                 let leader = &leader?.process;
                 if self.options.scenario == Scenario::Failover && number % 2 == 1 {
                     self.count("leader_frozen", 1);
