@@ -47,3 +47,14 @@ With honest workers the check for a second challenge is nearly one that cannot f
 the same challenges, however early they are sent. So after each crash the test freezes the workers, asks the
 restarted coordinator how many barriers are on record, and requires that no worker has seen a step beyond
 them. With `advance` moved ahead of its commit on purpose, it fails at the first barrier.
+
+## Two tests that failed on their own arithmetic
+
+The crash test wanted more than `2 * (barriers + chunks)` moments, counting a blob for each slice. Once small slices
+shared blobs, a job had one to four as their timing fell, and with one the test failed. It now runs twice: with slices
+too large to share, and with the small ones as before. Each must reach every write that its job is sure to make, which is
+six moments more than the old formula for the same number of blobs.
+
+`failover` once struck nothing: T came from two clean jobs that took 0.57 s on a busy machine, and the jobs that
+followed ended in 0.33 s, before their moments. The test noticed, and is unchanged. The benchmark now aims the next blow at the
+first half of the job that escaped. Striking at the last barrier at the latest was not built: no kill would ever fall inside the opening.

@@ -21,7 +21,9 @@ use shardproof_protocol::api::{Credit, ErrorCode, Receipt, WorkerReceipt};
 use shardproof_protocol::{Identity, Tally};
 use tempfile::TempDir;
 
+/// Slices this small share blobs: one to four, as their timing falls.
 const GATES: u64 = 1 << 12;
+const GATES_FOR_A_BLOB_A_SLICE: u64 = 1 << 14;
 const CHUNKS: u64 = 4;
 const WORKERS: usize = 3;
 
@@ -33,9 +35,9 @@ struct Rig {
 }
 
 impl Rig {
-    async fn start(lie: Option<&str>) -> Self {
+    async fn start(gates: u64, lie: Option<&str>) -> Self {
         let (binary, dir) = (Path::new(env!("CARGO_BIN_EXE_shardproof")), TempDir::new().unwrap());
-        let setup = OneMachine::new(binary, dir.path()).setup(GATES).unwrap();
+        let setup = OneMachine::new(binary, dir.path()).setup(gates).unwrap();
         let mut plan = Plan::new(binary, dir.path(), setup, vec!["tenant".into()]);
         let fuse = dir.path().join("fuse");
         // A hedge repeats work on purpose, and would hide work that a crash repeats.
@@ -53,10 +55,10 @@ impl Rig {
         await_workers(&cluster.operator().unwrap(), WORKERS).await.unwrap();
 
         let (generator, circuit) =
-            (Generator::new(Kind::Random, GATES, 1).unwrap(), dir.path().join("circuit"));
+            (Generator::new(Kind::Random, gates, 1).unwrap(), dir.path().join("circuit"));
         generator.write_circuit(&circuit).unwrap();
         let config = cluster.tenant("tenant").unwrap();
-        let tenant = Tenant::register("tenant", config, generator, &circuit, Some(GATES / CHUNKS))
+        let tenant = Tenant::register("tenant", config, generator, &circuit, Some(gates / CHUNKS))
             .await
             .unwrap();
         Self { cluster, tenant, fuse, dir }
@@ -146,13 +148,23 @@ impl Rig {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn no_crash_shows_a_second_challenge_or_redoes_a_chunk() {
-    let rig = Rig::start(None).await;
+    crash_at_every_write(GATES_FOR_A_BLOB_A_SLICE, CHUNKS).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn nor_does_one_while_small_slices_share_blobs() {
+    crash_at_every_write(GATES, 1).await;
+}
+
+async fn crash_at_every_write(gates: u64, least_blobs: u64) {
+    let rig = Rig::start(gates, None).await;
     let (mut crashes, mut barriers) = (0, 0);
     while let Some(proved) = rig.prove_with_crash(crashes).await {
         assert_eq!((proved.status.tries, proved.status.attempts), (1, 1));
         (crashes, barriers) = (crashes + 1, u64::from(proved.status.barriers));
     }
-    assert!(crashes > 2 * (barriers + CHUNKS), "only {crashes} crashes");
+    // The other three writes are the upload's opening, the acknowledgement and the receipt.
+    assert!(crashes >= 2 * (barriers + least_blobs + 3), "only {crashes} crashes");
     assert_eq!(rig.challenges_shown(), (0..=crashes).map(|batch| (batch, 1)).collect());
 
     let mut computed = BTreeSet::new();
@@ -168,7 +180,7 @@ async fn no_crash_shows_a_second_challenge_or_redoes_a_chunk() {
     let (_, tally) = rig.receipts(crashes + 1).await;
     let credited = tally.proved.values().flatten();
     assert!(credited.clone().all(|(credit, _)| *credit == Credit::Used));
-    assert_eq!(credited.map(|(_, rows)| rows).sum::<u64>(), (crashes + 1) * barriers * GATES);
+    assert_eq!(credited.map(|(_, rows)| rows).sum::<u64>(), (crashes + 1) * barriers * gates);
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -187,7 +199,7 @@ async fn nor_does_one_while_a_malformed_answer_is_replayed_at_once() {
 }
 
 async fn crash_at_every_write_with_a_liar(lie: &str) {
-    let rig = Rig::start(Some(lie)).await;
+    let rig = Rig::start(GATES, Some(lie)).await;
     let (operator, mut verdicts) = (rig.cluster.operator().unwrap(), 0);
     for moment in 0.. {
         let crashed = rig.prove_with_crash(moment).await.is_some();
