@@ -36,11 +36,16 @@ impl fmt::Debug for Digest {
     }
 }
 
+/// Text that is not a [`Digest`].
+#[derive(Debug, thiserror::Error)]
+#[error("write the hash that names it, as 64 hexadecimal digits")]
+pub struct NotADigest;
+
 impl FromStr for Digest {
-    type Err = hex::FromHexError;
+    type Err = NotADigest;
 
     fn from_str(text: &str) -> Result<Self, Self::Err> {
-        hex::FromHex::from_hex(text).map(Self)
+        hex::FromHex::from_hex(text).map(Self).or(Err(NotADigest))
     }
 }
 

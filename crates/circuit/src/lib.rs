@@ -18,7 +18,7 @@ mod witness;
 pub use block_file::{BlockFile, BlockWriter, Format};
 pub use builder::{Builder, Variable};
 pub use circuit::{Circuit, MAX_GATES};
-pub use digest::Digest;
+pub use digest::{Digest, NotADigest};
 pub use error::{Error, Result};
 pub use gate::Gate;
 pub use witness::Witness;

@@ -1,6 +1,6 @@
 //! What the commands that call a running service share.
 
-use std::{fmt::Write, path::PathBuf, time::Duration};
+use std::{fmt::Write, path::PathBuf, pin::pin, time::Duration};
 
 use anyhow::Result;
 use shardproof_client::{Client, ClientConfig};
@@ -46,6 +46,24 @@ pub struct OneBatch {
     pub batch: u64,
     #[command(flatten)]
     pub service: Service,
+}
+
+/// Waits until the batch is settled, and meanwhile says what it is waiting for.
+pub async fn wait(client: &Client, batch: u64) -> Result<JobStatus> {
+    let (mut settled, mut said) = (pin!(client.wait(batch)), String::new());
+    loop {
+        let news = async {
+            tokio::time::sleep(Duration::from_secs(2)).await;
+            client.status(batch).await
+        };
+        tokio::select! {
+            job = &mut settled => return Ok(job?),
+            job = news => if let Ok(job) = job && describe(&job) != said {
+                said = describe(&job);
+                tracing::info!("{said}");
+            }
+        }
+    }
 }
 
 /// A failed job is a "no".

@@ -5,7 +5,7 @@ use shardproof_protocol::api::JobState;
 
 use crate::files;
 use crate::output::{Outcome, Output};
-use crate::service::{OneBatch, describe};
+use crate::service::{OneBatch, describe, wait};
 
 /// Fetch a batch's proof from a service, in the files that verify reads.
 #[derive(clap::Args)]
@@ -26,7 +26,8 @@ pub struct Args {
 pub fn run(args: Args, output: Output) -> Result<Outcome> {
     let OneBatch { batch, service } = args.target;
     service.call(async |client| {
-        let job = if args.wait { client.wait(batch).await? } else { client.status(batch).await? };
+        let job =
+            if args.wait { wait(&client, batch).await? } else { client.status(batch).await? };
         if job.state != JobState::Published {
             return output.no(&job, format_args!("no proof for {}", describe(&job)));
         }

@@ -5,7 +5,7 @@ use shardproof_circuit::Digest;
 use shardproof_client::{Slicing, SubmitOptions};
 
 use crate::output::{Outcome, Output};
-use crate::service::{OneBatch, report};
+use crate::service::{OneBatch, report, wait};
 
 /// Submit a batch to a service. When this succeeds, the job is durable.
 #[derive(clap::Args)]
@@ -40,7 +40,7 @@ pub fn run(args: Args, output: Output) -> Result<Outcome> {
             return Ok(job);
         }
         tracing::info!("batch {batch} is acknowledged");
-        Ok(client.wait(batch).await?)
+        wait(&client, batch).await
     })?;
     report(&job, output)
 }

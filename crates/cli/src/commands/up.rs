@@ -2,7 +2,7 @@ use std::fs;
 use std::future::pending;
 use std::path::PathBuf;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use serde_json::json;
 use shardproof_lab::cluster::credentials::CA;
 use shardproof_lab::cluster::{Cluster, Plan, Role};
@@ -43,6 +43,9 @@ pub fn run(args: Args, output: Output) -> Result<Outcome> {
 async fn serve(args: Args, output: Output) -> Result<Outcome> {
     fs::create_dir_all(&args.dir)?;
     let (binary, dir) = (std::env::current_exe()?, args.dir.canonicalize()?);
+    let lock = fs::File::open(&dir)?;
+    let in_use = matches!(lock.try_lock(), Err(fs::TryLockError::WouldBlock));
+    ensure!(!in_use, "a cluster is up in {} already: stop it, or use another --dir", dir.display());
     let setup = args.srs.map_or_else(|| OneMachine::new(&binary, &dir).setup(args.gates), Ok)?;
     let mut plan = Plan::new(&binary, &dir, setup, vec![TENANT.into()]);
     plan.coordinators = args.coordinators;

@@ -46,6 +46,18 @@ pub fn read_authorities(path: &Path) -> Result<Vec<CertificateDer<'static>>> {
     Ok(certificates)
 }
 
+/// A failed handshake, with its usual cause.
+fn advise(error: std::io::Error) -> anyhow::Error {
+    let advice = match error.get_ref().and_then(|cause| cause.downcast_ref()) {
+        Some(rustls::Error::InvalidCertificate(_)) => {
+            "check that --ca is this service's, and that the host is one that its certificate names"
+        }
+        Some(rustls::Error::InvalidMessage(_)) => "give the gateway's port, and not the API's",
+        _ => return error.into(),
+    };
+    anyhow::Error::new(error).context(advice)
+}
+
 impl Dialer {
     pub fn new(
         url: &str,
@@ -77,7 +89,7 @@ impl Dialer {
         let socket = tokio::time::timeout(CONNECT_TIMEOUT, connect).await??;
         socket.set_nodelay(true)?;
         let handshake = self.tls.connect(ServerName::try_from(host.to_owned())?, socket);
-        let stream = tokio::time::timeout(HANDSHAKE_TIMEOUT, handshake).await??;
+        let stream = tokio::time::timeout(HANDSHAKE_TIMEOUT, handshake).await?.map_err(advise)?;
         let binding = Binding::of(stream.get_ref().1)?;
         let login = Login::sign(&self.identity, binding, self.read_ticket()?);
 
