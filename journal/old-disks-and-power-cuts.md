@@ -52,6 +52,10 @@ in turn at 100 ms each made some puts time out, so they now overlap. And it caug
 nodes and asks each alone. The disk models only the pointer. That a synced block's new parent folder is durable too is left to
 the file system, and is not tested.
 
+An independent review planted bugs to see what that test notices. Without the library it failed in 5 runs of 5, once only in the
+fourth round. With a library that counts a sync as done when it begins, it passed 4 of 4, so `racing.c` now makes senders
+meet a sync that is under way. With `data_fsync` off it passed 2 of 2: **no test here shows that a block's file is synced**.
+
 *`a_put_that_returned_survives_a_power_cut_everywhere`.*
 
 ## Writes that we did not make

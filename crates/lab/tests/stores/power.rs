@@ -39,6 +39,17 @@ async fn a_put_that_returned_survives_a_power_cut_everywhere() {
     }
 }
 
+#[test]
+fn nothing_is_sent_on_the_strength_of_a_sync_that_began_too_early_or_has_not_ended() {
+    let dir = tempfile::tempdir().unwrap();
+    let program = dir.path().join("racing");
+    let sources = ["tests/stores/racing.c", "../../deploy/garage-metasync.c"];
+    let mut cc = Command::new("cc");
+    cc.current_dir(env!("CARGO_MANIFEST_DIR")).args(sources).args(["-pthread", "-o"]).arg(&program);
+    assert!(cc.status().unwrap().success());
+    assert_eq!(Command::new(program).status().unwrap().code(), Some(0));
+}
+
 fn slow(node: &Member) -> PathBuf {
     database(node).with_extension("mdb.slow")
 }
