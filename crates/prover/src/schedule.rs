@@ -14,14 +14,15 @@ impl Schedule {
         Self(vec![1; log_chunk.into()])
     }
 
-    /// Grids that widen as the table shrinks, until 32 rows are left to send.
+    /// Grids that widen as the table shrinks, until at most 32 rows are left to send. The last is
+    /// not narrowed to fit: a round more costs fewer bytes than the half of the table that it saves.
     pub fn few_barriers(log_chunk: u8) -> Self {
         let mut left = log_chunk.saturating_sub(5);
         let mut widths = Vec::new();
         while left > 0 {
-            let width = left.min(widths.len() as u8 + 1).min(3);
+            let width = (widths.len() as u8 + 1).min(3);
             widths.push(width);
-            left -= width;
+            left = left.saturating_sub(width);
         }
         Self(widths)
     }
