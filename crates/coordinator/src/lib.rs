@@ -9,6 +9,7 @@ pub mod core;
 mod door;
 mod driver;
 mod entry;
+mod fitness;
 pub mod gateway;
 pub mod http;
 mod intake;

@@ -6,13 +6,16 @@
 use std::{sync::Arc, time::Duration};
 
 use shardproof_protocol::api::{ApiError, ErrorCode};
-use shardproof_store::{Blobs, Metadata};
+use shardproof_store::{Blobs, Error, Metadata, Term};
 use tokio::sync::{mpsc, watch};
 
-use crate::{Leader, collector, core::Policy, driver::Driver, stocking, tasks::Workshop};
+use crate::{Leader, collector, core::Policy, driver::Driver, fitness, stocking, tasks::Workshop};
 
 const INBOX: usize = 8192;
 const PAUSE: Duration = Duration::from_millis(200);
+
+/// Long enough for a standby to win the election.
+const MAKING_WAY: Duration = Duration::from_secs(3);
 
 #[derive(Clone)]
 pub struct Node {
@@ -51,16 +54,17 @@ impl Node {
         background.spawn(async move { stocking::stock(&key_blobs).await });
         loop {
             let elected = tokio::select! {
-                elected = self.metadata.lead(advertise) => elected,
+                elected = self.stand(advertise) => elected,
                 never = self.follow(advertise) => never,
                 () = &mut shutdown => return,
             };
-            let (why, stopping) = match elected {
-                Err(error) => (error.to_string(), false),
+            let (why, pause) = match elected {
+                Err(error) => (error.to_string(), Some(PAUSE)),
                 Ok(term) => {
                     let end = tokio::select! {
-                        error = self.lead(term.clone(), policy.clone()) => (format!("{error:#}"), false),
-                        () = &mut shutdown => ("this coordinator is stopping".into(), true),
+                        error = self.lead(term.clone(), policy.clone()) => (format!("{error:#}"), Some(PAUSE)),
+                        why = self.unfit(), if self.metadata.has_standbys() => (why.into(), Some(MAKING_WAY)),
+                        () = &mut shutdown => ("this coordinator is stopping".into(), None),
                     };
                     self.leader.send_modify(|leader| *leader = Err(leaderless(&end.0)));
                     term.resign().await;
@@ -68,15 +72,26 @@ impl Node {
                 }
             };
             tracing::warn!("not leading: {why}");
-            if stopping {
-                return;
-            }
+            let Some(pause) = pause else { return };
             self.leader.send_modify(|leader| *leader = Err(leaderless(&why)));
-            tokio::time::sleep(PAUSE).await;
+            tokio::time::sleep(pause).await;
         }
     }
 
-    async fn lead(&self, term: Arc<dyn shardproof_store::Term>, policy: Policy) -> anyhow::Error {
+    async fn unfit(&self) -> &'static str {
+        let mut leader = self.leader.subscribe();
+        let leader = leader.wait_for(Result::is_ok).await.map(|leader| leader.clone());
+        fitness::watch(leader.expect("we hold the sender").expect("it was waited for")).await
+    }
+
+    async fn stand(&self, advertise: &str) -> Result<Arc<dyn Term>, Error> {
+        if self.metadata.has_standbys() {
+            fitness::reach(self.blobs()).await;
+        }
+        self.metadata.lead(advertise).await
+    }
+
+    async fn lead(&self, term: Arc<dyn Term>, policy: Policy) -> anyhow::Error {
         let driver = match Driver::recover(&*term, self.shop.clone(), policy).await {
             Ok(driver) => driver,
             Err(error) => return error.context("cannot recover"),
@@ -103,7 +118,7 @@ impl Node {
                     leader: Some(leader.clone()),
                     ..ApiError::new(ErrorCode::NotLeader, format!("the leader is at {leader}"))
                 },
-                Ok(_) => leaderless("an election is under way"),
+                Ok(_) => leaderless("an election is under way, or the blob store is out of reach"),
                 Err(error) => leaderless(&format!("the metadata store has no quorum: {error}")),
             };
             self.leader.send_modify(|leader| *leader = Err(refusal));

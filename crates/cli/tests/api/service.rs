@@ -26,10 +26,11 @@ pub struct Shape {
     pub coordinators: usize,
     pub workers: usize,
     pub flags: &'static str,
+    pub cuttable: bool,
 }
 
 pub const SMALL: Shape =
-    Shape { log_gates: 9, log_chunk: 6, coordinators: 1, workers: 2, flags: "" };
+    Shape { log_gates: 9, log_chunk: 6, coordinators: 1, workers: 2, flags: "", cuttable: false };
 /// Its first slices are small enough to be packed, and the later ones are not.
 pub const MIXED: Shape = Shape { log_gates: 13, log_chunk: 11, ..SMALL };
 
@@ -60,6 +61,7 @@ impl Service {
             tenants.into(),
         );
         plan.coordinators = shape.coordinators;
+        plan.cuttable = shape.cuttable;
         plan.coordinator_command.extend(shape.flags.split_whitespace().map(String::from));
         plan.worker_flags.extend(["--threads", "1"].map(String::from));
         let cluster = Cluster::start(plan).await.unwrap();

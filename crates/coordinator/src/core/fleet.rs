@@ -275,6 +275,13 @@ impl Core {
         }
     }
 
+    /// Whether there is work, and there were workers, and none has been heard for `silence`.
+    pub fn is_deserted(&self, silence: Time) -> bool {
+        let heard = self.fleet.workers.values().map(|worker| worker.heard).max();
+        heard.is_some_and(|heard| self.now > heard + silence)
+            && self.runs.values().any(|run| run.acknowledged)
+    }
+
     /// The session is over. Its worker loses its chunks, and is welcome back.
     pub fn leave(&mut self, session: SessionId) {
         let address = session.worker;

@@ -41,6 +41,11 @@ pub trait Metadata: Send + Sync {
 
     /// Where to look for the leader. Only a hint: it may have died since.
     async fn leader(&self) -> Result<Option<String>, Error>;
+
+    /// Whether another coordinator could take over.
+    fn has_standbys(&self) -> bool {
+        false
+    }
 }
 
 /// One spell of leadership. Nothing that it writes can apply once a later term has begun.

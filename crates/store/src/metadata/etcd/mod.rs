@@ -113,6 +113,10 @@ impl Metadata for Etcd {
         }
     }
 
+    fn has_standbys(&self) -> bool {
+        true
+    }
+
     async fn leader(&self) -> Result<Option<String>, Error> {
         let seen = self.0.txn(Txn { then: vec![Op::get(LEADER)], ..Txn::default() }).await?;
         let badge = seen.found(0).map(|leader| String::from_utf8_lossy(&leader.value));
