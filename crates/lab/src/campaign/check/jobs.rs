@@ -118,7 +118,7 @@ fn has_causes(name: Name, batch: &Batch, line: Line, job: &JobStatus, report: &m
         let earned = reason.is_some_and(|failure| match failure.code {
             FailureCode::Cancelled => cancelled,
             FailureCode::UnsatisfiedWitness => broken,
-            FailureCode::DeadlinePassed => hurried,
+            FailureCode::DeadlinePassed => hurried && job.finished_at >= Some(job.deadline),
             FailureCode::TooManyAttempts => job.attempts >= MOST_ATTEMPTS,
             // The load sends no such witness, and no fault destroys every copy of one.
             FailureCode::MalformedWitness

@@ -61,16 +61,28 @@ fn verifies(key: &VerifyingKey, published: &PublishedProof) -> bool {
 }
 
 /// A batch that was first submitted after its statement was seen proved costs no attempt.
+/// And a proof that cost none comes from another batch, which was sent before and did the work.
 fn no_new_work(view: &View, report: &mut Report) {
-    let mut proved = BTreeMap::<_, Vec<_>>::new();
+    let (mut proved, mut worked_from) = (BTreeMap::<_, Vec<_>>::new(), BTreeMap::new());
     for (name, batch) in &view.batches {
         for (line, job) in batch.statuses() {
             if matches!(job.state, JobState::Proved | JobState::Published) {
                 proved.entry((name.tenant, job.statement)).or_default().push((line, ()));
+                if let (1.., Some(first)) = (job.attempts, batch.deeds.first()) {
+                    let from = worked_from.entry((name.tenant, job.statement)).or_insert(u64::MAX);
+                    *from = first.start.min(*from);
+                }
             }
         }
     }
     for (name, batch) in &view.batches {
+        for (line, job) in batch.statuses().filter(|(_, job)| job.attempts == 0) {
+            if matches!(job.state, JobState::Proved | JobState::Published) {
+                let source = worked_from.get(&(name.tenant, job.statement));
+                let sourced = source.is_some_and(|&from| from <= line.end);
+                hold!(report, SameResult, sourced, "{name} has a proof from nowhere on {line}");
+            }
+        }
         let (Some(first), Some((line, job))) = (batch.deeds.first(), batch.last_status()) else {
             continue;
         };

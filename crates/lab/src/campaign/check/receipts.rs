@@ -2,11 +2,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use shardproof_protocol::api::{Credit, JobState, Receipt};
+use shardproof_protocol::api::{Credit, JobState, NumberedReceipt, Receipt};
 use shardproof_protocol::{Address, Id};
 
 use super::report::{Promise, Report, hold};
-use super::view::{Known, Line, Name, View};
+use super::view::{Known, Line, Name, Seen, View};
 use crate::campaign::history::{Answer, Ask};
 
 /// Every page, read from some number on, is part of the feed as it is at the end.
@@ -50,6 +50,7 @@ pub fn check(view: &View, convicts: &BTreeSet<(Address, Id)>, report: &mut Repor
         let name = Name { tenant: &receipt.tenant, batch: receipt.batch };
         of_batch.entry(name).or_default().push(receipt.proved);
     }
+    forfeits_once_convicted(view, feed, report);
     // Batches with one statement race, and all take the first proof. So it is a statement that
     // is proved exactly once.
     let mut proofs = BTreeMap::new();
@@ -67,6 +68,46 @@ pub fn check(view: &View, convicts: &BTreeSet<(Address, Id)>, report: &mut Repor
     }
     for (name, proved) in proofs.into_values() {
         hold!(report, Receipts, proved == 1, "the statement of {name} has {proved} paid proofs");
+    }
+}
+
+/// A try that had not ended when a verdict was known has its receipt drawn up after that verdict.
+/// Receipts do not say which try they are, so those that pay a convict are counted.
+fn forfeits_once_convicted(view: &View, feed: &[NumberedReceipt], report: &mut Report) {
+    let announced = Known::new(view.calls.iter().filter_map(|line| match line.answer() {
+        Answer::Verdicts(page) => Some((*line, page.last()?.number)),
+        _ => None,
+    }));
+    for verdict in view.verdicts.unwrap_or_default() {
+        let (worker, mut paid) = (verdict.worker, BTreeMap::<_, u32>::new());
+        for receipt in feed.iter().map(|entry| &entry.receipt.receipt) {
+            let own = receipt.workers.iter().filter(|earner| earner.worker == worker);
+            if own.flat_map(|earner| &earner.lines).any(|line| line.credit != Credit::Forfeited) {
+                let name = Name { tenant: &receipt.tenant, batch: receipt.batch };
+                *paid.entry(name).or_default() += 1;
+            }
+        }
+        for (name, paid) in paid {
+            let sightings = view.batches.get(&name).into_iter().flat_map(|batch| &batch.sightings);
+            for &(line, seen) in sightings {
+                let ended = match seen {
+                    Seen::Missing => 0,
+                    Seen::Job(job) => {
+                        job.tries
+                            - u32::from(matches!(job.state, JobState::Queued | JobState::Proving))
+                    }
+                    _ => continue,
+                };
+                if announced.before(line).is_some_and(|(number, _)| number >= verdict.number) {
+                    hold!(
+                        report,
+                        Receipts,
+                        paid <= ended,
+                        "{name} pays {worker} for a try that ended after {line} and its verdict"
+                    );
+                }
+            }
+        }
     }
 }
 
