@@ -4,7 +4,6 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, bail};
 use bytes::Bytes;
-use futures::future::try_join_all;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use shardproof_circuit::Digest;
 use shardproof_protocol::{
@@ -22,9 +21,6 @@ const FORMAT: u8 = 1;
 
 /// A value rides in its metadata record up to this size, which saves a trip to the blob store.
 const INLINE_BYTES: usize = 96 << 10;
-/// A store takes several small blobs at once sooner than one large one, and a barrier waits for it.
-const PIECE_BYTES: usize = 512 << 10;
-const MAX_PIECES: usize = 8;
 
 pub fn encode(value: &impl Serialize) -> Vec<u8> {
     postcard::to_extend(value, vec![FORMAT]).expect("records hold only plain data")
@@ -86,54 +82,31 @@ pub mod key {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Stored {
     Inline(Bytes),
-    Blob(Piece),
-    Pieces(Vec<Piece>),
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Piece {
-    key: String,
-    digest: Digest,
+    Blob { key: String, digest: Digest },
 }
 
 impl Stored {
     /// The value is durable once the record that holds the result is.
     pub async fn save(blobs: &Blobs, folder: &str, value: &impl Serialize) -> Result<Self, Error> {
         let bytes = Bytes::from(encode(value));
-        Ok(match bytes.len() {
-            length if length <= INLINE_BYTES => Self::Inline(bytes),
-            length if length <= PIECE_BYTES => Self::Blob(Piece::save(blobs, folder, bytes).await?),
-            length => {
-                let pieces = bytes.chunks(PIECE_BYTES.max(length.div_ceil(MAX_PIECES)));
-                let save = |piece| Piece::save(blobs, folder, bytes.slice_ref(piece));
-                Self::Pieces(try_join_all(pieces.map(save)).await?)
-            }
-        })
+        if bytes.len() <= INLINE_BYTES {
+            return Ok(Self::Inline(bytes));
+        }
+        let digest = Digest::of(&bytes);
+        let key = format!("{folder}/{digest}");
+        blobs.put(&key, bytes).await?;
+        Ok(Self::Blob { key, digest })
     }
 
     pub async fn load<T: DeserializeOwned>(&self, blobs: &Blobs) -> anyhow::Result<T> {
         match self {
             Self::Inline(bytes) => decode(bytes),
-            Self::Blob(piece) => decode(&piece.load(blobs).await?),
-            Self::Pieces(pieces) => {
-                decode(&try_join_all(pieces.iter().map(|piece| piece.load(blobs))).await?.concat())
+            Self::Blob { key, digest } => {
+                let bytes = blobs.get(key).await?;
+                anyhow::ensure!(Digest::of(&bytes) == *digest, "the blob {key} is damaged");
+                decode(&bytes)
             }
         }
-    }
-}
-
-impl Piece {
-    async fn save(blobs: &Blobs, folder: &str, bytes: Bytes) -> Result<Self, Error> {
-        let digest = Digest::of(&bytes);
-        let key = format!("{folder}/{digest}");
-        blobs.put(&key, bytes).await?;
-        Ok(Self { key, digest })
-    }
-
-    async fn load(&self, blobs: &Blobs) -> anyhow::Result<Bytes> {
-        let bytes = blobs.get(&self.key).await?;
-        anyhow::ensure!(Digest::of(&bytes) == self.digest, "the blob {} is damaged", self.key);
-        Ok(bytes)
     }
 }
 
@@ -344,25 +317,5 @@ impl Records {
 
     fn tenant(&mut self, name: &str) -> &mut TenantRecords {
         self.tenants.entry(name.into()).or_default()
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[tokio::test]
-    async fn values_of_every_size_come_back_and_a_damaged_piece_is_noticed() {
-        let blobs = Blobs::in_memory();
-        for length in [0, INLINE_BYTES, PIECE_BYTES, 2 * MAX_PIECES * PIECE_BYTES] {
-            let value: Vec<u8> = (0..length).map(|at| (at % 251) as u8).collect();
-            let stored = Stored::save(&blobs, "folder", &value).await.unwrap();
-            assert_eq!(stored.load::<Vec<u8>>(&blobs).await.unwrap(), value);
-            if let Stored::Pieces(mut pieces) = stored {
-                assert!(pieces.len() <= MAX_PIECES);
-                pieces[1].key = pieces[0].key.clone();
-                assert!(Stored::Pieces(pieces).load::<Vec<u8>>(&blobs).await.is_err());
-            }
-        }
     }
 }
