@@ -6,7 +6,7 @@ use std::{
 };
 
 use rand::{Rng, seq::IndexedRandom};
-use shardproof_protocol::Address;
+use shardproof_protocol::{Address, Reply};
 use shardproof_prover::{Query, Step};
 
 use super::{
@@ -21,6 +21,8 @@ use super::{
 const LINK_BYTES_PER_S: u64 = 50_000_000;
 /// Of the workers that hold nothing of a chunk, this many of the least busy are considered.
 const STRANGERS: usize = 3;
+/// More than any difference of speed or cache could make up for.
+const SPREADING_TOLL: Time = 60 * SECOND;
 
 /// One worker's prospects for one barrier.
 struct Lane {
@@ -53,6 +55,8 @@ pub struct Market {
     /// When the barrier would end if its unplaced requests were spread perfectly. Offers that are
     /// done by then are equally quick, so the one with the least to set up wins.
     horizon: Time,
+    /// Added to a worker's burden for each request that it is given at this barrier.
+    toll: Time,
     /// False if no worker is in good standing, so that these are a last resort.
     pub healthy: bool,
 }
@@ -80,6 +84,7 @@ impl Market {
         let lane = self.lanes.get_mut(&offer.worker).expect("offers come from lanes");
         self.by_score.remove(&(lane.score(self.step_cost), offer.worker));
         lane.free = offer.eta;
+        lane.burden += self.toll;
         self.by_score.insert((lane.score(self.step_cost), offer.worker));
     }
 
@@ -123,12 +128,19 @@ impl Core {
             (address, Lane { free, burden: held + stall * later_barriers, slowness, proven })
         };
         let usable = present.filter(|(_, worker)| !healthy || worker.is_responsive(now));
-        let lanes: BTreeMap<_, _> = usable.map(lane).collect();
+        let mut lanes: BTreeMap<_, _> = usable.map(lane).collect();
+        let toll = if self.policy.spread { SPREADING_TOLL } else { 0 };
+        let slots = run.barrier.iter().filter(|_| toll > 0).flat_map(|barrier| &barrier.slots);
+        for seat in slots.flat_map(|slot| &slot.seats) {
+            for worker in seat.asked.iter().copied().chain(seat.reply.as_ref().map(Reply::worker)) {
+                lanes.entry(worker).and_modify(|lane| lane.burden += toll);
+            }
+        }
         let step_cost = self.costs.of(run.kind(query)).usual;
         let by_score =
             lanes.iter().map(|(&address, lane)| (lane.score(step_cost), address)).collect();
         let wires_cost = self.costs.of(run.kind(&Query::Wires)).usual;
-        Market { lanes, by_score, step_cost, wires_cost, horizon: 0, healthy }
+        Market { lanes, by_score, step_cost, wires_cost, horizon: 0, toll, healthy }
     }
 
     /// Work that other runs will soon want from each worker, though its queue does not show it.

@@ -32,6 +32,9 @@ pub struct Policy {
     /// Move a request only when its worker's session ends, however late it is.
     #[arg(long)]
     pub no_hedging: bool,
+    /// Ask every worker at each barrier before any is asked twice, even where fewer would be quicker.
+    #[arg(long)]
+    pub spread: bool,
     /// How many rounds of the sum-check a message carries.
     #[arg(long, value_enum, default_value_t = Rounds::Several)]
     pub rounds: Rounds,
