@@ -29,6 +29,18 @@ differently, members wait instead of guessing.
 
 *`nobody_has_to_say_that_a_disk_is_old`, `an_old_disk_makes_no_quorum_with_a_member_that_was_cut_off`.*
 
+## A node said "caught up" without its blocks
+
+`an_empty_disk_does_not_count_until_it_has_caught_up` failed once in a whole run of the suite: an object was there, and its body
+was not. Ten more runs passed, so we forced it, by hiding the peer's block files during the first fetch. That gave the same error 3 times of 3.
+The script asked Garage to retry failed fetches, saw its workers idle, and went on. But the retry does not wake the workers, so they
+were idle without having tried; and nothing looked at what had failed. Why a fetch failed in the suite is not known. The peer restarts
+when its own catching up ends, which would do it.
+
+The first fix looked at the list of failures, and still failed 2 of 3: the retry also empties that list. Now the script retries, wakes the workers,
+waits for all of them and then reads the list, for up to five rounds. The forced case passed 5 of 5. It was forced by hand, and is not in the suite.
+After five rounds the node serves anyway and logs it, since the block of an interrupted upload may be on no node.
+
 ## A power cut did undo a put
 
 Garage 2.5 opens LMDB with `MDB_NOMETASYNC` whatever `metadata_fsync` says, so the pointer to the last
