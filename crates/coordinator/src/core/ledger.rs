@@ -12,7 +12,7 @@ use shardproof_protocol::{
 };
 use shardproof_store::Write;
 
-use super::{Action, Core, Effect, MILLISECOND, SECOND, Time, submission::Prior};
+use super::{Action, Core, Effect, MILLISECOND, Time, submission::Prior};
 use crate::{
     records::{Effort, JobRecord, Stage, Statement, Stored, TenantRecords, key, put},
     tasks::Proved,
@@ -20,8 +20,6 @@ use crate::{
 
 /// How far ahead of its first unpublished batch a tenant may go.
 const WINDOW: u64 = 1024;
-/// A new leader's clock may be wrong, so it gives each job at least this long.
-const RECOVERY_GRACE: Time = 120 * SECOND;
 
 #[derive(Default)]
 pub struct Tenant {
@@ -39,8 +37,8 @@ impl Tenant {
     pub fn recover(now: Time, records: TenantRecords) -> Self {
         let TenantRecords { circuits, mut jobs, floor } = records;
         for job in jobs.values_mut().filter(|job| job.run().is_some()) {
-            let least = now + job.allowance.min(RECOVERY_GRACE);
-            job.deadline = job.deadline.clamp(least, now + job.allowance);
+            // Our clock may be hours from the last leader's, and must not fail a job early.
+            job.deadline = now + job.allowance;
         }
         let circuits = circuits.into_keys().collect();
         let mut tenant = Self { circuits, jobs, floor, next_batch: floor, served: 0 };
