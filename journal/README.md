@@ -44,4 +44,5 @@ are not kept up to date with the code; [`docs/`](../docs) is.
 | [rogues](rogues.md) | How does a misbehaving worker lie, so that exact blame can be checked? |
 | [benchmark](benchmark.md) | How are faults made to strike, and how do we know that they did? |
 | [baseline](baseline.md) | What did the first working service measure? |
+| [scale](scale.md) | What limits a job on hundreds of machines, and does one leader suffice? |
 | [fault-campaign](fault-campaign.md) | What did checking every promise against a record of calls find? |

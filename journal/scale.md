@@ -1,0 +1,57 @@
+# Hundreds of machines
+
+The question: what does a 2^25-gate job cost on separate machines, and does one leader suffice for a
+thousand? [performance.md](../docs/performance.md#on-separate-machines) has the hardware and the targets.
+Numbers in brackets name records in [results/separate-machines](../results/separate-machines). Each is a single
+run of 4 to 32 jobs, and medians of like runs differ by about 0.1 s.
+
+## The wrong guess
+
+We expected the witness's path to be the problem. With derivable values left out, the client is done in
+0.5 s, and the very first run took 2.7 s against a target of 10. What the timelines showed instead was a cost
+for each **chunk** on the leader. The guess holds only for a plain upload: 11.1 s [13], of which 10 s is 1 GiB on a
+link that plain TCP cannot drive faster, with one stream or with four.
+
+## The size of a chunk
+
+| 256 workers, 61f1259 | 2^15 [01] | 2^16 [02] | 2^17 [03] |
+|---|---:|---:|---:|
+| median, s | 2.68 | 2.29 | 2.20 |
+| requests a job, and hedges among them | 11,459; 2,243 | 4,984; 376 | 2,315; 11 |
+| the core is busy, s a job | 1.12 | 0.68 | 0.46 |
+| between barriers, ms | 552 | 318 | 253 |
+| worker CPU a gate, µs | 4.8 | 4.0 | 3.5 |
+
+The default was 2^15, the worst. A fifth of its requests were hedges of workers that were not late: their replies
+were waiting for a busy leader, which the hedges made busier. At 7c7d031, which learns the fleet's noise, 2^16 took
+1.84 s with 8 hedges a job and 0.15 s of the core [04]. Large fleets are now cut for about one chunk a worker (7ccaafa).
+2^17 was not run again. We chose 2^16 for the runs with faults, as a slow or lost chunk costs half as much.
+
+## The journal is on the critical path
+
+The time between barriers fits 25 ms plus 11 ms for each MB of signed replies. The largest entry was the table:
+32 rows of 15 columns for each of 1,024 chunks is 16 MB, and took 203 ms in the job that we looked at.
+
+| 1,024 chunks on 256 workers | between barriers, ms | median, s |
+|---|---:|---:|
+| the last grid narrowed, to leave exactly 32 rows [01] | 552 | 2.68 (with the hedges above) |
+| **the last grid kept wide**, leaving 8 rows (2e4a160) [10] | 403 | 1.87 |
+| and each entry written as 8 blobs at once (2608a50) [11] | 419 | 1.82 |
+
+The wide grid costs no barrier, and is kept. At 512 chunks it saves fewer bytes, and made no difference that we can
+see (339 ms [04], 355 ms [12]). Writing in pieces assumed that the wait was one request's hashing and syncing. It gained
+nothing, and was removed (eeac752). 11 ms a MB is about the speed of the tunnels, so on a better network this term may shrink.
+
+Not tried: journaling only the sum of the answers with each reply's signature. That would remove most
+of the bytes, but evidence and blame after a change of leader would then have to recompute every answer.
+
+## Forcing a small job over everybody
+
+Cutting 2^20 gates into 1,024 chunks does not use 1,024 workers. A step takes a few milliseconds, so the leader gave
+them to 172 of 256 [14], as it should. To test the whole fleet, `--spread` asks every worker before it asks any twice.
+
+@LEADER@
+
+## What went wrong
+
+@WRONG@
