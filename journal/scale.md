@@ -22,7 +22,7 @@ link that plain TCP cannot drive faster, with one stream or with four.
 | between barriers, ms | 552 | 318 | 253 |
 | worker CPU a gate, µs | 4.8 | 4.0 | 3.5 |
 
-The default was 2^15, the worst. A fifth of its requests were hedges of workers that were not late: their replies
+The default was 2^15, the worst. A fifth of its requests were hedges, with no fault anywhere. We think that replies
 were waiting for a busy leader, which the hedges made busier. At 7c7d031, which learns the fleet's noise, 2^16 took
 1.84 s with 8 hedges a job and 0.15 s of the core [04]. Large fleets are now cut for about one chunk a worker (7ccaafa).
 2^17 was not run again. We chose 2^16 for the runs with faults, as a slow or lost chunk costs half as much.
@@ -50,8 +50,33 @@ of the bytes, but evidence and blame after a change of leader would then have to
 Cutting 2^20 gates into 1,024 chunks does not use 1,024 workers. A step takes a few milliseconds, so the leader gave
 them to 172 of 256 [14], as it should. To test the whole fleet, `--spread` asks every worker before it asks any twice.
 
-@LEADER@
+## One leader, a thousand workers
+
+| clean, 2^25 gates | 256 | 608 | 866 | 1,000, forced |
+|---|---:|---:|---:|---:|
+| 512 chunks: median, s | 1.71 [12] | 1.51 [16] | 1.58 [18] | |
+| the core is busy, s a job with its pause | 0.20 | 0.29 | 0.44 | |
+| 1,024 chunks: median, s | 1.87 [10] | 1.74 [15] | 1.86 [19] | 2.00 [23] |
+| the core is busy, s a job with its pause | 0.27 | 0.39 | 0.60 | 0.65 |
+
+512 chunks beat 1,024 on every fleet, even when that leaves half of the workers idle. So 7ccaafa's one chunk a worker is
+still too many: it should stop at 512 for this size. That change is not made.
+
+The core's cost grows with the fleet though the requests do not, presumably as each look at a barrier goes over
+every worker. It is 28% of a job at 1,000, over the fifth at which we had said that we would spread the load.
+**We did not**, for lack of time. The figures suggest trying two cheaper things before relays: keeping the workers' prospects
+from one look to the next, and the smaller journal above. The other test, 8 tenants, was passed with a job every 11 s
+[08], and a backlog drained at one every 1.3 s [09].
 
 ## What went wrong
 
-@WRONG@
+- **A leader that is half cut off keeps leading.** While the fleet grew, the leader's tunnels to the client and to
+  about 350 of 608 workers went silent, and those to the stores and the other workers did not. It saw nothing wrong, the two
+  standbys reached everybody, and no job could be submitted until we stopped it a minute later. A standby then led within 0.1 s.
+  A leader gives way only when it reaches no blob store or none of its workers. This is safe, and is not fixed.
+  That run (56b307f) timed no job, and so has no record.
+- One 2^20 job of [22] took 5.2 s with no failed proof: several barriers waited up to 1.4 s before a hedge was sent.
+  We suspect that `--spread` prefers an idle straggler for the hedge, and did not look further.
+- Only 873 of 1,000 machines started before our time ran out. Runs 08 to 17 were made while others were starting.
+- A first trial on 4 workers was stopped after its warm-up, while it waited for the workers to fall idle. They were
+  probably fetching the keys of three 2^25-gate circuits, as every registered circuit is kept warm.
