@@ -193,11 +193,13 @@ impl Core {
         let cached = hot && (first || worker.head_start.contains(&seat.digest));
         let work = scaled(self.costs.of(run.kind(query)).usual);
         let eta = lane.free + setup + work;
+        // The first step decides the queue at every later one, and setting up is done only once.
+        let once = if first { setup / 3 } else { setup };
         let horizon = if seat.asked.is_empty() { market.horizon } else { 0 };
         let score = if cached {
             (0, 0)
         } else {
-            ((lane.free + work + lane.burden).max(horizon) + setup, eta)
+            ((lane.free + work + lane.burden).max(horizon) + once, eta)
         };
         let typical = key_bytes == 0 && hot != first && !run.resumed;
         Some(Offer { worker: address, eta, work, setup, typical, score })
