@@ -49,4 +49,4 @@ are done by then count as equal, and the one with the least to set up wins.
 Small chunks balance and hedge better, and large ones cost less: 7.6 µs a gate with 2^15 rows against 6.3
 with 2^17 (one busy run each). The first rule was 2.5 chunks a worker. On 256 machines that chose 2^15 and took 2.68 s,
 against 2.29 s for 2^16 and 2.20 s for 2^17, because each chunk also costs the leader. The rule is now 2.5 a
-worker, but at most 64 more than there are workers, and at most 1,024.
+worker, but at most 64 more than there are workers, and at most 512: on 866 machines 1,024 chunks took 1.86 s, and 512 took 1.58 s.

@@ -77,7 +77,7 @@ impl Policy {
     pub(super) fn log_chunk(&self, gates: u64, workers: usize) -> u8 {
         // Each chunk also costs the leader, which shows from a few hundred on.
         let workers = workers.max(self.expected_workers).max(1) as u64;
-        let chunks = (workers * 5).div_ceil(2).min(workers + 64).min(1024);
+        let chunks = (workers * 5).div_ceil(2).min(workers + 64).min(512);
         let whole = gates.max(1).next_power_of_two().ilog2();
         // Beyond 4,096 chunks the coordinator's share of the work would show.
         let least = whole.saturating_sub(12).max(13);
