@@ -50,3 +50,19 @@ Small chunks balance and hedge better, and large ones cost less: 7.6 µs a gate 
 with 2^17 (one busy run each). The first rule was 2.5 chunks a worker. On 256 machines that chose 2^15 and took 2.68 s,
 against 2.29 s for 2^16 and 2.20 s for 2^17, because each chunk also costs the leader. The rule is now 2.5 a
 worker, but at most 64 more than there are workers, and at most 512: on 866 machines 1,024 chunks took 1.86 s, and 512 took 1.58 s.
+That last limit, and one more change, came after the runs on separate machines. With one chunk a worker, one worker
+kept two for ever, because fetching keys (once) looked dearer than queueing at the first step (of nine). A download now
+counts a third at that step, and T fell from 2.08 s to 1.28 s (`scripts/figures one-chunk`, one run each).
+
+## Several rounds a message
+
+`random`, 2^20 gates, median job, one run each, with `--link-delay-ms` and `--coordinator-flags=--rounds=one|several`:
+
+| round trip | one round a message | several |
+|---|---:|---:|
+| 1 ms, 24 workers, quiet, portable kernel | 3.19 s | 2.94 s |
+| 1 ms, 8 workers, busy | 1.44 s | 1.61 s |
+| 80 ms, 8 workers, busy | 3.40 s | 2.34 s |
+
+Worker CPU differed by 4% at most. At 1 ms each won once, and at 80 ms several rounds win by a third, so they are the
+default everywhere. `--rounds one` stays, since the simulator gets more barriers from it.
