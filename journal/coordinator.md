@@ -40,3 +40,25 @@ stopped, and its clients repeat a call without waiting, so at 80 ms a commit the
 The real driver commits all that waits. The stand-in now does too, once the faults stop.
 
 The tally showed something else: 3 probes in 1,000 seeds. See [guards](guards.md).
+
+### 100,002 seeds
+
+At 70be04f, **3 of the seeds 0 to 100,001 failed**: 72263, 92277 and 98660. In each, a job with six hours
+to run failed for its deadline after about two minutes. The first two were replayed and traced. Every
+worker but one had been convicted, the last answered as late as it could (up to 10 s a step), and the job was
+still advancing. The simulator sets coordinators' clocks up to a day apart, and a new leader that found a
+deadline already past gave the job only 120 s more. That was as documented, but a wrong clock should not
+fail a sound job.
+
+The system changed, and the simulator did not: a new leader now starts each live job's allowance afresh
+(4059d32). The price is that every takeover postpones a deadline, so a job can outlive its allowance many times over.
+
+With that change **all 100,002 seeds kept every promise**, in 12 minutes on 32 cores, as six runs of
+`shardproof simulate --first F --seeds 16667`. The build was 4059d32's parent with the same assignment in
+`Tenant::recover`, so it lacks the later changes to placement and the default cut (9ed4500, 86f0bda).
+
+| events | faults | terms | fenced commits | proofs | failures with a cause | lies | verdicts | rewinds | archivings |
+|---:|---:|---:|---:|---:|---:|---:|---:|---:|---:|
+| 243,860,208 | 1,769,560 | 863,003 | 227,335 | 281,185 | 91,292 | 608,659 | 190,780 | 120,575 | 208,179 |
+
+The first 66,668 seeds had the same tallies and trace hashes before and after the change.
