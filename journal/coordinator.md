@@ -62,3 +62,24 @@ With that change **all 100,002 seeds kept every promise**, in 12 minutes on 32 c
 | 243,860,208 | 1,769,560 | 863,003 | 227,335 | 281,185 | 91,292 | 608,659 | 190,780 | 120,575 | 208,179 |
 
 The first 66,668 seeds had the same tallies and trace hashes before and after the change.
+
+## A leader that is half cut off
+
+[On a large fleet](scale.md#what-went-wrong) the leader lost its client and over half of its workers, kept the stores, and led on.
+The options were weighed by argument, and only the chosen ones were built.
+
+| option | why, or why not |
+|---|---|
+| Make way when a standby hears tenants that the leader does not | Any tenant could force elections, by calling only standbys. Two tenants on two sides of a cut would keep the leaders turning. |
+| Make way when a standby has more workers | Workers could do the same, and a cut of clients alone would go unseen. |
+| **Standbys forward calls** | No election, so a caller's word is enough, and each side of a cut is served. It fails if the standbys have lost the leader too. |
+| **A standby that cannot forward objects**, in etcd | It rests on the standby's own probe. The leader gives way only if no tenant reaches it either, so a standby that is itself cut off unseats nobody who is of use. |
+
+Forwarding is asked for by a header, so that a client that can reach the leader still learns where it is, and sends its gigabytes one hop.
+Workers are not forwarded: a leader that keeps some of them proves more slowly, and that is not mended.
+
+A full disk is the same kind of handicap. Refusing to lead with one would turn three full disks into an outage, though sliced uploads
+need no disk. So such a coordinator still stands, and each time that it makes way it doubles its patience: about eight times in an hour at most.
+Room that spools take is not counted as lacking, or a tenant could force an election by filling the disk.
+
+None of this was tried on separate machines. The tests are in `crates/cli/tests/api/{cut_off,storage}.rs`.

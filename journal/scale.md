@@ -73,7 +73,7 @@ from one look to the next, and the smaller journal above. The other test, 8 tena
 - **A leader that is half cut off keeps leading.** While the fleet grew, the leader's tunnels to the client and to
   about 350 of 608 workers went silent, and those to the stores and the other workers did not. It saw nothing wrong, the two
   standbys reached everybody, and no job could be submitted until we stopped it a minute later. A standby then led within 0.1 s.
-  A leader gives way only when it reaches no blob store or none of its workers. This is safe, and is not fixed.
+  A leader gives way only when it reaches no blob store or none of its workers. This is safe, and was [fixed later](coordinator.md#a-leader-that-is-half-cut-off).
   That run (56b307f) timed no job, and so has no record.
 - One 2^20 job of [22] took 5.2 s with no failed proof: several barriers waited up to 1.4 s before a hedge was sent.
   We suspect that `--spread` prefers an idle straggler for the hedge, and did not look further.

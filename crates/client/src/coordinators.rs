@@ -2,8 +2,10 @@
 //!
 //! A call may honestly take minutes, and a frozen process looks just the same. So calls have no
 //! timeout. Slow ones are watched from the side, and given up when somebody else leads.
+//! If the leader cannot be found and some coordinator is silent, another is asked to forward calls.
 
 use std::sync::Mutex;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures::{StreamExt, stream::FuturesUnordered};
@@ -22,10 +24,18 @@ enum Standing {
     Silent,
 }
 
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Route {
+    pub index: usize,
+    /// That coordinator does not lead, but may reach the leader where we do not.
+    pub forwarded: bool,
+}
+
 pub(crate) struct Coordinators {
     http: reqwest::Client,
     all: Vec<Coordinator>,
-    presumed: Mutex<Option<usize>>,
+    presumed: Mutex<Option<Route>>,
+    searches: AtomicUsize,
 }
 
 struct Coordinator {
@@ -40,17 +50,22 @@ impl Coordinators {
             url: url.trim_end_matches('/').to_owned(),
             probed: Default::default(),
         };
-        Self { http, all: urls.iter().map(coordinator).collect(), presumed: Mutex::default() }
+        Self {
+            http,
+            all: urls.iter().map(coordinator).collect(),
+            presumed: Mutex::default(),
+            searches: 0.into(),
+        }
     }
 
     pub fn url(&self, index: usize) -> &str {
         &self.all[index].url
     }
 
-    /// The leader or, if there seems to be none, a coordinator that can say why.
-    pub async fn best(&self) -> usize {
+    /// The leader or, if there seems to be none, a coordinator that can find it or say why not.
+    pub async fn best(&self) -> Route {
         if self.all.len() == 1 {
-            return 0;
+            return Route::default();
         }
         if let Some(presumed) = *self.presumed() {
             return presumed;
@@ -58,25 +73,36 @@ impl Coordinators {
         let mut answers: FuturesUnordered<_> = (0..self.all.len())
             .map(|index| async move { (index, self.probe(index).await) })
             .collect();
-        let mut best = 0;
+        let mut followers = Vec::new();
         let search = async {
             while let Some((index, standing)) = answers.next().await {
-                if standing != Standing::Silent {
-                    best = index;
-                }
-                if standing == Standing::Leads {
-                    *self.presumed() = Some(index);
-                    break;
+                match standing {
+                    Standing::Leads => return Some(index),
+                    Standing::Follows => followers.push(index),
+                    Standing::Silent => {}
                 }
             }
+            None
         };
-        let _ = timeout(SEARCH, search).await;
-        best
+        let found = timeout(SEARCH, search).await;
+        if let Ok(Some(index)) = found {
+            return *self.presumed().insert(Route { index, forwarded: false });
+        }
+        // In turn, since one of them may be cut off from the leader too.
+        followers.sort_unstable();
+        let turn = self.searches.fetch_add(1, Relaxed).checked_rem(followers.len());
+        let Some(index) = turn.map(|turn| followers[turn]) else { return Route::default() };
+        let route = Route { index, forwarded: followers.len() < self.all.len() };
+        if found.is_err() {
+            // So slow a search is not repeated for each call. `lost` notices the leader's return.
+            self.presumed().get_or_insert(route);
+        }
+        route
     }
 
     /// A call to this coordinator failed in a way that suggests it does not lead.
     pub fn doubt(&self, index: usize) {
-        self.presumed().take_if(|presumed| *presumed == index);
+        self.presumed().take_if(|presumed| presumed.index == index);
     }
 
     /// Ends, with the reason, when a call to `called` should be given up.
@@ -86,7 +112,7 @@ impl Coordinators {
                 sleep(PROBE_EVERY).await;
                 match self.probe(index).await {
                     Standing::Leads if index != called => {
-                        *self.presumed() = Some(index);
+                        *self.presumed() = Some(Route { index, forwarded: false });
                         return "another coordinator took over";
                     }
                     Standing::Silent if index == called => return "it stopped answering",
@@ -115,7 +141,7 @@ impl Coordinators {
         standing
     }
 
-    fn presumed(&self) -> std::sync::MutexGuard<'_, Option<usize>> {
+    fn presumed(&self) -> std::sync::MutexGuard<'_, Option<Route>> {
         self.presumed.lock().expect("no holder panics")
     }
 }

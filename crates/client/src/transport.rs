@@ -5,11 +5,15 @@ use std::time::Duration;
 use bytes::Bytes;
 use reqwest::{Certificate, Method, RequestBuilder, Response, Url};
 use serde::{Serialize, de::DeserializeOwned};
-use shardproof_protocol::api::{ApiError, ErrorCode};
+use shardproof_protocol::api::{ApiError, ErrorCode, FORWARD};
 use tokio::time::{Instant, sleep};
 
-use crate::{ClientConfig, Error, coordinators::Coordinators};
+use crate::{
+    ClientConfig, Error,
+    coordinators::{Coordinators, Route},
+};
 
+const READY: &str = "/readyz";
 const FIRST_PAUSE: Duration = Duration::from_millis(20);
 /// Short, because after a failover every pause is added to some batch's latency.
 const LONGEST_PAUSE: Duration = Duration::from_millis(200);
@@ -63,8 +67,8 @@ impl Transport {
     }
 
     pub async fn leader(&self) -> Result<String, Error> {
-        self.get_bytes("/readyz").await?;
-        Ok(self.coordinators.url(self.coordinators.best().await).to_owned())
+        self.get_bytes(READY).await?;
+        Ok(self.coordinators.url(self.coordinators.best().await.index).to_owned())
     }
 
     /// One try, which never outlasts the leadership of the coordinator that it went to.
@@ -74,9 +78,12 @@ impl Transport {
         path: &str,
         complete: impl FnOnce(RequestBuilder) -> RequestBuilder,
     ) -> Result<Bytes, Error> {
-        let index = self.coordinators.best().await;
+        let Route { index, forwarded } = self.coordinators.best().await;
         let url = self.coordinators.url(index);
         let request = self.http.request(method, format!("{url}{path}")).bearer_auth(&self.token);
+        // `/readyz` asks who leads, which a forwarded answer would not tell.
+        let forwarded = forwarded && path != READY;
+        let request = if forwarded { request.header(FORWARD, "yes") } else { request };
         let result = tokio::select! {
             biased;
             result = async { read(complete(request).send().await?).await } => result,

@@ -19,7 +19,8 @@ const MAKING_WAY: Duration = Duration::from_secs(3);
 
 #[derive(Clone)]
 pub struct Node {
-    metadata: Arc<dyn Metadata>,
+    pub(crate) metadata: Arc<dyn Metadata>,
+    pub(crate) vitals: Arc<fitness::Vitals>,
     shop: Workshop,
     leader: watch::Sender<Result<Leader, ApiError>>,
 }
@@ -28,6 +29,7 @@ impl Node {
     pub fn new(metadata: Arc<dyn Metadata>, shop: Workshop) -> Self {
         Self {
             metadata,
+            vitals: Arc::default(),
             shop,
             leader: watch::Sender::new(Err(leaderless("this coordinator is starting"))),
         }
@@ -35,6 +37,17 @@ impl Node {
 
     pub fn leader(&self) -> Result<Leader, ApiError> {
         self.leader.borrow().clone()
+    }
+
+    /// Where another coordinator is thought to lead.
+    pub(crate) fn followed(&self) -> Option<String> {
+        self.leader.borrow().as_ref().err()?.leader.clone()
+    }
+
+    /// Returns once `leader` is no longer the one that is followed.
+    pub(crate) async fn moved_on(&self, leader: &str) {
+        let is_followed = |error: &ApiError| error.leader.as_deref() == Some(leader);
+        drop(self.leader.subscribe().wait_for(|now| !now.as_ref().is_err_and(is_followed)).await);
     }
 
     pub fn blobs(&self) -> &Blobs {
@@ -81,7 +94,8 @@ impl Node {
     async fn unfit(&self) -> &'static str {
         let mut leader = self.leader.subscribe();
         let leader = leader.wait_for(Result::is_ok).await.map(|leader| leader.clone());
-        fitness::watch(leader.expect("we hold the sender").expect("it was waited for")).await
+        let leader = leader.expect("we hold the sender").expect("it was waited for");
+        fitness::watch(leader, &*self.metadata, &self.vitals).await
     }
 
     async fn stand(&self, advertise: &str) -> Result<Arc<dyn Term>, Error> {

@@ -27,10 +27,18 @@ pub struct Shape {
     pub workers: usize,
     pub flags: &'static str,
     pub cuttable: bool,
+    pub cuttable_api: bool,
 }
 
-pub const SMALL: Shape =
-    Shape { log_gates: 9, log_chunk: 6, coordinators: 1, workers: 2, flags: "", cuttable: false };
+pub const SMALL: Shape = Shape {
+    log_gates: 9,
+    log_chunk: 6,
+    coordinators: 1,
+    workers: 2,
+    flags: "",
+    cuttable: false,
+    cuttable_api: false,
+};
 /// Its first slices are small enough to be packed, and the later ones are not.
 pub const MIXED: Shape = Shape { log_gates: 13, log_chunk: 11, ..SMALL };
 
@@ -62,6 +70,7 @@ impl Service {
         );
         plan.coordinators = shape.coordinators;
         plan.cuttable = shape.cuttable;
+        plan.cuttable_api = shape.cuttable_api;
         plan.coordinator_command.extend(shape.flags.split_whitespace().map(String::from));
         plan.worker_flags.extend(["--threads", "1"].map(String::from));
         let cluster = Cluster::start(plan).await.unwrap();

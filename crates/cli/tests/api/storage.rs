@@ -5,12 +5,19 @@ use std::process::Command;
 
 use shardproof_client::Slicing;
 use shardproof_lab::cluster::Role;
+use shardproof_lab::process::Process;
 use shardproof_protocol::api::ErrorCode;
 
 use crate::service::{MIXED, SMALL, Service, Shape, by, code, eventually};
 
 fn is_empty(service: &Service, folder: &str) -> bool {
     fs::read_dir(service.disk(folder)).map_or(true, |mut files| files.next().is_none())
+}
+
+/// A limit on the size of files stands in for a full disk, and needs no privileges.
+fn limit_files(process: &Process, bytes: &str) {
+    let flags = [format!("--pid={}", process.id().unwrap()), format!("--fsize={bytes}:")];
+    assert!(Command::new("prlimit").args(flags).status().unwrap().success());
 }
 
 async fn nothing_is_acknowledged(service: &Service, batch: u64) {
@@ -33,14 +40,10 @@ async fn a_full_disk_acknowledges_nothing_and_loses_nothing() {
     fs::remove_file(service.disk("blobs/uploads")).unwrap();
     service.submit(0, 0).await.unwrap();
 
-    // Nothing at all can be written. A limit on the size of files does that without privileges.
-    let limit_files = |bytes: &str| {
-        let flags = [format!("--pid={}", coordinator.id().unwrap()), format!("--fsize={bytes}:")];
-        assert!(Command::new("prlimit").args(flags).status().unwrap().success());
-    };
-    limit_files("0");
+    // Nothing at all can be written.
+    limit_files(coordinator, "0");
     nothing_is_acknowledged(&service, 1).await;
-    limit_files("unlimited");
+    limit_files(coordinator, "unlimited");
     assert_eq!(code(service.alice.status(1).await), ErrorCode::NotFound);
     service
         .alice
@@ -54,6 +57,15 @@ async fn a_full_disk_acknowledges_nothing_and_loses_nothing() {
     for batch in 0..2 {
         service.proved(batch, batch).await;
     }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_leader_with_a_full_disk_makes_way() {
+    let service = Service::start(Shape { coordinators: 3, ..SMALL }).await;
+    limit_files(&service.cluster.leader().await.unwrap().process, "0");
+    let witness = service.witness(0);
+    service.alice.submit(service.circuit, 0, &witness, by(Slicing::Coordinator)).await.unwrap();
+    service.proved(0, 0).await;
 }
 
 #[tokio::test]

@@ -1,6 +1,6 @@
 //! Bearer tokens. A handler says who may call it by the extractor that it takes.
 
-use std::{collections::HashMap, path::Path, sync::Arc};
+use std::{collections::HashMap, path::Path, sync::Arc, sync::atomic::Ordering};
 
 use anyhow::ensure;
 use axum::extract::{FromRequestParts, Query};
@@ -56,6 +56,17 @@ impl Holders {
         Ok(Self(by_hash))
     }
 
+    /// From then on the connection is the caller's, and no stranger's.
+    pub fn admit(&self, parts: &Parts) -> Answer<Caller> {
+        let unknown = "send a valid token, as `Authorization: Bearer TOKEN`";
+        let caller =
+            self.caller(parts).ok_or_else(|| refuse(ErrorCode::Unauthenticated, unknown))?;
+        if let Some(connection) = parts.extensions.get::<Arc<Pass<Caller>>>() {
+            connection.log_in(&caller);
+        }
+        Ok(caller)
+    }
+
     fn caller(&self, parts: &Parts) -> Option<Caller> {
         let (scheme, token) = parts.headers.get(AUTHORIZATION)?.to_str().ok()?.split_once(' ')?;
         let caller = self.0.get(&blake3::hash(token.trim().as_bytes()))?;
@@ -77,11 +88,9 @@ impl FromRequestParts<Api> for Caller {
     type Rejection = Refused;
 
     async fn from_request_parts(parts: &mut Parts, api: &Api) -> Answer<Self> {
-        let unknown = "send a valid token, as `Authorization: Bearer TOKEN`";
-        let caller =
-            api.holders.caller(parts).ok_or_else(|| refuse(ErrorCode::Unauthenticated, unknown))?;
-        if let Some(connection) = parts.extensions.get::<Arc<Pass<Self>>>() {
-            connection.log_in(&caller);
+        let caller = api.holders.admit(parts)?;
+        if caller.tenant().is_some() {
+            api.node.vitals.tenant_called.store(true, Ordering::Relaxed);
         }
         Ok(caller)
     }

@@ -12,6 +12,7 @@ mod error;
 mod events;
 mod feeds;
 mod fleet;
+mod forward;
 mod listener;
 mod metrics;
 mod openapi;
@@ -26,6 +27,7 @@ use axum::{Router, middleware};
 use crate::Node;
 use crate::intake::{Intake, IntakeConfig};
 use auth::Holders;
+use forward::Forwarder;
 
 const DEFAULT_ADDRESS: &str = "127.0.0.1:7400";
 
@@ -38,6 +40,9 @@ pub struct HttpConfig {
     /// Serve the API over TLS, with the certificate that workers are shown
     #[arg(long, env = "SHARDPROOF_API_TLS")]
     pub api_tls: bool,
+    /// The authority of the other coordinators' certificates, to forward calls to a leader over TLS
+    #[arg(long, env = "SHARDPROOF_API_CA")]
+    pub api_ca: Option<PathBuf>,
     /// TOML file with the tokens of tenants, operators and markets
     #[arg(long, env = "SHARDPROOF_TENANTS")]
     pub tenants: PathBuf,
@@ -51,6 +56,7 @@ struct Api {
     node: Node,
     intake: Arc<Intake>,
     holders: Arc<Holders>,
+    forwarder: Arc<Forwarder>,
 }
 
 /// Serves until `shutdown`. Uploads are spooled under `dir`. `tls` is a certificate and its key.
@@ -65,10 +71,16 @@ pub async fn serve(
         .with_context(|| format!("cannot use the tenants file {}", config.tenants.display()))?;
     let tls = config.api_tls.then(|| tls.context("--api-tls needs --tls-cert and --tls-key"));
     let intake = Arc::new(Intake::open(node.clone(), config.intake, dir.join("spool"))?);
-    let router = router(Api { node, intake: intake.clone(), holders: Arc::new(holders) });
+    let forwarder = Forwarder::new(node.clone(), config.api_ca.as_deref());
+    let forwarder = Arc::new(forwarder.context("cannot use --api-ca")?);
+    let holders = Arc::new(holders);
+    let router =
+        router(Api { node, intake: intake.clone(), holders, forwarder: forwarder.clone() });
     tokio::select! {
         served = listener::serve(config.api, tls.transpose()?, router, shutdown) => served,
         never = intake.collect() => match never {},
+        never = intake.watch_disk() => match never {},
+        never = forwarder.watch() => match never {},
     }
 }
 
@@ -81,6 +93,7 @@ fn router(api: Api) -> Router {
         .merge(dashboard::routes())
         .merge(metrics::routes())
         .layer(middleware::map_response(error::give_a_code))
+        .layer(middleware::from_fn_with_state(api.clone(), forward::if_asked))
         .layer(dashboard::reads_from_other_coordinators())
         .with_state(api)
 }

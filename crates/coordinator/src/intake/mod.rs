@@ -18,14 +18,14 @@ use std::collections::HashMap;
 use std::convert::Infallible;
 use std::num::NonZero;
 use std::path::PathBuf;
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, atomic::Ordering};
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use shardproof_protocol::Id;
 use shardproof_protocol::api::{ApiError, ErrorCode};
 use shardproof_prover::Setup;
-use shardproof_slicing::Slicer;
+use shardproof_slicing::{Slicer, blocking};
 
 use crate::Node;
 use allowance::{Allowance, Allowances};
@@ -106,6 +106,18 @@ impl Intake {
             let stale: Vec<_> =
                 self.uploads().extract_if(|_, progress| is_stale(progress)).collect();
             discard(stale);
+        }
+    }
+
+    /// Keeps up to date whether the disk is full, which matters only if another could lead.
+    pub async fn watch_disk(&self) -> Infallible {
+        loop {
+            tokio::time::sleep(Duration::from_secs(1)).await;
+            let spools = self.spools.clone();
+            let is_full = self.node.metadata.has_standbys()
+                && self.node.leader().is_ok()
+                && blocking(move || spools.check_room().is_err()).await;
+            self.node.vitals.disk_full.store(is_full, Ordering::Relaxed);
         }
     }
 

@@ -4,12 +4,14 @@
 //! process cannot be trusted, and are deleted.
 
 use std::collections::HashMap;
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
 use std::{fs, io};
 
 use bytes::Bytes;
+use rustix::fs::{FallocateFlags, fallocate};
+use rustix::io::Errno;
 use shardproof_protocol::api::{ApiError, ErrorCode};
 use shardproof_slicing::blocking;
 use tempfile::NamedTempFile;
@@ -20,6 +22,8 @@ use super::{Incoming, store_error};
 /// Each is a circuit or a witness, so this bounds a tenant's use of the disk.
 const FILES_A_TENANT: usize = 16;
 const PIECES_AHEAD: usize = 16;
+/// A disk with less room than this for spools is full.
+const LEAST_ROOM: u64 = 64 << 20;
 
 #[derive(Clone)]
 pub struct Spools {
@@ -34,6 +38,19 @@ impl Spools {
         }
         fs::create_dir_all(&dir)?;
         Ok(Self { dir, quotas: Arc::default() })
+    }
+
+    /// What spools take counts as room: tenants could fill the next leader's disk just as well.
+    pub fn check_room(&self) -> io::Result<()> {
+        let files = fs::read_dir(&self.dir)?.filter_map(|file| file.ok()?.metadata().ok());
+        let lacking = LEAST_ROOM.saturating_sub(files.map(|file| 512 * file.blocks()).sum());
+        if lacking == 0 {
+            return Ok(());
+        }
+        match fallocate(tempfile::tempfile_in(&self.dir)?, FallocateFlags::empty(), 0, lacking) {
+            Err(Errno::OPNOTSUPP) => Ok(()),
+            reserved => Ok(reserved?),
+        }
     }
 
     /// The file has `length` bytes from the start, so that it can be mapped once, before it is

@@ -35,6 +35,8 @@ pub struct Plan {
     pub link_delay: Duration,
     /// Gives each coordinator links of its own to workers and stores, so that it can be cut off.
     pub cuttable: bool,
+    /// Puts links in front of each coordinator's API too: one for clients, one for the others.
+    pub cuttable_api: bool,
 }
 
 impl Plan {
@@ -49,6 +51,7 @@ impl Plan {
             worker_flags: Vec::new(),
             link_delay: Duration::ZERO,
             cuttable: false,
+            cuttable_api: false,
         }
     }
 }
@@ -60,6 +63,8 @@ pub struct Coordinator {
     pub gateway: String,
     pub disk: PathBuf,
     pub from_workers: Option<Link>,
+    pub from_clients: Option<Link>,
+    pub from_standbys: Option<Link>,
     /// One for each member, if the plan is cuttable.
     pub to_etcd: Vec<Link>,
     pub to_storage: Vec<Link>,
@@ -170,7 +175,13 @@ impl Coordinator {
         store_env: &[(&str, String)],
     ) -> Result<Self> {
         let (api_port, gateway_port) = (free_port()?, free_port()?);
-        let api = format!("http://{HOST}:{api_port}");
+        let is_tls = plan.coordinator_command.iter().any(|flag| flag == "--api-tls");
+        let way_in = || {
+            let link = plan.cuttable_api.then(|| Link::to(api_port, Duration::ZERO)).transpose()?;
+            let port = link.as_ref().map_or(api_port, Link::port);
+            anyhow::Ok((format!("{}://{HOST}:{port}", if is_tls { "https" } else { "http" }), link))
+        };
+        let ((api, from_clients), (advertise, from_standbys)) = (way_in()?, way_in()?);
         let disk = plan.dir.join(format!("coordinator-{number}"));
         let launch =
             Launch::new(&plan.binary, plan.dir.join(format!("logs/coordinator-{number}.log")))
@@ -180,7 +191,8 @@ impl Coordinator {
                 .flag("--srs", &plan.setup)
                 .flag("--api", format!("{HOST}:{api_port}"))
                 .flag("--gateway", format!("{HOST}:{gateway_port}"))
-                .flag("--advertise", &api)
+                .flag("--advertise", advertise)
+                .flag("--api-ca", credentials.file(CA))
                 .flag("--tenants", credentials.file(TOKENS))
                 .flag("--tls-cert", credentials.file(CERTIFICATE))
                 .flag("--tls-key", credentials.file(CERTIFICATE_KEY))
@@ -200,7 +212,17 @@ impl Coordinator {
         let linked = plan.cuttable || !plan.link_delay.is_zero();
         let link = linked.then(|| Link::to(gateway_port, plan.link_delay)).transpose()?;
         let gateway = format!("https://{HOST}:{}", link.as_ref().map_or(gateway_port, Link::port));
-        Ok(Self { process, api, gateway, disk, from_workers: link, to_etcd, to_storage })
+        Ok(Self {
+            process,
+            api,
+            gateway,
+            disk,
+            from_workers: link,
+            from_clients,
+            from_standbys,
+            to_etcd,
+            to_storage,
+        })
     }
 }
 

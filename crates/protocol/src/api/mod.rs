@@ -21,3 +21,6 @@ pub use upload::{
     Flaw, NewUpload, SliceHeader, SliceName, SlicedSubmission, SlicedWitness, Submission,
     UploadStatus,
 };
+
+/// With this header, a coordinator that does not lead passes the call on to the one that does.
+pub const FORWARD: &str = "shardproof-forward";

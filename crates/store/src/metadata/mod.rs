@@ -46,6 +46,16 @@ pub trait Metadata: Send + Sync {
     fn has_standbys(&self) -> bool {
         false
     }
+
+    /// A standby's word that tenants reach it, and that neither they nor it reach the leader.
+    async fn object(&self) -> Result<(), Error> {
+        Ok(())
+    }
+
+    /// A number that changes with each objection.
+    async fn objections(&self) -> Result<u64, Error> {
+        Ok(0)
+    }
 }
 
 /// One spell of leadership. Nothing that it writes can apply once a later term has begun.

@@ -26,6 +26,7 @@ const LEADER: &str = "shardproof/leader";
 const PULSE: &str = "shardproof/pulse";
 /// Holds a [`Claim::fence`], which every commit advances.
 const FENCE: &str = "shardproof/fence";
+const OBJECTION: &str = "shardproof/objection";
 const RECORDS: &str = "shardproof/records/";
 
 const PULSE_EVERY: Duration = Duration::from_millis(250);
@@ -115,6 +116,16 @@ impl Metadata for Etcd {
 
     fn has_standbys(&self) -> bool {
         true
+    }
+
+    async fn object(&self) -> Result<(), Error> {
+        let then = vec![Op::put(OBJECTION, Vec::new())];
+        self.0.txn(Txn { then, ..Txn::default() }).await.map(drop)
+    }
+
+    async fn objections(&self) -> Result<u64, Error> {
+        let seen = self.0.txn(Txn { then: vec![Op::get(OBJECTION)], ..Txn::default() }).await?;
+        Ok(seen.found(0).map_or(0, |objection| objection.written_at as u64))
     }
 
     async fn leader(&self) -> Result<Option<String>, Error> {

@@ -1,0 +1,108 @@
+//! A standby carries the calls of tenants who reach it and not the leader.
+//!
+//! That takes no election, so a tenant's word is enough. Only if the standby cannot reach the
+//! leader either does it object, and the leader may then [make way](crate::fitness).
+
+use std::{convert::Infallible, path::Path, time::Duration};
+
+use axum::body::Body;
+use axum::extract::{Request, State};
+use axum::http::header;
+use axum::middleware::Next;
+use axum::response::{IntoResponse, Response};
+use reqwest::{Certificate, Url, redirect};
+use shardproof_protocol::api::{ApiError, ErrorCode, FORWARD};
+use tokio::net::TcpStream;
+use tokio::sync::{Notify, watch};
+use tokio::time::{sleep, timeout};
+
+use super::{Api, error::Refused};
+use crate::Node;
+
+const PROBE_EVERY: Duration = Duration::from_millis(500);
+const SILENCE: Duration = Duration::from_secs(2);
+
+pub struct Forwarder {
+    node: Node,
+    http: reqwest::Client,
+    called: Notify,
+    /// Fires when the leader has failed a probe. Each call in hand is a receiver.
+    silence: watch::Sender<()>,
+}
+
+/// Without a valid token, or without asking, a caller only learns who leads.
+pub async fn if_asked(State(api): State<Api>, mut call: Request, next: Next) -> Response {
+    // Taken out, so that a call is forwarded once at most.
+    let asked = call.headers_mut().remove(FORWARD).is_some();
+    let Some(leader) = api.node.followed().filter(|_| asked) else { return next.run(call).await };
+    let (parts, body) = call.into_parts();
+    match api.holders.admit(&parts) {
+        Ok(_) => api.forwarder.carry(&leader, Request::from_parts(parts, body)).await,
+        Err(refused) => refused.into_response(),
+    }
+}
+
+impl Forwarder {
+    pub fn new(node: Node, authority: Option<&Path>) -> anyhow::Result<Self> {
+        let pem = authority.map(std::fs::read).transpose()?.unwrap_or_default();
+        let http = reqwest::Client::builder()
+            .tls_certs_only(Certificate::from_pem_bundle(&pem)?)
+            .redirect(redirect::Policy::none())
+            .no_proxy()
+            // The leader counts a connection against one caller, so callers must not share any.
+            .pool_max_idle_per_host(0)
+            .build()?;
+        Ok(Self { node, http, called: Notify::new(), silence: watch::Sender::new(()) })
+    }
+
+    async fn carry(&self, leader: &str, call: Request) -> Response {
+        let mut silence = self.silence.subscribe();
+        self.called.notify_one();
+        let (mut parts, body) = call.into_parts();
+        parts.headers.remove(header::HOST);
+        let path = parts.uri.path_and_query().map_or("", |path| path.as_str());
+        let call = self.http.request(parts.method, at(leader, path.trim_start_matches('/')));
+        let body = reqwest::Body::wrap_stream(body.into_data_stream());
+        let why = tokio::select! {
+            answer = call.headers(parts.headers).body(body).send() => match answer {
+                Ok(answer) => return axum::http::Response::from(answer).map(Body::new),
+                Err(error) => format!("{:#}", anyhow::Error::from(error.without_url())),
+            },
+            _ = silence.changed() => "it does not answer".into(),
+            () = self.node.moved_on(leader) => "it no longer leads".into(),
+        };
+        let message = format!("cannot forward the call to the leader at {leader}: {why}");
+        Refused(ApiError::new(ErrorCode::Unavailable, message).retry_after(100)).into_response()
+    }
+
+    /// Probes the leader while calls are forwarded. A call's own failure may be its caller's doing.
+    pub async fn watch(&self) -> Infallible {
+        loop {
+            if self.silence.receiver_count() == 0 {
+                self.called.notified().await;
+            }
+            if let Some(leader) = self.node.followed()
+                && timeout(SILENCE, self.reaches(&leader)).await != Ok(true)
+                && self.node.followed().as_ref() == Some(&leader)
+            {
+                self.silence.send_replace(());
+                let recorded = self.node.metadata.object().await.is_ok();
+                tracing::warn!(leader, recorded, "the leader is out of reach");
+            }
+            sleep(PROBE_EVERY).await;
+        }
+    }
+
+    /// A certificate that we do not trust, or a wrong setting, is no reason for an election.
+    async fn reaches(&self, leader: &str) -> bool {
+        let Ok(url) = Url::parse(&at(leader, "healthz")) else { return true };
+        let (host, port) = (url.host_str().unwrap_or_default(), url.port_or_known_default());
+        let address = format!("{host}:{}", port.unwrap_or_default());
+        self.http.get(url).send().await.is_ok() || TcpStream::connect(address).await.is_ok()
+    }
+}
+
+/// The slash between them keeps a hostile path from naming another host.
+fn at(leader: &str, path: &str) -> String {
+    format!("{}/{path}", leader.trim_end_matches('/'))
+}
