@@ -75,6 +75,7 @@ tests:
     input_series:
       - *leading
       - { series: shardproof_epoch, values: "0+1x60" }
+      - { series: shardproof_unreadable_records, values: "1x60" }
       - { series: 'shardproof_jobs{state="failed"}', values: "1x60" }
       - { series: shardproof_core_busy_seconds_total, values: "0+55x60" }
       - { series: 'shardproof_job_duration_seconds_bucket{le="60"}', values: "0+9x60" }
@@ -88,3 +89,4 @@ tests:
           - { labels: '{alertname="ShardproofSlowJobs"}', value: 1 }
           - { labels: '{alertname="ShardproofLeadershipUnsteady"}', value: 1 }
           - { labels: '{alertname="ShardproofCoreSaturated"}', value: 1 }
+          - { labels: '{alertname="ShardproofRecordUnreadable"}', value: 1 }

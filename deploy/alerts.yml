@@ -51,3 +51,7 @@ groups:
         for: 10m
         labels: { severity: ticket }
         annotations: { summary: "The leader's deciding thread is nearly always busy." }
+      - alert: ShardproofRecordUnreadable
+        expr: max(shardproof_unreadable_records) > 0
+        labels: { severity: page }
+        annotations: { summary: "A record of the metadata store is damaged, and a tenant may be held up." }

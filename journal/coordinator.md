@@ -83,3 +83,10 @@ need no disk. So such a coordinator still stands, and each time that it makes wa
 Room that spools take is not counted as lacking, or a tenant could force an election by filling the disk.
 
 None of this was tried on separate machines. The tests are in `crates/cli/tests/api/{cut_off,storage}.rs`.
+
+## A record that cannot be read
+
+It used to stop every election. Skipping it is not safe either: a missing job could be submitted anew over a published proof, a shorter
+journal is a rewind with no verdict, and the collector would delete the witness that the record names. So each kind of record
+[costs the least that is safe](../docs/operations.md#a-damaged-record). A job's record costs its whole tenant, because it may hold the
+proof that any later batch of the same statement must return. A verdict still costs everybody: only its value names the liar.

@@ -1,6 +1,6 @@
 //! Deletes the witnesses, abandoned uploads and journals that nothing refers to any more.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use crate::{Leader, keys};
 
@@ -8,9 +8,10 @@ const PERIOD: Duration = Duration::from_secs(3);
 
 /// Runs for as long as it is polled.
 pub async fn collect(leader: Leader) -> ! {
+    let mut spared = None;
     loop {
         tokio::time::sleep(PERIOD).await;
-        if let Err(error) = sweep(&leader).await {
+        if let Err(error) = sweep(&leader, &mut spared).await {
             tracing::debug!("collection will be tried again: {error:#}");
         }
     }
@@ -19,18 +20,24 @@ pub async fn collect(leader: Leader) -> ! {
 /// Folders are listed before the core is asked. An id is recorded before its folder is made, so a
 /// listed one that a confirmed leader does not know is dead for ever, and even a leader that is
 /// deposed a moment later may delete it.
-async fn sweep(leader: &Leader) -> anyhow::Result<()> {
+async fn sweep(leader: &Leader, spared: &mut Option<BTreeSet<String>>) -> anyhow::Result<()> {
     let blobs = &leader.shop.blobs;
     let (uploads, journals) =
         futures::try_join!(blobs.folders(keys::UPLOADS), blobs.folders(keys::JOURNALS))?;
-    let keep = leader.call(|core| core.keep()).await?;
+    let (keep, overview) = leader.call(|core| (core.keep(), core.overview())).await?;
+    let mut dead = BTreeSet::new();
     for (parent, folders, kept) in
         [(keys::UPLOADS, uploads, keep.uploads), (keys::JOURNALS, journals, keep.journals)]
     {
-        for folder in folders.iter().filter(|name| name.parse().is_ok_and(|id| !kept.contains(&id)))
-        {
-            blobs.delete_prefix(&format!("{parent}/{folder}")).await?;
-        }
+        let unknown =
+            folders.iter().filter(|name| name.parse().is_ok_and(|id| !kept.contains(&id)));
+        dead.extend(unknown.map(|folder| format!("{parent}/{folder}")));
+    }
+    // A record that could not be read may name any folder that the term began with.
+    let is_doubtful = overview.unreadable_records > 0;
+    let spared = spared.get_or_insert_with(|| if is_doubtful { dead.clone() } else { [].into() });
+    for folder in dead.difference(spared) {
+        blobs.delete_prefix(folder).await?;
     }
     Ok(())
 }

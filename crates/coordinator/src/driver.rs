@@ -6,7 +6,6 @@ use std::{
     time::{Duration, SystemTime},
 };
 
-use anyhow::Context;
 use shardproof_protocol::Order;
 use shardproof_prover::CutKey;
 use shardproof_store::{Error, MAX_COMMIT_BYTES, MAX_WRITES, Term, Write};
@@ -67,16 +66,14 @@ pub async fn recover(
         if circuits.contains_key(&circuit) {
             continue;
         }
-        match shop.key_blobs.get(&keys::key(stored)).await {
+        let key = match shop.key_blobs.get(&keys::key(stored)).await {
+            Err(Error::NotFound(_)) => None,
+            bytes => CutKey::from_bytes(&bytes?).ok(),
+        };
+        match key {
+            Some(key) => drop(circuits.insert(circuit, (stored, Arc::new(key)))),
             // One lost key must not keep the service down for everybody.
-            Err(Error::NotFound(_)) => {
-                tracing::error!(%circuit, "its key is missing from the blob store")
-            }
-            bytes => {
-                let key =
-                    CutKey::from_bytes(&bytes?).with_context(|| format!("the key of {circuit}"))?;
-                circuits.insert(circuit, (stored, Arc::new(key)));
-            }
+            None => tracing::error!(%circuit, "its key is missing from the blob store, or damaged"),
         }
     }
     Ok(Core::recover(now, policy, seed, records, circuits))

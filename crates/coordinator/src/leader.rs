@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, TryStreamExt, future::ready, stream};
 use serde::de::DeserializeOwned;
 use shardproof_circuit::Digest;
 use shardproof_protocol::{
@@ -106,7 +106,8 @@ impl Leader {
         call: impl FnOnce(&mut Core, &str) -> Result<T> + Send + 'static,
     ) -> Result<T> {
         let tenant = tenant.to_owned();
-        self.call(move |core| call(core, &tenant)).await?
+        self.call(move |core| core.check_records(&tenant).and_then(|()| call(core, &tenant)))
+            .await?
     }
 
     /// Returns when the term is over.
@@ -336,7 +337,16 @@ impl Leader {
             };
             Ok((number, stored.load(&self.shop.blobs).await.map_err(unavailable)?))
         });
-        receipts.buffered(16).try_collect().await
+        // A page ends before a receipt that cannot be read, so that those before it can be had.
+        let mut page = Vec::new();
+        let read = receipts.buffered(16).try_for_each(|receipt| {
+            page.push(receipt);
+            ready(Ok(()))
+        });
+        match read.await {
+            Err(error) if page.is_empty() => Err(error),
+            _ => Ok(page),
+        }
     }
 
     pub async fn overview(&self) -> Result<Overview> {

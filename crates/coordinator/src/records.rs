@@ -1,19 +1,17 @@
 //! Everything that outlives a leader, and its keys in the metadata store.
 
-use std::collections::{BTreeMap, BTreeSet};
+mod reading;
 
-use anyhow::{Context, bail};
+use anyhow::bail;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use shardproof_circuit::Digest;
-use shardproof_protocol::{
-    Address, Id,
-    api::{Failure, VerdictSummary},
-};
+use shardproof_protocol::{Address, Id, api::Failure};
 use shardproof_prover::Schedule;
 use shardproof_store::{Blobs, Error, Write};
 use shardproof_verifier::{Fr, format_public};
 
+pub use self::reading::{Records, TenantRecords};
 use crate::core::Time;
 
 /// Leads every value, so that a coordinator refuses records that it would misread.
@@ -242,80 +240,4 @@ pub struct RunRecord {
 pub struct Journal {
     pub record: RunRecord,
     pub entries: Vec<Stored>,
-}
-
-#[derive(Debug, Default)]
-pub struct TenantRecords {
-    /// For each circuit, the digest of its `CutKey`.
-    pub circuits: BTreeMap<Digest, Digest>,
-    pub jobs: BTreeMap<u64, JobRecord>,
-    pub floor: u64,
-}
-
-/// The whole metadata store, as a new leader finds it.
-#[derive(Debug, Default)]
-pub struct Records {
-    pub tenants: BTreeMap<String, TenantRecords>,
-    pub uploads: BTreeMap<Id, UploadRecord>,
-    pub journals: BTreeMap<Id, Journal>,
-    pub verdicts: Vec<VerdictSummary>,
-    /// Those not yet archived. Each holds a `SignedReceipt`.
-    pub receipts: BTreeMap<u64, Stored>,
-    pub receipt_count: u64,
-    pub proven: BTreeSet<Address>,
-}
-
-impl Records {
-    pub fn parse(mut pairs: Vec<(String, Vec<u8>)>) -> anyhow::Result<Self> {
-        // A run's record must come before its entries.
-        pairs.sort_by(|(a, _), (b, _)| {
-            (a.starts_with("entry/"), a).cmp(&(b.starts_with("entry/"), b))
-        });
-        let mut records = Self::default();
-        for (key, value) in &pairs {
-            records.add(key, value).with_context(|| format!("cannot read the record {key}"))?;
-        }
-        Ok(records)
-    }
-
-    fn add(&mut self, key: &str, value: &[u8]) -> anyhow::Result<()> {
-        match key.split('/').collect::<Vec<_>>()[..] {
-            ["circuit", tenant, id] => {
-                self.tenant(tenant).circuits.insert(id.parse()?, decode(value)?);
-            }
-            ["job", tenant, batch] => {
-                self.tenant(tenant).jobs.insert(batch.parse()?, decode(value)?);
-            }
-            ["floor", tenant] => self.tenant(tenant).floor = decode(value)?,
-            ["upload", id] => {
-                self.uploads.insert(id.parse()?, decode(value)?);
-            }
-            ["run", id] => {
-                let journal = Journal { record: decode(value)?, entries: Vec::new() };
-                self.journals.insert(id.parse()?, journal);
-            }
-            ["entry", run, barrier] => {
-                let journal = self.journals.get_mut(&run.parse()?).context("it has no run")?;
-                anyhow::ensure!(
-                    journal.entries.len() == barrier.parse::<usize>()?,
-                    "it follows a gap"
-                );
-                journal.entries.push(decode(value)?);
-            }
-            ["verdict", _] => self.verdicts.push(decode(value)?),
-            ["receipt", number] => {
-                self.receipts.insert(number.parse()?, decode(value)?);
-            }
-            ["receipt-count"] => self.receipt_count = decode(value)?,
-            ["proven", worker] => {
-                self.proven.insert(worker.parse()?);
-            }
-            _ => bail!("it is of an unknown kind"),
-        }
-        Ok(())
-    }
-
-    fn tenant(&mut self, name: &str) -> &mut TenantRecords {
-        self.tenants.entry(name.into()).or_default()
-    }
 }

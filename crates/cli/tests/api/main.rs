@@ -6,6 +6,7 @@ mod commands;
 #[path = "../common/mod.rs"]
 mod common;
 mod cut_off;
+mod damage;
 mod document;
 mod exhaustion;
 mod jobs;

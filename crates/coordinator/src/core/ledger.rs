@@ -31,17 +31,18 @@ pub struct Tenant {
     pub next_batch: u64,
     /// The finish tag of its latest run in the fair queue.
     pub served: u64,
+    unreadable: Option<String>,
 }
 
 impl Tenant {
     pub fn recover(now: Time, records: TenantRecords) -> Self {
-        let TenantRecords { circuits, mut jobs, floor } = records;
+        let TenantRecords { circuits, mut jobs, floor, unreadable } = records;
         for job in jobs.values_mut().filter(|job| job.run().is_some()) {
             // Our clock may be hours from the last leader's, and must not fail a job early.
             job.deadline = now + job.allowance;
         }
         let circuits = circuits.into_keys().collect();
-        let mut tenant = Self { circuits, jobs, floor, next_batch: floor, served: 0 };
+        let mut tenant = Self { circuits, jobs, floor, next_batch: floor, served: 0, unreadable };
         tenant.publish();
         tenant
     }
@@ -80,6 +81,31 @@ pub fn conflict(batch: u64, why: &str) -> ApiError {
 }
 
 impl Core {
+    /// No call may be made for a tenant unless this passes.
+    pub fn check_records(&self, tenant: &str) -> Result<(), ApiError> {
+        let unreadable = self.tenants.get(tenant).and_then(|ledger| ledger.unreadable.as_ref());
+        let Some(key) = unreadable else { return Ok(()) };
+        let message = format!("the record {key} cannot be read; the operator must mend it");
+        Err(ApiError::new(ErrorCode::Unavailable, message).retry_after(10_000))
+    }
+
+    /// Fails the live jobs whose journals were set aside.
+    pub(super) fn fail_unjournaled(&mut self) {
+        let live = self.tenants.iter().flat_map(|(name, t)| t.live().map(move |job| (name, job)));
+        let lost = live
+            .filter(|(_, (_, job))| job.run().is_some_and(|run| !self.journals.contains_key(&run)));
+        let lost: Vec<_> =
+            lost.map(|(name, (batch, job))| (name.clone(), batch, job.clone())).collect();
+        for (tenant, batch, mut job) in lost {
+            let reason = "its journal cannot be read; retry it".to_owned();
+            tracing::warn!(tenant, batch, reason, "job failed");
+            self.counts.failures += 1;
+            job.stage = Stage::Failed(Failure { code: FailureCode::WitnessLost, reason });
+            job.finished_at = Some(self.now);
+            self.record(&tenant, batch, job, Vec::new());
+        }
+    }
+
     pub fn cancel(&mut self, tenant: &str, batch: u64) -> Result<JobStatus, ApiError> {
         match self.unarchived(tenant, batch)?.stage {
             Stage::Live { run } => {

@@ -168,7 +168,7 @@ impl Core {
             fleet: Fleet::new(banned),
             costs: Costs::default(),
             timelines: Timelines::default(),
-            counts: Overview::default(),
+            counts: Overview { unreadable_records: records.unreadable, ..Overview::default() },
             served: 0,
             archiving: false,
             actions: Vec::new(),
@@ -179,6 +179,7 @@ impl Core {
             next_plan: now,
             next_housekeeping: now,
         };
+        core.fail_unjournaled();
         let ended = |(&run, journal): (&Id, &Journal)| (run, journal.record.proved.is_some());
         for (run, ended) in core.journals.iter().map(ended).collect::<Vec<_>>() {
             core.apply(if ended { Effect::Account(run) } else { Effect::TakeUp(run) });

@@ -50,6 +50,8 @@ impl Page {
 
     fn totals(&mut self, overview: &Overview) {
         self.gauge("epoch", "Grows with each term of leadership.", overview.epoch as f64);
+        let unreadable = overview.unreadable_records as f64;
+        self.gauge("unreadable_records", "Records that the leader had to set aside.", unreadable);
         for (name, help, count) in [
             ("proofs", "Tries that ended in a verified proof.", overview.proofs),
             ("job_failures", "Tries that failed or were cancelled.", overview.failures),

@@ -79,6 +79,8 @@ pub struct Overview {
     pub requests: u64,
     pub hedges: u64,
     pub verdicts: u64,
+    /// Records of the metadata store that this leader could not read. Its log names them.
+    pub unreadable_records: u64,
     /// Time spent in the coordinator's core, which runs on one thread.
     pub core_busy_us: u64,
 }

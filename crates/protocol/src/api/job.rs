@@ -45,7 +45,7 @@ pub enum FailureCode {
     MalformedWitness,
     /// Every gate holds, but the slices disagree with each other or with the public inputs.
     InconsistentWitness,
-    /// A slice is not in the store as it was submitted.
+    /// A slice, or the job's key or journal, is not in the store as it was put there.
     WitnessLost,
     TooManyAttempts,
     DeadlinePassed,

@@ -1,28 +1,12 @@
 //! What a hostile worker's claims and a hostile tenant's calls can do to the core, in virtual time.
 
 use shardproof_circuit::Digest;
-use shardproof_circuit::generate::Kind;
-use shardproof_coordinator::core::{Action, Core, MILLISECOND, Prior, SECOND, Time};
-use shardproof_coordinator::records::{Home, Records};
-use shardproof_coordinator::{Opened, Policy, SliceRef};
-use shardproof_protocol::{Address, Hello, Id, Order, Report};
-use shardproof_prover::fixture::Fixture;
+use shardproof_coordinator::SliceRef;
+use shardproof_coordinator::core::{Action, Core, MILLISECOND, SECOND, Time};
+use shardproof_coordinator::records::Home;
+use shardproof_protocol::{Address, Hello, Order, Report};
 
-const CIRCUIT: Digest = Digest([1; 32]);
-
-fn core_with_a_circuit() -> (Core, Fixture) {
-    let cut = Fixture::generated(Kind::Random, 64, 0, 6);
-    let mut core = Core::recover(0, Policy::default(), [0; 32], Records::default(), [].into());
-    core.add_circuit("tenant", CIRCUIT, CIRCUIT, cut.key.clone()).unwrap();
-    (core, cut)
-}
-
-fn open(core: &mut Core, cut: &Fixture, batch: u64) -> Id {
-    match core.open("tenant", batch, CIRCUIT, cut.public.clone(), None, &Prior::default()) {
-        Ok(Opened::Upload(id)) => id,
-        _ => panic!("batch {batch} was not opened"),
-    }
-}
+use crate::rig::{core_with_a_circuit, open};
 
 fn heartbeat(link_bytes_per_s: Option<u64>) -> Report {
     Report::Heartbeat { link_bytes_per_s, cpu_us: u64::MAX, peak_memory_bytes: u64::MAX }

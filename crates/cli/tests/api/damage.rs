@@ -1,0 +1,56 @@
+//! A record of the metadata store that cannot be read.
+
+use std::time::Duration;
+
+use shardproof_coordinator::records::key;
+use shardproof_lab::cluster::Role;
+use shardproof_protocol::api::JobState;
+use shardproof_store::{StoreConfig, Write};
+
+use crate::service::{SMALL, Service, Shape, by, eventually};
+
+/// Changes a record behind the coordinator's back, and returns what it held.
+async fn swap(service: &Service, key: &str, value: Vec<u8>) -> Vec<u8> {
+    let coordinator = &service.cluster.coordinators[0];
+    coordinator.process.kill();
+    let old = {
+        let (metadata, _) = StoreConfig::embedded(&coordinator.disk).open().await.unwrap();
+        let term = metadata.lead("").await.unwrap();
+        let old = term.scan(key).await.unwrap().remove(0).1;
+        term.commit(vec![Write::Put(key.into(), value)]).await.unwrap();
+        old
+    };
+    coordinator.process.restart().unwrap();
+    service.cluster.leader().await.unwrap();
+    old
+}
+
+#[tokio::test]
+async fn a_damaged_job_stops_its_tenant_alone_and_goes_on_once_mended() {
+    let service = Service::start(Shape { workers: 0, ..SMALL }).await;
+    service.submit(0, 0).await.unwrap();
+    let record = swap(&service, &key::job("alice", 0), vec![1]).await;
+    service.cluster.fleet.add(vec![Role::Worker]).unwrap();
+
+    for request in ["GET /v1/batches/0", "POST /v1/batches/0/skip", "GET /v1/proofs?from=0"] {
+        let reply = service.call("alice", request, "").await;
+        assert_eq!(reply.refusal(), "503 unavailable");
+        assert!(reply.text().contains("job/alice/"), "{}", reply.text());
+    }
+    let bob = service.impatient("bob");
+    bob.register(&service.folder.path("circuit"), None, |_| {}).await.unwrap();
+    // Bob's witness is collected, and Alice's must outlast that sweep and the first.
+    tokio::time::sleep(Duration::from_secs(7)).await;
+    bob.submit(service.circuit, 0, &service.witness(0), by(Default::default())).await.unwrap();
+    assert_eq!(bob.wait(0).await.unwrap().state, JobState::Published);
+    let uploads = || std::fs::read_dir(service.disk("blobs/uploads")).unwrap().count();
+    eventually("collection", async || uploads() < 2).await;
+
+    swap(&service, &key::job("alice", 0), record).await;
+    service.proved(0, 0).await;
+    let operator = service.impatient("operator");
+    eventually("receipts", async || operator.receipts(0).await.unwrap().len() == 2).await;
+    swap(&service, &key::receipt(1), vec![1]).await;
+    assert_eq!(service.get("operator", "/v1/receipts").await.ok()[0]["number"], 0);
+    assert_eq!(service.get("operator", "/v1/receipts?from=1").await.refusal(), "503 unavailable");
+}

@@ -1,0 +1,125 @@
+//! Reading the metadata store back. A record that cannot be read costs only whom it concerns.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use anyhow::bail;
+use shardproof_circuit::Digest;
+use shardproof_protocol::{Address, Id, api::VerdictSummary};
+
+use super::{FORMAT, JobRecord, Journal, Stored, UploadRecord, decode};
+
+#[derive(Debug, Default)]
+pub struct TenantRecords {
+    /// For each circuit, the digest of its `CutKey`.
+    pub circuits: BTreeMap<Digest, Digest>,
+    pub jobs: BTreeMap<u64, JobRecord>,
+    pub floor: u64,
+    /// A key of this tenant's that cannot be read. Any batch might then be anything, so `jobs` is empty.
+    pub unreadable: Option<String>,
+}
+
+/// The whole metadata store, as a new leader finds it.
+#[derive(Debug, Default)]
+pub struct Records {
+    pub tenants: BTreeMap<String, TenantRecords>,
+    pub uploads: BTreeMap<Id, UploadRecord>,
+    pub journals: BTreeMap<Id, Journal>,
+    pub verdicts: Vec<VerdictSummary>,
+    /// Those not yet archived. Each holds a `SignedReceipt`.
+    pub receipts: BTreeMap<u64, Stored>,
+    pub receipt_count: u64,
+    pub proven: BTreeSet<Address>,
+    /// How many were set aside. They stay in the store, where they can be mended.
+    pub unreadable: u64,
+}
+
+impl Records {
+    pub fn parse(mut pairs: Vec<(String, Vec<u8>)>) -> anyhow::Result<Self> {
+        // A run's record must come before its entries.
+        pairs.sort_by(|(a, _), (b, _)| {
+            (a.starts_with("entry/"), a).cmp(&(b.starts_with("entry/"), b))
+        });
+        let mut records = Self::default();
+        let has_receipts = pairs.iter().any(|(key, _)| key.starts_with("receipt/"));
+        for (key, value) in &pairs {
+            let Err(error) = records.add(key, value) else { continue };
+            let error = error.context(format!("cannot read the record {key}"));
+            records.unreadable += 1;
+            let is_another_version = records.unreadable > (pairs.len() as u64 / 2).max(1);
+            if is_another_version || !records.set_aside(key, value, has_receipts) {
+                return Err(error);
+            }
+            tracing::error!("{error:#}");
+        }
+        for tenant in records.tenants.values_mut().filter(|tenant| tenant.unreadable.is_some()) {
+            tenant.jobs.clear();
+        }
+        if let Some((last, _)) = records.receipts.last_key_value() {
+            records.receipt_count = last + 1;
+        }
+        Ok(records)
+    }
+
+    /// Whether the service can go on without this record, and give no wrong answer.
+    fn set_aside(&mut self, key: &str, value: &[u8], has_receipts: bool) -> bool {
+        match key.split('/').collect::<Vec<_>>()[..] {
+            ["circuit" | "job" | "floor", tenant, ..] => {
+                self.tenant(tenant).unreadable = Some(key.into())
+            }
+            // Its job fails. Going on from a shorter journal would be a rewind with no verdict.
+            ["entry", run, _] => drop(run.parse().map(|run: Id| self.journals.remove(&run))),
+            ["run" | "upload" | "proven", _] => {}
+            // It keeps its place in the feed, and fails when it is read.
+            ["receipt", number] => {
+                let damaged = Stored::Inline([&[!FORMAT], value].concat().into());
+                self.receipts.extend(number.parse().ok().map(|number| (number, damaged)));
+            }
+            ["receipt-count"] if has_receipts => {}
+            // Nothing else says who was banned.
+            _ => return false,
+        }
+        true
+    }
+
+    fn add(&mut self, key: &str, value: &[u8]) -> anyhow::Result<()> {
+        match key.split('/').collect::<Vec<_>>()[..] {
+            ["circuit", tenant, id] => {
+                self.tenant(tenant).circuits.insert(id.parse()?, decode(value)?);
+            }
+            ["job", tenant, batch] => {
+                self.tenant(tenant).jobs.insert(batch.parse()?, decode(value)?);
+            }
+            ["floor", tenant] => self.tenant(tenant).floor = decode(value)?,
+            ["upload", id] => {
+                self.uploads.insert(id.parse()?, decode(value)?);
+            }
+            ["run", id] => {
+                let journal = Journal { record: decode(value)?, entries: Vec::new() };
+                self.journals.insert(id.parse()?, journal);
+            }
+            ["entry", run, barrier] => {
+                // If its run was set aside, so is it.
+                let Some(journal) = self.journals.get_mut(&run.parse()?) else { return Ok(()) };
+                anyhow::ensure!(
+                    journal.entries.len() == barrier.parse::<usize>()?,
+                    "it follows a gap"
+                );
+                journal.entries.push(decode(value)?);
+            }
+            ["verdict", _] => self.verdicts.push(decode(value)?),
+            ["receipt", number] => {
+                self.receipts.insert(number.parse()?, decode(value)?);
+            }
+            ["receipt-count"] => self.receipt_count = decode(value)?,
+            ["proven", worker] => {
+                self.proven.insert(worker.parse()?);
+            }
+            _ => bail!("it is of an unknown kind"),
+        }
+        Ok(())
+    }
+
+    fn tenant(&mut self, name: &str) -> &mut TenantRecords {
+        self.tenants.entry(name.into()).or_default()
+    }
+}

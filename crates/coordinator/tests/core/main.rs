@@ -1,0 +1,5 @@
+//! The core in virtual time.
+
+mod hostile;
+mod recovery;
+mod rig;

@@ -1,0 +1,78 @@
+//! What a new leader makes of the metadata store.
+
+use shardproof_coordinator::core::{Core, Lookup, Prior};
+use shardproof_coordinator::records::{Stored, encode, key};
+use shardproof_protocol::api::{JobState, JobStatus};
+use shardproof_protocol::{Address, Id};
+use shardproof_prover::fixture::Fixture;
+
+use crate::rig::{CIRCUIT, Store, core_with_a_circuit, open, submit};
+
+/// Two live jobs, the first with two entries, an upload, two receipts and another tenant's skip.
+fn busy_store() -> (Store, Fixture, Id, Id) {
+    let ((mut core, cut), mut store) = (core_with_a_circuit(), Store::default());
+    let [run, _] = [0, 1].map(|batch| submit(&mut core, &cut, batch));
+    let upload = open(&mut core, &cut, 2);
+    core.skip("other", 0).unwrap();
+    store.follow(&mut core);
+    let filler = encode(&Stored::Inline(Default::default()));
+    let fillers = [key::entry(run, 0), key::entry(run, 1), key::receipt(0), key::receipt(1)];
+    store.0.extend(fillers.map(|key| (key, filler.clone())));
+    store.0.insert(key::receipt_count(), encode(&2u64));
+    (store, cut, run, upload)
+}
+
+fn damaged(store: &Store, key: &str) -> Store {
+    let mut store = store.clone();
+    store.0.insert(key.into(), vec![1]);
+    store
+}
+
+fn status(core: &Core, batch: u64) -> JobStatus {
+    let Ok(Lookup::Here((status, _))) = core.job("tenant", batch) else { panic!("no {batch}") };
+    status
+}
+
+#[test]
+fn an_unreadable_journal_fails_its_job_alone() {
+    let (store, cut, run, _) = busy_store();
+    for key in [key::run(run), key::entry(run, 0), key::entry(run, 1)] {
+        let mut core = damaged(&store, &key).elect(0, &cut).unwrap();
+        assert!(status(&core, 0).failure.unwrap().reason.contains("journal"), "{key}");
+        assert_eq!(status(&core, 1).state, JobState::Queued);
+        assert_eq!(core.overview().unreadable_records, 1);
+        assert_eq!(core.retry("tenant", 0, &Prior::default()).unwrap().tries, 2);
+    }
+}
+
+#[test]
+fn an_unreadable_ledger_stops_its_tenant_alone_and_changes_nothing() {
+    let (store, cut, ..) = busy_store();
+    for key in [key::job("tenant", 0), key::floor("tenant"), key::circuit("tenant", CIRCUIT)] {
+        let before = damaged(&store, &key);
+        let (mut core, mut after) = (before.elect(0, &cut).unwrap(), before.clone());
+        assert!(core.check_records("tenant").unwrap_err().message.contains(&key));
+        assert_eq!((core.check_records("other"), core.next_batch("other")), (Ok(()), 1));
+        after.follow(&mut core);
+        assert!(after.0 == before.0, "{key}");
+    }
+}
+
+#[test]
+fn other_unreadable_records_cost_no_job_and_renumber_no_receipt() {
+    let (store, cut, _, upload) = busy_store();
+    for key in [key::upload(upload), key::receipt(0), key::receipt(1), key::receipt_count()] {
+        let core = damaged(&store, &key).elect(0, &cut).unwrap();
+        assert_eq!((core.overview().jobs_queued, core.receipts(0, 9).len()), (2, 2), "{key}");
+    }
+}
+
+#[test]
+fn nobody_leads_without_knowing_who_is_banned_or_on_another_versions_records() {
+    let (mut store, cut, ..) = busy_store();
+    for key in [key::verdict(0), format!("unknown/{}", Address([1; 20]))] {
+        assert!(damaged(&store, &key).elect(0, &cut).is_err(), "{key}");
+    }
+    store.0.values_mut().for_each(|value| value[0] += 1);
+    assert!(store.elect(0, &cut).is_err());
+}
