@@ -51,7 +51,7 @@ deadline already past gave the job only 120 s more. That was as documented, but 
 fail a sound job.
 
 The system changed, and the simulator did not: a new leader now starts each live job's allowance afresh
-(4059d32). The price is that every takeover postpones a deadline, so a job can outlive its allowance many times over.
+(4059d32). The price is that every takeover postpones a deadline, so a job can outlive its allowance many times over. That was [mended later](#a-deadline-across-leaders).
 
 With that change **all 100,002 seeds kept every promise**, in 12 minutes on 32 cores, as six runs of
 `shardproof simulate --first F --seeds 16667`. The build was 4059d32's parent with the same assignment in
@@ -90,3 +90,11 @@ It used to stop every election. Skipping it is not safe either: a missing job co
 journal is a rewind with no verdict, and the collector would delete the witness that the record names. So each kind of record
 [costs the least that is safe](../docs/operations.md#a-damaged-record). A job's record costs its whole tenant, because it may hold the
 proof that any later batch of the same statement must return. A verdict still costs everybody: only its value names the liar.
+
+## A deadline across leaders
+
+Starting each allowance afresh meant that under endless failovers no job ever failed. Clocks cannot be compared, but spans of time
+on one clock can be added. So each second the leader writes how long each live try has left, and its successor counts on from there.
+What was not noted is given back to the job, so the error is never against it.
+
+The note is one small record for each tenant. Rewriting each job's own record would need no new kind, but that can hold a manifest of 96 KiB.

@@ -53,6 +53,10 @@ pub mod key {
     pub fn floor(tenant: &str) -> String {
         format!("floor/{tenant}")
     }
+    /// How long each of the tenant's live tries had left, when last noted.
+    pub fn time_left(tenant: &str) -> String {
+        format!("time-left/{tenant}")
+    }
     pub fn upload(id: Id) -> String {
         format!("upload/{id}")
     }

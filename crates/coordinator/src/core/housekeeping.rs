@@ -1,6 +1,6 @@
 //! Everything has a bound: deadlines, expiry, receipts, the archive, and what may be collected.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use shardproof_protocol::{
     Id,
@@ -16,6 +16,8 @@ use crate::{
 
 /// How long a worker that has gone is still listed.
 const MOURNING: Time = 600 * SECOND;
+/// A change of leader gives a job back this much of its allowance, at most.
+pub(super) const NOTING_PERIOD: Time = SECOND;
 /// Records move to the archive this many at a time.
 const SHELF: u64 = 32;
 
@@ -39,6 +41,11 @@ impl Core {
             self.fail_run(run, Failure { code: FailureCode::DeadlinePassed, reason });
         }
 
+        if now >= self.next_noting {
+            self.next_noting = now + NOTING_PERIOD;
+            self.note_time_left();
+        }
+
         let expiry = self.policy.upload_expiry * SECOND;
         let abandoned = self.uploads.iter().filter(|(_, upload)| now > upload.touched + expiry);
         for upload in abandoned.map(|(&id, _)| id).collect::<Vec<_>>() {
@@ -58,6 +65,21 @@ impl Core {
             .retain(|_, worker| worker.session.is_some() || now < worker.heard + MOURNING);
         self.archive();
         self.warm();
+    }
+
+    /// So that jobs end even if no leader lasts. One that is soon proved costs no write.
+    fn note_time_left(&mut self) {
+        let notes = self.tenants.iter().filter_map(|(name, tenant)| {
+            let left = tenant.live().filter_map(|(_, job)| {
+                let left = job.deadline.saturating_sub(self.now);
+                job.run().filter(|_| left + NOTING_PERIOD <= job.allowance).zip(Some(left))
+            });
+            let left: BTreeMap<_, _> = left.collect();
+            (!left.is_empty()).then(|| put(key::time_left(name), &left))
+        });
+        for note in notes.collect::<Vec<_>>() {
+            self.commit(vec![note]);
+        }
     }
 
     pub fn keep(&self) -> Keep {

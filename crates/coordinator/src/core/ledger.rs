@@ -36,10 +36,11 @@ pub struct Tenant {
 
 impl Tenant {
     pub fn recover(now: Time, records: TenantRecords) -> Self {
-        let TenantRecords { circuits, mut jobs, floor, unreadable } = records;
-        for job in jobs.values_mut().filter(|job| job.run().is_some()) {
-            // Our clock may be hours from the last leader's, and must not fail a job early.
-            job.deadline = now + job.allowance;
+        let TenantRecords { circuits, mut jobs, floor, time_left, unreadable } = records;
+        for job in jobs.values_mut() {
+            let Some(run) = job.run() else { continue };
+            // Our clock may be hours from the last leader's, so only spans of time carry over.
+            job.deadline = now + time_left.get(&run).unwrap_or(&job.allowance);
         }
         let circuits = circuits.into_keys().collect();
         let mut tenant = Self { circuits, jobs, floor, next_batch: floor, served: 0, unreadable };

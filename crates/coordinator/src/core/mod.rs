@@ -137,6 +137,7 @@ pub struct Core {
     stalled: VecDeque<(Time, Task)>,
     next_plan: Time,
     next_housekeeping: Time,
+    next_noting: Time,
 }
 
 impl Core {
@@ -178,6 +179,7 @@ impl Core {
             stalled: VecDeque::new(),
             next_plan: now,
             next_housekeeping: now,
+            next_noting: now + housekeeping::NOTING_PERIOD,
         };
         core.fail_unjournaled();
         let ended = |(&run, journal): (&Id, &Journal)| (run, journal.record.proved.is_some());

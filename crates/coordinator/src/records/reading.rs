@@ -7,6 +7,7 @@ use shardproof_circuit::Digest;
 use shardproof_protocol::{Address, Id, api::VerdictSummary};
 
 use super::{FORMAT, JobRecord, Journal, Stored, UploadRecord, decode};
+use crate::core::Time;
 
 #[derive(Debug, Default)]
 pub struct TenantRecords {
@@ -14,6 +15,7 @@ pub struct TenantRecords {
     pub circuits: BTreeMap<Digest, Digest>,
     pub jobs: BTreeMap<u64, JobRecord>,
     pub floor: u64,
+    pub time_left: BTreeMap<Id, Time>,
     /// A key of this tenant's that cannot be read. Any batch might then be anything, so `jobs` is empty.
     pub unreadable: Option<String>,
 }
@@ -68,7 +70,7 @@ impl Records {
             }
             // Its job fails. Going on from a shorter journal would be a rewind with no verdict.
             ["entry", run, _] => drop(run.parse().map(|run: Id| self.journals.remove(&run))),
-            ["run" | "upload" | "proven", _] => {}
+            ["run" | "upload" | "proven" | "time-left", _] => {}
             // It keeps its place in the feed, and fails when it is read.
             ["receipt", number] => {
                 let damaged = Stored::Inline([&[!FORMAT], value].concat().into());
@@ -90,6 +92,7 @@ impl Records {
                 self.tenant(tenant).jobs.insert(batch.parse()?, decode(value)?);
             }
             ["floor", tenant] => self.tenant(tenant).floor = decode(value)?,
+            ["time-left", tenant] => self.tenant(tenant).time_left = decode(value)?,
             ["upload", id] => {
                 self.uploads.insert(id.parse()?, decode(value)?);
             }

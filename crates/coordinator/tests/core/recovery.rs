@@ -1,8 +1,8 @@
 //! What a new leader makes of the metadata store.
 
-use shardproof_coordinator::core::{Core, Lookup, Prior};
+use shardproof_coordinator::core::{Core, Lookup, MILLISECOND, Prior, SECOND, Time};
 use shardproof_coordinator::records::{Stored, encode, key};
-use shardproof_protocol::api::{JobState, JobStatus};
+use shardproof_protocol::api::{FailureCode, JobState, JobStatus};
 use shardproof_protocol::{Address, Id};
 use shardproof_prover::fixture::Fixture;
 
@@ -75,4 +75,30 @@ fn nobody_leads_without_knowing_who_is_banned_or_on_another_versions_records() {
     }
     store.0.values_mut().for_each(|value| value[0] += 1);
     assert!(store.elect(0, &cut).is_err());
+}
+
+#[test]
+fn a_job_ends_when_leaders_have_spent_its_allowance_whatever_their_clocks() {
+    const TERM: Time = 600 * SECOND + 500 * MILLISECOND;
+    let ((mut core, cut), mut store) = (core_with_a_circuit(), Store::default());
+    submit(&mut core, &cut, 0);
+    store.follow(&mut core);
+    let allowance = status(&core, 0).deadline * MILLISECOND;
+    let mut spent = 0;
+    for term in 0..2 * allowance / TERM {
+        let clock = (term * 7 % 5) * 86_400 * SECOND;
+        let mut core = store.elect(clock, &cut).unwrap();
+        for tick in 1..=TERM / (100 * MILLISECOND) {
+            store.follow(core.at(clock + tick * 100 * MILLISECOND));
+            spent += 100 * MILLISECOND;
+            if let Some(failure) = status(&core, 0).failure {
+                assert_eq!(failure.code, FailureCode::DeadlinePassed);
+                return assert!(
+                    (allowance..=allowance + term * SECOND).contains(&spent),
+                    "{spent}"
+                );
+            }
+        }
+    }
+    panic!("the job never ended");
 }
