@@ -98,3 +98,9 @@ on one clock can be added. So each second the leader writes how long each live t
 What was not noted is given back to the job, so the error is never against it.
 
 The note is one small record for each tenant. Rewriting each job's own record would need no new kind, but that can hold a manifest of 96 KiB.
+
+## A quota on storage
+
+Counting true bytes would need a new record, and a refusal in the middle of an upload. Counting each circuit and witness at the most that
+it could take needs neither, and refuses before any key is generated. The price is that a rollup's 1.5 MB of slices count as 3 GiB. So the
+default, 256 GiB, is what a full queue of 64 such batches and a few circuits of 2^25 gates count as.

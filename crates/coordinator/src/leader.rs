@@ -134,8 +134,9 @@ impl Leader {
     }
 
     /// Whether [`Self::add_circuit`] would be let through, asked before generating keys for nothing.
-    pub async fn may_add_circuit(&self, tenant: &str, circuit: Digest) -> Result<()> {
-        self.as_tenant(tenant, move |core, tenant| core.may_add_circuit(tenant, circuit)).await
+    pub async fn may_add_circuit(&self, tenant: &str, circuit: Digest, gates: u64) -> Result<()> {
+        self.as_tenant(tenant, move |core, tenant| core.may_add_circuit(tenant, circuit, gates))
+            .await
     }
 
     /// The circuit's shards and bases must be durable.

@@ -3,6 +3,7 @@
 use std::fs;
 use std::process::Command;
 
+use shardproof_circuit::generate::{Generator, Kind};
 use shardproof_client::Slicing;
 use shardproof_lab::cluster::Role;
 use shardproof_lab::process::Process;
@@ -110,4 +111,16 @@ async fn small_slices_share_blobs() {
     let upload = fs::read_dir(service.disk("blobs/uploads")).unwrap().next().unwrap().unwrap();
     let blobs = fs::read_dir(upload.path()).unwrap().count();
     assert!(blobs < slices.len() / 2, "{blobs} blobs for {} slices", slices.len());
+}
+
+#[tokio::test]
+async fn no_keys_are_stored_for_a_circuit_beyond_the_quota() {
+    let flags = "--storage-quota-mib 3";
+    let service = Service::start(Shape { flags, workers: 0, ..MIXED }).await;
+    let keys = || fs::read_dir(service.disk("blobs/keys")).unwrap().count();
+    let (before, file) = (keys(), service.folder.path("second"));
+    Generator::new(Kind::Random, 1 << MIXED.log_gates, 2).unwrap().write_circuit(&file).unwrap();
+    assert_eq!(code(service.alice.register(&file, None, |_| {}).await), ErrorCode::Forbidden);
+    assert_eq!(keys(), before);
+    service.impatient("bob").register(&file, None, |_| {}).await.unwrap();
 }

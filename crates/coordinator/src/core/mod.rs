@@ -17,6 +17,7 @@ mod housekeeping;
 mod ledger;
 mod placement;
 mod policy;
+mod quota;
 mod replies;
 mod run;
 mod submission;

@@ -14,6 +14,9 @@ pub struct Policy {
     /// Most unfinished batches of one tenant.
     #[arg(long, default_value_t = 64)]
     pub queue_limit: usize,
+    /// MiB of the blob store for one tenant's keys and unproved witnesses, each counted at its largest.
+    #[arg(long, default_value_t = 256 << 10)]
+    pub storage_quota_mib: u32,
     /// Published batches of one tenant that stay in the metadata store; older ones are archived.
     #[arg(long, default_value_t = 32)]
     pub recent_batches: u64,

@@ -19,7 +19,6 @@ use crate::records::{
 /// Opening one more for the same batch abandons the stalest.
 const UPLOADS_PER_BATCH: usize = 3;
 const LEFTOVER_UPLOADS: usize = 32;
-const CIRCUITS_PER_TENANT: usize = 64;
 
 pub struct Upload {
     pub record: UploadRecord,
@@ -72,15 +71,6 @@ fn archive_moved() -> ApiError {
 }
 
 impl Core {
-    pub fn may_add_circuit(&mut self, tenant: &str, circuit: Digest) -> Result<(), ApiError> {
-        let circuits = &self.tenant(tenant).circuits;
-        if circuits.len() >= CIRCUITS_PER_TENANT && !circuits.contains(&circuit) {
-            let message = format!("a tenant may register {CIRCUITS_PER_TENANT} circuits");
-            return Err(ApiError::new(ErrorCode::Forbidden, message));
-        }
-        Ok(())
-    }
-
     /// `stored` is the digest under which `key` is in the blob store. A circuit keeps its first key.
     pub fn add_circuit(
         &mut self,
@@ -89,7 +79,7 @@ impl Core {
         stored: Digest,
         key: Arc<CutKey>,
     ) -> Result<(), ApiError> {
-        self.may_add_circuit(tenant, circuit)?;
+        self.may_add_circuit(tenant, circuit, key.gates)?;
         self.tenant(tenant).circuits.insert(circuit);
         let known = self.circuits.entry(circuit).or_insert_with(|| Circuit::new(stored, key));
         known.used = Some(self.now);
@@ -146,6 +136,13 @@ impl Core {
             return Ok(Opened::Job(Box::new(status)));
         }
         self.check_queue(tenant, batch)?;
+        if self.check_room(tenant, circuit).is_err() {
+            self.abandon_leftovers(tenant, 0);
+            // As with the queue, later batches must not keep out the one that they wait for.
+            if batch != self.next_batch(tenant) {
+                self.check_room(tenant, circuit)?;
+            }
+        }
 
         let rivals = self
             .uploads
@@ -155,7 +152,7 @@ impl Core {
             let stalest = rivals.min_by_key(|(_, upload)| upload.touched).map(|(&id, _)| id);
             self.abandon(stalest.expect("there are rivals"));
         }
-        self.abandon_leftovers(tenant);
+        self.abandon_leftovers(tenant, LEFTOVER_UPLOADS);
         let id = self.fresh_id();
         self.commit(vec![put(key::upload(id), &record)]);
         self.start_early(id, &record, public);
@@ -307,14 +304,14 @@ impl Core {
     }
 
     /// An upload whose batch has become final is outside the queue, and needs a bound of its own.
-    fn abandon_leftovers(&mut self, tenant: &str) {
+    fn abandon_leftovers(&mut self, tenant: &str, keep: usize) {
         let ledger = &self.tenants[tenant];
         let is_leftover =
             |record: &UploadRecord| record.tenant == tenant && ledger.is_final(record.batch);
         let leftovers = self.uploads.iter().filter(|(_, upload)| is_leftover(&upload.record));
         let mut leftovers: Vec<_> = leftovers.map(|(&id, upload)| (upload.touched, id)).collect();
         leftovers.sort_unstable();
-        for (_, id) in leftovers.into_iter().rev().skip(LEFTOVER_UPLOADS) {
+        for (_, id) in leftovers.into_iter().rev().skip(keep) {
             self.abandon(id);
         }
     }

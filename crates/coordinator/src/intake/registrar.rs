@@ -120,7 +120,8 @@ impl Registrar {
 
     async fn add(self: &Arc<Self>, order: &Order, spool: &Spool) -> Result<(), ApiError> {
         let leader = self.node.leader()?;
-        leader.may_add_circuit(&order.tenant, order.id).await?;
+        // Its size is not known until its turn, but even the least may be too much.
+        leader.may_add_circuit(&order.tenant, order.id, 1).await?;
         // Having sent the same file, this tenant learns no secret from another's keys.
         let (key, _turn) = match leader.known_circuit(order.id).await? {
             Some(key) => (key, None),
@@ -151,6 +152,7 @@ impl Registrar {
                  make their hash public instead"
             )));
         }
+        leader.may_add_circuit(&order.tenant, order.id, circuit.gates()).await?;
         let log_chunk = match order.chunk_size {
             Some(size) => size.ilog2() as u8,
             None => leader.chunk_size_for(circuit.gates()).await?,

@@ -1,5 +1,6 @@
 //! The core in virtual time.
 
 mod hostile;
+mod quota;
 mod recovery;
 mod rig;

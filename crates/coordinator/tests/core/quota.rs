@@ -1,0 +1,56 @@
+//! The bound on what a tenant keeps in the blob store.
+
+use std::sync::Arc;
+
+use shardproof_circuit::{Digest, generate::Kind};
+use shardproof_coordinator::Policy;
+use shardproof_protocol::api::ErrorCode;
+use shardproof_prover::{CutKey, fixture::Fixture};
+
+use crate::rig::{CIRCUIT, core_with, open, submit, try_open};
+
+/// To the core it is a circuit of 2^25 gates, with 8.5 GiB of keys and witnesses of 3 GiB.
+fn huge() -> Fixture {
+    let mut cut = Fixture::generated(Kind::Random, 64, 0, 6);
+    let (chunks, units) = (vec![cut.key.chunks[0].clone(); 256], vec![cut.key.units[0]; 256]);
+    let mut key = CutKey { gates: 1 << 25, log_chunk: 17, chunks, units, ..(*cut.key).clone() };
+    key.verifying.log_rows = 25;
+    (cut.key, cut.slices) = (Arc::new(key), vec![Vec::new(); 256]);
+    cut
+}
+
+#[test]
+fn by_default_a_full_queue_of_the_largest_witnesses_fits() {
+    let cut = huge();
+    let mut core = core_with(Policy::default(), &cut);
+    for batch in 0..Policy::default().queue_limit as u64 {
+        submit(&mut core, &cut, batch);
+    }
+    core.may_add_circuit("tenant", Digest([2; 32]), 1 << 25).unwrap();
+}
+
+#[test]
+fn circuits_uploads_and_failed_jobs_count_against_their_tenant_alone() {
+    let cut = huge();
+    let mut core = core_with(Policy { storage_quota_mib: 16 << 10, ..Policy::default() }, &cut);
+    let another =
+        core.add_circuit("tenant", Digest([2; 32]), CIRCUIT, cut.key.clone()).unwrap_err();
+    assert!(another.code == ErrorCode::Forbidden && another.message.contains("quota"), "{another}");
+    core.add_circuit("other", CIRCUIT, CIRCUIT, cut.key.clone()).unwrap();
+
+    submit(&mut core, &cut, 1);
+    open(&mut core, &cut, 2);
+    assert_eq!(try_open(&mut core, &cut, 3).unwrap_err().code, ErrorCode::QueueFull);
+    core.cancel("tenant", 1).unwrap();
+    assert_eq!(try_open(&mut core, &cut, 3).unwrap_err().code, ErrorCode::Forbidden);
+    core.skip("tenant", 1).unwrap();
+    open(&mut core, &cut, 3);
+
+    // The first unpublished batch is always let in, but that is no way around the bound.
+    for _ in 0..50 {
+        let first = core.next_batch("tenant");
+        open(&mut core, &cut, first);
+        core.skip("tenant", first).unwrap();
+        assert!(core.keep().uploads.len() <= 3);
+    }
+}
