@@ -245,3 +245,20 @@ pub struct Journal {
     pub record: RunRecord,
     pub entries: Vec<Stored>,
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn a_blob_that_is_damaged_and_still_decodes_is_refused() {
+        let (blobs, mut value) = (Blobs::in_memory(), vec![7u8; INLINE_BYTES]);
+        let stored = Stored::save(&blobs, "folder", &value).await.unwrap();
+        assert!(stored.load::<Vec<u8>>(&blobs).await.unwrap() == value);
+        let Stored::Blob { key, .. } = &stored else { panic!("it is inline") };
+        value[0] += 1;
+        blobs.put(key, encode(&value).into()).await.unwrap();
+        let error = stored.load::<Vec<u8>>(&blobs).await.map(drop).unwrap_err();
+        assert!(error.to_string().contains("damaged"), "{error}");
+    }
+}

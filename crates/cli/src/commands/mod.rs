@@ -34,6 +34,7 @@ mod workers;
 use anyhow::Result;
 
 use crate::output::{Outcome, Output};
+use crate::service::Feed;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -55,8 +56,11 @@ pub enum Command {
     #[command(flatten)]
     Steer(steer::Args),
     Workers(workers::Args),
-    Verdicts(verdicts::Args),
-    Receipts(receipts::Args),
+    /// List the workers that were convicted, and their evidence. A tenant sees those of its own jobs.
+    Verdicts(Feed),
+    /// List who did what for each job; --json and --csv give every line. Needs an operator's or a
+    /// market's token.
+    Receipts(Feed),
     Tally(tally::Args),
     Simulate(simulate::Args),
     Evidence(evidence::Args),

@@ -5,15 +5,7 @@ use shardproof_protocol::api::Receipt;
 use crate::output::{Outcome, Output};
 use crate::service::{Feed, lines};
 
-/// List who did what for each job; --json and --csv give every line. Needs an operator's or a
-/// market's token.
-#[derive(clap::Args)]
-pub struct Args {
-    #[command(flatten)]
-    feed: Feed,
-}
-
-pub fn run(Args { feed }: Args, output: Output) -> Result<Outcome> {
+pub fn run(feed: Feed, output: Output) -> Result<Outcome> {
     feed.service.call(async |client| {
         if feed.csv {
             return output.raw(&client.receipts_csv(feed.from).await?);

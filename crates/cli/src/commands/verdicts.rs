@@ -4,14 +4,7 @@ use shardproof_protocol::api::VerdictSummary;
 use crate::output::{Outcome, Output};
 use crate::service::{Feed, lines};
 
-/// List the workers that were convicted, and their evidence. A tenant sees those of its own jobs.
-#[derive(clap::Args)]
-pub struct Args {
-    #[command(flatten)]
-    feed: Feed,
-}
-
-pub fn run(Args { feed }: Args, output: Output) -> Result<Outcome> {
+pub fn run(feed: Feed, output: Output) -> Result<Outcome> {
     feed.service.call(async |client| {
         if feed.csv {
             return output.raw(&client.verdicts_csv(feed.from).await?);

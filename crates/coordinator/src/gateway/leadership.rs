@@ -30,13 +30,12 @@ pub async fn serve(
     }
 }
 
-async fn follow(node: &Node, announce: watch::Sender<Option<Arc<dyn Term>>>) -> Infallible {
+async fn follow(node: &Node, announce: watch::Sender<Option<(u64, Arc<dyn Term>)>>) -> Infallible {
     loop {
         if let Ok(leader) = node.leader()
             && let Ok(overview) = leader.overview().await
         {
-            let term = Leading { epoch: overview.epoch, leader: leader.clone() };
-            announce.send_replace(Some(Arc::new(term)));
+            announce.send_replace(Some((overview.epoch, Arc::new(leader.clone()))));
             leader.ended().await;
             announce.send_replace(None);
         }
@@ -44,24 +43,15 @@ async fn follow(node: &Node, announce: watch::Sender<Option<Arc<dyn Term>>>) -> 
     }
 }
 
-struct Leading {
-    epoch: u64,
-    leader: Leader,
-}
-
 #[async_trait]
-impl Term for Leading {
-    fn epoch(&self) -> u64 {
-        self.epoch
-    }
-
+impl Term for Leader {
     async fn join(
         &self,
         worker: Address,
         hello: Hello,
         orders: mpsc::Sender<Order>,
     ) -> Result<Box<dyn Reports>, ApiError> {
-        Ok(Box::new(self.leader.join(worker, hello, orders).await?))
+        Ok(Box::new(Leader::join(self, worker, hello, orders).await?))
     }
 }
 

@@ -37,9 +37,6 @@ const CONNECTIONS_PER_WORKER: usize = 4;
 /// What the gateway needs of a term of leadership.
 #[async_trait]
 pub trait Term: Send + Sync {
-    /// Grows with each term.
-    fn epoch(&self) -> u64;
-
     /// The session lasts until either `orders` or the result is dropped.
     async fn join(
         &self,
@@ -55,8 +52,8 @@ pub trait Reports: Send + Sync {
     async fn report(&self, report: Report);
 }
 
-/// This coordinator's term, while it leads. Any change ends all sessions.
-pub type Terms = watch::Receiver<Option<Arc<dyn Term>>>;
+/// This coordinator's epoch and term, while it leads. Any change ends all sessions.
+pub type Terms = watch::Receiver<Option<(u64, Arc<dyn Term>)>>;
 
 pub struct Gateway {
     listener: TcpListener,

@@ -53,17 +53,17 @@ impl Session {
         self.shared.toll.session(self.worker).await;
         let mut terms = self.shared.terms.clone();
         let term = terms.wait_for(Option::is_some).await.ok().and_then(|term| term.clone());
-        let term = term.ok_or_else(over)?;
+        let (epoch, term) = term.ok_or_else(over)?;
         tokio::select! {
-            ended = self.serve(&*term) => ended,
+            ended = self.serve(epoch, &*term) => ended,
             _ = terms.changed() => Err(over()),
         }
     }
 
-    async fn serve(&mut self, term: &dyn Term) -> Result<Infallible, Status> {
+    async fn serve(&mut self, epoch: u64, term: &dyn Term) -> Result<Infallible, Status> {
         let Self { shared, worker, inbound, outbox } = self;
         let left = || Status::cancelled("the worker left");
-        outbox.send(Ok(pb::ToWorker::welcome(term.epoch()))).await.map_err(|_| left())?;
+        outbox.send(Ok(pb::ToWorker::welcome(epoch))).await.map_err(|_| left())?;
         let first = tokio::time::timeout(HELLO_TIMEOUT, inbound.message()).await;
         let first = first.map_err(|_| Status::deadline_exceeded("no hello came"))?;
         let hello = first?.ok_or_else(left)?.into_hello()?;

@@ -4,3 +4,4 @@ mod hostile;
 mod quota;
 mod recovery;
 mod rig;
+mod spreading;

@@ -41,7 +41,7 @@ pub struct Site {
 
 pub struct Coordinator {
     pub url: String,
-    terms: watch::Sender<Option<Arc<dyn Term>>>,
+    terms: watch::Sender<Option<(u64, Arc<dyn Term>)>>,
 }
 
 /// The coordinator's end of a session.
@@ -115,7 +115,7 @@ impl Coordinator {
     /// Starts a term. Once the result is dropped, whoever joins is told that it is banned.
     pub fn lead(&self, epoch: u64) -> mpsc::UnboundedReceiver<Joined> {
         let (joins, joined) = mpsc::unbounded_channel();
-        self.terms.send_replace(Some(Arc::new(Puppet { epoch, joins })));
+        self.terms.send_replace(Some((epoch, Arc::new(Puppet { joins }))));
         joined
     }
 }
@@ -144,7 +144,6 @@ impl Joined {
 }
 
 struct Puppet {
-    epoch: u64,
     joins: mpsc::UnboundedSender<Joined>,
 }
 
@@ -152,10 +151,6 @@ struct Inbox(mpsc::UnboundedSender<Report>);
 
 #[async_trait]
 impl Term for Puppet {
-    fn epoch(&self) -> u64 {
-        self.epoch
-    }
-
     async fn join(
         &self,
         worker: Address,
