@@ -8,13 +8,13 @@ use shardproof_protocol::{
 };
 use shardproof_store::{MAX_WRITES, Write};
 
-use super::{Core, Effect, MILLISECOND};
+use super::{Core, Effect, MILLISECOND, housekeeping::MOURNING};
 use crate::{
     records::{key, put},
     tasks::{Blame, Blamed, Combine, Conviction, Repair, Task},
 };
 
-/// Beyond this many identities with verified work, those that have gone are forgotten.
+/// Beyond this many identities with verified work, a new leader does not wait to forget those that have gone.
 const MAX_PROVEN: usize = 32_768;
 
 /// The tasks under way that may convict a worker of a lie in one run.
@@ -121,11 +121,13 @@ impl Core {
         }
     }
 
-    /// These workers' answers went into a verified proof.
+    /// These workers' answers went into a verified proof. Those no longer listed are forgotten only
+    /// here, so an outage of the whole fleet costs nobody its standing.
     pub(super) fn vouch_for(&mut self, workers: BTreeSet<Address>) {
         let new = workers.into_iter().filter(|worker| self.proven.insert(*worker));
         let mut writes: Vec<_> = new.map(|worker| put(key::proven(worker), &())).collect();
-        if self.proven.len() > MAX_PROVEN {
+        let all_had_time_to_return = self.fleet.has_gathered(self.now.saturating_sub(MOURNING));
+        if all_had_time_to_return || self.proven.len() > MAX_PROVEN {
             let gone =
                 self.proven.extract_if(.., |worker| !self.fleet.workers.contains_key(worker));
             writes.extend(gone.map(|worker| Write::Delete(key::proven(worker))));
@@ -133,5 +135,40 @@ impl Core {
         for writes in writes.chunks(MAX_WRITES) {
             self.commit(writes.to_vec());
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use shardproof_protocol::Hello;
+
+    use super::*;
+    use crate::core::{Action, Policy, SECOND};
+    use crate::records::Records;
+
+    #[test]
+    fn verified_work_is_forgotten_once_its_worker_has_long_been_gone() {
+        let [stays, leaves, never_returns] = [1, 2, 3].map(|byte| Address([byte; 20]));
+        let records = Records { proven: [never_returns].into(), ..Records::default() };
+        let mut core = Core::recover(0, Policy::default(), [0; 32], records, [].into());
+        let [_, session] = [stays, leaves].map(|at| core.join(at, Hello::default()).unwrap());
+        core.vouch_for([stays, leaves].into());
+        core.at(MOURNING / 2).report(session, shardproof_protocol::Report::Pong);
+        core.leave(session);
+
+        let mut deleted_by_a_proof_at = |now| {
+            core.at(now).actions();
+            core.vouch_for([stays].into());
+            let writes = core.actions().into_iter().flat_map(|action| match action {
+                Action::Commit { writes, .. } => writes,
+                _ => Vec::new(),
+            });
+            writes.collect::<Vec<_>>()
+        };
+        let only = |worker| [Write::Delete(key::proven(worker))];
+        assert_eq!(deleted_by_a_proof_at(MOURNING - SECOND), []);
+        assert_eq!(deleted_by_a_proof_at(MOURNING + SECOND), only(never_returns));
+        assert_eq!(deleted_by_a_proof_at(2 * MOURNING), only(leaves));
+        assert_eq!(core.proven, [stays].into());
     }
 }

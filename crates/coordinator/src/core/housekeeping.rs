@@ -15,7 +15,7 @@ use crate::{
 };
 
 /// How long a worker that has gone is still listed.
-const MOURNING: Time = 600 * SECOND;
+pub(super) const MOURNING: Time = 600 * SECOND;
 /// A change of leader gives a job back this much of its allowance, at most.
 pub(super) const NOTING_PERIOD: Time = SECOND;
 /// Records move to the archive this many at a time.
