@@ -9,6 +9,7 @@ pub mod core;
 mod door;
 mod driver;
 mod entry;
+pub mod evidence;
 mod fitness;
 pub mod gateway;
 pub mod http;

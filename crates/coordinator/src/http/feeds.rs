@@ -20,7 +20,7 @@ use utoipa_axum::{router::OpenApiRouter, routes};
 use super::auth::{Caller, Overseer};
 use super::error::{Answer, refuse};
 use super::{Api, body::Binary};
-use crate::{Leader, intake::store_error, keys};
+use crate::{Leader, evidence, intake::store_error, keys};
 
 const VERDICTS_A_PAGE: usize = 1000;
 /// A receipt has a line for each chunk and barrier, so it can be half a megabyte.
@@ -86,12 +86,19 @@ async fn get_evidence(
     Path(digest): Path<Digest>,
 ) -> Answer<Bytes> {
     let allowance = api.intake.allowances.of(caller.tenant().unwrap_or_default());
-    let visible = verdicts(api.node.leader()?, caller, 0);
+    let leader = api.node.leader()?;
+    let visible = verdicts(leader.clone(), caller, 0);
     if !visible.try_any(|verdict| ready(verdict.evidence == digest)).await? {
         return Err(refuse(ErrorCode::NotFound, format!("no verdict has the evidence {digest}")));
     }
-    let (blobs, key) = (api.node.blobs(), keys::evidence(digest));
-    Ok(allowance.download(blobs, &key, blobs.size(&key).await.map_err(store_error)?).await?)
+    let shop = &leader.shop;
+    let filed = shop.blobs.size(&keys::evidence(digest)).await.map_err(store_error)?;
+    let key_bytes = {
+        let _memory = allowance.memory(filed).await;
+        evidence::key_bytes(shop, digest).await.map_err(store_error)?
+    };
+    let bundle = async { evidence::assemble(shop, digest).await.map_err(store_error) };
+    Ok(allowance.answer(filed + key_bytes, bundle).await?)
 }
 
 /// Read a page of signed receipts (operators and markets)

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use shardproof_circuit::Digest;
 use shardproof_protocol::{
-    Evidence, Judge, Source, Verdict,
+    Evidence, Judge, Verdict,
     api::{Failure, FailureCode},
 };
 use shardproof_prover::{Answer, Chunk, Refusal, Shard};
@@ -14,7 +14,7 @@ use shardproof_store::Error;
 use super::Workshop;
 use crate::{
     assignment::{Assignment, Sources},
-    keys,
+    evidence,
 };
 
 /// A verdict whose evidence is durable.
@@ -30,10 +30,7 @@ impl Conviction {
         verdict: Verdict,
         evidence: Evidence,
     ) -> anyhow::Result<Self> {
-        let bytes = Bytes::from(evidence.to_bytes());
-        let evidence = Digest::of(&bytes);
-        shop.blobs.put(&keys::evidence(evidence), bytes).await?;
-        Ok(Self { verdict, evidence })
+        Ok(Self { verdict, evidence: evidence::file(shop, evidence).await? })
     }
 }
 
@@ -102,7 +99,7 @@ impl Case {
     ) -> Result<Self, Obstacle> {
         let Sources { shard, slice, .. } = assignment.sources(chunk);
         let slices = shop.blobs.at_most(slice.bytes);
-        let (shard, stored) = futures::join!(key(shop, &shard), slices.get(&slice.key));
+        let (shard, stored) = futures::join!(shop.key(shard.digest), slices.get(&slice.key));
         match stored {
             Ok(bytes) if Digest::of(&bytes) == slice.digest => {
                 Ok(Self { assignment: assignment.clone(), chunk, shard: shard?, slice: bytes })
@@ -132,7 +129,7 @@ impl Case {
 
     async fn basis(&self, shop: &Workshop, wanted: bool) -> anyhow::Result<Option<Bytes>> {
         match wanted {
-            true => key(shop, &self.assignment.sources(self.chunk).basis).await.map(Some),
+            true => shop.key(self.assignment.inputs(self.chunk).basis).await.map(Some),
             false => Ok(None),
         }
     }
@@ -143,15 +140,4 @@ impl Case {
         let (place, inputs) = (assignment.key.place(*chunk), assignment.inputs(*chunk));
         Ok(Judge::new(place, inputs, shard.clone(), slice.clone(), basis)?)
     }
-}
-
-/// Our own damaged copy of a key must never be held against a tenant.
-async fn key(shop: &Workshop, source: &Source) -> anyhow::Result<Bytes> {
-    for blobs in [&shop.key_blobs, &shop.blobs] {
-        let bytes = blobs.get(&source.key).await?;
-        if Digest::of(&bytes) == source.digest {
-            return Ok(bytes);
-        }
-    }
-    anyhow::bail!("the blob {} is damaged; restore it from a backup", source.key)
 }

@@ -9,6 +9,8 @@ mod combine;
 mod court;
 mod settle;
 
+use bytes::Bytes;
+use shardproof_circuit::Digest;
 use shardproof_protocol::{Id, Identity};
 use shardproof_store::Blobs;
 
@@ -20,7 +22,7 @@ pub use self::{
     court::Conviction,
     settle::{Ruling, Settle},
 };
-use crate::records::Stored;
+use crate::{keys, records::Stored};
 
 pub enum Task {
     Resume(Resume),
@@ -54,6 +56,18 @@ pub struct Workshop {
 impl Workshop {
     pub fn new(blobs: Blobs, key_blobs: Blobs, identity: Identity) -> Self {
         Self { blobs, key_blobs, identity, benches: Benches::new() }
+    }
+
+    /// A shard or a basis. Our own damaged copy must never be held against a tenant.
+    pub(crate) async fn key(&self, digest: Digest) -> anyhow::Result<Bytes> {
+        let key = keys::key(digest);
+        for blobs in [&self.key_blobs, &self.blobs] {
+            let bytes = blobs.get(&key).await?;
+            if Digest::of(&bytes) == digest {
+                return Ok(bytes);
+            }
+        }
+        anyhow::bail!("the blob {key} is damaged; restore it from a backup")
     }
 }
 

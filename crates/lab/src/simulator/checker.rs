@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, Result, bail, ensure};
 use shardproof_circuit::Digest;
-use shardproof_coordinator::keys;
+use shardproof_coordinator::evidence;
 use shardproof_coordinator::records::{ProofRecord, RunRecord, Stored, decode};
 use shardproof_protocol::api::{
     Credit, ErrorCode, FailureCode, JobState, JobStatus, VerdictSummary,
@@ -196,8 +196,7 @@ impl World<'_> {
             "{} never lied, but was convicted",
             verdict.worker
         );
-        let bytes =
-            self.runtime.block_on(self.shop.blobs.get(&keys::evidence(verdict.evidence)))?;
+        let bytes = self.runtime.block_on(evidence::assemble(&self.shop, verdict.evidence))?;
         let judged = Evidence::from_bytes(&bytes)?.verify()?;
         ensure!(judged.worker() == verdict.worker, "the evidence names another worker");
         let credited = self.checker.receipts.get(&judged.job().run);

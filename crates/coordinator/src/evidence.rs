@@ -1,0 +1,106 @@
+//! Evidence in the blob store.
+//!
+//! Most of a bundle is the chunk's shard and basis, which are kept for good under the digests that
+//! the signed request names. So a bundle is filed without them, under the digest of the whole.
+
+use bytes::Bytes;
+use shardproof_circuit::Digest;
+use shardproof_protocol::Evidence;
+
+use crate::{Workshop, keys};
+
+/// Returns the bundle's digest, once it can be assembled from what is durable.
+pub(crate) async fn file(shop: &Workshop, whole: Evidence) -> anyhow::Result<Digest> {
+    let digest = Digest::of(&whole.to_bytes());
+    let basis = whole.basis.map(|_| Bytes::new());
+    let filed = Evidence { shard: Bytes::new(), basis, ..whole };
+    shop.blobs.put(&keys::evidence(digest), filed.to_bytes().into()).await?;
+    Ok(digest)
+}
+
+/// The very bytes that have this digest.
+pub async fn assemble(shop: &Workshop, digest: Digest) -> anyhow::Result<Bytes> {
+    let mut evidence = filed(shop, digest).await?;
+    let inputs = evidence.request.inputs;
+    evidence.shard = shop.key(inputs.shard).await?;
+    if let Some(basis) = &mut evidence.basis {
+        *basis = shop.key(inputs.basis).await?;
+    }
+    let bundle = evidence.to_bytes();
+    anyhow::ensure!(
+        Digest::of(&bundle) == digest,
+        "the blob {} is damaged; restore it from a backup",
+        keys::evidence(digest)
+    );
+    Ok(bundle.into())
+}
+
+/// What [`assemble`] adds to the filed blob.
+pub(crate) async fn key_bytes(shop: &Workshop, digest: Digest) -> anyhow::Result<u64> {
+    let Evidence { request, basis, .. } = filed(shop, digest).await?;
+    let mut bytes = 0;
+    for key in [request.inputs.shard].into_iter().chain(basis.and(Some(request.inputs.basis))) {
+        bytes += shop.blobs.size(&keys::key(key)).await?;
+    }
+    Ok(bytes)
+}
+
+async fn filed(shop: &Workshop, digest: Digest) -> anyhow::Result<Evidence> {
+    Ok(Evidence::from_bytes(&shop.blobs.get(&keys::evidence(digest)).await?)?)
+}
+
+#[cfg(test)]
+mod tests {
+    use shardproof_circuit::generate::Kind;
+    use shardproof_protocol::{Id, Identity, Inputs, JobName, Judge, Reply, Request};
+    use shardproof_prover::{Query, fixture::Fixture};
+    use shardproof_store::Blobs;
+    use shardproof_verifier::{Fr, Wiring};
+
+    use super::*;
+
+    /// A store with a chunk's keys, and the evidence of a lie about that chunk.
+    async fn lie(query: Query) -> (Workshop, Evidence) {
+        let cut = Fixture::generated(Kind::Random, 256, 0, 8);
+        let [shard, basis, slice] =
+            [&cut.shards, &cut.bases, &cut.slices].map(|all| Bytes::from(all[0].clone()));
+        let [shard_digest, basis_digest] = [&shard, &basis].map(|key| Digest::of(key));
+        let inputs = Inputs { shard: shard_digest, basis: basis_digest, slice: Digest::of(&slice) };
+        let blobs = Blobs::in_memory();
+        for key in [&shard, &basis] {
+            blobs.put(&keys::key(Digest::of(key)), key.clone()).await.unwrap();
+        }
+        let job = JobName { tenant: "north".into(), batch: 0, run: Id::default() };
+        let (place, liar) = (cut.key.place(0), Identity::from_seed([1; 32]));
+        let request = Request { job, place, inputs, query };
+        let reply = Reply::sign(&liar, request.digest(), "garbage".into());
+        let mut judge = Judge::new(place, inputs, shard, slice, Some(basis)).unwrap();
+        let (_, evidence) = judge.convict(&request, &reply).unwrap().unwrap();
+        (Workshop::new(blobs.clone(), blobs, liar), evidence)
+    }
+
+    #[tokio::test]
+    async fn a_bundle_is_filed_without_its_keys_and_comes_back_whole() {
+        let wiring = Wiring { beta: Fr::from(2), gamma: Fr::from(3) };
+        for query in [Query::Wires, Query::Table { wiring, r: vec![Fr::from(5); 7] }] {
+            let (shop, whole) = lie(query).await;
+            let (bundle, slice_bytes) = (whole.to_bytes(), whole.slice.len() as u64);
+            let digest = file(&shop, whole).await.unwrap();
+            let stored = shop.blobs.size(&keys::evidence(digest)).await.unwrap();
+            assert!(stored < slice_bytes + 1000, "{stored} of {} bytes", bundle.len());
+            assert_eq!(stored + key_bytes(&shop, digest).await.unwrap(), bundle.len() as u64);
+            assert_eq!(assemble(&shop, digest).await.unwrap(), bundle);
+        }
+    }
+
+    #[tokio::test]
+    async fn a_bundle_that_was_stored_whole_is_served_and_a_damaged_one_is_not() {
+        let (shop, whole) = lie(Query::Wires).await;
+        let damaged = Evidence { answer: "rubbish".into(), ..whole.clone() };
+        let digest = Digest::of(&whole.to_bytes());
+        for (stored, served) in [(whole, true), (damaged, false)] {
+            shop.blobs.put(&keys::evidence(digest), stored.to_bytes().into()).await.unwrap();
+            assert_eq!(assemble(&shop, digest).await.is_ok(), served);
+        }
+    }
+}
