@@ -2,6 +2,9 @@
 //!
 //! The metadata store cannot fence a delete here. So whatever is collected lies in a folder named
 //! by an [`Id`], which is recorded before anything is put there and never used again.
+//!
+//! Garage keeps a deleted blob's row for a day, and a listing walks on past its prefix until it has
+//! a page of live ones. So what is collected sorts first, where no other listing meets it.
 
 use shardproof_circuit::Digest;
 use shardproof_protocol::Id;
@@ -10,9 +13,9 @@ use shardproof_store::part_key;
 use crate::records::{Home, SliceRef};
 
 /// Holds one folder for each upload. Collected.
-pub const UPLOADS: &str = "uploads";
+pub const UPLOADS: &str = "_uploads";
 /// Holds one folder for each try at a job. Collected.
-pub const JOURNALS: &str = "journals";
+pub const JOURNALS: &str = "_journals";
 /// Holds a mark for each `CutKey`, by which followers learn of circuits.
 pub const CUTS: &str = "cuts";
 pub const PROOFS: &str = "proofs";
@@ -69,4 +72,17 @@ pub fn evidence(digest: Digest) -> String {
 /// Where a final record goes when it leaves the metadata store.
 pub fn archived(record: &str) -> String {
     format!("archive/{record}")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn what_is_collected_sorts_before_all_that_is_kept() {
+        let (digest, id) = (Digest::default(), Id::default());
+        let kept = [key(digest), cut(digest), evidence(digest), archived("")];
+        let first_kept = kept.into_iter().chain([PROOFS, RECEIPTS].map(String::from)).min();
+        assert!(Some(upload(id).max(journal(id))) < first_kept);
+    }
 }

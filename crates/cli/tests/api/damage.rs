@@ -43,7 +43,7 @@ async fn a_damaged_job_stops_its_tenant_alone_and_goes_on_once_mended() {
     tokio::time::sleep(Duration::from_secs(7)).await;
     bob.submit(service.circuit, 0, &service.witness(0), by(Default::default())).await.unwrap();
     assert_eq!(bob.wait(0).await.unwrap().state, JobState::Published);
-    let uploads = || std::fs::read_dir(service.disk("blobs/uploads")).unwrap().count();
+    let uploads = || std::fs::read_dir(service.disk("blobs/_uploads")).unwrap().count();
     eventually("collection", async || uploads() < 2).await;
 
     swap(&service, &key::job("alice", 0), record).await;

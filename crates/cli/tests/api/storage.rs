@@ -35,10 +35,10 @@ async fn a_full_disk_acknowledges_nothing_and_loses_nothing() {
     let coordinator = &service.cluster.coordinators[0].process;
 
     // Slices cannot be stored, although the metadata store works.
-    fs::write(service.disk("blobs/uploads"), "in the way").unwrap();
+    fs::write(service.disk("blobs/_uploads"), "in the way").unwrap();
     nothing_is_acknowledged(&service, 0).await;
     assert_eq!(code(service.alice.status(0).await), ErrorCode::NotFound);
-    fs::remove_file(service.disk("blobs/uploads")).unwrap();
+    fs::remove_file(service.disk("blobs/_uploads")).unwrap();
     service.submit(0, 0).await.unwrap();
 
     // Nothing at all can be written.
@@ -86,9 +86,9 @@ async fn witnesses_and_abandoned_uploads_are_collected() {
         .call("alice", &format!("PUT {abandoned}/witness?offset=0"), &witness[..9000])
         .await
         .ok();
-    assert!(!is_empty(&service, "spool") && !is_empty(&service, "blobs/uploads"));
+    assert!(!is_empty(&service, "spool") && !is_empty(&service, "blobs/_uploads"));
 
-    let folders = ["spool", "blobs/uploads", "blobs/journals"];
+    let folders = ["spool", "blobs/_uploads", "blobs/_journals"];
     eventually("collection", async || folders.iter().all(|folder| is_empty(&service, folder)))
         .await;
     assert_eq!(service.get("alice", &abandoned).await.refusal(), "404 not_found");
@@ -108,7 +108,7 @@ async fn small_slices_share_blobs() {
     let service = Service::start(Shape { log_chunk: 2, workers: 0, ..SMALL }).await;
     let (upload, slices) = (service.open(0, 0).await, service.slices(&service.witness(0)).await);
     service.put_slices(&upload, &slices).await.ok();
-    let upload = fs::read_dir(service.disk("blobs/uploads")).unwrap().next().unwrap().unwrap();
+    let upload = fs::read_dir(service.disk("blobs/_uploads")).unwrap().next().unwrap().unwrap();
     let blobs = fs::read_dir(upload.path()).unwrap().count();
     assert!(blobs < slices.len() / 2, "{blobs} blobs for {} slices", slices.len());
 }
