@@ -5,8 +5,32 @@ use std::{fmt, fs::File, io, path::Path, str::FromStr};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error};
 
 /// A BLAKE3 hash. Text formats show it as 64 hexadecimal digits.
-#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, Default, PartialEq, Eq, Hash)]
 pub struct Digest(pub [u8; 32]);
+
+/// Orders a wrapper of 8 bytes or more as `derive` would, but without a call to `memcmp` when the
+/// first word decides. Random names key the leader's maps, where that call is most of a lookup.
+#[macro_export]
+macro_rules! ordered_by_bytes {
+    ($name:ty) => {
+        impl Ord for $name {
+            #[inline]
+            fn cmp(&self, other: &Self) -> std::cmp::Ordering {
+                let head = |name: &Self| name.0.first_chunk().copied().map(u64::from_be_bytes);
+                head(self).cmp(&head(other)).then_with(|| self.0.cmp(&other.0))
+            }
+        }
+
+        impl PartialOrd for $name {
+            #[inline]
+            fn partial_cmp(&self, other: &Self) -> Option<std::cmp::Ordering> {
+                Some(self.cmp(other))
+            }
+        }
+    };
+}
+
+ordered_by_bytes!(Digest);
 
 impl Digest {
     pub fn of(bytes: &[u8]) -> Self {
@@ -26,7 +50,7 @@ impl From<blake3::Hash> for Digest {
 
 impl fmt::Display for Digest {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.write_str(&hex::encode(self.0))
+        f.write_str(&blake3::Hash::from_bytes(self.0).to_hex())
     }
 }
 

@@ -1,6 +1,6 @@
 //! What a chunk replies. Each answer has one encoding, so two can be compared byte for byte.
 
-use shardproof_verifier::encoding::{Reader, write_g1, write_scalar};
+use shardproof_verifier::encoding::{Reader, scalar_word, write_g1, write_scalar};
 use shardproof_verifier::{COLUMNS, DecodeError, Fr, G1Affine};
 
 use crate::{Place, Query, grid};
@@ -80,6 +80,26 @@ impl Answer {
             [status] => Self::Refusal(Refusal::read(status, &mut reader)?),
         };
         reader.finish().map(|()| answer)
+    }
+
+    /// Whether [`Self::from_bytes`] would give an answer that is not a refusal. It is much quicker
+    /// for the long answers, whose scalars need only be compared with the modulus.
+    pub fn is_share(place: Place, query: &Query, bytes: &[u8]) -> bool {
+        let scalars = match query {
+            _ if !query.fits(place) => return false,
+            Query::Rounds { width, .. } => grid::length((*width).into()),
+            Query::Table { r, .. } => COLUMNS << (usize::from(place.log_chunk) - r.len()),
+            _ => {
+                return !matches!(
+                    Self::from_bytes(place, query, bytes),
+                    Err(_) | Ok(Self::Refusal(_))
+                );
+            }
+        };
+        let [0, words @ ..] = bytes else { return false };
+        let largest = scalar_word(&-Fr::from(1));
+        words.len() == 32 * scalars
+            && words.as_chunks().0.iter().all(|word| word[0] < largest[0] || *word <= largest)
     }
 
     fn read(place: Place, query: &Query, from: &mut Reader) -> Result<Self, DecodeError> {

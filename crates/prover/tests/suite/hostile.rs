@@ -53,6 +53,11 @@ fn damaged_inputs_get_the_same_answers_everywhere() {
         let answer = replay(place, &shard, &slice, Some(&basis), &decoded);
         assert_eq!(Answer::from_bytes(place, &decoded, &answer.to_bytes()).as_ref(), Ok(&answer));
         let damaged = mutate(&answer.to_bytes(), rng);
+        for bytes in [&answer.to_bytes(), &damaged] {
+            let parsed = Answer::from_bytes(place, &decoded, bytes);
+            let is_share = !matches!(parsed, Err(_) | Ok(Answer::Refusal(_)));
+            assert_eq!(Answer::is_share(place, &decoded, bytes), is_share);
+        }
         if let Ok(other) = Answer::from_bytes(place, &decoded, &damaged) {
             assert_eq!(other.to_bytes(), damaged);
         }
