@@ -34,6 +34,10 @@ impl Assignment {
         self.key.chunks.len() as u32
     }
 
+    pub fn rows(&self) -> u64 {
+        u64::from(self.chunks()) << self.key.log_chunk
+    }
+
     pub fn combiner(&self) -> Arc<Combiner> {
         Arc::new(Combiner::new(self.key.clone(), self.public.clone(), self.schedule.clone()))
     }

@@ -51,8 +51,9 @@ pub struct Hello {
 /// From a worker to the coordinator.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Report {
-    /// The gateway has checked that the session's own key signed it.
-    Reply(Reply),
+    /// The gateway has checked that the session's own key signed it. With it comes the time
+    /// that the worker says it spent computing, which is zero for a reply from its cache.
+    Reply(Reply, std::time::Duration),
     Dropped {
         request: Digest,
         why: Dropped,

@@ -128,8 +128,7 @@ impl Core {
         let mut writes: Vec<_> = new.map(|worker| put(key::proven(worker), &())).collect();
         let all_had_time_to_return = self.fleet.has_gathered(self.now.saturating_sub(MOURNING));
         if all_had_time_to_return || self.proven.len() > MAX_PROVEN {
-            let gone =
-                self.proven.extract_if(.., |worker| !self.fleet.workers.contains_key(worker));
+            let gone = self.proven.extract_if(.., |worker| !self.fleet.knows(worker));
             writes.extend(gone.map(|worker| Write::Delete(key::proven(worker))));
         }
         for writes in writes.chunks(MAX_WRITES) {

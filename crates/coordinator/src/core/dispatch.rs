@@ -24,6 +24,16 @@ enum Move {
     Waive,
 }
 
+/// What those who were asked for a seat promise.
+#[derive(Clone, Copy)]
+struct Outlook {
+    eta: Time,
+    /// All of them are late with it.
+    late: bool,
+    /// All of them are overdue altogether.
+    abandoned: bool,
+}
+
 /// Names a seat of an open barrier.
 #[derive(Clone, Copy)]
 struct At {
@@ -34,12 +44,12 @@ struct At {
 
 impl Core {
     pub(super) fn has_enough_workers(&self) -> bool {
-        let workers = self.fleet.workers.iter().filter(|(a, w)| self.can_work(a, w));
-        self.fleet.has_gathered(self.now) && workers.count() >= self.policy.min_workers.max(1)
+        let mut workers = self.fleet.workers.iter().filter(|(a, w)| self.can_work(a, w));
+        let last_needed = self.policy.min_workers.saturating_sub(1);
+        self.fleet.has_gathered(self.now) && workers.nth(last_needed).is_some()
     }
 
     pub(super) fn dispatch(&mut self) {
-        self.forecast();
         if !self.has_enough_workers() {
             return;
         }
@@ -70,28 +80,36 @@ impl Core {
     fn fill_seats(&mut self, id: Id) {
         let run = &self.runs[&id];
         let barrier = run.barrier.as_ref().expect("it is asking");
-        let mut market = self.market(run, barrier.combiner.query());
         let open = barrier.slots.iter().enumerate().filter(|(_, slot)| slot.is_open());
         let mut empty: Vec<_> = open
             .flat_map(|(chunk, slot)| {
                 slot.seats.iter().enumerate().map(move |(i, seat)| (chunk, i, seat))
             })
             .filter(|(_, _, seat)| seat.reply.is_none())
-            .map(|(chunk, index, seat)| (self.eta(seat), At { run: id, chunk, seat: index }))
+            .map(|(chunk, index, seat)| (self.outlook(seat), At { run: id, chunk, seat: index }))
             .collect();
-        let unasked = empty.iter().filter(|(eta, _)| *eta == Time::MAX).count();
+        // Most looks find everything on time and less than a step away, and need no market.
+        let soon = self.now + MARGIN + self.costs.of(run.kind(barrier.combiner.query())).usual;
+        if empty
+            .iter()
+            .all(|(outlook, _)| outlook.eta <= soon && !outlook.late && !outlook.abandoned)
+        {
+            return;
+        }
+        let mut market = self.market(run, barrier.combiner.query());
+        let unasked = empty.iter().filter(|(outlook, _)| outlook.eta == Time::MAX).count();
         if unasked > 0 {
             market.expect(
                 unasked + barrier.slots.iter().filter(|slot| slot.seats.is_empty()).count(),
             );
         }
         // The barrier waits for its last answer, so that one has first pick.
-        empty.sort_by_key(|&(eta, at)| (std::cmp::Reverse(eta), at.seat));
+        empty.sort_by_key(|(outlook, at)| (std::cmp::Reverse(outlook.eta), at.seat));
 
         // Nothing is gained by hurrying a seat that is due before one that cannot be hurried.
         let (mut waived, mut end) = (Vec::new(), self.now);
-        for (eta, at) in empty {
-            match self.choose(&market, at, eta, end) {
+        for (outlook @ Outlook { eta, .. }, at) in empty {
+            match self.choose(&market, at, outlook, end) {
                 Move::Stay if eta == Time::MAX => {}
                 Move::Stay => end = end.max(eta),
                 Move::Waive => waived.push(at),
@@ -119,8 +137,13 @@ impl Core {
         })
     }
 
-    fn eta(&self, seat: &Seat) -> Time {
-        self.errands(seat).map(|(_, _, errand)| errand.eta).min().unwrap_or(Time::MAX)
+    fn outlook(&self, seat: &Seat) -> Outlook {
+        let nobody = Outlook { eta: Time::MAX, late: true, abandoned: true };
+        self.errands(seat).fold(nobody, |rest, (worker, _, errand)| Outlook {
+            eta: rest.eta.min(errand.eta),
+            late: rest.late && errand.is_late,
+            abandoned: rest.abandoned && self.fleet.workers[&worker].overdue,
+        })
     }
 
     fn seat(&self, at: At) -> (&Run, &Slot, &Seat) {
@@ -129,12 +152,11 @@ impl Core {
         (run, slot, &slot.seats[at.seat])
     }
 
-    fn choose(&mut self, market: &Market, at: At, eta: Time, end: Time) -> Move {
+    fn choose(&mut self, market: &Market, at: At, outlook: Outlook, end: Time) -> Move {
+        let Outlook { eta, late, abandoned } = outlook;
         let (run, slot, seat) = self.seat(at);
         let cost = self.costs.of(run.kind(&seat.request.query));
         let unasked = seat.asked.is_empty();
-        let abandoned = seat.asked.iter().all(|worker| self.fleet.workers[worker].overdue);
-        let late = self.errands(seat).all(|(_, _, errand)| errand.is_late);
         let could_gain = market.healthy
             && (late || cost.measured && !run.resumed)
             && eta > MARGIN + if abandoned { self.now } else { end };
@@ -147,10 +169,12 @@ impl Core {
             _ if !unasked && !could_gain => return Move::Stay,
             _ => match self.best_offer(market, run, slot, seat) {
                 Some(offer)
-                    if !unasked && offer.eta + offer.setup + offer.work / 2 + MARGIN >= eta =>
+                    if !unasked && offer.eta + offer.price + offer.work / 2 + MARGIN >= eta =>
                 {
                     return Move::Stay;
                 }
+                // Among busy workers, moving what is not late only shuffles it.
+                Some(offer) if !unasked && !late && !offer.idle => return Move::Stay,
                 offer => offer,
             },
         };
@@ -236,6 +260,7 @@ impl Core {
             role,
             setup: offer.setup,
             due: now + wait + grace,
+            neglected: 0,
             typical: offer.typical,
             wanted: true,
             eta: offer.eta,
@@ -244,7 +269,11 @@ impl Core {
         };
         let behind =
             worker.errands.iter().rposition(|other| other.rank() <= errand.rank()).unwrap_or(0);
-        worker.errands.insert((behind + 1).min(worker.errands.len()), errand);
+        let position = (behind + 1).min(worker.errands.len());
+        // Those that it overtakes are not late for that.
+        let delay = errand.duration(&self.costs, 1.0).max(offer.work);
+        worker.errands[position..].iter_mut().for_each(|overtaken| overtaken.due += delay);
+        worker.errands.insert(position, errand);
         worker.runs.insert(at.run);
         let session = worker.session.expect("it made an offer");
         self.actions

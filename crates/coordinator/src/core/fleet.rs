@@ -14,7 +14,7 @@ use shardproof_protocol::{
 use super::{
     Action, Core, MILLISECOND, SECOND, Time,
     barrier::Role,
-    timing::{Kind, Pace},
+    timing::{Kind, Pace, Setup},
     warming::Prefetch,
 };
 
@@ -46,11 +46,12 @@ pub struct Errand {
     pub priority: u64,
     pub sent: Time,
     pub role: Role,
-    /// What it takes this worker to fetch inputs and rebuild the chunk's state.
-    pub setup: Time,
+    pub setup: Setup,
     /// It is late from then on, even if the worker keeps answering other requests.
     pub due: Time,
-    /// Whether its time says something of the step's cost and the worker's speed.
+    /// Time for which it was first in line, and the worker answered other requests or did nothing.
+    pub neglected: Time,
+    /// Whether its time says something of the step's cost.
     pub typical: bool,
     /// False once it has been called off.
     pub wanted: bool,
@@ -139,6 +140,8 @@ impl Worker {
 
 pub struct Fleet {
     pub workers: BTreeMap<Address, Worker>,
+    /// Those who have left are kept apart, as under churn they far outnumber the rest.
+    pub gone: BTreeMap<Address, Worker>,
     pub banned: BTreeSet<Address>,
     /// Who has each shard or basis in its cache.
     pub holders: BTreeMap<Digest, BTreeSet<Address>>,
@@ -149,12 +152,31 @@ pub struct Fleet {
 
 impl Fleet {
     pub fn new(banned: BTreeSet<Address>) -> Self {
-        let (workers, holders) = Default::default();
-        Self { workers, banned, holders, sessions: 0, first_join: None, gathered_at: Time::MAX }
+        let (workers, gone, holders) = Default::default();
+        Self {
+            workers,
+            gone,
+            banned,
+            holders,
+            sessions: 0,
+            first_join: None,
+            gathered_at: Time::MAX,
+        }
     }
 
     pub fn connected(&self) -> impl Iterator<Item = &Worker> {
         self.workers.values().filter(|worker| worker.session.is_some())
+    }
+
+    pub fn knows(&self, worker: &Address) -> bool {
+        self.workers.contains_key(worker) || self.gone.contains_key(worker)
+    }
+
+    pub fn set_aside_the_gone(&mut self) {
+        self.gone.extend(self.workers.extract_if(.., |_, worker| worker.session.is_none()));
+        if self.gone.len() > MAX_WORKERS {
+            self.gone.clear();
+        }
     }
 
     pub fn has_gathered(&self, now: Time) -> bool {
@@ -204,7 +226,7 @@ impl Core {
         }
         if self.fleet.workers.len() >= MAX_WORKERS {
             // Those who have gone are only listed, and must not keep newcomers out.
-            self.fleet.workers.retain(|_, worker| worker.session.is_some());
+            self.fleet.set_aside_the_gone();
         }
         if self.fleet.workers.len() >= MAX_WORKERS && !self.fleet.workers.contains_key(&address) {
             let message = format!("the fleet is full at {MAX_WORKERS} workers");
@@ -219,7 +241,8 @@ impl Core {
         }
         fleet.sessions += 1;
         let session = SessionId { worker: address, number: fleet.sessions };
-        let worker = fleet.workers.entry(address).or_insert_with(|| Worker::new(now));
+        let returning = || fleet.gone.remove(&address).unwrap_or_else(|| Worker::new(now));
+        let worker = fleet.workers.entry(address).or_insert_with(returning);
         (worker.session, worker.heard, worker.next_ping) = (Some(session), now, now);
         worker.threads = hello.threads.clamp(1, MAX_THREADS);
         worker.cache_bytes = hello.cache_bytes;
@@ -247,7 +270,8 @@ impl Core {
         worker.head_start = hello.requests.into_iter().take(MAX_CLAIMS).collect();
         fleet.cache_changed(address, hello.keys, Vec::new());
         self.ping(address);
-        self.next_plan = self.next_plan.min(now + 5 * MILLISECOND);
+        self.plan_soon();
+        self.next_warming = now;
         Ok(session)
     }
 
@@ -257,7 +281,7 @@ impl Core {
         let Some(worker) = worker.filter(|worker| worker.session == Some(session)) else { return };
         worker.heard = now;
         match report {
-            Report::Reply(reply) => self.replied(reply),
+            Report::Reply(reply, worked) => self.replied(reply, worked),
             Report::Dropped { request, why } => self.dropped(address, request, why),
             Report::Cached { gained, lost } => self.fleet.cache_changed(address, gained, lost),
             Report::Prefetched => self.prefetched(address),
@@ -277,7 +301,8 @@ impl Core {
 
     /// Whether there is work, and there were workers, and none has been heard for `silence`.
     pub fn is_deserted(&self, silence: Time) -> bool {
-        let heard = self.fleet.workers.values().map(|worker| worker.heard).max();
+        let workers = self.fleet.workers.values().chain(self.fleet.gone.values());
+        let heard = workers.map(|worker| worker.heard).max();
         heard.is_some_and(|heard| self.now > heard + silence)
             && self.runs.values().any(|run| run.acknowledged)
     }
@@ -291,6 +316,7 @@ impl Core {
         }
         (worker.draining, worker.overdue) = (false, false);
         (worker.pinged, worker.prefetching) = (None, None);
+        self.next_warming = self.now;
         worker.claims.clear();
         worker.head_start.clear();
         let keys = worker.keys.iter().copied().collect();

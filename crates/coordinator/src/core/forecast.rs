@@ -4,6 +4,10 @@
 //! once that exceeds the cost of doing it elsewhere, so waiting never costs more than twice the
 //! best choice in hindsight, and no deadline is a constant.
 
+use std::time::Duration;
+
+use shardproof_protocol::Address;
+
 use super::{
     Core, MILLISECOND, Time,
     fleet::{Errand, Worker},
@@ -12,10 +16,13 @@ use super::{
 
 /// Scheduling noise on a busy machine. A worker is not called unresponsive for less.
 const JITTER: Time = 100 * MILLISECOND;
+/// A shorter delay is not a stall.
+const PROMPT: Time = 5 * MILLISECOND;
 
 impl Errand {
     pub fn duration(&self, costs: &Costs, slowness: f64) -> Time {
-        (costs.of(self.kind).usual as f64 * slowness) as Time + self.setup
+        ((costs.of(self.kind).usual + self.setup.rebuild) as f64 * slowness) as Time
+            + self.setup.fetch
     }
 }
 
@@ -31,7 +38,9 @@ impl Worker {
         let Some(since) = self.busy_since() else { return self.overdue = false };
         let slowness = self.pace.slowness(now, proven);
         let allowed = self.longest_errand(costs, slowness);
-        let silence = now.saturating_sub(since + allowed);
+        // A worker may also hold one reply back while it keeps sending others.
+        let neglected = self.errands.iter().map(|errand| errand.neglected).max().unwrap_or(0);
+        let silence = (now + neglected).saturating_sub(since + allowed);
         let (mut clock, mut worst) = (since + self.pace.stall(now), silence);
         for (position, errand) in self.errands.iter_mut().enumerate() {
             if errand.wanted || position == 0 {
@@ -49,46 +58,72 @@ impl Worker {
 }
 
 impl Core {
-    pub(super) fn forecast(&mut self) {
+    /// Returns how many requests are outstanding.
+    pub(super) fn forecast(&mut self) -> usize {
+        let mut requests = 0;
         for (address, worker) in &mut self.fleet.workers {
             let proven = !worker.errands.is_empty() && self.proven.contains(address);
             worker.forecast(self.now, &self.costs, proven);
+            requests += worker.errands.len();
         }
+        requests
     }
 
     /// Learns from the time that a request took. `since` is when the worker could have begun it.
+    /// Returns how much of that time its work accounts for.
     pub(super) fn learn(
         &mut self,
-        address: shardproof_protocol::Address,
+        address: Address,
         errand: &Errand,
         since: Time,
-    ) {
+        worked: Duration,
+    ) -> Time {
         let (now, proven) = (self.now, self.proven.contains(&address));
         let worker = self.fleet.workers.get_mut(&address).expect("it has just answered");
         let (took, cost) = (now.saturating_sub(since), self.costs.of(errand.kind));
-        if cost.measured {
-            let expected = errand.duration(&self.costs, worker.pace.slowness(now, proven));
-            // A stall shows in the first answer after a rest, and not between answers in a row.
-            let rested = since == errand.sent + worker.pace.round_trip();
-            if rested || now > errand.due {
-                let stall = if rested {
-                    took.saturating_sub(expected + cost.noise)
-                } else {
-                    now - errand.due
-                };
-                worker.pace.add_stall(now, errand.sent, stall);
-            }
-            self.costs.add_overrun(errand.kind, took.saturating_sub(expected));
+        if worker.head_start.contains(&errand.digest) {
+            return took;
         }
-        if errand.typical {
-            let work = took.saturating_sub(errand.setup).max(took / 2);
-            if cost.measured && errand.request.query.needs_basis() {
-                worker.pace.add_speed(now, work, cost.usual, worker.threads);
-            }
-            // Strangers who answer at once must not make the honest look late.
-            if proven || self.proven.is_empty() || !cost.measured {
-                self.costs.add(errand.kind, work);
-            }
+        let claimed =
+            (!worked.is_zero()).then(|| worked.as_micros().min((now - errand.sent).into()) as Time);
+        let worked = claimed.unwrap_or(took);
+        // Strangers who answer at once must not make the honest look late.
+        if errand.typical && (proven || self.proven.is_empty() || !cost.measured) {
+            self.costs
+                .add(errand.kind, worked.saturating_sub(errand.setup.rebuild).max(worked / 2));
         }
+        if !cost.measured {
+            return took;
+        }
+        let slowness = worker.pace.slowness(now, proven);
+        let expected = errand.duration(&self.costs, slowness);
+        self.costs.add_overrun(errand.kind, took.saturating_sub(expected));
+        // Only an MSM is long enough to tell speed by. Any other step's excess is a stall.
+        let excused = if errand.request.query.needs_basis() {
+            if claimed.is_some() {
+                worker.pace.add_speed(
+                    now,
+                    worked,
+                    cost.usual + errand.setup.rebuild,
+                    worker.threads,
+                );
+            }
+            let least = (cost.usual as f64 * slowness) as Time * 3 / 4;
+            worker.pace.earned = worker.pace.earned.max(errand.sent) + least;
+            worked
+        } else {
+            worked.min(2 * expected)
+        };
+        // A stall shows in the first answer after a rest, and not between answers in a row.
+        let rested = since == errand.sent + worker.pace.round_trip();
+        let delay = if rested { took.saturating_sub(excused) } else { 0 };
+        let delay = (delay + errand.neglected).max(now.saturating_sub(errand.due));
+        if delay > PROMPT + 3 * cost.noise + 2 * errand.setup.fetch + errand.neglected.min(expected)
+        {
+            worker.pace.add_stall(now, errand.sent, delay - errand.setup.fetch);
+        } else if rested {
+            worker.pace.add_prompt_answer();
+        }
+        excused
     }
 }

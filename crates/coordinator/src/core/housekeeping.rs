@@ -60,9 +60,8 @@ impl Core {
                 self.spawn(task);
             }
         }
-        self.fleet
-            .workers
-            .retain(|_, worker| worker.session.is_some() || now < worker.heard + MOURNING);
+        self.fleet.set_aside_the_gone();
+        self.fleet.gone.retain(|_, worker| now < worker.heard + MOURNING);
         self.archive();
         self.warm();
     }

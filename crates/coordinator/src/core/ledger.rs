@@ -29,7 +29,7 @@ pub struct Tenant {
     pub floor: u64,
     /// The first batch that is not final.
     pub next_batch: u64,
-    /// The finish tag of its latest run in the fair queue.
+    /// Where its latest turn in the queue ends.
     pub served: u64,
     unreadable: Option<String>,
 }

@@ -17,6 +17,7 @@ mod housekeeping;
 mod ledger;
 mod placement;
 mod policy;
+mod queue;
 mod quota;
 mod replies;
 mod run;
@@ -41,8 +42,8 @@ use shardproof_prover::CutKey;
 use shardproof_store::Write;
 
 use self::{
-    blame::Hearings, fleet::Fleet, ledger::Tenant, run::Run, submission::Upload, timing::Costs,
-    views::Timelines, warming::Circuit,
+    blame::Hearings, fleet::Fleet, ledger::Tenant, queue::Queue, run::Run, submission::Upload,
+    timing::Costs, views::Timelines, warming::Circuit,
 };
 pub use self::{
     fleet::SessionId,
@@ -63,9 +64,9 @@ pub const MILLISECOND: Time = 1_000;
 pub const SECOND: Time = 1_000_000;
 
 /// How often late requests are looked for, while there are any requests.
-const PLANNING_PERIOD: Time = 10 * MILLISECOND;
-/// Each look costs a little for every request, and must not crowd out the replies.
-const PLANNING_PERIOD_A_REQUEST: Time = 20;
+const PLANNING_PERIOD: Time = 8 * MILLISECOND;
+/// For each worker and request, since each costs every plan a little. It is many times that cost.
+const REST_AFTER_PLANNING: Time = 20;
 const HOUSEKEEPING_PERIOD: Time = 100 * MILLISECOND;
 const TASK_RETRY_DELAY: Time = 250 * MILLISECOND;
 
@@ -127,8 +128,7 @@ pub struct Core {
     costs: Costs,
     timelines: Timelines,
     counts: Overview,
-    /// The fair queue's clock: the start tag of the run that was let in last.
-    served: u64,
+    queue: Queue,
     archiving: bool,
 
     actions: Vec<Action>,
@@ -137,6 +137,9 @@ pub struct Core {
     effects: VecDeque<(u64, Effect)>,
     stalled: VecDeque<(Time, Task)>,
     next_plan: Time,
+    /// No plan is made before this, except for a barrier that has just opened.
+    rested: Time,
+    next_warming: Time,
     next_housekeeping: Time,
     next_noting: Time,
 }
@@ -170,8 +173,8 @@ impl Core {
             fleet: Fleet::new(banned),
             costs: Costs::default(),
             timelines: Timelines::default(),
+            queue: Queue::default(),
             counts: Overview { unreadable_records: records.unreadable, ..Overview::default() },
-            served: 0,
             archiving: false,
             actions: Vec::new(),
             commits: 0,
@@ -179,6 +182,8 @@ impl Core {
             effects: VecDeque::new(),
             stalled: VecDeque::new(),
             next_plan: now,
+            rested: now,
+            next_warming: now,
             next_housekeeping: now,
             next_noting: now + housekeeping::NOTING_PERIOD,
         };
@@ -202,15 +207,16 @@ impl Core {
         if self.now >= self.next_housekeeping {
             self.next_housekeeping = self.now + HOUSEKEEPING_PERIOD;
             self.keep_house();
-            self.replan();
+            self.plan_soon();
         }
         if self.now >= self.next_plan {
             self.admit();
+            let requests = self.forecast();
             self.dispatch();
+            let size = (self.fleet.workers.len() + requests) as Time;
+            self.rested = self.now + MILLISECOND + size * REST_AFTER_PLANNING;
             let busy = self.runs.values().any(Run::is_asking);
-            let requests: usize = self.fleet.connected().map(|worker| worker.errands.len()).sum();
-            let period = PLANNING_PERIOD + requests as Time * PLANNING_PERIOD_A_REQUEST;
-            self.next_plan = if busy { self.now + period } else { Time::MAX };
+            self.next_plan = if busy { self.rested + PLANNING_PERIOD } else { Time::MAX };
         }
         std::mem::take(&mut self.actions)
     }
@@ -256,6 +262,11 @@ impl Core {
 
     fn replan(&mut self) {
         self.next_plan = self.now;
+    }
+
+    /// For changes that come by the hundred, such as slices and workers arriving.
+    fn plan_soon(&mut self) {
+        self.next_plan = self.next_plan.min(self.rested);
     }
 
     fn fresh_id(&mut self) -> Id {

@@ -13,8 +13,9 @@ use super::{
     Core, SECOND, Time,
     barrier::{Seat, Slot},
     fleet::Worker,
+    queue::OVERLAP,
     run::Run,
-    timing::Kind,
+    timing::{Kind, Setup},
 };
 
 /// Assumed until a worker reports its own.
@@ -30,6 +31,8 @@ struct Lane {
     free: Time,
     /// What later barriers would lose by depending on it.
     burden: Time,
+    /// Requests that it has, of any run.
+    queued: usize,
     slowness: f64,
     proven: bool,
 }
@@ -40,8 +43,12 @@ pub struct Offer {
     pub worker: Address,
     pub eta: Time,
     pub work: Time,
-    pub setup: Time,
+    pub setup: Setup,
+    /// What setting up is reckoned to cost, all jobs considered.
+    pub price: Time,
     pub typical: bool,
+    /// Whether the worker would otherwise soon have nothing to do.
+    pub idle: bool,
     /// Lower is better.
     score: (Time, Time),
 }
@@ -55,6 +62,8 @@ pub struct Market {
     /// When the barrier would end if its unplaced requests were spread perfectly. Offers that are
     /// done by then are equally quick, so the one with the least to set up wins.
     horizon: Time,
+    /// Setting up delays every job that is running, and not only this one.
+    crowd: u64,
     /// Added to a worker's burden for each request that it is given at this barrier.
     toll: Time,
     /// False if no worker is in good standing, so that these are a last resort.
@@ -84,6 +93,7 @@ impl Market {
         let lane = self.lanes.get_mut(&offer.worker).expect("offers come from lanes");
         self.by_score.remove(&(lane.score(self.step_cost), offer.worker));
         lane.free = offer.eta;
+        lane.queued += 1;
         lane.burden += self.toll;
         self.by_score.insert((lane.score(self.step_cost), offer.worker));
     }
@@ -122,10 +132,19 @@ impl Core {
             // The request that it is working on is not interrupted.
             let ahead =
                 worker.errands.iter().enumerate().filter(|(i, e)| *i == 0 || e.rank() <= rank);
-            let idle = now + worker.pace.round_trip() + stall;
+            let idle = now.max(worker.pace.earned) + worker.pace.round_trip() + stall;
             let free = ahead.map(|(_, errand)| errand.eta).fold(idle, Time::max);
             let held = (held.get(&address).copied().unwrap_or(0) as f64 * slowness) as Time;
-            (address, Lane { free, burden: held + stall * later_barriers, slowness, proven })
+            (
+                address,
+                Lane {
+                    free,
+                    burden: held + stall * later_barriers,
+                    queued: worker.errands.len(),
+                    slowness,
+                    proven,
+                },
+            )
         };
         let usable = present.filter(|(_, worker)| !healthy || worker.is_responsive(now));
         let mut lanes: BTreeMap<_, _> = usable.map(lane).collect();
@@ -140,7 +159,9 @@ impl Core {
         let by_score =
             lanes.iter().map(|(&address, lane)| (lane.score(step_cost), address)).collect();
         let wires_cost = self.costs.of(run.kind(&Query::Wires)).usual;
-        Market { lanes, by_score, step_cost, wires_cost, horizon: 0, toll, healthy }
+        let crowd =
+            self.runs.values().filter(|run| run.priority.is_some()).count().min(OVERLAP) as u64;
+        Market { lanes, by_score, step_cost, wires_cost, horizon: 0, crowd, toll, healthy }
     }
 
     /// Work that other runs will soon want from each worker, though its queue does not show it.
@@ -188,21 +209,32 @@ impl Core {
             hot || self.circuits[&run.assignment.circuit].last_hands[chunk] == Some(address);
         let tenths = u64::from(key_bytes > 0) + u64::from(!decoded) + 3 * u64::from(!hot && !first);
         let scaled = |time: Time| (time as f64 * lane.slowness) as Time;
-        let setup = fetch + scaled(market.wires_cost * tenths / 10);
+        let setup = Setup { fetch, rebuild: market.wires_cost * tenths / 10 };
+        let preparing = fetch + scaled(setup.rebuild);
         // A new leader's first barrier may be waiting in the cache of one of the holders.
         let cached = hot && (first || worker.head_start.contains(&seat.digest));
         let work = scaled(self.costs.of(run.kind(query)).usual);
-        let eta = lane.free + setup + work;
+        let eta = lane.free + preparing + work;
+        let price = preparing * market.crowd;
         // The first step decides the queue at every later one, and setting up is done only once.
-        let once = if first { setup / 3 } else { setup };
+        let once = if first { price / 3 } else { price };
         let horizon = if seat.asked.is_empty() { market.horizon } else { 0 };
         let score = if cached {
             (0, 0)
         } else {
             ((lane.free + work + lane.burden).max(horizon) + once, eta)
         };
-        let typical = key_bytes == 0 && hot != first && !run.resumed;
-        Some(Offer { worker: address, eta, work, setup, typical, score })
+        let typical = hot != first && !run.resumed;
+        Some(Offer {
+            worker: address,
+            eta,
+            work,
+            setup,
+            price,
+            typical,
+            idle: lane.queued <= 1,
+            score,
+        })
     }
 
     pub(super) fn best_offer(
@@ -214,6 +246,11 @@ impl Core {
     ) -> Option<Offer> {
         let allowed = |worker: &Address| self.may_ask(*worker, slot, seat);
         let hot = run.holders[seat.request.place.chunk as usize].iter().copied();
+        let mut stays =
+            hot.clone().filter(allowed).filter_map(|w| self.offer(market, run, seat, w));
+        if let Some(offer) = stays.next_back().filter(|offer| offer.score.0 <= market.horizon) {
+            return Some(offer);
+        }
         let warm =
             self.fleet.holders.get(&seat.request.inputs.shard).into_iter().flatten().copied();
         let idle =

@@ -1,7 +1,7 @@
 //! What comes back from workers, and the doubts that are settled by replay at once: a malformed
 //! answer, a refusal, or two answers to one request.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use shardproof_circuit::Digest;
 use shardproof_protocol::{Address, Dropped, Id, Reply, Request, api::SpanOutcome};
@@ -35,14 +35,18 @@ impl Core {
         slot.seats.iter().any(|seat| seat.digest == digest).then_some(slot)
     }
 
-    pub(super) fn replied(&mut self, reply: Reply) {
+    pub(super) fn replied(&mut self, reply: Reply, worked: Duration) {
         let (address, digest) = (reply.worker(), reply.request());
         let Some((errand, since)) = self.take_errand(address, digest) else {
             return self.compare(reply);
         };
-        self.learn(address, &errand, since);
+        let excused = self.learn(address, &errand, since, worked);
         let worker = self.fleet.workers.get_mut(&address).expect("it has just answered");
         worker.errands.sort_by_key(Errand::rank);
+        if let Some(first) = worker.errands.first_mut().filter(|first| first.sent <= since) {
+            let excused = if errand.rank() <= first.rank() { excused } else { 0 };
+            first.neglected += self.now.saturating_sub(since + excused);
+        }
         (worker.progressed, worker.answered) = (self.now, worker.answered + 1);
         if self.fleet.banned.contains(&address) {
             return self.give_up(address, &errand, SpanOutcome::Lost);
@@ -77,9 +81,6 @@ impl Core {
             run.holders[chunk as usize].retain(|holder| *holder != address);
         }
         let worker = self.fleet.workers.get_mut(&address).expect("it has just reported");
-        if errand.is_late {
-            worker.pace.add_stall(self.now, errand.sent, errand.eta.saturating_sub(self.now));
-        }
         worker.draining |= why == Dropped::Draining;
         if errand.wanted {
             // Handing work back at once must not make a worker look quick.
@@ -103,7 +104,7 @@ impl Core {
                 seat.asked.retain(|asked| *asked != address);
             }
             if errand.wanted {
-                self.replan();
+                self.plan_soon();
             }
         }
     }
@@ -119,8 +120,7 @@ impl Core {
             return;
         };
         let place = run.assignment.key.place(chunk);
-        let usable =
-            !matches!(Answer::from_bytes(place, query, &answer), Err(_) | Ok(Answer::Refusal(_)));
+        let usable = Answer::is_share(place, query, &answer);
         if !usable || slot.replies().any(|reply| *reply.answer() != answer) {
             return self.doubt(id, chunk);
         }

@@ -11,15 +11,12 @@ use shardproof_prover::Combiner;
 use shardproof_store::Write;
 use shardproof_verifier::Fr;
 
-use super::{Action, Core, Effect, Time, barrier::Barrier};
+use super::{Core, Effect, Time, barrier::Barrier};
 use crate::{
     assignment::Assignment,
     records::{Effort, JobRecord, Journal, RunRecord, SliceRef, Stage, UploadRecord, key, put},
     tasks::{Combine, Combined, Passed, Resume, Resumed, Stand, Task},
 };
-
-/// Bounds the state that workers hold, and the journals in the coordinator's memory.
-const MAX_ADMITTED: usize = 32;
 
 pub struct Run {
     pub assignment: Arc<Assignment>,
@@ -30,7 +27,9 @@ pub struct Run {
     pub barrier: Option<Barrier>,
     /// False while the upload is still running.
     pub acknowledged: bool,
-    /// Its place in the fair queue, once it has been let in.
+    /// Its place in the queue.
+    pub turn: u64,
+    /// Where its turn ends, once it has been let in.
     pub priority: Option<u64>,
     /// For each chunk, the workers that hold its state.
     pub holders: Vec<Vec<Address>>,
@@ -48,17 +47,15 @@ impl Run {
     pub fn is_asking(&self) -> bool {
         self.priority.is_some() && self.barrier.is_some()
     }
-
-    fn rows(&self) -> u64 {
-        u64::from(self.assignment.chunks()) << self.assignment.key.log_chunk
-    }
 }
 
 impl Core {
     fn insert_run(&mut self, assignment: Assignment, attempt: u32) -> &mut Run {
         let (id, chunks) = (assignment.job.run, assignment.chunks() as usize);
-        if let Some(circuit) = self.circuits.get_mut(&assignment.circuit) {
-            circuit.used = Some(self.now);
+        if let Some(circuit) = self.circuits.get_mut(&assignment.circuit)
+            && circuit.used.replace(self.now).is_none()
+        {
+            self.next_warming = self.now;
         }
         let mut holders = vec![Vec::new(); chunks];
         for (worker, chunk) in self.fleet.claims_on(id) {
@@ -66,12 +63,14 @@ impl Core {
                 holders.push(worker);
             }
         }
+        let turn = self.take_turn(&assignment.job.tenant, assignment.rows());
         self.runs.entry(id).or_insert(Run {
             assignment: Arc::new(assignment),
             attempt,
             passed: Vec::new(),
             barrier: None,
             acknowledged: false,
+            turn,
             priority: None,
             holders,
             drawn: vec![Vec::new(); chunks],
@@ -107,7 +106,7 @@ impl Core {
         let Some(run) = self.runs.get_mut(&upload) else { return };
         if run.assignment.slices.get(chunk as usize) == Some(&None) {
             Arc::make_mut(&mut run.assignment).slices[chunk as usize] = Some(slice);
-            self.next_plan = self.next_plan.min(self.now + super::MILLISECOND);
+            self.plan_soon();
         }
     }
 
@@ -162,6 +161,7 @@ impl Core {
         let Some((_, _, job)) = self.job_of(id) else { return };
         if let Some(run) = self.runs.get_mut(&id) {
             run.acknowledged = true;
+            self.renew_turn(id);
             self.replan();
             return self.close_if_settled(id);
         }
@@ -192,43 +192,6 @@ impl Core {
         let run = self.insert_run(assignment, attempt);
         (run.passed, run.acknowledged, run.resumed, run.failed_at) = (passed, true, true, now);
         self.advance(id, stand);
-    }
-
-    /// Lets waiting runs in, by start-time fair queueing over tenants, with rows as the cost.
-    /// A tenant with nothing running never waits for another's backlog.
-    pub(super) fn admit(&mut self) {
-        let threads: u64 = self.fleet.connected().map(|worker| u64::from(worker.threads)).sum();
-        loop {
-            let admitted = || self.runs.values().filter(|run| run.priority.is_some());
-            let proving = || admitted().filter(|run| run.acknowledged);
-            let chunks: u64 = proving().map(|run| u64::from(run.assignment.chunks())).sum();
-            // A second job fills the time that workers spend at the first one's barriers.
-            let room = proving().count() < 2 || chunks < 2 * threads;
-            let may_start = |run: &Run| {
-                let tenant = &run.assignment.job.tenant;
-                let mut own = admitted().filter(|other| other.assignment.job.tenant == *tenant);
-                match run.acknowledged {
-                    true => room || !own.any(|other| other.acknowledged),
-                    false => own.clone().next().is_none() || room && own.count() < 3,
-                }
-            };
-            let start =
-                |run: &Run| self.served.max(self.tenants[&run.assignment.job.tenant].served);
-            let waiting = self.runs.values().filter(|run| run.priority.is_none() && may_start(run));
-            let next =
-                waiting.min_by_key(|run| (!run.acknowledged, start(run), run.assignment.job.batch));
-            let Some(run) = next.filter(|_| proving().count() < MAX_ADMITTED) else { return };
-
-            let (job, start) = (run.assignment.job.clone(), start(run));
-            let finish = start + run.rows();
-            self.served = admitted()
-                .filter_map(|run| run.priority.map(|p| p - run.rows()))
-                .fold(start, u64::min)
-                .max(self.served);
-            self.tenant(&job.tenant).served = finish;
-            self.runs.get_mut(&job.run).expect("it is waiting").priority = Some(finish);
-            self.actions.push(Action::Changed(job.tenant));
-        }
     }
 
     pub(super) fn open_barrier(&mut self, id: Id, combiner: Arc<Combiner>) {
@@ -282,7 +245,8 @@ impl Core {
 
     /// Stops all work on a run, and has the workers forget it.
     pub(super) fn release(&mut self, id: Id) {
-        if self.runs.remove(&id).is_some() {
+        if let Some(run) = self.runs.remove(&id) {
+            self.end_turn(&run);
             for session in self.fleet.forget_run(id) {
                 self.once_durable(Effect::Release { session, run: id });
             }

@@ -1,8 +1,8 @@
 //! What the fleet's own timings say about how long a request should take.
 //!
 //! A request takes its step's usual time, times the worker's *slowness*, plus the worker's round
-//! trip and its habitual *stall*. All are medians of a few recent samples, so that one hiccup
-//! changes nothing and a habit shows after two.
+//! trip and its habitual *stall*. A worker says how long it computed, which tells a slow processor
+//! from a download or a delay. It gains nothing by a false figure: what it leaves out is stall.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -20,17 +20,13 @@ pub struct Recent<const N: usize> {
 }
 
 impl<const N: usize> Recent<N> {
-    /// As if every sample so far had been `usual`.
-    pub fn of(usual: u64) -> Self {
-        Self { samples: [usual; N].into(), median: Some(usual), upper_quartile: usual }
-    }
-
     pub fn add(&mut self, sample: u64) {
         if self.samples.len() == N {
             self.samples.pop_front();
         }
         self.samples.push_back(sample);
-        let mut sorted: Vec<_> = self.samples.iter().copied().collect();
+        let sorted = &mut [0; N][..self.samples.len()];
+        sorted.iter_mut().zip(&self.samples).for_each(|(to, from)| *to = *from);
         sorted.sort_unstable();
         self.median = Some(sorted[sorted.len() / 2]);
         self.upper_quartile = sorted[sorted.len() * 3 / 4];
@@ -84,19 +80,30 @@ impl Cost {
     }
 }
 
-#[derive(Default)]
-pub struct Costs {
-    work: BTreeMap<Kind, Recent<21>>,
-    overrun: BTreeMap<Kind, Recent<32>>,
+/// What a request needs before its own work, if the worker does not have the chunk in hand.
+#[derive(Clone, Copy)]
+pub struct Setup {
+    pub fetch: Time,
+    /// Decoding and rebuilding, at the median speed.
+    pub rebuild: Time,
 }
 
+#[derive(Default)]
+struct Samples {
+    work: Recent<21>,
+    overrun: Recent<32>,
+}
+
+#[derive(Default)]
+pub struct Costs(BTreeMap<Kind, Samples>);
+
 impl Costs {
-    pub fn add(&mut self, kind: Kind, took: Time) {
-        self.work.entry(kind).or_default().add(took);
+    pub fn add(&mut self, kind: Kind, worked: Time) {
+        self.0.entry(kind).or_default().work.add(worked);
     }
 
     pub fn add_overrun(&mut self, kind: Kind, overrun: Time) {
-        self.overrun.entry(kind).or_default().add(overrun);
+        self.0.entry(kind).or_default().overrun.add(overrun);
     }
 
     pub fn of(&self, kind: Kind) -> Cost {
@@ -107,41 +114,48 @@ impl Costs {
             Rounds => 400 >> kind.depth.min(8),
             Table => 2,
         };
-        let measured = self.work.get(&kind).and_then(Recent::median);
+        let samples = self.0.get(&kind);
+        let measured = samples.and_then(|samples| samples.work.median());
         let guess = (nanoseconds_a_row << kind.log_chunk) / 1000;
-        let noise = self.overrun.get(&kind).map_or(0, |overrun| overrun.upper_quartile);
+        let noise = samples.map_or(0, |samples| samples.overrun.upper_quartile);
         Cost { usual: measured.unwrap_or(guess).max(1), noise, measured: measured.is_some() }
     }
 }
 
 /// Slowness is in thousandths of the fleet's median.
 const USUAL: u64 = 1000;
-/// A worker that is given nothing is given the benefit of the doubt at this rate.
+/// A slow worker that is given nothing is given the benefit of the doubt at this rate.
 const HALF_LIFE: Time = 8 * SECOND;
-
-fn forgiven(excess: u64, age: Time) -> u64 {
-    excess >> (age / HALF_LIFE).min(63)
-}
+/// A stall counts two strikes, and a prompt answer takes one off. This many are a habit.
+const HABIT: u32 = 3;
+const MOST_STRIKES: u32 = 24;
+const LONGEST_GRUDGE: Time = 60 * SECOND;
 
 pub struct Pace {
     slowness: Recent<5>,
-    stall: Recent<3>,
+    speed_sampled: Time,
+    /// The latest, and how often there have been such.
+    stall: Time,
+    strikes: u32,
+    stall_sampled: Time,
     round_trip: Recent<8>,
     pub link_bytes_per_s: Option<u64>,
-    speed_sampled: Time,
-    stall_sampled: Time,
+    /// When it would have finished what it has answered, at the speed that it is believed to have.
+    /// It is not taken for free before, or instant garbage would win all the work.
+    pub earned: Time,
 }
 
 impl Pace {
     pub fn new(now: Time) -> Self {
-        let (slowness, stall) = (Recent::of(USUAL), Recent::of(0));
         Self {
-            slowness,
-            stall,
+            slowness: Recent::default(),
+            speed_sampled: now,
+            stall: 0,
+            strikes: 0,
+            stall_sampled: now,
             round_trip: Recent::default(),
             link_bytes_per_s: None,
-            speed_sampled: now,
-            stall_sampled: now,
+            earned: now,
         }
     }
 
@@ -149,15 +163,19 @@ impl Pace {
     pub fn slowness(&self, now: Time, proven: bool) -> f64 {
         let measured = self.slowness.median().unwrap_or(USUAL);
         let slowness = match measured.checked_sub(USUAL) {
-            Some(excess) => USUAL + forgiven(excess, now - self.speed_sampled),
+            Some(excess) => USUAL + (excess >> ((now - self.speed_sampled) / HALF_LIFE).min(63)),
             None if proven => measured.max(1),
             None => USUAL,
         };
         slowness as f64 / USUAL as f64
     }
 
+    /// A worker that is shunned cannot show that it has mended, so it is tried again: soon at
+    /// first, and half as often after each relapse.
     pub fn stall(&self, now: Time) -> Time {
-        forgiven(self.stall.median().unwrap_or(0), now - self.stall_sampled)
+        let Some(relapses) = self.strikes.checked_sub(HABIT).map(|over| over / 2) else { return 0 };
+        let grudge = (self.stall << relapses).min(LONGEST_GRUDGE);
+        if now < self.stall_sampled + grudge { self.stall } else { 0 }
     }
 
     /// The least of the recent ones: the rest is queueing.
@@ -169,17 +187,42 @@ impl Pace {
         self.round_trip.add(took);
     }
 
-    /// Replies that were bunched on their way look impossibly fast, hence the limit.
-    pub fn add_speed(&mut self, now: Time, took: Time, usual: Time, threads: u32) {
+    /// No processor is believed to be over three times the median.
+    pub fn add_speed(&mut self, now: Time, worked: Time, usual: Time, threads: u32) {
         self.speed_sampled = now;
-        self.slowness.add((took * USUAL / usual).max(USUAL / 3 / u64::from(threads)));
+        self.slowness.add((worked * USUAL / usual).max(USUAL / 3 / u64::from(threads)));
     }
 
     /// One hiccup delays all that was sent before it ended, and counts once.
     pub fn add_stall(&mut self, now: Time, sent: Time, stall: Time) {
         if sent >= self.stall_sampled {
-            self.stall_sampled = now;
-            self.stall.add(stall);
+            (self.stall, self.stall_sampled) = (stall, now);
+            self.strikes = (self.strikes + 2).min(MOST_STRIKES);
         }
+    }
+
+    pub fn add_prompt_answer(&mut self) {
+        self.strikes = self.strikes.saturating_sub(1);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_habit_of_stalling_is_forgiven_later_after_each_relapse_and_at_once_when_it_ends() {
+        let (mut pace, mut now) = (Pace::new(0), 0);
+        let mut shunned_for = Vec::new();
+        for _ in 0..9 {
+            pace.add_stall(now + SECOND, now, SECOND);
+            now += SECOND;
+            let seconds = (0..).take_while(|later| pace.stall(now + later * SECOND) > 0).count();
+            shunned_for.push(seconds);
+            now += seconds as Time * SECOND;
+        }
+        assert_eq!(shunned_for, [0, 1, 2, 4, 8, 16, 32, 60, 60]);
+        pace.add_prompt_answer();
+        assert_eq!(pace.stall(now), 0);
     }
 }

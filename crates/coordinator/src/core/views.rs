@@ -167,9 +167,13 @@ impl Core {
 
     pub fn workers(&self) -> Vec<WorkerStatus> {
         let gone = Worker::new(self.now);
-        let convicts =
-            self.fleet.banned.iter().filter(|address| !self.fleet.workers.contains_key(address));
-        let workers = self.fleet.workers.iter().chain(convicts.map(|address| (address, &gone)));
+        let convicts = self.fleet.banned.iter().filter(|address| !self.fleet.knows(address));
+        let workers = self
+            .fleet
+            .workers
+            .iter()
+            .chain(&self.fleet.gone)
+            .chain(convicts.map(|address| (address, &gone)));
         let status = |(&address, worker): (_, &Worker)| {
             let proven = self.proven.contains(&address);
             let state = match () {

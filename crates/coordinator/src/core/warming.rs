@@ -13,6 +13,8 @@ use shardproof_prover::CutKey;
 use super::{Action, Core, SECOND, Time, fleet::Worker};
 use crate::assignment::key_sources;
 
+/// How often the shares are looked at while no worker comes, goes or ends a download.
+const PERIOD: Time = SECOND;
 const DOWNLOADS: usize = 48;
 /// One order is for about this much, so that the shares follow a fleet that is still changing.
 const ORDER_BYTES: u64 = 24 << 20;
@@ -50,6 +52,10 @@ fn holds(worker: &Worker, key: &CutKey, chunk: u32) -> bool {
 impl Core {
     pub(super) fn warm(&mut self) {
         let now = self.now;
+        if now < self.next_warming {
+            return;
+        }
+        self.next_warming = now + PERIOD;
         for worker in self.fleet.workers.values_mut() {
             worker.prefetching.take_if(|prefetch| now > prefetch.ordered + ORDER_TIMEOUT);
         }
@@ -121,6 +127,7 @@ impl Core {
     pub(super) fn prefetched(&mut self, address: Address) {
         let worker = self.fleet.workers.get_mut(&address).expect("it has just reported");
         let Some(Prefetch { circuit, chunks, .. }) = worker.prefetching.take() else { return };
+        self.next_warming = self.now;
         if !chunks.iter().all(|&chunk| holds(worker, &self.circuits[&circuit].key, chunk)) {
             worker.next_prefetch = self.now + AFTER_FAILURE;
         }

@@ -36,7 +36,7 @@ impl Toll {
 
     pub async fn report(&self, worker: Address, report: &Report) {
         let content = match report {
-            Report::Reply(reply) => BYTE * reply.answer().len() as u32,
+            Report::Reply(reply, _) => BYTE * reply.answer().len() as u32,
             Report::Cached { gained, lost } => LISTED * (gained.len() + lost.len()) as u32,
             _ => Duration::ZERO,
         };

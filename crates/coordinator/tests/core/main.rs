@@ -1,6 +1,7 @@
 //! The core in virtual time.
 
 mod hostile;
+mod planning;
 mod quota;
 mod recovery;
 mod rig;

@@ -36,8 +36,8 @@ pub struct Rogue {
     /// When the task in hand started, and by what factor it is slowed.
     task: (Duration, f64),
     slowed: Option<(Duration, Computed)>,
-    /// Replies that wait for their time.
-    held: Vec<(Duration, Reply)>,
+    /// Replies that wait for their time, each with the time that it took.
+    held: Vec<(Duration, (Reply, Duration))>,
     silent: bool,
     past: stale::Past,
     doubles: other_witness::Doubles,
@@ -86,7 +86,9 @@ impl Logic for Rogue {
             for action in self.core.handle(now, event) {
                 match action {
                     Action::Compute(task) => out.push(Action::Compute(self.rig(now, task))),
-                    Action::Report(Report::Reply(reply)) => self.deliver(now, reply),
+                    Action::Report(Report::Reply(reply, worked)) => {
+                        self.deliver(now, reply, worked)
+                    }
                     other => out.push(other),
                 }
             }
@@ -164,12 +166,12 @@ impl Rogue {
         }
         if plan.has(Behaviour::Stale) {
             let old = self.past.at(request.query.step()).cloned();
-            out.extend(old.map(Report::Reply).map(Action::Report));
+            out.extend(old.map(|old| Action::Report(Report::Reply(old, Duration::ZERO))));
         }
         let invented = plan.has(Behaviour::Garbage).then(|| garbage::invent(request)).flatten();
         self.plans.insert(digest, plan);
         if let Some(answer) = &invented {
-            self.deliver(now, self.sign_lie(request, answer.to_bytes()));
+            self.deliver(now, self.sign_lie(request, answer.to_bytes()), Duration::ZERO);
         }
         invented.is_none()
     }
@@ -220,9 +222,9 @@ impl Rogue {
         }
     }
 
-    fn deliver(&mut self, now: Duration, reply: Reply) {
+    fn deliver(&mut self, now: Duration, reply: Reply, worked: Duration) {
         let Some(plan) = self.plans.get(&reply.request()) else {
-            return self.held.push((now, reply));
+            return self.held.push((now, (reply, worked)));
         };
         let (request, step) = (&plan.request, plan.request.query.step());
         self.past.remember(step, &reply);
@@ -239,17 +241,17 @@ impl Rogue {
             let position = usize::from(!two_answers::lies_first(request));
             replies.insert(position, self.sign_lie(request, twin));
         }
-        self.held.extend(replies.into_iter().map(|reply| (due, reply)));
+        self.held.extend(replies.into_iter().map(|reply| (due, (reply, worked))));
     }
 
     /// A silent rogue stays connected, and reports nothing ever again.
     fn send_what_is_due(&mut self, now: Duration, mut out: Vec<Action>) -> Vec<Action> {
         out.retain(|action| !(self.silent && matches!(action, Action::Report(_))));
-        for (_, reply) in self.held.extract_if(.., |(due, _)| *due <= now) {
+        for (_, (reply, worked)) in self.held.extract_if(.., |(due, _)| *due <= now) {
             if !self.silent {
                 let plan = self.plans.get(&reply.request());
                 self.silent = plan.is_some_and(|plan| plan.has(Behaviour::LieThenSilent));
-                out.push(Action::Report(Report::Reply(reply)));
+                out.push(Action::Report(Report::Reply(reply, worked)));
             }
         }
         out

@@ -1,5 +1,7 @@
 //! From a worker to the coordinator. These bytes may be hostile.
 
+use std::time::Duration;
+
 use shardproof_circuit::Digest;
 use tonic::Status;
 
@@ -25,9 +27,9 @@ impl pb::FromWorker {
     pub fn into_report(self, worker: Address) -> Result<Report, Status> {
         Ok(match self.kind.ok_or_else(out_of_turn)? {
             Kind::Hello(_) => return Err(out_of_turn()),
-            Kind::Reply(pb::Reply { request, answer, signature }) => {
+            Kind::Reply(pb::Reply { request, answer, signature, worked_us }) => {
                 Reply::check(worker, digest(request)?, answer.into(), Signature(array(signature)?))
-                    .map(Report::Reply)
+                    .map(|reply| Report::Reply(reply, Duration::from_micros(worked_us)))
                     .ok_or_else(|| Status::invalid_argument("a reply has a bad signature"))?
             }
             Kind::Dropped(dropped) => Report::Dropped {
@@ -73,10 +75,11 @@ impl From<Hello> for pb::FromWorker {
 impl From<Report> for pb::FromWorker {
     fn from(report: Report) -> Self {
         let kind = match report {
-            Report::Reply(reply) => Kind::Reply(pb::Reply {
+            Report::Reply(reply, worked) => Kind::Reply(pb::Reply {
                 request: reply.request().0.into(),
                 answer: reply.answer().to_vec(),
                 signature: reply.signature().0.into(),
+                worked_us: worked.as_micros() as u64,
             }),
             Report::Dropped { request, why } => {
                 let why = match why {

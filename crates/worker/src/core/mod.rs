@@ -57,6 +57,7 @@ pub struct Core {
 
 struct Running {
     assignment: Assignment,
+    started: Duration,
     released: bool,
 }
 
@@ -79,14 +80,14 @@ impl Logic for Core {
         }
     }
 
-    fn handle(&mut self, _now: Duration, event: Event) -> Vec<Action> {
+    fn handle(&mut self, now: Duration, event: Event) -> Vec<Action> {
         let mut actions = Vec::new();
         let out = &mut actions;
         match event {
             Event::Joined => self.joined(out),
             Event::Order(order) => self.obey(order, out),
             Event::Fetched { item, stored } => self.fetched(item, stored, out),
-            Event::Computed(computed) => self.computed(*computed.0, out),
+            Event::Computed(computed) => self.computed(now, *computed.0, out),
             Event::Drain => {
                 self.draining = true;
                 out.push(Action::Report(Report::Draining));
@@ -97,7 +98,7 @@ impl Logic for Core {
             self.drop_queued(|_| true, Dropped::Draining, out);
             out.extend(self.running.is_none().then_some(Action::Exit));
         } else {
-            self.start_computing(out);
+            self.start_computing(now, out);
             let pinned = self.fetch_for_queue(out);
             self.prefetch(&pinned, out);
         }
@@ -167,7 +168,7 @@ impl Core {
 
     fn assign(&mut self, new: Assignment, out: &mut Vec<Action>) {
         if let Some((_, reply)) = self.replies.get(&new.digest) {
-            return new.settle(&Report::Reply(reply.clone()), out);
+            return new.settle(&Report::Reply(reply.clone(), Duration::ZERO), out);
         }
         let fits = new.input_bytes() <= self.limits.cache_bytes && self.queue.len() < MAX_QUEUE;
         let same = self.in_hand().find(|held| held.digest == new.digest);
@@ -184,7 +185,7 @@ impl Core {
         self.replies.remove_if(|_, ((of, _), _)| *of == run);
         self.memory.release(run);
         self.shelf.release(run, out);
-        if let Some(Running { assignment, released }) = &mut self.running {
+        if let Some(Running { assignment, released, .. }) = &mut self.running {
             *released |= assignment.request.job.run == run;
         }
     }
@@ -212,14 +213,19 @@ impl Core {
         }
     }
 
-    fn computed(&mut self, Outcome { bench, reply }: Outcome, out: &mut Vec<Action>) {
-        let Running { mut assignment, released } =
+    fn computed(
+        &mut self,
+        now: Duration,
+        Outcome { bench, reply }: Outcome,
+        out: &mut Vec<Action>,
+    ) {
+        let Running { mut assignment, started, released } =
             self.running.take().expect("only a task that started can end");
         let request = assignment.request.clone();
         self.memory.take_back(&request, bench);
         match reply {
             Ok(reply) => {
-                assignment.settle(&Report::Reply(reply.clone()), out);
+                assignment.settle(&Report::Reply(reply.clone(), now.saturating_sub(started)), out);
                 let bytes = reply.answer().len() as u64 + REPLY_OVERHEAD;
                 let chunk = (request.job.run, request.place.chunk);
                 self.replies.insert(assignment.digest, bytes, (chunk, reply));
@@ -242,7 +248,7 @@ impl Core {
         }
     }
 
-    fn start_computing(&mut self, out: &mut Vec<Action>) {
+    fn start_computing(&mut self, now: Duration, out: &mut Vec<Action>) {
         let ready = |queued: &Assignment| queued.items().all(|item| self.shelf.has(item));
         if self.running.is_none()
             && let Some(first) = self.queue.iter().position(ready)
@@ -252,7 +258,7 @@ impl Core {
             let request = assignment.request.clone();
             let bench = self.memory.lend(&request);
             out.push(Action::Compute(Task::new(self.identity.clone(), request, bench)));
-            self.running = Some(Running { assignment, released: false });
+            self.running = Some(Running { assignment, started: now, released: false });
         }
     }
 

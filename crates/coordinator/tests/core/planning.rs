@@ -1,0 +1,116 @@
+//! Whose turn it is, and who loses a request.
+
+use std::{collections::VecDeque, time::Duration};
+
+use shardproof_circuit::{Digest, generate::Kind};
+use shardproof_coordinator::core::{Action, Core, MILLISECOND, Prior, SECOND, SessionId, Time};
+use shardproof_coordinator::records::Home;
+use shardproof_coordinator::{Opened, Policy, SliceRef};
+use shardproof_protocol::{Dropped, Hello, Identity, Order, Reply, Report};
+use shardproof_prover::{Answer, fixture::Fixture};
+
+use crate::rig::{CIRCUIT, Store, core_with, core_with_a_circuit, submit};
+
+const STEP: Time = 20 * MILLISECOND;
+
+/// The first barrier of an upload starts with its slices.
+fn upload(core: &mut Core, cut: &Fixture, tenant: &str) {
+    core.add_circuit(tenant, CIRCUIT, CIRCUIT, cut.key.clone()).unwrap();
+    let opened = core.open(tenant, 0, CIRCUIT, cut.public.clone(), None, &Prior::default());
+    let Ok(Opened::Upload(id)) = opened else { panic!("it was not opened") };
+    for chunk in 0..cut.slices.len() as u32 {
+        core.slice_stored(
+            id,
+            chunk,
+            SliceRef { digest: Digest::default(), bytes: 1, home: Home::Own },
+        );
+    }
+}
+
+/// A worker that takes one step for each request, in the order of their arrival.
+struct Hand {
+    identity: Identity,
+    session: SessionId,
+    queue: VecDeque<Digest>,
+}
+
+impl Hand {
+    fn join(core: &mut Core, seed: u8) -> Self {
+        let identity = Identity::from_seed([seed; 32]);
+        let session = core.join(identity.address(), Hello::default()).unwrap();
+        Self { identity, session, queue: VecDeque::new() }
+    }
+
+    fn obey(&mut self, core: &mut Core, actions: &[Action]) {
+        for action in actions {
+            match action {
+                Action::Order(to, _) if *to != self.session => {}
+                Action::Order(_, Order::Assign { request, .. }) => {
+                    self.queue.push_back(request.digest())
+                }
+                Action::Order(_, Order::Cancel { request }) if self.queue.contains(request) => {
+                    self.queue.retain(|queued| queued != request);
+                    let dropped = Report::Dropped { request: *request, why: Dropped::Cancelled };
+                    core.report(self.session, dropped);
+                }
+                _ => {}
+            }
+        }
+    }
+
+    fn answer(&mut self, core: &mut Core) {
+        let Some(request) = self.queue.pop_front() else { return };
+        let answer = Answer::Wires(Default::default()).to_bytes().into();
+        let reply = Reply::sign(&self.identity, request, answer);
+        core.report(self.session, Report::Reply(reply, Duration::from_micros(STEP)));
+    }
+}
+
+/// How many jobs of a tenant with `backlog` of them go before one that another sends next.
+fn ahead_of_a_newcomer(backlog: u64) -> u64 {
+    let (mut core, mut cut) = core_with_a_circuit();
+    let hand = Hand::join(&mut core, 1);
+    for batch in 0..backlog {
+        cut.public.iter_mut().for_each(|input| *input = batch.into());
+        submit(&mut core, &cut, batch);
+    }
+    upload(&mut core, &cut, "newcomer");
+    Store::default().follow(&mut core);
+    core.at(SECOND).report(hand.session, Report::Pong);
+    let end = core.actions().into_iter().find_map(|action| match action {
+        Action::Order(_, Order::Assign { request, priority, .. }) => {
+            (request.job.tenant == "newcomer").then_some(priority)
+        }
+        _ => None,
+    });
+    end.expect("it waits for no room") / (1 << cut.key.log_chunk) - 1
+}
+
+#[test]
+fn a_newcomer_waits_behind_a_burst_but_not_behind_a_backlog() {
+    assert_eq!([0, 3, 8, 60].map(ahead_of_a_newcomer), [0, 3, 8, 8]);
+}
+
+#[test]
+fn a_worker_cannot_hold_one_reply_back_by_sending_others() {
+    let cut = Fixture::generated(Kind::Random, 64 * 8, 0, 6);
+    let mut core = core_with(Policy::default(), &cut);
+    let mut sly = Hand::join(&mut core, 1);
+    (0..24).for_each(|tenant| upload(&mut core, &cut, &format!("tenant-{tenant}")));
+    let mut now = SECOND;
+    let mut step = |core: &mut Core, hands: &mut [&mut Hand]| {
+        now += STEP;
+        hands.iter_mut().for_each(|hand| hand.answer(core.at(now)));
+        let actions = core.actions();
+        hands.iter_mut().for_each(|hand| hand.obey(core, &actions));
+    };
+    (0..40).for_each(|_| step(&mut core, &mut [&mut sly]));
+
+    let held = sly.queue.pop_front().unwrap();
+    let mut honest = Hand::join(&mut core, 2);
+    let is_moved = (0..10).any(|_| {
+        step(&mut core, &mut [&mut sly, &mut honest]);
+        honest.queue.contains(&held)
+    });
+    assert!(is_moved && !sly.queue.is_empty());
+}
