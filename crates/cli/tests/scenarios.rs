@@ -12,9 +12,10 @@ fn shardproof(args: &str) -> Value {
 }
 
 fn bench(jobs: u64, args: &str) -> Value {
-    let small = "--gates 2^14 --chunk-size 2^11 --warmups 1 --clean-jobs 2 --deadline-s 120";
+    let small = "--chunk-size 2^11 --warmups 1 --clean-jobs 2 --deadline-s 120";
+    let gates = if args.contains("--gates") { "" } else { "--gates 2^14" };
     let yardstick = if args.contains("--yardstick-runs") { "" } else { "--yardstick-runs 0" };
-    let report = shardproof(&format!("bench {small} {yardstick} --jobs {jobs} {args}"));
+    let report = shardproof(&format!("bench {small} {gates} {yardstick} --jobs {jobs} {args}"));
     assert_eq!(report["verified"], jobs, "{report}");
     assert_eq!(report["blame_exact"], true, "{report}");
     report
@@ -75,7 +76,10 @@ fn cheaters_are_convicted() {
 
 #[test]
 fn colluders_are_convicted() {
-    let report = bench(2, "--workers 15 --scenario spoilers");
+    // Eight chunks may all go to the twelve honest workers. Sixteen that are spread cannot.
+    bench(2, "--workers 15 --scenario spoilers");
+    let report =
+        bench(2, "--workers 15 --scenario spoilers --gates 2^15 --coordinator-flags=--spread");
     assert!(count(&report, "convicted") > 0, "{report}");
 }
 
