@@ -46,4 +46,5 @@ are not kept up to date with the code; [`docs/`](../docs) is.
 | [benchmark](benchmark.md) | How are faults made to strike, and how do we know that they did? |
 | [baseline](baseline.md) | What did the first working service measure? |
 | [scale](scale.md) | What limits a job on hundreds of machines, and does one leader suffice? |
+| [soak](soak.md) | What grows in half an hour of the market, and what did not level off? |
 | [fault-campaign](fault-campaign.md) | What did checking every promise against a record of calls find? |

@@ -1,0 +1,57 @@
+# What grows in half an hour?
+
+No benchmark had run for more than a few minutes, so "everything has a bound" had only been read in the code.
+`scripts/soak` watches `bench --scenario market` from outside. Each figure is from one run on an 8-core VM.
+
+| record | code | jobs | proofs and blame | not level |
+|---|---|---|---|---|
+| [soak-before](../results/soak-before.json) | eb42b6a | 2,160 of 2^16 gates, 24 min | right | five quantities, by the first rule below |
+| [soak](../results/soak.json) | e61db40 and the three fixes below | 2,880 of 2^16, 32 min | right | none |
+| [soak-larger](../results/soak-larger.json) | the same | 960 of 2^18, 32 min | right | the leader's memory; etcd's other keys |
+
+## What was fixed
+
+**Evidence: 2,654 KiB a conviction, now 304** (b97de28). Nine tenths of a bundle were the shard and the basis, which the
+store keeps for good under the digests that the signed request names. The filed bundle leaves them out. It keeps the digest
+of the whole, so verdicts, the API and the format are unchanged, and a download is checked against that digest. The price:
+evidence now needs `keys/`, so a future way to delete circuits must spare the keys that verdicts name. The slice cannot be
+left out, since the witness is collected.
+
+**Identities with verified work: 0.9 keys in etcd a job, now level at about 840** (165dcd1). Their only bound was 32,768. A worker
+is now forgotten once it has been gone for ten minutes. Doing that on a timer would let a long outage wipe the whole fleet's
+standing, and guards would then draw among a flood of fresh identities. So it happens only when a proof has just verified,
+and not in a new leader's first ten minutes.
+
+**Listings walked over Garage's tombstones** (507c368). We found it because listing `journals/`, which was *empty*, took 4 ms
+after 700 jobs. Garage keeps a deleted object's row for 24 hours, and a listing goes on past its prefix until it has a page
+of live objects. With 12,784 tombstones under `uploads/`, listing `cuts/` took 9 ms and a prefix after them 1 ms. Each
+submission lists twice, to be sure that its statement is not in the archive. At 256 slices every 90 s a day leaves
+246,000 tombstones, which extrapolates to 150 ms a listing. The collected folders now sort first (`_uploads`, `_journals`).
+A test pins the order; the gain was not measured.
+
+## What remains
+
+- **The collector's own listings still walk over the tombstones:** 21 ms after the first run, 40 to 50 after the larger. That
+  should stop growing after a day, at a cost that suits a job every 90 s and not one a second. Names that sort by time would end it.
+- **The leader's memory in the larger run** went from 210 to 275 MiB in steps, 5.7% in the last quarter. To tell a leak from
+  fragmentation we read `mallinfo2` in a run of 5,400 jobs of 2^13 gates. Bytes in use rose for ten minutes, while departed workers are still
+  listed, and then stayed between 17.7 and 19.1 MiB for 1,800 jobs, in heaps of 64 to 73 MiB. That points to fragmentation,
+  but it was not repeated at 2^18. The rule cannot see a leak below about 9 KiB a job in the default run.
+- **etcd's other keys in the larger run.** A tenant keeps 32 to 64 recent jobs, so the small tenants first archive at about job
+  900, and that run had 960. The default run peaks at the same 550 keys, and stays there.
+- **Latency in the larger run,** by sixths: 0.70, 0.79, 1.00, 1.06, 1.01, 1.06 s. In the default run it went from 0.29 to 0.34.
+  The step comes at ten minutes, when Garage starts to delete blocks on the disk that everything shares. We did not isolate the cause.
+- **Verdicts stay in etcd.** A ban is for good, so a new leader needs them all, and reading them from the archive would slow a
+  takeover. 215 did not show in the database's size.
+- **The long-lived workers are honest,** and take a good share of the chunks. So half of the default run's jobs had a straggler and a
+  tenth a liar, where the scenario alone aims at all and a fifth. Without them no worker lives for more than seconds.
+
+## Wrong guesses
+
+- *etcd leaks.* Its memory rose in a straight line for eight minutes, to 280 MiB. It is a sawtooth between 190 and 290, which fits the
+  entries that Raft keeps between snapshots. Its database stopped at 7.8 MiB with no defragmentation.
+- *Garage will not keep up with deletions.* Its deleted blocks stopped at 2.2 GiB after ten minutes.
+- *A slope tells what is level.* The first rule fitted a line to the second half, and read etcd's sawtooth as growth of 52 MB. It was
+  replaced by a comparison of ninth deciles before the two later runs. At 5% a quarter, that allows twice the drift: the first rule also
+  flagged the leader's and Garage's memory, which still creep by 2 to 3% a quarter. Its fifth complaint was etcd's log, for which
+  our cap was 96 KiB short of seven files.
