@@ -141,7 +141,7 @@ impl Core {
         let nobody = Outlook { eta: Time::MAX, late: true, abandoned: true };
         self.errands(seat).fold(nobody, |rest, (worker, _, errand)| Outlook {
             eta: rest.eta.min(errand.eta),
-            late: rest.late && errand.is_late,
+            late: rest.late && errand.lateness > 0,
             abandoned: rest.abandoned && self.fleet.workers[&worker].overdue,
         })
     }
@@ -206,7 +206,7 @@ impl Core {
         let (run, _, seat) = self.seat(at);
         let (request, digest, role) = (seat.request.clone(), seat.digest, seat.role);
         let before: Vec<_> =
-            self.errands(seat).map(|(worker, i, e)| (worker, i > 0, e.is_late)).collect();
+            self.errands(seat).map(|(worker, i, e)| (worker, i > 0, e.lateness > 0)).collect();
         let (now, kind) = (self.now, run.kind(&request.query));
         let (barrier, priority) = (run.passed.len(), run.priority.expect("it is asking"));
         let Sources { shard, basis, slice } = run.assignment.sources(at.chunk as u32);
@@ -264,7 +264,7 @@ impl Core {
             typical: offer.typical,
             wanted: true,
             eta: offer.eta,
-            is_late: false,
+            lateness: 0,
             span,
         };
         let behind =

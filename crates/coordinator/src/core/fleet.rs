@@ -57,7 +57,7 @@ pub struct Errand {
     pub wanted: bool,
     /// When it was last expected to be answered.
     pub eta: Time,
-    pub is_late: bool,
+    pub lateness: Time,
     pub span: usize,
 }
 
@@ -81,6 +81,8 @@ pub struct Worker {
     pub runs: BTreeSet<Id>,
     /// In the order in which it is expected to answer.
     pub errands: Vec<Errand>,
+    /// Requests that it was overdue with, and that nobody waits for any more.
+    pub withheld: Vec<Errand>,
     pub pace: Pace,
     pub heard: Time,
     /// When it last answered, or was last found with nothing to do.
@@ -110,6 +112,7 @@ impl Worker {
             head_start: BTreeSet::new(),
             runs: BTreeSet::new(),
             errands: Vec::new(),
+            withheld: Vec::new(),
             pace: Pace::new(now),
             heard: now,
             progressed: now,
@@ -127,8 +130,24 @@ impl Worker {
         }
     }
 
-    pub fn is_responsive(&self, now: Time) -> bool {
+    fn is_on_time(&self, now: Time) -> bool {
         self.session.is_some() && !self.overdue && now < self.heard + SILENCE
+    }
+
+    pub fn is_responsive(&self, now: Time) -> bool {
+        self.is_on_time(now) && self.withheld.is_empty()
+    }
+
+    /// Whether it has let down no run but one, and that not `run`.
+    pub fn deserves_a_chance(&self, now: Time, run: Id) -> bool {
+        let mut runs = self.withheld.iter().map(|errand| errand.request.job.run);
+        self.is_on_time(now)
+            && runs.next().is_none_or(|first| first != run && runs.all(|other| other == first))
+    }
+
+    /// Every request that it has yet to answer or hand back.
+    pub fn owed(&self) -> impl Iterator<Item = &Errand> {
+        self.errands.iter().chain(&self.withheld)
     }
 
     /// When it could first have begun on what it is doing now, as seen from here.
@@ -317,6 +336,7 @@ impl Core {
         (worker.draining, worker.overdue) = (false, false);
         (worker.pinged, worker.prefetching) = (None, None);
         self.next_warming = self.now;
+        worker.withheld.clear();
         worker.claims.clear();
         worker.head_start.clear();
         let keys = worker.keys.iter().copied().collect();

@@ -38,22 +38,26 @@ impl Worker {
         let Some(since) = self.busy_since() else { return self.overdue = false };
         let slowness = self.pace.slowness(now, proven);
         let allowed = self.longest_errand(costs, slowness);
-        // A worker may also hold one reply back while it keeps sending others.
-        let neglected = self.errands.iter().map(|errand| errand.neglected).max().unwrap_or(0);
-        let silence = (now + neglected).saturating_sub(since + allowed);
-        let (mut clock, mut worst) = (since + self.pace.stall(now), silence);
+        let silence = now.saturating_sub(since + allowed);
+        // A worker may also hold one run's replies back while it keeps sending others.
+        let most = self.errands.iter().max_by_key(|errand| errand.neglected).expect("it is busy");
+        let (slighted, slight) =
+            (most.request.job.run, (now + most.neglected).saturating_sub(since + allowed));
+        let mut clock = since + self.pace.stall(now);
         for (position, errand) in self.errands.iter_mut().enumerate() {
             if errand.wanted || position == 0 {
                 clock = (clock + errand.duration(costs, slowness)).max(now + silence);
             }
-            let lateness = silence.max(now.saturating_sub(errand.due));
-            errand.eta = clock.max(now + lateness);
-            errand.is_late = lateness > 0;
-            worst = worst.max(lateness);
+            let silence = if errand.request.job.run == slighted { slight } else { silence };
+            errand.lateness = silence.max(now.saturating_sub(errand.due));
+            errand.eta = clock.max(now + errand.lateness);
         }
-        let overdue = worst > allowed.max(JITTER);
-        self.late += u64::from(overdue && !self.overdue);
-        self.overdue = overdue;
+        let is_overdue = |errand: &Errand| errand.lateness > allowed.max(JITTER);
+        let was_responsive = !self.overdue && self.withheld.is_empty();
+        self.late += u64::from(was_responsive && self.errands.iter().any(is_overdue));
+        self.withheld
+            .extend(self.errands.extract_if(.., |errand| !errand.wanted && is_overdue(errand)));
+        self.overdue = self.errands.iter().any(is_overdue);
     }
 }
 

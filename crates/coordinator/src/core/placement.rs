@@ -13,7 +13,6 @@ use super::{
     Core, SECOND, Time,
     barrier::{Seat, Slot},
     fleet::Worker,
-    queue::OVERLAP,
     run::Run,
     timing::{Kind, Setup},
 };
@@ -22,6 +21,8 @@ use super::{
 const LINK_BYTES_PER_S: u64 = 50_000_000;
 /// Of the workers that hold nothing of a chunk, this many of the least busy are considered.
 const STRANGERS: usize = 3;
+/// Setting up is charged for each job that is running, up to this many.
+const LARGEST_CROWD: usize = 4;
 /// More than any difference of speed or cache could make up for.
 const SPREADING_TOLL: Time = 60 * SECOND;
 
@@ -146,7 +147,15 @@ impl Core {
                 },
             )
         };
-        let usable = present.filter(|(_, worker)| !healthy || worker.is_responsive(now));
+        let crowd =
+            self.runs.values().filter(|run| run.priority.is_some()).count().min(LARGEST_CROWD)
+                as u64;
+        // With jobs waiting, a worker's time is worth more than the hedge that it may cost.
+        let usable = present.filter(|(_, worker)| {
+            !healthy
+                || worker.is_responsive(now)
+                || crowd > 1 && worker.deserves_a_chance(now, run.assignment.job.run)
+        });
         let mut lanes: BTreeMap<_, _> = usable.map(lane).collect();
         let toll = if self.policy.spread { SPREADING_TOLL } else { 0 };
         let slots = run.barrier.iter().filter(|_| toll > 0).flat_map(|barrier| &barrier.slots);
@@ -159,8 +168,6 @@ impl Core {
         let by_score =
             lanes.iter().map(|(&address, lane)| (lane.score(step_cost), address)).collect();
         let wires_cost = self.costs.of(run.kind(&Query::Wires)).usual;
-        let crowd =
-            self.runs.values().filter(|run| run.priority.is_some()).count().min(OVERLAP) as u64;
         Market { lanes, by_score, step_cost, wires_cost, horizon: 0, crowd, toll, healthy }
     }
 
@@ -178,8 +185,7 @@ impl Core {
 
     /// A worker has at most one seat for a request, or it could vouch for itself.
     pub(super) fn may_ask(&self, worker: Address, slot: &Slot, seat: &Seat) -> bool {
-        let owes =
-            |worker: &Worker| worker.errands.iter().any(|errand| errand.digest == seat.digest);
+        let owes = |worker: &Worker| worker.owed().any(|errand| errand.digest == seat.digest);
         !slot.involves(worker) && !self.fleet.workers.get(&worker).is_none_or(owes)
     }
 

@@ -23,6 +23,11 @@ const UNAVAILABLE_LIMIT: u32 = 3;
 impl Core {
     fn take_errand(&mut self, address: Address, request: Digest) -> Option<(Errand, Time)> {
         let worker = self.fleet.workers.get_mut(&address)?;
+        if let Some(position) = worker.withheld.iter().position(|errand| errand.digest == request) {
+            let errand = worker.withheld.swap_remove(position);
+            let since = errand.sent + worker.pace.round_trip();
+            return Some((errand, since));
+        }
         let since = worker.busy_since()?;
         let position = worker.errands.iter().position(|errand| errand.digest == request)?;
         Some((worker.errands.remove(position), since))

@@ -189,7 +189,7 @@ impl Core {
                 threads: worker.threads,
                 proven,
                 speed: 1.0 / worker.pace.slowness(self.now, proven),
-                outstanding: worker.errands.len() as u32,
+                outstanding: worker.owed().count() as u32,
                 cached_keys: worker.keys.len() as u32,
                 answered: worker.answered,
                 late: worker.late,

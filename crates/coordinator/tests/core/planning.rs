@@ -114,3 +114,38 @@ fn a_worker_cannot_hold_one_reply_back_by_sending_others() {
     });
     assert!(is_moved && !sly.queue.is_empty());
 }
+
+/// Whether a worker that sits on one job's request is asked for any of `later` jobs.
+fn gets_another_chance(later: usize) -> bool {
+    let cut = Fixture::generated(Kind::Random, 64 * 8, 0, 6);
+    let mut core = core_with(Policy::default(), &cut);
+    let (mut late, mut other) = (Hand::join(&mut core, 1), Hand::join(&mut core, 2));
+    let mut now = SECOND;
+    let mut step = |core: &mut Core, late: &mut Hand, answers: bool| {
+        now += STEP;
+        other.answer(core.at(now));
+        core.report(late.session, Report::Pong);
+        if answers {
+            late.answer(core);
+        }
+        let actions = core.actions();
+        [late, &mut other].into_iter().for_each(|hand| hand.obey(core, &actions));
+    };
+    for (tenant, answers) in [("first", true), ("second", false)] {
+        upload(&mut core, &cut, tenant);
+        for _ in 0..30 {
+            step(&mut core, &mut late, answers);
+        }
+        core.skip(tenant, 0).unwrap();
+    }
+    let withheld = late.queue.len();
+    assert!(withheld > 0);
+    (0..later).for_each(|tenant| upload(&mut core, &cut, &format!("tenant-{tenant}")));
+    step(&mut core, &mut late, false);
+    late.queue.len() > withheld
+}
+
+#[test]
+fn a_worker_that_let_one_job_down_is_used_only_while_jobs_compete() {
+    assert_eq!([1, 2].map(gets_another_chance), [false, true]);
+}
