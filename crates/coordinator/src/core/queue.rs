@@ -11,7 +11,9 @@ use super::{Action, Core, run::Run};
 /// A job waits behind at most this many times its own rows from each other tenant.
 const PATIENCE: u64 = 8;
 /// So many jobs run together, to fill the time that workers spend at each other's barriers.
-pub const OVERLAP: usize = 4;
+const OVERLAP: usize = 8;
+/// But no more join two once each thread holds the state of so many rows, which is up to 1 GiB.
+const ROWS_A_THREAD: u64 = 1 << 21;
 /// Bounds the state that workers hold, and the journals in the coordinator's memory.
 const MAX_ADMITTED: usize = 32;
 
@@ -89,7 +91,9 @@ impl Core {
             // Those who were let in ahead of their turn do not take its place.
             let ahead = || proving().filter(|other| other.turn <= run.turn);
             let chunks: u64 = ahead().map(|other| u64::from(other.assignment.chunks())).sum();
-            let room = ahead().count() < OVERLAP || chunks < 2 * threads;
+            let rows: u64 = ahead().map(|other| other.assignment.rows()).sum();
+            let overlap = if rows < ROWS_A_THREAD * threads { OVERLAP } else { 2 };
+            let room = ahead().count() < overlap || chunks < 2 * threads;
             let tenant = &run.assignment.job.tenant;
             let mut own = admitted().filter(|other| other.assignment.job.tenant == *tenant);
             match run.acknowledged {

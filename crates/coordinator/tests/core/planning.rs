@@ -38,6 +38,7 @@ impl Hand {
     fn join(core: &mut Core, seed: u8) -> Self {
         let identity = Identity::from_seed([seed; 32]);
         let session = core.join(identity.address(), Hello::default()).unwrap();
+        core.report(session, Report::Pong);
         Self { identity, session, queue: VecDeque::new() }
     }
 
@@ -115,37 +116,31 @@ fn a_worker_cannot_hold_one_reply_back_by_sending_others() {
     assert!(is_moved && !sly.queue.is_empty());
 }
 
-/// Whether a worker that sits on one job's request is asked for any of `later` jobs.
-fn gets_another_chance(later: usize) -> bool {
+#[test]
+fn a_worker_that_lets_one_job_down_is_tried_by_the_next_and_then_no_more() {
     let cut = Fixture::generated(Kind::Random, 64 * 8, 0, 6);
     let mut core = core_with(Policy::default(), &cut);
     let (mut late, mut other) = (Hand::join(&mut core, 1), Hand::join(&mut core, 2));
     let mut now = SECOND;
-    let mut step = |core: &mut Core, late: &mut Hand, answers: bool| {
-        now += STEP;
-        other.answer(core.at(now));
-        core.report(late.session, Report::Pong);
-        if answers {
-            late.answer(core);
+    let is_asked = [true, false, false, false].map(|answers| {
+        upload(&mut core, &cut, &format!("tenant-{now}"));
+        let (before, mut most) = (late.queue.len(), 0);
+        for _ in 0..40 {
+            now += STEP;
+            for hand in [&mut late, &mut other] {
+                core.at(now).report(hand.session, Report::Pong);
+            }
+            other.answer(&mut core);
+            if answers {
+                late.answer(&mut core);
+            }
+            let mut actions = core.actions();
+            other.obey(&mut core, &actions);
+            actions.retain(|action| !matches!(action, Action::Order(_, Order::Cancel { .. })));
+            late.obey(&mut core, &actions);
+            most = most.max(late.queue.len());
         }
-        let actions = core.actions();
-        [late, &mut other].into_iter().for_each(|hand| hand.obey(core, &actions));
-    };
-    for (tenant, answers) in [("first", true), ("second", false)] {
-        upload(&mut core, &cut, tenant);
-        for _ in 0..30 {
-            step(&mut core, &mut late, answers);
-        }
-        core.skip(tenant, 0).unwrap();
-    }
-    let withheld = late.queue.len();
-    assert!(withheld > 0);
-    (0..later).for_each(|tenant| upload(&mut core, &cut, &format!("tenant-{tenant}")));
-    step(&mut core, &mut late, false);
-    late.queue.len() > withheld
-}
-
-#[test]
-fn a_worker_that_let_one_job_down_is_used_only_while_jobs_compete() {
-    assert_eq!([1, 2].map(gets_another_chance), [false, true]);
+        most > before
+    });
+    assert_eq!(is_asked, [true, true, true, false]);
 }
