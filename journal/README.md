@@ -30,6 +30,8 @@ are not kept up to date with the code; [`docs/`](../docs) is.
 |---|---|
 | [coordinator](coordinator.md) | Why one core with no I/O and one way to recover, and what did the simulator find? |
 | [hedging](hedging.md) | When is a request given to a second worker, and how did the first rule feed on noise? |
+| [market-tail](market-tail.md) | Why did jobs queue on a half-idle fleet, and who should wait out a burst? |
+| [leader-cost](leader-cost.md) | Does a leader of a thousand workers need relays? |
 | [guards](guards.md) | When colluders lie one at a time, should steps be replicated or probed? |
 | [witness-path](witness-path.md) | Who slices a 1 GiB witness, and where does the time before the acknowledgement go? |
 | [worker-link](worker-link.md) | How does a worker log in, fetch, and find a new leader within seconds? |
