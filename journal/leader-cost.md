@@ -25,8 +25,8 @@ The last did not show in this profile. We found it by reading: under churn the d
 
 ## What it gave
 
-On that one machine the core's busy time fell from 1.37 to 0.74 s a job, but it is wall time on a machine with forty processes
-for each core, and readings of one binary differed by half. The figures that count are from separate machines, in
+On that one machine the core's busy time fell from 1.55 to 0.75 s a job. That says little: it is wall time among forty processes
+for each core, the later run gave the leader cores of its own, and readings of one binary differed by half. The figures that count are from separate machines, in
 [performance.md](../docs/performance.md#where-a-jobs-time-goes).
 
 The price is that on 1,000 workers a slice or a late request may wait 20 to 50 ms for the next plan, where it was 1 to 30 ms.

@@ -11,7 +11,7 @@ and from the leader's view of each worker, and trust only the large differences 
 ## The wrong guess
 
 We had written that faults add 46% to worker CPU, so that the fleet ran at 88% of its real capacity and queued.
-A profile of the whole machine showed it **nearly half idle** while jobs took 9 s. Most of that 46% is not repeated work
+A profile of the whole machine showed it **nearly half idle** while jobs took 9 s. Much of that 46% is probably not repeated work
 either: it compares overlapping jobs with lone ones, and a core is slower when its neighbours are busy. In runs whose lone
 jobs were themselves slower it read 20%.
 
@@ -32,7 +32,7 @@ tell: it saw only when replies came. A shunned worker gave no more samples, and 
 | workers with a stall, while four jobs wait | 7.5 | 0.1 to 0.6 |
 | slow workers known to be slow, of 8 | 4.4 | 7.4 |
 | requests a job that went to a worker new to the chunk (64 chunks, four jobs at once) | 96 | 48 |
-| capacity without faults, jobs a second | 1.40 | 1.71 |
+| capacity without faults, jobs a second (also four jobs at once, where it was two) | 1.40 | 1.71 |
 
 Capacity rose, and so the benchmark's load rose with it. The tail did not move.
 
