@@ -6,8 +6,8 @@ No benchmark had run for more than a few minutes, so "everything has a bound" ha
 | record | code | jobs | proofs and blame | not level |
 |---|---|---|---|---|
 | [soak-before](../results/soak-before.json) | eb42b6a | 2,160 of 2^16 gates, 24 min | right | five quantities, by the first rule below |
-| [soak](../results/soak.json) | e61db40 and the three fixes below | 2,880 of 2^16, 32 min | right | none |
-| [soak-larger](../results/soak-larger.json) | the same | 960 of 2^18, 32 min | right | the leader's memory; etcd's other keys |
+| [soak](../results/soak.json) | e61db40 and the three fixes below | 2,880 of 2^16, 32 min | right | the leader's memory |
+| [soak-larger](../results/soak-larger.json) | the same | 960 of 2^18, 32 min | right | the leader's, etcd's and Garage's memory; etcd's other keys |
 
 ## What was fixed
 
@@ -36,7 +36,7 @@ A test pins the order; the gain was not measured.
 - **The leader's memory in the larger run** went from 210 to 275 MiB in steps, 5.7% in the last quarter. To tell a leak from
   fragmentation we read `mallinfo2` in a run of 5,400 jobs of 2^13 gates. Bytes in use rose for ten minutes, while departed workers are still
   listed, and then stayed between 17.7 and 19.1 MiB for 1,800 jobs, in heaps of 64 to 73 MiB. That points to fragmentation,
-  but it was not repeated at 2^18. The rule cannot see a leak below about 9 KiB a job in the default run.
+  but it was not repeated at 2^18. The default run creeps too, by 6.6 KiB a job, and the rule cannot see a leak below about 4.
 - **etcd's other keys in the larger run.** A tenant keeps 32 to 64 recent jobs, so the small tenants first archive at about job
   900, and that run had 960. The default run peaks at the same 550 keys, and stays there.
 - **Latency in the larger run,** by sixths: 0.70, 0.79, 1.00, 1.06, 1.01, 1.06 s. In the default run it went from 0.29 to 0.34.
@@ -54,4 +54,5 @@ A test pins the order; the gain was not measured.
 - *A slope tells what is level.* The first rule fitted a line to the second half, and read etcd's sawtooth as growth of 52 MB. It was
   replaced by a comparison of ninth deciles before the two later runs. At 5% a quarter, that allows twice the drift: the first rule also
   flagged the leader's and Garage's memory, which still creep by 2 to 3% a quarter. Its fifth complaint was etcd's log, for which
-  our cap was 96 KiB short of seven files.
+  our cap was 96 KiB short of seven files. An [independent review](../docs/reviews.md#the-changes-for-operation-and-speed) put the first rule's strictness back, by comparing
+  the last quarter with the second. The two later records were judged again from their samples, and the default run no longer passes.
