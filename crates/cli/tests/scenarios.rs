@@ -77,7 +77,8 @@ fn cheaters_are_convicted() {
 #[test]
 fn colluders_are_convicted() {
     // Eight chunks may all go to the twelve honest workers. Sixteen that are spread cannot.
-    bench(2, "--workers 15 --scenario spoilers");
+    let report = bench(2, "--workers 15 --scenario spoilers");
+    assert!(count(&report, "liars") == 0 || count(&report, "convicted") > 0, "{report}");
     let report =
         bench(2, "--workers 15 --scenario spoilers --gates 2^15 --coordinator-flags=--spread");
     assert!(count(&report, "convicted") > 0, "{report}");
