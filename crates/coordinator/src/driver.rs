@@ -6,6 +6,7 @@ use std::{
     time::{Duration, SystemTime},
 };
 
+use shardproof_circuit::Digest;
 use shardproof_protocol::Order;
 use shardproof_prover::CutKey;
 use shardproof_store::{Error, MAX_COMMIT_BYTES, MAX_WRITES, Term, Write};
@@ -68,9 +69,9 @@ pub async fn recover(
         }
         let key = match shop.key_blobs.get(&keys::key(stored)).await {
             Err(Error::NotFound(_)) => None,
-            bytes => CutKey::from_bytes(&bytes?).ok(),
+            bytes => Some(bytes?).filter(|bytes| Digest::of(bytes) == stored),
         };
-        match key {
+        match key.and_then(|bytes| CutKey::from_bytes(&bytes).ok()) {
             Some(key) => drop(circuits.insert(circuit, (stored, Arc::new(key)))),
             // One lost key must not keep the service down for everybody.
             None => tracing::error!(%circuit, "its key is missing from the blob store, or damaged"),

@@ -133,7 +133,8 @@ impl Core {
             }
             Shelf::Batches { tenant: name.clone(), batches }
         } else if self.receipts.len() as u64 >= recent + shelf_size {
-            let first = self.receipt_count - self.receipts.len() as u64;
+            // A mended receipt may be far older than the rest, and then replaces its damaged copy.
+            let (&first, _) = self.receipts.first_key_value().expect("there is a shelf of them");
             let numbers = first..first + shelf_size;
             records.extend(
                 self.receipts.range(numbers.clone()).map(|(&n, r)| (key::receipt(n), encode(r))),

@@ -57,7 +57,7 @@ impl Records {
             tenant.jobs.clear();
         }
         if let Some((last, _)) = records.receipts.last_key_value() {
-            records.receipt_count = last + 1;
+            records.receipt_count = records.receipt_count.max(last + 1);
         }
         Ok(records)
     }

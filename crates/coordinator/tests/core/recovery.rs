@@ -1,10 +1,13 @@
 //! What a new leader makes of the metadata store.
 
-use shardproof_coordinator::core::{Core, Lookup, MILLISECOND, Prior, SECOND, Time};
+use shardproof_circuit::Digest;
+use shardproof_coordinator::core::{Action, Core, Lookup, MILLISECOND, Prior, SECOND, Time};
 use shardproof_coordinator::records::{Stored, encode, key};
+use shardproof_coordinator::{Policy, Workshop, keys, recover, tasks::Task};
 use shardproof_protocol::api::{FailureCode, JobState, JobStatus};
-use shardproof_protocol::{Address, Id};
-use shardproof_prover::fixture::Fixture;
+use shardproof_protocol::{Address, Id, Identity};
+use shardproof_prover::{CutKey, fixture::Fixture};
+use shardproof_store::Blobs;
 
 use crate::rig::{CIRCUIT, Store, core_with_a_circuit, open, submit};
 
@@ -64,6 +67,34 @@ fn other_unreadable_records_cost_no_job_and_renumber_no_receipt() {
     for key in [key::upload(upload), key::receipt(0), key::receipt(1), key::receipt_count()] {
         let core = damaged(&store, &key).elect(0, &cut).unwrap();
         assert_eq!((core.overview().jobs_queued, core.receipts(0, 9).len()), (2, 2), "{key}");
+    }
+}
+
+#[test]
+fn a_receipt_that_is_mended_after_it_was_archived_replaces_that_copy_and_renumbers_none() {
+    let ((_, cut), mut store) = (core_with_a_circuit(), Store::default());
+    let filler = encode(&Stored::Inline(Default::default()));
+    store.0.extend([(key::receipt(7), filler.clone()), (key::receipt_count(), encode(&200u64))]);
+    assert_eq!(store.elect(0, &cut).unwrap().receipts(0, 999).len(), 200);
+
+    store.0.extend((128..200).map(|number| (key::receipt(number), filler.clone())));
+    let archived = store.elect(0, &cut).unwrap().actions().into_iter().find_map(|action| {
+        if let Action::Run(Task::Archive(archive)) = action { Some(archive.records) } else { None }
+    });
+    assert_eq!(archived.unwrap()[0], (key::receipt(7), filler));
+}
+
+#[tokio::test]
+async fn a_damaged_key_is_not_used_even_if_it_decodes() {
+    let ((_, cut), blobs) = (core_with_a_circuit(), Blobs::in_memory());
+    let shop = Workshop::new(blobs.clone(), blobs.clone(), Identity::from_seed([1; 32]));
+    let (stored, mut other) = (Digest::of(&cut.key.to_bytes()), CutKey::clone(&cut.key));
+    other.chunks[0].shard.0[0] ^= 1;
+    for (bytes, is_used) in [(cut.key.to_bytes(), true), (other.to_bytes(), false)] {
+        blobs.put(&keys::key(stored), bytes.into()).await.unwrap();
+        let records = vec![(key::circuit("tenant", CIRCUIT), encode(&stored))];
+        let core = recover(records, &shop, Policy::default(), [0; 32], 0).await.unwrap();
+        assert_eq!(core.circuit("tenant", CIRCUIT).is_ok(), is_used);
     }
 }
 
