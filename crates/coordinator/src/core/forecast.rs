@@ -88,8 +88,13 @@ impl Core {
         if worker.head_start.contains(&errand.digest) {
             return took;
         }
-        let claimed =
-            (!worked.is_zero()).then(|| worked.as_micros().min((now - errand.sent).into()) as Time);
+        // Only an MSM is long enough to tell speed by. Any other step's excess is a stall.
+        let is_msm = errand.request.query.needs_basis();
+        // A claim to be quicker than usual is believed only as far as our own clock bears it out.
+        let seen = took.saturating_sub(errand.setup.fetch);
+        let credible = if is_msm { cost.usual.min(seen / 2) } else { 0 };
+        let claimed = (!worked.is_zero())
+            .then(|| (worked.as_micros().min((now - errand.sent).into()) as Time).max(credible));
         let worked = claimed.unwrap_or(took);
         // Strangers who answer at once must not make the honest look late.
         if errand.typical && (proven || self.proven.is_empty() || !cost.measured) {
@@ -102,9 +107,9 @@ impl Core {
         let slowness = worker.pace.slowness(now, proven);
         let expected = errand.duration(&self.costs, slowness);
         self.costs.add_overrun(errand.kind, took.saturating_sub(expected));
-        // Only an MSM is long enough to tell speed by. Any other step's excess is a stall.
-        let excused = if errand.request.query.needs_basis() {
-            if claimed.is_some() {
+        let excused = if is_msm {
+            // A reply from its cache claims no time, and is quick. A slow one must not pass for that.
+            if claimed.is_some() || seen > cost.usual {
                 worker.pace.add_speed(
                     now,
                     worked,

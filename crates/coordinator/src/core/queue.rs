@@ -14,7 +14,8 @@ const PATIENCE: u64 = 8;
 const OVERLAP: usize = 8;
 /// But no more join two once each thread holds the state of so many rows, which is up to 1 GiB.
 const ROWS_A_THREAD: u64 = 1 << 21;
-/// Bounds the state that workers hold, and the journals in the coordinator's memory.
+/// Bounds the state that workers hold, and the journals in the coordinator's memory. Beyond it
+/// each tenant may have one job, or another's tiny ones could keep it out.
 const MAX_ADMITTED: usize = 32;
 
 #[derive(Default)]
@@ -87,13 +88,14 @@ impl Core {
         let threads: u64 = self.fleet.connected().map(|worker| u64::from(worker.threads)).sum();
         let admitted = || self.runs.values().filter(|run| run.priority.is_some());
         let proving = || admitted().filter(|run| run.acknowledged);
+        let is_full = proving().count() >= MAX_ADMITTED;
         let may_start = |run: &Run| {
             // Those who were let in ahead of their turn do not take its place.
             let ahead = || proving().filter(|other| other.turn <= run.turn);
             let chunks: u64 = ahead().map(|other| u64::from(other.assignment.chunks())).sum();
             let rows: u64 = ahead().map(|other| other.assignment.rows()).sum();
             let overlap = if rows < ROWS_A_THREAD * threads { OVERLAP } else { 2 };
-            let room = ahead().count() < overlap || chunks < 2 * threads;
+            let room = !is_full && (ahead().count() < overlap || chunks < 2 * threads);
             let tenant = &run.assignment.job.tenant;
             let mut own = admitted().filter(|other| other.assignment.job.tenant == *tenant);
             match run.acknowledged {
@@ -102,7 +104,6 @@ impl Core {
             }
         };
         let next = waiting.filter(|(_, run)| may_start(run));
-        let (&id, _) = next.min_by_key(|(_, run)| (!run.acknowledged, run.turn))?;
-        (proving().count() < MAX_ADMITTED).then_some(id)
+        next.min_by_key(|(_, run)| (!run.acknowledged, run.turn)).map(|(&id, _)| id)
     }
 }

@@ -2,7 +2,7 @@
 //!
 //! A request takes its step's usual time, times the worker's *slowness*, plus the worker's round
 //! trip and its habitual *stall*. A worker says how long it computed, which tells a slow processor
-//! from a download or a delay. It gains nothing by a false figure: what it leaves out is stall.
+//! from a download or a delay. A false figure gains it a factor of two at most: the rest is stall.
 
 use std::collections::{BTreeMap, VecDeque};
 

@@ -1,10 +1,11 @@
 //! Whose turn it is, and who loses a request.
 
-use std::{collections::VecDeque, time::Duration};
+use std::collections::{BTreeSet, VecDeque};
+use std::time::Duration;
 
 use shardproof_circuit::{Digest, generate::Kind};
 use shardproof_coordinator::core::{Action, Core, MILLISECOND, Prior, SECOND, SessionId, Time};
-use shardproof_coordinator::records::Home;
+use shardproof_coordinator::records::{Home, Records};
 use shardproof_coordinator::{Opened, Policy, SliceRef};
 use shardproof_protocol::{Dropped, Hello, Identity, Order, Reply, Report};
 use shardproof_prover::{Answer, fixture::Fixture};
@@ -32,14 +33,20 @@ struct Hand {
     identity: Identity,
     session: SessionId,
     queue: VecDeque<Digest>,
+    /// How long it says that each took.
+    claim: Time,
 }
 
 impl Hand {
     fn join(core: &mut Core, seed: u8) -> Self {
+        Self::with_threads(core, seed, 1)
+    }
+
+    fn with_threads(core: &mut Core, seed: u8, threads: u32) -> Self {
         let identity = Identity::from_seed([seed; 32]);
-        let session = core.join(identity.address(), Hello::default()).unwrap();
+        let session = core.join(identity.address(), Hello { threads, ..Hello::default() }).unwrap();
         core.report(session, Report::Pong);
-        Self { identity, session, queue: VecDeque::new() }
+        Self { identity, session, queue: VecDeque::new(), claim: STEP }
     }
 
     fn obey(&mut self, core: &mut Core, actions: &[Action]) {
@@ -63,7 +70,7 @@ impl Hand {
         let Some(request) = self.queue.pop_front() else { return };
         let answer = Answer::Wires(Default::default()).to_bytes().into();
         let reply = Reply::sign(&self.identity, request, answer);
-        core.report(self.session, Report::Reply(reply, Duration::from_micros(STEP)));
+        core.report(self.session, Report::Reply(reply, Duration::from_micros(self.claim)));
     }
 }
 
@@ -143,4 +150,64 @@ fn a_worker_that_lets_one_job_down_is_tried_by_the_next_and_then_no_more() {
         most > before
     });
     assert_eq!(is_asked, [true, true, true, false]);
+}
+
+#[test]
+fn a_tenant_with_nothing_running_is_let_in_whatever_another_has() {
+    let (mut core, mut cut) = core_with_a_circuit();
+    let mut hand = Hand::with_threads(&mut core, 1, 256);
+    for batch in 0..64u64 {
+        cut.public.iter_mut().for_each(|input| *input = batch.into());
+        submit(&mut core, &cut, batch);
+    }
+    Store::default().follow(&mut core);
+    upload(&mut core, &cut, "newcomer");
+    core.at(SECOND).report(hand.session, Report::Pong);
+    let actions = core.actions();
+    hand.obey(&mut core, &actions);
+    assert_eq!(hand.queue.len(), 32 + 1);
+}
+
+/// Four workers with verified work share barriers of sixteen chunks. One takes `steps` for each
+/// request, and says that it took `claim`. Returns how long forty barriers take, and its share.
+fn barriers_beside(steps: Time, claim: Time) -> (Time, usize) {
+    let cut = Fixture::generated(Kind::Random, 64 * 16, 0, 6);
+    let proven = (0..4).map(|seed| Identity::from_seed([seed + 1; 32]).address()).collect();
+    let records = Records { proven, ..Records::default() };
+    let mut core = Core::recover(0, Policy::default(), [0; 32], records, [].into());
+    let mut hands = [1, 2, 3, 4].map(|seed| Hand::with_threads(&mut core, seed, 256));
+    hands[0].claim = claim;
+    let (mut now, mut spent, mut share) = (SECOND, [0; 4], 0);
+    for tenant in (0..40).map(|tenant| format!("tenant-{tenant}")) {
+        upload(core.at(now), &cut, &tenant);
+        let mut answered = BTreeSet::new();
+        while answered.len() < cut.slices.len() {
+            now += MILLISECOND;
+            for (index, hand) in hands.iter_mut().enumerate() {
+                core.at(now).report(hand.session, Report::Pong);
+                spent[index] = if hand.queue.is_empty() { 0 } else { spent[index] + MILLISECOND };
+                if spent[index] >= if index == 0 { steps * STEP } else { STEP } {
+                    share += usize::from(answered.insert(hand.queue[0]) && index == 0);
+                    spent[index] = 0;
+                    hand.answer(&mut core);
+                }
+            }
+            let actions = core.actions();
+            hands.iter_mut().for_each(|hand| hand.obey(&mut core, &actions));
+        }
+        core.skip(&tenant, 0).unwrap();
+    }
+    (now - SECOND, share)
+}
+
+#[test]
+fn a_false_account_of_its_time_gains_a_worker_little() {
+    for steps in [1, 3] {
+        let truthful @ (time, share) = barriers_beside(steps, steps * STEP);
+        assert_eq!(barriers_beside(steps, 0), truthful);
+        for claim in [1, STEP / 2, 100 * STEP] {
+            let gained = barriers_beside(steps, claim);
+            assert!(gained.0 < 2 * time && gained.1 < 2 * share, "{steps}, {claim}: {gained:?}");
+        }
+    }
 }
