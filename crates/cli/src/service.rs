@@ -32,8 +32,8 @@ impl Service {
     pub fn call<T>(self, call: impl AsyncFnOnce(Client) -> Result<T>) -> Result<T> {
         let Self { url: urls, token, ca, patience, cache } = self;
         let cache = cache.or_else(|| Some(std::env::home_dir()?.join(".cache/shardproof")));
-        let config =
-            ClientConfig { urls, token, ca, cache, patience: Duration::from_secs(patience) };
+        let patience = Duration::from_secs(patience);
+        let config = ClientConfig { ca, cache, patience, ..ClientConfig::new(urls, token) };
         tokio::runtime::Runtime::new()?.block_on(call(Client::new(config)?))
     }
 }

@@ -21,7 +21,9 @@ fn the_promises_hold_under_faults_and_each_check_can_fail() {
     }
     let logs = dir.path().join("logs");
     let record = Record::read(&logs, std::slice::from_ref(&logs)).unwrap();
-    assert!(record.check().unwrap().seen["batches published"] >= 10);
+    let seen = record.check().unwrap().seen;
+    assert!(seen["batches published"] >= 10);
+    assert!(seen["calls that asked to be forwarded, and were answered"] > 0);
 
     let caught = |promise, forge: fn(&mut Record)| {
         let mut forged = record.clone();

@@ -45,11 +45,14 @@ pub struct ClientConfig {
     pub cache: Option<PathBuf>,
     /// How long a call is repeated while it fails for passing reasons.
     pub patience: Duration,
+    /// Asks for every call to be forwarded, for a client that is given only some coordinators.
+    pub forward: bool,
 }
 
 impl ClientConfig {
     pub fn new(urls: Vec<String>, token: impl Into<String>) -> Self {
-        Self { urls, token: token.into(), ca: None, cache: None, patience: Duration::from_secs(60) }
+        let patience = Duration::from_secs(60);
+        Self { urls, token: token.into(), ca: None, cache: None, patience, forward: false }
     }
 }
 

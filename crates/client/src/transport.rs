@@ -24,6 +24,7 @@ pub(crate) struct Transport {
     coordinators: Coordinators,
     token: String,
     patience: Duration,
+    forward: bool,
 }
 
 impl Transport {
@@ -47,7 +48,8 @@ impl Transport {
         let http =
             http.build().map_err(|error| Error::Input(format!("cannot set up TLS: {error}")))?;
         let coordinators = Coordinators::new(http.clone(), &config.urls);
-        Ok(Self { http, coordinators, token: config.token.clone(), patience: config.patience })
+        let ClientConfig { token, patience, forward, .. } = config.clone();
+        Ok(Self { http, coordinators, token, patience, forward })
     }
 
     pub async fn get<T: DeserializeOwned>(&self, path: &str) -> Result<T, Error> {
@@ -82,7 +84,7 @@ impl Transport {
         let url = self.coordinators.url(index);
         let request = self.http.request(method, format!("{url}{path}")).bearer_auth(&self.token);
         // `/readyz` asks who leads, which a forwarded answer would not tell.
-        let forwarded = forwarded && path != READY;
+        let forwarded = (forwarded || self.forward) && path != READY;
         let request = if forwarded { request.header(FORWARD, "yes") } else { request };
         let result = tokio::select! {
             biased;

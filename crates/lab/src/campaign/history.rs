@@ -49,6 +49,9 @@ pub struct Call {
     pub tenant: String,
     /// The one coordinator that was asked, once. Otherwise the client looked for the leader.
     pub aimed_at: Option<usize>,
+    /// It was asked to forward the call, unless it led.
+    #[serde(default)]
+    pub forward: bool,
     pub start: u64,
     pub end: u64,
     pub ask: Ask,

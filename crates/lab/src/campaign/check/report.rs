@@ -48,6 +48,11 @@ impl Report {
         for line in &view.calls {
             count("calls", 1);
             count("calls with no answer", line.answer.is_unknown().into());
+            count("calls that asked to be forwarded", line.forward.into());
+            count(
+                "calls that asked to be forwarded, and were answered",
+                (line.forward && !line.answer.is_unknown()).into(),
+            );
             if let Ask::Submit { .. } = line.ask {
                 count("submissions", 1);
                 count("submissions refused", matches!(line.answer, Answer::Refused(_)).into());

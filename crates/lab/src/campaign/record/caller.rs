@@ -18,7 +18,7 @@ pub enum Route {
     Patient,
     /// To the leader, once.
     Once,
-    /// To this coordinator, once, whether it leads or not.
+    /// To one coordinator, once, whether it leads or not. Half of these ask it to forward the call.
     At(usize),
 }
 
@@ -32,16 +32,17 @@ pub struct Caller<'a> {
 
 impl<'a> Caller<'a> {
     pub fn new(history: &'a History, tenant: &str, config: ClientConfig) -> Result<Self> {
-        let once = |urls: &[String]| {
+        let once = |urls: &[String], forward| {
             let (urls, patience) = (urls.to_vec(), Duration::ZERO);
-            Client::new(ClientConfig { urls, patience, ..config.clone() })
+            Client::new(ClientConfig { urls, patience, forward, ..config.clone() })
         };
-        let aimed = config.urls.chunks(1).map(once).collect::<Result<_, _>>()?;
-        let once = once(&config.urls)?;
+        let aimed = config.urls.chunks(1).flat_map(|url| [once(url, false), once(url, true)]);
+        let aimed = aimed.collect::<Result<_, _>>()?;
+        let once = once(&config.urls, false)?;
         Ok(Self { history, patient: Client::new(config)?, tenant: tenant.to_owned(), once, aimed })
     }
 
-    pub fn coordinators(&self) -> usize {
+    pub fn aims(&self) -> usize {
         self.aimed.len()
     }
 
@@ -76,7 +77,7 @@ impl<'a> Caller<'a> {
         let (client, aimed_at) = match route {
             Route::Patient => (&self.patient, None),
             Route::Once => (&self.once, None),
-            Route::At(index) => (&self.aimed[index], Some(index)),
+            Route::At(index) => (&self.aimed[index], Some(index / 2)),
         };
         let start = self.history.now();
         let answer = match tokio::time::timeout(GIVE_UP, call(client)).await {
@@ -85,7 +86,8 @@ impl<'a> Caller<'a> {
             Err(_) => Answer::Unknown("no answer in time".into()),
         };
         let (tenant, end) = (self.tenant.clone(), self.history.now());
-        let call = Call { tenant, aimed_at, start, end, ask, answer: answer.clone() };
+        let forward = matches!(route, Route::At(index) if index % 2 == 1);
+        let call = Call { tenant, aimed_at, forward, start, end, ask, answer: answer.clone() };
         self.history.write(&Entry::Call(Box::new(call)));
         answer
     }

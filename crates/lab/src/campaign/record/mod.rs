@@ -137,7 +137,7 @@ impl<'a> Recorder<'a> {
         let (verdicts, receipts) = (&AtomicU64::new(0), &AtomicU64::new(0));
         let glance = |()| {
             let seat = &self.seats[rng.random_range(0..self.seats.len())];
-            let route = Route::At(rng.random_range(0..seat.caller.coordinators()));
+            let route = Route::At(rng.random_range(0..seat.caller.aims()));
             let (front, begun) = (seat.front.load(Relaxed), seat.begun.load(Relaxed));
             let from = front.saturating_sub(2).max(seat.first);
             let batch = rng.random_range(from..=begun.max(from));

@@ -162,7 +162,7 @@ impl<'a> Story<'a> {
     }
 
     fn route(&mut self) -> Route {
-        let index = self.rng.random_range(0..self.seat.caller.coordinators());
+        let index = self.rng.random_range(0..self.seat.caller.aims());
         if self.rng.random_ratio(1, 4) { Route::At(index) } else { Route::Once }
     }
 
