@@ -28,3 +28,14 @@ pub fn keep_heaps(threads: u32) {
     }
     let _ = threads;
 }
+
+/// Returns free pages to the kernel. By itself glibc does so only at the end of a heap, so one small
+/// block that lasts keeps all that a burst once needed below it.
+#[allow(unsafe_code)]
+pub fn trim_heaps() {
+    // SAFETY: it takes an integer, and touches only memory that is free.
+    #[cfg(all(target_os = "linux", target_env = "gnu"))]
+    unsafe {
+        libc::malloc_trim(0);
+    }
+}

@@ -17,6 +17,6 @@ mod prefetch;
 
 pub use curve::{Bases, FixedBase};
 pub use field::{Field, MAX_LANES, Packed, invert_all};
-pub use heaps::{keep_heaps, share_heaps};
+pub use heaps::{keep_heaps, share_heaps, trim_heaps};
 pub use kernel::{Kernel, Pass};
 pub use mapping::map_file;

@@ -1,5 +1,6 @@
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use futures::FutureExt;
@@ -13,6 +14,9 @@ use tokio::signal::unix::{SignalKind, signal};
 
 use crate::output::{Outcome, Output};
 use crate::size;
+
+/// Pages that are given back must be cleared again before their next use, so it is done seldom.
+const TRIMMING_PERIOD: Duration = Duration::from_secs(15);
 
 /// Run a coordinator. SIGTERM hands leadership to another, and stops.
 #[derive(clap::Args)]
@@ -48,6 +52,12 @@ pub fn run_wrapped(
     wrap: impl FnOnce(Arc<dyn Metadata>, Blobs) -> (Arc<dyn Metadata>, Blobs),
 ) -> Result<Outcome> {
     shardproof_kernels::share_heaps();
+    std::thread::spawn(|| {
+        loop {
+            std::thread::sleep(TRIMMING_PERIOD);
+            shardproof_kernels::trim_heaps();
+        }
+    });
     let runtime = tokio::runtime::Runtime::new()?;
     let served = runtime.block_on(async {
         let (metadata, blobs) = args.store.open().await.context("cannot open the stores")?;
