@@ -117,7 +117,8 @@ impl Core {
                     worker.threads,
                 );
             }
-            let least = (cost.usual as f64 * slowness) as Time * 3 / 4;
+            // One that is wrongly thought slow must not be booked for time that it never needed.
+            let least = (cost.usual as f64 * slowness.min(1.0)) as Time * 3 / 4;
             worker.pace.earned = worker.pace.earned.max(errand.sent) + least;
             worked
         } else {

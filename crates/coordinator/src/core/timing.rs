@@ -124,6 +124,8 @@ impl Costs {
 
 /// Slowness is in thousandths of the fleet's median.
 const USUAL: u64 = 1000;
+/// A step's first answer may be instant garbage, beside which anybody is endlessly slow.
+const SLOWEST: u64 = 32 * USUAL;
 /// A slow worker that is given nothing is given the benefit of the doubt at this rate.
 const HALF_LIFE: Time = 8 * SECOND;
 /// A stall counts two strikes, and a prompt answer takes one off. This many are a habit.
@@ -190,7 +192,7 @@ impl Pace {
     /// No processor is believed to be over three times the median.
     pub fn add_speed(&mut self, now: Time, worked: Time, usual: Time, threads: u32) {
         self.speed_sampled = now;
-        self.slowness.add((worked * USUAL / usual).max(USUAL / 3 / u64::from(threads)));
+        self.slowness.add((worked * USUAL / usual).clamp(USUAL / 3 / u64::from(threads), SLOWEST));
     }
 
     /// One hiccup delays all that was sent before it ended, and counts once.

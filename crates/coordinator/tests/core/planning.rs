@@ -211,3 +211,28 @@ fn a_false_account_of_its_time_gains_a_worker_little() {
         }
     }
 }
+
+#[test]
+fn an_instant_first_answer_does_not_make_the_honest_look_slow_for_long() {
+    let cut = Fixture::generated(Kind::Random, 64 * 8, 0, 6);
+    let mut core = core_with(Policy::default(), &cut);
+    let mut hands = [1, 2].map(|seed| Hand::join(&mut core, seed));
+    hands[0].claim = 0;
+    upload(core.at(SECOND), &cut, "first");
+    let actions = core.actions();
+    hands.iter_mut().for_each(|hand| hand.obey(&mut core, &actions));
+    let [mut liar, mut honest] = hands;
+    liar.answer(&mut core);
+
+    // From now on the liar only sits on what it has.
+    let mut answered = 1;
+    for now in (SECOND + STEP..2 * SECOND).step_by(STEP as usize) {
+        core.at(now).report(liar.session, Report::Pong);
+        core.report(honest.session, Report::Pong);
+        answered += usize::from(!honest.queue.is_empty());
+        honest.answer(&mut core);
+        let actions = core.actions();
+        honest.obey(&mut core, &actions);
+    }
+    assert_eq!(answered, cut.slices.len());
+}
