@@ -65,7 +65,7 @@ The first 66,668 seeds had the same tallies and trace hashes before and after th
 
 ## A leader that is half cut off
 
-[On a large fleet](scale.md#what-went-wrong) the leader lost its client and over half of its workers, kept the stores, and led on.
+[On a large fleet](scale.md#what-went-wrong-on-the-first-cluster) the leader lost its client and over half of its workers, kept the stores, and led on.
 The options were weighed by argument, and only the chosen ones were built.
 
 | option | why, or why not |

@@ -60,15 +60,47 @@ them to 172 of 256 [14], as it should. To test the whole fleet, `--spread` asks 
 | the core is busy, s a job with its pause | 0.27 | 0.39 | 0.60 | 0.65 |
 
 512 chunks beat 1,024 on every fleet, even when that leaves half of the workers idle. So 7ccaafa's one chunk a worker is
-still too many: it should stop at 512 for this size. That change is not made.
+still too many: it should stop at 512 for this size. It does since 86f0bda.
 
 The core's cost grows with the fleet though the requests do not, presumably as each look at a barrier goes over
 every worker. It is 28% of a job at 1,000, over the fifth at which we had said that we would spread the load.
-**We did not**, for lack of time. The figures suggest trying two cheaper things before relays: keeping the workers' prospects
+**We did not**, and [made planning cheaper](leader-cost.md) instead. The figures suggested trying two cheaper things before relays: keeping the workers' prospects
 from one look to the next, and the smaller journal above. The other test, 8 tenants, was passed with a job every 11 s
 [08], and a backlog drained at one every 1.3 s [09].
 
-## What went wrong
+## A second cluster, and a control
+
+The planner was then rewritten, and measured on new machines. The first clean run took 2.78 s [24] against the earlier 1.71 s, and some
+workers had six chunks while 70 had one. **Our guess was that the new way of learning speeds was at fault. It was not.** Those with six did a
+chunk's helper step in 42 ms and those with one in 95 ms, where the first cluster had ranged from 36 to 51 ms. We started the old code on
+the same machines, with stores of its own, and it took 2.56 s [26] beside 2.50 s [25]. From then on, the comparisons that mattered had such a control.
+
+| same machines | old planner (eb42b6a) | new (1726c91) |
+|---|---:|---:|
+| 256 workers, clean: median, s | 2.56 [26] | 2.78 [24], 2.50 [25] |
+| the core, s a job; and its idle load (the new one had the slower leader) | 0.24; 1.4% | 0.23, 0.21; 0.7% |
+| 1,000 processes, 1,024 chunks, forced: median, s | 3.95 [35] | 3.66 [34] |
+| the core, s a job; and its idle load (the same leader) | 1.17; 6.3% | 0.60; 2.9% |
+| a backlog of 10: median and last proof, s | 13.7; 19.7 [36] | 16.3; 23.2 [28], on the slowest leader |
+| the same at 4f65067, with the leader of [36] and no liar | | 16.1; 18.6 [37] |
+
+The idle load is the core's busy time over ten seconds with no job. Without the control we would have reported no gain: 0.60 s
+against the first cluster's 0.56 s. The gain is at 1,000 workers, and hardly shows at 256. The backlog's median got worse. Up to eight jobs now
+run together at 4f65067, and so end together, but single runs on these machines cannot show that this is why.
+
+Two slowdowns looked like bugs, and neither is fully explained:
+
+- **After the leader was killed in [27], jobs stayed a second slower.** The successor's machine took four times as long as its predecessor's
+  over a fixed task, and its host had withheld 25 times as much CPU time. But it had led [24] and [25] less badly. So we killed a leader again with only
+  the fastest machine to succeed it [38]. The medians before and after were 6.3 and 6.6 s, but the next problem could hide a difference.
+- **In [38] the time between barriers was 1.8 s a job, and not 0.5 s.** Single journal writes stalled for 0.4 to 0.6 s, and uploads were slow too. The earlier
+  commit, started straight after, was as slow [39], so the newer one was not the cause. The hosts were then withholding 16 to 58% of the stores' CPU time, and Garage had logged timeouts between its
+  nodes. We blame the hosts, but did not rule out that the stores slow down with use: they were then 45 minutes old. Every barrier waits for them.
+
+With 2^20 gates forced over 1,000 processes, `market` drew 342 hedges a job [33], against 112 on the first cluster [22]. Four workers on a core delay
+each other in ways that the leader cannot foresee, which may be all of it. That run had no control.
+
+## What went wrong on the first cluster
 
 - **A leader that is half cut off keeps leading.** While the fleet grew, the leader's tunnels to the client and to
   about 350 of 608 workers went silent, and those to the stores and the other workers did not. It saw nothing wrong, the two
