@@ -6,8 +6,10 @@ No benchmark had run for more than a few minutes, so "everything has a bound" ha
 | record | code | jobs | proofs and blame | not level |
 |---|---|---|---|---|
 | [soak-before](../results/soak-before.json) | eb42b6a | 2,160 of 2^16 gates, 24 min | right | five quantities, by the first rule below |
-| [soak](../results/soak.json) | e61db40 and the three fixes below | 2,880 of 2^16, 32 min | right | the leader's memory |
-| [soak-larger](../results/soak-larger.json) | the same | 960 of 2^18, 32 min | right | the leader's, etcd's and Garage's memory; etcd's other keys |
+| soak, as recorded in c872289 | e61db40 and the first three fixes below | 2,880 of 2^16, 32 min | right | the leader's memory |
+| soak-larger, as recorded in c872289 | the same | 960 of 2^18, 32 min | right | the leader's, etcd's and Garage's memory; etcd's other keys |
+| [soak](../results/soak.json) | 44cb50c | 2,880 of 2^16, 32 min | right | nothing |
+| [soak-larger](../results/soak-larger.json) | 44cb50c | 960 of 2^18, 32 min | right | a long-lived worker's memory and disk; Garage's memory and deleted blocks; etcd's other keys |
 
 ## What was fixed
 
@@ -29,22 +31,28 @@ submission lists twice, to be sure that its statement is not in the archive. At 
 246,000 tombstones, which extrapolates to 150 ms a listing. The collected folders now sort first (`_uploads`, `_journals`).
 A test pins the order; the gain was not measured.
 
+**The leader's memory: 123 to 132 MiB, now 100 to 100; in the larger run 245 to 274, now 228 to 234** (b3496ac). To tell a leak from
+fragmentation we read `mallinfo2` in a run of 5,400 jobs of 2^13 gates. Bytes in use rose for ten minutes, while departed workers are still
+listed, and then stayed between 17.7 and 19.1 MiB for 1,800 jobs, in heaps of 64 to 73 MiB. So the coordinator now gives its free pages back
+every 15 s. The rule cannot see a leak below about 4 KiB a job, or 25 in the larger run.
+
 ## What remains
 
-- **The collector's own listings still walk over the tombstones:** 21 ms after the first run, 40 to 50 after the larger. That
+- **The collector's own listings still walk over the tombstones:** 27 ms after the default run, about 40 after the larger. That
   should stop growing after a day, at a cost that suits a job every 90 s and not one a second. Names that sort by time would end it.
-- **The leader's memory in the larger run** went from 210 to 275 MiB in steps, 5.7% in the last quarter. To tell a leak from
-  fragmentation we read `mallinfo2` in a run of 5,400 jobs of 2^13 gates. Bytes in use rose for ten minutes, while departed workers are still
-  listed, and then stayed between 17.7 and 19.1 MiB for 1,800 jobs, in heaps of 64 to 73 MiB. That points to fragmentation,
-  but it was not repeated at 2^18. The default run creeps too, by 6.6 KiB a job, and the rule cannot see a leak below about 4.
+- **A long-lived worker in the larger run.** Its memory rose in steps to the end, from 93 to 104 MiB, and its disk from 52 to 60. In the earlier
+  larger run both were level, and higher: 121 and 69 MiB. That fits caches that fill as the worker meets more chunks, but we did not establish it.
+- **Garage in the larger run.** Its memory rose by 7% in both. In the last its deleted blocks peaked at 6.6 GiB after 22 minutes and then fell
+  to 6.0, where the earlier run held 4.4.
 - **etcd's other keys in the larger run.** A tenant keeps 32 to 64 recent jobs, so the small tenants first archive at about job
-  900, and that run had 960. The default run peaks at the same 550 keys, and stays there.
-- **Latency in the larger run,** by sixths: 0.70, 0.79, 1.00, 1.06, 1.01, 1.06 s. In the default run it went from 0.29 to 0.34.
-  The step comes at ten minutes, when Garage starts to delete blocks on the disk that everything shares. We did not isolate the cause.
+  900, and that run had 960. The default run peaks at the same 550 keys, and stays there. In the last larger run they fell to 340 just before the end.
+- **Latency,** as the median of each sixth. In the earlier larger run it was 0.70, 0.79, 1.00, 1.06, 1.01, 1.06 s, with a step at ten minutes, when Garage
+  starts to delete blocks on the disk that everything shares. The last, on another VM, was slower throughout and had no step: 1.18, 1.24, 1.30, 1.21, 1.05, 1.10.
+  The default run went from 0.29 to 0.34 s at first. On 44cb50c it stayed between 0.33 and 0.37, and then took 0.43 in its last sixth. We isolated no cause.
 - **Verdicts stay in etcd.** A ban is for good, so a new leader needs them all, and reading them from the archive would slow a
   takeover. 215 did not show in the database's size.
-- **The long-lived workers are honest,** and take a good share of the chunks. So half of the default run's jobs had a straggler and a
-  tenth a liar, where the scenario alone aims at all and a fifth. Without them no worker lives for more than seconds.
+- **The long-lived workers are honest,** and take a good share of the chunks. So 37% of the default run's jobs had a straggler and
+  8% a liar, where the scenario alone aims at all and a fifth. Without them no worker lives for more than seconds.
 
 ## Wrong guesses
 
@@ -52,7 +60,7 @@ A test pins the order; the gain was not measured.
   entries that Raft keeps between snapshots. Its database stopped at 7.8 MiB with no defragmentation.
 - *Garage will not keep up with deletions.* Its deleted blocks stopped at 2.2 GiB after ten minutes.
 - *A slope tells what is level.* The first rule fitted a line to the second half, and read etcd's sawtooth as growth of 52 MB. It was
-  replaced by a comparison of ninth deciles before the two later runs. At 5% a quarter, that allows twice the drift: the first rule also
-  flagged the leader's and Garage's memory, which still creep by 2 to 3% a quarter. Its fifth complaint was etcd's log, for which
+  replaced by a comparison of ninth deciles before the next two runs. At 5% a quarter, that allows twice the drift: the first rule also
+  flagged the leader's and Garage's memory, which still crept by 2 to 3% a quarter. Its fifth complaint was etcd's log, for which
   our cap was 96 KiB short of seven files. An [independent review](../docs/reviews.md#the-changes-for-operation-and-speed) put the first rule's strictness back, by comparing
-  the last quarter with the second. The two later records were judged again from their samples, and the default run no longer passes.
+  the last quarter with the second. The two records of that time were judged again from their samples, and the default run no longer passed.
