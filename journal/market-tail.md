@@ -22,7 +22,8 @@ those had nothing to do. One or two were stragglers. The rest had been slow, or 
 tell: it saw only when replies came. A shunned worker gave no more samples, and a good one did not outvote the two old ones.
 
 - **A reply now says how long it took to compute.** Speed is known from the first MSM, and only the unexplained rest is stall.
-  The figure is not trusted: a long one costs work, and a short one shows as stall.
+  We thought that a false figure could gain nothing, since what it leaves out shows as stall. [A review](../docs/reviews.md#the-changes-for-operation-and-speed)
+  won 618 of 640 requests with one. It is now believed only within a factor of two of our own clock, which still wins 275 where 160 is fair.
 - **A stall is forgiven after as long as it lasted**, and twice that after each relapse.
 - **Setting up is charged for each running job**, and what is not late moves only to an idle worker. Before, chunks
   chased each other round a full fleet, up to five times in a barrier.
@@ -42,7 +43,8 @@ A straggler that also served other jobs was never silent, so its held replies we
 waited 2.1 s. Time for which a request is first in line, and which no other reply accounts for, now counts against it.
 
 A liar who answered garbage at once was always the first to be free, and took 27 of a job's 64 chunks. A worker now counts as
-busy for most of the time that its answers should have taken.
+busy for most of the time that its answers should have taken. That rule hung a job in the simulator: beside an instant answer an honest worker
+looked endlessly slow, and was booked for 11 hours. Nobody is now booked for more than a median worker's time.
 
 ## Who waits out a burst
 
