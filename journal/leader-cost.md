@@ -26,8 +26,17 @@ The last did not show in this profile. We found it by reading: under churn the d
 ## What it gave
 
 On that one machine the core's busy time fell from 1.55 to 0.75 s a job. That says little: it is wall time among forty processes
-for each core, the later run gave the leader cores of its own, and readings of one binary differed by half. The figures that count are from separate machines, in
-[performance.md](../docs/performance.md#where-a-jobs-time-goes).
+for each core, the later run gave the leader cores of its own, and readings of one binary differed by half. The figures that count are from 1,000 workers on 256 separate machines, with the old planner run there as a control
+([performance.md](../docs/performance.md#where-a-jobs-time-goes)):
+
+| 2^25 gates in 1,024 chunks, forced over all | old | new |
+|---|---:|---:|
+| the core's time a job | 1.17 s | 0.60 s |
+| as a share of that job | 30% | 16% |
+| idle load | 6.3% | 2.9% |
+| the job | 3.95 s | 3.66 s |
+
+With the default cut the share is 10%. Workers that share machines make a job longer, but the control's 30% is close to the 28% of 866 machines.
 
 The price is that on 1,000 workers a slice or a late request may wait 20 to 50 ms for the next plan, where it was 1 to 30 ms.
 
