@@ -56,7 +56,7 @@ Fair queueing put each small tenant's job in front, so the tenant who sends half
 | **in order of arrival, for up to eight jobs' worth** | 3.5 s | 7.6 s | 3.7 to 6.9 s |
 
 This is a real trade-off: small tenants lose about a second, and the slowest job gains three. We sell the slowest job.
-Against a real backlog the queue is as fair as it was, eight jobs later. The strict queue was last in 3f2f248.
+Against a real backlog the queue is as fair as it was, eight jobs later. The strict queue was last in 994a477.
 
 Two mistakes on the way. Jobs let in early counted against the room for those whose turn it was, which undid the order.
 And the front of the queue jumped to the back while every job was still uploading, which a test of a backlog of 60 caught.
@@ -81,6 +81,8 @@ machine's drift disturbs least. The fleet has 18.7.
 
 The last row has the best time, in the run where the machine was fastest (9.7 µs a gate, against 10.9 for the row above). In both pairs
 using overdue workers kept a tenth more of the fleet busy, and we chose by that. It is the least certain choice here.
+
+The rows were one build with temporary switches, which was not committed. Four jobs with overdue workers left out is 1726c91, and with them used, fe99a68.
 
 We expected fewer jobs at once to win, since each holds state that churn destroys. It does not: an idle worker costs more than a rebuilt
 chunk. With eight, the largest tenant's slowest job is also within a second of the others'. Large jobs on a small fleet still go two at a time, for memory.
