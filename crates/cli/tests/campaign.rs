@@ -13,7 +13,7 @@ const FAULTS: &str = "freeze-leader,cut-leader-from-etcd,freeze-etcd-quorum,kill
 #[test]
 fn the_promises_hold_under_faults_and_each_check_can_fail() {
     let dir = tempfile::tempdir().unwrap();
-    let mut command = Command::new(env!("CARGO_BIN_EXE_shardproof"));
+    let mut command = Command::new(env!("CARGO_BIN_EXE_shardproof-lab"));
     command.args(["campaign", "run", "--log-gates", "10", "--faults", FAULTS, "--dir"]);
     let output = command.arg(dir.path()).output().unwrap();
     if !output.status.success() {

@@ -4,8 +4,8 @@ use std::process::Command;
 
 use serde_json::Value;
 
-fn shardproof(args: &str) -> Value {
-    let mut command = Command::new(env!("CARGO_BIN_EXE_shardproof"));
+fn lab(args: &str) -> Value {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_shardproof-lab"));
     let output = command.args(args.split_whitespace()).arg("--json").output().unwrap();
     assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
     serde_json::from_slice(&output.stdout).unwrap()
@@ -15,7 +15,7 @@ fn bench(jobs: u64, args: &str) -> Value {
     let small = "--chunk-size 2^11 --warmups 1 --clean-jobs 2 --deadline-s 120";
     let gates = if args.contains("--gates") { "" } else { "--gates 2^14" };
     let yardstick = if args.contains("--yardstick-runs") { "" } else { "--yardstick-runs 0" };
-    let report = shardproof(&format!("bench {small} {gates} {yardstick} --jobs {jobs} {args}"));
+    let report = lab(&format!("bench {small} {gates} {yardstick} --jobs {jobs} {args}"));
     assert_eq!(report["verified"], jobs, "{report}");
     assert_eq!(report["blame_exact"], true, "{report}");
     report
@@ -31,7 +31,7 @@ fn struck(report: &Value, fault: &str) -> u64 {
 
 #[test]
 fn the_demo_proves_its_chain_and_names_one_liar() {
-    let summary = shardproof("demo");
+    let summary = lab("demo");
     assert_eq!((&summary["verified"], count(&summary, "convicted")), (&6.into(), 1));
 }
 

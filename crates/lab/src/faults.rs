@@ -10,14 +10,13 @@ use std::time::Duration;
 
 use clap::ValueEnum;
 use shardproof_circuit::Digest;
+pub use shardproof_local::tenants::SPARED;
 use shardproof_protocol::{JobName, Request};
 use shardproof_prover::Step;
 
 use crate::process::kill_self;
 use crate::rogue::Behaviour;
 
-/// The jobs of tenants whose names start with this are left alone.
-pub const SPARED: &str = "clean";
 /// How long a straggler waits before each reply, and a frozen worker stays frozen.
 const PAUSE: Duration = Duration::from_secs(2);
 const JOBS_FOR_EACH_LIE: u64 = 5;

@@ -4,34 +4,16 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use shardproof_client::Client;
-use shardproof_protocol::api::{VerdictSummary, WorkerState, WorkerStatus};
+use shardproof_local::ready::{PATIENCE, POLL};
+use shardproof_protocol::api::VerdictSummary;
 use shardproof_protocol::{Evidence, Verdict};
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 
-const POLL: Duration = Duration::from_millis(100);
+pub use shardproof_local::ready::{await_workers, is_ready};
+
 /// Longer than the time between a worker's heartbeats.
 const QUIET: Duration = Duration::from_millis(700);
-const PATIENCE: Duration = Duration::from_secs(300);
-
-pub fn is_ready(worker: &WorkerStatus) -> bool {
-    worker.connected && worker.state == WorkerState::Ready
-}
-
-pub async fn await_workers(operator: &Client, wanted: usize) -> Result<()> {
-    let start = Instant::now();
-    loop {
-        let ready = operator.workers().await?.into_iter().filter(is_ready).count();
-        if ready >= wanted {
-            return Ok(());
-        }
-        ensure!(
-            start.elapsed() < PATIENCE,
-            "only {ready} of {wanted} workers joined; see their logs"
-        );
-        sleep(POLL).await;
-    }
-}
 
 /// Waits until no worker has had work in hand, or gained a key, for a while. The figures that
 /// workers report about themselves are then up to date as well.

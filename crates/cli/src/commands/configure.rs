@@ -2,8 +2,8 @@ use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
 use serde_json::json;
-use shardproof_lab::bench::tenant_names;
-use shardproof_lab::cluster::credentials::{CA, Credentials, TOKENS};
+use shardproof_local::cluster::credentials::{CA, Credentials, TOKENS};
+use shardproof_local::tenants::tenant_names;
 
 use crate::output::{Outcome, Output};
 

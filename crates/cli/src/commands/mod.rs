@@ -1,15 +1,10 @@
 //! One file a command, each with its `Args` and its `run`.
 
-mod bench;
-mod bench_blame;
-mod campaign;
 mod ceremony;
 mod configure;
 mod contract;
-mod coordinator;
-mod demo;
+pub mod coordinator;
 mod evidence;
-mod fused_coordinator;
 mod generate;
 mod identity;
 mod keygen;
@@ -17,9 +12,7 @@ mod proof;
 mod prove;
 mod receipts;
 mod register;
-mod rogue;
 mod setup;
-mod simulate;
 mod status;
 mod steer;
 mod submit;
@@ -28,7 +21,7 @@ mod ticket;
 mod up;
 mod verdicts;
 mod verify;
-mod worker;
+pub mod worker;
 mod workers;
 
 use anyhow::Result;
@@ -62,17 +55,9 @@ pub enum Command {
     /// market's token.
     Receipts(Feed),
     Tally(tally::Args),
-    Simulate(simulate::Args),
     Evidence(evidence::Args),
-    Rogue(rogue::Args),
-    Demo(demo::Args),
     Up(up::Args),
     Configure(configure::Args),
-    Bench(bench::Args),
-    BenchBlame(bench_blame::Args),
-    Campaign(campaign::Args),
-    #[command(hide = true)]
-    FusedCoordinator(fused_coordinator::Args),
 }
 
 impl Command {
@@ -98,16 +83,9 @@ impl Command {
             Self::Verdicts(args) => verdicts::run(args, output),
             Self::Receipts(args) => receipts::run(args, output),
             Self::Tally(args) => tally::run(args, output),
-            Self::Simulate(args) => simulate::run(args, output),
             Self::Evidence(args) => evidence::run(args, output),
-            Self::Rogue(args) => rogue::run(args, output),
-            Self::Demo(args) => demo::run(args, output),
             Self::Up(args) => up::run(args, output),
             Self::Configure(args) => configure::run(args, output),
-            Self::Bench(args) => bench::run(args, output),
-            Self::Campaign(args) => campaign::run(args, output),
-            Self::BenchBlame(args) => bench_blame::run(args, output),
-            Self::FusedCoordinator(args) => fused_coordinator::run(args, output),
         }
     }
 }

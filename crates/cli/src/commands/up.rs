@@ -4,13 +4,13 @@ use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
 use serde_json::json;
-use shardproof_lab::cluster::credentials::CA;
-use shardproof_lab::cluster::{Cluster, Plan, Role};
-use shardproof_lab::one_machine::OneMachine;
-use shardproof_lab::operator::await_workers;
+use shardproof_local::cluster::credentials::CA;
+use shardproof_local::cluster::{Cluster, Plan, Role};
+use shardproof_local::one_machine::OneMachine;
+use shardproof_local::ready::await_workers;
 
-use crate::lab::until_stopped;
 use crate::output::{Outcome, Output};
+use crate::signals::until_stopped;
 use crate::size;
 
 const TENANT: &str = "tollgate";

@@ -21,9 +21,9 @@ use anyhow::{Context, Result, ensure};
 use shardproof_circuit::Digest;
 use shardproof_circuit::generate::Generator;
 use shardproof_client::{Client, ClientConfig};
+use shardproof_local::tenants::tenant_names;
 
 use crate::cluster::credentials::Credentials;
-use crate::faults::SPARED;
 use crate::one_machine::OneMachine;
 use crate::operator::{await_workers, check_evidence};
 use crate::tenant::Tenant;
@@ -36,13 +36,6 @@ use report::Sample;
 pub use blame::read_logs;
 pub use options::{Options, Scenario};
 pub use report::Report;
-
-/// The tenants that a cluster needs for runs with up to `count` of them: first those that rogues
-/// spare, then as many that they do not.
-pub fn tenant_names(count: usize) -> Vec<String> {
-    let named = |prefix| (0..count).map(move |number| format!("{prefix}-{number}"));
-    named(SPARED).chain(named("tenant")).collect()
-}
 
 /// `dir` is an empty folder with an absolute path.
 pub async fn run(options: Options, binary: &Path, dir: &Path) -> Result<Report> {

@@ -2,6 +2,8 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use shardproof::output::{Outcome, Output};
+use shardproof::signals::until_stopped;
 use shardproof_lab::campaign::check::{Record, Report};
 use shardproof_lab::campaign::history::History;
 use shardproof_lab::campaign::local;
@@ -9,8 +11,7 @@ use shardproof_lab::campaign::record::{Load, Recorder};
 use shardproof_lab::cluster::credentials::Credentials;
 use tokio::time::sleep;
 
-use crate::lab::{in_folder, until_stopped};
-use crate::output::{Outcome, Output};
+use crate::folder::in_folder;
 
 /// Record what clients see while things break, and check it against the promises.
 ///

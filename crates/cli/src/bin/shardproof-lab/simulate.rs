@@ -1,9 +1,8 @@
 use anyhow::Result;
 use serde_json::json;
+use shardproof::output::{Outcome, Output};
+use shardproof::progress;
 use shardproof_lab::simulator::simulate_all;
-
-use crate::output::{Outcome, Output};
-use crate::progress;
 
 /// Run the coordinator and workers in virtual time under seeded faults, and check every promise.
 #[derive(clap::Args)]

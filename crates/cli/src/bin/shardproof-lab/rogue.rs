@@ -1,11 +1,10 @@
 use std::path::PathBuf;
 
 use anyhow::{Context, Result};
+use shardproof::commands::worker;
+use shardproof::output::{Outcome, Output};
 use shardproof_lab::faults::Faults;
 use shardproof_lab::rogue::{Behaviour, Control, Log, Pact, Rogue, Script};
-
-use super::worker;
-use crate::output::{Outcome, Output};
 
 /// Run a worker that misbehaves as told, and logs each lie that it signs.
 #[derive(clap::Args)]

@@ -2,9 +2,8 @@ use std::fs;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result};
+use shardproof::output::{Outcome, Output};
 use shardproof_lab::bench::{Report, read_logs};
-
-use crate::output::{Outcome, Output};
 
 /// Complete the report of a benchmark on separate machines: compare its verdicts with the rogues'
 /// own logs.
@@ -22,5 +21,5 @@ pub fn run(args: Args, output: Output) -> Result<Outcome> {
     let read = || anyhow::Ok(serde_json::from_slice::<Report>(&fs::read(&args.report)?)?);
     let mut report = read().with_context(|| format!("cannot read {}", args.report.display()))?;
     report.settle_blame(&read_logs(&args.logs)?);
-    super::bench::conclude(&report, output)
+    crate::bench::conclude(&report, output)
 }

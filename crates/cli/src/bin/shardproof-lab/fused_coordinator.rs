@@ -1,10 +1,9 @@
 use std::path::PathBuf;
 
 use anyhow::Result;
+use shardproof::commands::coordinator;
+use shardproof::output::{Outcome, Output};
 use shardproof_lab::fuse;
-
-use super::coordinator;
-use crate::output::{Outcome, Output};
 
 /// For crash tests: a coordinator that kills itself at a chosen durable write.
 #[derive(clap::Args)]

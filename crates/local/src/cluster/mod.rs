@@ -12,6 +12,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail};
 use shardproof_client::{Client, ClientConfig};
 
+use crate::binaries::with_command;
 use crate::process::{Launch, Process, Usage, free_port};
 use crate::stores::Stores;
 use credentials::{CA, CERTIFICATE, CERTIFICATE_KEY, Credentials, RECEIPT_KEY, TOKENS};
@@ -22,7 +23,7 @@ pub use link::{Cut, Link};
 const HOST: &str = "127.0.0.1";
 
 pub struct Plan {
-    /// The `shardproof` binary.
+    /// The `shardproof` binary. Commands of the lab are run with `shardproof-lab` beside it.
     pub binary: PathBuf,
     pub dir: PathBuf,
     pub setup: PathBuf,
@@ -183,20 +184,20 @@ impl Coordinator {
         };
         let ((api, from_clients), (advertise, from_standbys)) = (way_in()?, way_in()?);
         let disk = plan.dir.join(format!("coordinator-{number}"));
-        let launch =
-            Launch::new(&plan.binary, plan.dir.join(format!("logs/coordinator-{number}.log")))
-                .args(&plan.coordinator_command)
-                .args(["--allow-insecure-setup", "--open-admission"])
-                .flag("--dir", &disk)
-                .flag("--srs", &plan.setup)
-                .flag("--api", format!("{HOST}:{api_port}"))
-                .flag("--gateway", format!("{HOST}:{gateway_port}"))
-                .flag("--advertise", advertise)
-                .flag("--api-ca", credentials.file(CA))
-                .flag("--tenants", credentials.file(TOKENS))
-                .flag("--tls-cert", credentials.file(CERTIFICATE))
-                .flag("--tls-key", credentials.file(CERTIFICATE_KEY))
-                .flag("--receipt-key", credentials.file(RECEIPT_KEY));
+        let binary = with_command(&plan.binary, &plan.coordinator_command[0]);
+        let launch = Launch::new(binary, plan.dir.join(format!("logs/coordinator-{number}.log")))
+            .args(&plan.coordinator_command)
+            .args(["--allow-insecure-setup", "--open-admission"])
+            .flag("--dir", &disk)
+            .flag("--srs", &plan.setup)
+            .flag("--api", format!("{HOST}:{api_port}"))
+            .flag("--gateway", format!("{HOST}:{gateway_port}"))
+            .flag("--advertise", advertise)
+            .flag("--api-ca", credentials.file(CA))
+            .flag("--tenants", credentials.file(TOKENS))
+            .flag("--tls-cert", credentials.file(CERTIFICATE))
+            .flag("--tls-key", credentials.file(CERTIFICATE_KEY))
+            .flag("--receipt-key", credentials.file(RECEIPT_KEY));
         let (mut store_env, mut to_etcd, mut to_storage) = (store_env.to_vec(), vec![], vec![]);
         for (name, urls) in store_env.iter_mut().filter(|_| plan.cuttable) {
             match *name {

@@ -8,6 +8,7 @@ use anyhow::Result;
 use rayon::prelude::*;
 use shardproof_protocol::{Address, Identity};
 
+use crate::binaries::with_command;
 use crate::process::{Launch, Process, Usage};
 
 /// How the logs of rogues are named, here and on separate machines.
@@ -17,7 +18,7 @@ pub const ROGUE_LOG_SUFFIX: &str = ".rogue.jsonl";
 #[derive(Clone, Debug)]
 pub enum Role {
     Worker,
-    /// With these flags of `shardproof rogue`.
+    /// With these flags of `shardproof-lab rogue`.
     Rogue(Vec<String>),
 }
 
@@ -88,12 +89,11 @@ impl Fleet {
         fs::create_dir_all(&home)?;
         let address = Identity::load_or_create(home.join("identity"))?.address();
         let log = |suffix| self.dir.join(format!("logs/worker-{seat}{suffix}"));
-        let launch = Launch::new(&self.binary, log(".log"));
+        let launch =
+            |command| Launch::new(with_command(&self.binary, command), log(".log")).args([command]);
         let launch = match &role {
-            Role::Worker => launch.args(["worker"]),
-            Role::Rogue(flags) => {
-                launch.args(["rogue"]).args(flags).flag("--log", log(ROGUE_LOG_SUFFIX))
-            }
+            Role::Worker => launch("worker"),
+            Role::Rogue(flags) => launch("rogue").args(flags).flag("--log", log(ROGUE_LOG_SUFFIX)),
         };
         let launch = launch.flag("--dir", home).args(&self.flags);
         Ok(Arc::new(Worker { address, process: launch.start()?, role }))

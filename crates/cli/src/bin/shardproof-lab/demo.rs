@@ -1,10 +1,10 @@
 use std::future::pending;
 
 use anyhow::Result;
+use shardproof::output::{Outcome, Output};
 use shardproof_lab::demo::Demo;
 
-use crate::lab::in_folder;
-use crate::output::{Outcome, Output};
+use crate::folder::in_folder;
 
 /// Prove a chain of rollup batches on a local cluster while one worker lies, one stalls and the
 /// coordinator is killed.

@@ -1,8 +1,8 @@
 use anyhow::Result;
+use shardproof::output::{Outcome, Output};
 use shardproof_lab::bench::{self, Options, Report};
 
-use crate::lab::in_folder;
-use crate::output::{Outcome, Output};
+use crate::folder::in_folder;
 
 /// Time fresh batches on a cluster of real processes, with faults or without.
 ///

@@ -1,0 +1,40 @@
+//! The binary that puts the service under strain. One file a command.
+
+mod bench;
+mod bench_blame;
+mod campaign;
+mod demo;
+mod folder;
+mod fused_coordinator;
+mod rogue;
+mod sibling;
+mod simulate;
+
+use std::process::ExitCode;
+
+use shardproof_local::binaries::LAB;
+
+#[derive(clap::Subcommand)]
+enum Command {
+    Demo(demo::Args),
+    Bench(bench::Args),
+    BenchBlame(bench_blame::Args),
+    Rogue(rogue::Args),
+    Simulate(simulate::Args),
+    Campaign(campaign::Args),
+    #[command(hide = true)]
+    FusedCoordinator(fused_coordinator::Args),
+}
+
+fn main() -> ExitCode {
+    let about = "Shardproof under strain: the demo, the benchmark, rogue workers and fault tests";
+    shardproof::main(LAB, about, |command, output| match command {
+        Command::Demo(args) => demo::run(args, output),
+        Command::Bench(args) => bench::run(args, output),
+        Command::BenchBlame(args) => bench_blame::run(args, output),
+        Command::Rogue(args) => rogue::run(args, output),
+        Command::Simulate(args) => simulate::run(args, output),
+        Command::Campaign(args) => campaign::run(args, output),
+        Command::FusedCoordinator(args) => fused_coordinator::run(args, output),
+    })
+}

@@ -1,0 +1,79 @@
+//! The commands of `shardproof`, and what `shardproof-lab` shares with them.
+
+pub mod commands;
+mod config;
+mod files;
+mod logging;
+pub mod output;
+pub mod progress;
+mod service;
+pub mod signals;
+
+use std::process::ExitCode;
+
+use anyhow::{Result, bail};
+use clap::error::{ContextKind, ContextValue};
+use clap::{CommandFactory, FromArgMatches, Parser, Subcommand};
+use shardproof_circuit::size;
+use shardproof_local::binaries::{LAB, LAB_COMMANDS};
+
+use crate::logging::LogFormat;
+use crate::output::{Outcome, Output};
+
+/// The release, and a digest of the sources.
+pub const VERSION: &str = concat!(env!("CARGO_PKG_VERSION"), "+", env!("SHARDPROOF_SOURCES"));
+
+#[derive(Parser)]
+#[command(
+    version = VERSION,
+    args_override_self = true,
+    after_help = "Exit status: 0 for success, 1 for a \"no\" (an invalid proof, an unsatisfied \
+                  witness, a failed job), 2 for bad usage or unreadable input."
+)]
+struct Cli<C: Subcommand> {
+    #[command(subcommand)]
+    command: C,
+    /// Print one JSON value on standard output.
+    #[arg(long, global = true)]
+    json: bool,
+    /// A TOML file of options, each as `name = value`. The command line overrides it.
+    #[arg(long, global = true, value_name = "FILE")]
+    config: Option<std::path::PathBuf>,
+    /// How logs are written to standard error. SHARDPROOF_LOG sets their level.
+    #[arg(long, global = true, env = "SHARDPROOF_LOG_FORMAT", default_value = "text")]
+    log_format: LogFormat,
+}
+
+/// Reads the command line, starts the log, runs the command and reports how it ended.
+pub fn main<C: Subcommand>(
+    name: &'static str,
+    about: &'static str,
+    run: impl FnOnce(C, Output) -> Result<Outcome>,
+) -> ExitCode {
+    let outcome = config::expand(std::env::args_os().collect()).and_then(|args| {
+        let matches = Cli::<C>::command().name(name).about(about).try_get_matches_from(args);
+        let cli = matches.and_then(|matches| Cli::from_arg_matches(&matches)).or_else(bad_usage)?;
+        logging::start(cli.log_format);
+        run(cli.command, Output::new(cli.json))
+    });
+    match outcome {
+        Ok(Outcome::Yes) => ExitCode::SUCCESS,
+        Ok(Outcome::No) => ExitCode::from(1),
+        Err(error) => {
+            eprintln!("error: {error:#}");
+            ExitCode::from(2)
+        }
+    }
+}
+
+fn bad_usage<T>(error: clap::Error) -> Result<T> {
+    match error.get(ContextKind::InvalidSubcommand) {
+        Some(ContextValue::String(command))
+            if LAB_COMMANDS.contains(&command.as_str())
+                && error.kind() == clap::error::ErrorKind::InvalidSubcommand =>
+        {
+            bail!("`{command}` is a command of the lab: run `{LAB} {command}`")
+        }
+        _ => error.exit(),
+    }
+}

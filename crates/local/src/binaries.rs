@@ -1,0 +1,15 @@
+//! Which of the two binaries has which command.
+
+use std::path::{Path, PathBuf};
+
+pub const LAB: &str = "shardproof-lab";
+pub const LAB_COMMANDS: [&str; 7] =
+    ["demo", "bench", "bench-blame", "rogue", "simulate", "campaign", "fused-coordinator"];
+
+/// `shardproof` itself, or the lab's binary beside it.
+pub(crate) fn with_command(shardproof: &Path, command: &str) -> PathBuf {
+    match LAB_COMMANDS.contains(&command) {
+        true => shardproof.with_file_name(LAB),
+        false => shardproof.to_owned(),
+    }
+}
