@@ -3,7 +3,7 @@
 use std::{
     collections::{BTreeMap, VecDeque},
     sync::Arc,
-    time::{Duration, SystemTime},
+    time::Duration,
 };
 
 use shardproof_circuit::Digest;
@@ -82,10 +82,9 @@ pub async fn recover(
 
 impl Driver {
     pub async fn recover(term: &dyn Term, shop: Workshop, policy: Policy) -> anyhow::Result<Self> {
-        let wall = SystemTime::now().duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
-        let origin = (Instant::now(), wall.as_micros() as Time);
+        let origin = (Instant::now(), shop.host.wall_clock().as_micros() as Time);
         Ok(Self {
-            core: recover(term.scan("").await?, &shop, policy, rand::random(), origin.1).await?,
+            core: recover(term.scan("").await?, &shop, policy, shop.host.seed(), origin.1).await?,
             sessions: BTreeMap::new(),
             changes: BTreeMap::new(),
             busy: Duration::ZERO,
@@ -110,6 +109,7 @@ impl Driver {
             let wake = self.origin.0 + Duration::from_micros(self.core.next_wake() - self.origin.1);
             let (mut committed, mut finished) = (None, None);
             tokio::select! {
+                biased;
                 () = &mut lost => return Error::Deposed,
                 Some(commit) = committing.join_next() => match commit.map_err(Error::from).flatten() {
                     Ok(commit) => committed = Some(commit),

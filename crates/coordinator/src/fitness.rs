@@ -69,6 +69,7 @@ pub async fn watch(leader: Leader, metadata: &dyn Metadata, vitals: &Vitals) -> 
         vitals.disk_full.load(Relaxed)
     };
     tokio::select! {
+        biased;
         why = stranded(leader) => why,
         () = vitals.endure(is_unreachable) => "tenants reach a standby, and neither reaches this coordinator",
         () = vitals.endure(is_full) => "its disk is full",

@@ -21,7 +21,7 @@ const MAKING_WAY: Duration = Duration::from_secs(3);
 pub struct Node {
     pub(crate) metadata: Arc<dyn Metadata>,
     pub(crate) vitals: Arc<fitness::Vitals>,
-    shop: Workshop,
+    pub(crate) shop: Workshop,
     leader: watch::Sender<Result<Leader, ApiError>>,
 }
 
@@ -67,6 +67,7 @@ impl Node {
         background.spawn(async move { stocking::stock(&key_blobs).await });
         loop {
             let elected = tokio::select! {
+                biased;
                 elected = self.stand(advertise) => elected,
                 never = self.follow(advertise) => never,
                 () = &mut shutdown => return,
@@ -75,6 +76,7 @@ impl Node {
                 Err(error) => (error.to_string(), Some(PAUSE)),
                 Ok(term) => {
                     let end = tokio::select! {
+                        biased;
                         error = self.lead(term.clone(), policy.clone()) => (format!("{error:#}"), Some(PAUSE)),
                         why = self.unfit(), if self.metadata.has_standbys() => (why.into(), Some(MAKING_WAY)),
                         () = &mut shutdown => ("this coordinator is stopping".into(), None),
@@ -118,6 +120,7 @@ impl Node {
         running.spawn(driver.run(term, calls));
         self.leader.send_modify(|current| *current = Ok(leader.clone()));
         tokio::select! {
+            biased;
             Some(end) = running.join_next() => end.map_or_else(Into::into, Into::into),
             never = collector::collect(leader) => never,
         }

@@ -105,7 +105,7 @@ impl Intake {
             };
             let stale: Vec<_> =
                 self.uploads().extract_if(|_, progress| is_stale(progress)).collect();
-            discard(stale);
+            discard(&self.node, stale);
         }
     }
 
@@ -131,13 +131,13 @@ impl Intake {
         if own.len() >= UPLOADS_A_TENANT {
             let idle = own.into_iter().filter(|(_, known)| Arc::strong_count(known) == 1);
             let stalest = idle.max_by_key(|(_, known)| known.idle_for()).map(|(&id, _)| id);
-            discard(stalest.and_then(|id| uploads.remove(&id)));
+            discard(&self.node, stalest.and_then(|id| uploads.remove(&id)));
         }
         uploads.entry(id).or_insert(Progress::new(tenant, chunks)).clone()
     }
 
     fn forget(&self, id: Id) {
-        discard(self.uploads().remove(&id));
+        discard(&self.node, self.uploads().remove(&id));
     }
 
     fn uploads(&self) -> std::sync::MutexGuard<'_, HashMap<Id, Arc<Progress>>> {
@@ -146,8 +146,8 @@ impl Intake {
 }
 
 /// Deleting a gigabyte takes a while, and nobody need wait for it.
-fn discard(garbage: impl Send + 'static) {
-    tokio::task::spawn_blocking(|| drop(garbage));
+fn discard(node: &Node, garbage: impl Send + 'static) {
+    node.shop.host.spawn_blocking(Box::new(|| drop(garbage)));
 }
 
 fn bad_request(message: impl ToString) -> ApiError {

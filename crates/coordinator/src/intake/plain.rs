@@ -76,7 +76,7 @@ impl Intake {
         self.forget(id);
         let appended = self.append(&upload, 0, body).await;
         let expected = file_bytes(&upload.key);
-        discard(upload);
+        discard(&self.node, upload);
         match appended? {
             Submission::Job(job) => Ok(job),
             Submission::Upload(status) => Err(bad_request(format!(
@@ -114,7 +114,7 @@ impl Intake {
         {
             upload.progress.plain.lock().expect("no holder panics").take();
         }
-        discard(file);
+        discard(&self.node, file);
         appended
     }
 

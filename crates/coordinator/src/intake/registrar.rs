@@ -115,7 +115,7 @@ impl Registrar {
         };
         self.set(&order, failure.map(as_told).map(Err));
         self.endings.send_replace(());
-        discard(spool);
+        discard(&self.node, spool);
     }
 
     async fn add(self: &Arc<Self>, order: &Order, spool: &Spool) -> Result<(), ApiError> {

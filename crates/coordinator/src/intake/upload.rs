@@ -1,15 +1,16 @@
 //! An open upload, and getting its slices into the blob store.
 
 use std::sync::{Arc, Mutex, MutexGuard};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use shardproof_circuit::Digest;
 use shardproof_protocol::Id;
 use shardproof_protocol::api::{ApiError, ErrorCode, SliceHeader, SliceName, UploadStatus};
 use shardproof_prover::CutKey;
-use shardproof_slicing::{Slice, blocking};
+use shardproof_slicing::Slice;
 use shardproof_store::{Blobs, Error};
+use tokio::time::Instant;
 
 use super::packs::{self, Packer};
 use super::{Allowance, Incoming, bad_request, plain::PlainFile, store_error};
@@ -108,7 +109,8 @@ impl Upload {
             Ok(Some(((header.chunk, bytes, memory), (body, count + 1))))
         });
         let stores = arriving.boxed().map_ok(|(chunk, bytes, memory)| async move {
-            let slice = blocking(move || Slice { name: SliceName::of(chunk, &bytes), bytes }).await;
+            let name = move || Slice { name: SliceName::of(chunk, &bytes), bytes };
+            let slice = self.leader.shop.compute(name).await.map_err(store_error)?;
             let stored = self.store(slice).await;
             drop(memory);
             stored

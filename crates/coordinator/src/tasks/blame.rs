@@ -11,7 +11,7 @@ use shardproof_protocol::{
 use shardproof_prover::{check_answers, check_wires};
 
 use super::{
-    Conviction, Passed, Purpose, Workshop, compute,
+    Conviction, Passed, Purpose, Workshop,
     court::{Case, Obstacle, usable, without_inputs},
 };
 use crate::{
@@ -93,7 +93,7 @@ impl Blame {
 
     async fn investigate(&self, shop: &Workshop) -> Result<Findings, Obstacle> {
         let task = self.clone();
-        let defences = compute(move || task.defences()).await??;
+        let defences = shop.compute(move || task.defences()).await??;
         // If each chunk is consistent, it is their sums of the helper column that do not cancel.
         // The job does not fail on the workers' word for that, so those are replayed.
         let sums = vec![Defence::TrueFirstRound; defences.len()];
@@ -160,13 +160,13 @@ impl Blame {
         if defence == Defence::TrueFirstRound {
             let (task, judge) = (self.clone(), case.judge(shop, false).await?);
             let first = FIRST_ROUND..FIRST_ROUND + 1;
-            if compute(move || task.replay(judge, chunk, first)).await??.liars.is_empty() {
+            if shop.compute(move || task.replay(judge, chunk, first)).await??.liars.is_empty() {
                 return Ok(Findings::default());
             }
         }
         // From the start even after a false first round, which may only be covering for a false helper.
         let judge = case.judge(shop, true).await?;
-        compute(move || self.replay(judge, chunk, 0..self.passed.len())).await?
+        shop.compute(move || self.replay(judge, chunk, 0..self.passed.len())).await?
     }
 
     async fn has_true_wires(
@@ -176,7 +176,7 @@ impl Blame {
     ) -> Result<bool, Obstacle> {
         let _bench = shop.benches.take(&self.assignment, chunk, Purpose::Check).await?;
         let case = Case::fetch(shop, &self.assignment, chunk).await?;
-        compute(move || {
+        shop.compute(move || {
             let [.., table, _] = &self.passed[..] else { return Ok(false) };
             let answer = table.answer(&self.assignment.key, chunk as usize)?;
             Ok(check_wires(table.combiner.query(), &answer, &mut case.true_chunk()?))

@@ -10,7 +10,7 @@ use shardproof_protocol::{Id, JobName};
 use shardproof_prover::{Answer, Combiner, CutKey, Progress};
 use shardproof_verifier::{Fr, VerifiedProof, format_public, parse_public, verify};
 
-use super::{Workshop, compute};
+use super::Workshop;
 use crate::{
     assignment::Assignment,
     entry::Entry,
@@ -61,8 +61,8 @@ impl Passed {
         chunks.map(|chunk| self.answer(key, chunk)).collect()
     }
 
-    async fn absorb(self, key: Arc<CutKey>) -> anyhow::Result<Progress> {
-        compute(move || Ok(self.combiner.absorb(&self.answers(&key)?))).await?
+    async fn absorb(self, shop: &Workshop, key: Arc<CutKey>) -> anyhow::Result<Progress> {
+        shop.compute(move || Ok(self.combiner.absorb(&self.answers(&key)?))).await?
     }
 }
 
@@ -90,12 +90,13 @@ impl Combine {
 
     async fn stand(&self, shop: &Workshop) -> anyhow::Result<Stand> {
         let assignment = self.assignment.clone();
-        let proof = match self.passed.clone().absorb(assignment.key.clone()).await? {
+        let proof = match self.passed.clone().absorb(shop, assignment.key.clone()).await? {
             Progress::Next(combiner) => return Ok(Stand::Asking(Arc::new(combiner))),
             Progress::Done(proof) => proof,
         };
         Ok(
-            match compute(move || verify(&assignment.key.verifying, &assignment.public, &proof))
+            match shop
+                .compute(move || verify(&assignment.key.verifying, &assignment.public, &proof))
                 .await?
             {
                 Ok(proof) => {
@@ -142,7 +143,7 @@ impl Resume {
         for entry in entries {
             let Stand::Asking(combiner) = stand else { anyhow::bail!("the journal is too long") };
             let barrier = Passed { combiner, entry: Arc::new(entry) };
-            stand = match barrier.clone().absorb(self.key.clone()).await? {
+            stand = match barrier.clone().absorb(shop, self.key.clone()).await? {
                 Progress::Next(combiner) => Stand::Asking(Arc::new(combiner)),
                 // Had it verified, the job would have been recorded as proved with this entry.
                 Progress::Done(_) => Stand::Rejected,

@@ -9,6 +9,9 @@ mod combine;
 mod court;
 mod settle;
 
+use std::sync::Arc;
+
+use anyhow::Context;
 use bytes::Bytes;
 use shardproof_circuit::Digest;
 use shardproof_protocol::{Id, Identity};
@@ -22,7 +25,11 @@ pub use self::{
     court::Conviction,
     settle::{Ruling, Settle},
 };
-use crate::{keys, records::Stored};
+use crate::{
+    host::{Host, OperatingSystem},
+    keys,
+    records::Stored,
+};
 
 pub enum Task {
     Resume(Resume),
@@ -50,12 +57,29 @@ pub struct Workshop {
     pub key_blobs: Blobs,
     /// Signs receipts.
     pub identity: Identity,
+    pub host: Arc<dyn Host>,
     benches: Benches,
 }
 
 impl Workshop {
     pub fn new(blobs: Blobs, key_blobs: Blobs, identity: Identity) -> Self {
-        Self { blobs, key_blobs, identity, benches: Benches::new() }
+        Self {
+            blobs,
+            key_blobs,
+            identity,
+            host: Arc::new(OperatingSystem),
+            benches: Benches::new(),
+        }
+    }
+
+    /// Computes off the async threads.
+    pub(crate) async fn compute<T: Send + 'static>(
+        &self,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> anyhow::Result<T> {
+        let (result, done) = tokio::sync::oneshot::channel();
+        self.host.spawn_blocking(Box::new(|| drop(result.send(work()))));
+        done.await.context("a computation panicked")
     }
 
     /// A shard or a basis. Our own damaged copy must never be held against a tenant.
@@ -99,11 +123,4 @@ impl Task {
             Self::Archive(task) => task.run(shop).await,
         }
     }
-}
-
-/// Computes off the async threads.
-async fn compute<T: Send + 'static>(
-    work: impl FnOnce() -> T + Send + 'static,
-) -> anyhow::Result<T> {
-    Ok(tokio::task::spawn_blocking(work).await?)
 }

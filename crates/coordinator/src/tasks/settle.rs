@@ -6,7 +6,7 @@ use bytes::Bytes;
 use shardproof_protocol::{Address, Reply, Request, api::Failure};
 
 use super::{
-    Conviction, Purpose, Workshop, compute,
+    Conviction, Purpose, Workshop,
     court::{Case, Obstacle, usable},
 };
 use crate::assignment::Assignment;
@@ -45,12 +45,13 @@ impl Settle {
         let case = Case::fetch(shop, &self.assignment, chunk).await?;
         let (task, mut judge) =
             (self.clone(), case.judge(shop, self.request.query.needs_basis()).await?);
-        let (truth, guilty) = compute(move || {
-            let guilty = task.replies.iter().map(|reply| judge.convict(&task.request, reply));
-            let guilty: Vec<_> = guilty.collect::<Result<_, _>>()?;
-            judge.truth(&task.request).map(|truth| (truth, guilty))
-        })
-        .await??;
+        let (truth, guilty) = shop
+            .compute(move || {
+                let guilty = task.replies.iter().map(|reply| judge.convict(&task.request, reply));
+                let guilty: Vec<_> = guilty.collect::<Result<_, _>>()?;
+                judge.truth(&task.request).map(|truth| (truth, guilty))
+            })
+            .await??;
         for (verdict, evidence) in guilty.into_iter().flatten() {
             if convictions.iter().all(|earlier| earlier.verdict.worker() != verdict.worker()) {
                 convictions.push(Conviction::file(shop, verdict, evidence).await?);

@@ -53,9 +53,14 @@ enum Backend {
 }
 
 impl Blobs {
-    /// For simulations. Apart from the two file methods, it needs no runtime and never waits.
+    /// For tests. Apart from the two file methods, it needs no runtime and never waits.
     pub fn in_memory() -> Self {
-        Self::on(Backend::Memory(Arc::new(InMemory::new())))
+        Self::simulated(Arc::new(InMemory::new()))
+    }
+
+    /// On a single store that overwrites in place, and has no URLs.
+    pub fn simulated(objects: Objects) -> Self {
+        Self::on(Backend::Memory(objects))
     }
 
     pub(crate) fn in_folder(root: PathBuf) -> Result<Self, Error> {

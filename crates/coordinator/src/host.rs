@@ -1,0 +1,35 @@
+//! What a coordinator takes from its machine, beside its stores and tokio's timers.
+//!
+//! The simulator supplies its own, and replays a seed exactly. That holds only while a term has no
+//! other source of chance: every `select!` in it is `biased`, and no hash map's order is used.
+
+use std::time::{Duration, SystemTime};
+
+pub type Work = Box<dyn FnOnce() + Send>;
+
+pub trait Host: Send + Sync {
+    /// The time since 1970. It may jump.
+    fn wall_clock(&self) -> Duration;
+
+    /// Bytes that no worker can guess.
+    fn seed(&self) -> [u8; 32];
+
+    /// Starts `work` where it holds up no async task.
+    fn spawn_blocking(&self, work: Work);
+}
+
+pub struct OperatingSystem;
+
+impl Host for OperatingSystem {
+    fn wall_clock(&self) -> Duration {
+        SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()
+    }
+
+    fn seed(&self) -> [u8; 32] {
+        rand::random()
+    }
+
+    fn spawn_blocking(&self, work: Work) {
+        tokio::task::spawn_blocking(work);
+    }
+}
