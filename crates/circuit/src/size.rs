@@ -1,6 +1,6 @@
 //! Sizes on the command line: `2^20` or `1048576`.
 
-/// For clap: `#[arg(value_parser = size::parse::<u64>)]`.
+/// Refuses zero, and a size that `T` cannot hold.
 pub fn parse<T: TryFrom<u64>>(text: &str) -> Result<T, String> {
     let size = match text.strip_prefix("2^") {
         Some(exponent) => exponent.parse().ok().and_then(|exponent| 2u64.checked_pow(exponent)),

@@ -4,6 +4,7 @@ pub mod commands;
 mod config;
 mod files;
 mod logging;
+mod options;
 pub mod output;
 pub mod progress;
 mod service;

@@ -1,67 +1,32 @@
-//! Which stores to use, from flags, the environment or a configuration file.
+//! Which stores to use.
 
 use std::fmt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use serde::{Deserialize, Serialize};
-
 use crate::metadata::{Embedded, Etcd};
 use crate::{Blobs, Error, Metadata};
 
-const DEFAULT_DIR: &str = "shardproof-data";
-const DEFAULT_BUCKET: &str = "shardproof";
-const DEFAULT_REGION: &str = "us-east-1";
-
-#[derive(Debug, Clone, clap::Args, Serialize, Deserialize)]
-#[serde(default)]
+#[derive(Clone, Debug)]
 pub struct StoreConfig {
-    /// Folder for this machine's files, the embedded stores among them
-    #[arg(long, env = "SHARDPROOF_DIR", default_value = DEFAULT_DIR)]
     pub dir: PathBuf,
 
-    /// URLs of all etcd members, to use instead of the embedded metadata store
-    #[arg(long, env = "SHARDPROOF_ETCD", value_name = "URL,...", value_delimiter = ',')]
     pub etcd: Vec<String>,
-    /// Authority that signed etcd's certificates [default: the system's]
-    #[arg(long, env = "SHARDPROOF_ETCD_CA", value_name = "PEM")]
     pub etcd_ca: Option<PathBuf>,
-    /// Client certificate to show to etcd
-    #[arg(long, env = "SHARDPROOF_ETCD_CERT", value_name = "PEM")]
     pub etcd_cert: Option<PathBuf>,
-    /// Private key of that certificate
-    #[arg(long, env = "SHARDPROOF_ETCD_KEY", value_name = "PEM")]
     pub etcd_key: Option<PathBuf>,
 
-    /// URLs of all S3 nodes, to use instead of the embedded blob store
-    #[arg(long, env = "SHARDPROOF_S3", value_name = "URL,...", value_delimiter = ',')]
     pub s3: Vec<String>,
-    /// Bucket, which must exist and hold nothing else
-    #[arg(long, env = "SHARDPROOF_S3_BUCKET", value_name = "NAME", default_value = DEFAULT_BUCKET)]
     pub s3_bucket: String,
-    /// Region of the bucket
-    #[arg(long, env = "SHARDPROOF_S3_REGION", value_name = "NAME", default_value = DEFAULT_REGION)]
     pub s3_region: String,
-    /// Authority that signed the S3 nodes' certificates, besides the system's
-    #[arg(long, env = "SHARDPROOF_S3_CA", value_name = "PEM")]
     pub s3_ca: Option<PathBuf>,
-    /// S3 access key [default: the AWS_* variables, or the machine's role]
-    #[arg(long, env = "SHARDPROOF_S3_ACCESS_KEY", value_name = "ID")]
     pub s3_access_key: Option<String>,
-    /// Its secret; prefer the environment, since other users can read a command line
-    #[arg(long, env = "SHARDPROOF_S3_SECRET_KEY", value_name = "SECRET", hide_env_values = true)]
     pub s3_secret_key: Option<Secret>,
 }
 
 /// A string that stays out of logs.
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone)]
 pub struct Secret(pub String);
-
-impl From<String> for Secret {
-    fn from(secret: String) -> Self {
-        Self(secret)
-    }
-}
 
 impl fmt::Debug for Secret {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
@@ -69,13 +34,10 @@ impl fmt::Debug for Secret {
     }
 }
 
-impl Default for StoreConfig {
-    fn default() -> Self {
-        Self::embedded(DEFAULT_DIR)
-    }
-}
-
 impl StoreConfig {
+    pub const DEFAULT_BUCKET: &str = "shardproof";
+    pub const DEFAULT_REGION: &str = "us-east-1";
+
     pub fn embedded(dir: impl Into<PathBuf>) -> Self {
         Self {
             dir: dir.into(),
@@ -84,8 +46,8 @@ impl StoreConfig {
             etcd_cert: None,
             etcd_key: None,
             s3: Vec::new(),
-            s3_bucket: DEFAULT_BUCKET.into(),
-            s3_region: DEFAULT_REGION.into(),
+            s3_bucket: Self::DEFAULT_BUCKET.into(),
+            s3_region: Self::DEFAULT_REGION.into(),
             s3_ca: None,
             s3_access_key: None,
             s3_secret_key: None,

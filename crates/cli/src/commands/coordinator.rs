@@ -6,12 +6,13 @@ use anyhow::{Context, Result};
 use futures::FutureExt;
 use serde_json::json;
 use shardproof_coordinator::gateway::{self, GatewayConfig};
-use shardproof_coordinator::http::{self, HttpConfig};
+use shardproof_coordinator::http;
 use shardproof_coordinator::{Node, Policy, Workshop};
 use shardproof_protocol::Identity;
 use shardproof_store::{Blobs, Metadata, StoreConfig};
 use tokio::signal::unix::{SignalKind, signal};
 
+use crate::options::{ApiOptions, GatewayOptions, StoreOptions};
 use crate::output::{Outcome, Output};
 use crate::size;
 
@@ -33,11 +34,11 @@ pub struct Args {
     #[arg(long, env = "SHARDPROOF_KEY_CACHE_SIZE", default_value = "2^33", value_parser = size::parse::<u64>)]
     key_cache_size: u64,
     #[command(flatten)]
-    store: StoreConfig,
+    store: StoreOptions,
     #[command(flatten)]
-    gateway: GatewayConfig,
+    gateway: GatewayOptions,
     #[command(flatten)]
-    http: HttpConfig,
+    http: ApiOptions,
     #[command(flatten)]
     policy: Policy,
 }
@@ -59,19 +60,21 @@ pub fn run_wrapped(
         }
     });
     let runtime = tokio::runtime::Runtime::new()?;
-    let served = runtime.block_on(async {
-        let (metadata, blobs) = args.store.open().await.context("cannot open the stores")?;
-        let (metadata, blobs) = wrap(metadata, blobs);
-        serve(args, metadata, blobs).await
-    });
+    let served = runtime.block_on(serve(args, wrap));
     // Whatever is still computing will be done again from the journal.
     runtime.shutdown_background();
     served?;
     output.yes(json!({ "stopped": true }), "the coordinator has stopped")
 }
 
-async fn serve(args: Args, metadata: Arc<dyn Metadata>, blobs: Blobs) -> Result<()> {
-    let dir = &args.store.dir;
+async fn serve(
+    args: Args,
+    wrap: impl FnOnce(Arc<dyn Metadata>, Blobs) -> (Arc<dyn Metadata>, Blobs),
+) -> Result<()> {
+    let (store, gateway) = (StoreConfig::from(args.store), GatewayConfig::from(args.gateway));
+    let (metadata, blobs) = store.open().await.context("cannot open the stores")?;
+    let (metadata, blobs) = wrap(metadata, blobs);
+    let dir = &store.dir;
     std::fs::create_dir_all(dir).with_context(|| format!("cannot make {}", dir.display()))?;
     let identity = Identity::load_or_create(args.receipt_key.unwrap_or(dir.join("receipt.key")))?;
     tracing::info!(signer = %identity.address(), "receipts are signed");
@@ -89,11 +92,11 @@ async fn serve(args: Args, metadata: Arc<dyn Metadata>, blobs: Blobs) -> Result<
         }
     };
     let shutdown = shutdown.shared();
-    let GatewayConfig { tls_cert, tls_key, .. } = &args.gateway;
+    let GatewayConfig { tls_cert, tls_key, .. } = &gateway;
     let tls = tls_cert.as_deref().zip(tls_key.as_deref());
     futures::try_join!(
-        http::serve(node.clone(), args.http, dir, tls, shutdown.clone()),
-        gateway::serve(node.clone(), args.gateway.clone(), shutdown.clone()),
+        http::serve(node.clone(), args.http.into(), dir, tls, shutdown.clone()),
+        gateway::serve(node.clone(), gateway.clone(), shutdown.clone()),
         node.run(&args.advertise, args.policy, shutdown.clone()).map(anyhow::Ok),
     )?;
     Ok(())

@@ -25,28 +25,17 @@ use anyhow::Context;
 use axum::{Router, middleware};
 
 use crate::Node;
-use crate::intake::{Intake, IntakeConfig};
+use crate::intake::Intake;
+pub use crate::intake::IntakeConfig;
 use auth::Holders;
 use forward::Forwarder;
 
-const DEFAULT_ADDRESS: &str = "127.0.0.1:7400";
-
-#[derive(Clone, Debug, clap::Args)]
-#[command(next_help_heading = "API")]
+#[derive(Clone, Debug)]
 pub struct HttpConfig {
-    /// Where the HTTP API listens
-    #[arg(long, env = "SHARDPROOF_API", default_value = DEFAULT_ADDRESS)]
     pub api: SocketAddr,
-    /// Serve the API over TLS, with the certificate that workers are shown
-    #[arg(long, env = "SHARDPROOF_API_TLS")]
     pub api_tls: bool,
-    /// The authority of the other coordinators' certificates, to forward calls to a leader over TLS
-    #[arg(long, env = "SHARDPROOF_API_CA")]
     pub api_ca: Option<PathBuf>,
-    /// TOML file with the tokens of tenants, operators and markets
-    #[arg(long, env = "SHARDPROOF_TENANTS")]
     pub tenants: PathBuf,
-    #[command(flatten)]
     pub intake: IntakeConfig,
 }
 

@@ -37,25 +37,13 @@ use upload::Progress;
 /// More than a full queue has open, so the ones forgotten are those that the leader has abandoned.
 const UPLOADS_A_TENANT: usize = 256;
 
-#[derive(Clone, Debug, clap::Args)]
+#[derive(Clone, Debug)]
 pub struct IntakeConfig {
-    /// The setup from which circuits' keys are generated
-    #[arg(long, env = "SHARDPROOF_SRS")]
     pub srs: PathBuf,
-    /// Accept a setup made from a seed, although whoever knows the seed can forge proofs
-    #[arg(long, env = "SHARDPROOF_ALLOW_INSECURE_SETUP")]
     pub allow_insecure_setup: bool,
-    /// Largest circuit file, in MiB
-    #[arg(long, default_value_t = 16 << 10)]
     pub max_circuit_mib: u32,
-    /// Most public inputs of a circuit; each upload and proof holds them all in memory
-    #[arg(long, default_value_t = 4096)]
     pub max_public_inputs: u32,
-    /// Most threads that slice plain .wtns uploads; each may take 70 MiB
-    #[arg(long, default_value = "16")]
     pub slicing_threads: NonZero<u16>,
-    /// Seconds that the received part of a broken .wtns upload is kept
-    #[arg(long, default_value_t = 600)]
     pub spool_expiry: u64,
 }
 

@@ -1,0 +1,71 @@
+use std::net::SocketAddr;
+use std::num::NonZero;
+use std::path::PathBuf;
+
+use shardproof_coordinator::http::{HttpConfig, IntakeConfig};
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "API")]
+pub struct ApiOptions {
+    /// Where the HTTP API listens
+    #[arg(long, env = "SHARDPROOF_API", default_value = "127.0.0.1:7400")]
+    api: SocketAddr,
+    /// Serve the API over TLS, with the certificate that workers are shown
+    #[arg(long, env = "SHARDPROOF_API_TLS")]
+    api_tls: bool,
+    /// The authority of the other coordinators' certificates, to forward calls to a leader over TLS
+    #[arg(long, env = "SHARDPROOF_API_CA")]
+    api_ca: Option<PathBuf>,
+    /// TOML file with the tokens of tenants, operators and markets
+    #[arg(long, env = "SHARDPROOF_TENANTS")]
+    tenants: PathBuf,
+    #[command(flatten)]
+    intake: IntakeOptions,
+}
+
+impl From<ApiOptions> for HttpConfig {
+    fn from(options: ApiOptions) -> Self {
+        Self {
+            api: options.api,
+            api_tls: options.api_tls,
+            api_ca: options.api_ca,
+            tenants: options.tenants,
+            intake: options.intake.into(),
+        }
+    }
+}
+
+#[derive(clap::Args)]
+struct IntakeOptions {
+    /// The setup from which circuits' keys are generated
+    #[arg(long, env = "SHARDPROOF_SRS")]
+    srs: PathBuf,
+    /// Accept a setup made from a seed, although whoever knows the seed can forge proofs
+    #[arg(long, env = "SHARDPROOF_ALLOW_INSECURE_SETUP")]
+    allow_insecure_setup: bool,
+    /// Largest circuit file, in MiB
+    #[arg(long, default_value_t = 16 << 10)]
+    max_circuit_mib: u32,
+    /// Most public inputs of a circuit; each upload and proof holds them all in memory
+    #[arg(long, default_value_t = 4096)]
+    max_public_inputs: u32,
+    /// Most threads that slice plain .wtns uploads; each may take 70 MiB
+    #[arg(long, default_value = "16")]
+    slicing_threads: NonZero<u16>,
+    /// Seconds that the received part of a broken .wtns upload is kept
+    #[arg(long, default_value_t = 600)]
+    spool_expiry: u64,
+}
+
+impl From<IntakeOptions> for IntakeConfig {
+    fn from(options: IntakeOptions) -> Self {
+        Self {
+            srs: options.srs,
+            allow_insecure_setup: options.allow_insecure_setup,
+            max_circuit_mib: options.max_circuit_mib,
+            max_public_inputs: options.max_public_inputs,
+            slicing_threads: options.slicing_threads,
+            spool_expiry: options.spool_expiry,
+        }
+    }
+}

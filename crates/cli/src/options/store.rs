@@ -1,0 +1,60 @@
+use std::path::PathBuf;
+
+use shardproof_store::{Secret, StoreConfig};
+
+#[derive(clap::Args)]
+pub struct StoreOptions {
+    /// Folder for this machine's files, the embedded stores among them
+    #[arg(long, env = "SHARDPROOF_DIR", default_value = "shardproof-data")]
+    dir: PathBuf,
+
+    /// URLs of all etcd members, to use instead of the embedded metadata store
+    #[arg(long, env = "SHARDPROOF_ETCD", value_name = "URL,...", value_delimiter = ',')]
+    etcd: Vec<String>,
+    /// Authority that signed etcd's certificates [default: the system's]
+    #[arg(long, env = "SHARDPROOF_ETCD_CA", value_name = "PEM")]
+    etcd_ca: Option<PathBuf>,
+    /// Client certificate to show to etcd
+    #[arg(long, env = "SHARDPROOF_ETCD_CERT", value_name = "PEM")]
+    etcd_cert: Option<PathBuf>,
+    /// Private key of that certificate
+    #[arg(long, env = "SHARDPROOF_ETCD_KEY", value_name = "PEM")]
+    etcd_key: Option<PathBuf>,
+
+    /// URLs of all S3 nodes, to use instead of the embedded blob store
+    #[arg(long, env = "SHARDPROOF_S3", value_name = "URL,...", value_delimiter = ',')]
+    s3: Vec<String>,
+    /// Bucket, which must exist and hold nothing else
+    #[arg(long, env = "SHARDPROOF_S3_BUCKET", value_name = "NAME", default_value = StoreConfig::DEFAULT_BUCKET)]
+    s3_bucket: String,
+    /// Region of the bucket
+    #[arg(long, env = "SHARDPROOF_S3_REGION", value_name = "NAME", default_value = StoreConfig::DEFAULT_REGION)]
+    s3_region: String,
+    /// Authority that signed the S3 nodes' certificates, besides the system's
+    #[arg(long, env = "SHARDPROOF_S3_CA", value_name = "PEM")]
+    s3_ca: Option<PathBuf>,
+    /// S3 access key [default: the AWS_* variables, or the machine's role]
+    #[arg(long, env = "SHARDPROOF_S3_ACCESS_KEY", value_name = "ID")]
+    s3_access_key: Option<String>,
+    /// Its secret; prefer the environment, since other users can read a command line
+    #[arg(long, env = "SHARDPROOF_S3_SECRET_KEY", value_name = "SECRET", hide_env_values = true)]
+    s3_secret_key: Option<String>,
+}
+
+impl From<StoreOptions> for StoreConfig {
+    fn from(options: StoreOptions) -> Self {
+        Self {
+            dir: options.dir,
+            etcd: options.etcd,
+            etcd_ca: options.etcd_ca,
+            etcd_cert: options.etcd_cert,
+            etcd_key: options.etcd_key,
+            s3: options.s3,
+            s3_bucket: options.s3_bucket,
+            s3_region: options.s3_region,
+            s3_ca: options.s3_ca,
+            s3_access_key: options.s3_access_key,
+            s3_secret_key: options.s3_secret_key.map(Secret),
+        }
+    }
+}
