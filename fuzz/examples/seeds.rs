@@ -12,7 +12,7 @@ use shardproof_fuzz::{BINDING, LIE, SEPARATOR, honest, quiet, worker};
 use shardproof_protocol::api::{Credit, Receipt, ReceiptLine, WorkerReceipt};
 use shardproof_protocol::wire::pb;
 use shardproof_protocol::{
-    Dropped, Evidence, Hello, Id, Inputs, JobName, Login, Order, Reply, Report, Request,
+    Dropped, Evidence, Hello, Id, JobName, Login, Order, Reply, Report, Request,
     SignedReceipt, Source, Ticket,
 };
 use shardproof_prover::Setup;
@@ -43,11 +43,13 @@ fn main() {
 fn steps() {
     let cut = &honest().cut;
     let [shard, basis, slice] = [&cut.shards, &cut.bases, &cut.slices].map(|all| &all[1]);
-    let [shard_at, basis_at, slice_at] = [shard, basis, slice].map(|bytes| source(bytes));
-    let inputs = Inputs { shard: shard_at.digest, basis: basis_at.digest, slice: slice_at.digest };
+    let inputs = cut.key.inputs(1, Digest::of(slice));
     for (query, answers) in &honest().history {
         let job = JobName { tenant: "tollgate".into(), batch: 7, run: RUN };
-        let request = Request { job, place: cut.key.place(1), inputs, query: query.clone() };
+        let (scheme, place) = (cut.key.scheme(), cut.key.place(1));
+        let request = Request { job, scheme, place, inputs: inputs.clone(), query: query.clone() };
+        let read = cut.inputs(1).into_iter().filter(|(kind, _)| query.reads().contains(kind));
+        let read: Vec<_> = read.map(|(_, bytes)| bytes).collect();
         let (asked, truth) = (request.to_bytes(), answers[1].to_bytes());
         seed("answer", [&asked[..], &truth].join(SEPARATOR));
         seed("chunk", [&asked[..], shard, slice, basis].join(SEPARATOR));
@@ -58,15 +60,13 @@ fn steps() {
                 worker: reply.worker(),
                 answer: reply.answer().clone(),
                 signature: reply.signature(),
-                shard: shard.clone().into(),
-                slice: slice.clone().into(),
-                basis: query.needs_basis().then(|| basis.clone().into()),
+                inputs: read.iter().map(|bytes| bytes.to_vec().into()).collect(),
             };
             seed("evidence", evidence.to_bytes());
             seed("session", pb::FromWorker::from(Report::Reply(reply)).encode_to_vec());
         }
-        let (shard, basis, slice) = (shard_at.clone(), basis_at.clone(), slice_at.clone());
-        let order = Order::Assign { request: request.into(), priority: 1, shard, basis, slice };
+        let sources = read.into_iter().map(source).collect();
+        let order = Order::Assign { request: request.into(), priority: 1, sources };
         seed("session", pb::ToWorker::from(order).encode_to_vec());
     }
 }

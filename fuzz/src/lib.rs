@@ -5,8 +5,8 @@ use std::sync::LazyLock;
 use shardproof_circuit::generate::{Generator, Kind};
 use shardproof_circuit::{Circuit, Digest, Witness};
 use shardproof_protocol::{Binding, Identity};
-use shardproof_prover::fixture::{Fixture, History};
-use shardproof_prover::{Schedule, Setup};
+use shardproof_prover::fixture::Fixture;
+use shardproof_prover::{History, Schedule, Setup};
 use shardproof_verifier::Proof;
 use tempfile::NamedTempFile;
 

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use shardproof_circuit::Digest;
-use shardproof_protocol::{Id, Inputs, JobName, Request, Source};
-use shardproof_prover::{Combiner, CutKey, Query, Schedule};
+use shardproof_protocol::{Id, JobName, Request, Source};
+use shardproof_prover::{Combiner, CutKey, Input, InputKind, Plan, Query};
 use shardproof_verifier::Fr;
 
 use crate::{keys, records::SliceRef};
@@ -15,18 +15,10 @@ pub struct Assignment {
     pub circuit: Digest,
     pub key: Arc<CutKey>,
     pub public: Vec<Fr>,
-    pub schedule: Schedule,
+    pub plan: Plan,
     pub upload: Id,
     /// One for each chunk. Some are absent only while the upload is still running.
     pub slices: Vec<Option<SliceRef>>,
-}
-
-/// Where a chunk's inputs are.
-#[derive(Clone)]
-pub struct Sources {
-    pub shard: Source,
-    pub basis: Source,
-    pub slice: Source,
 }
 
 impl Assignment {
@@ -39,7 +31,7 @@ impl Assignment {
     }
 
     pub fn combiner(&self) -> Arc<Combiner> {
-        Arc::new(Combiner::new(self.key.clone(), self.public.clone(), self.schedule.clone()))
+        Arc::new(Combiner::new(self.key.clone(), self.public.clone(), &self.plan))
     }
 
     pub fn has_slice(&self, chunk: u32) -> bool {
@@ -50,27 +42,21 @@ impl Assignment {
         self.slices[chunk as usize].expect("a chunk is asked only once its slice is stored")
     }
 
-    pub fn inputs(&self, chunk: u32) -> Inputs {
-        let key = &self.key.chunks[chunk as usize];
-        Inputs { shard: key.shard, basis: key.basis, slice: self.slice(chunk).digest }
-    }
-
     pub fn request(&self, chunk: u32, query: Query) -> Request {
-        let (job, place) = (self.job.clone(), self.key.place(chunk));
-        Request { job, place, inputs: self.inputs(chunk), query }
+        let (job, scheme, place) = (self.job.clone(), self.key.scheme(), self.key.place(chunk));
+        let inputs = self.key.inputs(chunk, self.slice(chunk).digest);
+        Request { job, scheme, place, inputs, query }
     }
 
-    pub fn sources(&self, chunk: u32) -> Sources {
-        let [shard, basis] = key_sources(&self.key, chunk);
+    /// Where a chunk's inputs of these kinds are, in order.
+    pub fn sources(&self, chunk: u32, kinds: &[InputKind]) -> Vec<(InputKind, Source)> {
         let stored @ SliceRef { digest, bytes, .. } = self.slice(chunk);
         let slice = Source { digest, key: keys::slice(self.upload, chunk, &stored), bytes };
-        Sources { shard, basis, slice }
+        let keys = self.key.chunks[chunk as usize].keys().map(|key| (key.0.kind, key_source(key)));
+        keys.chain([(InputKind::Slice, slice)]).filter(|(kind, _)| kinds.contains(kind)).collect()
     }
 }
 
-/// A chunk's shard and basis.
-pub fn key_sources(key: &CutKey, chunk: u32) -> [Source; 2] {
-    let chunk = &key.chunks[chunk as usize];
-    [(chunk.shard, chunk.shard_bytes), (chunk.basis, chunk.basis_bytes)]
-        .map(|(digest, bytes)| Source { digest, key: keys::key(digest), bytes })
+pub fn key_source((Input { digest, .. }, bytes): (Input, u64)) -> Source {
+    Source { digest, key: keys::key(digest), bytes }
 }

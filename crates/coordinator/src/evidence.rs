@@ -10,21 +10,18 @@ use shardproof_protocol::Evidence;
 use crate::{Workshop, keys};
 
 /// Returns the bundle's digest, once it can be assembled from what is durable.
-pub(crate) async fn file(shop: &Workshop, whole: Evidence) -> anyhow::Result<Digest> {
-    let digest = Digest::of(&whole.to_bytes());
-    let basis = whole.basis.map(|_| Bytes::new());
-    let filed = Evidence { shard: Bytes::new(), basis, ..whole };
-    shop.blobs.put(&keys::evidence(digest), filed.to_bytes().into()).await?;
+pub(crate) async fn file(shop: &Workshop, mut evidence: Evidence) -> anyhow::Result<Digest> {
+    let digest = Digest::of(&evidence.to_bytes());
+    keys_of(&mut evidence).for_each(|(_, bytes)| bytes.clear());
+    shop.blobs.put(&keys::evidence(digest), evidence.to_bytes().into()).await?;
     Ok(digest)
 }
 
 /// The very bytes that have this digest.
 pub async fn assemble(shop: &Workshop, digest: Digest) -> anyhow::Result<Bytes> {
     let mut evidence = filed(shop, digest).await?;
-    let inputs = evidence.request.inputs;
-    evidence.shard = shop.key(inputs.shard).await?;
-    if let Some(basis) = &mut evidence.basis {
-        *basis = shop.key(inputs.basis).await?;
+    for (key, bytes) in keys_of(&mut evidence) {
+        *bytes = shop.key(key).await?;
     }
     let bundle = evidence.to_bytes();
     anyhow::ensure!(
@@ -37,12 +34,17 @@ pub async fn assemble(shop: &Workshop, digest: Digest) -> anyhow::Result<Bytes> 
 
 /// What [`assemble`] adds to the filed blob.
 pub(crate) async fn key_bytes(shop: &Workshop, digest: Digest) -> anyhow::Result<u64> {
-    let Evidence { request, basis, .. } = filed(shop, digest).await?;
-    let mut bytes = 0;
-    for key in [request.inputs.shard].into_iter().chain(basis.and(Some(request.inputs.basis))) {
+    let (mut evidence, mut bytes) = (filed(shop, digest).await?, 0);
+    for (key, _) in keys_of(&mut evidence) {
         bytes += shop.blobs.size(&keys::key(key)).await?;
     }
     Ok(bytes)
+}
+
+fn keys_of(evidence: &mut Evidence) -> impl Iterator<Item = (Digest, &mut Bytes)> {
+    let inputs = evidence.request.reads().zip(&mut evidence.inputs);
+    let keys = inputs.filter(|(input, _)| input.kind.is_key());
+    keys.map(|(input, bytes)| (input.digest, bytes)).collect::<Vec<_>>().into_iter()
 }
 
 async fn filed(shop: &Workshop, digest: Digest) -> anyhow::Result<Evidence> {
@@ -52,7 +54,7 @@ async fn filed(shop: &Workshop, digest: Digest) -> anyhow::Result<Evidence> {
 #[cfg(test)]
 mod tests {
     use shardproof_circuit::generate::Kind;
-    use shardproof_protocol::{Id, Identity, Inputs, JobName, Judge, Reply, Request};
+    use shardproof_protocol::{Id, Identity, JobName, Judge, Reply, Request};
     use shardproof_prover::{Query, fixture::Fixture};
     use shardproof_store::Blobs;
     use shardproof_verifier::{Fr, Wiring};
@@ -64,17 +66,17 @@ mod tests {
         let cut = Fixture::generated(Kind::Random, 256, 0, 8);
         let [shard, basis, slice] =
             [&cut.shards, &cut.bases, &cut.slices].map(|all| Bytes::from(all[0].clone()));
-        let [shard_digest, basis_digest] = [&shard, &basis].map(|key| Digest::of(key));
-        let inputs = Inputs { shard: shard_digest, basis: basis_digest, slice: Digest::of(&slice) };
+        let inputs = cut.key.inputs(0, Digest::of(&slice));
         let blobs = Blobs::in_memory();
         for key in [&shard, &basis] {
             blobs.put(&keys::key(Digest::of(key)), key.clone()).await.unwrap();
         }
         let job = JobName { tenant: "north".into(), batch: 0, run: Id::default() };
         let (place, liar) = (cut.key.place(0), Identity::from_seed([1; 32]));
-        let request = Request { job, place, inputs, query };
+        let request = Request { job, scheme: cut.key.scheme(), place, inputs, query };
         let reply = Reply::sign(&liar, request.digest(), "garbage".into());
-        let mut judge = Judge::new(place, inputs, shard, slice, Some(basis)).unwrap();
+        let held = [shard, basis, slice].map(|bytes| (Digest::of(&bytes), bytes));
+        let mut judge = Judge::new(&request, held).unwrap();
         let (_, evidence) = judge.convict(&request, &reply).unwrap().unwrap();
         (Workshop::new(blobs.clone(), blobs, liar), evidence)
     }
@@ -84,7 +86,8 @@ mod tests {
         let wiring = Wiring { beta: Fr::from(2), gamma: Fr::from(3) };
         for query in [Query::Wires, Query::Table { wiring, r: vec![Fr::from(5); 7] }] {
             let (shop, whole) = lie(query).await;
-            let (bundle, slice_bytes) = (whole.to_bytes(), whole.slice.len() as u64);
+            let (bundle, slice_bytes) =
+                (whole.to_bytes(), whole.inputs.last().unwrap().len() as u64);
             let digest = file(&shop, whole).await.unwrap();
             let stored = shop.blobs.size(&keys::evidence(digest)).await.unwrap();
             assert!(stored < slice_bytes + 1000, "{stored} of {} bytes", bundle.len());

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use shardproof_circuit::Digest;
 use shardproof_protocol::{Address, Id, api::Failure};
-use shardproof_prover::Schedule;
+use shardproof_prover::{Outline, Plan, Schedule, Scheme};
 use shardproof_store::{Blobs, Error, Write};
 use shardproof_verifier::{Fr, format_public};
 
@@ -237,6 +237,13 @@ pub struct RunRecord {
     pub discarded: Option<Stored>,
     /// Once the try is over: whether it gave a proof.
     pub proved: Option<bool>,
+}
+
+impl RunRecord {
+    pub fn plan(&self) -> Plan {
+        let (log_chunk, schedule) = (self.log_chunk, self.schedule.clone());
+        Outline { scheme: Scheme::Pst, log_chunk, schedule }.into()
+    }
 }
 
 /// A try's record, and an `Entry` for each barrier that it has passed.

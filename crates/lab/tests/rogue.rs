@@ -8,8 +8,8 @@ use std::time::Duration;
 use shardproof_circuit::generate::Kind;
 use shardproof_lab::rogue::{Behaviour, Control, Event, Log, Pact, Rogue, Script, read_log};
 use shardproof_protocol::{Order, Reply};
-use shardproof_prover::fixture::{Fixture, History};
-use shardproof_prover::{Answer, Check, Combiner, Progress, Query, Schedule, Step, check_chunk};
+use shardproof_prover::fixture::Fixture;
+use shardproof_prover::{Answer, Check, History, Progress, Query, Schedule, Step};
 use shardproof_verifier::verify;
 use shardproof_worker::fixture::{Harness, ROOMY, Store, core, request};
 
@@ -55,7 +55,7 @@ impl Gang {
 
     /// Takes each first reply, and stops where a coordinator would see at once that it cannot go on.
     fn attempt(&mut self) -> Attempt {
-        let mut combiner = Combiner::new(CUT.key.clone(), CUT.public.clone(), Schedule(vec![1, 2]));
+        let mut combiner = CUT.combiner(Schedule(vec![1, 2]));
         let (mut history, mut lies, mut convicted) = (Vec::new(), Vec::new(), BTreeSet::new());
         let verified = loop {
             let (query, mut answers) = (combiner.query().clone(), Vec::new());
@@ -109,8 +109,7 @@ fn the_careful_liars_pass_the_checks_that_they_are_meant_to() {
         (Behaviour::OtherWitness, Check::Evaluation),
     ] {
         let history = Gang::with(behaviour).attempt().history;
-        let own: Vec<_> = history.iter().map(|(query, answers)| (query, &answers[1])).collect();
-        assert_eq!(check_chunk(&CUT.key, 1, &own, &mut CUT.chunk(1)), Some(first_to_fail));
+        assert_eq!(CUT.localize(history), [(1, first_to_fail)]);
     }
 }
 

@@ -7,7 +7,7 @@ use shardproof_verifier::encoding::Reader;
 use crate::fields::{read_field, write_field};
 use crate::{Address, Judge, Mistrial, Reply, Request, Signature, Verdict};
 
-const TAG: [u8; 22] = *b"shardproof/1/evidence\0";
+const TAG: [u8; 22] = *b"shardproof/2/evidence\0";
 
 /// An accusation. Anybody can write one, and it means nothing until [`Evidence::verify`] says so.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -16,10 +16,8 @@ pub struct Evidence {
     pub worker: Address,
     pub answer: Bytes,
     pub signature: Signature,
-    pub shard: Bytes,
-    pub slice: Bytes,
-    /// Present when the step reads it.
-    pub basis: Option<Bytes>,
+    /// The bytes of each input that the request [reads](Request::reads).
+    pub inputs: Vec<Bytes>,
 }
 
 /// Why an accusation fails.
@@ -35,7 +33,7 @@ impl Evidence {
     pub fn to_bytes(&self) -> Vec<u8> {
         let mut out = [&TAG[..], &self.worker.0, &self.signature.0].concat();
         write_field(&mut out, &self.request.to_bytes());
-        for field in [&self.answer, &self.shard, &self.slice].into_iter().chain(&self.basis) {
+        for field in [&self.answer].into_iter().chain(&self.inputs) {
             write_field(&mut out, field);
         }
         out
@@ -49,19 +47,19 @@ impl Evidence {
         let (worker, signature) = (Address(from.bytes()?), Signature(from.bytes()?));
         let request = Request::from_bytes(read_field(&mut from)?)?;
         let mut field = || read_field(&mut from).map(Bytes::copy_from_slice);
-        let (answer, shard, slice) = (field()?, field()?, field()?);
-        let basis = request.query.needs_basis().then(field).transpose()?;
+        let answer = field()?;
+        let inputs = request.reads().map(|_| field()).collect::<Result<_, _>>()?;
         from.finish()?;
-        Ok(Self { request, worker, answer, signature, shard, slice, basis })
+        Ok(Self { request, worker, answer, signature, inputs })
     }
 
     /// Checks the signature and the inputs, replays the request and compares.
     pub fn verify(&self) -> Result<Verdict, Acquittal> {
-        let Self { request, worker, answer, signature, shard, slice, basis } = self.clone();
+        let Self { request, worker, answer, signature, inputs } = self.clone();
         let reply =
             Reply::check(worker, request.digest(), answer, signature).ok_or(Mistrial::Unsigned)?;
-        let mut judge = Judge::new(request.place, request.inputs, shard, slice, basis)
-            .map_err(Mistrial::from)?;
+        let held = request.reads().map(|input| input.digest).zip(inputs);
+        let mut judge = Judge::new(&request, held).map_err(Mistrial::from)?;
         let (verdict, _) = judge.convict(&request, &reply)?.ok_or(Acquittal::Truthful)?;
         Ok(verdict)
     }

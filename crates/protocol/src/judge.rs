@@ -6,17 +6,16 @@ use std::fmt;
 
 use bytes::Bytes;
 use shardproof_circuit::Digest;
-use shardproof_prover::{Answer, Place, Step};
+use shardproof_prover::{Answer, Input, Inputs, Place, Scheme};
 
-use crate::{Address, Evidence, Inputs, JobName, Reply, Request, Workbench, WrongInput};
+use crate::{Address, Evidence, JobName, Reply, Request, Workbench, WrongInput};
 
 /// Replays requests for one chunk.
 pub struct Judge {
+    scheme: Scheme,
     place: Place,
     inputs: Inputs,
-    shard: Bytes,
-    slice: Bytes,
-    basis: Option<Bytes>,
+    held: BTreeMap<Digest, Bytes>,
     bench: Workbench,
     truths: BTreeMap<Digest, Answer>,
 }
@@ -40,46 +39,49 @@ pub struct Verdict {
     worker: Address,
     job: JobName,
     chunk: u32,
-    step: Step,
+    step: &'static str,
     request: Digest,
 }
 
 impl Judge {
-    /// Without the basis, only steps that are field work can be judged.
+    /// A judge for the chunk that `request` is about, of any step whose inputs are all `held`.
     pub fn new(
-        place: Place,
-        inputs: Inputs,
-        shard: Bytes,
-        slice: Bytes,
-        basis: Option<Bytes>,
+        request: &Request,
+        held: impl IntoIterator<Item = (Digest, Bytes)>,
     ) -> Result<Self, WrongInput> {
-        let named = [inputs.shard, inputs.slice, inputs.basis];
-        for (digest, bytes) in named.into_iter().zip([&shard, &slice].into_iter().chain(&basis)) {
-            if Digest::of(bytes) != digest {
-                return Err(WrongInput(digest));
-            }
-        }
-        let (bench, truths) = Default::default();
-        Ok(Self { place, inputs, shard, slice, basis, bench, truths })
+        let checked = |(digest, bytes): (Digest, Bytes)| match Digest::of(&bytes) == digest {
+            true => Ok((digest, bytes)),
+            false => Err(WrongInput(digest)),
+        };
+        Ok(Self {
+            scheme: request.scheme,
+            place: request.place,
+            inputs: request.inputs.clone(),
+            held: held.into_iter().map(checked).collect::<Result<_, _>>()?,
+            bench: Workbench::default(),
+            truths: BTreeMap::new(),
+        })
+    }
+
+    fn read_by(&self, request: &Request) -> Result<Vec<Bytes>, WrongInput> {
+        let bytes =
+            |Input { digest, .. }| self.held.get(&digest).cloned().ok_or(WrongInput(digest));
+        request.reads().map(bytes).collect()
     }
 
     /// What an honest worker answers. Each request is computed once.
     pub fn truth(&mut self, request: &Request) -> Result<Answer, Mistrial> {
-        if (request.place, request.inputs) != (self.place, self.inputs) {
+        if (request.scheme, request.place, &request.inputs)
+            != (self.scheme, self.place, &self.inputs)
+        {
             return Err(Mistrial::OtherChunk);
         }
-        if request.query.needs_basis() && self.basis.is_none() {
-            return Err(WrongInput(self.inputs.basis).into());
-        }
+        self.read_by(request)?;
         let digest = request.digest();
         if let Some(truth) = self.truths.get(&digest) {
             return Ok(truth.clone());
         }
-        let truth = self.bench.answer(request, |input| match input {
-            _ if input == self.inputs.shard => Some(self.shard.clone()),
-            _ if input == self.inputs.slice => Some(self.slice.clone()),
-            _ => self.basis.clone(),
-        })?;
+        let truth = self.bench.answer(request, |input| self.held.get(&input).cloned())?;
         self.truths.insert(digest, truth.clone());
         Ok(truth)
     }
@@ -103,7 +105,7 @@ impl Judge {
             worker: reply.worker(),
             job: request.job.clone(),
             chunk: request.place.chunk,
-            step: request.query.step(),
+            step: request.query.name(),
             request: reply.request(),
         };
         let evidence = Evidence {
@@ -111,9 +113,7 @@ impl Judge {
             worker: reply.worker(),
             answer: reply.answer().clone(),
             signature: reply.signature(),
-            shard: self.shard.clone(),
-            slice: self.slice.clone(),
-            basis: self.basis.clone().filter(|_| request.query.needs_basis()),
+            inputs: self.read_by(request)?,
         };
         Ok(Some((verdict, evidence)))
     }
@@ -136,7 +136,7 @@ impl Verdict {
         self.chunk
     }
 
-    pub fn step(&self) -> Step {
+    pub fn step(&self) -> &'static str {
         self.step
     }
 }

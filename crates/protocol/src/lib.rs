@@ -23,7 +23,7 @@ pub use judge::{Judge, Mistrial, Verdict};
 pub use names::{Address, Id};
 pub use receipt::SignedReceipt;
 pub use reply::Reply;
-pub use request::{Inputs, JobName, Request};
+pub use request::{JobName, Request};
 pub use session::{Dropped, Hello, Order, Report, Source};
 pub use signature::Signature;
 pub use tally::{BadReceipt, Tally};

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use shardproof_circuit::Digest;
-use shardproof_prover::{Place, Query};
+use shardproof_prover::{Input, Inputs, Place, Query, Scheme};
 use shardproof_verifier::DecodeError;
 use shardproof_verifier::encoding::Reader;
 
@@ -10,9 +10,9 @@ use crate::Id;
 use crate::fields::{read_field, write_field};
 
 /// Names the version of the chunk function too. A judge of another version must not replay it.
-const TAG: [u8; 21] = *b"shardproof/1/request\0";
+const TAG: [u8; 21] = *b"shardproof/2/request\0";
 
-/// One try at one of a tenant's batches.
+/// One run of one of a tenant's batches.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct JobName {
     pub tenant: String,
@@ -20,19 +20,13 @@ pub struct JobName {
     pub run: Id,
 }
 
-/// A chunk's three inputs.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Inputs {
-    pub shard: Digest,
-    pub basis: Digest,
-    pub slice: Digest,
-}
-
 /// One step for one chunk.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Request {
     pub job: JobName,
+    pub scheme: Scheme,
     pub place: Place,
+    /// All of the chunk's inputs, whichever this step reads.
     pub inputs: Inputs,
     pub query: Query,
 }
@@ -40,14 +34,14 @@ pub struct Request {
 impl Request {
     /// The request's one encoding.
     pub fn to_bytes(&self) -> Vec<u8> {
-        let Self { job, place, inputs, query } = self;
+        let Self { job, scheme, place, inputs, query } = self;
         let mut out = TAG.to_vec();
         write_field(&mut out, job.tenant.as_bytes());
         out.extend(job.batch.to_be_bytes());
         out.extend(job.run.0);
-        out.extend([place.log_rows, place.log_chunk]);
+        out.extend([*scheme as u8, place.log_rows, place.log_chunk]);
         out.extend(place.chunk.to_be_bytes());
-        out.extend([inputs.shard.0, inputs.basis.0, inputs.slice.0].as_flattened());
+        inputs.write(&mut out);
         out.extend(query.to_bytes());
         out
     }
@@ -60,14 +54,20 @@ impl Request {
         }
         let tenant = str::from_utf8(read_field(from)?).or(Err(DecodeError::Header("tenant")))?;
         let (batch, run) = (u64::from_be_bytes(from.bytes()?), Id(from.bytes()?));
-        let ([log_rows, log_chunk], chunk) = (from.bytes()?, u32::from_be_bytes(from.bytes()?));
-        let [shard, basis, slice] = from.array(|from| from.bytes().map(Digest))?;
+        let [scheme, log_rows, log_chunk] = from.bytes()?;
+        let chunk = u32::from_be_bytes(from.bytes()?);
         Ok(Self {
             job: JobName { tenant: tenant.to_owned(), batch, run },
+            scheme: Scheme::from_byte(scheme)?,
             place: Place { log_rows, log_chunk, chunk },
-            inputs: Inputs { shard, basis, slice },
+            inputs: Inputs::read(from)?,
             query: Query::from_bytes(from.rest()).or(Err(DecodeError::Header("query")))?,
         })
+    }
+
+    /// The inputs that its step reads, in order. Orders and evidence carry these and no others.
+    pub fn reads(&self) -> impl Iterator<Item = Input> {
+        self.inputs.among(self.query.reads())
     }
 
     pub fn digest(&self) -> Digest {

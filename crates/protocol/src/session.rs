@@ -21,13 +21,14 @@ pub struct Source {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Order {
     /// Steps that are field work only run before those with an MSM, then the lowest `priority`,
-    /// then the first to arrive. Only the inputs that the step reads are fetched.
-    Assign { request: Arc<Request>, priority: u64, shard: Source, basis: Source, slice: Source },
+    /// then the first to arrive. There is a source for each input that the request
+    /// [reads](Request::reads), in order.
+    Assign { request: Arc<Request>, priority: u64, sources: Vec<Source> },
     /// A request that has not started is dropped. One that has is finished, and answered.
     Cancel { request: Digest },
     /// Shards and bases to fetch behind assigned inputs, and to decode if memory allows.
     Prefetch { sources: Vec<Source> },
-    /// The try is over: its slices, state and replies are forgotten, and its requests dropped.
+    /// The run is over: its slices, state and replies are forgotten, and its requests dropped.
     Release { run: Id },
     /// The worker is banned, or has a newer session. This one ends.
     Dismiss { reason: String },

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use shardproof_circuit::Digest;
-use shardproof_prover::{Answer, Basis, Chunk, Refusal, Shard};
+use shardproof_prover::{Answer, Basis, Chunk, InputKind, Refusal, Scheme, Shard};
 
 use crate::Request;
 
@@ -16,7 +16,7 @@ pub struct WrongInput(pub Digest);
 
 /// The decoded inputs of one chunk, as far as earlier requests needed them.
 ///
-/// It serves requests with one place and one set of inputs. Whoever keeps its parts between
+/// It serves requests with one scheme, one place and one set of inputs. Whoever keeps its parts between
 /// requests must key them by those.
 #[derive(Default)]
 pub struct Workbench {
@@ -50,20 +50,21 @@ impl Workbench {
 
     fn work(
         &mut self,
-        Request { place, inputs, query, .. }: &Request,
+        Request { scheme: Scheme::Pst, place, inputs, query, .. }: &Request,
         read: impl Fn(Digest) -> Result<Bytes, Stop>,
     ) -> Result<Answer, Stop> {
+        let read = |kind| read(inputs.digest(kind));
         let chunk = once(&mut self.chunk, || {
             let shard = once(&mut self.shard, || {
-                Shard::from_bytes(&read(inputs.shard)?).map(Arc::new).map_err(Stop::Refused)
+                Shard::from_bytes(&read(InputKind::Shard)?).map(Arc::new).map_err(Stop::Refused)
             })?;
-            Chunk::new(*place, shard.clone(), &read(inputs.slice)?).map_err(Stop::Refused)
+            Chunk::new(*place, shard.clone(), &read(InputKind::Slice)?).map_err(Stop::Refused)
         })?;
-        if !query.needs_basis() {
+        if !query.reads().contains(&InputKind::Basis) {
             return Ok(chunk.answer(query, None));
         }
         let basis = once(&mut self.basis, || {
-            Basis::from_bytes(&read(inputs.basis)?).map(Arc::new).map_err(Stop::Refused)
+            Basis::from_bytes(&read(InputKind::Basis)?).map(Arc::new).map_err(Stop::Refused)
         })?;
         Ok(chunk.answer(query, Some(basis)))
     }

@@ -7,10 +7,8 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use shardproof_circuit::generate::{Generator, Kind};
-use shardproof_prover::fixture::Fixture;
-use shardproof_prover::{
-    Basis, Carried, Chunk, Combiner, Progress, Schedule, Shard, check_chunk, slice,
-};
+use shardproof_prover::fixture::{Fixture, check_chunk};
+use shardproof_prover::{Basis, Carried, Chunk, Progress, Schedule, Shard, slice};
 
 const RUNS: usize = 5;
 
@@ -67,7 +65,7 @@ fn measure(kind: Kind, log_chunk: u8) {
         }
         others.time("slice", || slice(&shard, &witness, &Carried::default()).unwrap());
         others.time("takeover", || load().answer(own[own.len() - 3].0, None));
-        others.time("check", || check_chunk(&cut.key, place.chunk, &own, &mut load()));
+        others.time("check", || check_chunk(&cut.key, &own, &mut load()));
     };
     let pool = |threads| rayon::ThreadPoolBuilder::new().num_threads(threads).build().unwrap();
     let one_thread = pool(1);
@@ -77,7 +75,7 @@ fn measure(kind: Kind, log_chunk: u8) {
     let (basis, four_threads) = (cut.basis(place.chunk), pool(4));
     for _ in 0..RUNS {
         let mut chunk = cut.chunk(place.chunk);
-        let mut combiner = Combiner::new(cut.key.clone(), cut.public.clone(), schedule.clone());
+        let mut combiner = cut.combiner(schedule.clone());
         for (barrier, (query, answers)) in history.iter().enumerate() {
             let stage = format!("{barrier}:{}", query.step());
             shared.time(&stage, || four_threads.install(|| chunk.answer(query, Some(&basis))));

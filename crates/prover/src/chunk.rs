@@ -1,4 +1,4 @@
-//! The chunk function: every answer is a pure function of a query and the chunk's three inputs.
+//! The chunk function: every answer is a pure function of a query and the chunk's inputs.
 //! Proving on one machine, proving on a thousand, replay and the judge all come here.
 
 use std::sync::Arc;
@@ -12,7 +12,9 @@ use crate::multilinear::eq_at;
 use crate::rows::{self, Bound, ShardRows};
 use crate::sum_check::Rounds;
 use crate::table::Table;
-use crate::{Answer, Basis, Place, Query, Refusal, Shard, gates, helper, packing, wires};
+use crate::{
+    Answer, Basis, InputKind, Place, Query, Refusal, Shard, gates, helper, packing, wires,
+};
 
 /// A table is kept from this many bound variables on. A larger one costs as much to write out as to
 /// work out again from the shard, and would be a third of a chunk's memory.
@@ -26,9 +28,9 @@ pub fn replay(
     basis: Option<&[u8]>,
     query: &Query,
 ) -> Answer {
-    match Shard::from_bytes(shard).and_then(|shard| Chunk::new(place, Arc::new(shard), slice)) {
+    match Chunk::from_inputs(place, [(InputKind::Shard, shard), (InputKind::Slice, slice)]) {
         Ok(mut chunk) => {
-            let basis = basis.filter(|_| query.needs_basis()).map(Basis::from_bytes);
+            let basis = basis.filter(|_| query.has_msm()).map(Basis::from_bytes);
             chunk.answer(query, basis.and_then(Result::ok).as_ref())
         }
         Err(refusal) => Answer::Refusal(refusal),
@@ -63,6 +65,17 @@ impl Chunk {
         Ok(Self { place, shard, values, helper: None, bound: None })
     }
 
+    /// From the bytes of the inputs of [`InputKind::OF_CHUNK`]. One that is absent is malformed.
+    pub(crate) fn from_inputs<'a>(
+        place: Place,
+        inputs: impl IntoIterator<Item = (InputKind, &'a [u8])>,
+    ) -> Result<Self, Refusal> {
+        let inputs: Vec<_> = inputs.into_iter().collect();
+        let find = |wanted| inputs.iter().find(|(kind, _)| *kind == wanted).map(|input| input.1);
+        let shard = Shard::from_bytes(find(InputKind::Shard).ok_or(Refusal::MalformedShard)?)?;
+        Self::new(place, Arc::new(shard), find(InputKind::Slice).ok_or(Refusal::MalformedSlice)?)
+    }
+
     pub fn place(&self) -> Place {
         self.place
     }
@@ -82,7 +95,7 @@ impl Chunk {
     fn try_answer(&mut self, query: &Query, basis: Option<&Basis>) -> Result<Answer, Refusal> {
         let variables = usize::from(self.place.log_chunk);
         let basis = basis.filter(|b| b.variables() == variables).ok_or(Refusal::MalformedBasis);
-        if query.needs_basis() {
+        if query.has_msm() {
             basis?;
         }
         if !query.fits(self.place) {

@@ -13,13 +13,14 @@ use shardproof_verifier::{COLUMNS, Fr, G1Affine, Proof, Transcript, VerifyingKey
 use crate::grid::{self, Grid};
 use crate::sum_check::Rounds;
 use crate::table::Table;
-use crate::{Answer, Basis, CutKey, Query, Schedule};
+use crate::{Answer, Basis, CutKey, Plan, Query, Schedule};
 
 /// A proof in the making, waiting at a barrier. It is a value: keep a copy to rewind to.
 #[derive(Clone)]
 pub struct Combiner {
     cut: Arc<Cut>,
     transcript: Transcript,
+    barrier: usize,
     query: Query,
     alpha: Fr,
     z: Vec<Fr>,
@@ -46,8 +47,9 @@ pub enum Progress {
 }
 
 impl Combiner {
-    /// The schedule must [fit](Schedule::fits) the key's chunks.
-    pub fn new(key: Arc<CutKey>, public: Vec<Fr>, schedule: Schedule) -> Self {
+    /// The plan must be for this key.
+    pub fn new(key: Arc<CutKey>, public: Vec<Fr>, plan: &Plan) -> Self {
+        let schedule = plan.outline().schedule.clone();
         Self::start(&key.verifying, key.units.clone(), key.chunks.len(), &public, schedule)
     }
 
@@ -64,6 +66,7 @@ impl Combiner {
         Self {
             cut: Arc::new(Cut { log_chunk: log_chunk.into(), chunks, units, schedule }),
             transcript: Transcript::new(key, public),
+            barrier: 0,
             query: Query::Wires,
             alpha: Fr::ZERO,
             z: Vec::new(),
@@ -79,6 +82,11 @@ impl Combiner {
         }
     }
 
+    /// Its place among the [plan's barriers](Plan::barriers).
+    pub fn barrier(&self) -> usize {
+        self.barrier
+    }
+
     /// What every chunk is asked at this barrier.
     pub fn query(&self) -> &Query {
         &self.query
@@ -88,7 +96,7 @@ impl Combiner {
     /// [`Answer::from_bytes`] accepts for the query, and none may be a refusal.
     pub fn absorb(&self, answers: &[Answer]) -> Progress {
         assert_eq!(answers.len(), self.cut.chunks, "one answer for each chunk");
-        let mut next = self.clone();
+        let mut next = Self { barrier: self.barrier + 1, ..self.clone() };
         next.query = match self.query {
             Query::Wires => {
                 let sums = add_points(answers, 3);

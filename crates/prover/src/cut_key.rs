@@ -4,9 +4,11 @@ use shardproof_circuit::Digest;
 use shardproof_verifier::encoding::{Reader, write_g1};
 use shardproof_verifier::{DecodeError, FIXED, G1Affine, VerifyingKey};
 
-use crate::{Place, packing};
+use crate::{Input, InputKind, Inputs, Place, Scheme, packing};
 
 const MAGIC: [u8; 8] = *b"SPcutky1";
+/// A gate with selectors and variables all of its own, its point of the basis, and its source.
+const KEY_BYTES_A_ROW: u64 = 272;
 
 /// The key of a circuit that is cut into chunks of `2^log_chunk` rows.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -38,6 +40,22 @@ pub struct ChunkKey {
 }
 
 impl CutKey {
+    /// The most that all the stored keys of a circuit of so many gates can take, however it is cut.
+    pub fn max_key_bytes(gates: u64) -> u64 {
+        KEY_BYTES_A_ROW * gates.next_power_of_two()
+    }
+
+    pub fn scheme(&self) -> Scheme {
+        Scheme::Pst
+    }
+
+    /// The inputs of a chunk whose part of the witness has this digest.
+    pub fn inputs(&self, chunk: u32, slice: Digest) -> Inputs {
+        let keys = self.chunks[chunk as usize].keys().map(|(key, _)| key);
+        let list = keys.chain([Input { kind: InputKind::Slice, digest: slice }]).collect();
+        Inputs::new(list).expect("a chunk has its keys and a slice")
+    }
+
     pub fn place(&self, chunk: u32) -> Place {
         Place { log_rows: self.verifying.log_rows, log_chunk: self.log_chunk, chunk }
     }
@@ -45,6 +63,11 @@ impl CutKey {
     /// No slice that a chunk of this cut accepts is longer.
     pub fn max_slice_bytes(&self) -> u64 {
         packing::max_bytes(3 << self.log_chunk)
+    }
+
+    /// The most that all the slices of one batch can take.
+    pub fn max_witness_bytes(&self) -> u64 {
+        self.chunks.len() as u64 * self.max_slice_bytes()
     }
 
     pub fn to_bytes(&self) -> Vec<u8> {
@@ -85,6 +108,13 @@ impl CutKey {
 }
 
 impl ChunkKey {
+    /// Those of the chunk's inputs that are keys, in order, each with its size in bytes.
+    pub fn keys(&self) -> impl Iterator<Item = (Input, u64)> + use<> {
+        let shard = Input { kind: InputKind::Shard, digest: self.shard };
+        let basis = Input { kind: InputKind::Basis, digest: self.basis };
+        [(shard, self.shard_bytes), (basis, self.basis_bytes)].into_iter()
+    }
+
     fn read(from: &mut Reader) -> Result<Self, DecodeError> {
         Ok(Self {
             shard: Digest(from.bytes()?),

@@ -4,12 +4,14 @@ use std::sync::{Arc, Mutex};
 
 use rayon::prelude::*;
 use shardproof_circuit::generate::{Generator, Kind};
-use shardproof_circuit::{Circuit, Witness};
+use shardproof_circuit::{Circuit, Digest, Witness};
 use shardproof_verifier::{Fr, G1Affine, Proof, Wiring};
 
+use crate::localize::{check_together, has_true_wires};
 use crate::{
-    Answer, Basis, Carried, Chunk, Combiner, CutKey, Place, Progress, Query, Refusal, Schedule,
-    Setup, Shard, cut_keys, log_rows, slice_in_order,
+    Answer, Basis, Carried, Check, Chunk, Combiner, CutKey, Examination, History, Input, InputKind,
+    Inputs, Place, Plan, Progress, Query, Refusal, Schedule, Setup, Shard, cut_keys, diagnose,
+    log_rows, slice_in_order,
 };
 
 /// The inputs of every chunk, on the insecure setup of seed 1. It panics if anything is amiss.
@@ -21,9 +23,6 @@ pub struct Fixture {
     pub bases: Vec<Vec<u8>>,
     pub slices: Vec<Vec<u8>>,
 }
-
-/// Each barrier's query and answers.
-pub type History = Vec<(Query, Vec<Answer>)>;
 
 impl Fixture {
     pub fn new(circuit: &Circuit, witness: &Witness, log_chunk: u8) -> Self {
@@ -65,6 +64,32 @@ impl Fixture {
         Basis::from_bytes(&self.bases[chunk as usize]).unwrap()
     }
 
+    /// The bytes of a chunk's inputs, in order.
+    pub fn inputs(&self, chunk: u32) -> [(InputKind, &[u8]); 3] {
+        let [shard, basis, slice] =
+            [&self.shards, &self.bases, &self.slices].map(|all| &all[chunk as usize][..]);
+        [(InputKind::Shard, shard), (InputKind::Basis, basis), (InputKind::Slice, slice)]
+    }
+
+    pub fn combiner(&self, schedule: Schedule) -> Combiner {
+        let plan = Plan::with_schedule(&self.key, schedule);
+        Combiner::new(self.key.clone(), self.public.clone(), &plan)
+    }
+
+    /// Every chunk that the first pass of the diagnosis would have replayed, and why.
+    pub fn localize(&self, history: History) -> Vec<(u32, Check)> {
+        let examine = |(chunk, examination)| match examination {
+            Examination::Replay(check) => Some((chunk, check)),
+            Examination::Test(test) => {
+                (!test.passes(self.inputs(chunk)).unwrap()).then_some((chunk, Check::Evaluation))
+            }
+        };
+        let first = diagnose(&self.key, history).passes.swap_remove(0);
+        let mut found: Vec<_> = first.into_par_iter().filter_map(examine).collect();
+        found.sort_by_key(|(chunk, _)| *chunk);
+        found
+    }
+
     /// Runs one attempt. `tamper` may change each honest answer before it is absorbed.
     pub fn attempt(
         &self,
@@ -73,7 +98,7 @@ impl Fixture {
     ) -> (Proof, History) {
         let load = |chunk| (chunk, self.chunk(chunk), self.basis(chunk));
         let mut chunks: Vec<_> = (0..self.shards.len() as u32).into_par_iter().map(load).collect();
-        let mut combiner = Combiner::new(self.key.clone(), self.public.clone(), schedule);
+        let mut combiner = self.combiner(schedule);
         let mut history = Vec::new();
         loop {
             let query = combiner.query().clone();
@@ -91,6 +116,18 @@ impl Fixture {
             }
         }
     }
+}
+
+/// A list of any shard, basis and slice.
+pub fn inputs(digests: [Digest; 3]) -> Inputs {
+    let list = InputKind::ALL.iter().zip(digests).map(|(&kind, digest)| Input { kind, digest });
+    Inputs::new(list.collect()).unwrap()
+}
+
+/// The checks of the first pass for one chunk alone, to measure what they cost.
+pub fn check_chunk(key: &CutKey, own: &[(&Query, &Answer)], truth: &mut Chunk) -> bool {
+    check_together(key, &[(truth.place().chunk, own.to_vec())])[0].is_none()
+        && matches!(own, [.., (query, table), _] if has_true_wires(query, table, truth))
 }
 
 /// The helper column's share of an opening, from a chunk's shard, slice and basis.

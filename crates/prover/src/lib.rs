@@ -1,10 +1,12 @@
-//! The prover: setup, keys, the chunk function, combining and localization.
+//! The prover: setup, keys, the chunk function, combining and diagnosis.
 //! It has no network and no clock. `docs/chunks.md` specifies the chunk function.
 //!
 //! ```text
 //! Setup + Circuit ── cut_keys ──> CutKey, and a Shard and a Basis for each chunk
 //! Shard + Witness ── slice ─────> a slice
 //! Chunk (shard + slice) + Query ─> Answer ──> Combiner ──> the next Query, or the Proof
+//! CutKey + Grouping ────────────> a Plan: each barrier's name, inputs and cost
+//! a failed History ── diagnose ─> the chunks to replay
 //! ```
 
 #![forbid(unsafe_code)]
@@ -15,11 +17,13 @@ mod chunk;
 mod combiner;
 mod cut_key;
 mod cutter;
+mod diagnosis;
 #[cfg(feature = "fixture")]
 pub mod fixture;
 mod gates;
 mod grid;
 mod helper;
+mod inputs;
 mod keygen;
 mod local;
 mod localize;
@@ -27,10 +31,11 @@ mod multilinear;
 mod openings;
 mod packing;
 mod place;
-
+mod plan;
 mod query;
 mod rows;
 mod schedule;
+mod scheme;
 mod setup;
 mod shard;
 mod slicer;
@@ -45,13 +50,16 @@ pub use chunk::{Chunk, replay};
 pub use combiner::{Combiner, Progress};
 pub use cut_key::{ChunkKey, CutKey};
 pub use cutter::log_rows;
+pub use diagnosis::{Diagnosis, Examination, History, Test, diagnose};
+pub use inputs::{Input, InputKind, Inputs};
 pub use keygen::cut_keys;
 pub use local::Keys;
-pub use localize::{Check, check_answers, check_chunk, check_wires, localize};
+pub use localize::Check;
 pub use place::Place;
-
+pub use plan::{BarrierPlan, Footprint, Grouping, Outline, Plan};
 pub use query::{MAX_LOG_TABLE, MAX_WIDTH, Query, Step};
 pub use schedule::Schedule;
+pub use scheme::Scheme;
 pub use setup::Setup;
 pub use shard::Shard;
 pub use slicer::{Carried, SliceError, slice, slice_in_order};

@@ -117,8 +117,8 @@ impl Keys {
         witness: &Witness,
         log_chunk: u8,
         progress: impl Fn(u64),
-    ) -> std::result::Result<Inputs, SliceError> {
-        let mut inputs = Inputs { file: tempfile::tempfile().map_err(Error::Io)?, ends: vec![0] };
+    ) -> std::result::Result<Spool, SliceError> {
+        let mut inputs = Spool { file: tempfile::tempfile().map_err(Error::Io)?, ends: vec![0] };
         let mut carried = Carried::default();
         cut(&self.circuit, log_chunk, |_, shards| {
             let slices = slice_in_order(&shards, witness, &mut carried)?;
@@ -131,12 +131,12 @@ impl Keys {
 
     fn ask(
         &self,
-        inputs: &Inputs,
+        inputs: &Spool,
         place: Place,
         loaded: &mut Loaded,
         query: &Query,
     ) -> Result<Answer> {
-        if query.needs_basis() && loaded.basis.is_none() {
+        if query.has_msm() && loaded.basis.is_none() {
             let rows = place.first_row()..place.first_row() + (1 << place.log_chunk);
             loaded.basis =
                 Some(Basis::new(checked_points(&self.setup.point_bytes(place.log_rows, rows)?)?));
@@ -158,12 +158,12 @@ impl Keys {
 }
 
 /// Each chunk's shard and then its slice, in a file with no name.
-struct Inputs {
+struct Spool {
     file: File,
     ends: Vec<u64>,
 }
 
-impl Inputs {
+impl Spool {
     fn append(&mut self, shards: &[Shard], slices: Vec<Vec<u8>>) -> io::Result<()> {
         let pairs = shards.par_iter().zip(slices).map(|(shard, slice)| [shard.to_bytes(), slice]);
         for piece in pairs.collect::<Vec<_>>().into_iter().flatten() {

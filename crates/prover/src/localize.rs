@@ -15,7 +15,7 @@ use crate::grid::{self, Grid};
 use crate::multilinear::{bind, eq_at, eq_table};
 use crate::openings::{Claim, false_claims};
 use crate::rows::{HELPER, WIRES};
-use crate::{Answer, Chunk, CutKey, Query};
+use crate::{Answer, Chunk, CutKey, History, Query};
 
 /// The first check that a chunk fails.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -40,48 +40,20 @@ impl fmt::Display for Check {
 }
 
 /// One chunk's answer at each barrier of a whole attempt.
-type History<'a> = [(&'a Query, &'a Answer)];
-
-/// Every chunk that fails a check. `history` has each barrier of a whole attempt with all its
-/// answers, and `load` makes a chunk from its true inputs.
-pub fn localize<E: Send>(
-    key: &CutKey,
-    history: &[(&Query, &[Answer])],
-    load: impl Fn(u32) -> Result<Chunk, E> + Sync,
-) -> Result<Vec<(u32, Check)>, E> {
-    let check = |(chunk, failed): (u32, Option<Check>)| {
-        let failed = match failed {
-            None => load(chunk).map(|mut truth| evaluate(&own(history, chunk), &mut truth)),
-            failed => Ok(failed),
-        };
-        failed.map(|failed| failed.map(|check| (chunk, check))).transpose()
-    };
-    let chunks = (0..key.chunks.len() as u32).into_par_iter();
-    chunks.zip(check_answers(key, history)).filter_map(check).collect()
-}
-
-/// All checks on one chunk's answers to a whole attempt. `truth` is made from its true inputs.
-pub fn check_chunk(
-    key: &CutKey,
-    chunk: u32,
-    history: &History,
-    truth: &mut Chunk,
-) -> Option<Check> {
-    check_together(key, &[(chunk, history.to_vec())])[0].or_else(|| evaluate(history, truth))
-}
+type Own<'a> = [(&'a Query, &'a Answer)];
 
 /// For each chunk, the checks that need none of its inputs. They catch all but a flawless run on
-/// other values, which is left to [`check_wires`].
-pub fn check_answers(key: &CutKey, history: &[(&Query, &[Answer])]) -> Vec<Option<Check>> {
-    let chunks = (0..key.chunks.len() as u32).map(|chunk| (chunk, own(history, chunk)));
+/// other values, which is left to [`has_true_wires`].
+pub(crate) fn check_answers(key: &CutKey, history: &History) -> Vec<Option<Check>> {
+    let own = |chunk| history.iter().map(|(query, all)| (query, &all[chunk as usize])).collect();
+    let chunks = (0..key.chunks.len() as u32).map(|chunk| (chunk, own(chunk)));
     check_together(key, &chunks.collect::<Vec<_>>())
 }
 
-fn own<'a>(history: &[(&'a Query, &'a [Answer])], chunk: u32) -> Vec<(&'a Query, &'a Answer)> {
-    history.iter().map(|(query, all)| (*query, &all[chunk as usize])).collect()
-}
-
-fn check_together(key: &CutKey, chunks: &[(u32, Vec<(&Query, &Answer)>)]) -> Vec<Option<Check>> {
+pub(crate) fn check_together(
+    key: &CutKey,
+    chunks: &[(u32, Vec<(&Query, &Answer)>)],
+) -> Vec<Option<Check>> {
     let claims: Vec<_> =
         chunks.par_iter().filter_map(|(chunk, own)| Claim::new(key, *chunk, own)).collect();
     let mut opened: BTreeSet<_> = claims.iter().map(|claim| claim.chunk).collect();
@@ -95,7 +67,7 @@ fn check_together(key: &CutKey, chunks: &[(u32, Vec<(&Query, &Answer)>)]) -> Vec
     chunks.par_iter().map(check).collect()
 }
 
-fn sum_check_holds(key: &CutKey, chunk: u32, history: &History) -> bool {
+fn sum_check_holds(key: &CutKey, chunk: u32, history: &Own) -> bool {
     let [
         _,
         (_, Answer::Helper { sum, .. }),
@@ -107,7 +79,7 @@ fn sum_check_holds(key: &CutKey, chunk: u32, history: &History) -> bool {
         return false;
     };
     let Some((Query::Rounds { alpha, z, .. }, _)) = grids.first() else {
-        // With no rounds the table is the chunk itself, which `check_wires` compares in full.
+        // With no rounds the table is the chunk itself, which `has_true_wires` compares in full.
         return rows.iter().map(|row| row[HELPER]).sum::<Fr>() == *sum;
     };
     let mut claim = alpha.square() * sum;
@@ -133,14 +105,9 @@ fn sum_check_holds(key: &CutKey, chunk: u32, history: &History) -> bool {
     claim == rows.iter().zip(weights).map(|(row, eq)| summand(row, eq, wiring, *alpha)).sum()
 }
 
-fn evaluate(history: &History, truth: &mut Chunk) -> Option<Check> {
-    let holds = matches!(history, [.., (query, table), _] if check_wires(query, table, truth));
-    (!holds).then_some(Check::Evaluation)
-}
-
 /// Whether the wires in the answer to the table step are the true ones. The sum-check has tied `h`
 /// to them.
-pub fn check_wires(query: &Query, answer: &Answer, truth: &mut Chunk) -> bool {
+pub(crate) fn has_true_wires(query: &Query, answer: &Answer, truth: &mut Chunk) -> bool {
     let (Query::Table { r, .. }, Answer::Table(rows)) = (query, answer) else { return false };
     if r.is_empty() {
         return truth.answer(query, None) == *answer;

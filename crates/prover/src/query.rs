@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use shardproof_verifier::encoding::{Reader, write_scalar};
 use shardproof_verifier::{DecodeError, Fr, MAX_LOG_ROWS, Wiring};
 
-use crate::{Place, Refusal};
+use crate::{InputKind, Place, Refusal};
 
 /// The most rounds that one query may ask for: a grid grows fivefold with each.
 pub const MAX_WIDTH: u8 = 4;
@@ -40,15 +40,29 @@ pub enum Step {
     Open,
 }
 
-impl fmt::Display for Step {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.pad(match self {
+impl Step {
+    pub(crate) fn name(self) -> &'static str {
+        match self {
             Self::Wires => "wires",
             Self::Helper => "helper",
             Self::Rounds => "rounds",
             Self::Table => "table",
             Self::Open => "open",
-        })
+        }
+    }
+
+    pub(crate) fn has_msm(self) -> bool {
+        !matches!(self, Self::Rounds | Self::Table)
+    }
+
+    pub(crate) fn reads(self) -> &'static [InputKind] {
+        if self.has_msm() { InputKind::ALL } else { InputKind::OF_CHUNK }
+    }
+}
+
+impl fmt::Display for Step {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.pad(self.name())
     }
 }
 
@@ -63,9 +77,19 @@ impl Query {
         }
     }
 
+    /// The name of its step, as in the [`Plan`](crate::Plan).
+    pub fn name(&self) -> &'static str {
+        self.step().name()
+    }
+
     /// Whether the answer takes an MSM. The other steps are field work only.
-    pub fn needs_basis(&self) -> bool {
-        !matches!(self.step(), Step::Rounds | Step::Table)
+    pub fn has_msm(&self) -> bool {
+        self.step().has_msm()
+    }
+
+    /// The kinds of input that the answer depends on.
+    pub fn reads(&self) -> &'static [InputKind] {
+        self.step().reads()
     }
 
     /// Whether the lengths suit a chunk at `place`. A query that does not fit is refused.

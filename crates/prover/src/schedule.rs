@@ -2,10 +2,10 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{MAX_LOG_TABLE, MAX_WIDTH};
+use crate::{MAX_LOG_TABLE, MAX_WIDTH, Query, Step};
 
 /// The widths of the `Rounds` steps. The variables that they leave unbound go as a `Table`.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Schedule(pub Vec<u8>);
 
 impl Schedule {
@@ -27,9 +27,23 @@ impl Schedule {
         Self(widths)
     }
 
-    /// The steps of one attempt: wires, helper, the rounds, the table and the opening.
     pub fn barriers(&self) -> usize {
-        self.0.len() + 4
+        self.steps().count()
+    }
+
+    /// The step of each barrier, and for rounds how many variables are bound before them.
+    pub(crate) fn steps(&self) -> impl Iterator<Item = (Step, usize)> {
+        let rounds = self.0.iter().scan(0, |bound, &width| {
+            Some((Step::Rounds, std::mem::replace(bound, *bound + usize::from(width))))
+        });
+        let (before, after) = ([Step::Wires, Step::Helper], [Step::Table, Step::Open]);
+        before.map(|step| (step, 0)).into_iter().chain(rounds).chain(after.map(|step| (step, 0)))
+    }
+
+    /// The barrier at which this schedule asks such a query, if it ever does.
+    pub fn barrier_of(&self, query: &Query) -> Option<usize> {
+        let bound = if let Query::Rounds { r, .. } = query { r.len() } else { 0 };
+        self.steps().position(|planned| planned == (query.step(), bound))
     }
 
     /// Whether chunks of `2^log_chunk` rows would answer every query of this schedule.

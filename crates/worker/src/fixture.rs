@@ -6,11 +6,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use shardproof_circuit::Digest;
-use shardproof_protocol::{
-    Id, Identity, Inputs, JobName, Judge, Order, Reply, Report, Request, Source,
-};
+use shardproof_protocol::{Id, Identity, JobName, Judge, Order, Reply, Report, Request, Source};
 use shardproof_prover::Query;
-use shardproof_prover::fixture::Fixture;
+use shardproof_prover::fixture::{Fixture, inputs};
 
 pub use crate::shell::dial::{Dialer, Line, read_authorities};
 use crate::{Action, Core, Event, Item, Limits, Logic, Task};
@@ -23,10 +21,14 @@ pub fn core(seed: u8, limits: Limits) -> Core {
 }
 
 pub fn request(cut: &Fixture, chunk: u32, query: Query) -> Request {
-    let [shard, basis, slice] =
-        [&cut.shards, &cut.bases, &cut.slices].map(|inputs| Digest::of(&inputs[chunk as usize]));
+    let inputs = inputs(cut.inputs(chunk).map(|(_, bytes)| Digest::of(bytes)));
     let job = JobName { tenant: "tollgate".into(), batch: 7, run: RUN };
-    Request { job, place: cut.key.place(chunk), inputs: Inputs { shard, basis, slice }, query }
+    Request { job, scheme: cut.key.scheme(), place: cut.key.place(chunk), inputs, query }
+}
+
+/// The digests of a request's shard, basis and slice.
+pub fn digests(request: &Request) -> [Digest; 3] {
+    std::array::from_fn(|at| request.inputs[at].digest)
 }
 
 /// A blob store, in which a blob's key is its digest.
@@ -50,15 +52,13 @@ impl Store {
     }
 
     pub fn assign(&self, request: &Request, priority: u64) -> Order {
-        let Inputs { shard, basis, slice } = request.inputs;
-        let [shard, basis, slice] = [shard, basis, slice].map(|digest| self.source(digest));
-        Order::Assign { request: Arc::new(request.clone()), priority, shard, basis, slice }
+        let sources = request.reads().map(|input| self.source(input.digest)).collect();
+        Order::Assign { request: Arc::new(request.clone()), priority, sources }
     }
 
-    pub fn judge(&self, Request { place, inputs, .. }: &Request) -> Judge {
-        let [shard, slice, basis] =
-            [inputs.shard, inputs.slice, inputs.basis].map(|d| self.0[&d].clone());
-        Judge::new(*place, *inputs, shard, slice, Some(basis)).unwrap()
+    pub fn judge(&self, request: &Request) -> Judge {
+        let held = request.inputs.iter().map(|input| (input.digest, self.0[&input.digest].clone()));
+        Judge::new(request, held).unwrap()
     }
 }
 

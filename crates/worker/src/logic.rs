@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use shardproof_circuit::Digest;
 use shardproof_protocol::{Hello, Id, Order, Report, Source};
+use shardproof_prover::Input;
 
 use crate::{Computed, Task};
 
@@ -17,6 +18,10 @@ pub enum Item {
 }
 
 impl Item {
+    pub fn of(run: Id, Input { kind, digest }: Input) -> Self {
+        if kind.is_key() { Self::Key(digest) } else { Self::Slice(run, digest) }
+    }
+
     pub fn digest(self) -> Digest {
         let (Self::Key(digest) | Self::Slice(_, digest)) = self;
         digest

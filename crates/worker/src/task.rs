@@ -64,8 +64,8 @@ impl Task {
     pub fn run(self, disk: &dyn Fn(Item) -> Option<Bytes>) -> Computed {
         let Self { identity, request, mut bench, encode } = self;
         let read = &|digest| {
-            let is_slice = digest == request.inputs.slice;
-            disk(if is_slice { Item::Slice(request.job.run, digest) } else { Item::Key(digest) })
+            let input = request.reads().filter(|input| input.digest == digest).last()?;
+            disk(Item::of(request.job.run, input))
         };
         let answer = encode(&mut Work { request: &request, bench: &mut bench, read });
         let reply = answer.map(|bytes| Reply::sign(&identity, request.digest(), bytes));

@@ -7,7 +7,7 @@ use shardproof_protocol::{Dropped, Order, Report, Request};
 use shardproof_prover::Query;
 use shardproof_prover::fixture::Fixture;
 use shardproof_verifier::Wiring;
-use shardproof_worker::fixture::{Harness, ROOMY, RUN, Store, core, request};
+use shardproof_worker::fixture::{Harness, ROOMY, RUN, Store, core, digests, request};
 use shardproof_worker::{Core, Event, Item, Limits, Logic};
 
 static CUT: LazyLock<Fixture> = LazyLock::new(|| Fixture::generated(Kind::Random, 128, 0, 4));
@@ -43,7 +43,7 @@ fn busy(first: &Request, others: &[(&Request, u64)]) -> Harness<Core> {
 fn field_work_goes_first_then_priority_then_arrival() {
     let [first, late, urgent, later, field] = [wires(0), wires(1), wires(2), wires(3), table(4)];
     let mut worker = busy(&first, &[(&late, 5), (&urgent, 1), (&later, 5), (&field, 9)]);
-    assert!(!worker.disk.contains_key(&Item::Key(field.inputs.basis)));
+    assert!(!worker.disk.contains_key(&Item::Key(digests(&field)[1])));
     worker.settle();
     assert_eq!(worker.computed, [first, field, urgent, late, later].map(|each| each.digest()));
 }
@@ -142,7 +142,7 @@ fn an_input_that_is_missing_or_too_large_drops_the_request() {
     let unavailable = [dropped(&wires(0), Dropped::InputUnavailable)];
     let mut worker = worker(ROOMY);
     worker.assign(&wires(0), 0);
-    worker.store.0.remove(&wires(0).inputs.basis);
+    worker.store.0.remove(&digests(&wires(0))[1]);
     assert_eq!(worker.settle(), unavailable);
 
     let mut cramped = self::worker(Limits { cache_bytes: 100, ..ROOMY });
@@ -153,8 +153,8 @@ fn an_input_that_is_missing_or_too_large_drops_the_request() {
 #[test]
 fn prefetching_yields_to_assignments_and_is_answered_even_if_it_fails() {
     let mut worker = worker(ROOMY);
-    let (wanted, lost) = (wires(1).inputs, wires(2).inputs.shard);
-    let sources = [wanted.shard, lost, wanted.basis].map(|key| worker.store.source(key)).into();
+    let ([shard, basis, _], [lost, ..]) = (digests(&wires(1)), digests(&wires(2)));
+    let sources = [shard, lost, basis].map(|key| worker.store.source(key)).into();
     worker.store.0.remove(&lost);
     worker.assign(&table(0), 0);
     worker.order(Order::Prefetch { sources });

@@ -5,13 +5,13 @@ use std::sync::LazyLock;
 use shardproof_circuit::Digest;
 use shardproof_circuit::generate::Kind;
 use shardproof_protocol::{
-    Acquittal, Dropped, Evidence, Identity, Inputs, Mistrial, Order, Reply, Report, Request,
+    Acquittal, Dropped, Evidence, Identity, Mistrial, Order, Reply, Report, Request,
 };
-use shardproof_prover::fixture::Fixture;
+use shardproof_prover::fixture::{Fixture, inputs};
 use shardproof_prover::{Answer, Place, Query, Refusal, Schedule, replay};
 use shardproof_verifier::{Fr, Wiring};
 use shardproof_worker::Core;
-use shardproof_worker::fixture::{Harness, ROOMY, Store, core, request};
+use shardproof_worker::fixture::{Harness, ROOMY, Store, core, digests, request};
 
 static CUT: LazyLock<Fixture> = LazyLock::new(|| Fixture::generated(Kind::Random, 32, 0, 3));
 static QUERIES: LazyLock<Vec<Query>> = LazyLock::new(|| {
@@ -24,15 +24,12 @@ fn honest() -> Harness<Core> {
 }
 
 fn accuse(store: &Store, request: &Request, reply: &Reply) -> Evidence {
-    let input = |digest| store.0[&digest].clone();
     Evidence {
         request: request.clone(),
         worker: reply.worker(),
         answer: reply.answer().clone(),
         signature: reply.signature(),
-        shard: input(request.inputs.shard),
-        slice: input(request.inputs.slice),
-        basis: request.query.needs_basis().then(|| input(request.inputs.basis)),
+        inputs: request.reads().map(|input| store.0[&input.digest].clone()).collect(),
     }
 }
 
@@ -41,8 +38,8 @@ fn try_to_frame(worker: &mut Harness<Core>, request: &Request) -> Answer {
     let [reply] = &worker.ask(request)[..] else { panic!("no single reply to {request:?}") };
     let evidence = accuse(&worker.store, request, reply);
     assert_eq!(evidence.verify(), Err(Acquittal::Truthful), "{request:?}");
-    let Evidence { shard, slice, basis, .. } = &evidence;
-    let specified = replay(request.place, shard, slice, basis.as_deref(), &request.query);
+    let [shard, basis, slice] = digests(request).map(|digest| &worker.store.0[&digest]);
+    let specified = replay(request.place, shard, slice, Some(basis), &request.query);
     assert_eq!(specified.to_bytes(), *reply.answer());
     specified
 }
@@ -61,7 +58,7 @@ fn a_true_accusation_holds_and_no_byte_of_it_can_change() {
         let lie = Reply::sign(&liar, request.digest(), "nonsense".into());
         let (verdict, evidence) = store.judge(&request).convict(&request, &lie).unwrap().unwrap();
         assert_eq!((verdict.worker(), verdict.job()), (liar.address(), &request.job));
-        assert_eq!((verdict.chunk(), verdict.step()), (1, query.step()));
+        assert_eq!((verdict.chunk(), verdict.step()), (1, query.name()));
         let convicts = |bytes: &[u8]| Evidence::from_bytes(bytes).ok()?.verify().ok();
         let bytes = evidence.to_bytes();
         assert_eq!(convicts(&bytes), Some(verdict));
@@ -91,11 +88,12 @@ fn a_coordinator_cannot_alter_or_move_an_honest_reply() {
         let truthful = accuse(&worker.store, asked, &reply);
         let answer = flipped(reply.answer(), 1).into();
         let signature = Reply::sign(&Identity::generate(), asked.digest(), "x".into()).signature();
-        let other_slice = CUT.slices[3].clone().into();
+        let mut inputs = truthful.inputs.clone();
+        *inputs.last_mut().unwrap() = CUT.slices[3].clone().into();
         for forged in [
             Evidence { answer, ..truthful.clone() },
             Evidence { answer: "x".into(), signature, ..truthful.clone() },
-            Evidence { slice: other_slice, ..truthful.clone() },
+            Evidence { inputs, ..truthful.clone() },
         ] {
             assert!(matches!(forged.verify(), Err(Acquittal::Mistrial(_))));
         }
@@ -108,8 +106,13 @@ fn a_judge_does_not_replay_on_inputs_other_than_the_requests() {
     let [asked, other] = [0, 1].map(|chunk| request(&CUT, chunk, Query::Wires));
     let reply = worker.ask(&asked).remove(0);
     assert_eq!(worker.store.judge(&other).convict(&asked, &reply), Err(Mistrial::OtherChunk));
-    let without_basis = Evidence { basis: None, ..accuse(&worker.store, &asked, &reply) };
-    assert!(matches!(without_basis.verify(), Err(Acquittal::Mistrial(Mistrial::WrongInput(_)))));
+    let changes: [fn(&mut Vec<_>); 3] =
+        [|all| drop(all.remove(1)), |all| drop(all.pop()), |all| all.swap(0, 2)];
+    for change in changes {
+        let mut evidence = accuse(&worker.store, &asked, &reply);
+        change(&mut evidence.inputs);
+        assert!(matches!(evidence.verify(), Err(Acquittal::Mistrial(Mistrial::WrongInput(_)))));
+    }
 }
 
 #[test]
@@ -128,8 +131,8 @@ fn a_coordinator_that_serves_other_bytes_gets_no_signature() {
     for input in 0..3 {
         let mut worker = honest();
         let mut order = worker.store.assign(&asked, 0);
-        let Order::Assign { shard, basis, slice, .. } = &mut order else { unreachable!() };
-        let source = [shard, basis, slice].into_iter().nth(input).unwrap();
+        let Order::Assign { sources, .. } = &mut order else { unreachable!() };
+        let source = &mut sources[input];
         let swapped = worker.store.add(flipped(&worker.store.0[&source.digest], 40));
         *source = worker.store.source(swapped);
         worker.order(order);
@@ -142,23 +145,25 @@ fn a_coordinator_that_serves_other_bytes_gets_no_signature() {
 fn a_coordinator_cannot_poison_the_caches() {
     let mut worker = honest();
     let base = request(&CUT, 1, Query::Wires);
-    let Inputs { shard, basis, slice } = base.inputs;
+    let [shard, basis, slice] = digests(&base);
     let other_slice = worker.store.add(flipped(&CUT.slices[1], 40));
     let other_shard = worker.store.add(flipped(&CUT.shards[1], 40));
     let other_basis = Digest::of(&CUT.bases[2]);
-    let inputs = [
-        base.inputs,
-        Inputs { slice: other_slice, ..base.inputs },
-        Inputs { shard: other_shard, ..base.inputs },
-        Inputs { basis: other_basis, ..base.inputs },
-        Inputs { shard: basis, basis: shard, slice },
-        Inputs { shard, basis: shard, slice: shard },
+    let lists = [
+        [shard, basis, slice],
+        [shard, basis, other_slice],
+        [other_shard, basis, slice],
+        [shard, other_basis, slice],
+        [basis, shard, slice],
+        [shard, shard, shard],
     ];
     let place = base.place;
     let places = [place, Place { log_rows: 6, ..place }, Place { chunk: 0, ..place }];
     // Backwards too, so that no state is on the way to the next query.
     for query in QUERIES.iter().rev().chain(&*QUERIES) {
-        for (inputs, place) in inputs.iter().flat_map(|each| places.map(|place| (*each, place))) {
+        for (inputs, place) in
+            lists.iter().flat_map(|each| places.map(|place| (inputs(*each), place)))
+        {
             try_to_frame(
                 &mut worker,
                 &Request { inputs, place, query: query.clone(), ..base.clone() },
@@ -203,8 +208,9 @@ fn a_tenant_cannot_frame_with_a_bad_witness_or_bad_keys() {
             let bytes = &bytes[chunk];
             for at in (0..bytes.len()).step_by(bytes.len().div_ceil(24)) {
                 let mut asked = request(&cut, chunk as u32, helper.clone());
-                let Inputs { shard, basis, slice } = &mut asked.inputs;
-                *[shard, basis, slice][input] = worker.store.add(flipped(bytes, at));
+                let mut named = digests(&asked);
+                named[input] = worker.store.add(flipped(bytes, at));
+                asked.inputs = inputs(named);
                 if let Answer::Refusal(refusal) = try_to_frame(&mut worker, &asked) {
                     refusals.push(std::mem::discriminant(&refusal));
                 }

@@ -107,7 +107,7 @@ impl Core {
                 tenant: job.tenant.clone(),
                 batch: job.batch,
                 chunk: verdict.chunk(),
-                step: verdict.step().to_string(),
+                step: verdict.step().into(),
                 evidence,
                 at: self.now / MILLISECOND,
             };

@@ -12,7 +12,6 @@ use super::{
     placement::{Market, Offer},
     run::Run,
 };
-use crate::assignment::Sources;
 
 /// A hedge must promise to win by this much, by half of its work, and by all that it takes to set up.
 const MARGIN: Time = 10 * MILLISECOND;
@@ -89,14 +88,14 @@ impl Core {
             .map(|(chunk, index, seat)| (self.outlook(seat), At { run: id, chunk, seat: index }))
             .collect();
         // Most looks find everything on time and less than a step away, and need no market.
-        let soon = self.now + MARGIN + self.costs.of(run.kind(barrier.combiner.query())).usual;
+        let soon = self.now + MARGIN + self.costs.of(run.kind()).usual;
         if empty
             .iter()
             .all(|(outlook, _)| outlook.eta <= soon && !outlook.late && !outlook.abandoned)
         {
             return;
         }
-        let mut market = self.market(run, barrier.combiner.query());
+        let mut market = self.market(run);
         let unasked = empty.iter().filter(|(outlook, _)| outlook.eta == Time::MAX).count();
         if unasked > 0 {
             market.expect(
@@ -155,7 +154,7 @@ impl Core {
     fn choose(&mut self, market: &Market, at: At, outlook: Outlook, end: Time) -> Move {
         let Outlook { eta, late, abandoned } = outlook;
         let (run, slot, seat) = self.seat(at);
-        let cost = self.costs.of(run.kind(&seat.request.query));
+        let cost = self.costs.of(run.kind());
         let unasked = seat.asked.is_empty();
         let could_gain = market.healthy
             && (late || cost.measured && !run.resumed)
@@ -207,15 +206,16 @@ impl Core {
         let (request, digest, role) = (seat.request.clone(), seat.digest, seat.role);
         let before: Vec<_> =
             self.errands(seat).map(|(worker, i, e)| (worker, i > 0, e.lateness > 0)).collect();
-        let (now, kind) = (self.now, run.kind(&request.query));
+        let (now, kind) = (self.now, run.kind());
         let (barrier, priority) = (run.passed.len(), run.priority.expect("it is asking"));
-        let Sources { shard, basis, slice } = run.assignment.sources(at.chunk as u32);
+        let sources = run.assignment.sources(at.chunk as u32, kind.planned.reads);
+        let sources = sources.into_iter().map(|(_, source)| source).collect();
         let span = Span {
             worker: offer.worker,
             chunk: at.chunk as u32,
             attempt: run.attempt,
             barrier: barrier as u32,
-            step: request.query.step().to_string(),
+            step: kind.planned.name.into(),
             hedge: !before.is_empty(),
             sent_at: now / MILLISECOND,
             ended_at: None,
@@ -247,7 +247,7 @@ impl Core {
         let worker = self.fleet.workers.get_mut(&offer.worker).expect("it made an offer");
         // Field work waits for one MSM at most. An MSM can also be overtaken by more urgent runs.
         let wait = self.costs.of(kind).allow(offer.eta - now);
-        let grace = match request.query.needs_basis() {
+        let grace = match kind.planned.has_msm {
             true => 2 * wait + SECOND,
             false => wait / 2 + worker.longest_errand(&self.costs, 1.0),
         };
@@ -276,8 +276,7 @@ impl Core {
         worker.errands.insert(position, errand);
         worker.runs.insert(at.run);
         let session = worker.session.expect("it made an offer");
-        self.actions
-            .push(Action::Order(session, Order::Assign { request, priority, shard, basis, slice }));
+        self.actions.push(Action::Order(session, Order::Assign { request, priority, sources }));
     }
 
     /// Tells a worker that a request is no longer wanted. It may be too late for that.

@@ -64,7 +64,7 @@ pub struct Errand {
 impl Errand {
     /// Workers take requests in this order.
     pub fn rank(&self) -> (bool, u64) {
-        (self.request.query.needs_basis(), self.priority)
+        (self.kind.planned.has_msm, self.priority)
     }
 }
 

@@ -89,7 +89,7 @@ impl Core {
             return took;
         }
         // Only an MSM is long enough to tell speed by. Any other step's excess is a stall.
-        let is_msm = errand.request.query.needs_basis();
+        let is_msm = errand.kind.planned.has_msm;
         // A claim to be quicker than usual is believed only as far as our own clock bears it out.
         let seen = took.saturating_sub(errand.setup.fetch);
         let credible = if is_msm { cost.usual.min(seen / 2) } else { 0 };

@@ -7,7 +7,7 @@ use std::{
 
 use rand::{Rng, seq::IndexedRandom};
 use shardproof_protocol::{Address, Reply};
-use shardproof_prover::{Query, Step};
+use shardproof_prover::InputKind;
 
 use super::{
     Core, SECOND, Time,
@@ -59,7 +59,7 @@ pub struct Market {
     lanes: BTreeMap<Address, Lane>,
     by_score: BTreeSet<(Time, Address)>,
     step_cost: Time,
-    wires_cost: Time,
+    first_cost: Time,
     /// When the barrier would end if its unplaced requests were spread perfectly. Offers that are
     /// done by then are equally quick, so the one with the least to set up wins.
     horizon: Time,
@@ -108,8 +108,14 @@ impl Market {
 }
 
 impl Run {
-    pub fn kind(&self, query: &Query) -> Kind {
-        Kind::of(self.assignment.circuit, self.assignment.key.log_chunk, query)
+    /// The kind of the requests of the open barrier.
+    pub fn kind(&self) -> Kind {
+        self.kind_at(self.passed.len())
+    }
+
+    fn kind_at(&self, barrier: usize) -> Kind {
+        let planned = self.assignment.plan.barriers()[barrier];
+        Kind { circuit: self.assignment.circuit, barrier, planned }
     }
 }
 
@@ -118,14 +124,14 @@ impl Core {
         worker.session.is_some() && !worker.draining && !self.fleet.banned.contains(address)
     }
 
-    pub(super) fn market(&self, run: &Run, query: &Query) -> Market {
+    pub(super) fn market(&self, run: &Run) -> Market {
         let now = self.now;
         let present =
             self.fleet.workers.iter().filter(|(a, w)| self.can_work(a, w) && now >= w.resting);
         let healthy = present.clone().any(|(_, worker)| worker.is_responsive(now));
-        let rank = (query.needs_basis(), run.priority.unwrap_or(u64::MAX));
-        let later_barriers = (run.assignment.schedule.barriers() - run.passed.len() - 1) as u64;
-        let held = if query.step() == Step::Wires { self.work_held(run) } else { BTreeMap::new() };
+        let rank = (run.kind().planned.has_msm, run.priority.unwrap_or(u64::MAX));
+        let later_barriers = (run.assignment.plan.barriers().len() - run.passed.len() - 1) as u64;
+        let held = if run.passed.is_empty() { self.work_held(run) } else { BTreeMap::new() };
 
         let lane = |(&address, worker): (&Address, &Worker)| {
             let (proven, stall) = (self.proven.contains(&address), worker.pace.stall(now));
@@ -164,18 +170,18 @@ impl Core {
                 lanes.entry(worker).and_modify(|lane| lane.burden += toll);
             }
         }
-        let step_cost = self.costs.of(run.kind(query)).usual;
+        let step_cost = self.costs.of(run.kind()).usual;
         let by_score =
             lanes.iter().map(|(&address, lane)| (lane.score(step_cost), address)).collect();
-        let wires_cost = self.costs.of(run.kind(&Query::Wires)).usual;
-        Market { lanes, by_score, step_cost, wires_cost, horizon: 0, crowd, toll, healthy }
+        let first_cost = self.costs.of(run.kind_at(0)).usual;
+        Market { lanes, by_score, step_cost, first_cost, horizon: 0, crowd, toll, healthy }
     }
 
     /// Work that other runs will soon want from each worker, though its queue does not show it.
     fn work_held(&self, but: &Run) -> BTreeMap<Address, Time> {
         let mut held = BTreeMap::new();
         for run in self.runs.values().filter(|run| !std::ptr::eq(*run, but)) {
-            let rest = self.costs.of(run.kind(&Query::Wires)).usual / 2;
+            let rest = self.costs.of(run.kind_at(0)).usual / 2;
             for &worker in run.holders.iter().filter_map(|holders| holders.last()) {
                 *held.entry(worker).or_default() += rest;
             }
@@ -197,14 +203,16 @@ impl Core {
         address: Address,
     ) -> Option<Offer> {
         let (lane, worker) = (market.lanes.get(&address)?, &self.fleet.workers[&address]);
-        let (chunk, query) = (seat.request.place.chunk as usize, &seat.request.query);
-        let key = &run.assignment.key.chunks[chunk];
+        let chunk = seat.request.place.chunk as usize;
         let hot = run.holders[chunk].contains(&address);
-        let first = query.step() == Step::Wires;
+        let first = run.passed.is_empty();
 
-        let lacks = |digest, bytes| if worker.keys.contains(digest) { 0 } else { bytes };
-        let basis = if query.needs_basis() { lacks(&key.basis, key.basis_bytes) } else { 0 };
-        let key_bytes = basis + if hot { 0 } else { lacks(&key.shard, key.shard_bytes) };
+        let reads = run.kind().planned.reads;
+        let lacking = run.assignment.key.chunks[chunk].keys().filter(|(key, _)| {
+            let in_hand = hot && InputKind::OF_CHUNK.contains(&key.kind);
+            reads.contains(&key.kind) && !in_hand && !worker.keys.contains(&key.digest)
+        });
+        let key_bytes: u64 = lacking.map(|(_, bytes)| bytes).sum();
         let slice = run.assignment.slices[chunk].filter(|_| !hot);
         let bytes = key_bytes + slice.map_or(0, |slice| slice.bytes);
         let link = worker.pace.link_bytes_per_s.unwrap_or(LINK_BYTES_PER_S).max(1);
@@ -215,11 +223,11 @@ impl Core {
             hot || self.circuits[&run.assignment.circuit].last_hands[chunk] == Some(address);
         let tenths = u64::from(key_bytes > 0) + u64::from(!decoded) + 3 * u64::from(!hot && !first);
         let scaled = |time: Time| (time as f64 * lane.slowness) as Time;
-        let setup = Setup { fetch, rebuild: market.wires_cost * tenths / 10 };
+        let setup = Setup { fetch, rebuild: market.first_cost * tenths / 10 };
         let preparing = fetch + scaled(setup.rebuild);
         // A new leader's first barrier may be waiting in the cache of one of the holders.
         let cached = hot && (first || worker.head_start.contains(&seat.digest));
-        let work = scaled(self.costs.of(run.kind(query)).usual);
+        let work = scaled(self.costs.of(run.kind()).usual);
         let eta = lane.free + preparing + work;
         let price = preparing * market.crowd;
         // The first step decides the queue at every later one, and setting up is done only once.
@@ -257,8 +265,8 @@ impl Core {
         if let Some(offer) = stays.next_back().filter(|offer| offer.score.0 <= market.horizon) {
             return Some(offer);
         }
-        let warm =
-            self.fleet.holders.get(&seat.request.inputs.shard).into_iter().flatten().copied();
+        let shard = seat.request.inputs.digest(InputKind::Shard);
+        let warm = self.fleet.holders.get(&shard).into_iter().flatten().copied();
         let idle =
             market.by_score.iter().map(|&(_, worker)| worker).filter(allowed).take(STRANGERS);
         let candidates = hot.chain(warm).filter(allowed).chain(idle);

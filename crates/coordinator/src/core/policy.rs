@@ -1,6 +1,6 @@
 //! The choices that an operator may change.
 
-use shardproof_prover::{Schedule, Step};
+use shardproof_prover::{BarrierPlan, CutKey, Grouping, Plan};
 
 #[derive(Clone, Debug, clap::Parser)]
 #[command(next_help_heading = "Policy")]
@@ -59,17 +59,18 @@ pub enum Rounds {
 }
 
 impl Policy {
-    pub(super) fn schedule(&self, log_chunk: u8) -> Schedule {
-        match self.rounds {
-            Rounds::One => Schedule::single(log_chunk),
-            Rounds::Several => Schedule::few_barriers(log_chunk),
-        }
+    pub(super) fn plan(&self, key: &CutKey) -> Plan {
+        let grouping = match self.rounds {
+            Rounds::One => Grouping::One,
+            Rounds::Several => Grouping::Several,
+        };
+        Plan::new(key, grouping)
     }
 
     /// How many randomly drawn workers must repeat an answer before it may enter the transcript.
-    /// An opening needs none: no challenge depends on it, so blame repairs it without a rerun.
-    pub(super) fn witnesses(&self, attempt: u32, step: Step) -> usize {
-        if step == Step::Open {
+    /// None are needed if no challenge depends on it: blame repairs it without a rerun.
+    pub(super) fn witnesses(&self, attempt: u32, barrier: &BarrierPlan) -> usize {
+        if !barrier.feeds_challenge {
             0
         } else {
             2 * attempt.saturating_sub(self.optimistic_attempts) as usize

@@ -5,16 +5,11 @@
 
 use shardproof_circuit::Digest;
 use shardproof_protocol::api::{ApiError, ErrorCode};
+use shardproof_prover::CutKey;
 
 use super::Core;
 
 const CIRCUITS_PER_TENANT: usize = 64;
-/// A gate with selectors and variables all of its own, its point of the basis, and its source.
-const KEY_BYTES_A_ROW: u64 = 272;
-
-fn key_bytes(gates: u64) -> u64 {
-    KEY_BYTES_A_ROW * gates.next_power_of_two()
-}
 
 impl Core {
     pub fn may_add_circuit(
@@ -31,7 +26,12 @@ impl Core {
             let message = format!("a tenant may register {CIRCUITS_PER_TENANT} circuits");
             return Err(ApiError::new(ErrorCode::Forbidden, message));
         }
-        self.check_quota(tenant, "this circuit's keys", key_bytes(gates), ErrorCode::Forbidden)
+        self.check_quota(
+            tenant,
+            "this circuit's keys",
+            CutKey::max_key_bytes(gates),
+            ErrorCode::Forbidden,
+        )
     }
 
     /// Whether one more witness fits. If jobs are live, they will make room by themselves.
@@ -71,11 +71,11 @@ impl Core {
             .map(|upload| upload.record.statement)
             .chain(kept.filter_map(|job| job.statement));
         let witnesses = witnesses.map(|statement| self.witness_bytes(statement.circuit));
-        keys.map(|circuit| key_bytes(circuit.key.gates)).chain(witnesses).sum()
+        keys.map(|circuit| CutKey::max_key_bytes(circuit.key.gates)).chain(witnesses).sum()
     }
 
     fn witness_bytes(&self, circuit: Digest) -> u64 {
         let key = self.circuits.get(&circuit).map(|circuit| &circuit.key);
-        key.map_or(0, |key| key.chunks.len() as u64 * key.max_slice_bytes())
+        key.map_or(0, |key| key.max_witness_bytes())
     }
 }

@@ -70,7 +70,7 @@ impl Core {
             self.call_off(rival, digest);
         }
         self.timelines.close(&errand, self.now, SpanOutcome::Answered);
-        if errand.role == Role::Placed && errand.request.query.needs_basis() {
+        if errand.role == Role::Placed && errand.kind.planned.has_msm {
             let circuit = self.circuits.get_mut(&errand.kind.circuit).expect("circuits are kept");
             circuit.last_hands[errand.request.place.chunk as usize] = Some(address);
         }

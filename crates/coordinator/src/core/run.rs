@@ -89,7 +89,7 @@ impl Core {
             job: JobName { tenant: upload.tenant.clone(), batch: upload.batch, run: id },
             circuit,
             public,
-            schedule: self.policy.schedule(key.log_chunk),
+            plan: self.policy.plan(&key),
             upload: id,
             slices: vec![None; key.chunks.len()],
             key,
@@ -132,12 +132,12 @@ impl Core {
         mut writes: Vec<Write>,
     ) -> Result<(), ApiError> {
         let statement = job.statement.expect("a job with a witness has a statement");
-        let log_chunk = self.circuit(tenant, statement.circuit)?.log_chunk;
+        let key = self.circuit(tenant, statement.circuit)?;
         let record = RunRecord {
             tenant: tenant.into(),
             batch,
-            log_chunk,
-            schedule: self.policy.schedule(log_chunk),
+            log_chunk: key.log_chunk,
+            schedule: self.policy.plan(&key).outline().schedule.clone(),
             attempt: 1,
 
             discarded: None,
@@ -196,7 +196,8 @@ impl Core {
 
     pub(super) fn open_barrier(&mut self, id: Id, combiner: Arc<Combiner>) {
         let Some(run) = self.runs.get_mut(&id) else { return };
-        let witnesses = self.policy.witnesses(run.attempt, combiner.query().step());
+        let planned = &run.assignment.plan.barriers()[combiner.barrier()];
+        let witnesses = self.policy.witnesses(run.attempt, planned);
         run.barrier = Some(Barrier::new(combiner, run.assignment.chunks(), witnesses));
         self.replan();
     }
@@ -261,7 +262,7 @@ impl Core {
         Effort {
             attempts: record.attempt,
             barriers_passed: entries.len() as u32,
-            barriers: record.schedule.barriers() as u32,
+            barriers: record.plan().barriers().len() as u32,
             reply_bytes_per_chunk: passed.map(|p| p.entry.chunks[0].answer().len() as u64).sum(),
             blame: run.map_or(0, |run| run.longest_blame),
         }

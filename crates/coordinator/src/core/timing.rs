@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use shardproof_circuit::Digest;
-use shardproof_prover::Query;
+use shardproof_prover::BarrierPlan;
 
 use super::{SECOND, Time};
 
@@ -45,21 +45,8 @@ impl<const N: usize> Recent<N> {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Kind {
     pub circuit: Digest,
-    step: shardproof_prover::Step,
-    /// Variables already bound.
-    depth: usize,
-    log_chunk: u8,
-}
-
-impl Kind {
-    pub fn of(circuit: Digest, log_chunk: u8, query: &Query) -> Self {
-        let depth = match query {
-            Query::Rounds { r, .. } => r.len(),
-
-            _ => 0,
-        };
-        Self { circuit, step: query.step(), depth, log_chunk }
-    }
+    pub barrier: usize,
+    pub planned: BarrierPlan,
 }
 
 /// The time that a worker of median speed needs, with everything at hand.
@@ -107,16 +94,9 @@ impl Costs {
     }
 
     pub fn of(&self, kind: Kind) -> Cost {
-        use shardproof_prover::Step::{Helper, Open, Rounds, Table, Wires};
-        let nanoseconds_a_row: u64 = match kind.step {
-            Wires => 3000,
-            Helper | Open => 1200,
-            Rounds => 400 >> kind.depth.min(8),
-            Table => 2,
-        };
         let samples = self.0.get(&kind);
         let measured = samples.and_then(|samples| samples.work.median());
-        let guess = (nanoseconds_a_row << kind.log_chunk) / 1000;
+        let guess = kind.planned.cost.as_micros() as Time;
         let noise = samples.map_or(0, |samples| samples.overrun.upper_quartile);
         Cost { usual: measured.unwrap_or(guess).max(1), noise, measured: measured.is_some() }
     }

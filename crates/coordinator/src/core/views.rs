@@ -57,7 +57,7 @@ impl Timelines {
 
     /// Several barriers have the same step. `barrier` is not known once the run is over.
     pub fn mark_lie(&mut self, verdict: &Verdict, barrier: Option<u32>) {
-        let step = verdict.step().to_string();
+        let step = verdict.step().to_owned();
         let is_lie = |span: &&mut Span| {
             (span.worker, span.chunk, &span.step) == (verdict.worker(), verdict.chunk(), &step)
                 && barrier.is_none_or(|barrier| barrier == span.barrier)

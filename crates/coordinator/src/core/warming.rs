@@ -11,7 +11,7 @@ use shardproof_protocol::{Address, Order};
 use shardproof_prover::CutKey;
 
 use super::{Action, Core, SECOND, Time, fleet::Worker};
-use crate::assignment::key_sources;
+use crate::assignment::key_source;
 
 /// How often the shares are looked at while no worker comes, goes or ends a download.
 const PERIOD: Time = SECOND;
@@ -45,8 +45,7 @@ pub struct Prefetch {
 }
 
 fn holds(worker: &Worker, key: &CutKey, chunk: u32) -> bool {
-    let chunk = &key.chunks[chunk as usize];
-    worker.keys.contains(&chunk.shard) && worker.keys.contains(&chunk.basis)
+    key.chunks[chunk as usize].keys().all(|(key, _)| worker.keys.contains(&key.digest))
 }
 
 impl Core {
@@ -94,7 +93,7 @@ impl Core {
             copies[chunk as usize] += 1;
         }
 
-        let chunk_bytes = (key.chunks[0].shard_bytes + key.chunks[0].basis_bytes).max(1);
+        let chunk_bytes = key.chunks[0].keys().map(|(_, bytes)| bytes).sum::<u64>().max(1);
         let fair =
             (self.policy.key_copies * copies.len()).div_ceil(shares.len().max(1)).min(copies.len());
         let mut wanting: Vec<_> = shares
@@ -117,7 +116,8 @@ impl Core {
             chunks.sort_by_key(|&c| (copies[c as usize], (c + 1).wrapping_mul(tie_break | 1)));
             chunks.truncate(lacking.min(ORDER_BYTES.div_ceil(chunk_bytes) as usize).min(64));
             chunks.iter().for_each(|&chunk| copies[chunk as usize] += 1);
-            let sources = chunks.iter().flat_map(|&chunk| key_sources(&key, chunk)).collect();
+            let keys = chunks.iter().flat_map(|&chunk| key.chunks[chunk as usize].keys());
+            let sources = keys.map(key_source).collect();
             worker.prefetching = Some(Prefetch { circuit, chunks, ordered: now });
             let session = worker.session.expect("it is ready");
             self.actions.push(Action::Order(session, Order::Prefetch { sources }));

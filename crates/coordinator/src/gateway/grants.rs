@@ -5,9 +5,10 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, MutexGuard, Weak};
 use std::time::{Duration, Instant};
 
-use futures::{StreamExt, stream};
+use futures::{StreamExt, future::join_all, stream};
 use shardproof_circuit::Digest;
 use shardproof_protocol::{Address, Id, Order, Source};
+use shardproof_prover::Input;
 use shardproof_store::Blobs;
 use tokio::sync::Semaphore;
 
@@ -83,16 +84,12 @@ impl Grants {
     /// The order as the worker may see it.
     pub async fn apply(&self, order: Order) -> Order {
         match order {
-            Order::Assign { request, priority, shard, basis, slice } => {
-                let basis = async {
-                    match request.query.needs_basis() {
-                        true => self.grant(basis, None).await,
-                        false => Source { key: String::new(), ..basis },
-                    }
+            Order::Assign { request, priority, sources } => {
+                let grant = |(input, source): (Input, _)| {
+                    self.grant(source, (!input.kind.is_key()).then_some(request.job.run))
                 };
-                let slice = self.grant(slice, Some(request.job.run));
-                let (shard, basis, slice) = tokio::join!(self.grant(shard, None), basis, slice);
-                Order::Assign { request, priority, shard, basis, slice }
+                let sources = join_all(request.reads().zip(sources).map(grant)).await;
+                Order::Assign { request, priority, sources }
             }
             Order::Prefetch { sources } => {
                 let granted = stream::iter(sources).map(|source| self.grant(source, None));

@@ -2,7 +2,6 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    iter,
     ops::Range,
 };
 
@@ -10,7 +9,6 @@ use shardproof_protocol::{
     Address, Id, SignedReceipt,
     api::{Credit, Receipt, ReceiptLine, WorkerReceipt},
 };
-use shardproof_prover::Step;
 
 use super::{Outcome, Workshop};
 use crate::{
@@ -41,16 +39,13 @@ impl Account {
             let credit = if self.liars.contains(&worker) { Credit::Forfeited } else { credit };
             lines.entry(worker).or_default().push(ReceiptLine { chunk, barrier, credit });
         }
-        let rounds = iter::repeat_n(Step::Rounds, record.schedule.0.len());
-        let steps =
-            [Step::Wires, Step::Helper].into_iter().chain(rounds).chain([Step::Table, Step::Open]);
         let receipt = Receipt {
             tenant: record.tenant.clone(),
             batch: record.batch,
             run: self.run,
             proved: record.proved == Some(true),
             chunk_rows: 1 << record.log_chunk,
-            steps: steps.map(|step| step.to_string()).collect(),
+            steps: record.plan().barriers().iter().map(|barrier| barrier.name.into()).collect(),
             workers: lines
                 .into_iter()
                 .map(|(worker, lines)| WorkerReceipt { worker, lines })

@@ -2,21 +2,13 @@
 
 use std::sync::Arc;
 
+use shardproof_prover::Footprint;
 use tokio::sync::{AcquireError, Semaphore, SemaphorePermit};
 
-use crate::assignment::{Assignment, Sources};
+use crate::assignment::Assignment;
 
 /// A chunk that needs more than this is examined alone.
 const BUDGET_KIB: u64 = 640 << 10;
-
-/// What is done with a chunk.
-#[derive(Clone, Copy)]
-pub enum Purpose {
-    /// Deriving its wires and binding them.
-    Check,
-    /// Answering its requests, and writing evidence.
-    Replay,
-}
 
 #[derive(Clone)]
 pub struct Benches {
@@ -36,16 +28,10 @@ impl Benches {
         &self,
         assignment: &Assignment,
         chunk: u32,
-        purpose: Purpose,
+        footprint: Footprint,
     ) -> Result<SemaphorePermit<'_>, AcquireError> {
-        let Sources { shard, basis, slice } = assignment.sources(chunk);
-        let (inputs, rows) = (shard.bytes + slice.bytes, 1 << assignment.key.log_chunk);
-        // An input is held as bytes, decoded, and in a replay once more as evidence. The rest is
-        // columns of 32 bytes a row, and the working space of an MSM.
-        let bytes = match purpose {
-            Purpose::Check => 2 * inputs + 192 * rows,
-            Purpose::Replay => 3 * (inputs + basis.bytes) + 512 * rows,
-        };
+        let sources = assignment.sources(chunk, footprint.reads);
+        let bytes = footprint.memory_bytes(sources.iter().map(|(_, source)| source.bytes).sum());
         self.budget.acquire_many((bytes >> 10).clamp(self.least_kib, BUDGET_KIB) as u32).await
     }
 }

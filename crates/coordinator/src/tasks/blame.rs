@@ -1,17 +1,17 @@
 //! Why a proof failed. Cheap checks find the chunks, and replay convicts the workers.
 
-use std::{collections::BTreeMap, ops::Range, sync::Arc};
+use std::{collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
 use futures::{StreamExt, TryFutureExt, TryStreamExt, future::try_join_all, stream};
 use shardproof_protocol::{
-    Address, Evidence, Id, Judge, Verdict,
+    Address, Evidence, Id, Verdict,
     api::{Credit, Failure, FailureCode},
 };
-use shardproof_prover::{check_answers, check_wires};
+use shardproof_prover::{Diagnosis, Examination, diagnose};
 
 use super::{
-    Conviction, Passed, Purpose, Workshop,
+    Conviction, Passed, Workshop,
     court::{Case, Obstacle, usable, without_inputs},
 };
 use crate::{
@@ -20,9 +20,6 @@ use crate::{
     keys,
     records::Stored,
 };
-
-/// The first barrier whose answers depend on each chunk's sum of the helper column.
-const FIRST_ROUND: usize = 2;
 
 #[derive(Clone)]
 pub struct Blame {
@@ -55,15 +52,6 @@ struct Findings {
     liars: BTreeMap<Address, (Verdict, Evidence)>,
 }
 
-/// What may clear a chunk without a full replay.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum Defence {
-    /// Its answers do not fit each other.
-    Nothing,
-    TrueWires,
-    TrueFirstRound,
-}
-
 impl Blame {
     pub(super) async fn run(&self, shop: &Workshop) -> anyhow::Result<Blamed> {
         let run = self.assignment.job.run;
@@ -86,19 +74,16 @@ impl Blame {
         verdict: Verdict,
         bare: Evidence,
     ) -> Result<Conviction, Obstacle> {
-        let _bench = shop.benches.take(&self.assignment, verdict.chunk(), Purpose::Replay).await?;
-        let case = Case::fetch(shop, &self.assignment, verdict.chunk()).await?;
-        Ok(Conviction::file(shop, verdict, case.complete(shop, bare).await?).await?)
+        let (assignment, chunk) = (&self.assignment, verdict.chunk());
+        let _bench = shop.benches.take(assignment, chunk, assignment.plan.replay()).await?;
+        let case = Case::fetch(shop, assignment, chunk, bare.request.query.reads()).await?;
+        Ok(Conviction::file(shop, verdict, case.complete(bare)).await?)
     }
 
     async fn investigate(&self, shop: &Workshop) -> Result<Findings, Obstacle> {
         let task = self.clone();
-        let defences = shop.compute(move || task.defences()).await??;
-        // If each chunk is consistent, it is their sums of the helper column that do not cancel.
-        // The job does not fail on the workers' word for that, so those are replayed.
-        let sums = vec![Defence::TrueFirstRound; defences.len()];
-        for defences in [defences, sums] {
-            let findings = self.examine_all(shop, defences).await?;
+        for pass in shop.compute(move || task.diagnose()).await??.passes {
+            let findings = self.examine_all(shop, pass).await?;
             if !findings.truths.is_empty() {
                 return Ok(findings);
             }
@@ -111,28 +96,19 @@ impl Blame {
         }))
     }
 
-    /// What each chunk has left after the checks that need none of its inputs.
-    fn defences(&self) -> anyhow::Result<Vec<Defence>> {
+    fn diagnose(&self) -> anyhow::Result<Diagnosis> {
         let key = &self.assignment.key;
-        let answers = self.passed.iter().map(|passed| passed.answers(key));
-        let answers = answers.collect::<anyhow::Result<Vec<_>>>()?;
-        let queries = self.passed.iter().map(|passed| passed.combiner.query());
-        let history: Vec<_> = queries.zip(answers.iter().map(Vec::as_slice)).collect();
-        let failed = check_answers(key, &history).into_iter();
-        Ok(failed.map(|check| check.map_or(Defence::TrueWires, |_| Defence::Nothing)).collect())
+        let barrier = |passed: &Passed| Ok((passed.combiner.query().clone(), passed.answers(key)?));
+        Ok(diagnose(key, self.passed.iter().map(barrier).collect::<anyhow::Result<_>>()?))
     }
 
     async fn examine_all(
         &self,
         shop: &Workshop,
-        defences: Vec<Defence>,
+        pass: Vec<(u32, Examination)>,
     ) -> Result<Findings, Obstacle> {
-        // Replays take longest, so they start first, and the other chunks are checked meanwhile.
-        let mut order: Vec<(Defence, u32)> = defences.into_iter().zip(0..).collect();
-        order.sort_unstable();
         let task = Arc::new(self.clone());
-        let chunks =
-            order.into_iter().map(|(defence, chunk)| task.clone().examine(shop, chunk, defence));
+        let chunks = pass.into_iter().map(|(chunk, left)| task.clone().examine(shop, chunk, left));
         let merge = |mut all: Findings, found: Findings| async {
             all.truths.extend(found.truths);
             for (worker, lie) in found.liars {
@@ -150,50 +126,27 @@ impl Blame {
         self: Arc<Self>,
         shop: &Workshop,
         chunk: u32,
-        defence: Defence,
+        examination: Examination,
     ) -> Result<Findings, Obstacle> {
-        if defence == Defence::TrueWires && self.clone().has_true_wires(shop, chunk).await? {
-            return Ok(Findings::default());
-        }
-        let _bench = shop.benches.take(&self.assignment, chunk, Purpose::Replay).await?;
-        let case = Case::fetch(shop, &self.assignment, chunk).await?;
-        if defence == Defence::TrueFirstRound {
-            let (task, judge) = (self.clone(), case.judge(shop, false).await?);
-            let first = FIRST_ROUND..FIRST_ROUND + 1;
-            if shop.compute(move || task.replay(judge, chunk, first)).await??.liars.is_empty() {
+        let assignment = &self.assignment.clone();
+        if let Examination::Test(test) = examination {
+            let _bench = shop.benches.take(assignment, chunk, test.footprint()).await?;
+            let case = Case::fetch(shop, assignment, chunk, test.footprint().reads).await?;
+            if shop.compute(move || case.passes(&test)).await?? {
                 return Ok(Findings::default());
             }
         }
-        // From the start even after a false first round, which may only be covering for a false helper.
-        let judge = case.judge(shop, true).await?;
-        shop.compute(move || self.replay(judge, chunk, 0..self.passed.len())).await?
-    }
-
-    async fn has_true_wires(
-        self: Arc<Self>,
-        shop: &Workshop,
-        chunk: u32,
-    ) -> Result<bool, Obstacle> {
-        let _bench = shop.benches.take(&self.assignment, chunk, Purpose::Check).await?;
-        let case = Case::fetch(shop, &self.assignment, chunk).await?;
-        shop.compute(move || {
-            let [.., table, _] = &self.passed[..] else { return Ok(false) };
-            let answer = table.answer(&self.assignment.key, chunk as usize)?;
-            Ok(check_wires(table.combiner.query(), &answer, &mut case.true_chunk()?))
-        })
-        .await?
+        let footprint = assignment.plan.replay();
+        let _bench = shop.benches.take(assignment, chunk, footprint).await?;
+        let case = Case::fetch(shop, assignment, chunk, footprint.reads).await?;
+        shop.compute(move || self.replay(case, chunk)).await?
     }
 
     /// A chunk may have passed through several hands. Each is tried until it is convicted.
-    fn replay(
-        &self,
-        mut judge: Judge,
-        chunk: u32,
-        barriers: Range<usize>,
-    ) -> Result<Findings, Obstacle> {
-        let mut found = Findings::default();
-        for barrier in barriers {
-            let Passed { combiner, entry } = &self.passed[barrier];
+    fn replay(&self, case: Case, chunk: u32) -> Result<Findings, Obstacle> {
+        let first = self.assignment.request(chunk, self.passed[0].combiner.query().clone());
+        let (mut judge, mut found) = (case.judge(&first)?, Findings::default());
+        for (barrier, Passed { combiner, entry }) in self.passed.iter().enumerate() {
             let request = self.assignment.request(chunk, combiner.query().clone());
             for reply in &entry.chunks[chunk as usize].replies {
                 if !found.liars.contains_key(&reply.worker())

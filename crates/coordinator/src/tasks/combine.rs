@@ -49,7 +49,7 @@ impl Proved {
 }
 
 impl Passed {
-    pub fn answer(&self, key: &CutKey, chunk: usize) -> anyhow::Result<Answer> {
+    fn answer(&self, key: &CutKey, chunk: usize) -> anyhow::Result<Answer> {
         let bytes = self.entry.chunks[chunk].answer();
         Answer::from_bytes(key.place(chunk as u32), self.combiner.query(), bytes)
             .context("the journal holds a malformed answer")
@@ -135,7 +135,7 @@ impl Resume {
             circuit: self.circuit,
             key: self.key.clone(),
             public: parse_public(&manifest.public)?,
-            schedule: record.schedule.clone(),
+            plan: record.plan(),
             upload: self.upload,
             slices: manifest.slices.into_iter().map(Some).collect(),
         };

@@ -1,21 +1,17 @@
 //! Replaying what workers signed, against a chunk's true inputs.
 
-use std::sync::Arc;
-
 use bytes::Bytes;
+use futures::future::join_all;
 use shardproof_circuit::Digest;
 use shardproof_protocol::{
-    Evidence, Judge, Verdict,
+    Evidence, Judge, Request, Source, Verdict,
     api::{Failure, FailureCode},
 };
-use shardproof_prover::{Answer, Chunk, Refusal, Shard};
+use shardproof_prover::{Answer, InputKind, Refusal, Test};
 use shardproof_store::Error;
 
 use super::Workshop;
-use crate::{
-    assignment::{Assignment, Sources},
-    evidence,
-};
+use crate::{assignment::Assignment, evidence};
 
 /// A verdict whose evidence is durable.
 #[derive(Clone)]
@@ -80,64 +76,60 @@ pub fn usable(chunk: u32, truth: Answer) -> Result<Bytes, Obstacle> {
 
 /// What is kept of evidence until it is filed: a chunk's inputs are megabytes, and liars are many.
 pub fn without_inputs(evidence: Evidence) -> Evidence {
-    Evidence { shard: Bytes::new(), slice: Bytes::new(), basis: None, ..evidence }
+    Evidence { inputs: Vec::new(), ..evidence }
 }
 
-/// A chunk's shard and slice, fetched.
+/// Some of a chunk's inputs, fetched, in order.
 pub struct Case {
-    pub assignment: Arc<Assignment>,
-    pub chunk: u32,
-    shard: Bytes,
-    slice: Bytes,
+    chunk: u32,
+    inputs: Vec<(InputKind, Digest, Bytes)>,
 }
 
 impl Case {
     pub async fn fetch(
         shop: &Workshop,
-        assignment: &Arc<Assignment>,
+        assignment: &Assignment,
         chunk: u32,
+        kinds: &[InputKind],
     ) -> Result<Self, Obstacle> {
-        let Sources { shard, slice, .. } = assignment.sources(chunk);
-        let slices = shop.blobs.at_most(slice.bytes);
-        let (shard, stored) = futures::join!(shop.key(shard.digest), slices.get(&slice.key));
-        match stored {
-            Ok(bytes) if Digest::of(&bytes) == slice.digest => {
-                Ok(Self { assignment: assignment.clone(), chunk, shard: shard?, slice: bytes })
-            }
-            Ok(_) | Err(Error::NotFound(_)) => Err(Obstacle::Input(Failure {
-                code: FailureCode::WitnessLost,
-                reason: format!(
-                    "the slice of chunk {chunk} is not as it was submitted; submit it again"
-                ),
-            })),
-            Err(error) => Err(error.into()),
-        }
+        let fetch = |(kind, source): (InputKind, Source)| async move {
+            let bytes = match kind.is_key() {
+                true => shop.key(source.digest).await?,
+                false => fetch_slice(shop, chunk, &source).await?,
+            };
+            Ok::<_, Obstacle>((kind, source.digest, bytes))
+        };
+        let mut fetched = join_all(assignment.sources(chunk, kinds).into_iter().map(fetch)).await;
+        // What ends the job comes before what is worth another try.
+        fetched.sort_by_key(|result| !matches!(result, Err(Obstacle::Input(_))));
+        Ok(Self { chunk, inputs: fetched.into_iter().collect::<Result<_, _>>()? })
     }
 
-    pub fn true_chunk(&self) -> Result<Chunk, Obstacle> {
-        let place = self.assignment.key.place(self.chunk);
-        Shard::from_bytes(&self.shard)
-            .and_then(|shard| Chunk::new(place, Arc::new(shard), &self.slice))
-            .map_err(|refusal| Obstacle::refused(self.chunk, refusal))
+    pub fn passes(&self, test: &Test) -> Result<bool, Obstacle> {
+        let inputs = self.inputs.iter().map(|(kind, _, bytes)| (*kind, &bytes[..]));
+        test.passes(inputs).map_err(|refusal| Obstacle::refused(self.chunk, refusal))
     }
 
     /// Puts back the inputs that [`without_inputs`] took out.
-    pub async fn complete(self, shop: &Workshop, bare: Evidence) -> anyhow::Result<Evidence> {
-        let basis = self.basis(shop, bare.request.query.needs_basis()).await?;
-        Ok(Evidence { shard: self.shard, slice: self.slice, basis, ..bare })
+    pub fn complete(self, bare: Evidence) -> Evidence {
+        Evidence { inputs: self.inputs.into_iter().map(|(_, _, bytes)| bytes).collect(), ..bare }
     }
 
-    async fn basis(&self, shop: &Workshop, wanted: bool) -> anyhow::Result<Option<Bytes>> {
-        match wanted {
-            true => shop.key(self.assignment.inputs(self.chunk).basis).await.map(Some),
-            false => Ok(None),
-        }
+    /// `request` is any of the chunk's.
+    pub fn judge(self, request: &Request) -> Result<Judge, Obstacle> {
+        Ok(Judge::new(request, self.inputs.into_iter().map(|(_, digest, bytes)| (digest, bytes)))?)
     }
+}
 
-    pub async fn judge(&self, shop: &Workshop, with_basis: bool) -> Result<Judge, Obstacle> {
-        let Self { assignment, chunk, shard, slice } = self;
-        let basis = self.basis(shop, with_basis).await?;
-        let (place, inputs) = (assignment.key.place(*chunk), assignment.inputs(*chunk));
-        Ok(Judge::new(place, inputs, shard.clone(), slice.clone(), basis)?)
+async fn fetch_slice(shop: &Workshop, chunk: u32, slice: &Source) -> Result<Bytes, Obstacle> {
+    match shop.blobs.at_most(slice.bytes).get(&slice.key).await {
+        Ok(bytes) if Digest::of(&bytes) == slice.digest => Ok(bytes),
+        Ok(_) | Err(Error::NotFound(_)) => Err(Obstacle::Input(Failure {
+            code: FailureCode::WitnessLost,
+            reason: format!(
+                "the slice of chunk {chunk} is not as it was submitted; submit it again"
+            ),
+        })),
+        Err(error) => Err(error.into()),
     }
 }

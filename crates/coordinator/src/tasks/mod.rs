@@ -17,7 +17,7 @@ use shardproof_circuit::Digest;
 use shardproof_protocol::{Id, Identity};
 use shardproof_store::Blobs;
 
-use self::benches::{Benches, Purpose};
+use self::benches::Benches;
 pub use self::{
     account::{Account, Archive, Shelf},
     blame::{Blame, Blamed, Repair},

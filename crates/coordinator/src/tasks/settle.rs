@@ -6,7 +6,7 @@ use bytes::Bytes;
 use shardproof_protocol::{Address, Reply, Request, api::Failure};
 
 use super::{
-    Conviction, Purpose, Workshop,
+    Conviction, Workshop,
     court::{Case, Obstacle, usable},
 };
 use crate::assignment::Assignment;
@@ -29,7 +29,8 @@ pub struct Ruling {
 impl Settle {
     pub(super) async fn run(&self, shop: &Workshop) -> anyhow::Result<Ruling> {
         let chunk = self.request.place.chunk;
-        let _bench = shop.benches.take(&self.assignment, chunk, Purpose::Replay).await?;
+        let _bench =
+            shop.benches.take(&self.assignment, chunk, self.assignment.plan.replay()).await?;
         let mut convictions = Vec::new();
         let truth = Obstacle::split(self.decide(shop, &mut convictions).await)?;
         let tried = self.replies.iter().map(Reply::worker).collect();
@@ -42,9 +43,8 @@ impl Settle {
         convictions: &mut Vec<Conviction>,
     ) -> Result<Bytes, Obstacle> {
         let chunk = self.request.place.chunk;
-        let case = Case::fetch(shop, &self.assignment, chunk).await?;
-        let (task, mut judge) =
-            (self.clone(), case.judge(shop, self.request.query.needs_basis()).await?);
+        let case = Case::fetch(shop, &self.assignment, chunk, self.request.query.reads()).await?;
+        let (task, mut judge) = (self.clone(), case.judge(&self.request)?);
         let (truth, guilty) = shop
             .compute(move || {
                 let guilty = task.replies.iter().map(|reply| judge.convict(&task.request, reply));

@@ -10,7 +10,7 @@ use shardproof_protocol::api::{
     Credit, ErrorCode, FailureCode, JobState, JobStatus, VerdictSummary,
 };
 use shardproof_protocol::{Address, Evidence, Id, Request, SignedReceipt};
-use shardproof_prover::Query;
+use shardproof_prover::Schedule;
 use shardproof_store::Write;
 use shardproof_verifier::{Proof, format_public, verify};
 
@@ -30,7 +30,7 @@ pub struct Known {
 /// What the metadata store has ever held of a try.
 #[derive(Default)]
 struct Recorded {
-    widths: Vec<u8>,
+    schedule: Schedule,
     attempt: u32,
     entries: usize,
 }
@@ -127,19 +127,8 @@ impl World<'_> {
     pub(super) fn check_request(&mut self, request: &Request) -> Result<()> {
         let run = request.job.run;
         let recorded = self.checker.runs.entry(run).or_default();
-        let rounds_before = |bound: usize| {
-            let starts = recorded
-                .widths
-                .iter()
-                .scan(0, |sum, &width| Some(std::mem::replace(sum, *sum + usize::from(width))));
-            starts.filter(|&start| start < bound).count()
-        };
-        let barrier = match &request.query {
-            Query::Wires => 0,
-            Query::Helper { .. } => 1,
-            Query::Rounds { r, .. } | Query::Table { r, .. } => 2 + rounds_before(r.len()),
-            Query::Open { .. } => 3 + recorded.widths.len(),
-        };
+        let barrier = (recorded.schedule.barrier_of(&request.query))
+            .with_context(|| format!("{run} was asked a step that is not in its recorded plan"))?;
         ensure!(
             recorded.entries >= barrier,
             "barrier {barrier} of {run} was asked before the last was durable"
@@ -165,7 +154,7 @@ impl World<'_> {
                     attempt == 1 || self.tally.verdicts > 0,
                     "{id} was rewound without a verdict"
                 );
-                (recorded.widths, recorded.attempt) = (schedule.0, attempt);
+                (recorded.schedule, recorded.attempt) = (schedule, attempt);
             }
             ["entry", id, barrier] => {
                 ensure!(!self.leaders.store.contains_key(key), "{key} was overwritten");

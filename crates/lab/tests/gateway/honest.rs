@@ -4,7 +4,7 @@ use shardproof_lab::stores::Stores;
 use shardproof_protocol::{Order, Report};
 use shardproof_store::Blobs;
 use shardproof_worker::Departure;
-use shardproof_worker::fixture::RUN;
+use shardproof_worker::fixture::{RUN, digests};
 
 use crate::patiently;
 use crate::rig::{Coordinator, STORE, Site, filled, wires};
@@ -74,7 +74,7 @@ async fn a_worker_reads_s3_itself_and_asks_the_coordinator_when_that_fails() {
         let (_, s3) = stores.config().open().await.unwrap();
         let s3 = filled(s3).await;
         // The coordinator can supply only the one key that is damaged in S3.
-        let (damaged, relayed) = (wires(1).inputs.basis, Blobs::in_memory());
+        let (damaged, relayed) = (digests(&wires(1))[1], Blobs::in_memory());
         s3.put(&damaged.to_string(), "damaged".into()).await.unwrap();
         relayed.put(&damaged.to_string(), STORE.0[&damaged].clone()).await.unwrap();
 

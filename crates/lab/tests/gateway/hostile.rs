@@ -7,7 +7,7 @@ use shardproof_circuit::Digest;
 use shardproof_coordinator::gateway::GatewayConfig;
 use shardproof_protocol::wire::{MAX_LISTED, MAX_MESSAGE_BYTES, pb};
 use shardproof_protocol::{Hello, Identity, Order, Reply, Report, Ticket};
-use shardproof_worker::fixture::{Line, RUN};
+use shardproof_worker::fixture::{Line, RUN, digests};
 use tokio::io::AsyncReadExt;
 use tokio::net::TcpStream;
 use tonic::{Code, Streaming};
@@ -93,28 +93,26 @@ async fn a_worker_fetches_only_what_it_was_assigned_and_only_while_that_lasts() 
         let neighbour = site.dial(&coordinator.url, &Identity::generate(), None).await.unwrap();
         let (mut raw, session) = (join(&line).await.unwrap(), joins.recv().await.unwrap());
         let (_also, _joined) = (join(&neighbour).await.unwrap(), joins.recv().await.unwrap());
-        let (own, other, denied) = (wires(0).inputs, wires(1).inputs, Err(Code::PermissionDenied));
-        assert_eq!(fetch(&line, own.slice).await, denied);
+        let (own @ [shard, _, slice], [.., other_slice]) = (digests(&wires(0)), digests(&wires(1)));
+        let denied = Err(Code::PermissionDenied);
+        assert_eq!(fetch(&line, slice).await, denied);
 
         session.assign(&wires(0)).await;
         let order = raw.orders.message().await.unwrap().unwrap().into_order().unwrap();
-        assert!(matches!(order, Order::Assign { slice, .. } if slice.key.is_empty()));
+        assert!(matches!(order, Order::Assign { sources, .. } if sources[2].key.is_empty()));
         for &digest in STORE.0.keys() {
-            let assigned = [own.shard, own.basis, own.slice].contains(&digest);
+            let assigned = own.contains(&digest);
             assert_eq!(fetch(&line, digest).await, if assigned { Ok(digest) } else { denied });
             assert_eq!(fetch(&neighbour, digest).await, denied);
         }
-        assert_ne!(own.slice, other.slice);
+        assert_ne!(slice, other_slice);
 
         session.orders.send(Order::Release { run: RUN }).await.unwrap();
         raw.orders.message().await.unwrap();
-        assert_eq!(
-            (fetch(&line, own.slice).await, fetch(&line, own.shard).await),
-            (denied, Ok(own.shard))
-        );
+        assert_eq!((fetch(&line, slice).await, fetch(&line, shard).await), (denied, Ok(shard)));
         session.orders.send(Order::Dismiss { reason: "banned".into() }).await.unwrap();
         while raw.orders.message().await.is_ok() {}
-        assert_eq!(fetch(&line, own.shard).await, denied);
+        assert_eq!(fetch(&line, shard).await, denied);
     })
     .await;
 }

@@ -22,15 +22,7 @@ impl pb::ToWorker {
     pub fn into_order(self) -> Result<Order, Status> {
         Ok(match self.kind.ok_or_else(out_of_turn)? {
             Kind::Welcome(_) => return Err(out_of_turn()),
-            Kind::Assign(assign) => Order::Assign {
-                request: Request::from_bytes(&assign.request)
-                    .map_err(|error| Status::invalid_argument(format!("bad request: {error}")))?
-                    .into(),
-                priority: assign.priority,
-                shard: source(assign.shard.ok_or_else(out_of_turn)?)?,
-                basis: source(assign.basis.ok_or_else(out_of_turn)?)?,
-                slice: source(assign.slice.ok_or_else(out_of_turn)?)?,
-            },
+            Kind::Assign(assign) => assign.into_order()?,
             Kind::Cancel(request) => Order::Cancel { request: digest(request)? },
             Kind::Prefetch(pb::Prefetch { sources }) => Order::Prefetch {
                 sources: sources.into_iter().map(source).collect::<Result<_, _>>()?,
@@ -42,15 +34,25 @@ impl pb::ToWorker {
     }
 }
 
+impl pb::Assign {
+    fn into_order(self) -> Result<Order, Status> {
+        let request = Request::from_bytes(&self.request)
+            .map_err(|error| Status::invalid_argument(format!("bad request: {error}")))?;
+        if self.sources.len() != request.reads().count() {
+            return Err(Status::invalid_argument("expected a source for each input that is read"));
+        }
+        let sources = self.sources.into_iter().map(source).collect::<Result<_, _>>()?;
+        Ok(Order::Assign { request: request.into(), priority: self.priority, sources })
+    }
+}
+
 impl From<Order> for pb::ToWorker {
     fn from(order: Order) -> Self {
         let kind = match order {
-            Order::Assign { request, priority, shard, basis, slice } => Kind::Assign(pb::Assign {
+            Order::Assign { request, priority, sources } => Kind::Assign(pb::Assign {
                 request: request.to_bytes(),
                 priority,
-                shard: Some(shard.into()),
-                basis: Some(basis.into()),
-                slice: Some(slice.into()),
+                sources: sources.into_iter().map(Into::into).collect(),
             }),
             Order::Cancel { request } => Kind::Cancel(request.0.into()),
             Order::Prefetch { sources } => Kind::Prefetch(pb::Prefetch {

@@ -53,7 +53,7 @@ fn agrees_with_the_reference(gates: usize, log_chunk: u8, count: usize) {
         let reference = Reference::new(&sample, place, &cut.bases[number as usize]);
         let mut chunk = cut.chunk(number);
         for query in queries(place, count, &mut ChaCha8Rng::seed_from_u64(number.into())) {
-            let answer = chunk.answer(&query, query.needs_basis().then_some(&basis));
+            let answer = chunk.answer(&query, query.has_msm().then_some(&basis));
             assert_eq!(answer, reference.answer(&query), "{place:?} {query:?}");
             assert_eq!(Answer::from_bytes(place, &query, &answer.to_bytes()), Ok(answer));
             assert_eq!(Query::from_bytes(&query.to_bytes()), Ok(query));

@@ -1,11 +1,9 @@
 //! Localization names exactly the chunks at fault.
 
-use std::convert::Infallible;
-
 use ark_ec::{AffineRepr, CurveGroup};
 use shardproof_circuit::generate::Kind;
 use shardproof_prover::fixture::Fixture;
-use shardproof_prover::{Answer, Check, Query, Schedule, Step, localize};
+use shardproof_prover::{Answer, Check, Query, Schedule, Step};
 use shardproof_verifier::{Fr, G1Affine, verify};
 
 use crate::reference::Reference;
@@ -39,9 +37,7 @@ fn run(
     tamper: impl Fn(u32, &Query, &mut Answer) + Sync,
 ) -> (bool, Vec<(u32, Check)>) {
     let (proof, history) = cut.attempt(schedule.clone(), tamper);
-    let history: Vec<_> = history.iter().map(|(query, answers)| (query, &answers[..])).collect();
-    let Ok(found) = localize(&cut.key, &history, |chunk| Ok::<_, Infallible>(cut.chunk(chunk)));
-    (verify(&cut.key.verifying, &cut.public, &proof).is_ok(), found)
+    (verify(&cut.key.verifying, &cut.public, &proof).is_ok(), cut.localize(history))
 }
 
 fn steps(schedule: &Schedule) -> impl Iterator<Item = Step> {

@@ -4,6 +4,7 @@ mod chunk_function;
 mod hostile;
 mod keys;
 mod localization;
+mod plan;
 mod reference;
 mod same_proof;
 mod sample;

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use shardproof_circuit::Digest;
 use shardproof_protocol::{Dropped, Report, Request, Source};
+use shardproof_prover::Input;
 
 use crate::{Action, Item};
 
@@ -20,23 +21,20 @@ pub(super) struct Assignment {
 }
 
 impl Assignment {
-    pub fn new(request: Arc<Request>, priority: u64, [shard, basis, slice]: [Source; 3]) -> Self {
+    pub fn new(request: Arc<Request>, priority: u64, sources: Vec<Source>) -> Self {
         // The request is what gets signed, so its digests count, whatever the sources say.
-        let need = |item: Item, source| (item, Source { digest: item.digest(), ..source });
-        let inputs = request.inputs;
-        let mut needs = vec![
-            need(Item::Slice(request.job.run, inputs.slice), slice),
-            need(Item::Key(inputs.shard), shard),
-        ];
-        if request.query.needs_basis() {
-            needs.push(need(Item::Key(inputs.basis), basis));
-        }
+        let need = |(input, source): (Input, Source)| {
+            (Item::of(request.job.run, input), Source { digest: input.digest, ..source })
+        };
+        let mut needs: Vec<_> = request.reads().zip(sources).map(need).collect();
+        // Keys may be here already, or on their way. A slice never is, so it is fetched first.
+        needs.sort_by_key(|(item, _)| matches!(item, Item::Key(_)));
         Self { digest: request.digest(), request, priority, needs, owed: 1, setbacks: 0 }
     }
 
     /// Field work is quick and a whole barrier waits for it, so it goes before any MSM.
     pub fn rank(&self) -> (bool, u64) {
-        (self.request.query.needs_basis(), self.priority)
+        (self.request.query.has_msm(), self.priority)
     }
 
     pub fn items(&self) -> impl Iterator<Item = Item> {

@@ -7,8 +7,8 @@ use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use shardproof_circuit::Digest;
-use shardproof_protocol::{Id, Inputs, Request, Workbench};
-use shardproof_prover::{Basis, Chunk, Place, Shard};
+use shardproof_protocol::{Id, Request, Workbench};
+use shardproof_prover::{Basis, Chunk, InputKind, Inputs, Place, Scheme, Shard};
 
 use super::weighed::Weighed;
 
@@ -22,7 +22,13 @@ const RUNS_RECALLED: usize = 32;
 enum Name {
     Shard(Digest),
     Basis(Digest),
-    Chunk { run: Id, place: Place, shard: Digest, slice: Digest },
+    /// `inputs` is one digest of those that the chunk is made from.
+    Chunk {
+        run: Id,
+        scheme: Scheme,
+        place: Place,
+        inputs: Digest,
+    },
 }
 
 enum Part {
@@ -45,9 +51,8 @@ impl Memory {
 
     /// Takes out whatever is decoded already for `request`.
     pub fn lend(&mut self, request: &Request) -> Workbench {
-        let inputs = request.inputs;
         let mut bench = Workbench::default();
-        for name in [Name::Shard(inputs.shard), Name::Basis(inputs.basis), chunk_of(request)] {
+        for name in [shard_of(request), basis_of(request), chunk_of(request)] {
             match self.parts.remove(&name) {
                 Some(Part::Shard(shard)) => bench.shard = Some(shard),
                 Some(Part::Basis(basis)) => bench.basis = Some(basis),
@@ -57,7 +62,7 @@ impl Memory {
         }
         self.recall(request);
         if (bench.chunk.is_none() && bench.shard.is_none())
-            || (bench.basis.is_none() && request.query.needs_basis())
+            || (bench.basis.is_none() && request.query.reads().contains(&InputKind::Basis))
         {
             self.drop_idle_keys();
         }
@@ -65,10 +70,10 @@ impl Memory {
     }
 
     fn recall(&mut self, Request { job, inputs, .. }: &Request) {
-        let keys = [inputs.shard, inputs.basis];
+        let keys = inputs.keys();
         match self.runs.iter_mut().find(|(run, _)| *run == job.run) {
             Some((_, used)) => used.extend(keys),
-            None => self.runs.push_back((job.run, keys.into())),
+            None => self.runs.push_back((job.run, keys.collect())),
         }
         if self.runs.len() > RUNS_RECALLED {
             self.runs.pop_front();
@@ -77,7 +82,7 @@ impl Memory {
 
     fn drop_idle_keys(&mut self) {
         let in_use = self.parts.iter().filter_map(|(_, part)| match part {
-            Part::Chunk(_, inputs) => Some([inputs.shard, inputs.basis]),
+            Part::Chunk(_, inputs) => Some(inputs.keys()),
             _ => None,
         });
         let in_use: BTreeSet<_> = in_use.flatten().collect();
@@ -95,15 +100,14 @@ impl Memory {
             self.parts.insert(
                 chunk_of(request),
                 bytes,
-                Part::Chunk(Box::new(chunk), request.inputs),
+                Part::Chunk(Box::new(chunk), request.inputs.clone()),
             );
         }
-        let Inputs { shard, basis, .. } = request.inputs;
         if let Some(part) = bench.basis {
-            self.parts.insert(Name::Basis(basis), part.memory_bytes() as u64, Part::Basis(part));
+            self.parts.insert(basis_of(request), part.memory_bytes() as u64, Part::Basis(part));
         }
         if let Some(part) = bench.shard {
-            self.parts.insert(Name::Shard(shard), part.memory_bytes() as u64, Part::Shard(part));
+            self.parts.insert(shard_of(request), part.memory_bytes() as u64, Part::Shard(part));
         }
         self.parts.shrink_to(self.limit);
     }
@@ -120,8 +124,18 @@ impl Memory {
     }
 }
 
-fn chunk_of(Request { job, place, inputs, .. }: &Request) -> Name {
-    Name::Chunk { run: job.run, place: *place, shard: inputs.shard, slice: inputs.slice }
+fn shard_of(request: &Request) -> Name {
+    Name::Shard(request.inputs.digest(InputKind::Shard))
+}
+
+fn basis_of(request: &Request) -> Name {
+    Name::Basis(request.inputs.digest(InputKind::Basis))
+}
+
+fn chunk_of(Request { job, scheme, place, inputs, .. }: &Request) -> Name {
+    let digests: Vec<_> = inputs.among(InputKind::OF_CHUNK).map(|input| input.digest.0).collect();
+    let inputs = Digest::of(digests.as_flattened());
+    Name::Chunk { run: job.run, scheme: *scheme, place: *place, inputs }
 }
 
 #[cfg(test)]

@@ -28,8 +28,6 @@ const MAX_QUEUE: usize = 1 << 14;
 const REPLY_CACHE_BYTES: u64 = 64 << 20;
 /// What a cached reply holds apart from its answer, roughly.
 const REPLY_OVERHEAD: u64 = 256;
-/// Each of a request's three inputs may be fetched again once. More means that the disk is bad.
-const MAX_SETBACKS: usize = 3;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Limits {
@@ -150,8 +148,8 @@ impl Core {
 
     fn obey(&mut self, order: Order, out: &mut Vec<Action>) {
         match order {
-            Order::Assign { request, priority, shard, basis, slice } => {
-                self.assign(Assignment::new(request, priority, [shard, basis, slice]), out);
+            Order::Assign { request, priority, sources } => {
+                self.assign(Assignment::new(request, priority, sources), out);
             }
             Order::Cancel { request } => {
                 self.drop_queued(|queued| queued.digest == request, Dropped::Cancelled, out);
@@ -235,7 +233,8 @@ impl Core {
                 let damaged = assignment.items().filter(|item| item.digest() == digest);
                 damaged.for_each(|item| self.shelf.discard(item, out));
                 assignment.setbacks += 1;
-                if assignment.setbacks > MAX_SETBACKS {
+                // Each input may be fetched again once. More means that the disk is bad.
+                if assignment.setbacks > assignment.request.inputs.len() {
                     assignment.give_up(Dropped::InputUnavailable, out);
                 } else {
                     self.queue.insert(0, assignment);

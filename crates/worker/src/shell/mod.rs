@@ -214,7 +214,7 @@ impl<L: Logic> Shell<L> {
                 Action::Compute(task) => {
                     let Request { job, place, query, .. } = task.request();
                     let (tenant, batch, chunk) = (&job.tenant, job.batch, place.chunk);
-                    tracing::debug!(tenant, batch, run = %job.run, chunk, step = %query.step(), "computing");
+                    tracing::debug!(tenant, batch, run = %job.run, chunk, step = query.name(), "computing");
                     let disk = self.disk.clone();
                     self.pool.spawn(move || {
                         let _ = finish.send(Event::Computed(task.run(&|item| disk.read(item))));

@@ -6,9 +6,7 @@
 use ark_ec::CurveGroup;
 use shardproof_circuit::{Digest, generate::Kind};
 use shardproof_protocol::{Identity, JobName, Reply};
-use shardproof_prover::{
-    Answer, Chunk, Progress, Query, Schedule, Step, check_chunk, fixture::Fixture,
-};
+use shardproof_prover::{Answer, Chunk, Plan, Progress, Query, Schedule, fixture::Fixture};
 use shardproof_store::Blobs;
 use shardproof_verifier::{COLUMNS, Fr, eq, summand, verify};
 
@@ -66,12 +64,13 @@ async fn a_false_helper_with_a_sum_to_fit_is_convicted_and_repaired_in_one_pass(
         circuit: Digest::default(),
         key: fixture.key.clone(),
         public: fixture.public.clone(),
-        schedule: Schedule(vec![1]),
+        plan: Plan::with_schedule(&fixture.key, Schedule(vec![1])),
         upload: Id::default(),
         slices: vec![Some(SliceRef { digest, bytes, home: Default::default() })],
     });
-    let (blobs, sources) = (Blobs::in_memory(), assignment.sources(0));
-    for (source, bytes) in [sources.shard, sources.basis, sources.slice].iter().zip(inputs) {
+    let (blobs, sources) =
+        (Blobs::in_memory(), assignment.sources(0, assignment.plan.replay().reads));
+    for ((_, source), bytes) in sources.iter().zip(inputs) {
         blobs.put(&source.key, bytes.clone().into()).await.unwrap();
     }
 
@@ -88,20 +87,20 @@ async fn a_false_helper_with_a_sum_to_fit_is_convicted_and_repaired_in_one_pass(
         let replies = vec![Reply::sign(&signer, request, answer.to_bytes().into())];
         let entry = Arc::new(Entry { chunks: vec![Settled { replies, ..Settled::default() }] });
         passed.push(Passed { combiner, entry });
-        answers.push(answer);
+        answers.push(vec![answer]);
         match progress {
             Progress::Next(next) => combiner = Arc::new(next),
             Progress::Done(proof) => break proof,
         }
     };
-    let history: Vec<_> = passed.iter().map(|p| p.combiner.query()).zip(&answers).collect();
+    let history = passed.iter().map(|p| p.combiner.query().clone()).zip(answers).collect();
     assert!(verify(&fixture.key.verifying, &fixture.public, &proof).is_err());
-    assert_eq!(check_chunk(&fixture.key, 0, &history, &mut fixture.chunk(0)), None);
+    assert_eq!(fixture.localize(history), []);
 
     let shop = Workshop::new(blobs.clone(), blobs, Identity::from_seed([9; 32]));
     let blamed = Blame { assignment, passed, discarded: None }.run(&shop).await.unwrap();
     let mut steps: Vec<_> = blamed.convictions.iter().map(|c| c.verdict.step()).collect();
     steps.sort();
-    assert_eq!(steps, [Step::Helper, Step::Rounds, Step::Table]);
+    assert_eq!(steps, ["helper", "rounds", "table"]);
     assert_eq!(blamed.repair.unwrap().barrier, 1);
 }

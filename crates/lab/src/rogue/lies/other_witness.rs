@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use shardproof_protocol::{Id, Request};
-use shardproof_prover::{Chunk, Shard};
+use shardproof_prover::{Chunk, InputKind, Shard};
 use shardproof_worker::Work;
 
 use super::{Forged, Forgery, one_value};
@@ -49,9 +49,10 @@ impl Doubles {
 /// Flips one bit of the slice at a time, until the gates accept the result.
 fn find_double(work: &Work) -> Option<Chunk> {
     let Request { place, inputs, .. } = work.request;
-    let decode = || Shard::from_bytes(&(work.read)(inputs.shard)?).ok().map(Arc::new);
+    let decode =
+        || Shard::from_bytes(&(work.read)(inputs.digest(InputKind::Shard))?).ok().map(Arc::new);
     let shard = work.bench.shard.clone().or_else(decode)?;
-    let slice = (work.read)(inputs.slice)?;
+    let slice = (work.read)(inputs.digest(InputKind::Slice))?;
     (0..GUESSES).find_map(|guess| {
         let mut other = slice.to_vec();
         *other.iter_mut().nth_back(slice.len() * guess / GUESSES)? ^= 1;

@@ -13,5 +13,5 @@ pub(in crate::rogue) fn twin(request: &Request, truth: &[u8]) -> Option<Vec<u8>>
 
 /// Both orders occur: a coordinator may keep the first answer, or the last.
 pub(in crate::rogue) fn lies_first(request: &Request) -> bool {
-    !request.query.needs_basis()
+    !request.query.has_msm()
 }

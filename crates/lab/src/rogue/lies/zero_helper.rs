@@ -5,7 +5,7 @@ use ark_ec::CurveGroup;
 use ark_ff::{AdditiveGroup, Field};
 use shardproof_protocol::Request;
 use shardproof_prover::fixture::open_helper;
-use shardproof_prover::{Answer, Query};
+use shardproof_prover::{Answer, InputKind, Query};
 use shardproof_verifier::{COLUMNS, Fr};
 
 use super::{Forgery, from_truth};
@@ -22,8 +22,9 @@ pub(in crate::rogue) fn forge() -> Forgery {
             (_, Answer::Table(rows)) => rows.iter_mut().for_each(|row| row[HELPER] = Fr::ZERO),
             // Openings are linear, so the helper's share can be taken out.
             (Query::Open { wiring, r, lambda }, Answer::Opening(quotients)) => {
-                let Request { place, inputs, .. } = *work.request;
-                let inputs = [inputs.shard, inputs.slice, inputs.basis].map(work.read);
+                let Request { place, ref inputs, .. } = *work.request;
+                let inputs = [InputKind::Shard, InputKind::Slice, InputKind::Basis]
+                    .map(|kind| (work.read)(inputs.digest(kind)));
                 if let [Some(shard), Some(slice), Some(basis)] = inputs
                     && let Ok(helper) = open_helper(place, [&shard, &slice, &basis], wiring, r)
                 {

@@ -1,0 +1,84 @@
+//! Which chunks of a failed proof must be replayed. Only replay convicts, and it costs as much as
+//! proving, so each chunk first gets the cheapest test that could clear it.
+
+use crate::localize::{Check, check_answers, has_true_wires};
+use crate::{Answer, Chunk, CutKey, Footprint, InputKind, Place, Query, Refusal};
+
+/// Each barrier's query, with every chunk's answer.
+pub type History = Vec<(Query, Vec<Answer>)>;
+
+/// The first barrier whose answers depend on each chunk's sum of the helper column.
+const FIRST_ROUND: usize = 2;
+
+/// Examine all chunks of one pass, and stop after the first pass in which replay finds a lie. If
+/// none does, the workers are honest and the witness is inconsistent.
+pub struct Diagnosis {
+    /// In each, the chunks that take longest come first.
+    pub passes: Vec<Vec<(u32, Examination)>>,
+}
+
+/// What is left to do for one chunk.
+pub enum Examination {
+    /// Its answers do not fit each other. Replay it.
+    Replay(Check),
+    /// Replay it, from the first barrier, unless it passes.
+    Test(Box<Test>),
+}
+
+/// A comparison of one of a chunk's answers with its true inputs. It takes no MSM.
+pub struct Test {
+    place: Place,
+    query: Query,
+    answer: Answer,
+    scope: Scope,
+}
+
+#[derive(Clone, Copy)]
+enum Scope {
+    Wires,
+    WholeAnswer,
+}
+
+/// Runs the checks that need no chunk's inputs, on the whole history of an attempt.
+pub fn diagnose(key: &CutKey, mut history: History) -> Diagnosis {
+    let failed = check_answers(key, &history);
+    let tests = |(query, answers): (Query, Vec<Answer>), scope| {
+        (0..).zip(answers).map(move |(chunk, answer)| {
+            let (place, query) = (key.place(chunk), query.clone());
+            (chunk, Examination::Test(Box::new(Test { place, query, answer, scope })))
+        })
+    };
+    // If each chunk is consistent, it is their sums of the helper column that do not cancel.
+    // The job does not fail on the workers' word for that, so the round after is computed again.
+    let sums = tests(history[FIRST_ROUND].clone(), Scope::WholeAnswer).collect();
+
+    let table = history.swap_remove(history.len() - 2);
+    let mut first: Vec<_> = tests(table, Scope::Wires)
+        .zip(failed)
+        .map(|((chunk, test), failed)| (chunk, failed.map_or(test, Examination::Replay)))
+        .collect();
+    first.sort_by_key(|(_, examination)| matches!(examination, Examination::Test(_)));
+    Diagnosis { passes: vec![first, sums] }
+}
+
+impl Test {
+    pub fn footprint(&self) -> Footprint {
+        match self.scope {
+            Scope::Wires => Footprint::evaluation(self.place.log_chunk),
+            Scope::WholeAnswer => Footprint::replay(self.place.log_chunk, self.query.reads()),
+        }
+    }
+
+    /// `inputs` are the chunk's true inputs of the kinds that the footprint reads, in order.
+    /// A refusal is their fault, and no worker's.
+    pub fn passes<'a>(
+        &self,
+        inputs: impl IntoIterator<Item = (InputKind, &'a [u8])>,
+    ) -> Result<bool, Refusal> {
+        let mut truth = Chunk::from_inputs(self.place, inputs)?;
+        Ok(match self.scope {
+            Scope::Wires => has_true_wires(&self.query, &self.answer, &mut truth),
+            Scope::WholeAnswer => truth.answer(&self.query, None) == self.answer,
+        })
+    }
+}

@@ -1,0 +1,94 @@
+//! What a chunk's answers are computed from: a list of blobs, each named by kind and digest.
+
+use std::ops::{Deref, RangeInclusive};
+
+use shardproof_circuit::Digest;
+use shardproof_verifier::DecodeError;
+use shardproof_verifier::encoding::Reader;
+
+/// How many inputs of each kind a chunk has, in the order in which they are listed.
+const LAYOUT: [(InputKind, RangeInclusive<usize>); 3] =
+    [(InputKind::Shard, 1..=1), (InputKind::Basis, 1..=1), (InputKind::Slice, 1..=1)];
+
+/// The discriminant is the kind's byte in a request.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum InputKind {
+    /// The chunk's gates and wiring.
+    Shard = 0,
+    /// The chunk's points of the setup.
+    Basis = 1,
+    /// The chunk's part of a witness.
+    Slice = 2,
+}
+
+impl InputKind {
+    pub(crate) const ALL: &[Self] = &[Self::Shard, Self::Basis, Self::Slice];
+    /// What a [`Chunk`](crate::Chunk) is made from. Field work reads nothing else.
+    pub const OF_CHUNK: &[Self] = &[Self::Shard, Self::Slice];
+
+    /// A key serves every job of its circuit. Any other input is one batch's, and confidential.
+    pub fn is_key(self) -> bool {
+        self != Self::Slice
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Input {
+    pub kind: InputKind,
+    pub digest: Digest,
+}
+
+/// All the inputs of one chunk, in order, and as many of each kind as a chunk can have.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Inputs(Vec<Input>);
+
+impl Inputs {
+    /// `None` unless a chunk can have this list.
+    pub fn new(list: Vec<Input>) -> Option<Self> {
+        let count = |kind| list.iter().filter(|input| input.kind == kind).count();
+        let fits = LAYOUT.iter().all(|(kind, allowed)| allowed.contains(&count(*kind)));
+        (fits && list.is_sorted_by_key(|input| input.kind)).then_some(Self(list))
+    }
+
+    /// The first input of this kind.
+    pub fn digest(&self, kind: InputKind) -> Digest {
+        self.among(&[kind]).next().expect("a chunk has inputs of every kind").digest
+    }
+
+    pub fn among(&self, kinds: &[InputKind]) -> impl Iterator<Item = Input> {
+        self.iter().copied().filter(|input| kinds.contains(&input.kind))
+    }
+
+    pub fn keys(&self) -> impl Iterator<Item = Digest> {
+        self.iter().filter(|input| input.kind.is_key()).map(|input| input.digest)
+    }
+
+    /// The number of inputs in a byte, and then each one's kind and digest.
+    pub fn write(&self, out: &mut Vec<u8>) {
+        out.push(self.len() as u8);
+        for Input { kind, digest } in self.iter() {
+            out.push(*kind as u8);
+            out.extend(digest.0);
+        }
+    }
+
+    /// Accepts exactly what [`Self::write`] writes.
+    pub fn read(from: &mut Reader) -> Result<Self, DecodeError> {
+        let input = |from: &mut Reader| {
+            let [byte] = from.bytes()?;
+            let kind = InputKind::ALL.iter().copied().find(|kind| *kind as u8 == byte);
+            let kind = kind.ok_or(DecodeError::Header("kind of input"))?;
+            Ok(Input { kind, digest: Digest(from.bytes()?) })
+        };
+        let [count] = from.bytes()?;
+        Self::new(from.list(count.into(), input)?).ok_or(DecodeError::Header("list of inputs"))
+    }
+}
+
+impl Deref for Inputs {
+    type Target = [Input];
+
+    fn deref(&self) -> &[Input] {
+        &self.0
+    }
+}
