@@ -141,6 +141,7 @@ fn json() {
         chunk_rows: 16,
         steps: vec!["wires".into()],
         workers: vec![WorkerReceipt { worker: address, lines }],
+        ..Receipt::default()
     };
     seed("json", serde_json::to_vec(&login).unwrap());
     seed("json", serde_json::to_vec(&SignedReceipt::sign(worker(), receipt)).unwrap());

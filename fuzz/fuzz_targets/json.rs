@@ -16,7 +16,7 @@ fuzz_target!(|bytes: &[u8]| {
     // A dishonest coordinator can sign any receipt.
     if let Ok(signed) = serde_json::from_slice::<SignedReceipt>(bytes) {
         signed.verify();
-        let _ = Tally::new(address).add(&SignedReceipt::sign(worker(), signed.receipt));
+        let _ = Tally::new(address).add(&SignedReceipt::sign(worker(), signed.receipt).into());
     }
     if let Ok(strings) = serde_json::from_slice::<Vec<String>>(bytes)
         && let Ok(public) = parse_public(&strings)

@@ -1,10 +1,11 @@
-//! The small files that commands exchange: verifying keys, proofs and public inputs.
+//! The small files that commands exchange: verifying keys, proofs, public inputs and receipts.
 
 use std::fs::File;
 use std::io::Read;
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
+use shardproof_protocol::api::NumberedReceipt;
 use shardproof_verifier::{Fr, Proof, VerifyingKey, parse_public};
 
 /// Far above any of these files, and far below a witness or a setup given by mistake.
@@ -24,6 +25,12 @@ pub fn read_public(path: &Path) -> Result<Vec<Fr>> {
             serde_json::from_slice(bytes).context("not a JSON array of decimal strings")?;
         Ok(parse_public(&strings)?)
     })
+}
+
+/// As `receipts --json` prints them, which may be of any length.
+pub fn read_receipts(path: &Path) -> Result<Vec<NumberedReceipt>> {
+    let read = || anyhow::Ok(serde_json::from_slice(&std::fs::read(path)?)?);
+    read().with_context(|| format!("cannot read {}", path.display()))
 }
 
 pub fn write(path: &Path, bytes: &[u8]) -> Result<()> {

@@ -124,7 +124,7 @@ impl Rig {
         let feed = self.cluster.operator().unwrap().receipts(0).await.unwrap();
         let key = Identity::load(self.cluster.credentials.file(RECEIPT_KEY)).unwrap();
         let mut tally = Tally::new(key.address());
-        feed.iter().for_each(|entry| tally.add(&entry.receipt).unwrap());
+        feed.iter().for_each(|entry| tally.add(entry).unwrap());
         let mut receipts: Vec<_> = feed.into_iter().map(|entry| entry.receipt.receipt).collect();
         receipts.sort_by_key(|receipt| receipt.batch);
         assert!(receipts.iter().map(|receipt| receipt.batch).eq(0..jobs));

@@ -1,9 +1,10 @@
 //! What operators and markets read.
 
 use bytes::Bytes;
-use serde::de::DeserializeOwned;
 use shardproof_circuit::Digest;
-use shardproof_protocol::api::{NumberedReceipt, Overview, VerdictSummary, WorkerStatus};
+use shardproof_protocol::api::{
+    NumberedReceipt, Overview, ReceiptCursor, VerdictSummary, WorkerStatus,
+};
 
 use crate::{Client, Error};
 
@@ -18,12 +19,21 @@ impl Client {
 
     /// Every verdict from number `from` on.
     pub async fn verdicts(&self, from: u64) -> Result<Vec<VerdictSummary>, Error> {
-        self.feed("/v1/verdicts", from, |verdict: &VerdictSummary| verdict.number).await
+        let page =
+            |from| async move { self.transport.get(&format!("/v1/verdicts?from={from}")).await };
+        feed(from, page, |verdict: &VerdictSummary| verdict.number + 1).await
     }
 
-    /// Every receipt from number `from` on.
-    pub async fn receipts(&self, from: u64) -> Result<Vec<NumberedReceipt>, Error> {
-        self.feed("/v1/receipts", from, |receipt: &NumberedReceipt| receipt.number).await
+    /// Every receipt from a number or a cursor on. They are of one history, or the error is `forked`.
+    pub async fn receipts(
+        &self,
+        from: impl Into<ReceiptCursor>,
+    ) -> Result<Vec<NumberedReceipt>, Error> {
+        feed(from.into(), |cursor| self.receipt_page(cursor), NumberedReceipt::cursor).await
+    }
+
+    pub async fn receipt_page(&self, from: ReceiptCursor) -> Result<Vec<NumberedReceipt>, Error> {
+        self.transport.get(&format!("/v1/receipts?{}", query(from))).await
     }
 
     /// The verdicts from number `from` on, as CSV.
@@ -32,8 +42,8 @@ impl Client {
     }
 
     /// The lines of the receipts from number `from` on, as CSV.
-    pub async fn receipts_csv(&self, from: u64) -> Result<Bytes, Error> {
-        self.transport.get_bytes(&format!("/v1/receipts.csv?from={from}")).await
+    pub async fn receipts_csv(&self, from: impl Into<ReceiptCursor>) -> Result<Bytes, Error> {
+        self.transport.get_bytes(&format!("/v1/receipts.csv?{}", query(from.into()))).await
     }
 
     /// The bundle that a verdict names, checked against that name.
@@ -48,19 +58,22 @@ impl Client {
         }
         Ok(bytes)
     }
+}
 
-    async fn feed<T: DeserializeOwned>(
-        &self,
-        path: &str,
-        mut from: u64,
-        number: impl Fn(&T) -> u64,
-    ) -> Result<Vec<T>, Error> {
-        let mut all = Vec::new();
-        loop {
-            let page: Vec<T> = self.transport.get(&format!("{path}?from={from}")).await?;
-            let Some(last) = page.last() else { return Ok(all) };
-            from = number(last) + 1;
-            all.extend(page);
-        }
+fn query(ReceiptCursor { from, after }: ReceiptCursor) -> String {
+    format!("from={from}{}", after.map(|digest| format!("&after={digest}")).unwrap_or_default())
+}
+
+async fn feed<Cursor, T, F: Future<Output = Result<Vec<T>, Error>>>(
+    mut cursor: Cursor,
+    page: impl Fn(Cursor) -> F,
+    next: fn(&T) -> Cursor,
+) -> Result<Vec<T>, Error> {
+    let mut all = Vec::new();
+    loop {
+        let page = page(cursor).await?;
+        let Some(last) = page.last() else { return Ok(all) };
+        cursor = next(last);
+        all.extend(page);
     }
 }

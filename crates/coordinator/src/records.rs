@@ -72,6 +72,7 @@ pub mod key {
     pub fn receipt(number: u64) -> String {
         format!("receipt/{number:020}")
     }
+    /// Holds a `FeedHead`.
     pub fn receipt_count() -> String {
         "receipt-count".into()
     }
@@ -110,6 +111,14 @@ impl Stored {
             }
         }
     }
+}
+
+/// The end of the chain of receipts.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct FeedHead {
+    pub count: u64,
+    /// The last receipt's digest, kept apart so that damage to that receipt stops no later one.
+    pub last: Option<Digest>,
 }
 
 /// A circuit and its public inputs.

@@ -1,6 +1,7 @@
 //! A receipt under a coordinator's signature, which a market can check without the service.
 
 use serde::{Deserialize, Serialize};
+use shardproof_circuit::Digest;
 
 use crate::api::Receipt;
 use crate::identity::Domain;
@@ -9,6 +10,9 @@ use crate::{Address, Identity, Signature};
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
 pub struct SignedReceipt {
     pub receipt: Receipt,
+    /// The BLAKE3 hash of the text that is signed. The next receipt has it as `previous`.
+    #[schema(value_type = String)]
+    pub digest: Digest,
     #[schema(value_type = String)]
     pub signer: Address,
     /// `r ‖ s ‖ v` in hexadecimal, over the receipt as JSON with sorted keys and no spaces.
@@ -18,39 +22,33 @@ pub struct SignedReceipt {
 
 impl SignedReceipt {
     pub fn sign(identity: &Identity, receipt: Receipt) -> Self {
-        let signature = identity.sign(Domain::Receipt, canonical(&receipt).as_bytes());
-        Self { receipt, signer: identity.address(), signature }
+        let text = canonical(&receipt);
+        let signature = identity.sign(Domain::Receipt, &text);
+        Self { receipt, digest: Digest::of(&text), signer: identity.address(), signature }
     }
 
     /// Whether `signer` signed it. The caller decides whether that is a coordinator it trusts.
     pub fn verify(&self) -> bool {
-        self.signature.is_by(self.signer, Domain::Receipt, canonical(&self.receipt).as_bytes())
+        let text = canonical(&self.receipt);
+        Digest::of(&text) == self.digest
+            && self.signature.is_by(self.signer, Domain::Receipt, &text)
     }
 }
 
 /// A form that any language can rebuild from the feed.
-fn canonical(receipt: &Receipt) -> String {
+fn canonical(receipt: &Receipt) -> Vec<u8> {
     let mut value = serde_json::json!(receipt);
     value.sort_all_objects();
-    value.to_string()
+    value.to_string().into_bytes()
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::Id;
 
     #[test]
     fn a_receipt_survives_json_and_not_a_change() {
-        let receipt = Receipt {
-            tenant: "tollgate".into(),
-            batch: 3,
-            run: Id([1; 16]),
-            proved: true,
-            chunk_rows: 8,
-            steps: vec!["wires".into()],
-            workers: Vec::new(),
-        };
+        let receipt = Receipt { tenant: "tollgate".into(), ..Receipt::default() };
         let json = serde_json::to_string(&SignedReceipt::sign(&Identity::generate(), receipt));
         let mut signed: SignedReceipt = serde_json::from_str(&json.unwrap()).unwrap();
         assert!(signed.verify());

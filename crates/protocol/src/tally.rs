@@ -3,22 +3,44 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::Serialize;
+use shardproof_circuit::Digest;
 
-use crate::api::Credit;
-use crate::{Address, Id, SignedReceipt};
+use crate::api::{Credit, NumberedReceipt, Receipt};
+use crate::{Address, Id};
 
 /// For each worker and kind of credit, the rows of its lines.
 type Rows = BTreeMap<Address, BTreeMap<Credit, u64>>;
 
-#[derive(Clone, Debug, Serialize)]
+/// First give it the receipts that were paid before, if any, and then the new ones.
+#[derive(Clone, Debug, Default, Serialize)]
 pub struct Tally {
     signer: Address,
-    /// In tries that ended in a verified proof.
+    /// In runs that ended in a verified proof.
     pub proved: Rows,
-    /// In the other tries, where nothing shows that an answer was true.
+    /// In the other runs, where nothing shows that an answer was true.
     pub unproved: Rows,
-    /// The tries that were counted. The feed's numbers are not signed, and these are.
+    /// The runs that were counted.
     pub runs: BTreeSet<Id>,
+    /// Runs that came again, as after a restore. They were not counted again.
+    pub repeated: BTreeSet<Id>,
+    /// The number of the first new receipt.
+    pub from: Option<u64>,
+    /// The first new receipt that has the number of a paid one, and differs from it.
+    pub forked_at: Option<u64>,
+    /// The digest of the last receipt, paid or new.
+    pub last: Option<Digest>,
+    #[serde(skip)]
+    next: Option<u64>,
+    #[serde(skip)]
+    paid: BTreeSet<Id>,
+    #[serde(skip)]
+    paid_up_to: u64,
+    /// What a receipt may name as its `previous`, and still join the paid ones without a gap.
+    #[serde(skip)]
+    joints: BTreeSet<Option<Digest>>,
+    /// The history in which each new run ended.
+    #[serde(skip)]
+    histories: BTreeMap<Id, Id>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -27,7 +49,14 @@ pub enum BadReceipt {
     OtherSigner(Address),
     #[error("its signature does not match what it says")]
     Altered,
-    #[error("its try, {0}, has been counted already")]
+    #[error("receipt {0} should come here, so some are missing, repeated or out of order")]
+    OutOfPlace(u64),
+    #[error(
+        "it follows another receipt than the one before it, so the history forked; \
+         `receipts --resume` finds where"
+    )]
+    Forked,
+    #[error("its run, {0}, has been counted already")]
     Repeated(Id),
     #[error("it credits chunk {chunk} twice at barrier {barrier}")]
     CreditedTwice { chunk: u32, barrier: u32 },
@@ -38,13 +67,41 @@ pub enum BadReceipt {
 impl Tally {
     /// `signer` is the address of the coordinators' receipt key.
     pub fn new(signer: Address) -> Self {
-        Self { signer, proved: Rows::new(), unproved: Rows::new(), runs: BTreeSet::new() }
+        Self { signer, ..Self::default() }
+    }
+
+    /// The first receipt must have the number `from`, and follow the digest `after`.
+    pub fn starting(self, from: Option<u64>, after: Option<Digest>) -> Self {
+        Self { next: from, last: after, ..self }
+    }
+
+    /// Notes a receipt that must not be paid again. Those of abandoned histories count too.
+    pub fn add_paid(&mut self, entry: &NumberedReceipt) -> Result<(), BadReceipt> {
+        let receipt = self.check(entry)?;
+        self.paid.insert(receipt.run);
+        self.paid_up_to = entry.cursor().from;
+        self.joints.extend([receipt.previous, Some(entry.receipt.digest)]);
+        self.advance(entry);
+        Ok(())
     }
 
     /// A bad receipt changes nothing.
-    pub fn add(&mut self, signed: &SignedReceipt) -> Result<(), BadReceipt> {
-        self.check(signed)?;
-        let receipt = &signed.receipt;
+    pub fn add(&mut self, entry: &NumberedReceipt) -> Result<(), BadReceipt> {
+        let receipt = self.check(entry)?;
+        let earlier = self.histories.insert(receipt.run, receipt.history);
+        if earlier == Some(receipt.history) {
+            return Err(BadReceipt::Repeated(receipt.run));
+        }
+        let digest = Some(entry.receipt.digest);
+        if receipt.number < self.paid_up_to && !self.joints.contains(&digest) {
+            self.forked_at.get_or_insert(receipt.number);
+        }
+        self.from.get_or_insert(receipt.number);
+        self.advance(entry);
+        if earlier.is_some() || self.paid.contains(&receipt.run) {
+            self.repeated.insert(receipt.run);
+            return Ok(());
+        }
         self.runs.insert(receipt.run);
         let rows = if receipt.proved { &mut self.proved } else { &mut self.unproved };
         for account in &receipt.workers {
@@ -56,59 +113,130 @@ impl Tally {
         Ok(())
     }
 
-    fn check(&self, signed: &SignedReceipt) -> Result<(), BadReceipt> {
+    fn advance(&mut self, entry: &NumberedReceipt) {
+        (self.next, self.last) = (Some(entry.cursor().from), Some(entry.receipt.digest));
+    }
+
+    fn check<'a>(&self, entry: &'a NumberedReceipt) -> Result<&'a Receipt, BadReceipt> {
+        let (signed, receipt) = (&entry.receipt, &entry.receipt.receipt);
         if signed.signer != self.signer {
             return Err(BadReceipt::OtherSigner(signed.signer));
         }
-        if !signed.verify() {
+        if !entry.verify() {
             return Err(BadReceipt::Altered);
         }
-        if self.runs.contains(&signed.receipt.run) {
-            return Err(BadReceipt::Repeated(signed.receipt.run));
-        }
-        let (mut used, mut forfeits) = (BTreeSet::new(), BTreeMap::new());
-        for account in &signed.receipt.workers {
-            for line in &account.lines {
-                let forfeited = line.credit == Credit::Forfeited;
-                if *forfeits.entry(account.worker).or_insert(forfeited) != forfeited {
-                    return Err(BadReceipt::CreditsLiar(account.worker));
-                }
-                let (chunk, barrier) = (line.chunk, line.barrier);
-                let is_used = matches!(line.credit, Credit::Used | Credit::UsedHedge);
-                if is_used && !used.insert((chunk, barrier)) {
-                    return Err(BadReceipt::CreditedTwice { chunk, barrier });
-                }
+        let joins_the_paid = self.from.is_none() && self.joints.contains(&receipt.previous);
+        if !joins_the_paid {
+            if let Some(next) = self.next.filter(|&next| next != receipt.number) {
+                return Err(BadReceipt::OutOfPlace(next));
+            }
+            if self.last.is_some() && self.last != receipt.previous {
+                return Err(BadReceipt::Forked);
             }
         }
-        Ok(())
+        check_credits(receipt).map(|()| receipt)
     }
+}
+
+fn check_credits(receipt: &Receipt) -> Result<(), BadReceipt> {
+    let (mut used, mut forfeits) = (BTreeSet::new(), BTreeMap::new());
+    for account in &receipt.workers {
+        for line in &account.lines {
+            let forfeited = line.credit == Credit::Forfeited;
+            if *forfeits.entry(account.worker).or_insert(forfeited) != forfeited {
+                return Err(BadReceipt::CreditsLiar(account.worker));
+            }
+            let (chunk, barrier) = (line.chunk, line.barrier);
+            let is_used = matches!(line.credit, Credit::Used | Credit::UsedHedge);
+            if is_used && !used.insert((chunk, barrier)) {
+                return Err(BadReceipt::CreditedTwice { chunk, barrier });
+            }
+        }
+    }
+    Ok(())
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::Identity;
-    use crate::api::{Receipt, ReceiptLine, WorkerReceipt};
+    use crate::api::{ReceiptLine, WorkerReceipt};
+    use crate::{Identity, SignedReceipt};
+
+    const WORKER: Address = Address([7; 20]);
+
+    fn service() -> Identity {
+        Identity::from_seed([1; 32])
+    }
+
+    fn receipt(run: u8, credits: &[Credit]) -> Receipt {
+        let lines = credits.iter().map(|&credit| ReceiptLine { chunk: 5, barrier: 1, credit });
+        let workers = vec![WorkerReceipt { worker: WORKER, lines: lines.collect() }];
+        Receipt { run: Id([run; 16]), proved: true, chunk_rows: 8, workers, ..Receipt::default() }
+    }
+
+    /// `before`, and then a receipt in `history` for each of `runs`.
+    fn feed(before: &[NumberedReceipt], history: u8, runs: &[u8]) -> Vec<NumberedReceipt> {
+        let mut feed = before.to_vec();
+        for &run in runs {
+            let (number, previous) = (feed.len() as u64, feed.last().map(|e| e.receipt.digest));
+            let history = Id([history; 16]);
+            let receipt = Receipt { number, previous, history, ..receipt(run, &[Credit::Used]) };
+            feed.push(SignedReceipt::sign(&service(), receipt).into());
+        }
+        feed
+    }
+
+    fn tally(paid: &[&[NumberedReceipt]], new: &[NumberedReceipt]) -> Result<Tally, BadReceipt> {
+        let mut tally = Tally::new(service().address());
+        paid.concat().iter().try_for_each(|entry| tally.add_paid(entry))?;
+        new.iter().try_for_each(|entry| tally.add(entry)).map(|()| tally)
+    }
+
+    fn ids(runs: &[u8]) -> BTreeSet<Id> {
+        runs.iter().map(|&run| Id([run; 16])).collect()
+    }
 
     #[test]
     fn a_signed_receipt_that_breaks_a_rule_is_refused() {
-        let (service, worker) = (Identity::generate(), Identity::generate().address());
         let add = |credits: [Credit; 2]| {
-            let lines = credits.map(|credit| ReceiptLine { chunk: 5, barrier: 1, credit }).into();
-            let receipt = Receipt {
-                tenant: "tollgate".into(),
-                batch: 0,
-                run: Id([1; 16]),
-                proved: true,
-                chunk_rows: 8,
-                steps: Vec::new(),
-                workers: vec![WorkerReceipt { worker, lines }],
-            };
-            Tally::new(service.address()).add(&SignedReceipt::sign(&service, receipt))
+            tally(&[], &[SignedReceipt::sign(&service(), receipt(1, &credits)).into()]).map(drop)
         };
         assert_eq!(add([Credit::Used, Credit::Redone]), Ok(()));
         let twice = BadReceipt::CreditedTwice { chunk: 5, barrier: 1 };
         assert_eq!(add([Credit::Used, Credit::UsedHedge]), Err(twice));
-        assert_eq!(add([Credit::Forfeited, Credit::Used]), Err(BadReceipt::CreditsLiar(worker)));
+        assert_eq!(add([Credit::Forfeited, Credit::Used]), Err(BadReceipt::CreditsLiar(WORKER)));
+    }
+
+    #[test]
+    fn a_run_is_counted_once_however_often_the_history_forks() {
+        let first = feed(&[], 0, &[1, 2, 3]);
+        let second = feed(&first[..1], 0, &[3, 4]);
+        let third = feed(&first[..1], 0, &[4, 2, 5]);
+        let due = tally(&[&first, &second[1..]], &third[1..]).unwrap();
+        assert_eq!((due.runs, due.repeated, due.forked_at), (ids(&[5]), ids(&[2, 4]), Some(1)));
+        assert_eq!(due.proved[&WORKER][&Credit::Used], 8);
+    }
+
+    #[test]
+    fn receipts_that_are_read_again_are_no_fork_and_are_not_paid_again() {
+        let all = feed(&[], 0, &[1, 2, 3]);
+        let due = tally(&[&all[..2]], &all).unwrap();
+        assert_eq!((due.runs, due.forked_at), (ids(&[3]), None));
+    }
+
+    #[test]
+    fn a_gap_among_the_paid_receipts_is_refused_because_it_could_hide_a_run() {
+        let all = feed(&[], 0, &[1, 2, 3, 4]);
+        let refused = tally(&[&all[..1], &all[2..3]], &all[3..]);
+        assert_eq!(refused.unwrap_err(), BadReceipt::OutOfPlace(1));
+    }
+
+    #[test]
+    fn only_an_acknowledged_restore_lets_a_run_come_twice_in_one_chain() {
+        let before = feed(&[], 0, &[1]);
+        let twice = tally(&[], &feed(&before, 0, &[1]));
+        assert_eq!(twice.unwrap_err(), BadReceipt::Repeated(Id([1; 16])));
+        let due = tally(&[], &feed(&before, 1, &[1])).unwrap();
+        assert_eq!((due.proved[&WORKER][&Credit::Used], due.repeated), (8, ids(&[1])));
     }
 }

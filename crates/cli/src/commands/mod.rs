@@ -51,9 +51,7 @@ pub enum Command {
     Workers(workers::Args),
     /// List the workers that were convicted, and their evidence. A tenant sees those of its own jobs.
     Verdicts(Feed),
-    /// List who did what for each job; --json and --csv give every line. Needs an operator's or a
-    /// market's token.
-    Receipts(Feed),
+    Receipts(receipts::Args),
     Tally(tally::Args),
     Evidence(evidence::Args),
     Up(up::Args),

@@ -1,37 +1,63 @@
 use std::path::PathBuf;
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use serde_json::json;
-use shardproof_protocol::api::NumberedReceipt;
-use shardproof_protocol::{Address, Tally};
+use shardproof_circuit::Digest;
+use shardproof_protocol::{Address, BadReceipt, Tally, api::NumberedReceipt};
 
+use crate::files::read_receipts;
 use crate::output::{Outcome, Output};
+
+type Add = fn(&mut Tally, &NumberedReceipt) -> Result<(), BadReceipt>;
 
 /// Verify receipts offline, and add up the rows that each worker is credited with.
 #[derive(clap::Args)]
 pub struct Args {
-    /// Files as `receipts --json` prints them.
+    /// Files as `receipts --json` prints them, in order.
     #[arg(required = true)]
     files: Vec<PathBuf>,
     /// The address of the coordinators' --receipt-key, as their operator gave it to you.
     #[arg(long)]
     signer: Address,
+    /// The files that you have paid, oldest first. The new ones must join them without a gap, and
+    /// no run of theirs is counted again.
+    #[arg(long, value_name = "FILE", num_args = 1.., conflicts_with_all = ["from", "after"])]
+    paid: Vec<PathBuf>,
+    /// The number that the first receipt must have.
+    #[arg(long)]
+    from: Option<u64>,
+    /// The digest of the receipt that the first one must follow.
+    #[arg(long, value_name = "DIGEST")]
+    after: Option<Digest>,
 }
 
 pub fn run(args: Args, output: Output) -> Result<Outcome> {
-    let mut tally = Tally::new(args.signer);
-    for file in &args.files {
-        let read = || anyhow::Ok(serde_json::from_slice(&std::fs::read(file)?)?);
-        let receipts: Vec<NumberedReceipt> =
-            read().with_context(|| format!("cannot read {}", file.display()))?;
-        for NumberedReceipt { number, receipt } in receipts {
-            if let Err(flaw) = tally.add(&receipt) {
-                let json = json!({ "receipt": number, "reason": flaw.to_string() });
-                return output.no(json, format_args!("receipt {number} is invalid: {flaw}"));
+    let mut tally = Tally::new(args.signer).starting(args.from, args.after);
+    for (files, add) in [(&args.paid, Tally::add_paid as Add), (&args.files, Tally::add)] {
+        for file in files {
+            for entry in read_receipts(file)? {
+                if let Err(flaw) = add(&mut tally, &entry) {
+                    let (number, file) = (entry.number, file.display());
+                    let json = json!({ "receipt": number, "reason": flaw.to_string() });
+                    return output
+                        .no(json, format_args!("receipt {number} in {file} is invalid: {flaw}"));
+                }
             }
         }
     }
     let mut text = format!("{} receipts are valid", tally.runs.len());
+    let is_anchored = !args.paid.is_empty() || args.from.is_some() || args.after.is_some();
+    if let Some(from) = tally.from.filter(|&from| from > 0 && !is_anchored) {
+        tracing::warn!(
+            "these start at receipt {from}; give --paid or --after to rule out a gap before"
+        );
+    }
+    if let Some(at) = tally.forked_at {
+        text += &format!("\nthe history forked at receipt {at}");
+    }
+    for run in &tally.repeated {
+        text += &format!("\nrun {run} came again, and is not counted again");
+    }
     for (tries, workers) in [("proved", &tally.proved), ("unproved", &tally.unproved)] {
         if !workers.is_empty() {
             text += &format!("\n\nrows in {tries} tries:");

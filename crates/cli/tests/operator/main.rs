@@ -6,4 +6,5 @@ mod dashboard;
 mod draining;
 mod metrics;
 mod receipts;
+mod restore;
 mod rig;

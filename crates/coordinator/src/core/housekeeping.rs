@@ -1,4 +1,4 @@
-//! Everything has a bound: deadlines, expiry, receipts, the archive, and what may be collected.
+//! Everything has a bound: deadlines, expiry, the archive, and what may be collected.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -10,8 +10,8 @@ use shardproof_store::Write;
 
 use super::{Core, Effect, SECOND, Time};
 use crate::{
-    records::{Stored, encode, key, put},
-    tasks::{Account, Archive, Shelf, Task},
+    records::{encode, key, put},
+    tasks::{Archive, Shelf, Task},
 };
 
 /// How long a worker that has gone is still listed.
@@ -53,7 +53,9 @@ impl Core {
         }
 
         while let Some((_, task)) = self.stalled.pop_front_if(|(due, _)| *due <= now) {
-            if task
+            if let Task::Account(account) = &task {
+                self.account(account.run);
+            } else if task
                 .serves()
                 .is_none_or(|run| self.runs.contains_key(&run) || self.job_of(run).is_some())
             {
@@ -87,30 +89,6 @@ impl Core {
             jobs.filter_map(|job| job.witness.as_ref()).filter(|w| w.manifest.is_some());
         let uploads = self.uploads.keys().copied().chain(witnesses.map(|w| w.upload)).collect();
         Keep { uploads, journals: self.journals.keys().copied().collect() }
-    }
-
-    pub(super) fn account(&mut self, run: Id) {
-        if let Some(hearings) = self.hearings.get_mut(&run) {
-            hearings.receipt_due = true;
-            return;
-        }
-        let (journal, liars) = (self.journals[&run].clone(), self.fleet.banned.clone());
-        self.spawn(Task::Account(Account { run, journal, liars }));
-    }
-
-    /// The receipt replaces the journal in one commit, so no work is credited twice.
-    pub(super) fn accounted(&mut self, run: Id, receipt: Stored) {
-        let Some(journal) = self.journals.remove(&run) else { return };
-        let number = self.receipt_count;
-        self.receipt_count += 1;
-        let mut writes = vec![
-            put(key::receipt(number), &receipt),
-            put(key::receipt_count(), &self.receipt_count),
-            Write::Delete(key::run(run)),
-        ];
-        writes.extend((0..journal.entries.len()).map(|n| Write::Delete(key::entry(run, n))));
-        self.receipts.insert(number, receipt);
-        self.commit(writes);
     }
 
     /// Final records move to the blob store, so that the metadata store does not grow with time.

@@ -19,6 +19,7 @@ mod placement;
 mod policy;
 mod queue;
 mod quota;
+mod receipts;
 mod replies;
 mod run;
 mod submission;
@@ -42,8 +43,8 @@ use shardproof_prover::CutKey;
 use shardproof_store::Write;
 
 use self::{
-    blame::Hearings, fleet::Fleet, ledger::Tenant, queue::Queue, run::Run, submission::Upload,
-    timing::Costs, views::Timelines, warming::Circuit,
+    blame::Hearings, fleet::Fleet, ledger::Tenant, queue::Queue, receipts::Feed, run::Run,
+    submission::Upload, timing::Costs, views::Timelines, warming::Circuit,
 };
 pub use self::{
     fleet::SessionId,
@@ -120,7 +121,7 @@ pub struct Core {
     runs: BTreeMap<Id, Run>,
     verdicts: Vec<VerdictSummary>,
     receipts: BTreeMap<u64, Stored>,
-    receipt_count: u64,
+    feed: Feed,
     hearings: BTreeMap<Id, Hearings>,
     proven: BTreeSet<Address>,
 
@@ -167,7 +168,7 @@ impl Core {
             runs: BTreeMap::new(),
             verdicts: records.verdicts,
             receipts: records.receipts,
-            receipt_count: records.receipt_count,
+            feed: Feed::new(records.history, records.feed),
             hearings: BTreeMap::new(),
             proven: records.proven,
             fleet: Fleet::new(banned),
@@ -247,7 +248,7 @@ impl Core {
                 self.ruled(ruling);
                 self.heard(run);
             }
-            Outcome::Accounted { run, receipt } => self.accounted(run, receipt),
+            Outcome::Accounted { run, receipt, digest } => self.accounted(run, receipt, digest),
             Outcome::Archived(shelf) => self.archived(shelf),
         }
     }
@@ -256,6 +257,9 @@ impl Core {
     pub fn stalled(&mut self, task: Task) {
         if let Some(run) = task.may_convict_in() {
             self.heard(run);
+        }
+        if let Task::Account(_) = task {
+            self.draw_up_next();
         }
         self.stalled.push_back((self.now + TASK_RETRY_DELAY, task));
     }

@@ -162,7 +162,7 @@ impl Core {
 
     pub fn receipts(&self, from: u64, limit: usize) -> Vec<(u64, Lookup<Stored>)> {
         let find = |n| self.receipts.get(&n).cloned().map_or(Lookup::Archived(n), Lookup::Here);
-        (from..self.receipt_count).take(limit).map(|number| (number, find(number))).collect()
+        (from..self.feed.head.count).take(limit).map(|number| (number, find(number))).collect()
     }
 
     pub fn workers(&self) -> Vec<WorkerStatus> {

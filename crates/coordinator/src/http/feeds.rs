@@ -1,7 +1,7 @@
 //! Verdicts, evidence and receipts: what a market pays and penalizes by.
 //!
-//! Entries are numbered from zero and never change, so a reader resumes from one past the last
-//! number that it handled.
+//! Entries are numbered from zero, so a reader resumes from one past the last number that it handled.
+//! They change only if the stores are restored from a backup, which a reader of receipts is told.
 
 use std::future::ready;
 
@@ -13,14 +13,16 @@ use bytes::Bytes;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use shardproof_circuit::Digest;
-use shardproof_protocol::api::{ApiError, ErrorCode, NumberedReceipt, VerdictSummary};
+use shardproof_protocol::api::{
+    ApiError, ErrorCode, NumberedReceipt, ReceiptCursor, VerdictSummary,
+};
 use utoipa::IntoParams;
 use utoipa_axum::{router::OpenApiRouter, routes};
 
 use super::auth::{Caller, Overseer};
 use super::error::{Answer, refuse};
 use super::{Api, body::Binary};
-use crate::{Leader, evidence, intake::store_error, keys};
+use crate::{Leader, evidence, intake::store_error, keys, records::FeedHead};
 
 const VERDICTS_A_PAGE: usize = 1000;
 /// A receipt has a line for each chunk and barrier, so it can be half a megabyte.
@@ -104,28 +106,63 @@ async fn get_evidence(
 /// Read a page of signed receipts (operators and markets)
 ///
 /// An empty page is the end, for now.
-#[utoipa::path(get, path = "/v1/receipts", tag = "market", params(Start),
+#[utoipa::path(get, path = "/v1/receipts", tag = "market", params(ReceiptCursor),
     responses((status = OK, body = Vec<NumberedReceipt>, description = "In order")))]
 async fn list_receipts(
     State(api): State<Api>,
     _: Overseer,
-    Query(Start { from }): Query<Start>,
+    Query(cursor): Query<ReceiptCursor>,
 ) -> Answer<Json<Vec<NumberedReceipt>>> {
-    Ok(Json(receipt_page(api.node.leader()?, from).await?))
+    let leader = api.node.leader()?;
+    check_history(&leader, cursor).await?;
+    Ok(Json(receipt_page(leader, cursor.from).await?))
 }
 
 /// Export receipts as CSV, a row for each line (operators and markets)
-#[utoipa::path(get, path = "/v1/receipts.csv", tag = "market", params(Start),
+#[utoipa::path(get, path = "/v1/receipts.csv", tag = "market", params(ReceiptCursor),
     responses((status = OK, body = String, content_type = "text/csv",
         description = "All from there on, without signatures")))]
 async fn export_receipts(
     State(api): State<Api>,
     _: Overseer,
-    Query(Start { from }): Query<Start>,
+    Query(cursor): Query<ReceiptCursor>,
 ) -> Answer<Response> {
     let leader = api.node.leader()?;
-    let receipts = feed(from, move |from| receipt_page(leader.clone(), from), |entry| entry.number);
+    check_history(&leader, cursor).await?;
+    let receipts =
+        feed(cursor.from, move |from| receipt_page(leader.clone(), from), |entry| entry.number);
     Ok(csv(RECEIPT_COLUMNS, receipts.map_ok(|entry| receipt_rows(&entry))))
+}
+
+/// Refuses a caller whose receipts are not the start of ours.
+async fn check_history(
+    leader: &Leader,
+    ReceiptCursor { from, after }: ReceiptCursor,
+) -> Answer<()> {
+    let Some(last) = from.checked_sub(1) else {
+        let needless = || refuse(ErrorCode::BadRequest, "`after` needs the `from` that follows it");
+        return after.map_or(Ok(()), |_| Err(needless()));
+    };
+    let head = leader.call(|core| core.feed_head()).await?;
+    let ours = match after {
+        _ if from > head.count => format!("has only {} receipts", head.count),
+        Some(digest) if Some(digest) != digest_before(leader, from, head).await? => {
+            format!("has another receipt {last} than yours")
+        }
+        _ => return Ok(()),
+    };
+    let why = "it was restored from a backup, or is another deployment";
+    Err(refuse(ErrorCode::Forked, format!("the history forked: the service {ours}, so {why}")))
+}
+
+/// Read from what follows, so that a reader who is past a damaged receipt does not need it again.
+async fn digest_before(leader: &Leader, number: u64, head: FeedHead) -> Answer<Option<Digest>> {
+    let read = async |number| leader.receipts(number, 1).await.map(|mut page| page.pop());
+    Ok(match head.last {
+        _ if number < head.count => read(number).await?.and_then(|(_, it)| it.receipt.previous),
+        None => read(number - 1).await?.map(|(_, it)| it.digest),
+        digest => digest,
+    })
 }
 
 async fn receipt_page(leader: Leader, from: u64) -> Result<Vec<NumberedReceipt>, ApiError> {

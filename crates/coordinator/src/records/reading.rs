@@ -6,7 +6,7 @@ use anyhow::bail;
 use shardproof_circuit::Digest;
 use shardproof_protocol::{Address, Id, api::VerdictSummary};
 
-use super::{FORMAT, JobRecord, Journal, Stored, UploadRecord, decode};
+use super::{FORMAT, FeedHead, JobRecord, Journal, Stored, UploadRecord, decode};
 use crate::core::Time;
 
 #[derive(Debug, Default)]
@@ -29,7 +29,9 @@ pub struct Records {
     pub verdicts: Vec<VerdictSummary>,
     /// Those not yet archived. Each holds a `SignedReceipt`.
     pub receipts: BTreeMap<u64, Stored>,
-    pub receipt_count: u64,
+    pub feed: FeedHead,
+    /// What new receipts name as their `history`.
+    pub history: Id,
     pub proven: BTreeSet<Address>,
     /// How many were set aside. They stay in the store, where they can be mended.
     pub unreadable: u64,
@@ -56,8 +58,8 @@ impl Records {
         for tenant in records.tenants.values_mut().filter(|tenant| tenant.unreadable.is_some()) {
             tenant.jobs.clear();
         }
-        if let Some((last, _)) = records.receipts.last_key_value() {
-            records.receipt_count = records.receipt_count.max(last + 1);
+        if let Some((&last, _)) = records.receipts.range(records.feed.count..).next_back() {
+            records.feed = FeedHead { count: last + 1, last: None };
         }
         Ok(records)
     }
@@ -113,7 +115,7 @@ impl Records {
             ["receipt", number] => {
                 self.receipts.insert(number.parse()?, decode(value)?);
             }
-            ["receipt-count"] => self.receipt_count = decode(value)?,
+            ["receipt-count"] => self.feed = decode(value)?,
             ["proven", worker] => {
                 self.proven.insert(worker.parse()?);
             }

@@ -14,13 +14,17 @@ use super::{Outcome, Workshop};
 use crate::{
     entry::{Entry, Work},
     keys,
-    records::{Journal, Stored},
+    records::{FeedHead, Journal, Stored},
 };
 
 pub struct Account {
     pub run: Id,
     pub journal: Journal,
     pub liars: BTreeSet<Address>,
+    pub history: Id,
+    pub head: FeedHead,
+    /// The last receipt, which gives its digest if the head's record was lost.
+    pub last: Option<Stored>,
 }
 
 impl Account {
@@ -39,7 +43,14 @@ impl Account {
             let credit = if self.liars.contains(&worker) { Credit::Forfeited } else { credit };
             lines.entry(worker).or_default().push(ReceiptLine { chunk, barrier, credit });
         }
+        let previous = match (self.head.last, &self.last) {
+            (None, Some(last)) => Some(last.load::<SignedReceipt>(&shop.blobs).await?.digest),
+            (digest, _) => digest,
+        };
         let receipt = Receipt {
+            number: self.head.count,
+            previous,
+            history: self.history,
             tenant: record.tenant.clone(),
             batch: record.batch,
             run: self.run,
@@ -53,7 +64,7 @@ impl Account {
         };
         let signed = SignedReceipt::sign(&shop.identity, receipt);
         let receipt = Stored::save(&shop.blobs, keys::RECEIPTS, &signed).await?;
-        Ok(Outcome::Accounted { run: self.run, receipt })
+        Ok(Outcome::Accounted { run: self.run, receipt, digest: signed.digest })
     }
 }
 

@@ -36,7 +36,7 @@ pub enum Task {
     Combine(Combine),
     Blame(Blame),
     Settle(Settle),
-    Account(Account),
+    Account(Box<Account>),
     Archive(Archive),
 }
 
@@ -45,7 +45,7 @@ pub enum Outcome {
     Combined(Combined),
     Blamed(Blamed),
     Ruled(Ruling),
-    Accounted { run: Id, receipt: Stored },
+    Accounted { run: Id, receipt: Stored, digest: Digest },
     Archived(Shelf),
 }
 

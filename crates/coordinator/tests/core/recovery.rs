@@ -2,7 +2,7 @@
 
 use shardproof_circuit::Digest;
 use shardproof_coordinator::core::{Action, Core, Lookup, MILLISECOND, Prior, SECOND, Time};
-use shardproof_coordinator::records::{Stored, encode, key};
+use shardproof_coordinator::records::{FeedHead, Stored, encode, key};
 use shardproof_coordinator::{Policy, Workshop, keys, recover, tasks::Task};
 use shardproof_protocol::api::{FailureCode, JobState, JobStatus};
 use shardproof_protocol::{Address, Id, Identity};
@@ -21,7 +21,7 @@ fn busy_store() -> (Store, Fixture, Id, Id) {
     let filler = encode(&Stored::Inline(Default::default()));
     let fillers = [key::entry(run, 0), key::entry(run, 1), key::receipt(0), key::receipt(1)];
     store.0.extend(fillers.map(|key| (key, filler.clone())));
-    store.0.insert(key::receipt_count(), encode(&2u64));
+    store.0.insert(key::receipt_count(), encode(&FeedHead { count: 2, last: None }));
     (store, cut, run, upload)
 }
 
@@ -74,7 +74,10 @@ fn other_unreadable_records_cost_no_job_and_renumber_no_receipt() {
 fn a_receipt_that_is_mended_after_it_was_archived_replaces_that_copy_and_renumbers_none() {
     let ((_, cut), mut store) = (core_with_a_circuit(), Store::default());
     let filler = encode(&Stored::Inline(Default::default()));
-    store.0.extend([(key::receipt(7), filler.clone()), (key::receipt_count(), encode(&200u64))]);
+    store.0.extend([
+        (key::receipt(7), filler.clone()),
+        (key::receipt_count(), encode(&FeedHead { count: 200, last: None })),
+    ]);
     assert_eq!(store.elect(0, &cut).unwrap().receipts(0, 999).len(), 200);
 
     store.0.extend((128..200).map(|number| (key::receipt(number), filler.clone())));

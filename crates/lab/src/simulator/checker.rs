@@ -47,6 +47,7 @@ pub struct Checker {
     convicts: BTreeSet<(Id, Address)>,
     /// Whom each try's receipt credits.
     receipts: BTreeMap<Id, BTreeSet<Address>>,
+    last_receipt: Option<Digest>,
 }
 
 impl Checker {
@@ -201,6 +202,10 @@ impl World<'_> {
     fn check_receipt(&mut self, stored: Stored) -> Result<()> {
         let signed: SignedReceipt = self.runtime.block_on(stored.load(&self.shop.blobs))?;
         let run = signed.receipt.run;
+        let end =
+            (self.checker.receipts.len() as u64, self.checker.last_receipt.replace(signed.digest));
+        let place = (signed.receipt.number, signed.receipt.previous);
+        ensure!(place == end, "the receipt of {run} does not follow the one before it");
         let credited = signed.receipt.workers.iter();
         let credited =
             credited.filter(|w| w.lines.iter().any(|line| line.credit != Credit::Forfeited));

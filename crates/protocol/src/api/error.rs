@@ -14,6 +14,8 @@ pub enum ErrorCode {
     TooLarge,
     /// The batch is in a state that rules the call out, or belongs to another statement.
     Conflict,
+    /// The caller has read receipts that this service does not have: it was restored from a backup.
+    Forked,
     /// The proof is not visible yet.
     NotPublished,
     NotLeader,

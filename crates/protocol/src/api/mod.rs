@@ -15,7 +15,7 @@ pub use job::{
     Failure, FailureCode, JobList, JobState, JobStatus, ProofPage, PublishedProof, Span,
     SpanOutcome, Timeline, Waiting,
 };
-pub use receipt::{Credit, NumberedReceipt, Receipt, ReceiptLine, WorkerReceipt};
+pub use receipt::{Credit, NumberedReceipt, Receipt, ReceiptCursor, ReceiptLine, WorkerReceipt};
 pub use tokens::Tokens;
 pub use upload::{
     Flaw, NewUpload, SliceHeader, SliceName, SlicedSubmission, SlicedWitness, Submission,

@@ -1,7 +1,8 @@
 //! What a market pays by.
 
 use serde::{Deserialize, Serialize};
-use utoipa::ToSchema;
+use shardproof_circuit::Digest;
+use utoipa::{IntoParams, ToSchema};
 
 use crate::{Address, Id, SignedReceipt};
 
@@ -13,9 +14,55 @@ pub struct NumberedReceipt {
     pub receipt: SignedReceipt,
 }
 
-/// Who did what for one try at a job. A try has one receipt, however often coordinators crash.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+impl NumberedReceipt {
+    /// Whether its signer signed it, under this number.
+    pub fn verify(&self) -> bool {
+        self.number == self.receipt.receipt.number && self.receipt.verify()
+    }
+
+    /// Where a reader goes on after this one.
+    pub fn cursor(&self) -> ReceiptCursor {
+        ReceiptCursor { from: self.number.saturating_add(1), after: Some(self.receipt.digest) }
+    }
+}
+
+impl From<SignedReceipt> for NumberedReceipt {
+    fn from(receipt: SignedReceipt) -> Self {
+        Self { number: receipt.receipt.number, receipt }
+    }
+}
+
+/// A place in the feed of receipts.
+#[derive(Clone, Copy, Debug, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct ReceiptCursor {
+    /// The first number wanted. A number past the end of the feed is refused as `forked`.
+    #[serde(default)]
+    #[param(required = false)]
+    pub from: u64,
+    /// The digest of your receipt `from - 1`. If the service has another, the call is refused as
+    /// `forked`.
+    #[param(value_type = Option<String>)]
+    pub after: Option<Digest>,
+}
+
+impl From<u64> for ReceiptCursor {
+    fn from(from: u64) -> Self {
+        Self { from, after: None }
+    }
+}
+
+/// Who did what in one run of a job. A run has one receipt, however often coordinators crash.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Receipt {
+    /// Its place in the feed.
+    pub number: u64,
+    /// The digest of the receipt before it. The first has none.
+    #[schema(value_type = Option<String>)]
+    pub previous: Option<Digest>,
+    /// Names the deployment, and changes whenever its operator acknowledges a restore.
+    #[schema(value_type = String)]
+    pub history: Id,
     pub tenant: String,
     pub batch: u64,
     #[schema(value_type = String)]

@@ -1,8 +1,8 @@
-//! Feeds never change, a try has one receipt, no work is paid twice, and a liar earns nothing.
+//! Feeds never change, receipts form a chain, a try has one receipt, no work is paid twice, and a liar earns nothing.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use shardproof_protocol::api::{Credit, JobState, NumberedReceipt, Receipt};
+use shardproof_protocol::api::{Credit, ErrorCode, JobState, NumberedReceipt, Receipt};
 use shardproof_protocol::{Address, Id};
 
 use super::report::{Promise, Report, hold};
@@ -38,13 +38,24 @@ pub fn check(view: &View, convicts: &BTreeSet<(Address, Id)>, report: &mut Repor
         _ => None,
     });
     check_feed(Promise::Receipts, view.receipts, pages.collect(), |each| each.number, report);
+    for line in &view.calls {
+        let forked = matches!(line.answer(), Answer::Refused(ErrorCode::Forked));
+        if matches!(line.ask(), Ask::Receipts { .. }) {
+            hold!(report, Receipts, !forked, "{line} was told of a fork, and nothing was restored");
+        }
+    }
     let Some(feed) = view.receipts else { return };
 
     let (mut runs, mut of_batch) = (BTreeSet::new(), BTreeMap::<_, Vec<_>>::new());
+    let mut previous = None;
     for entry in feed {
         let (number, signed, receipt) = (entry.number, &entry.receipt, &entry.receipt.receipt);
         let genuine = signed.verify() && signed.signer == feed[0].receipt.signer;
         hold!(report, Receipts, genuine, "receipt {number} lacks the service's signature");
+        let place = (receipt.number, receipt.previous, receipt.history);
+        let history = feed[0].receipt.receipt.history;
+        let chained = place == (number, previous.replace(signed.digest), history);
+        hold!(report, Receipts, chained, "receipt {number} does not follow the one before it");
         hold!(report, Receipts, runs.insert(receipt.run), "receipt {number} is its try's second");
         pays_fairly(view, convicts, number, receipt, report);
         let name = Name { tenant: &receipt.tenant, batch: receipt.batch };

@@ -1,0 +1,109 @@
+//! A market that pays by the feed while the service is restored from a backup of both stores,
+//! which the service itself cannot notice.
+
+use std::{collections::BTreeSet, fs, process::Command};
+
+use serde_json::{Value, json};
+use shardproof_lab::cluster::credentials::RECEIPT_KEY;
+use shardproof_protocol::Identity;
+
+use crate::rig::{Rig, get};
+
+/// Stops the coordinator, and puts a copy of one folder in the place of another.
+async fn copy(rig: &Rig, from: &str, to: &str) {
+    let (process, to) = (&rig.cluster.coordinators[0].process, rig.folder.path(to));
+    process.kill();
+    drop(fs::remove_dir_all(&to));
+    let copied = Command::new("cp").arg("-a").arg(rig.folder.path(from)).arg(to).status();
+    assert!(copied.unwrap().success());
+    process.restart().unwrap();
+    rig.cluster.leader().await.unwrap();
+}
+
+/// Submits a batch, and waits until the feed has as many receipts as there are batches.
+async fn add(rig: &Rig, batch: u64) {
+    rig.submit(batch).await;
+    rig.receipts(batch as usize + 1).await;
+}
+
+fn runs(feed: &Value) -> BTreeSet<String> {
+    let run = |entry: &Value| entry["receipt"]["receipt"]["run"].as_str().unwrap().to_owned();
+    feed.as_array().unwrap().iter().map(run).collect()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_market_is_told_of_a_fork_and_pays_every_run_once() {
+    let rig = Rig::start(1, "--recent-batches 1", None).await;
+    let (token, workers) = (rig.operator_token(), rig.cluster.fleet.workers());
+    let service = format!("--url {} --token {token}", rig.cluster.urls()[0]);
+    let signer = Identity::load(rig.cluster.credentials.file(RECEIPT_KEY)).unwrap().address();
+    let receipts =
+        |status, flags: &str| rig.folder.run(status, &format!("receipts {service} {flags}"));
+    let tally =
+        |status, args: &str| rig.folder.run(status, &format!("tally --signer {signer} {args}"));
+    let save = |name, feed: &Value| fs::write(rig.folder.path(name), feed.to_string()).unwrap();
+
+    // Batch 2 is live in the backup, so its run ends in both histories.
+    add(&rig, 0).await;
+    add(&rig, 1).await;
+    workers.iter().for_each(|worker| worker.process.freeze());
+    rig.submit(2).await;
+    copy(&rig, "coordinator-0", "backup").await;
+    workers.iter().for_each(|worker| worker.process.thaw());
+    rig.receipts(3).await;
+    add(&rig, 3).await;
+    let old = receipts(0, "");
+    save("old.json", &old);
+
+    // Before the feed is as long as it was, a number is enough to show the fork.
+    copy(&rig, "backup", "coordinator-0").await;
+    rig.receipts(3).await;
+    let ask = async |path: &str| get(&rig.cluster.coordinators[0], path, &token).await;
+    for path in ["/v1/receipts?from=4", "/v1/receipts.csv?from=4"] {
+        let (status, refusal) = ask(path).await;
+        assert!(status == 409 && refusal.contains("\"forked\""), "{status} {refusal}");
+    }
+
+    // Afterwards it takes the digest, which the next receipt contradicts as well.
+    add(&rig, 3).await;
+    add(&rig, 4).await;
+    let last = old[3]["receipt"]["digest"].as_str().unwrap();
+    assert_eq!(ask(&format!("/v1/receipts?from=4&after={last}")).await.0, 409);
+    receipts(1, &format!("--from 4 --after {last}"));
+    save("read-on.json", &receipts(0, "--from 4"));
+    assert_eq!(tally(1, "old.json read-on.json")["receipt"], 4);
+    assert_eq!(tally(1, &format!("read-on.json --after {last}"))["receipt"], 4);
+    assert_eq!(tally(1, "read-on.json --paid old.json")["receipt"], 4);
+
+    // Receipt 2 is the same in both histories if the same workers happened to do the same work.
+    let all = receipts(0, "");
+    let fork = (0..4).find(|&n| old[n] != all[n]).unwrap();
+    assert!(fork >= 2);
+    assert_eq!(receipts(1, "--resume old.json")["forked_at"], fork);
+    save("new.json", &receipts(0, &format!("--from {fork}")));
+    let due = tally(0, "new.json --paid old.json");
+    assert_eq!(due["runs"], json!(&runs(&all) - &runs(&old)));
+    assert_eq!(due["runs"].as_array().unwrap().len(), 2);
+    assert_eq!(due["forked_at"], fork);
+
+    add(&rig, 5).await;
+    let next = receipts(0, "--resume old.json new.json");
+    save("next.json", &next);
+    let due = tally(0, "next.json --paid old.json new.json");
+    assert_eq!((&due["runs"], &due["from"]), (&json!(runs(&next)), &json!(5)));
+    assert_eq!(due["forked_at"], Value::Null);
+
+    // A gap, another order, a splice, and a gap that is hidden by the unsigned numbers.
+    let mut renumbered = all[2].clone();
+    renumbered["number"] = json!(1);
+    for feed in [
+        json!([all[0], all[2]]),
+        json!([all[1], all[0]]),
+        json!([old[3], all[4]]),
+        json!([all[0], renumbered]),
+    ] {
+        save("bad.json", &feed);
+        tally(1, "bad.json");
+    }
+    tally(1, "next.json --from 0");
+}
