@@ -48,6 +48,12 @@ impl From<blake3::Hash> for Digest {
     }
 }
 
+impl From<Digest> for blake3::Hash {
+    fn from(digest: Digest) -> Self {
+        digest.0.into()
+    }
+}
+
 impl fmt::Display for Digest {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.write_str(&blake3::Hash::from_bytes(self.0).to_hex())

@@ -6,7 +6,6 @@ use std::{
     time::Duration,
 };
 
-use shardproof_circuit::Digest;
 use shardproof_protocol::Order;
 use shardproof_prover::CutKey;
 use shardproof_store::{Error, MAX_COMMIT_BYTES, MAX_WRITES, Term, Write};
@@ -67,9 +66,9 @@ pub async fn recover(
         if circuits.contains_key(&circuit) {
             continue;
         }
-        let key = match shop.key_blobs.get(&keys::key(stored)).await {
-            Err(Error::NotFound(_)) => None,
-            bytes => Some(bytes?).filter(|bytes| Digest::of(bytes) == stored),
+        let key = match shop.key_blobs.get(&keys::key(stored), stored).await {
+            Err(error) if error.is_loss() => None,
+            bytes => Some(bytes?),
         };
         match key.and_then(|bytes| CutKey::from_bytes(&bytes).ok()) {
             Some(key) => drop(circuits.insert(circuit, (stored, Arc::new(key)))),

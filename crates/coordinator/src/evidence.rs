@@ -3,9 +3,11 @@
 //! Most of a bundle is the chunk's shard and basis, which are kept for good under the digests that
 //! the signed request names. So a bundle is filed without them, under the digest of the whole.
 
+use anyhow::Context;
 use bytes::Bytes;
 use shardproof_circuit::Digest;
 use shardproof_protocol::Evidence;
+use shardproof_store::Error;
 
 use crate::{Workshop, keys};
 
@@ -21,14 +23,10 @@ pub(crate) async fn file(shop: &Workshop, mut evidence: Evidence) -> anyhow::Res
 pub async fn assemble(shop: &Workshop, digest: Digest) -> anyhow::Result<Bytes> {
     let mut evidence = filed(shop, digest).await?;
     for (key, bytes) in keys_of(&mut evidence) {
-        *bytes = shop.key(key).await?;
+        *bytes = shop.key(key).await.with_context(|| lacks_key(digest))?;
     }
     let bundle = evidence.to_bytes();
-    anyhow::ensure!(
-        Digest::of(&bundle) == digest,
-        "the blob {} is damaged; restore it from a backup",
-        keys::evidence(digest)
-    );
+    anyhow::ensure!(Digest::of(&bundle) == digest, Error::Damaged(keys::evidence(digest)));
     Ok(bundle.into())
 }
 
@@ -36,7 +34,7 @@ pub async fn assemble(shop: &Workshop, digest: Digest) -> anyhow::Result<Bytes> 
 pub(crate) async fn key_bytes(shop: &Workshop, digest: Digest) -> anyhow::Result<u64> {
     let (mut evidence, mut bytes) = (filed(shop, digest).await?, 0);
     for (key, _) in keys_of(&mut evidence) {
-        bytes += shop.blobs.size(&keys::key(key)).await?;
+        bytes += shop.blobs.size(&keys::key(key)).await.with_context(|| lacks_key(digest))?;
     }
     Ok(bytes)
 }
@@ -48,7 +46,14 @@ fn keys_of(evidence: &mut Evidence) -> impl Iterator<Item = (Digest, &mut Bytes)
 }
 
 async fn filed(shop: &Workshop, digest: Digest) -> anyhow::Result<Evidence> {
-    Ok(Evidence::from_bytes(&shop.blobs.get(&keys::evidence(digest)).await?)?)
+    let key = keys::evidence(digest);
+    let blob = shop.blobs.get_if(&key, |blob| Evidence::from_bytes(blob).is_ok()).await?;
+    Ok(Evidence::from_bytes(&blob)?)
+}
+
+/// The filed blob is checked only as part of the whole, so the fault may be its own.
+fn lacks_key(digest: Digest) -> String {
+    format!("cannot read a key that {} names", keys::evidence(digest))
 }
 
 #[cfg(test)]

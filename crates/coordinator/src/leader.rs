@@ -168,7 +168,12 @@ impl Leader {
     }
 
     async fn archived<T: DeserializeOwned>(&self, record: String) -> Result<Option<T>> {
-        match self.shop.blobs.get(&keys::archived(&record)).await {
+        match self
+            .shop
+            .blobs
+            .get_if(&keys::archived(&record), |bytes| decode::<T>(bytes).is_ok())
+            .await
+        {
             Err(Error::NotFound(_)) => Ok(None),
             bytes => decode(&bytes.map_err(unavailable)?).map(Some).map_err(unavailable),
         }

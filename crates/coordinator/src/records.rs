@@ -104,11 +104,7 @@ impl Stored {
     pub async fn load<T: DeserializeOwned>(&self, blobs: &Blobs) -> anyhow::Result<T> {
         match self {
             Self::Inline(bytes) => decode(bytes),
-            Self::Blob { key, digest } => {
-                let bytes = blobs.get(key).await?;
-                anyhow::ensure!(Digest::of(&bytes) == *digest, "the blob {key} is damaged");
-                decode(&bytes)
-            }
+            Self::Blob { key, digest } => decode(&blobs.get(key, *digest).await?),
         }
     }
 }

@@ -43,12 +43,12 @@ async fn stock_new(key_blobs: &Blobs, seen: &mut BTreeSet<String>) -> anyhow::Re
 
 async fn stock_cut(key_blobs: &Blobs, mark: &str, room: &mut u64) -> anyhow::Result<()> {
     let Some(stored) = keys::parse_cut(mark) else { return Ok(()) };
-    let key = CutKey::from_bytes(&key_blobs.get(&keys::key(stored)).await?)?;
+    let key = CutKey::from_bytes(&key_blobs.get(&keys::key(stored), stored).await?)?;
     let bytes = key.chunks.iter().map(|chunk| chunk.shard_bytes).sum();
     let Some(left) = room.checked_sub(bytes) else { return Ok(()) };
     *room = left;
-    let shards: Vec<_> = key.chunks.iter().map(|chunk| keys::key(chunk.shard)).collect();
-    let fetch = |shard: String| async move { key_blobs.get(&shard).map_ok(drop).await };
+    let shards: Vec<_> = key.chunks.iter().map(|chunk| chunk.shard).collect();
+    let fetch = |shard| async move { key_blobs.get(&keys::key(shard), shard).map_ok(drop).await };
     stream::iter(shards).map(Ok).try_for_each_concurrent(FETCHES_AT_ONCE, fetch).await?;
     tracing::info!(key = %stored, bytes, "a circuit's shards are on the local disk");
     Ok(())
@@ -76,8 +76,8 @@ mod tests {
         let cached = blobs.through_cache(dir.path(), cache_bytes(shards)).unwrap();
         assert!(stock_new(&cached, &mut BTreeSet::new()).await.is_err());
         blobs.delete_prefix("keys").await.unwrap();
-        let names: Vec<_> = cut.key.chunks.iter().map(|chunk| keys::key(chunk.shard)).collect();
-        futures::future::try_join_all(names.iter().map(|name| cached.get(name))).await.is_ok()
+        let read = async |shard| cached.get(&keys::key(shard), shard).await;
+        futures::future::try_join_all(cut.key.chunks.iter().map(|c| read(c.shard))).await.is_ok()
     }
 
     #[tokio::test]

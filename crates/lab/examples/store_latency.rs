@@ -68,7 +68,7 @@ async fn healthy(config: &StoreConfig) -> Result<()> {
         let slices: &Vec<_> = &(0..count).map(|_| noise(bytes)).collect();
         let (blobs, key) = (&blobs, |i| format!("slices/{bytes}/{i}"));
         let put = |i: usize| async move { blobs.put(&key(i), slices[i].clone()).await };
-        let get = |i| async move { blobs.get(&key(i)).await.map(drop) };
+        let get = |i| async move { blobs.get_if(&key(i), |_| true).await.map(drop) };
         time(&format!("put {count} x {bytes} B"), 1, |_| at_once(count, put)).await?;
         time(&format!("get {count} x {bytes} B"), 1, |_| at_once(count, get)).await?;
     }
@@ -80,7 +80,7 @@ async fn put_and_get(blobs: &Blobs, folder: &str, bytes: usize, count: usize) ->
     let keys: Vec<_> = (0..count).map(|i| format!("{folder}/{bytes}/{i}")).collect();
     let values: Vec<_> = (0..count).map(|_| noise(bytes)).collect();
     time(&format!("put {bytes} B"), count, |i| blobs.put(&keys[i], values[i].clone())).await?;
-    time(&format!("get {bytes} B"), count, |i| blobs.get(&keys[i])).await
+    time(&format!("get {bytes} B"), count, |i| blobs.get_if(&keys[i], |_| true)).await
 }
 
 async fn at_once<F>(count: usize, request: impl Fn(usize) -> F) -> Result<(), Error>

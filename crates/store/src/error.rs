@@ -7,6 +7,9 @@ pub enum Error {
     /// The store answered, and has no such blob.
     #[error("no blob is stored under {0}")]
     NotFound(String),
+    /// The store answered, and no copy of the blob is what the reader expects.
+    #[error("the stored blob {0} is damaged")]
+    Damaged(String),
     #[error("this coordinator no longer leads")]
     Deposed,
     #[error("the store is full; free some space: {0}")]
@@ -20,6 +23,11 @@ pub enum Error {
 }
 
 impl Error {
+    /// Whether a blob is missing or damaged. Only writing it again helps.
+    pub fn is_loss(&self) -> bool {
+        matches!(self, Self::NotFound(_) | Self::Damaged(_))
+    }
+
     /// A failure of a library or the system: `Full` if a full disk caused it, else `Unavailable`.
     pub(crate) fn failed(error: impl std::error::Error + 'static) -> Self {
         let mut text = String::new();

@@ -65,7 +65,7 @@ impl<C: Clone + Send + Sync + 'static> Members<C> {
     /// The first success from any member. Attempts overlap, and one may take effect long after
     /// this has returned: the request must be harmless then.
     ///
-    /// `NotFound` is one member's word and is returned as it is. Other errors but `Unavailable`
+    /// A loss is one member's word and is returned as it is. Other errors but `Unavailable`
     /// are final once as many attempts as there are members have failed.
     pub(crate) async fn any<T, F>(
         &self,
@@ -96,7 +96,7 @@ impl<C: Clone + Send + Sync + 'static> Members<C> {
                     running[index] -= 1;
                     let member: &Member<C> = order[index];
                     match result {
-                        Ok(_) | Err(Error::NotFound(_)) => {
+                        Ok(_) | Err(Error::NotFound(_) | Error::Damaged(_)) => {
                             (0..index).filter(|&i| running[i] > 0).for_each(|i| order[i].shun());
                             return result;
                         }

@@ -53,10 +53,11 @@ impl Relay {
         let mut sent = 0;
         while out.reserve().await.is_ok() {
             let _share = self.budget.acquire_many(share).await;
-            let blob = store.get(&grant.source.key).await.map_err(|error| {
-                tracing::warn!(%error, "cannot read a worker's input");
-                Status::unavailable("the blob store could not supply it")
-            })?;
+            let blob =
+                store.get(&grant.source.key, grant.source.digest).await.map_err(|error| {
+                    tracing::warn!(%error, "cannot read a worker's input");
+                    Status::unavailable("the blob store could not supply it")
+                })?;
             let turn = async {
                 for piece in blob.chunks(PIECE_BYTES).skip(sent) {
                     out.send(Ok(pb::Piece { data: piece.to_vec() })).await.ok()?;
@@ -81,12 +82,13 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn workers_that_stop_reading_stay_within_the_budget_and_give_it_back() {
-        let blobs = Blobs::in_memory();
-        blobs.put("blob", vec![0; 8 * PIECE_BYTES].into()).await.unwrap();
+        let (blobs, blob) = (Blobs::in_memory(), vec![0; 8 * PIECE_BYTES]);
+        let digest = Digest::of(&blob);
+        blobs.put("blob", blob.into()).await.unwrap();
         let relay = Relay::new(blobs.clone(), blobs);
         // Each is charged for a quarter of the budget.
         let bytes = u64::from(BUDGET_KIB) << 8;
-        let source = Source { digest: Digest::default(), key: "blob".into(), bytes };
+        let source = Source { digest, key: "blob".into(), bytes };
         let start = |_| {
             let transfers = Arc::new(Semaphore::new(1));
             relay.start(Grant { source: source.clone(), is_slice: true, transfers })

@@ -11,8 +11,7 @@ use utoipa_axum::{router::OpenApiRouter, routes};
 
 use super::error::{Answer, refuse};
 use super::{Api, auth::Tenant, body::Binary, poll::Wait};
-use crate::intake::Incoming;
-use crate::keys;
+use crate::intake::{Incoming, store_error};
 
 pub fn routes() -> OpenApiRouter<Api> {
     OpenApiRouter::new()
@@ -116,9 +115,10 @@ async fn get_shard(
     Tenant(tenant): Tenant,
     Path((circuit, chunk)): Path<(Digest, u32)>,
 ) -> Answer<Bytes> {
-    let key = api.node.leader()?.circuit(&tenant, circuit).await?;
+    let leader = api.node.leader()?;
+    let key = leader.circuit(&tenant, circuit).await?;
     let missing = || refuse(ErrorCode::NotFound, format!("the circuit has no chunk {chunk}"));
     let chunk = key.chunks.get(chunk as usize).ok_or_else(missing)?;
-    let allowance = api.intake.allowances.of(&tenant);
-    Ok(allowance.download(api.node.key_blobs(), &keys::key(chunk.shard), chunk.shard_bytes).await?)
+    let shard = async { leader.shop.key(chunk.shard).await.map_err(store_error) };
+    Ok(api.intake.allowances.of(&tenant).answer(chunk.shard_bytes, shard).await?)
 }

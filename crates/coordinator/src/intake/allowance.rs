@@ -5,10 +5,7 @@ use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
 use shardproof_protocol::api::ApiError;
-use shardproof_store::Blobs;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
-
-use super::store_error;
 
 const MEMORY_BYTES: u64 = 128 << 20;
 /// What the smallest transfer counts as, so that there are at most 2,048 at once.
@@ -39,10 +36,6 @@ impl Allowance {
     /// A turn to have a .wtns file sliced.
     pub async fn turn(&self) -> OwnedSemaphorePermit {
         self.turns.clone().acquire_owned().await.expect("it is never closed")
-    }
-
-    pub async fn download(&self, blobs: &Blobs, key: &str, bytes: u64) -> Result<Bytes, ApiError> {
-        self.answer(bytes, async { blobs.get(key).await.map_err(store_error) }).await
     }
 
     /// Makes an answer of at most `bytes`, which counts until its last byte has been sent.

@@ -145,5 +145,12 @@ fn bad_request(message: impl ToString) -> ApiError {
 /// Whatever is wrong with a store or a disk, it is not the caller's doing.
 pub fn store_error(error: impl std::fmt::Display) -> ApiError {
     tracing::warn!(%error, "a call failed for want of storage");
-    ApiError::new(ErrorCode::Unavailable, error.to_string()).retry_after(1000)
+    ApiError::new(ErrorCode::Unavailable, format!("{error:#}")).retry_after(1000)
+}
+
+fn unless_lost<T>(read: Result<T, shardproof_store::Error>) -> Result<Option<T>, ApiError> {
+    match read {
+        Err(error) if error.is_loss() => Ok(None),
+        read => read.map(Some).map_err(store_error),
+    }
 }

@@ -16,7 +16,7 @@ use tokio::sync::{Mutex, watch};
 use super::spool::{Spool, disk_error};
 use super::upload::{STORES_AT_ONCE, Upload};
 use super::{Incoming, Intake, bad_request, discard, store_error};
-use crate::{Opened, keys};
+use crate::Opened;
 
 pub struct PlainFile {
     pub spool: Arc<Spool>,
@@ -187,10 +187,9 @@ impl Intake {
             .take_while(|&chunk| has_arrived(end_of(keys[chunk as usize].last_variable)))
             .boxed();
         let shard = |chunk| {
-            let (blobs, blob) =
-                (self.node.key_blobs().clone(), keys::key(keys[chunk as usize].shard));
+            let (shop, shard) = (upload.leader.shop.clone(), keys[chunk as usize].shard);
             async move {
-                let bytes = blobs.get(&blob).await.map_err(store_error)?;
+                let bytes = shop.key(shard).await.map_err(store_error)?;
                 blocking(move || Shard::from_bytes(&bytes)).await.map_err(store_error)
             }
         };

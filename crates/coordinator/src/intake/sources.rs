@@ -4,13 +4,23 @@ use shardproof_circuit::{Circuit, Digest, Error};
 use shardproof_protocol::api::ApiError;
 use shardproof_store::Blobs;
 
-use super::store_error;
+use super::unless_lost;
 
-/// A blob has a little-endian 32-bit number for each of this many gates.
+/// A blob has a little-endian 32-bit number for each of this many gates, and then its [`seal`].
 const GATES_A_BLOB: u64 = 1 << 18;
 
 fn blob(circuit: Digest, gate: u64) -> String {
     format!("sources/{circuit}/{}", gate / GATES_A_BLOB)
+}
+
+/// Nothing records these blobs' digests, so each carries one that covers its key as well.
+fn seal(key: &str, numbers: &[u8]) -> [u8; 32] {
+    Digest::of(&[key.as_bytes(), numbers].concat()).0
+}
+
+fn unseal<'a>(key: &str, blob: &'a [u8]) -> Option<&'a [u8]> {
+    let (numbers, found) = blob.split_last_chunk()?;
+    (seal(key, numbers) == *found).then_some(numbers)
 }
 
 /// Hands `put` each blob. A circuit that did not come from an R1CS has none.
@@ -24,22 +34,22 @@ pub fn store(
         if sources.is_empty() {
             break;
         }
-        put(&blob(id, first), &sources.into_iter().flat_map(u32::to_le_bytes).collect::<Vec<_>>())?;
+        let (key, mut bytes) =
+            (blob(id, first), Vec::from_iter(sources.into_iter().flat_map(u32::to_le_bytes)));
+        bytes.extend(seal(&key, &bytes));
+        put(&key, &bytes)?;
     }
     Ok(())
 }
 
+/// A failure is still worth telling without its constraint, so a lost blob gives none.
 pub async fn constraint(
     blobs: &Blobs,
     circuit: Digest,
     gate: u64,
 ) -> Result<Option<u32>, ApiError> {
-    match blobs.get(&blob(circuit, gate)).await {
-        Ok(bytes) => {
-            let number = bytes.as_chunks().0.get((gate % GATES_A_BLOB) as usize);
-            Ok(number.copied().map(u32::from_le_bytes))
-        }
-        Err(shardproof_store::Error::NotFound(_)) => Ok(None),
-        Err(error) => Err(store_error(error)),
-    }
+    let key = blob(circuit, gate);
+    let blob = unless_lost(blobs.get_if(&key, |blob| unseal(&key, blob).is_some()).await)?;
+    let numbers = blob.as_ref().and_then(|blob| unseal(&key, blob)).unwrap_or_default();
+    Ok(numbers.as_chunks().0.get((gate % GATES_A_BLOB) as usize).copied().map(u32::from_le_bytes))
 }

@@ -3,17 +3,18 @@
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
-use futures::{StreamExt, TryStreamExt, stream};
+use bytes::Bytes;
+use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use shardproof_circuit::Digest;
 use shardproof_protocol::Id;
 use shardproof_protocol::api::{ApiError, ErrorCode, SliceHeader, SliceName, UploadStatus};
 use shardproof_prover::CutKey;
 use shardproof_slicing::Slice;
-use shardproof_store::{Blobs, Error};
+use shardproof_store::Blobs;
 use tokio::time::Instant;
 
 use super::packs::{self, Packer};
-use super::{Allowance, Incoming, bad_request, plain::PlainFile, store_error};
+use super::{Allowance, Incoming, bad_request, plain::PlainFile, store_error, unless_lost};
 use crate::records::{Home, SliceRef};
 use crate::{Leader, keys};
 
@@ -185,15 +186,20 @@ impl Upload {
     pub(super) async fn recover(&self) -> Result<(), ApiError> {
         let found = self.blobs.list(&keys::upload(self.id)).await.map_err(store_error)?;
         let unpack = |digest| async move {
-            let key = keys::pack(self.id, digest);
-            self.blobs.adopt(&key).await.map_err(store_error)?;
-            let pack = self.blobs.get(&key).await.map_err(store_error)?;
+            let Some(pack) = self.take_over(&keys::pack(self.id, digest), digest).await? else {
+                return Ok(());
+            };
             self.announce_pack(digest, &pack).await;
-            Ok(())
+            Ok::<_, ApiError>(())
         };
         let packs: Vec<_> = found.iter().filter_map(|blob| keys::parse_pack(blob)).collect();
         stream::iter(packs).map(Ok).try_for_each_concurrent(LOOKUPS_AT_ONCE, unpack).await?;
         self.look_up(found.iter().filter_map(|blob| keys::parse_slice(blob)).collect()).await
+    }
+
+    /// A blob that another leader stored. One that is damaged is passed over, and so sent again.
+    async fn take_over(&self, key: &str, digest: Digest) -> Result<Option<Bytes>, ApiError> {
+        unless_lost(self.blobs.adopt(key, digest).and_then(|_| self.blobs.get(key, digest)).await)
     }
 
     /// Learns which of these slices, none of them packed, are in the store.
@@ -201,10 +207,8 @@ impl Upload {
         let blobs = &self.blobs.at_most(self.key.max_slice_bytes());
         let look_up = |(chunk, digest)| async move {
             let name = SliceName { chunk, digest, bytes: 0 };
-            match blobs.adopt(&self.own_blob(name)).await {
-                Ok(bytes) => self.announce(chunk, SliceRef { bytes, ..alone(name) }).await,
-                Err(Error::NotFound(_)) => {}
-                Err(error) => return Err(store_error(error)),
+            if let Some(bytes) = unless_lost(blobs.adopt(&self.own_blob(name), digest).await)? {
+                self.announce(chunk, SliceRef { bytes, ..alone(name) }).await;
             }
             Ok(())
         };

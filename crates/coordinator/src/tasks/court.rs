@@ -8,7 +8,6 @@ use shardproof_protocol::{
     api::{Failure, FailureCode},
 };
 use shardproof_prover::{Answer, InputKind, Refusal, Test};
-use shardproof_store::Error;
 
 use super::Workshop;
 use crate::{assignment::Assignment, evidence};
@@ -122,12 +121,12 @@ impl Case {
 }
 
 async fn fetch_slice(shop: &Workshop, chunk: u32, slice: &Source) -> Result<Bytes, Obstacle> {
-    match shop.blobs.at_most(slice.bytes).get(&slice.key).await {
-        Ok(bytes) if Digest::of(&bytes) == slice.digest => Ok(bytes),
-        Ok(_) | Err(Error::NotFound(_)) => Err(Obstacle::Input(Failure {
+    match shop.blobs.at_most(slice.bytes).get(&slice.key, slice.digest).await {
+        Ok(bytes) => Ok(bytes),
+        Err(error) if error.is_loss() => Err(Obstacle::Input(Failure {
             code: FailureCode::WitnessLost,
             reason: format!(
-                "the slice of chunk {chunk} is not as it was submitted; submit it again"
+                "the service has lost a slice of chunk {chunk}: {error}; submit it again"
             ),
         })),
         Err(error) => Err(error.into()),

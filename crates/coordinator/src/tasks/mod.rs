@@ -82,16 +82,9 @@ impl Workshop {
         done.await.context("a computation panicked")
     }
 
-    /// A shard or a basis. Our own damaged copy must never be held against a tenant.
+    /// A shard or a basis.
     pub(crate) async fn key(&self, digest: Digest) -> anyhow::Result<Bytes> {
-        let key = keys::key(digest);
-        for blobs in [&self.key_blobs, &self.blobs] {
-            let bytes = blobs.get(&key).await?;
-            if Digest::of(&bytes) == digest {
-                return Ok(bytes);
-            }
-        }
-        anyhow::bail!("the blob {key} is damaged; restore it from a backup")
+        Ok(self.key_blobs.get(&keys::key(digest), digest).await?)
     }
 }
 

@@ -176,8 +176,11 @@ impl World<'_> {
                 worker::Event::Order(order)
             }
             Input::Fetch(item, source) => {
-                let bytes =
-                    self.runtime.block_on(self.shop.blobs.get(&source.key)).ok().filter(|_| !fails);
+                let bytes = self
+                    .runtime
+                    .block_on(self.shop.blobs.get(&source.key, source.digest))
+                    .ok()
+                    .filter(|_| !fails);
                 let stored = bytes.map(|bytes| machine.disk.insert(item, bytes)).is_some();
                 worker::Event::Fetched { item, stored }
             }

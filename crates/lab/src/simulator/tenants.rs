@@ -139,7 +139,13 @@ impl World<'_> {
     }
 
     pub(super) fn archived<T: serde::de::DeserializeOwned>(&self, record: &str) -> Option<T> {
-        decode(&self.runtime.block_on(self.shop.blobs.get(&keys::archived(record))).ok()?).ok()
+        decode(
+            &self
+                .runtime
+                .block_on(self.shop.blobs.get_if(&keys::archived(record), |_| true))
+                .ok()?,
+        )
+        .ok()
     }
 
     pub(super) fn tenant_acts(&mut self, number: usize) -> Result<()> {

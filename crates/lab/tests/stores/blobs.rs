@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use shardproof_store::{Blobs, Error, StoreConfig};
 use tokio::time::timeout;
 
-use crate::{cluster, conformance, contents, eventually};
+use crate::{cluster, conformance, contents, eventually, raw};
 
 conformance!(obeys_the_laws, an_interrupted_repeat_never_harms_a_blob);
 
@@ -19,7 +19,7 @@ async fn an_interrupted_repeat_never_harms_a_blob(config: StoreConfig) {
         let _ = timeout(began.elapsed() * step / 32, blobs.put(&key(step), bytes)).await;
     }
     for step in 0..40 {
-        assert_eq!(blobs.get(&key(step)).await.map(|bytes| bytes.len()), Ok(10_000));
+        assert_eq!(raw(blobs, &key(step)).await.map(|bytes| bytes.len()), Ok(10_000));
     }
     assert_eq!(blobs.list("repeated").await.unwrap(), Vec::from_iter((0..40).map(key)));
     assert_eq!(blobs.folders("repeated").await, Ok(Vec::new()));
@@ -48,29 +48,23 @@ async fn laws(blobs: Blobs) {
 }
 
 async fn bytes_come_back(blobs: &Blobs) {
-    let dir = tempfile::tempdir().unwrap();
-    let file = dir.path().join("file");
     for length in [0, 1, 50_000, (9 << 20) + 1] {
-        let (key, copy) = (format!("sized/{length}"), format!("copies/{length}"));
+        let key = format!("sized/{length}");
         let bytes = contents(&key, length);
         blobs.put(&key, bytes.clone()).await.unwrap();
         blobs.put(&key, bytes.clone()).await.unwrap();
         assert_eq!(blobs.size(&key).await, Ok(length as u64));
-        fs::write(&file, &bytes).unwrap();
-        blobs.put_file(&copy, &file).await.unwrap();
-        assert!(
-            blobs.get(&key).await.unwrap() == bytes && blobs.get(&copy).await.unwrap() == bytes
-        );
+        assert!(blobs.get(&key, blake3::hash(&bytes)).await.unwrap() == bytes);
     }
 }
 
 async fn absence_is_its_own_error(blobs: &Blobs) {
-    assert!(matches!(blobs.get("no/such").await, Err(Error::NotFound(_))));
+    assert!(matches!(raw(blobs, "no/such").await, Err(Error::NotFound(_))));
     assert!(matches!(blobs.size("sized").await, Err(Error::NotFound(_))));
     assert_eq!(blobs.list("no/such").await, Ok(Vec::new()));
     assert_eq!(blobs.folders("no/such").await, Ok(Vec::new()));
     assert_eq!(blobs.delete_prefix("no/such").await, Ok(()));
-    assert!(matches!(blobs.get("a/../../secret").await, Err(Error::Invalid(_))));
+    assert!(matches!(raw(blobs, "a/../../secret").await, Err(Error::Invalid(_))));
     assert!(matches!(blobs.delete_prefix("/").await, Err(Error::Invalid(_))));
 }
 
@@ -91,7 +85,7 @@ async fn writes_survive_deletes_next_door(blobs: &Blobs) {
         for i in 0..50 {
             let (folder, key) = (format!("busy/{side}{i}"), format!("busy/{side}{i}/x"));
             blobs.put(&key, contents(&key, 10)).await.unwrap();
-            assert_eq!(blobs.get(&key).await, Ok(contents(&key, 10)));
+            assert_eq!(raw(blobs, &key).await, Ok(contents(&key, 10)));
             blobs.delete_prefix(&folder).await.unwrap();
         }
     };
@@ -141,7 +135,7 @@ async fn an_interrupted_put_to_a_second_url_never_harms_a_blob() {
         let _ = timeout(began.elapsed() * step / 64, second.send()).await;
     }
     for step in 0..80 {
-        assert_eq!(blobs.get(&key(step)).await.map(|bytes| bytes.len()), Ok(10_000));
+        assert_eq!(raw(&blobs, &key(step)).await.map(|bytes| bytes.len()), Ok(10_000));
     }
 }
 
@@ -153,7 +147,8 @@ async fn the_cache_is_bounded_checked_and_kept() {
         blobs.put(key, contents(key, length)).await.unwrap();
     }
     for key in ["k/a", "k/b", "k/a", "k/c", "k/huge"] {
-        assert_eq!(cached.get(key).await, blobs.get(key).await);
+        let bytes = raw(&blobs, key).await.unwrap();
+        assert_eq!(cached.get(key, blake3::hash(&bytes)).await, Ok(bytes));
     }
     let files = || fs::read_dir(dir.path()).unwrap().map(|entry| entry.unwrap().path());
     assert_eq!(files().count(), 2);
@@ -161,10 +156,12 @@ async fn the_cache_is_bounded_checked_and_kept() {
     // With the originals gone, only the cache can answer.
     blobs.delete_prefix("k").await.unwrap();
     let reopened = blobs.through_cache(dir.path(), 25_000).unwrap();
-    assert_eq!(reopened.get("k/a").await, Ok(contents("k/a", 10_000)));
-    assert!(reopened.get("k/b").await.is_err());
-    files().for_each(|file| fs::write(file, [0; 10_032]).unwrap());
-    assert!(matches!(reopened.get("k/a").await, Err(Error::NotFound(_))));
+    let read = async |key| reopened.get(key, blake3::hash(&contents(key, 10_000))).await;
+    assert_eq!(read("k/a").await, Ok(contents("k/a", 10_000)));
+    assert!(read("k/b").await.is_err());
+    files().for_each(|file| fs::write(file, [0; 10_000]).unwrap());
+    assert!(matches!(read("k/a").await, Err(Error::NotFound(_))));
+    assert_eq!(files().count(), 1, "the damaged copy is kept");
 }
 
 #[tokio::test]
@@ -178,6 +175,6 @@ async fn a_granted_url_can_neither_copy_a_blob_nor_make_us_fetch_a_longer_one() 
     assert!(copy.send().await.unwrap().status().is_client_error());
 
     http.put(&url).body(vec![0; 11]).send().await.unwrap().error_for_status().unwrap();
-    assert!(matches!(blobs.at_most(10).get("granted").await, Err(Error::NotFound(_))));
-    assert_eq!(blobs.at_most(11).get("granted").await, Ok(vec![0; 11].into()));
+    assert!(matches!(raw(&blobs.at_most(10), "granted").await, Err(Error::Damaged(_))));
+    assert_eq!(raw(&blobs.at_most(11), "granted").await, Ok(vec![0; 11].into()));
 }

@@ -7,7 +7,7 @@ use shardproof_lab::stores::Stores;
 use shardproof_store::{Error, StoreConfig};
 
 use crate::load::Load;
-use crate::{cluster, contents, put, record, records};
+use crate::{cluster, contents, put, raw, record, records};
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn any_one_member_may_freeze_or_die_and_no_request_fails() {
@@ -79,7 +79,7 @@ async fn garage_survives_losing_the_files_that_it_never_syncs() {
         node.restart().unwrap();
     }
     stores.ready().await.unwrap();
-    assert_eq!(blobs.get("blob").await, Ok(bytes));
+    assert_eq!(raw(&blobs, "blob").await, Ok(bytes));
 }
 
 #[tokio::test]
@@ -91,7 +91,7 @@ async fn one_node_that_has_a_blob_outweighs_two_that_lack_it() {
     let s3 = vec![empty_node().await, empty_node().await, holder.s3[0].clone()];
     let blobs = StoreConfig { s3, ..stores.config() }.open().await.unwrap().1;
     for _ in 0..6 {
-        assert_eq!(blobs.get("a/b/blob").await.as_ref(), Ok(&bytes));
+        assert_eq!(raw(&blobs, "a/b/blob").await.as_ref(), Ok(&bytes));
         assert_eq!(blobs.list("a").await.unwrap(), ["a/b/blob"]);
         assert_eq!(blobs.folders("a").await.unwrap(), ["b"]);
         let url = blobs.presign_get("a/b/blob", Duration::from_secs(60)).await.unwrap();
@@ -111,7 +111,7 @@ async fn a_node_that_missed_a_write_is_not_believed_while_the_last_holder_is_sil
     let blobs = config.open().await.unwrap().1;
     let read = async || {
         let key = "a/b/blob";
-        tokio::join!(blobs.get(key), blobs.size(key), blobs.list("a"), blobs.folders("a"))
+        tokio::join!(raw(&blobs, key), blobs.size(key), blobs.list("a"), blobs.folders("a"))
     };
     let whole = (Ok(bytes), Ok(10_000), Ok(vec!["a/b/blob".into()]), Ok(vec!["b".into()]));
     assert_eq!(read().await, whole);
@@ -136,7 +136,13 @@ async fn a_blob_is_not_adopted_on_the_word_of_one_node() {
     let (bytes, holder) = (contents("blob", 10_000), stores.config_through(0));
     holder.open().await.unwrap().1.put("a/blob", bytes).await.unwrap();
     let adopt = async |s3| {
-        StoreConfig { s3, ..stores.config() }.open().await.unwrap().1.adopt("a/blob").await
+        StoreConfig { s3, ..stores.config() }
+            .open()
+            .await
+            .unwrap()
+            .1
+            .adopt("a/blob", blake3::hash(&contents("blob", 10_000)))
+            .await
     };
     assert_eq!(adopt(stores.config().s3).await, Ok(10_000));
 

@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
 use shardproof_store::{Blobs, StoreConfig, Term};
 use tokio::task::JoinHandle;
 
-use crate::{contents, eventually, put, records};
+use crate::{contents, eventually, put, raw, records};
 
 const WRITERS: usize = 3;
 const BLOB_BYTES: usize = 50_000;
@@ -61,7 +61,7 @@ impl Shared {
             self.blobs.put(&key, bytes.clone()).await.unwrap();
             let writes = vec![put(&key, ""), put(&format!("last/{writer}"), &key)];
             self.term.commit(writes).await.unwrap();
-            assert!(self.blobs.get(&key).await.unwrap() == bytes);
+            assert!(raw(&self.blobs, &key).await.unwrap() == bytes);
             self.acknowledged[writer].fetch_add(1, SeqCst);
         }
     }
@@ -90,7 +90,8 @@ impl Acknowledged {
     pub async fn check_blobs(&self, config: &StoreConfig) {
         let (blobs, keys) = (config.open().await.unwrap().1, self.keys());
         assert_eq!(blobs.list("journal").await.unwrap(), keys);
-        let check = async |key| assert!(blobs.get(key).await.unwrap() == contents(key, BLOB_BYTES));
+        let check =
+            async |key| assert!(raw(&blobs, key).await.unwrap() == contents(key, BLOB_BYTES));
         for batch in keys.chunks(16) {
             futures::future::join_all(batch.iter().map(|key| check(key))).await;
         }

@@ -1,6 +1,7 @@
 //! The stores against real disks, a real etcd and a real Garage.
 
 mod blobs;
+mod damage;
 mod faults;
 mod fencing;
 mod load;
@@ -13,7 +14,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use shardproof_lab::stores::Stores;
-use shardproof_store::{StoreConfig, Write};
+use shardproof_store::{Blobs, Error, StoreConfig, Write};
 use tempfile::TempDir;
 
 /// Runs each law of the conformance suite against the embedded and the clustered stores.
@@ -57,6 +58,11 @@ fn contents(name: &str, length: usize) -> Bytes {
     let mut bytes = vec![0; length];
     blake3::Hasher::new().update(name.as_bytes()).finalize_xof().fill(&mut bytes);
     bytes.into()
+}
+
+/// Whatever is stored, so that a test can compare it by itself.
+async fn raw(blobs: &Blobs, key: &str) -> Result<Bytes, Error> {
+    blobs.get_if(key, |_| true).await
 }
 
 /// Every record, as a new leader finds it.

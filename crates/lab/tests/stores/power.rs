@@ -33,7 +33,7 @@ async fn a_put_that_returned_survives_a_power_cut_everywhere() {
         for (index, node) in pair.iter().enumerate() {
             node.resume(None).unwrap();
             let alone = stores.config_through(index).open().await.unwrap().1;
-            assert_eq!(alone.get(key).await, Ok(contents(key, length)));
+            assert_eq!(crate::raw(&alone, key).await, Ok(contents(key, length)));
             node.kill();
         }
     }

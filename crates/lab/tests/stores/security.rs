@@ -50,26 +50,22 @@ async fn s3_is_reached_over_tls_and_checks_the_key() {
     let (ours, stranger) = (certify(dir.path(), "ours"), certify(dir.path(), "stranger"));
     let s3 = vec![tls_proxy(&ours, stores.garage[0].address()).await];
     let good = StoreConfig { s3, s3_ca: Some(ours.ca), ..stores.config() };
-    let (file, bytes) = (dir.path().join("file"), contents("file", 100_000));
-    fs::write(&file, &bytes).unwrap();
-    let try_both = async |config: StoreConfig| {
-        let blobs = config.open().await.unwrap().1;
-        <[_; 2]>::from(tokio::join!(blobs.put("put", bytes.clone()), blobs.put_file("file", &file)))
-    };
+    let bytes = contents("blob", 100_000);
+    let put =
+        async |config: StoreConfig| config.open().await.unwrap().1.put("blob", bytes.clone()).await;
 
-    let [untrusted, wrong_key, wrong_bucket] = <[_; 3]>::from(tokio::join!(
-        try_both(StoreConfig { s3_ca: Some(stranger.ca), ..good.clone() }),
-        try_both(StoreConfig { s3_secret_key: Some(Secret("guess".into())), ..good.clone() }),
-        try_both(StoreConfig { s3_bucket: "other".into(), ..good.clone() }),
-    ));
-    for result in untrusted {
-        assert!(result.unwrap_err().to_string().contains("certificate"));
-    }
-    for result in [wrong_key, wrong_bucket].concat() {
+    let (untrusted, wrong_key, wrong_bucket) = tokio::join!(
+        put(StoreConfig { s3_ca: Some(stranger.ca), ..good.clone() }),
+        put(StoreConfig { s3_secret_key: Some(Secret("guess".into())), ..good.clone() }),
+        put(StoreConfig { s3_bucket: "other".into(), ..good.clone() }),
+    );
+    assert!(untrusted.unwrap_err().to_string().contains("certificate"));
+    for result in [wrong_key, wrong_bucket] {
         assert!(matches!(result, Err(Error::Invalid(_))), "{result:?}");
     }
-    assert_eq!(try_both(good.clone()).await, [Ok(()), Ok(())]);
-    assert_eq!(stores.config().open().await.unwrap().1.get("file").await, Ok(bytes));
+    assert_eq!(put(good.clone()).await, Ok(()));
+    let blobs = stores.config().open().await.unwrap().1;
+    assert_eq!(blobs.get("blob", blake3::hash(&bytes)).await, Ok(bytes));
     assert!(!format!("{good:?}").contains(&good.s3_secret_key.as_ref().unwrap().0));
 }
 

@@ -1,14 +1,14 @@
 //! A bounded cache of blobs on the local disk.
 //!
-//! Entries are not synced. Each ends in the hash of its contents instead, so that one torn by a
-//! power cut is a miss and never a wrong answer.
+//! Entries are not synced. Each is checked against the digest that its reader expects, so one that
+//! is torn or damaged is a miss, and is deleted.
 
 use std::collections::HashMap;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, Weak};
 use std::{fs, io};
 
-use blake3::{Hash, OUT_LEN};
+use blake3::Hash;
 use bytes::Bytes;
 use lru::LruCache;
 use tokio::task::spawn_blocking;
@@ -46,19 +46,18 @@ impl Cache {
     pub(super) async fn get_or(
         self: &Arc<Self>,
         key: &str,
+        digest: Hash,
         fetch: impl Future<Output = Result<Bytes, Error>>,
     ) -> Result<Bytes, Error> {
-        let name = blake3::hash(key.as_bytes());
-        let file = self.dir.join(name.to_hex().as_str());
-        if let Some(bytes) = self.read(&file).await {
+        if let Some(bytes) = self.get(key, digest).await {
             return Ok(bytes);
         }
-        let _turn = self.turn(name).lock_owned().await;
-        if let Some(bytes) = self.read(&file).await {
+        let _turn = self.turn(digest).lock_owned().await;
+        if let Some(bytes) = self.get(key, digest).await {
             return Ok(bytes);
         }
         let bytes = fetch.await?;
-        let (cache, copy) = (self.clone(), bytes.clone());
+        let (cache, file, copy) = (self.clone(), self.file(key), bytes.clone());
         if let Err(error) = spawn_blocking(move || cache.write(&file, &copy)).await? {
             tracing::warn!(key, %error, "could not cache a blob");
         }
@@ -73,27 +72,38 @@ impl Cache {
         turn
     }
 
-    async fn read(&self, file: &Path) -> Option<Bytes> {
-        self.index.lock().expect("no holder panics").sizes.get(file)?;
-        let file = file.to_owned();
+    pub(super) async fn get(self: &Arc<Self>, key: &str, digest: Hash) -> Option<Bytes> {
+        let (cache, file) = (self.clone(), self.file(key));
+        self.index.lock().expect("no holder panics").sizes.get(&file)?;
         let read = spawn_blocking(move || {
-            let mut bytes = Bytes::from(fs::read(file).ok()?);
-            let hash = bytes.split_off(bytes.len().checked_sub(OUT_LEN)?);
-            (blake3::hash(&bytes) == *hash).then_some(bytes)
+            let bytes = fs::read(&file).ok().filter(|bytes| blake3::hash(bytes) == digest);
+            if bytes.is_none() {
+                cache.forget(&file);
+            }
+            bytes.map(Bytes::from)
         });
         read.await.ok()?
     }
 
+    fn file(&self, key: &str) -> PathBuf {
+        self.dir.join(blake3::hash(key.as_bytes()).to_hex().as_str())
+    }
+
+    fn forget(&self, file: &Path) {
+        let mut index = self.index.lock().expect("no holder panics");
+        index.bytes -= index.sizes.pop(file).unwrap_or(0);
+        let _ = fs::remove_file(file);
+    }
+
     fn write(&self, file: &Path, bytes: &[u8]) -> io::Result<()> {
-        let size = (bytes.len() + OUT_LEN) as u64;
+        let size = bytes.len() as u64;
         if size > self.max_bytes {
             return Ok(());
         }
-        // Made before it is admitted, so that an eviction in mid write finds it.
-        let mut sink = fs::File::create(file)?;
+        // Admitted only when it is whole, or a reader would take it for damaged.
+        let written = fs::write(file, bytes);
         self.admit(file.to_owned(), size);
-        io::Write::write_all(&mut sink, bytes)?;
-        io::Write::write_all(&mut sink, blake3::hash(bytes).as_bytes())
+        written
     }
 
     fn admit(&self, file: PathBuf, size: u64) {

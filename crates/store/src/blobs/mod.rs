@@ -1,16 +1,18 @@
 //! Large byte strings, each written once, under keys shaped like relative paths.
 //!
 //! A prefix is a whole folder: `a/b` covers `a/b/c`, and not `a/bc`. Blobs are not fenced, and a
-//! write that was given up may still land, so a key must never be reused for other bytes.
+//! write that was given up may still land, so a key must never be reused for other bytes,
+//! except to put right a blob that is damaged.
 
 mod cache;
 mod folder;
 mod parts;
+mod reading;
 mod s3;
 mod spare;
 
 use std::collections::BTreeSet;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -19,7 +21,6 @@ use futures::{StreamExt, TryFutureExt, TryStreamExt};
 use object_store::memory::InMemory;
 use object_store::path::Path as Key;
 use object_store::{ObjectStore, ObjectStoreExt};
-use tokio_util::io::ReaderStream;
 
 use crate::{Error, StoreConfig};
 use cache::Cache;
@@ -28,10 +29,6 @@ use parts::Wholes;
 pub use parts::part_key;
 use s3::S3;
 
-/// Files move in pieces of this size, which bounds the memory of a transfer.
-const PIECE_BYTES: usize = 1 << 20;
-/// What `get` is taken to move, since it cannot know beforehand.
-const USUAL_BLOB_BYTES: u64 = 16 << 20;
 /// Garage deletes one after the other, and a request should take well under a second.
 const DELETES_AT_ONCE: usize = 32;
 
@@ -53,7 +50,7 @@ enum Backend {
 }
 
 impl Blobs {
-    /// For tests. Apart from the two file methods, it needs no runtime and never waits.
+    /// For tests. It needs no runtime and never waits.
     pub fn in_memory() -> Self {
         Self::simulated(Arc::new(InMemory::new()))
     }
@@ -101,75 +98,31 @@ impl Blobs {
         Self { watcher: Some(Arc::new(watcher)), ..self }
     }
 
-    /// The same blobs, except that one of more than `bytes` is not fetched, and is not found.
+    /// The same blobs, except that one of more than `bytes` is not fetched, and counts as damaged.
     /// Whoever has a URL from [`Self::presign_put`] can store a blob of any length there.
     pub fn at_most(&self, bytes: u64) -> Self {
         Self { longest: bytes, ..self.clone() }
     }
 
     /// Returns once the bytes are durable. A reader sees all of them or none.
+    /// They replace any other bytes under this key.
     pub async fn put(&self, key: &str, bytes: Bytes) -> Result<(), Error> {
-        let bytes = &bytes;
-        self.write(key, bytes.len() as u64, |objects, name| async move {
+        let (name, bytes) = (parse(key)?, &bytes);
+        let write = |objects: Objects, name: Key| async move {
             Ok(objects.put(&name, bytes.clone().into()).await.map(drop)?)
-        })
-        .await
-    }
-
-    /// A blob, or the range of one that a [`part_key`] names.
-    pub async fn get(&self, key: &str) -> Result<Bytes, Error> {
-        match parts::split(key) {
-            Some((blob, range)) => {
-                self.wholes.part(blob, range, self.get_whole(blob, u64::MAX)).await
-            }
-            None => self.get_whole(key, self.longest).await,
-        }
-    }
-
-    async fn get_whole(&self, key: &str, longest: u64) -> Result<Bytes, Error> {
-        let fetch = self.read(key, USUAL_BLOB_BYTES, |objects, name| async move {
-            let found = objects.get(&name).await?;
-            Ok(if found.meta.size <= longest { Some(found.bytes().await?) } else { None })
-        });
-        let too_long = || Error::NotFound(format!("{key} with at most {longest} bytes"));
-        let fetch = async { fetch.await?.ok_or_else(too_long) };
-        match &self.cache {
-            Some(cache) => cache.get_or(key, fetch).await,
-            None => fetch.await,
-        }
+        };
+        self.watcher.iter().for_each(|watcher| watcher());
+        let written = match &*self.backend {
+            Backend::Memory(objects) => write(objects.clone(), name).await,
+            Backend::Folder(folder) => folder.run(|objects| write(objects, name.clone())).await,
+            Backend::S3(s3) => s3.put(&name, bytes, |node, name| write(node, name)).await,
+        };
+        self.watcher.iter().for_each(|watcher| watcher());
+        written
     }
 
     pub async fn size(&self, key: &str) -> Result<u64, Error> {
         self.read(key, 0, |objects, name| async move { Ok(objects.head(&name).await?.size) }).await
-    }
-
-    /// Like `size`, for a blob whose writer may have been interrupted. One node can show a blob
-    /// that no other has, so this returns only once it is as durable as after `put`.
-    pub async fn adopt(&self, key: &str) -> Result<u64, Error> {
-        let size = self.size(key).await?;
-        if let Some(s3) = self.s3()
-            && !s3.most_hold(&parse(key)?).await?
-        {
-            self.put(key, self.get_whole(key, self.longest).await?).await?;
-        }
-        Ok(size)
-    }
-
-    /// Like `put`, without holding the file in memory.
-    pub async fn put_file(&self, key: &str, file: impl AsRef<Path>) -> Result<(), Error> {
-        let file = file.as_ref();
-        if let Some(s3) = self.s3() {
-            return s3.put_file(&parse(key)?, file).await;
-        }
-        self.write(key, 0, |objects, name| async move {
-            let mut pieces = pieces(file).await?;
-            let mut upload = objects.put_multipart(&name).await?;
-            while let Some(piece) = pieces.try_next().await? {
-                upload.put_part(piece.into()).await?;
-            }
-            Ok(upload.complete().await.map(drop)?)
-        })
-        .await
     }
 
     /// The full keys of all blobs under `prefix`, at any depth, sorted.
@@ -229,26 +182,6 @@ impl Blobs {
         if let Backend::S3(s3) = &*self.backend { Some(s3) } else { None }
     }
 
-    async fn write<F>(
-        &self,
-        key: &str,
-        bytes: u64,
-        ask: impl Fn(Objects, Key) -> F,
-    ) -> Result<(), Error>
-    where
-        F: Future<Output = Result<(), Error>>,
-    {
-        let key = parse(key)?;
-        self.watcher.iter().for_each(|watcher| watcher());
-        let written = match &*self.backend {
-            Backend::Memory(objects) => ask(objects.clone(), key).await,
-            Backend::Folder(folder) => folder.run(|objects| ask(objects, key.clone())).await,
-            Backend::S3(s3) => s3.put(&key, bytes, |node, name| ask(node, name)).await,
-        };
-        self.watcher.iter().for_each(|watcher| watcher());
-        written
-    }
-
     async fn read<T, F>(
         &self,
         key: &str,
@@ -258,13 +191,17 @@ impl Blobs {
     where
         F: Future<Output = Result<T, Error>>,
     {
-        let key = parse(key)?;
-        match &*self.backend {
+        let name = parse(key)?;
+        let read = match &*self.backend {
             Backend::Memory(objects) | Backend::Folder(Folder { objects, .. }) => {
-                ask(objects.clone(), key).await
+                ask(objects.clone(), name).await
             }
-            Backend::S3(s3) => s3.read(&key, bytes, |node, name| ask(node, name)).await,
-        }
+            Backend::S3(s3) => s3.read(&name, bytes, |node, name| ask(node, name)).await,
+        };
+        read.map_err(|error| match error {
+            Error::NotFound(_) => Error::NotFound(key.into()),
+            error => error,
+        })
     }
 
     async fn names(&self, prefix: &Key) -> Result<Vec<Key>, Error> {
@@ -286,10 +223,6 @@ impl Blobs {
         };
         Ok(BTreeSet::from_iter(views.into_iter().flatten()).into_iter().collect())
     }
-}
-
-async fn pieces(file: &Path) -> Result<ReaderStream<tokio::fs::File>, Error> {
-    Ok(ReaderStream::with_capacity(tokio::fs::File::open(file).await?, PIECE_BYTES))
 }
 
 fn parse(key: &str) -> Result<Key, Error> {

@@ -32,17 +32,20 @@ impl Wholes {
         Self(Mutex::new(LruCache::new(BLOBS_KEPT)))
     }
 
-    pub(super) async fn part(
+    /// The blob, from memory if that copy `is_sound`. One that is not is forgotten.
+    pub(super) async fn get_or<F: Future<Output = Result<Bytes, Error>>>(
         &self,
         blob: &str,
-        range: Range<usize>,
-        fetch: impl Future<Output = Result<Bytes, Error>>,
+        is_sound: impl Fn(&Bytes) -> bool,
+        fetch: impl Fn() -> F,
     ) -> Result<Bytes, Error> {
-        let cell =
-            self.0.lock().expect("no holder panics").get_or_insert_ref(blob, Arc::default).clone();
-        let whole = cell.get_or_try_init(|| fetch).await?;
-        let part =
-            whole.get(range).ok_or_else(|| Error::NotFound(format!("that part of {blob}")))?;
-        Ok(whole.slice_ref(part))
+        let kept = || self.0.lock().expect("no holder panics");
+        let cell = kept().get_or_insert_ref(blob, Arc::default).clone();
+        let whole = cell.get_or_try_init(&fetch).await?;
+        if is_sound(whole) {
+            return Ok(whole.clone());
+        }
+        kept().pop(blob);
+        fetch().await
     }
 }

@@ -1,20 +1,20 @@
 //! Blobs in an S3 bucket that is reached through one or more nodes.
 //!
-//! Blobs never change, so a node that has one is right. A node that lacks one may only be behind,
-//! so absence is believed only from all the nodes that answer. That lets each node of a small
+//! Blobs never change, so a node that has a sound copy is right. A node that lacks one may only be
+//! behind, so loss is believed only from all the nodes that answer. That lets each node of a small
 //! Garage read from its own disk alone, where a frozen peer cannot hold it up.
 
-use std::path::Path;
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
+use bytes::Bytes;
 use futures::{FutureExt, TryFutureExt};
 use object_store::aws::{AmazonS3, AmazonS3Builder};
 use object_store::signer::Signer;
 use object_store::{ClientOptions, ObjectStoreExt, RetryConfig};
-use reqwest::header::CONTENT_LENGTH;
-use reqwest::{Method, StatusCode};
+use reqwest::Method;
 
 use super::{Key, spare};
 use crate::members::{Members, Patience};
@@ -28,21 +28,18 @@ pub(super) type Node = Arc<AmazonS3>;
 
 pub(super) struct S3 {
     nodes: Members<Node>,
-    http: reqwest::Client,
     /// A running mean of how long requests take. Repeating them must not add to an overload.
     usual_micros: AtomicU64,
 }
 
 impl S3 {
     pub(super) fn new(config: &StoreConfig) -> Result<Self, Error> {
-        let mut http = reqwest::Client::builder().connect_timeout(CONNECT_TIMEOUT);
         let mut options = ClientOptions::new()
             .with_allow_http(true)
             .with_timeout_disabled()
             .with_connect_timeout(CONNECT_TIMEOUT);
         if let Some(ca) = &config.s3_ca {
             let pem = config::read(ca)?;
-            http = http.tls_certs_merge(reqwest::Certificate::from_pem_bundle(&pem).map_err(bad)?);
             for root in object_store::Certificate::from_pem_bundle(&pem).map_err(bad)? {
                 options = options.with_root_certificate(root);
             }
@@ -65,7 +62,7 @@ impl S3 {
         let nodes = Members::new(nodes, |node| {
             async move { has(&node, &"probe".into()).await.is_ok() }.boxed()
         });
-        Ok(Self { nodes, http: http.build().map_err(bad)?, usual_micros: AtomicU64::new(0) })
+        Ok(Self { nodes, usual_micros: AtomicU64::new(0) })
     }
 
     /// Carries out a request that moves about `bytes`, through whichever node answers first.
@@ -89,29 +86,58 @@ impl S3 {
         self.nodes.all(self.patience(0), ask).await
     }
 
-    /// Stores a blob of about `bytes`, by having `write` store it under some name.
+    /// Stores `bytes`, by having `write` store them under some name.
     pub(super) async fn put<F>(
         &self,
         key: &Key,
-        bytes: u64,
+        bytes: &Bytes,
         write: impl Fn(Node, Key) -> F,
     ) -> Result<(), Error>
     where
         F: Future<Output = Result<(), Error>>,
     {
-        let present = self.all(|node| async move { has(&node, key).await }).await?;
-        let (taken, write) = (&AtomicBool::new(present.contains(&true)), &write);
+        let is_present =
+            self.all(|node| async move { has(&node, key).await }).await?.contains(&true);
+        // Listed before our own copy is written, so two writers cannot each delete the other's.
+        let mut earlier = BTreeSet::new();
+        if is_present {
+            let spares = self.all(|node| async move { spare::find(&node, key).await }).await?;
+            earlier.extend(spares.into_iter().flatten().chain([key.clone()]));
+        }
+        let (taken, write) = (&AtomicBool::new(is_present), &write);
         let attempt = |node: Node| async move {
             let name = if taken.swap(true, Relaxed) { spare::fresh(key)? } else { key.clone() };
             write(node, name).await
         };
-        self.any(bytes, attempt).await.map_err(|error| match error {
+        self.any(bytes.len() as u64, attempt).await.map_err(|error| match error {
             Error::NotFound(_) => bad("the bucket does not exist"),
             error => error,
-        })
+        })?;
+        for name in &earlier {
+            if self.delete_unless_equal(name, bytes).await? && name == key {
+                // Or the next put would take the blob for absent, and leave our spare behind.
+                self.any(bytes.len() as u64, |node| write(node, key.clone())).await?;
+            }
+        }
+        Ok(())
     }
 
-    /// Has `read` read a blob of about `bytes`, from a node and under a name that have it.
+    /// Whether it was deleted. A copy that cannot be read just now may be a good one, and stays.
+    async fn delete_unless_equal(&self, name: &Key, bytes: &Bytes) -> Result<bool, Error> {
+        let differs = |node: Node| async move {
+            let Ok(found) = node.get(name).await else { return Ok(false) };
+            Ok(found.meta.size != bytes.len() as u64
+                || found.bytes().await.is_ok_and(|found| found != bytes))
+        };
+        let differs =
+            self.nodes.all(self.patience(bytes.len() as u64), differs).await?.contains(&true);
+        if differs {
+            self.any(0, |node| async move { Ok(node.delete(name).await?) }).await?;
+        }
+        Ok(differs)
+    }
+
+    /// Has `read` read a blob of about `bytes`, from a node and under a name where it succeeds.
     pub(super) async fn read<T, F>(
         &self,
         key: &Key,
@@ -123,31 +149,43 @@ impl S3 {
     {
         let read = &read;
         let from = |node: Node| async move {
-            let failure = match read(node.clone(), key.clone()).await {
+            let mut failure = match read(node.clone(), key.clone()).await {
                 Ok(found) => return Ok(found),
                 Err(failure) => failure,
             };
             for name in spare::find(&node, key).await? {
-                if let Ok(found) = read(node.clone(), name).await {
-                    return Ok(found);
+                match read(node.clone(), name).await {
+                    Ok(found) => return Ok(found),
+                    Err(Error::NotFound(_)) => {}
+                    // A blob is not lost while one of its copies is only out of reach.
+                    Err(other) if failure.is_loss() => failure = other,
+                    Err(_) => {}
                 }
             }
             Err(failure)
         };
-        match self.any(bytes, from).await {
-            Err(Error::NotFound(_)) => {}
-            result => return result,
+        let mut result = self.any(bytes, from).await;
+        if matches!(result, Err(Error::NotFound(_))) && self.holders(key).await? > 0 {
+            let insisting = |node| {
+                from(node).map_err(|error| match error {
+                    Error::NotFound(key) => Error::Unavailable(format!("a node lacks {key}")),
+                    error => error,
+                })
+            };
+            result = self.any(bytes, insisting).await;
         }
-        if self.holders(key).await? == 0 {
-            return Err(Error::NotFound(key.to_string()));
-        }
-        self.any(bytes, |node| {
-            from(node).map_err(|error| match error {
-                Error::NotFound(key) => Error::Unavailable(format!("a node lacks {key}")),
-                error => error,
-            })
-        })
-        .await
+        let Err(damage @ Error::Damaged(_)) = result else { return result };
+        // That node may not have heard of the copy that mends it.
+        let sound = |node| async move {
+            from(node).await.map(Some).or_else(|e| if e.is_loss() { Ok(None) } else { Err(e) })
+        };
+        self.nodes
+            .all(self.patience(bytes), sound)
+            .await?
+            .into_iter()
+            .flatten()
+            .next()
+            .ok_or(damage)
     }
 
     /// Whether most nodes have the blob, so that any later majority will find it.
@@ -160,26 +198,6 @@ impl S3 {
             Ok(has(&node, key).await? || !spare::find(&node, key).await?.is_empty())
         };
         Ok(self.all(holds).await?.into_iter().filter(|&held| held).count())
-    }
-
-    /// One streamed request. A multipart upload would be assembled from one node's view of its
-    /// parts, and would leave them behind when interrupted.
-    pub(super) async fn put_file(&self, key: &Key, file: &Path) -> Result<(), Error> {
-        let bytes = tokio::fs::metadata(file).await?.len();
-        self.put(key, bytes, |node, name| async move {
-            let url = node.signed_url(Method::PUT, &name, Duration::from_secs(900)).await?;
-            let body = reqwest::Body::wrap_stream(super::pieces(file).await?);
-            let request = self.http.put(url).header(CONTENT_LENGTH, bytes).body(body);
-            let response = request.send().await.map_err(|e| Error::failed(e.without_url()))?;
-            let status = response.status();
-            let text = format!("{status}: {}", response.text().await.unwrap_or_default());
-            match status {
-                StatusCode::OK => Ok(()),
-                StatusCode::FORBIDDEN | StatusCode::NOT_FOUND => Err(bad(text)),
-                _ => Err(Error::failed(std::io::Error::other(text))),
-            }
-        })
-        .await
     }
 
     pub(super) async fn presign_get(&self, key: &Key, ttl: Duration) -> Result<String, Error> {

@@ -1,8 +1,9 @@
-//! Spare names, so that no S3 object is ever written twice.
+//! Spare names, so that no S3 object is overwritten while it is the only copy.
 //!
 //! In Garage, an overwrite that is interrupted at its last step destroys both the old object and
 //! the new. So only the first attempt at a blob that is not there yet uses the blob's own key. Any
-//! other goes to `KEY~/NONCE`, where a reader looks when the key itself gives nothing.
+//! other goes to `KEY~/NONCE`, where a reader looks when the key itself gives nothing sound. An
+//! earlier copy with other bytes is deleted, but only once the new one is durable.
 
 use futures::TryStreamExt;
 use object_store::ObjectStore;

@@ -1,0 +1,85 @@
+//! Reading blobs. Every read says what it expects, and gets that or an error that names the key.
+
+use blake3::Hash;
+use bytes::Bytes;
+use object_store::ObjectStoreExt;
+
+use super::{Blobs, parse, parts};
+use crate::Error;
+
+/// What a read is taken to move, since it cannot know beforehand.
+const USUAL_BLOB_BYTES: u64 = 16 << 20;
+
+impl Blobs {
+    /// The blob with this BLAKE3 digest, or the range of one that a [`super::part_key`] names.
+    pub async fn get(&self, key: &str, digest: impl Into<Hash>) -> Result<Bytes, Error> {
+        let digest = digest.into();
+        let fetch = self.get_stored(key, digest);
+        match &self.cache {
+            Some(cache) => cache.get_or(key, digest, fetch).await,
+            None => fetch.await,
+        }
+    }
+
+    /// For a blob that carries its own check: the first copy that `is_sound`. It is never cached.
+    pub async fn get_if(
+        &self,
+        key: &str,
+        is_sound: impl Fn(&Bytes) -> bool,
+    ) -> Result<Bytes, Error> {
+        self.first_sound(key, self.longest, is_sound).await
+    }
+
+    /// Checks the store's own copy. If that is lost, the cache's copy takes its place.
+    pub async fn mend(&self, key: &str, digest: impl Into<Hash>) -> Result<(), Error> {
+        let digest = digest.into();
+        match (self.get_stored(key, digest).await, &self.cache) {
+            (Err(loss), Some(cache)) if loss.is_loss() => {
+                self.put(key, cache.get(key, digest).await.ok_or(loss)?).await?;
+                tracing::warn!(key, "mended a blob from the local cache");
+                Ok(())
+            }
+            (read, _) => read.map(drop),
+        }
+    }
+
+    /// Like `size`, for a blob whose writer may have been interrupted. One node can show a blob
+    /// that no other has, so this returns only once it is as durable as after `put`.
+    pub async fn adopt(&self, key: &str, digest: impl Into<Hash>) -> Result<u64, Error> {
+        let size = self.size(key).await?;
+        if let Some(s3) = self.s3()
+            && !s3.most_hold(&parse(key)?).await?
+        {
+            self.put(key, self.get_stored(key, digest.into()).await?).await?;
+        }
+        Ok(size)
+    }
+
+    async fn get_stored(&self, key: &str, digest: Hash) -> Result<Bytes, Error> {
+        let is_sound = |bytes: &[u8]| blake3::hash(bytes) == digest;
+        let Some((blob, range)) = parts::split(key) else {
+            return self.get_if(key, |bytes| is_sound(bytes)).await;
+        };
+        let has_part = |whole: &Bytes| whole.get(range.clone()).is_some_and(is_sound);
+        let fetch = || self.first_sound(blob, u64::MAX, has_part);
+        Ok(self.wholes.get_or(blob, has_part, fetch).await?.slice(range))
+    }
+
+    async fn first_sound(
+        &self,
+        key: &str,
+        longest: u64,
+        is_sound: impl Fn(&Bytes) -> bool,
+    ) -> Result<Bytes, Error> {
+        let is_sound = &is_sound;
+        self.read(key, USUAL_BLOB_BYTES, |objects, name| async move {
+            let found = objects.get(&name).await?;
+            let bytes = if found.meta.size <= longest { Some(found.bytes().await?) } else { None };
+            bytes.filter(is_sound).ok_or_else(|| {
+                tracing::error!(%name, "a copy of a blob is damaged");
+                Error::Damaged(key.into())
+            })
+        })
+        .await
+    }
+}
