@@ -24,7 +24,7 @@ mod stocking;
 pub mod tasks;
 
 pub use self::{
-    core::{Opened, Policy, UploadInfo},
+    core::{Opened, Policy, Rounds, UploadInfo},
     driver::recover,
     leader::{Leader, Session, Witness},
     node::Node,

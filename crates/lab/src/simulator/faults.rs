@@ -1,9 +1,9 @@
 //! What goes wrong, and how long things take.
 
+use anyhow::Result;
 use rand::{Rng, RngExt};
-use shardproof_coordinator::core::{MILLISECOND, SECOND, Time};
 
-use super::{Event, World};
+use super::{MILLISECOND, SECOND, Time, World};
 
 /// Each seed has its own mix, so that rare faults are sometimes the only ones.
 pub struct Weather {
@@ -12,7 +12,7 @@ pub struct Weather {
     weights: [u32; 7],
     /// The chance that a message is held up, or that a call to a store fails.
     mishaps: f64,
-    latency: Time,
+    pub latency: Time,
 }
 
 impl Weather {
@@ -29,7 +29,7 @@ impl Weather {
     }
 }
 
-impl World<'_> {
+impl World {
     pub(super) fn is_calm(&self) -> bool {
         self.now >= self.weather.until
     }
@@ -44,9 +44,9 @@ impl World<'_> {
         if self.mishap() { usual + self.rng.random_range(0..SECOND) } else { usual }
     }
 
-    pub(super) fn strike(&mut self) {
+    pub(super) fn strike(&mut self) -> Result<()> {
         if self.is_calm() {
-            return;
+            return Ok(());
         }
         self.tally.faults += 1;
         let mut ticket = self.rng.random_range(0..self.weather.weights.iter().sum());
@@ -55,21 +55,22 @@ impl World<'_> {
             ticket = ticket.saturating_sub(weight);
             found
         });
-        let worker = self.rng.random_range(0..self.fleet.len());
+        let (leader, worker) = (self.metadata.leader, self.rng.random_range(0..self.fleet.len()));
         let spell = self.rng.random_range(10 * MILLISECOND..3 * SECOND);
         match kind.expect("the ticket is below the sum") {
-            0 => self.crash_leader(),
-            1 => self.freeze_leader(spell),
-            2 => self.cut_leader_from_store(spell),
+            0 => self.crash_coordinator(leader),
+            1 => self.freeze_coordinator(leader, spell),
+            2 => self.cut_coordinator(leader, spell),
             3 => self.crash_worker(worker, spell),
             4 => self.freeze_worker(worker, spell),
             5 => self.cut_worker(worker, spell),
             _ => {
-                self.crash_leader();
+                (0..self.coordinators.len()).for_each(|seat| self.crash_coordinator(seat));
                 (0..self.fleet.len()).for_each(|worker| self.crash_worker(worker, spell));
             }
         }
         let gap = self.rng.random_range(0..2 * self.weather.mean_gap);
-        self.after(gap, Event::Fault);
+        self.after(gap, Self::strike);
+        Ok(())
     }
 }

@@ -7,17 +7,23 @@ use anyhow::Result;
 use bytes::Bytes;
 use rand::RngExt;
 use rand::seq::IndexedRandom;
-use shardproof_coordinator::core::{MILLISECOND, SessionId, Time};
-use shardproof_protocol::{Identity, Order, Report, Source};
+use shardproof_coordinator::Leader;
+use shardproof_protocol::{Address, Hello, Identity, Order, Report, Source};
 use shardproof_worker::{self as worker, Action, Core, Item, Limits, Logic, Task};
+use tokio::sync::mpsc;
 
-use super::World;
-use super::leaders::{Epoch, Message};
+use super::blobs::at_once;
+use super::process::{Port, Seat};
+use super::{MILLISECOND, SECOND, Time, World};
 use crate::rogue::{Behaviour, Log, Pact, Rogue};
 
 const BEAT: Time = 250 * MILLISECOND;
+const UNSENT_ORDERS: usize = 1 << 14;
 
-pub enum Event {
+/// A worker's number, and how many connections it had made before.
+type Connection = (usize, u32);
+
+enum Event {
     /// Connect if need be, and send a heartbeat.
     Beat,
     Thaw,
@@ -25,18 +31,19 @@ pub enum Event {
     In(u32, Box<Input>),
 }
 
-pub enum Input {
-    Order(Epoch, SessionId, Order),
+enum Input {
+    Order(Connection, Order),
     Fetch(Item, Source),
     Compute(Box<Task>),
     Tick,
 }
 
 /// A connection delivers in order, or breaks.
-#[derive(Clone, Copy)]
 struct Link {
-    epoch: Epoch,
-    session: SessionId,
+    connection: Connection,
+    seat: Seat,
+    /// The session ends once this is dropped.
+    reports: mpsc::UnboundedSender<Report>,
     last_order: Time,
     last_report: Time,
 }
@@ -48,6 +55,7 @@ struct Machine {
     disk: BTreeMap<Item, Bytes>,
     process: Option<Rogue>,
     life: u32,
+    connections: u32,
     link: Option<Link>,
     /// It is dead, or cut off, until then.
     away_until: Time,
@@ -73,7 +81,32 @@ impl Fleet {
     }
 }
 
-impl World<'_> {
+/// The coordinator's end of a connection.
+async fn serve(
+    port: Port,
+    leader: Leader,
+    connection: Connection,
+    (address, hello): (Address, Hello),
+    mut reports: mpsc::UnboundedReceiver<Report>,
+) {
+    let (orders, mut unsent) = mpsc::channel(UNSENT_ORDERS);
+    let Ok(session) = leader.join(address, hello, orders).await else { return };
+    loop {
+        tokio::select! {
+            biased;
+            order = unsent.recv() => match order {
+                Some(order) => port.post(move |world| world.send_order(connection, order)),
+                None => return,
+            },
+            report = reports.recv() => match report {
+                Some(report) => session.report(report).await,
+                None => return,
+            },
+        }
+    }
+}
+
+impl World {
     /// At least one worker is honest, though it may be slow.
     pub(super) fn start_fleet(&mut self) {
         let pause = Duration::from_millis(self.rng.random_range(1..600));
@@ -89,10 +122,11 @@ impl World<'_> {
                 behaviours.push(if colluding { Behaviour::Spoiler } else { lie });
             }
             behaviours.extend(awkward.get(self.rng.random_range(0..12)));
+            let scale = self.statements[0].key.log_chunk - 3;
             let limits = Limits {
                 threads: 1,
-                cache_bytes: 1 << self.rng.random_range(13..18),
-                memory_bytes: 1 << self.rng.random_range(8..20),
+                cache_bytes: 1 << (scale + self.rng.random_range(13..18)),
+                memory_bytes: 1 << (scale + self.rng.random_range(8..20)),
             };
             self.fleet.machines.push(Machine {
                 identity: Identity::from_seed(self.rng.random()),
@@ -101,39 +135,46 @@ impl World<'_> {
                 disk: BTreeMap::new(),
                 process: None,
                 life: 0,
+                connections: 0,
                 link: None,
                 away_until: 0,
                 backlog: None,
                 task_time: self.rng.random_range(MILLISECOND..30 * MILLISECOND),
             });
             let start = self.rng.random_range(0..BEAT);
-            self.after(start, super::Event::Worker(number, Event::Beat));
+            self.tell(number, start, Event::Beat);
         }
     }
 
-    pub(super) fn worker_event(&mut self, number: usize, event: Event) -> Result<()> {
+    fn tell(&mut self, number: usize, at: Time, event: Event) {
+        self.at(at, move |world| {
+            world.worker_event(number, event);
+            Ok(())
+        });
+    }
+
+    fn worker_event(&mut self, number: usize, event: Event) {
         let machine = &mut self.fleet.machines[number];
         match (event, &mut machine.backlog) {
             (Event::Thaw, backlog) => {
                 let backlog = backlog.take().unwrap_or_default();
-                return backlog.into_iter().try_for_each(|event| self.worker_event(number, event));
+                backlog.into_iter().for_each(|event| self.worker_event(number, event));
             }
             (event, Some(backlog)) => backlog.push(event),
             (Event::Beat, None) => {
-                self.after(BEAT, super::Event::Worker(number, Event::Beat));
-                self.beat(number)?;
+                self.tell(number, self.now + BEAT, Event::Beat);
+                self.beat(number);
             }
             (Event::In(life, input), None) if life == machine.life => self.input(number, *input),
             (Event::In(..), None) => {}
         }
-        Ok(())
     }
 
-    fn beat(&mut self, number: usize) -> Result<()> {
+    fn beat(&mut self, number: usize) {
         let Fleet { machines, pact, log } = &mut self.fleet;
         let machine = &mut machines[number];
         if self.now < machine.away_until {
-            return Ok(());
+            return;
         }
         let process = machine.process.get_or_insert_with(|| {
             let keys = machine.disk.iter().map(|(item, bytes)| (item.digest(), bytes.len() as u64));
@@ -141,46 +182,47 @@ impl World<'_> {
             Rogue::new(core, machine.behaviours.clone(), pact.clone(), log.clone())
         });
         // It may stay with a deposed leader for a while.
-        let epoch = self.leaders.epoch;
-        let stays = |link: Link| {
-            link.epoch == epoch || self.leaders.terms.contains_key(&link.epoch) && self.rng.random()
-        };
-        if machine.link.is_some_and(stays) {
-            self.report(
-                number,
-                Report::Heartbeat { link_bytes_per_s: None, cpu_us: 0, peak_memory_bytes: 0 },
-            );
-            return Ok(());
+        let seat = self.metadata.leader;
+        let stays =
+            |link: &Link| !link.reports.is_closed() && (link.seat == seat || self.rng.random());
+        if machine.link.as_ref().is_some_and(stays) {
+            let beat =
+                Report::Heartbeat { link_bytes_per_s: None, cpu_us: 0, peak_memory_bytes: 0 };
+            return self.report(number, beat);
         }
-        let (address, hello) = (machine.identity.address(), process.hello());
-        let Some(Ok(session)) = self.core(epoch).map(|core| core.join(address, hello)) else {
-            return Ok(());
-        };
+        let Some((coordinator, leader)) = self.coordinators[seat].leading() else { return };
+        machine.connections += 1;
+        let (connection, (reports, heard)) =
+            ((number, machine.connections), mpsc::unbounded_channel());
+        let worker = (machine.identity.address(), process.hello());
+        coordinator.runtime.spawn(serve(
+            coordinator.port.clone(),
+            leader,
+            connection,
+            worker,
+            heard,
+        ));
         self.hang_up(number);
-        self.leaders.terms.get_mut(&epoch).expect("it was joined").sessions.insert(session, number);
         self.fleet.machines[number].link =
-            Some(Link { epoch, session, last_order: 0, last_report: 0 });
+            Some(Link { connection, seat, reports, last_order: 0, last_report: 0 });
         self.handle(number, worker::Event::Joined);
-        self.flush(epoch, None)
     }
 
     fn input(&mut self, number: usize, input: Input) {
         let fails = self.mishap();
         let machine = &mut self.fleet.machines[number];
         let event = match input {
-            Input::Order(epoch, session, order) => {
-                if machine.link.is_none_or(|link| (link.epoch, link.session) != (epoch, session)) {
+            Input::Order(connection, order) => {
+                if machine.link.as_ref().is_none_or(|link| link.connection != connection) {
                     return;
                 }
                 machine.link.take_if(|_| matches!(order, Order::Dismiss { .. }));
                 worker::Event::Order(order)
             }
             Input::Fetch(item, source) => {
-                let bytes = self
-                    .runtime
-                    .block_on(self.shop.blobs.get(&source.key, source.digest))
-                    .ok()
-                    .filter(|_| !fails);
+                let bytes =
+                    at_once(self.blobs().get(&source.key, source.digest)).ok().filter(|_| !fails);
+                let machine = &mut self.fleet.machines[number];
                 let stored = bytes.map(|bytes| machine.disk.insert(item, bytes)).is_some();
                 worker::Event::Fetched { item, stored }
             }
@@ -197,21 +239,21 @@ impl World<'_> {
         let Some(process) = &mut machine.process else { return };
         let (before, life, task_time) = (process.wake_at(), machine.life, machine.task_time);
         let actions = process.handle(Duration::from_micros(self.now), event);
-        let later = |input| super::Event::Worker(number, Event::In(life, Box::new(input)));
+        let later = |input| Event::In(life, Box::new(input));
         if let Some(wake) = process.wake_at().filter(|&wake| Some(wake) != before) {
-            self.at(wake.as_micros() as Time + 1, later(Input::Tick));
+            self.tell(number, wake.as_micros() as Time + 1, later(Input::Tick));
         }
         for action in actions {
             match action {
                 Action::Report(report) => self.report(number, report),
                 Action::Fetch { item, source } => {
                     let delay = 2 * self.delay();
-                    self.after(delay, later(Input::Fetch(item, source)));
+                    self.tell(number, self.now + delay, later(Input::Fetch(item, source)));
                 }
                 Action::Delete(item) => drop(self.fleet.machines[number].disk.remove(&item)),
                 Action::Compute(task) => {
                     let took = self.rng.random_range(task_time..2 * task_time);
-                    self.after(took, later(Input::Compute(Box::new(task))));
+                    self.tell(number, self.now + took, later(Input::Compute(Box::new(task))));
                 }
                 Action::Exit => unreachable!("nobody is drained"),
             }
@@ -222,28 +264,35 @@ impl World<'_> {
         let due = self.now + self.delay();
         let Some(link) = &mut self.fleet.machines[number].link else { return };
         link.last_report = link.last_report.max(due);
-        let Link { epoch, session, last_report, .. } = *link;
-        self.tell(epoch, last_report, Message::Report(session, report));
+        let (at, reports) = (link.last_report, link.reports.clone());
+        self.at(at, move |_| {
+            drop(reports.send(report));
+            Ok(())
+        });
     }
 
-    pub(super) fn send_order(&mut self, epoch: Epoch, session: SessionId, order: Order) {
-        let Some(&number) = self.leaders.terms[&epoch].sessions.get(&session) else { return };
-        let due = self.now + self.delay();
+    fn send_order(&mut self, connection: Connection, order: Order) -> Result<()> {
+        if let Order::Assign { request, .. } = &order {
+            self.check_request(request)?;
+        }
+        let (number, due) = (connection.0, self.now + self.delay());
         let machine = &mut self.fleet.machines[number];
-        let Some(link) = &mut machine.link else { return };
-        link.last_order = link.last_order.max(due);
-        let (at, event) = (
-            link.last_order,
-            Event::In(machine.life, Box::new(Input::Order(epoch, session, order))),
-        );
-        self.at(at, super::Event::Worker(number, event));
+        if let Some(link) = machine.link.as_mut().filter(|link| link.connection == connection) {
+            link.last_order = link.last_order.max(due);
+            let (at, life) = (link.last_order, machine.life);
+            self.tell(number, at, Event::In(life, Box::new(Input::Order(connection, order))));
+        }
+        Ok(())
     }
 
     /// The coordinator finds out at once, or much later.
     fn hang_up(&mut self, number: usize) {
         if let Some(link) = self.fleet.machines[number].link.take() {
-            let at = self.now + if self.rng.random() { self.delay() } else { 4000 * MILLISECOND };
-            self.tell(link.epoch, at, Message::Leave(link.session));
+            let delay = if self.rng.random() { self.delay() } else { 4 * SECOND };
+            self.after(delay, |_| {
+                drop(link);
+                Ok(())
+            });
         }
     }
 
@@ -262,6 +311,6 @@ impl World<'_> {
 
     pub(super) fn freeze_worker(&mut self, number: usize, spell: Time) {
         self.fleet.machines[number].backlog.get_or_insert_default();
-        self.after(spell, super::Event::Worker(number, Event::Thaw));
+        self.tell(number, self.now + spell, Event::Thaw);
     }
 }

@@ -1,46 +1,54 @@
-//! The real coordinator core, its real tasks and the real worker logic, in virtual time.
+//! The real coordinators and the real worker logic, in virtual time.
 //!
 //! Everything else is drawn from one seed: the fleet, its liars, the tenants' plans, every delay,
 //! and a spell of crashes, freezes, partitions and lost writes. Then the faults stop, and every job
-//! must end. The [`checker`] sees only what tenants, workers and the stores see.
+//! must end. The checks see only what tenants, workers, a market and the stores see.
 
+mod blobs;
+mod calls;
 mod checker;
+mod coordinators;
 mod faults;
 mod fleet;
-mod leaders;
+mod market;
+mod metadata;
+mod process;
+mod stage;
+mod stored;
 mod tenants;
 
+use std::cell::Cell;
 use std::collections::BTreeMap;
-use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::panic::{self, AssertUnwindSafe};
+use std::path::PathBuf;
+use std::sync::{Arc, Once};
 
-use anyhow::{Result, anyhow, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use object_store::memory::InMemory;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use serde::Serialize;
-use shardproof_circuit::generate::Kind;
-use shardproof_coordinator::core::{MILLISECOND, Rounds, SECOND, Time};
-use shardproof_coordinator::{Policy, Workshop};
-use shardproof_protocol::Identity;
-use shardproof_prover::fixture::Fixture;
-use shardproof_store::Blobs;
+use shardproof_coordinator::{Policy, Rounds};
+use shardproof_prover::{MAX_WIDTH, fixture::Fixture};
+use tempfile::TempDir;
 
 use checker::Checker;
+use coordinators::Coordinator;
 use faults::Weather;
 use fleet::Fleet;
-use leaders::Leaders;
-use tenants::Tenants;
+use market::Market;
+use metadata::MetadataStore;
+pub use stage::Stage;
+use stored::Written;
+use tenants::Client;
+
+/// Microseconds since the seed began.
+type Time = u64;
+const MILLISECOND: Time = 1000;
+const SECOND: Time = 1000 * MILLISECOND;
 
 /// How long the service may take to finish and clean up once the faults have stopped.
 const PATIENCE: Time = 300 * SECOND;
-
-/// Statements of one tiny circuit: real pairings, but cheap enough for many thousands of seeds.
-pub struct Stage(Vec<Fixture>);
-
-impl Default for Stage {
-    fn default() -> Self {
-        Self((0..5).map(|batch| Fixture::generated(Kind::Random, 22, batch, 3)).collect())
-    }
-}
 
 /// What happened, to show that the faults bite.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
@@ -55,8 +63,9 @@ pub struct Tally {
     pub lies: u64,
     pub verdicts: u64,
     pub rewinds: u64,
-
     pub archived: u64,
+    /// Grids of one round, of two, and so on, in runs that reached their last barrier.
+    pub grids: [u64; MAX_WIDTH as usize],
     /// A hash of when every event happened. Equal seeds give equal traces.
     pub trace: u64,
 }
@@ -75,48 +84,62 @@ impl std::ops::Add for Tally {
             lies: self.lies + other.lies,
             verdicts: self.verdicts + other.verdicts,
             rewinds: self.rewinds + other.rewinds,
-
             archived: self.archived + other.archived,
+            grids: std::array::from_fn(|width| self.grids[width] + other.grids[width]),
             trace: self.trace ^ other.trace,
         }
     }
 }
 
-enum Event {
-    Fault,
-    Leader(leaders::Event),
-    Worker(usize, fleet::Event),
-    Tenant(usize),
-}
+type Event = Box<dyn FnOnce(&mut World) -> Result<()> + Send>;
 
-struct World<'a> {
-    stage: &'a Stage,
+struct World {
     now: Time,
     rng: ChaCha8Rng,
     agenda: BTreeMap<(Time, u64), Event>,
     scheduled: u64,
-    runtime: tokio::runtime::Runtime,
-    shop: Workshop,
+    statements: Arc<[Fixture]>,
+    setup: PathBuf,
+    disk: TempDir,
     policy: Policy,
     weather: Weather,
-    leaders: Leaders,
+    coordinators: Vec<Coordinator>,
+    metadata: MetadataStore,
+    objects: Arc<InMemory>,
     fleet: Fleet,
-    tenants: Tenants,
+    clients: Vec<Client>,
+    market: Market,
     checker: Checker,
+    written: Written,
     tally: Tally,
+    is_over: bool,
+}
+
+thread_local! {
+    /// A coordinator survives a panic in one of its tasks, and a seed must not.
+    static PANICKED: Cell<bool> = const { Cell::new(false) };
 }
 
 /// Runs one seed. An error is a broken promise, a panic, or a job that did not end.
 pub fn simulate(stage: &Stage, seed: u64) -> Result<Tally> {
+    static HOOK: Once = Once::new();
+    HOOK.call_once(|| {
+        let report = panic::take_hook();
+        panic::set_hook(Box::new(move |panic| {
+            PANICKED.set(true);
+            report(panic);
+        }));
+    });
     let run = || World::new(stage, seed)?.run();
-    let outcome =
-        catch_unwind(AssertUnwindSafe(run)).unwrap_or_else(|_| Err(anyhow!("it panicked")));
-    outcome.map_err(|error| error.context(format!("seed {seed}")))
+    // A thread of its own, since a coordinator sizes its work by the threads that it finds.
+    let thread = rayon::ThreadPoolBuilder::new().num_threads(1).build()?;
+    let outcome = panic::catch_unwind(AssertUnwindSafe(|| thread.install(run)));
+    outcome.unwrap_or_else(|_| Err(anyhow!("it panicked"))).with_context(|| format!("seed {seed}"))
 }
 
 /// Runs seeds on all cores, and stops at the first that fails.
 pub fn simulate_all(seeds: std::ops::Range<u64>, progress: impl Fn() + Sync) -> Result<Tally> {
-    let (stage, seeds) = (Stage::default(), std::sync::Mutex::new(seeds));
+    let (stage, seeds) = (Stage::new()?, std::sync::Mutex::new(seeds));
     let next = || seeds.lock().expect("taking a seed cannot panic").next();
     let work = || {
         std::iter::from_fn(next).try_fold(Tally::default(), |sum, seed| {
@@ -135,10 +158,10 @@ pub fn simulate_all(seeds: std::ops::Range<u64>, progress: impl Fn() + Sync) -> 
     })
 }
 
-impl<'a> World<'a> {
-    fn new(stage: &'a Stage, seed: u64) -> Result<Self> {
+impl World {
+    fn new(stage: &Stage, seed: u64) -> Result<Self> {
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
-        let blobs = Blobs::in_memory();
+        let statements = stage.draw(&mut rng);
         let policy = Policy {
             upload_expiry: 10,
             queue_limit: rng.random_range(2..6),
@@ -147,56 +170,79 @@ impl<'a> World<'a> {
             optimistic_attempts: rng.random_range(0..3),
             key_copies: rng.random_range(0..4),
             rounds: if rng.random() { Rounds::One } else { Rounds::Several },
-
             ..Policy::default()
         };
         Ok(Self {
-            stage,
             now: 0,
             agenda: BTreeMap::new(),
             scheduled: 0,
-            runtime: tokio::runtime::Builder::new_current_thread().build()?,
-            shop: Workshop::new(blobs.clone(), blobs, Identity::from_seed([7; 32])),
+            setup: stage.setup(),
+            disk: TempDir::new_in(&stage.folder)?,
             policy,
             weather: Weather::draw(&mut rng),
-            leaders: Leaders::default(),
+            coordinators: Vec::new(),
+            metadata: MetadataStore::default(),
+            objects: Arc::default(),
             fleet: Fleet::default(),
-            tenants: Tenants::draw(&mut rng, stage),
+            clients: tenants::draw(&mut rng, statements.len()),
+            market: Market::default(),
             checker: Checker::default(),
+            written: Written::default(),
             tally: Tally::default(),
+            is_over: false,
+            statements,
             rng,
         })
     }
 
     fn run(mut self) -> Result<Tally> {
-        self.start_tenants()?;
+        self.start_coordinators()?;
+        self.start_tenants();
         self.start_fleet();
-        self.after(0, Event::Leader(leaders::Event::Elect));
-        self.after(300 * MILLISECOND, Event::Fault);
-        while !(self.is_calm() && self.tenants.are_done() && self.is_tidy()?) {
+        self.after(0, Self::market_reads);
+        self.after(300 * MILLISECOND, Self::strike);
+        self.after(self.weather.until, Self::look_for_the_end);
+        while !self.is_over {
+            self.run_coordinators();
+            ensure!(!PANICKED.get(), "a coordinator panicked");
             let ((at, number), event) = self.agenda.pop_first().expect("heartbeats never end");
-            ensure!(at < self.weather.until + PATIENCE, "no end in sight: {}", self.unfinished());
             self.now = at;
             self.tally.events += 1;
             self.tally.trace = (self.tally.trace.rotate_left(7) ^ at).wrapping_mul(2 * number + 1);
-            match event {
-                Event::Fault => self.strike(),
-                Event::Leader(event) => self.leader_event(event)?,
-                Event::Worker(worker, event) => self.worker_event(worker, event)?,
-                Event::Tenant(errand) => self.tenant_acts(errand)?,
-            }
+            event(&mut self).with_context(|| format!("at {at} µs"))?;
         }
-        self.final_checks()?;
+        self.read_lies();
         Ok(self.tally)
     }
 
-    fn at(&mut self, time: Time, event: Event) {
-        self.scheduled += 1;
-        self.agenda.insert((time.max(self.now), self.scheduled), event);
+    fn look_for_the_end(&mut self) -> Result<()> {
+        match self.unfinished()? {
+            None => self.is_over = true,
+            Some(what) if self.now > self.weather.until + PATIENCE => {
+                bail!("no end in sight: {what}")
+            }
+            Some(_) => self.after(250 * MILLISECOND, Self::look_for_the_end),
+        }
+        Ok(())
     }
 
-    fn after(&mut self, delay: Time, event: Event) {
+    fn next_event(&self) -> Time {
+        self.agenda.first_key_value().expect("heartbeats never end").0.0
+    }
+
+    fn at(&mut self, time: Time, event: impl FnOnce(&mut Self) -> Result<()> + Send + 'static) {
+        self.scheduled += 1;
+        self.agenda.insert((time.max(self.now), self.scheduled), Box::new(event));
+    }
+
+    fn after(&mut self, delay: Time, event: impl FnOnce(&mut Self) -> Result<()> + Send + 'static) {
         self.at(self.now + delay, event);
+    }
+
+    /// After one trip over the network.
+    fn soon(&mut self, event: impl FnOnce(&mut Self) -> Result<()> + Send + 'static) {
+        let delay = self.delay();
+        self.after(delay, event);
     }
 }
 
@@ -207,9 +253,13 @@ mod tests {
     #[test]
     fn a_thousand_seeds_keep_every_promise() {
         let tally = simulate_all(0..1000, || ()).unwrap();
-        let Tally { fenced, failures, verdicts, rewinds, archived, .. } = tally;
+        // No schedule has a grid of more than three rounds.
+        let Tally { fenced, failures, verdicts, rewinds, archived, grids, .. } = tally;
         assert!(
-            [fenced, failures, verdicts, rewinds, archived].iter().all(|&n| n > 0),
+            [fenced, failures, verdicts, rewinds, archived]
+                .iter()
+                .chain(&grids[..3])
+                .all(|&n| n > 0),
             "{tally:?}"
         );
     }

@@ -1,0 +1,146 @@
+//! A tenant's calls, made on the intake and the leader as the HTTP handlers make them.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use shardproof_circuit::Digest;
+use shardproof_coordinator::Leader;
+use shardproof_coordinator::intake::{Incoming, Intake, Pieces};
+use shardproof_protocol::Id;
+use shardproof_protocol::api::{
+    ApiError, ErrorCode, JobState, JobStatus, NewUpload, PublishedProof, SliceName,
+    SlicedSubmission, SlicedWitness, Submission,
+};
+use shardproof_prover::fixture::Fixture;
+use shardproof_verifier::format_public;
+
+const CIRCUIT: Digest = Digest([1; 32]);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Witness {
+    Good,
+    /// One slice is cut short.
+    Malformed,
+    /// The slices are those of another statement.
+    Foreign,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Call {
+    Register,
+    Open,
+    /// Through the coordinator, which packs them.
+    Send(Id, Range<u32>),
+    /// The tenant has put them in the blob store itself.
+    Confirm(Id, Range<u32>),
+    Submit(Id),
+    Poll,
+    Cancel,
+    Retry,
+    Skip,
+}
+
+pub enum Heard {
+    Registered,
+    /// The upload, and its first chunk that has no slice yet.
+    Upload(Id, u32),
+    Status(Box<JobStatus>, Option<PublishedProof>),
+}
+
+/// One batch of one tenant, and what is sent for it.
+#[derive(Clone, Copy, Debug)]
+pub struct Batch {
+    pub tenant: &'static str,
+    pub number: u64,
+    pub statement: usize,
+    pub witness: Witness,
+}
+
+struct Body(Option<Bytes>);
+
+#[async_trait]
+impl Pieces for Body {
+    async fn next(&mut self) -> Result<Option<Bytes>, ApiError> {
+        Ok(self.0.take())
+    }
+}
+
+impl Batch {
+    pub fn slices(&self, statements: &[Fixture], chunks: Range<u32>) -> Vec<(SliceName, Bytes)> {
+        let statement = self.statement + usize::from(self.witness == Witness::Foreign);
+        let slice = |chunk| {
+            let whole = &statements[statement % statements.len()].slices[chunk as usize];
+            let cut = usize::from(self.witness == Witness::Malformed && chunk == 1);
+            let bytes = Bytes::copy_from_slice(&whole[..whole.len() - cut]);
+            (SliceName::of(chunk, &bytes), bytes)
+        };
+        chunks.map(slice).collect()
+    }
+
+    pub async fn call(
+        self,
+        call: Call,
+        statements: Arc<[Fixture]>,
+        intake: Arc<Intake>,
+        leader: Leader,
+    ) -> Result<Heard, ApiError> {
+        let (Self { tenant, number: batch, .. }, fixture) = (self, &statements[self.statement]);
+        let public = format_public(&fixture.public);
+        let names = |chunks| -> Vec<_> {
+            self.slices(&statements, chunks).into_iter().map(|(name, _)| name).collect()
+        };
+        let status = |job| Heard::Status(Box::new(job), None);
+        Ok(match call {
+            Call::Register => {
+                leader.add_circuit(tenant, CIRCUIT, fixture.key.clone()).await?;
+                Heard::Registered
+            }
+            Call::Open => {
+                let new = NewUpload { batch, circuit: CIRCUIT, public, deadline_s: None };
+                match intake.open_upload(tenant, new).await? {
+                    Submission::Job(job) => status(job),
+                    Submission::Upload(upload) => Heard::Upload(upload.id, 0),
+                }
+            }
+            Call::Send(id, chunks) => {
+                let mut body = Vec::new();
+                for (name, bytes) in self.slices(&statements, chunks.clone()) {
+                    body.extend(name.header().to_bytes().into_iter().chain(bytes));
+                }
+                let body = Incoming::new(Body(Some(body.into())), None);
+                intake.upload(tenant, id).await?.receive_slices(body).await?;
+                Heard::Upload(id, chunks.end)
+            }
+            Call::Confirm(id, chunks) => {
+                intake.upload(tenant, id).await?.confirm(&names(chunks.clone())).await?;
+                Heard::Upload(id, chunks.end)
+            }
+            Call::Submit(id) => {
+                let witness = SlicedWitness::Slices(names(0..fixture.slices.len() as u32));
+                let upload = intake.upload(tenant, id).await?;
+                status(intake.submit_sliced(&upload, SlicedSubmission { public, witness }).await?)
+            }
+            Call::Cancel => status(leader.cancel(tenant, batch).await?),
+            Call::Retry => status(leader.retry(tenant, batch).await?),
+            Call::Skip => status(leader.skip(tenant, batch).await?),
+            Call::Poll => {
+                let job = leader.job(tenant, batch).await?;
+                if !matches!(job.state, JobState::Proved | JobState::Published) {
+                    return Ok(status(job));
+                }
+                let proof = match leader.proof(tenant, batch).await {
+                    Err(error)
+                        if error.code == ErrorCode::NotPublished
+                            && job.state == JobState::Proved =>
+                    {
+                        None
+                    }
+                    proof => Some(proof?),
+                };
+                Heard::Status(Box::new(job), proof)
+            }
+        })
+    }
+}

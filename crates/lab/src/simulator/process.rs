@@ -1,0 +1,133 @@
+//! One life of a coordinator: the real node and intake, on a runtime and a clock of their own.
+//!
+//! The runtime runs only when the world lets it. So a crash is dropping it, and a freeze is leaving
+//! it alone. Its tasks reach the world through a [`Port`], and never share its state.
+
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use anyhow::Result;
+use futures::future::LocalBoxFuture;
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use shardproof_coordinator::host::{Host, Work};
+use shardproof_coordinator::intake::{Intake, IntakeConfig};
+use shardproof_coordinator::{Node, Workshop};
+use shardproof_protocol::Identity;
+use tokio::runtime::{Builder, Runtime};
+use tokio::sync::mpsc;
+use tokio::time::{Instant, advance, sleep_until};
+
+use super::{Event, SECOND, Time, World, blobs, metadata};
+
+/// At each reading, a wall clock is off by up to this much.
+const SKEW: Time = 86_400 * SECOND;
+
+/// Which of the coordinators. It keeps its seat when it is restarted.
+pub type Seat = usize;
+
+#[derive(Clone, Debug)]
+pub struct Port {
+    pub seat: Seat,
+    outbox: mpsc::UnboundedSender<(Instant, Event)>,
+}
+
+impl Port {
+    /// Nothing is heard of a process once it has crashed.
+    pub fn post(&self, event: impl FnOnce(&mut World) -> Result<()> + Send + 'static) {
+        drop(self.outbox.send((Instant::now(), Box::new(event))));
+    }
+}
+
+struct Machine {
+    port: Port,
+    rng: Mutex<ChaCha8Rng>,
+}
+
+impl Host for Machine {
+    fn wall_clock(&self) -> Duration {
+        Duration::from_micros(self.rng.lock().expect("no holder panics").random_range(0..SKEW))
+    }
+
+    fn seed(&self) -> [u8; 32] {
+        self.rng.lock().expect("no holder panics").random()
+    }
+
+    fn spawn_blocking(&self, work: Work) {
+        self.port.post(|world| {
+            world.soon(|_| {
+                work();
+                Ok(())
+            });
+            Ok(())
+        });
+    }
+}
+
+pub struct Process {
+    /// Before the runtime, so that what its tasks post as they are dropped goes nowhere.
+    outbox: mpsc::UnboundedReceiver<(Instant, Event)>,
+    main: LocalBoxFuture<'static, ()>,
+    pub runtime: Runtime,
+    pub port: Port,
+    pub node: Node,
+    pub intake: Arc<Intake>,
+    /// When it started, on its own clock and on the world's.
+    origin: (Instant, Time),
+    /// How far it has run.
+    now: Time,
+}
+
+impl Process {
+    pub fn start(world: &mut World, seat: Seat) -> Result<Self> {
+        let runtime = Builder::new_current_thread().enable_time().start_paused(true).build()?;
+        let (sender, outbox) = mpsc::unbounded_channel();
+        let port = Port { seat, outbox: sender };
+        let blobs = blobs::connect(port.clone());
+        let mut shop = Workshop::new(blobs.clone(), blobs, Identity::from_seed([7; 32]));
+        let rng = ChaCha8Rng::from_rng(&mut world.rng).into();
+        shop.host = Arc::new(Machine { port: port.clone(), rng });
+        let node = Node::new(metadata::connect(port.clone()), shop);
+        let config = IntakeConfig {
+            srs: world.setup.clone(),
+            allow_insecure_setup: true,
+            max_circuit_mib: 1,
+            max_public_inputs: 64,
+            slicing_threads: std::num::NonZero::<u16>::MIN,
+            spool_expiry: 2,
+        };
+        let intake = Arc::new(Intake::open(node.clone(), config, world.disk.path().join("spool"))?);
+
+        let (standing, collecting, policy) = (node.clone(), intake.clone(), world.policy.clone());
+        let main = Box::pin(async move { standing.run("", policy, std::future::pending()).await });
+        runtime.spawn(async move { collecting.collect().await });
+        let origin = (runtime.block_on(async { Instant::now() }), world.now);
+        Ok(Self { outbox, main, runtime, port, node, intake, origin, now: world.now })
+    }
+
+    /// Runs until `horizon`, or until it has posted something. It may so get ahead of the world,
+    /// and what it is sent meanwhile is merely a little later than drawn.
+    pub fn run_until(&mut self, horizon: Time) -> Vec<(Time, Event)> {
+        let mut posted = Vec::new();
+        let (own, world) = self.origin;
+        let in_world = |instant: Instant| world + (instant - own).as_micros() as Time;
+        if self.now < horizon {
+            self.now = self.runtime.block_on(async {
+                tokio::select! {
+                    biased;
+                    () = &mut self.main => unreachable!("nobody shuts it down"),
+                    _ = self.outbox.recv_many(&mut posted, usize::MAX) => {}
+                    () = sleep_until(own + Duration::from_micros(horizon - world)) => {}
+                }
+                in_world(Instant::now())
+            });
+        }
+        posted.into_iter().map(|(at, event)| (in_world(at), event)).collect()
+    }
+
+    /// After a freeze it finds its clock moved on, its timers due and its sockets full.
+    pub fn jump_to(&mut self, now: Time) {
+        self.runtime.block_on(advance(Duration::from_micros(now.saturating_sub(self.now))));
+        self.now = self.now.max(now);
+    }
+}

@@ -1,0 +1,45 @@
+//! The circuits and statements that all seeds share: real pairings, on circuits small enough for
+//! many thousands of seeds.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use anyhow::Result;
+use rand::Rng;
+use rand::seq::IndexedRandom;
+use shardproof_circuit::generate::Kind;
+use shardproof_prover::{Setup, fixture::Fixture};
+use tempfile::TempDir;
+
+const STATEMENTS: u64 = 5;
+
+/// Gates, the logarithm of the chunk size, and how often it is drawn. A chunk needs 2^7 rows for a
+/// grid of two rounds and 2^9 for one of three, and those cost more.
+const CIRCUITS: [(u64, u8, u32); 3] = [(22, 3, 17), (150, 7, 2), (530, 9, 1)];
+
+pub struct Stage {
+    circuits: Vec<(Arc<[Fixture]>, u32)>,
+    pub(super) folder: TempDir,
+}
+
+impl Stage {
+    pub fn new() -> Result<Self> {
+        let statements = |(gates, log_chunk, weight)| {
+            let statement = |batch| Fixture::generated(Kind::Random, gates, batch, log_chunk);
+            ((0..STATEMENTS).map(statement).collect(), weight)
+        };
+        let stage = Self { circuits: CIRCUITS.map(statements).into(), folder: TempDir::new()? };
+        Setup::insecure(stage.setup(), CIRCUITS[2].0.next_power_of_two().ilog2() as u8, 1, |_| ())?;
+        Ok(stage)
+    }
+
+    pub(super) fn setup(&self) -> PathBuf {
+        self.folder.path().join("setup")
+    }
+
+    /// The statements of one circuit.
+    pub(super) fn draw(&self, rng: &mut impl Rng) -> Arc<[Fixture]> {
+        let drawn = self.circuits.choose_weighted(rng, |(_, weight)| *weight);
+        drawn.expect("there are circuits").0.clone()
+    }
+}

@@ -1,0 +1,105 @@
+//! All that the simulator knows of how records and blobs are laid out.
+//!
+//! Some promises are about what is durable at a given moment, which no call can show.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use anyhow::{Context, Result, ensure};
+use bytes::Bytes;
+use object_store::memory::InMemory;
+use shardproof_circuit::Digest;
+use shardproof_coordinator::records::{RunRecord, decode};
+use shardproof_coordinator::{SliceRef, Workshop, evidence, keys};
+use shardproof_protocol::api::SliceName;
+use shardproof_protocol::{Evidence, Id, Identity};
+use shardproof_prover::Schedule;
+use shardproof_store::Blobs;
+
+use super::World;
+use super::blobs::at_once;
+
+/// What the metadata store has ever held of a run.
+#[derive(Default)]
+pub struct Journal {
+    pub schedule: Schedule,
+    pub attempt: u32,
+    pub entries: usize,
+}
+
+/// What the metadata store has ever held.
+#[derive(Default)]
+pub struct Written {
+    pub journals: BTreeMap<Id, Journal>,
+    /// The blob store as it was when each verdict became durable.
+    pub verdicts: Vec<Arc<InMemory>>,
+    pub receipts: BTreeSet<String>,
+}
+
+impl World {
+    /// A put is about to be applied.
+    pub(super) fn check_write(&mut self, key: &str, value: &[u8]) -> Result<()> {
+        let (written, is_new) = (&mut self.written, !self.metadata.records.contains_key(key));
+        match key.split('/').collect::<Vec<_>>()[..] {
+            ["run", id] => {
+                let RunRecord { schedule, attempt, .. } = decode(value)?;
+                let journal = written.journals.entry(id.parse()?).or_default();
+                self.tally.rewinds += u64::from(attempt > journal.attempt.max(1));
+                let has_cause = attempt == 1 || !written.verdicts.is_empty();
+                ensure!(has_cause, "{id} was rewound without a verdict");
+                (journal.schedule, journal.attempt) = (schedule, attempt);
+            }
+            ["entry", id, barrier] => {
+                ensure!(is_new, "{key} was overwritten");
+                let journal = written.journals.entry(id.parse()?).or_default();
+                journal.entries = journal.entries.max(barrier.parse::<usize>()? + 1);
+            }
+            ["verdict", _] => {
+                ensure!(is_new, "{key} was overwritten");
+                self.tally.verdicts += 1;
+                written.verdicts.push(self.objects.fork().into());
+            }
+            ["receipt", _] => ensure!(written.receipts.insert(key.into()), "{key} was used twice"),
+            ["floor", _] => self.tally.archived += 1,
+            _ => {}
+        }
+        Ok(())
+    }
+
+    /// A verdict's evidence, from what was durable before the verdict was.
+    pub(super) fn evidence(&self, verdict: usize, digest: Digest) -> Result<Evidence> {
+        let then = self.written.verdicts.get(verdict).context("a verdict is not durable")?;
+        let blobs = Blobs::simulated(then.clone());
+        let shop = Workshop::new(blobs.clone(), blobs, Identity::from_seed([1; 32]));
+        Ok(Evidence::from_bytes(&at_once(evidence::assemble(&shop, digest))?)?)
+    }
+
+    /// What is yet to be collected.
+    pub(super) fn litter(&self) -> Result<Vec<String>> {
+        let is_passing =
+            |key: &&String| ["run/", "entry/", "upload/"].iter().any(|kind| key.starts_with(kind));
+        let mut litter: Vec<_> = self.metadata.records.keys().filter(is_passing).cloned().collect();
+        for folder in [keys::UPLOADS, keys::JOURNALS] {
+            litter.extend(at_once(self.blobs().list(folder))?);
+        }
+        Ok(litter)
+    }
+
+    /// As generating a circuit's keys does.
+    pub(super) fn put_keys(&self) -> Result<()> {
+        let (blobs, circuit) = (self.blobs(), &self.statements[0]);
+        for bytes in circuit.shards.iter().chain(&circuit.bases) {
+            at_once(blobs.put(&keys::key(Digest::of(bytes)), bytes.clone().into()))?;
+        }
+        Ok(())
+    }
+
+    /// As a tenant does with the URLs that it is granted.
+    pub(super) fn put_slices(&self, upload: Id, slices: Vec<(SliceName, Bytes)>) -> Result<()> {
+        for (SliceName { chunk, digest, bytes }, slice) in slices {
+            let alone = SliceRef { digest, bytes, home: Default::default() };
+            at_once(self.blobs().put(&keys::slice(upload, chunk, &alone), slice))?;
+        }
+        Ok(())
+    }
+}
