@@ -1,54 +1,51 @@
 //! Evidence in the blob store.
 //!
-//! Most of a bundle is the chunk's shard and basis, which are kept for good under the digests that
+//! Most of a bundle is the chunk's keys, which are kept for good under the digests that
 //! the signed request names. So a bundle is filed without them, under the digest of the whole.
 
 use anyhow::Context;
 use bytes::Bytes;
 use shardproof_circuit::Digest;
-use shardproof_protocol::Evidence;
+use shardproof_protocol::{Bundle, Evidence};
 use shardproof_store::Error;
 
 use crate::{Workshop, keys};
 
 /// Returns the bundle's digest, once it can be assembled from what is durable.
-pub(crate) async fn file(shop: &Workshop, mut evidence: Evidence) -> anyhow::Result<Digest> {
-    let digest = Digest::of(&evidence.to_bytes());
-    keys_of(&mut evidence).for_each(|(_, bytes)| bytes.clear());
-    shop.blobs.put(&keys::evidence(digest), evidence.to_bytes().into()).await?;
+pub(crate) async fn file(shop: &Workshop, evidence: Evidence) -> anyhow::Result<Digest> {
+    let whole = evidence.to_bytes();
+    drop(evidence);
+    let (digest, mut bundle) = (Digest::of(&whole), Bundle::from_bytes(&whole)?);
+    drop(whole);
+    bundle.keys().into_iter().for_each(|(_, key)| *key = Bytes::new());
+    shop.blobs.put(&keys::evidence(digest), bundle.to_bytes().into()).await?;
     Ok(digest)
 }
 
 /// The very bytes that have this digest.
 pub async fn assemble(shop: &Workshop, digest: Digest) -> anyhow::Result<Bytes> {
-    let mut evidence = filed(shop, digest).await?;
-    for (key, bytes) in keys_of(&mut evidence) {
+    let mut bundle = filed(shop, digest).await?;
+    for (key, bytes) in bundle.keys() {
         *bytes = shop.key(key).await.with_context(|| lacks_key(digest))?;
     }
-    let bundle = evidence.to_bytes();
+    let bundle = bundle.to_bytes();
     anyhow::ensure!(Digest::of(&bundle) == digest, Error::Damaged(keys::evidence(digest)));
     Ok(bundle.into())
 }
 
 /// What [`assemble`] adds to the filed blob.
 pub(crate) async fn key_bytes(shop: &Workshop, digest: Digest) -> anyhow::Result<u64> {
-    let (mut evidence, mut bytes) = (filed(shop, digest).await?, 0);
-    for (key, _) in keys_of(&mut evidence) {
+    let (mut bundle, mut bytes) = (filed(shop, digest).await?, 0);
+    for (key, _) in bundle.keys() {
         bytes += shop.blobs.size(&keys::key(key)).await.with_context(|| lacks_key(digest))?;
     }
     Ok(bytes)
 }
 
-fn keys_of(evidence: &mut Evidence) -> impl Iterator<Item = (Digest, &mut Bytes)> {
-    let inputs = evidence.request.reads().zip(&mut evidence.inputs);
-    let keys = inputs.filter(|(input, _)| input.kind.is_key());
-    keys.map(|(input, bytes)| (input.digest, bytes)).collect::<Vec<_>>().into_iter()
-}
-
-async fn filed(shop: &Workshop, digest: Digest) -> anyhow::Result<Evidence> {
+async fn filed(shop: &Workshop, digest: Digest) -> anyhow::Result<Bundle> {
     let key = keys::evidence(digest);
-    let blob = shop.blobs.get_if(&key, |blob| Evidence::from_bytes(blob).is_ok()).await?;
-    Ok(Evidence::from_bytes(&blob)?)
+    let blob = shop.blobs.get_if(&key, |blob| Bundle::from_bytes(blob).is_ok()).await?;
+    Ok(Bundle::from_bytes(&blob)?)
 }
 
 /// The filed blob is checked only as part of the whole, so the fault may be its own.
@@ -98,6 +95,27 @@ mod tests {
             assert!(stored < slice_bytes + 1000, "{stored} of {} bytes", bundle.len());
             assert_eq!(stored + key_bytes(&shop, digest).await.unwrap(), bundle.len() as u64);
             assert_eq!(assemble(&shop, digest).await.unwrap(), bundle);
+        }
+    }
+
+    #[tokio::test]
+    async fn a_bundle_that_version_1_filed_still_comes_back_whole() {
+        let (shop, new) = lie(Query::Wires).await;
+        let [shard, basis, slice] = &new.inputs[..] else { unreachable!() };
+        let field = |bytes: &[u8]| [&(bytes.len() as u64).to_be_bytes(), bytes].concat();
+        let digests = [shard, basis, slice].map(|input| Digest::of(input).0).concat();
+        let job = [field(b"north"), vec![0; 24]].concat();
+        let request = [b"shardproof/1/request\0", &job[..], &[8, 8, 0, 0, 0, 0], &digests, &[0]];
+        let head = [b"shardproof/1/evidence\0", &new.worker.0[..], &new.signature.0].concat();
+        let head = [head, field(&request.concat()), field(&new.answer)].concat();
+        let bundle = |inputs: &[&[u8]]| {
+            inputs.iter().fold(head.clone(), |bundle, input| [bundle, field(input)].concat())
+        };
+        for count in [2, 3] {
+            let whole = bundle(&[&shard[..], slice, basis][..count]);
+            let (digest, filed) = (Digest::of(&whole), bundle(&[&[][..], slice, &[]][..count]));
+            shop.blobs.put(&keys::evidence(digest), filed.into()).await.unwrap();
+            assert_eq!(assemble(&shop, digest).await.unwrap(), whole);
         }
     }
 

@@ -7,7 +7,7 @@ use shardproof_verifier::encoding::Reader;
 use crate::fields::{read_field, write_field};
 use crate::{Address, Judge, Mistrial, Reply, Request, Signature, Verdict};
 
-const TAG: [u8; 22] = *b"shardproof/2/evidence\0";
+pub(crate) const TAG: [u8; 22] = *b"shardproof/2/evidence\0";
 
 /// An accusation. Anybody can write one, and it means nothing until [`Evidence::verify`] says so.
 #[derive(Clone, Debug, PartialEq, Eq)]

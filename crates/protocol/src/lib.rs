@@ -2,6 +2,7 @@
 
 mod admission;
 pub mod api;
+mod bundle;
 mod evidence;
 mod fields;
 mod identity;
@@ -17,6 +18,7 @@ pub mod wire;
 mod workbench;
 
 pub use admission::{Admission, Admitted, Binding, Login, NotAdmitted, Ticket};
+pub use bundle::Bundle;
 pub use evidence::{Acquittal, Evidence};
 pub use identity::Identity;
 pub use judge::{Judge, Mistrial, Verdict};

@@ -1,0 +1,66 @@
+//! A bundle of evidence as bytes, with its keys apart. An archive needs no more than that, so it
+//! can hold bundles of every version, even those that this judge refuses.
+
+use bytes::Bytes;
+use shardproof_circuit::Digest;
+use shardproof_verifier::DecodeError;
+use shardproof_verifier::encoding::Reader;
+
+use crate::Request;
+use crate::evidence::TAG;
+use crate::fields::{read_field, write_field};
+
+const TAG_1: [u8; 22] = *b"shardproof/1/evidence\0";
+
+pub struct Bundle {
+    /// All that comes before the inputs.
+    head: Vec<u8>,
+    /// Each input, and its digest if it is a key.
+    inputs: Vec<(Option<Digest>, Bytes)>,
+}
+
+impl Bundle {
+    pub fn from_bytes(bytes: &[u8]) -> Result<Self, DecodeError> {
+        let from = &mut Reader::new(bytes);
+        let (tag, _worker_and_signature) = (from.bytes()?, from.bytes::<{ 20 + 65 }>()?);
+        let (request, _answer) = (read_field(from)?, read_field(from)?);
+        let keys = match tag {
+            TAG => keys(&Request::from_bytes(request)?),
+            TAG_1 => keys_of_version_1(request)?,
+            _ => return Err(DecodeError::Header("format or version")),
+        };
+        let mut rest = from.rest();
+        let (head, mut inputs) = (bytes[..bytes.len() - rest.len()].to_vec(), Vec::new());
+        while !rest.is_empty() {
+            let key = keys.get(inputs.len()).ok_or(DecodeError::Header("number of inputs"))?;
+            let from = &mut Reader::new(rest);
+            inputs.push((*key, Bytes::copy_from_slice(read_field(from)?)));
+            rest = from.rest();
+        }
+        Ok(Self { head, inputs })
+    }
+
+    /// The place of each key in the bundle, with the digest that the request names.
+    pub fn keys(&mut self) -> Vec<(Digest, &mut Bytes)> {
+        self.inputs.iter_mut().filter_map(|(key, bytes)| Some(((*key)?, bytes))).collect()
+    }
+
+    pub fn to_bytes(&self) -> Vec<u8> {
+        let mut out = self.head.clone();
+        self.inputs.iter().for_each(|(_, bytes)| write_field(&mut out, bytes));
+        out
+    }
+}
+
+fn keys(request: &Request) -> Vec<Option<Digest>> {
+    request.reads().map(|input| input.kind.is_key().then_some(input.digest)).collect()
+}
+
+/// Its bundles hold the shard, the slice and perhaps the basis.
+fn keys_of_version_1(request: &[u8]) -> Result<Vec<Option<Digest>>, DecodeError> {
+    let from = &mut Reader::new(request);
+    let (_tag, _tenant) = (from.bytes::<21>()?, read_field(from)?);
+    let _batch_run_and_place = from.bytes::<{ 8 + 16 + 6 }>()?;
+    let [shard, basis] = from.array(|from| from.bytes().map(Digest))?;
+    Ok(vec![Some(shard), None, Some(basis)])
+}
