@@ -4,6 +4,7 @@ use std::sync::LazyLock;
 
 use shardproof_circuit::Digest;
 use shardproof_circuit::generate::Kind;
+use shardproof_protocol::wire::pb;
 use shardproof_protocol::{
     Acquittal, Dropped, Evidence, Identity, Mistrial, Order, Reply, Report, Request,
 };
@@ -112,6 +113,35 @@ fn a_judge_does_not_replay_on_inputs_other_than_the_requests() {
         let mut evidence = accuse(&worker.store, &asked, &reply);
         change(&mut evidence.inputs);
         assert!(matches!(evidence.verify(), Err(Acquittal::Mistrial(Mistrial::WrongInput(_)))));
+    }
+}
+
+#[test]
+fn a_list_that_no_chunk_has_is_no_request() {
+    let asked = request(&CUT, 0, QUERIES[0].clone());
+    let (bytes, query) = (asked.to_bytes(), asked.query.to_bytes());
+    let head = &bytes[..bytes.len() - query.len() - 1 - 33 * asked.inputs.len()];
+    let decodes = |kinds: &[u8]| {
+        let list: Vec<_> = kinds.iter().flat_map(|&kind| [kind; 33]).collect();
+        Request::from_bytes(&[head, &[kinds.len() as u8], &list, &query].concat()).is_ok()
+    };
+    assert!(decodes(&[0, 1, 2]));
+    for kinds in [&[][..], &[0, 2], &[0, 2, 1], &[0, 0, 1, 2], &[0, 1, 2, 2], &[0, 1, 3], &[2; 255]]
+    {
+        assert!(!decodes(kinds), "{kinds:?}");
+    }
+}
+
+#[test]
+fn an_order_needs_one_source_for_each_input_that_is_read() {
+    for query in QUERIES.iter() {
+        let order = Store::of(&CUT).assign(&request(&CUT, 0, query.clone()), 0);
+        assert_eq!(pb::ToWorker::from(order.clone()).into_order().ok(), Some(order.clone()));
+        let Order::Assign { request, priority, sources } = order else { unreachable!() };
+        for sources in [sources[1..].to_vec(), [&sources[..], &sources[..1]].concat()] {
+            let order = Order::Assign { request: request.clone(), priority, sources };
+            assert!(pb::ToWorker::from(order).into_order().is_err());
+        }
     }
 }
 
