@@ -65,7 +65,7 @@ export function draw(canvas, story) {
     if (last?.step === barrier.step) last.to = barrier.to;
     else stretches.push({ ...barrier });
   }
-  for (const stretch of stretches) heading(stretch.step, stretch.step, stretch);
+  for (const stretch of stretches) heading(stretch.kind, stretch.step, stretch);
   for (const blame of story.blames) {
     heading("lie", "blame", blame);
     pen.globalAlpha = 0.13;

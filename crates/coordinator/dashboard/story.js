@@ -9,6 +9,8 @@ const NOTABLE = ["lie", "straggler", "lost", "hedge"];
  * after a silence of this many usual answers, and of this share of the whole job.
  */
 const [USUAL_ANSWERS, SHARE] = [2, 0.04];
+/** Steps take the style sheet's colours in turn. */
+const STEP_COLOURS = 7;
 
 function groups(items, key) {
   const grouped = new Map();
@@ -28,20 +30,23 @@ export function tell(requests, until) {
   const byWorker = groups(spans, (span) => span.worker);
   byWorker.forEach(setBeginnings);
 
+  const names = new Set(spans.toSorted((a, b) => a.barrier - b.barrier).map((span) => span.step));
+  const steps = new Map([...names].map((name, n) => [name, `step-${n % STEP_COLOURS}`]));
   const attempts = groups(spans, (span) => span.attempt);
   const barriers = attempts.flatMap((attempt, n) =>
     groups(attempt, (span) => span.barrier).map((asked) => {
       // The next attempt begins at the first barrier whose challenge the lie had spoiled.
       const spoiled = asked[0].barrier >= attempts[n + 1]?.[0].barrier;
+      const [step, kind] = [asked[0].step, steps.get(asked[0].step)];
       const usual = median(asked.filter(isAnswered).map(lengthOf)) ?? 0;
       const patience = Math.max(USUAL_ANSWERS * usual, SHARE * (to - from));
-      for (const rivals of groups(asked, (span) => span.chunk)) setKinds(rivals, patience, spoiled);
-      return { step: asked[0].step, from: earliest(asked), to: latest(asked) };
+      for (const rivals of groups(asked, (span) => span.chunk)) setKinds(rivals, patience, spoiled ? "wasted" : kind);
+      return { step, kind, from: earliest(asked), to: latest(asked) };
     }),
   );
   const blames = attempts.slice(1).map((attempt, n) => ({ from: latest(attempts[n]), to: earliest(attempt) }));
   const lanes = byWorker.map(lane).sort((a, b) => a.rank - b.rank || a.worker.localeCompare(b.worker));
-  return { spans, lanes, barriers, blames, from, to };
+  return { spans, lanes, steps, barriers, blames, from, to };
 }
 
 /** A worker takes one request at a time, so it began each when it had answered the one before. */
@@ -53,8 +58,8 @@ function setBeginnings(spans) {
   }
 }
 
-/** `rivals` are all the requests for one chunk at one barrier. */
-function setKinds(rivals, patience, spoiled) {
+/** `rivals` are all the requests for one chunk at one barrier. `ordinary` is the kind of one that is no news. */
+function setKinds(rivals, patience, ordinary) {
   rivals.forEach((span, n) => {
     const relieved = rivals.slice(n + 1).some((other) => other.hedge && other.outcome !== "overtaken");
     span.relieves = span.hedge && rivals.slice(0, n).find((other) => other.kind === "straggler");
@@ -62,7 +67,7 @@ function setKinds(rivals, patience, spoiled) {
     else if (relieved && !isAnswered(span) && lengthOf(span) > patience) span.kind = "straggler";
     else if (span.outcome === "overtaken") span.kind = "wasted";
     else if (span.relieves) span.kind = "hedge";
-    else span.kind = spoiled ? "wasted" : span.step;
+    else span.kind = ordinary;
   });
 }
 

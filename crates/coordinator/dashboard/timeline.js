@@ -5,17 +5,13 @@ import { $, count, duration, el, explain, short } from "./display.js";
 import { stateOf } from "./jobs.js";
 import { lengthOf, tell } from "./story.js";
 
-const KINDS = {
-  wires: "wires", helper: "helper", rounds: "rounds", table: "table", open: "open",
-  wasted: "thrown away", lost: "worker left", straggler: "straggler", hedge: "hedge", lie: "lie",
-};
+const KINDS = { wasted: "thrown away", lost: "worker left", straggler: "straggler", hedge: "hedge", lie: "lie" };
 
 const canvas = $("#timeline canvas");
 let spanAt = () => null;
 let drawn = {};
 
 const swatch = ([kind, name]) => el("span", null, el("i", { style: { "--tone": `var(--${kind})` } }), name);
-$("#kinds").append(...Object.entries(KINDS).map(swatch));
 
 explain(canvas, (event) => {
   const span = spanAt(event.offsetX, event.offsetY);
@@ -42,6 +38,8 @@ export function showTimeline(job, spans, now) {
   drawn = { spans, width: canvas.clientWidth, state: job.state };
   const story = tell(spans, job.finished_at ?? now);
   spanAt = draw(canvas, story);
+  const steps = [...story.steps].map(([name, kind]) => [kind, name]);
+  $("#kinds").replaceChildren(...[...steps, ...Object.entries(KINDS)].map(swatch));
   const chunks = new Set(spans.map((span) => span.chunk)).size;
   const facts = [stateOf(job), duration(story.to - story.from), count(chunks, "chunk"), count(story.lanes.length, "worker")];
   $("#summary").textContent = facts.join(" · ");

@@ -1,5 +1,6 @@
 //! The prover's tests, as one program so that they share the reference and the samples.
 
+mod boundary;
 mod chunk_function;
 mod hostile;
 mod keys;

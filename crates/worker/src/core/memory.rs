@@ -141,7 +141,7 @@ fn chunk_of(Request { job, scheme, place, inputs, .. }: &Request) -> Name {
 #[cfg(test)]
 mod tests {
     use shardproof_circuit::generate::Kind;
-    use shardproof_prover::{Query, fixture::Fixture};
+    use shardproof_prover::{Schedule, fixture::Fixture};
 
     use super::*;
     use crate::fixture::request;
@@ -151,10 +151,11 @@ mod tests {
     fn serve(runs: impl IntoIterator<Item = Vec<u32>>) -> (usize, usize) {
         let (cut, mut memory) = (Fixture::generated(Kind::Random, 128, 0, 4), Memory::new(1 << 30));
         let (mut decoded, mut most) = (0, 0);
+        let first = cut.combiner(Schedule::single(4));
         for (chunks, run) in runs.into_iter().zip(0..) {
             let run = Id([run; 16]);
             for chunk in chunks {
-                let mut request = request(&cut, chunk, Query::Wires);
+                let mut request = request(&cut, chunk, first.query().clone());
                 request.job.run = run;
                 let mut bench = memory.lend(&request);
                 decoded += usize::from(bench.basis.is_none());
