@@ -10,7 +10,7 @@ use shardproof_circuit::generate::{Generator, Kind};
 use shardproof_client::SubmitOptions;
 use shardproof_lab::bench::read_logs;
 use shardproof_lab::cluster::credentials::RECEIPT_KEY;
-use shardproof_lab::cluster::{Cluster, Plan, Role};
+use shardproof_lab::cluster::{Cluster, ClusterConfig, Role};
 use shardproof_lab::faults::Faults;
 use shardproof_lab::one_machine::OneMachine;
 use shardproof_lab::operator::{await_workers, check_evidence};
@@ -38,7 +38,7 @@ impl Rig {
     async fn start(gates: u64, lie: Option<&str>) -> Self {
         let (binary, dir) = (Path::new(env!("CARGO_BIN_EXE_shardproof")), TempDir::new().unwrap());
         let setup = OneMachine::new(binary, dir.path()).setup(gates).unwrap();
-        let mut plan = Plan::new(binary, dir.path(), setup, vec!["tenant".into()]);
+        let mut plan = ClusterConfig::new(binary, dir.path(), setup, vec!["tenant".into()]);
         let fuse = dir.path().join("fuse");
         // A hedge repeats work on purpose, and would hide work that a crash repeats.
         let command = ["fused-coordinator", "--no-hedging", "--fuse", fuse.to_str().unwrap()];

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use serde_json::{Value, json};
 use shardproof_circuit::generate::{Generator, Kind};
 use shardproof_client::{Client, SubmitOptions};
-use shardproof_lab::cluster::{Cluster, Plan, Role};
+use shardproof_lab::cluster::{Cluster, ClusterConfig, Role};
 use shardproof_lab::one_machine::OneMachine;
 use shardproof_lab::process::{Launch, Process, free_port};
 use shardproof_verifier::solidity_verifier;
@@ -91,7 +91,7 @@ async fn each_proof_is_posted_once_and_in_order_across_crashes() {
     let folder = tempfile::tempdir().unwrap();
     let (dir, binary) = (folder.path(), Path::new(env!("CARGO_BIN_EXE_shardproof")));
     let setup = OneMachine::new(binary, dir).setup(GATES).unwrap();
-    let cluster = Cluster::start(Plan::new(binary, dir, setup, vec!["tollgate".into()]));
+    let cluster = Cluster::start(ClusterConfig::new(binary, dir, setup, vec!["tollgate".into()]));
     let cluster = cluster.await.unwrap();
     cluster.fleet.add(vec![Role::Worker; 2]).unwrap();
     let config = cluster.tenant("tollgate").unwrap();

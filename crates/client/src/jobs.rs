@@ -54,7 +54,7 @@ impl Client {
         self.transport.post(&format!("/v1/batches/{batch}/cancel"), &()).await
     }
 
-    /// Starts a new try at a failed batch, with the witness that it has.
+    /// Starts a new run of a failed batch, with the witness that it has.
     pub async fn retry(&self, batch: u64) -> Result<JobStatus, Error> {
         self.transport.post(&format!("/v1/batches/{batch}/retry"), &()).await
     }

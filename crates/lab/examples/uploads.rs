@@ -10,7 +10,7 @@ use anyhow::{Result, ensure};
 use clap::Parser;
 use rustix::time::{ClockId, clock_gettime};
 use shardproof_client::{Client, ClientConfig, Slicing, SubmitOptions};
-use shardproof_lab::cluster::{Cluster, Plan};
+use shardproof_lab::cluster::{Cluster, ClusterConfig};
 
 #[derive(Parser)]
 struct Args {
@@ -40,8 +40,8 @@ fn own_cpu() -> Duration {
 #[tokio::main]
 async fn main() -> Result<()> {
     let args = Args::parse();
-    let plan = Plan::new(&args.binary, &args.dir, args.srs, vec!["tenant".into()]);
-    let cluster = Cluster::start(Plan { coordinators: args.coordinators, ..plan }).await?;
+    let plan = ClusterConfig::new(&args.binary, &args.dir, args.srs, vec!["tenant".into()]);
+    let cluster = Cluster::start(ClusterConfig { coordinators: args.coordinators, ..plan }).await?;
     let cache = Some(args.dir.join("shards"));
     let client = Client::new(ClientConfig { cache, ..cluster.tenant("tenant")? })?;
     let peak_mib = || cluster.coordinator_usage().peak_bytes >> 20;

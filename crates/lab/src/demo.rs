@@ -14,7 +14,7 @@ use shardproof_protocol::api::{JobState, WorkerState};
 use shardproof_verifier::Fr;
 
 use crate::bench::read_logs;
-use crate::cluster::{Cluster, Plan, Role};
+use crate::cluster::{Cluster, ClusterConfig, Role};
 use crate::faults::Faults;
 use crate::one_machine::OneMachine;
 use crate::operator::{await_workers, check_evidence};
@@ -46,7 +46,7 @@ impl Demo {
     pub async fn start(binary: &Path, dir: &Path) -> Result<Self> {
         let start = Instant::now();
         let setup = OneMachine::new(binary, dir).setup(GATES)?;
-        let mut plan = Plan::new(binary, dir, setup, vec![TENANT.into()]);
+        let mut plan = ClusterConfig::new(binary, dir, setup, vec![TENANT.into()]);
         plan.worker_flags = vec!["--threads".into(), "1".into()];
         let cluster = Cluster::start(plan).await?;
         let cues = format!("cheater@{WITH_LIAR},straggler@{WITH_STRAGGLER}");

@@ -55,6 +55,6 @@ name!(
     Address, 20, "0x"
 );
 name!(
-    /// Names an upload, or one try at a job. Drawn at random, so never used twice.
+    /// Names an upload, or one run of a job. Drawn at random, so never used twice.
     Id, 16, ""
 );

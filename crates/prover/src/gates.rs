@@ -15,17 +15,17 @@ pub(crate) fn run(
     unknown: impl Fn(usize) -> bool,
 ) -> Result<(), u64> {
     let computes = |row: &Row| row.derives && unknown(row.cells[2] as usize);
-    let failed = Kernel::current().run(Run { shard, values, computes });
+    let failed = Kernel::current().run(RunGates { shard, values, computes });
     failed.map_or(Ok(()), |index| Err(shard.first_row.saturating_add(index as u64)))
 }
 
-struct Run<'a, F> {
+struct RunGates<'a, F> {
     shard: &'a Shard,
     values: &'a mut [Fr],
     computes: F,
 }
 
-impl<F: Fn(&Row) -> bool> Pass for Run<'_, F> {
+impl<F: Fn(&Row) -> bool> Pass for RunGates<'_, F> {
     type Output = Option<usize>;
 
     #[inline(always)]
@@ -45,7 +45,7 @@ impl<F: Fn(&Row) -> bool> Pass for Run<'_, F> {
     }
 }
 
-impl<F: Fn(&Row) -> bool> Run<'_, F> {
+impl<F: Fn(&Row) -> bool> RunGates<'_, F> {
     /// True only if none of the rows reads what another computes. Variables are mostly numbered in
     /// the order in which they are defined, so it is enough to compare positions.
     #[inline(always)]

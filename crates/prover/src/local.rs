@@ -117,8 +117,8 @@ impl Keys {
         witness: &Witness,
         log_chunk: u8,
         progress: impl Fn(u64),
-    ) -> std::result::Result<Spool, SliceError> {
-        let mut inputs = Spool { file: tempfile::tempfile().map_err(Error::Io)?, ends: vec![0] };
+    ) -> std::result::Result<Scratch, SliceError> {
+        let mut inputs = Scratch { file: tempfile::tempfile().map_err(Error::Io)?, ends: vec![0] };
         let mut carried = Carried::default();
         cut(&self.circuit, log_chunk, |_, shards| {
             let slices = slice_in_order(&shards, witness, &mut carried)?;
@@ -131,7 +131,7 @@ impl Keys {
 
     fn ask(
         &self,
-        inputs: &Spool,
+        inputs: &Scratch,
         place: Place,
         loaded: &mut Loaded,
         query: &Query,
@@ -158,12 +158,12 @@ impl Keys {
 }
 
 /// Each chunk's shard and then its slice, in a file with no name.
-struct Spool {
+struct Scratch {
     file: File,
     ends: Vec<u64>,
 }
 
-impl Spool {
+impl Scratch {
     fn append(&mut self, shards: &[Shard], slices: Vec<Vec<u8>>) -> io::Result<()> {
         let pairs = shards.par_iter().zip(slices).map(|(shard, slice)| [shard.to_bytes(), slice]);
         for piece in pairs.collect::<Vec<_>>().into_iter().flatten() {

@@ -110,7 +110,8 @@ impl<'a, R: Rows + ?Sized> Bound<'a, R> {
     pub fn to_vec(&self) -> Vec<Row> {
         let mut rows = vec![PADDING; self.count()];
         let pieces = rows.par_chunks_mut(GRAIN / 8).enumerate();
-        pieces.for_each(|(piece, out)| Kernel::current().run(Store(self, piece * GRAIN / 8, out)));
+        pieces
+            .for_each(|(piece, out)| Kernel::current().run(CopyRows(self, piece * GRAIN / 8, out)));
         rows
     }
 }
@@ -144,9 +145,9 @@ impl<R: Rows + ?Sized> Rows for Bound<'_, R> {
 }
 
 /// Copies rows, from the given one on.
-struct Store<'a, R>(&'a R, usize, &'a mut [Row]);
+struct CopyRows<'a, R>(&'a R, usize, &'a mut [Row]);
 
-impl<R: Rows> Pass for Store<'_, R> {
+impl<R: Rows> Pass for CopyRows<'_, R> {
     type Output = ();
 
     #[inline(always)]

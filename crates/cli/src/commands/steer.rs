@@ -9,7 +9,7 @@ use crate::service::{OneBatch, describe};
 pub enum Args {
     /// Stop proving a batch. It counts as failed, and holds later batches.
     Cancel(OneBatch),
-    /// Start a new try at a failed batch, with the witness that the service has.
+    /// Start a new run of a failed batch, with the witness that the service has.
     Retry(OneBatch),
     /// Give a batch up for good, so that later ones can be published.
     Skip(OneBatch),

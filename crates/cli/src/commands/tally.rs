@@ -58,9 +58,9 @@ pub fn run(args: Args, output: Output) -> Result<Outcome> {
     for run in &tally.repeated {
         text += &format!("\nrun {run} came again, and is not counted again");
     }
-    for (tries, workers) in [("proved", &tally.proved), ("unproved", &tally.unproved)] {
+    for (runs, workers) in [("proved", &tally.proved), ("unproved", &tally.unproved)] {
         if !workers.is_empty() {
-            text += &format!("\n\nrows in {tries} tries:");
+            text += &format!("\n\nrows in {runs} runs:");
         }
         for (worker, rows) in workers {
             text += &format!("\n{worker} {}", json!(rows));

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use anyhow::{Result, ensure};
 use serde_json::json;
 use shardproof_local::cluster::credentials::CA;
-use shardproof_local::cluster::{Cluster, Plan, Role};
+use shardproof_local::cluster::{Cluster, ClusterConfig, Role};
 use shardproof_local::one_machine::OneMachine;
 use shardproof_local::ready::await_workers;
 
@@ -47,7 +47,7 @@ async fn serve(args: Args, output: Output) -> Result<Outcome> {
     let in_use = matches!(lock.try_lock(), Err(fs::TryLockError::WouldBlock));
     ensure!(!in_use, "a cluster is up in {} already: stop it, or use another --dir", dir.display());
     let setup = args.srs.map_or_else(|| OneMachine::new(&binary, &dir).setup(args.gates), Ok)?;
-    let mut plan = Plan::new(&binary, &dir, setup, vec![TENANT.into()]);
+    let mut plan = ClusterConfig::new(&binary, &dir, setup, vec![TENANT.into()]);
     plan.coordinators = args.coordinators;
     plan.coordinator_command.extend(args.coordinator_flags);
     let threads = std::thread::available_parallelism()?.get() / args.workers.max(1);

@@ -4,7 +4,7 @@ use std::path::Path;
 use std::time::{Duration, Instant};
 
 use shardproof_client::{Client, Slicing};
-use shardproof_lab::cluster::{Cluster, Cut, Plan};
+use shardproof_lab::cluster::{Cluster, ClusterConfig, Cut};
 use shardproof_lab::operator::await_workers;
 use shardproof_protocol::api::FORWARD;
 
@@ -57,7 +57,8 @@ async fn calls_are_forwarded_over_tls() {
     let folder = Folder::new();
     folder.run(0, "setup --gates 2^4 --insecure-seed 1 --out srs");
     let binary = Path::new(env!("CARGO_BIN_EXE_shardproof"));
-    let mut plan = Plan::new(binary, &folder.path("all"), folder.path("srs"), vec!["alice".into()]);
+    let mut plan =
+        ClusterConfig::new(binary, &folder.path("all"), folder.path("srs"), vec!["alice".into()]);
     (plan.coordinators, plan.cuttable_api) = (2, true);
     plan.coordinator_command.push("--api-tls".into());
     let cluster = Cluster::start(plan).await.unwrap();

@@ -131,7 +131,7 @@ async fn every_operation_succeeds_as_documented() {
     assert_eq!(exercised, documented.collect::<BTreeSet<_>>());
 }
 
-/// Four tries have ended, and one worker was convicted in a job of Alice's.
+/// Four runs have ended, and one worker was convicted in a job of Alice's.
 async fn check_feeds(service: &Service) {
     let market = service.impatient("market");
     eventually("four receipts", async || market.receipts(0).await.unwrap().len() == 4).await;

@@ -9,7 +9,7 @@ use serde_json::{Value, json};
 use shardproof_circuit::generate::{Generator, Kind};
 use shardproof_circuit::{Digest, Witness};
 use shardproof_client::{Client, ClientConfig, Error, Slicing, SubmitOptions};
-use shardproof_lab::cluster::{Cluster, Plan, Role, credentials::TOKENS};
+use shardproof_lab::cluster::{Cluster, ClusterConfig, Role, credentials::TOKENS};
 use shardproof_protocol::api::{ErrorCode, JobState, JobStatus, SliceName, Tokens};
 use shardproof_prover::{Carried, CutKey, Shard, slice};
 use shardproof_verifier::{Proof, format_public, parse_public, verify};
@@ -62,7 +62,7 @@ impl Service {
         generator.write_circuit(folder.path("circuit")).unwrap();
         let (binary, tenants) =
             (env!("CARGO_BIN_EXE_shardproof"), ["alice", "bob"].map(String::from));
-        let mut plan = Plan::new(
+        let mut plan = ClusterConfig::new(
             Path::new(binary),
             &folder.path("cluster"),
             folder.path("srs"),

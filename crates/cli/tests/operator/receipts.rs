@@ -108,7 +108,7 @@ async fn a_straggler_is_marked_late_and_its_stand_in_is_credited() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn the_feed_and_its_export_resume_anywhere_through_the_archive_and_a_crash() {
-    // More than a page, and mostly archived. Every step is guarded, which gives spare answers.
+    // More than a page, and mostly archived. Every step has replicas, which gives spare answers.
     const JOBS: u64 = 18;
     let rig = Rig::start(1, "--recent-batches 2 --optimistic-attempts 0", None).await;
     for batch in 0..JOBS {

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use shardproof_circuit::generate::{Generator, Kind};
 use shardproof_client::{Client, NumberedReceipt, SubmitOptions};
-use shardproof_lab::cluster::{Cluster, Coordinator, Plan, Role};
+use shardproof_lab::cluster::{Cluster, ClusterConfig, Coordinator, Role};
 use shardproof_lab::faults::Faults;
 use shardproof_lab::one_machine::OneMachine;
 use shardproof_lab::operator::await_workers;
@@ -33,7 +33,7 @@ impl Rig {
         let (binary, folder) = (Path::new(env!("CARGO_BIN_EXE_shardproof")), Folder::new());
         let dir = folder.path("");
         let setup = OneMachine::new(binary, &dir).setup(GATES).unwrap();
-        let mut plan = Plan::new(binary, &dir, setup, vec![TENANT.into()]);
+        let mut plan = ClusterConfig::new(binary, &dir, setup, vec![TENANT.into()]);
         plan.coordinators = coordinators;
         let flags = flags.split_whitespace().chain(["--log-format", "json"]);
         plan.coordinator_command.extend(flags.map(String::from));

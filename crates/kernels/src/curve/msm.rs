@@ -52,7 +52,7 @@ fn sum_class(kernel: Kernel, blocks: &[Block]) -> G1Projective {
     let Some(bits) = blocks.iter().map(|block| block.terms.bits).max().filter(|_| terms > 0) else {
         return G1Projective::ZERO;
     };
-    let plan = Plan::cheapest(terms, bits, rayon::current_num_threads());
+    let plan = Layout::cheapest(terms, bits, rayon::current_num_threads());
     let windows = Window::covering(bits, plan.windows);
     let tasks = windows.par_chunks(plan.windows_a_task).flat_map(|windows| {
         let shares = blocks.par_chunks(blocks.len().div_ceil(plan.shares));
@@ -62,14 +62,14 @@ fn sum_class(kernel: Kernel, blocks: &[Block]) -> G1Projective {
 }
 
 /// How the bits are cut into windows, and the work into tasks.
-struct Plan {
+struct Layout {
     windows: usize,
     windows_a_task: usize,
     /// Parts that the points are cut into. Each part needs buckets of its own.
     shares: usize,
 }
 
-impl Plan {
+impl Layout {
     /// The plan that should finish first, by a count of additions.
     fn cheapest(terms: usize, bits: usize, threads: usize) -> Self {
         let threads = threads.min(terms.div_ceil(TERMS_A_THREAD));
@@ -98,13 +98,13 @@ struct Task<'a> {
 
 /// Consecutive buckets, of weights `2^offset` times `1, 2, …, count`.
 #[derive(Clone, Copy)]
-struct Run {
+struct BucketRun {
     offset: usize,
     first: usize,
     count: usize,
 }
 
-impl Run {
+impl BucketRun {
     /// Lays out runs of `(offset, count)` one after another, and counts their buckets.
     fn lay_out(shapes: impl Iterator<Item = (usize, usize)>) -> (Vec<Self>, usize) {
         let mut keys = 0;
@@ -133,7 +133,7 @@ impl Pass<Fq> for Task<'_> {
     fn run<P: Packed<Fq>>(self) -> G1Projective {
         let base = self.windows[0].offset;
         let shapes = self.windows.iter().map(|w| (w.offset - base, w.largest_digit()));
-        let (mut runs, keys) = Run::lay_out(shapes);
+        let (mut runs, keys) = BucketRun::lay_out(shapes);
         let mut accumulator = Accumulator::<P>::new(keys);
         for block in self.blocks {
             for (&window, run) in self.windows.iter().zip(&runs) {
@@ -150,7 +150,7 @@ impl Pass<Fq> for Task<'_> {
         while runs.iter().any(|run| run.count > 1) {
             (runs, buckets) = halve::<P>(&runs, &buckets);
         }
-        let term = |run: &Run| -> Option<(usize, G1Affine)> {
+        let term = |run: &BucketRun| -> Option<(usize, G1Affine)> {
             let (sum, negated) = buckets.get(run.first)?;
             Some((run.offset, sum.negated_if(negated).to_affine()))
         };
@@ -160,8 +160,8 @@ impl Pass<Fq> for Task<'_> {
 
 /// Runs with half as many bits of weight, and the same weighted sum.
 #[inline(always)]
-fn halve<P: Packed<Fq>>(runs: &[Run], buckets: &Buckets) -> (Vec<Run>, Buckets) {
-    let (mut halves, keys) = Run::lay_out(runs.iter().flat_map(|run| run.halves()));
+fn halve<P: Packed<Fq>>(runs: &[BucketRun], buckets: &Buckets) -> (Vec<BucketRun>, Buckets) {
+    let (mut halves, keys) = BucketRun::lay_out(runs.iter().flat_map(|run| run.halves()));
     let mut accumulator = Accumulator::<P>::new(keys);
     for (run, [low, high]) in runs.iter().zip(halves.as_chunks().0) {
         let h = run.low_bits();

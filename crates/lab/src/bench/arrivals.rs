@@ -6,7 +6,7 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
-pub enum Pace {
+pub enum Arrivals {
     /// Each job is due when the one before has ended.
     OneAtATime,
     Backlog,
@@ -15,7 +15,7 @@ pub enum Pace {
     Poisson(f64),
 }
 
-impl Pace {
+impl Arrivals {
     /// When each job is due, counted from the start. `None` if that depends on the service.
     pub fn times(self, jobs: usize, seed: u64) -> Option<Vec<Duration>> {
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
@@ -59,9 +59,9 @@ mod tests {
 
     #[test]
     fn arrivals_keep_their_rate() {
-        let last = |pace: Pace| pace.times(10_001, 1).unwrap()[10_000].as_secs_f64();
-        assert_eq!(last(Pace::Even(4.0)), 2500.0);
-        assert!((last(Pace::Poisson(4.0)) - 2500.0).abs() < 100.0);
-        assert_eq!(Pace::OneAtATime.times(3, 1), None);
+        let last = |arrivals: Arrivals| arrivals.times(10_001, 1).unwrap()[10_000].as_secs_f64();
+        assert_eq!(last(Arrivals::Even(4.0)), 2500.0);
+        assert!((last(Arrivals::Poisson(4.0)) - 2500.0).abs() < 100.0);
+        assert_eq!(Arrivals::OneAtATime.times(3, 1), None);
     }
 }

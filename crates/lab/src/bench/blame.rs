@@ -44,12 +44,12 @@ pub fn read_logs(path: &Path) -> Result<Vec<Record>> {
 }
 
 #[derive(Debug)]
-pub struct Blame {
+pub struct Culprits {
     pub liars: BTreeSet<Address>,
     pub spoilers: BTreeSet<Address>,
 }
 
-impl Blame {
+impl Culprits {
     /// A lie in a job with a failed attempt went into that attempt, unless the job's timeline shows
     /// that it went unused. Verdicts play no part in this.
     pub fn new(records: &[Record], jobs: &[Job]) -> Self {
@@ -89,7 +89,7 @@ mod tests {
     const OVERTAKEN: Address = Address([2; 20]);
     const HONEST: Address = Address([3; 20]);
 
-    fn blame(attempts: u32) -> Blame {
+    fn blame(attempts: u32) -> Culprits {
         let zeros = |bytes| "00".repeat(bytes);
         let lie = |worker| {
             json!({ "event": "lie", "worker": worker, "tenant": "t", "batch": 7, "run": zeros(16),
@@ -101,7 +101,7 @@ mod tests {
             "proof_bytes": 1, "proof": zeros(32),
             "unused": [{ "worker": OVERTAKEN, "chunk": 1, "step": "helper" }] });
         let lies = [USED, OVERTAKEN].map(|worker| serde_json::from_value(lie(worker)).unwrap());
-        Blame::new(&lies, &[serde_json::from_value(job).unwrap()])
+        Culprits::new(&lies, &[serde_json::from_value(job).unwrap()])
     }
 
     #[test]

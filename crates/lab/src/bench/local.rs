@@ -17,7 +17,7 @@ use tokio::task::{JoinSet, spawn_blocking};
 use tokio::time::sleep;
 
 use super::options::{Options, Scenario};
-use crate::cluster::{Cluster, Plan, Role};
+use crate::cluster::{Cluster, ClusterConfig, Role};
 use crate::faults::Faults;
 use crate::one_machine::OneMachine;
 
@@ -41,7 +41,7 @@ impl Local {
         tenants: Vec<String>,
     ) -> Result<Self> {
         let setup = OneMachine::new(binary, dir).setup(options.gates)?;
-        let mut plan = Plan::new(binary, dir, setup, tenants);
+        let mut plan = ClusterConfig::new(binary, dir, setup, tenants);
         let asked = &options.cluster;
         plan.coordinators = options.coordinators();
         ensure!(

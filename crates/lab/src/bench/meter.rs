@@ -20,7 +20,7 @@ pub struct Reading {
     pub coordinators: Option<Usage>,
 }
 
-pub enum Source {
+pub enum Readings {
     /// The operating system's accounts.
     Processes(Arc<Cluster>),
     /// What workers say of themselves. A worker that dies takes its last half second with it.
@@ -29,17 +29,17 @@ pub enum Source {
 
 /// Reads its source all the time, to catch peaks of memory and workers that are about to die.
 pub struct Meter {
-    source: Arc<Source>,
+    source: Arc<Readings>,
     _sampler: JoinSet<()>,
 }
 
 impl Meter {
-    pub fn start(source: Source) -> Self {
+    pub fn start(source: Readings) -> Self {
         let source = Arc::new(source);
         let (sampled, mut sampler) = (source.clone(), JoinSet::new());
         let least_gap = match *source {
-            Source::Processes(_) => Duration::from_millis(20),
-            Source::Reports { .. } => Duration::from_millis(500),
+            Readings::Processes(_) => Duration::from_millis(20),
+            Readings::Reports { .. } => Duration::from_millis(500),
         };
         sampler.spawn(async move {
             loop {
@@ -59,7 +59,7 @@ impl Meter {
     }
 }
 
-impl Source {
+impl Readings {
     async fn read(&self) -> Result<Reading> {
         match self {
             Self::Processes(cluster) => {

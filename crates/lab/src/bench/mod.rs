@@ -27,9 +27,9 @@ use crate::cluster::credentials::Credentials;
 use crate::one_machine::OneMachine;
 use crate::operator::{await_workers, check_evidence};
 use crate::tenant::Tenant;
-use arrivals::Pace;
+use arrivals::Arrivals;
 use local::Local;
-use meter::{Meter, Reading, Source};
+use meter::{Meter, Reading, Readings};
 use phase::{Measured, Phase, Rig};
 use report::Sample;
 
@@ -114,8 +114,8 @@ async fn connect(
     let credentials = Credentials::open(&config)?;
     let operator = Client::new(credentials.operator(&urls)?)?;
     let meter = Meter::start(match &local {
-        Some(local) => Source::Processes(local.cluster.clone()),
-        None => Source::Reports { operator: operator.clone(), latest: Default::default() },
+        Some(local) => Readings::Processes(local.cluster.clone()),
+        None => Readings::Reports { operator: operator.clone(), latest: Default::default() },
     });
     Ok((Rig { options, dir: dir.to_owned(), operator, meter, local }, credentials, urls))
 }
@@ -130,29 +130,29 @@ struct Timings {
 
 async fn time(rig: &Arc<Rig>, spared: &[Arc<Tenant>], tenants: &[Arc<Tenant>]) -> Result<Timings> {
     let (options, load) = (&rig.options, &rig.options.load);
-    let calm = async |name, jobs, pace| {
-        rig.run(Phase { name, tenants: spared, jobs, pace, strike_within: None })
+    let calm = async |name, jobs, arrivals| {
+        rig.run(Phase { name, tenants: spared, jobs, arrivals, strike_within: None })
             .await?
             .all_verified()
     };
     // Each phase ends only when the workers have stopped fetching keys.
-    calm("warm-up", options.warmups, Pace::OneAtATime).await?;
+    calm("warm-up", options.warmups, Arrivals::OneAtATime).await?;
 
     let overlapping = load.backlog || load.rate.or(load.load).is_some();
     let (mut clean, mut capacity) = (None, None);
     if options.has_faults() || overlapping {
-        clean = Some(calm("clean", options.clean_jobs, Pace::OneAtATime).await?);
+        clean = Some(calm("clean", options.clean_jobs, Arrivals::OneAtATime).await?);
     }
     if load.load.is_some() {
-        let backlog = calm("capacity", load.capacity_jobs, Pace::Backlog).await?;
+        let backlog = calm("capacity", load.capacity_jobs, Arrivals::Backlog).await?;
         capacity = Some(load.capacity_jobs as f64 / backlog.elapsed.as_secs_f64());
     }
     let rate = load.rate.or(load.load.zip(capacity).map(|(share, capacity)| share * capacity));
-    let pace = match rate {
-        Some(rate) if load.even => Pace::Even(rate),
-        Some(rate) => Pace::Poisson(rate),
-        None if load.backlog => Pace::Backlog,
-        None => Pace::OneAtATime,
+    let arrivals = match rate {
+        Some(rate) if load.even => Arrivals::Even(rate),
+        Some(rate) => Arrivals::Poisson(rate),
+        None if load.backlog => Arrivals::Backlog,
+        None => Arrivals::OneAtATime,
     };
     if let Some(local) = &rig.local {
         local.flood()?;
@@ -160,8 +160,9 @@ async fn time(rig: &Arc<Rig>, spared: &[Arc<Tenant>], tenants: &[Arc<Tenant>]) -
     }
     let strike_within =
         clean.as_ref().map(median_latency).transpose()?.map(Duration::from_secs_f64);
-    let timed =
-        rig.run(Phase { name: "job", tenants, jobs: options.jobs, pace, strike_within }).await?;
+    let timed = rig
+        .run(Phase { name: "job", tenants, jobs: options.jobs, arrivals, strike_within })
+        .await?;
     Ok(Timings { clean, capacity, rate, timed })
 }
 

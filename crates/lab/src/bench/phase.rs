@@ -11,7 +11,7 @@ use shardproof_client::{Client, SubmitOptions};
 use tokio::sync::{Semaphore, mpsc};
 use tokio::task::{JoinSet, spawn_blocking};
 
-use super::arrivals::{Pace, senders};
+use super::arrivals::{Arrivals, senders};
 use super::local::Local;
 use super::meter::{Meter, Reading};
 use super::options::Options;
@@ -32,7 +32,7 @@ pub struct Phase<'a> {
     pub name: &'static str,
     pub tenants: &'a [Arc<Tenant>],
     pub jobs: usize,
-    pub pace: Pace,
+    pub arrivals: Arrivals,
     /// T, if the scenario's blows are to fall in this phase.
     pub strike_within: Option<Duration>,
 }
@@ -59,7 +59,7 @@ impl Measured {
 impl Rig {
     pub async fn run(self: &Arc<Self>, phase: Phase<'_>) -> Result<Measured> {
         let options = &self.options;
-        let times = phase.pace.times(phase.jobs, options.seed);
+        let times = phase.arrivals.times(phase.jobs, options.seed);
         let fitting = options.load.witness_gib * f64::from(1 << 30) / (32 * options.gates) as f64;
         let ahead = times.as_ref().map_or(1, |_| (fitting as usize).min(phase.jobs).max(1));
 

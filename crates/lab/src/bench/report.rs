@@ -8,7 +8,7 @@ use shardproof_circuit::Digest;
 use shardproof_circuit::generate::Kind;
 use shardproof_protocol::Address;
 
-use super::blame::{Blame, Turn};
+use super::blame::{Culprits, Turn};
 use super::options::Scenario;
 use crate::rogue::Record;
 use crate::tenant::Proved;
@@ -164,7 +164,7 @@ impl Sample {
 impl Report {
     /// Compares the verdicts with the rogues' own records.
     pub fn settle_blame(&mut self, records: &[Record]) {
-        let blame = Blame::new(records, &self.each_job);
+        let blame = Culprits::new(records, &self.each_job);
         let errors = blame.errors(&self.convicted);
         self.blame_exact = Some(errors.is_empty());
         self.errors.extend(errors);

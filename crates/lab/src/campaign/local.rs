@@ -16,7 +16,7 @@ use super::blows::{Blow, Striker};
 use super::check::{Record, Report};
 use super::history::History;
 use super::record::{Load, Recorder};
-use crate::cluster::{Cluster, Plan, Role};
+use crate::cluster::{Cluster, ClusterConfig, Role};
 use crate::one_machine::OneMachine;
 use crate::operator::await_workers;
 use crate::rogue::Behaviour;
@@ -47,7 +47,7 @@ pub async fn run(options: &Options, binary: &Path, dir: &Path) -> Result<Report>
     let Options { load, rounds, faults } = options;
     let setup = OneMachine::new(binary, dir).setup(1 << load.log_gates)?;
     let tenants = TENANTS.map(String::from);
-    let mut plan = Plan::new(binary, dir, setup, tenants.to_vec());
+    let mut plan = ClusterConfig::new(binary, dir, setup, tenants.to_vec());
     (plan.coordinators, plan.cuttable) = (3, true);
     // The checker needs every worker's log, so the honest ones run as rogues that never lie.
     plan.worker_flags = ["--threads", "1", "--log-requests"].map(String::from).into();

@@ -32,7 +32,7 @@ pub struct Rogue {
     pact: Pact,
     log: Log,
     /// By request, until its run is released.
-    plans: BTreeMap<Digest, Plan>,
+    plans: BTreeMap<Digest, Intent>,
     /// When the task in hand started, and by what factor it is slowed.
     task: (Duration, f64),
     slowed: Option<(Duration, Computed)>,
@@ -46,13 +46,13 @@ pub struct Rogue {
 }
 
 #[derive(Clone)]
-struct Plan {
+struct Intent {
     request: Arc<Request>,
     behaviours: Vec<Behaviour>,
     assigned: Duration,
 }
 
-impl Plan {
+impl Intent {
     fn has(&self, behaviour: Behaviour) -> bool {
         self.behaviours.contains(&behaviour)
     }
@@ -160,7 +160,7 @@ impl Rogue {
             return true;
         }
         let behaviours = self.script.behaviours(request);
-        let plan = Plan { request: request.clone(), behaviours, assigned: now };
+        let plan = Intent { request: request.clone(), behaviours, assigned: now };
         if plan.has(Behaviour::Spoiler) {
             self.pact.received(self.me(), request);
         }
@@ -184,7 +184,7 @@ impl Rogue {
     fn rig(&mut self, now: Duration, mut task: Task) -> Task {
         self.task = (now, 1.0);
         let plan = self.plans.get(&task.request().digest());
-        let Some(Plan { request, behaviours, .. }) = plan.cloned() else { return task };
+        let Some(Intent { request, behaviours, .. }) = plan.cloned() else { return task };
         self.log.write(Event::Computed, self.me(), &request);
         for behaviour in &behaviours {
             if let Behaviour::Slow(factor) = behaviour {

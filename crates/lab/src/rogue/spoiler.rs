@@ -4,7 +4,7 @@
 //! - One lie an attempt, as early as possible: every later step is then asked anew, and offers the
 //!   next lie. An attempt has ended when a new query is for a barrier that was reached before.
 //! - Whoever is given a request that a colluder has answered gives the same answer.
-//! - A liar that is dismissed before the opening was caught by a guard. From then on a lie needs
+//! - A liar that is dismissed before the opening was caught by a replica. From then on a lie needs
 //!   one more colluder to hold the same request, except at the opening, their last chance.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -45,7 +45,7 @@ struct Plot {
     lies: BTreeSet<Digest>,
     /// Whose lie is spoiling this attempt.
     liar: Option<Address>,
-    caught_by_guards: usize,
+    caught_by_replicas: usize,
 }
 
 impl Pact {
@@ -83,7 +83,7 @@ impl Pact {
         self.confer(run, |plot| {
             let early = plot.barrier.is_some_and(|(step, _)| step < Step::Open);
             if plot.liar.take_if(|liar| *liar == me).is_some() && early {
-                plot.caught_by_guards += 1;
+                plot.caught_by_replicas += 1;
             }
         });
     }
@@ -133,7 +133,7 @@ impl Plot {
         let holders = self.holders.get(&digest).map_or(0, BTreeSet::len);
         let promising = match request.query.step() {
             Step::Open => holders > 0,
-            _ => holders > self.caught_by_guards,
+            _ => holders > self.caught_by_replicas,
         };
         let fresh = self.liar.is_none() && promising && !self.truths.contains(&digest);
         let lie = fresh || self.lies.contains(&digest);

@@ -22,7 +22,7 @@ pub use link::{Cut, Link};
 
 const HOST: &str = "127.0.0.1";
 
-pub struct Plan {
+pub struct ClusterConfig {
     /// The `shardproof` binary. Commands of the lab are run with `shardproof-lab` beside it.
     pub binary: PathBuf,
     pub dir: PathBuf,
@@ -40,7 +40,7 @@ pub struct Plan {
     pub cuttable_api: bool,
 }
 
-impl Plan {
+impl ClusterConfig {
     pub fn new(binary: &Path, dir: &Path, setup: PathBuf, tenants: Vec<String>) -> Self {
         Self {
             binary: binary.to_owned(),
@@ -82,7 +82,7 @@ pub struct Cluster {
 
 impl Cluster {
     /// Returns once a coordinator leads. There are no workers until [`Fleet::add`].
-    pub async fn start(plan: Plan) -> Result<Self> {
+    pub async fn start(plan: ClusterConfig) -> Result<Self> {
         let config = plan.dir.join("config");
         let credentials = match config.join(TOKENS).exists() {
             true => Credentials::open(&config)?,
@@ -170,7 +170,7 @@ impl Cluster {
 
 impl Coordinator {
     fn start(
-        plan: &Plan,
+        plan: &ClusterConfig,
         number: usize,
         credentials: &Credentials,
         store_env: &[(&str, String)],

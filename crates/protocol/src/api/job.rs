@@ -72,7 +72,7 @@ pub struct JobStatus {
     pub failure: Option<Failure>,
     /// How often the job was started: once, and again for each retry or new witness.
     pub tries: u32,
-    /// Attempts in the latest try. Each failed proof costs one. Zero if no work was needed.
+    /// Attempts in the latest run. Each failed proof costs one. Zero if no work was needed.
     pub attempts: u32,
     pub barriers_passed: u32,
     pub barriers: u32,

@@ -3,7 +3,7 @@
 //! Work does not stop when a session breaks, and replies are kept until their run is released.
 //! A coordinator that comes back asks the same questions, so its crash repeats no work.
 
-mod assignment;
+mod accepted;
 mod memory;
 mod shelf;
 mod weighed;
@@ -16,7 +16,7 @@ use shardproof_protocol::{Dropped, Hello, Id, Identity, Order, Reply, Report, So
 
 use crate::task::Outcome;
 use crate::{Action, Event, Item, Logic, Task};
-use assignment::Assignment;
+use accepted::Accepted;
 use memory::Memory;
 use shelf::{Arrival, Shelf};
 use weighed::Weighed;
@@ -46,7 +46,7 @@ pub struct Core {
     /// By request, each with its run and chunk.
     replies: Weighed<Digest, ((Id, u32), Reply)>,
     /// In the order in which they should run.
-    queue: Vec<Assignment>,
+    queue: Vec<Accepted>,
     running: Option<Running>,
     /// Keys to prefetch. `None` marks the end of an order.
     wishes: VecDeque<Option<Source>>,
@@ -54,7 +54,7 @@ pub struct Core {
 }
 
 struct Running {
-    assignment: Assignment,
+    accepted: Accepted,
     started: Duration,
     released: bool,
 }
@@ -130,12 +130,12 @@ impl Core {
         self.replies.contains(&request) || in_hand.any(|held| held.digest == request)
     }
 
-    fn running_request(&self) -> Option<&Assignment> {
-        self.running.as_ref().map(|running| &running.assignment)
+    fn running_request(&self) -> Option<&Accepted> {
+        self.running.as_ref().map(|running| &running.accepted)
     }
 
-    fn in_hand(&mut self) -> impl Iterator<Item = &mut Assignment> {
-        let running = self.running.as_mut().map(|running| &mut running.assignment);
+    fn in_hand(&mut self) -> impl Iterator<Item = &mut Accepted> {
+        let running = self.running.as_mut().map(|running| &mut running.accepted);
         self.queue.iter_mut().chain(running)
     }
 
@@ -149,7 +149,7 @@ impl Core {
     fn obey(&mut self, order: Order, out: &mut Vec<Action>) {
         match order {
             Order::Assign { request, priority, sources } => {
-                self.assign(Assignment::new(request, priority, sources), out);
+                self.assign(Accepted::new(request, priority, sources), out);
             }
             Order::Cancel { request } => {
                 self.drop_queued(|queued| queued.digest == request, Dropped::Cancelled, out);
@@ -164,7 +164,7 @@ impl Core {
         }
     }
 
-    fn assign(&mut self, new: Assignment, out: &mut Vec<Action>) {
+    fn assign(&mut self, new: Accepted, out: &mut Vec<Action>) {
         if let Some((_, reply)) = self.replies.get(&new.digest) {
             return new.settle(&Report::Reply(reply.clone(), Duration::ZERO), out);
         }
@@ -175,7 +175,7 @@ impl Core {
             None if fits => self.queue.push(new),
             None => new.give_up(Dropped::InputUnavailable, out),
         }
-        self.queue.sort_by_key(Assignment::rank);
+        self.queue.sort_by_key(Accepted::rank);
     }
 
     fn release(&mut self, run: Id, out: &mut Vec<Action>) {
@@ -183,14 +183,14 @@ impl Core {
         self.replies.remove_if(|_, ((of, _), _)| *of == run);
         self.memory.release(run);
         self.shelf.release(run, out);
-        if let Some(Running { assignment, released, .. }) = &mut self.running {
-            *released |= assignment.request.job.run == run;
+        if let Some(Running { accepted, released, .. }) = &mut self.running {
+            *released |= accepted.request.job.run == run;
         }
     }
 
     fn drop_queued(
         &mut self,
-        matches: impl Fn(&Assignment) -> bool,
+        matches: impl Fn(&Accepted) -> bool,
         why: Dropped,
         out: &mut Vec<Action>,
     ) {
@@ -199,12 +199,12 @@ impl Core {
 
     fn fetched(&mut self, item: Item, stored: bool, out: &mut Vec<Action>) {
         let arrival = self.shelf.arrived(item, stored, out);
-        let hopeless = |queued: &Assignment| match arrival {
+        let hopeless = |queued: &Accepted| match arrival {
             Arrival::Stored => false,
             Arrival::Failed => true,
             Arrival::Outdated => queued.owed == 0,
         };
-        let stuck = |queued: &Assignment| hopeless(queued) && queued.items().any(|i| i == item);
+        let stuck = |queued: &Accepted| hopeless(queued) && queued.items().any(|i| i == item);
         self.drop_queued(stuck, Dropped::InputUnavailable, out);
         if arrival == Arrival::Failed {
             self.wishes.retain(|wish| wish.as_ref().is_none_or(|w| Item::Key(w.digest) != item));
@@ -217,28 +217,28 @@ impl Core {
         Outcome { bench, reply }: Outcome,
         out: &mut Vec<Action>,
     ) {
-        let Running { mut assignment, started, released } =
+        let Running { mut accepted, started, released } =
             self.running.take().expect("only a task that started can end");
-        let request = assignment.request.clone();
+        let request = accepted.request.clone();
         self.memory.take_back(&request, bench);
         match reply {
             Ok(reply) => {
-                assignment.settle(&Report::Reply(reply.clone(), now.saturating_sub(started)), out);
+                accepted.settle(&Report::Reply(reply.clone(), now.saturating_sub(started)), out);
                 let bytes = reply.answer().len() as u64 + REPLY_OVERHEAD;
                 let chunk = (request.job.run, request.place.chunk);
-                self.replies.insert(assignment.digest, bytes, (chunk, reply));
+                self.replies.insert(accepted.digest, bytes, (chunk, reply));
                 self.replies.shrink_to(REPLY_CACHE_BYTES);
             }
             Err(WrongInput(digest)) => {
-                let damaged = assignment.items().filter(|item| item.digest() == digest);
+                let damaged = accepted.items().filter(|item| item.digest() == digest);
                 damaged.for_each(|item| self.shelf.discard(item, out));
-                assignment.setbacks += 1;
+                accepted.setbacks += 1;
                 // Each input may be fetched again once. More means that the disk is bad.
-                if assignment.setbacks > assignment.request.inputs.len() {
-                    assignment.give_up(Dropped::InputUnavailable, out);
+                if accepted.setbacks > accepted.request.inputs.len() {
+                    accepted.give_up(Dropped::InputUnavailable, out);
                 } else {
-                    self.queue.insert(0, assignment);
-                    self.queue.sort_by_key(Assignment::rank);
+                    self.queue.insert(0, accepted);
+                    self.queue.sort_by_key(Accepted::rank);
                 }
             }
         }
@@ -248,16 +248,16 @@ impl Core {
     }
 
     fn start_computing(&mut self, now: Duration, out: &mut Vec<Action>) {
-        let ready = |queued: &Assignment| queued.items().all(|item| self.shelf.has(item));
+        let ready = |queued: &Accepted| queued.items().all(|item| self.shelf.has(item));
         if self.running.is_none()
             && let Some(first) = self.queue.iter().position(ready)
         {
-            let assignment = self.queue.remove(first);
-            assignment.items().for_each(|item| self.shelf.touch(item));
-            let request = assignment.request.clone();
+            let accepted = self.queue.remove(first);
+            accepted.items().for_each(|item| self.shelf.touch(item));
+            let request = accepted.request.clone();
             let bench = self.memory.lend(&request);
             out.push(Action::Compute(Task::new(self.identity.clone(), request, bench)));
-            self.running = Some(Running { assignment, started: now, released: false });
+            self.running = Some(Running { accepted, started: now, released: false });
         }
     }
 

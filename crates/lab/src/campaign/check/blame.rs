@@ -14,7 +14,7 @@ use super::view::{Known, View};
 use crate::campaign::history::{Answer, Ask, evidence_file};
 use crate::rogue::{self, Event};
 
-/// Returns each convict, with the try that its evidence is from.
+/// Returns each convict, with the run that its evidence is from.
 pub fn check(view: &View, report: &mut Report) -> BTreeSet<(Address, Id)> {
     let pages = view.calls.iter().filter_map(|line| match (line.ask(), line.answer()) {
         (Ask::Verdicts { from }, Answer::Verdicts(page)) => Some((*line, *from, &page[..])),

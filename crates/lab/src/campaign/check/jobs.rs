@@ -80,7 +80,7 @@ fn moves_forward(name: Name, batch: &Batch, report: &mut Report) {
 
 fn one_outcome_a_try(name: Name, batch: &Batch, report: &mut Report) {
     let (mut statements, mut failures) = (BTreeMap::new(), BTreeMap::new());
-    let last_try = batch.statuses().map(|(_, job)| job.tries).max();
+    let last_run = batch.statuses().map(|(_, job)| job.tries).max();
     let seen_as = |state| batch.sightings.iter().any(|(_, seen)| seen.state() == Some(state));
     let skipped = seen_as(JobState::Skipped);
     hold!(report, SameResult, !(skipped && seen_as(JobState::Published)), "{name} had two ends");
@@ -102,7 +102,7 @@ fn one_outcome_a_try(name: Name, batch: &Batch, report: &mut Report) {
             );
         }
         if matches!(job.state, JobState::Proved | JobState::Published | JobState::Skipped) {
-            let kept = Some(job.tries) == last_try && skipped == (job.state == JobState::Skipped);
+            let kept = Some(job.tries) == last_run && skipped == (job.state == JobState::Skipped);
             hold!(report, SameResult, kept, "{name} changed after it was final on {line}");
         }
     }
@@ -143,7 +143,7 @@ fn has_causes(name: Name, batch: &Batch, line: Line, job: &JobStatus, report: &m
     hold!(report, SameResult, job.tries <= allowed, "{name}: {line} shows over {allowed} tries");
 }
 
-/// Only a retry, or a submission that differs from the one before, starts a try. One that got no
+/// Only a retry, or a submission that differs from the one before, starts a run. One that got no
 /// answer may arrive at any time, and so come between two others.
 fn tries_allowed(batch: &Batch, time: u64) -> u32 {
     let (mut retries, mut unanswered, mut offers) = (0, 0, Vec::new());

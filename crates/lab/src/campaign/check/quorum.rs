@@ -16,7 +16,7 @@ pub fn check(view: &View, report: &mut Report) {
             hold!(report, Quorum, recovery.is_ok(), "the service did not resume: {recovery:?}");
         }
     }
-    // For each try and each of its barriers, when each chunk was first asked.
+    // For each run and each of its barriers, when each chunk was first asked.
     let mut runs = BTreeMap::<_, BTreeMap<_, BTreeMap<u32, u64>>>::new();
     for seen in view.record.logs.iter().filter(|s| s.event == Event::Seen) {
         let run = runs.entry((&seen.tenant, seen.batch, seen.run)).or_default();

@@ -1,4 +1,4 @@
-//! Feeds never change, receipts form a chain, a try has one receipt, no work is paid twice, and a liar earns nothing.
+//! Feeds never change, receipts form a chain, a run has one receipt, no work is paid twice, and a liar earns nothing.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -56,7 +56,7 @@ pub fn check(view: &View, convicts: &BTreeSet<(Address, Id)>, report: &mut Repor
         let history = feed[0].receipt.receipt.history;
         let chained = place == (number, previous.replace(signed.digest), history);
         hold!(report, Receipts, chained, "receipt {number} does not follow the one before it");
-        hold!(report, Receipts, runs.insert(receipt.run), "receipt {number} is its try's second");
+        hold!(report, Receipts, runs.insert(receipt.run), "receipt {number} is its run's second");
         pays_fairly(view, convicts, number, receipt, report);
         let name = Name { tenant: &receipt.tenant, batch: receipt.batch };
         of_batch.entry(name).or_default().push(receipt.proved);
@@ -82,8 +82,8 @@ pub fn check(view: &View, convicts: &BTreeSet<(Address, Id)>, report: &mut Repor
     }
 }
 
-/// A try that had not ended when a verdict was known has its receipt drawn up after that verdict.
-/// Receipts do not say which try they are, so those that pay a convict are counted.
+/// A run that had not ended when a verdict was known has its receipt drawn up after that verdict.
+/// Receipts do not say which run they are, so those that pay a convict are counted.
 fn forfeits_once_convicted(view: &View, feed: &[NumberedReceipt], report: &mut Report) {
     let announced = Known::new(view.calls.iter().filter_map(|line| match line.answer() {
         Answer::Verdicts(page) => Some((*line, page.last()?.number)),
@@ -114,7 +114,7 @@ fn forfeits_once_convicted(view: &View, feed: &[NumberedReceipt], report: &mut R
                         report,
                         Receipts,
                         paid <= ended,
-                        "{name} pays {worker} for a try that ended after {line} and its verdict"
+                        "{name} pays {worker} for a run that ended after {line} and its verdict"
                     );
                 }
             }
@@ -133,7 +133,7 @@ fn pays_fairly(
     for earner in &receipt.workers {
         let worker = earner.worker;
         let verdicts = || view.verdicts.into_iter().flatten().filter(|each| each.worker == worker);
-        // An earlier try's receipt may be signed before the verdict, but then it says "not proved".
+        // An earlier run's receipt may be signed before the verdict, but then it says "not proved".
         let of_job =
             verdicts().any(|each| (&each.tenant, each.batch) == (&receipt.tenant, receipt.batch));
         let lied_here = convicts.contains(&(worker, receipt.run)) || (of_job && receipt.proved);

@@ -8,7 +8,7 @@ use shardproof_prover::Input;
 
 use crate::{Action, Item};
 
-pub(super) struct Assignment {
+pub(super) struct Accepted {
     pub request: Arc<Request>,
     pub digest: Digest,
     pub priority: u64,
@@ -20,7 +20,7 @@ pub(super) struct Assignment {
     pub setbacks: usize,
 }
 
-impl Assignment {
+impl Accepted {
     pub fn new(request: Arc<Request>, priority: u64, sources: Vec<Source>) -> Self {
         // The request is what gets signed, so its digests count, whatever the sources say.
         let need = |(input, source): (Input, Source)| {
