@@ -23,7 +23,8 @@ async fn each_operation_admits_only_its_roles() {
             Some("batches" | "proofs" | "events") if method == "GET" => "alice operator",
             Some(_) => "alice",
         };
-        let request = format!("{method} {}?tenant=alice", path.replace(['{', '}'], ""));
+        let whose = if operation.takes("tenant") { "?tenant=alice" } else { "" };
+        let request = format!("{method} {}{whose}", path.replace(['{', '}'], ""));
         for stranger in ["", "0123456789abcdef0123456789abcdef"] {
             assert_eq!(service.call(stranger, &request, "").await.refusal(), "401 unauthenticated");
         }
@@ -66,8 +67,10 @@ async fn a_tenant_sees_nothing_of_another() {
         format!("PUT /v1/batches/0/witness?circuit={circuit}"),
     ];
     for request in keys.iter().chain(&batches).chain(&uploads) {
+        let body =
+            if request.starts_with("GET") || request.ends_with("cancel") { "" } else { "[]" };
         assert_eq!(
-            service.call("bob", request, "[]").await.refusal(),
+            service.call("bob", request, body).await.refusal(),
             "404 not_found",
             "{request}"
         );

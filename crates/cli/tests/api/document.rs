@@ -16,6 +16,13 @@ pub struct Operation<'a> {
     pub description: &'a Value,
 }
 
+impl Operation<'_> {
+    pub fn takes(&self, parameter: &str) -> bool {
+        let mut all = self.description["parameters"].as_array().into_iter().flatten();
+        all.any(|each| each["in"] == "query" && each["name"] == parameter)
+    }
+}
+
 impl Document {
     pub async fn fetch(url: &str) -> Self {
         let text =

@@ -10,6 +10,7 @@ mod damage;
 mod document;
 mod exhaustion;
 mod jobs;
+mod parameters;
 mod resuming;
 mod service;
 mod storage;

@@ -7,7 +7,7 @@ use axum::body::{Body, BodyDataStream, HttpBody};
 use axum::extract::{FromRequest, FromRequestParts, Request};
 use bytes::Bytes;
 use futures::StreamExt;
-use serde::de::DeserializeOwned;
+use serde::de::{DeserializeOwned, Error};
 use shardproof_protocol::api::{ApiError, ErrorCode};
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::timeout;
@@ -78,6 +78,16 @@ impl<T: DeserializeOwned> FromRequest<Api> for JsonBody<T> {
         let memory = api.intake.allowances.of(&tenant).memory(bytes * PARSED_GROWTH).await;
         let json = body.take(MAX_JSON_BYTES as usize + 1).await?;
         let malformed = |error| refuse(ErrorCode::BadRequest, format!("bad JSON body: {error}"));
-        Ok(Self(serde_json::from_slice(&json).map_err(malformed)?, memory))
+        Ok(Self(parse_strictly(&json).map_err(malformed)?, memory))
     }
+}
+
+/// Refuses a field that `T` does not have, at any depth.
+fn parse_strictly<T: DeserializeOwned>(json: &[u8]) -> serde_json::Result<T> {
+    let (mut parser, mut unknown) = (serde_json::Deserializer::from_slice(json), None);
+    let value = serde_ignored::deserialize(&mut parser, |field| {
+        unknown.get_or_insert_with(|| field.to_string());
+    })?;
+    parser.end()?;
+    unknown.map_or(Ok(value), |field| Err(Error::custom(format!("unknown field `{field}`"))))
 }

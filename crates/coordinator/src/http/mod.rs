@@ -16,6 +16,7 @@ mod forward;
 mod listener;
 mod metrics;
 mod openapi;
+mod parameters;
 mod poll;
 mod uploads;
 
@@ -78,7 +79,7 @@ fn router(api: Api) -> Router {
         .into_iter()
         .chain([fleet::routes, feeds::routes])
         .fold(openapi::frame(), |all, routes| all.merge(routes()));
-    openapi::finish(routes)
+    openapi::finish(routes, api.holders.clone())
         .merge(dashboard::routes())
         .merge(metrics::routes())
         .layer(middleware::map_response(error::give_a_code))

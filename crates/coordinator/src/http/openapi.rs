@@ -1,13 +1,16 @@
 //! The OpenAPI document: what all operations share, and the route that serves it.
 
-use axum::{Json, Router, routing::get};
+use std::sync::Arc;
+
+use axum::{Json, Router, middleware, routing::get};
 use shardproof_protocol::api::ApiError;
 use utoipa::OpenApi;
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
 use utoipa::openapi::{Content, Ref, ResponseBuilder};
 use utoipa_axum::router::OpenApiRouter;
 
-use super::Api;
+use super::parameters::{self, Operations};
+use super::{Api, auth::Holders};
 
 #[derive(OpenApi)]
 #[openapi(
@@ -26,7 +29,7 @@ pub fn frame() -> OpenApiRouter<Api> {
     OpenApiRouter::with_openapi(Frame::openapi())
 }
 
-pub fn finish(routes: OpenApiRouter<Api>) -> Router<Api> {
+pub fn finish(routes: OpenApiRouter<Api>, holders: Arc<Holders>) -> Router<Api> {
     let (router, mut document) = routes.split_for_parts();
     let bearer = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));
     document.components.get_or_insert_default().add_security_scheme("token", bearer);
@@ -39,6 +42,9 @@ pub fn finish(routes: OpenApiRouter<Api>) -> Router<Api> {
             operation.responses.responses.insert("default".into(), refusal.clone().into());
         }
     }
-    let document = std::sync::Arc::new(document);
-    router.route("/openapi.json", get(async move || Json(document)))
+    let operations = Arc::new(Operations::new(&document, holders));
+    let document = Arc::new(document);
+    router
+        .route_layer(middleware::from_fn_with_state(operations, parameters::refuse_others))
+        .route("/openapi.json", get(async move || Json(document)))
 }
