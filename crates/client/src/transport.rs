@@ -6,6 +6,7 @@ use bytes::Bytes;
 use reqwest::{Certificate, Method, RequestBuilder, Response, Url};
 use serde::{Serialize, de::DeserializeOwned};
 use shardproof_protocol::api::{ApiError, ErrorCode, FORWARD};
+use shardproof_protocol::{API_PROTOCOL, VERSION_HEADER};
 use tokio::time::{Instant, sleep};
 
 use crate::{
@@ -82,13 +83,15 @@ impl Transport {
     ) -> Result<Bytes, Error> {
         let Route { index, forwarded } = self.coordinators.best().await;
         let url = self.coordinators.url(index);
+        let is_read = method == Method::GET;
         let request = self.http.request(method, format!("{url}{path}")).bearer_auth(&self.token);
+        let request = request.header(VERSION_HEADER, API_PROTOCOL.version);
         // `/readyz` asks who leads, which a forwarded answer would not tell.
         let forwarded = (forwarded || self.forward) && path != READY;
         let request = if forwarded { request.header(FORWARD, "yes") } else { request };
         let result = tokio::select! {
             biased;
-            result = async { read(complete(request).send().await?).await } => result,
+            result = async { read(complete(request).send().await?, is_read).await } => result,
             why = self.coordinators.lost(index) => Err(Error::Unreachable(format!("{url}: {why}"))),
         };
         if result.as_ref().is_err_and(is_outage) {
@@ -149,8 +152,14 @@ fn is_outage(error: &Error) -> bool {
         || matches!(error.code(), Some(ErrorCode::NotLeader | ErrorCode::Unavailable))
 }
 
-async fn read(response: Response) -> Result<Bytes, Error> {
+/// A service from before versions ignores ours. Its answer to a write stands, as the write is done.
+async fn read(response: Response, is_read: bool) -> Result<Bytes, Error> {
     let status = response.status();
+    if is_read && status.is_success() {
+        let version = response.headers().get(VERSION_HEADER).map(|version| version.as_bytes());
+        (API_PROTOCOL.check_service("this client", version))
+            .map_err(|why| ApiError::new(ErrorCode::IncompatibleVersion, why.to_string()))?;
+    }
     let body = response.bytes().await?;
     if status.is_success() {
         return Ok(body);

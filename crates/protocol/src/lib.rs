@@ -14,6 +14,7 @@ mod request;
 mod session;
 mod signature;
 mod tally;
+mod version;
 pub mod wire;
 mod workbench;
 
@@ -29,4 +30,5 @@ pub use request::{JobName, Request};
 pub use session::{Dropped, Hello, Order, Report, Source};
 pub use signature::Signature;
 pub use tally::{BadReceipt, Tally};
+pub use version::{API_PROTOCOL, Incompatible, Protocol, VERSION_HEADER, WORKER_PROTOCOL};
 pub use workbench::{Workbench, WrongInput};

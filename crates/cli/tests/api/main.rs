@@ -15,3 +15,4 @@ mod resuming;
 mod service;
 mod storage;
 mod upgrade;
+mod versions;

@@ -7,8 +7,8 @@ use std::time::{Duration, UNIX_EPOCH};
 use hyper::server::conn::http2;
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
-use shardproof_protocol::wire::MAX_MESSAGE_BYTES;
 use shardproof_protocol::wire::pb::{self, gateway_server};
+use shardproof_protocol::wire::{MAX_MESSAGE_BYTES, check_version};
 use shardproof_protocol::{Address, Admitted, Binding, Login};
 use tokio::net::TcpStream;
 use tokio::time::{sleep, timeout};
@@ -66,6 +66,7 @@ pub(super) async fn converse(
 impl Connection {
     fn admit(&self, call: Request<()>) -> Result<Request<()>, Status> {
         if self.admitted.get().is_none() {
+            check_version(call.metadata())?;
             let login = Login::from_headers(call.metadata())
                 .ok_or_else(|| Status::unauthenticated("the call has no login"))?;
             let admitted = (self.shared.admission.admit(&login, self.binding, unix_seconds()))

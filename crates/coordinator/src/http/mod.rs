@@ -19,6 +19,7 @@ mod openapi;
 mod parameters;
 mod poll;
 mod uploads;
+mod version;
 
 use std::{net::SocketAddr, path::Path, path::PathBuf, sync::Arc};
 
@@ -83,6 +84,7 @@ fn router(api: Api) -> Router {
         .merge(dashboard::routes())
         .merge(metrics::routes())
         .layer(middleware::map_response(error::give_a_code))
+        .layer(middleware::from_fn(version::exchange))
         .layer(middleware::from_fn_with_state(api.clone(), forward::if_asked))
         .layer(dashboard::reads_from_other_coordinators())
         .with_state(api)

@@ -8,6 +8,8 @@ use utoipa::ToSchema;
 #[serde(rename_all = "snake_case")]
 pub enum ErrorCode {
     BadRequest,
+    /// The caller speaks another version of the API.
+    IncompatibleVersion,
     Unauthenticated,
     Forbidden,
     NotFound,

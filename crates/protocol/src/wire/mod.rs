@@ -8,7 +8,7 @@ use shardproof_circuit::Digest;
 use tonic::Status;
 use tonic::metadata::{MetadataMap, MetadataValue};
 
-use crate::{Binding, Login};
+use crate::{Binding, Incompatible, Login, VERSION_HEADER, WORKER_PROTOCOL};
 
 /// Generated from `proto/gateway.proto`.
 #[allow(clippy::large_enum_variant, reason = "the large variant is the usual one")]
@@ -34,16 +34,30 @@ impl Binding {
 }
 
 impl Login {
-    /// A call that carries this login.
+    /// A call that carries this login, and our version.
     pub fn call<T>(&self, message: T) -> tonic::Request<T> {
         let json = serde_json::json!(self).to_string();
         let mut call = tonic::Request::new(message);
         call.metadata_mut().insert_bin(LOGIN_HEADER, MetadataValue::from_bytes(json.as_bytes()));
+        call.metadata_mut().insert(VERSION_HEADER, WORKER_PROTOCOL.version.into());
         call
     }
 
     pub fn from_headers(headers: &MetadataMap) -> Option<Self> {
         serde_json::from_slice(&headers.get_bin(LOGIN_HEADER)?.to_bytes().ok()?).ok()
+    }
+}
+
+/// Refuses a worker of another version.
+pub fn check_version(headers: &MetadataMap) -> Result<(), Status> {
+    let version = headers.get(VERSION_HEADER).map(MetadataValue::as_encoded_bytes);
+    Ok(WORKER_PROTOCOL.check_caller("this worker", version)?)
+}
+
+/// A code at which workers of every version log the reason, and slow their redialling.
+impl From<Incompatible> for Status {
+    fn from(why: Incompatible) -> Self {
+        Self::aborted(why.to_string())
     }
 }
 

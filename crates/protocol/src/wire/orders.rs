@@ -4,19 +4,20 @@ use tonic::Status;
 
 use super::pb::{self, to_worker::Kind};
 use super::{array, digest, out_of_turn};
-use crate::{Id, Order, Request, Source};
+use crate::{Id, Order, Request, Source, WORKER_PROTOCOL};
 
 impl pb::ToWorker {
     pub fn welcome(epoch: u64) -> Self {
-        Self { kind: Some(Kind::Welcome(pb::Welcome { epoch })) }
+        let version = Some(WORKER_PROTOCOL.version.to_string());
+        Self { kind: Some(Kind::Welcome(pb::Welcome { epoch, version })) }
     }
 
     /// The epoch in a session's first message.
     pub fn into_welcome(self) -> Result<u64, Status> {
-        match self.kind {
-            Some(Kind::Welcome(welcome)) => Ok(welcome.epoch),
-            _ => Err(out_of_turn()),
-        }
+        let Some(Kind::Welcome(welcome)) = self.kind else { return Err(out_of_turn()) };
+        let version = welcome.version.as_deref().map(str::as_bytes);
+        WORKER_PROTOCOL.check_service("this worker", version)?;
+        Ok(welcome.epoch)
     }
 
     pub fn into_order(self) -> Result<Order, Status> {

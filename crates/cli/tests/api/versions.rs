@@ -1,0 +1,76 @@
+//! Workers and clients of another version are told so, and nothing is held against them.
+
+use shardproof_client::{Client, ClientConfig};
+use shardproof_local::cluster::credentials::CA;
+use shardproof_protocol::api::{ApiError, ErrorCode};
+use shardproof_protocol::wire::pb::{self, to_worker::Kind};
+use shardproof_protocol::{API_PROTOCOL, Hello, Identity, VERSION_HEADER, WORKER_PROTOCOL};
+use shardproof_worker::fixture::{Dialer, read_authorities};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+use crate::service::{SMALL, Service, Shape, code};
+
+#[tokio::test]
+async fn a_worker_of_another_version_is_told_which_side_to_upgrade_and_never_joins() {
+    let service = Service::start(Shape { workers: 0, ..SMALL }).await;
+    let authorities = read_authorities(&service.cluster.credentials.file(CA)).unwrap();
+    let gateway = &service.cluster.gateways()[0];
+    let dialer = Dialer::new(gateway, &authorities, Identity::generate(), None).unwrap();
+    let newer = WORKER_PROTOCOL.version + 1;
+    for (version, advice) in [(None, "upgrade this worker"), (Some(newer), "upgrade the service")] {
+        let mut line = dialer.dial().await.unwrap();
+        let hello = pb::FromWorker::from(Hello::default());
+        let mut call = line.login.call(futures::stream::iter([hello]));
+        match version {
+            Some(version) => call.metadata_mut().insert(VERSION_HEADER, version.into()),
+            None => call.metadata_mut().remove(VERSION_HEADER),
+        };
+        let refusal = line.client.session(call).await.unwrap_err();
+        assert!(refusal.message().contains(advice), "{refusal}");
+    }
+    assert_eq!(service.impatient("operator").workers().await.unwrap(), []);
+}
+
+#[test]
+fn a_worker_does_not_answer_a_service_from_before_versions() {
+    let welcome = Kind::Welcome(pb::Welcome { epoch: 1, version: None });
+    let refusal = pb::ToWorker { kind: Some(welcome) }.into_welcome().unwrap_err();
+    assert!(refusal.message().contains("upgrade the service"), "{refusal}");
+}
+
+#[tokio::test]
+async fn a_client_of_another_version_is_refused_and_one_that_names_none_is_served() {
+    let service = Service::start(Shape { workers: 0, ..SMALL }).await;
+    let (url, ours) = (&service.cluster.urls()[0], API_PROTOCOL.version);
+    for (version, advice) in [
+        ((ours - 1).to_string(), "upgrade this client"),
+        ((ours + 1).to_string(), "upgrade the service"),
+        ("two".into(), "not a number"),
+    ] {
+        let skip = reqwest::Client::new().post(format!("{url}/v1/batches/0/skip"));
+        let skip = skip.bearer_auth(service.token("alice")).header(VERSION_HEADER, version);
+        let body = skip.send().await.unwrap().bytes().await.unwrap();
+        let refusal: ApiError = serde_json::from_slice(&body).unwrap();
+        assert_eq!(refusal.code, ErrorCode::IncompatibleVersion);
+        assert!(refusal.message.contains(advice), "{refusal}");
+    }
+    assert_eq!(code(service.alice.status(0).await), ErrorCode::NotFound);
+    let plain = service.call("alice", "POST /v1/batches/0/skip", "").await;
+    assert_eq!(plain.ok()["state"], "skipped");
+    assert_eq!(plain.headers[VERSION_HEADER], ours.to_string());
+}
+
+#[tokio::test]
+async fn a_client_reads_nothing_from_a_service_from_before_versions() {
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    let old_service = async {
+        let (mut socket, _) = listener.accept().await.unwrap();
+        socket.read_u8().await.unwrap();
+        socket.write_all(b"HTTP/1.1 200 OK\r\ncontent-length: 2\r\n\r\n[]").await.unwrap();
+        socket
+    };
+    let client = Client::new(ClientConfig::new(vec![url], "token")).unwrap();
+    let (_socket, workers) = tokio::join!(old_service, client.workers());
+    assert_eq!(code(workers), ErrorCode::IncompatibleVersion);
+}
