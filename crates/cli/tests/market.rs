@@ -12,7 +12,7 @@ use shardproof_worker::fixture::{Store, request};
 #[test]
 fn a_ticket_from_the_command_line_admits_its_worker() {
     let folder = Folder::new();
-    let address = |key| folder.run(0, &format!("identity {key}"))["address"].take();
+    let address = |key| folder.run(0, &format!("identity --create {key}"))["address"].take();
     let [market, worker] = ["market.key", "worker/identity"].map(address);
     let issue = |key| format!("ticket --key {key} --worker {}", worker.as_str().unwrap());
     folder.run(2, &issue("mistyped.key"));

@@ -4,7 +4,7 @@
 //! that was made for one purpose means nothing for another.
 
 use std::io::{self, ErrorKind, Write};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::{fmt, fs};
 
 use secp256k1::ecdsa::{RecoverableSignature, RecoveryId};
@@ -39,6 +39,18 @@ impl Domain {
     }
 }
 
+#[derive(Debug, thiserror::Error)]
+pub enum KeyError {
+    #[error(
+        "there is no key at {0}; check the path, or make one with `shardproof identity --create`"
+    )]
+    Missing(PathBuf),
+    #[error("{0} is not a secp256k1 key in 64 hexadecimal digits")]
+    Malformed(PathBuf),
+    #[error("cannot use the key {0}")]
+    Unusable(PathBuf, #[source] io::Error),
+}
+
 /// The secret key of a worker, a coordinator or a market.
 #[derive(Clone)]
 pub struct Identity {
@@ -63,27 +75,21 @@ impl Identity {
     }
 
     /// Reads a private key written in hexadecimal, as Ethereum wallets export it.
-    pub fn load(path: impl AsRef<Path>) -> io::Result<Self> {
-        let text = fs::read_to_string(path)?;
+    pub fn load(path: impl AsRef<Path>) -> Result<Self, KeyError> {
+        let path = path.as_ref();
+        let text = fs::read_to_string(path).map_err(|error| match error.kind() {
+            ErrorKind::NotFound => KeyError::Missing(path.into()),
+            _ => KeyError::Unusable(path.into(), error),
+        })?;
         let bytes = hex::FromHex::from_hex(text.trim().trim_start_matches("0x"));
-        bytes.ok().and_then(Self::from_secret).ok_or_else(|| {
-            io::Error::new(ErrorKind::InvalidData, "not a secp256k1 key in 64 hexadecimal digits")
-        })
+        bytes.ok().and_then(Self::from_secret).ok_or_else(|| KeyError::Malformed(path.into()))
     }
 
     /// Like [`Self::load`], but first makes a key that only its owner can read if there is none.
-    pub fn load_or_create(path: impl AsRef<Path>) -> io::Result<Self> {
-        let path = std::path::absolute(path)?;
-        if let (false, Some(folder)) = (path.try_exists()?, path.parent()) {
-            fs::create_dir_all(folder)?;
-            let mut file = tempfile::NamedTempFile::new_in(folder)?;
-            writeln!(file, "{}", hex::encode(Self::generate().secret.to_secret_bytes()))?;
-            file.as_file().sync_all()?;
-            match file.persist_noclobber(&path).map_err(io::Error::from) {
-                Err(error) if error.kind() != ErrorKind::AlreadyExists => return Err(error),
-                _ => fs::File::open(folder)?.sync_all()?,
-            }
-        }
+    /// Not for a key that others know already: a mistyped path would replace it unnoticed.
+    pub fn load_or_create(path: impl AsRef<Path>) -> Result<Self, KeyError> {
+        let path = path.as_ref();
+        create_if_missing(path).map_err(|error| KeyError::Unusable(path.into(), error))?;
         Self::load(path)
     }
 
@@ -98,6 +104,19 @@ impl Identity {
         let mut bytes = [V_OFFSET + id.to_u8(); 65];
         bytes[..64].copy_from_slice(&compact);
         Signature(bytes)
+    }
+}
+
+fn create_if_missing(path: &Path) -> io::Result<()> {
+    let path = std::path::absolute(path)?;
+    let (false, Some(folder)) = (path.try_exists()?, path.parent()) else { return Ok(()) };
+    fs::create_dir_all(folder)?;
+    let mut file = tempfile::NamedTempFile::new_in(folder)?;
+    writeln!(file, "{}", hex::encode(Identity::generate().secret.to_secret_bytes()))?;
+    file.as_file().sync_all()?;
+    match file.persist_noclobber(&path).map_err(io::Error::from) {
+        Err(error) if error.kind() != ErrorKind::AlreadyExists => Err(error),
+        _ => fs::File::open(folder)?.sync_all(),
     }
 }
 

@@ -21,7 +21,7 @@ mod workbench;
 pub use admission::{Admission, Admitted, Binding, Login, NotAdmitted, Ticket};
 pub use bundle::Bundle;
 pub use evidence::{Acquittal, Evidence};
-pub use identity::Identity;
+pub use identity::{Identity, KeyError};
 pub use judge::{Judge, Mistrial, Verdict};
 pub use names::{Address, Id};
 pub use receipt::SignedReceipt;

@@ -1,4 +1,4 @@
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -8,7 +8,8 @@ use serde_json::json;
 use shardproof_coordinator::gateway::{self, GatewayConfig};
 use shardproof_coordinator::http;
 use shardproof_coordinator::{Node, Policy, Workshop};
-use shardproof_protocol::Identity;
+use shardproof_local::cluster::credentials::RECEIPT_KEY;
+use shardproof_protocol::{Identity, KeyError};
 use shardproof_store::{Blobs, Metadata, StoreConfig};
 use tokio::signal::unix::{SignalKind, signal};
 
@@ -19,6 +20,9 @@ use crate::size;
 /// Pages that are given back must be cleared again before their next use, so it is done seldom.
 const TRIMMING_PERIOD: Duration = Duration::from_secs(15);
 
+/// The default key's former name. Markets know the key that is there, so it is still used.
+const OLD_RECEIPT_KEY: &str = "receipt.key";
+
 /// Run a coordinator. SIGTERM hands leadership to another, and stops.
 #[derive(clap::Args)]
 #[group(id = "coordinator")]
@@ -26,8 +30,8 @@ pub struct Args {
     /// The URL of this coordinator's API, as the others tell it to clients.
     #[arg(long, env = "SHARDPROOF_ADVERTISE")]
     advertise: String,
-    /// The key that signs receipts, made if it is missing. Give all coordinators the same one
-    /// [default: DIR/receipt.key].
+    /// The key that signs receipts, which `configure` writes. Give all coordinators the same one
+    /// [default: DIR/receipts.key, which a coordinator on the embedded stores makes].
     #[arg(long, env = "SHARDPROOF_RECEIPT_KEY")]
     receipt_key: Option<PathBuf>,
     /// Bytes of local disk for copies of keys that are in S3.
@@ -76,7 +80,8 @@ async fn serve(
     let (metadata, blobs) = wrap(metadata, blobs);
     let dir = &store.dir;
     std::fs::create_dir_all(dir).with_context(|| format!("cannot make {}", dir.display()))?;
-    let identity = Identity::load_or_create(args.receipt_key.unwrap_or(dir.join("receipt.key")))?;
+    let identity = receipt_key(args.receipt_key, dir, metadata.has_standbys())
+        .context("cannot use --receipt-key")?;
     tracing::info!(signer = %identity.address(), "receipts are signed");
     let key_blobs = blobs.through_cache(dir.join("key-cache"), args.key_cache_size)?;
     let node = Node::new(metadata, Workshop::new(blobs, key_blobs, identity));
@@ -100,4 +105,14 @@ async fn serve(
         node.run(&args.advertise, args.policy, shutdown.clone()).map(anyhow::Ok),
     )?;
     Ok(())
+}
+
+/// Markets pay by one key. So none is made for a path that may be mistyped, or for one of a group.
+fn receipt_key(named: Option<PathBuf>, dir: &Path, in_group: bool) -> Result<Identity, KeyError> {
+    let old = Some(dir.join(OLD_RECEIPT_KEY)).filter(|old| old.exists());
+    match named.or(old) {
+        Some(path) => Identity::load(path),
+        None if in_group => Identity::load(dir.join(RECEIPT_KEY)),
+        None => Identity::load_or_create(dir.join(RECEIPT_KEY)),
+    }
 }

@@ -1,20 +1,22 @@
 use std::path::PathBuf;
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use serde_json::json;
 use shardproof_protocol::Identity;
 
 use crate::output::{Outcome, Output};
 
-/// Print the address of a worker's or a market's key, making the key if it is missing.
+/// Print the address of a worker's, a market's or the coordinators' key.
 #[derive(clap::Args)]
 pub struct Args {
     /// The file of the private key. A worker's is `identity` in its --dir.
     key: PathBuf,
+    /// Make the key if there is none.
+    #[arg(long)]
+    create: bool,
 }
 
-pub fn run(args: Args, output: Output) -> Result<Outcome> {
-    let identity = Identity::load_or_create(&args.key)
-        .with_context(|| format!("cannot use {}", args.key.display()))?;
+pub fn run(Args { key, create }: Args, output: Output) -> Result<Outcome> {
+    let identity = if create { Identity::load_or_create(&key) } else { Identity::load(&key) }?;
     output.yes(json!({ "address": identity.address() }), identity.address())
 }

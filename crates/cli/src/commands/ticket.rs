@@ -1,7 +1,7 @@
 use std::path::PathBuf;
 use std::time::UNIX_EPOCH;
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use shardproof_protocol::{Address, Identity, Ticket};
 
 use crate::output::{Outcome, Output};
@@ -9,7 +9,7 @@ use crate::output::{Outcome, Output};
 /// As a market, issue the ticket that lets one worker join. It is printed as JSON.
 #[derive(clap::Args)]
 pub struct Args {
-    /// The market's private key, as `shardproof identity` makes it.
+    /// The market's private key, as `shardproof identity --create` makes it.
     #[arg(long)]
     key: PathBuf,
     /// The worker's address.
@@ -21,8 +21,7 @@ pub struct Args {
 }
 
 pub fn run(args: Args, output: Output) -> Result<Outcome> {
-    let market =
-        Identity::load(&args.key).with_context(|| format!("cannot read {}", args.key.display()))?;
+    let market = Identity::load(&args.key)?;
     let expires = UNIX_EPOCH.elapsed()?.as_secs() + u64::from(args.hours) * 3600;
     let ticket = Ticket::issue(&market, args.worker, expires);
     output.yes(ticket, serde_json::to_string_pretty(&ticket)?)

@@ -12,7 +12,7 @@ use crate::size;
 #[derive(clap::Args)]
 #[group(id = "worker")]
 pub struct Args {
-    /// Folder for this worker's key, which is made if it is missing, and its cache.
+    /// Folder for this worker's key and its cache. Without --ticket, a missing key is made.
     #[arg(long, env = "SHARDPROOF_WORKER_DIR", default_value = "shardproof-worker")]
     dir: PathBuf,
     /// The gateway of every coordinator, as https://HOST:PORT, separated by commas.

@@ -10,6 +10,7 @@ mod damage;
 mod document;
 mod exhaustion;
 mod jobs;
+mod keys;
 mod parameters;
 mod resuming;
 mod service;

@@ -77,8 +77,11 @@ pub async fn run<L: Logic>(
         dial::read_authorities(&ca).with_context(|| format!("cannot read {}", ca.display()))?;
     let disk = Arc::new(Disk::open(&dir).with_context(|| format!("cannot use {}", dir.display()))?);
     let key_file = dir.join(IDENTITY_FILE);
-    let identity = Identity::load_or_create(&key_file)
-        .with_context(|| format!("cannot read {}", key_file.display()))?;
+    // A ticket names a key, so a new one would only hide a mistyped folder.
+    let identity = match ticket {
+        Some(_) => Identity::load(key_file),
+        None => Identity::load_or_create(key_file),
+    }?;
     let (offer, offers) = mpsc::channel(1);
     let mut links = JoinSet::new();
     for url in &coordinators {

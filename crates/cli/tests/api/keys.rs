@@ -1,0 +1,73 @@
+//! A key that others rely on is never replaced by a new one because a path was mistyped.
+
+use std::fs;
+
+use shardproof_local::process::{Launch, Process, free_port};
+
+use crate::common::Folder;
+use crate::service::eventually;
+
+fn start(folder: &Folder, command: &str) -> Process {
+    let command = command.replace('@', &folder.path("").display().to_string());
+    let launch = Launch::new(env!("CARGO_BIN_EXE_shardproof"), folder.path("log"));
+    launch.args(command.split_whitespace()).start().unwrap()
+}
+
+fn coordinator(folder: &Folder, flags: &str) -> Process {
+    let [api, gateway] = [(); 2].map(|()| free_port().unwrap());
+    let command = format!(
+        "coordinator --srs @srs --allow-insecure-setup --open-admission --advertise http://here \
+         --api 127.0.0.1:{api} --gateway 127.0.0.1:{gateway} --tenants @config/tenants.toml \
+         --tls-cert @config/coordinator.pem --tls-key @config/coordinator.key {flags}"
+    );
+    start(folder, &command)
+}
+
+fn configured() -> Folder {
+    let folder = Folder::new();
+    folder.run(0, "setup --gates 2^6 --insecure-seed 1 --out srs");
+    folder.run(0, "configure --hosts localhost --out config");
+    folder
+}
+
+async fn says(process: &Process, words: &str) {
+    eventually(words, async || fs::read_to_string(process.log()).unwrap().contains(words)).await;
+}
+
+#[test]
+fn identity_makes_a_key_only_when_asked() {
+    let folder = Folder::new();
+    folder.run(2, "identity market.key");
+    assert!(!folder.path("market.key").exists());
+    let made = folder.run(0, "identity --create market.key");
+    assert_eq!(folder.run(0, "identity market.key"), made);
+    assert_eq!(folder.run(0, "identity --create market.key"), made);
+}
+
+#[tokio::test]
+async fn a_coordinator_makes_no_key_at_a_path_that_it_was_given() {
+    let folder = configured();
+    let process = coordinator(&folder, "--dir @data --receipt-key @config/receipt.key");
+    says(&process, "there is no key at").await;
+    assert!(!folder.path("config/receipt.key").exists());
+}
+
+#[tokio::test]
+async fn a_coordinator_finds_the_key_that_configure_wrote_and_one_under_the_former_name() {
+    let folder = configured();
+    for (dir, key) in [("config", "receipts.key"), ("old", "receipt.key")] {
+        let signer = folder.run(0, &format!("identity --create {dir}/{key}"))["address"].take();
+        says(&coordinator(&folder, &format!("--dir @{dir}")), signer.as_str().unwrap()).await;
+    }
+}
+
+#[tokio::test]
+async fn a_worker_with_a_ticket_makes_no_key() {
+    let folder = configured();
+    let worker = folder.run(0, "identity --create worker/identity")["address"].take();
+    let issue = format!("ticket --key config/receipts.key --worker {}", worker.as_str().unwrap());
+    fs::write(folder.path("ticket"), folder.run(0, &issue).to_string()).unwrap();
+    let flags = "--coordinators https://localhost:1 --ca @config/ca.pem --ticket @ticket";
+    says(&start(&folder, &format!("worker --dir @wroker {flags}")), "there is no key at").await;
+    assert!(!folder.path("wroker/identity").exists());
+}
