@@ -3,9 +3,13 @@
 //! No label names a tenant or a worker, so the number of series is the same for any fleet.
 
 use axum::{Router, extract::State, routing::get};
+use prometheus::proto::{self, MetricFamily};
+use prometheus::{Counter, Gauge, GaugeVec, Histogram, Opts, Result, TextEncoder, core::Collector};
 use shardproof_protocol::api::{Latency, Overview, WorkerState, WorkerStatus};
 
 use super::{Api, auth::Operator};
+
+type Families = Result<Vec<MetricFamily>>;
 
 pub fn routes() -> Router<Api> {
     Router::new().route("/metrics", get(scrape))
@@ -17,109 +21,94 @@ async fn scrape(State(api): State<Api>, _: Operator) -> String {
         let leader = api.node.leader()?;
         futures::try_join!(leader.overview(), leader.workers())
     };
-    let (seen, mut page) = (seen.await, Page::default());
-    page.gauge("leader", "Whether this coordinator leads.", u8::from(seen.is_ok()).into());
-    if let Ok((overview, workers)) = seen {
-        page.jobs(&overview);
-        page.totals(&overview);
-        page.latency(&overview.latency);
-        page.fleet(&workers);
-    }
-    page.0
+    page(seen.await.ok()).expect("every name is valid")
 }
 
-#[derive(Default)]
-struct Page(String);
-
-impl Page {
-    fn jobs(&mut self, overview: &Overview) {
-        let states = [
-            ("queued", overview.jobs_queued),
-            ("proving", overview.jobs_proving),
-            ("held", overview.jobs_held),
-            ("failed", overview.jobs_blocking),
-        ];
-        self.by_state("jobs", "Jobs that are neither published nor skipped.", states);
-        let age = seconds(overview.oldest_job_ms);
-        self.gauge("oldest_job_age_seconds", "Since the oldest live job was acknowledged.", age);
-        if let Some(deadline) = overview.next_deadline {
-            let left = seconds(deadline.saturating_sub(overview.now));
-            self.gauge("next_deadline_seconds", "Until the first deadline of a live job.", left);
+fn page(seen: Option<(Overview, Vec<WorkerStatus>)>) -> Result<String> {
+    let mut page = single("leader", "Whether this coordinator leads.", seen.is_some().into())?;
+    if let Some((all, workers)) = seen {
+        for (name, help, value) in singles(&all, &workers) {
+            page.extend(single(name, help, value)?);
         }
+        page.extend([jobs(&all)?, fleet(&workers)?, latency(&all.latency)?].concat());
     }
-
-    fn totals(&mut self, overview: &Overview) {
-        self.gauge("epoch", "Grows with each term of leadership.", overview.epoch as f64);
-        let unreadable = overview.unreadable_records as f64;
-        self.gauge("unreadable_records", "Records that the leader had to set aside.", unreadable);
-        for (name, help, count) in [
-            ("proofs", "Tries that ended in a verified proof.", overview.proofs),
-            ("job_failures", "Tries that failed or were cancelled.", overview.failures),
-            ("failed_attempts", "Proofs that did not verify.", overview.failed_attempts),
-            ("requests", "Requests sent to workers.", overview.requests),
-            ("hedges", "Requests that another worker had been sent too.", overview.hedges),
-            ("verdicts", "Workers ever convicted, in any term.", overview.verdicts),
-        ] {
-            self.counter(name, help, count as f64);
-        }
-        let busy = overview.core_busy_us as f64 / 1e6;
-        self.counter("core_busy_seconds", "Time spent by the one thread that decides.", busy);
-    }
-
-    fn latency(&mut self, latency: &Latency) {
-        let bounds = Latency::BOUNDS_S.map(|bound| bound.to_string());
-        let buckets =
-            bounds.into_iter().zip(latency.within).chain([("+Inf".into(), latency.count)]);
-        let buckets = buckets.map(|(le, count)| (format!("_bucket{{le=\"{le}\"}}"), count as f64));
-        let totals =
-            [("_sum".into(), seconds(latency.total_ms)), ("_count".into(), latency.count as f64)];
-        let help = "From acknowledgement to verified proof.";
-        self.family("job_duration_seconds", "histogram", help, buckets.chain(totals));
-    }
-
-    fn fleet(&mut self, workers: &[WorkerStatus]) {
-        let state = |worker: &WorkerStatus| match worker.state {
-            WorkerState::Ready => "ready",
-            WorkerState::Draining => "draining",
-            WorkerState::Unresponsive if worker.connected => "unresponsive",
-            WorkerState::Unresponsive => "gone",
-            WorkerState::Faulty => "faulty",
-        };
-        let states = ["ready", "draining", "unresponsive", "gone", "faulty"]
-            .map(|name| (name, workers.iter().filter(|&w| state(w) == name).count() as u64));
-        self.by_state("workers", "Workers. One that has gone is counted for ten minutes.", states);
-        let outstanding = workers.iter().map(|worker| f64::from(worker.outstanding)).sum();
-        self.gauge("outstanding_requests", "Requests sent and not answered.", outstanding);
-    }
-
-    fn gauge(&mut self, name: &str, help: &str, value: f64) {
-        self.family(name, "gauge", help, [(String::new(), value)]);
-    }
-
-    fn counter(&mut self, name: &str, help: &str, value: f64) {
-        self.family(&format!("{name}_total"), "counter", help, [(String::new(), value)]);
-    }
-
-    fn by_state<const N: usize>(&mut self, name: &str, help: &str, counts: [(&str, u64); N]) {
-        let samples = counts.map(|(state, count)| (format!("{{state=\"{state}\"}}"), count as f64));
-        self.family(name, "gauge", help, samples);
-    }
-
-    /// Each sample is what follows the family's name, and its value.
-    fn family(
-        &mut self,
-        name: &str,
-        kind: &str,
-        help: &str,
-        samples: impl IntoIterator<Item = (String, f64)>,
-    ) {
-        self.0 += &format!("# HELP shardproof_{name} {help}\n# TYPE shardproof_{name} {kind}\n");
-        for (suffix, value) in samples {
-            self.0 += &format!("shardproof_{name}{suffix} {value}\n");
-        }
-    }
+    TextEncoder.encode_to_string(&page)
 }
 
-fn seconds(ms: u64) -> f64 {
-    ms as f64 / 1e3
+fn singles(all: &Overview, workers: &[WorkerStatus]) -> Vec<(&'static str, &'static str, f64)> {
+    let outstanding = workers.iter().map(|worker| u64::from(worker.outstanding)).sum();
+    let counts = [
+        ("epoch", "Grows with each term of leadership.", all.epoch),
+        ("unreadable_records", "Records that the leader had to set aside.", all.unreadable_records),
+        ("outstanding_requests", "Requests sent and not answered.", outstanding),
+        ("proofs_total", "Tries that ended in a verified proof.", all.proofs),
+        ("job_failures_total", "Tries that failed or were cancelled.", all.failures),
+        ("failed_attempts_total", "Proofs that did not verify.", all.failed_attempts),
+        ("requests_total", "Requests sent to workers.", all.requests),
+        ("hedges_total", "Requests that another worker had been sent too.", all.hedges),
+        ("verdicts_total", "Workers ever convicted, in any term.", all.verdicts),
+    ];
+    let (age, busy) = (all.oldest_job_ms as f64 / 1e3, all.core_busy_us as f64 / 1e6);
+    let left = all.next_deadline.map(|deadline| deadline.saturating_sub(all.now) as f64 / 1e3);
+    let times = [
+        Some(("oldest_job_age_seconds", "Since the oldest live job was acknowledged.", age)),
+        Some(("core_busy_seconds_total", "Time spent by the one thread that decides.", busy)),
+        left.map(|left| ("next_deadline_seconds", "Until the first deadline of a live job.", left)),
+    ];
+    let counts = counts.into_iter().map(|(name, help, count)| (name, help, count as f64));
+    counts.chain(times.into_iter().flatten()).collect()
+}
+
+fn jobs(all: &Overview) -> Families {
+    let counts = [all.jobs_queued, all.jobs_proving, all.jobs_held, all.jobs_blocking];
+    let states = ["queued", "proving", "held", "failed"].into_iter().zip(counts);
+    by_state("jobs", "Jobs that are neither published nor skipped.", &Vec::from_iter(states))
+}
+
+/// The core has filled the buckets already, and the library's own histogram takes only samples.
+fn latency(latency: &Latency) -> Families {
+    let mut buckets = vec![proto::Bucket::default(); latency.within.len()];
+    for ((bucket, bound), count) in buckets.iter_mut().zip(Latency::BOUNDS_S).zip(latency.within) {
+        bucket.set_upper_bound(bound);
+        bucket.set_cumulative_count(count);
+    }
+    let mut histogram = proto::Histogram::default();
+    histogram.set_bucket(buckets);
+    histogram.set_sample_count(latency.count);
+    histogram.set_sample_sum(latency.total_ms as f64 / 1e3);
+    let name = named("job_duration_seconds", "From acknowledgement to verified proof.");
+    let mut page = Histogram::with_opts(name.into())?.collect();
+    page[0].mut_metric()[0].set_histogram(histogram);
+    Ok(page)
+}
+
+fn fleet(workers: &[WorkerStatus]) -> Families {
+    let state = |worker: &WorkerStatus| match worker.state {
+        WorkerState::Ready => "ready",
+        WorkerState::Draining => "draining",
+        WorkerState::Unresponsive if worker.connected => "unresponsive",
+        WorkerState::Unresponsive => "gone",
+        WorkerState::Faulty => "faulty",
+    };
+    let states = ["ready", "draining", "unresponsive", "gone", "faulty"]
+        .map(|name| (name, workers.iter().filter(|&w| state(w) == name).count() as u64));
+    by_state("workers", "Workers. One that has gone is counted for ten minutes.", &states)
+}
+
+fn named(name: &str, help: &str) -> Opts {
+    Opts::new(name, help).namespace("shardproof")
+}
+
+/// By Prometheus's convention, counters are those whose names end in `_total`.
+fn single(name: &str, help: &str, value: f64) -> Families {
+    Ok(match name.ends_with("_total") {
+        true => Counter::with_opts(named(name, help)).inspect(|it| it.inc_by(value))?.collect(),
+        false => Gauge::with_opts(named(name, help)).inspect(|it| it.set(value))?.collect(),
+    })
+}
+
+fn by_state(name: &str, help: &str, counts: &[(&str, u64)]) -> Families {
+    let gauges = GaugeVec::new(named(name, help), &["state"])?;
+    counts.iter().for_each(|&(state, count)| gauges.with_label_values(&[state]).set(count as f64));
+    Ok(gauges.collect())
 }
