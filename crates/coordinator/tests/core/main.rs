@@ -3,6 +3,7 @@
 mod hostile;
 mod planning;
 mod quota;
+mod receipts;
 mod recovery;
 mod rig;
 mod spreading;

@@ -1,0 +1,76 @@
+//! The chain of receipts, when one cannot be drawn up or its head is lost.
+
+use shardproof_coordinator::Workshop;
+use shardproof_coordinator::core::{Action, Core, Lookup, SECOND};
+use shardproof_coordinator::records::key;
+use shardproof_coordinator::tasks::Task;
+use shardproof_protocol::{Identity, SignedReceipt};
+use shardproof_store::Blobs;
+
+use crate::rig::{Store, core_with_a_circuit, submit};
+
+fn shop() -> Workshop {
+    Workshop::new(Blobs::in_memory(), Blobs::in_memory(), Identity::from_seed([1; 32]))
+}
+
+/// The one receipt that is being drawn up.
+fn drawing(core: &mut Core) -> Task {
+    let mut tasks = core.actions().into_iter().filter_map(|action| match action {
+        Action::Run(task @ Task::Account(_)) => Some(task),
+        _ => None,
+    });
+    let (Some(task), None) = (tasks.next(), tasks.next()) else { panic!("there is not one") };
+    task
+}
+
+async fn finish(core: &mut Core) {
+    let outcome = drawing(core).run(&shop()).await.unwrap();
+    core.finished(outcome);
+}
+
+/// The batches of the feed, which must be a chain.
+async fn batches(core: &Core) -> Vec<u64> {
+    let (mut batches, mut previous) = (Vec::new(), None);
+    for (number, found) in core.receipts(0, 9) {
+        let Lookup::Here(stored) = found else { panic!("{number} is archived") };
+        let SignedReceipt { receipt, digest, .. } = stored.load(&shop().blobs).await.unwrap();
+        assert_eq!((receipt.number, receipt.previous), (number, previous.replace(digest)));
+        batches.push(receipt.batch);
+    }
+    batches
+}
+
+fn two_cancelled_jobs() -> (Store, shardproof_prover::fixture::Fixture) {
+    let ((mut core, cut), mut store) = (core_with_a_circuit(), Store::default());
+    for batch in 0..2 {
+        submit(&mut core, &cut, batch);
+        core.cancel("tenant", batch).unwrap();
+    }
+    store.follow(&mut core);
+    (store, cut)
+}
+
+#[tokio::test]
+async fn a_receipt_that_stalls_holds_up_no_other_and_takes_a_later_number() {
+    let (store, cut) = two_cancelled_jobs();
+    let mut core = store.elect(0, &cut).unwrap();
+    let stalled = drawing(&mut core);
+    let Task::Account(account) = &stalled else { unreachable!() };
+    let late = account.journal.record.batch;
+    core.stalled(stalled);
+    finish(&mut core).await;
+    finish(core.at(SECOND)).await;
+    assert_eq!(batches(&core).await, [1 - late, late]);
+}
+
+#[tokio::test]
+async fn the_chain_goes_on_from_its_last_receipt_if_its_head_is_lost() {
+    let (mut store, cut) = two_cancelled_jobs();
+    let mut core = store.elect(0, &cut).unwrap();
+    finish(&mut core).await;
+    store.follow(&mut core);
+    store.0.remove(&key::receipt_count()).unwrap();
+    let mut core = store.elect(0, &cut).unwrap();
+    finish(&mut core).await;
+    assert_eq!(batches(&core).await.len(), 2);
+}
