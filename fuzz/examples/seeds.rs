@@ -63,7 +63,7 @@ fn steps() {
                 inputs: read.iter().map(|bytes| bytes.to_vec().into()).collect(),
             };
             seed("evidence", evidence.to_bytes());
-            seed("session", pb::FromWorker::from(Report::Reply(reply)).encode_to_vec());
+            seed("session", pb::FromWorker::from(Report::Reply(reply, Default::default())).encode_to_vec());
         }
         let sources = read.into_iter().map(source).collect();
         let order = Order::Assign { request: request.into(), priority: 1, sources };
