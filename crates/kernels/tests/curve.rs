@@ -1,11 +1,14 @@
 //! Every operation on points, on every kernel, against arkworks.
 
+mod common;
+
 use ark_bn254::{Fq, Fr, G1Affine, G1Projective};
 use ark_ec::{AffineRepr, CurveGroup, PrimeGroup, ScalarMul, VariableBaseMSM};
 use ark_ff::{AdditiveGroup, BigInteger, Field, PrimeField};
+use common::every_kernel;
 use rand::{RngExt, SeedableRng, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
-use shardproof_kernels::{Bases, FixedBase, Kernel};
+use shardproof_kernels::{Bases, FixedBase};
 
 type Draw = fn(&mut ChaCha8Rng) -> Fr;
 
@@ -51,7 +54,7 @@ fn points(logarithms: &[Fr]) -> Vec<G1Affine> {
 }
 
 fn on_every_kernel(points: &[G1Affine]) -> impl Iterator<Item = Bases> {
-    Kernel::available().into_iter().map(|kernel| Bases::new(points).on(kernel))
+    every_kernel().into_iter().map(|kernel| Bases::new(points).on(kernel))
 }
 
 #[test]
@@ -125,8 +128,7 @@ fn fixed_base_multiples_agree() {
     let scalars = draw(5000, SCALARS[8].1);
     for point in points(&[Fr::ZERO, Fr::ONE, -Fr::from(11)]) {
         let expected = point.into_group().batch_mul(&scalars);
-        for (kernel, count) in Kernel::available().into_iter().flat_map(|k| [(k, 0), (k, 1 << 25)])
-        {
+        for (kernel, count) in every_kernel().into_iter().flat_map(|k| [(k, 0), (k, 1 << 25)]) {
             assert_eq!(
                 FixedBase::new(kernel, point, count).multiples(&scalars).to_affine(),
                 expected
@@ -145,7 +147,7 @@ fn encode(points: &[G1Affine]) -> Vec<u8> {
 fn bytes_round_trip_also_for_sums() {
     for len in [0, 1, 9, 5001] {
         let points = points(&draw(len, POINTS[4].1));
-        for kernel in Kernel::available() {
+        for kernel in every_kernel() {
             let bases = Bases::from_bytes(kernel, &encode(&points)).unwrap();
             assert_eq!(bases.to_affine(), points);
             assert_eq!(bases.to_bytes(), encode(&points));
@@ -170,7 +172,7 @@ fn decoding_refuses_a_bad_point_in_any_place() {
     // The generator is (1, 2).
     let off_curve = [(1, 3), (0, 2), (1, 0)].map(|(x, y)| integers(x, y, [false; 2]));
     let unreduced = [[true, false], [false, true]].map(|w| [integers(1, 2, w), integers(0, 0, w)]);
-    for kernel in Kernel::available() {
+    for kernel in every_kernel() {
         assert!(Bases::from_bytes(kernel, &integers(1, 2, [false; 2])).is_some());
         assert!(Bases::from_bytes(kernel, &good[..good.len() - 1]).is_none());
         for bad in off_curve.iter().chain(unreduced.as_flattened()).chain([&vec![0xff; 64]]) {

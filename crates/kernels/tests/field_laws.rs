@@ -1,10 +1,13 @@
 //! One suite of laws, for both fields on every kernel that this processor has, against arkworks.
 
+mod common;
+
 use ark_bn254::{Fq, Fr};
 use ark_ff::{BigInt, BigInteger};
+use common::every_kernel;
 use rand::{RngExt, SeedableRng, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
-use shardproof_kernels::{Field, Kernel, MAX_LANES, Packed, Pass, invert_all};
+use shardproof_kernels::{Field, MAX_LANES, Packed, Pass, invert_all};
 
 /// Elements whose *representations* sit on the edges of limbs, of words and of the field.
 fn edges<F: Field>() -> Vec<F> {
@@ -47,7 +50,7 @@ macro_rules! law {
 
             #[test]
             fn on_every_kernel() {
-                for kernel in Kernel::available() {
+                for kernel in every_kernel() {
                     kernel.run::<Fr, _>(Law);
                     kernel.run::<Fq, _>(Law);
                 }
