@@ -46,6 +46,7 @@ are not kept up to date with the code; [`docs/`](../docs) is.
 
 | entry | the question |
 |---|---|
+| [property-tests](property-tests.md) | Which laws does each codec obey, and which faults do they catch? |
 | [two-binaries](two-binaries.md) | How does the lab run the real server, and never a stale one? |
 | [rogues](rogues.md) | How does a misbehaving worker lie, so that exact blame can be checked? |
 | [benchmark](benchmark.md) | How are faults made to strike, and how do we know that they did? |

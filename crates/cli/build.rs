@@ -3,8 +3,8 @@
 use std::path::Path;
 use std::{fs, io};
 
-const LEFT_OUT: [&str; 6] =
-    ["lab", "shardproof-lab", "conformance", "tests", "benches", "examples"];
+const LEFT_OUT: [&str; 7] =
+    ["lab", "shardproof-lab", "conformance", "laws", "tests", "benches", "examples"];
 
 fn main() -> io::Result<()> {
     let mut hasher = blake3::Hasher::new();

@@ -3,12 +3,13 @@
 use std::sync::LazyLock;
 
 use shardproof_circuit::generate::{Generator, Kind};
-use shardproof_circuit::{Circuit, Digest, Witness};
+use shardproof_circuit::{Circuit, Witness};
 use shardproof_protocol::{Binding, Identity};
 use shardproof_prover::fixture::Fixture;
 use shardproof_prover::{History, Schedule, Setup};
 use shardproof_verifier::Proof;
-use tempfile::NamedTempFile;
+
+pub use shardproof_laws::resealed;
 
 /// The only false answer that [`worker`] ever signs.
 pub const LIE: &[u8] = b"a lie";
@@ -58,26 +59,3 @@ pub fn split<const N: usize>(mut bytes: &[u8]) -> [&[u8]; N] {
     })
 }
 
-/// A block file with its checksums put right where that can be done, as an attacker would.
-pub fn resealed(bytes: &[u8]) -> NamedTempFile {
-    let file = NamedTempFile::new().unwrap();
-    std::fs::write(&file, reseal(bytes).as_deref().unwrap_or(bytes)).unwrap();
-    file
-}
-
-fn reseal(bytes: &[u8]) -> Option<Vec<u8>> {
-    let (prefix, rest) = bytes.split_first_chunk::<12>()?;
-    let (rest, length) = rest.split_last_chunk::<32>()?.0.split_last_chunk()?;
-    let (blocks, index) = rest.split_at(rest.len().checked_sub(usize::from_le_bytes(*length))?);
-    let (mut entries, header) = postcard::take_from_bytes::<Vec<(u32, Digest)>>(index).ok()?;
-    let (last, mut unread) = (entries.len().checked_sub(1)?, blocks);
-    for (number, (length, digest)) in entries.iter_mut().enumerate() {
-        if number == last {
-            *length = unread.len() as u32;
-        }
-        *digest = Digest::of(unread.split_off(..*length as usize)?);
-    }
-    let index = [&postcard::to_stdvec(&entries).ok()?, header].concat();
-    let seal = Digest::of(&[prefix, &index[..]].concat());
-    Some([prefix, blocks, &index, &index.len().to_le_bytes(), &seal.0].concat())
-}

@@ -5,6 +5,8 @@ use std::fs;
 use ark_ec::{AffineRepr, CurveGroup};
 use ark_ff::{AdditiveGroup, Field};
 use shardproof_circuit::{BlockFile, BlockWriter, Format};
+use shardproof_laws::proptest::{collection::vec, sample::select};
+use shardproof_laws::{Codec, never_panics, resealed, values::point};
 use shardproof_prover::Setup;
 use shardproof_verifier::{Fr, G1Affine};
 use tempfile::NamedTempFile;
@@ -283,4 +285,17 @@ fn a_setup_with_any_wrong_point_or_other_secrets_is_rejected() {
         out.finish(&header).unwrap();
         flaw_in(Setup::open(&forged).unwrap());
     }
+}
+
+#[test]
+fn damage_behind_good_checksums_causes_no_panic() {
+    let files = [honest(2, &[]), honest(1, &["first"])].map(|file| fs::read(file).unwrap());
+    never_panics(select(files.to_vec()), |bytes| Ceremony::verify(resealed(bytes), QUIET).is_ok());
+}
+
+#[test]
+fn a_block_of_the_table_has_one_encoding() {
+    // The table checks a block's length before it decodes it.
+    let whole = |bytes: &[u8]| decode(bytes).ok().filter(|points| 64 * points.len() == bytes.len());
+    Codec::new(|points: &Vec<G1Affine>| encode(points), whole).is_canonical(vec(point(), 0..5));
 }

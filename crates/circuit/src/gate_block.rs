@@ -34,7 +34,7 @@ struct Packed<'a> {
 }
 
 /// Gates, and the R1CS constraints that the first `sources.len()` of them came from.
-#[derive(Default)]
+#[derive(Debug, Default, PartialEq)]
 pub struct GateBlock {
     pub gates: Vec<Gate>,
     pub sources: Vec<u32>,
@@ -103,4 +103,24 @@ fn take_step(step: u64, last: &mut u32) -> u32 {
     let folded = (step - 1) as u32;
     *last = last.wrapping_add((folded >> 1) ^ (folded & 1).wrapping_neg());
     *last
+}
+
+#[cfg(test)]
+mod tests {
+    use shardproof_laws::Codec;
+    use shardproof_laws::proptest::{array::uniform, collection::vec, prelude::*};
+    use shardproof_laws::values::scalar;
+
+    use super::*;
+
+    /// A writer may number the selectors in any order.
+    #[test]
+    fn blocks_round_trip() {
+        let number = || prop_oneof![0..4u32, any::<u32>(), Just(1 << 31), Just(u32::MAX)];
+        let gate = (uniform(scalar()), uniform(number()))
+            .prop_map(|(selectors, cells)| Gate { selectors, cells });
+        let blocks = (vec(gate, 0..12), vec(number(), 0..12))
+            .prop_map(|(gates, sources)| GateBlock { gates, sources });
+        Codec::new(GateBlock::to_bytes, GateBlock::from_bytes).round_trips(blocks);
+    }
 }

@@ -8,6 +8,8 @@ use common::failing_gate;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use shardproof_circuit::{Circuit, Error, Witness};
+use shardproof_laws::never_panics;
+use shardproof_laws::proptest::{array::uniform, collection::vec, prelude::*};
 
 type Side = Vec<(u32, i64)>;
 
@@ -181,4 +183,16 @@ fn no_cut_is_accepted_and_no_changed_byte_panics() {
             }
         }
     }
+}
+
+#[test]
+fn a_damaged_file_is_refused_or_converts_to_gates_that_can_be_read() {
+    let files = (1..8u32).prop_flat_map(|wires| {
+        let constraints = vec(uniform(vec((0..wires, -2..3i64), 0..5)), 0..5);
+        (0..wires, constraints)
+            .prop_map(move |(public, constraints)| R1cs { wires, public, constraints }.to_bytes())
+    });
+    never_panics(files, |bytes| {
+        Circuit::from_r1cs(bytes).map(|circuit| circuit.check_gates().unwrap()).is_ok()
+    });
 }

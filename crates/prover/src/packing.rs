@@ -75,3 +75,32 @@ pub(crate) fn unpack(slice: &[u8], positions: &[u32], values: &mut [Fr]) -> Opti
     positions.iter().zip(given).for_each(|(&position, value)| values[position as usize] = value);
     (rest.is_empty() && (count..4 * tags.len()).all(|index| tag(index) == ZERO)).then_some(())
 }
+
+#[cfg(test)]
+mod tests {
+    use shardproof_laws::proptest::collection::vec;
+    use shardproof_laws::values::scalar;
+    use shardproof_laws::{Codec, for_all};
+
+    use super::*;
+
+    /// A small value may be written in full, too. A slice is named by its bytes, not by its values.
+    #[test]
+    fn slices_round_trip() {
+        let decode = |like: &Vec<Fr>, slice: &[u8]| {
+            let positions: Vec<_> = (0..like.len() as u32).collect();
+            let mut values = vec![Fr::from(7); like.len()];
+            unpack(slice, &positions, &mut values).map(|()| values)
+        };
+        Codec::shaped(|values: &Vec<Fr>| pack(values.iter().copied()), decode)
+            .round_trips(vec(scalar(), 0..40));
+    }
+
+    #[test]
+    fn no_slice_is_longer_than_its_bound() {
+        for_all(vec(scalar(), 0..10), |values| {
+            let bound = max_bytes(values.len() as u64);
+            assert!(pack(values.into_iter()).len() as u64 <= bound);
+        });
+    }
+}

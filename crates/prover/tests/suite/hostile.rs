@@ -10,7 +10,7 @@ use rand_chacha::ChaCha8Rng;
 use rayon::prelude::*;
 use shardproof_circuit::{Circuit, Digest, Gate, Witness};
 use shardproof_prover::fixture::Fixture;
-use shardproof_prover::{Answer, Chunk, CutKey, Place, Query, Refusal, Shard, replay};
+use shardproof_prover::{Answer, Chunk, Place, Query, Refusal, Shard, replay};
 use shardproof_verifier::{Fr, Wiring};
 
 use crate::chunk_function::queries;
@@ -68,16 +68,6 @@ fn damaged_inputs_get_the_same_answers_everywhere() {
         digest.to_string(),
         "f89bdc784c63a5152b78f33a464b299fec87b83970e65bad66cc56bf70d13fbf"
     );
-}
-
-#[test]
-fn a_damaged_cut_key_is_refused_or_is_another_key() {
-    let key = Sample::new(20, 3).cut(3).key;
-    assert_eq!(CutKey::from_bytes(&key.to_bytes()).as_ref(), Ok(&*key));
-    (0..1000).into_par_iter().for_each(|seed| {
-        let bytes = mutate(&key.to_bytes(), &mut ChaCha8Rng::seed_from_u64(seed));
-        assert!(CutKey::from_bytes(&bytes).ok().is_none_or(|other| other.to_bytes() == bytes));
-    });
 }
 
 /// Four gates `x_i = 1`, in two chunks.

@@ -2,6 +2,7 @@
 
 mod boundary;
 mod chunk_function;
+mod codecs;
 mod hostile;
 mod keys;
 mod localization;

@@ -1,0 +1,190 @@
+//! The laws of a codec, for requests, evidence, the messages of a session and the names in them.
+
+use std::fmt::Debug;
+use std::time::Duration;
+
+use bytes::Bytes;
+use prost::Message;
+use serde::{Serialize, de::DeserializeOwned};
+use shardproof_circuit::Digest;
+use shardproof_laws::Codec;
+use shardproof_laws::proptest::{
+    array::uniform, collection::vec, option, prelude::*, sample::select,
+};
+use shardproof_laws::values::scalar;
+use shardproof_protocol::api::SliceHeader;
+use shardproof_protocol::wire::pb;
+use shardproof_protocol::{
+    Address, Dropped, Evidence, Hello, Id, Identity, JobName, Order, Reply, Report, Request,
+    Signature, Source, Ticket,
+};
+use shardproof_prover::{Input, InputKind, Inputs, Place, Query, Scheme};
+use shardproof_verifier::Wiring;
+
+const TEXT: &str = ".{0,12}";
+
+fn digest() -> impl Strategy<Value = Digest> {
+    any::<[u8; 32]>().prop_map(Digest)
+}
+
+fn id() -> impl Strategy<Value = Id> {
+    any::<[u8; 16]>().prop_map(Id)
+}
+
+fn signer() -> impl Strategy<Value = (Address, Signature)> {
+    any::<([u8; 20], [u8; 65])>()
+        .prop_map(|(address, signature)| (Address(address), Signature(signature)))
+}
+
+fn blob() -> impl Strategy<Value = Bytes> {
+    vec(any::<u8>(), 0..20).prop_map(Bytes::from)
+}
+
+/// The prover's tests try every query. These differ in length, and in the inputs that they read.
+fn request() -> impl Strategy<Value = Request> {
+    let job =
+        (TEXT, any::<u64>(), id()).prop_map(|(tenant, batch, run)| JobName { tenant, batch, run });
+    let place = any::<(u8, u8, u32)>().prop_map(|(log_rows, log_chunk, chunk)| Place {
+        log_rows,
+        log_chunk,
+        chunk,
+    });
+    let inputs = uniform::<_, 3>(digest()).prop_map(|digests| {
+        let kinds = [InputKind::Shard, InputKind::Basis, InputKind::Slice].into_iter();
+        Inputs::new(kinds.zip(digests).map(|(kind, digest)| Input { kind, digest }).collect())
+            .unwrap()
+    });
+    let table = (scalar(), scalar(), vec(scalar(), 0..3))
+        .prop_map(|(beta, gamma, r)| Query::Table { wiring: Wiring { beta, gamma }, r });
+    (job, place, inputs, prop_oneof![Just(Query::Wires), table]).prop_map(
+        |(job, place, inputs, query)| Request { job, scheme: Scheme::Pst, place, inputs, query },
+    )
+}
+
+/// A request, and one value for each input that it reads.
+fn request_with<S: Strategy>(each: fn() -> S) -> impl Strategy<Value = (Request, Vec<S::Value>)> {
+    request()
+        .prop_flat_map(move |request| (Just(request.clone()), vec(each(), request.reads().count())))
+}
+
+#[test]
+fn requests() {
+    Codec::new(Request::to_bytes, |bytes| Request::from_bytes(bytes).ok()).is_canonical(request());
+}
+
+#[test]
+fn evidence() {
+    let bundles = (request_with(blob), signer(), blob()).prop_map(
+        |((request, inputs), (worker, signature), answer)| Evidence {
+            request,
+            worker,
+            answer,
+            signature,
+            inputs,
+        },
+    );
+    Codec::new(Evidence::to_bytes, |bytes| Evidence::from_bytes(bytes).ok()).is_canonical(bundles);
+}
+
+#[test]
+fn headers_of_slices() {
+    let headers = any::<(u32, u32)>().prop_map(|(chunk, bytes)| SliceHeader { chunk, bytes });
+    let decode = |bytes: &[u8]| bytes.try_into().ok().map(SliceHeader::from_bytes);
+    Codec::new(|header: &SliceHeader| header.to_bytes().into(), decode).is_canonical(headers);
+}
+
+/// Protocol Buffers has many encodings of a message. None is signed or hashed.
+fn on_the_wire<'a, T, M>(decode: impl Fn(M) -> Result<T, tonic::Status> + 'a) -> Codec<'a, T>
+where
+    T: Clone + Debug + PartialEq,
+    M: Message + Default + From<T>,
+{
+    Codec::new(
+        |value: &T| M::from(value.clone()).encode_to_vec(),
+        move |bytes| decode(M::decode(bytes).ok()?).ok(),
+    )
+}
+
+#[test]
+fn orders() {
+    let source = || {
+        (digest(), TEXT, any::<u64>()).prop_map(|(digest, key, bytes)| Source {
+            digest,
+            key,
+            bytes,
+        })
+    };
+    on_the_wire(pb::ToWorker::into_order).round_trips(prop_oneof![
+        (request_with(source), any::<u64>()).prop_map(|((request, sources), priority)| {
+            Order::Assign { request: request.into(), priority, sources }
+        }),
+        digest().prop_map(|request| Order::Cancel { request }),
+        vec(source(), 0..3).prop_map(|sources| Order::Prefetch { sources }),
+        id().prop_map(|run| Order::Release { run }),
+        TEXT.prop_map(|reason| Order::Dismiss { reason }),
+        Just(Order::Ping),
+    ]);
+}
+
+#[test]
+fn hellos() {
+    let lists = (vec(digest(), 0..3), vec((id(), any::<u32>()), 0..3), vec(digest(), 0..3));
+    let hellos = (any::<(u32, u64)>(), lists).prop_map(
+        |((threads, cache_bytes), (keys, chunks, requests))| Hello {
+            threads,
+            cache_bytes,
+            keys,
+            chunks,
+            requests,
+        },
+    );
+    on_the_wire(pb::FromWorker::into_hello).round_trips(hellos);
+}
+
+#[test]
+fn reports() {
+    let worker = || Identity::from_seed([1; 32]);
+    let address = worker().address();
+    let reply = (digest(), blob())
+        .prop_map(move |(request, answer)| Reply::sign(&worker(), request, answer));
+    let why = select(vec![Dropped::Cancelled, Dropped::InputUnavailable, Dropped::Draining]);
+    on_the_wire(|message: pb::FromWorker| message.into_report(address)).round_trips(prop_oneof![
+        (reply, any::<u64>())
+            .prop_map(|(reply, us)| Report::Reply(reply, Duration::from_micros(us))),
+        (digest(), why).prop_map(|(request, why)| Report::Dropped { request, why }),
+        (vec(digest(), 0..3), vec(digest(), 0..3))
+            .prop_map(|(gained, lost)| Report::Cached { gained, lost }),
+        (option::of(any::<u64>()), any::<u64>(), any::<u64>()).prop_map(|(link, cpu_us, peak)| {
+            Report::Heartbeat { link_bytes_per_s: link, cpu_us, peak_memory_bytes: peak }
+        }),
+        select(vec![Report::Prefetched, Report::Draining, Report::Pong]),
+    ]);
+}
+
+/// These are the types that are serialized by hand: one way for people, another in records.
+#[test]
+fn names_and_signatures() {
+    fn in_both_forms<T: Serialize + DeserializeOwned + Debug + PartialEq>(
+        values: impl Strategy<Value = T>,
+    ) {
+        Codec::new(
+            |value| serde_json::to_vec(value).unwrap(),
+            |bytes| serde_json::from_slice(bytes).ok(),
+        )
+        .round_trips(&values);
+        Codec::new(
+            |value| postcard::to_stdvec(value).unwrap(),
+            |bytes| postcard::from_bytes(bytes).ok(),
+        )
+        .round_trips(&values);
+    }
+    in_both_forms((digest(), id()));
+    in_both_forms((signer(), any::<[u8; 20]>(), any::<u64>()).prop_map(
+        |((market, signature), worker, expires)| Ticket {
+            market,
+            worker: Address(worker),
+            expires,
+            signature,
+        },
+    ));
+}
