@@ -12,8 +12,8 @@ use shardproof_fuzz::{BINDING, LIE, SEPARATOR, honest, quiet, worker};
 use shardproof_protocol::api::{Credit, Receipt, ReceiptLine, WorkerReceipt};
 use shardproof_protocol::wire::pb;
 use shardproof_protocol::{
-    Dropped, Evidence, Hello, Id, JobName, Login, Order, Reply, Report, Request,
-    SignedReceipt, Source, Ticket,
+    Dropped, Evidence, Hello, Id, JobName, Login, Order, Reply, Report, Request, SignedReceipt,
+    Source, Ticket,
 };
 use shardproof_prover::Setup;
 use shardproof_verifier::format_public;
@@ -63,7 +63,10 @@ fn steps() {
                 inputs: read.iter().map(|bytes| bytes.to_vec().into()).collect(),
             };
             seed("evidence", evidence.to_bytes());
-            seed("session", pb::FromWorker::from(Report::Reply(reply, Default::default())).encode_to_vec());
+            seed(
+                "session",
+                pb::FromWorker::from(Report::Reply(reply, Default::default())).encode_to_vec(),
+            );
         }
         let sources = read.into_iter().map(source).collect();
         let order = Order::Assign { request: request.into(), priority: 1, sources };

@@ -58,4 +58,3 @@ pub fn split<const N: usize>(mut bytes: &[u8]) -> [&[u8]; N] {
         part
     })
 }
-
