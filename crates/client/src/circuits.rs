@@ -17,7 +17,7 @@ const MAX_SENDS: u32 = 5;
 
 impl Client {
     /// Registers a .r1cs or generated circuit and waits for its keys. A circuit that the tenant has
-    /// already is not sent again. Without `chunk_size`, in gates, the service picks one.
+    /// already is sent again only to mend its keys. Without `chunk_size`, in gates, the service picks one.
     pub async fn register(
         &self,
         file: &Path,
@@ -25,7 +25,7 @@ impl Client {
         progress: impl Fn(&Registration),
     ) -> Result<CircuitInfo, Error> {
         let id = hash_file(file).await?;
-        let status = format!("/v1/circuits/{id}?wait_ms={PROGRESS_MS}");
+        let status = format!("/v1/circuits/{id}?wait_ms={PROGRESS_MS}&check=true");
         let mut sends = 0;
         loop {
             let registration = match self.transport.get(&status).await {

@@ -6,7 +6,7 @@ use std::{
     time::Duration,
 };
 
-use shardproof_protocol::Order;
+use shardproof_protocol::{Id, Order};
 use shardproof_prover::CutKey;
 use shardproof_store::{Error, MAX_COMMIT_BYTES, MAX_WRITES, Term, Write};
 use tokio::{
@@ -18,7 +18,9 @@ use tokio::{
 use crate::{
     core::{Action, Core, Policy, SessionId, Time},
     keys,
-    records::Records,
+    panics::{Handling, contain},
+    proofs::Proved,
+    records::{Cut, JobRecord, Records},
     tasks::{Outcome, Task, Workshop},
 };
 
@@ -26,6 +28,9 @@ use crate::{
 const BATCH: usize = 256;
 
 pub type Call = Box<dyn FnOnce(&mut Driver) + Send>;
+
+/// A task's outcome and the run that it serves, or the task to be run again.
+type Finished = Result<(Outcome, Option<Id>), Box<Task>>;
 
 pub struct Caller {
     pub confirm: oneshot::Sender<()>,
@@ -49,7 +54,7 @@ pub struct Driver {
     shop: Workshop,
     callers: Vec<Caller>,
     pending: VecDeque<Pending>,
-    tasks: JoinSet<Result<Outcome, Box<Task>>>,
+    tasks: JoinSet<Finished>,
 }
 
 /// Reads what earlier leaders left, and makes a core of it.
@@ -62,7 +67,9 @@ pub async fn recover(
 ) -> anyhow::Result<Core> {
     let records = Records::parse(pairs)?;
     let mut circuits = BTreeMap::new();
-    for (&circuit, &stored) in records.tenants.values().flat_map(|tenant| &tenant.circuits) {
+    for (&circuit, &Cut { key: stored, .. }) in
+        records.tenants.values().flat_map(|tenant| &tenant.circuits)
+    {
         if circuits.contains_key(&circuit) {
             continue;
         }
@@ -76,7 +83,23 @@ pub async fn recover(
             None => tracing::error!(%circuit, "its key is missing from the blob store, or damaged"),
         }
     }
-    Ok(Core::recover(now, policy, seed, records, circuits))
+    // The last leader may have died between a proof and its sharing.
+    let mut unshared = Vec::new();
+    for (name, tenant) in &records.tenants {
+        let jobs = || tenant.jobs.values();
+        for statement in jobs().filter(|job| job.run().is_some()).filter_map(|job| job.statement) {
+            let Some((_, key)) = circuits.get(&statement.circuit) else { continue };
+            let twins = jobs().filter(|job| job.states(statement));
+            let proofs: Vec<_> = twins.filter_map(JobRecord::proof).cloned().collect();
+            let proved = Proved::find(shop, key, statement, &proofs).await?;
+            unshared.extend(proved.map(|proved| (name.clone(), proved)));
+        }
+    }
+    Ok(contain(|| {
+        let mut core = Core::recover(now, policy, seed, records, circuits);
+        unshared.iter().for_each(|(tenant, proved)| core.share_proof(tenant, proved));
+        core
+    })?)
 }
 
 impl Driver {
@@ -101,7 +124,11 @@ impl Driver {
     }
 
     /// Returns the error that ended the term.
-    pub async fn run(mut self, term: Arc<dyn Term>, mut inbox: mpsc::Receiver<Call>) -> Error {
+    pub async fn run(
+        mut self,
+        term: Arc<dyn Term>,
+        mut inbox: mpsc::Receiver<Call>,
+    ) -> anyhow::Error {
         let mut committing = JoinSet::new();
         let (mut calls, mut lost) = (Vec::new(), term.lost());
         loop {
@@ -109,10 +136,10 @@ impl Driver {
             let (mut committed, mut finished) = (None, None);
             tokio::select! {
                 biased;
-                () = &mut lost => return Error::Deposed,
+                () = &mut lost => return Error::Deposed.into(),
                 Some(commit) = committing.join_next() => match commit.map_err(Error::from).flatten() {
                     Ok(commit) => committed = Some(commit),
-                    Err(error) => return error,
+                    Err(error) => return error.into(),
                 },
                 Some(task) = self.tasks.join_next() => match task {
                     Ok(task) => finished = Some(task),
@@ -124,27 +151,43 @@ impl Driver {
 
             let start = Instant::now();
             self.core.at(self.origin.1 + (start - self.origin.0).as_micros() as Time);
-            for pending in committed.into_iter().flatten() {
-                match pending {
-                    Pending::Commit { number, .. } => self.core.committed(number),
-                    Pending::Caller(caller) => drop(caller.confirm.send(())),
-                }
-            }
-            match finished {
-                Some(Ok(outcome)) => self.core.finished(outcome),
-                Some(Err(task)) => self.core.stalled(*task),
-                None => {}
-            }
             // Replies that are already here must not be taken for late ones.
             calls.extend(std::iter::from_fn(|| inbox.try_recv().ok()).take(16 * BATCH));
-            calls.drain(..).for_each(|call| call(&mut self));
-            self.act();
+            if let Err(panic) = contain(|| self.step(committed, finished, &mut calls)) {
+                // A commit that is cut short would leave the term unable to give strikes.
+                committing.join_next().await;
+                return panic.into();
+            }
             if committing.is_empty() && !self.pending.is_empty() {
                 let (term, (group, writes)) = (term.clone(), self.next_group());
                 committing.spawn(async move { term.commit(writes).await.map(|()| group) });
             }
             self.busy += start.elapsed();
         }
+    }
+
+    fn step(
+        &mut self,
+        committed: Option<Vec<Pending>>,
+        finished: Option<Finished>,
+        calls: &mut Vec<Call>,
+    ) {
+        for pending in committed.into_iter().flatten() {
+            match pending {
+                Pending::Commit { number, .. } => self.core.committed(number),
+                Pending::Caller(caller) => drop(caller.confirm.send(())),
+            }
+        }
+        match finished {
+            Some(Ok((outcome, run))) => {
+                let _handling = run.map(Handling);
+                self.core.finished(outcome);
+            }
+            Some(Err(task)) => self.core.stalled(*task),
+            None => {}
+        }
+        calls.drain(..).for_each(|call| call(self));
+        self.act();
     }
 
     fn act(&mut self) {
@@ -168,7 +211,7 @@ impl Driver {
                 Action::Run(task) => {
                     let shop = self.shop.clone();
                     self.tasks.spawn(async move {
-                        let outcome = task.run(&shop).await;
+                        let outcome = task.run(&shop).await.map(|outcome| (outcome, task.serves()));
                         outcome.map_err(|error| {
                             let run = task.serves().map(tracing::field::display);
                             tracing::warn!(run, "a task will be tried again: {error:#}");

@@ -23,8 +23,12 @@ use tokio::sync::{Semaphore, mpsc, oneshot, watch};
 use crate::{
     core::{Core, Lookup, Opened, Prior, SessionId, Submission, UploadInfo, status_of},
     driver::{Call, Caller, Driver},
+    intake::store_cut_key,
     keys,
-    records::{JobRecord, Manifest, ProofRecord, SliceRef, Statement, Stored, decode, encode, key},
+    proofs::Proved,
+    records::{
+        Cut, JobRecord, Manifest, ProofRecord, SliceRef, Statement, Stored, decode, encode, key,
+    },
     tasks::Workshop,
 };
 
@@ -63,6 +67,10 @@ fn term_over() -> ApiError {
 
 fn unavailable(error: impl Into<anyhow::Error>) -> ApiError {
     ApiError::new(ErrorCode::Unavailable, format!("{:#}", error.into())).retry_after(500)
+}
+
+fn statement_of(job: &JobStatus) -> Option<Statement> {
+    Some(Statement { circuit: job.circuit?, digest: job.statement? })
 }
 
 impl Leader {
@@ -143,15 +151,17 @@ impl Leader {
     pub async fn add_circuit(&self, tenant: &str, circuit: Digest, key: Arc<CutKey>) -> Result<()> {
         let bytes = key.to_bytes();
         let stored = Digest::of(&bytes);
-        self.shop.key_blobs.put(&keys::key(stored), bytes.into()).await.map_err(unavailable)?;
-        self.shop.blobs.put(&keys::cut(stored), "key".into()).await.map_err(unavailable)?;
+        store_cut_key(&self.shop.blobs, bytes.into()).await.map_err(unavailable)?;
         self.as_tenant(tenant, move |core, tenant| core.add_circuit(tenant, circuit, stored, key))
             .await
     }
 
-    /// The circuit's key, if any tenant has registered it.
-    pub async fn known_circuit(&self, circuit: Digest) -> Result<Option<Arc<CutKey>>> {
-        self.call(move |core| core.known_circuit(circuit)).await
+    /// The circuit's cut if any tenant has registered it, and its key unless that is lost.
+    pub async fn known_circuit(
+        &self,
+        circuit: Digest,
+    ) -> Result<(Option<Cut>, Option<Arc<CutKey>>)> {
+        self.call(move |core| (core.cut(circuit), core.known_circuit(circuit))).await
     }
 
     pub async fn circuit(&self, tenant: &str, circuit: Digest) -> Result<Arc<CutKey>> {
@@ -185,16 +195,78 @@ impl Leader {
         self.archived(record.clone()).await?.ok_or_else(missing)
     }
 
-    async fn prior(&self, tenant: &str, batch: u64, statement: Option<Digest>) -> Result<Prior> {
+    async fn prior(&self, tenant: &str, batch: u64, statement: Option<Statement>) -> Result<Prior> {
         let name = tenant.to_owned();
         let floor = self.peek(move |driver| driver.core.floor(&name)).await?;
         let mut prior = Prior { floor, ..Prior::default() };
         if batch < floor {
             prior.job = Some(self.shelved(key::job(tenant, batch)).await?);
-        } else if let Some(statement) = statement.filter(|_| floor > 0) {
-            prior.proof = self.archived(key::statement(tenant, statement)).await?;
+        } else if let Some(statement) = statement {
+            prior.searched = self.stored_proofs(tenant, statement).await?;
+            prior.proof = self.sound_proof(tenant, statement, &prior.searched).await?;
         }
         Ok(prior)
+    }
+
+    /// All that claims to be the tenant's proof of this statement, the oldest first.
+    async fn stored_proofs(&self, tenant: &str, statement: Statement) -> Result<Vec<Stored>> {
+        let name = tenant.to_owned();
+        let look = move |Driver { core, .. }: &mut Driver| {
+            (core.floor(&name), core.stored_proofs(&name, statement))
+        };
+        let (floor, recent) = self.peek(look).await?;
+        let archived = match floor {
+            0 => None,
+            _ => self.archived_proof(tenant, statement).await?,
+        };
+        Ok(archived.into_iter().chain(recent).collect())
+    }
+
+    /// One that is lost can be proved again.
+    async fn archived_proof(&self, tenant: &str, statement: Statement) -> Result<Option<Stored>> {
+        let blob = keys::archived(&key::statement(tenant, statement.digest));
+        match self.shop.blobs.get_if(&blob, |bytes| decode::<Stored>(bytes).is_ok()).await {
+            Err(error) if error.is_loss() => Ok(None),
+            bytes => Ok(decode(&bytes.map_err(unavailable)?).ok()),
+        }
+    }
+
+    async fn sound_proof(
+        &self,
+        tenant: &str,
+        statement: Statement,
+        candidates: &[Stored],
+    ) -> Result<Option<Proved>> {
+        if candidates.is_empty() {
+            return Ok(None);
+        }
+        let key = self.circuit(tenant, statement.circuit).await?;
+        Proved::find(&self.shop, &key, statement, candidates).await.map_err(unavailable)
+    }
+
+    /// The batch's own proof or, if that is damaged, another batch's for the same statement.
+    async fn published(
+        &self,
+        tenant: &str,
+        batch: u64,
+        statement: Statement,
+        own: &Stored,
+    ) -> Result<Proved> {
+        let name = tenant.to_owned();
+        let key = self.peek(move |driver| driver.core.circuit(&name, statement.circuit)).await??;
+        let error = match Proved::load(&self.shop, &key, statement, own).await {
+            Ok(proved) => return Ok(proved),
+            Err(error) => error,
+        };
+        let others = self.stored_proofs(tenant, statement).await?;
+        self.sound_proof(tenant, statement, &others).await?.ok_or_else(|| {
+            let record = key::job(tenant, batch);
+            unavailable(error.context(format!(
+                "the proof in {record}, or in {}, cannot be served until the operator restores it \
+                 or its statement is proved again as another batch",
+                keys::archived(&record)
+            )))
+        })
     }
 
     pub async fn open(
@@ -205,8 +277,7 @@ impl Leader {
         public: Vec<Fr>,
         deadline_s: Option<u64>,
     ) -> Result<Opened> {
-        let prior =
-            self.prior(tenant, batch, Some(Statement::new(circuit, &public).digest)).await?;
+        let prior = self.prior(tenant, batch, Some(Statement::new(circuit, &public))).await?;
         self.as_tenant(tenant, move |core, tenant| {
             core.open(tenant, batch, circuit, public, deadline_s, &prior)
         })
@@ -241,13 +312,17 @@ impl Leader {
         let (digest, witness) = match witness {
             Witness::Bad { digest, failure } => (digest, Err(failure)),
             Witness::Slices(slices) => {
-                let manifest = Manifest { public: format_public(&public), slices };
+                let manifest = Manifest {
+                    public: format_public(&public),
+                    log_chunk: upload.key.log_chunk,
+                    slices,
+                };
                 let stored = Stored::save(&self.shop.blobs, &keys::upload(id), &manifest).await;
                 let digests: Vec<_> = manifest.slices.iter().map(|slice| slice.digest).collect();
                 (Digest::of(&encode(&digests)), Ok((manifest.slices, stored.map_err(unavailable)?)))
             }
         };
-        let statement = Statement::new(upload.circuit, &public).digest;
+        let statement = Statement::new(upload.circuit, &public);
         let prior = self.prior(tenant, upload.batch, Some(statement)).await?;
         let submission = Submission { public, digest, witness };
         self.as_tenant(tenant, move |core, tenant| core.submit(tenant, id, submission, &prior))
@@ -287,10 +362,10 @@ impl Leader {
 
     pub async fn proof(&self, tenant: &str, batch: u64) -> Result<PublishedProof> {
         let (status, proof) = self.find(tenant, batch).await?;
-        if let (Some(proof), Some(circuit)) = (proof, status.circuit) {
+        if let (Some(proof), Some(statement)) = (proof, statement_of(&status)) {
             let ProofRecord { public, proof } =
-                proof.load(&self.shop.blobs).await.map_err(unavailable)?;
-            return Ok(PublishedProof { batch, circuit, public, proof });
+                self.published(tenant, batch, statement, &proof).await?.into_record();
+            return Ok(PublishedProof { batch, circuit: statement.circuit, public, proof });
         }
         let (code, why) = match (status.state, status.failure, status.waiting) {
             (JobState::Skipped, ..) => (ErrorCode::Conflict, "was skipped".into()),
@@ -308,7 +383,8 @@ impl Leader {
     }
 
     pub async fn retry(&self, tenant: &str, batch: u64) -> Result<JobStatus> {
-        let prior = self.prior(tenant, batch, self.job(tenant, batch).await?.statement).await?;
+        let prior =
+            self.prior(tenant, batch, statement_of(&self.job(tenant, batch).await?)).await?;
         self.as_tenant(tenant, move |core, tenant| core.retry(tenant, batch, &prior)).await
     }
 

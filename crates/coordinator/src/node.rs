@@ -9,7 +9,10 @@ use shardproof_protocol::api::{ApiError, ErrorCode};
 use shardproof_store::{Blobs, Error, Metadata, Term};
 use tokio::sync::{mpsc, watch};
 
-use crate::{Leader, collector, core::Policy, driver::Driver, fitness, stocking, tasks::Workshop};
+use crate::{
+    Leader, collector, core::Policy, driver::Driver, fitness, panics::Panic, stocking,
+    tasks::Workshop,
+};
 
 const INBOX: usize = 8192;
 const PAUSE: Duration = Duration::from_millis(200);
@@ -108,6 +111,16 @@ impl Node {
     }
 
     async fn lead(&self, term: Arc<dyn Term>, policy: Policy) -> anyhow::Error {
+        let end = self.drive(term.clone(), policy).await;
+        if let Some(panic) = end.downcast_ref::<Panic>()
+            && let Err(error) = panic.give_strikes(&*term).await
+        {
+            tracing::warn!("cannot record a panic: {error:#}");
+        }
+        end
+    }
+
+    async fn drive(&self, term: Arc<dyn Term>, policy: Policy) -> anyhow::Error {
         let driver = match Driver::recover(&*term, self.shop.clone(), policy).await {
             Ok(driver) => driver,
             Err(error) => return error.context("cannot recover"),
@@ -121,7 +134,7 @@ impl Node {
         self.leader.send_modify(|current| *current = Ok(leader.clone()));
         tokio::select! {
             biased;
-            Some(end) = running.join_next() => end.map_or_else(Into::into, Into::into),
+            Some(end) = running.join_next() => end.unwrap_or_else(Into::into),
             never = collector::collect(leader) => never,
         }
     }

@@ -60,8 +60,9 @@ pub mod key {
     pub fn upload(id: Id) -> String {
         format!("upload/{id}")
     }
+    pub const RUNS: &str = "run/";
     pub fn run(id: Id) -> String {
-        format!("run/{id}")
+        format!("{RUNS}{id}")
     }
     pub fn entry(run: Id, barrier: usize) -> String {
         format!("entry/{run}/{barrier:03}")
@@ -117,6 +118,14 @@ pub struct FeedHead {
     pub last: Option<Digest>,
 }
 
+/// How a circuit is cut, for good. It is enough to make lost keys again, and to know them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Cut {
+    /// The digest of its `CutKey`.
+    pub key: Digest,
+    pub log_chunk: u8,
+}
+
 /// A circuit and its public inputs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Statement {
@@ -151,6 +160,8 @@ pub enum Home {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Manifest {
     pub public: Vec<String>,
+    /// The cut that the slices were made for.
+    pub log_chunk: u8,
     pub slices: Vec<SliceRef>,
 }
 
@@ -242,6 +253,8 @@ pub struct RunRecord {
     pub discarded: Option<Stored>,
     /// Once the try is over: whether it gave a proof.
     pub proved: Option<bool>,
+    /// For the terms that ended in a panic while it was live.
+    pub strikes: u8,
 }
 
 impl RunRecord {

@@ -1,28 +1,32 @@
 //! A record of the metadata store that cannot be read.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use shardproof_coordinator::records::key;
 use shardproof_lab::cluster::Role;
 use shardproof_protocol::api::JobState;
-use shardproof_store::{StoreConfig, Write};
+use shardproof_store::{StoreConfig, Term, Write};
 
 use crate::service::{SMALL, Service, Shape, by, eventually};
 
+/// Stops the coordinator to read a record.
+pub async fn read(service: &Service, key: &str) -> Vec<u8> {
+    stop(service).await.scan(key).await.unwrap().remove(0).1
+}
+
 /// Changes a record behind the coordinator's back, and returns what it held.
-async fn swap(service: &Service, key: &str, value: Vec<u8>) -> Vec<u8> {
-    let coordinator = &service.cluster.coordinators[0];
-    coordinator.process.kill();
-    let old = {
-        let (metadata, _) = StoreConfig::embedded(&coordinator.disk).open().await.unwrap();
-        let term = metadata.lead("").await.unwrap();
-        let old = term.scan(key).await.unwrap().remove(0).1;
-        term.commit(vec![Write::Put(key.into(), value)]).await.unwrap();
-        old
-    };
-    coordinator.process.restart().unwrap();
+pub async fn swap(service: &Service, key: &str, value: Vec<u8>) -> Vec<u8> {
+    let old = read(service, key).await;
+    stop(service).await.commit(vec![Write::Put(key.into(), value)]).await.unwrap();
+    service.cluster.coordinators[0].process.restart().unwrap();
     service.cluster.leader().await.unwrap();
     old
+}
+
+async fn stop(service: &Service) -> Arc<dyn Term> {
+    let coordinator = &service.cluster.coordinators[0];
+    coordinator.process.kill();
+    StoreConfig::embedded(&coordinator.disk).open().await.unwrap().0.lead("").await.unwrap()
 }
 
 #[tokio::test]

@@ -12,6 +12,7 @@ use super::{
     placement::{Market, Offer},
     run::Run,
 };
+use crate::panics::Handling;
 
 /// A hedge must promise to win by this much, by half of its work, and by all that it takes to set up.
 const MARGIN: Time = 10 * MILLISECOND;
@@ -56,6 +57,7 @@ impl Core {
         let mut asking: Vec<_> = asking.map(|(&id, run)| (run.priority, id)).collect();
         asking.sort_unstable();
         for (_, id) in asking {
+            let _handling = Handling(id);
             self.lay_seats(id);
             self.fill_seats(id);
         }

@@ -3,7 +3,7 @@
 //! Publication writes nothing. Proofs and skips are final, so the published batches are simply
 //! the unbroken run of final ones from zero.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use shardproof_circuit::Digest;
 use shardproof_protocol::{
@@ -14,8 +14,8 @@ use shardproof_store::Write;
 
 use super::{Action, Core, Effect, MILLISECOND, Time, submission::Prior};
 use crate::{
-    records::{Effort, JobRecord, Stage, Statement, Stored, TenantRecords, key, put},
-    tasks::Proved,
+    proofs::Proved,
+    records::{Cut, Effort, JobRecord, Stage, Statement, Stored, TenantRecords, key, put},
 };
 
 /// How far ahead of its first unpublished batch a tenant may go.
@@ -23,7 +23,7 @@ const WINDOW: u64 = 1024;
 
 #[derive(Default)]
 pub struct Tenant {
-    pub circuits: BTreeSet<Digest>,
+    pub circuits: BTreeMap<Digest, Cut>,
     pub jobs: BTreeMap<u64, JobRecord>,
     /// The first batch that is not archived.
     pub floor: u64,
@@ -42,7 +42,6 @@ impl Tenant {
             // Our clock may be hours from the last leader's, so only spans of time carry over.
             job.deadline = now + time_left.get(&run).unwrap_or(&job.allowance);
         }
-        let circuits = circuits.into_keys().collect();
         let mut tenant = Self { circuits, jobs, floor, next_batch: floor, served: 0, unreadable };
         tenant.publish();
         tenant
@@ -56,10 +55,6 @@ impl Tenant {
 
     pub fn is_final(&self, batch: u64) -> bool {
         batch < self.floor || self.jobs.get(&batch).is_some_and(JobRecord::is_final)
-    }
-
-    pub fn proof_of(&self, statement: Statement) -> Option<&Stored> {
-        self.jobs.values().filter(|job| job.states(statement)).find_map(JobRecord::proof)
     }
 
     pub fn live(&self) -> impl Iterator<Item = (u64, &JobRecord)> {
@@ -255,13 +250,14 @@ impl Core {
     }
 
     /// Gives a job the proof that its statement already has.
-    pub(super) fn adopt(&mut self, tenant: &str, batch: u64, mut job: JobRecord, proof: Stored) {
+    pub(super) fn adopt(&mut self, tenant: &str, batch: u64, mut job: JobRecord, proved: &Proved) {
+        assert!(job.states(proved.statement()), "a proof is adopted for its own statement");
         // A try has one result, so unless one is under way this is a new one, with no work in it.
         if job.run().is_none() {
             let earlier = self.tenant(tenant).jobs.get(&batch).map_or(0, |job| job.tries);
             (job.tries, job.effort) = (earlier + 1, Effort::default());
         }
-        self.conclude(tenant, batch, job, Stage::Proved(proof), Vec::new());
+        self.conclude(tenant, batch, job, Stage::Proved(proved.stored().clone()), Vec::new());
     }
 
     pub(super) fn fail_run(&mut self, run: Id, failure: Failure) {
@@ -279,8 +275,14 @@ impl Core {
         self.counts.latency.add(ms);
         self.counts.proofs += 1;
         self.journals.get_mut(&run).expect("a live job has a journal").record.proved = Some(true);
-        self.conclude(&tenant, batch, job, Stage::Proved(proved.into_stored()), vec![last_entry]);
-        self.share_proofs(&tenant);
+        self.conclude(
+            &tenant,
+            batch,
+            job,
+            Stage::Proved(proved.stored().clone()),
+            vec![last_entry],
+        );
+        self.share_proof(&tenant, &proved);
     }
 
     /// The job that `run` is the present try of.
@@ -291,20 +293,16 @@ impl Core {
     }
 
     /// The first durable proof of a statement wins: other live jobs for it take the same bytes.
-    fn share_proofs(&mut self, tenant: &str) {
-        let ledger = &self.tenants[tenant];
-        let proof = |job: &JobRecord| ledger.proof_of(job.statement?).cloned();
-        let twins =
-            ledger.live().filter_map(|(batch, job)| Some((batch, proof(job)?, job.clone())));
-        for (batch, proof, job) in twins.collect::<Vec<_>>() {
-            self.adopt(tenant, batch, job, proof);
+    pub fn share_proof(&mut self, tenant: &str, proved: &Proved) {
+        let twins = self.tenant(tenant).live().filter(|(_, job)| job.states(proved.statement()));
+        for (batch, job) in twins.map(|(batch, job)| (batch, job.clone())).collect::<Vec<_>>() {
+            self.adopt(tenant, batch, job, proved);
         }
     }
 
-    /// The last leader may have died between a proof and its sharing.
-    pub(super) fn share_all_proofs(&mut self) {
-        for tenant in self.tenants.keys().cloned().collect::<Vec<_>>() {
-            self.share_proofs(&tenant);
-        }
+    /// What the batches that are not archived hold as proofs of this statement.
+    pub fn stored_proofs(&self, tenant: &str, statement: Statement) -> Vec<Stored> {
+        let jobs = self.tenants.get(tenant).into_iter().flat_map(|ledger| ledger.jobs.values());
+        jobs.filter(|job| job.states(statement)).filter_map(JobRecord::proof).cloned().collect()
     }
 }

@@ -193,7 +193,6 @@ impl Core {
         for (run, ended) in core.journals.iter().map(ended).collect::<Vec<_>>() {
             core.apply(if ended { Effect::Account(run) } else { Effect::TakeUp(run) });
         }
-        core.share_all_proofs();
         core
     }
 
@@ -250,6 +249,12 @@ impl Core {
             }
             Outcome::Accounted { run, receipt, digest } => self.accounted(run, receipt, digest),
             Outcome::Archived(shelf) => self.archived(shelf),
+            Outcome::Failed { run, was_hearing, failure } => {
+                self.fail_run(run, failure);
+                if was_hearing {
+                    self.heard(run);
+                }
+            }
         }
     }
 

@@ -19,7 +19,7 @@ impl Core {
         gates: u64,
     ) -> Result<(), ApiError> {
         let circuits = &self.tenant(tenant).circuits;
-        if circuits.contains(&circuit) {
+        if circuits.contains_key(&circuit) {
             return Ok(());
         }
         if circuits.len() >= CIRCUITS_PER_TENANT {
@@ -63,7 +63,7 @@ impl Core {
 
     fn stored_bytes(&self, tenant: &str) -> u64 {
         let ledger = &self.tenants[tenant];
-        let keys = ledger.circuits.iter().filter_map(|id| self.circuits.get(id));
+        let keys = ledger.circuits.keys().filter_map(|id| self.circuits.get(id));
         let jobs = ledger.jobs.range(ledger.next_batch..).map(|(_, job)| job);
         let kept = jobs.filter(|job| job.witness.as_ref().is_some_and(|w| w.manifest.is_some()));
         let uploads = self.uploads.values().filter(|upload| upload.record.tenant == tenant);

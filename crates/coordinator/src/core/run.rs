@@ -14,7 +14,9 @@ use shardproof_verifier::Fr;
 use super::{Core, Effect, Time, barrier::Barrier};
 use crate::{
     assignment::Assignment,
+    panics::{Handling, STRIKES_ALLOWED},
     records::{Effort, JobRecord, Journal, RunRecord, SliceRef, Stage, UploadRecord, key, put},
+    setback,
     tasks::{Combine, Combined, Passed, Resume, Resumed, Stand, Task},
 };
 
@@ -142,6 +144,7 @@ impl Core {
 
             discarded: None,
             proved: None,
+            strikes: 0,
         };
         writes.push(put(key::run(id), &record));
         self.journals.insert(id, Journal { record, entries: Vec::new() });
@@ -158,7 +161,11 @@ impl Core {
     /// Carries on with a try that is on record.
     pub(super) fn take_up(&mut self, id: Id) {
         let Some(journal) = self.journals.get(&id) else { return };
-        let Some((_, _, job)) = self.job_of(id) else { return };
+        let Some((tenant, _, job)) = self.job_of(id) else { return };
+        if journal.record.strikes > STRIKES_ALLOWED {
+            return self.fail_run(id, setback::internal("leader after leader panicked"));
+        }
+        let _handling = Handling(id);
         if let Some(run) = self.runs.get_mut(&id) {
             run.acknowledged = true;
             self.renew_turn(id);
@@ -167,10 +174,12 @@ impl Core {
         }
         let circuit = job.statement.expect("a live job has a statement").circuit;
         let witness = job.witness.expect("a live job has a witness");
-        let Some(key) = self.circuits.get(&circuit).map(|circuit| circuit.key.clone()) else {
-            let reason =
-                "the circuit's key is not in the store; register it again, and retry".into();
-            return self.fail_run(id, Failure { code: FailureCode::WitnessLost, reason });
+        let key = match self.circuit(&tenant, circuit) {
+            Ok(key) => key,
+            Err(error) => {
+                let reason = format!("{error}; then retry");
+                return self.fail_run(id, Failure { code: FailureCode::WitnessLost, reason });
+            }
         };
         self.spawn(Task::Resume(Resume {
             run: id,
@@ -237,6 +246,7 @@ impl Core {
 
     /// Moves on from a journal that is durable.
     pub(super) fn advance(&mut self, id: Id, stand: Stand) {
+        let _handling = Handling(id);
         match stand {
             Stand::Asking(combiner) => self.open_barrier(id, combiner),
             Stand::Rejected => self.start_blame(id),

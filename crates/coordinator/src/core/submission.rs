@@ -13,8 +13,9 @@ use shardproof_verifier::Fr;
 
 use super::{Core, SECOND, Time, ledger::conflict, views::status_of, warming::Circuit};
 use crate::records::{
-    JobRecord, SliceRef, Stage, Statement, Stored, UploadRecord, WitnessRecord, key, put,
+    Cut, JobRecord, SliceRef, Stage, Statement, Stored, UploadRecord, WitnessRecord, key, put,
 };
+use crate::{keys, proofs::Proved};
 
 /// Opening one more for the same batch abandons the stalest.
 const UPLOADS_PER_BATCH: usize = 3;
@@ -50,7 +51,9 @@ pub struct Prior {
     /// The tenant's [`Core::floor`] before the archive was read.
     pub floor: u64,
     pub job: Option<JobRecord>,
-    pub proof: Option<Stored>,
+    /// The stored proofs of the statement that were searched, and the first that verifies.
+    pub searched: Vec<Stored>,
+    pub proof: Option<Proved>,
 }
 
 /// A finished upload.
@@ -67,7 +70,8 @@ fn bad_request(message: String) -> ApiError {
 }
 
 fn archive_moved() -> ApiError {
-    ApiError::new(ErrorCode::Unavailable, "the archive moved on during the call").retry_after(0)
+    ApiError::new(ErrorCode::Unavailable, "a batch was proved or archived during the call")
+        .retry_after(0)
 }
 
 impl Core {
@@ -80,19 +84,29 @@ impl Core {
         key: Arc<CutKey>,
     ) -> Result<(), ApiError> {
         self.may_add_circuit(tenant, circuit, key.gates)?;
-        self.tenant(tenant).circuits.insert(circuit);
         let known = self.circuits.entry(circuit).or_insert_with(|| Circuit::new(stored, key));
         known.used = Some(self.now);
-        let write = put(key::circuit(tenant, circuit), &known.stored);
-        self.commit(vec![write]);
+        let cut = Cut { key: known.stored, log_chunk: known.key.log_chunk };
+        self.tenant(tenant).circuits.insert(circuit, cut);
+        self.commit(vec![put(key::circuit(tenant, circuit), &cut)]);
         Ok(())
     }
 
     pub fn circuit(&self, tenant: &str, circuit: Digest) -> Result<Arc<CutKey>, ApiError> {
-        let owned = self.tenants.get(tenant).is_some_and(|t| t.circuits.contains(&circuit));
-        self.circuits.get(&circuit).filter(|_| owned).map(|c| c.key.clone()).ok_or_else(|| {
-            ApiError::new(ErrorCode::NotFound, format!("circuit {circuit} is not registered"))
+        let cut =
+            self.tenants.get(tenant).and_then(|t| t.circuits.get(&circuit)).ok_or_else(|| {
+                ApiError::new(ErrorCode::NotFound, format!("circuit {circuit} is not registered"))
+            })?;
+        self.known_circuit(circuit).ok_or_else(|| {
+            let blob = keys::key(cut.key);
+            let message = format!("the service has lost {blob}; register circuit {circuit} again");
+            ApiError::new(ErrorCode::Unavailable, message).retry_after(10_000)
         })
+    }
+
+    /// How the circuit was cut for any tenant, even if its key is lost.
+    pub fn cut(&self, circuit: Digest) -> Option<Cut> {
+        self.tenants.values().find_map(|tenant| tenant.circuits.get(&circuit).copied())
     }
 
     pub fn known_circuit(&self, circuit: Digest) -> Option<Arc<CutKey>> {
@@ -100,7 +114,7 @@ impl Core {
     }
 
     pub fn circuits(&self, tenant: &str) -> Vec<(Digest, Arc<CutKey>)> {
-        let owned = self.tenants.get(tenant).into_iter().flat_map(|t| &t.circuits);
+        let owned = self.tenants.get(tenant).into_iter().flat_map(|t| t.circuits.keys());
         owned.filter_map(|id| Some((*id, self.circuits.get(id)?.key.clone()))).collect()
     }
 
@@ -270,17 +284,18 @@ impl Core {
         }
     }
 
-    pub(super) fn earlier_proof(
-        &mut self,
+    pub(super) fn earlier_proof<'a>(
+        &self,
         tenant: &str,
         statement: Statement,
-        prior: &Prior,
-    ) -> Result<Option<Stored>, ApiError> {
-        let ledger = self.tenant(tenant);
-        match ledger.proof_of(statement).or(prior.proof.as_ref()) {
-            // A batch may have left the core after the archive was searched.
-            None if ledger.floor != prior.floor => Err(archive_moved()),
-            proof => Ok(proof.cloned()),
+        prior: &'a Prior,
+    ) -> Result<Option<&'a Proved>, ApiError> {
+        // A batch may have been proved, or have left the core, after the search.
+        let is_stale = self.floor(tenant) != prior.floor
+            || self.stored_proofs(tenant, statement).iter().any(|s| !prior.searched.contains(s));
+        match &prior.proof {
+            None if is_stale => Err(archive_moved()),
+            proof => Ok(proof.as_ref()),
         }
     }
 

@@ -3,6 +3,7 @@
 use axum::Json;
 use axum::extract::{Path, Query, State};
 use bytes::Bytes;
+use futures::FutureExt;
 use serde::Deserialize;
 use shardproof_circuit::Digest;
 use shardproof_protocol::api::{CircuitInfo, ErrorCode, Registration};
@@ -32,7 +33,8 @@ struct Cut {
 /// Register a circuit
 ///
 /// The body is a .r1cs file or a generated circuit. Its hash is the circuit's id. Keys are
-/// generated in the background: poll the circuit until it is ready.
+/// generated in the background: poll the circuit until it is ready. Sending a circuit again mends
+/// its damaged keys.
 #[utoipa::path(post, path = "/v1/circuits", tag = "circuits", params(Cut),
     request_body(content = Binary, content_type = "application/octet-stream"),
     responses((status = OK, body = Registration, description = "Received")))]
@@ -58,21 +60,34 @@ async fn list_circuits(
     Ok(Json(circuits.iter().map(|(id, key)| CircuitInfo::new(*id, key)).collect()))
 }
 
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+struct Check {
+    /// Read all the circuit's keys, and give `not_found` if one is lost that only its file can mend.
+    #[serde(default)]
+    #[param(required = false)]
+    check: bool,
+}
+
 /// Follow a registration
 ///
 /// A file that was refused gives `bad_request` with the reason. `not_found` after a registration
 /// means that the leader changed before it was done: send the file again.
 #[utoipa::path(get, path = "/v1/circuits/{circuit}", tag = "circuits",
-    params(("circuit" = String, Path), Wait),
+    params(("circuit" = String, Path), Wait, Check),
     responses((status = OK, body = Registration, description = "Final when ready")))]
 async fn get_circuit(
     State(api): State<Api>,
     Tenant(tenant): Tenant,
     Path(circuit): Path<Digest>,
     Query(wait): Query<Wait>,
+    Query(Check { check }): Query<Check>,
 ) -> Answer<Json<Registration>> {
     let (leader, registrar) = (api.node.leader()?, &api.intake.registrar);
-    let read = || registrar.status(&leader, &tenant, circuit);
+    let read = || match check {
+        true => registrar.checked_status(&leader, &tenant, circuit).left_future(),
+        false => registrar.status(&leader, &tenant, circuit).right_future(),
+    };
     let is_final = |read: &_| matches!(read, Ok(Registration::Ready(_)) | Err(_));
     Ok(Json(wait.until(registrar.endings(), read, is_final).await?))
 }

@@ -5,6 +5,7 @@
 //! work, so any coordinator can carry on from another.
 
 mod allowance;
+mod audit;
 mod incoming;
 mod packs;
 mod plain;
@@ -29,6 +30,7 @@ use shardproof_slicing::{Slicer, blocking};
 
 use crate::Node;
 use allowance::{Allowance, Allowances};
+pub use audit::store_cut_key;
 pub use incoming::{Incoming, Pieces};
 use registrar::Registrar;
 use spool::Spools;

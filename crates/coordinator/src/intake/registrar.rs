@@ -1,7 +1,7 @@
 //! Registering a circuit: spool its file, generate its keys into the blob store, tell the leader.
 //!
 //! Only the last step is recorded. Keys are named by their content, so a registration that is cut
-//! short is simply done again.
+//! short is simply done again, and one of a known circuit makes again whatever keys are lost.
 
 use std::collections::HashMap;
 use std::io;
@@ -16,8 +16,9 @@ use shardproof_slicing::blocking;
 use tokio::runtime::Handle;
 use tokio::sync::watch;
 
+use super::audit::{audit, restore};
 use super::spool::{Spool, Spools, disk_error};
-use super::{Incoming, IntakeConfig, bad_request, discard, sources};
+use super::{Allowance, Incoming, IntakeConfig, bad_request, discard, sources, store_error};
 use crate::{Leader, Node, keys};
 
 /// A worker, the slicer and the judge each hold a whole chunk.
@@ -39,6 +40,7 @@ pub struct Registrar {
     /// Each tenant's unfinished registrations and latest failures, oldest first.
     standings: Mutex<HashMap<String, Vec<(Digest, Standing)>>>,
     endings: watch::Sender<()>,
+    auditing: Allowance,
 }
 
 /// One file on its way to being a circuit.
@@ -53,8 +55,18 @@ impl Registrar {
     pub fn new(node: Node, setup: Setup, spools: Spools, config: &IntakeConfig) -> Self {
         let (max_bytes, max_public_inputs) =
             (u64::from(config.max_circuit_mib) << 20, config.max_public_inputs);
-        let (turn, standings, endings) = Default::default();
-        Self { node, setup, spools, max_bytes, max_public_inputs, turn, standings, endings }
+        let (turn, standings, endings, auditing) = Default::default();
+        Self {
+            node,
+            setup,
+            spools,
+            max_bytes,
+            max_public_inputs,
+            turn,
+            standings,
+            endings,
+            auditing,
+        }
     }
 
     /// Fires whenever a registration succeeds or fails.
@@ -64,11 +76,61 @@ impl Registrar {
 
     pub async fn status(&self, leader: &Leader, tenant: &str, id: Digest) -> Standing {
         // Read first: an entry is dropped only after the leader has the circuit.
-        let standing = self.standing(tenant, id);
-        match leader.circuit(tenant, id).await {
-            Ok(key) => Ok(Registration::Ready(CircuitInfo::new(id, &key))),
-            Err(error) if error.code == ErrorCode::NotFound => standing.unwrap_or(Err(error)),
-            Err(error) => Err(error),
+        match (self.standing(tenant, id), leader.circuit(tenant, id).await) {
+            (Some(Ok(under_way)), Ok(_)) => Ok(under_way),
+            (_, Ok(key)) => Ok(Registration::Ready(CircuitInfo::new(id, &key))),
+            (Some(standing), Err(error)) if self.wants_file(leader, tenant, id, &error).await? => {
+                standing
+            }
+            (_, Err(error)) => Err(error),
+        }
+    }
+
+    /// As `status`, but a circuit is ready only if all its keys are sound, and else not found.
+    pub async fn checked_status(&self, leader: &Leader, tenant: &str, id: Digest) -> Standing {
+        let loss = match self.status(leader, tenant, id).await {
+            Ok(Registration::Ready(info)) => {
+                let key = leader.circuit(tenant, id).await?;
+                match self.loss(leader, id, &key).await? {
+                    None => return Ok(Registration::Ready(info)),
+                    Some(loss) => format!("{loss}; send the circuit again"),
+                }
+            }
+            Err(error) if self.wants_file(leader, tenant, id, &error).await? => error.message,
+            standing => return standing,
+        };
+        self.standing(tenant, id).unwrap_or(Err(ApiError::new(ErrorCode::NotFound, loss)))
+    }
+
+    /// Whether sending the file is the remedy: the circuit is unknown, or its cut key is lost.
+    async fn wants_file(
+        &self,
+        leader: &Leader,
+        tenant: &str,
+        id: Digest,
+        refusal: &ApiError,
+    ) -> Result<bool, ApiError> {
+        Ok(match refusal.code {
+            ErrorCode::NotFound => true,
+            ErrorCode::Unavailable => {
+                // It fails if the tenant's records are what is wrong.
+                leader.circuits(tenant).await?;
+                matches!(leader.known_circuit(id).await?, (Some(_), None))
+            }
+            _ => false,
+        })
+    }
+
+    /// One of the circuit's blobs that only its file can bring back.
+    async fn loss(
+        &self,
+        leader: &Leader,
+        id: Digest,
+        key: &CutKey,
+    ) -> Result<Option<shardproof_store::Error>, ApiError> {
+        match audit(&leader.shop, &self.auditing, id, key).await {
+            Err(error) if !error.is_loss() => Err(store_error(error)),
+            audited => Ok(audited.err()),
         }
     }
 
@@ -90,7 +152,7 @@ impl Registrar {
         spool.receive(0, file).await?;
         let path = spool.path().to_owned();
         let id = blocking(|| Digest::of_file(path)).await.map_err(disk_error)?;
-        if let Ok(Registration::Ready(info)) = self.status(leader, tenant, id).await {
+        if let Ok(Registration::Ready(info)) = self.checked_status(leader, tenant, id).await {
             return info.check_chunk_size(chunk_size).map(|()| Registration::Ready(info));
         }
         if let Some(Ok(under_way)) = self.standing(tenant, id) {
@@ -123,11 +185,11 @@ impl Registrar {
         // Its size is not known until its turn, but even the least may be too much.
         leader.may_add_circuit(&order.tenant, order.id, 1).await?;
         // Having sent the same file, this tenant learns no secret from another's keys.
-        let (key, _turn) = match leader.known_circuit(order.id).await? {
+        let (key, _turn) = match self.sound_key(&leader, order.id).await? {
             Some(key) => (key, None),
             None => {
                 let turn = self.turn.lock().await;
-                match leader.known_circuit(order.id).await? {
+                match self.sound_key(&leader, order.id).await? {
                     Some(key) => (key, Some(turn)),
                     None => (self.generate(&leader, order, spool).await?, Some(turn)),
                 }
@@ -135,6 +197,15 @@ impl Registrar {
         };
         CircuitInfo::new(order.id, &key).check_chunk_size(order.chunk_size)?;
         leader.add_circuit(&order.tenant, order.id, key).await
+    }
+
+    async fn sound_key(
+        &self,
+        leader: &Leader,
+        id: Digest,
+    ) -> Result<Option<Arc<CutKey>>, ApiError> {
+        let (_, Some(key)) = leader.known_circuit(id).await? else { return Ok(None) };
+        Ok(self.loss(leader, id, &key).await?.is_none().then_some(key))
     }
 
     async fn generate(
@@ -153,9 +224,12 @@ impl Registrar {
             )));
         }
         leader.may_add_circuit(&order.tenant, order.id, circuit.gates()).await?;
-        let log_chunk = match order.chunk_size {
-            Some(size) => size.ilog2() as u8,
-            None => leader.chunk_size_for(circuit.gates()).await?,
+        // Witnesses are sliced for one cut, so keys that are made again must be the very same.
+        let (earlier, _) = leader.known_circuit(order.id).await?;
+        let log_chunk = match (earlier, order.chunk_size) {
+            (Some(cut), _) => cut.log_chunk,
+            (None, Some(size)) => size.ilog2() as u8,
+            (None, None) => leader.chunk_size_for(circuit.gates()).await?,
         };
         let chunks = circuit.gates().div_ceil(1 << log_chunk);
         if chunks > MAX_CHUNKS {
@@ -164,10 +238,26 @@ impl Registrar {
             )));
         }
         let (registrar, order, runtime) = (self.clone(), order.clone(), Handle::current());
-        let cut = move || registrar.cut(&order, &circuit, log_chunk, &runtime);
+        let cut = move || {
+            registrar.cut(&order, &circuit, log_chunk, |blob, bytes| {
+                let (blobs, bytes) = (registrar.node.blobs(), Bytes::copy_from_slice(bytes));
+                registrar.node.leader().map_err(io::Error::other)?;
+                let stored = match earlier {
+                    Some(_) => runtime.block_on(restore(blobs, blob, bytes)),
+                    None => runtime.block_on(blobs.put(blob, bytes)),
+                };
+                stored.map_err(io::Error::other)
+            })
+        };
         // A pool of its own, or blame in the global one would wait for minutes of this work.
-        let pool = rayon::ThreadPoolBuilder::new().build().map_err(super::store_error)?;
-        blocking(move || pool.install(cut)).await.map(Arc::new).map_err(refusal)
+        let pool = rayon::ThreadPoolBuilder::new().build().map_err(store_error)?;
+        let key = blocking(move || pool.install(cut)).await.map_err(refusal)?;
+        if earlier.is_some_and(|cut| cut.key != Digest::of(&key.to_bytes())) {
+            let message = "the circuit's keys are damaged, and were made from another setup: the \
+                           operator must restore them, or start the service with that --srs";
+            return Err(ApiError::new(ErrorCode::Conflict, message));
+        }
+        Ok(Arc::new(key))
     }
 
     fn cut(
@@ -175,14 +265,8 @@ impl Registrar {
         order: &Order,
         circuit: &Circuit,
         log_chunk: u8,
-        runtime: &Handle,
+        put: impl Fn(&str, &[u8]) -> io::Result<()> + Sync,
     ) -> Result<CutKey, Error> {
-        let put = |blob: &str, bytes: &[u8]| {
-            self.node.leader().map_err(io::Error::other)?;
-            runtime
-                .block_on(self.node.blobs().put(blob, Bytes::copy_from_slice(bytes)))
-                .map_err(io::Error::other)
-        };
         let (id, chunks) = (order.id, circuit.gates().div_ceil(1 << log_chunk) as u32);
         let report = |chunks_done| {
             self.set(order, Some(Ok(Registration::Generating { id, chunks_done, chunks })))
@@ -226,6 +310,6 @@ impl Registrar {
 fn refusal(error: Error) -> ApiError {
     match error {
         Error::Malformed(reason) => bad_request(reason),
-        Error::Io(error) => super::store_error(error),
+        Error::Io(error) => store_error(error),
     }
 }

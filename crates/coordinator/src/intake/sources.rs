@@ -1,5 +1,6 @@
 //! Which R1CS constraint each gate came from, kept so that a failure can name it.
 
+use bytes::Bytes;
 use shardproof_circuit::{Circuit, Digest, Error};
 use shardproof_protocol::api::ApiError;
 use shardproof_store::Blobs;
@@ -23,7 +24,7 @@ fn unseal<'a>(key: &str, blob: &'a [u8]) -> Option<&'a [u8]> {
     (seal(key, numbers) == *found).then_some(numbers)
 }
 
-/// Hands `put` each blob. A circuit that did not come from an R1CS has none.
+/// Hands `put` each blob. Those of a circuit that did not come from an R1CS are empty.
 pub fn store(
     id: Digest,
     circuit: &Circuit,
@@ -31,9 +32,6 @@ pub fn store(
 ) -> Result<(), Error> {
     for first in (0..circuit.gates()).step_by(GATES_A_BLOB as usize) {
         let sources = circuit.source_constraints(first..first + GATES_A_BLOB)?;
-        if sources.is_empty() {
-            break;
-        }
         let (key, mut bytes) =
             (blob(id, first), Vec::from_iter(sources.into_iter().flat_map(u32::to_le_bytes)));
         bytes.extend(seal(&key, &bytes));
@@ -42,14 +40,28 @@ pub fn store(
     Ok(())
 }
 
+pub async fn check(
+    blobs: &Blobs,
+    circuit: Digest,
+    gates: u64,
+) -> Result<(), shardproof_store::Error> {
+    for first in (0..gates).step_by(GATES_A_BLOB as usize) {
+        read(blobs, &blob(circuit, first)).await?;
+    }
+    Ok(())
+}
+
+async fn read(blobs: &Blobs, key: &str) -> Result<Bytes, shardproof_store::Error> {
+    let blob = blobs.get_if(key, |blob| unseal(key, blob).is_some()).await?;
+    Ok(blob.slice_ref(unseal(key, &blob).expect("it was just checked")))
+}
+
 /// A failure is still worth telling without its constraint, so a lost blob gives none.
 pub async fn constraint(
     blobs: &Blobs,
     circuit: Digest,
     gate: u64,
 ) -> Result<Option<u32>, ApiError> {
-    let key = blob(circuit, gate);
-    let blob = unless_lost(blobs.get_if(&key, |blob| unseal(&key, blob).is_some()).await)?;
-    let numbers = blob.as_ref().and_then(|blob| unseal(&key, blob)).unwrap_or_default();
+    let numbers = unless_lost(read(blobs, &blob(circuit, gate)).await)?.unwrap_or_default();
     Ok(numbers.as_chunks().0.get((gate % GATES_A_BLOB) as usize).copied().map(u32::from_le_bytes))
 }

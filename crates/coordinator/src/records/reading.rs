@@ -6,13 +6,12 @@ use anyhow::bail;
 use shardproof_circuit::Digest;
 use shardproof_protocol::{Address, Id, api::VerdictSummary};
 
-use super::{FORMAT, FeedHead, JobRecord, Journal, Stored, UploadRecord, decode};
+use super::{Cut, FORMAT, FeedHead, JobRecord, Journal, Stored, UploadRecord, decode};
 use crate::core::Time;
 
 #[derive(Debug, Default)]
 pub struct TenantRecords {
-    /// For each circuit, the digest of its `CutKey`.
-    pub circuits: BTreeMap<Digest, Digest>,
+    pub circuits: BTreeMap<Digest, Cut>,
     pub jobs: BTreeMap<u64, JobRecord>,
     pub floor: u64,
     pub time_left: BTreeMap<Id, Time>,

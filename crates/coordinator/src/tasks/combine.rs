@@ -8,14 +8,15 @@ use rayon::prelude::*;
 use shardproof_circuit::Digest;
 use shardproof_protocol::{Id, JobName};
 use shardproof_prover::{Answer, Combiner, CutKey, Progress};
-use shardproof_verifier::{Fr, VerifiedProof, format_public, parse_public, verify};
+use shardproof_verifier::{parse_public, verify};
 
 use super::Workshop;
 use crate::{
     assignment::Assignment,
     entry::Entry,
     keys,
-    records::{Journal, Manifest, ProofRecord, Stored},
+    proofs::Proved,
+    records::{Journal, Manifest, Stored},
 };
 
 /// A barrier with all its answers.
@@ -32,20 +33,6 @@ pub enum Stand {
     /// The proof is whole, and does not verify.
     Rejected,
     Proved(Proved),
-}
-
-/// A saved proof. It can only be made from one that the verifier has accepted.
-pub struct Proved(Stored);
-
-impl Proved {
-    async fn save(shop: &Workshop, proof: VerifiedProof, public: &[Fr]) -> anyhow::Result<Self> {
-        let record = ProofRecord { public: format_public(public), proof: proof.proof().to_bytes() };
-        Ok(Self(Stored::save(&shop.blobs, keys::PROOFS, &record).await?))
-    }
-
-    pub fn into_stored(self) -> Stored {
-        self.0
-    }
 }
 
 impl Passed {
@@ -100,7 +87,8 @@ impl Combine {
                 .await?
             {
                 Ok(proof) => {
-                    Stand::Proved(Proved::save(shop, proof, &self.assignment.public).await?)
+                    let Assignment { circuit, public, .. } = &*self.assignment;
+                    Stand::Proved(Proved::save(shop, *circuit, public, proof).await?)
                 }
                 Err(_) => Stand::Rejected,
             },
@@ -130,6 +118,11 @@ impl Resume {
         let entries = try_join_all(entries.iter().map(|entry| entry.load::<Entry>(&shop.blobs)));
         let (manifest, entries) =
             futures::try_join!(self.manifest.load::<Manifest>(&shop.blobs), entries)?;
+        anyhow::ensure!(
+            manifest.log_chunk == self.key.log_chunk,
+            "the witness was sliced for chunks of 2^{}, and the keys of that cut are gone",
+            manifest.log_chunk
+        );
         let assignment = Assignment {
             job: JobName { tenant: record.tenant.clone(), batch: record.batch, run: self.run },
             circuit: self.circuit,

@@ -1,7 +1,7 @@
 //! Replaying what workers signed, against a chunk's true inputs.
 
 use bytes::Bytes;
-use futures::future::join_all;
+use futures::future::try_join_all;
 use shardproof_circuit::Digest;
 use shardproof_protocol::{
     Evidence, Judge, Request, Source, Verdict,
@@ -33,7 +33,7 @@ impl Conviction {
 pub enum Obstacle {
     /// The job cannot be proved.
     Input(Failure),
-    /// Try again.
+    /// The service's own trouble.
     Store(anyhow::Error),
 }
 
@@ -94,14 +94,12 @@ impl Case {
         let fetch = |(kind, source): (InputKind, Source)| async move {
             let bytes = match kind.is_key() {
                 true => shop.key(source.digest).await?,
-                false => fetch_slice(shop, chunk, &source).await?,
+                false => shop.blobs.at_most(source.bytes).get(&source.key, source.digest).await?,
             };
             Ok::<_, Obstacle>((kind, source.digest, bytes))
         };
-        let mut fetched = join_all(assignment.sources(chunk, kinds).into_iter().map(fetch)).await;
-        // What ends the job comes before what is worth another try.
-        fetched.sort_by_key(|result| !matches!(result, Err(Obstacle::Input(_))));
-        Ok(Self { chunk, inputs: fetched.into_iter().collect::<Result<_, _>>()? })
+        let inputs = try_join_all(assignment.sources(chunk, kinds).into_iter().map(fetch)).await?;
+        Ok(Self { chunk, inputs })
     }
 
     pub fn passes(&self, test: &Test) -> Result<bool, Obstacle> {
@@ -117,18 +115,5 @@ impl Case {
     /// `request` is any of the chunk's.
     pub fn judge(self, request: &Request) -> Result<Judge, Obstacle> {
         Ok(Judge::new(request, self.inputs.into_iter().map(|(_, digest, bytes)| (digest, bytes)))?)
-    }
-}
-
-async fn fetch_slice(shop: &Workshop, chunk: u32, slice: &Source) -> Result<Bytes, Obstacle> {
-    match shop.blobs.at_most(slice.bytes).get(&slice.key, slice.digest).await {
-        Ok(bytes) => Ok(bytes),
-        Err(error) if error.is_loss() => Err(Obstacle::Input(Failure {
-            code: FailureCode::WitnessLost,
-            reason: format!(
-                "the service has lost a slice of chunk {chunk}: {error}; submit it again"
-            ),
-        })),
-        Err(error) => Err(error.into()),
     }
 }

@@ -9,26 +9,28 @@ mod combine;
 mod court;
 mod settle;
 
-use std::sync::Arc;
+use std::{panic::AssertUnwindSafe, sync::Arc};
 
-use anyhow::Context;
 use bytes::Bytes;
+use futures::FutureExt;
 use shardproof_circuit::Digest;
-use shardproof_protocol::{Id, Identity};
+use shardproof_protocol::{Id, Identity, api::Failure};
 use shardproof_store::Blobs;
 
 use self::benches::Benches;
 pub use self::{
     account::{Account, Archive, Shelf},
     blame::{Blame, Blamed, Repair},
-    combine::{Combine, Combined, Passed, Proved, Resume, Resumed, Stand},
+    combine::{Combine, Combined, Passed, Resume, Resumed, Stand},
     court::Conviction,
     settle::{Ruling, Settle},
 };
 use crate::{
     host::{Host, OperatingSystem},
     keys,
+    panics::{Panic, contain},
     records::Stored,
+    setback,
 };
 
 pub enum Task {
@@ -45,8 +47,18 @@ pub enum Outcome {
     Combined(Combined),
     Blamed(Blamed),
     Ruled(Ruling),
-    Accounted { run: Id, receipt: Stored, digest: Digest },
+    Accounted {
+        run: Id,
+        receipt: Stored,
+        digest: Digest,
+    },
     Archived(Shelf),
+    /// The task can never succeed, so its run cannot.
+    Failed {
+        run: Id,
+        was_hearing: bool,
+        failure: Failure,
+    },
 }
 
 /// What tasks work with.
@@ -78,8 +90,8 @@ impl Workshop {
         work: impl FnOnce() -> T + Send + 'static,
     ) -> anyhow::Result<T> {
         let (result, done) = tokio::sync::oneshot::channel();
-        self.host.spawn_blocking(Box::new(|| drop(result.send(work()))));
-        done.await.context("a computation panicked")
+        self.host.spawn_blocking(Box::new(|| drop(result.send(contain(work)))));
+        Ok(done.await??)
     }
 
     /// A shard or a basis.
@@ -105,8 +117,19 @@ impl Task {
         }
     }
 
-    /// An error means that the blob store failed it, and that it should be run again.
+    /// An error means that it should be run again. It never panics.
     pub async fn run(&self, shop: &Workshop) -> anyhow::Result<Outcome> {
+        let outcome = AssertUnwindSafe(self.attempt(shop)).catch_unwind().await;
+        match (outcome.unwrap_or_else(|panic| Err(Panic::caught(panic).into())), self.serves()) {
+            (Err(error), Some(run)) if !setback::is_passing(&error) => {
+                let was_hearing = self.may_convict_in().is_some();
+                Ok(Outcome::Failed { run, was_hearing, failure: setback::failure(&error) })
+            }
+            (outcome, _) => outcome,
+        }
+    }
+
+    async fn attempt(&self, shop: &Workshop) -> anyhow::Result<Outcome> {
         match self {
             Self::Resume(task) => task.run(shop).await.map(Outcome::Resumed),
             Self::Combine(task) => task.run(shop).await.map(Outcome::Combined),

@@ -2,7 +2,7 @@
 
 use shardproof_circuit::Digest;
 use shardproof_coordinator::core::{Action, Core, Lookup, MILLISECOND, Prior, SECOND, Time};
-use shardproof_coordinator::records::{FeedHead, Stored, encode, key};
+use shardproof_coordinator::records::{Cut, FeedHead, Stored, encode, key};
 use shardproof_coordinator::{Policy, Workshop, keys, recover, tasks::Task};
 use shardproof_protocol::api::{FailureCode, JobState, JobStatus};
 use shardproof_protocol::{Address, Id, Identity};
@@ -95,7 +95,10 @@ async fn a_damaged_key_is_not_used_even_if_it_decodes() {
     other.chunks[0].shard.0[0] ^= 1;
     for (bytes, is_used) in [(cut.key.to_bytes(), true), (other.to_bytes(), false)] {
         blobs.put(&keys::key(stored), bytes.into()).await.unwrap();
-        let records = vec![(key::circuit("tenant", CIRCUIT), encode(&stored))];
+        let records = vec![(
+            key::circuit("tenant", CIRCUIT),
+            encode(&Cut { key: stored, log_chunk: cut.key.log_chunk }),
+        )];
         let core = recover(records, &shop, Policy::default(), [0; 32], 0).await.unwrap();
         assert_eq!(core.circuit("tenant", CIRCUIT).is_ok(), is_used);
     }

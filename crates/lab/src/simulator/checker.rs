@@ -78,7 +78,9 @@ impl World {
             None => state != Failed,
             Some(FailureCode::Cancelled) => fickle,
             Some(FailureCode::TooManyAttempts) => job.attempts >= self.policy.max_attempts,
-            Some(FailureCode::DeadlinePassed | FailureCode::WitnessLost) => false,
+            Some(
+                FailureCode::DeadlinePassed | FailureCode::WitnessLost | FailureCode::Internal,
+            ) => false,
             Some(_) => careless,
         };
         ensure!(excused, "it failed for no good reason: {:?}", job.failure);

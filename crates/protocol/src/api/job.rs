@@ -45,11 +45,13 @@ pub enum FailureCode {
     MalformedWitness,
     /// Every gate holds, but the slices disagree with each other or with the public inputs.
     InconsistentWitness,
-    /// A slice, or the job's key or journal, is not in the store as it was put there.
+    /// The service's own fault: a slice, a key or a journal is not in the store as it was put there.
     WitnessLost,
     TooManyAttempts,
     DeadlinePassed,
     Cancelled,
+    /// A bug in the service stopped the job.
+    Internal,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

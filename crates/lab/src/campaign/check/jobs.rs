@@ -123,7 +123,8 @@ fn has_causes(name: Name, batch: &Batch, line: Line, job: &JobStatus, report: &m
             // The load sends no such witness, and no fault destroys every copy of one.
             FailureCode::MalformedWitness
             | FailureCode::InconsistentWitness
-            | FailureCode::WitnessLost => false,
+            | FailureCode::WitnessLost
+            | FailureCode::Internal => false,
         });
         hold!(report, Survival, earned, "{name} failed for no cause on {line}: {:?}", job.failure);
     }

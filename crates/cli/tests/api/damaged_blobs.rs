@@ -1,0 +1,163 @@
+//! Keys and slices that the blob store has damaged or lost, and how each is mended.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use shardproof_circuit::Digest;
+use shardproof_client::Slicing;
+use shardproof_coordinator::keys;
+use shardproof_lab::cluster::Role;
+use shardproof_protocol::api::{ErrorCode, FailureCode};
+use shardproof_prover::CutKey;
+
+use crate::service::{MIXED, SMALL, Service, Shape, by, eventually};
+
+const HARMS: [fn(&Path); 3] = [flip, cut_short, delete];
+
+fn flip(file: &Path) {
+    let mut bytes = fs::read(file).unwrap();
+    let middle = bytes.len() / 2;
+    bytes[middle] ^= 1;
+    fs::write(file, bytes).unwrap();
+}
+
+fn cut_short(file: &Path) {
+    let bytes = fs::read(file).unwrap();
+    fs::write(file, &bytes[..bytes.len() / 2]).unwrap();
+}
+
+fn delete(file: &Path) {
+    fs::remove_file(file).unwrap();
+}
+
+impl Service {
+    pub async fn cut_key(&self) -> CutKey {
+        let path = format!("/v1/circuits/{}/cut-key", self.circuit);
+        CutKey::from_bytes(&self.get("alice", &path).await.body).unwrap()
+    }
+
+    pub fn blob(&self, key: &str) -> PathBuf {
+        self.disk("blobs").join(key)
+    }
+
+    /// With no chunk size, so the service is free to choose another.
+    pub async fn register_again(&self) -> u8 {
+        self.alice.register(&self.folder.path("circuit"), None, |_| {}).await.unwrap().log_chunk
+    }
+
+    /// Waits for the batch to fail as the service's own loss of `key`, with nobody blamed.
+    pub async fn lost(&self, batch: u64, key: &str) {
+        let failure = self.settled(batch).await.failure.expect("it was proved");
+        assert!(
+            failure.code == FailureCode::WitnessLost && failure.reason.contains(key),
+            "{failure:?}"
+        );
+        assert_eq!(self.get("operator", "/v1/verdicts").await.text(), "[]");
+    }
+}
+
+#[tokio::test]
+async fn a_damaged_shard_is_neither_served_nor_held_against_a_witness_and_registering_mends_it() {
+    let service = Service::start(SMALL).await;
+    let chunks = service.cut_key().await.chunks;
+    let (shard, other) = (keys::key(chunks[3].shard), service.blob(&keys::key(chunks[4].shard)));
+    let swap = |file: &Path| fs::write(file, fs::read(&other).unwrap()).unwrap();
+    let harms: [&dyn Fn(&Path); 4] = [&flip, &cut_short, &delete, &swap];
+    for (harm, batch) in harms.into_iter().zip(0..) {
+        harm(&service.blob(&shard));
+        let (alice, witness) = (service.impatient("alice"), service.witness(batch));
+        for slicing in [Slicing::Coordinator, Slicing::Client] {
+            let error =
+                alice.submit(service.circuit, batch, &witness, by(slicing)).await.unwrap_err();
+            assert_eq!(error.code(), Some(ErrorCode::Unavailable), "{error}");
+            assert!(error.to_string().contains(&shard), "{error}");
+        }
+        assert_eq!(service.register_again().await, SMALL.log_chunk);
+        alice.submit(service.circuit, batch, &witness, by(Slicing::Coordinator)).await.unwrap();
+        service.proved(batch, batch).await;
+    }
+}
+
+#[tokio::test]
+async fn a_live_job_whose_key_is_lost_fails_and_is_retried_once_the_key_is_made_again() {
+    let service = Service::start(Shape { workers: 0, ..SMALL }).await;
+    let chunks = service.cut_key().await.chunks;
+    let lost = [chunks[1].shard, chunks[2].basis].map(keys::key);
+    service.submit(0, 0).await.unwrap();
+    flip(&service.blob(&lost[0]));
+    service.cluster.fleet.add(vec![Role::Worker]).unwrap();
+    service.lost(0, &lost[0]).await;
+    service.register_again().await;
+    service.alice.retry(0).await.unwrap();
+    service.proved(0, 0).await;
+
+    // No job reads these, and still they are put right.
+    let mark = keys::cut(Digest::of(&service.cut_key().await.to_bytes()));
+    for key in [&lost[1], &mark, &format!("sources/{}/0", service.circuit)] {
+        let sound = fs::read(service.blob(key)).unwrap();
+        for harm in HARMS {
+            harm(&service.blob(key));
+            service.register_again().await;
+            assert!(fs::read(service.blob(key)).unwrap() == sound, "{key}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_lost_cut_key_is_made_again_with_the_same_cut() {
+    let service = Service::start(Shape { workers: 0, ..SMALL }).await;
+    let key = keys::key(Digest::of(&service.cut_key().await.to_bytes()));
+    service.submit(0, 0).await.unwrap();
+    delete(&service.blob(&key));
+    service.cluster.coordinators[0].process.restart().unwrap();
+    service.cluster.fleet.add(vec![Role::Worker]).unwrap();
+    service.settled(0).await;
+
+    assert_eq!(service.register_again().await, SMALL.log_chunk);
+    service.lost(0, &key).await;
+    service.alice.retry(0).await.unwrap();
+    service.proved(0, 0).await;
+}
+
+#[tokio::test]
+async fn the_same_witness_again_mends_a_slice_or_a_pack() {
+    for harm in HARMS {
+        let service = Service::start(Shape { workers: 0, ..MIXED }).await;
+        let uploads =
+            || fs::read_dir(service.blob(keys::UPLOADS)).unwrap().map(|d| d.unwrap().path());
+        let mut lost: Vec<PathBuf> = Vec::new();
+        for (batch, is_pack) in [(0, true), (1, false)] {
+            service.submit(batch, batch).await.unwrap();
+            let upload = uploads().find(|dir| !lost.iter().any(|file| file.starts_with(dir)));
+            let mut files = fs::read_dir(upload.unwrap()).unwrap().map(|file| file.unwrap().path());
+            let file = files.find(|file| file.to_string_lossy().contains("/pack-") == is_pack);
+            lost.push(file.unwrap());
+        }
+        lost.iter().for_each(|file| harm(file));
+        service.cluster.fleet.add(vec![Role::Worker]).unwrap();
+        for (file, batch) in lost.iter().zip(0..) {
+            let key = file.strip_prefix(service.blob("")).unwrap();
+            service.lost(batch, key.to_str().unwrap()).await;
+            service.submit(batch, batch).await.unwrap();
+            service.proved(batch, batch).await;
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_shard_that_s3_has_damaged_is_mended_from_the_leaders_cache() {
+    let service = Service::start(Shape { coordinators: 2, workers: 0, ..SMALL }).await;
+    let blobs = service.cluster.stores.as_ref().unwrap().config().open().await.unwrap().1;
+    let (shard, basis) =
+        service.cut_key().await.chunks.first().map(|c| (c.shard, c.basis)).unwrap();
+    // The client's slicing reads each shard through the leader.
+    service.submit(0, 0).await.unwrap();
+    blobs.put(&keys::key(shard), "damaged".into()).await.unwrap();
+    service.cluster.fleet.add(vec![Role::Worker]).unwrap();
+    service.proved(0, 0).await;
+    eventually("the shard", async || blobs.get(&keys::key(shard), shard).await.is_ok()).await;
+
+    blobs.put(&keys::key(basis), "damaged".into()).await.unwrap();
+    service.register_again().await;
+    blobs.get(&keys::key(basis), basis).await.unwrap();
+}

@@ -1,0 +1,47 @@
+//! Checking all that is stored for a circuit, and putting back what is at hand.
+
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
+use shardproof_circuit::Digest;
+use shardproof_protocol::Source;
+use shardproof_prover::CutKey;
+use shardproof_store::{Blobs, Error};
+
+use super::{Allowance, sources};
+use crate::{Workshop, assignment::key_source, keys};
+
+const READS_AT_ONCE: usize = 8;
+
+/// Reads every blob of the circuit. A loss is an error unless a good copy was at hand to mend it.
+pub async fn audit(
+    shop: &Workshop,
+    allowance: &Allowance,
+    circuit: Digest,
+    key: &CutKey,
+) -> Result<(), Error> {
+    store_cut_key(&shop.blobs, key.to_bytes().into()).await?;
+    let check = |Source { digest, key, bytes }| async move {
+        let _memory = allowance.memory(bytes).await;
+        shop.key_blobs.mend(&key, digest).await
+    };
+    let blobs: Vec<_> = key.chunks.iter().flat_map(|chunk| chunk.keys()).map(key_source).collect();
+    stream::iter(blobs).map(Ok).try_for_each_concurrent(READS_AT_ONCE, check).await?;
+    sources::check(&shop.blobs, circuit, key.gates).await
+}
+
+/// Stores a `CutKey`, and the mark by which followers learn of it.
+pub async fn store_cut_key(blobs: &Blobs, key: Bytes) -> Result<(), Error> {
+    let digest = Digest::of(&key);
+    restore(blobs, &keys::key(digest), key).await?;
+    restore(blobs, &keys::cut(digest), "key".into()).await
+}
+
+/// Like `put`, but a sound copy is left alone: on S3 each put would keep one more.
+pub async fn restore(blobs: &Blobs, key: &str, bytes: Bytes) -> Result<(), Error> {
+    let digest = Digest::of(&bytes);
+    match blobs.get(key, digest).await {
+        Err(error) if error.is_loss() => blobs.put(key, bytes).await,
+        Err(error) => Err(error),
+        Ok(_) => blobs.adopt(key, digest).await.map(drop),
+    }
+}

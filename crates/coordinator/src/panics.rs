@@ -1,0 +1,69 @@
+//! No job may bring down every leader.
+//!
+//! A core that has panicked cannot be trusted, so its term ends. But the next leader would take up
+//! the same job and meet the same end. So the term's last write gives strikes to the run that was
+//! being handled, or to every live run if none was. Recovery fails a run that has too many.
+
+use std::{any::Any, cell::Cell, panic, thread};
+
+use shardproof_protocol::Id;
+use shardproof_store::{MAX_WRITES, Term};
+
+use crate::records::{RunRecord, decode, key, put};
+
+/// Two panics while a run is handled, or six that cannot be traced to any.
+pub const STRIKES_ALLOWED: u8 = 5;
+const STRIKES_WHEN_HANDLED: u8 = 3;
+
+thread_local! {
+    static CULPRIT: Cell<Option<Id>> = const { Cell::new(None) };
+}
+
+/// While this lives, a panic on this thread is put down to the run. The innermost one counts.
+pub struct Handling(pub Id);
+
+impl Drop for Handling {
+    fn drop(&mut self) {
+        if thread::panicking() {
+            CULPRIT.set(CULPRIT.get().or(Some(self.0)));
+        }
+    }
+}
+
+#[derive(Debug, thiserror::Error)]
+#[error("the coordinator panicked: {message}")]
+pub struct Panic {
+    message: String,
+    culprit: Option<Id>,
+}
+
+impl Panic {
+    /// On the thread that panicked, just after it was caught.
+    pub fn caught(payload: Box<dyn Any + Send>) -> Self {
+        let text = payload.downcast_ref::<String>().map(String::as_str);
+        let message = text.or(payload.downcast_ref().copied()).unwrap_or("no message").into();
+        Self { message, culprit: CULPRIT.take() }
+    }
+
+    /// It reads the records from the store, since the core's own may be half changed.
+    pub async fn give_strikes(&self, term: &dyn Term) -> anyhow::Result<()> {
+        let (prefix, strikes) = match self.culprit {
+            Some(run) => (key::run(run), STRIKES_WHEN_HANDLED),
+            None => (key::RUNS.into(), 1),
+        };
+        let struck = term.scan(&prefix).await?.into_iter().filter_map(|(key, value)| {
+            let mut record: RunRecord = decode(&value).ok()?;
+            record.strikes = record.strikes.saturating_add(strikes);
+            record.proved.is_none().then(|| put(key, &record))
+        });
+        for writes in struck.collect::<Vec<_>>().chunks(MAX_WRITES) {
+            term.commit(writes.to_vec()).await?;
+        }
+        Ok(())
+    }
+}
+
+/// Whatever `work` has touched must be thrown away if it panics.
+pub fn contain<T>(work: impl FnOnce() -> T) -> Result<T, Panic> {
+    panic::catch_unwind(panic::AssertUnwindSafe(work)).map_err(Panic::caught)
+}

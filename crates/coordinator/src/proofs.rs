@@ -1,0 +1,86 @@
+//! Proofs in storage. One that is read back is believed only once it has been verified again.
+
+use std::sync::Arc;
+
+use anyhow::{Context, ensure};
+use shardproof_circuit::Digest;
+use shardproof_prover::CutKey;
+use shardproof_verifier::{Fr, Proof, VerifiedProof, format_public, parse_public, verify};
+
+use crate::{
+    Workshop, keys,
+    records::{ProofRecord, Statement, Stored},
+    setback,
+};
+
+/// A saved proof that this process has verified, for this statement. Only this module makes one,
+/// and a job is proved only by one.
+#[derive(Clone, Debug)]
+pub struct Proved {
+    statement: Statement,
+    stored: Stored,
+    record: ProofRecord,
+}
+
+impl Proved {
+    pub(crate) async fn save(
+        shop: &Workshop,
+        circuit: Digest,
+        public: &[Fr],
+        proof: VerifiedProof,
+    ) -> anyhow::Result<Self> {
+        let record = ProofRecord { public: format_public(public), proof: proof.proof().to_bytes() };
+        let stored = Stored::save(&shop.blobs, keys::PROOFS, &record).await?;
+        Ok(Self { statement: Statement::new(circuit, public), stored, record })
+    }
+
+    /// `key` must be that of the statement's circuit.
+    pub async fn load(
+        shop: &Workshop,
+        key: &Arc<CutKey>,
+        statement: Statement,
+        stored: &Stored,
+    ) -> anyhow::Result<Self> {
+        let (key, stored) = (key.clone(), stored.clone());
+        let record: ProofRecord = stored.load(&shop.blobs).await?;
+        let check = move || {
+            let public = parse_public(&record.public)?;
+            let is_stated = Statement::new(statement.circuit, &public) == statement;
+            ensure!(is_stated, "it is the proof of another statement");
+            verify(&key.verifying, &public, &Proof::from_bytes(&record.proof)?)
+                .context("it does not verify")?;
+            Ok(Self { statement, stored, record })
+        };
+        shop.compute(check).await?
+    }
+
+    /// The first of `candidates` that is a proof of the statement.
+    pub async fn find(
+        shop: &Workshop,
+        key: &Arc<CutKey>,
+        statement: Statement,
+        candidates: &[Stored],
+    ) -> anyhow::Result<Option<Self>> {
+        for stored in candidates {
+            match Self::load(shop, key, statement, stored).await {
+                Err(error) if !setback::is_passing(&error) => {
+                    tracing::error!(statement = %statement.digest, "a stored proof is damaged: {error:#}");
+                }
+                proved => return proved.map(Some),
+            }
+        }
+        Ok(None)
+    }
+
+    pub fn statement(&self) -> Statement {
+        self.statement
+    }
+
+    pub fn stored(&self) -> &Stored {
+        &self.stored
+    }
+
+    pub fn into_record(self) -> ProofRecord {
+        self.record
+    }
+}

@@ -1,0 +1,31 @@
+//! Whether an error passes by itself, and what a tenant is told of one that does not.
+
+use shardproof_protocol::api::{Failure, FailureCode};
+use shardproof_store::Error;
+use tokio::sync::oneshot::error::RecvError;
+
+use crate::panics::Panic;
+
+/// Only a store that is out of reach, or a process that is stopping, is worth another try. What
+/// is stored never changes, so any other error would come again.
+pub fn is_passing(error: &anyhow::Error) -> bool {
+    error.downcast_ref::<Error>().is_some_and(|error| !error.is_loss()) || error.is::<RecvError>()
+}
+
+/// The end of a job whose task met an error that is not passing.
+pub fn failure(error: &anyhow::Error) -> Failure {
+    if error.is::<Panic>() {
+        return internal(format_args!("{error:#}"));
+    }
+    let reason = format!(
+        "the service has lost data that this job needs: {error:#}; register the circuit again, \
+         and submit the witness again"
+    );
+    Failure { code: FailureCode::WitnessLost, reason }
+}
+
+pub fn internal(what: impl std::fmt::Display) -> Failure {
+    let reason =
+        format!("a bug in the service stopped this job ({what}); tell the operator, and retry");
+    Failure { code: FailureCode::Internal, reason }
+}
