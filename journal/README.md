@@ -41,6 +41,8 @@ are not kept up to date with the code; [`docs/`](../docs) is.
 | [old-disks-and-power-cuts](old-disks-and-power-cuts.md) | In which four ways could the stores lose or deny an acknowledged write? |
 | [allocator](allocator.md) | Why did the leader's memory creep with nothing leaking? |
 | [operator](operator.md) | What should the dashboard, the metrics and the receipts show? |
+| [receipt-chain](receipt-chain.md) | How does a market miss no payment, and make none twice, after a restore that the service cannot see? |
+| [strict-calls](strict-calls.md) | How are unknown parameters, other versions and mistyped key paths refused? |
 
 ## Testing and measuring
 
