@@ -67,3 +67,46 @@ impl Panic {
 pub fn contain<T>(work: impl FnOnce() -> T) -> Result<T, Panic> {
     panic::catch_unwind(panic::AssertUnwindSafe(work)).map_err(Panic::caught)
 }
+
+#[cfg(test)]
+mod tests {
+    use shardproof_store::StoreConfig;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_panic_counts_against_the_innermost_run_or_else_a_little_against_all_that_are_live() {
+        let dir = tempfile::tempdir().unwrap();
+        let term =
+            StoreConfig::embedded(dir.path()).open().await.unwrap().0.lead("").await.unwrap();
+        let [outer, inner, over] = [1, 2, 3].map(|byte| Id([byte; 16]));
+        let record = |run| RunRecord {
+            tenant: "alice".into(),
+            batch: 0,
+            log_chunk: 0,
+            schedule: Default::default(),
+            attempt: 1,
+            discarded: None,
+            proved: (run == over).then_some(true),
+            strikes: 0,
+        };
+        term.commit([outer, inner, over].map(|run| put(key::run(run), &record(run))).into())
+            .await
+            .unwrap();
+        let traced = || {
+            let _handling = Handling(outer);
+            let _handling = Handling(inner);
+            panic!("traced")
+        };
+        let untraced = || {
+            drop(Handling(outer));
+            panic!("untraced")
+        };
+        for (panic, expected) in [(contain(traced), [0, 3, 0]), (contain(untraced), [1, 4, 0])] {
+            Result::<(), _>::unwrap_err(panic).give_strikes(&*term).await.unwrap();
+            let runs = term.scan(key::RUNS).await.unwrap();
+            let strikes = runs.iter().map(|(_, run)| decode::<RunRecord>(run).unwrap().strikes);
+            assert_eq!(strikes.collect::<Vec<_>>(), expected);
+        }
+    }
+}

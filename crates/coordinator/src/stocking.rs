@@ -4,7 +4,7 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
-use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
+use futures::{StreamExt, TryStreamExt, stream};
 use shardproof_prover::CutKey;
 use shardproof_store::Blobs;
 
@@ -48,7 +48,14 @@ async fn stock_cut(key_blobs: &Blobs, mark: &str, room: &mut u64) -> anyhow::Res
     let Some(left) = room.checked_sub(bytes) else { return Ok(()) };
     *room = left;
     let shards: Vec<_> = key.chunks.iter().map(|chunk| chunk.shard).collect();
-    let fetch = |shard| async move { key_blobs.get(&keys::key(shard), shard).map_ok(drop).await };
+    let fetch = |shard| async move {
+        match key_blobs.get(&keys::key(shard), shard).await {
+            // Trying again would read all the others again, every few seconds.
+            Err(error) if error.is_loss() => tracing::error!("{error}; register its circuit again"),
+            read => drop(read?),
+        }
+        anyhow::Ok(())
+    };
     stream::iter(shards).map(Ok).try_for_each_concurrent(FETCHES_AT_ONCE, fetch).await?;
     tracing::info!(key = %stored, bytes, "a circuit's shards are on the local disk");
     Ok(())

@@ -3,9 +3,10 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 
+use futures::future::join_all;
 use shardproof_circuit::Digest;
 use shardproof_client::Slicing;
-use shardproof_coordinator::keys;
+use shardproof_coordinator::{keys, records::key};
 use shardproof_lab::cluster::Role;
 use shardproof_protocol::api::{ErrorCode, FailureCode};
 use shardproof_prover::CutKey;
@@ -145,6 +146,43 @@ async fn the_same_witness_again_mends_a_slice_or_a_pack() {
 }
 
 #[tokio::test]
+async fn a_slice_that_is_damaged_before_a_new_leader_takes_over_its_upload_is_asked_for_again() {
+    let service = Service::start(MIXED).await;
+    let (upload, slices) = (service.open(0, 0).await, service.slices(&service.witness(0)).await);
+    service.put_slices(&upload, &slices).await.ok();
+    let folder = service.blob(keys::UPLOADS).join(upload.rsplit('/').next().unwrap());
+    fs::read_dir(folder).unwrap().for_each(|file| cut_short(&file.unwrap().path()));
+    service.cluster.coordinators[0].process.restart().unwrap();
+    service.put_slices(&upload, &slices).await.ok();
+    service.submit_slices(&upload, 0, &slices).await.ok();
+    service.proved(0, 0).await;
+}
+
+#[tokio::test]
+async fn a_damaged_archive_serves_no_proof_and_gives_none_to_another_batch() {
+    let service = Service::start(Shape { flags: "--recent-batches 1", ..SMALL }).await;
+    for batch in 0..4 {
+        service.submit(batch, batch).await.unwrap();
+        service.proved(batch, batch).await;
+    }
+    let archived = |batch| keys::archived(&key::job("alice", batch));
+    // Shelves are written one after the other, so the first two are then out of the leader's memory.
+    eventually("the archive", async || service.blob(&archived(2)).exists()).await;
+    let statement = service.settled(0).await.statement.unwrap();
+    flip(&service.blob(&keys::archived(&key::statement("alice", statement))));
+    service.submit(4, 0).await.unwrap();
+    service.proved(4, 0).await;
+
+    // Either the proof comes from a sound copy, or the call is refused.
+    let proof = service.proved(1, 1).await;
+    flip(&service.blob(&archived(1)));
+    match service.impatient("alice").proof(1).await {
+        Ok(served) => assert_eq!(served.proof, proof),
+        Err(error) => assert!(error.to_string().contains(&archived(1)), "{error}"),
+    }
+}
+
+#[tokio::test]
 async fn a_shard_that_s3_has_damaged_is_mended_from_the_leaders_cache() {
     let service = Service::start(Shape { coordinators: 2, workers: 0, ..SMALL }).await;
     let blobs = service.cluster.stores.as_ref().unwrap().config().open().await.unwrap().1;
@@ -160,4 +198,61 @@ async fn a_shard_that_s3_has_damaged_is_mended_from_the_leaders_cache() {
     blobs.put(&keys::key(basis), "damaged".into()).await.unwrap();
     service.register_again().await;
     blobs.get(&keys::key(basis), basis).await.unwrap();
+}
+
+/// Sends a batch until it is proved, doing what the service says to. Returns how often it failed.
+async fn insist(service: &Service, batch: u64) -> u64 {
+    let (alice, witness, mut failures) = (service.impatient("alice"), service.witness(batch), 0);
+    let slicing = Slicing::ALL[batch as usize % Slicing::ALL.len()];
+    eventually("a proof", async || {
+        let job = match alice.status(batch).await {
+            Ok(job) if job.failure.is_none() => return job.finished_at.is_some(),
+            job => job.ok(),
+        };
+        if let Some(failure) = job.and_then(|job| job.failure) {
+            assert_eq!(failure.code, FailureCode::WitnessLost, "{failure:?}");
+            failures += 1;
+        }
+        // The next blow may have fallen before either call ends.
+        drop(alice.register(&service.folder.path("circuit"), None, |_| {}).await);
+        drop(alice.submit(service.circuit, batch, &witness, by(slicing)).await);
+        false
+    })
+    .await;
+    failures
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn batches_are_proved_while_blobs_are_damaged_and_leaders_and_workers_die() {
+    const BATCHES: u64 = 12;
+    let service = Service::start(Shape { coordinators: 2, workers: 0, ..MIXED }).await;
+    let blobs = service.cluster.stores.as_ref().unwrap().config().open().await.unwrap().1;
+    let harm = async |folder, from, step| {
+        for key in blobs.list(folder).await.unwrap().iter().skip(from).step_by(step) {
+            blobs.put(key, "damaged".into()).await.unwrap();
+        }
+    };
+    service.submit(0, 0).await.unwrap();
+    harm(keys::UPLOADS, 0, 1).await;
+    let blows = async {
+        for round in 0..6 {
+            // New workers have no keys, and must read the store.
+            let old = service.cluster.fleet.workers();
+            service.cluster.fleet.add(vec![Role::Worker; 2]).unwrap();
+            harm("keys", round % 3, 3).await;
+            harm(keys::UPLOADS, round, 7).await;
+            if round % 2 == 1 {
+                service.cluster.leader().await.unwrap().process.restart().unwrap();
+                old.iter().for_each(|worker| worker.process.kill());
+            }
+        }
+    };
+    let tenants = join_all((0..BATCHES).map(|batch| insist(&service, batch)));
+    let (failures, ()) = tokio::join!(tenants, blows);
+    assert!(failures[0] > 0, "no damage was met");
+    service.register_again().await;
+    for batch in 0..BATCHES {
+        service.proved(batch, batch).await;
+    }
+    assert_eq!(service.get("operator", "/v1/verdicts").await.text(), "[]");
 }

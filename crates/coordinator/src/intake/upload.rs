@@ -1,5 +1,6 @@
 //! An open upload, and getting its slices into the blob store.
 
+use std::collections::BTreeSet;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
@@ -186,20 +187,31 @@ impl Upload {
     pub(super) async fn recover(&self) -> Result<(), ApiError> {
         let found = self.blobs.list(&keys::upload(self.id)).await.map_err(store_error)?;
         let unpack = |digest| async move {
-            let Some(pack) = self.take_over(&keys::pack(self.id, digest), digest).await? else {
-                return Ok(());
-            };
-            self.announce_pack(digest, &pack).await;
+            if let Some(pack) = take_over(&self.blobs, &keys::pack(self.id, digest), digest).await?
+            {
+                self.announce_pack(digest, &pack).await;
+            }
             Ok::<_, ApiError>(())
         };
         let packs: Vec<_> = found.iter().filter_map(|blob| keys::parse_pack(blob)).collect();
         stream::iter(packs).map(Ok).try_for_each_concurrent(LOOKUPS_AT_ONCE, unpack).await?;
-        self.look_up(found.iter().filter_map(|blob| keys::parse_slice(blob)).collect()).await
-    }
 
-    /// A blob that another leader stored. One that is damaged is passed over, and so sent again.
-    async fn take_over(&self, key: &str, digest: Digest) -> Result<Option<Bytes>, ApiError> {
-        unless_lost(self.blobs.adopt(key, digest).and_then(|_| self.blobs.get(key, digest)).await)
+        // Nothing says how long these should be, so they are read.
+        let most = self.key.max_slice_bytes();
+        let read = |(chunk, digest)| async move {
+            let _memory = self.allowance.memory(most).await;
+            let name = SliceName { chunk, digest, bytes: 0 };
+            if let Some(slice) =
+                take_over(&self.blobs.at_most(most), &self.own_blob(name), digest).await?
+            {
+                self.announce(chunk, SliceRef { bytes: slice.len() as u64, ..alone(name) }).await;
+            }
+            Ok(())
+        };
+        let known: BTreeSet<_> = self.stored().iter().map(|name| name.chunk).collect();
+        let slices = found.iter().filter_map(|blob| keys::parse_slice(blob));
+        let slices: Vec<_> = slices.filter(|(chunk, _)| !known.contains(chunk)).collect();
+        stream::iter(slices).map(Ok).try_for_each_concurrent(LOOKUPS_AT_ONCE, read).await
     }
 
     /// Learns which of these slices, none of them packed, are in the store.
@@ -279,6 +291,11 @@ impl Upload {
     fn slots(&self) -> MutexGuard<'_, Vec<Slot>> {
         self.progress.slots.lock().expect("no holder panics")
     }
+}
+
+/// A blob that another leader stored. One that is damaged is passed over, and so sent again.
+async fn take_over(blobs: &Blobs, key: &str, digest: Digest) -> Result<Option<Bytes>, ApiError> {
+    unless_lost(blobs.adopt(key, digest).and_then(|_| blobs.get(key, digest)).await)
 }
 
 fn alone(name: SliceName) -> SliceRef {
