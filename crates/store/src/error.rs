@@ -20,6 +20,9 @@ pub enum Error {
     /// A bad key, an oversized commit, a wrong setting or credential: trying again will not help.
     #[error("{0}")]
     Invalid(String),
+    /// The stores are of another version or deployment, or out of step with each other.
+    #[error("the stores are refused, and left as they are: {0}")]
+    Refused(String),
 }
 
 impl Error {

@@ -2,15 +2,20 @@
 //!
 //! [`Metadata`] elects a leader and keeps small records, which only the leader's [`Term`] can
 //! change. [`Blobs`] keeps large byte strings, each written once. [`StoreConfig`] opens both:
-//! embedded in a folder, or on etcd and S3.
+//! embedded in a folder, or on etcd and S3. A [`Sealed`] term checks every record that it reads,
+//! and ties the two stores to each other.
 
 mod blobs;
 mod config;
 mod error;
 mod members;
 mod metadata;
+mod sealed;
 
 pub use blobs::{Blobs, part_key};
 pub use config::{Secret, StoreConfig};
 pub use error::Error;
-pub use metadata::{MAX_COMMIT_BYTES, MAX_WRITES, Metadata, Term, Write};
+pub use metadata::{Metadata, STORE_COMMIT_BYTES, STORE_WRITES, Term, Write};
+pub use sealed::{
+    Archive, Deployment, Envelope, MAX_COMMIT_BYTES, MAX_WRITES, Restoring, Sealed, Worth,
+};

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use futures::future::try_join_all;
-use shardproof_store::{Error, MAX_COMMIT_BYTES, MAX_WRITES, StoreConfig, Write};
+use shardproof_store::{Error, STORE_COMMIT_BYTES, STORE_WRITES, StoreConfig, Write};
 use tokio::time::timeout;
 
 use crate::{conformance, put, record, records};
@@ -63,18 +63,18 @@ async fn limits_are_exact(config: StoreConfig) {
         writes.push(Write::Put("big".into(), vec![1; bytes - 3 * count]));
         term.commit(writes)
     };
-    assert!(matches!(commit(MAX_WRITES + 1, 1000).await, Err(Error::Invalid(_))));
-    assert!(matches!(commit(2, MAX_COMMIT_BYTES + 1).await, Err(Error::Invalid(_))));
+    assert!(matches!(commit(STORE_WRITES + 1, 1000).await, Err(Error::Invalid(_))));
+    assert!(matches!(commit(2, STORE_COMMIT_BYTES + 1).await, Err(Error::Invalid(_))));
     assert_eq!(term.scan("").await, Ok(Vec::new()));
-    commit(MAX_WRITES, MAX_COMMIT_BYTES).await.unwrap();
-    assert_eq!(term.scan("").await.unwrap().len(), MAX_WRITES);
+    commit(STORE_WRITES, STORE_COMMIT_BYTES).await.unwrap();
+    assert_eq!(term.scan("").await.unwrap().len(), STORE_WRITES);
 }
 
 async fn scans_are_whole_and_of_one_moment(config: StoreConfig) {
     let term = config.open().await.unwrap().0.lead("a").await.unwrap();
     let filler: Vec<_> =
         (0..10_000).map(|i| record(&format!("m{i:05}"), &"x".repeat(999))).collect();
-    for batch in filler.chunks(MAX_WRITES) {
+    for batch in filler.chunks(STORE_WRITES) {
         let writes = batch.iter().map(|(key, value)| Write::Put(key.clone(), value.clone()));
         term.commit(writes.collect()).await.unwrap();
     }

@@ -14,9 +14,9 @@ pub(crate) use embedded::Embedded;
 pub(crate) use etcd::Etcd;
 
 /// The most writes in one commit. etcd allows 128 operations, and fencing takes one.
-pub const MAX_WRITES: usize = 127;
+pub const STORE_WRITES: usize = 127;
 /// The most [`Write::bytes`] in one commit. etcd allows 1.5 MiB, with framing and key prefixes.
-pub const MAX_COMMIT_BYTES: usize = 1 << 20;
+pub const STORE_COMMIT_BYTES: usize = 1 << 20;
 
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub enum Write {
@@ -25,7 +25,12 @@ pub enum Write {
 }
 
 impl Write {
-    /// What this write counts towards [`MAX_COMMIT_BYTES`].
+    pub fn key(&self) -> &str {
+        let (Self::Put(key, _) | Self::Delete(key)) = self;
+        key
+    }
+
+    /// What this write counts towards the size of a commit.
     pub fn bytes(&self) -> usize {
         match self {
             Self::Put(key, value) => key.len() + value.len(),
@@ -88,10 +93,10 @@ type Changes = BTreeMap<String, Option<Vec<u8>>>;
 /// Holds every store to the same limits, so that what works embedded works on etcd.
 fn changes(writes: Vec<Write>) -> Result<Changes, Error> {
     let bytes: usize = writes.iter().map(Write::bytes).sum();
-    if writes.len() > MAX_WRITES || bytes > MAX_COMMIT_BYTES {
+    if writes.len() > STORE_WRITES || bytes > STORE_COMMIT_BYTES {
         return Err(Error::Invalid(format!(
-            "a commit of {} writes and {bytes} bytes is over the limit of {MAX_WRITES} and \
-             {MAX_COMMIT_BYTES}; split it",
+            "a commit of {} writes and {bytes} bytes is over the limit of {STORE_WRITES} and \
+             {STORE_COMMIT_BYTES}; split it",
             writes.len()
         )));
     }

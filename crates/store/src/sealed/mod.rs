@@ -1,0 +1,177 @@
+//! A term whose records are checked, kept twice, and tied to one bucket.
+//!
+//! Each record is stored in an [`Envelope`] under its key and again under `copy/KEY`, in one
+//! commit. Those who use a [`Sealed`] term deal in plain values.
+
+mod archive;
+mod audit;
+mod envelope;
+mod head;
+mod inventory;
+mod marks;
+mod opening;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use async_trait::async_trait;
+use tokio::sync::{Mutex, Notify};
+
+use crate::metadata::{STORE_COMMIT_BYTES, STORE_WRITES};
+use crate::{Error, Term, Write};
+pub use archive::Archive;
+use audit::Audit;
+pub use envelope::{Deployment, Envelope};
+use head::{HEAD, Head};
+use marks::Marks;
+pub use opening::Restoring;
+
+/// The most writes in one commit. Each is made twice, and so is the head's.
+pub const MAX_WRITES: usize = STORE_WRITES / 2 - 1;
+/// The most [`Write::bytes`] in one commit, with room for the copies and the envelopes.
+pub const MAX_COMMIT_BYTES: usize = STORE_COMMIT_BYTES / 2 - (16 << 10);
+
+const COPIES: &str = "copy/";
+/// A metadata store that has lost less than this much of its past can pass for the latest.
+const MARKING_PERIOD: Duration = Duration::from_secs(1);
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Worth {
+    /// Its copy holds its value, and the inventory its key.
+    Irreplaceable,
+    /// Its copy is empty, and only shows that the record should be there.
+    Replaceable,
+}
+
+pub type WorthOf = fn(&str) -> Worth;
+type Pairs = BTreeMap<String, Vec<u8>>;
+
+pub struct Sealed {
+    term: Arc<dyn Term>,
+    marks: Marks,
+    worth: WorthOf,
+    /// Held across a commit.
+    book: Mutex<Book>,
+    /// Held from a mark's commit to its blob, so that marks leave no gap.
+    marking: Mutex<()>,
+    unmarked: Notify,
+    mended: AtomicU64,
+}
+
+struct Book {
+    head: Head,
+    /// What the head's inventory holds.
+    keys: BTreeSet<String>,
+}
+
+fn copy_of(key: &str) -> String {
+    format!("{COPIES}{key}")
+}
+
+impl Sealed {
+    pub fn deployment(&self) -> Deployment {
+        self.marks.deployment
+    }
+
+    /// Has the bucket follow the irreplaceable records, for as long as it is polled.
+    pub async fn keep_marking(&self) -> ! {
+        loop {
+            self.unmarked.notified().await;
+            if let Err(error) = self.mark().await {
+                tracing::debug!("the bucket will be marked later: {error}");
+                self.unmarked.notify_one();
+            }
+            tokio::time::sleep(MARKING_PERIOD).await;
+        }
+    }
+
+    /// Leaves a mark in the bucket that no earlier state of the metadata store knows of.
+    async fn mark(&self) -> Result<(), Error> {
+        let _turn = self.marking.lock().await;
+        let last = self.book.lock().await.head.mark;
+        if !self.marks.has(last).await? {
+            self.marks.put(last).await?;
+        }
+        self.set_mark(last + 1).await?;
+        self.marks.put(last + 1).await
+    }
+
+    async fn set_mark(&self, mark: u64) -> Result<(), Error> {
+        let mut book = self.book.lock().await;
+        book.head.mark = mark;
+        self.term.commit(self.both(Write::Put(HEAD.into(), book.head.to_bytes())).into()).await
+    }
+
+    /// What the store is given for `write`.
+    fn both(&self, write: Write) -> [Write; 2] {
+        let put = |key: String, value| Write::Put(key.clone(), self.deployment().seal(&key, value));
+        match write {
+            Write::Delete(key) => [Write::Delete(copy_of(&key)), Write::Delete(key)],
+            Write::Put(key, value) => {
+                let is_copied = key == HEAD || (self.worth)(&key) == Worth::Irreplaceable;
+                [put(copy_of(&key), if is_copied { &value } else { &[] }), put(key, &value)]
+            }
+        }
+    }
+
+    pub fn count_mended(&self, key: &str) {
+        tracing::warn!("the record {key} was damaged or missing, and is mended");
+        self.mended.fetch_add(1, Relaxed);
+    }
+
+    fn mended(&self) -> u64 {
+        self.mended.load(Relaxed)
+    }
+}
+
+#[async_trait]
+impl Term for Sealed {
+    fn epoch(&self) -> u64 {
+        self.term.epoch()
+    }
+
+    async fn commit(&self, mut writes: Vec<Write>) -> Result<(), Error> {
+        let is_listed = |write: &&Write| (self.worth)(write.key()) == Worth::Irreplaceable;
+        let listed = writes.iter().filter(is_listed);
+        let stays: BTreeMap<_, _> =
+            listed.map(|write| (write.key().to_owned(), matches!(write, Write::Put(..)))).collect();
+
+        let mut book = self.book.lock().await;
+        let toggled = stays.iter().filter(|&(key, &stays)| book.keys.contains(key) != stays);
+        let toggled: Vec<_> = toggled.map(|(key, _)| key).collect();
+        let mut head = book.head.clone();
+        if !toggled.is_empty() {
+            head.inventory = head.inventory.toggled(toggled.iter().copied());
+            writes.push(Write::Put(HEAD.into(), head.to_bytes()));
+        }
+        self.term.commit(writes.into_iter().flat_map(|write| self.both(write)).collect()).await?;
+        book.head = head;
+        for key in toggled {
+            if !book.keys.remove(key) {
+                book.keys.insert(key.clone());
+            }
+        }
+        if !stays.is_empty() {
+            self.unmarked.notify_one();
+        }
+        Ok(())
+    }
+
+    /// A record that is lost has an empty value.
+    async fn scan(&self, prefix: &str) -> Result<Vec<(String, Vec<u8>)>, Error> {
+        let book = self.book.lock().await;
+        let stored = self.term.scan("").await?.into_iter().collect();
+        let audit = Audit::of(&stored, self.deployment(), &book.head.inventory, self.worth);
+        Ok(audit.into_records().into_iter().filter(|(key, _)| key.starts_with(prefix)).collect())
+    }
+
+    async fn lost(&self) {
+        self.term.lost().await;
+    }
+
+    async fn resign(&self) {
+        self.term.resign().await;
+    }
+}
