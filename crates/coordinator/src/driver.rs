@@ -103,10 +103,14 @@ pub async fn recover(
 }
 
 impl Driver {
-    pub async fn recover(term: &dyn Term, shop: Workshop, policy: Policy) -> anyhow::Result<Self> {
+    pub async fn recover(
+        records: Vec<(String, Vec<u8>)>,
+        shop: Workshop,
+        policy: Policy,
+    ) -> anyhow::Result<Self> {
         let origin = (Instant::now(), shop.host.wall_clock().as_micros() as Time);
         Ok(Self {
-            core: recover(term.scan("").await?, &shop, policy, shop.host.seed(), origin.1).await?,
+            core: recover(records, &shop, policy, shop.host.seed(), origin.1).await?,
             sessions: BTreeMap::new(),
             changes: BTreeMap::new(),
             busy: Duration::ZERO,

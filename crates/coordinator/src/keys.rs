@@ -69,11 +69,6 @@ pub fn evidence(digest: Digest) -> String {
     format!("evidence/{digest}")
 }
 
-/// Where a final record goes when it leaves the metadata store.
-pub fn archived(record: &str) -> String {
-    format!("archive/{record}")
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -81,7 +76,7 @@ mod tests {
     #[test]
     fn what_is_collected_sorts_before_all_that_is_kept() {
         let (digest, id) = (Digest::default(), Id::default());
-        let kept = [key(digest), cut(digest), evidence(digest), archived("")];
+        let kept = [key(digest), cut(digest), evidence(digest), "archive".into()];
         let first_kept = kept.into_iter().chain([PROOFS, RECEIPTS].map(String::from)).min();
         assert!(Some(upload(id).max(journal(id))) < first_kept);
     }

@@ -177,22 +177,9 @@ impl Leader {
         self.peek(move |driver| driver.core.log_chunk_for(gates)).await
     }
 
-    async fn archived<T: DeserializeOwned>(&self, record: String) -> Result<Option<T>> {
-        match self
-            .shop
-            .blobs
-            .get_if(&keys::archived(&record), |bytes| decode::<T>(bytes).is_ok())
-            .await
-        {
-            Err(Error::NotFound(_)) => Ok(None),
-            bytes => decode(&bytes.map_err(unavailable)?).map(Some).map_err(unavailable),
-        }
-    }
-
     /// A record that is known to have been archived.
     async fn shelved<T: DeserializeOwned>(&self, record: String) -> Result<T> {
-        let missing = || unavailable(anyhow::anyhow!("{record} is missing from the archive"));
-        self.archived(record.clone()).await?.ok_or_else(missing)
+        decode(&self.shop.archive.get(&record).await.map_err(unavailable)?).map_err(unavailable)
     }
 
     async fn prior(&self, tenant: &str, batch: u64, statement: Option<Statement>) -> Result<Prior> {
@@ -224,9 +211,12 @@ impl Leader {
 
     /// One that is lost can be proved again.
     async fn archived_proof(&self, tenant: &str, statement: Statement) -> Result<Option<Stored>> {
-        let blob = keys::archived(&key::statement(tenant, statement.digest));
-        match self.shop.blobs.get_if(&blob, |bytes| decode::<Stored>(bytes).is_ok()).await {
-            Err(error) if error.is_loss() => Ok(None),
+        match self.shop.archive.get(&key::statement(tenant, statement.digest)).await {
+            Err(error @ Error::Damaged(_)) => {
+                tracing::error!("the statement will be proved again: {error}");
+                Ok(None)
+            }
+            Err(Error::NotFound(_)) => Ok(None),
             bytes => Ok(decode(&bytes.map_err(unavailable)?).ok()),
         }
     }
@@ -262,9 +252,8 @@ impl Leader {
         self.sound_proof(tenant, statement, &others).await?.ok_or_else(|| {
             let record = key::job(tenant, batch);
             unavailable(error.context(format!(
-                "the proof in {record}, or in {}, cannot be served until the operator restores it \
-                 or its statement is proved again as another batch",
-                keys::archived(&record)
+                "the proof in {record}, or in archive/{record}, cannot be served until the operator \
+                 restores it or its statement is proved again as another batch"
             )))
         })
     }
@@ -433,7 +422,9 @@ impl Leader {
 
     pub async fn overview(&self) -> Result<Overview> {
         let core_busy_us = self.peek(|driver| driver.busy.as_micros() as u64).await?;
-        Ok(Overview { epoch: self.epoch, core_busy_us, ..self.call(|core| core.overview()).await? })
+        let overview = self.call(|core| core.overview()).await?;
+        let mended_records = self.shop.archive.mended();
+        Ok(Overview { epoch: self.epoch, core_busy_us, mended_records, ..overview })
     }
 }
 

@@ -18,9 +18,11 @@ pub mod intake;
 pub mod keys;
 mod leader;
 mod node;
+mod opening;
 mod panics;
 pub mod proofs;
 pub mod records;
+mod restore;
 mod setback;
 mod sockets;
 mod stocking;
@@ -32,5 +34,6 @@ pub use self::{
     leader::{Leader, Session, Witness},
     node::Node,
     records::SliceRef,
+    restore::{Restored, restore},
     tasks::Workshop,
 };

@@ -6,11 +6,11 @@
 use std::{sync::Arc, time::Duration};
 
 use shardproof_protocol::api::{ApiError, ErrorCode};
-use shardproof_store::{Blobs, Error, Metadata, Term};
+use shardproof_store::{Archive, Blobs, Deployment, Error, Metadata, Sealed, Term};
 use tokio::sync::{mpsc, watch};
 
 use crate::{
-    Leader, collector, core::Policy, driver::Driver, fitness, panics::Panic, stocking,
+    Leader, collector, core::Policy, driver::Driver, fitness, opening, panics::Panic, stocking,
     tasks::Workshop,
 };
 
@@ -80,7 +80,7 @@ impl Node {
                 Ok(term) => {
                     let end = tokio::select! {
                         biased;
-                        error = self.lead(term.clone(), policy.clone()) => (format!("{error:#}"), Some(PAUSE)),
+                        error = self.lead(term.clone(), policy.clone()) => (format!("{error:#}"), Some(pause_after(&error))),
                         why = self.unfit(), if self.metadata.has_standbys() => (why.into(), Some(MAKING_WAY)),
                         () = &mut shutdown => ("this coordinator is stopping".into(), None),
                     };
@@ -111,7 +111,12 @@ impl Node {
     }
 
     async fn lead(&self, term: Arc<dyn Term>, policy: Policy) -> anyhow::Error {
-        let end = self.drive(term.clone(), policy).await;
+        let fresh = Deployment(*self.shop.host.seed().first_chunk().expect("a seed is longer"));
+        let (term, records) = match opening::open(term, self.blobs().clone(), fresh).await {
+            Ok(opened) => opened,
+            Err(error) => return error.into(),
+        };
+        let end = self.drive(term.clone(), records, policy).await;
         if let Some(panic) = end.downcast_ref::<Panic>()
             && let Err(error) = panic.give_strikes(&*term).await
         {
@@ -120,22 +125,30 @@ impl Node {
         end
     }
 
-    async fn drive(&self, term: Arc<dyn Term>, policy: Policy) -> anyhow::Error {
-        let driver = match Driver::recover(&*term, self.shop.clone(), policy).await {
+    async fn drive(
+        &self,
+        term: Arc<Sealed>,
+        records: Vec<(String, Vec<u8>)>,
+        policy: Policy,
+    ) -> anyhow::Error {
+        let mut shop = self.shop.clone();
+        shop.archive = Archive::of(term.clone());
+        let driver = match Driver::recover(records, shop.clone(), policy).await {
             Ok(driver) => driver,
             Err(error) => return error.context("cannot recover"),
         };
         let (inbox, calls) = mpsc::channel(INBOX);
-        let leader = Leader::new(inbox, self.shop.clone(), term.epoch());
-        tracing::info!(epoch = leader.epoch, "leading");
+        let leader = Leader::new(inbox, shop, term.epoch());
+        tracing::info!(epoch = leader.epoch, deployment = %term.deployment(), "leading");
         // Its own task, so that the core runs beside whatever polls this. Dropping the set stops it.
         let mut running = tokio::task::JoinSet::new();
-        running.spawn(driver.run(term, calls));
+        running.spawn(driver.run(term.clone(), calls));
         self.leader.send_modify(|current| *current = Ok(leader.clone()));
         tokio::select! {
             biased;
             Some(end) = running.join_next() => end.unwrap_or_else(Into::into),
             never = collector::collect(leader) => never,
+            never = term.keep_marking() => never,
         }
     }
 
@@ -154,6 +167,11 @@ impl Node {
             self.leader.send_modify(|leader| *leader = Err(refusal));
         }
     }
+}
+
+/// Another coordinator may have been given the right bucket, and a restore needs its turn too.
+fn pause_after(error: &anyhow::Error) -> Duration {
+    if matches!(error.downcast_ref(), Some(Error::Refused(_))) { MAKING_WAY } else { PAUSE }
 }
 
 fn leaderless(why: &str) -> ApiError {

@@ -1,24 +1,23 @@
 //! Everything that outlives a leader, and its keys in the metadata store.
 
 mod reading;
+mod stored;
 
 use anyhow::bail;
-use bytes::Bytes;
+use ark_ff::{BigInteger, PrimeField};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use shardproof_circuit::Digest;
 use shardproof_protocol::{Address, Id, api::Failure};
 use shardproof_prover::{Outline, Plan, Schedule, Scheme};
-use shardproof_store::{Blobs, Error, Write};
-use shardproof_verifier::{Fr, format_public};
+use shardproof_store::Write;
+use shardproof_verifier::Fr;
 
 pub use self::reading::{Records, TenantRecords};
+pub use self::stored::Stored;
 use crate::core::Time;
 
 /// Leads every value, so that a coordinator refuses records that it would misread.
 const FORMAT: u8 = 1;
-
-/// A value rides in its metadata record up to this size, which saves a trip to the blob store.
-const INLINE_BYTES: usize = 96 << 10;
 
 pub fn encode(value: &impl Serialize) -> Vec<u8> {
     postcard::to_extend(value, vec![FORMAT]).expect("records hold only plain data")
@@ -27,6 +26,7 @@ pub fn encode(value: &impl Serialize) -> Vec<u8> {
 pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> anyhow::Result<T> {
     match bytes.split_first() {
         Some((&FORMAT, value)) => Ok(postcard::from_bytes(value)?),
+        None => bail!("no copy of it is sound"),
         _ => bail!("a record is not in format {FORMAT}; run the version that wrote it"),
     }
 }
@@ -77,36 +77,12 @@ pub mod key {
     pub fn receipt_count() -> String {
         "receipt-count".into()
     }
+    /// The `history` of new receipts. Only a restore writes it; before one it is the deployment's id.
+    pub fn history() -> String {
+        "history".into()
+    }
     pub fn proven(worker: Address) -> String {
         format!("proven/{worker}")
-    }
-}
-
-/// A value of any size, as a record holds it.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Stored {
-    Inline(Bytes),
-    Blob { key: String, digest: Digest },
-}
-
-impl Stored {
-    /// The value is durable once the record that holds the result is.
-    pub async fn save(blobs: &Blobs, folder: &str, value: &impl Serialize) -> Result<Self, Error> {
-        let bytes = Bytes::from(encode(value));
-        if bytes.len() <= INLINE_BYTES {
-            return Ok(Self::Inline(bytes));
-        }
-        let digest = Digest::of(&bytes);
-        let key = format!("{folder}/{digest}");
-        blobs.put(&key, bytes).await?;
-        Ok(Self::Blob { key, digest })
-    }
-
-    pub async fn load<T: DeserializeOwned>(&self, blobs: &Blobs) -> anyhow::Result<T> {
-        match self {
-            Self::Inline(bytes) => decode(bytes),
-            Self::Blob { key, digest } => decode(&blobs.get(key, *digest).await?),
-        }
     }
 }
 
@@ -134,8 +110,14 @@ pub struct Statement {
 }
 
 impl Statement {
+    /// Clients keep the digest, so it depends on no format of ours. `docs/service.md` defines it.
     pub fn new(circuit: Digest, public: &[Fr]) -> Self {
-        Self { circuit, digest: Digest::of(&encode(&(circuit, format_public(public)))) }
+        let mut hasher = blake3::Hasher::new();
+        hasher.update(b"shardproof statement 1").update(&circuit.0);
+        for input in public {
+            hasher.update(&input.into_bigint().to_bytes_be());
+        }
+        Self { circuit, digest: hasher.finalize().into() }
     }
 }
 
@@ -275,15 +257,12 @@ pub struct Journal {
 mod tests {
     use super::*;
 
-    #[tokio::test]
-    async fn a_blob_that_is_damaged_and_still_decodes_is_refused() {
-        let (blobs, mut value) = (Blobs::in_memory(), vec![7u8; INLINE_BYTES]);
-        let stored = Stored::save(&blobs, "folder", &value).await.unwrap();
-        assert!(stored.load::<Vec<u8>>(&blobs).await.unwrap() == value);
-        let Stored::Blob { key, .. } = &stored else { panic!("it is inline") };
-        value[0] += 1;
-        blobs.put(key, encode(&value).into()).await.unwrap();
-        let error = stored.load::<Vec<u8>>(&blobs).await.map(drop).unwrap_err();
-        assert!(error.to_string().contains("damaged"), "{error}");
+    #[test]
+    fn a_statements_digest_is_pinned() {
+        let statement = Statement::new(Digest([7; 32]), &[Fr::from(1), -Fr::from(1)]);
+        assert_eq!(
+            statement.digest.to_string(),
+            "469b34fdfd33b2bd7d9f38c5475ed6d497e335357c786ca64798e7ad2f3fc006"
+        );
     }
 }

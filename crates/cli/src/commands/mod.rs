@@ -12,6 +12,7 @@ mod proof;
 mod prove;
 mod receipts;
 mod register;
+mod restore;
 mod setup;
 mod status;
 mod steer;
@@ -39,6 +40,7 @@ pub enum Command {
     Ceremony(ceremony::Args),
     Contract(contract::Args),
     Coordinator(Box<coordinator::Args>),
+    Restore(Box<restore::Args>),
     Worker(worker::Args),
     Identity(identity::Args),
     Ticket(ticket::Args),
@@ -69,6 +71,7 @@ impl Command {
             Self::Ceremony(args) => ceremony::run(args, output),
             Self::Contract(args) => contract::run(args, output),
             Self::Coordinator(args) => coordinator::run(*args, output),
+            Self::Restore(args) => restore::run(*args, output),
             Self::Worker(args) => worker::run(args, output),
             Self::Identity(args) => identity::run(args, output),
             Self::Ticket(args) => ticket::run(args, output),

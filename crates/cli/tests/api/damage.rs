@@ -1,32 +1,31 @@
 //! A record of the metadata store that cannot be read.
 
-use std::{sync::Arc, time::Duration};
+use std::time::Duration;
 
 use shardproof_coordinator::records::key;
 use shardproof_lab::cluster::Role;
 use shardproof_protocol::api::JobState;
-use shardproof_store::{StoreConfig, Term, Write};
+use shardproof_store::Envelope;
 
 use crate::service::{SMALL, Service, Shape, by, eventually};
 
 /// Stops the coordinator to read a record.
 pub async fn read(service: &Service, key: &str) -> Vec<u8> {
-    stop(service).await.scan(key).await.unwrap().remove(0).1
+    Envelope::open(key, &service.stop().await.records().await[key]).unwrap().value.into()
 }
 
-/// Changes a record behind the coordinator's back, and returns what it held.
+/// Changes a record and its copy behind the coordinator's back, with right checksums, and returns
+/// what it held.
 pub async fn swap(service: &Service, key: &str, value: Vec<u8>) -> Vec<u8> {
-    let old = read(service, key).await;
-    stop(service).await.commit(vec![Write::Put(key.into(), value)]).await.unwrap();
-    service.cluster.coordinators[0].process.restart().unwrap();
+    let stopped = service.stop().await;
+    let stored = stopped.records().await.remove(key).unwrap();
+    let old = Envelope::open(key, &stored).unwrap();
+    for key in [key, &format!("copy/{key}")] {
+        stopped.set(key, Some(Envelope { value: &value, ..old }.seal(key))).await;
+    }
+    stopped.start().await;
     service.cluster.leader().await.unwrap();
-    old
-}
-
-async fn stop(service: &Service) -> Arc<dyn Term> {
-    let coordinator = &service.cluster.coordinators[0];
-    coordinator.process.kill();
-    StoreConfig::embedded(&coordinator.disk).open().await.unwrap().0.lead("").await.unwrap()
+    old.value.into()
 }
 
 #[tokio::test]

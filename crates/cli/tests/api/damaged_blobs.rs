@@ -165,11 +165,11 @@ async fn a_damaged_archive_serves_no_proof_and_gives_none_to_another_batch() {
         service.submit(batch, batch).await.unwrap();
         service.proved(batch, batch).await;
     }
-    let archived = |batch| keys::archived(&key::job("alice", batch));
+    let archived = |batch| format!("archive/{}", key::job("alice", batch));
     // Shelves are written one after the other, so the first two are then out of the leader's memory.
     eventually("the archive", async || service.blob(&archived(2)).exists()).await;
     let statement = service.settled(0).await.statement.unwrap();
-    flip(&service.blob(&keys::archived(&key::statement("alice", statement))));
+    flip(&service.blob(&format!("archive/{}", key::statement("alice", statement))));
     service.submit(4, 0).await.unwrap();
     service.proved(4, 0).await;
 

@@ -102,7 +102,7 @@ impl Core {
             }
             tracing::warn!(tenant = job.tenant, batch = job.batch, run = %job.run, %worker, %evidence, "{verdict}");
             let summary = VerdictSummary {
-                number: self.verdicts.len() as u64,
+                number: self.verdict_count,
                 worker,
                 tenant: job.tenant.clone(),
                 batch: job.batch,
@@ -113,6 +113,7 @@ impl Core {
             };
             self.commit(vec![put(key::verdict(summary.number), &summary)]);
             self.verdicts.push(summary);
+            self.verdict_count += 1;
             self.once_durable(Effect::Dismiss(worker));
             for barrier in self.runs.values_mut().filter_map(|run| run.barrier.as_mut()) {
                 barrier.strike(worker);

@@ -85,23 +85,6 @@ impl Core {
         Err(ApiError::new(ErrorCode::Unavailable, message).retry_after(10_000))
     }
 
-    /// Fails the live jobs whose journals were set aside.
-    pub(super) fn fail_unjournaled(&mut self) {
-        let live = self.tenants.iter().flat_map(|(name, t)| t.live().map(move |job| (name, job)));
-        let lost = live
-            .filter(|(_, (_, job))| job.run().is_some_and(|run| !self.journals.contains_key(&run)));
-        let lost: Vec<_> =
-            lost.map(|(name, (batch, job))| (name.clone(), batch, job.clone())).collect();
-        for (tenant, batch, mut job) in lost {
-            let reason = "its journal cannot be read; retry it".to_owned();
-            tracing::warn!(tenant, batch, reason, "job failed");
-            self.counts.failures += 1;
-            job.stage = Stage::Failed(Failure { code: FailureCode::WitnessLost, reason });
-            job.finished_at = Some(self.now);
-            self.record(&tenant, batch, job, Vec::new());
-        }
-    }
-
     pub fn cancel(&mut self, tenant: &str, batch: u64) -> Result<JobStatus, ApiError> {
         match self.unarchived(tenant, batch)?.stage {
             Stage::Live { run } => {

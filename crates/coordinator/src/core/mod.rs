@@ -21,6 +21,7 @@ mod queue;
 mod quota;
 mod receipts;
 mod replies;
+mod rerun;
 mod run;
 mod submission;
 mod timing;
@@ -120,6 +121,7 @@ pub struct Core {
     journals: BTreeMap<Id, Journal>,
     runs: BTreeMap<Id, Run>,
     verdicts: Vec<VerdictSummary>,
+    verdict_count: u64,
     receipts: BTreeMap<u64, Stored>,
     feed: Feed,
     hearings: BTreeMap<Id, Hearings>,
@@ -167,6 +169,7 @@ impl Core {
             journals: records.journals,
             runs: BTreeMap::new(),
             verdicts: records.verdicts,
+            verdict_count: records.verdict_count,
             receipts: records.receipts,
             feed: Feed::new(records.history, records.feed),
             hearings: BTreeMap::new(),
@@ -188,11 +191,11 @@ impl Core {
             next_housekeeping: now,
             next_noting: now + housekeeping::NOTING_PERIOD,
         };
-        core.fail_unjournaled();
         let ended = |(&run, journal): (&Id, &Journal)| (run, journal.record.proved.is_some());
         for (run, ended) in core.journals.iter().map(ended).collect::<Vec<_>>() {
             core.apply(if ended { Effect::Account(run) } else { Effect::TakeUp(run) });
         }
+        core.rerun_unjournaled();
         core
     }
 
@@ -236,6 +239,7 @@ impl Core {
     pub fn finished(&mut self, outcome: Outcome) {
         match outcome {
             Outcome::Resumed(resumed) => self.resumed(resumed),
+            Outcome::JournalLost(run) => self.journal_lost(run),
             Outcome::Combined(combined) => self.combined(combined),
             Outcome::Blamed(blamed) => {
                 let run = blamed.run;

@@ -154,7 +154,7 @@ impl Core {
     pub fn verdicts(&self, from: u64, limit: usize) -> Vec<VerdictSummary> {
         self.verdicts
             .iter()
-            .skip(from.try_into().unwrap_or(usize::MAX))
+            .skip(self.verdicts.partition_point(|verdict| verdict.number < from))
             .take(limit)
             .cloned()
             .collect()
@@ -202,7 +202,7 @@ impl Core {
 
     /// The driver fills in the epoch and the core's busy time.
     pub fn overview(&self) -> Overview {
-        let (now, verdicts) = (self.now / MILLISECOND, self.verdicts.len() as u64);
+        let (now, verdicts) = (self.now / MILLISECOND, self.verdict_count);
         let mut overview = Overview { now, verdicts, ..self.counts.clone() };
         for job in
             self.tenants.values().flat_map(|t| t.jobs.range(t.next_batch..)).map(|(_, job)| job)

@@ -46,6 +46,7 @@ fn singles(all: &Overview, workers: &[WorkerStatus]) -> Vec<(&'static str, &'sta
         ("failed_attempts_total", "Proofs that did not verify.", all.failed_attempts),
         ("requests_total", "Requests sent to workers.", all.requests),
         ("hedges_total", "Requests that another worker had been sent too.", all.hedges),
+        ("mended_records_total", "Damaged records that were mended.", all.mended_records),
         ("verdicts_total", "Workers ever convicted, in any term.", all.verdicts),
     ];
     let (age, busy) = (all.oldest_job_ms as f64 / 1e3, all.core_busy_us as f64 / 1e6);

@@ -36,7 +36,7 @@ impl Term for Stalled {
 #[tokio::test(start_paused = true)]
 async fn callers_who_hang_up_cannot_pile_up_writes() {
     let shop = Workshop::new(Blobs::in_memory(), Blobs::in_memory(), Identity::generate());
-    let driver = Driver::recover(&Stalled, shop.clone(), Policy::default()).await.unwrap();
+    let driver = Driver::recover(Vec::new(), shop.clone(), Policy::default()).await.unwrap();
     let (inbox, calls) = mpsc::channel(8);
     tokio::spawn(driver.run(Arc::new(Stalled), calls));
     let (leader, taken) = (Leader::new(inbox, shop, 1), Arc::new(AtomicUsize::new(0)));

@@ -6,7 +6,7 @@ use anyhow::bail;
 use shardproof_circuit::Digest;
 use shardproof_protocol::{Address, Id, api::VerdictSummary};
 
-use super::{Cut, FORMAT, FeedHead, JobRecord, Journal, Stored, UploadRecord, decode};
+use super::{Cut, FeedHead, JobRecord, Journal, Stored, UploadRecord, decode, key};
 use crate::core::Time;
 
 #[derive(Debug, Default)]
@@ -26,6 +26,8 @@ pub struct Records {
     pub uploads: BTreeMap<Id, UploadRecord>,
     pub journals: BTreeMap<Id, Journal>,
     pub verdicts: Vec<VerdictSummary>,
+    /// One past the last verdict, whether or not that can be read.
+    pub verdict_count: u64,
     /// Those not yet archived. Each holds a `SignedReceipt`.
     pub receipts: BTreeMap<u64, Stored>,
     pub feed: FeedHead,
@@ -48,8 +50,7 @@ impl Records {
             let Err(error) = records.add(key, value) else { continue };
             let error = error.context(format!("cannot read the record {key}"));
             records.unreadable += 1;
-            let is_another_version = records.unreadable > (pairs.len() as u64 / 2).max(1);
-            if is_another_version || !records.set_aside(key, value, has_receipts) {
+            if !records.set_aside(key, has_receipts) {
                 return Err(error);
             }
             tracing::error!("{error:#}");
@@ -64,21 +65,24 @@ impl Records {
     }
 
     /// Whether the service can go on without this record, and give no wrong answer.
-    fn set_aside(&mut self, key: &str, value: &[u8], has_receipts: bool) -> bool {
+    fn set_aside(&mut self, key: &str, has_receipts: bool) -> bool {
         match key.split('/').collect::<Vec<_>>()[..] {
             ["circuit" | "job" | "floor", tenant, ..] => {
                 self.tenant(tenant).unreadable = Some(key.into())
             }
-            // Its job fails. Going on from a shorter journal would be a rewind with no verdict.
-            ["entry", run, _] => drop(run.parse().map(|run: Id| self.journals.remove(&run))),
+            // It keeps its place. Going on from a shorter journal would be a rewind with no verdict.
+            ["entry", run, barrier] => {
+                return self.add_entry(run, barrier, Stored::Lost(key.into())).is_ok();
+            }
+            // Its worker is no longer banned, until it lies again.
+            ["verdict", _] => {}
             ["run" | "upload" | "proven" | "time-left", _] => {}
             // It keeps its place in the feed, and fails when it is read.
             ["receipt", number] => {
-                let damaged = Stored::Inline([&[!FORMAT], value].concat().into());
+                let damaged = Stored::Lost(key.into());
                 self.receipts.extend(number.parse().ok().map(|number| (number, damaged)));
             }
             ["receipt-count"] if has_receipts => {}
-            // Nothing else says who was banned.
             _ => return false,
         }
         true
@@ -101,25 +105,31 @@ impl Records {
                 let journal = Journal { record: decode(value)?, entries: Vec::new() };
                 self.journals.insert(id.parse()?, journal);
             }
-            ["entry", run, barrier] => {
-                // If its run was set aside, so is it.
-                let Some(journal) = self.journals.get_mut(&run.parse()?) else { return Ok(()) };
-                anyhow::ensure!(
-                    journal.entries.len() == barrier.parse::<usize>()?,
-                    "it follows a gap"
-                );
-                journal.entries.push(decode(value)?);
+            ["entry", run, barrier] => self.add_entry(run, barrier, decode(value)?)?,
+            ["verdict", number] => {
+                self.verdict_count = number.parse::<u64>()? + 1;
+                self.verdicts.push(decode(value)?);
             }
-            ["verdict", _] => self.verdicts.push(decode(value)?),
             ["receipt", number] => {
                 self.receipts.insert(number.parse()?, decode(value)?);
             }
             ["receipt-count"] => self.feed = decode(value)?,
+            ["history"] => self.history = decode(value)?,
             ["proven", worker] => {
                 self.proven.insert(worker.parse()?);
             }
             _ => bail!("it is of an unknown kind"),
         }
+        Ok(())
+    }
+
+    fn add_entry(&mut self, run: &str, barrier: &str, entry: Stored) -> anyhow::Result<()> {
+        let (run, barrier) = (run.parse()?, barrier.parse()?);
+        // If its run was set aside, so is it.
+        let Some(Journal { entries, .. }) = self.journals.get_mut(&run) else { return Ok(()) };
+        let gap = entries.len()..barrier;
+        entries.extend(gap.map(|missing| Stored::Lost(key::entry(run, missing))));
+        entries.push(entry);
         Ok(())
     }
 

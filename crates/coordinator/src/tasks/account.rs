@@ -32,11 +32,12 @@ impl Account {
     pub(super) async fn run(&self, shop: &Workshop) -> anyhow::Result<Outcome> {
         let Journal { record, entries } = &self.journal;
         let mut work: Vec<Work> = match &record.discarded {
-            Some(discarded) => discarded.load(&shop.blobs).await?,
+            Some(discarded) => discarded.salvage(&shop.blobs).await?.unwrap_or_default(),
             None => Vec::new(),
         };
         for (barrier, entry) in entries.iter().enumerate() {
-            work.extend(entry.load::<Entry>(&shop.blobs).await?.work(barrier));
+            let entry = entry.salvage::<Entry>(&shop.blobs).await?;
+            work.extend(entry.iter().flat_map(|entry| entry.work(barrier)));
         }
         let mut lines: BTreeMap<_, Vec<_>> = BTreeMap::new();
         for Work { worker, chunk, barrier, credit } in work {
@@ -81,11 +82,8 @@ pub struct Archive {
 }
 
 impl Archive {
-    /// One at a time: nobody waits for this, and the journals of live jobs share the store.
     pub(super) async fn run(&self, shop: &Workshop) -> anyhow::Result<Outcome> {
-        for (key, value) in &self.records {
-            shop.blobs.put(&keys::archived(key), value.clone().into()).await?;
-        }
+        shop.archive.put(&self.records).await?;
         Ok(Outcome::Archived(self.shelf.clone()))
     }
 }

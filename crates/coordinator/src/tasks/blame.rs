@@ -173,7 +173,7 @@ impl Blame {
         let Passed { combiner, entry } = self.passed[barrier].clone();
         let mut entry = Entry::clone(&entry);
         let mut discarded: Vec<Work> = match &self.discarded {
-            Some(earlier) => earlier.load(&shop.blobs).await?,
+            Some(earlier) => earlier.salvage(&shop.blobs).await?.unwrap_or_default(),
             None => Vec::new(),
         };
         for ((_, chunk), truth) in

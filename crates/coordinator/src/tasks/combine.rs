@@ -10,7 +10,7 @@ use shardproof_protocol::{Id, JobName};
 use shardproof_prover::{Answer, Combiner, CutKey, Progress};
 use shardproof_verifier::{parse_public, verify};
 
-use super::Workshop;
+use super::{Outcome, Workshop};
 use crate::{
     assignment::Assignment,
     entry::Entry,
@@ -113,11 +113,13 @@ pub struct Resumed {
 
 impl Resume {
     /// The same answers give the same challenges.
-    pub(super) async fn run(&self, shop: &Workshop) -> anyhow::Result<Resumed> {
+    pub(super) async fn run(&self, shop: &Workshop) -> anyhow::Result<Outcome> {
         let Journal { record, entries } = &self.journal;
-        let entries = try_join_all(entries.iter().map(|entry| entry.load::<Entry>(&shop.blobs)));
-        let (manifest, entries) =
-            futures::try_join!(self.manifest.load::<Manifest>(&shop.blobs), entries)?;
+        let entries = try_join_all(entries.iter().map(|entry| entry.salvage::<Entry>(&shop.blobs)));
+        let Some(entries) = entries.await?.into_iter().collect::<Option<Vec<_>>>() else {
+            return Ok(Outcome::JournalLost(self.run));
+        };
+        let manifest: Manifest = self.manifest.load(&shop.blobs).await?;
         anyhow::ensure!(
             manifest.log_chunk == self.key.log_chunk,
             "the witness was sliced for chunks of 2^{}, and the keys of that cut are gone",
@@ -143,6 +145,6 @@ impl Resume {
             };
             passed.push(barrier);
         }
-        Ok(Resumed { assignment, passed, stand })
+        Ok(Outcome::Resumed(Resumed { assignment, passed, stand }))
     }
 }

@@ -44,6 +44,8 @@ pub enum Task {
 
 pub enum Outcome {
     Resumed(Resumed),
+    /// The run cannot be resumed, though its witness is whole.
+    JournalLost(Id),
     Combined(Combined),
     Blamed(Blamed),
     Ruled(Ruling),
@@ -67,6 +69,8 @@ pub struct Workshop {
     pub blobs: Blobs,
     /// The same store, through a cache on the local disk.
     pub key_blobs: Blobs,
+    /// Each term sets its own.
+    pub archive: shardproof_store::Archive,
     /// Signs receipts.
     pub identity: Identity,
     pub host: Arc<dyn Host>,
@@ -76,6 +80,7 @@ pub struct Workshop {
 impl Workshop {
     pub fn new(blobs: Blobs, key_blobs: Blobs, identity: Identity) -> Self {
         Self {
+            archive: shardproof_store::Archive::unowned(blobs.clone()),
             blobs,
             key_blobs,
             identity,
@@ -131,7 +136,7 @@ impl Task {
 
     async fn attempt(&self, shop: &Workshop) -> anyhow::Result<Outcome> {
         match self {
-            Self::Resume(task) => task.run(shop).await.map(Outcome::Resumed),
+            Self::Resume(task) => task.run(shop).await,
             Self::Combine(task) => task.run(shop).await.map(Outcome::Combined),
             Self::Blame(task) => task.run(shop).await.map(Outcome::Blamed),
             Self::Settle(task) => task.run(shop).await.map(Outcome::Ruled),

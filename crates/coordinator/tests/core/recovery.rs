@@ -1,7 +1,7 @@
 //! What a new leader makes of the metadata store.
 
 use shardproof_circuit::Digest;
-use shardproof_coordinator::core::{Action, Core, Lookup, MILLISECOND, Prior, SECOND, Time};
+use shardproof_coordinator::core::{Action, Core, Lookup, MILLISECOND, SECOND, Time};
 use shardproof_coordinator::records::{Cut, FeedHead, Stored, encode, key};
 use shardproof_coordinator::{Policy, Workshop, keys, recover, tasks::Task};
 use shardproof_protocol::api::{FailureCode, JobState, JobStatus};
@@ -36,15 +36,29 @@ fn status(core: &Core, batch: u64) -> JobStatus {
     status
 }
 
-#[test]
-fn an_unreadable_journal_fails_its_job_alone() {
+#[tokio::test]
+async fn an_unreadable_journal_gives_its_job_a_fresh_run_and_costs_no_other() {
     let (store, cut, run, _) = busy_store();
+    let shop = Workshop::new(Blobs::in_memory(), Blobs::in_memory(), Identity::from_seed([1; 32]));
+    let runs = |store: &Store| store.0.keys().filter(|key| key.starts_with("run/")).count();
     for key in [key::run(run), key::entry(run, 0), key::entry(run, 1)] {
-        let mut core = damaged(&store, &key).elect(0, &cut).unwrap();
-        assert!(status(&core, 0).failure.unwrap().reason.contains("journal"), "{key}");
-        assert_eq!(status(&core, 1).state, JobState::Queued);
+        let mut after = damaged(&store, &key);
+        let mut core = after.elect(0, &cut).unwrap();
+        if key != key::run(run) {
+            for action in core.actions() {
+                let Action::Run(task @ Task::Resume(_)) = action else { continue };
+                if task.serves() == Some(run) {
+                    core.finished(task.run(&shop).await.unwrap());
+                }
+            }
+        }
+        after.follow(&mut core);
+        assert_eq!(runs(&after), runs(&store) + 1, "{key}");
+        for batch in [0, 1] {
+            let JobStatus { state, tries, barriers_passed, .. } = status(&core, batch);
+            assert_eq!((state, tries, barriers_passed), (JobState::Queued, 1, 0), "{key}");
+        }
         assert_eq!(core.overview().unreadable_records, 1);
-        assert_eq!(core.retry("tenant", 0, &Prior::default()).unwrap().tries, 2);
     }
 }
 
@@ -105,13 +119,9 @@ async fn a_damaged_key_is_not_used_even_if_it_decodes() {
 }
 
 #[test]
-fn nobody_leads_without_knowing_who_is_banned_or_on_another_versions_records() {
-    let (mut store, cut, ..) = busy_store();
-    for key in [key::verdict(0), format!("unknown/{}", Address([1; 20]))] {
-        assert!(damaged(&store, &key).elect(0, &cut).is_err(), "{key}");
-    }
-    store.0.values_mut().for_each(|value| value[0] += 1);
-    assert!(store.elect(0, &cut).is_err());
+fn nobody_leads_on_a_record_of_an_unknown_kind() {
+    let (store, cut, ..) = busy_store();
+    assert!(damaged(&store, &format!("unknown/{}", Address([1; 20]))).elect(0, &cut).is_err());
 }
 
 #[test]

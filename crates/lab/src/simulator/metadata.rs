@@ -7,7 +7,7 @@ use std::sync::Arc;
 use anyhow::Result;
 use async_trait::async_trait;
 use rand::RngExt;
-use shardproof_store::{Error, MAX_COMMIT_BYTES, MAX_WRITES, Metadata, Term, Write};
+use shardproof_store::{Error, Metadata, STORE_COMMIT_BYTES, STORE_WRITES, Term, Write};
 use tokio::sync::{Notify, oneshot};
 
 use super::coordinators::Store;
@@ -93,7 +93,10 @@ impl Term for Lease {
 
     async fn commit(&self, writes: Vec<Write>) -> Result<(), Error> {
         let bytes: usize = writes.iter().map(Write::bytes).sum();
-        assert!(writes.len() <= MAX_WRITES && bytes <= MAX_COMMIT_BYTES, "a commit is too large");
+        assert!(
+            writes.len() <= STORE_WRITES && bytes <= STORE_COMMIT_BYTES,
+            "a commit is too large"
+        );
         self.fenced(|world| writes.into_iter().try_for_each(|write| world.apply(write))).await
     }
 

@@ -14,7 +14,7 @@ use shardproof_coordinator::{SliceRef, Workshop, evidence, keys};
 use shardproof_protocol::api::SliceName;
 use shardproof_protocol::{Evidence, Id, Identity};
 use shardproof_prover::Schedule;
-use shardproof_store::Blobs;
+use shardproof_store::{Blobs, Envelope};
 
 use super::World;
 use super::blobs::at_once;
@@ -39,6 +39,7 @@ pub struct Written {
 impl World {
     /// A put is about to be applied.
     pub(super) fn check_write(&mut self, key: &str, value: &[u8]) -> Result<()> {
+        let value = Envelope::open(key, value).context("a record is not sealed")?.value;
         let (written, is_new) = (&mut self.written, !self.metadata.records.contains_key(key));
         match key.split('/').collect::<Vec<_>>()[..] {
             ["run", id] => {
@@ -83,6 +84,10 @@ impl World {
             litter.extend(at_once(self.blobs().list(folder))?);
         }
         Ok(litter)
+    }
+
+    pub(super) fn is_founded(&self) -> Result<bool> {
+        Ok(at_once(self.blobs().list("deployment"))?.len() > 1)
     }
 
     /// As generating a circuit's keys does.

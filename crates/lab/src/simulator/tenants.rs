@@ -62,6 +62,8 @@ impl World {
         let pause = self.rng.random_range(5..if done { 3000 } else { 250 }) * MILLISECOND;
         self.after(pause + 2 * self.weather.latency, move |world| world.tenant_acts(client));
         match &call {
+            // Only a leader stores keys, and a bucket that is not empty cannot be founded.
+            Call::Register if !self.is_founded()? => return Ok(()),
             Call::Register => self.put_keys()?,
             Call::Confirm(upload, chunks) => {
                 self.put_slices(*upload, batch.slices(&self.statements, chunks.clone()))?

@@ -81,6 +81,9 @@ pub struct Overview {
     pub verdicts: u64,
     /// Records of the metadata store that this leader could not read. Its log names them.
     pub unreadable_records: u64,
+    /// Records that this leader found damaged and mended, in the metadata store or the archive.
+    #[serde(default)]
+    pub mended_records: u64,
     /// Time spent in the coordinator's core, which runs on one thread.
     pub core_busy_us: u64,
 }

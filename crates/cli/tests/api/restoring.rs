@@ -1,0 +1,108 @@
+//! `shardproof restore`, as docs/operations.md has an operator use it.
+
+use std::collections::BTreeSet;
+use std::process::Command;
+
+use serde_json::Value;
+use shardproof_coordinator::records::key;
+use shardproof_lab::cluster::Role;
+use shardproof_lab::stores::Stores;
+use shardproof_protocol::api::ErrorCode;
+
+use crate::service::{SMALL, Service, Shape, code, eventually};
+use crate::stopped::{Contents, Stopped};
+use crate::wrong_stores::refused;
+
+const ARCHIVING: Shape = Shape { workers: 0, flags: "--recent-batches 2", ..SMALL };
+const ARCHIVED: u64 = 4;
+
+async fn restore(service: &Service, stopped: Stopped<'_>) -> Value {
+    stopped.release().await;
+    let mut command = Command::new(env!("CARGO_BIN_EXE_shardproof"));
+    command.args(["restore", "--json", "--dir"]).arg(service.disk(""));
+    let output = command.envs(service.cluster.stores.iter().flat_map(Stores::environment)).output();
+    let output = output.unwrap();
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    service.stop().await.start().await;
+    serde_json::from_slice(&output.stdout).unwrap()
+}
+
+/// `backup` makes what is restored of a snapshot in which batch 0 is live.
+async fn no_archived_number_is_given_again(shape: Shape, backup: fn(Contents) -> Contents) {
+    let service = Service::start(shape).await;
+    let operator = service.cluster.operator().unwrap();
+    service.submit(0, 0).await.unwrap();
+    let stopped = service.stop().await;
+    let snapshot = backup(stopped.records().await);
+    stopped.start().await;
+    service.cluster.fleet.add(vec![Role::Worker]).unwrap();
+    let mut proofs = Vec::new();
+    for batch in 0..ARCHIVED + 2 {
+        service.submit(batch, batch).await.unwrap();
+        proofs.push(service.proved(batch, batch).await);
+    }
+    service.await_receipts(proofs.len()).await;
+    let receipts = operator.receipts(0).await.unwrap();
+    let (_, blobs) = service.stores().open().await.unwrap();
+    for record in [key::job("alice", ARCHIVED - 1), key::receipt(ARCHIVED - 1)] {
+        let name = format!("archive/{record}");
+        eventually("the archive", async || blobs.size(&name).await.is_ok()).await;
+    }
+
+    let stopped = service.stop().await;
+    stopped.set_all(&snapshot).await;
+    let restored = restore(&service, refused(&service, stopped, "shardproof restore").await).await;
+    assert_eq!([&restored["floors"]["alice"], &restored["next_receipt"]], [ARCHIVED; 2]);
+    service.alice.register(&service.folder.path("circuit"), Some(64), |_| {}).await.unwrap();
+    for batch in 0..ARCHIVED {
+        assert_eq!(code(service.submit(batch, 9).await), ErrorCode::Conflict);
+        assert_eq!(service.proved(batch, batch).await, proofs[batch as usize]);
+    }
+    service.submit(ARCHIVED, ARCHIVED).await.unwrap();
+    assert_eq!(service.proved(ARCHIVED, ARCHIVED).await, proofs[ARCHIVED as usize]);
+
+    service.await_receipts(ARCHIVED as usize + 1).await;
+    let mut now = operator.receipts(0).await.unwrap();
+    let runs: BTreeSet<_> = now.iter().map(|entry| entry.receipt.receipt.run).collect();
+    assert_eq!(runs.len(), now.len());
+    let new = now.pop().unwrap().receipt.receipt;
+    assert!(now == receipts[..now.len()]);
+    let last = now.pop().unwrap().receipt;
+    assert_eq!(new.previous, Some(last.digest));
+    assert!(new.history != last.receipt.history && restored["history"] == new.history.to_string());
+}
+
+#[tokio::test]
+async fn an_older_metadata_file_catches_up_from_the_archive() {
+    no_archived_number_is_given_again(ARCHIVING, |snapshot| snapshot).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn so_does_an_older_etcd() {
+    let shape = Shape { coordinators: 2, ..ARCHIVING };
+    no_archived_number_is_given_again(shape, |snapshot| snapshot).await;
+}
+
+#[tokio::test]
+async fn so_does_an_empty_store() {
+    no_archived_number_is_given_again(ARCHIVING, |_| Contents::new()).await;
+}
+
+#[tokio::test]
+async fn records_that_are_beyond_mending_are_given_up_only_on_request() {
+    let service = Service::start(SMALL).await;
+    for batch in 0..4 {
+        service.alice.skip(batch).await.unwrap();
+    }
+    let stopped = service.stop().await;
+    for (batch, value) in [(1, Some(vec![0])), (2, None), (3, None)] {
+        let job = key::job("alice", batch);
+        stopped.set(&format!("copy/{job}"), value.clone()).await;
+        stopped.set(&job, value).await;
+    }
+    let restored = restore(&service, refused(&service, stopped, "records are gone").await).await;
+    assert_eq!(restored["given_up"][0], key::job("alice", 1));
+    assert_eq!(code(service.submit(0, 0).await), ErrorCode::Conflict);
+    service.submit(1, 1).await.unwrap();
+    service.proved(1, 1).await;
+}

@@ -1,0 +1,146 @@
+//! Stores that are empty, of another deployment, of another version, or older than each other.
+
+use std::fs;
+use std::path::Path;
+
+use shardproof_lab::cluster::{Cluster, Plan};
+use shardproof_store::Envelope;
+
+use crate::common::Folder;
+use crate::service::{SMALL, Service, Shape, eventually};
+use crate::stopped::{Contents, Stopped};
+
+/// Starts the coordinators, which must say `why` they do not lead, and change nothing.
+pub async fn refused<'a>(service: &'a Service, stopped: Stopped<'a>, why: &str) -> Stopped<'a> {
+    let before = (stopped.records().await, stopped.bucket().await);
+    stopped.start().await;
+    eventually("a refusal", async || {
+        let mut is_refused = false;
+        for url in service.cluster.urls() {
+            let Ok(reply) = reqwest::get(format!("{url}/readyz")).await else { continue };
+            assert!(!reply.status().is_success(), "it leads, though {why}");
+            is_refused |= reply.text().await.unwrap().contains(why);
+        }
+        is_refused
+    })
+    .await;
+    let stopped = service.stop().await;
+    assert!(before == (stopped.records().await, stopped.bucket().await), "{why}: it changed");
+    stopped
+}
+
+async fn no_other_metadata_store_is_used(shape: Shape) {
+    let (service, other) = tokio::join!(Service::start(shape), Service::start(SMALL));
+    let stopped = service.stop().await;
+    let older = stopped.records().await;
+    stopped.start().await;
+    service.submit(0, 0).await.unwrap();
+    let proof = service.proved(0, 0).await;
+    service.submit(2, 2).await.unwrap();
+
+    let mut stopped = service.stop().await;
+    let right = stopped.records().await;
+    let of_next_version = |(key, bytes): (&String, &Vec<u8>)| {
+        let envelope = Envelope::open(key, bytes).unwrap();
+        (key.clone(), Envelope { version: envelope.version + 1, ..envelope }.seal(key))
+    };
+    for (records, why) in [
+        (Contents::new(), "the metadata store is empty"),
+        (other.stop().await.records().await, "that belong together"),
+        (older, "older than the bucket"),
+        ([("floor/alice".into(), vec![1, 32])].into(), "is in format 1"),
+        (right.iter().map(of_next_version).collect(), "is in format 3"),
+    ] {
+        stopped.set_all(&records).await;
+        stopped = refused(&service, stopped, why).await;
+    }
+    stopped.set_all(&right).await;
+    stopped.start().await;
+    service.submit(1, 1).await.unwrap();
+    assert_eq!(service.proved(0, 0).await, proof);
+    service.proved(2, 2).await;
+}
+
+#[tokio::test]
+async fn no_other_metadata_file_is_used() {
+    no_other_metadata_store_is_used(SMALL).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn no_other_etcd_is_used() {
+    no_other_metadata_store_is_used(Shape { coordinators: 2, ..SMALL }).await;
+}
+
+#[tokio::test]
+async fn no_other_bucket_is_used() {
+    let (service, other) = tokio::join!(Service::start(SMALL), Service::start(SMALL));
+    let (bucket, aside) = (service.disk("blobs"), service.disk("aside"));
+    let stopped = service.stop().await;
+    fs::rename(&bucket, &aside).unwrap();
+    fs::create_dir(&bucket).unwrap();
+    let stopped = refused(&service, stopped, "has no mark").await;
+
+    other.stop().await;
+    fs::rename(other.disk("blobs"), &bucket).unwrap();
+    let stopped = refused(&service, stopped, "that belong together").await;
+
+    fs::remove_dir_all(&bucket).unwrap();
+    fs::rename(&aside, &bucket).unwrap();
+    stopped.start().await;
+    service.submit(0, 0).await.unwrap();
+    service.proved(0, 0).await;
+}
+
+#[tokio::test]
+async fn a_snapshot_that_was_taken_in_mid_term_is_known_to_be_older() {
+    let service = Service::start(SMALL).await;
+    let marks = async || service.stores().open().await.unwrap().1.list("deployment").await.unwrap();
+    let (leader, file) = (&service.cluster.coordinators[0].process, service.disk("metadata.redb"));
+    leader.freeze();
+    let (snapshot, marked) = (fs::read(&file).unwrap(), marks().await.len());
+    leader.thaw();
+    let mut batches = 0..;
+    // The snapshot may know of one mark that had not been written yet.
+    eventually("later marks", async || {
+        service.alice.skip(batches.next().unwrap()).await.unwrap();
+        marks().await.len() > marked + 1
+    })
+    .await;
+    leader.kill();
+    fs::write(&file, snapshot).unwrap();
+    refused(&service, service.stop().await, "older than the bucket").await;
+}
+
+#[tokio::test]
+async fn no_crash_in_a_first_start_or_in_the_next_election_leaves_stores_that_are_refused() {
+    let folder = Folder::new();
+    folder.run(0, "setup --gates 2^4 --insecure-seed 1 --out srs");
+    let fuse = folder.path("fuse");
+    let start = async |name: &str| {
+        let binary = Path::new(env!("CARGO_BIN_EXE_shardproof"));
+        let mut plan = Plan::new(binary, &folder.path(name), folder.path("srs"), Vec::new());
+        let command = ["fused-coordinator", "--fuse", fuse.to_str().unwrap()];
+        plan.coordinator_command = command.map(String::from).into();
+        Cluster::start(plan).await.map(drop)
+    };
+    let crashes = async |name: &str, moment: u32| {
+        fs::write(&fuse, moment.to_string()).unwrap();
+        let started = start(name).await;
+        let has_blown = fs::remove_file(&fuse).is_err();
+        assert!(started.is_ok() || has_blown, "{name}: {started:?}");
+        has_blown
+    };
+    for first in 0.. {
+        for second in 0.. {
+            let name = format!("{first}-{second}");
+            if !crashes(&name, first).await {
+                return assert!(first >= 8, "a first start has four writes");
+            }
+            let has_crashed = crashes(&name, second).await;
+            start(&name).await.unwrap();
+            if !has_crashed {
+                break;
+            }
+        }
+    }
+}

@@ -1,0 +1,96 @@
+//! Values that may be too large for a record.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use shardproof_circuit::Digest;
+use shardproof_store::{Blobs, Error};
+
+use super::{decode, encode};
+use crate::keys;
+
+/// A value rides in its metadata record up to this size, which saves a trip to the blob store.
+const INLINE_BYTES: usize = 96 << 10;
+
+/// A value of any size, as a record holds it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Stored {
+    Inline(Bytes),
+    Blob {
+        key: String,
+        digest: Digest,
+    },
+    /// Stands for the record under this key, which cannot be read.
+    Lost(String),
+}
+
+/// Where a blob's second copy is. A journal can be made again, and has none.
+fn copy_of(key: &str) -> Option<String> {
+    (!key.starts_with(keys::JOURNALS)).then(|| format!("{key}.copy"))
+}
+
+impl Stored {
+    /// The value is durable once the record that holds the result is.
+    pub async fn save(blobs: &Blobs, folder: &str, value: &impl Serialize) -> Result<Self, Error> {
+        let bytes = Bytes::from(encode(value));
+        if bytes.len() <= INLINE_BYTES {
+            return Ok(Self::Inline(bytes));
+        }
+        let digest = Digest::of(&bytes);
+        let key = format!("{folder}/{digest}");
+        let copy = copy_of(&key);
+        let puts = copy.iter().chain([&key]).map(|key| blobs.put(key, bytes.clone()));
+        futures::future::try_join_all(puts).await?;
+        Ok(Self::Blob { key, digest })
+    }
+
+    pub async fn load<T: DeserializeOwned>(&self, blobs: &Blobs) -> anyhow::Result<T> {
+        decode(&self.bytes(blobs).await?)
+    }
+
+    /// For a value that the caller can do without: `None` if it is lost.
+    pub async fn salvage<T: DeserializeOwned>(&self, blobs: &Blobs) -> Result<Option<T>, Error> {
+        let value = match self.bytes(blobs).await {
+            Err(error) if !error.is_loss() => return Err(error),
+            bytes => bytes.map_err(Into::into).and_then(|bytes| decode(&bytes)),
+        };
+        Ok(value.inspect_err(|error| tracing::error!("carrying on without a value: {error}")).ok())
+    }
+
+    async fn bytes(&self, blobs: &Blobs) -> Result<Bytes, Error> {
+        let (key, digest) = match self {
+            Self::Inline(bytes) => return Ok(bytes.clone()),
+            Self::Lost(key) => return Err(Error::Damaged(key.clone())),
+            Self::Blob { key, digest } => (key, *digest),
+        };
+        let (loss, copy) = match (blobs.get(key, digest).await, copy_of(key)) {
+            (Err(loss), Some(copy)) if loss.is_loss() => (loss, copy),
+            (read, _) => return read,
+        };
+        let bytes = blobs.get(&copy, digest).await;
+        let bytes = bytes.map_err(|error| if error.is_loss() { loss } else { error })?;
+        let mended = blobs.put(key, bytes.clone()).await.is_ok();
+        tracing::warn!(mended, "the blob {key} was damaged or missing, and its copy was read");
+        Ok(bytes)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn a_damaged_blob_is_mended_from_its_copy_or_else_refused() {
+        let (blobs, value) = (Blobs::in_memory(), vec![7u8; INLINE_BYTES]);
+        let stored = Stored::save(&blobs, "folder", &value).await.unwrap();
+        let Stored::Blob { key, .. } = &stored else { panic!("it is inline") };
+        let (copy, other) = (copy_of(key).unwrap(), Bytes::from(encode(&vec![8u8; INLINE_BYTES])));
+        for damaged in [key, &copy] {
+            blobs.put(damaged, other.clone()).await.unwrap();
+            assert!(stored.load::<Vec<u8>>(&blobs).await.unwrap() == value);
+        }
+        blobs.put(key, other).await.unwrap();
+        let error = stored.load::<Vec<u8>>(&blobs).await.map(drop).unwrap_err();
+        assert!(error.to_string().contains(key), "{error}");
+        assert_eq!(stored.salvage::<Vec<u8>>(&blobs).await.unwrap(), None);
+    }
+}

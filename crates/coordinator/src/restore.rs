@@ -1,0 +1,98 @@
+//! Going on from a metadata store that has lost some of its past.
+//!
+//! Whatever the archive holds is final, so the store is moved past it. What was acknowledged since
+//! the store's time and never archived is gone.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use serde::Serialize;
+use shardproof_protocol::{Id, SignedReceipt};
+use shardproof_store::{Archive, Blobs, MAX_WRITES, Restoring, Term, Write};
+
+use crate::opening::worth;
+use crate::records::{FeedHead, Records, Stored, decode, key, put};
+
+#[derive(Debug, Serialize)]
+pub struct Restored {
+    pub deployment: String,
+    /// What receipts carry from now on.
+    pub history: Id,
+    /// For each tenant, its first batch that is not archived.
+    pub floors: BTreeMap<String, u64>,
+    pub next_receipt: u64,
+    /// Records of which no copy was sound.
+    pub given_up: Vec<String>,
+}
+
+/// Safe to repeat. If it is interrupted, no coordinator leads until it has been run again.
+pub async fn restore(term: Arc<dyn Term>, blobs: Blobs) -> anyhow::Result<Restored> {
+    let restoring = Restoring::begin(term, blobs.clone(), worth).await?;
+    let (term, archive) = (&restoring.term, Archive::of(restoring.term.clone()));
+    let records = Records::parse(restoring.records.clone().into_iter().collect())?;
+
+    let mut floors: BTreeMap<_, _> =
+        records.tenants.iter().map(|(name, tenant)| (name.clone(), tenant.floor)).collect();
+    for (tenant, batch) in archive.list("job").await?.iter().filter_map(|job| numbered(job)) {
+        let floor = floors.entry(tenant.trim_start_matches("job/").into()).or_default();
+        *floor = (batch + 1).max(*floor);
+    }
+    let shelved = archive.list("receipt").await?;
+    let shelved = shelved.iter().filter_map(|receipt| Some(numbered(receipt)?.1 + 1)).max();
+    let shelved = shelved.unwrap_or(0);
+    let (mut feed, mut paid) = (records.feed, BTreeSet::new());
+    for number in feed.count..shelved {
+        let signed = archived_receipt(&archive, &blobs, number).await?;
+        paid.extend(signed.as_ref().map(|signed| signed.receipt.run));
+        feed = FeedHead { count: number + 1, last: signed.map(|signed| signed.digest) };
+    }
+    let is_archived = |tenant: &str, batch| floors.get(tenant).is_some_and(|&floor| batch < floor);
+    let is_over = |run: &str| {
+        let run = run.parse().ok().filter(|run| !paid.contains(run));
+        let journal = run.and_then(|run| records.journals.get(&run));
+        journal.is_none_or(|journal| {
+            journal.record.proved.is_none()
+                && is_archived(&journal.record.tenant, journal.record.batch)
+        })
+    };
+    let is_superseded = |key: &&String| match key.split('/').collect::<Vec<_>>()[..] {
+        ["job", tenant, batch] => batch.parse().is_ok_and(|batch| is_archived(tenant, batch)),
+        ["receipt", number] => number.parse().is_ok_and(|number: u64| number < shelved),
+        ["run" | "entry", run, ..] => is_over(run),
+        // Its id may since have named a job, whose folder has been collected.
+        ["upload", _] => true,
+        _ => false,
+    };
+
+    let history = Id(rand::random());
+    let superseded = restoring.records.keys().filter(is_superseded).cloned().map(Write::Delete);
+    // The feed moves last, so that a second try still finds which runs the archive has paid.
+    let writes: Vec<_> = superseded
+        .chain(floors.iter().map(|(tenant, floor)| put(key::floor(tenant), floor)))
+        .chain([put(key::history(), &history), put(key::receipt_count(), &feed)])
+        .collect();
+    for writes in writes.chunks(MAX_WRITES) {
+        term.commit(writes.to_vec()).await?;
+    }
+    restoring.finish().await?;
+    let (deployment, given_up) = (term.deployment().to_string(), restoring.given_up.clone());
+    Ok(Restored { deployment, history, floors, next_receipt: feed.count, given_up })
+}
+
+fn numbered(record: &str) -> Option<(&str, u64)> {
+    let (folder, number) = record.rsplit_once('/')?;
+    Some((folder, number.parse().ok()?))
+}
+
+async fn archived_receipt(
+    archive: &Archive,
+    blobs: &Blobs,
+    number: u64,
+) -> anyhow::Result<Option<SignedReceipt>> {
+    let record = key::receipt(number);
+    let stored = match archive.get(&record).await {
+        Err(error) if error.is_loss() => Stored::Lost(record),
+        bytes => decode(&bytes?)?,
+    };
+    Ok(stored.salvage(blobs).await?)
+}
