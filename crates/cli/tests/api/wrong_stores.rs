@@ -3,7 +3,7 @@
 use std::fs;
 use std::path::Path;
 
-use shardproof_lab::cluster::{Cluster, Plan};
+use shardproof_lab::cluster::{Cluster, ClusterConfig};
 use shardproof_store::Envelope;
 
 use crate::common::Folder;
@@ -118,7 +118,8 @@ async fn no_crash_in_a_first_start_or_in_the_next_election_leaves_stores_that_ar
     let fuse = folder.path("fuse");
     let start = async |name: &str| {
         let binary = Path::new(env!("CARGO_BIN_EXE_shardproof"));
-        let mut plan = Plan::new(binary, &folder.path(name), folder.path("srs"), Vec::new());
+        let mut plan =
+            ClusterConfig::new(binary, &folder.path(name), folder.path("srs"), Vec::new());
         let command = ["fused-coordinator", "--fuse", fuse.to_str().unwrap()];
         plan.coordinator_command = command.map(String::from).into();
         Cluster::start(plan).await.map(drop)

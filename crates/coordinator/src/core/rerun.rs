@@ -1,4 +1,5 @@
-//! A job whose journal is damaged starts a fresh run on its witness, within the same try.
+//! A job whose journal is damaged starts a fresh run on its witness. No tenant asked for it,
+//! so `tries` does not count it.
 
 use shardproof_protocol::{
     Id,
