@@ -3,7 +3,7 @@
 use super::envelope::{Deployment, Envelope, VERSION};
 use super::inventory::Inventory;
 use super::{Pairs, copy_of};
-use crate::Error;
+use crate::{Error, Write};
 
 pub(super) const HEAD: &str = "deployment";
 
@@ -16,8 +16,8 @@ pub(super) struct Head {
 }
 
 impl Head {
-    pub(super) fn to_bytes(&self) -> Vec<u8> {
-        [&self.mark.to_le_bytes(), &self.inventory.0[..]].concat()
+    pub(super) fn put(&self) -> Write {
+        Write::Put(HEAD.into(), [&self.mark.to_le_bytes(), &self.inventory.0[..]].concat())
     }
 
     /// `None` if neither copy can be read.

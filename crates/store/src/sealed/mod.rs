@@ -64,6 +64,8 @@ struct Book {
     head: Head,
     /// What the head's inventory holds.
     keys: BTreeSet<String>,
+    /// A commit failed or was abandoned, and may yet apply. That ends the term.
+    is_in_doubt: bool,
 }
 
 fn copy_of(key: &str) -> String {
@@ -100,8 +102,19 @@ impl Sealed {
 
     async fn set_mark(&self, mark: u64) -> Result<(), Error> {
         let mut book = self.book.lock().await;
-        book.head.mark = mark;
-        self.term.commit(self.both(Write::Put(HEAD.into(), book.head.to_bytes())).into()).await
+        let head = Head { mark, ..book.head.clone() };
+        self.apply(&mut book, vec![head.put()], head).await
+    }
+
+    /// `head` is what the store holds after `writes`. The book changes only once the store has.
+    async fn apply(&self, book: &mut Book, writes: Vec<Write>, head: Head) -> Result<(), Error> {
+        if book.is_in_doubt {
+            return Err(Error::Deposed);
+        }
+        book.is_in_doubt = true;
+        self.term.commit(writes.into_iter().flat_map(|write| self.both(write)).collect()).await?;
+        (book.head, book.is_in_doubt) = (head, false);
+        Ok(())
     }
 
     /// What the store is given for `write`.
@@ -144,10 +157,9 @@ impl Term for Sealed {
         let mut head = book.head.clone();
         if !toggled.is_empty() {
             head.inventory = head.inventory.toggled(toggled.iter().copied());
-            writes.push(Write::Put(HEAD.into(), head.to_bytes()));
+            writes.push(head.put());
         }
-        self.term.commit(writes.into_iter().flat_map(|write| self.both(write)).collect()).await?;
-        book.head = head;
+        self.apply(&mut book, writes, head).await?;
         for key in toggled {
             if !book.keys.remove(key) {
                 book.keys.insert(key.clone());

@@ -43,7 +43,11 @@ impl Sealed {
         let is_ours = async {
             if is_founded { marks.check_ours().await } else { marks.check_unused().await }
         };
-        futures::try_join!(is_ours, marks.check_none_after(head.mark))?;
+        let (is_ours, is_latest) = futures::join!(is_ours, marks.check_none_after(head.mark));
+        if let Err(error) = is_ours.and(is_latest) {
+            // If we have been deposed since the scan, it is only our view that is old.
+            return term.commit(Vec::new()).await.and(Err(error));
+        }
         let audit = Audit::of(&stored, deployment, &head.inventory, worth);
         if !audit.is_complete {
             return Err(beyond_mending("records are gone, with their copies"));
@@ -85,7 +89,8 @@ impl Sealed {
         let keys = audit.values.keys().chain(&audit.lost);
         let keys = keys.filter(|key| worth(key) == Worth::Irreplaceable).cloned().collect();
         let head = Head { mark, inventory: Inventory::default().toggled(&keys) };
-        let (book, (marking, unmarked, mended)) = (Mutex::new(Book { head, keys }), <_>::default());
+        let (book, (marking, unmarked, mended)) =
+            (Mutex::new(Book { head, keys, is_in_doubt: false }), <_>::default());
         Arc::new(Self { term, marks, worth, book, marking, unmarked, mended })
     }
 
