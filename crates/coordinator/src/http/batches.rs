@@ -85,10 +85,9 @@ async fn get_proof(
 ) -> Answer<Json<PublishedProof>> {
     let leader = api.node.leader()?;
     let is_final = |read: &_| !matches!(read, Err(ApiError { code: ErrorCode::NotPublished, .. }));
-    Ok(Json(
-        wait.until(leader.changes(&tenant).await?, || leader.proof(&tenant, batch), is_final)
-            .await?,
-    ))
+    let allowance = api.intake.allowances.of(&tenant);
+    let read = || allowance.read_proof(leader.proof(&tenant, batch));
+    Ok(Json(wait.until(leader.changes(&tenant).await?, read, is_final).await?))
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -110,15 +109,22 @@ async fn list_proofs(
     let leader = api.node.leader()?;
     let is_final =
         |page: &Result<ProofPage, _>| page.as_ref().map_or(true, |page| page.next > from);
-    let read = || proof_page(&leader, &tenant, from);
+    let read = || proof_page(&api, &leader, &tenant, from);
     Ok(Json(wait.until(leader.changes(&tenant).await?, read, is_final).await?))
 }
 
-async fn proof_page(leader: &Leader, tenant: &str, from: u64) -> Result<ProofPage, ApiError> {
+async fn proof_page(
+    api: &Api,
+    leader: &Leader,
+    tenant: &str,
+    from: u64,
+) -> Result<ProofPage, ApiError> {
     let JobList { next_batch, mut jobs } = leader.jobs(tenant, Some(from), PROOFS_A_PAGE).await?;
     jobs.retain(|job| job.batch < next_batch);
     let published = jobs.iter().filter(|job| job.state == JobState::Published);
-    let proofs = try_join_all(published.map(|job| leader.proof(tenant, job.batch))).await?;
+    let allowance = api.intake.allowances.of(tenant);
+    let proofs = published.map(|job| allowance.read_proof(leader.proof(tenant, job.batch)));
+    let proofs = try_join_all(proofs).await?;
     Ok(ProofPage { proofs, next: jobs.last().map_or(from, |job| job.batch + 1) })
 }
 

@@ -12,18 +12,22 @@ const MEMORY_BYTES: u64 = 128 << 20;
 const LEAST_BYTES: u64 = 64 << 10;
 /// More would only make a backlog's first batch late.
 const PLAIN_UPLOADS_AT_ONCE: usize = 2;
+/// Each is verified again, which takes a core for some milliseconds.
+const PROOFS_AT_ONCE: usize = 4;
 
 #[derive(Clone)]
 pub struct Allowance {
     memory: Arc<Semaphore>,
     turns: Arc<Semaphore>,
+    proofs: Arc<Semaphore>,
 }
 
 impl Default for Allowance {
     fn default() -> Self {
-        let [memory, turns] =
-            [MEMORY_BYTES as usize, PLAIN_UPLOADS_AT_ONCE].map(|n| Arc::new(Semaphore::new(n)));
-        Self { memory, turns }
+        let [memory, turns, proofs] =
+            [MEMORY_BYTES as usize, PLAIN_UPLOADS_AT_ONCE, PROOFS_AT_ONCE]
+                .map(|n| Arc::new(Semaphore::new(n)));
+        Self { memory, turns, proofs }
     }
 }
 
@@ -36,6 +40,11 @@ impl Allowance {
     /// A turn to have a .wtns file sliced.
     pub async fn turn(&self) -> OwnedSemaphorePermit {
         self.turns.clone().acquire_owned().await.expect("it is never closed")
+    }
+
+    pub async fn read_proof<T>(&self, read: impl Future<Output = T>) -> T {
+        let _turn = self.proofs.acquire().await;
+        read.await
     }
 
     /// Makes an answer of at most `bytes`, which counts until its last byte has been sent.
