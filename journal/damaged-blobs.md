@@ -1,0 +1,78 @@
+# Damaged blobs, stored proofs, and jobs that make leaders panic
+
+An audit of b28f2c6 found that some reads of the blob store were checked and some were not. [What holds now](../docs/damage.md)
+came with 043aac0 and 2cc6cc7. This is why.
+
+## What the old code did
+
+The tests in `damaged_blobs.rs` and `poison.rs` were run against the binary of b28f2c6.
+
+| damage | b28f2c6 |
+|---|---|
+| one bit of a shard, with the coordinator slicing | a good witness failed as `unsatisfied_witness` |
+| one bit of a shard, under a live job | the job had not ended after two minutes |
+| a cut key deleted, and the circuit registered again | it was cut into chunks of 2^9, where the job's slices were for 2^6 |
+| another statement's proof in a job's record | it was served, with status 200 |
+| a shard damaged on S3 | the test timed out: nothing mended it |
+| a slice | `witness_lost`, rightly, but the reason named no key |
+
+So the slice was not the fault that we expected: sending the witness again was already the remedy.
+The panic that follows a second cut was not run on the old binary; its test needs the new records.
+
+## A read says what it expects
+
+Some callers checked a digest after `get`, each in its own way, and more did not. Now there is no `get` without a digest, and
+`get_if` takes a test, for a blob that carries its own. The check had to go *inside* the store, and not in a wrapper:
+only there can a failed check go on to the next spare name and the next node, and keep a bad copy out of the two caches.
+The disk cache used to end each file with its own hash, which faithfully kept whatever damage it was given.
+
+## Replacing a blob on S3
+
+Garage can destroy both versions when an overwrite is interrupted ([stores](stores.md)), so a second put goes to a spare name.
+
+| option | |
+|---|---|
+| prefer the newest spare | A listing on every read, which in Garage walks over a day's tombstones. Not built. |
+| only try the next copy when a check fails | Built, but not enough: a presigned URL cannot check, and a stale record can be well formed. |
+| write the spare, then delete every earlier copy | Deletes good copies under URLs that workers hold. Not built. |
+| **write the spare, then delete the earlier copies that differ** | Built. A put to a new key costs nothing more. |
+
+The earlier copies are listed *before* the write. Listed after it, two writers could each delete the other's.
+
+The first version failed its test in the second round. Having deleted the original, it left the blob under a spare name alone, so the next
+put took the key for new and cleaned up nothing. Now the original is written again, which is safe because the spare is durable by then.
+
+## Verifying a proof again
+
+The core adopted proofs from its own memory, and has no pairings. Verifying every recent proof at recovery would add seconds of CPU to
+each failover (reasoned: 8 tenants, up to a hundred batches each, 13 ms). Trusting those proved in this term would miss a large proof whose blob is
+lost later. So the caller verifies the candidates before its call and says which it searched, and the core refuses the call, for an
+immediate retry, if a proof has appeared since.
+
+| 2^20 gates of `rollup`, embedded stores, one run on a busy machine (load 90) | b28f2c6 | now |
+|---|---|---|
+| `GET` a proof, median of 41 | 0.5 ms | 13.5 ms |
+| `register` a known circuit with 89 MB of keys, three times | 18 to 22 ms | 51 to 68 ms |
+| the same with one key deleted | mends nothing | 578 ms; the first registration took 588 |
+
+The 13 ms are on the path of every job. Remembering the digests of verified proofs would remove them, and was not built.
+Since a read now costs CPU, a tenant has four at a time.
+
+## Mending keys
+
+The client did not send a circuit that the service knew. We thought of having the leader remember the damage that it had met, but a new leader
+would forget it, and damage that nobody had met would stay. So registering reads every key. A circuit's record now holds its chunk size
+beside its key's digest, so lost keys come back as the same bytes or not at all. A manifest names its chunk size too, for the case that the record itself is gone.
+
+## Errors in tasks, and panics
+
+A task used to be repeated after *any* error, until the job's deadline six hours later. The rule is now the other way round: only a store
+that is out of reach is worth another try.
+
+For a panic in the core we weighed three guards, and built the last. Going on with the same core trusts half-changed state. Counting
+panicked terms against every live job is general, but fails the innocent with the guilty. So a value on the stack names the run in hand, and a panic
+that unwinds through it costs that run three strikes; any other costs every live run one; six are too many. The fallback keeps the guard
+general when somebody forgets to name the run. In the test a poisoned job ends two terms, and its neighbour is proved.
+
+Not covered: a panic that a call causes ends a term each time that the call is made, and six of those fail the jobs that lived through them.
+A receipt or a shelf of the archive whose task panics is tried again for ever, without ending the term.
