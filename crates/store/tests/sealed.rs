@@ -1,0 +1,102 @@
+//! Sealed terms on the embedded stores, in the cases that a whole service does not reach.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use shardproof_store::{
+    Blobs, Deployment, Error, MAX_COMMIT_BYTES, MAX_WRITES, Restoring, Sealed, StoreConfig, Term,
+    Worth, Write,
+};
+use tempfile::TempDir;
+
+type Records = BTreeMap<String, Vec<u8>>;
+
+struct Stores {
+    raw: Arc<dyn Term>,
+    blobs: Blobs,
+    _dir: TempDir,
+}
+
+fn worth(_: &str) -> Worth {
+    Worth::Irreplaceable
+}
+
+fn put(key: &str, value: impl Into<Vec<u8>>) -> Write {
+    Write::Put(key.into(), value.into())
+}
+
+impl Stores {
+    async fn new() -> Self {
+        let dir = TempDir::new().unwrap();
+        let (metadata, blobs) = StoreConfig::embedded(dir.path()).open().await.unwrap();
+        Self { raw: metadata.lead("").await.unwrap(), blobs, _dir: dir }
+    }
+
+    async fn open(&self) -> Result<(Arc<Sealed>, Records), Error> {
+        Sealed::open(self.raw.clone(), self.blobs.clone(), worth, Deployment(rand::random())).await
+    }
+
+    async fn commit(&self, writes: Vec<Write>) {
+        self.open().await.unwrap().0.commit(writes).await.unwrap();
+    }
+
+    async fn records(&self) -> Records {
+        self.open().await.unwrap().1
+    }
+
+    async fn stored(&self, key: &str) -> Vec<u8> {
+        self.raw.scan(key).await.unwrap().remove(0).1
+    }
+}
+
+#[tokio::test]
+async fn the_largest_commit_fits_with_its_copies() {
+    let stores = Stores::new().await;
+    let value = vec![0; MAX_COMMIT_BYTES / MAX_WRITES - 200];
+    let writes = (0..MAX_WRITES).map(|number| put(&format!("{number:0200}"), value.clone()));
+    stores.commit(writes.collect()).await;
+    assert_eq!(stores.records().await.len(), MAX_WRITES);
+}
+
+#[tokio::test]
+async fn a_bit_that_is_flipped_in_a_key_makes_no_record_and_loses_none() {
+    let stores = Stores::new().await;
+    stores.commit(vec![put("job/0", "value")]).await;
+    let moved = put("job/1", stores.stored("job/0").await);
+    stores.raw.commit(vec![Write::Delete("job/0".into()), moved]).await.unwrap();
+    assert_eq!(stores.records().await, [("job/0".into(), "value".into())].into());
+    assert_eq!(stores.raw.scan("job/1").await.unwrap(), []);
+}
+
+#[tokio::test]
+async fn an_earlier_value_that_is_put_back_is_not_believed() {
+    for copy in ["job/0", "copy/job/0"] {
+        let stores = Stores::new().await;
+        stores.commit(vec![put("job/0", "live")]).await;
+        let earlier = put(copy, stores.stored(copy).await);
+        stores.commit(vec![put("job/0", "proved")]).await;
+        stores.raw.commit(vec![earlier]).await.unwrap();
+        assert_eq!(stores.records().await, [("job/0".into(), Vec::new())].into());
+    }
+}
+
+#[tokio::test]
+async fn nobody_leads_on_a_restore_that_was_interrupted() {
+    let stores = Stores::new().await;
+    stores.commit(vec![put("job/0", "value")]).await;
+    let begin = || Restoring::begin(stores.raw.clone(), stores.blobs.clone(), worth);
+    begin().await.unwrap().term.commit(vec![put("floor", "1")]).await.unwrap();
+    assert!(matches!(stores.open().await, Err(Error::Refused(_))));
+    begin().await.unwrap().finish().await.unwrap();
+    assert_eq!(stores.records().await.len(), 2);
+}
+
+#[tokio::test]
+async fn two_empty_metadata_stores_never_both_get_one_bucket() {
+    for _ in 0..20 {
+        let (first, second) = (Stores::new().await, Stores::new().await);
+        let second = Stores { blobs: first.blobs.clone(), ..second };
+        let _ = tokio::join!(first.open(), second.open());
+        assert!(first.open().await.is_err() || second.open().await.is_err());
+    }
+}
