@@ -75,6 +75,7 @@ tests:
     input_series:
       - *leading
       - { series: shardproof_epoch, values: "0+1x60" }
+      - { series: shardproof_mended_records_total, values: "1x60" }
       - { series: shardproof_unreadable_records, values: "1x60" }
       - { series: 'shardproof_jobs{state="failed"}', values: "1x60" }
       - { series: shardproof_core_busy_seconds_total, values: "0+55x60" }
@@ -89,4 +90,5 @@ tests:
           - { labels: '{alertname="ShardproofSlowJobs"}', value: 1 }
           - { labels: '{alertname="ShardproofLeadershipUnsteady"}', value: 1 }
           - { labels: '{alertname="ShardproofCoreSaturated"}', value: 1 }
+          - { labels: '{alertname="ShardproofRecordMended"}', value: 1 }
           - { labels: '{alertname="ShardproofRecordUnreadable"}', value: 1 }

@@ -51,6 +51,10 @@ groups:
         for: 10m
         labels: { severity: ticket }
         annotations: { summary: "The leader's deciding thread is nearly always busy." }
+      - alert: ShardproofRecordMended
+        expr: max(shardproof_mended_records_total) > 0
+        labels: { severity: ticket }
+        annotations: { summary: "A damaged record was mended from its copy. A disk may be failing." }
       - alert: ShardproofRecordUnreadable
         expr: max(shardproof_unreadable_records) > 0
         labels: { severity: page }
