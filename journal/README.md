@@ -40,6 +40,7 @@ are not kept up to date with the code; [`docs/`](../docs) is.
 | [stores](stores.md) | How are etcd and Garage held to a latency budget, with a member frozen? |
 | [old-disks-and-power-cuts](old-disks-and-power-cuts.md) | In which four ways could the stores lose or deny an acknowledged write? |
 | [damaged-blobs](damaged-blobs.md) | How is a damaged blob or proof caught and mended, and a job that makes leaders panic set aside? |
+| [sealed-records](sealed-records.md) | How is a damaged or deleted record seen and mended, and how is a metadata store tied to its bucket? |
 | [allocator](allocator.md) | Why did the leader's memory creep with nothing leaking? |
 | [operator](operator.md) | What should the dashboard, the metrics and the receipts show? |
 | [receipt-chain](receipt-chain.md) | How does a market miss no payment, and make none twice, after a restore that the service cannot see? |
