@@ -6,7 +6,7 @@ use std::{
     time::Duration,
 };
 
-use shardproof_protocol::{Id, Order};
+use shardproof_protocol::Order;
 use shardproof_prover::CutKey;
 use shardproof_store::{Error, MAX_COMMIT_BYTES, MAX_WRITES, Term, Write};
 use tokio::{
@@ -16,21 +16,20 @@ use tokio::{
 };
 
 use crate::{
-    core::{Action, Core, Policy, SessionId, Time},
+    Workshop,
+    core::{Action, Core, Policy},
     keys,
-    panics::{Handling, contain},
+    panics::contain,
     proofs::Proved,
     records::{Cut, JobRecord, Records},
-    tasks::{Outcome, Task, Workshop},
+    scheduler::SessionId,
+    time::Time,
 };
 
 /// Calls that are taken together before the core plans, which is what costs time.
 const BATCH: usize = 256;
 
 pub type Call = Box<dyn FnOnce(&mut Driver) + Send>;
-
-/// A task's outcome and the run that it serves, or the task to be run again.
-type Finished = Result<(Outcome, Option<Id>), Box<Task>>;
 
 pub struct Caller {
     pub confirm: oneshot::Sender<()>,
@@ -54,7 +53,8 @@ pub struct Driver {
     shop: Workshop,
     callers: Vec<Caller>,
     pending: VecDeque<Pending>,
-    tasks: JoinSet<Finished>,
+    /// Each ends in a call that reports its result.
+    tasks: JoinSet<Call>,
 }
 
 /// Reads what earlier leaders left, and makes a core of it.
@@ -68,7 +68,7 @@ pub async fn recover(
     let records = Records::parse(pairs)?;
     let mut circuits = BTreeMap::new();
     for (&circuit, &Cut { key: stored, .. }) in
-        records.tenants.values().flat_map(|tenant| &tenant.circuits)
+        records.ledger.tenants.values().flat_map(|tenant| &tenant.circuits)
     {
         if circuits.contains_key(&circuit) {
             continue;
@@ -85,7 +85,7 @@ pub async fn recover(
     }
     // The last leader may have died between a proof and its sharing.
     let mut unshared = Vec::new();
-    for (name, tenant) in &records.tenants {
+    for (name, tenant) in &records.ledger.tenants {
         let jobs = || tenant.jobs.values();
         for statement in jobs().filter(|job| job.run().is_some()).filter_map(|job| job.statement) {
             let Some((_, key)) = circuits.get(&statement.circuit) else { continue };
@@ -97,7 +97,7 @@ pub async fn recover(
     }
     Ok(contain(|| {
         let mut core = Core::recover(now, policy, seed, records, circuits);
-        unshared.iter().for_each(|(tenant, proved)| core.share_proof(tenant, proved));
+        unshared.iter().for_each(|(tenant, proved)| core.ledger(|l| l.share_proof(tenant, proved)));
         core
     })?)
 }
@@ -127,6 +127,11 @@ impl Driver {
         self.callers.push(caller);
     }
 
+    pub fn leave(&mut self, session: SessionId) {
+        self.sessions.remove(&session);
+        self.core.scheduler(|scheduler| scheduler.leave(session));
+    }
+
     /// Returns the error that ended the term.
     pub async fn run(
         mut self,
@@ -137,7 +142,7 @@ impl Driver {
         let (mut calls, mut lost) = (Vec::new(), term.lost());
         loop {
             let wake = self.origin.0 + Duration::from_micros(self.core.next_wake() - self.origin.1);
-            let (mut committed, mut finished) = (None, None);
+            let mut committed = None;
             tokio::select! {
                 biased;
                 () = &mut lost => return Error::Deposed.into(),
@@ -146,7 +151,7 @@ impl Driver {
                     Err(error) => return error.into(),
                 },
                 Some(task) = self.tasks.join_next() => match task {
-                    Ok(task) => finished = Some(task),
+                    Ok(call) => calls.push(call),
                     Err(panic) => return panic.into(),
                 },
                 1.. = inbox.recv_many(&mut calls, BATCH) => {}
@@ -157,7 +162,7 @@ impl Driver {
             self.core.at(self.origin.1 + (start - self.origin.0).as_micros() as Time);
             // Replies that are already here must not be taken for late ones.
             calls.extend(std::iter::from_fn(|| inbox.try_recv().ok()).take(16 * BATCH));
-            if let Err(panic) = contain(|| self.step(committed, finished, &mut calls)) {
+            if let Err(panic) = contain(|| self.step(committed, &mut calls)) {
                 // A commit that is cut short would leave the term unable to give strikes.
                 committing.join_next().await;
                 return panic.into();
@@ -170,25 +175,12 @@ impl Driver {
         }
     }
 
-    fn step(
-        &mut self,
-        committed: Option<Vec<Pending>>,
-        finished: Option<Finished>,
-        calls: &mut Vec<Call>,
-    ) {
+    fn step(&mut self, committed: Option<Vec<Pending>>, calls: &mut Vec<Call>) {
         for pending in committed.into_iter().flatten() {
             match pending {
                 Pending::Commit { number, .. } => self.core.committed(number),
                 Pending::Caller(caller) => drop(caller.confirm.send(())),
             }
-        }
-        match finished {
-            Some(Ok((outcome, run))) => {
-                let _handling = run.map(Handling);
-                self.core.finished(outcome);
-            }
-            Some(Err(task)) => self.core.stalled(*task),
-            None => {}
         }
         calls.drain(..).for_each(|call| call(self));
         self.act();
@@ -208,19 +200,26 @@ impl Driver {
                         .get(&session)
                         .is_some_and(|to| to.try_send(order).is_err() || last)
                     {
-                        self.sessions.remove(&session);
-                        self.core.leave(session);
+                        self.leave(session);
                     }
                 }
                 Action::Run(task) => {
                     let shop = self.shop.clone();
                     self.tasks.spawn(async move {
-                        let outcome = task.run(&shop).await.map(|outcome| (outcome, task.serves()));
-                        outcome.map_err(|error| {
-                            let run = task.serves().map(tracing::field::display);
-                            tracing::warn!(run, "a task will be tried again: {error:#}");
-                            Box::new(task)
-                        })
+                        let outcome = task.run(&shop).await;
+                        Box::new(|driver: &mut Self| {
+                            driver.core.proving(|p| p.finished(task, outcome))
+                        }) as Call
+                    });
+                }
+                Action::Archive(shelf) => {
+                    let archive = self.shop.archive.clone();
+                    self.tasks.spawn(async move {
+                        let put = archive.put(&shelf.records).await;
+                        let put =
+                            put.inspect_err(|error| tracing::warn!("cannot archive: {error}"));
+                        let shelved = put.is_ok().then_some(shelf.shelved);
+                        Box::new(|driver: &mut Self| driver.core.archived(shelved)) as Call
                     });
                 }
                 Action::Changed(tenant) => {

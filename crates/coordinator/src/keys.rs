@@ -6,24 +6,45 @@
 //! Garage keeps a deleted blob's row for a day, and a listing walks on past its prefix until it has
 //! a page of live ones. So what is collected sorts first, where no other listing meets it.
 
+use serde::{Deserialize, Serialize};
 use shardproof_circuit::Digest;
-use shardproof_protocol::Id;
+use shardproof_protocol::{Id, Source};
+use shardproof_prover::Input;
 use shardproof_store::part_key;
-
-use crate::records::{Home, SliceRef};
 
 /// Holds one folder for each upload. Collected.
 pub const UPLOADS: &str = "_uploads";
-/// Holds one folder for each try at a job. Collected.
+/// Holds one folder for each run of a job. Collected.
 pub const JOURNALS: &str = "_journals";
 /// Holds a mark for each `CutKey`, by which followers learn of circuits.
 pub const CUTS: &str = "cuts";
 pub const PROOFS: &str = "proofs";
 pub const RECEIPTS: &str = "receipts";
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SliceRef {
+    pub digest: Digest,
+    pub bytes: u64,
+    pub home: Home,
+}
+
+/// Which blob of its upload a slice is in.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Home {
+    /// One of its own.
+    #[default]
+    Own,
+    /// One that it shares with other small slices.
+    Pack { digest: Digest, offset: u64 },
+}
+
 /// A shard, a basis or a circuit's `CutKey`.
 pub fn key(digest: Digest) -> String {
     format!("keys/{digest}")
+}
+
+pub fn key_source((Input { digest, .. }, bytes): (Input, u64)) -> Source {
+    Source { digest, key: key(digest), bytes }
 }
 
 pub fn cut(stored: Digest) -> String {

@@ -11,8 +11,8 @@ use shardproof_circuit::Digest;
 use shardproof_protocol::{
     Address, Hello, Id, Order, Report, SignedReceipt,
     api::{
-        ApiError, ErrorCode, Failure, JobList, JobState, JobStatus, Overview, PublishedProof,
-        Timeline, VerdictSummary, Waiting, WorkerStatus,
+        ApiError, ErrorCode, JobList, JobState, JobStatus, Overview, PublishedProof, Timeline,
+        VerdictSummary, Waiting, WorkerStatus,
     },
 };
 use shardproof_prover::CutKey;
@@ -21,18 +21,23 @@ use shardproof_verifier::{Fr, format_public};
 use tokio::sync::{Semaphore, mpsc, oneshot, watch};
 
 use crate::{
-    core::{Core, Lookup, Opened, Prior, SessionId, Submission, UploadInfo, status_of},
+    core::Core,
     driver::{Call, Caller, Driver},
-    intake::store_cut_key,
-    keys,
+    keys::{self, SliceRef},
+    ledger::{Ledger, Prior, Submission, UploadInfo, status_of},
     proofs::Proved,
     records::{
-        Cut, JobRecord, Manifest, ProofRecord, SliceRef, Statement, Stored, decode, encode, key,
+        Cut, FailureRecord, JobRecord, Lookup, Manifest, ProofRecord, Statement, Stored, decode,
+        encode, key,
     },
-    tasks::Workshop,
+    scheduler::SessionId,
+    workshop::{Workshop, store_cut_key},
 };
 
 type Result<T> = std::result::Result<T, ApiError>;
+
+/// A job's status, and its proof once that is published.
+type Job = (JobStatus, Option<Stored>);
 
 /// Calls whose writes may wait for the store, and so be ahead of a job's next journal entry.
 const CALLS_AT_ONCE: usize = 1024;
@@ -46,12 +51,18 @@ pub struct Leader {
     pub(crate) epoch: u64,
 }
 
+pub enum Opened {
+    /// The statement is known, so the job is acknowledged and no witness is needed.
+    Job(Box<JobStatus>),
+    Upload(Id),
+}
+
 /// The end of an upload.
 pub enum Witness {
     /// One for each chunk, all durable.
     Slices(Vec<SliceRef>),
     /// It could not be sliced. `digest` is that of what was sent.
-    Bad { digest: Digest, failure: Failure },
+    Bad { digest: Digest, failure: FailureRecord },
 }
 
 /// A worker's connection. Dropping it tells the core that the worker has left.
@@ -108,14 +119,46 @@ impl Leader {
         Ok(answer)
     }
 
+    async fn peek_ledger<T: Send + 'static>(
+        &self,
+        tenant: &str,
+        call: impl FnOnce(&mut Ledger, &str) -> T + Send + 'static,
+    ) -> Result<T> {
+        let tenant = tenant.to_owned();
+        self.peek(move |driver| driver.core.ledger(|ledger| call(ledger, &tenant))).await
+    }
+
     async fn as_tenant<T: Send + 'static>(
         &self,
         tenant: &str,
-        call: impl FnOnce(&mut Core, &str) -> Result<T> + Send + 'static,
+        call: impl FnOnce(&mut Ledger, &str) -> Result<T> + Send + 'static,
     ) -> Result<T> {
+        self.as_tenant_then(tenant, call, |_, _, answer| Ok(answer)).await
+    }
+
+    /// `then` sees all that has followed from `call`.
+    async fn as_tenant_then<T, U: Send + 'static>(
+        &self,
+        tenant: &str,
+        call: impl FnOnce(&mut Ledger, &str) -> Result<T> + Send + 'static,
+        then: impl FnOnce(&Ledger, &str, T) -> Result<U> + Send + 'static,
+    ) -> Result<U> {
         let tenant = tenant.to_owned();
-        self.call(move |core| core.check_records(&tenant).and_then(|()| call(core, &tenant)))
-            .await?
+        let call = move |core: &mut Core| {
+            let answer =
+                core.ledger(|l| l.check_records(&tenant).and_then(|()| call(l, &tenant)))?;
+            core.ledger(|ledger| then(ledger, &tenant, answer))
+        };
+        self.call(call).await?
+    }
+
+    /// Returns the status of the batch that `call` returns.
+    async fn change(
+        &self,
+        tenant: &str,
+        call: impl FnOnce(&mut Ledger, &str) -> Result<u64> + Send + 'static,
+    ) -> Result<JobStatus> {
+        Ok(self.found(tenant, self.as_tenant_then(tenant, call, Ledger::job).await?).await?.0)
     }
 
     /// Returns when the term is over.
@@ -143,8 +186,7 @@ impl Leader {
 
     /// Whether [`Self::add_circuit`] would be let through, asked before generating keys for nothing.
     pub async fn may_add_circuit(&self, tenant: &str, circuit: Digest, gates: u64) -> Result<()> {
-        self.as_tenant(tenant, move |core, tenant| core.may_add_circuit(tenant, circuit, gates))
-            .await
+        self.as_tenant(tenant, move |l, t| l.may_add_circuit(t, circuit, gates)).await
     }
 
     /// The circuit's shards and bases must be durable.
@@ -152,8 +194,7 @@ impl Leader {
         let bytes = key.to_bytes();
         let stored = Digest::of(&bytes);
         store_cut_key(&self.shop.blobs, bytes.into()).await.map_err(unavailable)?;
-        self.as_tenant(tenant, move |core, tenant| core.add_circuit(tenant, circuit, stored, key))
-            .await
+        self.as_tenant(tenant, move |l, t| l.add_circuit(t, circuit, stored, key)).await
     }
 
     /// The circuit's cut if any tenant has registered it, and its key unless that is lost.
@@ -161,20 +202,20 @@ impl Leader {
         &self,
         circuit: Digest,
     ) -> Result<(Option<Cut>, Option<Arc<CutKey>>)> {
-        self.call(move |core| (core.cut(circuit), core.known_circuit(circuit))).await
+        self.call(move |core| core.ledger(|l| (l.cut(circuit), l.known_circuit(circuit)))).await
     }
 
     pub async fn circuit(&self, tenant: &str, circuit: Digest) -> Result<Arc<CutKey>> {
-        self.as_tenant(tenant, move |core, tenant| core.circuit(tenant, circuit)).await
+        self.as_tenant(tenant, move |l, t| l.circuit(t, circuit)).await
     }
 
     pub async fn circuits(&self, tenant: &str) -> Result<Vec<(Digest, Arc<CutKey>)>> {
-        self.as_tenant(tenant, |core, tenant| Ok(core.circuits(tenant))).await
+        self.as_tenant(tenant, |l, t| Ok(l.circuits(t))).await
     }
 
     /// The logarithm of the chunk size that suits the fleet.
     pub async fn chunk_size_for(&self, gates: u64) -> Result<u8> {
-        self.peek(move |driver| driver.core.log_chunk_for(gates)).await
+        self.peek(move |driver| driver.core.scheduler(|s| s.log_chunk_for(gates))).await
     }
 
     /// A record that is known to have been archived.
@@ -183,8 +224,7 @@ impl Leader {
     }
 
     async fn prior(&self, tenant: &str, batch: u64, statement: Option<Statement>) -> Result<Prior> {
-        let name = tenant.to_owned();
-        let floor = self.peek(move |driver| driver.core.floor(&name)).await?;
+        let floor = self.peek_ledger(tenant, |ledger, tenant| ledger.floor(tenant)).await?;
         let mut prior = Prior { floor, ..Prior::default() };
         if batch < floor {
             prior.job = Some(self.shelved(key::job(tenant, batch)).await?);
@@ -197,11 +237,8 @@ impl Leader {
 
     /// All that claims to be the tenant's proof of this statement, the oldest first.
     async fn stored_proofs(&self, tenant: &str, statement: Statement) -> Result<Vec<Stored>> {
-        let name = tenant.to_owned();
-        let look = move |Driver { core, .. }: &mut Driver| {
-            (core.floor(&name), core.stored_proofs(&name, statement))
-        };
-        let (floor, recent) = self.peek(look).await?;
+        let look = move |l: &mut Ledger, t: &str| (l.floor(t), l.stored_proofs(t, statement));
+        let (floor, recent) = self.peek_ledger(tenant, look).await?;
         let archived = match floor {
             0 => None,
             _ => self.archived_proof(tenant, statement).await?,
@@ -242,8 +279,7 @@ impl Leader {
         statement: Statement,
         own: &Stored,
     ) -> Result<Proved> {
-        let name = tenant.to_owned();
-        let key = self.peek(move |driver| driver.core.circuit(&name, statement.circuit)).await??;
+        let key = self.peek_ledger(tenant, move |l, t| l.circuit(t, statement.circuit)).await??;
         let error = match Proved::load(&self.shop, &key, statement, own).await {
             Ok(proved) => return Ok(proved),
             Err(error) => error,
@@ -267,19 +303,21 @@ impl Leader {
         deadline_s: Option<u64>,
     ) -> Result<Opened> {
         let prior = self.prior(tenant, batch, Some(Statement::new(circuit, &public))).await?;
-        self.as_tenant(tenant, move |core, tenant| {
-            core.open(tenant, batch, circuit, public, deadline_s, &prior)
+        let open =
+            move |l: &mut Ledger, t: &str| l.open(t, batch, circuit, public, deadline_s, &prior);
+        Ok(match self.as_tenant(tenant, open).await? {
+            Some(upload) => Opened::Upload(upload),
+            None => Opened::Job(Box::new(self.job(tenant, batch).await?)),
         })
-        .await
     }
 
     pub async fn upload(&self, tenant: &str, id: Id) -> Result<UploadInfo> {
-        self.as_tenant(tenant, move |core, tenant| core.upload(tenant, id)).await
+        self.as_tenant(tenant, move |l, t| l.upload(t, id)).await
     }
 
     /// A slice is durable, so its chunk can be started.
     pub async fn slice_stored(&self, upload: Id, chunk: u32, slice: SliceRef) {
-        self.tell(move |driver| driver.core.slice_stored(upload, chunk, slice)).await;
+        self.tell(move |driver| driver.core.ledger(|l| l.slice_stored(upload, chunk, slice))).await;
     }
 
     /// Acknowledges a job.
@@ -290,13 +328,13 @@ impl Leader {
         public: Vec<Fr>,
         witness: Witness,
     ) -> Result<JobStatus> {
-        let name = tenant.to_owned();
-        let Ok(upload) = self.peek(move |driver| driver.core.upload(&name, id)).await? else {
-            let repeated = move |core: &mut Core, tenant: &str| match core.submitted(tenant, id) {
-                Some(status) => Ok(status),
-                None => core.upload(tenant, id).and(Err(term_over())),
-            };
-            return self.as_tenant(tenant, repeated).await;
+        let Ok(upload) = self.peek_ledger(tenant, move |l, t| l.upload(t, id)).await? else {
+            let repeated =
+                move |ledger: &mut Ledger, tenant: &str| match ledger.submitted(tenant, id) {
+                    Some(batch) => Ok(batch),
+                    None => ledger.upload(tenant, id).and(Err(term_over())),
+                };
+            return self.change(tenant, repeated).await;
         };
         let (digest, witness) = match witness {
             Witness::Bad { digest, failure } => (digest, Err(failure)),
@@ -314,29 +352,27 @@ impl Leader {
         let statement = Statement::new(upload.circuit, &public);
         let prior = self.prior(tenant, upload.batch, Some(statement)).await?;
         let submission = Submission { public, digest, witness };
-        self.as_tenant(tenant, move |core, tenant| core.submit(tenant, id, submission, &prior))
-            .await
+        self.change(tenant, move |l, t| l.submit(t, id, submission, &prior)).await
     }
 
-    async fn shelved_job(&self, tenant: &str, batch: u64) -> Result<(JobStatus, Option<Stored>)> {
+    async fn shelved_job(&self, tenant: &str, batch: u64) -> Result<Job> {
         let job: JobRecord = self.shelved(key::job(tenant, batch)).await?;
         Ok((status_of(tenant, batch, &job, u64::MAX), job.proof().cloned()))
     }
 
-    async fn find(&self, tenant: &str, batch: u64) -> Result<(JobStatus, Option<Stored>)> {
-        match self.as_tenant(tenant, move |core, tenant| core.job(tenant, batch)).await? {
+    async fn found(&self, tenant: &str, job: Lookup<Job>) -> Result<Job> {
+        match job {
             Lookup::Here(found) => Ok(found),
             Lookup::Archived(batch) => self.shelved_job(tenant, batch).await,
         }
     }
 
     pub async fn job(&self, tenant: &str, batch: u64) -> Result<JobStatus> {
-        Ok(self.find(tenant, batch).await?.0)
+        self.change(tenant, move |_, _| Ok(batch)).await
     }
 
     pub async fn jobs(&self, tenant: &str, from: Option<u64>, limit: usize) -> Result<JobList> {
-        let list =
-            move |core: &mut Core, t: &str| Ok((core.next_batch(t), core.jobs(t, from, limit)));
+        let list = move |l: &mut Ledger, t: &str| Ok((l.next_batch(t), l.jobs(t, from, limit)));
         let (next_batch, jobs) = self.as_tenant(tenant, list).await?;
         let jobs = stream::iter(jobs).map(|job| async move {
             match job {
@@ -350,7 +386,8 @@ impl Leader {
     }
 
     pub async fn proof(&self, tenant: &str, batch: u64) -> Result<PublishedProof> {
-        let (status, proof) = self.find(tenant, batch).await?;
+        let job = self.as_tenant(tenant, move |ledger, tenant| ledger.job(tenant, batch)).await?;
+        let (status, proof) = self.found(tenant, job).await?;
         if let (Some(proof), Some(statement)) = (proof, statement_of(&status)) {
             let ProofRecord { public, proof } =
                 self.published(tenant, batch, statement, &proof).await?.into_record();
@@ -368,21 +405,22 @@ impl Leader {
     }
 
     pub async fn cancel(&self, tenant: &str, batch: u64) -> Result<JobStatus> {
-        self.as_tenant(tenant, move |core, tenant| core.cancel(tenant, batch)).await
+        self.change(tenant, move |l, t| l.cancel(t, batch).and(Ok(batch))).await
     }
 
     pub async fn retry(&self, tenant: &str, batch: u64) -> Result<JobStatus> {
         let prior =
             self.prior(tenant, batch, statement_of(&self.job(tenant, batch).await?)).await?;
-        self.as_tenant(tenant, move |core, tenant| core.retry(tenant, batch, &prior)).await
+        self.change(tenant, move |l, t| l.retry(t, batch, &prior).and(Ok(batch))).await
     }
 
     pub async fn skip(&self, tenant: &str, batch: u64) -> Result<JobStatus> {
-        self.as_tenant(tenant, move |core, tenant| core.skip(tenant, batch)).await
+        self.change(tenant, move |l, t| l.skip(t, batch).and(Ok(batch))).await
     }
 
     pub async fn timeline(&self, tenant: &str, batch: u64) -> Result<Timeline> {
-        self.as_tenant(tenant, move |core, tenant| Ok(core.timeline(tenant, batch))).await
+        let tenant = tenant.to_owned();
+        self.call(move |core| core.scheduler(|s| s.timeline(&tenant, batch))).await
     }
 
     /// Fires when one of the tenant's jobs changes its state, and closes with the term.
@@ -392,15 +430,16 @@ impl Leader {
     }
 
     pub async fn workers(&self) -> Result<Vec<WorkerStatus>> {
-        self.call(|core| core.workers()).await
+        self.call(|core| core.scheduler(|scheduler| scheduler.workers())).await
     }
 
     pub async fn verdicts(&self, from: u64, limit: usize) -> Result<Vec<VerdictSummary>> {
-        self.call(move |core| core.verdicts(from, limit)).await
+        self.call(move |core| core.proving(|proving| proving.verdicts(from, limit))).await
     }
 
     pub async fn receipts(&self, from: u64, limit: usize) -> Result<Vec<(u64, SignedReceipt)>> {
-        let receipts = self.call(move |core| core.receipts(from, limit)).await?;
+        let receipts =
+            self.call(move |core| core.proving(|proving| proving.receipts(from, limit))).await?;
         let receipts = stream::iter(receipts).map(|(number, receipt)| async move {
             let stored = match receipt {
                 Lookup::Here(stored) => stored,
@@ -432,19 +471,15 @@ impl Session {
     /// Waits if the core is behind.
     pub async fn report(&self, report: Report) {
         let id = self.id;
-        self.leader.tell(move |driver| driver.core.report(id, report)).await;
+        self.leader.tell(move |driver| driver.core.scheduler(|s| s.report(id, report))).await;
     }
 }
 
 impl Drop for Session {
     fn drop(&mut self) {
         let (leader, id) = (self.leader.clone(), self.id);
-        let leave = move |driver: &mut Driver| {
-            driver.sessions.remove(&id);
-            driver.core.leave(id);
-        };
         if let Ok(runtime) = tokio::runtime::Handle::try_current() {
-            runtime.spawn(async move { leader.tell(leave).await });
+            runtime.spawn(async move { leader.tell(move |driver| driver.leave(id)).await });
         }
     }
 }

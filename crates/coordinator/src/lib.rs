@@ -1,39 +1,45 @@
 //! The coordinator: it takes batches from tenants, drives workers through the barriers, and blames.
 //!
-//! [`core`] makes every decision, and has no sockets, disk or clock. [`tasks`] do its heavy work.
-//! A [`Node`] runs both for as long as it leads, and its [`Leader`] is what the servers call.
+//! [`ledger`], [`scheduler`] and [`proving`] make every decision, with no sockets, disk or clock, and
+//! [`core`] passes events among them. A [`Node`] runs the core for as long as it leads, and its
+//! [`Leader`] is what the servers call.
 
-mod assignment;
 mod collector;
+pub mod commits;
+mod connection_limits;
 pub mod core;
-mod door;
 mod driver;
-mod entry;
 pub mod evidence;
-mod fitness;
 pub mod gateway;
 pub mod host;
 pub mod http;
 pub mod intake;
 pub mod keys;
 mod leader;
+pub mod ledger;
+mod memory_budget;
 mod node;
 mod opening;
 mod panics;
 pub mod proofs;
+pub mod proving;
 pub mod records;
 mod restore;
+pub mod scheduler;
 mod setback;
+mod shard_prefetch;
 mod sockets;
-mod stocking;
-pub mod tasks;
+pub mod spec;
+mod step_down;
+pub mod time;
+pub mod work;
+mod workshop;
 
 pub use self::{
-    core::{Opened, Policy, Rounds, UploadInfo},
+    core::Policy,
     driver::recover,
     leader::{Leader, Session, Witness},
     node::Node,
-    records::SliceRef,
     restore::{Restored, restore},
-    tasks::Workshop,
+    workshop::Workshop,
 };

@@ -10,8 +10,8 @@ use shardproof_store::{Archive, Blobs, Deployment, Error, Metadata, Sealed, Term
 use tokio::sync::{mpsc, watch};
 
 use crate::{
-    Leader, collector, core::Policy, driver::Driver, fitness, opening, panics::Panic, stocking,
-    tasks::Workshop,
+    Leader, Workshop, collector, core::Policy, driver::Driver, opening, panics::Panic,
+    shard_prefetch, step_down,
 };
 
 const INBOX: usize = 8192;
@@ -23,7 +23,7 @@ const MAKING_WAY: Duration = Duration::from_secs(3);
 #[derive(Clone)]
 pub struct Node {
     pub(crate) metadata: Arc<dyn Metadata>,
-    pub(crate) vitals: Arc<fitness::Vitals>,
+    pub(crate) vitals: Arc<step_down::Vitals>,
     pub(crate) shop: Workshop,
     leader: watch::Sender<Result<Leader, ApiError>>,
 }
@@ -67,7 +67,7 @@ impl Node {
         let mut shutdown = std::pin::pin!(shutdown);
         let (mut background, key_blobs) =
             (tokio::task::JoinSet::<()>::new(), self.key_blobs().clone());
-        background.spawn(async move { stocking::stock(&key_blobs).await });
+        background.spawn(async move { shard_prefetch::prefetch(&key_blobs).await });
         loop {
             let elected = tokio::select! {
                 biased;
@@ -100,12 +100,12 @@ impl Node {
         let mut leader = self.leader.subscribe();
         let leader = leader.wait_for(Result::is_ok).await.map(|leader| leader.clone());
         let leader = leader.expect("we hold the sender").expect("it was waited for");
-        fitness::watch(leader, &*self.metadata, &self.vitals).await
+        step_down::watch(leader, &*self.metadata, &self.vitals).await
     }
 
     async fn stand(&self, advertise: &str) -> Result<Arc<dyn Term>, Error> {
         if self.metadata.has_standbys() {
-            fitness::reach(self.blobs()).await;
+            step_down::reach(self.blobs()).await;
         }
         self.metadata.lead(advertise).await
     }

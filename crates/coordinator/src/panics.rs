@@ -70,6 +70,7 @@ pub fn contain<T>(work: impl FnOnce() -> T) -> Result<T, Panic> {
 
 #[cfg(test)]
 mod tests {
+    use shardproof_prover::{Outline, Scheme};
     use shardproof_store::StoreConfig;
 
     use super::*;
@@ -83,8 +84,7 @@ mod tests {
         let record = |run| RunRecord {
             tenant: "alice".into(),
             batch: 0,
-            log_chunk: 0,
-            schedule: Default::default(),
+            outline: Outline { scheme: Scheme::Pst, log_chunk: 0, schedule: Default::default() },
             attempt: 1,
             discarded: None,
             proved: (run == over).then_some(true),

@@ -32,7 +32,7 @@ pub async fn restore(term: Arc<dyn Term>, blobs: Blobs) -> anyhow::Result<Restor
     let records = Records::parse(restoring.records.clone().into_iter().collect())?;
 
     let mut floors: BTreeMap<_, _> =
-        records.tenants.iter().map(|(name, tenant)| (name.clone(), tenant.floor)).collect();
+        records.ledger.tenants.iter().map(|(name, tenant)| (name.clone(), tenant.floor)).collect();
     for (tenant, batch) in archive.list("job").await?.iter().filter_map(|job| numbered(job)) {
         let floor = floors.entry(tenant.trim_start_matches("job/").into()).or_default();
         *floor = (batch + 1).max(*floor);
@@ -40,7 +40,7 @@ pub async fn restore(term: Arc<dyn Term>, blobs: Blobs) -> anyhow::Result<Restor
     let shelved = archive.list("receipt").await?;
     let shelved = shelved.iter().filter_map(|receipt| Some(numbered(receipt)?.1 + 1)).max();
     let shelved = shelved.unwrap_or(0);
-    let (mut feed, mut paid) = (records.feed, BTreeSet::new());
+    let (mut feed, mut paid) = (records.proving.feed, BTreeSet::new());
     for number in feed.count..shelved {
         let signed = archived_receipt(&archive, &blobs, number).await?;
         paid.extend(signed.as_ref().map(|signed| signed.receipt.run));
@@ -49,7 +49,7 @@ pub async fn restore(term: Arc<dyn Term>, blobs: Blobs) -> anyhow::Result<Restor
     let is_archived = |tenant: &str, batch| floors.get(tenant).is_some_and(|&floor| batch < floor);
     let is_over = |run: &str| {
         let run = run.parse().ok().filter(|run| !paid.contains(run));
-        let journal = run.and_then(|run| records.journals.get(&run));
+        let journal = run.and_then(|run| records.proving.journals.get(&run));
         journal.is_none_or(|journal| {
             journal.record.proved.is_none()
                 && is_archived(&journal.record.tenant, journal.record.batch)

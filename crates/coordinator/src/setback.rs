@@ -1,19 +1,21 @@
 //! Whether an error passes by itself, and what a tenant is told of one that does not.
 
-use shardproof_protocol::api::{Failure, FailureCode};
 use shardproof_store::Error;
 use tokio::sync::oneshot::error::RecvError;
 
-use crate::panics::Panic;
+use crate::{
+    panics::Panic,
+    records::{Cause, FailureRecord},
+};
 
-/// Only a store that is out of reach, or a process that is stopping, is worth another try. What
+/// Only a store that is out of reach, or a process that is stopping, is worth another attempt. What
 /// is stored never changes, so any other error would come again.
 pub fn is_passing(error: &anyhow::Error) -> bool {
     error.downcast_ref::<Error>().is_some_and(|error| !error.is_loss()) || error.is::<RecvError>()
 }
 
 /// The end of a job whose task met an error that is not passing.
-pub fn failure(error: &anyhow::Error) -> Failure {
+pub fn failure(error: &anyhow::Error) -> FailureRecord {
     if error.is::<Panic>() {
         return internal(format_args!("{error:#}"));
     }
@@ -21,11 +23,11 @@ pub fn failure(error: &anyhow::Error) -> Failure {
         "the service has lost data that this job needs: {error:#}; register the circuit again, \
          and submit the witness again"
     );
-    Failure { code: FailureCode::WitnessLost, reason }
+    Cause::WitnessLost.with(reason)
 }
 
-pub fn internal(what: impl std::fmt::Display) -> Failure {
+pub fn internal(what: impl std::fmt::Display) -> FailureRecord {
     let reason =
         format!("a bug in the service stopped this job ({what}); tell the operator, and retry");
-    Failure { code: FailureCode::Internal, reason }
+    Cause::Internal.with(reason)
 }

@@ -10,7 +10,7 @@ use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::task::JoinSet;
 use tokio_rustls::TlsAcceptor;
 
-use crate::door::{Door, Pass};
+use crate::connection_limits::{Door, Pass};
 
 /// A whole fleet may connect in the same instant.
 const BACKLOG: u32 = 4096;

@@ -7,13 +7,13 @@ use futures::FutureExt;
 use serde_json::json;
 use shardproof_coordinator::gateway::{self, GatewayConfig};
 use shardproof_coordinator::http;
-use shardproof_coordinator::{Node, Policy, Workshop};
+use shardproof_coordinator::{Node, Workshop};
 use shardproof_local::cluster::credentials::RECEIPT_KEY;
 use shardproof_protocol::{Identity, KeyError};
 use shardproof_store::{Blobs, Metadata, StoreConfig};
 use tokio::signal::unix::{SignalKind, signal};
 
-use crate::options::{ApiOptions, GatewayOptions, StoreOptions};
+use crate::options::{ApiOptions, GatewayOptions, PolicyOptions, StoreOptions};
 use crate::output::{Outcome, Output};
 use crate::size;
 
@@ -44,7 +44,7 @@ pub struct Args {
     #[command(flatten)]
     http: ApiOptions,
     #[command(flatten)]
-    policy: Policy,
+    policy: PolicyOptions,
 }
 
 pub fn run(args: Args, output: Output) -> Result<Outcome> {
@@ -102,7 +102,7 @@ async fn serve(
     futures::try_join!(
         http::serve(node.clone(), args.http.into(), dir, tls, shutdown.clone()),
         gateway::serve(node.clone(), gateway.clone(), shutdown.clone()),
-        node.run(&args.advertise, args.policy, shutdown.clone()).map(anyhow::Ok),
+        node.run(&args.advertise, args.policy.into(), shutdown.clone()).map(anyhow::Ok),
     )?;
     Ok(())
 }

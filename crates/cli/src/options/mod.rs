@@ -3,8 +3,10 @@
 
 mod api;
 mod gateway;
+mod policy;
 mod store;
 
 pub use api::ApiOptions;
 pub use gateway::GatewayOptions;
+pub use policy::PolicyOptions;
 pub use store::StoreOptions;

@@ -100,7 +100,7 @@ async fn a_witness_that_was_sliced_for_another_cut_fails_its_job_and_ends_no_ter
 async fn a_job_that_makes_a_task_panic_fails_and_ends_no_term() {
     let (code, reason, terms) = poisoned(async |service| {
         let job: JobRecord = decode(&read(service, &key::job("alice", 0)).await).unwrap();
-        let overlong = |run: &mut RunRecord| run.schedule.0 = vec![1; 20];
+        let overlong = |run: &mut RunRecord| run.outline.schedule.0 = vec![1; 20];
         change(service, key::run(job.run().unwrap()), overlong).await;
     })
     .await;

@@ -17,7 +17,7 @@ use tonic::service::interceptor::InterceptedService;
 use tonic::{Request, Response, Status, Streaming};
 
 use super::{Shared, session};
-use crate::door::Pass;
+use crate::connection_limits::Pass;
 
 /// For the handshake, and again for the login.
 const STRANGER_PATIENCE: Duration = Duration::from_secs(10);

@@ -28,7 +28,7 @@ pub use leadership::serve;
 use relay::Relay;
 use toll::Toll;
 
-use crate::door::{Door, Limits};
+use crate::connection_limits::{Door, Limits};
 use crate::sockets;
 
 /// One for its session and one for fetching, and the two that a reconnection leaves behind.

@@ -11,7 +11,7 @@ use utoipa::IntoParams;
 
 use super::Api;
 use super::error::{Answer, Refused, refuse};
-use crate::door::Pass;
+use crate::connection_limits::Pass;
 
 const MIN_TOKEN_CHARS: usize = 16;
 const MAX_NAME_CHARS: usize = 64;

@@ -143,7 +143,7 @@ async fn check_history(
         let needless = || refuse(ErrorCode::BadRequest, "`after` needs the `from` that follows it");
         return after.map_or(Ok(()), |_| Err(needless()));
     };
-    let head = leader.call(|core| core.feed_head()).await?;
+    let head = leader.call(|core| core.proving(|proving| proving.feed_head())).await?;
     let ours = match after {
         _ if from > head.count => format!("has only {} receipts", head.count),
         Some(digest) if Some(digest) != digest_before(leader, from, head).await? => {

@@ -1,7 +1,7 @@
 //! A standby carries the calls of tenants who reach it and not the leader.
 //!
 //! That takes no election, so a tenant's word is enough. Only if the standby cannot reach the
-//! leader either does it object, and the leader may then [make way](crate::fitness).
+//! leader either does it object, and the leader may then [make way](crate::step_down).
 
 use std::{convert::Infallible, path::Path, time::Duration};
 

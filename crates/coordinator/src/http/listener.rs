@@ -16,7 +16,7 @@ use tokio_util::sync::CancellationToken;
 use tower::Layer;
 
 use super::auth::Caller;
-use crate::door::{Door, Limits, Pass};
+use crate::connection_limits::{Door, Limits, Pass};
 use crate::sockets;
 
 /// A connection is a stranger's until a call on it has a valid token.

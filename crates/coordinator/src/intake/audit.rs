@@ -1,14 +1,13 @@
 //! Checking all that is stored for a circuit, and putting back what is at hand.
 
-use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use shardproof_circuit::Digest;
 use shardproof_protocol::Source;
 use shardproof_prover::CutKey;
-use shardproof_store::{Blobs, Error};
+use shardproof_store::Error;
 
 use super::{Allowance, sources};
-use crate::{Workshop, assignment::key_source, keys};
+use crate::{Workshop, keys::key_source, workshop::store_cut_key};
 
 const READS_AT_ONCE: usize = 8;
 
@@ -27,21 +26,4 @@ pub async fn audit(
     let blobs: Vec<_> = key.chunks.iter().flat_map(|chunk| chunk.keys()).map(key_source).collect();
     stream::iter(blobs).map(Ok).try_for_each_concurrent(READS_AT_ONCE, check).await?;
     sources::check(&shop.blobs, circuit, key.gates).await
-}
-
-/// Stores a `CutKey`, and the mark by which followers learn of it.
-pub async fn store_cut_key(blobs: &Blobs, key: Bytes) -> Result<(), Error> {
-    let digest = Digest::of(&key);
-    restore(blobs, &keys::key(digest), key).await?;
-    restore(blobs, &keys::cut(digest), "key".into()).await
-}
-
-/// Like `put`, but a sound copy is left alone: on S3 each put would keep one more.
-pub async fn restore(blobs: &Blobs, key: &str, bytes: Bytes) -> Result<(), Error> {
-    let digest = Digest::of(&bytes);
-    match blobs.get(key, digest).await {
-        Err(error) if error.is_loss() => blobs.put(key, bytes).await,
-        Err(error) => Err(error),
-        Ok(_) => blobs.adopt(key, digest).await.map(drop),
-    }
 }

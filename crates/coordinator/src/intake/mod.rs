@@ -30,7 +30,6 @@ use shardproof_slicing::{Slicer, blocking};
 
 use crate::Node;
 use allowance::{Allowance, Allowances};
-pub use audit::store_cut_key;
 pub use incoming::{Incoming, Pieces};
 use registrar::Registrar;
 use spool::Spools;

@@ -13,7 +13,7 @@ use shardproof_protocol::api::{SliceHeader, SliceName};
 use shardproof_slicing::Slice;
 use tokio::time::{Instant, sleep_until};
 
-use crate::records::{Home, SliceRef};
+use crate::keys::{Home, SliceRef};
 
 /// A pack takes no more slices once it has this many bytes.
 const PACK_BYTES: usize = 1 << 20;

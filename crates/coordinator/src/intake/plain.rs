@@ -16,7 +16,7 @@ use tokio::sync::{Mutex, watch};
 use super::spool::{Spool, disk_error};
 use super::upload::{STORES_AT_ONCE, Upload};
 use super::{Incoming, Intake, bad_request, discard, store_error};
-use crate::Opened;
+use crate::leader::Opened;
 
 pub struct PlainFile {
     pub spool: Arc<Spool>,

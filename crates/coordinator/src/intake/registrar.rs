@@ -16,9 +16,10 @@ use shardproof_slicing::blocking;
 use tokio::runtime::Handle;
 use tokio::sync::watch;
 
-use super::audit::{audit, restore};
+use super::audit::audit;
 use super::spool::{Spool, Spools, disk_error};
 use super::{Allowance, Incoming, IntakeConfig, bad_request, discard, sources, store_error};
+use crate::workshop::restore;
 use crate::{Leader, Node, keys};
 
 /// A worker, the slicer and the judge each hold a whole chunk.

@@ -5,15 +5,18 @@ use std::sync::Arc;
 use shardproof_circuit::Digest;
 use shardproof_protocol::Id;
 use shardproof_protocol::api::{
-    ApiError, ErrorCode, Failure, FailureCode, Flaw, JobStatus, NewUpload, SlicedSubmission,
-    SlicedWitness, Submission,
+    ApiError, ErrorCode, Flaw, JobStatus, NewUpload, SlicedSubmission, SlicedWitness, Submission,
 };
 use shardproof_prover::CutKey;
 use shardproof_verifier::{Fr, parse_public};
 
 use super::upload::Upload;
 use super::{Intake, bad_request, sources};
-use crate::{Leader, Opened, Witness};
+use crate::{
+    Leader, Witness,
+    leader::Opened,
+    records::{Cause, FailureRecord},
+};
 
 /// The reason is the tenant's own text, and it is kept with the job.
 const MAX_REASON_CHARS: usize = 300;
@@ -104,19 +107,19 @@ impl Intake {
     }
 }
 
-async fn explain(upload: &Upload, flaw: Flaw) -> Result<Failure, ApiError> {
+async fn explain(upload: &Upload, flaw: Flaw) -> Result<FailureRecord, ApiError> {
     Ok(match flaw {
         Flaw::Unsatisfied { gate } => {
             let constraint = sources::constraint(&upload.blobs, upload.circuit, gate).await?;
             let source = constraint.map(|number| format!(", from constraint {number} of the R1CS"));
             let reason =
                 format!("the witness does not satisfy gate {gate}{}", source.unwrap_or_default());
-            Failure { code: FailureCode::UnsatisfiedWitness, reason }
+            Cause::UnsatisfiedWitness.with(reason)
         }
         Flaw::Malformed { reason } => {
-            let reason =
+            let reason: String =
                 reason.chars().filter(|c| !c.is_control()).take(MAX_REASON_CHARS).collect();
-            Failure { code: FailureCode::MalformedWitness, reason }
+            Cause::MalformedWitness.with(reason)
         }
     })
 }

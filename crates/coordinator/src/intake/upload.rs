@@ -16,7 +16,7 @@ use tokio::time::Instant;
 
 use super::packs::{self, Packer};
 use super::{Allowance, Incoming, bad_request, plain::PlainFile, store_error, unless_lost};
-use crate::records::{Home, SliceRef};
+use crate::keys::{Home, SliceRef};
 use crate::{Leader, keys};
 
 /// Slices of one call that may be waiting to be stored. Their bytes have a bound of their own.

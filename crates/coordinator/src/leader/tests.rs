@@ -42,7 +42,8 @@ async fn callers_who_hang_up_cannot_pile_up_writes() {
     let (leader, taken) = (Leader::new(inbox, shop, 1), Arc::new(AtomicUsize::new(0)));
     for _ in 0..3 * CALLS_AT_ONCE {
         let taken = taken.clone();
-        let skip = leader.call(move |core| core.skip("eve", taken.fetch_add(1, Relaxed) as u64));
+        let skip = leader
+            .call(move |core| core.ledger(|l| l.skip("eve", taken.fetch_add(1, Relaxed) as u64)));
         assert!(tokio::time::timeout(Duration::from_millis(1), skip).await.is_err());
     }
     assert_eq!(taken.load(Relaxed), CALLS_AT_ONCE);

@@ -4,10 +4,10 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::bail;
 use shardproof_circuit::Digest;
-use shardproof_protocol::{Address, Id, api::VerdictSummary};
+use shardproof_protocol::{Address, Id};
 
-use super::{Cut, FeedHead, JobRecord, Journal, Stored, UploadRecord, decode, key};
-use crate::core::Time;
+use super::{Cut, FeedHead, JobRecord, Journal, Stored, UploadRecord, VerdictRecord, decode, key};
+use crate::time::Time;
 
 #[derive(Debug, Default)]
 pub struct TenantRecords {
@@ -19,13 +19,16 @@ pub struct TenantRecords {
     pub unreadable: Option<String>,
 }
 
-/// The whole metadata store, as a new leader finds it.
 #[derive(Debug, Default)]
-pub struct Records {
+pub struct LedgerRecords {
     pub tenants: BTreeMap<String, TenantRecords>,
     pub uploads: BTreeMap<Id, UploadRecord>,
+}
+
+#[derive(Debug, Default)]
+pub struct ProvingRecords {
     pub journals: BTreeMap<Id, Journal>,
-    pub verdicts: Vec<VerdictSummary>,
+    pub verdicts: Vec<VerdictRecord>,
     /// One past the last verdict, whether or not that can be read.
     pub verdict_count: u64,
     /// Those not yet archived. Each holds a `SignedReceipt`.
@@ -33,6 +36,13 @@ pub struct Records {
     pub feed: FeedHead,
     /// What new receipts name as their `history`.
     pub history: Id,
+}
+
+/// The whole metadata store, as a new leader finds it.
+#[derive(Debug, Default)]
+pub struct Records {
+    pub ledger: LedgerRecords,
+    pub proving: ProvingRecords,
     pub proven: BTreeSet<Address>,
     /// How many were set aside. They stay in the store, where they can be mended.
     pub unreadable: u64,
@@ -55,11 +65,15 @@ impl Records {
             }
             tracing::error!("{error:#}");
         }
-        for tenant in records.tenants.values_mut().filter(|tenant| tenant.unreadable.is_some()) {
+        for tenant in
+            records.ledger.tenants.values_mut().filter(|tenant| tenant.unreadable.is_some())
+        {
             tenant.jobs.clear();
         }
-        if let Some((&last, _)) = records.receipts.range(records.feed.count..).next_back() {
-            records.feed = FeedHead { count: last + 1, last: None };
+        if let Some((&last, _)) =
+            records.proving.receipts.range(records.proving.feed.count..).next_back()
+        {
+            records.proving.feed = FeedHead { count: last + 1, last: None };
         }
         Ok(records)
     }
@@ -80,7 +94,7 @@ impl Records {
             // It keeps its place in the feed, and fails when it is read.
             ["receipt", number] => {
                 let damaged = Stored::Lost(key.into());
-                self.receipts.extend(number.parse().ok().map(|number| (number, damaged)));
+                self.proving.receipts.extend(number.parse().ok().map(|number| (number, damaged)));
             }
             ["receipt-count"] if has_receipts => {}
             _ => return false,
@@ -99,22 +113,22 @@ impl Records {
             ["floor", tenant] => self.tenant(tenant).floor = decode(value)?,
             ["time-left", tenant] => self.tenant(tenant).time_left = decode(value)?,
             ["upload", id] => {
-                self.uploads.insert(id.parse()?, decode(value)?);
+                self.ledger.uploads.insert(id.parse()?, decode(value)?);
             }
             ["run", id] => {
                 let journal = Journal { record: decode(value)?, entries: Vec::new() };
-                self.journals.insert(id.parse()?, journal);
+                self.proving.journals.insert(id.parse()?, journal);
             }
             ["entry", run, barrier] => self.add_entry(run, barrier, decode(value)?)?,
             ["verdict", number] => {
-                self.verdict_count = number.parse::<u64>()? + 1;
-                self.verdicts.push(decode(value)?);
+                self.proving.verdict_count = number.parse::<u64>()? + 1;
+                self.proving.verdicts.push(decode(value)?);
             }
             ["receipt", number] => {
-                self.receipts.insert(number.parse()?, decode(value)?);
+                self.proving.receipts.insert(number.parse()?, decode(value)?);
             }
-            ["receipt-count"] => self.feed = decode(value)?,
-            ["history"] => self.history = decode(value)?,
+            ["receipt-count"] => self.proving.feed = decode(value)?,
+            ["history"] => self.proving.history = decode(value)?,
             ["proven", worker] => {
                 self.proven.insert(worker.parse()?);
             }
@@ -126,7 +140,9 @@ impl Records {
     fn add_entry(&mut self, run: &str, barrier: &str, entry: Stored) -> anyhow::Result<()> {
         let (run, barrier) = (run.parse()?, barrier.parse()?);
         // If its run was set aside, so is it.
-        let Some(Journal { entries, .. }) = self.journals.get_mut(&run) else { return Ok(()) };
+        let Some(Journal { entries, .. }) = self.proving.journals.get_mut(&run) else {
+            return Ok(());
+        };
         let gap = entries.len()..barrier;
         entries.extend(gap.map(|missing| Stored::Lost(key::entry(run, missing))));
         entries.push(entry);
@@ -134,6 +150,6 @@ impl Records {
     }
 
     fn tenant(&mut self, name: &str) -> &mut TenantRecords {
-        self.tenants.entry(name.into()).or_default()
+        self.ledger.tenants.entry(name.into()).or_default()
     }
 }

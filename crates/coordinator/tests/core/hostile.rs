@@ -1,9 +1,11 @@
 //! What a hostile worker's claims and a hostile tenant's calls can do to the core, in virtual time.
 
 use shardproof_circuit::Digest;
-use shardproof_coordinator::SliceRef;
-use shardproof_coordinator::core::{Action, Core, MILLISECOND, SECOND, Time};
-use shardproof_coordinator::records::Home;
+use shardproof_coordinator::{
+    core::{Action, Core},
+    keys::{Home, SliceRef},
+    time::{MILLISECOND, SECOND, Time},
+};
 use shardproof_protocol::{Address, Hello, Order, Report};
 
 use crate::rig::{core_with_a_circuit, open};
@@ -17,10 +19,12 @@ fn heartbeat(link_bytes_per_s: Option<u64>) -> Report {
 fn loses_its_request(link: u64, round_trip: Time) -> bool {
     let (mut core, cut) = core_with_a_circuit();
     let hostile = core.join(Address([1; 20]), Hello::default()).unwrap();
-    core.at(round_trip).report(hostile, Report::Pong);
-    core.report(hostile, heartbeat(Some(link)));
+    core.at(round_trip).scheduler(|s| s.report(hostile, Report::Pong));
+    core.scheduler(|s| s.report(hostile, heartbeat(Some(link))));
     let (upload, bytes) = (open(&mut core, &cut, 0), cut.slices[0].len() as u64);
-    core.slice_stored(upload, 0, SliceRef { digest: Digest::default(), bytes, home: Home::Own });
+    core.ledger(|l| {
+        l.slice_stored(upload, 0, SliceRef { digest: Digest::default(), bytes, home: Home::Own })
+    });
     let asks = |core: &mut Core, worker| {
         let asks = |action: &Action| matches!(action, Action::Order(to, Order::Assign { .. }) if *to == worker);
         core.actions().iter().any(asks)
@@ -29,8 +33,8 @@ fn loses_its_request(link: u64, round_trip: Time) -> bool {
     let honest = core.join(Address([2; 20]), Hello::default()).unwrap();
     (10..600).any(|tenth| {
         core.at(round_trip + tenth * 100 * MILLISECOND);
-        core.report(hostile, heartbeat(Some(link)));
-        core.report(honest, heartbeat(None));
+        core.scheduler(|s| s.report(hostile, heartbeat(Some(link))));
+        core.scheduler(|s| s.report(honest, heartbeat(None)));
         asks(&mut core, honest)
     })
 }
@@ -53,7 +57,7 @@ fn identities_that_came_and_went_keep_nobody_out() {
     for number in 0..20_000u32 {
         let address = Address(std::array::from_fn(|i| number.to_le_bytes()[i % 4]));
         let session = core.join(address, Hello::default()).unwrap();
-        core.leave(session);
+        core.scheduler(|s| s.leave(session));
     }
 }
 
@@ -63,7 +67,7 @@ fn skipping_their_batches_does_not_free_uploads_from_every_bound() {
     let waiting = open(&mut core, &cut, 1000);
     for batch in 0..500 {
         open(&mut core, &cut, batch);
-        core.skip("tenant", batch).unwrap();
+        core.ledger(|l| l.skip("tenant", batch)).unwrap();
     }
     let open = core.keep().uploads;
     assert!(open.contains(&waiting) && open.len() < 64, "{} are open", open.len());

@@ -1,5 +1,6 @@
 //! The core in virtual time.
 
+mod alone;
 mod hostile;
 mod planning;
 mod quota;

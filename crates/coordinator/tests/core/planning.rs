@@ -4,9 +4,15 @@ use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use shardproof_circuit::{Digest, generate::Kind};
-use shardproof_coordinator::core::{Action, Core, MILLISECOND, Prior, SECOND, SessionId, Time};
-use shardproof_coordinator::records::{Home, Records};
-use shardproof_coordinator::{Opened, Policy, SliceRef};
+use shardproof_coordinator::{
+    Policy,
+    core::{Action, Core},
+    keys::{Home, SliceRef},
+    ledger::Prior,
+    records::Records,
+    scheduler::SessionId,
+    time::{MILLISECOND, SECOND, Time},
+};
 use shardproof_protocol::{Dropped, Hello, Identity, Order, Reply, Report};
 use shardproof_prover::{Answer, fixture::Fixture};
 
@@ -16,15 +22,18 @@ const STEP: Time = 20 * MILLISECOND;
 
 /// The first barrier of an upload starts with its slices.
 fn upload(core: &mut Core, cut: &Fixture, tenant: &str) {
-    core.add_circuit(tenant, CIRCUIT, CIRCUIT, cut.key.clone()).unwrap();
-    let opened = core.open(tenant, 0, CIRCUIT, cut.public.clone(), None, &Prior::default());
-    let Ok(Opened::Upload(id)) = opened else { panic!("it was not opened") };
+    core.ledger(|l| l.add_circuit(tenant, CIRCUIT, CIRCUIT, cut.key.clone())).unwrap();
+    let opened =
+        core.ledger(|l| l.open(tenant, 0, CIRCUIT, cut.public.clone(), None, &Prior::default()));
+    let Ok(Some(id)) = opened else { panic!("it was not opened") };
     for chunk in 0..cut.slices.len() as u32 {
-        core.slice_stored(
-            id,
-            chunk,
-            SliceRef { digest: Digest::default(), bytes: 1, home: Home::Own },
-        );
+        core.ledger(|l| {
+            l.slice_stored(
+                id,
+                chunk,
+                SliceRef { digest: Digest::default(), bytes: 1, home: Home::Own },
+            )
+        });
     }
 }
 
@@ -45,7 +54,7 @@ impl Hand {
     fn with_threads(core: &mut Core, seed: u8, threads: u32) -> Self {
         let identity = Identity::from_seed([seed; 32]);
         let session = core.join(identity.address(), Hello { threads, ..Hello::default() }).unwrap();
-        core.report(session, Report::Pong);
+        core.scheduler(|s| s.report(session, Report::Pong));
         Self { identity, session, queue: VecDeque::new(), claim: STEP }
     }
 
@@ -59,7 +68,7 @@ impl Hand {
                 Action::Order(_, Order::Cancel { request }) if self.queue.contains(request) => {
                     self.queue.retain(|queued| queued != request);
                     let dropped = Report::Dropped { request: *request, why: Dropped::Cancelled };
-                    core.report(self.session, dropped);
+                    core.scheduler(|s| s.report(self.session, dropped));
                 }
                 _ => {}
             }
@@ -70,7 +79,9 @@ impl Hand {
         let Some(request) = self.queue.pop_front() else { return };
         let answer = Answer::Wires(Default::default()).to_bytes().into();
         let reply = Reply::sign(&self.identity, request, answer);
-        core.report(self.session, Report::Reply(reply, Duration::from_micros(self.claim)));
+        core.scheduler(|s| {
+            s.report(self.session, Report::Reply(reply, Duration::from_micros(self.claim)))
+        });
     }
 }
 
@@ -84,7 +95,7 @@ fn ahead_of_a_newcomer(backlog: u64) -> u64 {
     }
     upload(&mut core, &cut, "newcomer");
     Store::default().follow(&mut core);
-    core.at(SECOND).report(hand.session, Report::Pong);
+    core.at(SECOND).scheduler(|s| s.report(hand.session, Report::Pong));
     let end = core.actions().into_iter().find_map(|action| match action {
         Action::Order(_, Order::Assign { request, priority, .. }) => {
             (request.job.tenant == "newcomer").then_some(priority)
@@ -135,7 +146,7 @@ fn a_worker_that_lets_one_job_down_is_tried_by_the_next_and_then_no_more() {
         for _ in 0..40 {
             now += STEP;
             for hand in [&mut late, &mut other] {
-                core.at(now).report(hand.session, Report::Pong);
+                core.at(now).scheduler(|s| s.report(hand.session, Report::Pong));
             }
             other.answer(&mut core);
             if answers {
@@ -162,7 +173,7 @@ fn a_tenant_with_nothing_running_is_let_in_whatever_another_has() {
     }
     Store::default().follow(&mut core);
     upload(&mut core, &cut, "newcomer");
-    core.at(SECOND).report(hand.session, Report::Pong);
+    core.at(SECOND).scheduler(|s| s.report(hand.session, Report::Pong));
     let actions = core.actions();
     hand.obey(&mut core, &actions);
     assert_eq!(hand.queue.len(), 32 + 1);
@@ -184,7 +195,7 @@ fn barriers_beside(steps: Time, claim: Time) -> (Time, usize) {
         while answered.len() < cut.slices.len() {
             now += MILLISECOND;
             for (index, hand) in hands.iter_mut().enumerate() {
-                core.at(now).report(hand.session, Report::Pong);
+                core.at(now).scheduler(|s| s.report(hand.session, Report::Pong));
                 spent[index] = if hand.queue.is_empty() { 0 } else { spent[index] + MILLISECOND };
                 if spent[index] >= if index == 0 { steps * STEP } else { STEP } {
                     share += usize::from(answered.insert(hand.queue[0]) && index == 0);
@@ -195,7 +206,7 @@ fn barriers_beside(steps: Time, claim: Time) -> (Time, usize) {
             let actions = core.actions();
             hands.iter_mut().for_each(|hand| hand.obey(&mut core, &actions));
         }
-        core.skip(&tenant, 0).unwrap();
+        core.ledger(|l| l.skip(&tenant, 0)).unwrap();
     }
     (now - SECOND, share)
 }
@@ -227,8 +238,8 @@ fn an_instant_first_answer_does_not_make_the_honest_look_slow_for_long() {
     // From now on the liar only sits on what it has.
     let mut answered = 1;
     for now in (SECOND + STEP..2 * SECOND).step_by(STEP as usize) {
-        core.at(now).report(liar.session, Report::Pong);
-        core.report(honest.session, Report::Pong);
+        core.at(now).scheduler(|s| s.report(liar.session, Report::Pong));
+        core.scheduler(|s| s.report(honest.session, Report::Pong));
         answered += usize::from(!honest.queue.is_empty());
         honest.answer(&mut core);
         let actions = core.actions();

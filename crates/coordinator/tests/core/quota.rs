@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use shardproof_circuit::{Digest, generate::Kind};
-use shardproof_coordinator::Policy;
+use shardproof_coordinator::{Policy, ledger::Limits};
 use shardproof_protocol::api::ErrorCode;
 use shardproof_prover::{CutKey, fixture::Fixture};
 
@@ -23,34 +23,41 @@ fn huge() -> Fixture {
 fn by_default_a_full_queue_of_the_largest_witnesses_fits() {
     let cut = huge();
     let mut core = core_with(Policy::default(), &cut);
-    for batch in 0..Policy::default().queue_limit as u64 {
+    for batch in 0..Limits::default().queue_limit as u64 {
         submit(&mut core, &cut, batch);
     }
-    core.may_add_circuit("tenant", Digest([2; 32]), 1 << 25).unwrap();
+    core.ledger(|l| l.may_add_circuit("tenant", Digest([2; 32]), 1 << 25)).unwrap();
 }
 
 #[test]
 fn circuits_uploads_and_failed_jobs_count_against_their_tenant_alone() {
     let cut = huge();
-    let mut core = core_with(Policy { storage_quota_mib: 16 << 10, ..Policy::default() }, &cut);
-    let another =
-        core.add_circuit("tenant", Digest([2; 32]), CIRCUIT, cut.key.clone()).unwrap_err();
+    let mut core = core_with(
+        Policy {
+            limits: Limits { storage_quota_mib: 16 << 10, ..Limits::default() },
+            ..Policy::default()
+        },
+        &cut,
+    );
+    let another = core
+        .ledger(|l| l.add_circuit("tenant", Digest([2; 32]), CIRCUIT, cut.key.clone()))
+        .unwrap_err();
     assert!(another.code == ErrorCode::Forbidden && another.message.contains("quota"), "{another}");
-    core.add_circuit("other", CIRCUIT, CIRCUIT, cut.key.clone()).unwrap();
+    core.ledger(|l| l.add_circuit("other", CIRCUIT, CIRCUIT, cut.key.clone())).unwrap();
 
     submit(&mut core, &cut, 1);
     open(&mut core, &cut, 2);
     assert_eq!(try_open(&mut core, &cut, 3).unwrap_err().code, ErrorCode::QueueFull);
-    core.cancel("tenant", 1).unwrap();
+    core.ledger(|l| l.cancel("tenant", 1)).unwrap();
     assert_eq!(try_open(&mut core, &cut, 3).unwrap_err().code, ErrorCode::Forbidden);
-    core.skip("tenant", 1).unwrap();
+    core.ledger(|l| l.skip("tenant", 1)).unwrap();
     open(&mut core, &cut, 3);
 
     // The first unpublished batch is always let in, but that is no way around the bound.
     for _ in 0..50 {
-        let first = core.next_batch("tenant");
+        let first = core.ledger(|l| l.next_batch("tenant"));
         open(&mut core, &cut, first);
-        core.skip("tenant", first).unwrap();
+        core.ledger(|l| l.skip("tenant", first)).unwrap();
         assert!(core.keep().uploads.len() <= 3);
     }
 }

@@ -1,11 +1,14 @@
 //! The chain of receipts, when one cannot be drawn up or its head is lost.
 
-use shardproof_coordinator::Workshop;
-use shardproof_coordinator::core::{Action, Core, Lookup, SECOND};
-use shardproof_coordinator::records::key;
-use shardproof_coordinator::tasks::Task;
+use shardproof_coordinator::{
+    Workshop,
+    core::{Action, Core},
+    proving::Task,
+    records::{Lookup, key},
+    time::SECOND,
+};
 use shardproof_protocol::{Identity, SignedReceipt};
-use shardproof_store::Blobs;
+use shardproof_store::{Blobs, Error};
 
 use crate::rig::{Store, core_with_a_circuit, submit};
 
@@ -24,14 +27,15 @@ fn drawing(core: &mut Core) -> Task {
 }
 
 async fn finish(core: &mut Core) {
-    let outcome = drawing(core).run(&shop()).await.unwrap();
-    core.finished(outcome);
+    let task = drawing(core);
+    let outcome = task.run(&shop()).await.unwrap();
+    core.proving(|p| p.finished(task, Ok(outcome)));
 }
 
 /// The batches of the feed, which must be a chain.
-async fn batches(core: &Core) -> Vec<u64> {
+async fn batches(core: &mut Core) -> Vec<u64> {
     let (mut batches, mut previous) = (Vec::new(), None);
-    for (number, found) in core.receipts(0, 9) {
+    for (number, found) in core.proving(|p| p.receipts(0, 9)) {
         let Lookup::Here(stored) = found else { panic!("{number} is archived") };
         let SignedReceipt { receipt, digest, .. } = stored.load(&shop().blobs).await.unwrap();
         assert_eq!((receipt.number, receipt.previous), (number, previous.replace(digest)));
@@ -44,7 +48,7 @@ fn two_cancelled_jobs() -> (Store, shardproof_prover::fixture::Fixture) {
     let ((mut core, cut), mut store) = (core_with_a_circuit(), Store::default());
     for batch in 0..2 {
         submit(&mut core, &cut, batch);
-        core.cancel("tenant", batch).unwrap();
+        core.ledger(|l| l.cancel("tenant", batch)).unwrap();
     }
     store.follow(&mut core);
     (store, cut)
@@ -57,10 +61,10 @@ async fn a_receipt_that_stalls_holds_up_no_other_and_takes_a_later_number() {
     let stalled = drawing(&mut core);
     let Task::Account(account) = &stalled else { unreachable!() };
     let late = account.journal.record.batch;
-    core.stalled(stalled);
+    core.proving(|p| p.finished(stalled, Err(Error::Unavailable("a test".into()).into())));
     finish(&mut core).await;
     finish(core.at(SECOND)).await;
-    assert_eq!(batches(&core).await, [1 - late, late]);
+    assert_eq!(batches(&mut core).await, [1 - late, late]);
 }
 
 #[tokio::test]
@@ -72,5 +76,5 @@ async fn the_chain_goes_on_from_its_last_receipt_if_its_head_is_lost() {
     store.0.remove(&key::receipt_count()).unwrap();
     let mut core = store.elect(0, &cut).unwrap();
     finish(&mut core).await;
-    assert_eq!(batches(&core).await.len(), 2);
+    assert_eq!(batches(&mut core).await.len(), 2);
 }

@@ -1,9 +1,15 @@
 //! What a new leader makes of the metadata store.
 
 use shardproof_circuit::Digest;
-use shardproof_coordinator::core::{Action, Core, Lookup, MILLISECOND, SECOND, Time};
-use shardproof_coordinator::records::{Cut, FeedHead, Stored, encode, key};
-use shardproof_coordinator::{Policy, Workshop, keys, recover, tasks::Task};
+use shardproof_coordinator::{
+    Policy, Workshop,
+    core::{Action, Core},
+    keys,
+    proving::Task,
+    records::{Cut, FeedHead, Lookup, Stored, encode, key},
+    recover,
+    time::{MILLISECOND, SECOND, Time},
+};
 use shardproof_protocol::api::{FailureCode, JobState, JobStatus};
 use shardproof_protocol::{Address, Id, Identity};
 use shardproof_prover::{CutKey, fixture::Fixture};
@@ -16,7 +22,7 @@ fn busy_store() -> (Store, Fixture, Id, Id) {
     let ((mut core, cut), mut store) = (core_with_a_circuit(), Store::default());
     let [run, _] = [0, 1].map(|batch| submit(&mut core, &cut, batch));
     let upload = open(&mut core, &cut, 2);
-    core.skip("other", 0).unwrap();
+    core.ledger(|l| l.skip("other", 0)).unwrap();
     store.follow(&mut core);
     let filler = encode(&Stored::Inline(Default::default()));
     let fillers = [key::entry(run, 0), key::entry(run, 1), key::receipt(0), key::receipt(1)];
@@ -31,8 +37,10 @@ fn damaged(store: &Store, key: &str) -> Store {
     store
 }
 
-fn status(core: &Core, batch: u64) -> JobStatus {
-    let Ok(Lookup::Here((status, _))) = core.job("tenant", batch) else { panic!("no {batch}") };
+fn status(core: &mut Core, batch: u64) -> JobStatus {
+    let Ok(Lookup::Here((status, _))) = core.ledger(|l| l.job("tenant", batch)) else {
+        panic!("no {batch}")
+    };
     status
 }
 
@@ -47,15 +55,16 @@ async fn an_unreadable_journal_gives_its_job_a_fresh_run_and_costs_no_other() {
         if key != key::run(run) {
             for action in core.actions() {
                 let Action::Run(task @ Task::Resume(_)) = action else { continue };
-                if task.serves() == Some(run) {
-                    core.finished(task.run(&shop).await.unwrap());
+                if task.run_id() == run {
+                    let outcome = task.run(&shop).await;
+                    core.proving(|p| p.finished(task, outcome));
                 }
             }
         }
         after.follow(&mut core);
         assert_eq!(runs(&after), runs(&store) + 1, "{key}");
         for batch in [0, 1] {
-            let JobStatus { state, tries, barriers_passed, .. } = status(&core, batch);
+            let JobStatus { state, tries, barriers_passed, .. } = status(&mut core, batch);
             assert_eq!((state, tries, barriers_passed), (JobState::Queued, 1, 0), "{key}");
         }
         assert_eq!(core.overview().unreadable_records, 1);
@@ -68,8 +77,11 @@ fn an_unreadable_ledger_stops_its_tenant_alone_and_changes_nothing() {
     for key in [key::job("tenant", 0), key::floor("tenant"), key::circuit("tenant", CIRCUIT)] {
         let before = damaged(&store, &key);
         let (mut core, mut after) = (before.elect(0, &cut).unwrap(), before.clone());
-        assert!(core.check_records("tenant").unwrap_err().message.contains(&key));
-        assert_eq!((core.check_records("other"), core.next_batch("other")), (Ok(()), 1));
+        assert!(core.ledger(|l| l.check_records("tenant")).unwrap_err().message.contains(&key));
+        assert_eq!(
+            (core.ledger(|l| l.check_records("other")), core.ledger(|l| l.next_batch("other"))),
+            (Ok(()), 1)
+        );
         after.follow(&mut core);
         assert!(after.0 == before.0, "{key}");
     }
@@ -79,8 +91,12 @@ fn an_unreadable_ledger_stops_its_tenant_alone_and_changes_nothing() {
 fn other_unreadable_records_cost_no_job_and_renumber_no_receipt() {
     let (store, cut, _, upload) = busy_store();
     for key in [key::upload(upload), key::receipt(0), key::receipt(1), key::receipt_count()] {
-        let core = damaged(&store, &key).elect(0, &cut).unwrap();
-        assert_eq!((core.overview().jobs_queued, core.receipts(0, 9).len()), (2, 2), "{key}");
+        let mut core = damaged(&store, &key).elect(0, &cut).unwrap();
+        assert_eq!(
+            (core.overview().jobs_queued, core.proving(|p| p.receipts(0, 9)).len()),
+            (2, 2),
+            "{key}"
+        );
     }
 }
 
@@ -92,11 +108,11 @@ fn a_receipt_that_is_mended_after_it_was_archived_replaces_that_copy_and_renumbe
         (key::receipt(7), filler.clone()),
         (key::receipt_count(), encode(&FeedHead { count: 200, last: None })),
     ]);
-    assert_eq!(store.elect(0, &cut).unwrap().receipts(0, 999).len(), 200);
+    assert_eq!(store.elect(0, &cut).unwrap().proving(|p| p.receipts(0, 999)).len(), 200);
 
     store.0.extend((128..200).map(|number| (key::receipt(number), filler.clone())));
     let archived = store.elect(0, &cut).unwrap().actions().into_iter().find_map(|action| {
-        if let Action::Run(Task::Archive(archive)) = action { Some(archive.records) } else { None }
+        if let Action::Archive(archive) = action { Some(archive.records) } else { None }
     });
     assert_eq!(archived.unwrap()[0], (key::receipt(7), filler));
 }
@@ -113,8 +129,8 @@ async fn a_damaged_key_is_not_used_even_if_it_decodes() {
             key::circuit("tenant", CIRCUIT),
             encode(&Cut { key: stored, log_chunk: cut.key.log_chunk }),
         )];
-        let core = recover(records, &shop, Policy::default(), [0; 32], 0).await.unwrap();
-        assert_eq!(core.circuit("tenant", CIRCUIT).is_ok(), is_used);
+        let mut core = recover(records, &shop, Policy::default(), [0; 32], 0).await.unwrap();
+        assert_eq!(core.ledger(|l| l.circuit("tenant", CIRCUIT)).is_ok(), is_used);
     }
 }
 
@@ -130,7 +146,7 @@ fn a_job_ends_when_leaders_have_spent_its_allowance_whatever_their_clocks() {
     let ((mut core, cut), mut store) = (core_with_a_circuit(), Store::default());
     submit(&mut core, &cut, 0);
     store.follow(&mut core);
-    let allowance = status(&core, 0).deadline * MILLISECOND;
+    let allowance = status(&mut core, 0).deadline * MILLISECOND;
     let mut spent = 0;
     for term in 0..2 * allowance / TERM {
         let clock = (term * 7 % 5) * 86_400 * SECOND;
@@ -138,7 +154,7 @@ fn a_job_ends_when_leaders_have_spent_its_allowance_whatever_their_clocks() {
         for tick in 1..=TERM / (100 * MILLISECOND) {
             store.follow(core.at(clock + tick * 100 * MILLISECOND));
             spent += 100 * MILLISECOND;
-            if let Some(failure) = status(&core, 0).failure {
+            if let Some(failure) = status(&mut core, 0).failure {
                 assert_eq!(failure.code, FailureCode::DeadlinePassed);
                 return assert!(
                     (allowance..=allowance + term * SECOND).contains(&spent),

@@ -4,9 +4,14 @@ use std::collections::BTreeMap;
 
 use shardproof_circuit::Digest;
 use shardproof_circuit::generate::Kind;
-use shardproof_coordinator::core::{Action, Core, Prior, Submission, Time};
-use shardproof_coordinator::records::{Home, Records, Stored};
-use shardproof_coordinator::{Opened, Policy, SliceRef};
+use shardproof_coordinator::{
+    Policy,
+    core::{Action, Core},
+    keys::{Home, SliceRef},
+    ledger::{Prior, Submission},
+    records::{Records, Stored},
+    time::Time,
+};
 use shardproof_protocol::{Id, api::ApiError};
 use shardproof_prover::fixture::Fixture;
 use shardproof_store::Write;
@@ -20,14 +25,16 @@ pub fn core_with_a_circuit() -> (Core, Fixture) {
 
 pub fn core_with(policy: Policy, cut: &Fixture) -> Core {
     let mut core = Core::recover(0, policy, [0; 32], Records::default(), [].into());
-    core.add_circuit("tenant", CIRCUIT, CIRCUIT, cut.key.clone()).unwrap();
+    core.ledger(|l| l.add_circuit("tenant", CIRCUIT, CIRCUIT, cut.key.clone())).unwrap();
     core
 }
 
 pub fn try_open(core: &mut Core, cut: &Fixture, batch: u64) -> Result<Id, ApiError> {
-    match core.open("tenant", batch, CIRCUIT, cut.public.clone(), None, &Prior::default())? {
-        Opened::Upload(id) => Ok(id),
-        Opened::Job(_) => panic!("batch {batch} was not opened"),
+    match core
+        .ledger(|l| l.open("tenant", batch, CIRCUIT, cut.public.clone(), None, &Prior::default()))?
+    {
+        Some(id) => Ok(id),
+        None => panic!("batch {batch} was not opened"),
     }
 }
 
@@ -41,7 +48,7 @@ pub fn submit(core: &mut Core, cut: &Fixture, batch: u64) -> Id {
     let slices = vec![SliceRef { digest, bytes: 1, home: Home::Own }; cut.slices.len()];
     let witness = Ok((slices, Stored::Inline(Default::default())));
     let submission = Submission { public: cut.public.clone(), digest, witness };
-    core.submit("tenant", id, submission, &Prior::default()).unwrap();
+    core.ledger(|l| l.submit("tenant", id, submission, &Prior::default())).unwrap();
     id
 }
 

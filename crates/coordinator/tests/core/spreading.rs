@@ -3,8 +3,7 @@
 use std::collections::BTreeSet;
 
 use shardproof_circuit::generate::Kind;
-use shardproof_coordinator::Policy;
-use shardproof_coordinator::core::{Action, SECOND};
+use shardproof_coordinator::{Policy, core::Action, scheduler::Tuning, time::SECOND};
 use shardproof_protocol::{Address, Hello, Order, Report};
 use shardproof_prover::fixture::Fixture;
 
@@ -15,13 +14,16 @@ const WORKERS: usize = 4;
 /// How many workers are asked for as many chunks, when one has every key and the rest are far away.
 fn asked(spread: bool) -> usize {
     let cut = Fixture::generated(Kind::Random, 64 * WORKERS as u64, 0, 6);
-    let mut core = core_with(Policy { spread, ..Policy::default() }, &cut);
+    let mut core = core_with(
+        Policy { tuning: Tuning { spread, ..Tuning::default() }, ..Policy::default() },
+        &cut,
+    );
     let keys: Vec<_> = cut.key.chunks.iter().flat_map(|chunk| [chunk.shard, chunk.basis]).collect();
     let near = core.join(Address([0; 20]), Hello { keys, ..Hello::default() }).unwrap();
-    core.report(near, Report::Pong);
+    core.scheduler(|s| s.report(near, Report::Pong));
     let far = (1..WORKERS as u8).map(|n| core.join(Address([n; 20]), Hello::default()).unwrap());
     for session in far.collect::<Vec<_>>() {
-        core.at(SECOND).report(session, Report::Pong);
+        core.at(SECOND).scheduler(|s| s.report(session, Report::Pong));
     }
     Store::default().follow(&mut core);
     submit(&mut core, &cut, 0);

@@ -77,7 +77,7 @@ impl World {
         let excused = match job.failure.as_ref().map(|failure| failure.code) {
             None => state != Failed,
             Some(FailureCode::Cancelled) => fickle,
-            Some(FailureCode::TooManyAttempts) => job.attempts >= self.policy.max_attempts,
+            Some(FailureCode::TooManyAttempts) => job.attempts >= self.policy.rules.max_attempts,
             Some(
                 FailureCode::DeadlinePassed | FailureCode::WitnessLost | FailureCode::Internal,
             ) => false,

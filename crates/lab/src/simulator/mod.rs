@@ -28,7 +28,8 @@ use object_store::memory::InMemory;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use serde::Serialize;
-use shardproof_coordinator::{Policy, Rounds};
+use shardproof_coordinator::{Policy, ledger::Limits, proving::Rules, scheduler::Tuning};
+use shardproof_prover::Grouping;
 use shardproof_prover::{MAX_WIDTH, fixture::Fixture};
 use tempfile::TempDir;
 
@@ -162,16 +163,17 @@ impl World {
     fn new(stage: &Stage, seed: u64) -> Result<Self> {
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
         let statements = stage.draw(&mut rng);
-        let policy = Policy {
+        let limits = Limits {
             upload_expiry: 10,
             queue_limit: rng.random_range(2..6),
             recent_batches: rng.random_range(0..3),
-            max_attempts: rng.random_range(2..8),
-            optimistic_attempts: rng.random_range(0..3),
-            key_copies: rng.random_range(0..4),
-            rounds: if rng.random() { Rounds::One } else { Rounds::Several },
-            ..Policy::default()
+            ..Limits::default()
         };
+        let (max_attempts, optimistic_attempts) = (rng.random_range(2..8), rng.random_range(0..3));
+        let tuning = Tuning { key_copies: rng.random_range(0..4), ..Tuning::default() };
+        let grouping = if rng.random() { Grouping::One } else { Grouping::Several };
+        let policy =
+            Policy { limits, tuning, rules: Rules { max_attempts, optimistic_attempts, grouping } };
         Ok(Self {
             now: 0,
             agenda: BTreeMap::new(),

@@ -10,10 +10,13 @@ use bytes::Bytes;
 use object_store::memory::InMemory;
 use shardproof_circuit::Digest;
 use shardproof_coordinator::records::{RunRecord, decode};
-use shardproof_coordinator::{SliceRef, Workshop, evidence, keys};
+use shardproof_coordinator::{
+    Workshop, evidence,
+    keys::{self, SliceRef},
+};
 use shardproof_protocol::api::SliceName;
 use shardproof_protocol::{Evidence, Id, Identity};
-use shardproof_prover::Schedule;
+use shardproof_prover::{Outline, Schedule};
 use shardproof_store::{Blobs, Envelope};
 
 use super::World;
@@ -43,7 +46,7 @@ impl World {
         let (written, is_new) = (&mut self.written, !self.metadata.records.contains_key(key));
         match key.split('/').collect::<Vec<_>>()[..] {
             ["run", id] => {
-                let RunRecord { schedule, attempt, .. } = decode(value)?;
+                let RunRecord { outline: Outline { schedule, .. }, attempt, .. } = decode(value)?;
                 let journal = written.journals.entry(id.parse()?).or_default();
                 self.tally.rewinds += u64::from(attempt > journal.attempt.max(1));
                 let has_cause = attempt == 1 || !written.verdicts.is_empty();

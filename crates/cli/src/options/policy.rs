@@ -1,0 +1,81 @@
+use shardproof_coordinator::{Policy, ledger::Limits, proving::Rules, scheduler::Tuning};
+use shardproof_prover::Grouping;
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "Policy")]
+pub struct PolicyOptions {
+    /// Seconds from acknowledgement until an unfinished job fails, unless it asks for fewer.
+    #[arg(long, default_value_t = Limits::default().deadline)]
+    deadline: u64,
+    /// Seconds without a new slice until an upload is abandoned.
+    #[arg(long, default_value_t = Limits::default().upload_expiry)]
+    upload_expiry: u64,
+    /// Most unfinished batches of one tenant.
+    #[arg(long, default_value_t = Limits::default().queue_limit)]
+    queue_limit: usize,
+    /// MiB of the blob store for one tenant's keys and unproved witnesses, each counted at its largest.
+    #[arg(long, default_value_t = Limits::default().storage_quota_mib)]
+    storage_quota_mib: u32,
+    /// Published batches of one tenant that stay in the metadata store; older ones are archived.
+    #[arg(long, default_value_t = Limits::default().recent_batches)]
+    recent_batches: u64,
+    /// A job fails after this many failed proofs.
+    #[arg(long, default_value_t = Rules::default().max_attempts)]
+    max_attempts: u32,
+    /// Jobs wait while fewer workers are connected.
+    #[arg(long, default_value_t = Tuning::default().min_workers)]
+    min_workers: usize,
+    /// Circuits are cut for at least this many workers, however few are connected at the time.
+    #[arg(long, default_value_t = Tuning::default().expected_workers)]
+    expected_workers: usize,
+    /// How many workers are told to keep each chunk's keys at hand.
+    #[arg(long, default_value_t = Tuning::default().key_copies)]
+    key_copies: usize,
+    /// Move a request only when its worker's session ends, however late it is.
+    #[arg(long)]
+    no_hedging: bool,
+    /// Ask every worker at each barrier before any is asked twice, even where fewer would be quicker.
+    #[arg(long)]
+    spread: bool,
+    /// How many rounds of the sum-check a message carries.
+    #[arg(long, value_enum, default_value_t = Rounds::Several)]
+    rounds: Rounds,
+    /// Attempts in which no step is repeated as a check. Two spare a lone cheater's job that cost.
+    #[arg(long, default_value_t = Rules::default().optimistic_attempts)]
+    optimistic_attempts: u32,
+}
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum Rounds {
+    One,
+    Several,
+}
+
+impl From<PolicyOptions> for Policy {
+    fn from(options: PolicyOptions) -> Self {
+        Self {
+            limits: Limits {
+                deadline: options.deadline,
+                upload_expiry: options.upload_expiry,
+                queue_limit: options.queue_limit,
+                storage_quota_mib: options.storage_quota_mib,
+                recent_batches: options.recent_batches,
+            },
+            tuning: Tuning {
+                min_workers: options.min_workers,
+                expected_workers: options.expected_workers,
+                key_copies: options.key_copies,
+                hedging: !options.no_hedging,
+                spread: options.spread,
+            },
+            rules: Rules {
+                max_attempts: options.max_attempts,
+                optimistic_attempts: options.optimistic_attempts,
+                grouping: match options.rounds {
+                    Rounds::One => Grouping::One,
+                    Rounds::Several => Grouping::Several,
+                },
+            },
+        }
+    }
+}

@@ -1,0 +1,75 @@
+//! Who has registered which circuit. A circuit keeps its first cut.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use shardproof_circuit::Digest;
+use shardproof_protocol::{
+    Id, JobName,
+    api::{ApiError, ErrorCode},
+};
+use shardproof_prover::CutKey;
+
+use super::{Event, Ledger};
+use crate::{
+    keys,
+    records::{Cut, key, put},
+    spec::RunSpec,
+};
+
+/// For each circuit whose key is not lost, that key's digest and the key.
+pub type Circuits = BTreeMap<Digest, (Digest, Arc<CutKey>)>;
+
+impl Ledger {
+    /// `key` must be in the blob store, under the digest `cut`.
+    pub fn add_circuit(
+        &mut self,
+        tenant: &str,
+        circuit: Digest,
+        cut: Digest,
+        key: Arc<CutKey>,
+    ) -> Result<(), ApiError> {
+        self.may_add_circuit(tenant, circuit, key.gates)?;
+        let (cut, key) = self.circuits.entry(circuit).or_insert((cut, key)).clone();
+        let record = Cut { key: cut, log_chunk: key.log_chunk };
+        self.tenant(tenant).circuits.insert(circuit, record);
+        self.commit(vec![put(key::circuit(tenant, circuit), &record)]);
+        self.events.push_back(Event::Registered { cut, key });
+        Ok(())
+    }
+
+    pub fn circuit(&self, tenant: &str, circuit: Digest) -> Result<Arc<CutKey>, ApiError> {
+        let cut = self.tenants.get(tenant).and_then(|tenant| tenant.circuits.get(&circuit));
+        let cut = cut.ok_or_else(|| {
+            ApiError::new(ErrorCode::NotFound, format!("circuit {circuit} is not registered"))
+        })?;
+        self.known_circuit(circuit).ok_or_else(|| {
+            let blob = keys::key(cut.key);
+            let message = format!("the service has lost {blob}; register circuit {circuit} again");
+            ApiError::new(ErrorCode::Unavailable, message).retry_after(10_000)
+        })
+    }
+
+    /// How the circuit was cut for any tenant, even if its key is lost.
+    pub fn cut(&self, circuit: Digest) -> Option<Cut> {
+        self.tenants.values().find_map(|tenant| tenant.circuits.get(&circuit).copied())
+    }
+
+    pub fn known_circuit(&self, circuit: Digest) -> Option<Arc<CutKey>> {
+        self.circuits.get(&circuit).map(|(_, key)| key.clone())
+    }
+
+    pub fn circuits(&self, tenant: &str) -> Vec<(Digest, Arc<CutKey>)> {
+        let owned = self.tenants.get(tenant).into_iter().flat_map(|t| t.circuits.keys());
+        owned.filter_map(|&id| Some((id, self.known_circuit(id)?))).collect()
+    }
+
+    pub(super) fn spec(
+        &self,
+        job: JobName,
+        circuit: Digest,
+        upload: Id,
+    ) -> Result<RunSpec, ApiError> {
+        let key = self.circuit(&job.tenant, circuit)?;
+        Ok(RunSpec { job, circuit, cut: self.circuits[&circuit].0, key, upload })
+    }
+}

@@ -1,0 +1,203 @@
+//! How a job goes from stage to stage.
+
+use shardproof_protocol::{Id, JobName, api::ApiError};
+use shardproof_store::Write;
+
+use super::{Event, Ledger, Prior, tenant::conflict};
+use crate::{
+    proofs::Proved,
+    records::{Cause, Effort, FailureRecord, JobRecord, Stage, Stored, key, put},
+    spec::RunSpec,
+    time::MILLISECOND,
+};
+
+impl Ledger {
+    pub fn cancel(&mut self, tenant: &str, batch: u64) -> Result<(), ApiError> {
+        match self.unarchived(tenant, batch)?.stage {
+            Stage::Live { run } => {
+                self.fail(run, Cause::Cancelled.with("the tenant cancelled it; retry or skip it"))
+            }
+            Stage::Failed(_) => {}
+            Stage::Proved(_) => return Err(conflict(batch, "is already proved")),
+            Stage::Skipped => return Err(conflict(batch, "is skipped")),
+        }
+        Ok(())
+    }
+
+    /// Starts a new run of a failed job, on the witness that it has.
+    pub fn retry(&mut self, tenant: &str, batch: u64, prior: &Prior) -> Result<(), ApiError> {
+        let job = self.unarchived(tenant, batch)?.clone();
+        let statement = match (&job.stage, job.statement) {
+            (Stage::Live { .. } | Stage::Proved(_), _) => return Ok(()),
+            (Stage::Failed(_), Some(statement)) => statement,
+            _ => return Err(conflict(batch, "is skipped, which is final")),
+        };
+        if let Some(proof) = self.earlier_proof(tenant, statement, prior)? {
+            self.adopt(tenant, batch, job, proof);
+            return Ok(());
+        }
+        if !job.has_witness() {
+            return Err(conflict(batch, "has no usable witness; submit another"));
+        }
+        self.check_queue(tenant, batch)?;
+        let run = self.fresh_id();
+        self.start(JobName { tenant: tenant.into(), batch, run }, job, Vec::new())
+    }
+
+    pub fn skip(&mut self, tenant: &str, batch: u64) -> Result<(), ApiError> {
+        self.check_window(tenant, batch)?;
+        if batch < self.floor(tenant) {
+            return Err(conflict(batch, "is final, and archived"));
+        }
+        let known = self.tenant(tenant).jobs.get(&batch).cloned();
+        match known.as_ref().map(|job| &job.stage) {
+            Some(Stage::Skipped) => {}
+            Some(Stage::Proved(_)) => return Err(conflict(batch, "is already proved")),
+            Some(Stage::Live { .. }) => return Err(conflict(batch, "is live; cancel it first")),
+            Some(Stage::Failed(_)) | None => {
+                let job = known.unwrap_or(JobRecord::blank(None, self.now, 0));
+                self.conclude(tenant, batch, job, Stage::Skipped, Vec::new());
+            }
+        }
+        Ok(())
+    }
+
+    /// The run has left the queue.
+    pub fn admitted(&mut self, run: Id) {
+        self.admitted.insert(run);
+        self.events.extend(self.live.get(&run).map(|(tenant, _)| Event::Changed(tenant.clone())));
+    }
+
+    /// It is recorded when the run ends.
+    pub fn progress(&mut self, run: Id, effort: Effort) {
+        let Some((tenant, batch)) = self.live.get(&run).cloned() else { return };
+        self.tenant(&tenant).jobs.entry(batch).and_modify(|job| job.effort = effort);
+    }
+
+    pub fn fail(&mut self, run: Id, failure: FailureRecord) {
+        // Early work is only dropped. If its upload is submitted, the run will meet the same end.
+        let Some((tenant, batch, job)) = self.job_of(run) else { return self.drop_early(run) };
+        tracing::warn!(tenant, batch, %run, reason = failure.reason, "job failed");
+        self.conclude(&tenant, batch, job, Stage::Failed(failure), Vec::new());
+    }
+
+    pub fn prove(&mut self, run: Id, proved: &Proved) {
+        let Some((tenant, batch, job)) = self.job_of(run) else { return };
+        let ms = self.now.saturating_sub(job.acknowledged_at) / MILLISECOND;
+        tracing::info!(tenant, batch, %run, ms, "proved");
+        self.counts.latency.add(ms);
+        self.counts.proofs += 1;
+        self.adopt(&tenant, batch, job, proved);
+        self.share_proof(&tenant, proved);
+    }
+
+    /// The first durable proof of a statement wins: other live jobs for it take the same bytes.
+    pub fn share_proof(&mut self, tenant: &str, proved: &Proved) {
+        let twins = self.tenant(tenant).live().filter(|(.., job)| job.states(proved.statement()));
+        for (batch, job) in twins.map(|(_, batch, job)| (batch, job.clone())).collect::<Vec<_>>() {
+            self.adopt(tenant, batch, job, proved);
+        }
+    }
+
+    /// The only way in which a job is proved.
+    pub(super) fn adopt(&mut self, tenant: &str, batch: u64, mut job: JobRecord, proved: &Proved) {
+        assert!(job.states(proved.statement()), "a proof is adopted for its own statement");
+        // A run has one result, so unless one is under way this counts as a new one, with no work in it.
+        if job.run().is_none() {
+            let earlier = self.tenant(tenant).jobs.get(&batch).map_or(0, |job| job.runs);
+            (job.runs, job.effort) = (earlier + 1, Effort::default());
+        }
+        self.conclude(tenant, batch, job, Stage::Proved(proved.stored().clone()), Vec::new());
+    }
+
+    /// The run's journal is damaged, so a fresh run takes its place. The tenant sees no difference.
+    pub fn rerun(&mut self, lost: Id) {
+        let Some((tenant, batch, job)) = self.job_of(lost) else { return };
+        let run = self.fresh_id();
+        tracing::error!(tenant, batch, %lost, %run, "its journal is damaged; starting afresh");
+        let job = JobRecord { stage: Stage::Live { run }, ..job };
+        let starts = self.run_of(JobName { tenant: tenant.clone(), batch, run }, &job);
+        self.record(&tenant, batch, job, Vec::new(), Some(starts.expect("keys are kept")));
+    }
+
+    /// For a run that an earlier leader started.
+    pub fn hand_over(&mut self, run: Id) {
+        let (tenant, batch, job) = self.job_of(run).expect("it is live");
+        match self.run_of(JobName { tenant, batch, run }, &job) {
+            Ok((spec, manifest)) => self.events.push_back(Event::Recovered(spec, manifest)),
+            Err(error) => self.fail(run, Cause::WitnessLost.with(format!("{error}; then retry"))),
+        }
+    }
+
+    /// Records a new run of `job`, in one commit with `writes`.
+    pub(super) fn start(
+        &mut self,
+        name: JobName,
+        mut job: JobRecord,
+        writes: Vec<Write>,
+    ) -> Result<(), ApiError> {
+        let starts = self.run_of(name.clone(), &job)?;
+        let JobName { tenant, batch, run } = name;
+        (job.stage, job.runs) = (Stage::Live { run }, job.runs + 1);
+        (job.deadline, job.finished_at) = (self.now + job.allowance, None);
+        self.record(&tenant, batch, job, writes, Some(starts));
+        tracing::info!(tenant, batch, %run, "acknowledged");
+        Ok(())
+    }
+
+    /// Moves a job to a stage that needs no workers.
+    pub(super) fn conclude(
+        &mut self,
+        tenant: &str,
+        batch: u64,
+        mut job: JobRecord,
+        stage: Stage,
+        writes: Vec<Write>,
+    ) {
+        self.counts.failures += u64::from(matches!(stage, Stage::Failed(_)));
+        (job.stage, job.finished_at) = (stage, Some(self.now));
+        if job.is_final()
+            && let Some(witness) = &mut job.witness
+        {
+            witness.manifest = None;
+        }
+        self.record(tenant, batch, job, writes, None);
+    }
+
+    /// Replaces a job's record and ends the run that it had, in one commit with `writes`.
+    fn record(
+        &mut self,
+        tenant: &str,
+        batch: u64,
+        job: JobRecord,
+        mut writes: Vec<Write>,
+        starts: Option<(RunSpec, Stored)>,
+    ) {
+        writes.push(put(key::job(tenant, batch), &job));
+        let is_taken = !matches!(job.stage, Stage::Failed(_));
+        self.live.extend(job.run().map(|run| (run, (tenant.into(), batch))));
+        let ends = self.tenant(tenant).jobs.insert(batch, job).and_then(|before| before.run());
+        if let Some(run) = &ends {
+            self.live.remove(run);
+            self.admitted.remove(run);
+        }
+        self.events.push_back(Event::Commit { writes, ends, starts });
+        for rival in self.uploads_for(tenant, batch).into_iter().filter(|_| is_taken) {
+            self.drop_early(rival);
+        }
+        self.tenant(tenant).publish();
+        self.events.push_back(Event::Changed(tenant.into()));
+    }
+
+    fn job_of(&self, run: Id) -> Option<(String, u64, JobRecord)> {
+        let (tenant, batch) = self.live.get(&run)?;
+        Some((tenant.clone(), *batch, self.tenants[tenant].jobs[batch].clone()))
+    }
+
+    fn run_of(&self, name: JobName, job: &JobRecord) -> Result<(RunSpec, Stored), ApiError> {
+        let statement = job.statement.expect("a job with a witness has a statement");
+        let witness = job.witness.as_ref().expect("a job runs on a witness");
+        let manifest = witness.manifest.clone().expect("a usable witness has a manifest");
+        Ok((self.spec(name, statement.circuit, witness.upload)?, manifest))
+    }
+}

@@ -1,0 +1,85 @@
+//! Everything has an end: deadlines, expiry, the archive, and what may be collected.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use shardproof_protocol::Id;
+use shardproof_store::Write;
+
+use super::Ledger;
+use crate::{
+    records::{Cause, Shelf, Shelved, encode, key, put},
+    time::{SECOND, Time},
+};
+
+/// A change of leader gives a job back this much of its allowance, at most.
+pub const NOTING_PERIOD: Time = SECOND;
+
+impl Ledger {
+    /// To be called several times a second.
+    pub fn tick(&mut self) {
+        let now = self.now;
+        let live = self.tenants.values().flat_map(|tenant| tenant.live());
+        let expired = live.filter(|(.., job)| now > job.deadline).map(|(run, ..)| run);
+        for run in expired.collect::<Vec<_>>() {
+            let cause = if self.short_of_workers { ", with too few workers" } else { "" };
+            let reason = format!("its deadline passed{cause}; retry or skip it");
+            self.fail(run, Cause::DeadlinePassed.with(reason));
+        }
+
+        if now >= self.next_noting {
+            self.next_noting = now + NOTING_PERIOD;
+            self.note_time_left();
+        }
+
+        let expiry = self.limits.upload_expiry * SECOND;
+        let abandoned = self.uploads.iter().filter(|(_, upload)| now > upload.touched + expiry);
+        for upload in abandoned.map(|(&id, _)| id).collect::<Vec<_>>() {
+            self.abandon(upload);
+        }
+    }
+
+    /// So that jobs end even if no leader lasts. One that is soon proved costs no write.
+    fn note_time_left(&mut self) {
+        let notes = self.tenants.iter().filter_map(|(name, tenant)| {
+            let left = tenant.live().filter_map(|(run, _, job)| {
+                let left = job.deadline.saturating_sub(self.now);
+                (left + NOTING_PERIOD <= job.allowance).then_some((run, left))
+            });
+            let left: BTreeMap<_, _> = left.collect();
+            (!left.is_empty()).then(|| put(key::time_left(name), &left))
+        });
+        for note in notes.collect::<Vec<_>>() {
+            self.commit(vec![note]);
+        }
+    }
+
+    pub fn uploads_in_use(&self) -> BTreeSet<Id> {
+        let jobs = self.tenants.values().flat_map(|tenant| tenant.jobs.values());
+        let witnesses = jobs.filter(|job| job.has_witness()).flat_map(|job| &job.witness);
+        self.uploads.keys().copied().chain(witnesses.map(|witness| witness.upload)).collect()
+    }
+
+    /// The oldest published batches of a tenant that has enough of them.
+    pub fn shelf(&self) -> Option<Shelf> {
+        self.tenants.iter().find_map(|(name, tenant)| {
+            let published = tenant.next_batch - tenant.floor;
+            let end = tenant.floor + Shelf::size(published, self.limits.recent_batches)?;
+            let mut records = Vec::new();
+            for (&batch, job) in tenant.jobs.range(..end) {
+                records.push((key::job(name, batch), encode(job)));
+                if let (Some(statement), Some(proof)) = (job.statement, job.proof()) {
+                    records.push((key::statement(name, statement.digest), encode(proof)));
+                }
+            }
+            Some(Shelf { shelved: Shelved::Batches { tenant: name.clone(), end }, records })
+        })
+    }
+
+    pub fn archived(&mut self, name: &str, end: u64) {
+        let tenant = self.tenant(name);
+        let batches = std::mem::replace(&mut tenant.floor, end)..end;
+        tenant.jobs = tenant.jobs.split_off(&end);
+        let deletes = batches.map(|batch| Write::Delete(key::job(name, batch)));
+        self.commit(deletes.chain([put(key::floor(name), &end)]).collect());
+    }
+}

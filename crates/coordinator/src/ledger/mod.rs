@@ -1,0 +1,168 @@
+//! Tenants, their circuits and their jobs: what is let in, how it ends, and in which order it is
+//! published. It knows a run only by its id, and nothing of workers.
+
+mod circuits;
+mod endings;
+mod housekeeping;
+mod quota;
+mod submission;
+mod tenant;
+mod views;
+
+use std::{
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    sync::Arc,
+};
+
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha12Rng;
+use shardproof_circuit::Digest;
+use shardproof_protocol::{Id, api::Overview};
+use shardproof_prover::CutKey;
+use shardproof_store::Write;
+use shardproof_verifier::Fr;
+
+pub use self::{
+    circuits::Circuits,
+    submission::{Prior, Submission, UploadInfo},
+    views::status_of,
+};
+use self::{submission::OpenUpload, tenant::Tenant};
+use crate::{
+    keys::SliceRef,
+    records::{LedgerRecords, Stored},
+    spec::RunSpec,
+    time::Time,
+};
+
+#[derive(Clone, Debug)]
+pub struct Limits {
+    /// Seconds from acknowledgement until an unfinished job fails, unless it asks for fewer.
+    pub deadline: u64,
+    /// Seconds without a new slice until an upload is abandoned.
+    pub upload_expiry: u64,
+    /// Most unfinished batches of one tenant.
+    pub queue_limit: usize,
+    pub storage_quota_mib: u32,
+    /// Published batches of one tenant, and receipts, that stay out of the archive.
+    pub recent_batches: u64,
+}
+
+impl Default for Limits {
+    fn default() -> Self {
+        let (deadline, upload_expiry, storage_quota_mib) = (6 * 3600, 900, 256 << 10);
+        Self { deadline, upload_expiry, queue_limit: 64, storage_quota_mib, recent_batches: 32 }
+    }
+}
+
+/// A run comes with the `Manifest` of its witness.
+pub enum Event {
+    /// The end of one run and the start of another must be recorded in the same commit.
+    Commit {
+        writes: Vec<Write>,
+        ends: Option<Id>,
+        starts: Option<(RunSpec, Stored)>,
+    },
+    /// An earlier leader started this run.
+    Recovered(RunSpec, Stored),
+    /// An upload of a witness with these public inputs has begun. Work on it may start early.
+    Opened(RunSpec, Vec<Fr>),
+    SliceStored {
+        upload: Id,
+        chunk: u32,
+        slice: SliceRef,
+    },
+    /// Early work on this upload would be neither used nor paid.
+    Abandoned(Id),
+    Registered {
+        cut: Digest,
+        key: Arc<CutKey>,
+    },
+    /// One of this tenant's jobs changed its state.
+    Changed(String),
+}
+
+pub struct Ledger {
+    limits: Limits,
+    now: Time,
+    rng: ChaCha12Rng,
+    tenants: BTreeMap<String, Tenant>,
+    circuits: Circuits,
+    uploads: BTreeMap<Id, OpenUpload>,
+    /// The tenant and batch of each live job's run.
+    live: BTreeMap<Id, (String, u64)>,
+    /// The runs that have left the queue.
+    admitted: BTreeSet<Id>,
+    short_of_workers: bool,
+    counts: Overview,
+    events: VecDeque<Event>,
+    next_noting: Time,
+}
+
+impl Ledger {
+    pub fn recover(
+        now: Time,
+        limits: Limits,
+        seed: [u8; 32],
+        LedgerRecords { tenants, uploads }: LedgerRecords,
+        circuits: Circuits,
+    ) -> Self {
+        let mut ledger = Self {
+            limits,
+            now,
+            rng: ChaCha12Rng::from_seed(seed),
+            tenants: tenants.into_iter().map(|(name, t)| (name, Tenant::recover(now, t))).collect(),
+            circuits,
+            uploads: uploads.into_iter().map(|(id, u)| (id, OpenUpload::new(now, u))).collect(),
+            live: BTreeMap::new(),
+            admitted: BTreeSet::new(),
+            short_of_workers: false,
+            counts: Overview::default(),
+            events: VecDeque::new(),
+            next_noting: now + housekeeping::NOTING_PERIOD,
+        };
+        for (name, tenant) in &ledger.tenants {
+            ledger.live.extend(tenant.live().map(|(run, batch, _)| (run, (name.clone(), batch))));
+        }
+        ledger
+    }
+
+    pub fn at(&mut self, now: Time) -> &mut Self {
+        self.now = now;
+        self
+    }
+
+    pub fn next_event(&mut self) -> Option<Event> {
+        self.events.pop_front()
+    }
+
+    pub fn limits(&self) -> &Limits {
+        &self.limits
+    }
+
+    /// Only for what tenants are told.
+    pub fn set_short_of_workers(&mut self, is_short: bool) {
+        self.short_of_workers = is_short;
+    }
+
+    pub fn live_runs(&self) -> Vec<Id> {
+        self.live.keys().copied().collect()
+    }
+
+    /// Whether this is a live job's run, or an open upload.
+    pub fn wants(&self, run: Id) -> bool {
+        self.live.contains_key(&run) || self.uploads.contains_key(&run)
+    }
+
+    fn tenant(&mut self, name: &str) -> &mut Tenant {
+        self.tenants.entry(name.into()).or_default()
+    }
+
+    fn fresh_id(&mut self) -> Id {
+        Id(self.rng.random())
+    }
+
+    fn commit(&mut self, writes: Vec<Write>) {
+        self.events.push_back(Event::Commit { writes, ends: None, starts: None });
+    }
+}

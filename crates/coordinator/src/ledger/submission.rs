@@ -1,0 +1,255 @@
+//! From a tenant's first call to the acknowledgement.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use shardproof_circuit::Digest;
+use shardproof_protocol::{
+    Id, JobName,
+    api::{ApiError, ErrorCode},
+};
+use shardproof_prover::CutKey;
+use shardproof_store::Write;
+use shardproof_verifier::Fr;
+
+use super::{Event, Ledger, tenant::conflict};
+use crate::{
+    keys::SliceRef,
+    proofs::Proved,
+    records::{
+        Cause, FailureRecord, JobRecord, Stage, Statement, Stored, UploadRecord, WitnessRecord,
+        key, put,
+    },
+    time::{SECOND, Time},
+};
+
+pub struct OpenUpload {
+    pub record: UploadRecord,
+    pub touched: Time,
+    /// Those that early work may have used.
+    slices: BTreeMap<u32, SliceRef>,
+}
+
+impl OpenUpload {
+    pub fn new(now: Time, record: UploadRecord) -> Self {
+        Self { record, touched: now, slices: BTreeMap::new() }
+    }
+}
+
+#[derive(Clone)]
+pub struct UploadInfo {
+    pub batch: u64,
+    pub circuit: Digest,
+    pub key: Arc<CutKey>,
+}
+
+/// What the stores say of a call's batch and statement.
+#[derive(Clone, Debug, Default)]
+pub struct Prior {
+    /// The tenant's [`Ledger::floor`] before the archive was read.
+    pub floor: u64,
+    pub job: Option<JobRecord>,
+    /// The stored proofs of the statement that were searched, and the first that verifies.
+    pub searched: Vec<Stored>,
+    pub proof: Option<Proved>,
+}
+
+/// A finished upload.
+pub struct Submission {
+    pub public: Vec<Fr>,
+    /// Tells one witness from another.
+    pub digest: Digest,
+    /// The slices, all durable, and their saved `Manifest`; or why there are none.
+    pub witness: Result<(Vec<SliceRef>, Stored), FailureRecord>,
+}
+
+fn bad_request<T>(message: String) -> Result<T, ApiError> {
+    Err(ApiError::new(ErrorCode::BadRequest, message))
+}
+
+fn moved_on() -> ApiError {
+    ApiError::new(ErrorCode::Unavailable, "a batch was proved or archived during the call")
+        .retry_after(0)
+}
+
+impl Ledger {
+    /// Returns the upload, or `None` if the job is acknowledged already and needs no witness.
+    pub fn open(
+        &mut self,
+        tenant: &str,
+        batch: u64,
+        circuit: Digest,
+        public: Vec<Fr>,
+        deadline_s: Option<u64>,
+        prior: &Prior,
+    ) -> Result<Option<Id>, ApiError> {
+        let (expected, got) =
+            (self.circuit(tenant, circuit)?.verifying.public_inputs, public.len());
+        if got != expected {
+            return bad_request(format!("the circuit has {expected} public inputs, not {got}"));
+        }
+        let allowance = deadline_s.unwrap_or(u64::MAX).min(self.limits.deadline) * SECOND;
+        let statement = Statement::new(circuit, &public);
+        let record = UploadRecord { tenant: tenant.into(), batch, statement, allowance };
+        if self.needs_no_witness(&record, prior)? {
+            return Ok(None);
+        }
+        self.make_room(tenant, batch, circuit)?;
+        let id = self.fresh_id();
+        let spec = self.spec(JobName { tenant: tenant.into(), batch, run: id }, circuit, id)?;
+        self.commit(vec![put(key::upload(id), &record)]);
+        self.events.push_back(Event::Opened(spec, public));
+        self.uploads.insert(id, OpenUpload::new(self.now, record));
+        Ok(Some(id))
+    }
+
+    pub fn upload(&mut self, tenant: &str, id: Id) -> Result<UploadInfo, ApiError> {
+        let UploadRecord { batch, statement, .. } = self.touch(tenant, id)?;
+        let circuit = statement.circuit;
+        Ok(UploadInfo { batch, circuit, key: self.circuit(tenant, circuit)? })
+    }
+
+    fn touch(&mut self, tenant: &str, id: Id) -> Result<UploadRecord, ApiError> {
+        let upload = self.uploads.get_mut(&id).filter(|upload| upload.record.tenant == tenant);
+        let upload = upload.ok_or_else(|| {
+            ApiError::new(ErrorCode::NotFound, format!("upload {id} is not open; open another"))
+        })?;
+        upload.touched = self.now;
+        Ok(upload.record.clone())
+    }
+
+    /// A slice of an open upload is durable.
+    pub fn slice_stored(&mut self, upload: Id, chunk: u32, slice: SliceRef) {
+        let Some(open) = self.uploads.get_mut(&upload) else { return };
+        open.touched = self.now;
+        open.slices.entry(chunk).or_insert_with(|| {
+            self.events.push_back(Event::SliceStored { upload, chunk, slice });
+            slice
+        });
+    }
+
+    /// The batch that this upload has already become, if any.
+    pub fn submitted(&self, tenant: &str, id: Id) -> Option<u64> {
+        let from_upload = |job: &JobRecord| job.witness.as_ref().is_some_and(|w| w.upload == id);
+        let mut jobs = self.tenants.get(tenant)?.jobs.iter();
+        jobs.find(|(_, job)| from_upload(job)).map(|(&batch, _)| batch)
+    }
+
+    /// Returns the batch.
+    pub fn submit(
+        &mut self,
+        tenant: &str,
+        id: Id,
+        Submission { public, digest, witness }: Submission,
+        prior: &Prior,
+    ) -> Result<u64, ApiError> {
+        if let Some(batch) = self.submitted(tenant, id) {
+            return Ok(batch);
+        }
+        let upload @ UploadRecord { batch, statement, allowance, .. } = self.touch(tenant, id)?;
+        if Statement::new(statement.circuit, &public) != statement {
+            return bad_request("the public inputs are not those of the upload".into());
+        }
+        let chunks = self.circuit(tenant, statement.circuit)?.chunks.len();
+        if witness.as_ref().is_ok_and(|(slices, _)| slices.len() != chunks) {
+            return bad_request(format!("the circuit needs {chunks} slices"));
+        }
+        let is_known = self.needs_no_witness(&upload, prior)?;
+        let failed = self.tenant(tenant).jobs.get(&batch).cloned();
+        // If the store lost a slice, sending the same witness again is the remedy.
+        let is_repeated = |job: &JobRecord| {
+            job.states(statement)
+                && job.witness.as_ref().is_some_and(|witness| witness.digest == digest)
+                && !matches!(&job.stage, Stage::Failed(f) if f.cause == Cause::WitnessLost)
+        };
+        if is_known || failed.as_ref().is_some_and(is_repeated) {
+            self.abandon(id);
+            return Ok(batch);
+        }
+
+        let writes = vec![Write::Delete(key::upload(id))];
+        let mut job = JobRecord::blank(Some(statement), self.now, allowance);
+        job.runs = failed.map_or(0, |job| job.runs);
+        let manifest = witness.as_ref().ok().map(|(_, manifest)| manifest.clone());
+        job.witness = Some(WitnessRecord { digest, upload: id, manifest });
+        let slices = witness.iter().flat_map(|(slices, _)| (0..).zip(slices));
+        slices.clone().for_each(|(chunk, slice)| self.slice_stored(id, chunk, *slice));
+        let early = self.uploads.remove(&id).expect("it is open").slices;
+        // The first run carries the early work on, if that was done on these very slices.
+        let keeps_early = witness.is_ok() && slices.map(|(_, slice)| slice).eq(early.values());
+        if !keeps_early {
+            self.drop_early(id);
+        }
+        match witness {
+            Ok(_) => {
+                let run = if keeps_early { id } else { self.fresh_id() };
+                self.start(JobName { tenant: tenant.into(), batch, run }, job, writes)?;
+            }
+            Err(failure) => {
+                job.runs += 1;
+                self.conclude(tenant, batch, job, Stage::Failed(failure), writes);
+            }
+        }
+        Ok(batch)
+    }
+
+    /// Answers a submission from what is already known, if that is enough.
+    fn needs_no_witness(&mut self, upload: &UploadRecord, prior: &Prior) -> Result<bool, ApiError> {
+        let UploadRecord { ref tenant, batch, statement, allowance } = *upload;
+        self.check_window(tenant, batch)?;
+        let known = match batch < self.floor(tenant) {
+            true => Some(prior.job.as_ref().ok_or_else(moved_on)?),
+            false => self.tenant(tenant).jobs.get(&batch),
+        };
+        match known.map(|job| (&job.stage, job.states(statement))) {
+            Some((Stage::Skipped, _)) => Err(conflict(batch, "is skipped, which is final")),
+            Some((Stage::Live { .. } | Stage::Proved(_), true)) => Ok(true),
+            Some((Stage::Live { .. } | Stage::Proved(_), false)) => {
+                Err(conflict(batch, "belongs to another statement"))
+            }
+            Some((Stage::Failed(_), _)) | None => {
+                let proof = self.earlier_proof(tenant, statement, prior)?;
+                let job = JobRecord::blank(Some(statement), self.now, allowance);
+                Ok(proof.map(|proof| self.adopt(tenant, batch, job, proof)).is_some())
+            }
+        }
+    }
+
+    pub(super) fn earlier_proof<'a>(
+        &self,
+        tenant: &str,
+        statement: Statement,
+        prior: &'a Prior,
+    ) -> Result<Option<&'a Proved>, ApiError> {
+        // A batch may have been proved, or have been archived, after the search.
+        let is_stale = self.floor(tenant) != prior.floor
+            || self.stored_proofs(tenant, statement).iter().any(|s| !prior.searched.contains(s));
+        match &prior.proof {
+            None if is_stale => Err(moved_on()),
+            proof => Ok(proof.as_ref()),
+        }
+    }
+
+    /// The tenant's open uploads, the stalest first.
+    pub(super) fn uploads_of(&self, tenant: &str) -> Vec<(Id, &UploadRecord)> {
+        let mut own: Vec<_> =
+            self.uploads.iter().filter(|(_, u)| u.record.tenant == tenant).collect();
+        own.sort_by_key(|(_, upload)| upload.touched);
+        own.into_iter().map(|(&id, upload)| (id, &upload.record)).collect()
+    }
+
+    pub(super) fn uploads_for(&self, tenant: &str, batch: u64) -> Vec<Id> {
+        let uploads = self.uploads_of(tenant).into_iter();
+        uploads.filter(|(_, upload)| upload.batch == batch).map(|(id, _)| id).collect()
+    }
+
+    pub(super) fn abandon(&mut self, upload: Id) {
+        self.uploads.remove(&upload);
+        self.drop_early(upload);
+        self.commit(vec![Write::Delete(key::upload(upload))]);
+    }
+
+    pub(super) fn drop_early(&mut self, upload: Id) {
+        self.admitted.remove(&upload);
+        self.events.push_back(Event::Abandoned(upload));
+    }
+}

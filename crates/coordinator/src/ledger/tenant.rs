@@ -1,0 +1,64 @@
+//! One tenant's batches, and the order in which they are published.
+//!
+//! Publication writes nothing. Proofs and skips are final, so the published batches are simply
+//! the unbroken run of final ones from zero.
+
+use std::collections::BTreeMap;
+
+use shardproof_circuit::Digest;
+use shardproof_protocol::{
+    Id,
+    api::{ApiError, ErrorCode},
+};
+
+use crate::{
+    records::{Cut, JobRecord, TenantRecords},
+    time::Time,
+};
+
+#[derive(Default)]
+pub struct Tenant {
+    pub circuits: BTreeMap<Digest, Cut>,
+    pub jobs: BTreeMap<u64, JobRecord>,
+    /// The first batch that is not archived.
+    pub floor: u64,
+    /// The first batch that is not final.
+    pub next_batch: u64,
+    pub unreadable: Option<String>,
+}
+
+impl Tenant {
+    pub fn recover(now: Time, records: TenantRecords) -> Self {
+        let TenantRecords { circuits, mut jobs, floor, time_left, unreadable } = records;
+        for job in jobs.values_mut() {
+            let Some(run) = job.run() else { continue };
+            // Our clock may be hours from the last leader's, so only spans of time carry over.
+            job.deadline = now + time_left.get(&run).unwrap_or(&job.allowance);
+        }
+        let mut tenant = Self { circuits, jobs, floor, next_batch: floor, unreadable };
+        tenant.publish();
+        tenant
+    }
+
+    pub fn publish(&mut self) {
+        while self.jobs.get(&self.next_batch).is_some_and(JobRecord::is_final) {
+            self.next_batch += 1;
+        }
+    }
+
+    pub fn is_final(&self, batch: u64) -> bool {
+        batch < self.floor || self.jobs.get(&batch).is_some_and(JobRecord::is_final)
+    }
+
+    pub fn unpublished(&self) -> impl Iterator<Item = (u64, &JobRecord)> {
+        self.jobs.range(self.next_batch..).map(|(&batch, job)| (batch, job))
+    }
+
+    pub fn live(&self) -> impl Iterator<Item = (Id, u64, &JobRecord)> {
+        self.unpublished().filter_map(|(batch, job)| Some((job.run()?, batch, job)))
+    }
+}
+
+pub fn conflict(batch: u64, why: &str) -> ApiError {
+    ApiError::new(ErrorCode::Conflict, format!("batch {batch} {why}"))
+}

@@ -1,0 +1,126 @@
+//! What tenants and operators are shown.
+
+use shardproof_protocol::api::{ApiError, ErrorCode, JobState, JobStatus, Overview, Waiting};
+
+use super::{Ledger, tenant::conflict};
+use crate::{
+    records::{JobRecord, Lookup, Stage, Statement, Stored},
+    time::MILLISECOND,
+};
+
+/// A job as its record alone shows it. `next_batch` is the tenant's first that is not final.
+pub fn status_of(tenant: &str, batch: u64, job: &JobRecord, next_batch: u64) -> JobStatus {
+    let (state, waiting) = match job.stage {
+        Stage::Live { .. } => (JobState::Queued, Some(Waiting::Turn)),
+        Stage::Proved(_) if batch < next_batch => (JobState::Published, None),
+        Stage::Proved(_) => (JobState::Proved, Some(Waiting::Batch { batch: next_batch })),
+        Stage::Failed(_) => (JobState::Failed, None),
+        Stage::Skipped => (JobState::Skipped, None),
+    };
+    JobStatus {
+        tenant: tenant.into(),
+        batch,
+        state,
+        circuit: job.statement.map(|statement| statement.circuit),
+        statement: job.statement.map(|statement| statement.digest),
+        waiting,
+        failure: if let Stage::Failed(failure) = &job.stage { Some(failure.into()) } else { None },
+        tries: job.runs,
+        attempts: job.effort.attempts,
+        barriers_passed: job.effort.barriers_passed,
+        barriers: job.effort.barriers,
+        reply_bytes_per_chunk: job.effort.reply_bytes_per_chunk,
+        blame_ms: job.effort.blame.div_ceil(MILLISECOND),
+        acknowledged_at: job.acknowledged_at / MILLISECOND,
+        deadline: job.deadline / MILLISECOND,
+        finished_at: job.finished_at.map(|at| at / MILLISECOND),
+    }
+}
+
+impl Ledger {
+    /// No call may be made for a tenant unless this passes.
+    pub fn check_records(&self, tenant: &str) -> Result<(), ApiError> {
+        let unreadable = self.tenants.get(tenant).and_then(|tenant| tenant.unreadable.as_ref());
+        let Some(key) = unreadable else { return Ok(()) };
+        let message = format!("the record {key} cannot be read; the operator must mend it");
+        Err(ApiError::new(ErrorCode::Unavailable, message).retry_after(10_000))
+    }
+
+    /// The tenant's first batch that is not archived.
+    pub fn floor(&self, tenant: &str) -> u64 {
+        self.tenants.get(tenant).map_or(0, |tenant| tenant.floor)
+    }
+
+    pub fn next_batch(&self, tenant: &str) -> u64 {
+        self.tenants.get(tenant).map_or(0, |tenant| tenant.next_batch)
+    }
+
+    pub(super) fn unarchived(&self, tenant: &str, batch: u64) -> Result<&JobRecord, ApiError> {
+        if batch < self.floor(tenant) {
+            return Err(conflict(batch, "is final, and archived"));
+        }
+        self.tenants.get(tenant).and_then(|tenant| tenant.jobs.get(&batch)).ok_or_else(|| {
+            ApiError::new(ErrorCode::NotFound, format!("batch {batch} was never submitted"))
+        })
+    }
+
+    fn status(&self, tenant: &str, batch: u64, job: &JobRecord) -> JobStatus {
+        let mut status = status_of(tenant, batch, job, self.next_batch(tenant));
+        let Some(run) = job.run() else { return status };
+        if self.admitted.contains(&run) {
+            (status.state, status.waiting) = (JobState::Proving, None);
+        }
+        if self.short_of_workers {
+            status.waiting = Some(Waiting::Workers);
+        }
+        status
+    }
+
+    /// A job's status, and its proof once that is published.
+    pub fn job(
+        &self,
+        tenant: &str,
+        batch: u64,
+    ) -> Result<Lookup<(JobStatus, Option<Stored>)>, ApiError> {
+        if batch < self.floor(tenant) {
+            return Ok(Lookup::Archived(batch));
+        }
+        let job = self.unarchived(tenant, batch)?;
+        let proof = job.proof().filter(|_| batch < self.next_batch(tenant));
+        Ok(Lookup::Here((self.status(tenant, batch, job), proof.cloned())))
+    }
+
+    /// Jobs from batch `from` on, or else the unpublished ones and the latest before them.
+    pub fn jobs(&self, name: &str, from: Option<u64>, limit: usize) -> Vec<Lookup<JobStatus>> {
+        let Some(tenant) = self.tenants.get(name) else { return Vec::new() };
+        let room = limit.saturating_sub(tenant.unpublished().count()) as u64;
+        let from = from.unwrap_or(tenant.next_batch.saturating_sub(room).max(tenant.floor));
+        let here = tenant.jobs.range(from..).map(|(&batch, job)| self.status(name, batch, job));
+        let archived = (from..tenant.floor).map(Lookup::Archived);
+        archived.chain(here.map(Lookup::Here)).take(limit).collect()
+    }
+
+    /// What the batches that are not archived hold as proofs of this statement.
+    pub fn stored_proofs(&self, tenant: &str, statement: Statement) -> Vec<Stored> {
+        let jobs = self.tenants.get(tenant).into_iter().flat_map(|tenant| tenant.jobs.values());
+        jobs.filter(|job| job.states(statement)).filter_map(JobRecord::proof).cloned().collect()
+    }
+
+    pub fn overview(&self) -> Overview {
+        let mut overview = Overview { now: self.now / MILLISECOND, ..self.counts.clone() };
+        for (_, job) in self.tenants.values().flat_map(|tenant| tenant.unpublished()) {
+            match &job.stage {
+                Stage::Live { run } if self.admitted.contains(run) => overview.jobs_proving += 1,
+                Stage::Live { .. } => overview.jobs_queued += 1,
+                Stage::Proved(_) => overview.jobs_held += 1,
+                Stage::Failed(_) => overview.jobs_blocking += 1,
+                Stage::Skipped => {}
+            }
+        }
+        let live = || self.tenants.values().flat_map(|tenant| tenant.live()).map(|(.., job)| job);
+        let oldest = live().map(|job| self.now.saturating_sub(job.acknowledged_at)).max();
+        overview.oldest_job_ms = oldest.unwrap_or(0) / MILLISECOND;
+        overview.next_deadline = live().map(|job| job.deadline / MILLISECOND).min();
+        overview
+    }
+}

@@ -1,0 +1,99 @@
+//! A run's journal ends as a receipt. Receipts form a chain, so they are drawn up one at a time.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use shardproof_circuit::Digest;
+use shardproof_protocol::Id;
+use shardproof_store::Write;
+
+use super::{
+    Event, Proving,
+    tasks::{Account, Task},
+};
+use crate::records::{FeedHead, Lookup, Shelf, Shelved, Stored, encode, key, put};
+
+pub struct Feed {
+    history: Id,
+    head: FeedHead,
+    /// Those not yet archived.
+    recent: BTreeMap<u64, Stored>,
+    /// Runs that are over, and wait for their turn.
+    due: VecDeque<Id>,
+    drawing_up: bool,
+}
+
+impl Feed {
+    pub fn new(history: Id, head: FeedHead, recent: BTreeMap<u64, Stored>) -> Self {
+        Self { history, head, recent, due: VecDeque::new(), drawing_up: false }
+    }
+
+    /// A receipt that has stalled holds up no other.
+    pub fn put_off(&mut self, task: &Task) {
+        self.drawing_up &= !matches!(task, Task::Account(_));
+    }
+}
+
+impl Proving {
+    pub(super) fn account(&mut self, run: Id) {
+        self.feed.due.push_back(run);
+        self.draw_up_receipt();
+    }
+
+    /// A receipt waits for the hearings of its run, or it might pay a liar.
+    pub(super) fn draw_up_receipt(&mut self) {
+        let Feed { history, head, recent, due, drawing_up: drawing_up @ false } = &mut self.feed
+        else {
+            return;
+        };
+        let next = due.iter().position(|run| !self.hearings.contains_key(run));
+        let Some(run) = next.and_then(|position| due.remove(position)) else { return };
+        *drawing_up = true;
+        let account = Account {
+            run,
+            journal: self.journals[&run].clone(),
+            liars: self.convicts.clone(),
+            history: *history,
+            head: *head,
+            last: recent.values().next_back().cloned(),
+        };
+        self.spawn(Task::Account(Box::new(account)));
+    }
+
+    /// The receipt replaces the journal in one commit, so no work is credited twice.
+    pub(super) fn accounted(&mut self, run: Id, receipt: Stored, digest: Digest) {
+        let journal = self.journals.remove(&run).expect("a journal stays until its receipt");
+        let (number, feed) = (self.feed.head.count, &mut self.feed);
+        (feed.head, feed.drawing_up) = (FeedHead { count: number + 1, last: Some(digest) }, false);
+        let mut writes = vec![
+            put(key::receipt(number), &receipt),
+            put(key::receipt_count(), &feed.head),
+            Write::Delete(key::run(run)),
+        ];
+        writes.extend((0..journal.entries.len()).map(|n| Write::Delete(key::entry(run, n))));
+        feed.recent.insert(number, receipt);
+        self.emit(Event::Commit(writes));
+    }
+
+    pub fn feed_head(&self) -> FeedHead {
+        self.feed.head
+    }
+
+    pub fn receipts(&self, from: u64, limit: usize) -> Vec<(u64, Lookup<Stored>)> {
+        let find = |n| self.feed.recent.get(&n).cloned().map_or(Lookup::Archived(n), Lookup::Here);
+        (from..self.feed.head.count).take(limit).map(|number| (number, find(number))).collect()
+    }
+
+    /// The oldest receipts, if `keep` would be left. A mended one may be far older than the rest.
+    pub fn shelf(&self, keep: u64) -> Option<Shelf> {
+        let recent = &self.feed.recent;
+        let end = recent.keys().next()? + Shelf::size(recent.len() as u64, keep)?;
+        let records = recent.range(..end).map(|(&n, r)| (key::receipt(n), encode(r))).collect();
+        Some(Shelf { shelved: Shelved::Receipts { end }, records })
+    }
+
+    pub fn archived(&mut self, end: u64) {
+        let archived = self.feed.recent.extract_if(..end, |_, _| true);
+        let deletes = archived.map(|(number, _)| Write::Delete(key::receipt(number))).collect();
+        self.emit(Event::Commit(deletes));
+    }
+}

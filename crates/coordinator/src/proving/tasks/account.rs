@@ -1,0 +1,68 @@
+//! What is left to do once a run is over: its receipt.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use shardproof_protocol::{
+    Address, Id, SignedReceipt,
+    api::{Credit, Receipt, ReceiptLine, WorkerReceipt},
+};
+
+use super::{Outcome, Workshop};
+use crate::{
+    keys,
+    proving::entry::{Entry, Work},
+    records::{FeedHead, Journal, Stored},
+};
+
+pub struct Account {
+    pub run: Id,
+    pub journal: Journal,
+    pub liars: BTreeSet<Address>,
+    pub history: Id,
+    pub head: FeedHead,
+    /// The last receipt, which gives its digest if the head's record was lost.
+    pub last: Option<Stored>,
+}
+
+impl Account {
+    /// It needs only the journal and the verdicts, so any later leader can draw it up as well.
+    pub(super) async fn run(&self, shop: &Workshop) -> anyhow::Result<Outcome> {
+        let Journal { record, entries } = &self.journal;
+        let mut work: Vec<Work> = match &record.discarded {
+            Some(discarded) => discarded.salvage(&shop.blobs).await?.unwrap_or_default(),
+            None => Vec::new(),
+        };
+        for (barrier, entry) in entries.iter().enumerate() {
+            let entry = entry.salvage::<Entry>(&shop.blobs).await?;
+            work.extend(entry.iter().flat_map(|entry| entry.work(barrier)));
+        }
+        let mut lines: BTreeMap<_, Vec<_>> = BTreeMap::new();
+        for Work { worker, chunk, barrier, usage } in work {
+            let credit =
+                if self.liars.contains(&worker) { Credit::Forfeited } else { usage.into() };
+            lines.entry(worker).or_default().push(ReceiptLine { chunk, barrier, credit });
+        }
+        let previous = match (self.head.last, &self.last) {
+            (None, Some(last)) => Some(last.load::<SignedReceipt>(&shop.blobs).await?.digest),
+            (digest, _) => digest,
+        };
+        let receipt = Receipt {
+            number: self.head.count,
+            previous,
+            history: self.history,
+            tenant: record.tenant.clone(),
+            batch: record.batch,
+            run: self.run,
+            proved: record.proved == Some(true),
+            chunk_rows: 1 << record.outline.log_chunk,
+            steps: record.plan().barriers().iter().map(|barrier| barrier.name.into()).collect(),
+            workers: lines
+                .into_iter()
+                .map(|(worker, lines)| WorkerReceipt { worker, lines })
+                .collect(),
+        };
+        let signed = SignedReceipt::sign(&shop.identity, receipt);
+        let receipt = Stored::save(&shop.blobs, keys::RECEIPTS, &signed).await?;
+        Ok(Outcome::Accounted { receipt, digest: signed.digest })
+    }
+}

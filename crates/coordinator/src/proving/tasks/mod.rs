@@ -1,0 +1,75 @@
+//! The work that proving hands off: whatever computes for long, or touches the blob store.
+//!
+//! A task's outcome depends only on the task and on immutable blobs, so it can be run again.
+
+mod account;
+mod blame;
+mod combine;
+mod court;
+mod settle;
+
+use std::panic::AssertUnwindSafe;
+
+use futures::FutureExt;
+use shardproof_circuit::Digest;
+use shardproof_protocol::Id;
+
+pub use self::{
+    account::Account,
+    blame::{Blame, Blamed, Repair},
+    combine::{Combine, Combined, Passed, Resume, Resumed, Stand},
+    court::Conviction,
+    settle::{Ruling, Settle},
+};
+use crate::{Workshop, panics::Panic, records::Stored};
+
+pub enum Task {
+    Resume(Box<Resume>),
+    Combine(Combine),
+    Blame(Blame),
+    Settle(Settle),
+    Account(Box<Account>),
+}
+
+pub enum Outcome {
+    Resumed(Resumed),
+    /// The run cannot be resumed, though its witness is whole.
+    JournalLost,
+    Combined(Combined),
+    Blamed(Blamed),
+    Ruled(Ruling),
+    Accounted {
+        receipt: Stored,
+        digest: Digest,
+    },
+}
+
+impl Task {
+    pub fn run_id(&self) -> Id {
+        match self {
+            Self::Resume(task) => task.spec.job.run,
+            Self::Combine(Combine { assignment, .. })
+            | Self::Blame(Blame { assignment, .. })
+            | Self::Settle(Settle { assignment, .. }) => assignment.job.run,
+            Self::Account(task) => task.run,
+        }
+    }
+
+    pub(super) fn may_convict(&self) -> bool {
+        matches!(self, Self::Blame(_) | Self::Settle(_))
+    }
+
+    /// A panic becomes an error.
+    pub async fn run(&self, shop: &Workshop) -> anyhow::Result<Outcome> {
+        let outcome = AssertUnwindSafe(async {
+            match self {
+                Self::Resume(task) => task.run(shop).await,
+                Self::Combine(task) => task.run(shop).await.map(Outcome::Combined),
+                Self::Blame(task) => task.run(shop).await.map(Outcome::Blamed),
+                Self::Settle(task) => task.run(shop).await.map(Outcome::Ruled),
+                Self::Account(task) => task.run(shop).await,
+            }
+        });
+        outcome.catch_unwind().await.unwrap_or_else(|panic| Err(Panic::caught(panic).into()))
+    }
+}

@@ -1,0 +1,85 @@
+//! What proving records.
+
+use serde::{Deserialize, Serialize};
+use shardproof_circuit::Digest;
+use shardproof_protocol::{Address, JobName, Verdict, api::VerdictSummary};
+use shardproof_prover::{Outline, Plan};
+
+use super::Stored;
+use crate::time::{MILLISECOND, Time};
+
+/// One run of a job. It outlives the run until its receipt is written.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RunRecord {
+    pub tenant: String,
+    pub batch: u64,
+    pub outline: Outline,
+    pub attempt: u32,
+    /// A list of `Work` that rewinding threw away.
+    pub discarded: Option<Stored>,
+    /// Once the run is over: whether it gave a proof.
+    pub proved: Option<bool>,
+    /// For the terms that ended in a panic while it was live.
+    pub strikes: u8,
+}
+
+impl RunRecord {
+    pub fn new(job: &JobName, plan: &Plan) -> Self {
+        let (tenant, batch, outline) = (job.tenant.clone(), job.batch, plan.outline().clone());
+        Self { tenant, batch, outline, attempt: 1, discarded: None, proved: None, strikes: 0 }
+    }
+
+    pub fn plan(&self) -> Plan {
+        self.outline.clone().into()
+    }
+}
+
+/// A run's record, and an `Entry` for each barrier that it has passed.
+#[derive(Clone, Debug)]
+pub struct Journal {
+    pub record: RunRecord,
+    pub entries: Vec<Stored>,
+}
+
+/// It is made only from the judge's verdict, or read back, and a worker is banned only by one.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct VerdictRecord {
+    number: u64,
+    worker: Address,
+    job: JobName,
+    chunk: u32,
+    step: String,
+    evidence: Digest,
+    at: Time,
+}
+
+impl VerdictRecord {
+    pub fn new(number: u64, verdict: &Verdict, evidence: Digest, at: Time) -> Self {
+        let (worker, job, chunk) = (verdict.worker(), verdict.job().clone(), verdict.chunk());
+        Self { number, worker, job, chunk, step: verdict.step().to_string(), evidence, at }
+    }
+
+    pub fn number(&self) -> u64 {
+        self.number
+    }
+
+    pub fn worker(&self) -> Address {
+        self.worker
+    }
+}
+
+impl From<&VerdictRecord> for VerdictSummary {
+    fn from(record: &VerdictRecord) -> Self {
+        let VerdictRecord { number, worker, job, chunk, step, evidence, at } = record.clone();
+        let JobName { tenant, batch, .. } = job;
+        Self { number, worker, tenant, batch, chunk, step, evidence, at: at / MILLISECOND }
+    }
+}
+
+/// The end of the chain of receipts.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct FeedHead {
+    pub count: u64,
+    /// The last receipt's digest, kept apart so that damage to that receipt stops no later one.
+    pub last: Option<Digest>,
+}

@@ -1,0 +1,114 @@
+//! A leader that reaches the metadata store keeps its term, though it may reach nothing else.
+//! So it watches itself, and makes way for a coordinator that is better connected.
+
+use std::sync::Mutex;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
+
+use shardproof_store::{Blobs, Error, Metadata};
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::Leader;
+
+/// Well beyond what a store under load, or with a frozen member, takes to answer.
+const PATIENCE: Duration = Duration::from_secs(8);
+const PERIOD: Duration = Duration::from_millis(500);
+/// Longer than a standby takes from one objection to the next.
+const HEARING: Duration = Duration::from_secs(4);
+/// For this long, having made way for a handicap doubles the patience with the next.
+const MEMORY: Duration = Duration::from_secs(3600);
+
+/// What the API tells of this coordinator's fitness, over all its terms.
+#[derive(Default)]
+pub struct Vitals {
+    pub tenant_called: AtomicBool,
+    pub disk_full: AtomicBool,
+    made_way: Mutex<Vec<Instant>>,
+}
+
+impl Vitals {
+    /// Returns once `holds` has held for long enough. A successor may be no better off, so
+    /// coordinators that all have a handicap take ever longer turns.
+    async fn endure(&self, mut holds: impl AsyncFnMut() -> bool) {
+        let made_way = || self.made_way.lock().expect("no holder panics");
+        let lately = || made_way().iter().filter(|at| at.elapsed() < MEMORY).count() as u32;
+        let mut since = Instant::now();
+        while since.elapsed() < PATIENCE * 2u32.pow(lately()) {
+            if !holds().await {
+                since = Instant::now();
+            }
+        }
+        made_way().retain(|at| at.elapsed() < MEMORY);
+        made_way().push(Instant::now());
+    }
+}
+
+/// Returns once the blob store has answered a question.
+pub async fn reach(blobs: &Blobs) {
+    while !matches!(
+        timeout(PATIENCE / 2, blobs.size("fitness")).await,
+        Ok(Ok(_) | Err(Error::NotFound(_)))
+    ) {
+        sleep(PERIOD).await;
+    }
+}
+
+/// Returns why this leader should step down.
+pub async fn watch(leader: Leader, metadata: &dyn Metadata, vitals: &Vitals) -> &'static str {
+    // No tenant can bring this about: only a standby objects, and only on its own failure.
+    let is_unreachable = async move || {
+        let before = metadata.objections().await;
+        vitals.tenant_called.store(false, Relaxed);
+        sleep(HEARING).await;
+        let after = metadata.objections().await;
+        before.is_ok_and(|before| after.is_ok_and(|after| after != before))
+            && !vitals.tenant_called.load(Relaxed)
+    };
+    let is_full = async move || {
+        sleep(PERIOD).await;
+        vitals.disk_full.load(Relaxed)
+    };
+    tokio::select! {
+        biased;
+        why = stranded(leader) => why,
+        () = vitals.endure(is_unreachable) => "tenants reach a standby, and neither reaches this coordinator",
+        () = vitals.endure(is_full) => "its disk is full",
+    }
+}
+
+/// Returns once no job can advance.
+async fn stranded(leader: Leader) -> &'static str {
+    loop {
+        sleep(PERIOD).await;
+        if timeout(PATIENCE, reach(&leader.shop.blobs)).await.is_err() {
+            return "the blob store is out of reach";
+        }
+        // A term that never had workers stays, or an empty fleet would keep the leaders turning.
+        if leader.call(|core| core.scheduler(|s| s.is_deserted(PATIENCE.as_micros() as u64))).await
+            == Ok(true)
+        {
+            return "jobs are waiting, and every worker has fallen silent";
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_handicap_that_recurs_is_borne_longer_each_time() {
+        let (vitals, mut turns) = (Vitals::default(), Vec::new());
+        for rest in [Duration::ZERO, Duration::ZERO, MEMORY, Duration::ZERO] {
+            let start = Instant::now();
+            let always = async || {
+                sleep(PERIOD).await;
+                true
+            };
+            vitals.endure(always).await;
+            turns.push(start.elapsed().as_secs());
+            sleep(rest).await;
+        }
+        assert_eq!(turns, [8, 16, 32, 8]);
+    }
+}

@@ -1,0 +1,73 @@
+//! The blob stores, the signing key and the threads, for all that is done outside the core.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use shardproof_circuit::Digest;
+use shardproof_protocol::Identity;
+use shardproof_store::{Archive, Blobs, Error};
+
+use crate::{
+    host::{Host, OperatingSystem},
+    keys,
+    memory_budget::MemoryBudget,
+    panics::contain,
+};
+
+#[derive(Clone)]
+pub struct Workshop {
+    pub blobs: Blobs,
+    /// The same store, through a cache on the local disk.
+    pub key_blobs: Blobs,
+    /// Each term sets its own.
+    pub archive: Archive,
+    /// Signs receipts.
+    pub identity: Identity,
+    pub host: Arc<dyn Host>,
+    pub(crate) memory: MemoryBudget,
+}
+
+impl Workshop {
+    pub fn new(blobs: Blobs, key_blobs: Blobs, identity: Identity) -> Self {
+        Self {
+            archive: Archive::unowned(blobs.clone()),
+            blobs,
+            key_blobs,
+            identity,
+            host: Arc::new(OperatingSystem),
+            memory: MemoryBudget::new(),
+        }
+    }
+
+    /// Computes off the async threads.
+    pub(crate) async fn compute<T: Send + 'static>(
+        &self,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> anyhow::Result<T> {
+        let (result, done) = tokio::sync::oneshot::channel();
+        self.host.spawn_blocking(Box::new(|| drop(result.send(contain(work)))));
+        Ok(done.await??)
+    }
+
+    /// A shard or a basis.
+    pub(crate) async fn key(&self, digest: Digest) -> anyhow::Result<Bytes> {
+        Ok(self.key_blobs.get(&keys::key(digest), digest).await?)
+    }
+}
+
+/// Stores a `CutKey`, and the mark by which followers learn of it.
+pub async fn store_cut_key(blobs: &Blobs, key: Bytes) -> Result<(), Error> {
+    let digest = Digest::of(&key);
+    restore(blobs, &keys::key(digest), key).await?;
+    restore(blobs, &keys::cut(digest), "key".into()).await
+}
+
+/// Like `put`, but a sound copy is left alone: on S3 each put would keep one more.
+pub async fn restore(blobs: &Blobs, key: &str, bytes: Bytes) -> Result<(), Error> {
+    let digest = Digest::of(&bytes);
+    match blobs.get(key, digest).await {
+        Err(error) if error.is_loss() => blobs.put(key, bytes).await,
+        Err(error) => Err(error),
+        Ok(_) => blobs.adopt(key, digest).await.map(drop),
+    }
+}
