@@ -43,7 +43,9 @@ impl Account {
             lines.entry(worker).or_default().push(ReceiptLine { chunk, barrier, credit });
         }
         let previous = match (self.head.last, &self.last) {
-            (None, Some(last)) => Some(last.load::<SignedReceipt>(&shop.blobs).await?.digest),
+            (None, Some(last)) => {
+                last.salvage::<SignedReceipt>(&shop.blobs).await?.map(|last| last.digest)
+            }
             (digest, _) => digest,
         };
         let receipt = Receipt {
