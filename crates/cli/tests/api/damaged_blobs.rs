@@ -200,9 +200,9 @@ async fn a_shard_that_s3_has_damaged_is_mended_from_the_leaders_cache() {
     blobs.get(&keys::key(basis), basis).await.unwrap();
 }
 
-/// Sends a batch until it is proved, doing what the service says to. Returns how often it failed.
-async fn insist(service: &Service, batch: u64) -> u64 {
-    let (alice, witness, mut failures) = (service.impatient("alice"), service.witness(batch), 0);
+/// Sends a batch until it is proved, doing what the service says to.
+async fn insist(service: &Service, batch: u64) {
+    let (alice, witness) = (service.impatient("alice"), service.witness(batch));
     let slicing = Slicing::ALL[batch as usize % Slicing::ALL.len()];
     eventually("a proof", async || {
         let job = match alice.status(batch).await {
@@ -211,7 +211,6 @@ async fn insist(service: &Service, batch: u64) -> u64 {
         };
         if let Some(failure) = job.and_then(|job| job.failure) {
             assert_eq!(failure.code, FailureCode::WitnessLost, "{failure:?}");
-            failures += 1;
         }
         // The next blow may have fallen before either call ends.
         drop(alice.register(&service.folder.path("circuit"), None, |_| {}).await);
@@ -219,7 +218,6 @@ async fn insist(service: &Service, batch: u64) -> u64 {
         false
     })
     .await;
-    failures
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -248,8 +246,9 @@ async fn batches_are_proved_while_blobs_are_damaged_and_leaders_and_workers_die(
         }
     };
     let tenants = join_all((0..BATCHES).map(|batch| insist(&service, batch)));
-    let (failures, ()) = tokio::join!(tenants, blows);
-    assert!(failures[0] > 0, "no damage was met");
+    tokio::join!(tenants, blows);
+    // The service's own count: a tenant whose leader was down may have sent again without looking.
+    assert!(service.settled(0).await.tries > 1, "no damage was met");
     service.register_again().await;
     for batch in 0..BATCHES {
         service.proved(batch, batch).await;
