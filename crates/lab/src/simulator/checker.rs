@@ -136,6 +136,8 @@ impl World {
             Some(format!("{waiting:?}, with the records {:?}", self.metadata.records.keys()))
         } else if let Some((run, _)) = runs.find(|(run, _)| !market.credited.contains_key(run)) {
             Some(format!("{run} has no receipt"))
+        } else if let Some(worker) = market.banned_without_verdict() {
+            Some(format!("{worker} was banned, and has no verdict"))
         } else if market.verdicts.len() < written.verdicts.len()
             || market.receipts.len() < written.receipts.len()
         {

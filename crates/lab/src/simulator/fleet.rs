@@ -8,6 +8,7 @@ use bytes::Bytes;
 use rand::RngExt;
 use rand::seq::IndexedRandom;
 use shardproof_coordinator::Leader;
+use shardproof_protocol::api::ErrorCode;
 use shardproof_protocol::{Address, Hello, Identity, Order, Report, Source};
 use shardproof_worker::{self as worker, Action, Core, Item, Limits, Logic, Task};
 use tokio::sync::mpsc;
@@ -90,7 +91,13 @@ async fn serve(
     mut reports: mpsc::UnboundedReceiver<Report>,
 ) {
     let (orders, mut unsent) = mpsc::channel(UNSENT_ORDERS);
-    let Ok(session) = leader.join(address, hello, orders).await else { return };
+    let session = match leader.join(address, hello, orders).await {
+        Ok(session) => session,
+        Err(error) if error.code == ErrorCode::Forbidden => {
+            return port.post(move |world| world.check_ban(address));
+        }
+        Err(_) => return,
+    };
     loop {
         tokio::select! {
             biased;

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Result, ensure};
 use rand::RngExt;
-use shardproof_protocol::api::{Credit, VerdictSummary};
+use shardproof_protocol::api::{Credit, VerdictSummary, WorkerState};
 use shardproof_protocol::{Address, Id, SignedReceipt};
 
 use super::{SECOND, World};
@@ -17,6 +17,8 @@ pub struct Market {
     pub verdicts: Vec<VerdictSummary>,
     pub receipts: Vec<SignedReceipt>,
     liars: BTreeSet<Address>,
+    /// Listed as faulty, or turned away.
+    banned: BTreeSet<Address>,
     /// Each with the run in which it lied.
     convicts: BTreeSet<(Id, Address)>,
     /// Whom each run's receipt credits.
@@ -45,6 +47,21 @@ impl World {
                 numbered.try_for_each(|(number, signed)| world.market.check(number, signed))
             },
         );
+        self.call_any_leader(
+            |_, leader| async move { leader.workers().await },
+            |world, workers| {
+                let mut faulty =
+                    workers.into_iter().flatten().filter(|w| w.state == WorkerState::Faulty);
+                faulty.try_for_each(|worker| world.check_ban(worker.address))
+            },
+        );
+        Ok(())
+    }
+
+    pub(super) fn check_ban(&mut self, worker: Address) -> Result<()> {
+        self.read_lies();
+        ensure!(self.market.liars.contains(&worker), "{worker} never lied, but is banned");
+        self.market.banned.insert(worker);
         Ok(())
     }
 
@@ -76,6 +93,10 @@ impl World {
 }
 
 impl Market {
+    pub fn banned_without_verdict(&self) -> Option<&Address> {
+        self.banned.iter().find(|&&worker| self.verdicts.iter().all(|v| v.worker != worker))
+    }
+
     fn check(&mut self, number: u64, signed: SignedReceipt) -> Result<()> {
         if let Some(first) = self.receipts.get(number as usize) {
             ensure!(*first == signed, "receipt {number} has changed");
