@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use anyhow::{Context, Result, ensure};
 use shardproof_circuit::Digest;
 use shardproof_protocol::api::{
-    ApiError, ErrorCode, FailureCode, JobState, JobStatus, PublishedProof,
+    ApiError, ErrorCode, Failure, FailureCode, JobState, JobStatus, PublishedProof,
 };
 use shardproof_protocol::{Id, Request};
 use shardproof_verifier::{Proof, format_public, verify};
@@ -74,19 +74,21 @@ impl World {
             !before.passed || matches!(state, Published | Skipped),
             "a later batch was published first"
         );
+        let is_lost = |failure: &Failure| self.damage.is_named_in(&failure.reason);
         let excused = match job.failure.as_ref().map(|failure| failure.code) {
             None => state != Failed,
             Some(FailureCode::Cancelled) => fickle,
             Some(FailureCode::TooManyAttempts) => job.attempts >= self.policy.rules.max_attempts,
-            Some(
-                FailureCode::DeadlinePassed | FailureCode::WitnessLost | FailureCode::Internal,
-            ) => false,
+            Some(FailureCode::WitnessLost) => job.failure.as_ref().is_some_and(is_lost),
+            Some(FailureCode::DeadlinePassed | FailureCode::Internal) => false,
             Some(_) => careless,
         };
         ensure!(excused, "it failed for no good reason: {:?}", job.failure);
 
         let known = self.checker.known.entry((tenant, batch)).or_default();
-        self.tally.failures += u64::from(state == Failed && known.state != Some(Failed));
+        let is_news = state == Failed && known.state != Some(Failed);
+        self.tally.failures += u64::from(is_news);
+        self.tally.lost += u64::from(is_news && job.failure.as_ref().is_some_and(is_lost));
         (known.state, known.tries) = (Some(state), job.tries);
         for earlier in (0..=batch).filter(|_| state == Published || proof.is_some()) {
             self.checker.known.entry((tenant, earlier)).or_default().passed = true;

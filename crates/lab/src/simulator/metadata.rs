@@ -132,7 +132,10 @@ impl World {
                 self.check_write(&key, &value)?;
                 self.metadata.records.insert(key, value)
             }
-            Write::Delete(key) => self.metadata.records.remove(&key),
+            Write::Delete(key) => {
+                self.written.intact.remove(&key);
+                self.metadata.records.remove(&key)
+            }
         };
         Ok(())
     }

@@ -1,13 +1,14 @@
 //! The real coordinators and the real worker logic, in virtual time.
 //!
 //! Everything else is drawn from one seed: the fleet, its liars, the tenants' plans, every delay,
-//! and a spell of crashes, freezes, partitions and lost writes. Then the faults stop, and every job
-//! must end. The checks see only what tenants, workers, a market and the stores see.
+//! and a spell of crashes, freezes, partitions, lost writes and damage. Then the faults stop, and
+//! every job must end. The checks see only what tenants, workers, a market and the stores see.
 
 mod blobs;
 mod calls;
 mod checker;
 mod coordinators;
+mod damage;
 mod faults;
 mod fleet;
 mod market;
@@ -35,6 +36,7 @@ use tempfile::TempDir;
 
 use checker::Checker;
 use coordinators::Coordinator;
+use damage::Damage;
 use faults::Weather;
 use fleet::Fleet;
 use market::Market;
@@ -65,6 +67,9 @@ pub struct Tally {
     pub verdicts: u64,
     pub rewinds: u64,
     pub archived: u64,
+    /// Records and blobs that were damaged, and the jobs that failed for it.
+    pub damaged: u64,
+    pub lost: u64,
     /// Grids of one round, of two, and so on, in runs that reached their last barrier.
     pub grids: [u64; MAX_WIDTH as usize],
     /// A hash of when every event happened. Equal seeds give equal traces.
@@ -86,6 +91,8 @@ impl std::ops::Add for Tally {
             verdicts: self.verdicts + other.verdicts,
             rewinds: self.rewinds + other.rewinds,
             archived: self.archived + other.archived,
+            damaged: self.damaged + other.damaged,
+            lost: self.lost + other.lost,
             grids: std::array::from_fn(|width| self.grids[width] + other.grids[width]),
             trace: self.trace ^ other.trace,
         }
@@ -107,6 +114,7 @@ struct World {
     coordinators: Vec<Coordinator>,
     metadata: MetadataStore,
     objects: Arc<InMemory>,
+    damage: Damage,
     fleet: Fleet,
     clients: Vec<Client>,
     market: Market,
@@ -185,6 +193,7 @@ impl World {
             coordinators: Vec::new(),
             metadata: MetadataStore::default(),
             objects: Arc::default(),
+            damage: Damage::default(),
             fleet: Fleet::default(),
             clients: tenants::draw(&mut rng, statements.len()),
             market: Market::default(),
@@ -201,6 +210,7 @@ impl World {
         self.start_coordinators()?;
         self.start_tenants();
         self.start_fleet();
+        self.plan_damage();
         self.after(0, Self::market_reads);
         self.after(300 * MILLISECOND, Self::strike);
         self.after(self.weather.until, Self::look_for_the_end);
@@ -256,9 +266,10 @@ mod tests {
     fn a_thousand_seeds_keep_every_promise() {
         let tally = simulate_all(0..1000, || ()).unwrap();
         // No schedule has a grid of more than three rounds.
-        let Tally { fenced, failures, verdicts, rewinds, archived, grids, .. } = tally;
+        let Tally { fenced, failures, verdicts, rewinds, archived, damaged, lost, grids, .. } =
+            tally;
         assert!(
-            [fenced, failures, verdicts, rewinds, archived]
+            [fenced, failures, verdicts, rewinds, archived, damaged, lost]
                 .iter()
                 .chain(&grids[..3])
                 .all(|&n| n > 0),

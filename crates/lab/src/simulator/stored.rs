@@ -34,16 +34,36 @@ pub struct Journal {
 #[derive(Default)]
 pub struct Written {
     pub journals: BTreeMap<Id, Journal>,
-    /// The blob store as it was when each verdict became durable.
+    /// The blob store as it was when each verdict became durable, but for damage.
     pub verdicts: Vec<Arc<InMemory>>,
     pub receipts: BTreeSet<String>,
+    /// The records as they would be now with no damage.
+    pub intact: BTreeMap<String, Vec<u8>>,
+}
+
+/// What a key holds a copy of, wherever that copy is kept. The bucket's marks stand in for each other.
+pub fn subject(key: &str) -> String {
+    let key = key.trim_start_matches("archive/").trim_start_matches("copy/");
+    if key.starts_with("deployment/") { "deployment/" } else { key.trim_end_matches(".copy") }
+        .into()
+}
+
+/// Such as `job`, `copy/job` or `archive/job`.
+pub fn kind(key: &str) -> String {
+    let subject = subject(key);
+    let place = key.find(&subject).expect("it is a part of the key");
+    key[..place + subject.find('/').unwrap_or(subject.len())].into()
 }
 
 impl World {
     /// A put is about to be applied.
     pub(super) fn check_write(&mut self, key: &str, value: &[u8]) -> Result<()> {
         let value = Envelope::open(key, value).context("a record is not sealed")?.value;
-        let (written, is_new) = (&mut self.written, !self.metadata.records.contains_key(key));
+        let before = self.written.intact.insert(key.into(), value.into());
+        if self.damage.struck(key) && before.as_deref() == Some(value) {
+            return Ok(());
+        }
+        let (written, is_new) = (&mut self.written, before.is_none());
         match key.split('/').collect::<Vec<_>>()[..] {
             ["run", id] => {
                 let RunRecord { outline: Outline { schedule, .. }, attempt, .. } = decode(value)?;
@@ -61,7 +81,9 @@ impl World {
             ["verdict", _] => {
                 ensure!(is_new, "{key} was overwritten");
                 self.tally.verdicts += 1;
-                written.verdicts.push(self.objects.fork().into());
+                let blobs = self.objects.fork();
+                self.damage.undo(&blobs)?;
+                written.verdicts.push(blobs.into());
             }
             ["receipt", _] => ensure!(written.receipts.insert(key.into()), "{key} was used twice"),
             ["floor", _] => self.tally.archived += 1,
@@ -78,6 +100,10 @@ impl World {
         Ok(Evidence::from_bytes(&at_once(evidence::assemble(&shop, digest))?)?)
     }
 
+    pub(super) fn is_damaged(&self, upload: Id) -> bool {
+        self.damage.struck_blob_under(&keys::upload(upload))
+    }
+
     /// What is yet to be collected.
     pub(super) fn litter(&self) -> Result<Vec<String>> {
         let is_passing =
@@ -87,10 +113,6 @@ impl World {
             litter.extend(at_once(self.blobs().list(folder))?);
         }
         Ok(litter)
-    }
-
-    pub(super) fn is_founded(&self) -> Result<bool> {
-        Ok(at_once(self.blobs().list("deployment"))?.len() > 1)
     }
 
     /// As generating a circuit's keys does.

@@ -61,9 +61,11 @@ impl World {
         // Most calls take several trips to the stores.
         let pause = self.rng.random_range(5..if done { 3000 } else { 250 }) * MILLISECOND;
         self.after(pause + 2 * self.weather.latency, move |world| world.tenant_acts(client));
+        // Only a leader stores keys, and a bucket that is not empty cannot be founded.
+        if self.coordinators.iter().all(|coordinator| coordinator.leading().is_none()) {
+            return Ok(());
+        }
         match &call {
-            // Only a leader stores keys, and a bucket that is not empty cannot be founded.
-            Call::Register if !self.is_founded()? => return Ok(()),
             Call::Register => self.put_keys()?,
             Call::Confirm(upload, chunks) => {
                 self.put_slices(*upload, batch.slices(&self.statements, chunks.clone()))?
@@ -95,15 +97,26 @@ impl World {
         turn: u32,
         heard: Result<Heard, ApiError>,
     ) -> Result<()> {
+        let is_damaged = match self.clients[number].next {
+            Call::Confirm(upload, _) | Call::Submit(upload) => self.is_damaged(upload),
+            _ => false,
+        };
         let client = &mut self.clients[number];
         if turn != client.turn || client.done {
             return Ok(());
         }
         let next = match heard {
             Err(error) => match error.code {
+                ErrorCode::Unavailable if self.damage.is_named_in(&error.message) => Call::Register,
                 code if code.is_transient() => return Ok(()),
                 ErrorCode::NotFound => Call::Open,
-                ErrorCode::Conflict => Call::Poll,
+                // Nothing was promised yet, and a slice is no longer there.
+                ErrorCode::BadRequest if is_damaged => Call::Open,
+                ErrorCode::Conflict
+                    if !matches!(client.next, Call::Send(..) | Call::Confirm(..)) =>
+                {
+                    Call::Poll
+                }
                 _ => bail!("it was refused: {error}"),
             },
             Ok(Heard::Registered) => Call::Open,
@@ -115,6 +128,7 @@ impl World {
                 }
                 Some(_) if self.rng.random_bool(0.2) => Call::Skip,
                 Some(FailureCode::Cancelled | FailureCode::TooManyAttempts) => Call::Retry,
+                Some(FailureCode::WitnessLost) => Call::Register,
                 Some(_) => {
                     client.batch.witness = Witness::Good;
                     Call::Open
