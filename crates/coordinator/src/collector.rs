@@ -24,7 +24,7 @@ async fn sweep(leader: &Leader, spared: &mut Option<BTreeSet<String>>) -> anyhow
     let blobs = &leader.shop.blobs;
     let (uploads, journals) =
         futures::try_join!(blobs.folders(keys::UPLOADS), blobs.folders(keys::JOURNALS))?;
-    let (keep, overview) = leader.call(|core| (core.keep(), core.overview())).await?;
+    let keep = leader.call(|core| core.keep()).await?;
     let mut dead = BTreeSet::new();
     for (parent, folders, kept) in
         [(keys::UPLOADS, uploads, keep.uploads), (keys::JOURNALS, journals, keep.journals)]
@@ -33,9 +33,8 @@ async fn sweep(leader: &Leader, spared: &mut Option<BTreeSet<String>>) -> anyhow
             folders.iter().filter(|name| name.parse().is_ok_and(|id| !kept.contains(&id)));
         dead.extend(unknown.map(|folder| format!("{parent}/{folder}")));
     }
-    // A record that could not be read may name any folder that the term began with.
-    let is_doubtful = overview.unreadable_records > 0;
-    let spared = spared.get_or_insert_with(|| if is_doubtful { dead.clone() } else { [].into() });
+    let spared =
+        spared.get_or_insert_with(|| if keep.is_doubtful { dead.clone() } else { [].into() });
     for folder in dead.difference(spared) {
         blobs.delete_prefix(folder).await?;
     }

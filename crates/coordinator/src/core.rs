@@ -59,6 +59,8 @@ pub enum Action {
 pub struct Keep {
     pub uploads: BTreeSet<Id>,
     pub journals: BTreeSet<Id>,
+    /// A record that could not be read may name any other folder that the term began with.
+    pub is_doubtful: bool,
 }
 
 /// What waits for a commit, apart from the next moves of runs.
@@ -78,6 +80,7 @@ pub struct Core {
     next_tick: Time,
     archiving: bool,
     unreadable_records: u64,
+    unreadable_may_name_blobs: bool,
 }
 
 impl Core {
@@ -102,6 +105,7 @@ impl Core {
             next_tick: now,
             archiving: false,
             unreadable_records: records.unreadable,
+            unreadable_may_name_blobs: records.may_name_blobs,
         };
         for run in core.ledger.live_runs() {
             let _handling = Handling(run);
@@ -196,7 +200,11 @@ impl Core {
     }
 
     pub fn keep(&self) -> Keep {
-        Keep { uploads: self.ledger.uploads_in_use(), journals: self.proving.journals() }
+        Keep {
+            uploads: self.ledger.uploads_in_use(),
+            journals: self.proving.journals(),
+            is_doubtful: self.unreadable_may_name_blobs,
+        }
     }
 
     pub fn overview(&self) -> Overview {

@@ -46,6 +46,8 @@ pub struct Records {
     pub proven: BTreeSet<Address>,
     /// How many were set aside. They stay in the store, where they can be mended.
     pub unreadable: u64,
+    /// Whether one of those may be all that names a witness or a journal.
+    pub may_name_blobs: bool,
 }
 
 impl Records {
@@ -60,6 +62,8 @@ impl Records {
             let Err(error) = records.add(key, value) else { continue };
             let error = error.context(format!("cannot read the record {key}"));
             records.unreadable += 1;
+            records.may_name_blobs |=
+                ["circuit/", "floor/", "job/", "run/"].iter().any(|kind| key.starts_with(kind));
             if !records.set_aside(key, has_receipts) {
                 return Err(error);
             }
