@@ -40,8 +40,19 @@ impl Sealed {
             None => return Err(beyond_mending(&format!("the record {HEAD} is lost"))),
         };
         let (marks, is_founded) = (Marks { blobs, deployment }, head.mark > 0);
+        let is_bare =
+            head.mark == 1 && stored.keys().all(|key| *key == HEAD || *key == copy_of(HEAD));
         let is_ours = async {
-            if is_founded { marks.check_ours().await } else { marks.check_unused().await }
+            if !is_founded {
+                return marks.check_unused().await;
+            }
+            match marks.check_ours().await {
+                // The first mark was lost before the second was written, and nothing is stored yet.
+                Err(Error::Refused(_)) if is_bare && marks.check_unused().await.is_ok() => {
+                    marks.put(head.mark).await
+                }
+                checked => checked,
+            }
         };
         let (is_ours, is_latest) = futures::join!(is_ours, marks.check_none_after(head.mark));
         if let Err(error) = is_ours.and(is_latest) {
