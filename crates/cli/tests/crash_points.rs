@@ -20,12 +20,15 @@ use shardproof_lab::tenant::{Proved, Tenant};
 use shardproof_protocol::api::{Credit, ErrorCode, Receipt, WorkerReceipt};
 use shardproof_protocol::{Identity, Tally};
 use tempfile::TempDir;
+use tokio::time::timeout;
 
 /// Slices this small share blobs: one to four, as their timing falls.
 const GATES: u64 = 1 << 12;
 const GATES_FOR_A_BLOB_A_SLICE: u64 = 1 << 14;
 const CHUNKS: u64 = 4;
 const WORKERS: usize = 3;
+/// Only there to end a test that would hang.
+const FOR_EVER: Duration = Duration::from_secs(180);
 
 struct Rig {
     cluster: Cluster,
@@ -64,34 +67,52 @@ impl Rig {
         Self { cluster, tenant, fuse, dir }
     }
 
-    /// Proves one batch, with a crash at the given side of a write. `None` if it has fewer.
-    async fn prove_with_crash(&self, moment: u64) -> Option<Proved> {
+    /// Proves a batch for each side of each write whose key starts with `aim`, with a crash there,
+    /// and one more, in which the fuse outlasts the receipt. Returns the number of crashes.
+    async fn crash_at_each(&self, aim: &str, mut check: impl AsyncFnMut(Proved)) -> u64 {
+        let mut crashes = 0;
+        loop {
+            let (proved, crashed) = self.prove_with_fuse(&format!("{crashes} {aim}")).await;
+            check(proved).await;
+            if !crashed {
+                return crashes;
+            }
+            crashes += 1;
+        }
+    }
+
+    /// Returns once the batch's last write, its receipt, is durable, and says if the fuse blew.
+    async fn prove_with_fuse(&self, fuse: &str) -> (Proved, bool) {
         let batch = self.tenant.next_batch(self.dir.path()).unwrap();
-        fs::write(&self.fuse, moment.to_string()).unwrap();
+        fs::write(&self.fuse, fuse).unwrap();
         let options =
             SubmitOptions { deadline: Some(Duration::from_secs(120)), ..SubmitOptions::default() };
-        let mut job = Box::pin(self.tenant.prove(&batch, options, Instant::now()));
-        let mut early = None;
-        // Some writes, such as the receipt's, come after the proof is published.
-        let afterwards = async {
-            early = Some((&mut job).await);
-            tokio::time::sleep(Duration::from_secs(2)).await;
+        let operator = self.cluster.operator().unwrap();
+        let mut job = Box::pin(timeout(FOR_EVER, async {
+            let proved = self.tenant.prove(&batch, options, Instant::now()).await;
+            let proved = proved.unwrap_or_else(|error| panic!("with the fuse {fuse}: {error:#}"));
+            while operator.receipts(batch.number).await.unwrap().is_empty() {
+                tokio::time::sleep(Duration::from_millis(10)).await;
+            }
+            proved
+        }));
+        let process = &self.cluster.coordinators[0].process;
+        let done = tokio::select! {
+            _ = self.cluster.first_to_stop() => None,
+            done = &mut job => Some(done),
         };
-        let crashed = tokio::select! {
-            stopped = self.cluster.first_to_stop() => Some(&stopped.process),
-            () = afterwards => None,
-        };
-        if let Some(process) = crashed {
-            assert!(!self.fuse.exists(), "it died of something else:\n{}", process.last_words());
-            self.restart_and_compare_with_journal(process, batch.number).await;
-        }
-        let proved = match early {
-            Some(proved) => proved,
+        // A write that belongs to no job could still burn the fuse, so it is taken from a dead one.
+        process.kill();
+        let crashed = fs::remove_file(&self.fuse).is_err();
+        assert!(crashed || done.is_some(), "it died of something else:\n{}", process.last_words());
+        self.restart_and_compare_with_journal(process, batch.number).await;
+        let done = match done {
+            Some(done) => done,
             None => job.await,
         };
-        let proved = proved.unwrap_or_else(|error| panic!("after a crash at {moment}: {error:#}"));
+        let proved = done.unwrap_or_else(|_| panic!("no proof and receipt with the fuse {fuse}"));
         assert_eq!(self.tenant.client.proof(batch.number).await.unwrap().proof, proved.proof);
-        crashed.map(|_| proved)
+        (proved, crashed)
     }
 
     /// Honest answers give the same challenges whenever they are sent, so a challenge that left too
@@ -158,29 +179,35 @@ async fn nor_does_one_while_small_slices_share_blobs() {
 
 async fn crash_at_every_write(gates: u64, least_blobs: u64) {
     let rig = Rig::start(gates, None).await;
-    let (mut crashes, mut barriers) = (0, 0);
-    while let Some(proved) = rig.prove_with_crash(crashes).await {
-        assert_eq!((proved.status.tries, proved.status.attempts), (1, 1));
-        (crashes, barriers) = (crashes + 1, u64::from(proved.status.barriers));
+    let (mut jobs, mut barriers) = (0, 0);
+    let mut check = async |Proved { status, .. }| {
+        assert_eq!((status.tries, status.attempts), (1, 1));
+        (jobs, barriers) = (jobs + 1, u64::from(status.barriers));
+    };
+    let anywhere = rig.crash_at_each("", &mut check).await;
+    // Other writes come between a job's own, so counting all may pass over one of these.
+    for (aim, writes) in [("upload/", 1), ("run/", 2), ("receipt/", 1)] {
+        assert_eq!(rig.crash_at_each(aim, &mut check).await, 2 * writes, "crashes at {aim}");
     }
-    // The other three writes are the upload's opening, the acknowledgement and the receipt.
-    assert!(crashes >= 2 * (barriers + least_blobs + 3), "only {crashes} crashes");
-    assert_eq!(rig.challenges_shown(), (0..=crashes).map(|batch| (batch, 1)).collect());
+    let at_entries = rig.crash_at_each("entry/", &mut check).await;
+    assert_eq!(at_entries, 2 * barriers);
+    assert!(anywhere >= 2 * (barriers + least_blobs + 3), "only {anywhere} crashes");
+    assert_eq!(rig.challenges_shown(), (0..jobs).map(|batch| (batch, 1)).collect());
 
     let mut computed = BTreeSet::new();
     for Record { batch, step, bound, chunk, .. } in rig.records(Event::Computed) {
         assert!(
             computed.insert((batch, step, bound, chunk)),
-            "a crash at {batch} redid {step} of chunk {chunk}"
+            "the crash in batch {batch} redid {step} of chunk {chunk}"
         );
     }
-    assert_eq!(computed.len() as u64, (crashes + 1) * barriers * CHUNKS);
+    assert_eq!(computed.len() as u64, jobs * barriers * CHUNKS);
     assert_eq!(rig.cluster.operator().unwrap().verdicts(0).await.unwrap(), []);
 
-    let (_, tally) = rig.receipts(crashes + 1).await;
+    let (_, tally) = rig.receipts(jobs).await;
     let credited = tally.proved.values().flatten();
     assert!(credited.clone().all(|(credit, _)| *credit == Credit::Used));
-    assert_eq!(credited.map(|(_, rows)| rows).sum::<u64>(), (crashes + 1) * barriers * gates);
+    assert_eq!(credited.map(|(_, rows)| rows).sum::<u64>(), jobs * barriers * gates);
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -201,22 +228,23 @@ async fn nor_does_one_while_a_malformed_answer_is_replayed_at_once() {
 async fn crash_at_every_write_with_a_liar(lie: &str) {
     let rig = Rig::start(GATES, Some(lie)).await;
     let (operator, mut verdicts) = (rig.cluster.operator().unwrap(), 0);
-    for moment in 0.. {
-        let crashed = rig.prove_with_crash(moment).await.is_some();
+    let mut check = async |proved: Proved| {
+        let batch = proved.status.batch;
         let new = operator.verdicts(verdicts).await.unwrap();
-        let lies = rig.records(Event::Lie).into_iter().filter(|lie| lie.batch == moment);
+        let lies = rig.records(Event::Lie).into_iter().filter(|lie| lie.batch == batch);
         let liars: BTreeSet<_> = lies.map(|lie| lie.worker).collect();
-        assert_eq!(liars.len(), 1, "crash at {moment}");
-        assert_eq!(liars, new.iter().map(|verdict| verdict.worker).collect(), "crash at {moment}");
-        assert!(rig.challenges_shown()[&moment] <= 2, "crash at {moment}");
+        assert_eq!(liars.len(), 1, "batch {batch}");
+        assert_eq!(liars, new.iter().map(|verdict| verdict.worker).collect(), "batch {batch}");
+        assert!(rig.challenges_shown()[&batch] <= 2, "batch {batch}");
         for verdict in new {
             check_evidence(&operator, &verdict).await.unwrap();
             rig.cluster.fleet.replace(verdict.worker).unwrap();
             verdicts += 1;
         }
-        if !crashed {
-            break;
-        }
+    };
+    rig.crash_at_each("", &mut check).await;
+    for aim in ["verdict/", "receipt/"] {
+        assert_eq!(rig.crash_at_each(aim, &mut check).await, 2, "crashes at {aim}");
     }
 
     let (receipts, _) = rig.receipts(verdicts).await;
@@ -224,7 +252,7 @@ async fn crash_at_every_write_with_a_liar(lie: &str) {
         for WorkerReceipt { worker, lines } in &receipt.workers {
             let lied = *worker == verdict.worker;
             let is_fair = lines.iter().all(|line| lied == (line.credit == Credit::Forfeited));
-            assert!(is_fair, "crash at {}: {worker} has {lines:?}", receipt.batch);
+            assert!(is_fair, "batch {}: {worker} has {lines:?}", receipt.batch);
         }
     }
 }

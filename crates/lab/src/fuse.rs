@@ -1,7 +1,8 @@
 //! Stores that kill their process just before or just after a chosen durable write.
 //!
 //! The fuse is a file with a number. It burns down by one on each side of every write, to metadata
-//! or to blobs, and at zero the file goes and so does the process.
+//! or to blobs, and at zero the file goes and so does the process. If the start of a key follows the
+//! number, only commits that put such a record count.
 
 use std::fs;
 use std::path::PathBuf;
@@ -18,24 +19,25 @@ pub fn attach(
     blobs: Blobs,
 ) -> (Arc<dyn Metadata>, Blobs) {
     let fuse = Fuse(Arc::new(Mutex::new(file)));
-    (Arc::new(Fused { inner: metadata, fuse: fuse.clone() }), blobs.watched(move || fuse.burn()))
+    (Arc::new(Fused { inner: metadata, fuse: fuse.clone() }), blobs.watched(move || fuse.burn(&[])))
 }
 
 #[derive(Clone)]
 struct Fuse(Arc<Mutex<PathBuf>>);
 
 impl Fuse {
-    fn burn(&self) {
+    fn burn(&self, writes: &[Write]) {
         let file = self.0.lock().expect("a broken fuse has ended the test");
-        let Some(left) = fs::read_to_string(&*file).ok().and_then(|text| text.parse::<u64>().ok())
-        else {
-            return;
-        };
+        let text = fs::read_to_string(&*file).unwrap_or_default();
+        let (left, aim) = text.split_once(' ').unwrap_or((&text, ""));
+        let is_aimed_at = |write: &_| matches!(write, Write::Put(key, _) if key.starts_with(aim));
+        let counts = aim.is_empty() || writes.iter().any(is_aimed_at);
+        let Some(left) = left.parse::<u64>().ok().filter(|_| counts) else { return };
         if left == 0 {
             fs::remove_file(&*file).expect("the fuse was just read");
             kill_self();
         }
-        fs::write(&*file, (left - 1).to_string()).expect("the fuse was just read");
+        fs::write(&*file, format!("{} {aim}", left - 1)).expect("the fuse was just read");
     }
 }
 
@@ -67,9 +69,9 @@ impl Term for Fused<dyn Term> {
         }
         // Whatever was sent too early gets the time to reach a worker, and be seen there.
         tokio::time::sleep(std::time::Duration::from_millis(3)).await;
-        self.fuse.burn();
-        let committed = self.inner.commit(writes).await;
-        self.fuse.burn();
+        self.fuse.burn(&writes);
+        let committed = self.inner.commit(writes.clone()).await;
+        self.fuse.burn(&writes);
         committed
     }
 

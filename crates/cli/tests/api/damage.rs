@@ -1,6 +1,6 @@
 //! A record of the metadata store that cannot be read.
 
-use std::time::Duration;
+use std::collections::BTreeSet;
 
 use shardproof_coordinator::records::key;
 use shardproof_lab::cluster::Role;
@@ -30,8 +30,14 @@ pub async fn swap(service: &Service, key: &str, value: Vec<u8>) -> Vec<u8> {
 
 #[tokio::test]
 async fn a_damaged_job_stops_its_tenant_alone_and_goes_on_once_mended() {
-    let service = Service::start(Shape { workers: 0, ..SMALL }).await;
+    let service =
+        Service::start(Shape { workers: 0, flags: "--recent-batches 9999", ..SMALL }).await;
     service.submit(0, 0).await.unwrap();
+    let uploads = || {
+        let folders = std::fs::read_dir(service.disk("blobs/_uploads")).unwrap();
+        folders.map(|folder| folder.unwrap().path()).collect::<BTreeSet<_>>()
+    };
+    let hers = uploads().pop_first().unwrap();
     let record = swap(&service, &key::job("alice", 0), vec![1]).await;
     service.cluster.fleet.add(vec![Role::Worker]).unwrap();
 
@@ -42,17 +48,22 @@ async fn a_damaged_job_stops_its_tenant_alone_and_goes_on_once_mended() {
     }
     let bob = service.impatient("bob");
     bob.register(&service.folder.path("circuit"), None, |_| {}).await.unwrap();
-    // Bob's witness is collected, and Alice's must outlast that sweep and the first.
-    tokio::time::sleep(Duration::from_secs(7)).await;
-    bob.submit(service.circuit, 0, &service.witness(0), by(Default::default())).await.unwrap();
-    assert_eq!(bob.wait(0).await.unwrap().state, JobState::Published);
-    let uploads = || std::fs::read_dir(service.disk("blobs/_uploads")).unwrap().count();
-    eventually("collection", async || uploads() < 2).await;
+    // The first sweep spares all that it finds, so Bob goes on until a later one takes a witness.
+    let mut proved = 0;
+    eventually("the collection of a witness of Bob's", async || {
+        let (batch, options) = (proved as u64, by(Default::default()));
+        bob.submit(service.circuit, batch, &service.witness(batch), options).await.unwrap();
+        assert_eq!(bob.wait(batch).await.unwrap().state, JobState::Published);
+        proved += 1;
+        uploads().iter().filter(|folder| **folder != hers).count() < proved
+    })
+    .await;
+    assert!(hers.exists(), "the witness of the damaged job was collected");
 
     swap(&service, &key::job("alice", 0), record).await;
     service.proved(0, 0).await;
     let operator = service.impatient("operator");
-    eventually("receipts", async || operator.receipts(0).await.unwrap().len() == 2).await;
+    eventually("receipts", async || operator.receipts(0).await.unwrap().len() == proved + 1).await;
     swap(&service, &key::receipt(1), vec![1]).await;
     assert_eq!(service.get("operator", "/v1/receipts").await.ok()[0]["number"], 0);
     assert_eq!(service.get("operator", "/v1/receipts?from=1").await.refusal(), "503 unavailable");
