@@ -19,6 +19,7 @@ use crate::{
     Workshop,
     core::{Action, Core, Policy},
     keys,
+    lost_verdicts::LostVerdicts,
     panics::contain,
     proofs::Proved,
     records::{Cut, JobRecord, Records},
@@ -48,6 +49,7 @@ pub struct Driver {
     pub sessions: BTreeMap<SessionId, mpsc::Sender<Order>>,
     pub changes: BTreeMap<String, watch::Sender<()>>,
     pub busy: Duration,
+    pub lost_verdicts: LostVerdicts,
     /// The wall clock is read once, so that its jumps do not disturb a term.
     origin: (Instant, Time),
     shop: Workshop,
@@ -110,6 +112,7 @@ impl Driver {
     ) -> anyhow::Result<Self> {
         let origin = (Instant::now(), shop.host.wall_clock().as_micros() as Time);
         Ok(Self {
+            lost_verdicts: LostVerdicts::among(&records),
             core: recover(records, &shop, policy, shop.host.seed(), origin.1).await?,
             sessions: BTreeMap::new(),
             changes: BTreeMap::new(),

@@ -175,6 +175,7 @@ impl Leader {
         let leader = self.clone();
         // Made inside the call, so that it is dropped even if the caller is gone by then.
         let session = self.peek(move |driver| {
+            driver.lost_verdicts.admit(address)?;
             let id = driver.core.join(address, hello)?;
             driver.sessions.insert(id, orders);
             Ok(Session { leader, id })
@@ -434,7 +435,21 @@ impl Leader {
     }
 
     pub async fn verdicts(&self, from: u64, limit: usize) -> Result<Vec<VerdictSummary>> {
-        self.call(move |core| core.proving(|proving| proving.verdicts(from, limit))).await
+        let page =
+            self.call(move |core| core.proving(|proving| proving.verdicts(from, limit))).await?;
+        self.peek(move |driver| driver.lost_verdicts.cut(from, page)).await?.map_err(unavailable)
+    }
+
+    /// The verdict that has this evidence. While one is lost, it may be that one.
+    pub async fn verdict_with(&self, evidence: Digest) -> Result<Option<VerdictSummary>> {
+        let all = self.call(|core| core.proving(|proving| proving.verdicts(0, usize::MAX))).await?;
+        let found = all.into_iter().find(|verdict| verdict.evidence == evidence);
+        if found.is_none() {
+            self.peek(|driver| driver.lost_verdicts.cut(0, Vec::new()))
+                .await?
+                .map_err(unavailable)?;
+        }
+        Ok(found)
     }
 
     pub async fn receipts(&self, from: u64, limit: usize) -> Result<Vec<(u64, SignedReceipt)>> {

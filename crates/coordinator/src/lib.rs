@@ -17,6 +17,7 @@ pub mod intake;
 pub mod keys;
 mod leader;
 pub mod ledger;
+mod lost_verdicts;
 mod memory_budget;
 mod node;
 mod opening;

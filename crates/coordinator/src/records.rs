@@ -63,8 +63,9 @@ pub mod key {
     pub fn entry(run: Id, barrier: usize) -> String {
         format!("entry/{run}/{barrier:03}")
     }
-    pub fn verdict(number: u64) -> String {
-        format!("verdict/{number:020}")
+    /// It names the worker, so that the ban outlasts the value.
+    pub fn verdict(number: u64, worker: Address) -> String {
+        format!("verdict/{number:020}/{worker}")
     }
     pub fn receipt(number: u64) -> String {
         format!("receipt/{number:020}")

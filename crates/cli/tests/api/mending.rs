@@ -144,20 +144,27 @@ async fn a_job_that_is_deleted_with_its_copy_is_named_and_is_not_given_away() {
 }
 
 #[tokio::test]
-async fn a_lost_verdict_stops_nobody_and_its_number_is_not_used_again() {
+async fn a_lost_verdict_stops_nobody_and_keeps_its_number_and_its_ban() {
     let service = service_with_a_past().await;
-    let stopped = service.stop().await;
-    for key in [key::verdict(0), format!("copy/{}", key::verdict(0))] {
+    let (stopped, workers) = (service.stop().await, service.cluster.fleet.workers());
+    let verdict = key::verdict(0, workers[0].address);
+    for key in [verdict.clone(), format!("copy/{verdict}")] {
         stopped.set(&key, Some(vec![1])).await;
     }
-    service.cluster.fleet.workers()[1].process.kill();
-    service.cluster.fleet.workers()[0].process.restart().unwrap();
+    workers[1].process.kill();
+    workers[0].process.restart().unwrap();
     stopped.start().await;
+    eventually("the convict's being turned away", async || !workers[0].process.is_running()).await;
 
+    service.cluster.fleet.add(rogue("malformed")).unwrap();
     let (operator, witness) = (service.cluster.operator().unwrap(), service.witness(BATCHES));
     service.alice.submit(service.circuit, BATCHES, &witness, by(<_>::default())).await.unwrap();
     eventually("a verdict", async || !operator.verdicts(1).await.unwrap().is_empty()).await;
-    assert_eq!(operator.verdicts(0).await.unwrap()[0].number, 1);
+    let next = &operator.verdicts(1).await.unwrap()[0];
+    assert_eq!((next.number, next.worker), (1, service.cluster.fleet.workers()[2].address));
+    operator.evidence(next.evidence).await.unwrap();
+    let reply = service.get("operator", "/v1/verdicts").await;
+    assert!(reply.status == 503 && reply.text().contains(&verdict), "{}", reply.text());
     assert_eq!(counts(&service).await, (Some(0), Some(1)));
 }
 

@@ -89,8 +89,7 @@ async fn get_evidence(
 ) -> Answer<Bytes> {
     let allowance = api.intake.allowances.of(caller.tenant().unwrap_or_default());
     let leader = api.node.leader()?;
-    let visible = verdicts(leader.clone(), caller, 0);
-    if !visible.try_any(|verdict| ready(verdict.evidence == digest)).await? {
+    if !leader.verdict_with(digest).await?.is_some_and(|verdict| is_visible(&caller, &verdict)) {
         return Err(refuse(ErrorCode::NotFound, format!("no verdict has the evidence {digest}")));
     }
     let shop = &leader.shop;
@@ -191,7 +190,11 @@ fn verdicts(
         async move { leader.verdicts(from, VERDICTS_A_PAGE).await }
     };
     feed(from, page, |verdict| verdict.number)
-        .try_filter(move |verdict| ready(caller.tenant().is_none_or(|own| own == verdict.tenant)))
+        .try_filter(move |verdict| ready(is_visible(&caller, verdict)))
+}
+
+fn is_visible(caller: &Caller, verdict: &VerdictSummary) -> bool {
+    caller.tenant().is_none_or(|own| own == verdict.tenant)
 }
 
 /// Every entry from `from` on, a page at a time.

@@ -71,7 +71,7 @@ impl Proving {
             }
             tracing::warn!(tenant, batch, %run, %worker, %evidence, "{verdict}");
             let record = VerdictRecord::new(self.verdict_count, &verdict, evidence, self.now);
-            self.emit(Event::Commit(vec![put(key::verdict(self.verdict_count), &record)]));
+            self.emit(Event::Commit(vec![put(key::verdict(self.verdict_count, worker), &record)]));
             self.emit(Event::Convicted(record.clone()));
             self.verdicts.push(record);
             self.verdict_count += 1;

@@ -83,16 +83,18 @@ impl Proving {
         (from..self.feed.head.count).take(limit).map(|number| (number, find(number))).collect()
     }
 
-    /// The oldest receipts, if `keep` would be left. A mended one may be far older than the rest.
+    /// The oldest receipts, if `keep` would be left. One that is lost stays where it can be put
+    /// back, so once it is mended it may be far older than the rest.
     pub fn shelf(&self, keep: u64) -> Option<Shelf> {
-        let recent = &self.feed.recent;
-        let end = recent.keys().next()? + Shelf::size(recent.len() as u64, keep)?;
-        let records = recent.range(..end).map(|(&n, r)| (key::receipt(n), encode(r))).collect();
+        let sound = || self.feed.recent.iter().filter(|(_, receipt)| !receipt.is_lost());
+        let end = sound().next()?.0 + Shelf::size(sound().count() as u64, keep)?;
+        let oldest = sound().take_while(|&(&number, _)| number < end);
+        let records = oldest.map(|(&n, r)| (key::receipt(n), encode(r))).collect();
         Some(Shelf { shelved: Shelved::Receipts { end }, records })
     }
 
     pub fn archived(&mut self, end: u64) {
-        let archived = self.feed.recent.extract_if(..end, |_, _| true);
+        let archived = self.feed.recent.extract_if(..end, |_, receipt| !receipt.is_lost());
         let deletes = archived.map(|(number, _)| Write::Delete(key::receipt(number))).collect();
         self.emit(Event::Commit(deletes));
     }

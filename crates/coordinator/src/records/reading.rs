@@ -92,8 +92,8 @@ impl Records {
             ["entry", run, barrier] => {
                 return self.add_entry(run, barrier, Stored::Lost(key.into())).is_ok();
             }
-            // Its worker is no longer banned, until it lies again.
-            ["verdict", _] => {}
+            // Its key keeps its place in the feed, and its worker out.
+            ["verdict", ..] => {}
             ["run" | "upload" | "proven" | "time-left", _] => {}
             // It keeps its place in the feed, and fails when it is read.
             ["receipt", number] => {
@@ -124,7 +124,7 @@ impl Records {
                 self.proving.journals.insert(id.parse()?, journal);
             }
             ["entry", run, barrier] => self.add_entry(run, barrier, decode(value)?)?,
-            ["verdict", number] => {
+            ["verdict", number, _] => {
                 self.proving.verdict_count = number.parse::<u64>()? + 1;
                 self.proving.verdicts.push(decode(value)?);
             }

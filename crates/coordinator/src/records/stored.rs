@@ -47,6 +47,10 @@ impl Stored {
         decode(&self.bytes(blobs).await?)
     }
 
+    pub fn is_lost(&self) -> bool {
+        matches!(self, Self::Lost(_))
+    }
+
     /// For a value that the caller can do without: `None` if it is lost.
     pub async fn salvage<T: DeserializeOwned>(&self, blobs: &Blobs) -> Result<Option<T>, Error> {
         let value = match self.bytes(blobs).await {

@@ -78,7 +78,7 @@ impl World {
                 let journal = written.journals.entry(id.parse()?).or_default();
                 journal.entries = journal.entries.max(barrier.parse::<usize>()? + 1);
             }
-            ["verdict", _] => {
+            ["verdict", ..] => {
                 ensure!(is_new, "{key} was overwritten");
                 self.tally.verdicts += 1;
                 let blobs = self.objects.fork();
