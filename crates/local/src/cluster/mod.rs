@@ -83,6 +83,16 @@ pub struct Cluster {
 impl Cluster {
     /// Returns once a coordinator leads. There are no workers until [`Fleet::add`].
     pub async fn start(plan: ClusterConfig) -> Result<Self> {
+        let cluster = Self::launch(plan).await?;
+        tokio::select! {
+            leader = cluster.leader() => leader?,
+            stopped = cluster.first_to_stop() => bail!("a coordinator stopped:\n{}", stopped.process.last_words()),
+        };
+        Ok(cluster)
+    }
+
+    /// Like `start`, for stores on which perhaps nobody can lead.
+    pub async fn launch(plan: ClusterConfig) -> Result<Self> {
         let config = plan.dir.join("config");
         let credentials = match config.join(TOKENS).exists() {
             true => Credentials::open(&config)?,
@@ -104,12 +114,7 @@ impl Cluster {
         let flags = ["--coordinators", &gateways.join(","), "--ca", &ca].map(String::from);
         let fleet =
             Fleet::new(plan.binary, plan.dir.clone(), [&flags[..], &plan.worker_flags].concat());
-        let cluster = Self { fleet, coordinators, stores, credentials, dir: plan.dir };
-        tokio::select! {
-            leader = cluster.leader() => leader?,
-            stopped = cluster.first_to_stop() => bail!("a coordinator stopped:\n{}", stopped.process.last_words()),
-        };
-        Ok(cluster)
+        Ok(Self { fleet, coordinators, stores, credentials, dir: plan.dir })
     }
 
     pub fn urls(&self) -> Vec<String> {

@@ -1,0 +1,91 @@
+//! Harm done to records and blobs behind the service's back. It knows no format, only bytes.
+
+mod raw;
+
+use std::collections::BTreeMap;
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+pub use raw::RawStores;
+
+/// Where some bytes are stored.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Place {
+    Record(String),
+    Blob(String),
+}
+
+/// What each place is to hold, if anything.
+pub type Changes = BTreeMap<Place, Option<Vec<u8>>>;
+
+impl Place {
+    /// As the service calls it. On S3 a blob may lie under a spare name, `KEY~/NONCE`.
+    pub fn key(&self) -> &str {
+        let (Self::Record(name) | Self::Blob(name)) = self;
+        name.split('~').next().unwrap_or(name)
+    }
+
+    /// The key that all copies of one record share.
+    pub fn subject(&self) -> String {
+        self.key().trim_end_matches(".copy").replacen("copy/", "", 1)
+    }
+
+    pub fn is_named_in(&self, words: &str) -> bool {
+        words.contains(self.key()) || words.contains(&self.subject())
+    }
+
+    /// The key with a star for each tenant, number and hash in it, such as `archive/job/*/*`.
+    pub fn kind(&self, tenants: &[&str]) -> String {
+        let word = |word: &str| {
+            let is_number = word.trim_start_matches("0x").bytes().all(|b| b.is_ascii_hexdigit());
+            if is_number || tenants.contains(&word) { "*" } else { word }.to_owned()
+        };
+        let segment = |segment: &str| segment.split('-').map(word).collect::<Vec<_>>().join("-");
+        let (stem, ending) = self.key().split_at(self.key().find('.').unwrap_or(self.key().len()));
+        stem.split('/').map(segment).collect::<Vec<_>>().join("/") + ending
+    }
+}
+
+impl fmt::Display for Place {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(self.key())
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Harm {
+    /// Where a version would be.
+    FlipFirst,
+    /// Where what is left most likely still decodes.
+    FlipMiddle,
+    Cut,
+    Delete,
+    Swap,
+}
+
+impl Harm {
+    pub const ALL: [Self; 5] =
+        [Self::FlipFirst, Self::FlipMiddle, Self::Cut, Self::Delete, Self::Swap];
+
+    /// Only a swap touches `other`.
+    pub fn done_to(self, victim: (&Place, &[u8]), other: (&Place, &[u8])) -> Changes {
+        let (place, bytes) = victim;
+        let flipped = |at: usize| {
+            let mut bytes = bytes.to_vec();
+            bytes.resize(bytes.len().max(1), 0);
+            bytes[at] ^= 1;
+            bytes
+        };
+        let left = match self {
+            Self::FlipFirst => Some(flipped(0)),
+            Self::FlipMiddle => Some(flipped(bytes.len() / 2)),
+            Self::Cut => Some(bytes[..bytes.len() / 2].to_vec()),
+            Self::Delete => None,
+            Self::Swap => Some(other.1.to_vec()),
+        };
+        let exchange = (self == Self::Swap).then(|| (other.0.clone(), Some(bytes.to_vec())));
+        exchange.into_iter().chain([(place.clone(), left)]).collect()
+    }
+}
