@@ -5,10 +5,11 @@ use std::process::Command;
 use shardproof_lab::campaign::check::{Promise, Record};
 use shardproof_lab::campaign::history::{Answer, Ask, Call, Entry};
 use shardproof_lab::rogue::Event;
-use shardproof_protocol::api::{ErrorCode, JobState, WorkerState};
+use shardproof_protocol::api::{ErrorCode, Failure, FailureCode, JobState, WorkerState};
 use shardproof_prover::Step;
 
-const FAULTS: &str = "freeze-leader,cut-leader-from-etcd,freeze-etcd-quorum,kill-everything";
+const FAULTS: &str = "freeze-leader,cut-leader-from-etcd,freeze-etcd-quorum,kill-everything,\
+                      damage-blobs,damage-records";
 
 #[test]
 fn the_promises_hold_under_faults_and_each_check_can_fail() {
@@ -23,6 +24,7 @@ fn the_promises_hold_under_faults_and_each_check_can_fail() {
     let record = Record::read(&logs, std::slice::from_ref(&logs)).unwrap();
     let seen = record.check().unwrap().seen;
     assert!(seen["batches published"] >= 10);
+    assert!(seen["records and blobs damaged"] >= 20);
     assert!(seen["calls that asked to be forwarded, and were answered"] > 0);
 
     let caught = |promise, forge: fn(&mut Record)| {
@@ -66,6 +68,11 @@ fn the_promises_hold_under_faults_and_each_check_can_fail() {
                 (fault.start, fault.no_metadata_quorum) = (0, true);
             }
         }
+    });
+    caught(Promise::Damage, |record| {
+        let Answer::Job(job) = &mut last(record, is_published).answer else { unreachable!() };
+        let reason = "the blob keys/sound is damaged".into();
+        job.failure = Some(Failure { code: FailureCode::WitnessLost, reason });
     });
     caught(Promise::Receipts, |record| {
         let feed = last(record, |call| matches!(call.answer, Answer::Receipts(_)));

@@ -10,8 +10,10 @@ use rand::seq::{IndexedRandom, SliceRandom};
 use rand_chacha::ChaCha8Rng;
 use tokio::time::sleep;
 
-use super::history::{Entry, Fault, History};
+use super::history::{Damage, Entry, Fault, History};
+use super::vandal;
 use crate::cluster::{Cluster, Coordinator, Cut, Link};
+use crate::damage::RawStores;
 use crate::process::Process;
 use crate::stores::{Member, Stores};
 
@@ -43,6 +45,10 @@ pub enum Blow {
     WipeStorageNode,
     KillStorageQuorum,
     KillEverything,
+    /// Blobs of every kind are flipped, cut short, deleted or swapped, and later put back.
+    DamageBlobs,
+    /// So are records, which only a new leader reads. It has to mend them by itself.
+    DamageRecords,
 }
 
 #[derive(Clone, Copy, Debug, ValueEnum)]
@@ -140,6 +146,29 @@ impl<'a> Striker<'a> {
                 processes.iter().for_each(|process| process.kill());
                 self.kill(fault, stores.etcd.iter().chain(&stores.garage).collect()).await?;
                 processes.into_iter().try_for_each(Process::restart)?;
+            }
+            DamageBlobs | DamageRecords => {
+                let (raw, start) = (RawStores::open(stores.config())?, self.history.now());
+                let backup = if blow == DamageBlobs {
+                    vandal::harm(&raw, raw.blobs().await?, &mut self.rng).await?
+                } else {
+                    coordinators().for_each(|each| each.process.kill());
+                    let records = raw.records().await?.into_keys().collect();
+                    vandal::harm(&raw, records, &mut self.rng).await?
+                };
+                let places = backup.keys().cloned().collect();
+                // Jobs go on from what is stored only under a new leader.
+                let stopped = |each: &&Coordinator| !each.process.is_running();
+                leader.process.kill();
+                coordinators().filter(stopped).try_for_each(|each| each.process.restart())?;
+                self.leader().await;
+                self.hold(fault).await;
+                if blow == DamageBlobs {
+                    raw.apply(backup).await?;
+                    self.leader().await.map_or(Ok(()), |leader| leader.process.restart())?;
+                }
+                let end = self.history.now();
+                self.history.write(&Entry::Damage(Damage { places, start, end }));
             }
         }
         stores.ready().await?;

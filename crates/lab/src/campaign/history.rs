@@ -17,6 +17,8 @@ use shardproof_protocol::api::{
     WorkerState,
 };
 
+use crate::damage::Place;
+
 const HISTORY: &str = "history.jsonl";
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -25,6 +27,7 @@ pub enum Entry {
     Tenant(Enrolment),
     Call(Box<Call>),
     Fault(Fault),
+    Damage(Damage),
     /// A fault was undone and the stores serve. Then a coordinator led, or none did for a minute.
     Recovery(Result<(), String>),
     /// The faults are over and the service has had its time. What is read from now on is final.
@@ -132,6 +135,14 @@ pub struct Fault {
     pub start: u64,
     pub end: u64,
     pub no_metadata_quorum: bool,
+}
+
+/// These were harmed no sooner than `start`, and mended by `end`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Damage {
+    pub places: Vec<Place>,
+    pub start: u64,
+    pub end: u64,
 }
 
 pub struct History {

@@ -21,7 +21,7 @@ use crate::one_machine::OneMachine;
 use crate::operator::await_workers;
 use crate::rogue::Behaviour;
 
-const TENANTS: [&str; 3] = ["tollgate", "turnpike", "ferry"];
+pub(super) const TENANTS: [&str; 3] = ["tollgate", "turnpike", "ferry"];
 /// What each honest worker does. A slow one must never be convicted either.
 const HONEST: [&str; 6] = ["honest", "honest", "honest", "honest", "wait:100", "slow:3"];
 const LIARS: usize = 2;

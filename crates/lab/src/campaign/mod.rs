@@ -8,3 +8,4 @@ pub mod check;
 pub mod history;
 pub mod local;
 pub mod record;
+mod vandal;

@@ -21,7 +21,7 @@ pub fn check(view: &View, report: &mut Report) {
         for (line, job) in batch.statuses() {
             let own = (job.tenant.as_str(), job.batch) == (name.tenant, name.batch);
             hold!(report, Verified, own, "{name}: {line} shows another job");
-            has_causes(name, batch, line, job, report);
+            has_causes(view, name, batch, line, job, report);
         }
         batch.deeds.iter().for_each(|&deed| answered_in_kind(name, batch, deed, report));
         if !batch.deeds.is_empty() {
@@ -108,11 +108,19 @@ fn one_outcome_a_try(name: Name, batch: &Batch, report: &mut Report) {
     }
 }
 
-fn has_causes(name: Name, batch: &Batch, line: Line, job: &JobStatus, report: &mut Report) {
+fn has_causes(
+    view: &View,
+    name: Name,
+    batch: &Batch,
+    line: Line,
+    job: &JobStatus,
+    report: &mut Report,
+) {
     let any = |test: fn(&Ask) -> bool| batch.may_have_acted(line.end).any(|deed| test(&deed.ask));
     let cancelled = any(|ask| matches!(ask, Ask::Cancel { .. }));
     let broken = any(|ask| matches!(ask, Ask::Submit { sound: false, .. }));
     let hurried = any(|ask| matches!(ask, Ask::Submit { deadline_s: Some(_), .. }));
+    let exposed = view.has_exposed(batch, line.end);
     if job.state == JobState::Failed {
         let reason = job.failure.as_ref().filter(|failure| !failure.reason.is_empty());
         let earned = reason.is_some_and(|failure| match failure.code {
@@ -120,10 +128,10 @@ fn has_causes(name: Name, batch: &Batch, line: Line, job: &JobStatus, report: &m
             FailureCode::UnsatisfiedWitness => broken,
             FailureCode::DeadlinePassed => hurried && job.finished_at >= Some(job.deadline),
             FailureCode::TooManyAttempts => job.attempts >= MOST_ATTEMPTS,
-            // The load sends no such witness, and no fault destroys every copy of one.
+            FailureCode::WitnessLost => view.names_damage(&failure.reason, line.end),
+            // The load sends no such witness.
             FailureCode::MalformedWitness
             | FailureCode::InconsistentWitness
-            | FailureCode::WitnessLost
             | FailureCode::Internal => false,
         });
         hold!(report, Survival, earned, "{name} failed for no cause on {line}: {:?}", job.failure);
@@ -135,12 +143,15 @@ fn has_causes(name: Name, batch: &Batch, line: Line, job: &JobStatus, report: &m
     }
     if job.tries + u32::from(skipped) > 1 {
         let failed = batch.statuses().any(|(_, job)| job.state == JobState::Failed);
-        let could_fail = failed || cancelled || broken || hurried;
+        let could_fail = failed || cancelled || broken || hurried || exposed;
         hold!(report, SameResult, could_fail, "{name} was replaced or skipped while live: {line}");
     }
     // Once its statement is proved elsewhere, even a submission that had failed gets that proof.
     let adopted = matches!(job.state, JobState::Proved | JobState::Published) && job.attempts == 0;
-    let allowed = tries_allowed(batch, line.end) + u32::from(adopted);
+    // After a lost witness the same submission counts as new, and nobody need have seen the loss.
+    let is_repeat = |deed: &Line| exposed && matches!(deed.ask, Ask::Submit { .. });
+    let repeats = batch.may_have_acted(line.end).filter(is_repeat).skip(1).count() as u32;
+    let allowed = tries_allowed(batch, line.end) + u32::from(adopted) + repeats;
     hold!(report, SameResult, job.tries <= allowed, "{name}: {line} shows over {allowed} tries");
 }
 

@@ -1,6 +1,7 @@
 //! Checks a record against each promise. It calls nobody, and believes only what clients saw.
 
 mod blame;
+mod damage;
 mod jobs;
 mod order;
 mod proofs;
@@ -55,6 +56,7 @@ impl Record {
         let convicts = blame::check(&view, &mut report);
         receipts::check(&view, &convicts, &mut report);
         quorum::check(&view, &mut report);
+        damage::check(&view, &mut report);
         Ok(report)
     }
 }

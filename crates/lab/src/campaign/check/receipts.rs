@@ -59,7 +59,7 @@ pub fn check(view: &View, convicts: &BTreeSet<(Address, Id)>, report: &mut Repor
         hold!(report, Receipts, runs.insert(receipt.run), "receipt {number} is its run's second");
         pays_fairly(view, convicts, number, receipt, report);
         let name = Name { tenant: &receipt.tenant, batch: receipt.batch };
-        of_batch.entry(name).or_default().push(receipt.proved);
+        of_batch.entry(name).or_default().push(receipt);
     }
     forfeits_once_convicted(view, feed, report);
     // Batches with one statement race, and all take the first proof. So it is a statement that
@@ -68,9 +68,12 @@ pub fn check(view: &View, convicts: &BTreeSet<(Address, Id)>, report: &mut Repor
     for (name, batch) in &view.batches {
         let Some((_, job)) = batch.last_status() else { continue };
         let receipts = of_batch.remove(name).unwrap_or_default();
-        let (all, proved) = (receipts.len(), receipts.iter().filter(|proved| **proved).count());
+        let (all, proved) = (receipts.len(), receipts.iter().filter(|each| each.proved).count());
         let published = job.state == JobState::Published;
-        let due = usize::from(job.attempts > 0)..=job.tries as usize;
+        // A run whose journal is damaged makes way for another, which `tries` does not count.
+        let given_up =
+            receipts.iter().filter(|each| !each.proved && view.damaged_journal(each.run));
+        let due = usize::from(job.attempts > 0)..=job.tries as usize + given_up.count();
         let right = due.contains(&all) && (published || proved == 0);
         hold!(report, Receipts, right, "{name} has {all} receipts, {proved} of them for a proof");
         if published {

@@ -24,6 +24,7 @@ pub enum Promise {
     Challenges,
     Quorum,
     Receipts,
+    Damage,
 }
 
 #[derive(Default, Serialize)]
@@ -53,6 +54,9 @@ impl Report {
                 "calls that asked to be forwarded, and were answered",
                 (line.forward && !line.answer.is_unknown()).into(),
             );
+            if let Answer::Unknown(words) = &line.answer {
+                count("calls refused for damage", view.names_damage(words, line.end).into());
+            }
             if let Ask::Submit { .. } = line.ask {
                 count("submissions", 1);
                 count("submissions refused", matches!(line.answer, Answer::Refused(_)).into());
@@ -68,6 +72,7 @@ impl Report {
             codes.iter().for_each(|code| count(&format!("jobs once failed as {code}"), 1));
         }
         count("lies", view.record.logs.iter().filter(|each| each.event == Event::Lie).count());
+        count("records and blobs damaged", view.damage().map(|each| each.places.len()).sum());
         count("verdicts", view.verdicts.unwrap_or_default().len());
         count("receipts", view.receipts.unwrap_or_default().len());
         for fault in &view.faults {

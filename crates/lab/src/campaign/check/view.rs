@@ -4,12 +4,13 @@ use std::collections::BTreeMap;
 use std::fmt;
 
 use anyhow::{Context, Result};
+use shardproof_protocol::Id;
 use shardproof_protocol::api::{
     ErrorCode, JobState, JobStatus, NumberedReceipt, PublishedProof, VerdictSummary,
 };
 
 use super::Record;
-use crate::campaign::history::{Answer, Ask, Call, Enrolment, Entry, Fault};
+use crate::campaign::history::{Answer, Ask, Call, Damage, Enrolment, Entry, Fault};
 
 /// A call, and where a reader finds it.
 #[derive(Clone, Copy)]
@@ -130,7 +131,7 @@ impl<'a> View<'a> {
             match entry {
                 Entry::Tenant(tenant) => drop(tenants.insert(tenant.name.as_str(), tenant)),
                 Entry::Fault(fault) => faults.push(fault),
-                Entry::Recovery(_) => {}
+                Entry::Recovery(_) | Entry::Damage(_) => {}
                 Entry::Closing { at } => closing = Some(*at),
                 Entry::Call(call) => {
                     calls.push(Line { number: index + 1, call });
@@ -159,6 +160,31 @@ impl<'a> View<'a> {
             }
         }
         Ok(Self { record, tenants, calls, faults, batches, closing, verdicts, receipts })
+    }
+
+    pub fn damage(&self) -> impl Iterator<Item = &'a Damage> {
+        self.record.entries.iter().filter_map(|entry| match entry {
+            Entry::Damage(damage) => Some(damage),
+            _ => None,
+        })
+    }
+
+    /// Whether these words name something that had been damaged by `time`.
+    pub fn names_damage(&self, words: &str, time: u64) -> bool {
+        let done = self.damage().filter(|damage| damage.start <= time);
+        done.flat_map(|damage| &damage.places).any(|place| place.is_named_in(words))
+    }
+
+    pub fn damaged_journal(&self, run: Id) -> bool {
+        let folders = [format!("entry/{run}/"), format!("_journals/{run}/")];
+        let mut places = self.damage().flat_map(|damage| &damage.places);
+        places.any(|place| folders.iter().any(|folder| place.key().starts_with(folder)))
+    }
+
+    /// Whether the stores held damage at some moment from the batch's first deed until `time`.
+    pub fn has_exposed(&self, batch: &Batch, time: u64) -> bool {
+        let since = batch.deeds.first().map_or(u64::MAX, |deed| deed.start);
+        self.damage().any(|damage| damage.start <= time && since <= damage.end)
     }
 }
 
