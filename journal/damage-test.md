@@ -34,8 +34,12 @@ gained cases that harm both copies. Those found three things.
 | Both copies of a receipt: it was archived as lost, and then **the documented remedy stopped every leader**, since the record that was put back was not in the inventory. | Fixed. No receipt is archived while a record is unreadable. |
 | A journal's last entry and its empty copy are both deleted: the run asks that barrier again, with no verdict. | Open, and documented. Listing entries in the inventory would put two more writes in every barrier's commit, and would make their loss stop all leaders. That case is run without the check for a rewind. |
 
-Then **all 712 cases passed**: 410 on the embedded stores, and 302 on etcd and S3. The latter took 128 s on 8 cores of a busy machine, and 780 s of CPU.
-An earlier run of 388 embedded cases took 370 s of CPU.
+On 71cd56c, with the fixes of 2921776, **all 712 cases passed**: 410 on the embedded stores, and 302 on etcd and S3. That took 201 s on 8 cores of a busy machine,
+and 24 minutes of CPU.
+
+**Under load,** just before that commit, three rounds of the two kinds of damage and four other faults (seed 7) harmed 419 records and blobs beside 1,584 jobs, 27,004 calls and
+37 verdicts, with no violation. Little of it reached a client: one job lost its witness, and no call was refused. Copies and warm caches hide most damage, so it is
+the cases above that test the refusals.
 
 ## Choices
 
