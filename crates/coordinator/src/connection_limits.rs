@@ -19,7 +19,7 @@ pub struct Limits {
 type Connections = BTreeMap<u64, CancellationToken>;
 
 /// A member is whoever a connection logs in as: a worker, or a caller of the API.
-pub struct Door<Member>(Arc<Mutex<Inside<Member>>>);
+pub struct Limiter<Member>(Arc<Mutex<Inside<Member>>>);
 
 struct Inside<Member> {
     arrivals: u64,
@@ -30,14 +30,14 @@ struct Inside<Member> {
 
 /// A connection's place, given up when it is dropped.
 pub struct Pass<Member: Ord> {
-    door: Door<Member>,
+    limiter: Limiter<Member>,
     number: u64,
     member: OnceLock<Member>,
     /// The connection must close when this is cancelled.
     pub evicted: CancellationToken,
 }
 
-impl<Member: Ord> Door<Member> {
+impl<Member: Ord> Limiter<Member> {
     pub fn new(limits: Limits) -> Self {
         let (strangers, members) = Default::default();
         Self(Arc::new(Mutex::new(Inside { arrivals: 0, strangers, members, limits })))
@@ -48,7 +48,7 @@ impl<Member: Ord> Door<Member> {
         inside.arrivals += 1;
         let (number, evicted) = (inside.arrivals, CancellationToken::new());
         add(&mut inside.strangers, number, evicted.clone(), inside.limits.strangers);
-        Pass { door: Self(self.0.clone()), number, member: OnceLock::new(), evicted }
+        Pass { limiter: Self(self.0.clone()), number, member: OnceLock::new(), evicted }
     }
 
     fn inside(&self) -> MutexGuard<'_, Inside<Member>> {
@@ -60,7 +60,7 @@ impl<Member: Ord + Clone> Pass<Member> {
     /// Counts the connection as `member`'s. False if there is no room for another member, or the
     /// connection is another's already.
     pub fn log_in(&self, member: &Member) -> bool {
-        let Inside { strangers, members, limits, .. } = &mut *self.door.inside();
+        let Inside { strangers, members, limits, .. } = &mut *self.limiter.inside();
         let room = members.len() < limits.members || members.contains_key(member);
         if room && let Some(evicted) = strangers.remove(&self.number) {
             let own = members.entry(member.clone()).or_default();
@@ -73,7 +73,7 @@ impl<Member: Ord + Clone> Pass<Member> {
 
 impl<Member: Ord> Drop for Pass<Member> {
     fn drop(&mut self) {
-        let mut inside = self.door.inside();
+        let mut inside = self.limiter.inside();
         inside.strangers.remove(&self.number);
         if let Some(member) = self.member.get()
             && let Some(own) = inside.members.get_mut(member)
@@ -102,10 +102,10 @@ mod tests {
 
     #[test]
     fn strangers_push_out_only_older_strangers() {
-        let door = Door::new(LIMITS);
-        let worker = door.enter();
+        let limiter = Limiter::new(LIMITS);
+        let worker = limiter.enter();
         assert!(worker.log_in(&1));
-        let flood: Vec<_> = (0..5).map(|_| door.enter()).collect();
+        let flood: Vec<_> = (0..5).map(|_| limiter.enter()).collect();
         let evicted: Vec<_> = flood.iter().map(|pass| pass.evicted.is_cancelled()).collect();
         assert_eq!(evicted, [true, true, true, false, false]);
         assert!(!worker.evicted.is_cancelled());
@@ -113,12 +113,12 @@ mod tests {
 
     #[test]
     fn members_and_their_connections_are_bounded_until_they_leave() {
-        let (door, first, second) = (Door::new(Limits { strangers: 8, ..LIMITS }), &1, &2);
-        let own: Vec<_> = (0..=LIMITS.each_member).map(|_| door.enter()).collect();
+        let (limiter, first, second) = (Limiter::new(Limits { strangers: 8, ..LIMITS }), &1, &2);
+        let own: Vec<_> = (0..=LIMITS.each_member).map(|_| limiter.enter()).collect();
         assert!(own.iter().all(|pass| pass.log_in(first)));
         assert!(own[0].evicted.is_cancelled() && !own[1].evicted.is_cancelled());
-        assert!(!door.enter().log_in(second));
+        assert!(!limiter.enter().log_in(second));
         drop(own);
-        assert!(door.enter().log_in(second));
+        assert!(limiter.enter().log_in(second));
     }
 }

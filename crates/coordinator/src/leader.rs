@@ -24,7 +24,7 @@ use crate::{
     core::Core,
     driver::{Call, Caller, Driver},
     keys::{self, SliceRef},
-    ledger::{Ledger, Prior, Submission, UploadInfo, status_of},
+    ledger::{FinishedUpload, Ledger, Prior, UploadInfo, status_of},
     proofs::Proved,
     records::{
         Cut, FailureRecord, JobRecord, Lookup, Manifest, ProofRecord, Statement, Stored, decode,
@@ -352,7 +352,7 @@ impl Leader {
         };
         let statement = Statement::new(upload.circuit, &public);
         let prior = self.prior(tenant, upload.batch, Some(statement)).await?;
-        let submission = Submission { public, digest, witness };
+        let submission = FinishedUpload { public, digest, witness };
         self.change(tenant, move |l, t| l.submit(t, id, submission, &prior)).await
     }
 

@@ -10,7 +10,7 @@ use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::task::JoinSet;
 use tokio_rustls::TlsAcceptor;
 
-use crate::connection_limits::{Door, Pass};
+use crate::connection_limits::{Limiter, Pass};
 
 /// A whole fleet may connect in the same instant.
 const BACKLOG: u32 = 4096;
@@ -24,10 +24,10 @@ pub fn listen(address: SocketAddr) -> io::Result<TcpListener> {
     socket.listen(BACKLOG)
 }
 
-/// Runs `converse` on each connection, until it ends or `door` pushes it out.
+/// Runs `converse` on each connection, until it ends or `limiter` pushes it out.
 pub async fn accept<Member: Ord, F>(
     listener: TcpListener,
-    door: &Door<Member>,
+    limiter: &Limiter<Member>,
     connections: &mut JoinSet<()>,
     converse: impl Fn(TcpStream, Pass<Member>) -> F,
 ) -> Infallible
@@ -39,7 +39,7 @@ where
             Ok((socket, peer)) => {
                 // It fails only on a socket that is broken already, as the first read will show.
                 let _ = socket.set_nodelay(true);
-                let pass = door.enter();
+                let pass = limiter.enter();
                 let (evicted, talk) = (pass.evicted.clone(), converse(socket, pass));
                 connections.spawn(async move {
                     if let Some(Err(error)) = evicted.run_until_cancelled(talk).await {

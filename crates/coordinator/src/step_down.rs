@@ -18,7 +18,7 @@ const HEARING: Duration = Duration::from_secs(4);
 /// For this long, having made way for a handicap doubles the patience with the next.
 const MEMORY: Duration = Duration::from_secs(3600);
 
-/// What the API tells of this coordinator's fitness, over all its terms.
+/// What the API tells of this coordinator's health, over all its terms.
 #[derive(Default)]
 pub struct Vitals {
     pub tenant_called: AtomicBool,
@@ -46,7 +46,7 @@ impl Vitals {
 /// Returns once the blob store has answered a question.
 pub async fn reach(blobs: &Blobs) {
     while !matches!(
-        timeout(PATIENCE / 2, blobs.size("fitness")).await,
+        timeout(PATIENCE / 2, blobs.size("probe")).await,
         Ok(Ok(_) | Err(Error::NotFound(_)))
     ) {
         sleep(PERIOD).await;

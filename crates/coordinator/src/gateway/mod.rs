@@ -28,7 +28,7 @@ pub use leadership::serve;
 use relay::Relay;
 use toll::Toll;
 
-use crate::connection_limits::{Door, Limits};
+use crate::connection_limits::{Limiter, Limits};
 use crate::sockets;
 
 /// One for its session and one for fetching, and the two that a reconnection leaves behind.
@@ -57,7 +57,7 @@ pub type Terms = watch::Receiver<Option<(u64, Arc<dyn Term>)>>;
 
 pub struct Gateway {
     listener: TcpListener,
-    door: Door<Address>,
+    limiter: Limiter<Address>,
     shared: Arc<Shared>,
 }
 
@@ -86,14 +86,14 @@ impl Gateway {
             relay: Relay::new(blobs, key_blobs),
             terms,
         });
-        let door = Door::new(Limits {
+        let limiter = Limiter::new(Limits {
             strangers: config.max_strangers,
             members: config.max_workers,
             each_member: CONNECTIONS_PER_WORKER,
         });
         let listener = sockets::listen(config.gateway)
             .with_context(|| format!("cannot listen for workers on {}", config.gateway))?;
-        Ok(Self { listener, door, shared })
+        Ok(Self { listener, limiter, shared })
     }
 
     pub fn address(&self) -> std::io::Result<SocketAddr> {
@@ -103,6 +103,6 @@ impl Gateway {
     /// Dropping the future closes every connection.
     pub async fn serve(self) -> std::convert::Infallible {
         let converse = |socket, pass| connection::converse(self.shared.clone(), socket, pass);
-        sockets::accept(self.listener, &self.door, &mut JoinSet::new(), converse).await
+        sockets::accept(self.listener, &self.limiter, &mut JoinSet::new(), converse).await
     }
 }

@@ -154,7 +154,7 @@ async fn cancel(
     Ok(Json(api.node.leader()?.cancel(&tenant, batch).await?))
 }
 
-/// Start a new try at a failed batch, with the witness that it has
+/// Start a new run of a failed batch, with the witness that it has
 #[utoipa::path(post, path = "/v1/batches/{batch}/retry", tag = "jobs",
     params(("batch" = u64, Path)),
     responses((status = OK, body = JobStatus, description = "Started")))]

@@ -65,7 +65,7 @@ struct Follower {
     changes: watch::Receiver<()>,
     /// Every batch before this has had its last event.
     from: u64,
-    /// The state and try of each later batch, as last reported.
+    /// The state and run of each later batch, as last reported.
     reported: BTreeMap<u64, (JobState, u32)>,
 }
 

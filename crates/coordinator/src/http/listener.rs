@@ -16,7 +16,7 @@ use tokio_util::sync::CancellationToken;
 use tower::Layer;
 
 use super::auth::Caller;
-use crate::connection_limits::{Door, Limits, Pass};
+use crate::connection_limits::{Limiter, Limits, Pass};
 use crate::sockets;
 
 /// A connection is a stranger's until a call on it has a valid token.
@@ -46,10 +46,10 @@ pub async fn serve(
     let listener =
         sockets::listen(address).with_context(|| format!("cannot serve the API on {address}"))?;
     tracing::info!(%address, tls = server.tls.is_some(), "serving the API");
-    let (door, mut connections) = (Door::new(CONNECTIONS), JoinSet::new());
+    let (limiter, mut connections) = (Limiter::new(CONNECTIONS), JoinSet::new());
     let converse = |socket, pass| server.clone().converse(socket, pass);
     tokio::select! {
-        never = sockets::accept(listener, &door, &mut connections, converse) => match never {},
+        never = sockets::accept(listener, &limiter, &mut connections, converse) => match never {},
         () = shutdown => server.closing.cancel(),
     }
     let _ = timeout(GRACE, connections.join_all()).await;

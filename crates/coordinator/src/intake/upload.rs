@@ -28,14 +28,14 @@ const GRANT_LIFETIME: Duration = Duration::from_secs(300);
 pub struct Progress {
     pub tenant: String,
     /// A chunk gets one slice for good, which bounds what an upload can put in the store.
-    slots: Mutex<Vec<Slot>>,
+    slots: Mutex<Vec<SliceState>>,
     packer: Packer,
     pub plain: Mutex<Option<Arc<PlainFile>>>,
     touched: Mutex<Instant>,
 }
 
 #[derive(Clone, Copy, PartialEq)]
-enum Slot {
+enum SliceState {
     Empty,
     Promised(SliceName),
     Stored(SliceName, SliceRef),
@@ -43,7 +43,7 @@ enum Slot {
 
 impl Progress {
     pub fn new(tenant: &str, chunks: usize) -> Arc<Self> {
-        let slots = Mutex::new(vec![Slot::Empty; chunks]);
+        let slots = Mutex::new(vec![SliceState::Empty; chunks]);
         Arc::new(Self {
             tenant: tenant.into(),
             slots,
@@ -87,8 +87,9 @@ impl Upload {
     }
 
     pub(super) fn stored(&self) -> Vec<SliceName> {
-        let stored =
-            |slot: &Slot| if let Slot::Stored(name, _) = slot { Some(*name) } else { None };
+        let stored = |slot: &SliceState| {
+            if let SliceState::Stored(name, _) = slot { Some(*name) } else { None }
+        };
         self.slots().iter().filter_map(stored).collect()
     }
 
@@ -232,8 +233,8 @@ impl Upload {
         self.check_shape(name.chunk, name.bytes)?;
         let slot = &mut self.slots()[name.chunk as usize];
         match *slot {
-            Slot::Empty => *slot = Slot::Promised(name),
-            Slot::Promised(given) | Slot::Stored(given, _) if given == name => {}
+            SliceState::Empty => *slot = SliceState::Promised(name),
+            SliceState::Promised(given) | SliceState::Stored(given, _) if given == name => {}
             _ => {
                 let message = format!("chunk {} has another slice; open a new upload", name.chunk);
                 return Err(ApiError::new(ErrorCode::Conflict, message));
@@ -244,7 +245,7 @@ impl Upload {
 
     /// Where a promised slice is, if it is durable.
     fn place(&self, name: SliceName) -> Option<SliceRef> {
-        if let Slot::Stored(_, place) = self.slots()[name.chunk as usize] {
+        if let SliceState::Stored(_, place) = self.slots()[name.chunk as usize] {
             Some(place)
         } else {
             None
@@ -261,7 +262,7 @@ impl Upload {
     async fn announce(&self, chunk: u32, place: SliceRef) {
         let name = SliceName { chunk, digest: place.digest, bytes: place.bytes };
         if self.promise(name).is_ok() && self.place(name).is_none() {
-            self.slots()[chunk as usize] = Slot::Stored(name, place);
+            self.slots()[chunk as usize] = SliceState::Stored(name, place);
             self.leader.slice_stored(self.id, chunk, place).await;
         }
     }
@@ -288,7 +289,7 @@ impl Upload {
         keys::slice(self.id, name.chunk, &alone(name))
     }
 
-    fn slots(&self) -> MutexGuard<'_, Vec<Slot>> {
+    fn slots(&self) -> MutexGuard<'_, Vec<SliceState>> {
         self.progress.slots.lock().expect("no holder panics")
     }
 }

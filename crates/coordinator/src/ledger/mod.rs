@@ -24,7 +24,7 @@ use shardproof_verifier::Fr;
 
 pub use self::{
     circuits::Circuits,
-    submission::{Prior, Submission, UploadInfo},
+    submission::{FinishedUpload, Prior, UploadInfo},
     views::status_of,
 };
 use self::{submission::OpenUpload, tenant::Tenant};

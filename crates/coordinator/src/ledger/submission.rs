@@ -53,8 +53,7 @@ pub struct Prior {
     pub proof: Option<Proved>,
 }
 
-/// A finished upload.
-pub struct Submission {
+pub struct FinishedUpload {
     pub public: Vec<Fr>,
     /// Tells one witness from another.
     pub digest: Digest,
@@ -139,7 +138,7 @@ impl Ledger {
         &mut self,
         tenant: &str,
         id: Id,
-        Submission { public, digest, witness }: Submission,
+        FinishedUpload { public, digest, witness }: FinishedUpload,
         prior: &Prior,
     ) -> Result<u64, ApiError> {
         if let Some(batch) = self.submitted(tenant, id) {

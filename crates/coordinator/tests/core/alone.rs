@@ -7,7 +7,7 @@ use shardproof_coordinator::{
     Workshop,
     commits::Commits,
     keys::{self, Home, SliceRef},
-    ledger::{self, Ledger, Prior, Submission},
+    ledger::{self, FinishedUpload, Ledger, Prior},
     proving::{self, Proving},
     records::{Cause, Stored},
     scheduler::{self, Scheduler},
@@ -46,7 +46,7 @@ fn the_ledger_keeps_early_work_only_for_the_slices_that_are_submitted() {
         let upload = upload.unwrap().unwrap();
         ledger.slice_stored(upload, 0, slices(&cut)[usize::from(!is_same)]);
         let witness = Ok((slices(&cut), Stored::Inline(Default::default())));
-        let submission = Submission { public, digest: CIRCUIT, witness };
+        let submission = FinishedUpload { public, digest: CIRCUIT, witness };
         ledger.submit("tenant", upload, submission, &prior).unwrap();
         let started = from_fn(|| ledger.next_event()).find_map(|event| match event {
             ledger::Event::Commit { starts, .. } => starts.map(|(spec, _)| spec.job.run),

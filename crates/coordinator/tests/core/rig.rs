@@ -8,7 +8,7 @@ use shardproof_coordinator::{
     Policy,
     core::{Action, Core},
     keys::{Home, SliceRef},
-    ledger::{Prior, Submission},
+    ledger::{FinishedUpload, Prior},
     records::{Records, Stored},
     time::Time,
 };
@@ -47,7 +47,7 @@ pub fn submit(core: &mut Core, cut: &Fixture, batch: u64) -> Id {
     let (id, digest) = (open(core, cut, batch), Digest::default());
     let slices = vec![SliceRef { digest, bytes: 1, home: Home::Own }; cut.slices.len()];
     let witness = Ok((slices, Stored::Inline(Default::default())));
-    let submission = Submission { public: cut.public.clone(), digest, witness };
+    let submission = FinishedUpload { public: cut.public.clone(), digest, witness };
     core.ledger(|l| l.submit("tenant", id, submission, &Prior::default())).unwrap();
     id
 }
