@@ -17,6 +17,7 @@ mod witness;
 
 pub use block_file::{BlockFile, BlockWriter, Format};
 pub use builder::{Builder, Variable};
+pub use circom::Copies;
 pub use circuit::{Circuit, MAX_GATES};
 pub use digest::{Digest, NotADigest};
 pub use error::{Error, Result};

@@ -7,7 +7,7 @@ use ark_ff::{BigInteger, PrimeField};
 use common::failing_gate;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use shardproof_circuit::{Circuit, Error, Witness};
+use shardproof_circuit::{Circuit, Copies, Error, Witness};
 use shardproof_laws::never_panics;
 use shardproof_laws::proptest::{array::uniform, collection::vec, prelude::*};
 
@@ -195,4 +195,24 @@ fn a_damaged_file_is_refused_or_converts_to_gates_that_can_be_read() {
     never_panics(files, |bytes| {
         Circuit::from_r1cs(bytes).map(|circuit| circuit.check_gates().unwrap()).is_ok()
     });
+}
+
+#[test]
+fn each_copy_checks_its_own_witness() {
+    let square = [vec![(2, 1)], vec![(2, 1)], vec![(1, 1), (0, -1)]];
+    let one = R1cs { wires: 3, public: 1, constraints: vec![square] };
+    let (folder, copies) = (tempfile::tempdir().unwrap(), Copies::new(&one.to_bytes(), 3).unwrap());
+    let [r1cs, wtns] = ["r1cs", "wtns"].map(|name| folder.path().join(name));
+    copies.write_r1cs(&r1cs).unwrap();
+    let circuit = Circuit::open(r1cs).unwrap();
+    let pool =
+        [[5, 2], [10, 3], [17, 4], [5, 3]].map(|own| Witness::from_values(&own.map(Fr::from)));
+    let blamed = |places: [usize; 3]| {
+        let mut places = places.into_iter();
+        let whole = copies.write_witness(77, || &pool[places.next().unwrap()], &wtns).unwrap();
+        assert_eq!(whole.public(circuit.public_inputs()).unwrap(), [5, 77].map(Fr::from));
+        failing_gate(&circuit, &whole).and_then(|gate| circuit.source_constraint(gate).unwrap())
+    };
+    let blamed = [[0, 1, 2], [3, 1, 2], [0, 3, 2], [0, 1, 3]].map(blamed);
+    assert_eq!(blamed, [None, Some(0), Some(1), Some(2)]);
 }

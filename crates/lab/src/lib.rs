@@ -10,5 +10,6 @@ pub mod operator;
 pub mod rogue;
 pub mod simulator;
 pub mod tenant;
+pub mod workload;
 
 pub use shardproof_local::{cluster, one_machine, process, stores};

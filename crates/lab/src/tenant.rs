@@ -7,18 +7,19 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
 use shardproof_circuit::Digest;
-use shardproof_circuit::generate::Generator;
 use shardproof_client::{CircuitInfo, Client, ClientConfig, SubmitOptions};
 use shardproof_protocol::api::{JobState, JobStatus};
 use shardproof_verifier::{Fr, Proof, VerifyingKey, verify};
 use tempfile::{NamedTempFile, TempPath};
+
+use crate::workload::Witnesses;
 
 pub struct Tenant {
     pub name: String,
     pub client: Client,
     pub circuit: CircuitInfo,
     key: Arc<VerifyingKey>,
-    generator: Generator,
+    witnesses: Box<dyn Witnesses>,
     next_batch: AtomicU64,
 }
 
@@ -40,12 +41,12 @@ pub struct Proved {
 }
 
 impl Tenant {
-    /// Registers the generator's circuit, which is in `file`, and carries on after the last batch
+    /// Registers the witnesses' circuit, which is in `file`, and carries on after the last batch
     /// that the service knows.
     pub async fn register(
         name: &str,
         config: ClientConfig,
-        generator: Generator,
+        witnesses: impl Witnesses,
         file: &Path,
         chunk_size: Option<u64>,
     ) -> Result<Self> {
@@ -61,7 +62,7 @@ impl Tenant {
             client,
             circuit,
             key,
-            generator,
+            witnesses: Box::new(witnesses),
             next_batch: known.into(),
         })
     }
@@ -71,13 +72,13 @@ impl Tenant {
         self.batch(self.next_batch.fetch_add(1, Ordering::Relaxed), dir)
     }
 
-    /// Each tenant has its own stretch of the generator's batches, so that no two jobs share a
-    /// witness and no cache can help.
+    /// Each tenant has its own stretch of the statements, so that no two jobs share one
+    /// and no cache can help.
     pub fn batch(&self, number: u64, dir: &Path) -> Result<Batch> {
         let [a, b, c, ..] = Digest::of(self.name.as_bytes()).0;
         let first = u64::from_le_bytes([0, 0, 0, a, b, c, 0, 0]);
         let witness = NamedTempFile::with_suffix_in(".wtns", dir)?.into_temp_path();
-        let values = self.generator.write_witness(first + number, &witness)?;
+        let values = self.witnesses.write(first + number, &witness)?;
         Ok(Batch { number, public: values.public(self.circuit.public_inputs)?, witness })
     }
 

@@ -2,8 +2,10 @@
 
 mod container;
 mod convert;
+mod copies;
 mod r1cs;
 
 pub use container::{Cursor, field_header, scalar_from_bytes, scalar_to_bytes};
 pub use convert::convert;
+pub use copies::Copies;
 pub use r1cs::MAGIC as R1CS_MAGIC;

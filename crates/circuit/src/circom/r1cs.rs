@@ -11,8 +11,8 @@ use crate::{
 
 pub const MAGIC: &str = "r1cs";
 
-const HEADER_SECTION: u32 = 1;
-const CONSTRAINTS_SECTION: u32 = 2;
+pub const HEADER_SECTION: u32 = 1;
+pub const CONSTRAINTS_SECTION: u32 = 2;
 const LABELS_SECTION: u32 = 3;
 const CUSTOM_GATE_SECTIONS: [u32; 2] = [4, 5];
 

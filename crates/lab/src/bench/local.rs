@@ -36,11 +36,12 @@ pub struct Local {
 impl Local {
     pub async fn start(
         options: &Options,
+        gates: u64,
         binary: &Path,
         dir: &Path,
         tenants: Vec<String>,
     ) -> Result<Self> {
-        let setup = OneMachine::new(binary, dir).setup(options.gates)?;
+        let setup = OneMachine::new(binary, dir).setup(gates)?;
         let mut plan = ClusterConfig::new(binary, dir, setup, tenants);
         let asked = &options.cluster;
         plan.coordinators = options.coordinators();

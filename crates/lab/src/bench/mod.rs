@@ -19,7 +19,6 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use shardproof_circuit::Digest;
-use shardproof_circuit::generate::Generator;
 use shardproof_client::{Client, ClientConfig};
 use shardproof_local::tenants::tenant_names;
 
@@ -27,6 +26,7 @@ use crate::cluster::credentials::Credentials;
 use crate::one_machine::OneMachine;
 use crate::operator::{await_workers, check_evidence};
 use crate::tenant::Tenant;
+use crate::workload::Workload;
 use arrivals::Arrivals;
 use local::Local;
 use meter::{Meter, Reading, Readings};
@@ -40,32 +40,32 @@ pub use report::Report;
 /// `dir` is an empty folder with an absolute path.
 pub async fn run(options: Options, binary: &Path, dir: &Path) -> Result<Report> {
     let yardstick_us = yardstick::measure(options.yardstick_runs);
-    let generator = Generator::new(options.kind, options.gates, options.seed)?;
+    let workload = Workload::prepare(&options.workload, options.seed, dir)?;
     let names = tenant_names(options.tenants());
-    let (rig, credentials, urls) = connect(options, binary, dir, &names).await?;
-    let (rig, circuit) = (Arc::new(rig), dir.join("circuit"));
+    let (rig, credentials, urls) = connect(options, workload.gates, binary, dir, &names).await?;
+    let (rig, circuit) = (Arc::new(rig), &workload.circuit);
     let options = &rig.options;
     await_workers(&rig.operator, options.workers).await?;
     let earlier_verdicts = rig.operator.verdicts(0).await?.len() as u64;
 
     tracing::info!("registering the circuit");
-    generator.write_circuit(&circuit)?;
     let timed_names =
         &names[if options.has_faults() { options.tenants() } else { 0 }..][..options.tenants()];
     let mut tenants = Vec::new();
     for name in names[..1].iter().chain(timed_names.iter().filter(|&name| *name != names[0])) {
         let config =
             ClientConfig { cache: Some(dir.join("shards")), ..credentials.tenant(&urls, name)? };
+        let witnesses = workload.witnesses.clone();
         tenants.push(Arc::new(
-            Tenant::register(name, config, generator.clone(), &circuit, options.chunk_size).await?,
+            Tenant::register(name, config, witnesses, circuit, options.chunk_size).await?,
         ));
     }
     if !options.check_local {
-        fs::remove_file(&circuit)?;
+        fs::remove_file(circuit)?;
     }
 
     let timings = time(&rig, &tenants[..1], &tenants[tenants.len() - options.tenants()..]).await?;
-    let mut report = timings.report(options, &tenants[0], yardstick_us)?;
+    let mut report = timings.report(options, &workload, &tenants[0], yardstick_us)?;
     for verdict in rig.operator.verdicts(earlier_verdicts).await? {
         report.errors.extend(
             check_evidence(&rig.operator, &verdict).await.err().map(|error| format!("{error:#}")),
@@ -81,7 +81,7 @@ pub async fn run(options: Options, binary: &Path, dir: &Path) -> Result<Report> 
     }
     if options.check_local {
         let machine = OneMachine::new(binary, dir);
-        machine.keygen(&machine.setup(options.gates)?, &circuit)?;
+        machine.keygen(&machine.setup(workload.gates)?, circuit)?;
         compare_with_one_machine(&mut report, &machine, &tenants, dir)?;
     }
     Ok(report)
@@ -90,6 +90,7 @@ pub async fn run(options: Options, binary: &Path, dir: &Path) -> Result<Report> 
 /// Starts a cluster, or joins one.
 async fn connect(
     options: Options,
+    gates: u64,
     binary: &Path,
     dir: &Path,
     tenants: &[String],
@@ -106,7 +107,7 @@ async fn connect(
         }
         None => {
             tracing::info!("starting a cluster in {}", dir.display());
-            let local = Local::start(&options, binary, dir, tenants.to_vec()).await?;
+            let local = Local::start(&options, gates, binary, dir, tenants.to_vec()).await?;
             let urls = local.cluster.urls();
             (Some(local), dir.join("config"), urls)
         }
@@ -175,6 +176,7 @@ impl Timings {
     fn report(
         self,
         options: &Options,
+        workload: &Workload,
         tenant: &Tenant,
         yardstick_us: Option<f64>,
     ) -> Result<Report> {
@@ -197,7 +199,8 @@ impl Timings {
         let outcomes = || jobs.iter().flat_map(|job| &job.outcome);
         Ok(Report {
             scenario: options.scenario,
-            kind: options.kind,
+            kind: workload.kind.clone(),
+            constraints: workload.constraints,
             gates: tenant.circuit.gates,
             chunks: tenant.circuit.chunks,
             workers: options.workers,

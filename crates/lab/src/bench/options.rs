@@ -4,9 +4,10 @@ use std::path::PathBuf;
 
 use clap::ValueEnum;
 use serde::{Deserialize, Serialize};
-use shardproof_circuit::generate::Kind;
 use shardproof_circuit::size;
 use shardproof_client::Slicing;
+
+use crate::workload;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -33,11 +34,6 @@ pub enum Scenario {
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct Options {
-    /// The circuit: rollup, random or bits.
-    #[arg(long, default_value = "random")]
-    pub kind: Kind,
-    #[arg(long, default_value = "2^20", value_parser = size::parse::<u64>)]
-    pub gates: u64,
     /// How many to start, each with one proving thread. With --join, how many to wait for.
     #[arg(long, default_value = "8", value_parser = size::parse::<usize>)]
     pub workers: usize,
@@ -76,6 +72,8 @@ pub struct Options {
     /// Work in this new folder, and keep it with its logs [default: a temporary one].
     #[arg(long)]
     pub dir: Option<PathBuf>,
+    #[command(flatten)]
+    pub workload: workload::Options,
     #[command(flatten)]
     pub load: LoadOptions,
     #[command(flatten)]

@@ -60,7 +60,8 @@ impl Rig {
     pub async fn run(self: &Arc<Self>, phase: Phase<'_>) -> Result<Measured> {
         let options = &self.options;
         let times = phase.arrivals.times(phase.jobs, options.seed);
-        let fitting = options.load.witness_gib * f64::from(1 << 30) / (32 * options.gates) as f64;
+        let witness_bytes = 32 * phase.tenants[0].circuit.gates;
+        let fitting = options.load.witness_gib * f64::from(1 << 30) / witness_bytes as f64;
         let ahead = times.as_ref().map_or(1, |_| (fitting as usize).min(phase.jobs).max(1));
 
         let senders = senders(phase.jobs, phase.tenants.len(), options.skew());

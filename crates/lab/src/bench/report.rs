@@ -5,7 +5,6 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 use shardproof_circuit::Digest;
-use shardproof_circuit::generate::Kind;
 use shardproof_protocol::Address;
 
 use super::blame::{Culprits, Turn};
@@ -19,7 +18,9 @@ const JOBS_FOR_P99: usize = 300;
 #[derive(Serialize, Deserialize)]
 pub struct Report {
     pub scenario: Scenario,
-    pub kind: Kind,
+    pub kind: String,
+    /// Of the R1CS, for the kinds that are written in circom.
+    pub constraints: Option<u64>,
     pub gates: u64,
     pub chunks: u32,
     pub workers: usize,

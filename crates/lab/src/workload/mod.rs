@@ -1,0 +1,96 @@
+//! Where the benchmark's circuit and witnesses come from: a generator, circom, or a user's files.
+
+mod circom;
+mod folder;
+
+use std::path::{Path, PathBuf};
+use std::str::FromStr;
+use std::sync::Arc;
+
+use anyhow::Result;
+use shardproof_circuit::generate::{self, Generator};
+use shardproof_circuit::{Witness, size};
+
+#[derive(Clone, Debug, clap::Args)]
+#[group(id = "workload")]
+#[command(next_help_heading = "The circuit")]
+pub struct Options {
+    /// Written in circom: payments, sha256, curve, bigint or poseidon. Generated: rollup, random or bits.
+    #[arg(long, default_value = "random")]
+    kind: Kind,
+    /// A circom circuit is copied as often as fits, and at least once.
+    #[arg(long, default_value = "2^20", value_parser = size::parse::<u64>)]
+    gates: u64,
+    /// Where compiled circom circuits are kept [default: circuits/compiled in the source tree].
+    #[arg(long, env = "SHARDPROOF_COMPILED")]
+    compiled: Option<PathBuf>,
+    /// Any file that `register` takes, in place of a kind.
+    #[arg(long, requires = "witness_dir", conflicts_with_all = ["kind", "gates"])]
+    circuit: Option<PathBuf>,
+    /// Its .wtns files: one with a statement of its own for each job, the untimed ones included.
+    #[arg(long, requires = "circuit")]
+    witness_dir: Option<PathBuf>,
+}
+
+#[derive(Clone, Copy, Debug)]
+enum Kind {
+    Generated(generate::Kind),
+    Circom(&'static str),
+}
+
+impl FromStr for Kind {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        match circom::NAMES.into_iter().find(|&name| name == text) {
+            Some(name) => Ok(Self::Circom(name)),
+            None => text
+                .parse()
+                .map(Self::Generated)
+                .map_err(|generated| format!("{generated}, and {}", circom::NAMES.join(", "))),
+        }
+    }
+}
+
+/// Witnesses of one circuit. Each number has a statement of its own, and always the same one.
+pub trait Witnesses: Send + Sync + 'static {
+    fn write(&self, number: u64, path: &Path) -> Result<Witness>;
+}
+
+impl Witnesses for Generator {
+    fn write(&self, number: u64, path: &Path) -> Result<Witness> {
+        Ok(self.write_witness(number, path)?)
+    }
+}
+
+impl Witnesses for Arc<dyn Witnesses> {
+    fn write(&self, number: u64, path: &Path) -> Result<Witness> {
+        (**self).write(number, path)
+    }
+}
+
+pub struct Workload {
+    pub kind: String,
+    /// A file of the run's own, which it may delete.
+    pub circuit: PathBuf,
+    pub gates: u64,
+    pub constraints: Option<u64>,
+    pub witnesses: Arc<dyn Witnesses>,
+}
+
+impl Workload {
+    /// Writes the circuit into `dir`. It blocks.
+    pub fn prepare(options: &Options, seed: u64, dir: &Path) -> Result<Self> {
+        let circuit = dir.join("circuit");
+        match (options.circuit.as_ref().zip(options.witness_dir.as_ref()), options.kind) {
+            (Some((file, witness_dir)), _) => folder::prepare(file, witness_dir, circuit),
+            (None, Kind::Circom(name)) => circom::prepare(name, options, seed, circuit),
+            (None, Kind::Generated(kind)) => {
+                let generator = Generator::new(kind, options.gates, seed)?;
+                let gates = generator.write_circuit(&circuit)?.gates();
+                let witnesses = Arc::new(generator);
+                Ok(Self { kind: kind.to_string(), circuit, gates, constraints: None, witnesses })
+            }
+        }
+    }
+}
