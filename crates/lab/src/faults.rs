@@ -18,8 +18,8 @@ use crate::process::kill_self;
 use crate::rogue::Behaviour;
 
 /// How long a straggler waits before each reply, and a frozen worker stays frozen.
-const PAUSE: Duration = Duration::from_secs(2);
-const JOBS_FOR_EACH_LIE: u64 = 5;
+pub(crate) const PAUSE: Duration = Duration::from_secs(2);
+pub(crate) const JOBS_FOR_EACH_LIE: u64 = 5;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
 pub enum Fault {

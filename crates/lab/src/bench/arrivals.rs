@@ -34,6 +34,17 @@ impl Arrivals {
     }
 }
 
+/// What each job would take in a first-come queue that serves `capacity` jobs a second: its wait,
+/// and then `alone_s`. `due_s` is in rising order.
+pub fn ideal_latencies(due_s: impl Iterator<Item = f64>, capacity: f64, alone_s: f64) -> Vec<f64> {
+    let serve = |free: &mut f64, due: f64| {
+        let start = free.max(due);
+        *free = start + 1.0 / capacity;
+        Some(start - due + alone_s)
+    };
+    due_s.scan(0.0, serve).collect()
+}
+
 /// The tenant of each job. The first sends the share `skew`, and the others take turns.
 pub fn senders(jobs: usize, tenants: usize, skew: Option<f64>) -> Vec<usize> {
     let share = skew.unwrap_or(1.0 / tenants as f64);
@@ -55,6 +66,12 @@ mod tests {
         assert_eq!(senders(7, 3, None), [0, 1, 2, 0, 1, 2, 0]);
         assert_eq!(senders(8, 4, Some(0.5)), [0, 1, 0, 2, 0, 3, 0, 1]);
         assert_eq!(senders(3, 1, Some(0.5)), [0, 0, 0]);
+    }
+
+    #[test]
+    fn the_ideal_queue_makes_only_a_burst_wait() {
+        let latencies = ideal_latencies([0.0, 0.0, 0.25, 9.0].into_iter(), 2.0, 3.0);
+        assert_eq!(latencies, [3.0, 3.5, 3.75, 3.0]);
     }
 
     #[test]

@@ -3,13 +3,13 @@
 //! A run warms up, times clean jobs, measures capacity if the load is a share of it, and then times
 //! the scenario. Last it checks the evidence, the blame and, if asked, the bytes of the proofs.
 
-mod arrivals;
+pub(crate) mod arrivals;
 mod blame;
 mod local;
 mod meter;
 mod options;
 mod phase;
-mod report;
+pub(crate) mod report;
 mod yardstick;
 
 use std::fs;

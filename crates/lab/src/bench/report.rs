@@ -122,7 +122,7 @@ impl Job {
 }
 
 /// One figure of each job that gave a proof, in rising order.
-pub(super) struct Sample(Vec<f64>);
+pub(crate) struct Sample(Vec<f64>);
 
 impl Sample {
     pub fn of<'a>(
@@ -145,7 +145,7 @@ impl Sample {
         self.0[self.0.len() - 1]
     }
 
-    fn p99(&self) -> f64 {
+    pub fn p99(&self) -> f64 {
         self.0[(self.0.len() * 99).div_ceil(100) - 1]
     }
 

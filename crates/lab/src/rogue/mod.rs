@@ -7,6 +7,7 @@ mod lies;
 mod log;
 mod script;
 mod spoiler;
+mod staircase;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -25,6 +26,7 @@ use lies::{
 pub use log::{Event, Log, Record, read_log};
 pub use script::{Control, Script};
 pub use spoiler::Pact;
+pub use staircase::{Climber, Stairs};
 
 pub struct Rogue {
     core: Core,

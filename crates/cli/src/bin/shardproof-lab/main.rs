@@ -9,6 +9,7 @@ mod fused_coordinator;
 mod rogue;
 mod sibling;
 mod simulate;
+mod simulate_fleet;
 
 use std::process::ExitCode;
 
@@ -21,6 +22,7 @@ enum Command {
     BenchBlame(bench_blame::Args),
     Rogue(rogue::Args),
     Simulate(simulate::Args),
+    SimulateFleet(simulate_fleet::Args),
     Campaign(campaign::Args),
     #[command(hide = true)]
     FusedCoordinator(fused_coordinator::Args),
@@ -34,6 +36,7 @@ fn main() -> ExitCode {
         Command::BenchBlame(args) => bench_blame::run(args, output),
         Command::Rogue(args) => rogue::run(args, output),
         Command::Simulate(args) => simulate::run(args, output),
+        Command::SimulateFleet(args) => simulate_fleet::run(args, output),
         Command::Campaign(args) => campaign::run(args, output),
         Command::FusedCoordinator(args) => fused_coordinator::run(args, output),
     })
