@@ -80,6 +80,9 @@ pub fn describe(job: &JobStatus) -> String {
         (Some(failure), ..) => write!(text, ": {}", failure.reason),
         (_, Some(Waiting::Workers), _) => write!(text, ", waiting for workers"),
         (_, Some(Waiting::Turn), _) => write!(text, ", waiting for its turn"),
+        (_, Some(Waiting::Twin { batch }), _) => {
+            write!(text, ", waiting for the proof of batch {batch}")
+        }
         (_, Some(Waiting::Batch { batch }), _) => write!(text, ", waiting for batch {batch}"),
         (.., JobState::Proving) => {
             write!(text, ", {} of {} barriers passed", job.barriers_passed, job.barriers)

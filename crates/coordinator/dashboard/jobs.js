@@ -68,7 +68,8 @@ function progress(job) {
   const note = (text) => el("span.note", null, text);
   if (job.failure) return note(job.failure.reason);
   if (job.waiting) {
-    const awaited = { workers: "workers", turn: "its turn", batch: `#${job.waiting.batch}` };
+    const batch = `#${job.waiting.batch}`;
+    const awaited = { workers: "workers", turn: "its turn", batch, twin: `the proof of ${batch}` };
     return note(`waits for ${awaited[job.waiting.for]}`);
   }
   if (job.state === "proving") {

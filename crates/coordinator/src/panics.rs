@@ -86,7 +86,7 @@ mod tests {
             batch: 0,
             outline: Outline { scheme: Scheme::Pst, log_chunk: 0, schedule: Default::default() },
             attempt: 1,
-            discarded: None,
+            rewinds: None,
             proved: (run == over).then_some(true),
             strikes: 0,
         };

@@ -20,6 +20,7 @@ mod resuming;
 mod service;
 mod stopped;
 mod storage;
+mod twins;
 mod upgrade;
 mod versions;
 mod wrong_stores;

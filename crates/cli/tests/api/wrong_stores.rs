@@ -49,7 +49,7 @@ async fn no_other_metadata_store_is_used(shape: Shape) {
         (other.stop().await.records().await, "that belong together"),
         (older, "older than the bucket"),
         ([("floor/alice".into(), vec![1, 32])].into(), "is in format 1"),
-        (right.iter().map(of_next_version).collect(), "is in format 3"),
+        (right.iter().map(of_next_version).collect(), "is in format 4"),
     ] {
         stopped.set_all(&records).await;
         stopped = refused(&service, stopped, why).await;

@@ -91,14 +91,6 @@ impl Ledger {
         self.share_proof(&tenant, proved);
     }
 
-    /// The first durable proof of a statement wins: other live jobs for it take the same bytes.
-    pub fn share_proof(&mut self, tenant: &str, proved: &Proved) {
-        let twins = self.tenant(tenant).live().filter(|(.., job)| job.states(proved.statement()));
-        for (batch, job) in twins.map(|(_, batch, job)| (batch, job.clone())).collect::<Vec<_>>() {
-            self.adopt(tenant, batch, job, proved);
-        }
-    }
-
     /// The only way in which a job is proved.
     pub(super) fn adopt(&mut self, tenant: &str, batch: u64, mut job: JobRecord, proved: &Proved) {
         assert!(job.states(proved.statement()), "a proof is adopted for its own statement");
@@ -123,10 +115,21 @@ impl Ledger {
     /// For a run that an earlier leader started.
     pub fn hand_over(&mut self, run: Id) {
         let (tenant, batch, job) = self.job_of(run).expect("it is live");
-        match self.run_of(JobName { tenant, batch, run }, &job) {
-            Ok((spec, manifest)) => self.events.push_back(Event::Recovered(spec, manifest)),
-            Err(error) => self.fail(run, Cause::WitnessLost.with(format!("{error}; then retry"))),
+        if !job.follows
+            && let Some((spec, manifest)) = self.run_or_fail(JobName { tenant, batch, run }, &job)
+        {
+            self.events.push_back(Event::Recovered(spec, manifest));
         }
+    }
+
+    pub(super) fn run_or_fail(
+        &mut self,
+        name: JobName,
+        job: &JobRecord,
+    ) -> Option<(RunSpec, Stored)> {
+        let run = name.run;
+        let lost = |error| Cause::WitnessLost.with(format!("{error}; then retry"));
+        self.run_of(name, job).map_err(|error| self.fail(run, lost(error))).ok()
     }
 
     /// Records a new run of `job`, in one commit with `writes`.
@@ -139,8 +142,12 @@ impl Ledger {
         let starts = self.run_of(name.clone(), &job)?;
         let JobName { tenant, batch, run } = name;
         (job.stage, job.runs) = (Stage::Live { run }, job.runs + 1);
+        let statement = job.statement.expect("a job with a witness has a statement");
+        job.follows = self.live_twin(&tenant, statement).is_some();
+        job.effort = Effort::default();
+        let starts = (!job.follows).then_some(starts);
         (job.deadline, job.finished_at) = (self.now + job.allowance, None);
-        self.record(&tenant, batch, job, writes, Some(starts));
+        self.record(&tenant, batch, job, writes, starts);
         tracing::info!(tenant, batch, %run, "acknowledged");
         Ok(())
     }
@@ -165,7 +172,7 @@ impl Ledger {
     }
 
     /// Replaces a job's record and ends the run that it had, in one commit with `writes`.
-    fn record(
+    pub(super) fn record(
         &mut self,
         tenant: &str,
         batch: u64,
@@ -174,15 +181,21 @@ impl Ledger {
         starts: Option<(RunSpec, Stored)>,
     ) {
         writes.push(put(key::job(tenant, batch), &job));
-        let is_taken = !matches!(job.stage, Stage::Failed(_));
+        let (is_taken, statement) = (!matches!(job.stage, Stage::Failed(_)), job.statement);
+        let (is_skipped, next_run) = (matches!(job.stage, Stage::Skipped), job.run());
         self.live.extend(job.run().map(|run| (run, (tenant.into(), batch))));
         let ends = self.tenant(tenant).jobs.insert(batch, job).and_then(|before| before.run());
+        let ends = ends.filter(|&run| Some(run) != next_run);
         if let Some(run) = &ends {
             self.live.remove(run);
             self.admitted.remove(run);
         }
         self.events.push_back(Event::Commit { writes, ends, starts });
-        for rival in self.uploads_for(tenant, batch).into_iter().filter(|_| is_taken) {
+        let rivals = self.uploads_of(tenant).into_iter().filter(|(_, upload)| {
+            let is_twin = !is_skipped && statement == Some(upload.statement);
+            is_taken && (upload.batch == batch || is_twin)
+        });
+        for rival in rivals.map(|(id, _)| id).collect::<Vec<_>>() {
             self.drop_early(rival);
         }
         self.tenant(tenant).publish();

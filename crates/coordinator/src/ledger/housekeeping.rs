@@ -26,6 +26,8 @@ impl Ledger {
             self.fail(run, Cause::DeadlinePassed.with(reason));
         }
 
+        self.promote_followers();
+
         if now >= self.next_noting {
             self.next_noting = now + NOTING_PERIOD;
             self.note_time_left();

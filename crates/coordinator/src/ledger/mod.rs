@@ -7,6 +7,7 @@ mod housekeeping;
 mod quota;
 mod submission;
 mod tenant;
+mod twins;
 mod views;
 
 use std::{

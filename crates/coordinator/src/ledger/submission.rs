@@ -96,7 +96,9 @@ impl Ledger {
         let id = self.fresh_id();
         let spec = self.spec(JobName { tenant: tenant.into(), batch, run: id }, circuit, id)?;
         self.commit(vec![put(key::upload(id), &record)]);
-        self.events.push_back(Event::Opened(spec, public));
+        if !self.has_twin(tenant, batch, statement) {
+            self.events.push_back(Event::Opened(spec, public));
+        }
         self.uploads.insert(id, OpenUpload::new(self.now, record));
         Ok(Some(id))
     }
@@ -174,7 +176,9 @@ impl Ledger {
         slices.clone().for_each(|(chunk, slice)| self.slice_stored(id, chunk, *slice));
         let early = self.uploads.remove(&id).expect("it is open").slices;
         // The first run carries the early work on, if that was done on these very slices.
-        let keeps_early = witness.is_ok() && slices.map(|(_, slice)| slice).eq(early.values());
+        let keeps_early = witness.is_ok()
+            && self.live_twin(tenant, statement).is_none()
+            && slices.map(|(_, slice)| slice).eq(early.values());
         if !keeps_early {
             self.drop_early(id);
         }

@@ -70,6 +70,10 @@ impl Ledger {
         if self.admitted.contains(&run) {
             (status.state, status.waiting) = (JobState::Proving, None);
         }
+        let twin = job.statement.and_then(|statement| self.live_twin(tenant, statement));
+        if let Some(batch) = twin.filter(|&twin| job.follows && twin != batch) {
+            status.waiting = Some(Waiting::Twin { batch });
+        }
         if self.short_of_workers {
             status.waiting = Some(Waiting::Workers);
         }

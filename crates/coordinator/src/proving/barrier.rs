@@ -1,31 +1,35 @@
 //! One step of one run, asked of every chunk.
 //!
-//! A chunk is settled when all its replies are in and agree. Three doubts are settled by replay at
-//! once: a malformed answer, a refusal, and two answers to one request.
+//! A chunk is settled when all its replies are in and agree.
 
 use std::sync::Arc;
 
-use shardproof_protocol::{Address, Id, Reply};
+use shardproof_protocol::{Address, Id};
 use shardproof_prover::{Answer, Combiner};
 
 use super::{
     Event, Proving,
     entry::{Entry, Settled},
     run::Run,
-    tasks::{Combine, Passed, Ruling, Settle, Task},
+    tasks::{Combine, Passed, Task},
 };
 use crate::work::{Gathered, Opening, Outlook};
 
 pub struct Barrier {
-    combiner: Arc<Combiner>,
-    chunks: Vec<(State, Settled)>,
+    pub combiner: Arc<Combiner>,
+    pub chunks: Vec<(State, Settled)>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
-enum State {
+pub enum State {
     Open,
-    /// A task is deciding it.
+    /// It waits for the end of another trial of one of its workers.
     Doubted,
+    /// A task is deciding it.
+    Replayed,
+    /// Its workers agree.
+    Agreed,
+    /// By a ruling or an earlier attempt. The scheduler is done with it.
     Settled,
 }
 
@@ -34,7 +38,7 @@ impl Barrier {
     pub fn strike(&mut self, liar: Address) {
         for (state, chunk) in &mut self.chunks {
             let is_tainted = chunk.replies.iter().any(|reply| reply.worker() == liar);
-            if is_tainted && *state != State::Doubted && chunk.recomputed.is_none() {
+            if is_tainted && !matches!(state, State::Replayed | State::Settled) {
                 chunk.replies.retain(|reply| reply.worker() != liar);
                 *state = State::Open;
             }
@@ -61,83 +65,51 @@ impl Proving {
             false => 0,
         };
         let opening = Opening { barrier, attempt, replicas, resumed: run.resumed };
-        let open = vec![(State::Open, Settled::default()); chunks as usize];
+        let mut kept = run.kept.take(barrier, combiner.query()).into_iter();
+        let open = (0..chunks).map(|_| match kept.next().flatten() {
+            Some(settled) => (State::Settled, settled),
+            None => (State::Open, Settled::default()),
+        });
+        let open: Vec<_> = open.collect();
+        let is_kept: Vec<_> = open.iter().map(|(state, _)| *state == State::Settled).collect();
         run.barrier = Some(Barrier { combiner, chunks: open });
         self.events.push_back(Event::Opened(id, opening));
-        self.events.extend((0..chunks).filter_map(|chunk| run.ask(chunk)));
+        for (chunk, is_kept) in (0..).zip(is_kept) {
+            self.events.extend(run.ask(chunk));
+            self.events.extend(is_kept.then_some(Event::Withdrawn { run: id, chunk }));
+        }
+        self.close_if_settled(id);
     }
 
     pub fn gathered(&mut self, Gathered { run: id, chunk, replies, mut late, outlook }: Gathered) {
         let Some(Run { barrier: Some(barrier), assignment, .. }) = self.runs.get_mut(&id) else {
             return;
         };
-        let (state @ State::Open, settled) = &mut barrier.chunks[chunk as usize] else { return };
+        let (state @ (State::Open | State::Doubted), settled) = &mut barrier.chunks[chunk as usize]
+        else {
+            return;
+        };
         let (place, query) = (assignment.key.place(chunk), barrier.combiner.query());
         let is_doubtful = outlook == Outlook::InputsUnavailable
             || replies.first().is_some_and(|first| !Answer::is_share(place, query, first.answer()))
             || replies.windows(2).any(|pair| pair[0].answer() != pair[1].answer());
         late.retain(|&worker| replies.iter().all(|reply| reply.worker() != worker));
         *settled = Settled { replies, recomputed: None, hedged: !late.is_empty(), late };
-        if is_doubtful {
-            *state = State::Doubted;
-            let request = Arc::new(assignment.request(chunk, query.clone()));
-            let (assignment, replies) = (assignment.clone(), settled.replies.clone());
-            self.emit(Event::Withdrawn { run: id, chunk });
-            self.settle(Settle { assignment, request, replies });
-        } else if outlook == Outlook::Complete {
-            *state = State::Settled;
-            self.close_if_settled(id);
-        }
-    }
-
-    /// Checks a reply that was not wanted against the answer that was taken.
-    pub fn compare(&mut self, reply: Reply) {
-        let asked =
-            self.runs.values().find_map(|run| Some((run, run.asked.get(&reply.request())?)));
-        let Some((run, &(barrier, chunk))) = asked else { return };
-        let (combiner, taken) = match (run.passed.get(barrier), &run.barrier) {
-            (Some(passed), _) => (&passed.combiner, &passed.entry.chunks[chunk as usize]),
-            (None, Some(open)) => (&open.combiner, &open.chunks[chunk as usize].1),
-            (None, None) => return,
+        *state = match outlook {
+            _ if is_doubtful => State::Doubted,
+            Outlook::Complete => State::Agreed,
+            _ => State::Open,
         };
-        if taken.replies.iter().all(|other| other.answer() == reply.answer()) {
-            return;
-        }
-        let request = Arc::new(run.assignment.request(chunk, combiner.query().clone()));
-        if request.digest() == reply.request() {
-            let replies = taken.replies.iter().cloned().chain([reply]).collect();
-            self.settle(Settle { assignment: run.assignment.clone(), request, replies });
-        }
-    }
-
-    fn settle(&mut self, task: Settle) {
-        self.events.extend(task.replies.iter().map(|reply| Event::Suspected(reply.worker(), true)));
-        self.spawn(Task::Settle(task));
-    }
-
-    pub(super) fn ruled(&mut self, Ruling { request, tried, convictions, truth }: Ruling) {
-        self.events.extend(tried.into_iter().map(|worker| Event::Suspected(worker, false)));
-        let (id, chunk) = (request.job.run, request.place.chunk);
-        let barrier = self.runs.get_mut(&id).and_then(|run| run.barrier.as_mut());
-        match (truth, barrier.filter(|open| *open.combiner.query() == request.query)) {
-            (Err(failure), _) => self.emit(Event::Failed(id, failure)),
-            (Ok(truth), Some(barrier)) => {
-                let (state, settled) = &mut barrier.chunks[chunk as usize];
-                *state = State::Settled;
-                settled.correct(truth);
-                self.emit(Event::Withdrawn { run: id, chunk });
-            }
-            // If its barrier has passed with a lie in it, the proof will fail and blame will rewind.
-            (Ok(_), None) => {}
-        }
-        self.convict(convictions);
+        self.doubt(id, chunk);
         self.close_if_settled(id);
     }
 
     /// Hands a barrier that has all its answers to a task, which adds them and saves them.
     pub(super) fn close_if_settled(&mut self, id: Id) {
         let Some(run) = self.runs.get_mut(&id).filter(|run| run.acknowledged) else { return };
-        let is_settled = |open: &mut Barrier| open.chunks.iter().all(|c| c.0 == State::Settled);
+        let is_settled = |open: &mut Barrier| {
+            open.chunks.iter().all(|(state, _)| matches!(state, State::Agreed | State::Settled))
+        };
         let Some(Barrier { combiner, chunks }) = run.barrier.take_if(is_settled) else { return };
         run.resumed = false;
         let entry =

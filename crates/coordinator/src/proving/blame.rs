@@ -5,7 +5,7 @@ use shardproof_store::Write;
 
 use super::{
     Event, Move, Proving,
-    tasks::{Blame, Blamed, Combine, Conviction, Repair, Task},
+    tasks::{Blame, Blamed, Conviction, Depth, Repair, Task},
 };
 use crate::records::{Cause, VerdictRecord, key, put};
 
@@ -15,11 +15,17 @@ impl Proving {
         let (JobName { tenant, batch, .. }, attempt) = (&run.assignment.job, run.attempt);
         tracing::warn!(tenant, batch, run = %id, attempt, "the proof failed; looking for the cause");
         self.failed_attempts += 1;
-        self.spawn(Task::Blame(Blame {
+        let is_frugal = attempt <= self.rules.optimistic_attempts + 1;
+        self.spawn(Task::Blame(Box::new(Blame {
             assignment: run.assignment.clone(),
             passed: run.passed.clone(),
-            discarded: self.journals[&id].record.discarded.clone(),
-        }));
+            journal: self.journals[&id].clone(),
+            depth: if is_frugal && attempt < self.rules.max_attempts {
+                Depth::Frugal
+            } else {
+                Depth::Thorough
+            },
+        })));
     }
 
     pub(super) fn blamed(&mut self, id: Id, Blamed { convictions, repair }: Blamed) {
@@ -40,7 +46,7 @@ impl Proving {
         };
         let journal = self.journals.get_mut(&id).expect("a failed proof has a journal");
         journal.record.attempt += 1;
-        journal.record.discarded = Some(repair.discarded.clone());
+        journal.record.rewinds = Some(repair.rewinds.clone());
         let dropped =
             (repair.barrier..journal.entries.len()).map(|n| Write::Delete(key::entry(id, n)));
         let writes = dropped.chain([put(key::run(id), &journal.record)]).collect();
@@ -50,16 +56,16 @@ impl Proving {
         self.once_durable(id, Move::Repair(repair));
     }
 
-    /// Replay has computed the true answers at the first wrong step, so that step is not asked again.
-    pub(super) fn repair(&mut self, id: Id, Repair { barrier, passed, .. }: Repair) {
+    pub(super) fn repair(&mut self, id: Id, Repair { barrier, kept, .. }: Repair) {
         let Some(run) = self.runs.get_mut(&id) else { return };
         run.longest_blame = run.longest_blame.max(self.now - run.failed_at);
         run.attempt += 1;
+        run.kept = kept;
+        let combiner = run.passed[barrier].combiner.clone();
         run.passed.truncate(barrier);
         run.asked.retain(|_, (asked, _)| *asked <= barrier);
-        let assignment = run.assignment.clone();
         self.report_progress(id);
-        self.spawn(Task::Combine(Combine { assignment, passed }));
+        self.open_barrier(id, combiner);
     }
 
     pub(super) fn convict(&mut self, convictions: Vec<Conviction>) {

@@ -21,36 +21,13 @@ pub struct Settled {
 }
 
 /// One line of a receipt.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct Work {
+pub struct Work<'a> {
     pub worker: Address,
     pub chunk: u32,
     pub barrier: u32,
-    pub usage: Usage,
-}
-
-/// What became of a request. Stored by position, so a new one goes last.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Usage {
-    Used,
-    UsedHedge,
-    Spare,
-    Redone,
-    Late,
-    Forfeited,
-}
-
-impl From<Usage> for Credit {
-    fn from(usage: Usage) -> Self {
-        match usage {
-            Usage::Used => Self::Used,
-            Usage::UsedHedge => Self::UsedHedge,
-            Usage::Spare => Self::Spare,
-            Usage::Redone => Self::Redone,
-            Usage::Late => Self::Late,
-            Usage::Forfeited => Self::Forfeited,
-        }
-    }
+    pub credit: Credit,
+    /// Absent if the worker was late.
+    pub reply: Option<&'a Reply>,
 }
 
 impl Settled {
@@ -59,23 +36,23 @@ impl Settled {
         self.recomputed.as_ref().or(signed).expect("a settled chunk has an answer")
     }
 
-    /// Replaces the answer by the true one, and returns the replies that differ from it.
-    pub fn correct(&mut self, truth: Bytes) -> Vec<Reply> {
-        let lies = self.replies.extract_if(.., |reply| *reply.answer() != truth).collect();
+    /// Replaces the answer by the true one, and drops the replies that differ from it.
+    pub fn correct(&mut self, truth: Bytes) {
+        self.replies.retain(|reply| *reply.answer() == truth);
         self.recomputed = Some(truth);
-        lies
     }
 }
 
 impl Entry {
-    pub fn work(&self, barrier: usize) -> impl Iterator<Item = Work> {
+    pub fn work(&self, barrier: usize) -> impl Iterator<Item = Work<'_>> {
         self.chunks.iter().zip(0..).flat_map(move |(settled, chunk)| {
-            let used = if settled.hedged { Usage::UsedHedge } else { Usage::Used };
-            let usages = std::iter::once(used).chain(std::iter::repeat(Usage::Spare));
-            let answered = settled.replies.iter().map(Reply::worker).zip(usages);
-            let late = settled.late.iter().map(|&worker| (worker, Usage::Late));
             let barrier = barrier as u32;
-            answered.chain(late).map(move |(worker, usage)| Work { worker, chunk, barrier, usage })
+            let line = move |worker, credit, reply| Work { worker, chunk, barrier, credit, reply };
+            let used = if settled.hedged { Credit::UsedHedge } else { Credit::Used };
+            let credits = std::iter::once(used).chain(std::iter::repeat(Credit::Spare));
+            let answered = settled.replies.iter().zip(credits);
+            let answered = answered.map(move |(r, credit)| line(r.worker(), credit, Some(r)));
+            answered.chain(settled.late.iter().map(move |&late| line(late, Credit::Late, None)))
         })
     }
 }

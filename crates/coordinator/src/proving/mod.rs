@@ -4,10 +4,13 @@
 mod assignment;
 mod barrier;
 mod blame;
+mod doubts;
 mod entry;
 mod receipts;
+mod rewind;
 mod run;
 mod tasks;
+mod worklog;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
@@ -43,6 +46,7 @@ pub struct Rules {
     /// A job fails after this many failed proofs.
     pub max_attempts: u32,
     /// Attempts in which no step has replicas. Two spare a lone cheater's job that cost.
+    /// Blame is frugal for these and one more, and thorough from then on.
     pub optimistic_attempts: u32,
     pub grouping: Grouping,
 }
@@ -172,7 +176,7 @@ impl Proving {
         let (run, is_hearing) = (task.run_id(), task.may_convict());
         let _handling = Handling(run);
         match outcome {
-            Ok(Outcome::Resumed(resumed)) => self.resumed(resumed),
+            Ok(Outcome::Resumed(resumed)) => self.resumed(*resumed),
             Ok(Outcome::JournalLost) => self.emit(Event::JournalLost(run)),
             Ok(Outcome::Combined(combined)) => self.combined(run, combined),
             Ok(Outcome::Blamed(blamed)) => self.blamed(run, blamed),

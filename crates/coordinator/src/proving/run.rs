@@ -1,9 +1,12 @@
 //! One run from its start to its end, and its journal.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use shardproof_circuit::Digest;
-use shardproof_protocol::Id;
+use shardproof_protocol::{Address, Id};
 use shardproof_prover::Plan;
 use shardproof_store::Write;
 use shardproof_verifier::Fr;
@@ -12,7 +15,7 @@ use super::{
     Event, Move, Proving,
     assignment::Assignment,
     barrier::Barrier,
-    entry::Usage,
+    rewind::Kept,
     tasks::{Combined, Passed, Resume, Resumed, Stand, Task},
 };
 use crate::{
@@ -29,6 +32,10 @@ pub struct Run {
     pub passed: Vec<Passed>,
     /// Absent while a task or a commit has the run's next move.
     pub barrier: Option<Barrier>,
+    /// Of the last attempt that failed.
+    pub kept: Kept,
+    /// Those with a reply that is being replayed.
+    pub on_trial: BTreeSet<Address>,
     /// False while the upload is still running.
     pub acknowledged: bool,
     /// The barrier and chunk of each request of this attempt, to place unexpected replies.
@@ -89,23 +96,26 @@ impl Proving {
         }
     }
 
-    pub(super) fn resumed(&mut self, Resumed { assignment, passed, stand }: Resumed) {
+    pub(super) fn resumed(&mut self, Resumed { assignment, passed, kept, stand }: Resumed) {
         let id = assignment.job.run;
         if self.is_live(id) {
-            self.insert_run(assignment, Some(passed));
+            self.insert_run(assignment, Some((passed, kept)));
             self.report_progress(id);
             self.once_durable(id, Move::Advance(stand));
         }
     }
 
     /// An early run has passed nothing, and has no journal yet.
-    fn insert_run(&mut self, assignment: Assignment, passed: Option<Vec<Passed>>) {
-        let (id, acknowledged) = (assignment.job.run, passed.is_some());
+    fn insert_run(&mut self, assignment: Assignment, so_far: Option<(Vec<Passed>, Kept)>) {
+        let (id, acknowledged) = (assignment.job.run, so_far.is_some());
+        let (passed, kept) = so_far.unwrap_or_default();
         self.emit(Event::Begun { workload: assignment.workload(), acknowledged });
         let run = Run {
             assignment: Arc::new(assignment),
             attempt: self.journals.get(&id).map_or(1, |journal| journal.record.attempt),
-            passed: passed.unwrap_or_default(),
+            passed,
+            kept,
+            on_trial: BTreeSet::new(),
             barrier: None,
             acknowledged,
             asked: BTreeMap::new(),
@@ -131,8 +141,7 @@ impl Proving {
         };
         journal.record.proved = Some(true);
         let work = run.passed.iter().flat_map(|passed| passed.entry.work(0));
-        let workers =
-            work.filter(|work| work.usage != Usage::Late).map(|work| work.worker).collect();
+        let workers = work.filter(|work| work.reply.is_some()).map(|work| work.worker).collect();
         self.report_progress(id);
         self.emit(Event::Proved(id, proved));
         self.emit(Event::Vouched(workers));

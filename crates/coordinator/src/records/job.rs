@@ -137,6 +137,8 @@ pub struct Effort {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct JobRecord {
     pub stage: Stage,
+    /// While it is live: whether its run has not begun, because another batch has its statement.
+    pub follows: bool,
     pub statement: Option<Statement>,
     pub witness: Option<WitnessRecord>,
     pub runs: u32,
@@ -152,6 +154,7 @@ impl JobRecord {
     pub fn blank(statement: Option<Statement>, now: Time, allowance: Time) -> Self {
         Self {
             stage: Stage::Skipped,
+            follows: false,
             statement,
             witness: None,
             runs: 0,

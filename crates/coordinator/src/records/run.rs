@@ -15,8 +15,8 @@ pub struct RunRecord {
     pub batch: u64,
     pub outline: Outline,
     pub attempt: u32,
-    /// A list of `Work` that rewinding threw away.
-    pub discarded: Option<Stored>,
+    /// A `Rewind` for each attempt that failed.
+    pub rewinds: Option<Stored>,
     /// Once the run is over: whether it gave a proof.
     pub proved: Option<bool>,
     /// For the terms that ended in a panic while it was live.
@@ -26,7 +26,7 @@ pub struct RunRecord {
 impl RunRecord {
     pub fn new(job: &JobName, plan: &Plan) -> Self {
         let (tenant, batch, outline) = (job.tenant.clone(), job.batch, plan.outline().clone());
-        Self { tenant, batch, outline, attempt: 1, discarded: None, proved: None, strikes: 0 }
+        Self { tenant, batch, outline, attempt: 1, rewinds: None, proved: None, strikes: 0 }
     }
 
     pub fn plan(&self) -> Plan {

@@ -6,7 +6,7 @@ use shardproof_circuit::generate::Kind;
 use shardproof_coordinator::{
     Workshop,
     commits::Commits,
-    keys::{self, Home, SliceRef},
+    keys,
     ledger::{self, FinishedUpload, Ledger, Prior},
     proving::{self, Proving},
     records::{Cause, Stored},
@@ -15,24 +15,11 @@ use shardproof_coordinator::{
     time::SECOND,
     work::{BarrierCost, ChunkRequest, Gathered, Opening, Outlook, Workload},
 };
-use shardproof_protocol::{Hello, Id, Identity, JobName, Order, Reply, Report, Request, Workbench};
+use shardproof_protocol::{Hello, Identity, Order, Reply, Report, Request, Workbench};
 use shardproof_prover::{Combiner, Grouping, Plan, fixture::Fixture};
 use shardproof_store::Blobs;
 
-use crate::rig::CIRCUIT;
-
-fn job() -> JobName {
-    JobName { tenant: "tenant".into(), batch: 0, run: Id::default() }
-}
-
-fn slices(cut: &Fixture) -> Vec<SliceRef> {
-    let name = |slice: &Vec<u8>| SliceRef {
-        digest: shardproof_circuit::Digest::of(slice),
-        bytes: slice.len() as u64,
-        home: Home::Own,
-    };
-    cut.slices.iter().map(name).collect()
-}
+use crate::rig::{CIRCUIT, job, slices};
 
 #[test]
 fn the_ledger_keeps_early_work_only_for_the_slices_that_are_submitted() {

@@ -1,6 +1,7 @@
 //! The core in virtual time.
 
 mod alone;
+mod blame;
 mod hostile;
 mod planning;
 mod quota;
@@ -8,3 +9,5 @@ mod receipts;
 mod recovery;
 mod rig;
 mod spreading;
+mod trial;
+mod twins;

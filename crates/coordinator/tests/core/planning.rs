@@ -87,10 +87,9 @@ impl Hand {
 
 /// How many jobs of a tenant with `backlog` of them go before one that another sends next.
 fn ahead_of_a_newcomer(backlog: u64) -> u64 {
-    let (mut core, mut cut) = core_with_a_circuit();
+    let (mut core, cut) = core_with_a_circuit();
     let hand = Hand::join(&mut core, 1);
     for batch in 0..backlog {
-        cut.public.iter_mut().for_each(|input| *input = batch.into());
         submit(&mut core, &cut, batch);
     }
     upload(&mut core, &cut, "newcomer");
@@ -165,10 +164,9 @@ fn a_worker_that_lets_one_job_down_is_tried_by_the_next_and_then_no_more() {
 
 #[test]
 fn a_tenant_with_nothing_running_is_let_in_whatever_another_has() {
-    let (mut core, mut cut) = core_with_a_circuit();
+    let (mut core, cut) = core_with_a_circuit();
     let mut hand = Hand::with_threads(&mut core, 1, 256);
     for batch in 0..64u64 {
-        cut.public.iter_mut().for_each(|input| *input = batch.into());
         submit(&mut core, &cut, batch);
     }
     Store::default().follow(&mut core);

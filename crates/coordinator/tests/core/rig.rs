@@ -12,11 +12,25 @@ use shardproof_coordinator::{
     records::{Records, Stored},
     time::Time,
 };
-use shardproof_protocol::{Id, api::ApiError};
+use shardproof_protocol::{Id, JobName, api::ApiError};
 use shardproof_prover::fixture::Fixture;
 use shardproof_store::Write;
+use shardproof_verifier::Fr;
 
 pub const CIRCUIT: Digest = Digest([1; 32]);
+
+pub fn job() -> JobName {
+    JobName { tenant: "tenant".into(), batch: 0, run: Id::default() }
+}
+
+pub fn slices(cut: &Fixture) -> Vec<SliceRef> {
+    let name = |slice: &Vec<u8>| SliceRef {
+        digest: Digest::of(slice),
+        bytes: slice.len() as u64,
+        home: Home::Own,
+    };
+    cut.slices.iter().map(name).collect()
+}
 
 pub fn core_with_a_circuit() -> (Core, Fixture) {
     let cut = Fixture::generated(Kind::Random, 64, 0, 6);
@@ -29,25 +43,34 @@ pub fn core_with(policy: Policy, cut: &Fixture) -> Core {
     core
 }
 
+fn public(cut: &Fixture, statement: u64) -> Vec<Fr> {
+    cut.public.iter().map(|input| *input + Fr::from(statement)).collect()
+}
+
+fn open_with(core: &mut Core, batch: u64, public: Vec<Fr>) -> Result<Id, ApiError> {
+    let upload = core.ledger(|l| l.open("tenant", batch, CIRCUIT, public, None, &Prior::default()));
+    Ok(upload?.expect("it needs a witness"))
+}
+
 pub fn try_open(core: &mut Core, cut: &Fixture, batch: u64) -> Result<Id, ApiError> {
-    match core
-        .ledger(|l| l.open("tenant", batch, CIRCUIT, cut.public.clone(), None, &Prior::default()))?
-    {
-        Some(id) => Ok(id),
-        None => panic!("batch {batch} was not opened"),
-    }
+    open_with(core, batch, public(cut, batch))
 }
 
 pub fn open(core: &mut Core, cut: &Fixture, batch: u64) -> Id {
     try_open(core, cut, batch).unwrap()
 }
 
-/// Returns the run.
+/// With a statement of its own. Returns the run.
 pub fn submit(core: &mut Core, cut: &Fixture, batch: u64) -> Id {
-    let (id, digest) = (open(core, cut, batch), Digest::default());
+    submit_statement(core, cut, batch, batch)
+}
+
+pub fn submit_statement(core: &mut Core, cut: &Fixture, batch: u64, statement: u64) -> Id {
+    let (public, digest) = (public(cut, statement), Digest::default());
+    let id = open_with(core, batch, public.clone()).unwrap();
     let slices = vec![SliceRef { digest, bytes: 1, home: Home::Own }; cut.slices.len()];
     let witness = Ok((slices, Stored::Inline(Default::default())));
-    let submission = FinishedUpload { public: cut.public.clone(), digest, witness };
+    let submission = FinishedUpload { public, digest, witness };
     core.ledger(|l| l.submit("tenant", id, submission, &Prior::default())).unwrap();
     id
 }
@@ -59,18 +82,26 @@ impl Store {
     pub fn follow(&mut self, core: &mut Core) {
         for action in core.actions() {
             let Action::Commit { number, writes } = action else { continue };
-            for write in writes {
-                match write {
-                    Write::Put(key, value) => self.0.insert(key, value),
-                    Write::Delete(key) => self.0.remove(&key),
-                };
-            }
+            self.apply(writes);
             core.committed(number);
         }
     }
 
+    pub fn apply(&mut self, writes: Vec<Write>) {
+        for write in writes {
+            match write {
+                Write::Put(key, value) => self.0.insert(key, value),
+                Write::Delete(key) => self.0.remove(&key),
+            };
+        }
+    }
+
+    pub fn records(&self) -> anyhow::Result<Records> {
+        Records::parse(self.0.clone().into_iter().collect())
+    }
+
     pub fn elect(&self, now: Time, cut: &Fixture) -> anyhow::Result<Core> {
-        let records = Records::parse(self.0.clone().into_iter().collect())?;
+        let records = self.records()?;
         let keys = [(CIRCUIT, (CIRCUIT, cut.key.clone()))].into();
         Ok(Core::recover(now, Policy::default(), [1; 32], records, keys))
     }

@@ -9,7 +9,7 @@ use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use object_store::memory::InMemory;
 use shardproof_circuit::Digest;
-use shardproof_coordinator::records::{RunRecord, decode};
+use shardproof_coordinator::records::{JobRecord, RunRecord, decode};
 use shardproof_coordinator::{
     Workshop, evidence,
     keys::{self, SliceRef},
@@ -84,6 +84,17 @@ impl World {
                 let blobs = self.objects.fork();
                 self.damage.undo(&blobs)?;
                 written.verdicts.push(blobs.into());
+            }
+            ["job", tenant, _] => {
+                let running = |value: &[u8]| {
+                    let job = decode::<JobRecord>(value).ok()?;
+                    job.statement.filter(|_| job.run().is_some() && !job.follows)
+                };
+                let own = format!("job/{tenant}/");
+                let jobs = written.intact.iter().filter(|(key, _)| key.starts_with(&own));
+                let twins = jobs.filter_map(|(_, job)| running(job));
+                let twins = twins.filter(|&other| Some(other) == running(value));
+                ensure!(twins.count() <= 1, "the statement of {key} has two runs at once");
             }
             ["receipt", _] => ensure!(written.receipts.insert(key.into()), "{key} was used twice"),
             ["floor", _] => self.tally.archived += 1,

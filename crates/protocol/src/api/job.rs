@@ -36,6 +36,10 @@ pub enum Waiting {
     Batch {
         batch: u64,
     },
+    /// A batch with the same statement, whose proof this one will take.
+    Twin {
+        batch: u64,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

@@ -8,7 +8,7 @@ use std::fmt;
 use blake3::OUT_LEN;
 
 /// Of everything in both stores. Version 1 had no envelope, but also led with its number.
-pub const VERSION: u8 = 2;
+pub const VERSION: u8 = 3;
 
 /// Drawn at random when a metadata store and a bucket are first used together.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]

@@ -10,7 +10,7 @@ use shardproof_protocol::{
 use super::{Outcome, Workshop};
 use crate::{
     keys,
-    proving::entry::{Entry, Work},
+    proving::{entry::Work, worklog::Worklog},
     records::{FeedHead, Journal, Stored},
 };
 
@@ -27,19 +27,11 @@ pub struct Account {
 impl Account {
     /// It needs only the journal and the verdicts, so any later leader can draw it up as well.
     pub(super) async fn run(&self, shop: &Workshop) -> anyhow::Result<Outcome> {
-        let Journal { record, entries } = &self.journal;
-        let mut work: Vec<Work> = match &record.discarded {
-            Some(discarded) => discarded.salvage(&shop.blobs).await?.unwrap_or_default(),
-            None => Vec::new(),
-        };
-        for (barrier, entry) in entries.iter().enumerate() {
-            let entry = entry.salvage::<Entry>(&shop.blobs).await?;
-            work.extend(entry.iter().flat_map(|entry| entry.work(barrier)));
-        }
+        let (record, log) =
+            (&self.journal.record, Worklog::load(&self.journal, &shop.blobs).await?);
         let mut lines: BTreeMap<_, Vec<_>> = BTreeMap::new();
-        for Work { worker, chunk, barrier, usage } in work {
-            let credit =
-                if self.liars.contains(&worker) { Credit::Forfeited } else { usage.into() };
+        for Work { worker, chunk, barrier, credit, .. } in log.lines() {
+            let credit = if self.liars.contains(&worker) { Credit::Forfeited } else { credit };
             lines.entry(worker).or_default().push(ReceiptLine { chunk, barrier, credit });
         }
         let previous = match (self.head.last, &self.last) {

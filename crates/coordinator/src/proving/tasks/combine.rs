@@ -12,7 +12,11 @@ use super::{Outcome, Workshop};
 use crate::{
     keys,
     proofs::Proved,
-    proving::{assignment::Assignment, entry::Entry},
+    proving::{
+        assignment::Assignment,
+        entry::Entry,
+        rewind::{Kept, Rewind},
+    },
     records::{Journal, Manifest, Stored},
     spec::RunSpec,
 };
@@ -102,6 +106,7 @@ pub struct Resume {
 pub struct Resumed {
     pub assignment: Assignment,
     pub passed: Vec<Passed>,
+    pub kept: Kept,
     pub stand: Stand,
 }
 
@@ -136,6 +141,10 @@ impl Resume {
             };
             passed.push(barrier);
         }
-        Ok(Outcome::Resumed(Resumed { assignment, passed, stand }))
+        let kept = match Rewind::all(record, &shop.blobs).await?.last() {
+            Some(last) => last.kept(last.entries(&shop.blobs).await?.iter().map(Option::as_ref)),
+            None => Kept::default(),
+        };
+        Ok(Outcome::Resumed(Box::new(Resumed { assignment, passed, kept, stand })))
     }
 }

@@ -6,6 +6,7 @@ mod account;
 mod blame;
 mod combine;
 mod court;
+mod inquiry;
 mod settle;
 
 use std::panic::AssertUnwindSafe;
@@ -16,7 +17,7 @@ use shardproof_protocol::Id;
 
 pub use self::{
     account::Account,
-    blame::{Blame, Blamed, Repair},
+    blame::{Blame, Blamed, Depth, Repair},
     combine::{Combine, Combined, Passed, Resume, Resumed, Stand},
     court::Conviction,
     settle::{Ruling, Settle},
@@ -26,13 +27,13 @@ use crate::{Workshop, panics::Panic, records::Stored};
 pub enum Task {
     Resume(Box<Resume>),
     Combine(Combine),
-    Blame(Blame),
+    Blame(Box<Blame>),
     Settle(Settle),
     Account(Box<Account>),
 }
 
 pub enum Outcome {
-    Resumed(Resumed),
+    Resumed(Box<Resumed>),
     /// The run cannot be resumed, though its witness is whole.
     JournalLost,
     Combined(Combined),
@@ -48,9 +49,10 @@ impl Task {
     pub fn run_id(&self) -> Id {
         match self {
             Self::Resume(task) => task.spec.job.run,
-            Self::Combine(Combine { assignment, .. })
-            | Self::Blame(Blame { assignment, .. })
-            | Self::Settle(Settle { assignment, .. }) => assignment.job.run,
+            Self::Combine(Combine { assignment, .. }) | Self::Settle(Settle { assignment, .. }) => {
+                assignment.job.run
+            }
+            Self::Blame(task) => task.assignment.job.run,
             Self::Account(task) => task.run,
         }
     }

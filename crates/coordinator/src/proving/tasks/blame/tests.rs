@@ -11,7 +11,12 @@ use shardproof_store::Blobs;
 use shardproof_verifier::{COLUMNS, Fr, eq, summand, verify};
 
 use super::*;
-use crate::{keys::SliceRef, proving::entry::Settled, spec::RunSpec};
+use crate::{
+    keys::SliceRef,
+    proving::entry::{Entry, Settled},
+    records::RunRecord,
+    spec::RunSpec,
+};
 
 const HELPER: usize = COLUMNS - 1;
 
@@ -101,7 +106,10 @@ async fn a_false_helper_with_a_sum_to_fit_is_convicted_and_repaired_in_one_pass(
     assert_eq!(fixture.localize(history), []);
 
     let shop = Workshop::new(blobs.clone(), blobs, Identity::from_seed([9; 32]));
-    let blamed = Blame { assignment, passed, discarded: None }.run(&shop).await.unwrap();
+    let record = RunRecord::new(&assignment.job, &assignment.plan);
+    let journal = Journal { record, entries: Vec::new() };
+    let blamed =
+        Blame { assignment, passed, journal, depth: Depth::Frugal }.run(&shop).await.unwrap();
     let mut steps: Vec<_> = blamed.convictions.iter().map(|c| c.verdict.step()).collect();
     steps.sort();
     assert_eq!(steps, ["helper", "rounds", "table"]);

@@ -1,0 +1,55 @@
+//! Live batches of one tenant with one statement. One of them runs, and the others follow it: they
+//! take its proof, or if it fails, one takes over with its own witness.
+
+use std::collections::BTreeSet;
+
+use shardproof_protocol::JobName;
+
+use super::Ledger;
+use crate::{
+    proofs::Proved,
+    records::{JobRecord, Statement},
+};
+
+impl Ledger {
+    /// The live batch that a job with this statement would follow.
+    pub(super) fn live_twin(&self, tenant: &str, statement: Statement) -> Option<u64> {
+        let twins = self.tenants.get(tenant)?.live().filter(|(.., job)| job.states(statement));
+        twins.min_by_key(|(.., job)| job.follows).map(|(_, batch, _)| batch)
+    }
+
+    /// Whether early work on an upload would repeat that of another batch.
+    pub(super) fn has_twin(&self, tenant: &str, batch: u64, statement: Statement) -> bool {
+        let mut uploads = self.uploads_of(tenant).into_iter();
+        uploads.any(|(_, upload)| upload.batch != batch && upload.statement == statement)
+            || self.live_twin(tenant, statement).is_some()
+    }
+
+    /// The first durable proof of a statement wins: other live jobs for it take the same bytes.
+    pub fn share_proof(&mut self, tenant: &str, proved: &Proved) {
+        let twins = self.tenant(tenant).live().filter(|(.., job)| job.states(proved.statement()));
+        for (batch, job) in twins.map(|(_, batch, job)| (batch, job.clone())).collect::<Vec<_>>() {
+            self.adopt(tenant, batch, job, proved);
+        }
+    }
+
+    /// It looks only at the records, so a new leader does what the last one left undone.
+    pub(super) fn promote_followers(&mut self) {
+        let mut promoted = Vec::new();
+        for (name, tenant) in &self.tenants {
+            let digest = |job: &JobRecord| job.statement.map(|statement| statement.digest);
+            let running = tenant.live().filter(|(.., job)| !job.follows);
+            let mut running: BTreeSet<_> = running.map(|(.., job)| digest(job)).collect();
+            let first = tenant.live().filter(|(.., job)| running.insert(digest(job)));
+            promoted.extend(first.map(|(run, batch, _)| (name.clone(), batch, run)));
+        }
+        for (tenant, batch, run) in promoted {
+            let job = JobRecord { follows: false, ..self.tenants[&tenant].jobs[&batch].clone() };
+            let name = JobName { tenant: tenant.clone(), batch, run };
+            if let Some(starts) = self.run_or_fail(name, &job) {
+                tracing::info!(tenant, batch, %run, "it takes over from a batch that failed");
+                self.record(&tenant, batch, job, Vec::new(), Some(starts));
+            }
+        }
+    }
+}

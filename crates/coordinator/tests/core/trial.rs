@@ -1,0 +1,185 @@
+//! One run of proving by itself, with scripted workers, and a leader that may die at any commit.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use bytes::Bytes;
+use shardproof_circuit::{Digest, generate::Kind};
+use shardproof_coordinator::{
+    Workshop,
+    commits::Commits,
+    keys,
+    proving::{Event, Next, Proving, Rules, Task},
+    records::{Lookup, Manifest, Stored},
+    spec::RunSpec,
+    work::{ChunkRequest, Gathered, Outlook},
+};
+use shardproof_protocol::{
+    Address, Identity, Reply, Request, SignedReceipt, Workbench,
+    api::{Credit, Receipt},
+};
+use shardproof_prover::fixture::Fixture;
+use shardproof_store::{Blobs, Write};
+use shardproof_verifier::format_public;
+
+use crate::rig::{CIRCUIT, Store, job, slices};
+
+pub const CHUNKS: u32 = 8;
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Says {
+    Truth,
+    /// The next chunk's answer, which has the right shape.
+    Garbage,
+    Malformed,
+    /// Flawless, for another witness.
+    OtherWitness,
+}
+
+/// A request, as a script sees it.
+pub struct Turn<'a> {
+    pub attempt: u32,
+    pub barrier: usize,
+    pub is_last: bool,
+    pub chunk: u32,
+    banned: &'a BTreeSet<Address>,
+}
+
+impl Turn<'_> {
+    pub fn may_ask(&self, worker: u8) -> bool {
+        !self.banned.contains(&address(worker))
+    }
+}
+
+pub fn address(worker: u8) -> Address {
+    Identity::from_seed([worker; 32]).address()
+}
+
+pub struct Trial {
+    cuts: [Fixture; 2],
+    spec: RunSpec,
+    shop: Workshop,
+    manifest: Stored,
+    store: Store,
+    /// The leader dies after this many commits.
+    pub lifetime: usize,
+    pub convicts: BTreeSet<Address>,
+    /// The attempt, barrier and chunk of each request that went to a worker.
+    pub asked: BTreeSet<(u32, usize, u32)>,
+}
+
+impl Trial {
+    /// The leader can read the witness of these chunks, and fails the job if it tries another.
+    pub async fn new(readable: impl IntoIterator<Item = u32>) -> Self {
+        let cuts = [0, 1].map(|batch| Fixture::generated(Kind::Random, 256, batch, 5));
+        let (cut, blobs, run) = (&cuts[0], Blobs::in_memory(), job().run);
+        for key in cut.shards.iter().chain(&cut.bases) {
+            blobs.put(&keys::key(Digest::of(key)), key.clone().into()).await.unwrap();
+        }
+        for chunk in readable {
+            let key = keys::slice(run, chunk, &slices(cut)[chunk as usize]);
+            blobs.put(&key, cut.slices[chunk as usize].clone().into()).await.unwrap();
+        }
+        let (public, log_chunk) = (format_public(&cut.public), cut.key.log_chunk);
+        let manifest = Manifest { public, log_chunk, slices: slices(cut) };
+        let key = cut.key.clone();
+        Self {
+            spec: RunSpec { job: job(), circuit: CIRCUIT, cut: CIRCUIT, key, upload: run },
+            manifest: Stored::save(&blobs, &keys::upload(run), &manifest).await.unwrap(),
+            shop: Workshop::new(blobs.clone(), blobs, Identity::from_seed([99; 32])),
+            cuts,
+            store: Store::default(),
+            lifetime: usize::MAX,
+            convicts: BTreeSet::new(),
+            asked: BTreeSet::new(),
+        }
+    }
+
+    pub async fn run(&mut self, script: impl Fn(Turn) -> (u8, Says)) -> Receipt {
+        let mut first = Proving::recover(0, Rules::default(), Default::default());
+        self.store.apply(vec![first.start(self.spec.clone(), self.manifest.clone())]);
+        loop {
+            let records = self.store.records().unwrap();
+            self.convicts = records.proving.verdicts.iter().map(|v| v.worker()).collect();
+            let is_live = records.proving.journals.values().any(|j| j.record.proved.is_none());
+            let mut proving = Proving::recover(0, Rules::default(), records.proving);
+            if let Some((_, Lookup::Here(receipt))) = proving.receipts(0, 1).pop() {
+                return receipt.load::<SignedReceipt>(&self.shop.blobs).await.unwrap().receipt;
+            }
+            if is_live {
+                proving.take_over(self.spec.clone(), self.manifest.clone());
+            }
+            self.term(proving, &script).await;
+        }
+    }
+
+    /// Workers answer at once, and tasks end only when nothing else is left to happen.
+    async fn term(&mut self, mut proving: Proving, script: impl Fn(Turn) -> (u8, Says)) {
+        let (run, mut commits) = (job().run, 0);
+        let (mut opening, mut barriers) = (Default::default(), 0);
+        let mut seats = BTreeMap::<u32, (ChunkRequest, Option<Address>)>::new();
+        let (mut moves, mut tasks) = (Commits::<Next>::default(), Vec::<Task>::new());
+        while commits < self.lifetime {
+            let mut commit = |writes: Vec<Write>| {
+                commits += 1;
+                self.store.apply(writes);
+            };
+            if let Some(event) = proving.next_event() {
+                match event {
+                    Event::Commit(writes) => commit(writes),
+                    Event::Proved(..) => commit(proving.end(run)),
+                    Event::Failed(_, failure) => panic!("{failure:?}"),
+                    Event::OnceDurable(next) => moves.once_durable(next),
+                    Event::Run(task) => tasks.push(task),
+                    Event::Begun { workload, .. } => barriers = workload.barriers.len(),
+                    Event::Opened(_, opened) => opening = opened,
+                    Event::Ask { chunk, request, .. } => drop(seats.insert(chunk, (request, None))),
+                    Event::Withdrawn { chunk, .. } => drop(seats.remove(&chunk)),
+                    Event::Closed(_) | Event::Released(_) => seats.clear(),
+                    Event::Convicted(verdict) => drop(self.convicts.insert(verdict.worker())),
+                    _ => {}
+                }
+            } else if let Some((&chunk, (asked, seat))) =
+                seats.iter_mut().find(|(_, seat)| seat.1.is_none_or(|w| self.convicts.contains(&w)))
+            {
+                let (attempt, barrier, banned) = (opening.attempt, opening.barrier, &self.convicts);
+                let is_last = barrier + 1 == barriers;
+                let (worker, says) = script(Turn { attempt, barrier, is_last, chunk, banned });
+                let answer = self.answer(&asked.request, says);
+                let reply = Reply::sign(&Identity::from_seed([worker; 32]), asked.digest, answer);
+                *seat = Some(reply.worker());
+                self.asked.insert((attempt, barrier, chunk));
+                let (replies, late, outlook) = (vec![reply], Vec::new(), Outlook::Complete);
+                proving.gathered(Gathered { run, chunk, replies, late, outlook });
+            } else if let Some(next) = moves.next_durable() {
+                proving.proceed(next);
+            } else if let Some(task) = tasks.pop() {
+                let outcome = task.run(&self.shop).await;
+                proving.finished(task, outcome);
+            } else {
+                return assert_eq!(proving.feed_head().count, 1, "the run is stuck");
+            }
+        }
+    }
+
+    fn answer(&self, request: &Request, says: Says) -> Bytes {
+        let (cut, chunk) = match says {
+            Says::Truth => (&self.cuts[0], request.place.chunk),
+            Says::Garbage => (&self.cuts[0], (request.place.chunk + 1) % CHUNKS),
+            Says::OtherWitness => (&self.cuts[1], request.place.chunk),
+            Says::Malformed => return "malformed".into(),
+        };
+        let inputs = cut.key.inputs(chunk, Digest::of(&cut.slices[chunk as usize]));
+        let request = Request { place: cut.key.place(chunk), inputs, ..request.clone() };
+        let blobs = [&cut.shards, &cut.bases, &cut.slices].into_iter().flatten();
+        let read = |digest| Some(blobs.clone().find(|b| Digest::of(b) == digest)?.clone().into());
+        Workbench::default().answer(&request, read).unwrap().to_bytes().into()
+    }
+}
+
+/// How many lines of each kind a worker has.
+pub fn credits(receipt: &Receipt, worker: u8) -> BTreeMap<Credit, usize> {
+    let own = receipt.workers.iter().filter(|account| account.worker == address(worker));
+    let mut credits = BTreeMap::new();
+    own.flat_map(|account| &account.lines).for_each(|l| *credits.entry(l.credit).or_default() += 1);
+    credits
+}
