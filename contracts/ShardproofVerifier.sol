@@ -1,18 +1,10 @@
 // SPDX-License-Identifier: MIT OR Apache-2.0
 pragma solidity ^0.8.25;
 
-/// The verifier of Shardproof's docs/protocol.md, section 7. `shardproof contract` adds a key.
-abstract contract ShardproofVerifier {
-    /// The order of the groups, and the modulus of their coordinates.
-    uint256 private constant P = 21888242871839275222246405745257275088548364400416034343698204186575808495617;
-    uint256 private constant Q = 21888242871839275222246405745257275088696311157297823662689037894645226208583;
-
-    /// The generator of G2, imaginary parts first.
-    uint256 private constant H_X1 = 11559732032986387107991004021392285783925812861821192530917403151452391805634;
-    uint256 private constant H_X0 = 10857046999023057135944570762232829481370756359578518086990519993285655852781;
-    uint256 private constant H_Y1 = 4082367875863433681332203403145435568316851327593401208105741076214120093531;
-    uint256 private constant H_Y0 = 8495653923123431417604973247489272438418190587263600148770280649306958101930;
-
+import "./Openings.sol";
+/// The verifier of Shardproof's docs/protocol.md, section 7, up to the opening.
+/// `shardproof contract` adds a commitment scheme and a key.
+abstract contract ShardproofVerifier is Openings {
     uint256 private constant INVERSE_OF_120 = 8572895124803716128713175583559099409681442723496280117948463306408858327450;
     bytes32 private constant TRANSCRIPT_TAG = "shardproof transcript v1";
 
@@ -20,14 +12,12 @@ abstract contract ShardproofVerifier {
     uint256 private constant KEY_LOG_ROWS = 32;
     uint256 private constant KEY_PUBLIC_INPUTS = 64;
     uint256 private constant KEY_FIXED = 128;
-    uint256 private constant KEY_TAU = 832;
 
     /// A proof's parts, in bytes.
     uint256 private constant WIRES_BYTES = 192;
     uint256 private constant COMMITMENTS_BYTES = 256;
     uint256 private constant ROUND_BYTES = 192;
     uint256 private constant EVALS_BYTES = 480;
-    uint256 private constant POINT_BYTES = 64;
 
     struct Proof {
         bytes commitments;
@@ -43,58 +33,55 @@ abstract contract ShardproofVerifier {
         uint256[] r;
         /// eq(z, r), which is all that is needed of z.
         uint256 eq;
-        uint256 lambda;
+        /// After the evals.
+        bytes32 state;
     }
 
-    /// A precompile refused checked input, which it does only when short of gas.
-    error OutOfGas();
+    function logRows(bytes memory key) internal pure override returns (uint256) {
+        return word(key, KEY_LOG_ROWS);
+    }
 
-    /// The verifying key, byte for byte as `shardproof keygen` wrote it.
-    function verifyingKey() public pure virtual returns (bytes memory);
+    function fixedCommitments(bytes memory) internal pure override returns (uint256, uint256) {
+        return (KEY_FIXED, 11);
+    }
 
-    /// Whether `proof` shows the key's circuit to be satisfiable with these public inputs.
-    /// Malformed input gives false. Proofs are malleable: never use one as an identifier.
-    function verify(bytes calldata proof, uint256[] calldata publicInputs) external view returns (bool) {
-        bytes memory key = verifyingKey();
-        uint256 n = word(key, KEY_LOG_ROWS);
-        if (publicInputs.length != word(key, KEY_PUBLIC_INPUTS)) return false;
-        if (proof.length != COMMITMENTS_BYTES + EVALS_BYTES + n * (ROUND_BYTES + POINT_BYTES)) return false;
+    function claim(bytes memory key, bytes calldata proof, uint256[] calldata publicInputs)
+        internal
+        view
+        override
+        returns (bool, Claim memory claimed)
+    {
+        uint256 n = logRows(key);
+        if (publicInputs.length != word(key, KEY_PUBLIC_INPUTS)) return (false, claimed);
+        if (proof.length != COMMITMENTS_BYTES + EVALS_BYTES + n * ROUND_BYTES + openingBytes(n)) return (false, claimed);
 
         Proof memory parts = split(proof, n);
-        if (!arePoints(parts.commitments) || !arePoints(parts.opening)) return false;
-        if (!areScalars(parts.rounds) || !areScalars(parts.evals)) return false;
         bytes memory inputs = abi.encodePacked(publicInputs);
-        if (!areScalars(inputs)) return false;
+        if (!arePoints(parts.commitments) || !areScalars(parts.rounds)) return (false, claimed);
+        if (!areScalars(parts.evals) || !areScalars(inputs)) return (false, claimed);
 
         Challenges memory c = challenges(keccak256(abi.encodePacked(TRANSCRIPT_TAG, keccak256(key), inputs)), parts, n);
-        return sumChecks(parts, publicInputs, c) && opens(key, parts, c);
+        return (sumChecks(parts, publicInputs, c), mix(parts, c));
+    }
+
+    /// The columns, weighted by the powers of λ.
+    function mix(Proof memory proof, Challenges memory c) private pure returns (Claim memory) {
+        unchecked {
+            uint256[] memory weights = new uint256[](15);
+            (uint256 lambda, uint256 power, uint256 value) = (challenge(c.state, 0), 1, 0);
+            for (uint256 k = 0; k < 15; k++) {
+                weights[k] = power;
+                value = addmod(value, mulmod(power, word(proof.evals, 32 * k), P), P);
+                power = mulmod(power, lambda, P);
+            }
+            return Claim(c.state, c.r, value, proof.commitments, weights, proof.opening);
+        }
     }
 
     function split(bytes calldata proof, uint256 n) private pure returns (Proof memory) {
         uint256 evals = COMMITMENTS_BYTES + n * ROUND_BYTES;
         uint256 opening = evals + EVALS_BYTES;
         return Proof(proof[:COMMITMENTS_BYTES], proof[COMMITMENTS_BYTES:evals], proof[evals:opening], proof[opening:]);
-    }
-
-    function areScalars(bytes memory data) private pure returns (bool) {
-        unchecked {
-            for (uint256 i = 0; i < data.length; i += 32) {
-                if (word(data, i) >= P) return false;
-            }
-            return true;
-        }
-    }
-
-    /// The precompiles check this too, but burn all their gas to say no.
-    function arePoints(bytes memory data) private pure returns (bool) {
-        unchecked {
-            for (uint256 i = 0; i < data.length; i += POINT_BYTES) {
-                (uint256 x, uint256 y) = (word(data, i), word(data, i + 32));
-                if (x >= Q || y >= Q) return false;
-                if (x | y != 0 && mulmod(y, y, Q) != addmod(mulmod(mulmod(x, x, Q), x, Q), 3, Q)) return false;
-            }
-            return true;
-        }
     }
 
     /// Section 5, from the hash of the statement.
@@ -114,7 +101,7 @@ abstract contract ShardproofVerifier {
                 c.r[i] = r;
                 c.eq = mulmod(c.eq, mulmod(z, r, P) + mulmod(P + 1 - z, P + 1 - r, P), P);
             }
-            c.lambda = challenge(absorb(state, proof.evals, 0, EVALS_BYTES), 0);
+            c.state = absorb(state, proof.evals, 0, EVALS_BYTES);
         }
     }
 
@@ -132,14 +119,14 @@ abstract contract ShardproofVerifier {
                 denominator = mulmod(denominator, read, P);
             }
             if (denominator == 0) return false;
-            uint256 claim = mulmod(mulmod(P - c.alpha, c.alpha, P), mulmod(numerator, inverse(denominator), P), P);
+            uint256 sum = mulmod(mulmod(P - c.alpha, c.alpha, P), mulmod(numerator, inverse(denominator), P), P);
 
             for (uint256 i = 0; i < c.r.length; i++) {
                 uint256[6] memory values = round(proof.rounds, i * ROUND_BYTES);
-                if (addmod(values[0], values[1], P) != claim) return false;
-                claim = interpolate(values, c.r[i]);
+                if (addmod(values[0], values[1], P) != sum) return false;
+                sum = interpolate(values, c.r[i]);
             }
-            return summand(abi.decode(proof.evals, (uint256[15])), c) == claim;
+            return summand(abi.decode(proof.evals, (uint256[15])), c) == sum;
         }
     }
 
@@ -180,93 +167,9 @@ abstract contract ShardproofVerifier {
         return addmod(c.beta + value, mulmod(c.gamma, address_, P), P);
     }
 
-    /// Step 6, as e(v·G − C − Σ r_i·Q_i, H) · Π e(Q_i, T_i) = 1.
-    function opens(bytes memory key, Proof memory proof, Challenges memory c) private view returns (bool) {
-        unchecked {
-            uint256[2] memory sum = [word(key, KEY_FIXED), word(key, KEY_FIXED + 32)];
-            uint256 value = word(proof.evals, 0);
-            uint256 power = 1;
-            for (uint256 k = 1; k < 15; k++) {
-                power = mulmod(power, c.lambda, P);
-                value = addmod(value, mulmod(power, word(proof.evals, 32 * k), P), P);
-                if (k < 11) addMultiple(sum, key, KEY_FIXED + k * POINT_BYTES, power);
-                else addMultiple(sum, proof.commitments, (k - 11) * POINT_BYTES, power);
-            }
-            addMultiple(sum, abi.encode(1, 2), 0, P - value);
-
-            bytes memory pairs = new bytes((c.r.length + 1) * 192);
-            for (uint256 i = 0; i < c.r.length; i++) {
-                addMultiple(sum, proof.opening, i * POINT_BYTES, c.r[i]);
-                copy(pairs, i * 192, proof.opening, i * POINT_BYTES, POINT_BYTES);
-                copy(pairs, i * 192 + POINT_BYTES, key, KEY_TAU + i * 128, 128);
-            }
-            copy(pairs, c.r.length * 192, abi.encode(sum[0], (Q - sum[1]) % Q, H_X1, H_X0, H_Y1, H_Y0), 0, 192);
-            return precompile(8, pairs) == 1;
-        }
-    }
-
-    function inverse(uint256 x) private view returns (uint256) {
-        return precompile(5, abi.encode(32, 32, 32, x, P - 2, P));
-    }
-
-    function precompile(uint160 number, bytes memory input) private view returns (uint256) {
-        (bool done, bytes memory output) = address(number).staticcall(input);
-        if (!done) revert OutOfGas();
-        return abi.decode(output, (uint256));
-    }
-
-    // What follows trusts its offsets: `verify` has checked the proof's length against the key.
-
-    /// Adds to `sum` the multiple by `scalar` of the point at `offset`.
-    function addMultiple(uint256[2] memory sum, bytes memory data, uint256 offset, uint256 scalar) private view {
-        bool done;
-        assembly ("memory-safe") {
-            let scratch := mload(0x40)
-            mcopy(scratch, add(add(data, 32), offset), 64)
-            mstore(add(scratch, 64), scalar)
-            done := staticcall(gas(), 7, scratch, 96, scratch, 64)
-            mcopy(add(scratch, 64), sum, 64)
-            done := and(done, staticcall(gas(), 6, scratch, 128, sum, 64))
-        }
-        if (!done) revert OutOfGas();
-    }
-
-    function absorb(bytes32 state, bytes memory data, uint256 offset, uint256 length)
-        private
-        pure
-        returns (bytes32 next)
-    {
-        assembly ("memory-safe") {
-            let scratch := mload(0x40)
-            mstore(scratch, state)
-            mcopy(add(scratch, 32), add(add(data, 32), offset), length)
-            next := keccak256(scratch, add(32, length))
-        }
-    }
-
-    function challenge(bytes32 state, uint256 index) private pure returns (uint256 scalar) {
-        assembly ("memory-safe") {
-            mstore(0, state)
-            mstore(32, index)
-            scalar := mod(keccak256(0, 64), P)
-        }
-    }
-
-    function copy(bytes memory to, uint256 toOffset, bytes memory from, uint256 offset, uint256 length) private pure {
-        assembly ("memory-safe") {
-            mcopy(add(add(to, 32), toOffset), add(add(from, 32), offset), length)
-        }
-    }
-
     function round(bytes memory data, uint256 offset) private pure returns (uint256[6] memory values) {
         assembly ("memory-safe") {
             mcopy(values, add(add(data, 32), offset), ROUND_BYTES)
-        }
-    }
-
-    function word(bytes memory data, uint256 offset) private pure returns (uint256 value) {
-        assembly ("memory-safe") {
-            value := mload(add(add(data, 32), offset))
         }
     }
 }

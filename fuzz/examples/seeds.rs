@@ -15,7 +15,7 @@ use shardproof_protocol::{
     Dropped, Evidence, Hello, Id, JobName, Login, Order, Reply, Report, Request, SignedReceipt,
     Source, Ticket,
 };
-use shardproof_prover::Setup;
+use shardproof_prover::PstSetup;
 use shardproof_verifier::format_public;
 
 const RUN: Id = Id([1; 16]);
@@ -123,7 +123,7 @@ fn files() {
     Circuit::from_r1cs(&r1cs()).unwrap().write_to(&path).unwrap();
     seed("circuit", fs::read(&path).unwrap());
     for log_rows in 1..3 {
-        Setup::insecure(&path, log_rows, 1, |_| ()).unwrap();
+        PstSetup::insecure(&path, log_rows, 1, |_| ()).unwrap();
         seed("setup", fs::read(&path).unwrap());
         let start = Ceremony::start(&path, log_rows, &quiet).unwrap();
         start.contribute(&next, "first", b"", &quiet).unwrap();

@@ -8,7 +8,7 @@ use shardproof_prover::{Answer, replay};
 
 fuzz_target!(|bytes: &[u8]| {
     let [request, shard, slice, basis] = split(bytes);
-    let Ok(Request { place, query, .. }) = Request::from_bytes(request) else { return };
-    let answer = replay(place, shard, slice, Some(basis), &query);
+    let Ok(Request { scheme, place, query, .. }) = Request::from_bytes(request) else { return };
+    let answer = replay(scheme, place, shard, slice, Some(basis), &query);
     assert_eq!(Answer::from_bytes(place, &query, &answer.to_bytes()), Ok(answer));
 });

@@ -6,9 +6,9 @@ use shardproof_fuzz::honest;
 use shardproof_verifier::{Proof, verify};
 
 fuzz_target!(|bytes: &[u8]| {
-    let Ok(proof) = Proof::from_bytes(bytes) else { return };
-    assert_eq!(proof.to_bytes(), bytes);
     let honest = honest();
+    let Ok(proof) = Proof::from_bytes(&honest.cut.key.verifying, bytes) else { return };
+    assert_eq!(proof.to_bytes(), bytes);
     let verified = verify(&honest.cut.key.verifying, &honest.cut.public, &proof);
     assert_eq!(verified.is_ok(), proof == honest.proof);
 });

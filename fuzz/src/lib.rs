@@ -6,7 +6,7 @@ use shardproof_circuit::generate::{Generator, Kind};
 use shardproof_circuit::{Circuit, Witness};
 use shardproof_protocol::{Binding, Identity};
 use shardproof_prover::fixture::Fixture;
-use shardproof_prover::{History, Schedule, Setup};
+use shardproof_prover::{History, Schedule, Scheme, Setup};
 use shardproof_verifier::Proof;
 
 pub use shardproof_laws::resealed;
@@ -30,7 +30,7 @@ pub fn honest() -> &'static Honest {
     static HONEST: LazyLock<Honest> = LazyLock::new(|| {
         let folder = tempfile::tempdir().unwrap();
         let generator = Generator::new(Kind::Random, 32, 1).unwrap();
-        let setup = Setup::insecure(folder.path().join("setup"), 6, 1, |_| ()).unwrap();
+        let setup = Setup::insecure(Scheme::Pst, folder.path().join("setup"), 6, 1, |_| ()).unwrap();
         let circuit = generator.write_circuit(folder.path().join("circuit")).unwrap();
         let witness = generator.write_witness(0, folder.path().join("wtns")).unwrap();
         let cut = Fixture::new(&circuit, &witness, 4);

@@ -9,62 +9,15 @@ Each folder holds verifying.key, public.json and proof.bin. One line is printed 
 import json
 import re
 import sys
-from functools import cache
 from math import prod
 from multiprocessing import Pool
 from pathlib import Path
 
+import openings
 from Crypto.Hash import keccak as keccak_hash
-from py_ecc import optimized_bn128 as bn
-
-P = bn.curve_order
-Q = bn.field_modulus
-
-
-class Rejected(Exception):
-    pass
-
-
-def require(condition, reason):
-    if not condition:
-        raise Rejected(reason)
-
+from encoding import P, Rejected, combine, g1, require, split, word, words_below
 
 # Section 2: bytes.
-
-
-def word(number):
-    return number.to_bytes(32, "big")
-
-
-def split(data, size):
-    return [data[at : at + size] for at in range(0, len(data), size)]
-
-
-def words_below(bound, data):
-    numbers = [int.from_bytes(part, "big") for part in split(data, 32)]
-    require(all(number < bound for number in numbers), "step 1: a word is out of range")
-    return numbers
-
-
-def g1(data):
-    if not any(data):
-        return bn.Z1
-    x, y = words_below(Q, data)
-    point = (bn.FQ(x), bn.FQ(y), bn.FQ.one())
-    require(bn.is_on_curve(point, bn.b), "step 1: a point is not in G1")
-    return point
-
-
-@cache  # The subgroup check is slow, and many proofs share a key.
-def g2(data):
-    if not any(data):
-        return bn.Z2
-    x1, x0, y1, y0 = words_below(Q, data)
-    point = (bn.FQ2([x0, x1]), bn.FQ2([y0, y1]), bn.FQ2.one())
-    in_group = bn.is_on_curve(point, bn.b2) and bn.is_inf(bn.multiply(point, P))
-    require(in_group, "step 1: a point is not in G2")
-    return point
 
 
 class Key:
@@ -74,21 +27,20 @@ class Key:
         [self.n] = words_below(33, data[32:64])
         [self.inputs] = words_below(2**32, data[64:96])
         words_below(2, data[96:128])
-        require(len(data) == 832 + 128 * self.n, "step 1: the key's length is wrong")
         self.fixed = [g1(part) for part in split(data[128:832], 64)]
-        self.tau = [g2(part) for part in split(data[832:], 128)]
+        self.scheme = openings.read_key(data[832:], self.n)
 
 
 class Proof:
-    def __init__(self, data, n):
-        require(len(data) == 736 + 256 * n, "step 1: the proof's length is wrong")
+    def __init__(self, data, n, scheme):
+        require(len(data) == 736 + 192 * n + scheme.opening_bytes, "step 1: the proof's length is wrong")
         evals_at, opening_at = 256 + 192 * n, 736 + 192 * n
         rounds = split(data[256:evals_at], 192)
         self.messages = [data[:192], data[192:256], *rounds, data[evals_at:opening_at]]
         self.commitments = [g1(part) for part in split(data[:256], 64)]
         self.rounds = [words_below(P, part) for part in rounds]
         self.evals = words_below(P, data[evals_at:opening_at])
-        self.opening = [g1(part) for part in split(data[opening_at:], 64)]
+        self.opening = scheme.read(data[opening_at:])
 
 
 def public_inputs(data, count):
@@ -142,26 +94,18 @@ def summand(evals, e, alpha, beta, gamma):
     return (e * (gate + alpha * wiring) + alpha * alpha * h) % P
 
 
-def opens(key, proof, r, lam):
+def opens(key, transcript, proof, r, lam):
     powers = [pow(lam, k, P) for k in range(15)]
     value = sum(power * v for power, v in zip(powers, proof.evals, strict=True))
-    points = [*key.fixed, *proof.commitments, bn.G1, *proof.opening]
-    left = bn.Z1
-    for point, scalar in zip(points, [*powers, -value % P, *r], strict=True):
-        left = bn.add(left, bn.multiply(point, scalar))
-
-    # Both sides as one product, so that there is a single final exponentiation.
-    product = bn.pairing(bn.G2, bn.neg(left), final_exponentiate=False)
-    for quotient, tau in zip(proof.opening, key.tau, strict=True):
-        product *= bn.pairing(tau, quotient, final_exponentiate=False)
-    return bn.final_exponentiate(product) == bn.FQ12.one()
+    commitment = combine(zip([*key.fixed, *proof.commitments], powers, strict=True))
+    return key.scheme.opens(transcript, commitment, value % P, r, proof.opening)
 
 
 def verify(key_bytes, public_json, proof_bytes):
     """Returns only if the proof is accepted."""
     key = Key(key_bytes)
     public = public_inputs(public_json, key.inputs)
-    proof = Proof(proof_bytes, key.n)
+    proof = Proof(proof_bytes, key.n, key.scheme)
 
     transcript = Transcript(key_bytes, public)
     wires, helper, *rounds, evals = proof.messages
@@ -180,7 +124,7 @@ def verify(key_bytes, public_json, proof_bytes):
 
     holds = claim == summand(proof.evals, eq(z, r), alpha, beta, gamma)
     require(holds, "step 5: the relation fails")
-    require(opens(key, proof, r, lam), "step 6: the opening fails")
+    require(opens(key, transcript, proof, r, lam), "step 6: the opening fails")
 
 
 def outcome(folder):

@@ -4,7 +4,7 @@ use std::path::Path;
 
 use serde::{Deserialize, Serialize};
 use shardproof_circuit::{BlockFile, BlockWriter, Digest, Format};
-use shardproof_prover::Setup;
+use shardproof_prover::PstSetup;
 use shardproof_verifier::MAX_LOG_ROWS;
 
 use crate::chain::{Head, NAME_RULE, Record, draw_secrets, is_name};
@@ -109,21 +109,21 @@ impl Ceremony {
     }
 
     /// Writes the prover's setup. It takes no secret, and anyone who does it gets the same file.
-    pub fn finish(&self, path: impl AsRef<Path>, progress: Progress) -> Result<Setup> {
+    pub fn finish(&self, path: impl AsRef<Path>, progress: Progress) -> Result<PstSetup> {
         self.check_contributed()?;
         let (path, rows) = (std::path::absolute(path)?, 1 << self.log_rows());
         let done = progress("changing the basis", rows * u64::from(self.log_rows()));
         let basis = LagrangeBasis::new(&self.table, path.parent().unwrap_or(&path), &done)?;
         drop(done);
         let done = progress("writing the setup", rows);
-        Ok(Setup::write(path, &self.head.tau, false, |range| {
+        Ok(PstSetup::write(path, &self.head.tau, false, |range| {
             done(range.end - range.start);
             basis.points(range)
         })?)
     }
 
     /// Checks that every point of `setup`, on every level, is the one that this chain leads to.
-    pub fn verify_setup(&self, setup: &Setup, progress: Progress) -> Result<()> {
+    pub fn verify_setup(&self, setup: &PstSetup, progress: Progress) -> Result<()> {
         self.check_contributed()?;
         let flaw = if setup.tau(setup.log_rows()) == self.head.tau {
             flaw_of(check_setup(setup, &progress("checking the setup", 1 << self.log_rows())))?

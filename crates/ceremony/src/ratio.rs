@@ -12,7 +12,7 @@ use ark_ff::Zero;
 use rand::RngExt;
 use rayon::prelude::*;
 use shardproof_kernels::Bases;
-use shardproof_prover::Setup;
+use shardproof_prover::PstSetup;
 use shardproof_verifier::{Fr, G1Affine, G2Affine};
 
 use crate::Flaw;
@@ -39,7 +39,7 @@ pub fn check_table(
 }
 
 /// Level 0 is `G`, and each point `P` of a level splits into `(1 − τ)·P` and `τ·P` on the next.
-pub fn check_setup(setup: &Setup, done: &(dyn Fn(u64) + Sync)) -> Result<(), Stop> {
+pub fn check_setup(setup: &PstSetup, done: &(dyn Fn(u64) + Sync)) -> Result<(), Stop> {
     check_first(setup.points(0, 0..1)?)?;
     (0..setup.log_rows()).try_for_each(|level| {
         let holds = all_scaled(1 << level, &setup.tau(level + 1)[0], done, |run| {

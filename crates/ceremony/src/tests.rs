@@ -7,7 +7,7 @@ use ark_ff::{AdditiveGroup, Field};
 use shardproof_circuit::{BlockFile, BlockWriter, Format};
 use shardproof_laws::proptest::{collection::vec, sample::select};
 use shardproof_laws::{Codec, never_panics, resealed, values::point};
-use shardproof_prover::Setup;
+use shardproof_prover::PstSetup;
 use shardproof_verifier::{Fr, G1Affine};
 use tempfile::NamedTempFile;
 
@@ -257,17 +257,17 @@ fn a_start_with_a_secret_or_a_lying_size_is_refused_and_none_can_be_finished() {
 fn a_setup_with_any_wrong_point_or_other_secrets_is_rejected() {
     let (ceremony, file) = (verified(&honest(4, &["ann"])), new_file());
     let setup = ceremony.finish(&file, QUIET).unwrap();
-    let flaw_in = |setup: Setup| match rejection(ceremony.verify_setup(&setup, QUIET)) {
+    let flaw_in = |setup: PstSetup| match rejection(ceremony.verify_setup(&setup, QUIET)) {
         Rejection::Setup(flaw) => flaw,
         other => panic!("{other}"),
     };
-    assert_eq!(flaw_in(Setup::insecure(new_file(), 4, 1, |_| ()).unwrap()), Flaw::OtherSecrets);
+    assert_eq!(flaw_in(PstSetup::insecure(new_file(), 4, 1, |_| ()).unwrap()), Flaw::OtherSecrets);
 
     // Wrong points whose sums on every level below are right.
     for row in (0..16).step_by(2) {
         let mut top = setup.points(4, 0..16).unwrap();
         (top[row], top[row + 1]) = (shifted(top[row], 1), shifted(top[row + 1], -1));
-        let forged = Setup::write(new_file(), setup.tau(4), false, |_| Ok(top.clone()));
+        let forged = PstSetup::write(new_file(), setup.tau(4), false, |_| Ok(top.clone()));
         assert_eq!(flaw_in(forged.unwrap()), Flaw::Points(0));
     }
 
@@ -283,7 +283,7 @@ fn a_setup_with_any_wrong_point_or_other_secrets_is_rejected() {
         let mut out = BlockWriter::create(&forged, format).unwrap();
         levels.iter().for_each(|level| out.push(&encode(level)).unwrap());
         out.finish(&header).unwrap();
-        flaw_in(Setup::open(&forged).unwrap());
+        flaw_in(PstSetup::open(&forged).unwrap());
     }
 }
 

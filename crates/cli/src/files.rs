@@ -15,8 +15,8 @@ pub fn read_key(path: &Path) -> Result<VerifyingKey> {
     read(path, |bytes| Ok(VerifyingKey::from_bytes(bytes)?))
 }
 
-pub fn read_proof(path: &Path) -> Result<Proof> {
-    read(path, |bytes| Ok(Proof::from_bytes(bytes)?))
+pub fn read_proof(key: &VerifyingKey, path: &Path) -> Result<Proof> {
+    read(path, |bytes| Ok(Proof::from_bytes(key, bytes)?))
 }
 
 pub fn read_public(path: &Path) -> Result<Vec<Fr>> {

@@ -2,7 +2,7 @@
 
 use ark_ff::Field;
 use shardproof_circuit::{Builder, Circuit, Witness};
-use shardproof_prover::{Setup, log_rows};
+use shardproof_prover::Scheme;
 use shardproof_verifier::Fr;
 
 use crate::Case;
@@ -60,7 +60,7 @@ pub fn all() -> [(&'static str, (Circuit, Witness)); 4] {
 
 /// A circuit as the reference prover takes it, under the insecure setup of seed 1.
 pub fn instance(circuit: &(Circuit, Witness)) -> Instance {
-    Instance::new(circuit, &Setup::insecure_secrets(log_rows(&circuit.0), 1))
+    Instance::new(Scheme::Pst, circuit)
 }
 
 /// The cases that tampering starts from.

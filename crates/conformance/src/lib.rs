@@ -3,6 +3,7 @@
 
 pub mod circuits;
 pub mod forged;
+pub mod opening;
 pub mod reference;
 pub mod tampered;
 pub mod vectors;
@@ -28,6 +29,6 @@ impl Case {
     pub fn decode(&self) -> Result<(Vec<Fr>, Proof), DecodeError> {
         let public =
             Reader::new(self.public.as_flattened()).list(self.public.len(), Reader::scalar);
-        Ok((public?, Proof::from_bytes(&self.proof)?))
+        Ok((public?, Proof::from_bytes(&self.key, &self.proof)?))
     }
 }

@@ -5,16 +5,17 @@
 use std::array;
 use std::collections::HashMap;
 
-use ark_ec::{AffineRepr, CurveGroup};
-use ark_ff::{AdditiveGroup, Field};
+use ark_ff::Field;
 use shardproof_circuit::{Circuit, Witness};
+use shardproof_prover::{Scheme, log_rows};
 use shardproof_verifier::opening::mix_values;
 use shardproof_verifier::{
-    COLUMNS, FIXED, Fr, G1Affine, G2Affine, NODES, Proof, Transcript, VerifyingKey, Wiring, eq,
-    interpolate, public_reads, summand,
+    COLUMNS, FIXED, Fr, G1Affine, NODES, Proof, Transcript, VerifyingKey, Wiring, eq, interpolate,
+    public_reads, summand,
 };
 
 use crate::Case;
+use crate::opening::Secrets;
 
 pub type Row = [Fr; COLUMNS];
 
@@ -30,12 +31,13 @@ pub struct Instance {
     pub key: VerifyingKey,
     pub public: Vec<Fr>,
     pub rows: Vec<Row>,
-    tau: Vec<Fr>,
+    pub secrets: Secrets,
 }
 
 impl Instance {
-    /// Section 3, on `2^tau.len()` rows.
-    pub fn new((circuit, witness): &(Circuit, Witness), tau: &[Fr]) -> Self {
+    /// Section 3, under the insecure setup of seed 1.
+    pub fn new(scheme: Scheme, (circuit, witness): &(Circuit, Witness)) -> Self {
+        let log_rows = log_rows(circuit);
         let gates = circuit.read(0..circuit.gates()).expect("the circuit is readable");
         let public = witness.public(circuit.public_inputs()).expect("the witness is whole");
         let mut readers = HashMap::<u32, i64>::new();
@@ -43,7 +45,7 @@ impl Instance {
         for address in cells.chain(1..=circuit.public_inputs()) {
             *readers.entry(address).or_default() += 1;
         }
-        let mut rows = vec![Row::default(); 1 << tau.len()];
+        let mut rows = vec![Row::default(); 1 << log_rows];
         for (index, gate) in gates.iter().enumerate() {
             let row = &mut rows[index];
             row[..ADDR].copy_from_slice(&gate.selectors);
@@ -53,15 +55,15 @@ impl Instance {
                 row[WIRE + j] = witness.get(address).expect("the witness is whole");
             }
         }
-        let at_tau = evaluate(&rows, tau);
+        let secrets = Secrets::new(scheme, log_rows);
         let key = VerifyingKey {
-            log_rows: tau.len() as u8,
+            log_rows,
             public_inputs: public.len(),
             insecure: true,
-            fixed: array::from_fn(|k| in_g1(at_tau[k])),
-            tau: tau.iter().map(|tau| (G2Affine::generator() * tau).into_affine()).collect(),
+            fixed: array::from_fn(|k| secrets.commit(&column(&rows, k))),
+            opening: secrets.key(),
         };
-        Self { key, public, rows, tau: tau.to_vec() }
+        Self { key, public, rows, secrets }
     }
 
     /// Every step, honestly.
@@ -70,8 +72,7 @@ impl Instance {
     }
 
     pub fn commit_wires(mut self) -> Wired {
-        let at_tau = evaluate(&self.rows, &self.tau);
-        let wires = array::from_fn(|j| in_g1(at_tau[WIRE + j]));
+        let wires = array::from_fn(|j| self.secrets.commit(&column(&self.rows, WIRE + j)));
         let mut transcript = Transcript::new(&self.key, &self.public);
         let wiring = transcript.wires(&wires);
         for row in &mut self.rows {
@@ -97,7 +98,7 @@ impl Wired {
     }
 
     pub fn commit_helper(mut self) -> Helped {
-        let helper = in_g1(evaluate(&self.instance.rows, &self.instance.tau)[HELPER]);
+        let helper = self.instance.secrets.commit(&column(&self.instance.rows, HELPER));
         let (alpha, z) = self.transcript.helper(&helper);
         Helped { wired: self, helper, alpha, z }
     }
@@ -165,14 +166,8 @@ impl Summed {
         let Self { helped: Helped { wired, helper, .. }, rounds, point, evals, .. } = self;
         let Wired { instance, mut transcript, wires, .. } = wired;
         let lambda = transcript.evals(&evals);
-        let quotient = |i: usize| {
-            let at = |bit| {
-                let point = [&point[..i], &[bit], &instance.tau[i + 1..]].concat();
-                mix_values(&evaluate(&instance.rows, &point), lambda)
-            };
-            in_g1(at(Fr::ONE) - at(Fr::ZERO))
-        };
-        let opening = (0..point.len()).map(quotient).collect();
+        let mixed: Vec<_> = instance.rows.iter().map(|row| mix_values(row, lambda)).collect();
+        let opening = instance.secrets.open(transcript, &mixed, &point, mix_values(&evals, lambda));
         let proof = Proof { wires, helper, rounds, evals, opening };
         Case::new(name, &instance.key, &instance.public, &proof)
     }
@@ -187,6 +182,6 @@ fn evaluate(rows: &[Row], point: &[Fr]) -> Row {
     point.iter().fold(rows.to_vec(), |rows, &r| fold(&rows, r))[0]
 }
 
-fn in_g1(scalar: Fr) -> G1Affine {
-    (G1Affine::generator() * scalar).into_affine()
+fn column(rows: &[Row], k: usize) -> Vec<Fr> {
+    rows.iter().map(|row| row[k]).collect()
 }

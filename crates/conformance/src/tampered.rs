@@ -5,9 +5,9 @@ use std::ops::Range;
 use ark_ec::{AffineRepr, CurveGroup};
 use ark_ff::{BigInt, BigInteger, Field, PrimeField};
 use shardproof_verifier::encoding::{G1_BYTES, Reader, SCALAR_BYTES, Word, scalar_word, write_g1};
-use shardproof_verifier::{DecodeError, Fr, G1Affine, G2Affine, Proof};
+use shardproof_verifier::{DecodeError, Fr, G1Affine, Proof};
 
-use crate::Case;
+use crate::{Case, opening};
 
 type Fq = <G1Affine as AffineRepr>::BaseField;
 
@@ -41,9 +41,9 @@ pub fn fields(valid: &Case) -> Vec<Case> {
     cases.push(changed(valid, "an input more".into(), |case| case.public.push(Word::default())));
     cases.push(changed(valid, "a proof of zeros".into(), |case| case.proof.fill(0)));
     cases.push(changed(valid, "a round more".into(), |case| {
-        let mut proof = Proof::from_bytes(&case.proof).expect("the case is valid");
+        let mut proof = Proof::from_bytes(&case.key, &case.proof).expect("the case is valid");
         proof.rounds.push(Default::default());
-        proof.opening.push(G1Affine::identity());
+        opening::add_variable(&mut proof.opening);
         case.proof = proof.to_bytes();
     }));
     cases
@@ -58,7 +58,7 @@ pub fn keys(valid: &Case) -> Vec<Case> {
         }),
         changed(valid, "a key with twice the rows".into(), |case| {
             case.key.log_rows += 1;
-            case.key.tau.push(G2Affine::generator());
+            opening::add_key_variable(&mut case.key.opening);
         }),
     ];
     // The flag acts only through the challenges. A proof that uses none is honest under either.
@@ -70,10 +70,8 @@ pub fn keys(valid: &Case) -> Vec<Case> {
             case.key.fixed[k] = (case.key.fixed[k] + G1Affine::generator()).into_affine();
         }));
     }
-    for i in 0..valid.key.tau.len() {
-        cases.push(changed(valid, format!("tau {i} moved"), |case| {
-            case.key.tau[i] = (case.key.tau[i] + G2Affine::generator()).into_affine();
-        }));
+    for (how, key) in opening::changed_keys(&valid.key.opening) {
+        cases.push(changed(valid, how, |case| case.key.opening = key));
     }
     cases
 }
@@ -121,7 +119,7 @@ fn changed(valid: &Case, how: String, change: impl FnOnce(&mut Case)) -> Case {
 
 /// A proof is points, then scalars, then points.
 fn scalar_bytes(case: &Case) -> Range<usize> {
-    4 * G1_BYTES..case.proof.len() - case.key.tau.len() * G1_BYTES
+    4 * G1_BYTES..case.proof.len() - opening::point_bytes(&case.key.opening)
 }
 
 fn scalars(case: &Case) -> impl Iterator<Item = Range<usize>> {

@@ -25,7 +25,7 @@ pub fn read(name: &str) -> Case {
     let file = |file| fs::read(folder().join(name).join(file)).unwrap();
     let key = VerifyingKey::from_bytes(&file("verifying.key")).unwrap();
     let public: Vec<String> = serde_json::from_slice(&file("public.json")).unwrap();
-    let proof = Proof::from_bytes(&file("proof.bin")).unwrap();
+    let proof = Proof::from_bytes(&key, &file("proof.bin")).unwrap();
     Case::new(name, &key, &parse_public(&public).unwrap(), &proof)
 }
 

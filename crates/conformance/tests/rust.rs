@@ -2,11 +2,14 @@
 
 use shardproof_circuit::{Builder, Circuit, Gate, Variable, Witness};
 use shardproof_conformance::{Case, circuits, forged, reference::WIRE, tampered, vectors};
-use shardproof_verifier::{Fr, Rejection, verify};
+use shardproof_verifier::{DecodeError, Fr, Rejection, verify};
 
 fn verdict(case: &Case) -> Result<(), Rejection> {
-    let (public, proof) = case.decode().unwrap_or_else(|error| panic!("{}: {error}", case.name));
-    verify(&case.key, &public, &proof).map(drop)
+    match case.decode() {
+        Ok((public, proof)) => verify(&case.key, &public, &proof).map(drop),
+        Err(DecodeError::ProofLength(_)) => Err(Rejection::Shape { log_rows: case.key.log_rows }),
+        Err(error) => panic!("{}: {error}", case.name),
+    }
 }
 
 #[test]

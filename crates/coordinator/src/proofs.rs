@@ -47,7 +47,7 @@ impl Proved {
             let public = parse_public(&record.public)?;
             let is_stated = Statement::new(statement.circuit, &public) == statement;
             ensure!(is_stated, "it is the proof of another statement");
-            verify(&key.verifying, &public, &Proof::from_bytes(&record.proof)?)
+            verify(&key.verifying, &public, &Proof::from_bytes(&key.verifying, &record.proof)?)
                 .context("it does not verify")?;
             Ok(Self { statement, stored, record })
         };

@@ -100,7 +100,7 @@ impl Tenant {
         let proof = self.client.proof(batch.number).await?.proof;
         let fetched_after = due.elapsed();
         let (key, public, decoded) =
-            (self.key.clone(), batch.public.clone(), Proof::from_bytes(&proof)?);
+            (self.key.clone(), batch.public.clone(), Proof::from_bytes(&self.key, &proof)?);
         tokio::task::spawn_blocking(move || verify(&key, &public, &decoded)).await??;
         Ok(Proved { status, proof, acknowledged_after, fetched_after })
     }

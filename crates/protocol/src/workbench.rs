@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use shardproof_circuit::Digest;
-use shardproof_prover::{Answer, Basis, Chunk, InputKind, Refusal, Scheme, Shard};
+use shardproof_prover::{Answer, Basis, Chunk, InputKind, Refusal, Shard};
 
 use crate::Request;
 
@@ -50,7 +50,7 @@ impl Workbench {
 
     fn work(
         &mut self,
-        Request { scheme: Scheme::Pst, place, inputs, query, .. }: &Request,
+        Request { scheme, place, inputs, query, .. }: &Request,
         read: impl Fn(Digest) -> Result<Bytes, Stop>,
     ) -> Result<Answer, Stop> {
         let read = |kind| read(inputs.digest(kind));
@@ -64,7 +64,9 @@ impl Workbench {
             return Ok(chunk.answer(query, None));
         }
         let basis = once(&mut self.basis, || {
-            Basis::from_bytes(&read(InputKind::Basis)?).map(Arc::new).map_err(Stop::Refused)
+            Basis::from_bytes(*scheme, *place, &read(InputKind::Basis)?)
+                .map(Arc::new)
+                .map_err(Stop::Refused)
         })?;
         Ok(chunk.answer(query, Some(basis)))
     }

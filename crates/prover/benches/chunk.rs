@@ -8,7 +8,7 @@ use std::time::Instant;
 
 use shardproof_circuit::generate::{Generator, Kind};
 use shardproof_prover::fixture::{Fixture, check_chunk};
-use shardproof_prover::{Basis, Carried, Chunk, Progress, Schedule, Shard, slice};
+use shardproof_prover::{Carried, Chunk, Progress, Schedule, Shard, slice};
 
 const RUNS: usize = 5;
 
@@ -56,7 +56,7 @@ fn measure(kind: Kind, log_chunk: u8) {
     let mut run = || {
         let shard =
             Arc::new(keys.time("shard", || Shard::from_bytes(&cut.shards[middle]).unwrap()));
-        let basis = keys.time("basis", || Basis::from_bytes(&cut.bases[middle]).unwrap());
+        let basis = keys.time("basis", || cut.basis(middle as u32));
         let load = || Chunk::new(place, shard.clone(), &cut.slices[middle]).unwrap();
         let mut chunk = job.time("load", load);
         for (barrier, (query, _)) in own.iter().enumerate() {

@@ -3,7 +3,7 @@
 use shardproof_verifier::encoding::{Reader, scalar_word, write_g1, write_scalar};
 use shardproof_verifier::{COLUMNS, DecodeError, Fr, G1Affine};
 
-use crate::{Place, Query, grid};
+use crate::{Place, Query, Share, grid};
 
 /// A chunk's share of one step.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -19,8 +19,8 @@ pub enum Answer {
     Grid(Vec<Fr>),
     /// The rows that are left after binding.
     Table(Vec<[Fr; COLUMNS]>),
-    /// One quotient commitment for each of the chunk's variables.
-    Opening(Vec<G1Affine>),
+    /// What one stage of the opening asks for.
+    Opening(Share),
     Refusal(Refusal),
 }
 
@@ -54,11 +54,15 @@ impl Answer {
         out
     }
 
+    pub(crate) fn share(&self) -> Option<&Share> {
+        if let Self::Opening(share) = self { Some(share) } else { None }
+    }
+
     pub(crate) fn points(&self) -> &[G1Affine] {
         match self {
             Self::Wires(points) => points,
             Self::Helper { commitment, .. } => std::slice::from_ref(commitment),
-            Self::Opening(points) => points,
+            Self::Opening(share) => &share.points,
             Self::Grid(_) | Self::Table(_) | Self::Refusal(_) => &[],
         }
     }
@@ -68,7 +72,8 @@ impl Answer {
             Self::Helper { sum, .. } => std::slice::from_ref(sum),
             Self::Grid(values) => values,
             Self::Table(rows) => rows.as_flattened(),
-            Self::Wires(_) | Self::Opening(_) | Self::Refusal(_) => &[],
+            Self::Opening(share) => &share.scalars,
+            Self::Wires(_) | Self::Refusal(_) => &[],
         }
     }
 
@@ -113,7 +118,7 @@ impl Answer {
             Query::Table { r, .. } => {
                 Self::Table(from.list(1 << (variables - r.len()), |row| row.array(Reader::scalar))?)
             }
-            Query::Open { .. } => Self::Opening(from.list(variables, Reader::g1)?),
+            Query::Open { stage, .. } => Self::Opening(stage.read_share(place, from)?),
         })
     }
 }

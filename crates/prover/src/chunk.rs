@@ -13,7 +13,7 @@ use crate::rows::{self, Bound, ShardRows};
 use crate::sum_check::Rounds;
 use crate::table::Table;
 use crate::{
-    Answer, Basis, InputKind, Place, Query, Refusal, Shard, gates, helper, packing, wires,
+    Answer, Basis, InputKind, Place, Query, Refusal, Scheme, Shard, gates, helper, packing, wires,
 };
 
 /// A table is kept from this many bound variables on. A larger one costs as much to write out as to
@@ -22,6 +22,7 @@ const KEPT_FROM: usize = 3;
 
 /// The answer to one request from its bytes alone, as a judge needs it.
 pub fn replay(
+    scheme: Scheme,
     place: Place,
     shard: &[u8],
     slice: &[u8],
@@ -30,7 +31,9 @@ pub fn replay(
 ) -> Answer {
     match Chunk::from_inputs(place, [(InputKind::Shard, shard), (InputKind::Slice, slice)]) {
         Ok(mut chunk) => {
-            let basis = basis.filter(|_| query.has_msm()).map(Basis::from_bytes);
+            let basis = basis
+                .filter(|_| query.has_msm())
+                .map(|bytes| Basis::from_bytes(scheme, place, bytes));
             chunk.answer(query, basis.and_then(Result::ok).as_ref())
         }
         Err(refusal) => Answer::Refusal(refusal),
@@ -129,9 +132,10 @@ impl Chunk {
             Query::Table { wiring, r } => {
                 Answer::Table(self.table(wiring, r)?.rows(1 << (variables - r.len())))
             }
-            Query::Open { wiring, r, lambda } => {
+            Query::Open { wiring, r, lambda, stage } => {
                 let helper = self.helper(wiring)?;
-                Answer::Opening(basis?.open(rows::mix(&self.rows(&helper), *lambda), r))
+                let mixed = rows::mix(&self.rows(&helper), *lambda);
+                Answer::Opening(stage.answer(self.place, mixed, r, basis.ok())?)
             }
         })
     }

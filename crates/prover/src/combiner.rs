@@ -6,14 +6,14 @@ use std::sync::Arc;
 use ark_bn254::G1Projective;
 use ark_ec::CurveGroup;
 use ark_ff::{AdditiveGroup, Field};
-use shardproof_kernels::Bases;
 use shardproof_verifier::opening::mix_values;
-use shardproof_verifier::{COLUMNS, Fr, G1Affine, Proof, Transcript, VerifyingKey, Wiring};
+use shardproof_verifier::{COLUMNS, Fr, G1Affine, NODES, Proof, Transcript, VerifyingKey, Wiring};
 
+use crate::commitment::{CombiningKey, Opened, Opener};
 use crate::grid::{self, Grid};
 use crate::sum_check::Rounds;
 use crate::table::Table;
-use crate::{Answer, Basis, CutKey, Plan, Query, Schedule};
+use crate::{Answer, CutKey, Plan, Query, Schedule};
 
 /// A proof in the making, waiting at a barrier. It is a value: keep a copy to rewind to.
 #[derive(Clone)]
@@ -26,14 +26,18 @@ pub struct Combiner {
     z: Vec<Fr>,
     r: Vec<Fr>,
     grids_done: usize,
-    /// Complete up to the barrier, except that the last quotients are known before the first.
-    proof: Proof,
+    wires: [G1Affine; 3],
+    helper: G1Affine,
+    rounds: Vec<[Fr; NODES]>,
+    evals: [Fr; COLUMNS],
+    /// From the end of the sum-check on.
+    opener: Option<Opener>,
 }
 
 struct Cut {
     log_chunk: usize,
     chunks: usize,
-    units: Vec<G1Affine>,
+    combining: CombiningKey,
     schedule: Schedule,
 }
 
@@ -50,21 +54,21 @@ impl Combiner {
     /// The plan must be for this key.
     pub fn new(key: Arc<CutKey>, public: Vec<Fr>, plan: &Plan) -> Self {
         let schedule = plan.outline().schedule.clone();
-        Self::start(&key.verifying, key.units.clone(), key.chunks.len(), &public, schedule)
+        Self::start(&key.verifying, key.combining.clone(), key.chunks.len(), &public, schedule)
     }
 
-    /// `units` has a point for every chunk, and the first `chunks` of them hold gates.
+    /// The first `chunks` of the cut hold gates.
     pub(crate) fn start(
         key: &VerifyingKey,
-        units: Vec<G1Affine>,
+        combining: CombiningKey,
         chunks: usize,
         public: &[Fr],
         schedule: Schedule,
     ) -> Self {
-        let log_chunk = key.log_rows - units.len().ilog2() as u8;
+        let log_chunk = combining.log_chunk();
         assert!(schedule.fits(log_chunk), "{schedule:?} is not for chunks of 2^{log_chunk}");
         Self {
-            cut: Arc::new(Cut { log_chunk: log_chunk.into(), chunks, units, schedule }),
+            cut: Arc::new(Cut { log_chunk: log_chunk.into(), chunks, combining, schedule }),
             transcript: Transcript::new(key, public),
             barrier: 0,
             query: Query::Wires,
@@ -72,13 +76,11 @@ impl Combiner {
             z: Vec::new(),
             r: Vec::new(),
             grids_done: 0,
-            proof: Proof {
-                wires: Default::default(),
-                helper: Default::default(),
-                rounds: Vec::new(),
-                evals: Default::default(),
-                opening: Vec::new(),
-            },
+            wires: Default::default(),
+            helper: Default::default(),
+            rounds: Vec::new(),
+            evals: Default::default(),
+            opener: None,
         }
     }
 
@@ -100,12 +102,12 @@ impl Combiner {
         next.query = match self.query {
             Query::Wires => {
                 let sums = add_points(answers, 3);
-                next.proof.wires.copy_from_slice(&sums);
-                Query::Helper { wiring: next.transcript.wires(&next.proof.wires) }
+                next.wires.copy_from_slice(&sums);
+                Query::Helper { wiring: next.transcript.wires(&next.wires) }
             }
             Query::Helper { wiring } => {
-                next.proof.helper = add_points(answers, 1)[0];
-                (next.alpha, next.z) = next.transcript.helper(&next.proof.helper);
+                next.helper = add_points(answers, 1)[0];
+                (next.alpha, next.z) = next.transcript.helper(&next.helper);
                 next.sum_check_query(wiring)
             }
             Query::Rounds { wiring, width, .. } => {
@@ -121,9 +123,20 @@ impl Combiner {
                 let rows = answers.iter().flat_map(|answer| answer.scalars().as_chunks().0);
                 next.finish_sum_check(wiring, Table(rows.copied().collect()))
             }
-            Query::Open { .. } => {
-                next.proof.opening.splice(..0, add_points(answers, self.cut.log_chunk));
-                return Progress::Done(next.proof);
+            Query::Open { wiring, ref r, lambda, .. } => {
+                let shares: Vec<_> = answers.iter().filter_map(Answer::share).collect();
+                match self.opener.as_ref().expect("the sum-check has ended").absorb(&shares) {
+                    Opened::Next(opener) => Query::Open {
+                        wiring,
+                        r: r.clone(),
+                        lambda,
+                        stage: next.opener.insert(opener).stage(),
+                    },
+                    Opened::Done(opening) => {
+                        let Self { wires, helper, rounds, evals, .. } = next;
+                        return Progress::Done(Proof { wires, helper, rounds, evals, opening });
+                    }
+                }
             }
         };
         Progress::Next(next)
@@ -146,7 +159,7 @@ impl Combiner {
             let round = grid.round();
             let challenge = self.transcript.round(&round);
             grid.bind(challenge);
-            self.proof.rounds.push(round);
+            self.rounds.push(round);
             self.r.push(challenge);
         }
     }
@@ -164,13 +177,13 @@ impl Combiner {
         self.play_table(&wiring, &mut table, self.cut.log_chunk);
         let chunks: Vec<[Fr; COLUMNS]> = table.rows(self.cut.chunks);
         self.play_table(&wiring, &mut table, self.z.len());
-        self.proof.evals = table.rows(1)[0];
-        let lambda = self.transcript.evals(&self.proof.evals);
+        self.evals = table.rows(1)[0];
+        let lambda = self.transcript.evals(&self.evals);
 
-        let (near, far) = self.r.split_at(self.cut.log_chunk);
         let mixed = chunks.iter().map(|row| mix_values(row, lambda)).collect();
-        self.proof.opening = Basis::new(Bases::new(&self.cut.units)).open(mixed, far);
-        Query::Open { wiring, r: near.to_vec(), lambda }
+        let opener = Opener::new(&self.cut.combining, self.transcript.clone(), &self.r, mixed);
+        let stage = self.opener.insert(opener).stage();
+        Query::Open { wiring, r: self.r[..self.cut.log_chunk].to_vec(), lambda, stage }
     }
 }
 

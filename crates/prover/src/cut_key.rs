@@ -4,9 +4,10 @@ use shardproof_circuit::Digest;
 use shardproof_verifier::encoding::{Reader, write_g1};
 use shardproof_verifier::{DecodeError, FIXED, G1Affine, VerifyingKey};
 
+use crate::commitment::CombiningKey;
 use crate::{Input, InputKind, Inputs, Place, Scheme, packing};
 
-const MAGIC: [u8; 8] = *b"SPcutky1";
+const MAGIC: [u8; 8] = *b"SPcutky2";
 /// A gate with selectors and variables all of its own, its point of the basis, and its source.
 const KEY_BYTES_A_ROW: u64 = 272;
 
@@ -22,8 +23,7 @@ pub struct CutKey {
     pub witness_len: u32,
     /// The chunks that hold gates. The others answer zero to everything, and are never asked.
     pub chunks: Vec<ChunkKey>,
-    /// The sum of each chunk's basis, those of the padding included.
-    pub units: Vec<G1Affine>,
+    pub combining: CombiningKey,
 }
 
 /// The names of one chunk's inputs, and its share of the verifying key.
@@ -46,7 +46,7 @@ impl CutKey {
     }
 
     pub fn scheme(&self) -> Scheme {
-        Scheme::Pst
+        self.combining.scheme()
     }
 
     /// The inputs of a chunk whose part of the witness has this digest.
@@ -80,8 +80,11 @@ impl CutKey {
             out.extend(chunk.last_variable.to_be_bytes());
             chunk.fixed.iter().for_each(|point| write_g1(&mut out, point));
         }
-        self.units.iter().for_each(|point| write_g1(&mut out, point));
-        [out, self.verifying.to_bytes()].concat()
+        let verifying = self.verifying.to_bytes();
+        out.extend((verifying.len() as u32).to_be_bytes());
+        out.extend(verifying);
+        self.combining.write(&mut out);
+        out
     }
 
     pub fn from_bytes(bytes: &[u8]) -> Result<Self, DecodeError> {
@@ -98,12 +101,16 @@ impl CutKey {
             return Err(DecodeError::Header("size"));
         }
         let chunks = reader.list(gates.div_ceil(1 << log_chunk) as usize, ChunkKey::read)?;
-        let units = reader.list(1 << (log_rows - log_chunk), Reader::g1)?;
-        let verifying = VerifyingKey::from_bytes(reader.rest())?;
+        let length = u32::from_be_bytes(reader.bytes()?) as usize;
+        let (verifying, rest) =
+            reader.rest().split_at_checked(length).ok_or(DecodeError::Truncated)?;
+        let (verifying, mut reader) = (VerifyingKey::from_bytes(verifying)?, Reader::new(rest));
         if verifying.log_rows != log_rows {
             return Err(DecodeError::Header("number of rows"));
         }
-        Ok(Self { verifying, log_chunk, gates, witness_len, chunks, units })
+        let combining = CombiningKey::read(&mut reader, &verifying.opening, log_rows, log_chunk)?;
+        reader.finish()?;
+        Ok(Self { verifying, log_chunk, gates, witness_len, chunks, combining })
     }
 }
 

@@ -52,7 +52,7 @@ pub fn diagnose(key: &CutKey, mut history: History) -> Diagnosis {
     // The job does not fail on the workers' word for that, so the round after is computed again.
     let sums = tests(history[FIRST_ROUND].clone(), Scope::WholeAnswer).collect();
 
-    let table = history.swap_remove(history.len() - 2);
+    let table = history.swap_remove(history.len() - 1 - key.scheme().steps().len());
     let mut first: Vec<_> = tests(table, Scope::Wires)
         .zip(failed)
         .map(|((chunk, test), failed)| (chunk, failed.map_or(test, Examination::Replay)))

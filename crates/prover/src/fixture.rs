@@ -5,13 +5,13 @@ use std::sync::{Arc, Mutex};
 use rayon::prelude::*;
 use shardproof_circuit::generate::{Generator, Kind};
 use shardproof_circuit::{Circuit, Digest, Witness};
-use shardproof_verifier::{Fr, G1Affine, Proof, Wiring};
+use shardproof_verifier::{Fr, Proof};
 
-use crate::localize::{check_together, has_true_wires};
+use crate::localize::{check_together, has_true_wires, split_opening};
 use crate::{
     Answer, Basis, Carried, Check, Chunk, Combiner, CutKey, Examination, History, Input, InputKind,
-    Inputs, Place, Plan, Progress, Query, Refusal, Schedule, Setup, Shard, cut_keys, diagnose,
-    log_rows, slice_in_order,
+    Inputs, Place, Plan, Progress, Query, Refusal, Schedule, Scheme, Setup, Shard, Share, cut_keys,
+    diagnose, log_rows, slice_in_order,
 };
 
 /// The inputs of every chunk, on the insecure setup of seed 1. It panics if anything is amiss.
@@ -25,9 +25,14 @@ pub struct Fixture {
 }
 
 impl Fixture {
+    /// Under PST.
     pub fn new(circuit: &Circuit, witness: &Witness, log_chunk: u8) -> Self {
+        Self::under(Scheme::Pst, circuit, witness, log_chunk)
+    }
+
+    pub fn under(scheme: Scheme, circuit: &Circuit, witness: &Witness, log_chunk: u8) -> Self {
         let file = tempfile::NamedTempFile::new().unwrap();
-        let setup = Setup::insecure(file.path(), log_rows(circuit), 1, |_| ()).unwrap();
+        let setup = Setup::insecure(scheme, file.path(), log_rows(circuit), 1, |_| ()).unwrap();
         let inputs = Mutex::new(std::collections::BTreeMap::new());
         let keep = |chunk, shard: &[u8], basis: &[u8]| {
             inputs.lock().unwrap().insert(chunk, (shard.to_vec(), basis.to_vec()));
@@ -38,13 +43,23 @@ impl Fixture {
         Self { key, public: Vec::new(), shards, bases, slices: Vec::new() }.with_witness(witness)
     }
 
-    /// One batch of a generated circuit of seed 1.
+    /// One batch of a generated circuit of seed 1, under PST.
     pub fn generated(kind: Kind, gates: u64, batch: u64, log_chunk: u8) -> Self {
+        Self::generated_under(Scheme::Pst, kind, gates, batch, log_chunk)
+    }
+
+    pub fn generated_under(
+        scheme: Scheme,
+        kind: Kind,
+        gates: u64,
+        batch: u64,
+        log_chunk: u8,
+    ) -> Self {
         let (folder, generator) =
             (tempfile::tempdir().unwrap(), Generator::new(kind, gates, 1).unwrap());
         let circuit = generator.write_circuit(folder.path().join("circuit")).unwrap();
         let witness = generator.write_witness(batch, folder.path().join("wtns")).unwrap();
-        Self::new(&circuit, &witness, log_chunk)
+        Self::under(scheme, &circuit, &witness, log_chunk)
     }
 
     /// The same circuit with another statement.
@@ -61,7 +76,8 @@ impl Fixture {
     }
 
     pub fn basis(&self, chunk: u32) -> Basis {
-        Basis::from_bytes(&self.bases[chunk as usize]).unwrap()
+        Basis::from_bytes(self.key.scheme(), self.key.place(chunk), &self.bases[chunk as usize])
+            .unwrap()
     }
 
     /// The bytes of a chunk's inputs, in order.
@@ -127,16 +143,19 @@ pub fn inputs(digests: [Digest; 3]) -> Inputs {
 /// The checks of the first pass for one chunk alone, to measure what they cost.
 pub fn check_chunk(key: &CutKey, own: &[(&Query, &Answer)], truth: &mut Chunk) -> bool {
     check_together(key, &[(truth.place().chunk, own.to_vec())])[0].is_none()
-        && matches!(own, [.., (query, table), _] if has_true_wires(query, table, truth))
+        && matches!(split_opening(own).0, [.., (query, table)] if has_true_wires(query, table, truth))
 }
 
-/// The helper column's share of an opening, from a chunk's shard, slice and basis.
+/// The helper column's part of the answer to a query of the opening, before it is weighted, from a
+/// chunk's shard, slice and basis.
 pub fn open_helper(
+    scheme: Scheme,
     place: Place,
     [shard, slice, basis]: [&[u8]; 3],
-    wiring: &Wiring,
-    r: &[Fr],
-) -> Result<Vec<G1Affine>, Refusal> {
+    query: &Query,
+) -> Result<Share, Refusal> {
+    let Query::Open { wiring, r, stage, .. } = query else { return Err(Refusal::MalformedQuery) };
     let mut chunk = Chunk::new(place, Arc::new(Shard::from_bytes(shard)?), slice)?;
-    Ok(Basis::from_bytes(basis)?.open(chunk.helper(wiring)?.to_vec(), r))
+    let basis = Basis::from_bytes(scheme, place, basis).ok();
+    stage.answer(place, chunk.helper(wiring)?.to_vec(), r, basis.as_ref())
 }

@@ -11,9 +11,8 @@ use shardproof_verifier::{FIXED, Fr, G1Affine, VerifyingKey};
 
 use crate::cutter::{cut, log_rows};
 use crate::rows::{ADDRESSES, MULTS};
-use crate::setup::checked_points;
 use crate::shard::Row;
-use crate::{ChunkKey, CutKey, Setup, Shard};
+use crate::{ChunkKey, CutKey, Place, Setup, Shard};
 
 /// Cuts the circuit into chunks of `2^log_chunk` rows, or into one if it is smaller than that.
 /// `sink` gets each chunk's number, shard and basis, from several threads and in no exact order.
@@ -32,9 +31,9 @@ pub fn cut_keys(
     }
     let log_chunk = log_chunk.min(log_rows);
     let chunk_key = |chunk: u32, shard: Shard| {
-        let basis =
-            setup.point_bytes(log_rows, shard.first_row..shard.first_row + (1 << log_chunk))?;
-        let fixed = commit_fixed(&shard, &checked_points(&basis)?);
+        let place = Place { log_rows, log_chunk, chunk };
+        let basis = setup.basis_bytes(place)?;
+        let fixed = commit_fixed(&shard, setup.decode_basis(place, &basis)?.rows());
         let (last_variable, shard) = (shard.last_variable(), shard.to_bytes());
         sink(chunk, &shard, &basis)?;
         let (shard_bytes, basis_bytes) = (shard.len() as u64, basis.len() as u64);
@@ -53,10 +52,17 @@ pub fn cut_keys(
         public_inputs: circuit.public_inputs() as usize,
         insecure: setup.is_insecure(),
         fixed: std::array::from_fn(|column| total(column).into_affine()),
-        tau: setup.tau(log_rows).to_vec(),
+        opening: setup.opening_key(log_rows),
     };
-    let units = setup.points(log_rows - log_chunk, 0..1 << (log_rows - log_chunk))?;
-    Ok(CutKey { verifying, log_chunk, gates, witness_len: circuit.witness_len(), chunks, units })
+    let combining = setup.combining_key(log_rows, log_chunk)?;
+    Ok(CutKey {
+        verifying,
+        log_chunk,
+        gates,
+        witness_len: circuit.witness_len(),
+        chunks,
+        combining,
+    })
 }
 
 fn commit_fixed(shard: &Shard, bases: &Bases) -> [G1Affine; FIXED] {

@@ -12,9 +12,9 @@
 #![forbid(unsafe_code)]
 
 mod answer;
-mod basis;
 mod chunk;
 mod combiner;
+pub mod commitment;
 mod cut_key;
 mod cutter;
 mod diagnosis;
@@ -28,15 +28,12 @@ mod keygen;
 mod local;
 mod localize;
 mod multilinear;
-mod openings;
 mod packing;
 mod place;
 mod plan;
 mod query;
 mod rows;
 mod schedule;
-mod scheme;
-mod setup;
 mod shard;
 mod slicer;
 mod sum_check;
@@ -45,9 +42,9 @@ mod wires;
 mod words;
 
 pub use answer::{Answer, Refusal};
-pub use basis::Basis;
 pub use chunk::{Chunk, replay};
 pub use combiner::{Combiner, Progress};
+pub use commitment::{Basis, PstSetup, Scheme, Setup, Share, Stage};
 pub use cut_key::{ChunkKey, CutKey};
 pub use cutter::log_rows;
 pub use diagnosis::{Diagnosis, Examination, History, Test, diagnose};
@@ -59,7 +56,5 @@ pub use place::Place;
 pub use plan::{BarrierPlan, Footprint, Grouping, Outline, Plan};
 pub use query::{MAX_LOG_TABLE, MAX_WIDTH, Query, Step};
 pub use schedule::Schedule;
-pub use scheme::Scheme;
-pub use setup::Setup;
 pub use shard::Shard;
 pub use slicer::{Carried, SliceError, slice, slice_in_order};

@@ -11,7 +11,6 @@ use shardproof_circuit::{Circuit, Error, Result, Witness};
 use shardproof_verifier::{VerifiedProof, VerifyingKey, verify};
 
 use crate::cutter::{cut, log_rows};
-use crate::setup::checked_points;
 use crate::{
     Answer, Basis, Carried, Chunk, Combiner, Place, Progress, Query, Schedule, Setup, Shard,
     SliceError, cut_keys, slice_in_order,
@@ -50,8 +49,7 @@ impl Keys {
         fs::create_dir_all(folder)?;
         let draft = tempfile::tempdir_in(folder)?;
         circuit.write_to(draft.path().join(CIRCUIT))?;
-        let top = |range| setup.points(key.log_rows, range);
-        Setup::write(draft.path().join(SETUP), &key.tau, key.insecure, top)?;
+        setup.write_for(key.log_rows, draft.path().join(SETUP))?;
         fs::write(draft.path().join(VERIFYING_KEY), key.to_bytes())?;
         for name in [CIRCUIT, SETUP, VERIFYING_KEY] {
             fs::rename(draft.path().join(name), folder.join(name))?;
@@ -65,7 +63,8 @@ impl Keys {
             .map_err(|error| Error::Malformed(format!("{VERIFYING_KEY}: {error}")))?;
         let (circuit, setup) =
             (Circuit::open(folder.join(CIRCUIT))?, Setup::open(folder.join(SETUP))?);
-        if log_rows(&circuit) != verifying.log_rows || setup.tau(setup.log_rows()) != verifying.tau
+        if [log_rows(&circuit), setup.log_rows()] != [verifying.log_rows; 2]
+            || setup.opening_key(verifying.log_rows) != verifying.opening
         {
             return Err(mismatch("their sizes or setups differ"));
         }
@@ -87,8 +86,8 @@ impl Keys {
         let inputs = self.slice(witness, log_chunk, &progress)?;
         let (log_rows, count) = (self.verifying.log_rows, inputs.ends.len() / 2);
         let public = witness.public(self.circuit.public_inputs())?;
-        let units = self.setup.points(log_rows - log_chunk, 0..1 << (log_rows - log_chunk))?;
-        let mut combiner = Combiner::start(&self.verifying, units, count, &public, schedule);
+        let combining = self.setup.combining_key(log_rows, log_chunk)?;
+        let mut combiner = Combiner::start(&self.verifying, combining, count, &public, schedule);
 
         let threads = rayon::current_num_threads();
         let mut kept: Vec<Loaded> = (0..threads).map(|_| Loaded::default()).collect();
@@ -137,9 +136,7 @@ impl Keys {
         query: &Query,
     ) -> Result<Answer> {
         if query.has_msm() && loaded.basis.is_none() {
-            let rows = place.first_row()..place.first_row() + (1 << place.log_chunk);
-            loaded.basis =
-                Some(Basis::new(checked_points(&self.setup.point_bytes(place.log_rows, rows)?)?));
+            loaded.basis = Some(self.setup.basis(place)?);
         }
         let chunk = match &mut loaded.chunk {
             Some(chunk) => chunk,

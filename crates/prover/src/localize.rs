@@ -9,11 +9,12 @@ use std::fmt;
 use ark_ff::{AdditiveGroup, Field};
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
+use shardproof_verifier::opening::mix_values;
 use shardproof_verifier::{Fr, eq, interpolate, summand};
 
+use crate::commitment::{Claim, false_claims};
 use crate::grid::{self, Grid};
 use crate::multilinear::{bind, eq_at, eq_table};
-use crate::openings::{Claim, false_claims};
 use crate::rows::{HELPER, WIRES};
 use crate::{Answer, Chunk, CutKey, History, Query};
 
@@ -55,9 +56,9 @@ pub(crate) fn check_together(
     chunks: &[(u32, Vec<(&Query, &Answer)>)],
 ) -> Vec<Option<Check>> {
     let claims: Vec<_> =
-        chunks.par_iter().filter_map(|(chunk, own)| Claim::new(key, *chunk, own)).collect();
+        chunks.par_iter().filter_map(|(chunk, own)| claim(key, *chunk, own)).collect();
     let mut opened: BTreeSet<_> = claims.iter().map(|claim| claim.chunk).collect();
-    for chunk in false_claims(&key.verifying.tau, &claims) {
+    for chunk in false_claims(&key.combining, &claims) {
         opened.remove(&chunk);
     }
     let check = |(chunk, own): &(u32, Vec<_>)| match opened.contains(chunk) {
@@ -67,14 +68,45 @@ pub(crate) fn check_together(
     chunks.par_iter().map(check).collect()
 }
 
+/// The barriers before the opening, and those of it.
+pub(crate) fn split_opening<'a, 'b>(history: &'b Own<'a>) -> (&'b Own<'a>, &'b Own<'a>) {
+    history.split_at(history.partition_point(|(query, _)| !matches!(query, Query::Open { .. })))
+}
+
+/// `None` unless `history` is that of a whole attempt.
+fn claim<'a>(key: &CutKey, chunk: u32, history: &Own<'a>) -> Option<Claim<'a>> {
+    let (
+        [
+            (_, Answer::Wires(wires)),
+            (_, Answer::Helper { commitment, .. }),
+            ..,
+            (Query::Table { r: bound, .. }, Answer::Table(rows)),
+        ],
+        opening @ [(Query::Open { r: point, lambda, .. }, _), ..],
+    ) = split_opening(history)
+    else {
+        return None;
+    };
+    let commitments = key.chunks[chunk as usize].fixed.iter().chain(wires).chain([commitment]);
+    let weights = std::iter::successors(Some(Fr::ONE), |weight| Some(*weight * lambda));
+    let mixed = rows.iter().map(|row| mix_values(row, *lambda)).collect();
+    let value = bind(mixed, &point[bound.len()..]).iter().sum();
+    let shares = opening.iter().map(|&(query, answer)| match query {
+        Query::Open { stage, .. } => Some((stage, answer.share()?)),
+        _ => None,
+    });
+    let (terms, shares) =
+        (commitments.copied().zip(weights).collect(), shares.collect::<Option<_>>()?);
+    Some(Claim { chunk, point, terms, value, shares })
+}
+
 fn sum_check_holds(key: &CutKey, chunk: u32, history: &Own) -> bool {
     let [
         _,
         (_, Answer::Helper { sum, .. }),
         grids @ ..,
         (Query::Table { wiring, r: point }, Answer::Table(rows)),
-        _,
-    ] = history
+    ] = split_opening(history).0
     else {
         return false;
     };

@@ -1,11 +1,10 @@
 //! Multilinear polynomials as their values on the cube, the lowest variable in the lowest bit of
 //! the index. A list that is shorter than the cube continues with zeros: padding is never stored.
 
-use ark_ec::CurveGroup;
 use ark_ff::{AdditiveGroup, Field};
 use rayon::prelude::*;
-use shardproof_kernels::{Bases, Kernel, Packed, Pass};
-use shardproof_verifier::{Fr, G1Affine};
+use shardproof_kernels::{Kernel, Packed, Pass};
+use shardproof_verifier::Fr;
 
 /// The fewest items worth handing to another thread.
 pub(crate) const GRAIN: usize = 1024;
@@ -30,7 +29,7 @@ pub(crate) fn eq_table(point: &[Fr], scale: Fr, length: usize) -> Vec<Fr> {
 }
 
 /// Binds the lowest variable to `r`. Also gives the slopes along it.
-fn fold(values: &[Fr], r: Fr) -> (Vec<Fr>, Vec<Fr>) {
+pub(crate) fn fold(values: &[Fr], r: Fr) -> (Vec<Fr>, Vec<Fr>) {
     let zeros = || vec![Fr::ZERO; values.len().div_ceil(2)];
     let (mut folded, mut slopes) = (zeros(), zeros());
     (values.par_chunks(2 * GRAIN), folded.par_chunks_mut(GRAIN), slopes.par_chunks_mut(GRAIN))
@@ -67,17 +66,4 @@ impl Pass for Fold<'_> {
 /// Binds the lowest variables to `point`.
 pub(crate) fn bind(values: Vec<Fr>, point: &[Fr]) -> Vec<Fr> {
     point.iter().fold(values, |values, &r| fold(&values, r).0)
-}
-
-/// Commitments to the `q_i` of `f − f(point) = Σ (X_i − point_i)·q_i`. Quotient `i` is the slope
-/// along variable `i` once the earlier ones are bound, and `bases[i]` is its basis.
-pub(crate) fn quotients(mut values: Vec<Fr>, point: &[Fr], bases: &[Bases]) -> Vec<G1Affine> {
-    let mut slopes: Vec<Vec<Fr>> = Vec::new();
-    for &r in point {
-        let level;
-        (values, level) = fold(&values, r);
-        slopes.push(level);
-    }
-    let commit = |(slopes, bases): (&Vec<Fr>, &Bases)| bases.msm(slopes);
-    CurveGroup::normalize_batch(&slopes.par_iter().zip(bases).map(commit).collect::<Vec<_>>())
 }

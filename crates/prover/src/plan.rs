@@ -40,7 +40,7 @@ pub struct BarrierPlan {
     pub cost: Duration,
     /// Otherwise it is field work only.
     pub has_msm: bool,
-    /// Whether a challenge depends on its answers. If not, a lie is repaired without a rerun.
+    /// Whether a later query depends on its answers. If not, a lie is repaired without a rerun.
     pub feeds_challenge: bool,
 }
 
@@ -116,6 +116,6 @@ impl From<Outline> for Plan {
                 feeds_challenge: step != Step::Open,
             }
         };
-        Self { barriers: outline.schedule.steps().map(barrier).collect(), outline }
+        Self { barriers: outline.schedule.steps(outline.scheme).map(barrier).collect(), outline }
     }
 }

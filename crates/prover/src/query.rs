@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use shardproof_verifier::encoding::{Reader, write_scalar};
 use shardproof_verifier::{DecodeError, Fr, MAX_LOG_ROWS, Wiring};
 
-use crate::{InputKind, Place, Refusal};
+use crate::{InputKind, Place, Refusal, Stage};
 
 /// The most rounds that one query may ask for: a grid grows fivefold with each.
 pub const MAX_WIDTH: u8 = 4;
@@ -25,8 +25,8 @@ pub enum Query {
     Rounds { wiring: Wiring, alpha: Fr, z: Vec<Fr>, r: Vec<Fr>, width: u8 },
     /// All columns bound at `r`: the evaluations, when `r` binds the whole chunk.
     Table { wiring: Wiring, r: Vec<Fr> },
-    /// Open the columns, mixed by powers of `lambda`, at `r`.
-    Open { wiring: Wiring, r: Vec<Fr>, lambda: Fr },
+    /// One stage of opening the columns, mixed by powers of `lambda`, at `r`.
+    Open { wiring: Wiring, r: Vec<Fr>, lambda: Fr, stage: Stage },
 }
 
 /// The kind of a query.
@@ -73,7 +73,7 @@ impl Query {
             Self::Helper { .. } => Step::Helper,
             Self::Rounds { .. } => Step::Rounds,
             Self::Table { .. } => Step::Table,
-            Self::Open { .. } => Step::Open,
+            Self::Open { stage, .. } => stage.step(),
         }
     }
 
@@ -106,7 +106,7 @@ impl Query {
                 Self::Table { r, .. } => {
                     (r.len()..=r.len() + usize::from(MAX_LOG_TABLE)).contains(&variables)
                 }
-                Self::Open { r, .. } => r.len() == variables,
+                Self::Open { r, stage, .. } => r.len() == variables && stage.fits(place),
             }
     }
 
@@ -117,7 +117,7 @@ impl Query {
             Self::Helper { wiring } => (1, Some(wiring), None, &[]),
             Self::Rounds { wiring, alpha, z, r, .. } => (2, Some(wiring), Some(alpha), &[z, r]),
             Self::Table { wiring, r } => (3, Some(wiring), None, &[r]),
-            Self::Open { wiring, r, lambda } => (4, Some(wiring), Some(lambda), &[r]),
+            Self::Open { wiring, r, lambda, .. } => (4, Some(wiring), Some(lambda), &[r]),
         };
         let mut out = vec![tag];
         let scalars = wiring.into_iter().flat_map(|wiring| [&wiring.beta, &wiring.gamma]);
@@ -126,8 +126,10 @@ impl Query {
             out.push(point.len().try_into().unwrap_or(u8::MAX));
             point.iter().for_each(|coordinate| write_scalar(&mut out, coordinate));
         }
-        if let Self::Rounds { width, .. } = self {
-            out.push(*width);
+        match self {
+            Self::Rounds { width, .. } => out.push(*width),
+            Self::Open { stage, .. } => stage.write(&mut out),
+            _ => {}
         }
         out
     }
@@ -156,6 +158,7 @@ impl Query {
                 wiring: read_wiring(from)?,
                 lambda: from.scalar()?,
                 r: read_point(from)?,
+                stage: Stage::read(from)?,
             },
             _ => return Err(DecodeError::Header("step")),
         })

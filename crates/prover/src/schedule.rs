@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{MAX_LOG_TABLE, MAX_WIDTH, Query, Step};
+use crate::{MAX_LOG_TABLE, MAX_WIDTH, Query, Scheme, Step};
 
 /// The widths of the `Rounds` steps. The variables that they leave unbound go as a `Table`.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -27,23 +27,24 @@ impl Schedule {
         Self(widths)
     }
 
-    pub fn barriers(&self) -> usize {
-        self.steps().count()
+    pub fn barriers(&self, scheme: Scheme) -> usize {
+        self.steps(scheme).count()
     }
 
     /// The step of each barrier, and for rounds how many variables are bound before them.
-    pub(crate) fn steps(&self) -> impl Iterator<Item = (Step, usize)> {
+    pub(crate) fn steps(&self, scheme: Scheme) -> impl Iterator<Item = (Step, usize)> {
         let rounds = self.0.iter().scan(0, |bound, &width| {
             Some((Step::Rounds, std::mem::replace(bound, *bound + usize::from(width))))
         });
-        let (before, after) = ([Step::Wires, Step::Helper], [Step::Table, Step::Open]);
-        before.map(|step| (step, 0)).into_iter().chain(rounds).chain(after.map(|step| (step, 0)))
+        let before = [Step::Wires, Step::Helper].map(|step| (step, 0));
+        let after = [Step::Table].iter().chain(scheme.steps()).map(|&step| (step, 0));
+        before.into_iter().chain(rounds).chain(after)
     }
 
     /// The barrier at which this schedule asks such a query, if it ever does.
-    pub fn barrier_of(&self, query: &Query) -> Option<usize> {
+    pub fn barrier_of(&self, scheme: Scheme, query: &Query) -> Option<usize> {
         let bound = if let Query::Rounds { r, .. } = query { r.len() } else { 0 };
-        self.steps().position(|planned| planned == (query.step(), bound))
+        self.steps(scheme).position(|planned| planned == (query.step(), bound))
     }
 
     /// Whether chunks of `2^log_chunk` rows would answer every query of this schedule.

@@ -38,7 +38,7 @@ pub enum DecodeError {
     NotAKey,
     #[error("the header's {0} is out of range")]
     Header(&'static str),
-    #[error("no proof is {0} bytes long: it is cut off, has trailing bytes or is another file")]
+    #[error("no proof for this key is {0} bytes long: it is cut off, too long, or for another key")]
     ProofLength(usize),
     #[error("public input {0} is not a plain decimal number below the order of the BN254 group")]
     PublicInput(usize),

@@ -2,8 +2,9 @@
 
 use sha3::{Digest, Keccak256};
 
-use crate::encoding::{Reader, Word, integer_word, write_g1, write_g2};
-use crate::{DecodeError, FIXED, G1Affine, G2Affine};
+use crate::encoding::{Reader, Word, integer_word, write_g1};
+use crate::opening::OpeningKey;
+use crate::{DecodeError, FIXED, G1Affine};
 
 /// A circuit has at most 2^32 rows.
 pub const MAX_LOG_ROWS: u8 = 32;
@@ -21,8 +22,8 @@ pub struct VerifyingKey {
     pub insecure: bool,
     /// Commitments to `ql qr qo qm qc addr0-2 mult0-2`.
     pub fixed: [G1Affine; FIXED],
-    /// `τ_i·G2` for each of the `log_rows` variables, lowest first.
-    pub tau: Vec<G2Affine>,
+    /// The commitment scheme, and its points.
+    pub opening: OpeningKey,
 }
 
 impl VerifyingKey {
@@ -33,7 +34,7 @@ impl VerifyingKey {
         let mut out = MAGIC.to_vec();
         out.extend(header.into_iter().flat_map(integer_word));
         self.fixed.iter().for_each(|point| write_g1(&mut out, point));
-        self.tau.iter().for_each(|point| write_g2(&mut out, point));
+        self.opening.write(&mut out);
         out
     }
 
@@ -47,9 +48,9 @@ impl VerifyingKey {
         let public_inputs = reader.integer("number of public inputs", 0xffff_ffff)?;
         let insecure = reader.integer("insecure flag", 1u8)? == 1;
         let fixed = reader.array(Reader::g1)?;
-        let tau = reader.list(log_rows.into(), Reader::g2)?;
+        let opening = OpeningKey::read(&mut reader, log_rows)?;
         reader.finish()?;
-        Ok(Self { log_rows, public_inputs, insecure, fixed, tau })
+        Ok(Self { log_rows, public_inputs, insecure, fixed, opening })
     }
 
     /// Keccak-256 of the encoding: the key as the transcript absorbs it.

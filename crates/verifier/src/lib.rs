@@ -28,7 +28,6 @@ mod verify;
 pub use ark_bn254::{Fr, G1Affine, G2Affine};
 pub use encoding::DecodeError;
 pub use key::{MAX_LOG_ROWS, VerifyingKey};
-pub use opening::opens;
 pub use proof::Proof;
 pub use public::{format_public, parse_public};
 pub use relation::{COLUMNS, FIXED, NODES, Wiring, eq, interpolate, public_reads, summand};

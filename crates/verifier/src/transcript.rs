@@ -57,14 +57,14 @@ impl Transcript {
         self.challenge(0)
     }
 
-    fn absorb<T>(&mut self, items: &[T], write: fn(&mut Vec<u8>, &T)) {
+    pub(crate) fn absorb<T>(&mut self, items: &[T], write: fn(&mut Vec<u8>, &T)) {
         let mut message = Vec::new();
         items.iter().for_each(|item| write(&mut message, item));
         self.state = self.hash(&message);
     }
 
     // Every message has two words or more, so a challenge's preimage is never a state's.
-    fn challenge(&self, index: u8) -> Fr {
+    pub(crate) fn challenge(&self, index: u8) -> Fr {
         Fr::from_be_bytes_mod_order(&self.hash(&integer_word(index.into())))
     }
 

@@ -1,11 +1,10 @@
 //! The verifier, step for step as in `docs/protocol.md`.
 
-use ark_ec::AffineRepr;
 use ark_ff::Field;
 
-use crate::opening::{mix_commitments, mix_values, opens};
+use crate::opening::{mix_commitments, mix_values};
 use crate::relation::{eq, interpolate, public_reads, summand};
-use crate::{Fr, G1Affine, Proof, Transcript, VerifyingKey};
+use crate::{Fr, Proof, Transcript, VerifyingKey};
 
 /// A proof that [`verify`] has accepted. Nothing else makes one.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -45,7 +44,9 @@ pub fn verify(
     if public.len() != key.public_inputs {
         return Err(Rejection::PublicCount { expected: key.public_inputs, found: public.len() });
     }
-    if [proof.rounds.len(), proof.opening.len(), key.tau.len()] != [usize::from(key.log_rows); 3] {
+    if proof.rounds.len() != usize::from(key.log_rows)
+        || !key.opening.fits(key.log_rows, &proof.opening)
+    {
         return Err(Rejection::Shape { log_rows: key.log_rows });
     }
 
@@ -74,7 +75,7 @@ pub fn verify(
     let commitments = [key.fixed.as_slice(), &proof.wires, &[proof.helper]].concat();
     let commitment = mix_commitments(&commitments, lambda);
     let value = mix_values(&proof.evals, lambda);
-    if !opens(&key.tau, commitment, value, G1Affine::generator(), &point, &proof.opening) {
+    if !key.opening.opens(transcript, commitment, value, &point, &proof.opening) {
         return Err(Rejection::Opening);
     }
     Ok(VerifiedProof(proof.clone()))

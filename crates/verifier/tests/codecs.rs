@@ -4,6 +4,7 @@ use shardproof_laws::Codec;
 use shardproof_laws::proptest::{array::uniform, collection::vec, prelude::*};
 use shardproof_laws::values::{point, scalar};
 use shardproof_verifier::encoding::{Reader, integer_word, write_g1, write_g2, write_scalar};
+use shardproof_verifier::opening::{Opening, OpeningKey};
 use shardproof_verifier::{
     DecodeError, Fr, G1Affine, MAX_LOG_ROWS, Proof, VerifyingKey, format_public, parse_public,
 };
@@ -40,7 +41,7 @@ fn verifying_keys() {
             public_inputs: inputs as usize,
             insecure,
             fixed,
-            tau,
+            opening: OpeningKey::Pst(tau),
         },
     );
     Codec::new(VerifyingKey::to_bytes, |bytes| VerifyingKey::from_bytes(bytes).ok())
@@ -53,10 +54,20 @@ fn proofs() {
     let proofs = (uniform(point()), point(), uniform(scalar()), variables).prop_map(
         |(wires, helper, evals, variables)| {
             let (rounds, opening) = variables.into_iter().unzip();
-            Proof { wires, helper, rounds, evals, opening }
+            Proof { wires, helper, rounds, evals, opening: Opening::Pst(opening) }
         },
     );
-    Codec::new(Proof::to_bytes, |bytes| Proof::from_bytes(bytes).ok()).is_canonical(proofs);
+    let decode = |Proof { rounds, .. }: &Proof, bytes: &[u8]| {
+        let key = VerifyingKey {
+            log_rows: rounds.len() as u8,
+            public_inputs: 0,
+            insecure: true,
+            fixed: Default::default(),
+            opening: OpeningKey::Pst(vec![Default::default(); rounds.len()]),
+        };
+        Proof::from_bytes(&key, bytes).ok()
+    };
+    Codec::shaped(Proof::to_bytes, decode).is_canonical(proofs);
 }
 
 #[test]

@@ -3,6 +3,7 @@
 use ark_bn254::Fq2;
 use ark_ec::AffineRepr;
 use ark_ff::PrimeField;
+use shardproof_verifier::opening::OpeningKey;
 use shardproof_verifier::{
     DecodeError, FIXED, Fr, G1Affine, G2Affine, VerifyingKey, format_public, parse_public,
 };
@@ -10,8 +11,8 @@ use shardproof_verifier::{
 fn key() -> VerifyingKey {
     let mut fixed = [G1Affine::generator(); FIXED];
     fixed[4] = G1Affine::identity();
-    let tau = vec![G2Affine::generator(), -G2Affine::generator()];
-    VerifyingKey { log_rows: 2, public_inputs: 3, insecure: true, fixed, tau }
+    let opening = OpeningKey::Pst(vec![G2Affine::generator(), -G2Affine::generator()]);
+    VerifyingKey { log_rows: 2, public_inputs: 3, insecure: true, fixed, opening }
 }
 
 #[test]
@@ -55,7 +56,7 @@ fn a_header_that_lies_is_refused() {
 fn a_point_of_the_twist_outside_g2_is_refused() {
     let mut key = key();
     let on_twist = |x: u8| G2Affine::get_point_from_x_unchecked(Fq2::from(x), true);
-    key.tau[0] = (1..100).find_map(on_twist).unwrap();
+    key.opening = OpeningKey::Pst(vec![(1..100).find_map(on_twist).unwrap(); 2]);
     assert_eq!(VerifyingKey::from_bytes(&key.to_bytes()), Err(DecodeError::OutsideSubgroup));
 }
 

@@ -40,7 +40,8 @@ fn try_to_frame(worker: &mut Harness<Core>, request: &Request) -> Answer {
     let evidence = accuse(&worker.store, request, reply);
     assert_eq!(evidence.verify(), Err(Acquittal::Truthful), "{request:?}");
     let [shard, basis, slice] = digests(request).map(|digest| &worker.store.0[&digest]);
-    let specified = replay(request.place, shard, slice, Some(basis), &request.query);
+    let specified =
+        replay(request.scheme, request.place, shard, slice, Some(basis), &request.query);
     assert_eq!(specified.to_bytes(), *reply.answer());
     specified
 }
@@ -213,7 +214,12 @@ fn degenerate_challenges_and_impossible_places_have_one_answer() {
                 |width| Query::Rounds { wiring, alpha: value, z: z.clone(), r: r.clone(), width };
             for query in [0, 1, 2, 255].map(rounds).into_iter().chain([
                 Query::Table { wiring, r: r.clone() },
-                Query::Open { wiring, r: r.clone(), lambda: value },
+                Query::Open {
+                    wiring,
+                    r: r.clone(),
+                    lambda: value,
+                    stage: shardproof_prover::Stage::Quotients,
+                },
             ]) {
                 try_to_frame(&mut worker, &request(&CUT, 0, query));
             }

@@ -4,7 +4,7 @@ use anyhow::{Context, Result, ensure};
 use serde_json::json;
 use shardproof_ceremony::{Ceremony, Error, Rejection};
 use shardproof_circuit::Digest;
-use shardproof_prover::Setup;
+use shardproof_prover::PstSetup;
 
 use crate::output::{Outcome, Output};
 use crate::{progress, size};
@@ -110,7 +110,7 @@ fn verify_all(
     srs: Option<PathBuf>,
     includes: &[Digest],
 ) -> Result<Outcome> {
-    let open = |path: &PathBuf| Setup::open(path).with_context(named(path));
+    let open = |path: &PathBuf| PstSetup::open(path).with_context(named(path));
     let setup = srs.as_ref().map(open).transpose()?;
     let mut ceremony = verify(&files[0])?;
     for file in &files[1..] {
@@ -132,7 +132,7 @@ fn verify(file: &Path) -> Result<Ceremony> {
 fn report(
     output: Output,
     ceremony: &Ceremony,
-    setup: Option<Setup>,
+    setup: Option<PstSetup>,
     last: &str,
 ) -> Result<Outcome> {
     let (log_rows, chain) = (ceremony.log_rows(), ceremony.contributions());

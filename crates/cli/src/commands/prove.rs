@@ -3,7 +3,7 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, ensure};
 use serde_json::json;
 use shardproof_circuit::Witness;
-use shardproof_prover::{Keys, Schedule, SliceError};
+use shardproof_prover::{Keys, Schedule, Scheme, SliceError};
 use shardproof_verifier::format_public;
 
 use crate::output::{Outcome, Output};
@@ -46,7 +46,8 @@ pub fn run(args: Args, output: Output) -> Result<Outcome> {
     };
     let schedule = Schedule::few_barriers(log_chunk);
     let chunks = keys.circuit.gates().div_ceil(1 << log_chunk);
-    let bar = progress::bar("proving", chunks * (1 + schedule.barriers() as u64));
+    let barriers = schedule.barriers(Scheme::of(&keys.verifying.opening));
+    let bar = progress::bar("proving", chunks * (1 + barriers as u64));
     let proved = keys.prove(&witness, log_chunk, schedule, |steps| bar.inc(steps));
     drop(bar);
 

@@ -3,7 +3,7 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, ensure};
 use serde_json::json;
 use shardproof_circuit::MAX_GATES;
-use shardproof_prover::Setup;
+use shardproof_prover::{Scheme, Setup};
 
 use crate::output::{Outcome, Output};
 use crate::{progress, size};
@@ -26,8 +26,10 @@ pub fn run(args: Args, output: Output) -> Result<Outcome> {
     ensure!(args.gates <= MAX_GATES, "a circuit has at most {MAX_GATES} gates");
     let rows = args.gates.next_power_of_two();
     let bar = progress::bar("making the setup", rows);
-    Setup::insecure(&args.out, rows.ilog2() as u8, args.insecure_seed, |points| bar.inc(points))
-        .with_context(|| format!("cannot write {}", args.out.display()))?;
+    Setup::insecure(Scheme::Pst, &args.out, rows.ilog2() as u8, args.insecure_seed, |points| {
+        bar.inc(points)
+    })
+    .with_context(|| format!("cannot write {}", args.out.display()))?;
     drop(bar);
     output.yes(
         json!({ "gates": rows, "insecure": true }),

@@ -23,7 +23,7 @@ pub struct Args {
 
 pub fn run(args: Args, output: Output) -> Result<Outcome> {
     let key = read_key(&args.key)?;
-    let proof = read_proof(&args.proof)?;
+    let proof = read_proof(&key, &args.proof)?;
     let public = read_public(&args.public)?;
     match verify(&key, &public, &proof) {
         Ok(_) => {

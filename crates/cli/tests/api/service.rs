@@ -147,7 +147,7 @@ impl Service {
         assert_eq!(published.public, self.public(statement));
         let key = self.alice.verifying_key(self.circuit).await.unwrap();
         let public = parse_public(&published.public).unwrap();
-        verify(&key, &public, &Proof::from_bytes(&published.proof).unwrap()).unwrap();
+        verify(&key, &public, &Proof::from_bytes(&key, &published.proof).unwrap()).unwrap();
         published.proof
     }
 

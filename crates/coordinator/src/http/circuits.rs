@@ -116,8 +116,13 @@ async fn get_cut_key(
     Path(circuit): Path<Digest>,
 ) -> Answer<Bytes> {
     let key = api.node.leader()?.circuit(&tenant, circuit).await?;
-    let (allowance, kib) = (api.intake.allowances.of(&tenant), key.units.len() as u64);
-    Ok(allowance.answer(kib << 10, async { Ok(key.to_bytes().into()) }).await?)
+    let bytes = (key.chunks.len() << 10) + key.combining.bytes();
+    Ok(api
+        .intake
+        .allowances
+        .of(&tenant)
+        .answer(bytes as u64, async { Ok(key.to_bytes().into()) })
+        .await?)
 }
 
 /// Fetch one chunk's gates and wiring, for slicing witnesses in the client

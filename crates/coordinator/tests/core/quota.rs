@@ -12,8 +12,8 @@ use crate::rig::{CIRCUIT, core_with, open, submit, try_open};
 /// To the core it is a circuit of 2^25 gates, with 8.5 GiB of keys and witnesses of 3 GiB.
 fn huge() -> Fixture {
     let mut cut = Fixture::generated(Kind::Random, 64, 0, 6);
-    let (chunks, units) = (vec![cut.key.chunks[0].clone(); 256], vec![cut.key.units[0]; 256]);
-    let mut key = CutKey { gates: 1 << 25, log_chunk: 17, chunks, units, ..(*cut.key).clone() };
+    let chunks = vec![cut.key.chunks[0].clone(); 256];
+    let mut key = CutKey { gates: 1 << 25, log_chunk: 17, chunks, ..(*cut.key).clone() };
     key.verifying.log_rows = 25;
     (cut.key, cut.slices) = (Arc::new(key), vec![Vec::new(); 256]);
     cut

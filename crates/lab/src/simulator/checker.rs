@@ -100,8 +100,12 @@ impl World {
             Some(first) => ensure!(first == *proof, "one statement has two proofs"),
             None => {
                 self.tally.proofs += 1;
-                verify(&fixture.key.verifying, &fixture.public, &Proof::from_bytes(proof)?)
-                    .context("a published proof does not verify")?;
+                verify(
+                    &fixture.key.verifying,
+                    &fixture.public,
+                    &Proof::from_bytes(&fixture.key.verifying, proof)?,
+                )
+                .context("a published proof does not verify")?;
             }
         }
         Ok(())
@@ -111,14 +115,14 @@ impl World {
     pub(super) fn check_request(&mut self, request: &Request) -> Result<()> {
         let run = request.job.run;
         let recorded = self.written.journals.entry(run).or_default();
-        let barrier = (recorded.schedule.barrier_of(&request.query))
+        let barrier = (recorded.schedule.barrier_of(request.scheme, &request.query))
             .with_context(|| format!("{run} was asked a step that is not in its recorded plan"))?;
         ensure!(
             recorded.entries >= barrier,
             "barrier {barrier} of {run} was asked before the last was durable"
         );
         let asked = self.checker.asked.entry((run, barrier)).or_default();
-        if asked.is_empty() && barrier + 1 == recorded.schedule.barriers() {
+        if asked.is_empty() && barrier + 1 == recorded.schedule.barriers(request.scheme) {
             recorded.schedule.0.iter().for_each(|&width| self.tally.grids[width as usize - 1] += 1);
         }
         asked.insert(Digest::of(&request.query.to_bytes()));

@@ -8,7 +8,7 @@ use anyhow::Result;
 use rand::Rng;
 use rand::seq::IndexedRandom;
 use shardproof_circuit::generate::Kind;
-use shardproof_prover::{Setup, fixture::Fixture};
+use shardproof_prover::{Scheme, Setup, fixture::Fixture};
 use tempfile::TempDir;
 
 const STATEMENTS: u64 = 5;
@@ -29,7 +29,13 @@ impl Stage {
             ((0..STATEMENTS).map(statement).collect(), weight)
         };
         let stage = Self { circuits: CIRCUITS.map(statements).into(), folder: TempDir::new()? };
-        Setup::insecure(stage.setup(), CIRCUITS[2].0.next_power_of_two().ilog2() as u8, 1, |_| ())?;
+        Setup::insecure(
+            Scheme::Pst,
+            stage.setup(),
+            CIRCUITS[2].0.next_power_of_two().ilog2() as u8,
+            1,
+            |_| (),
+        )?;
         Ok(stage)
     }
 

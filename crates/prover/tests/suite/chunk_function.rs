@@ -6,7 +6,7 @@ use ark_ff::AdditiveGroup;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rayon::prelude::*;
-use shardproof_prover::{Answer, Place, Query, Refusal};
+use shardproof_prover::{Answer, Place, Query, Refusal, Stage};
 use shardproof_verifier::{Fr, Wiring};
 
 use crate::reference::Reference;
@@ -29,7 +29,9 @@ pub fn queries(place: Place, count: usize, rng: &mut ChaCha8Rng) -> Vec<Query> {
         match rng.random_range(0..10) {
             0 => Query::Wires,
             1 => Query::Helper { wiring },
-            2 => Query::Open { wiring, r: point.clone(), lambda: challenge },
+            2 => {
+                Query::Open { wiring, r: point.clone(), lambda: challenge, stage: Stage::Quotients }
+            }
             3..9 if bound < variables => Query::Rounds {
                 wiring,
                 alpha: challenge,

@@ -12,7 +12,9 @@ use shardproof_laws::proptest::{
 use shardproof_laws::values::{point, scalar};
 use shardproof_laws::{Codec, file_of, never_panics, resealed};
 use shardproof_prover::fixture::Fixture;
-use shardproof_prover::{Answer, Basis, CutKey, Place, Query, Refusal, Setup, Shard};
+use shardproof_prover::{
+    Answer, Basis, CutKey, Place, PstSetup, Query, Refusal, Scheme, Shard, Stage,
+};
 use shardproof_verifier::encoding::write_g1;
 use shardproof_verifier::{MAX_LOG_ROWS, Wiring};
 
@@ -42,24 +44,26 @@ fn shards() {
 /// The kernels' tests show that the points have one encoding.
 #[test]
 fn bases() {
-    let bases =
-        (0..5).prop_flat_map(|log_len| vec(point(), 1usize << log_len)).prop_map(|points| {
-            let mut bytes = Vec::new();
-            points.iter().for_each(|point| write_g1(&mut bytes, point));
-            bytes
-        });
-    never_panics(bases, |bytes| Basis::from_bytes(bytes).is_ok());
+    let bases = vec(point(), 4).prop_map(|points| {
+        let mut bytes = Vec::new();
+        points.iter().for_each(|point| write_g1(&mut bytes, point));
+        bytes
+    });
+    let place = Place { log_rows: 4, log_chunk: 2, chunk: 1 };
+    for scheme in Scheme::ALL {
+        never_panics(bases.clone(), |bytes| Basis::from_bytes(scheme, place, bytes).is_ok());
+    }
 }
 
 #[test]
 fn setups_with_their_checksums_put_right() {
     let setup = |log_rows| {
         let file = file_of(&[]);
-        Setup::insecure(&file, log_rows, 1, |_| ()).unwrap();
+        PstSetup::insecure(&file, log_rows, 1, |_| ()).unwrap();
         fs::read(file).unwrap()
     };
     never_panics(select([0, 1, 3].map(setup).to_vec()), |bytes| {
-        Setup::open(resealed(bytes)).is_ok_and(|setup| {
+        PstSetup::open(resealed(bytes)).is_ok_and(|setup| {
             (0..=setup.log_rows()).all(|level| setup.points(level, 0..1 << level).is_ok())
         })
     });
@@ -78,7 +82,8 @@ fn queries_whether_or_not_they_fit() {
         (wiring(), point(), scalar()).prop_map(|(wiring, r, lambda)| Query::Open {
             wiring,
             r,
-            lambda
+            lambda,
+            stage: Stage::Quotients
         }),
     ];
     Codec::new(Query::to_bytes, |bytes| Query::from_bytes(bytes).ok()).is_canonical(queries);

@@ -10,7 +10,7 @@ use rand_chacha::ChaCha8Rng;
 use rayon::prelude::*;
 use shardproof_circuit::{Circuit, Digest, Gate, Witness};
 use shardproof_prover::fixture::Fixture;
-use shardproof_prover::{Answer, Chunk, Place, Query, Refusal, Shard, replay};
+use shardproof_prover::{Answer, Chunk, Place, Query, Refusal, Scheme, Shard, Stage, replay};
 use shardproof_verifier::{Fr, Wiring};
 
 use crate::chunk_function::queries;
@@ -50,7 +50,7 @@ fn damaged_inputs_get_the_same_answers_everywhere() {
         }
         let decoded = Query::from_bytes(&query).ok()?;
         assert_eq!(decoded.to_bytes(), query);
-        let answer = replay(place, &shard, &slice, Some(&basis), &decoded);
+        let answer = replay(Scheme::Pst, place, &shard, &slice, Some(&basis), &decoded);
         assert_eq!(Answer::from_bytes(place, &decoded, &answer.to_bytes()).as_ref(), Ok(&answer));
         let damaged = mutate(&answer.to_bytes(), rng);
         for bytes in [&answer.to_bytes(), &damaged] {
@@ -85,7 +85,12 @@ fn refusals_come_in_the_specified_order() {
     let nowhere = Place { chunk: 2, ..place };
     let unsatisfied = [&slice[..8], &[0b0001]].concat();
     let zero = Wiring { beta: -Fr::ONE, gamma: Fr::from(0) };
-    let open = |length| Query::Open { wiring: zero, r: vec![Fr::ONE; length], lambda: Fr::ONE };
+    let open = |length| Query::Open {
+        wiring: zero,
+        r: vec![Fr::ONE; length],
+        lambda: Fr::ONE,
+        stage: Stage::Quotients,
+    };
     for (place, shard, slice, basis, query, refusal) in [
         (nowhere, &[][..], &[][..], &[][..], open(2), Refusal::MalformedShard),
         (nowhere, shard, &[], &[], open(2), Refusal::MalformedQuery),
@@ -106,7 +111,10 @@ fn refusals_come_in_the_specified_order() {
         (place, shard, slice, basis, open(2), Refusal::MalformedQuery),
         (place, shard, slice, basis, open(1), Refusal::ZeroDenominator),
     ] {
-        assert_eq!(replay(place, shard, slice, Some(basis), &query), Answer::Refusal(refusal));
+        assert_eq!(
+            replay(Scheme::Pst, place, shard, slice, Some(basis), &query),
+            Answer::Refusal(refusal)
+        );
     }
 }
 

@@ -2,14 +2,14 @@
 
 use ark_ec::{AffineRepr, CurveGroup};
 use shardproof_circuit::{Circuit, Gate};
-use shardproof_prover::{Setup, cut_keys};
+use shardproof_prover::{PstSetup, Setup, cut_keys};
 use shardproof_verifier::{Fr, G1Affine};
 use tempfile::NamedTempFile;
 
 use crate::sample::Sample;
 
-fn setup(log_rows: u8, seed: u64) -> Setup {
-    Setup::insecure(NamedTempFile::new().unwrap().path(), log_rows, seed, |_| ()).unwrap()
+fn setup(log_rows: u8, seed: u64) -> PstSetup {
+    PstSetup::insecure(NamedTempFile::new().unwrap().path(), log_rows, seed, |_| ()).unwrap()
 }
 
 #[test]
@@ -30,17 +30,19 @@ fn each_level_has_the_pairwise_sums_of_the_one_above() {
 #[test]
 fn one_setup_serves_every_circuit_up_to_its_size() {
     let sample = Sample::new(50, 9);
-    let keys = |setup: &Setup| cut_keys(setup, &sample.circuit(), 4, |_, _, _| Ok(()));
-    assert_eq!(keys(&setup(14, 1)).unwrap(), *sample.cut(4).key);
-    assert_ne!(keys(&setup(6, 2)).unwrap().verifying, sample.cut(4).key.verifying);
-    assert!(keys(&setup(5, 1)).unwrap_err().to_string().contains("use a setup for 2^6"));
+    let keys = |setup| cut_keys(&Setup::Pst(setup), &sample.circuit(), 4, |_, _, _| Ok(()));
+    assert_eq!(keys(setup(14, 1)).unwrap(), *sample.cut(4).key);
+    assert_ne!(keys(setup(6, 2)).unwrap().verifying, sample.cut(4).key.verifying);
+    assert!(keys(setup(5, 1)).unwrap_err().to_string().contains("use a setup for 2^6"));
 }
 
 #[test]
 fn keys_are_insecure_exactly_when_their_setup_is() {
     let (seeded, file) = (setup(3, 1), NamedTempFile::new().unwrap());
-    Setup::write(file.path(), seeded.tau(3), false, |range| seeded.points(3, range)).unwrap();
-    for (setup, insecure) in [(Setup::open(file.path()).unwrap(), false), (seeded, true)] {
+    PstSetup::write(file.path(), seeded.tau(3), false, |range| seeded.points(3, range)).unwrap();
+    for (setup, insecure) in
+        [(Setup::open(file.path()).unwrap(), false), (Setup::Pst(seeded), true)]
+    {
         let key = cut_keys(&setup, &Sample::new(5, 1).circuit(), 1, |_, _, _| Ok(())).unwrap();
         assert_eq!((setup.is_insecure(), key.verifying.insecure), (insecure, insecure));
     }
@@ -50,6 +52,6 @@ fn keys_are_insecure_exactly_when_their_setup_is() {
 fn a_variable_that_nothing_defines_is_refused() {
     let gate = Gate { selectors: [Fr::from(1); 5], cells: [1, 2, 0] };
     let circuit = Circuit::from_gates(0, 2, [gate]).unwrap();
-    let error = cut_keys(&setup(0, 1), &circuit, 0, |_, _, _| Ok(())).unwrap_err();
+    let error = cut_keys(&Setup::Pst(setup(0, 1)), &circuit, 0, |_, _, _| Ok(())).unwrap_err();
     assert!(error.to_string().contains("variable 2"), "{error}");
 }

@@ -23,7 +23,7 @@ fn shift(answer: &mut Answer, by: i64) {
     let moved = |point: &mut G1Affine| *point = (G1Affine::generator() * by + *point).into_affine();
     match answer {
         Answer::Wires([point, ..]) | Answer::Helper { commitment: point, .. } => moved(point),
-        Answer::Opening(points) => moved(&mut points[0]),
+        Answer::Opening(share) => moved(&mut share.points[0]),
         Answer::Grid(values) => values[0] += by,
         Answer::Table(rows) => rows[0][0] += by,
         Answer::Refusal(refusal) => panic!("{refusal}"),

@@ -3,6 +3,7 @@
 mod boundary;
 mod chunk_function;
 mod codecs;
+mod commitment;
 mod hostile;
 mod keys;
 mod localization;

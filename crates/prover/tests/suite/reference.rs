@@ -6,7 +6,7 @@ use std::collections::HashMap;
 use ark_bn254::G1Projective;
 use ark_ec::{CurveGroup, VariableBaseMSM};
 use ark_ff::{AdditiveGroup, Field};
-use shardproof_prover::{Answer, Place, Query, Refusal};
+use shardproof_prover::{Answer, Place, Query, Refusal, Share};
 use shardproof_verifier::encoding::Reader;
 use shardproof_verifier::opening::mix_values;
 use shardproof_verifier::{COLUMNS, Fr, G1Affine, Wiring, eq, summand};
@@ -61,7 +61,10 @@ impl Reference {
         let column = |k: usize| rows.iter().map(|row| row[k]).collect::<Vec<_>>();
         let open = |columns: std::ops::Range<usize>, mix: Fr, point: &[Fr]| {
             let mixed = rows.iter().map(|row| [mix_values(&row[columns.clone()], mix)]).collect();
-            Answer::Opening(quotients(mixed, self.basis.clone(), point))
+            Answer::Opening(Share {
+                points: quotients(mixed, self.basis.clone(), point),
+                scalars: Vec::new(),
+            })
         };
         match query {
             Query::Wires => Answer::Wires([11, 12, 13].map(|k| commit(&self.basis, &column(k)))),

@@ -3,7 +3,7 @@
 use shardproof_circuit::Digest;
 use shardproof_circuit::generate::{Generator, Kind};
 use shardproof_prover::fixture::Fixture;
-use shardproof_prover::{Keys, Schedule, Setup};
+use shardproof_prover::{Keys, Schedule, Scheme, Setup};
 use shardproof_verifier::verify;
 
 use crate::sample::Sample;
@@ -40,7 +40,7 @@ fn one_proof_for_1_2_16_and_1024_chunks(kind: Kind, log_rows: u8) {
     let generator = Generator::new(kind, 1 << log_rows, 1).unwrap();
     let circuit = generator.write_circuit(path("circuit")).unwrap();
     let witness = generator.write_witness(0, path("witness")).unwrap();
-    let setup = Setup::insecure(path("setup"), log_rows, 1, |_| ()).unwrap();
+    let setup = Setup::insecure(Scheme::Pst, path("setup"), log_rows, 1, |_| ()).unwrap();
     let keys = Keys::generate(&setup, &circuit, path("keys"), |_| ()).unwrap();
     let proofs = [0, 1, 4, 10].map(|log_chunks| {
         let log_chunk = log_rows - log_chunks;
@@ -79,6 +79,6 @@ fn few_barriers_keeps_within_its_budget() {
     let cut = Fixture::generated(Kind::Bits, 1 << 17, 0, 17);
     let (_, history) = cut.attempt(schedule.clone(), |_, _, _| ());
     let bytes: usize = history.iter().map(|(_, answers)| answers[0].to_bytes().len()).sum();
-    assert_eq!(history.len(), schedule.barriers());
+    assert_eq!(history.len(), schedule.barriers(Scheme::Pst));
     assert!(history.len() <= 10 && bytes <= 48 << 10, "{} barriers, {bytes} bytes", history.len());
 }

@@ -21,7 +21,7 @@ const RUNS_RECALLED: usize = 32;
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 enum Name {
     Shard(Digest),
-    Basis(Digest),
+    Basis(Digest, Scheme, Place),
     /// `inputs` is one digest of those that the chunk is made from.
     Chunk {
         run: Id,
@@ -88,7 +88,9 @@ impl Memory {
         let in_use: BTreeSet<_> = in_use.flatten().collect();
         let uses = |key| self.runs.iter().filter(|(_, used)| used.contains(&key)).count();
         self.parts.remove_if(|name, _| match name {
-            Name::Shard(key) | Name::Basis(key) => !in_use.contains(&key) && uses(key) < REGULAR,
+            Name::Shard(key) | Name::Basis(key, ..) => {
+                !in_use.contains(&key) && uses(key) < REGULAR
+            }
             Name::Chunk { .. } => false,
         });
     }
@@ -129,7 +131,7 @@ fn shard_of(request: &Request) -> Name {
 }
 
 fn basis_of(request: &Request) -> Name {
-    Name::Basis(request.inputs.digest(InputKind::Basis))
+    Name::Basis(request.inputs.digest(InputKind::Basis), request.scheme, request.place)
 }
 
 fn chunk_of(Request { job, scheme, place, inputs, .. }: &Request) -> Name {
@@ -163,7 +165,7 @@ mod tests {
                 bench.shard = Shard::from_bytes(&cut.shards[chunk as usize]).ok().map(Arc::new);
                 bench.chunk = Some(cut.chunk(chunk));
                 memory.take_back(&request, bench);
-                let held = memory.parts.iter().filter(|(name, _)| matches!(name, Name::Basis(_)));
+                let held = memory.parts.iter().filter(|(name, _)| matches!(name, Name::Basis(..)));
                 most = most.max(held.count());
             }
             memory.release(run);

@@ -72,7 +72,7 @@ impl Visit<'_> {
             Some(first) => *first == served.proof,
             None => {
                 let public = parse_public(&public)?;
-                Proof::from_bytes(&served.proof)
+                Proof::from_bytes(key, &served.proof)
                     .is_ok_and(|proof| verify(key, &public, &proof).is_ok())
             }
         };

@@ -54,7 +54,7 @@ pub fn check(view: &View, report: &mut Report) -> Result<()> {
 }
 
 fn verifies(key: &VerifyingKey, published: &PublishedProof) -> bool {
-    match (parse_public(&published.public), Proof::from_bytes(&published.proof)) {
+    match (parse_public(&published.public), Proof::from_bytes(key, &published.proof)) {
         (Ok(public), Ok(proof)) => verify(key, &public, &proof).is_ok(),
         _ => false,
     }

@@ -32,7 +32,11 @@ pub(super) fn shift(mut answer: Answer, error: Fr) -> Answer {
         Answer::Wires([commitment, ..]) | Answer::Helper { commitment, .. } => moved(commitment),
         Answer::Grid(values) => values[GRID_NODE] += error,
         Answer::Table(rows) => rows[0][FIXED] += error,
-        Answer::Opening(quotients) => quotients.iter_mut().take(1).for_each(moved),
+        Answer::Opening(share) => match (&mut share.points[..], &mut share.scalars[..]) {
+            ([point, ..], _) => moved(point),
+            ([], [scalar, ..]) => *scalar += error,
+            ([], []) => {}
+        },
         Answer::Refusal(_) => {}
     }
     answer

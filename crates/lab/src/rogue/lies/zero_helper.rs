@@ -21,16 +21,19 @@ pub(in crate::rogue) fn forge() -> Forgery {
             }
             (_, Answer::Table(rows)) => rows.iter_mut().for_each(|row| row[HELPER] = Fr::ZERO),
             // Openings are linear, so the helper's share can be taken out.
-            (Query::Open { wiring, r, lambda }, Answer::Opening(quotients)) => {
-                let Request { place, ref inputs, .. } = *work.request;
+            (query @ Query::Open { lambda, .. }, Answer::Opening(share)) => {
+                let Request { scheme, place, ref inputs, .. } = *work.request;
                 let inputs = [InputKind::Shard, InputKind::Slice, InputKind::Basis]
-                    .map(|kind| (work.read)(inputs.digest(kind)));
-                if let [Some(shard), Some(slice), Some(basis)] = inputs
-                    && let Ok(helper) = open_helper(place, [&shard, &slice, &basis], wiring, r)
+                    .map(|kind| (work.read)(inputs.digest(kind)).unwrap_or_default());
+                if let Ok(helper) =
+                    open_helper(scheme, place, inputs.each_ref().map(|input| &input[..]), query)
                 {
                     let weight = -lambda.pow([HELPER as u64]);
-                    for (quotient, share) in quotients.iter_mut().zip(helper) {
-                        *quotient = (share * weight + *quotient).into_affine();
+                    for (point, part) in share.points.iter_mut().zip(helper.points) {
+                        *point = (part * weight + *point).into_affine();
+                    }
+                    for (scalar, part) in share.scalars.iter_mut().zip(helper.scalars) {
+                        *scalar += part * weight;
                     }
                 }
             }

@@ -9,7 +9,9 @@ use rand::{RngExt, SeedableRng, seq::IndexedRandom, seq::SliceRandom};
 use rand_chacha::ChaCha8Rng;
 use rayon::{ThreadPoolBuilder, prelude::*};
 use shardproof_circuit::Digest;
-use shardproof_prover::{Answer, Basis, Chunk, MAX_LOG_TABLE, Place, Query, Shard, replay};
+use shardproof_prover::{
+    Answer, Basis, Chunk, MAX_LOG_TABLE, Place, Query, Scheme, Shard, Stage, replay,
+};
 use shardproof_verifier::{Fr, G1Affine, Wiring, encoding::write_g1};
 
 /// A number at the edge of a limb, a window or the field: as its value, or as it is held in memory.
@@ -103,7 +105,7 @@ fn queries(place: Place, rng: &mut ChaCha8Rng) -> Vec<Query> {
                 width: width as u8,
             },
             Query::Table { wiring, r: r[..variables - left].to_vec() },
-            Query::Open { wiring, r: r.clone(), lambda: scalar },
+            Query::Open { wiring, r: r.clone(), lambda: scalar, stage: Stage::Quotients },
         ]);
     }
     all.shuffle(rng);
@@ -121,12 +123,12 @@ fn crafted_inputs_get_the_same_answers_with_any_history_and_threads() {
         let ((shard, slice), basis) = (shard_and_slice(place, rng), basis(place, rng));
         let queries = queries(place, rng);
 
-        let afresh = |query| replay(place, &shard, &slice, Some(&basis), query);
+        let afresh = |query| replay(Scheme::Pst, place, &shard, &slice, Some(&basis), query);
         let answers: Vec<_> = queries.par_iter().map(afresh).collect();
         one_thread.install(|| {
             let shard = Arc::new(Shard::from_bytes(&shard).unwrap());
             let mut chunk = Chunk::new(place, shard, &slice).unwrap();
-            let basis = Basis::from_bytes(&basis).unwrap();
+            let basis = Basis::from_bytes(Scheme::Pst, place, &basis).unwrap();
             for (query, answer) in queries.iter().zip(&answers) {
                 assert!(chunk.answer(query, Some(&basis)) == *answer, "seed {seed}: {query:?}");
             }

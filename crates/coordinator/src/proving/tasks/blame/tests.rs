@@ -25,9 +25,10 @@ const HELPER: usize = COLUMNS - 1;
 fn shifted(fixture: &Fixture, chunk: &mut Chunk, query: &Query) -> Answer {
     let one = Fr::from(1);
     match (query, chunk.answer(query, Some(&fixture.basis(0)))) {
-        (_, Answer::Helper { commitment, sum }) => {
-            Answer::Helper { commitment: (commitment + fixture.key.units[0]).into_affine(), sum }
-        }
+        (_, Answer::Helper { commitment, sum }) => Answer::Helper {
+            commitment: (commitment + fixture.key.verifying.fixed[5]).into_affine(),
+            sum,
+        },
         (_, Answer::Table(mut rows)) => {
             rows.iter_mut().for_each(|row| row[HELPER] += one);
             Answer::Table(rows)

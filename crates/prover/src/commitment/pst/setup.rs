@@ -1,4 +1,4 @@
-//! The universal setup: the Lagrange basis of every size up to the largest.
+//! PST's universal setup: the Lagrange basis of every size up to the largest.
 //!
 //! With secrets `τ_0 … τ_{N−1}`, level `n` has the points `eq((τ_{N−n} … τ_{N−1}), i)·G` for
 //! `i < 2^n`. Each level is thus the pairwise sums of the one above. A circuit of `2^n` rows reads
@@ -16,6 +16,7 @@ use shardproof_kernels::{Bases, FixedBase, Kernel};
 use shardproof_verifier::encoding::{G1_BYTES, G2_BYTES, Reader, write_g2};
 use shardproof_verifier::{Fr, G1Affine, G2Affine, MAX_LOG_ROWS};
 
+use crate::commitment::setup::checked_points;
 use crate::multilinear::{eq_at, eq_table};
 
 const FORMAT: Format = Format { name: "setup", magic: *b"SHPFsrs\0", version: 1 };
@@ -34,7 +35,7 @@ struct Header {
 
 /// An open setup file. Cheap to clone, and readable from many threads at once.
 #[derive(Clone, Debug)]
-pub struct Setup {
+pub struct PstSetup {
     file: BlockFile,
     insecure: bool,
     tau: Vec<G2Affine>,
@@ -42,14 +43,12 @@ pub struct Setup {
     levels: std::sync::Arc<[Vec<usize>]>,
 }
 
-impl Setup {
+impl PstSetup {
     pub fn open(path: impl AsRef<Path>) -> Result<Self> {
         Self::from_blocks(BlockFile::open(path, FORMAT)?)
     }
 
-    /// A setup for up to `2^log_rows` rows whose secrets follow from `seed`: whoever knows the seed
-    /// can forge proofs. The setups of one seed agree on the levels that they share, so keys do not
-    /// depend on which was used. `progress` is told of each run of points made.
+    /// See [`Setup::insecure`](crate::Setup::insecure). Setups of one seed agree on shared levels.
     pub fn insecure(
         path: impl AsRef<Path>,
         log_rows: u8,
@@ -163,11 +162,6 @@ impl Setup {
     pub fn points(&self, level: u8, range: Range<u64>) -> Result<Vec<G1Affine>> {
         Ok(checked_points(&self.point_bytes(level, range)?)?.to_affine())
     }
-}
-
-pub(crate) fn checked_points(bytes: &[u8]) -> Result<Bases> {
-    Bases::from_bytes(Kernel::current(), bytes)
-        .ok_or_else(|| Error::Malformed("the setup has a point off the curve".into()))
 }
 
 fn block_points(level: usize) -> usize {

@@ -8,22 +8,11 @@
 //! A chunk's basis is that of its own variables times one constant, so the same equation holds
 //! for one chunk with the sum of its basis, its *unit*, in place of `G`.
 
-use ark_bn254::{Bn254, G1Projective};
-use ark_ec::pairing::Pairing;
-use ark_ec::{AffineRepr, CurveGroup};
-use ark_ff::{AdditiveGroup, Zero};
+use ark_bn254::G1Projective;
+use ark_ec::AffineRepr;
 
+use super::balances;
 use crate::{Fr, G1Affine, G2Affine};
-
-/// `Σ λ^k·values_k`.
-pub fn mix_values(values: &[Fr], lambda: Fr) -> Fr {
-    values.iter().rfold(Fr::ZERO, |sum, &value| sum * lambda + value)
-}
-
-/// `Σ λ^k·commitments_k`: the commitment to the columns mixed as in [`mix_values`].
-pub fn mix_commitments(commitments: &[G1Affine], lambda: Fr) -> G1Affine {
-    commitments.iter().rfold(G1Projective::ZERO, |sum, &point| sum * lambda + point).into_affine()
-}
 
 /// Whether `quotients` show that the polynomial behind `commitment` is `value` at `point`.
 ///
@@ -40,8 +29,6 @@ pub fn opens(
         return false;
     }
     let shifts = quotients.iter().zip(point).map(|(quotient, r)| quotient.into_group() * r);
-    let left = unit.into_group() * value - shifts.sum::<G1Projective>() - commitment;
-    let g1 = quotients.iter().copied().chain([left.into_affine()]);
-    let g2 = tau.iter().copied().take(point.len()).chain([G2Affine::generator()]);
-    Bn254::final_exponentiation(Bn254::multi_miller_loop(g1, g2)).is_some_and(|gt| gt.is_zero())
+    let left = shifts.sum::<G1Projective>() + commitment - unit.into_group() * value;
+    balances(left, quotients.iter().copied().zip(tau.iter().copied()))
 }

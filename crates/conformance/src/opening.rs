@@ -1,0 +1,101 @@
+//! All that the suite knows of commitment schemes: a reference prover that knows the setup's
+//! secrets, so that a commitment is one multiplication, and changes to keys and openings.
+
+use ark_ec::{AffineRepr, CurveGroup};
+use ark_ff::{AdditiveGroup, Field};
+use shardproof_prover::{PstSetup, Scheme};
+use shardproof_verifier::opening::{Opening, OpeningKey};
+use shardproof_verifier::{Fr, G1Affine, G2Affine, Transcript};
+
+/// The secrets of the insecure setup of seed 1, for columns of one size.
+#[derive(Clone)]
+pub enum Secrets {
+    Pst(Vec<Fr>),
+}
+
+impl Secrets {
+    pub fn new(scheme: Scheme, log_rows: u8) -> Self {
+        match scheme {
+            Scheme::Pst => Self::Pst(PstSetup::insecure_secrets(log_rows, 1)),
+        }
+    }
+
+    pub fn key(&self) -> OpeningKey {
+        match self {
+            Self::Pst(tau) => OpeningKey::Pst(tau.iter().copied().map(in_g2).collect()),
+        }
+    }
+
+    pub fn commit(&self, column: &[Fr]) -> G1Affine {
+        match self {
+            Self::Pst(tau) => in_g1(evaluate(column, tau)),
+        }
+    }
+
+    /// `claimed` is what the verifier takes the column to be at `point`.
+    pub fn open(
+        &self,
+        _transcript: Transcript,
+        column: &[Fr],
+        point: &[Fr],
+        _claimed: Fr,
+    ) -> Opening {
+        match self {
+            Self::Pst(tau) => {
+                let at = |i: usize, bit| {
+                    evaluate(column, &[&point[..i], &[bit], &tau[i + 1..]].concat())
+                };
+                let quotient = |i| in_g1(at(i, Fr::ONE) - at(i, Fr::ZERO));
+                Opening::Pst((0..point.len()).map(quotient).collect())
+            }
+        }
+    }
+}
+
+/// How much of the end of an opening is points. Whatever comes before them is scalars.
+pub(crate) fn point_bytes(key: &OpeningKey) -> usize {
+    key.opening_bytes()
+}
+
+/// Each field of the key, changed.
+pub(crate) fn changed_keys(key: &OpeningKey) -> Vec<(String, OpeningKey)> {
+    let moved = |point: G2Affine| (point + G2Affine::generator()).into_affine();
+    match key {
+        OpeningKey::Pst(tau) => {
+            let change = |i: usize| {
+                let mut tau = tau.clone();
+                tau[i] = moved(tau[i]);
+                (format!("tau {i} moved"), OpeningKey::Pst(tau))
+            };
+            (0..tau.len()).map(change).collect()
+        }
+    }
+}
+
+/// Gives it the shape of a key for twice the rows.
+pub(crate) fn add_key_variable(key: &mut OpeningKey) {
+    let OpeningKey::Pst(tau) = key;
+    tau.push(G2Affine::generator());
+}
+
+/// Gives it the shape of an opening for twice the rows.
+pub(crate) fn add_variable(opening: &mut Opening) {
+    let Opening::Pst(quotients) = opening;
+    quotients.push(G1Affine::identity());
+}
+
+/// A column as a multilinear polynomial.
+pub fn evaluate(column: &[Fr], point: &[Fr]) -> Fr {
+    let bind = |values: Vec<Fr>, r: &Fr| {
+        values.as_chunks().0.iter().map(|[low, high]| *low + *r * (high - low)).collect()
+    };
+    point.iter().fold(column.to_vec(), bind)[0]
+}
+
+pub fn in_g1(scalar: Fr) -> G1Affine {
+    (G1Affine::generator() * scalar).into_affine()
+}
+
+fn in_g2(scalar: Fr) -> G2Affine {
+    (G2Affine::generator() * scalar).into_affine()
+}

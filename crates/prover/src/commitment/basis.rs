@@ -1,0 +1,50 @@
+//! A chunk's points of the setup.
+
+use shardproof_kernels::{Bases, Kernel};
+use shardproof_verifier::encoding::G1_BYTES;
+
+use super::{Scheme, pst};
+use crate::{Place, Refusal};
+
+/// One point for each of a chunk's rows, and whatever else its share of an opening needs.
+pub struct Basis {
+    rows: Bases,
+    pub(super) extra: Extra,
+}
+
+pub(super) enum Extra {
+    /// The basis of each quotient.
+    Pst(Vec<Bases>),
+}
+
+impl Basis {
+    /// Accepts points on the curve, encoded as in a proof, and as many as a chunk at `place` has.
+    pub fn from_bytes(scheme: Scheme, place: Place, bytes: &[u8]) -> Result<Self, Refusal> {
+        Bases::from_bytes(Kernel::current(), bytes)
+            .filter(|points| points.len().is_power_of_two())
+            .and_then(|points| Self::new(scheme, place, points))
+            .ok_or(Refusal::MalformedBasis)
+    }
+
+    fn new(scheme: Scheme, place: Place, points: Bases) -> Option<Self> {
+        match scheme {
+            Scheme::Pst => (points.len().ilog2() == place.log_chunk.into())
+                .then(|| Self { extra: Extra::Pst(pst::quotient_bases(&points)), rows: points }),
+        }
+    }
+
+    /// About how much memory this holds.
+    pub fn memory_bytes(&self) -> usize {
+        let Extra::Pst(extra) = &self.extra;
+        extra.iter().chain([&self.rows]).map(|points| points.len() * G1_BYTES).sum()
+    }
+
+    pub(crate) fn variables(&self) -> usize {
+        self.rows.len().ilog2() as usize
+    }
+
+    /// A commitment to a chunk's column is an MSM over these.
+    pub fn rows(&self) -> &Bases {
+        &self.rows
+    }
+}

@@ -1,0 +1,51 @@
+//! What the combiner keeps of the setup, to finish an opening and to check each chunk's share.
+
+use std::sync::Arc;
+
+use shardproof_verifier::encoding::{G1_BYTES, Reader, write_g1};
+use shardproof_verifier::opening::OpeningKey;
+use shardproof_verifier::{DecodeError, G1Affine};
+
+use super::Scheme;
+
+/// For one size of circuit, and one cut. Cheap to clone.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct CombiningKey {
+    pub(super) opening: OpeningKey,
+    pub(super) log_chunk: u8,
+    /// Under PST, the sum of each chunk's basis, those of the padding included.
+    pub(super) points: Arc<[G1Affine]>,
+}
+
+impl CombiningKey {
+    pub fn scheme(&self) -> Scheme {
+        Scheme::of(&self.opening)
+    }
+
+    pub fn log_chunk(&self) -> u8 {
+        self.log_chunk
+    }
+
+    /// How much [`Self::write`] appends.
+    pub fn bytes(&self) -> usize {
+        G1_BYTES * self.points.len()
+    }
+
+    pub(crate) fn write(&self, out: &mut Vec<u8>) {
+        self.points.iter().for_each(|point| write_g1(out, point));
+    }
+
+    /// The opening key must be for `2^log_rows` rows, and no chunk larger than that.
+    pub(crate) fn read(
+        from: &mut Reader,
+        opening: &OpeningKey,
+        log_rows: u8,
+        log_chunk: u8,
+    ) -> Result<Self, DecodeError> {
+        let count = match opening {
+            OpeningKey::Pst(_) => 1 << (log_rows - log_chunk),
+        };
+        let points = from.list(count, Reader::g1)?.into();
+        Ok(Self { opening: opening.clone(), log_chunk, points })
+    }
+}

@@ -1,0 +1,26 @@
+//! Commitments to columns, and their opening. The rest of the prover commits to a column by an MSM
+//! over a chunk's [`Basis`], mixes its columns into one, and leaves the opening of that one to here.
+//!
+//! ```text
+//! Setup ──> an OpeningKey for the verifier, a Basis for each chunk, a CombiningKey
+//! Stage + a chunk's mixed column ──> Share ──> Opener ──> the next Stage, or the Opening
+//! each chunk's Claim ── false_claims ──> the chunks whose shares are false
+//! ```
+
+mod basis;
+mod claims;
+mod combining_key;
+mod opener;
+mod pst;
+mod scheme;
+mod setup;
+mod stage;
+
+pub use basis::Basis;
+pub use claims::{Claim, false_claims};
+pub use combining_key::CombiningKey;
+pub use opener::{Opened, Opener};
+pub use pst::PstSetup;
+pub use scheme::Scheme;
+pub use setup::Setup;
+pub use stage::{Share, Stage};

@@ -1,0 +1,50 @@
+//! The combiner's side of an opening.
+
+use shardproof_verifier::opening::{Opening, OpeningKey};
+use shardproof_verifier::{Fr, G1Affine, Transcript};
+
+use super::{CombiningKey, Share, Stage, pst};
+
+/// An opening in the making, waiting at a barrier. It is a value: keep a copy to rewind to.
+#[derive(Clone)]
+pub struct Opener(State);
+
+#[derive(Clone)]
+enum State {
+    /// With the quotients of the variables that number the chunks.
+    Pst(Vec<G1Affine>),
+}
+
+/// What follows a barrier of an opening.
+pub enum Opened {
+    Next(Opener),
+    Done(Opening),
+}
+
+impl Opener {
+    /// Starts to open a column at `point`. `values` has, for each chunk that will be asked, its
+    /// column at its own coordinates of the point.
+    pub fn new(key: &CombiningKey, _transcript: Transcript, point: &[Fr], values: Vec<Fr>) -> Self {
+        Self(match key.opening {
+            OpeningKey::Pst(_) => {
+                State::Pst(pst::far_quotients(&key.points, values, &point[key.log_chunk.into()..]))
+            }
+        })
+    }
+
+    /// What every chunk is asked.
+    pub fn stage(&self) -> Stage {
+        match &self.0 {
+            State::Pst(_) => Stage::Quotients,
+        }
+    }
+
+    /// Takes each chunk's share, in order, and in the shape that the stage asks for.
+    pub fn absorb(&self, shares: &[&Share]) -> Opened {
+        match &self.0 {
+            State::Pst(far) => {
+                Opened::Done(Opening::Pst([&Share::add_points(shares), &far[..]].concat()))
+            }
+        }
+    }
+}
