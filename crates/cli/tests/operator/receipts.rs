@@ -46,11 +46,14 @@ async fn a_liar_forfeits_all_and_the_work_that_it_spoiled_is_credited_as_redone(
     assert_eq!(credits(spoiled, verdict.chunk, 1), [Forfeited]);
     assert!(lines(spoiled).any(|(_, line)| line.credit == Redone));
     for (chunk, barrier) in places(spoiled) {
-        // The lie was at barrier 1, so all later ones were asked twice.
-        match (barrier, &credits(spoiled, chunk, barrier)[..]) {
-            (..=1, [Used | Forfeited]) | (2.., [Used, Redone | Forfeited]) => {}
-            other => panic!("chunk {chunk}: {other:?}"),
-        }
+        // The lie was at barrier 1, so all later ones were asked twice, as were the liar's other chunks.
+        let expected: &[Credit] = match barrier {
+            ..=1 if chunk == verdict.chunk => &[Forfeited],
+            _ if credits(spoiled, chunk, 0).contains(&Forfeited) => &[Used, Forfeited],
+            ..=1 => &[Used],
+            _ => &[Used, Redone],
+        };
+        assert_eq!(credits(spoiled, chunk, barrier), expected, "chunk {chunk}, barrier {barrier}");
     }
 
     // What docs/market.md tells a market to run.
