@@ -3,7 +3,7 @@
 use ark_bn254::Fr;
 use ark_ff::{AdditiveGroup, BigInteger, Field, PrimeField};
 
-use crate::{Circuit, Gate, Result, Witness, error::malformed, gate::MINUS_ONE};
+use crate::{Circuit, Gate, Result, Witness, gate::MINUS_ONE};
 
 const ZERO: Fr = Fr::ZERO;
 const ONE: Fr = Fr::ONE;
@@ -148,11 +148,6 @@ impl Builder {
 
     /// Numbers the public inputs first, as a witness has them.
     pub fn finish(self) -> Result<(Circuit, Witness)> {
-        if let Some(gate) = self.gates.iter().flatten().position(Gate::reads_unused_cell) {
-            return Err(malformed!(
-                "gate {gate} depends on an unused cell, which a forger may fill: use a constant"
-            ));
-        }
         let mut addresses = vec![0; self.values.len()];
         let mut values = Vec::with_capacity(self.values.len());
         for old in self.public.iter().map(|public| public.0 as usize).chain(1..self.values.len()) {
@@ -165,6 +160,7 @@ impl Builder {
         let renumber =
             |gate: Gate| Gate { cells: gate.cells.map(|c| addresses[c as usize]), ..gate };
         let gates = self.gates.into_iter().flatten().map(renumber);
-        Ok((Circuit::from_gates(self.public.len() as u32, witness.declared_len(), gates)?, witness))
+        let circuit = Circuit::from_gates(self.public.len() as u32, witness.declared_len(), gates)?;
+        circuit.check_gates().map(|()| (circuit, witness))
     }
 }

@@ -2,6 +2,8 @@
 
 use std::io;
 
+use shardproof_relation::InvalidRelation;
+
 /// Messages do not name the file: the caller knows what the user calls it.
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
@@ -13,6 +15,12 @@ pub enum Error {
 }
 
 pub type Result<T> = std::result::Result<T, Error>;
+
+impl From<InvalidRelation> for Error {
+    fn from(error: InvalidRelation) -> Self {
+        Self::Malformed(error.to_string())
+    }
+}
 
 impl From<Error> for io::Error {
     fn from(error: Error) -> Self {

@@ -1,7 +1,9 @@
-//! One row of a circuit: `ql·a + qr·b + qo·c + qm·a·b + qc = 0`.
+//! One row of the plain relation: `ql·a + qr·b + qo·c + qm·a·b + qc = 0`.
 
 use ark_bn254::Fr;
 use ark_ff::{AdditiveGroup, MontFp};
+
+use crate::{Row, Rows};
 
 pub(crate) const MINUS_ONE: Fr = MontFp!("-1");
 
@@ -32,11 +34,16 @@ impl Gate {
         (ql + qm * b) * a + qr * b + qc
     }
 
-    /// Whether a selector multiplies an unused cell, in which a forger may put any value.
-    pub(crate) fn reads_unused_cell(&self) -> bool {
-        let ([ql, qr, qo, qm, _], [a, b, c]) = (self.selectors, self.cells);
-        let uses = [(ql, a), (qm, a), (qr, b), (qm, b), (qo, c)];
-        uses.iter().any(|&(selector, cell)| cell == 0 && selector != Fr::ZERO)
+    pub fn row(&self) -> Row<'_> {
+        Row { fixed: &self.selectors, cells: &self.cells }
+    }
+
+    /// The gates that `rows` are, if they have the plain relation's width.
+    pub fn all_of(rows: &Rows) -> Option<Vec<Self>> {
+        let gate = |Row { fixed, cells }| {
+            Some(Self { selectors: fixed.try_into().ok()?, cells: cells.try_into().ok()? })
+        };
+        rows.iter().map(gate).collect()
     }
 
     pub fn holds(&self, [a, b, c]: [Fr; 3]) -> bool {

@@ -48,7 +48,8 @@ fn write((public_inputs, witness_len, gates): &Parts) -> Vec<u8> {
 fn read(file: impl AsRef<std::path::Path>) -> Option<Parts> {
     let circuit = Circuit::open(file).ok()?;
     circuit.source_constraints(0..circuit.gates()).ok()?;
-    Some((circuit.public_inputs(), circuit.witness_len(), circuit.read(0..circuit.gates()).ok()?))
+    let gates = Gate::all_of(&circuit.read(0..circuit.gates()).ok()?)?;
+    Some((circuit.public_inputs(), circuit.witness_len(), gates))
 }
 
 #[test]

@@ -7,11 +7,11 @@ use std::fs;
 use ark_bn254::Fr;
 use common::failing_gate;
 use shardproof_circuit::{
-    BlockFile, BlockWriter, Builder, Circuit, Error, Format, Gate, Result, Witness,
+    BlockFile, BlockWriter, Builder, Circuit, Error, Format, Gate, Relation, Result, Witness,
 };
 use tempfile::NamedTempFile;
 
-const CIRCUIT: Format = Format { name: "circuit", magic: *b"SHPFcirc", version: 1 };
+const CIRCUIT: Format = Format { name: "circuit", magic: *b"SHPFcirc", version: 2 };
 
 fn gates(count: u32) -> Vec<Gate> {
     let gate = |row: u32| Gate {
@@ -22,7 +22,7 @@ fn gates(count: u32) -> Vec<Gate> {
 }
 
 fn read_whole(file: &NamedTempFile) -> Result<Vec<Gate>> {
-    Circuit::open(file)?.read(0..u64::MAX)
+    Ok(Gate::all_of(&Circuit::open(file)?.read(0..u64::MAX)?).unwrap())
 }
 
 fn is_malformed<T>(result: Result<T>) -> bool {
@@ -39,7 +39,8 @@ fn any_range_reads_back_what_was_written() {
     let edges = [0, 1, 4095, 4096, 4097, 8192, 9999, 10_000, 1 << 40];
     for (start, end) in edges.into_iter().flat_map(|start| edges.map(|end| (start, end))) {
         let expected = gates.get(start..end.min(gates.len())).unwrap_or_default();
-        assert!(circuit.read(start as u64..end as u64).unwrap() == expected, "{start}..{end}");
+        let rows = circuit.read(start as u64..end as u64).unwrap();
+        assert!(Gate::all_of(&rows).unwrap() == expected, "{start}..{end}");
     }
     assert!(is_malformed(circuit.source_constraint(1 << 40)));
 }
@@ -68,7 +69,9 @@ fn a_lying_circuit_header_with_good_checksums_is_refused() {
     let read_with = |gates: u64, public_inputs: u32, witness_len: u32, variables: u32| {
         let mut writer = BlockWriter::create(&file, CIRCUIT).unwrap();
         writer.push(&block).unwrap();
-        writer.finish(&(gates, public_inputs, witness_len, variables)).unwrap();
+        writer
+            .finish(&(gates, public_inputs, witness_len, variables, Relation::plain().to_bytes()))
+            .unwrap();
         read_whole(&file)
     };
     assert_eq!(read_with(6, 2, 50_000, 50_000).unwrap(), gates(6));

@@ -38,7 +38,8 @@ impl Instance {
     /// Section 3, under the insecure setup of seed 1.
     pub fn new(scheme: Scheme, (circuit, witness): &(Circuit, Witness)) -> Self {
         let log_rows = log_rows(circuit);
-        let gates = circuit.read(0..circuit.gates()).expect("the circuit is readable");
+        let rows = circuit.read(0..circuit.gates()).expect("the circuit is readable");
+        let gates = shardproof_circuit::Gate::all_of(&rows).expect("the circuit is plain");
         let public = witness.public(circuit.public_inputs()).expect("the witness is whole");
         let mut readers = HashMap::<u32, i64>::new();
         let cells = gates.iter().flat_map(|gate| gate.cells);

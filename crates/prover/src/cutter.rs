@@ -6,7 +6,7 @@
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
 use rayon::prelude::*;
-use shardproof_circuit::{Circuit, Error, Result};
+use shardproof_circuit::{Circuit, Error, Gate, Result};
 
 use crate::Shard;
 use crate::slicer::is_defined_here;
@@ -26,13 +26,17 @@ pub(crate) fn cut<E: From<Error>>(
     log_chunk: u8,
     mut each: impl FnMut(u32, Vec<Shard>) -> std::result::Result<(), E>,
 ) -> std::result::Result<(), E> {
+    if *circuit.relation() != shardproof_circuit::Relation::plain() {
+        return Err(Error::Malformed("custom gates and lookups cannot be proved yet".into()).into());
+    }
     let mut readers = count_readers(circuit)?;
     let (rows, wave_rows) = (1 << log_chunk, WAVE_ROWS.max(1 << log_chunk));
     for start in (0..circuit.gates()).step_by(wave_rows as usize) {
         // Reading a circuit decodes thousands of gates at a time, however few are wanted.
         let read_rows = COUNTING_ROWS.max(rows);
         let read = |start: u64| {
-            let gates = circuit.read(start..start + read_rows)?;
+            let gates =
+                Gate::all_of(&circuit.read(start..start + read_rows)?).expect("it is plain");
             let chunks = (start..).step_by(rows as usize).zip(gates.chunks(rows as usize));
             Ok(chunks
                 .map(|(row, gates)| Shard::unwired(row, circuit.witness_len(), gates))
@@ -61,7 +65,7 @@ fn count_readers(circuit: &Circuit) -> Result<Vec<u32>> {
     let counts: Vec<_> = (0..circuit.variables()).map(|_| AtomicU32::new(0)).collect();
     (0..circuit.gates().div_ceil(COUNTING_ROWS)).into_par_iter().try_for_each(|part| {
         let gates = circuit.read(part * COUNTING_ROWS..(part + 1) * COUNTING_ROWS)?;
-        for address in gates.iter().flat_map(|gate| gate.cells).filter(|&address| address != 0) {
+        for address in gates.cells().iter().copied().filter(|&address| address != 0) {
             counts[address as usize].fetch_add(1, Relaxed);
         }
         Result::Ok(())

@@ -8,9 +8,10 @@ use std::collections::HashMap;
 
 use ark_bn254::Fr;
 use ark_ff::{AdditiveGroup, Field};
+use shardproof_relation::Relation;
 
 use super::r1cs::{Combination, R1cs, Term};
-use crate::{Circuit, Gate, Result, circuit::CircuitWriter, error::malformed, gate::MINUS_ONE};
+use crate::{Circuit, CircuitWriter, Gate, Result, error::malformed, gate::MINUS_ONE};
 
 const ZERO: Fr = Fr::ZERO;
 const NO_TERM: Term = (0, ZERO);
@@ -20,7 +21,7 @@ const REMEMBERED_TERMS: usize = 1 << 16;
 pub fn convert(bytes: &[u8]) -> Result<Circuit> {
     let r1cs = R1cs::parse(bytes)?;
     let mut converter = Converter {
-        writer: CircuitWriter::new(r1cs.public, r1cs.wires)?,
+        writer: CircuitWriter::new(Relation::plain(), r1cs.public, r1cs.wires)?,
         source: 0,
         next_variable: r1cs.wires,
         seen: vec![false; r1cs.wires as usize],
@@ -143,6 +144,6 @@ impl Converter {
                 *seen = true;
             }
         }
-        self.writer.push_from(self.source, gate)
+        self.writer.push_from(self.source, gate.row())
     }
 }

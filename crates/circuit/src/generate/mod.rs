@@ -19,13 +19,14 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
+use shardproof_relation::Relation;
 
 use crate::{
     BlockWriter, Circuit, Gate, MAX_GATES, Result, Witness,
     circom::scalar_to_bytes,
     circuit::{FORMAT, Shape},
     error::ensure,
-    gate_block::{BLOCK_GATES, GateBlock},
+    row_block::{BLOCK_ROWS, RowBlock},
     witness,
 };
 
@@ -87,14 +88,15 @@ impl Generator {
     }
 
     pub fn write_circuit(&self, path: impl AsRef<Path>) -> Result<Circuit> {
-        let shape = self.0.shape();
+        let (shape, relation) = (self.0.shape(), Relation::plain());
         let mut writer = BlockWriter::create(path, FORMAT)?;
-        writer.push_all(shape.gates.div_ceil(BLOCK_GATES as u64) as usize, |number| {
-            let rows = ((number * BLOCK_GATES) as u64..shape.gates).take(BLOCK_GATES);
-            let gates = rows.map(|row| self.0.gate(row as u32)).collect();
-            Result::Ok(GateBlock { gates, sources: Vec::new() }.to_bytes())
+        writer.push_all(shape.gates.div_ceil(BLOCK_ROWS as u64) as usize, |number| {
+            let rows = ((number * BLOCK_ROWS) as u64..shape.gates).take(BLOCK_ROWS);
+            let mut block = RowBlock::new(relation.columns().into());
+            rows.for_each(|row| block.rows.push(self.0.gate(row as u32).row()));
+            Result::Ok(block.to_bytes())
         })?;
-        Circuit::from_blocks(writer.finish(&shape)?)
+        Circuit::from_blocks(writer.finish(&shape.with(&relation))?)
     }
 
     /// Every batch number has a statement of its own, and costs the same to make.

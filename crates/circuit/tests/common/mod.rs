@@ -1,7 +1,7 @@
 //! A plain reading of what it means for a witness to satisfy a circuit.
 
 use ark_bn254::Fr;
-use shardproof_circuit::{Circuit, Witness};
+use shardproof_circuit::{Circuit, Gate, Witness};
 
 /// The first gate that fails. Panics if the circuit breaks a rule that the prover relies on.
 pub fn failing_gate(circuit: &Circuit, witness: &Witness) -> Option<u64> {
@@ -10,7 +10,8 @@ pub fn failing_gate(circuit: &Circuit, witness: &Witness) -> Option<u64> {
     values.extend((1..circuit.witness_len()).map(|address| witness.get(address).unwrap()));
     let mut wired = vec![false; circuit.variables() as usize];
     let mut failing = None;
-    for (row, gate) in circuit.stream().flat_map(Result::unwrap).enumerate() {
+    let gates = circuit.stream().flat_map(|rows| Gate::all_of(&rows.unwrap()).unwrap());
+    for (row, gate) in gates.enumerate() {
         let [a, b, c] = gate.cells.map(|cell| cell as usize);
         if c == values.len() {
             assert!(gate.defines_c(), "gate {row} brings in a variable without defining it");
@@ -25,5 +26,6 @@ pub fn failing_gate(circuit: &Circuit, witness: &Witness) -> Option<u64> {
     }
     assert_eq!(values.len(), wired.len());
     assert!(wired[1..=circuit.public_inputs() as usize].iter().all(|&wired| wired));
+    assert_eq!(circuit.first_failure(witness).unwrap().map(|failure| failure.row), failing);
     failing
 }

@@ -1,0 +1,132 @@
+//! What it means for a witness to satisfy a circuit, in plain serial code that the prover does not
+//! share. It holds every variable and the whole table in memory.
+
+use std::{collections::HashSet, fmt};
+
+use ark_bn254::Fr;
+use ark_ff::{AdditiveGroup, Field};
+use shardproof_relation::{Entry, Values};
+
+use crate::{Circuit, Result, Row, Witness, error::malformed};
+
+/// A row that a witness does not satisfy.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Failure {
+    pub row: u64,
+    pub constraint: Constraint,
+    pub fixed: Vec<Fr>,
+    pub cells: Vec<Fr>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Constraint {
+    Gate {
+        name: String,
+    },
+    /// `entry` is the tag of a table, and then the values that it lacks.
+    Lookup {
+        name: String,
+        entry: Vec<Fr>,
+    },
+}
+
+impl fmt::Display for Failure {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { row, constraint, fixed, cells } = self;
+        match constraint {
+            Constraint::Gate { name } => write!(f, "gate `{name}` fails on row {row}")?,
+            Constraint::Lookup { name, entry } => {
+                let (tag, values) = entry.split_at(1);
+                let (tag, values) = (listed(tag), listed(values));
+                write!(f, "lookup `{name}` fails on row {row}: table {tag} has no ({values})")?
+            }
+        }
+        write!(f, "; its cells are [{}] and its fixed values [{}]", listed(cells), listed(fixed))
+    }
+}
+
+fn listed(values: &[Fr]) -> String {
+    let signed =
+        |&value: &Fr| if -value < value { format!("-{}", -value) } else { value.to_string() };
+    values.iter().map(signed).collect::<Vec<_>>().join(", ")
+}
+
+impl Circuit {
+    /// The first row that `witness` does not satisfy, or `None` if it satisfies the circuit.
+    pub fn first_failure(&self, witness: &Witness) -> Result<Option<Failure>> {
+        witness.check_len(self.witness_len())?;
+        let mut variables = vec![None; self.variables() as usize];
+        variables[0] = Some(Fr::ZERO);
+        for address in 1..self.witness_len() {
+            variables[address as usize] = Some(witness.get(address)?);
+        }
+        let (table, mut numbers) = (self.table()?, 0..);
+        for rows in self.stream() {
+            for (row, number) in rows?.iter().zip(&mut numbers) {
+                let cells = self.cells(row, &mut variables).ok_or_else(|| {
+                    malformed!("row {number} has a variable that nothing gives or defines")
+                })?;
+                if let Some(constraint) = self.broken(row.fixed, &cells, &table) {
+                    let fixed = row.fixed.to_vec();
+                    return Ok(Some(Failure { row: number, constraint, fixed, cells }));
+                }
+            }
+        }
+        Ok(None)
+    }
+
+    fn broken(&self, fixed: &[Fr], cells: &[Fr], table: &HashSet<Vec<Fr>>) -> Option<Constraint> {
+        let (relation, values) = (self.relation(), self.relation().evaluate(fixed, cells));
+        if let Some(gate) = relation.gates().iter().find(|g| values[g.polynomial] != Fr::ZERO) {
+            return Some(Constraint::Gate { name: gate.name.clone() });
+        }
+        relation.lookups().iter().find_map(|lookup| {
+            let entry = selected(&lookup.entry, &values)?;
+            let missing = !table.contains(without_last_zeros(&entry));
+            missing.then(|| Constraint::Lookup { name: lookup.name.clone(), entry })
+        })
+    }
+
+    fn table(&self) -> Result<HashSet<Vec<Fr>>> {
+        let mut entries = HashSet::new();
+        let Some(table) = self.relation().table() else { return Ok(entries) };
+        let no_cells = vec![Fr::ZERO; self.relation().columns().cells()];
+        for rows in self.stream() {
+            for row in rows?.iter() {
+                let entry = selected(table, &self.relation().evaluate(row.fixed, &no_cells));
+                entries.extend(entry.map(|entry| without_last_zeros(&entry).to_vec()));
+            }
+        }
+        Ok(entries)
+    }
+
+    /// The row's values. Those beyond the witness are solved for, in the order of their addresses:
+    /// each by the first gate in which it has the coefficient 1 or -1.
+    fn cells(&self, row: Row, variables: &mut [Option<Fr>]) -> Option<Vec<Fr>> {
+        let unknown = |variables: &[Option<Fr>]| {
+            row.cells.iter().map(|&at| at as usize).filter(|&at| variables[at].is_none()).min()
+        };
+        while let Some(address) = unknown(variables) {
+            let [at_zero, at_one] = [Fr::ZERO, Fr::ONE].map(|guess| {
+                variables[address] = Some(guess);
+                let value = |&at: &u32| variables[at as usize].unwrap_or_default();
+                self.relation()
+                    .evaluate(row.fixed, &row.cells.iter().map(value).collect::<Vec<_>>())
+            });
+            variables[address] = Some(self.relation().gates().iter().find_map(|gate| {
+                let slope = at_one[gate.polynomial] - at_zero[gate.polynomial];
+                (slope.square() == Fr::ONE).then(|| -at_zero[gate.polynomial] * slope)
+            })?);
+        }
+        row.cells.iter().map(|&at| variables[at as usize]).collect()
+    }
+}
+
+fn selected(entry: &Entry, values: &Values<Fr>) -> Option<Vec<Fr>> {
+    let tuple = entry.tuple.iter().map(|&node| values[node]);
+    (values[entry.selector] != Fr::ZERO).then(|| tuple.collect())
+}
+
+fn without_last_zeros(entry: &[Fr]) -> &[Fr] {
+    &entry[..entry.iter().rposition(|value| *value != Fr::ZERO).map_or(0, |last| last + 1)]
+}
