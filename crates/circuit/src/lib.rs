@@ -10,6 +10,7 @@ mod circom;
 mod circuit;
 mod digest;
 mod error;
+pub mod gadgets;
 mod gate;
 pub mod generate;
 mod row_block;
@@ -20,7 +21,7 @@ mod witness;
 mod writer;
 
 pub use block_file::{BlockFile, BlockWriter, Format};
-pub use builder::{Builder, Variable};
+pub use builder::{Builder, CustomGate, Requirement, Table, Variable};
 pub use checker::{Constraint, Failure};
 pub use circom::Copies;
 pub use circuit::{Circuit, MAX_GATES};

@@ -4,7 +4,6 @@
 //! the one before ends with. Gates left over keep squaring the new root.
 
 mod ledger;
-mod poseidon;
 mod transfer;
 
 use ark_bn254::Fr;

@@ -6,8 +6,7 @@
 use ark_bn254::Fr;
 use ark_ff::{AdditiveGroup, Field, MontFp};
 
-use super::poseidon;
-use crate::{Builder, Variable};
+use crate::{Builder, Variable, gadgets::poseidon_in_plain_gates};
 
 const BITS: usize = 64;
 const NONCE_WEIGHT: Fr = MontFp!("18446744073709551616");
@@ -99,7 +98,7 @@ fn parent(
     let gap = builder.sub(sibling, node);
     let swap = builder.mul(is_right, gap);
     let (left, right) = (builder.add(node, swap), builder.sub(sibling, swap));
-    poseidon::hash(builder, left, right)
+    poseidon_in_plain_gates(builder, left, right)
 }
 
 #[cfg(test)]
@@ -112,7 +111,7 @@ mod tests {
         let debited = Fr::from(sender.balance) - Fr::from(amount) + NONCE_WEIGHT;
         let mut tree = Builder::new();
         let [left, right] = [sender, receiver].map(|account| tree.input(account.leaf()));
-        let root = poseidon::hash(&mut tree, left, right);
+        let root = poseidon_in_plain_gates(&mut tree, left, right);
         let mut transfer = Transfer {
             old_root: tree.value(root),
             amount,

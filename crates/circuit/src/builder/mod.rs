@@ -1,9 +1,17 @@
 //! Circuits written in Rust. Gates and their values are made together.
 
+mod custom;
+mod draft;
+mod lane;
+mod layout;
+mod sheet;
+
 use ark_bn254::Fr;
 use ark_ff::{AdditiveGroup, BigInteger, Field, PrimeField};
 
-use crate::{Circuit, Gate, Result, Witness, gate::MINUS_ONE};
+pub use self::custom::{CustomGate, Requirement, Table};
+use self::draft::{Draft, PLAIN};
+use crate::{Circuit, Gate, Result, Row, Witness, gate::MINUS_ONE};
 
 const ZERO: Fr = Fr::ZERO;
 const ONE: Fr = Fr::ONE;
@@ -31,8 +39,9 @@ impl Variable {
 /// # Ok::<(), shardproof_circuit::Error>(())
 /// ```
 pub struct Builder {
-    /// `None` when only the values are wanted.
-    gates: Option<Vec<Gate>>,
+    draft: Draft,
+    /// False when only the values are wanted.
+    keeps_gates: bool,
     values: Vec<Fr>,
     public: Vec<Variable>,
 }
@@ -45,12 +54,12 @@ impl Default for Builder {
 
 impl Builder {
     pub fn new() -> Self {
-        Self { gates: Some(Vec::new()), ..Self::values_only() }
+        Self { keeps_gates: true, ..Self::values_only() }
     }
 
     /// For one more witness of a circuit that is known: gates take five times the memory of values.
     pub(crate) fn values_only() -> Self {
-        Self { gates: None, values: vec![ZERO], public: Vec::new() }
+        Self { draft: Draft::new(), keeps_gates: false, values: vec![ZERO], public: Vec::new() }
     }
 
     /// A private variable that nothing constrains yet.
@@ -84,8 +93,9 @@ impl Builder {
 
     /// Requires `ql·a + qr·b + qo·c + qm·a·b + qc = 0`.
     pub fn constrain(&mut self, selectors: [Fr; 5], cells: [Variable; 3]) {
-        if let Some(gates) = &mut self.gates {
-            gates.push(Gate { selectors, cells: cells.map(|variable| variable.0) });
+        if self.keeps_gates {
+            self.draft
+                .push(PLAIN, Row { fixed: &selectors, cells: &cells.map(|variable| variable.0) });
         }
     }
 
@@ -141,12 +151,13 @@ impl Builder {
         bits
     }
 
-    /// The gates and the values, with variables numbered from 1 in the order they were made.
+    /// The plain gates and the values, with variables numbered from 1 in the order they were made.
     pub(crate) fn into_parts(self) -> (Vec<Gate>, Vec<Fr>) {
-        (self.gates.unwrap_or_default(), self.values)
+        (Gate::all_of(self.draft.plain_gates()).expect("they are plain"), self.values)
     }
 
-    /// Numbers the public inputs first, as a witness has them.
+    /// Lays the gates out in rows. The public inputs get the first addresses, as a witness has them,
+    /// and the other variables follow in the order in which they were made.
     pub fn finish(self) -> Result<(Circuit, Witness)> {
         let mut addresses = vec![0; self.values.len()];
         let mut values = Vec::with_capacity(self.values.len());
@@ -156,11 +167,7 @@ impl Builder {
                 addresses[old] = values.len() as u32;
             }
         }
-        let witness = Witness::from_values(&values);
-        let renumber =
-            |gate: Gate| Gate { cells: gate.cells.map(|c| addresses[c as usize]), ..gate };
-        let gates = self.gates.into_iter().flatten().map(renumber);
-        let circuit = Circuit::from_gates(self.public.len() as u32, witness.declared_len(), gates)?;
-        circuit.check_gates().map(|()| (circuit, witness))
+        let circuit = self.draft.write(self.public.len() as u32, &addresses)?;
+        circuit.check_gates().map(|()| (circuit, Witness::from_values(&values)))
     }
 }
