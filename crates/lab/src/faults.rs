@@ -28,6 +28,11 @@ pub enum Fault {
     Rotating,
     Churn,
     Spoiler,
+    Sleeper,
+    Rejoin,
+    Staircase,
+    Understate,
+    Grab,
 }
 
 /// A fault, in the jobs that its scenario names or in one batch alone: `cheater` or `cheater@3`.
@@ -48,10 +53,10 @@ impl FromStr for Cue {
 }
 
 /// A rogue's seat in a fleet: `3/256`.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Seat {
-    index: u64,
-    fleet: u64,
+    pub index: u64,
+    pub fleet: u64,
 }
 
 impl FromStr for Seat {
@@ -70,7 +75,8 @@ impl FromStr for Seat {
 #[derive(Clone, Debug, clap::Args)]
 #[command(next_help_heading = "Seeded faults")]
 pub struct Faults {
-    /// Take part in these faults: straggler, cheater, rotating, churn, spoiler. With @BATCH after one, only
+    /// Take part in these faults: straggler, cheater, rotating, churn, spoiler, sleeper, rejoin,
+    /// staircase (among the colluders of --seat), understate, grab. With @BATCH after one, only
     /// in that batch. Tenants whose names start with "clean" are spared.
     #[arg(long, value_delimiter = ',', requires = "parts")]
     faults: Vec<Cue>,
@@ -123,6 +129,19 @@ impl Faults {
                 (request.query.step() >= from && self.is_cast("liar", request)).then_some(lie)
             }
             Fault::Spoiler => Some(Behaviour::Spoiler),
+            Fault::Sleeper => Some(Behaviour::Sleeper),
+            Fault::Rejoin => self.noted("rejoin", job, Behaviour::Rejoin),
+            Fault::Understate => self.noted("understate", job, Behaviour::Understate),
+            Fault::Staircase => {
+                let seat = self.seat.unwrap_or(Seat { index: 0, fleet: 1 });
+                self.noted("staircase", job, Behaviour::Staircase(seat))
+            }
+            Fault::Grab => {
+                // Its successor waits for the next job.
+                let seat = self.seat.map_or(0, |seat| seat.index).to_string();
+                (self.claim("grab", job, &seat) || self.holds("grab", job, &seat))
+                    .then_some(Behaviour::Grab)
+            }
             Fault::Rotating => {
                 if self.is_first_at_step(request) {
                     freeze();
@@ -136,6 +155,12 @@ impl Faults {
                 None
             }
         }
+    }
+
+    /// Puts on record that this process has misbehaved in the job.
+    fn noted(&self, part: &str, job: &JobName, behaviour: Behaviour) -> Option<Behaviour> {
+        self.claim(part, job, &std::process::id().to_string());
+        Some(behaviour)
     }
 
     /// Whether this process has the part for the whole of the request's job.

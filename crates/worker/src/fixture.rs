@@ -92,6 +92,7 @@ impl<L: Logic> Harness<L> {
                 Action::Fetch { item, source } => self.fetches.push_back((item, source)),
                 Action::Delete(item) => drop(self.disk.remove(&item)),
                 Action::Compute(task) => assert!(self.task.replace(task).is_none(), "two tasks"),
+                Action::Renew => self.send(Event::Joined),
                 Action::Exit => self.exited = true,
             }
         }

@@ -56,6 +56,8 @@ pub enum Action {
     Delete(Item),
     /// Run on all proving threads. There is one at a time.
     Compute(Task),
+    /// Open a new session, to say hello again. The current one lasts until then.
+    Renew,
     Exit,
 }
 

@@ -135,6 +135,12 @@ impl Local {
         faults
     }
 
+    /// Those who hold the attackers' seats now.
+    pub fn attackers(&self) -> Vec<Address> {
+        let seats = self.options.attack().map_or(0, |(_, attackers)| attackers);
+        self.cluster.fleet.workers().iter().take(seats).map(|worker| worker.address).collect()
+    }
+
     /// Processes that ended although nobody killed or convicted them.
     pub fn casualties(&self, convicted: &[Address]) -> Vec<String> {
         let workers = self.cluster.fleet.workers();
@@ -175,11 +181,12 @@ fn role(options: &Options, seat: usize, parts: &Path) -> Role {
         Scenario::Rotating => Some("rotating"),
         Scenario::Cheater => Some("cheater"),
         Scenario::Market => Some("straggler,cheater"),
-        Scenario::Spoilers if seat % 5 == 2 => Some("spoiler"),
         _ => None,
     };
     let mut flags = faults.map_or(Vec::new(), |faults| Faults::flags(faults, options.seed, parts));
-    if faults == Some("spoiler") {
+    if let Some((fault, attackers)) = options.attack().filter(|(_, attackers)| seat < *attackers) {
+        flags = Faults::flags(fault, options.seed, parts);
+        flags.extend(["--seat".into(), format!("{seat}/{attackers}")]);
         flags.extend(["--pact".into(), parts.with_file_name("pact").display().to_string()]);
     }
     let speed = options.speeds()[seat % options.speeds().len()];

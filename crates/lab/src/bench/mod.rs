@@ -27,7 +27,7 @@ use crate::one_machine::OneMachine;
 use crate::operator::{await_workers, check_evidence};
 use crate::tenant::Tenant;
 use crate::workload::Workload;
-use arrivals::Arrivals;
+use arrivals::{Arrivals, ideal_latencies};
 use local::Local;
 use meter::{Meter, Reading, Readings};
 use phase::{Measured, Phase, Rig};
@@ -74,7 +74,11 @@ pub async fn run(options: Options, binary: &Path, dir: &Path) -> Result<Report> 
     }
     report.convicted.sort_unstable();
     report.convicted.dedup();
+    let workers = rig.operator.workers().await?.into_iter();
+    report.found_late =
+        workers.filter(|worker| worker.late > 0).map(|worker| worker.address).collect();
     if let Some(local) = &rig.local {
+        report.attackers = local.attackers();
         report.faults = local.faults();
         report.errors.extend(local.casualties(&report.convicted));
         report.settle_blame(&read_logs(&local.cluster.logs())?);
@@ -97,8 +101,13 @@ async fn connect(
 ) -> Result<(Rig, Credentials, Vec<String>)> {
     let (local, config, urls) = match &options.credentials {
         Some(config) => {
-            let needs_hands =
-                [Scenario::Rotating, Scenario::Spoilers, Scenario::Crash, Scenario::Failover];
+            let needs_hands = [
+                Scenario::Rotating,
+                Scenario::Spoilers,
+                Scenario::Sleepers,
+                Scenario::Crash,
+                Scenario::Failover,
+            ];
             ensure!(
                 !needs_hands.contains(&options.scenario),
                 "that scenario needs a local cluster; leave out --join"
@@ -194,8 +203,20 @@ impl Timings {
         let mib = |bytes: u64| bytes as f64 / f64::from(1 << 20);
         let latency_of = |name: &String| {
             let own = jobs.iter().filter(|job| job.tenant == *name);
-            Some((name.clone(), Sample::of(own, |job| job.latency_s)?.of_tenant()))
+            Some((name.clone(), Sample::of(own, |job| job.latency_s)?.quantiles()))
         };
+        let coordinators = |phase| per_gate(phase, |reading| Some(reading.coordinators?.cpu_us));
+        let blamed =
+            jobs.iter().flat_map(|job| &job.outcome).filter(|job| job.attempts > 1).count();
+        let blame_cpu_share = || {
+            let extra = (coordinators(timed)? - coordinators(clean)?) * jobs.len() as f64;
+            (blamed > 0).then(|| extra / blamed as f64 / workers(clean))
+        };
+        let ideal = |capacity| {
+            let due = jobs.iter().map(|job| job.due_s);
+            Some(Sample::new(ideal_latencies(due, capacity, clean_latency_s))?.quantiles())
+        };
+        let worked_s = (timed.after.workers.cpu_us - timed.before.workers.cpu_us) as f64 / 1e6;
         let outcomes = || jobs.iter().flat_map(|job| &job.outcome);
         Ok(Report {
             scenario: options.scenario,
@@ -217,9 +238,13 @@ impl Timings {
             elapsed_s: timed.elapsed.as_secs_f64(),
             witnesses_made_late: timed.witnesses_made_late,
             worker_cpu_us_per_gate: workers(timed),
-            coordinator_cpu_us_per_gate: per_gate(timed, |reading| {
-                Some(reading.coordinators?.cpu_us)
-            }),
+            coordinator_cpu_us_per_gate: coordinators(timed),
+            fleet_use: worked_s / timed.fleet_s.max(f64::MIN_POSITIVE),
+            blame_cpu_share: blame_cpu_share(),
+            hedged_share: timed.hedged_share,
+            ideal_latency_s: self.capacity.and_then(ideal),
+            attackers: Vec::new(),
+            found_late: Vec::new(),
             yardstick_us,
             worker_peak_mib: mib(peaks.workers.peak_bytes),
             coordinator_peak_mib: peaks.coordinators.map(|usage| mib(usage.peak_bytes)),

@@ -24,6 +24,16 @@ pub enum Scenario {
     Cheater,
     /// A fifth of the workers collude to force as many reruns as they can.
     Spoilers,
+    /// As spoilers, but each identity first earns its standing with honest work.
+    Sleepers,
+    /// A third of the workers, once given a request, claim it in a new session every 50 ms, and never answer.
+    Rejoin,
+    /// A third of the workers answer truly, in groups that are each as late as they can be.
+    Staircase,
+    /// A third of the workers hold each reply back, and say that it took almost no time.
+    Understated,
+    /// In each job a new identity claims every chunk, and answers garbage at once.
+    Grab,
     /// In each job the coordinator is killed at a random moment and restarted.
     Crash,
     /// Three coordinators on etcd and S3. In each job the leader is killed or frozen.
@@ -134,6 +144,9 @@ pub struct ClusterOptions {
     /// Milliseconds added to each round trip between a worker and a coordinator.
     #[arg(long, value_parser = positive)]
     pub link_delay_ms: Option<f64>,
+    /// How many workers attack in spoilers, sleepers, rejoin, staircase, understated and grab.
+    #[arg(long)]
+    pub attackers: Option<usize>,
     /// So many fresh identities join after the clean jobs, and answer garbage at once.
     #[arg(long, default_value_t = 0)]
     pub flood: usize,
@@ -167,6 +180,20 @@ impl Options {
             ([], _) => &[1.0],
             (speeds, _) => speeds,
         }
+    }
+
+    /// The fault of those who attack in every job, and how many they are.
+    pub(super) fn attack(&self) -> Option<(&'static str, usize)> {
+        let (fault, usual) = match self.scenario {
+            Scenario::Spoilers => ("spoiler", (self.workers + 2) / 5),
+            Scenario::Sleepers => ("sleeper", (self.workers + 2) / 5),
+            Scenario::Rejoin => ("rejoin", self.workers / 3),
+            Scenario::Staircase => ("staircase", self.workers / 3),
+            Scenario::Understated => ("understate", self.workers / 3),
+            Scenario::Grab => ("grab", 1),
+            _ => return None,
+        };
+        Some((fault, self.cluster.attackers.unwrap_or(usual)))
     }
 
     pub(super) fn has_faults(&self) -> bool {

@@ -43,6 +43,9 @@ pub struct Measured {
     pub before: Reading,
     pub after: Reading,
     pub elapsed: Duration,
+    /// Thread-seconds that the fleet had. Between jobs that follow each other it has none.
+    pub fleet_s: f64,
+    pub hedged_share: f64,
     /// Witnesses that did not fit on the disk beforehand, and were made while other jobs ran.
     pub witnesses_made_late: usize,
 }
@@ -82,6 +85,9 @@ impl Rig {
             tokio::time::sleep(Duration::from_millis(5)).await;
         }
 
+        let ready = self.operator.workers().await?.into_iter().filter(|worker| worker.connected);
+        let threads: u32 = ready.map(|worker| worker.threads).sum();
+        let earlier = self.operator.overview().await?;
         let (before, start, mut running) =
             (self.meter.read().await?, Instant::now(), JoinSet::new());
         for number in 0..phase.jobs {
@@ -114,7 +120,14 @@ impl Rig {
         jobs.sort_by_key(|&(number, _)| number);
         // Work that is still running was caused by these jobs, and is theirs to pay for.
         await_quiet(&self.operator).await?;
+        let later = self.operator.overview().await?;
+        let since = if later.epoch == earlier.epoch { earlier } else { Default::default() };
+        let latencies = jobs.iter().flat_map(|(_, job)| &job.outcome).map(|job| job.latency_s);
+        let busy_s = if times.is_some() { elapsed.as_secs_f64() } else { latencies.sum() };
         Ok(Measured {
+            fleet_s: f64::from(threads) * busy_s,
+            hedged_share: (later.hedges - since.hedges) as f64
+                / (later.requests - since.requests).max(1) as f64,
             jobs: jobs.into_iter().map(|(_, job)| job).collect(),
             before,
             after: self.meter.read().await?,

@@ -30,13 +30,16 @@ pub struct Report {
     pub upload_s: Option<Spread>,
     pub ack_to_proof_s: Option<Spread>,
     pub clean_latency_s: f64,
-    pub tenants: BTreeMap<String, TenantLatency>,
+    pub tenants: BTreeMap<String, Quantiles>,
+    pub ideal_latency_s: Option<Quantiles>,
     pub capacity_jobs_per_s: Option<f64>,
     pub offered_jobs_per_s: Option<f64>,
     pub elapsed_s: f64,
     pub witnesses_made_late: usize,
     pub worker_cpu_us_per_gate: f64,
     pub coordinator_cpu_us_per_gate: Option<f64>,
+    #[serde(default)]
+    pub fleet_use: f64,
     pub yardstick_us: Option<f64>,
     pub worker_peak_mib: f64,
     pub coordinator_peak_mib: Option<f64>,
@@ -47,7 +50,17 @@ pub struct Report {
     pub proof_bytes: usize,
     pub attempts_max: u32,
     pub blame_s_max: f64,
+    /// What a job with a failed attempt cost the coordinators beyond a clean one, as a share of a
+    /// clean job's worker CPU.
+    pub blame_cpu_share: Option<f64>,
     pub repeated_work_share: f64,
+    #[serde(default)]
+    pub hedged_share: f64,
+    #[serde(default)]
+    pub attackers: Vec<Address>,
+    /// Those whom the last leader has marked unresponsive for being late.
+    #[serde(default)]
+    pub found_late: Vec<Address>,
     pub faults: BTreeMap<String, u64>,
     /// Unknown on separate machines until their logs are compared, like the next two.
     pub liars: Option<Vec<Address>>,
@@ -94,7 +107,7 @@ pub struct Spread {
 
 /// Its p99 is by nearest rank however few the jobs, so under 100 it is the slowest.
 #[derive(Serialize, Deserialize)]
-pub struct TenantLatency {
+pub struct Quantiles {
     pub jobs: usize,
     pub p50: f64,
     pub p99: f64,
@@ -157,8 +170,8 @@ impl Sample {
         }
     }
 
-    pub fn of_tenant(self) -> TenantLatency {
-        TenantLatency { jobs: self.0.len(), p50: self.median(), p99: self.p99() }
+    pub fn quantiles(self) -> Quantiles {
+        Quantiles { jobs: self.0.len(), p50: self.median(), p99: self.p99() }
     }
 }
 
@@ -209,7 +222,7 @@ impl fmt::Display for Report {
             spread.map_or(Ok(()), |spread| row(name, spread.to_string()))?;
         }
         row("T", format!("{:.3} s", self.clean_latency_s))?;
-        for (name, TenantLatency { jobs, p50, p99 }) in
+        for (name, Quantiles { jobs, p50, p99 }) in
             self.tenants.iter().filter(|_| self.tenants.len() > 1)
         {
             row(name, format!("p50 {p50:.3} s, p99 {p99:.3} s of {jobs} jobs"))?;
@@ -217,7 +230,17 @@ impl fmt::Display for Report {
         if let Some(capacity) = self.capacity_jobs_per_s {
             row("capacity", format!("{capacity:.3} jobs a second"))?;
         }
-        row("elapsed", format!("{:.1} s", self.elapsed_s))?;
+        if let Some(Quantiles { p50, p99, .. }) = self.ideal_latency_s {
+            row("ideal queue", format!("p50 {p50:.3} s, p99 {p99:.3} s"))?;
+        }
+        let (used, hedged) = (100.0 * self.fleet_use, 100.0 * self.hedged_share);
+        row(
+            "elapsed",
+            format!(
+                "{:.1} s, fleet use {used:.0}%, {hedged:.1}% of requests were hedges",
+                self.elapsed_s
+            ),
+        )?;
         let (cpu, peak) = (self.worker_cpu_us_per_gate, self.worker_peak_mib);
         row("workers", format!("{cpu:.2} µs a gate, peak {peak:.0} MiB"))?;
         if let Some(unit) = self.yardstick_us {
@@ -248,6 +271,17 @@ impl fmt::Display for Report {
                 self.blame_s_max
             ),
         )?;
+        if let Some(share) = self.blame_cpu_share {
+            row("cost of blame", format!("{:.1}% of a clean job's worker CPU", 100.0 * share))?;
+        }
+        if !self.attackers.is_empty() {
+            let late = self.attackers.iter().filter(|attacker| self.found_late.contains(attacker));
+            let (late, attackers) = (late.count(), self.attackers.len());
+            row(
+                "found late",
+                format!("{late} of {attackers} attackers, {} others", self.found_late.len() - late),
+            )?;
+        }
         if let (Some(exact), Some(liars), Some(spoilers)) =
             (self.blame_exact, &self.liars, &self.spoilers)
         {

@@ -7,7 +7,7 @@ use super::{
         Staircase, Straggler,
     },
 };
-use crate::rogue::Stairs;
+use crate::rogue::{RUNS_ASLEEP, Stairs};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
 pub enum Scenario {
@@ -77,7 +77,9 @@ impl Scenario {
             Self::Rotating => Cast::new(all, move |_| vec![Box::new(Rotating::new(&lots))]),
             Self::Cheater => Cast::new(all, move |_| vec![Box::new(Cheater::new(&lots))]),
             Self::Spoilers => Cast::new(fifth, move |_| vec![Box::new(Spoiler::new(&plots, 0))]),
-            Self::Sleepers => Cast::new(fifth, move |_| vec![Box::new(Spoiler::new(&plots, 2))]),
+            Self::Sleepers => {
+                Cast::new(fifth, move |_| vec![Box::new(Spoiler::new(&plots, RUNS_ASLEEP))])
+            }
             Self::Rejoin => Cast::new(third, |_| vec![Box::new(Rejoin::default())]),
             Self::Staircase => Cast::new(third, move |seat| {
                 vec![Box::new(Staircase::new(Stairs::default(), seat, third))]

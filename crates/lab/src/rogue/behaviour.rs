@@ -6,6 +6,8 @@ use std::time::Duration;
 
 use shardproof_prover::Step;
 
+use crate::faults::Seat;
+
 /// How a rogue treats a request. Of several lies the first counts, and delays add up.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Behaviour {
@@ -23,15 +25,25 @@ pub enum Behaviour {
     Malformed,
     LieThenSilent,
     Garbage,
+    /// Garbage, from one who claims every chunk of the run.
+    Grab,
     Spoiler,
+    /// A spoiler that is honest until it has worked in two runs.
+    Sleeper,
     /// Holds each reply back, and works on meanwhile.
     Wait(Duration),
     /// Each request occupies the worker this many times as long.
     Slow(f64),
     JustLate,
+    /// As one of these colluders, it is late by [the stairs](super::Stairs).
+    Staircase(Seat),
+    /// Holds each reply back for as long as it took, and says that it took almost no time.
+    Understate,
+    /// Never answers, and claims the chunk in a new session every 50 ms.
+    Rejoin,
 }
 
-const NAMES: [(&str, Behaviour); 18] = [
+const NAMES: [(&str, Behaviour); 22] = [
     ("honest", Behaviour::Honest),
     ("lie:wires", Behaviour::Lie(Step::Wires)),
     ("lie:helper", Behaviour::Lie(Step::Helper)),
@@ -48,7 +60,11 @@ const NAMES: [(&str, Behaviour); 18] = [
     ("malformed", Behaviour::Malformed),
     ("lie-then-silent", Behaviour::LieThenSilent),
     ("garbage", Behaviour::Garbage),
+    ("grab", Behaviour::Grab),
     ("spoiler", Behaviour::Spoiler),
+    ("sleeper", Behaviour::Sleeper),
+    ("understate", Behaviour::Understate),
+    ("rejoin", Behaviour::Rejoin),
     ("just-late", Behaviour::JustLate),
 ];
 
@@ -80,10 +96,13 @@ impl FromStr for Behaviour {
             Some(("slow", factor)) => {
                 factor.parse().ok().filter(|factor| (1.0..=1e6).contains(factor)).map(Self::Slow)
             }
+            Some(("staircase", seat)) => seat.parse().ok().map(Self::Staircase),
             _ => NAMES.iter().find(|(name, _)| *name == text).map(|(_, behaviour)| *behaviour),
         };
         let names = || NAMES.map(|(name, _)| name).join(", ");
-        behaviour.ok_or_else(|| format!("{text:?} is none of {}, wait:MS, slow:FACTOR", names()))
+        behaviour.ok_or_else(|| {
+            format!("{text:?} is none of {}, wait:MS, slow:FACTOR, staircase:INDEX/FLEET", names())
+        })
     }
 }
 
@@ -92,6 +111,7 @@ impl fmt::Display for Behaviour {
         match self {
             Self::Wait(pause) => write!(f, "wait:{}", pause.as_millis()),
             Self::Slow(factor) => write!(f, "slow:{factor}"),
+            Self::Staircase(Seat { index, fleet }) => write!(f, "staircase:{index}/{fleet}"),
             _ => f.write_str(NAMES.iter().find(|(_, named)| named == self).ok_or(fmt::Error)?.0),
         }
     }

@@ -5,6 +5,7 @@ mod behaviour;
 mod just_late;
 mod lies;
 mod log;
+mod pretence;
 mod script;
 mod spoiler;
 mod staircase;
@@ -18,6 +19,7 @@ use shardproof_protocol::{Address, Hello, Id, Order, Reply, Report, Request};
 use shardproof_prover::Step;
 use shardproof_worker::{self as worker, Action, Computed, Core, Logic, Task};
 
+use crate::faults::Seat;
 pub use behaviour::Behaviour;
 use lies::{
     Forgery, cancelling, false_refusal, garbage, malformed, one_value, other_witness, stale,
@@ -27,6 +29,11 @@ pub use log::{Event, Log, Record, read_log};
 pub use script::{Control, Script};
 pub use spoiler::Pact;
 pub use staircase::{Climber, Stairs};
+
+/// A sleeper is honest in so many runs.
+pub const RUNS_ASLEEP: u32 = 2;
+/// The share of its time that one who understates admits to.
+pub const UNDERSTATEMENT: f64 = 0.01;
 
 pub struct Rogue {
     core: Core,
@@ -45,6 +52,9 @@ pub struct Rogue {
     doubles: other_witness::Doubles,
     cancelled_in: BTreeSet<Id>,
     nerve: just_late::Nerve,
+    climber: Option<Climber<(Step, usize)>>,
+    pretence: pretence::Pretence,
+    runs_served: u32,
 }
 
 #[derive(Clone)]
@@ -62,7 +72,7 @@ impl Intent {
 
 impl Logic for Rogue {
     fn hello(&self) -> Hello {
-        self.core.hello()
+        self.pretence.pad(self.core.hello())
     }
 
     fn handle(&mut self, now: Duration, event: worker::Event) -> Vec<Action> {
@@ -78,6 +88,7 @@ impl Logic for Rogue {
             }
             worker::Event::Joined => {
                 self.held.clear();
+                self.pretence.joined(now);
                 Some(event)
             }
             _ => Some(event),
@@ -95,11 +106,13 @@ impl Logic for Rogue {
                 }
             }
         }
+        out.extend(self.pretence.renewal.take_if(|due| *due <= now).map(|_| Action::Renew));
         self.send_what_is_due(now, out)
     }
 
     fn wake_at(&self) -> Option<Duration> {
-        self.held.iter().map(|(due, _)| *due).chain(self.slowed.as_ref().map(|(due, _)| *due)).min()
+        let slowed = self.slowed.as_ref().map(|(due, _)| *due);
+        self.held.iter().map(|(due, _)| *due).chain(slowed).chain(self.pretence.renewal).min()
     }
 }
 
@@ -119,6 +132,9 @@ impl Rogue {
             doubles: Default::default(),
             cancelled_in: BTreeSet::new(),
             nerve: Default::default(),
+            climber: None,
+            pretence: Default::default(),
+            runs_served: 0,
         }
     }
 
@@ -137,9 +153,12 @@ impl Rogue {
                 Some(plan) if plan.has(Behaviour::JustLate) => {
                     self.nerve.overdid_it(plan.request.query.step(), now - plan.assigned);
                 }
-                _ => {}
+                _ => self.climber.iter_mut().for_each(|climber| climber.cancelled(now, *request)),
             },
             Order::Release { run } => {
+                self.runs_served +=
+                    u32::from(self.plans.values().any(|plan| plan.request.job.run == *run));
+                self.pretence.release(*run);
                 self.plans.retain(|_, plan| plan.request.job.run != *run);
                 self.doubles.release(*run);
                 self.cancelled_in.remove(run);
@@ -161,8 +180,18 @@ impl Rogue {
             self.log.write(Event::Cached, self.me(), request);
             return true;
         }
-        let behaviours = self.script.behaviours(request);
+        let mut behaviours = self.script.behaviours(request);
+        if behaviours.contains(&Behaviour::Sleeper) && self.runs_served >= RUNS_ASLEEP {
+            behaviours.push(Behaviour::Spoiler);
+        }
         let plan = Intent { request: request.clone(), behaviours, assigned: now };
+        if plan.has(Behaviour::Rejoin) {
+            self.pretence.sit_on(now, request);
+            return false;
+        }
+        if plan.has(Behaviour::Grab) {
+            self.pretence.grab(now, request);
+        }
         if plan.has(Behaviour::Spoiler) {
             self.pact.received(self.me(), request);
         }
@@ -170,7 +199,8 @@ impl Rogue {
             let old = self.past.at(request.query.step()).cloned();
             out.extend(old.map(|old| Action::Report(Report::Reply(old, Duration::ZERO))));
         }
-        let invented = plan.has(Behaviour::Garbage).then(|| garbage::invent(request)).flatten();
+        let invents = plan.has(Behaviour::Garbage) || plan.has(Behaviour::Grab);
+        let invented = invents.then(|| garbage::invent(request)).flatten();
         self.plans.insert(digest, plan);
         if let Some(answer) = &invented {
             self.deliver(now, self.sign_lie(request, answer.to_bytes()), Duration::ZERO);
@@ -233,9 +263,17 @@ impl Rogue {
         let delays = plan.behaviours.iter().map(|behaviour| match behaviour {
             Behaviour::Wait(pause) => *pause,
             Behaviour::JustLate => self.nerve.hold(step, now - plan.assigned),
+            Behaviour::Understate => worked,
+            Behaviour::Staircase(Seat { index, fleet }) => {
+                let new = || Climber::new(Stairs::default(), *index as usize, *fleet as usize);
+                let barrier = (request.job.run, (step, log::bound(&request.query)));
+                self.climber.get_or_insert_with(new).hold(now, barrier, reply.request(), worked)
+            }
             _ => Duration::ZERO,
         });
         let due = now + delays.sum::<Duration>();
+        let worked =
+            worked.mul_f64(if plan.has(Behaviour::Understate) { UNDERSTATEMENT } else { 1.0 });
         let mut replies = vec![reply];
         if plan.has(Behaviour::TwoAnswers)
             && let Some(twin) = two_answers::twin(request, replies[0].answer())

@@ -27,7 +27,7 @@ pub struct Stairs {
 
 impl Default for Stairs {
     fn default() -> Self {
-        Self { group: 8, first_steps: 0.5, first_ms: 30.0, ratio: 2.0, growth: 2.0, retreat: 0.4 }
+        Self { group: 8, first_steps: 1.0, first_ms: 30.0, ratio: 2.8, growth: 2.5, retreat: 0.6 }
     }
 }
 

@@ -262,6 +262,7 @@ impl World {
                     let took = self.rng.random_range(task_time..2 * task_time);
                     self.tell(number, self.now + took, later(Input::Compute(Box::new(task))));
                 }
+                Action::Renew => self.hang_up(number),
                 Action::Exit => unreachable!("nobody is drained"),
             }
         }

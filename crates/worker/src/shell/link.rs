@@ -27,7 +27,8 @@ pub(super) struct Session {
     /// Never long: a coordinator that stops reading stops giving orders, or misses a ping.
     reports: mpsc::UnboundedSender<pb::FromWorker>,
     orders: Streaming<pb::ToWorker>,
-    ended: oneshot::Sender<Status>,
+    /// `None` once its link has been told to open the next session.
+    ended: Option<oneshot::Sender<Status>>,
 }
 
 impl Session {
@@ -42,7 +43,15 @@ impl Session {
 
     pub fn end(self, why: Status) {
         self.relay.close();
-        let _ = self.ended.send(why);
+        let _ = self.ended.map(|ended| ended.send(why));
+    }
+
+    pub fn renew(&mut self) {
+        let _ = self.ended.take().map(|ended| ended.send(Status::ok("renewed")));
+    }
+
+    pub fn yields_to(&self, offer: &Self) -> bool {
+        self.epoch < offer.epoch || self.epoch == offer.epoch && self.ended.is_none()
     }
 
     /// Returns once the coordinator has read every report.
@@ -58,6 +67,9 @@ pub(super) async fn keep_linked(dialer: Arc<Dialer>, offers: mpsc::Sender<Sessio
     loop {
         let Err(error) = link(&dialer, &offers, &mut last_trouble).await;
         let status = error.downcast_ref::<Status>();
+        if status.is_some_and(|status| status.code() == Code::Ok) {
+            continue;
+        }
         let trouble = status.map_or_else(|| format!("{error:#}"), |status| status.message().into());
         if trouble != last_trouble {
             tracing::warn!(coordinator = %dialer.url, "{trouble}");
@@ -84,6 +96,7 @@ async fn link(
     last_trouble.clear();
     let (ended, why) = oneshot::channel();
     let relay = Arc::new(Relay::new(dialer.clone()));
-    offers.send(Session { epoch, relay, reports, orders, ended }).await.ok().context("stopping")?;
+    let session = Session { epoch, relay, reports, orders, ended: Some(ended) };
+    offers.send(session).await.ok().context("stopping")?;
     Err(why.await?.into())
 }

@@ -166,7 +166,7 @@ impl<L: Logic> Shell<L> {
 
     /// A leader that was frozen may wake up and offer a session from a term that is over.
     fn consider(&mut self, offer: Session) -> Option<Event> {
-        if self.session.as_ref().is_some_and(|current| current.epoch >= offer.epoch) {
+        if self.session.as_ref().is_some_and(|current| !current.yields_to(&offer)) {
             offer.end(Status::aborted("another coordinator leads in a later term"));
             return None;
         }
@@ -223,6 +223,7 @@ impl<L: Logic> Shell<L> {
                         let _ = finish.send(Event::Computed(task.run(&|item| disk.read(item))));
                     });
                 }
+                Action::Renew => self.session.iter_mut().for_each(Session::renew),
                 Action::Exit => return std::ops::ControlFlow::Break(()),
             }
         }

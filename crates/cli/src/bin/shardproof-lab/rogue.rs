@@ -13,7 +13,8 @@ pub struct Args {
     worker: worker::Args,
     /// One or more, separated by commas: honest, lie:STEP (wires, helper, rounds, table, open),
     /// other-witness, zero-helper, cancel-up, cancel-down, false-refusal, stale,
-    /// two-answers, malformed, lie-then-silent, garbage, spoiler, wait:MS, slow:FACTOR, just-late.
+    /// two-answers, malformed, lie-then-silent, garbage, grab, spoiler, sleeper, wait:MS,
+    /// slow:FACTOR, just-late, staircase:INDEX/FLEET, understate, rejoin.
     #[arg(long, value_delimiter = ',', default_value = "honest")]
     behaviour: Vec<Behaviour>,
     /// A file that replaces --behaviour while it is not empty. It is read for each request.

@@ -5,7 +5,7 @@ use shardproof_coordinator::time::Time;
 use shardproof_protocol::{Hello, Report};
 
 use super::{Answer, Attack, Question};
-use crate::fleet_simulator::scaled;
+use crate::{fleet_simulator::scaled, rogue::UNDERSTATEMENT};
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Claims {
@@ -19,8 +19,13 @@ pub struct Claims {
 }
 
 impl Claims {
-    pub const UNDERSTATED: Self =
-        Self { dawdling: 1.0, worked: 0.01, threads: 1, link_bytes_per_s: None, pong_delay_us: 0 };
+    pub const UNDERSTATED: Self = Self {
+        dawdling: 1.0,
+        worked: UNDERSTATEMENT,
+        threads: 1,
+        link_bytes_per_s: None,
+        pong_delay_us: 0,
+    };
 }
 
 impl Attack for Claims {
