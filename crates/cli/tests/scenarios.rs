@@ -44,7 +44,7 @@ fn clean_proofs_are_those_of_one_machine_and_every_figure_is_there() {
     assert!(report["latency_s"]["p99"].is_null());
     let figures = "latency_s/p50 latency_s/max clean_latency_s worker_cpu_us_per_gate \
         coordinator_cpu_us_per_gate yardstick_us worker_peak_mib coordinator_peak_mib barriers \
-        reply_bytes_per_chunk proof_bytes";
+        reply_bytes_per_chunk proof_bytes fleet_use";
     for figure in figures.split_whitespace() {
         assert!(report.pointer(&format!("/{figure}")).unwrap().as_f64().unwrap() > 0.0, "{figure}");
     }
@@ -85,6 +85,38 @@ fn colluders_are_convicted() {
 }
 
 #[test]
+fn sleepers_are_convicted_once_they_lie() {
+    let report =
+        bench(3, "--workers 5 --attackers 2 --scenario sleepers --coordinator-flags=--spread");
+    assert!(count(&report, "convicted") > 0, "{report}");
+}
+
+#[test]
+fn one_who_claims_every_chunk_and_answers_garbage_is_convicted() {
+    let report = bench(2, "--workers 4 --scenario grab --check-local --coordinator-flags=--spread");
+    assert!(struck(&report, "grab") > 0 && count(&report, "convicted") > 0, "{report}");
+}
+
+/// They sign nothing false.
+fn delayers_are_outlived_and_never_convicted(scenario: &str, fault: &str) -> Value {
+    let report =
+        bench(3, &format!("--workers 6 --scenario {scenario} --coordinator-flags=--spread"));
+    assert!(struck(&report, fault) > 0, "{report}");
+    assert_eq!((count(&report, "convicted"), &report["attempts_max"]), (0, &1.into()), "{report}");
+    report
+}
+
+#[test]
+fn a_staircase_of_late_answers_convicts_nobody() {
+    delayers_are_outlived_and_never_convicted("staircase", "staircase");
+}
+
+#[test]
+fn understated_times_convict_nobody() {
+    delayers_are_outlived_and_never_convicted("understated", "understate");
+}
+
+#[test]
 fn a_flood_of_fresh_liars_does_not_stop_a_job() {
     bench(2, "--workers 4 --flood 12");
 }
@@ -107,4 +139,5 @@ fn every_tenant_of_a_market_is_served() {
         bench(12, "--workers 8 --scenario market --tenants 3 --load 0.6 --capacity-jobs 4");
     let jobs = |tenant: &str| report["tenants"][tenant]["jobs"].as_u64().unwrap();
     assert_eq!([jobs("tenant-0"), jobs("tenant-1"), jobs("tenant-2")], [6, 3, 3]);
+    assert!(report["ideal_latency_s"]["p50"].as_f64() >= report["clean_latency_s"].as_f64());
 }
