@@ -66,7 +66,7 @@ pub struct Settings {
     /// Kill the leader at a random moment of each timed job.
     #[arg(long)]
     pub failover: bool,
-    /// A job is given up after this many seconds, and no later one is sent.
+    /// A timed job is given up after this many seconds, and no later one is sent.
     #[arg(long, default_value_t = 150)]
     pub deadline_s: u64,
 }

@@ -36,6 +36,7 @@ const REPLACEMENT: Time = 200 * MILLISECOND;
 const ELECTION: Time = SECOND;
 /// Between jobs that follow each other, and between phases.
 const PAUSES: (Time, Time) = (200 * MILLISECOND, 3 * SECOND);
+const CALM_DEADLINE: Time = 3600 * SECOND;
 const MARKET_TENANTS: usize = 8;
 
 pub struct World {
@@ -115,8 +116,10 @@ impl World {
                     self.agenda.after(PAUSES.0, Event::Submit(ended));
                 }
             }
-            let deadline = self.settings.deadline_s * SECOND;
+            let deadline =
+                strike_within.map_or(CALM_DEADLINE, |_| self.settings.deadline_s * SECOND);
             if live.values().any(|&number| now > self.phase.jobs[number].due + deadline) {
+                assert!(strike_within.is_some(), "a job without faults has not ended in an hour");
                 live.values().for_each(|&number| self.phase.jobs[number].give_up(now));
                 break;
             }
