@@ -7,27 +7,26 @@ use bytes::Bytes;
 use shardproof_protocol::api::ApiError;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
+use super::order::Line;
+
 const MEMORY_BYTES: u64 = 128 << 20;
 /// What the smallest transfer counts as, so that there are at most 2,048 at once.
 const LEAST_BYTES: u64 = 64 << 10;
-/// More would only make a backlog's first batch late.
-const PLAIN_UPLOADS_AT_ONCE: usize = 2;
 /// Each is verified again, which takes a core for some milliseconds.
 const PROOFS_AT_ONCE: usize = 4;
 
 #[derive(Clone)]
 pub struct Allowance {
     memory: Arc<Semaphore>,
-    turns: Arc<Semaphore>,
     proofs: Arc<Semaphore>,
+    pub(super) line: Arc<Line>,
 }
 
 impl Default for Allowance {
     fn default() -> Self {
-        let [memory, turns, proofs] =
-            [MEMORY_BYTES as usize, PLAIN_UPLOADS_AT_ONCE, PROOFS_AT_ONCE]
-                .map(|n| Arc::new(Semaphore::new(n)));
-        Self { memory, turns, proofs }
+        let [memory, proofs] =
+            [MEMORY_BYTES as usize, PROOFS_AT_ONCE].map(|n| Arc::new(Semaphore::new(n)));
+        Self { memory, proofs, line: Arc::default() }
     }
 }
 
@@ -35,11 +34,6 @@ impl Allowance {
     pub async fn memory(&self, bytes: u64) -> OwnedSemaphorePermit {
         let bytes = bytes.clamp(LEAST_BYTES, MEMORY_BYTES) as u32;
         self.memory.clone().acquire_many_owned(bytes).await.expect("it is never closed")
-    }
-
-    /// A turn to have a .wtns file sliced.
-    pub async fn turn(&self) -> OwnedSemaphorePermit {
-        self.turns.clone().acquire_owned().await.expect("it is never closed")
     }
 
     pub async fn read_proof<T>(&self, read: impl Future<Output = T>) -> T {

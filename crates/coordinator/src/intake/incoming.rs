@@ -1,8 +1,12 @@
 //! Bytes that are still arriving, with a limit on how many may.
 
+use std::sync::Arc;
+
 use async_trait::async_trait;
 use bytes::{Bytes, BytesMut};
 use shardproof_protocol::api::{ApiError, ErrorCode};
+
+use super::order::Turn;
 
 /// Where the bytes come from.
 #[async_trait]
@@ -18,12 +22,32 @@ pub struct Incoming {
     announced: Option<u64>,
     received: u64,
     limit: (u64, &'static str),
+    turn: Option<Arc<Turn>>,
 }
 
 impl Incoming {
     pub fn new(pieces: impl Pieces + 'static, announced: Option<u64>) -> Self {
         let limit = (u64::MAX, "a body");
-        Self { pieces: Box::new(pieces), held: Vec::new(), announced, received: 0, limit }
+        Self {
+            pieces: Box::new(pieces),
+            held: Vec::new(),
+            announced,
+            received: 0,
+            limit,
+            turn: None,
+        }
+    }
+
+    /// What arrives from now on keeps an upload its turn.
+    pub(super) fn in_turn(self, turn: Arc<Turn>) -> Self {
+        Self { turn: Some(turn), ..self }
+    }
+
+    /// To be called where the reader holds nothing that an earlier upload could need.
+    pub(super) async fn give_way(&mut self) {
+        if let Some(turn) = &self.turn {
+            turn.wait().await;
+        }
     }
 
     /// Refuses at once if more than `bytes` were announced, and otherwise when they come.
@@ -44,7 +68,9 @@ impl Incoming {
             return Ok(Some(piece));
         }
         let piece = self.pieces.next().await?;
-        self.received += piece.as_ref().map_or(0, |piece| piece.len() as u64);
+        let bytes = piece.as_ref().map_or(0, |piece| piece.len() as u64);
+        self.received += bytes;
+        self.turn.iter().for_each(|turn| turn.received(bytes));
         self.within_limit(self.received).map(|()| piece)
     }
 

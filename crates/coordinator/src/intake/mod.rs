@@ -7,6 +7,7 @@
 mod allowance;
 mod audit;
 mod incoming;
+mod order;
 mod packs;
 mod plain;
 mod registrar;
@@ -28,7 +29,7 @@ use shardproof_protocol::api::{ApiError, ErrorCode};
 use shardproof_prover::Setup;
 use shardproof_slicing::{Slicer, blocking};
 
-use crate::Node;
+use crate::{Node, ledger::UploadInfo};
 use allowance::{Allowance, Allowances};
 pub use incoming::{Incoming, Pieces};
 use registrar::Registrar;
@@ -111,7 +112,7 @@ impl Intake {
     }
 
     /// What is known of an upload. A new one may push out the tenant's stalest.
-    fn progress(&self, tenant: &str, id: Id, chunks: usize) -> Arc<Progress> {
+    fn progress(&self, tenant: &str, id: Id, info: &UploadInfo) -> Arc<Progress> {
         let mut uploads = self.uploads();
         if let Some(known) = uploads.get(&id) {
             return known.clone();
@@ -122,7 +123,8 @@ impl Intake {
             let stalest = idle.max_by_key(|(_, known)| known.idle_for()).map(|(&id, _)| id);
             discard(&self.node, stalest.and_then(|id| uploads.remove(&id)));
         }
-        uploads.entry(id).or_insert(Progress::new(tenant, chunks)).clone()
+        let turn = self.allowances.of(tenant).line.join(info.batch, id);
+        uploads.entry(id).or_insert(Progress::new(tenant, info.key.chunks.len(), turn)).clone()
     }
 
     fn forget(&self, id: Id) {

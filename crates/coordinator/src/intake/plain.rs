@@ -16,7 +16,7 @@ use tokio::sync::{Mutex, watch};
 use super::spool::{Spool, disk_error};
 use super::upload::{STORES_AT_ONCE, Upload};
 use super::{Incoming, Intake, bad_request, discard, store_error};
-use crate::leader::Opened;
+use crate::{leader::Opened, ledger::UploadInfo};
 
 pub struct PlainFile {
     pub spool: Arc<Spool>,
@@ -71,7 +71,7 @@ impl Intake {
             Opened::Job(job) => return Ok(*job),
             Opened::Upload(id) => id,
         };
-        let upload = self.track(leader, tenant, id, circuit, key);
+        let upload = self.track(leader, tenant, id, UploadInfo { batch, circuit, key });
         // Nobody has been told the id, so nobody could resume: however this call ends, so does it.
         self.forget(id);
         let appended = self.append(&upload, 0, body).await;
@@ -136,7 +136,7 @@ impl Intake {
         body: Incoming,
     ) -> Result<Submission, ApiError> {
         let mut slicing = file.slicing.lock().await;
-        let _turn = upload.allowance.turn().await;
+        let body = body.in_turn(upload.progress.turn.clone());
         let (key, spool) = (&upload.key, &file.spool);
         let received = spool.receive(offset, body).boxed().shared();
         let has_arrived = |bytes| {

@@ -124,7 +124,9 @@ impl Spool {
         let read = async move {
             while let Some(piece) = body.next().await?
                 && queue.send(piece).await.is_ok()
-            {}
+            {
+                body.give_way().await;
+            }
             Ok(())
         };
         let (read, written) = tokio::join!(read, write);

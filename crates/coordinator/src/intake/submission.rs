@@ -15,6 +15,7 @@ use super::{Intake, bad_request, sources};
 use crate::{
     Leader, Witness,
     leader::Opened,
+    ledger::UploadInfo,
     records::{Cause, FailureRecord},
 };
 
@@ -29,7 +30,8 @@ impl Intake {
         Ok(match leader.open(tenant, new.batch, new.circuit, public, new.deadline_s).await? {
             Opened::Job(job) => Submission::Job(*job),
             Opened::Upload(id) => {
-                Submission::Upload(self.track(leader, tenant, id, new.circuit, key).status())
+                let info = UploadInfo { batch: new.batch, circuit: new.circuit, key };
+                Submission::Upload(self.track(leader, tenant, id, info).status())
             }
         })
     }
@@ -54,22 +56,16 @@ impl Intake {
         let leader = self.node.leader()?;
         let info = leader.upload(tenant, id).await?;
         let is_known = self.uploads().contains_key(&id);
-        let upload = self.track(leader, tenant, id, info.circuit, info.key);
+        let upload = self.track(leader, tenant, id, info);
         if !is_known {
             upload.recover().await?;
         }
         Ok(upload)
     }
 
-    pub(super) fn track(
-        &self,
-        leader: Leader,
-        tenant: &str,
-        id: Id,
-        circuit: Digest,
-        key: Arc<CutKey>,
-    ) -> Upload {
-        let progress = self.progress(tenant, id, key.chunks.len());
+    pub(super) fn track(&self, leader: Leader, tenant: &str, id: Id, info: UploadInfo) -> Upload {
+        let progress = self.progress(tenant, id, &info);
+        let UploadInfo { circuit, key, .. } = info;
         let (blobs, allowance) = (self.node.blobs().clone(), self.allowances.of(tenant));
         Upload { id, tenant: tenant.into(), circuit, key, leader, blobs, allowance, progress }
     }

@@ -14,6 +14,7 @@ use shardproof_slicing::Slice;
 use shardproof_store::Blobs;
 use tokio::time::Instant;
 
+use super::order::Turn;
 use super::packs::{self, Packer};
 use super::{Allowance, Incoming, bad_request, plain::PlainFile, store_error, unless_lost};
 use crate::keys::{Home, SliceRef};
@@ -31,6 +32,7 @@ pub struct Progress {
     slots: Mutex<Vec<SliceState>>,
     packer: Packer,
     pub plain: Mutex<Option<Arc<PlainFile>>>,
+    pub(super) turn: Arc<Turn>,
     touched: Mutex<Instant>,
 }
 
@@ -42,13 +44,14 @@ enum SliceState {
 }
 
 impl Progress {
-    pub fn new(tenant: &str, chunks: usize) -> Arc<Self> {
+    pub(super) fn new(tenant: &str, chunks: usize, turn: Turn) -> Arc<Self> {
         let slots = Mutex::new(vec![SliceState::Empty; chunks]);
         Arc::new(Self {
             tenant: tenant.into(),
             slots,
             packer: Packer::default(),
             plain: Mutex::default(),
+            turn: turn.into(),
             touched: Instant::now().into(),
         })
     }
@@ -95,6 +98,7 @@ impl Upload {
 
     /// Stores each slice of `body` while the next ones arrive.
     pub async fn receive_slices(&self, body: Incoming) -> Result<Vec<SliceName>, ApiError> {
+        let body = body.in_turn(self.progress.turn.clone());
         let arriving = stream::try_unfold((body, 0), |(mut body, count)| async move {
             let header = body.take(8).await?;
             if header.is_empty() {
@@ -104,6 +108,7 @@ impl Upload {
             let header = SliceHeader::from_bytes(header[..].try_into().map_err(|_| cut_off())?);
             self.check_shape(header.chunk, header.bytes.into())?;
             self.check_count(count + 1)?;
+            body.give_way().await;
             let memory = self.allowance.memory(header.bytes.into()).await;
             let bytes = body.take(header.bytes as usize).await?;
             if bytes.len() < header.bytes as usize {
@@ -155,6 +160,7 @@ impl Upload {
     /// URLs at which the tenant can store these slices by itself, if the store has any.
     pub async fn grant(&self, names: &[SliceName]) -> Result<Vec<String>, ApiError> {
         self.check_count(names.len())?;
+        self.progress.turn.wait().await;
         let mut urls = Vec::new();
         for &name in names {
             self.promise(name)?;
@@ -162,6 +168,7 @@ impl Upload {
                 Some(url) => urls.push(url),
                 None => return Ok(Vec::new()),
             }
+            self.progress.turn.granted(name.bytes);
         }
         Ok(urls)
     }

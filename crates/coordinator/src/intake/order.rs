@@ -1,0 +1,121 @@
+//! A tenant's uploads take turns in batch order.
+//!
+//! Uploads that share a link evenly all end late together, and the first batch is the one that
+//! every other waits for. So an upload is not read while that of an earlier batch is moving. TCP
+//! then holds the later sender back, whatever program it is.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
+
+use shardproof_protocol::Id;
+use tokio::sync::Notify;
+use tokio::time::{Instant, timeout_at};
+
+/// How long a silent upload keeps later ones waiting.
+const HOLD: Duration = Duration::from_secs(1);
+/// Slices that go straight to the blob store are not seen until they are all there.
+const GRANT_HOLD: Duration = Duration::from_secs(5);
+/// An upload that is slower than this holds the others for only that share of the time.
+const LEAST_BYTES_A_SECOND: f64 = 250e3;
+/// After this a waiting call may take one step, so that neither a proxy nor the leader gives it up.
+const LONGEST_WAIT: Duration = Duration::from_secs(20);
+
+/// One tenant's uploads, by batch, each with the time until which it holds later ones.
+#[derive(Default)]
+pub struct Line {
+    holds: Mutex<BTreeMap<(u64, Id), Instant>>,
+    left: Notify,
+}
+
+/// One upload in its tenant's line. Dropping it lets the next one go.
+pub struct Turn {
+    line: Arc<Line>,
+    batch: u64,
+    upload: Id,
+}
+
+impl Line {
+    pub fn join(self: &Arc<Self>, batch: u64, upload: Id) -> Turn {
+        let turn = Turn { line: self.clone(), batch, upload };
+        turn.hold(HOLD, HOLD);
+        turn
+    }
+
+    fn holds(&self) -> MutexGuard<'_, BTreeMap<(u64, Id), Instant>> {
+        self.holds.lock().expect("no holder panics")
+    }
+}
+
+impl Turn {
+    /// Returns when no upload of an earlier batch is moving.
+    pub async fn wait(&self) {
+        let since = Instant::now();
+        loop {
+            let (left, now) = (self.line.left.notified(), Instant::now());
+            let earlier = ..(self.batch, Id::default());
+            let held = self.line.holds().range(earlier).map(|(_, &until)| until).max();
+            let Some(until) = held.filter(|&until| until > now && now < since + LONGEST_WAIT)
+            else {
+                return;
+            };
+            // Or all that wait would start together.
+            self.hold(HOLD, HOLD);
+            let _ = timeout_at(until.min(now + HOLD / 2), left).await;
+        }
+    }
+
+    pub fn received(&self, bytes: u64) {
+        self.hold(time_for(bytes), HOLD);
+    }
+
+    pub fn granted(&self, bytes: u64) {
+        self.hold(time_for(bytes), GRANT_HOLD);
+    }
+
+    fn hold(&self, more: Duration, at_most: Duration) {
+        let (mut holds, now) = (self.line.holds(), Instant::now());
+        let until = holds.entry((self.batch, self.upload)).or_insert(now);
+        *until = (now.max(*until) + more).min(now + at_most).max(*until);
+    }
+}
+
+impl Drop for Turn {
+    fn drop(&mut self) {
+        self.line.holds().remove(&(self.batch, self.upload));
+        self.line.left.notify_waiters();
+    }
+}
+
+fn time_for(bytes: u64) -> Duration {
+    Duration::from_secs_f64(bytes as f64 / LEAST_BYTES_A_SECOND)
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::time::sleep;
+
+    use super::*;
+
+    /// How long batch 1 waits while batch 0 gets `bytes` ten times a second.
+    async fn wait_behind(bytes: u64) -> Duration {
+        let line = Arc::<Line>::default();
+        let (first, second) = (line.join(0, Id([9; 16])), line.join(1, Id([1; 16])));
+        let start = Instant::now();
+        let send = async {
+            loop {
+                first.wait().await;
+                first.received(bytes);
+                sleep(Duration::from_millis(100)).await;
+            }
+        };
+        tokio::select! { () = second.wait() => start.elapsed(), never = send => never }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn only_an_upload_that_moves_holds_a_later_one_for_long() {
+        assert_eq!(wait_behind(0).await, HOLD);
+        assert!(wait_behind(1000).await < 2 * HOLD);
+        assert_eq!(wait_behind(100_000).await, LONGEST_WAIT);
+    }
+}
