@@ -35,6 +35,7 @@ are not kept up to date with the code; [`docs/`](../docs) is.
 | [market-tail](market-tail.md) | Why did jobs queue on a half-idle fleet, and who should wait out a burst? |
 | [leader-cost](leader-cost.md) | Does a leader of a thousand workers need relays? |
 | [guards](guards.md) | When colluders lie one at a time, should steps be replicated or probed? |
+| [narrow-links](narrow-links.md) | Why did five batches sent at once all finish last, and which way should a witness go? |
 | [witness-path](witness-path.md) | Who slices a 1 GiB witness, and where does the time before the acknowledgement go? |
 | [worker-link](worker-link.md) | How does a worker log in, fetch, and find a new leader within seconds? |
 | [blame-at-scale](blame-at-scale.md) | What does blame cost with a thousand chunks, and what bounds its memory? |

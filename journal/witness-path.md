@@ -42,7 +42,7 @@ did not fit the disk.
 | `rollup` 2^25 | 1,075 MB | 1.5 MB | 0.8 GiB | 3.5 + 0.3 s | 0.8 + 3.9 s |
 | `random` 2^24 | 537 MB | 1,030 MB | 3.2 GiB | 9.8 + 3.7 s | 0.5 + 10.6 s |
 
-**`client` is the default.** For a rollup it is 2.5 times faster on loopback, and sends 700 times less,
+**`client` was the default,** until the client [learned to choose](narrow-links.md). For a rollup it is 2.5 times faster on loopback, and sends 700 times less,
 which on a real link is the whole difference: the file alone needs 8.6 s of a 1 Gbit/s link (computed,
 not measured). It also takes 3.6 s of CPU a batch off the leader. The price is fetching the shards
 once, 0.6 to 4.1 s here; `Client::prepare` does it ahead of the first batch.

@@ -25,12 +25,14 @@ mod shards;
 mod sliced;
 mod submit;
 mod transport;
+mod way;
 
 use std::{path::PathBuf, sync::Arc, time::Duration};
 
 pub use error::Error;
 pub use shardproof_protocol::api::{CircuitInfo, NumberedReceipt, Registration};
-pub use submit::{Slicing, SubmitOptions};
+pub use submit::SubmitOptions;
+pub use way::Slicing;
 
 use crate::{shards::KeyCache, transport::Transport};
 

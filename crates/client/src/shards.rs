@@ -1,14 +1,14 @@
 //! What slicing needs of a circuit, fetched once: its cut key in memory, its shards on disk.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::io::{self, Write};
 use std::num::NonZero;
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, MutexGuard};
 
 use futures::{StreamExt, TryStreamExt, stream};
 use shardproof_circuit::Digest;
-use shardproof_prover::{CutKey, Shard};
+use shardproof_prover::{ChunkKey, CutKey, Shard};
 use shardproof_slicing::{Slicer, blocking};
 use tempfile::{NamedTempFile, TempDir};
 use tokio::sync::OnceCell;
@@ -20,6 +20,8 @@ const DOWNLOADS_AT_ONCE: usize = 8;
 pub(crate) struct KeyCache {
     pub slicer: Slicer,
     cut_keys: Mutex<HashMap<Digest, Arc<CutKey>>>,
+    /// Circuits whose shards are being fetched in the background.
+    preparing: Mutex<HashSet<Digest>>,
     chosen: Option<PathBuf>,
     temporary: OnceCell<TempDir>,
 }
@@ -27,7 +29,22 @@ pub(crate) struct KeyCache {
 impl KeyCache {
     pub fn new(chosen: Option<PathBuf>) -> Self {
         let slicer = Slicer::new(NonZero::<u16>::MAX);
-        Self { slicer, cut_keys: Mutex::default(), chosen, temporary: OnceCell::new() }
+        let (cut_keys, preparing) = Default::default();
+        Self { slicer, cut_keys, preparing, chosen, temporary: OnceCell::new() }
+    }
+
+    /// The length of the circuit's shards that are not on disk.
+    pub async fn missing_bytes(&self, key: &Arc<CutKey>) -> Result<u64, Error> {
+        let (folder, key) = (self.folder().await?.to_owned(), key.clone());
+        let is_missing = move |chunk: &&ChunkKey| !folder.join(chunk.shard.to_string()).exists();
+        Ok(blocking(move || {
+            key.chunks.iter().filter(is_missing).map(|chunk| chunk.shard_bytes).sum()
+        })
+        .await)
+    }
+
+    fn preparing(&self) -> MutexGuard<'_, HashSet<Digest>> {
+        self.preparing.lock().expect("no holder panics")
     }
 
     async fn folder(&self) -> Result<&Path, Error> {
@@ -43,9 +60,21 @@ impl Client {
     /// Fetches the circuit's shards now, so that the first batch does not wait for them.
     pub async fn prepare(&self, circuit: Digest) -> Result<(), Error> {
         let key = self.cut_key(circuit).await?;
-        let fetch = |chunk| self.clone().shard(circuit, chunk, key.chunks[chunk as usize].shard);
-        let shards = stream::iter(0..key.chunks.len() as u32).map(fetch);
+        let fetch = |(chunk, key): (u32, &ChunkKey)| self.clone().shard(circuit, chunk, key.shard);
+        let shards = stream::iter(Vec::from_iter((0..).zip(&key.chunks).map(fetch)));
         shards.buffer_unordered(DOWNLOADS_AT_ONCE).map_ok(drop).try_collect().await
+    }
+
+    pub(crate) fn prepare_in_background(&self, circuit: Digest) {
+        if self.keys.preparing().insert(circuit) {
+            let client = self.clone();
+            tokio::spawn(async move {
+                if let Err(error) = client.prepare(circuit).await {
+                    tracing::warn!(%error, "cannot fetch the shards for later batches");
+                }
+                client.keys.preparing().remove(&circuit);
+            });
+        }
     }
 
     pub(crate) async fn cut_key(&self, circuit: Digest) -> Result<Arc<CutKey>, Error> {

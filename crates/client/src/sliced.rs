@@ -5,7 +5,7 @@
 //! repeated by itself, so a change of leader costs only the calls that were in flight.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::{convert::Infallible, path::Path, pin::pin, time::Duration};
 
 use bytes::Bytes;
@@ -32,6 +32,9 @@ const DIRECT_PATIENCE: Duration = Duration::from_secs(2);
 pub(crate) struct SlicedUpload<'a> {
     client: &'a Client,
     path: String,
+    leaders_share: u64,
+    /// The length of the slices that have set out, whichever way.
+    sent: AtomicU64,
     /// Cleared when the store turns out to have no URLs, or to be out of reach.
     direct: AtomicBool,
     direct_puts: Semaphore,
@@ -41,8 +44,14 @@ type Waiting = (Slice, OwnedSemaphorePermit);
 
 impl<'a> SlicedUpload<'a> {
     pub fn new(client: &'a Client, id: Id, slicing: Slicing) -> Self {
-        let (path, direct) = (format!("/v1/uploads/{id}"), (slicing == Slicing::Direct).into());
-        Self { client, path, direct, direct_puts: Semaphore::new(DIRECT_PUTS_AT_ONCE) }
+        Self {
+            client,
+            path: format!("/v1/uploads/{id}"),
+            leaders_share: slicing.leaders_share(),
+            sent: 0.into(),
+            direct: true.into(),
+            direct_puts: Semaphore::new(DIRECT_PUTS_AT_ONCE),
+        }
     }
 
     pub async fn send(
@@ -101,7 +110,11 @@ impl<'a> SlicedUpload<'a> {
 
     /// Whether all the slices went straight to the blob store.
     async fn put_directly(&self, slices: &[Slice], names: &[SliceName]) -> Result<bool, Error> {
-        if !self.direct.load(Relaxed) || names.iter().all(SliceName::is_small) {
+        let earlier = self.sent.fetch_add(names.iter().map(|name| name.bytes).sum(), Relaxed);
+        if earlier < self.leaders_share
+            || !self.direct.load(Relaxed)
+            || names.iter().all(SliceName::is_small)
+        {
             return Ok(false);
         }
         let urls: Vec<String> =

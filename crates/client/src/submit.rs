@@ -1,48 +1,18 @@
 //! Submitting a batch.
 
-use std::{fmt, path::Path, str::FromStr, time::Duration};
+use std::{path::Path, sync::Arc, time::Duration};
 
 use shardproof_circuit::{Digest, Witness};
 use shardproof_protocol::api::{ErrorCode, JobStatus, NewUpload, Submission};
+use shardproof_prover::CutKey;
 use shardproof_slicing::public_inputs;
 use shardproof_verifier::format_public;
 
 use crate::sliced::SlicedUpload;
-use crate::{Client, Error};
+use crate::{Client, Error, Slicing};
 
 /// An upload is gone if it expired, or if it was acknowledged and that answer was lost.
 const MAX_OPENINGS: u32 = 4;
-
-/// Where a witness is sliced, and how it travels. `journal/witness-path.md` compares them.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub enum Slicing {
-    /// Here, with slices sent through the coordinator.
-    #[default]
-    Client,
-    /// Here, with slices sent straight to the blob store if it can be reached.
-    Direct,
-    /// In the coordinator, which is sent the .wtns file as it is.
-    Coordinator,
-}
-
-impl Slicing {
-    pub const ALL: [Self; 3] = [Self::Client, Self::Direct, Self::Coordinator];
-}
-
-impl fmt::Display for Slicing {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.pad(&format!("{self:?}").to_lowercase())
-    }
-}
-
-impl FromStr for Slicing {
-    type Err = &'static str;
-
-    fn from_str(text: &str) -> Result<Self, Self::Err> {
-        let named = Self::ALL.into_iter().find(|slicing| slicing.to_string() == text);
-        named.ok_or("one of client, direct and coordinator is expected")
-    }
-}
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct SubmitOptions {
@@ -66,6 +36,7 @@ impl Client {
         let public = public_inputs(&key, &witness).map_err(|error| Error::file(file, error))?;
         let deadline_s = options.deadline.map(|deadline| deadline.as_secs_f64().ceil() as u64);
         let new = NewUpload { batch, circuit, public: format_public(&public), deadline_s };
+        let slicing = self.choose(options.slicing, circuit, &key).await?;
         let mut openings = 0;
         loop {
             openings += 1;
@@ -73,10 +44,10 @@ impl Client {
                 Submission::Job(job) => return Ok(job),
                 Submission::Upload(upload) => upload.id,
             };
-            let sent = match options.slicing {
+            let sent = match slicing {
                 Slicing::Coordinator => self.send_plain(id, file).await,
-                Slicing::Client | Slicing::Direct => {
-                    let upload = SlicedUpload::new(self, id, options.slicing);
+                Slicing::Auto | Slicing::Client | Slicing::Direct => {
+                    let upload = SlicedUpload::new(self, id, slicing);
                     upload.send(&new, key.clone(), witness.clone(), file).await
                 }
             };
@@ -85,5 +56,22 @@ impl Client {
                 sent => return sent,
             }
         }
+    }
+
+    async fn choose(
+        &self,
+        asked: Slicing,
+        circuit: Digest,
+        key: &Arc<CutKey>,
+    ) -> Result<Slicing, Error> {
+        let witness_bytes = 32 * u64::from(key.witness_len);
+        if asked == Slicing::Auto
+            && Slicing::is_plain_quicker(witness_bytes, self.keys.missing_bytes(key).await?)
+        {
+            // The shards come down while the witness goes up, so they cost this batch nothing.
+            self.prepare_in_background(circuit);
+            return Ok(Slicing::Coordinator);
+        }
+        Ok(asked)
     }
 }

@@ -6,7 +6,7 @@ use shardproof_client::Registration;
 use crate::output::{Outcome, Output};
 use crate::{files, progress, service::Service, size};
 
-/// Register a circuit with a service, wait for its keys, and print its id.
+/// Register a circuit with a service, wait for its keys, fetch its shards, and print its id.
 #[derive(clap::Args)]
 pub struct Args {
     /// A .r1cs file or a generated circuit.
@@ -18,6 +18,10 @@ pub struct Args {
     /// Where to write the verifying key.
     #[arg(long)]
     key: Option<PathBuf>,
+    /// Do not fetch the shards that slicing needs: batches will be sent from another machine, or
+    /// as plain files.
+    #[arg(long)]
+    no_shards: bool,
     #[command(flatten)]
     service: Service,
 }
@@ -34,6 +38,11 @@ pub fn run(args: Args, output: Output) -> Result<Outcome> {
         let info = client.register(&args.circuit, args.chunk_size, show).await?;
         if let Some(path) = &args.key {
             files::write(path, &client.verifying_key(info.id).await?.to_bytes())?;
+        }
+        if !args.no_shards
+            && let Err(error) = client.prepare(info.id).await
+        {
+            tracing::warn!(%error, "cannot fetch the shards now; the first batches will");
         }
         Ok(info)
     })?;

@@ -16,7 +16,7 @@ pub struct Args {
     /// A .wtns file.
     #[arg(long)]
     witness: PathBuf,
-    /// client: slice here, and send slices through the coordinator. direct: slice here, and send
+    /// auto: choose among the others. client: slice here, and send slices through the coordinator. direct: slice here, and send
     /// large slices straight to the blob store. coordinator: send the file as it is.
     #[arg(long, default_value_t)]
     slicing: Slicing,

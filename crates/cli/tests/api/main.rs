@@ -13,6 +13,7 @@ mod exhaustion;
 mod jobs;
 mod keys;
 mod mending;
+mod narrow_link;
 mod parameters;
 mod poison;
 mod restoring;

@@ -7,7 +7,12 @@ use tokio::{io::AsyncWriteExt, net::TcpStream};
 use crate::service::{MIXED, Service, Shape, by, eventually, names};
 
 /// Announces the whole witness, sends `sent` bytes of it, and leaves the connection hanging.
-async fn start_sending(service: &Service, upload: &str, witness: &[u8], sent: usize) -> TcpStream {
+pub async fn start_sending(
+    service: &Service,
+    upload: &str,
+    witness: &[u8],
+    sent: usize,
+) -> TcpStream {
     let leader = service.alice.leader().await.unwrap();
     let mut socket = TcpStream::connect(leader.trim_start_matches("http://")).await.unwrap();
     let head = format!(

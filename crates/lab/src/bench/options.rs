@@ -67,7 +67,7 @@ pub struct Options {
     /// Gates in a chunk [default: the coordinator's choice].
     #[arg(long, value_parser = size::parse::<u64>)]
     pub chunk_size: Option<u64>,
-    /// Who slices a witness: client, direct (and straight into S3) or coordinator.
+    /// Who slices a witness: client, direct (and straight into S3) or coordinator [default: auto].
     #[arg(long)]
     pub slicing: Option<Slicing>,
     /// A job that takes longer than this many seconds fails.

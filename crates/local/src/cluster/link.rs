@@ -1,13 +1,16 @@
-//! A long link on one machine: a TCP proxy that holds every byte back, and that can be cut.
+//! A long link on one machine: a TCP proxy that holds every byte back, and that can be cut or
+//! throttled.
 //!
 //! It uses threads, because the runtime's timers round up to whole milliseconds.
 
 use std::io::{self, Read, Write};
 use std::net::{Shutdown, TcpListener, TcpStream};
 use std::sync::mpsc::sync_channel;
-use std::sync::{Arc, Condvar, Mutex, Weak};
+use std::sync::{Arc, Condvar, Mutex, MutexGuard, Weak};
 use std::thread;
 use std::time::{Duration, Instant};
+
+use socket2::SockRef;
 
 /// Up to 64 MiB may be under way in each direction, so the delay does not limit throughput.
 const READ_BYTES: usize = 64 << 10;
@@ -27,6 +30,35 @@ pub enum Cut {
 struct Gate {
     cut: Mutex<Cut>,
     changed: Condvar,
+    /// Towards the target, and back.
+    lanes: [Mutex<Lane>; 2],
+}
+
+/// One direction, which all connections share.
+#[derive(Default)]
+struct Lane {
+    bytes_a_second: Option<f64>,
+    free_at: Option<Instant>,
+    carried: u64,
+}
+
+impl Lane {
+    /// How long so many bytes wait for those ahead of them, if the lane is throttled.
+    fn book(&mut self, bytes: usize) -> Option<Duration> {
+        self.carried += bytes as u64;
+        let (now, time) = (Instant::now(), bytes as f64 / self.bytes_a_second?);
+        // A sender that overslept a little may catch up.
+        let start = self.free_at.unwrap_or(now).max(now - Duration::from_millis(5));
+        Some(
+            self.free_at
+                .insert(start + Duration::from_secs_f64(time))
+                .saturating_duration_since(now),
+        )
+    }
+}
+
+fn lock(lane: &Mutex<Lane>) -> MutexGuard<'_, Lane> {
+    lane.lock().expect("no holder panics")
 }
 
 impl Gate {
@@ -60,6 +92,16 @@ impl Link {
         self.gate.changed.notify_all();
     }
 
+    /// Limits each direction, for all connections together.
+    pub fn throttle(&self, mbit_s: f64) {
+        self.gate.lanes.iter().for_each(|lane| lock(lane).bytes_a_second = Some(mbit_s * 125e3));
+    }
+
+    /// The bytes that have gone to the target, and those that have come back.
+    pub fn carried(&self) -> [u64; 2] {
+        self.gate.lanes.each_ref().map(|lane| lock(lane).carried)
+    }
+
     pub fn port(&self) -> u16 {
         self.port
     }
@@ -89,9 +131,11 @@ fn accept(
             let near = Arc::new(near);
             let (back_from, back_to) = (far.clone(), near.clone());
             thread::spawn(move || {
-                carry(&back_from, &back_to, delay, || back_gate.pass(&[Cut::Replies, Cut::Both]))
+                carry(&back_from, &back_to, delay, &back_gate.lanes[1], || {
+                    back_gate.pass(&[Cut::Replies, Cut::Both])
+                })
             });
-            carry(&near, &far, delay, || gate.pass(&[Cut::Both]))
+            carry(&near, &far, delay, &gate.lanes[0], || gate.pass(&[Cut::Both]))
         });
     }
 }
@@ -100,6 +144,7 @@ fn carry(
     mut from: &TcpStream,
     mut to: &TcpStream,
     delay: Duration,
+    lane: &Mutex<Lane>,
     pass: impl Fn(),
 ) -> io::Result<()> {
     to.set_nodelay(true)?;
@@ -115,6 +160,12 @@ fn carry(
         let carried = under_way.into_iter().try_for_each(|(due, bytes)| {
             thread::sleep(due.saturating_duration_since(Instant::now()));
             pass();
+            let wait = lock(lane).book(bytes.len());
+            if let Some(wait) = wait {
+                // Or megabytes would cross for a receiver that is not reading.
+                SockRef::from(to).set_send_buffer_size(READ_BYTES)?;
+                thread::sleep(wait);
+            }
             to.write_all(&bytes)
         });
         pass();

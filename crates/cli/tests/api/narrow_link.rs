@@ -1,0 +1,79 @@
+//! Uploads over a link that is slower than everything else.
+
+use std::time::Instant;
+
+use shardproof_client::{Client, ClientConfig, Slicing};
+use shardproof_lab::cluster::Link;
+use shardproof_protocol::api::JobState;
+
+use crate::service::{SMALL, Service, Shape, by, eventually};
+
+/// A witness of 8 MB, with 16 MB of slices and 50 MB of shards.
+const LARGE: Shape =
+    Shape { log_gates: 18, log_chunk: 12, workers: 0, cuttable_api: true, ..SMALL };
+
+async fn link(service: &Service) -> &Link {
+    service.cluster.leader().await.unwrap().from_clients.as_ref().unwrap()
+}
+
+#[tokio::test]
+async fn batches_that_separate_processes_send_at_once_are_acknowledged_one_after_another() {
+    let service = Service::start(LARGE).await;
+    let (url, token) = (&service.cluster.urls()[0], service.token("alice"));
+    let flags = format!("--url {url} --token {token} --cache cache");
+    service.folder.run(0, &format!("register --circuit circuit {flags}"));
+    link(&service).await.throttle(60.0);
+    for (first, slicing) in [(0, Slicing::Auto), (4, Slicing::Coordinator)] {
+        let batches = first..first + 4;
+        batches.clone().for_each(|batch| drop(service.witness(batch)));
+        let (folder, circuit, flags, start) =
+            (&service.folder, service.circuit, &flags, Instant::now());
+        let submit = move |batch| {
+            let what = format!("--batch {batch} --witness {batch}.wtns --slicing {slicing}");
+            folder.run(0, &format!("submit --circuit {circuit} {what} {flags}"));
+            start.elapsed()
+        };
+        let ends: Vec<_> = std::thread::scope(|scope| {
+            let senders: Vec<_> = batches.rev().map(|n| scope.spawn(move || submit(n))).collect();
+            senders.into_iter().rev().map(|sender| sender.join().unwrap()).collect()
+        });
+        println!("{slicing}: {ends:.2?}");
+        assert!(ends.is_sorted() && ends[0] < ends[3].mul_f64(0.7), "{slicing}: {ends:?}");
+    }
+}
+
+#[tokio::test]
+async fn an_upload_that_has_stalled_keeps_no_later_one_out() {
+    let service = Service::start(SMALL).await;
+    let (stalled, witness) = (service.open(0, 0).await, service.witness_bytes(0));
+    let _hanging = crate::resuming::start_sending(&service, &stalled, &witness, 1000).await;
+    service.submit(1, 1).await.unwrap();
+    // Its body is given up only after 30 s, and with it the call.
+    assert_eq!(service.get("alice", &stalled).await.ok()["offset"], 1000);
+    let is_proved = async || service.alice.status(1).await.unwrap().state == JobState::Proved;
+    eventually("the later batch is proved", is_proved).await;
+}
+
+#[tokio::test]
+async fn a_first_batch_waits_for_no_shards_and_later_ones_go_around_the_leader() {
+    let service = Service::start(Shape { coordinators: 3, ..LARGE }).await;
+    let (link, cache) = (link(&service).await, service.folder.path("cache"));
+    let config = service.cluster.tenant("alice").unwrap();
+    let client = Client::new(ClientConfig { cache: Some(cache.clone()), ..config }).unwrap();
+    let submit = async |batch, slicing| {
+        let (witness, before, start) = (service.witness(batch), link.carried(), Instant::now());
+        client.submit(service.circuit, batch, &witness, by(slicing)).await.unwrap();
+        let [up, down] = [0, 1].map(|lane| (link.carried()[lane] - before[lane]) >> 20);
+        println!("{slicing}: {:.2?}, {up} MiB to the leader and {down} back", start.elapsed());
+        up
+    };
+    let shards = || std::fs::read_dir(&cache).map_or(0, Iterator::count);
+
+    link.throttle(40.0);
+    assert_eq!(submit(0, Slicing::Auto).await, 8, "the file is sent as it is");
+    assert!(shards() < 64, "and not all shards have come yet");
+    link.throttle(1000.0);
+    eventually("the shards come by themselves", async || shards() == 64).await;
+    let (all, some) = (submit(1, Slicing::Client).await, submit(2, Slicing::Auto).await);
+    assert!(some < all, "{some} of {all} MiB passed through the leader");
+}
