@@ -5,6 +5,7 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, future::ready, stream};
 use serde::de::DeserializeOwned;
 use shardproof_circuit::Digest;
@@ -192,9 +193,11 @@ impl Leader {
 
     /// The circuit's shards and bases must be durable.
     pub async fn add_circuit(&self, tenant: &str, circuit: Digest, key: Arc<CutKey>) -> Result<()> {
-        let bytes = key.to_bytes();
+        let bytes = Bytes::from(key.to_bytes());
         let stored = Digest::of(&bytes);
-        store_cut_key(&self.shop.blobs, bytes.into()).await.map_err(unavailable)?;
+        // A copy that is there may be that of an interrupted write, and may yet be taken back.
+        self.shop.blobs.put(&keys::key(stored), bytes.clone()).await.map_err(unavailable)?;
+        store_cut_key(&self.shop.blobs, bytes).await.map_err(unavailable)?;
         self.as_tenant(tenant, move |l, t| l.add_circuit(t, circuit, stored, key)).await
     }
 

@@ -68,6 +68,6 @@ pub async fn restore(blobs: &Blobs, key: &str, bytes: Bytes) -> Result<(), Error
     match blobs.get(key, digest).await {
         Err(error) if error.is_loss() => blobs.put(key, bytes).await,
         Err(error) => Err(error),
-        Ok(_) => blobs.adopt(key, digest).await.map(drop),
+        Ok(_) => blobs.confirm(key, digest).await.map(drop),
     }
 }

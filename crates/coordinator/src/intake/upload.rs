@@ -4,8 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
-use bytes::Bytes;
-use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
+use futures::{StreamExt, TryStreamExt, stream};
 use shardproof_circuit::Digest;
 use shardproof_protocol::Id;
 use shardproof_protocol::api::{ApiError, ErrorCode, SliceHeader, SliceName, UploadStatus};
@@ -191,17 +190,19 @@ impl Upload {
         names.iter().map(|&name| self.place(name).ok_or_else(|| missing(name.chunk))).collect()
     }
 
-    /// Learns of the slices that were stored under another leader.
+    /// Learns of the slices that were stored under another leader. One that is damaged is passed
+    /// over, and so sent again.
     pub(super) async fn recover(&self) -> Result<(), ApiError> {
         let found = self.blobs.list(&keys::upload(self.id)).await.map_err(store_error)?;
         let unpack = |digest| async move {
-            if let Some(pack) = take_over(&self.blobs, &keys::pack(self.id, digest), digest).await?
-            {
+            let pack = self.blobs.adopt(&keys::pack(self.id, digest), digest).await;
+            if let Some(pack) = unless_lost(pack)? {
                 self.announce_pack(digest, &pack).await;
             }
             Ok::<_, ApiError>(())
         };
-        let packs: Vec<_> = found.iter().filter_map(|blob| keys::parse_pack(blob)).collect();
+        let packs = found.iter().filter_map(|blob| keys::parse_pack(blob));
+        let packs: Vec<_> = packs.filter(|&pack| !self.knows_pack(pack)).collect();
         stream::iter(packs).map(Ok).try_for_each_concurrent(LOOKUPS_AT_ONCE, unpack).await?;
 
         // Nothing says how long these should be, so they are read.
@@ -209,9 +210,8 @@ impl Upload {
         let read = |(chunk, digest)| async move {
             let _memory = self.allowance.memory(most).await;
             let name = SliceName { chunk, digest, bytes: 0 };
-            if let Some(slice) =
-                take_over(&self.blobs.at_most(most), &self.own_blob(name), digest).await?
-            {
+            let slice = self.blobs.at_most(most).adopt(&self.own_blob(name), digest).await;
+            if let Some(slice) = unless_lost(slice)? {
                 self.announce(chunk, SliceRef { bytes: slice.len() as u64, ..alone(name) }).await;
             }
             Ok(())
@@ -227,7 +227,7 @@ impl Upload {
         let blobs = &self.blobs.at_most(self.key.max_slice_bytes());
         let look_up = |(chunk, digest)| async move {
             let name = SliceName { chunk, digest, bytes: 0 };
-            if let Some(bytes) = unless_lost(blobs.adopt(&self.own_blob(name), digest).await)? {
+            if let Some(bytes) = unless_lost(blobs.confirm(&self.own_blob(name), digest).await)? {
                 self.announce(chunk, SliceRef { bytes, ..alone(name) }).await;
             }
             Ok(())
@@ -257,6 +257,15 @@ impl Upload {
         } else {
             None
         }
+    }
+
+    fn knows_pack(&self, pack: Digest) -> bool {
+        self.slots().iter().any(|slot| match slot {
+            SliceState::Stored(_, SliceRef { home: Home::Pack { digest, .. }, .. }) => {
+                *digest == pack
+            }
+            _ => false,
+        })
     }
 
     async fn announce_pack(&self, digest: Digest, pack: &[u8]) {
@@ -299,11 +308,6 @@ impl Upload {
     fn slots(&self) -> MutexGuard<'_, Vec<SliceState>> {
         self.progress.slots.lock().expect("no holder panics")
     }
-}
-
-/// A blob that another leader stored. One that is damaged is passed over, and so sent again.
-async fn take_over(blobs: &Blobs, key: &str, digest: Digest) -> Result<Option<Bytes>, ApiError> {
-    unless_lost(blobs.adopt(key, digest).and_then(|_| blobs.get(key, digest)).await)
 }
 
 fn alone(name: SliceName) -> SliceRef {

@@ -3,6 +3,7 @@
 use std::fs;
 use std::time::{Duration, Instant};
 
+use futures::future::join_all;
 use shardproof_store::{Blobs, Error, StoreConfig};
 use tokio::time::timeout;
 
@@ -137,6 +138,36 @@ async fn an_interrupted_put_to_a_second_url_never_harms_a_blob() {
     for step in 0..80 {
         assert_eq!(raw(&blobs, &key(step)).await.map(|bytes| bytes.len()), Ok(10_000));
     }
+}
+
+/// As when a leader stops in the middle of a write, and the next one takes its upload over.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_blob_that_was_adopted_outlives_the_interruption_of_its_writer() {
+    let (_dir, stores) = cluster().await;
+    let (blobs, http) = (&stores.config().open().await.unwrap().1, &reqwest::Client::new());
+    let race = async |lane: u32| {
+        let (mut adopted, mut usual) = (Vec::new(), Duration::from_secs(60));
+        for step in 0..40 {
+            let key = format!("adopted/{lane}-{step}");
+            let bytes = contents(&key, 10_000);
+            let digest = blake3::hash(&bytes);
+            let url = blobs.presign_put(&key, Duration::from_secs(600)).await.unwrap();
+            let began = Instant::now();
+            // The patience hovers about the time that a write takes.
+            match timeout(usual, http.put(url).body(bytes).send()).await {
+                Ok(_) => usual = began.elapsed() * 9 / 10,
+                Err(_) => usual = usual * 11 / 10,
+            }
+            adopted.extend(blobs.adopt(&key, digest).await.ok().map(|_| key));
+        }
+        adopted
+    };
+    let adopted = join_all((0..8).map(race)).await.concat();
+    let mut lost = Vec::new();
+    for key in &adopted {
+        lost.extend(raw(blobs, key).await.err());
+    }
+    assert!(!adopted.is_empty() && lost.is_empty(), "of {}: {lost:?}", adopted.len());
 }
 
 #[tokio::test]

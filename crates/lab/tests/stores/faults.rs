@@ -131,24 +131,24 @@ async fn a_node_that_missed_a_write_is_not_believed_while_the_last_holder_is_sil
 }
 
 #[tokio::test]
-async fn a_blob_is_not_adopted_on_the_word_of_one_node() {
+async fn a_blob_is_not_confirmed_on_the_word_of_one_node() {
     let (_dir, stores) = cluster().await;
     let (bytes, holder) = (contents("blob", 10_000), stores.config_through(0));
     holder.open().await.unwrap().1.put("a/blob", bytes).await.unwrap();
-    let adopt = async |s3| {
+    let confirm = async |s3| {
         StoreConfig { s3, ..stores.config() }
             .open()
             .await
             .unwrap()
             .1
-            .adopt("a/blob", blake3::hash(&contents("blob", 10_000)))
+            .confirm("a/blob", blake3::hash(&contents("blob", 10_000)))
             .await
     };
-    assert_eq!(adopt(stores.config().s3).await, Ok(10_000));
+    assert_eq!(confirm(stores.config().s3).await, Ok(10_000));
 
     // The two that lack it take no writes, and nor can the holder without them.
     stores.garage[1..].iter().for_each(|node| node.kill());
-    let alone = adopt(vec![empty_node().await, empty_node().await, holder.s3[0].clone()]).await;
+    let alone = confirm(vec![empty_node().await, empty_node().await, holder.s3[0].clone()]).await;
     assert!(alone.is_err(), "{alone:?}");
 }
 

@@ -43,9 +43,19 @@ impl Blobs {
         }
     }
 
-    /// Like `size`, for a blob whose writer may have been interrupted. One node can show a blob
-    /// that no other has, so this returns only once it is as durable as after `put`.
-    pub async fn adopt(&self, key: &str, digest: impl Into<Hash>) -> Result<u64, Error> {
+    /// Like `get`, for a blob whose writer may have been interrupted. Garage shows such a blob on
+    /// every node, and then takes it back. So this writes a copy of its own.
+    pub async fn adopt(&self, key: &str, digest: impl Into<Hash>) -> Result<Bytes, Error> {
+        let bytes = self.get_stored(key, digest.into()).await?;
+        if self.s3().is_some() {
+            self.put(key, bytes.clone()).await?;
+        }
+        Ok(bytes)
+    }
+
+    /// Like `size`, for a blob whose writer says that it was acknowledged. It returns only once
+    /// most nodes have the blob.
+    pub async fn confirm(&self, key: &str, digest: impl Into<Hash>) -> Result<u64, Error> {
         let size = self.size(key).await?;
         if let Some(s3) = self.s3()
             && !s3.most_hold(&parse(key)?).await?
