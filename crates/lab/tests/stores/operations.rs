@@ -46,6 +46,19 @@ async fn returns_with_an_old_disk(start: fn(&Member) -> anyhow::Result<()>) {
     .await;
 }
 
+/// Of the other two only one may start, so they wait for it.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_member_that_could_not_read_its_log_at_first_does_not_keep_the_cluster_down() {
+    let (_dir, stores) = cluster().await;
+    stores.etcd.iter().for_each(Member::kill);
+    let squatter = std::net::TcpListener::bind(stores.etcd[0].address()).unwrap();
+    stores.etcd.iter().for_each(|member| member.restart().unwrap());
+    let has_tried = async || stores.etcd[0].process().last_words().contains("unreadable");
+    eventually("it fails to read its log", has_tried).await;
+    drop(squatter);
+    stores.ready().await.unwrap();
+}
+
 /// The third member runs, so it votes for whoever asks, and it knows nothing of the second's past.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn an_old_disk_makes_no_quorum_with_a_member_that_was_cut_off() {
