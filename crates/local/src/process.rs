@@ -220,12 +220,19 @@ pub fn kill_self() -> ! {
 /// connections, so none of those takes it while its server restarts.
 pub fn free_port() -> Result<u16> {
     const FIRST: u16 = 10_000;
-    const COUNT: u16 = 22_000;
-    static NEXT: LazyLock<AtomicU16> = LazyLock::new(|| rand::random_range(0..COUNT).into());
-    (0..COUNT)
-        .map(|_| FIRST + NEXT.fetch_add(1, Ordering::Relaxed) % COUNT)
+    const END: u16 = 32_000;
+    static NEXT: LazyLock<AtomicU16> = LazyLock::new(|| rand::random::<u16>().into());
+    let outgoing = first_outgoing_port().filter(|port| (FIRST + 1000..END).contains(port));
+    let count = outgoing.unwrap_or(END) - FIRST;
+    (0..count)
+        .map(|_| FIRST + NEXT.fetch_add(1, Ordering::Relaxed) % count)
         .find(|&port| TcpListener::bind(("127.0.0.1", port)).is_ok())
         .context("no free port")
+}
+
+fn first_outgoing_port() -> Option<u16> {
+    let range = std::fs::read_to_string("/proc/sys/net/ipv4/ip_local_port_range").ok()?;
+    range.split_whitespace().next()?.parse().ok()
 }
 
 #[cfg(test)]
