@@ -8,7 +8,7 @@ use std::{
 
 use shardproof_protocol::Order;
 use shardproof_prover::CutKey;
-use shardproof_store::{Error, MAX_COMMIT_BYTES, MAX_WRITES, Term, Write};
+use shardproof_store::{Error, MAX_COMMIT_BYTES, Term, Write};
 use tokio::{
     sync::{OwnedSemaphorePermit, mpsc, oneshot, watch},
     task::JoinSet,
@@ -236,11 +236,11 @@ impl Driver {
     /// As many waiting commits as fit in one, since the disk's cost is for each and not for its size.
     fn next_group(&mut self) -> (Vec<Pending>, Vec<Write>) {
         let (mut group, mut all, mut bytes) = (Vec::new(), Vec::new(), 0);
+        let most = self.shop.host.group_writes();
         while let Some(mut next) = self.pending.pop_front() {
             if let Pending::Commit { writes, .. } = &mut next {
                 bytes += writes.iter().map(Write::bytes).sum::<usize>();
-                if !all.is_empty()
-                    && (all.len() + writes.len() > MAX_WRITES || bytes > MAX_COMMIT_BYTES)
+                if !all.is_empty() && (all.len() + writes.len() > most || bytes > MAX_COMMIT_BYTES)
                 {
                     self.pending.push_front(next);
                     break;

@@ -16,6 +16,11 @@ pub trait Host: Send + Sync {
 
     /// Starts `work` where it holds up no async task.
     fn spawn_blocking(&self, work: Work);
+
+    /// Waiting commits are made as one, up to this many writes. A crash can fall only between groups.
+    fn group_writes(&self) -> usize {
+        shardproof_store::MAX_WRITES
+    }
 }
 
 pub struct OperatingSystem;

@@ -14,6 +14,7 @@ use shardproof_coordinator::host::{Host, Work};
 use shardproof_coordinator::intake::{Intake, IntakeConfig};
 use shardproof_coordinator::{Node, Workshop};
 use shardproof_protocol::Identity;
+use shardproof_store::MAX_WRITES;
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, advance, sleep_until};
@@ -51,6 +52,11 @@ impl Host for Machine {
 
     fn seed(&self) -> [u8; 32] {
         self.rng.lock().expect("no holder panics").random()
+    }
+
+    /// A real leader parts its commits only under a load that no seed has.
+    fn group_writes(&self) -> usize {
+        MAX_WRITES >> self.rng.lock().expect("no holder panics").random_range(0..8)
     }
 
     fn spawn_blocking(&self, work: Work) {
