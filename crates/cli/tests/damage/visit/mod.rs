@@ -24,8 +24,7 @@ const REMEDIES: usize = 2;
 /// With no copy of these, nothing says whose stores they are, or what else is missing.
 const STOP_EVERYBODY: [&str; 2] = ["deployment", "history"];
 
-/// A known limit: `docs/operations.md` says that the run then asks that barrier again.
-const LEAVES_NO_TRACE: &str = "Delete entry/*/* (all copies)";
+const DELETES_AN_ENTRY: &str = "Delete entry/*/* (all copies)";
 /// What a coordinator says when it has been elected, and will not lead.
 const WHY_NOT: [&str; 2] = ["cannot recover", "the stores are refused"];
 
@@ -195,6 +194,17 @@ impl Visit<'_> {
         Ok(())
     }
 
+    /// A known limit: `docs/operations.md` says that a run whose last entry is gone asks that barrier again.
+    fn leaves_no_trace(&self) -> bool {
+        let is_last = |place: &Place| {
+            let entry = place.subject();
+            let journal = entry.trim_end_matches(|c| c != '/');
+            let mut keys = self.original.contents.keys().map(Place::key);
+            !keys.any(|key| key.starts_with(journal) && key > &*entry)
+        };
+        self.case.to_string().starts_with(DELETES_AN_ENTRY) && self.case.changes.keys().all(is_last)
+    }
+
     /// Only a verdict may rewind a journal, and here nobody lies. So it must have been a new run.
     async fn check_that_no_run_went_back(&mut self) -> Result<()> {
         for name in std::mem::take(&mut self.judge.went_back) {
@@ -230,7 +240,7 @@ impl Visit<'_> {
                 (place, "is not logged"),
             );
         }
-        if !self.case.to_string().starts_with(LEAVES_NO_TRACE) {
+        if !self.leaves_no_trace() {
             self.check_that_no_run_went_back().await?;
         }
         let convicts = &self.cluster.fleet.workers()[..CONVICTS];

@@ -120,7 +120,7 @@ fn has_causes(
     let cancelled = any(|ask| matches!(ask, Ask::Cancel { .. }));
     let broken = any(|ask| matches!(ask, Ask::Submit { sound: false, .. }));
     let hurried = any(|ask| matches!(ask, Ask::Submit { deadline_s: Some(_), .. }));
-    let exposed = view.has_exposed(batch, line.end);
+    let exposed = view.damaged_inputs(batch, line.end).next().is_some();
     if job.state == JobState::Failed {
         let reason = job.failure.as_ref().filter(|failure| !failure.reason.is_empty());
         let earned = reason.is_some_and(|failure| match failure.code {
@@ -128,7 +128,9 @@ fn has_causes(
             FailureCode::UnsatisfiedWitness => broken,
             FailureCode::DeadlinePassed => hurried && job.finished_at >= Some(job.deadline),
             FailureCode::TooManyAttempts => job.attempts >= MOST_ATTEMPTS,
-            FailureCode::WitnessLost => view.names_damage(&failure.reason, line.end),
+            FailureCode::WitnessLost => {
+                view.damaged_inputs(batch, line.end).any(|place| place.is_named_in(&failure.reason))
+            }
             // The load sends no such witness.
             FailureCode::MalformedWitness
             | FailureCode::InconsistentWitness

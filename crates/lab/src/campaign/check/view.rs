@@ -11,6 +11,7 @@ use shardproof_protocol::api::{
 
 use super::Record;
 use crate::campaign::history::{Answer, Ask, Call, Damage, Enrolment, Entry, Fault};
+use crate::damage::Place;
 
 /// A call, and where a reader finds it.
 #[derive(Clone, Copy)]
@@ -181,10 +182,15 @@ impl<'a> View<'a> {
         places.any(|place| folders.iter().any(|folder| place.key().starts_with(folder)))
     }
 
-    /// Whether the stores held damage at some moment from the batch's first deed until `time`.
-    pub fn has_exposed(&self, batch: &Batch, time: u64) -> bool {
+    /// The slices and keys that were damaged at some moment from the batch's first deed until `time`.
+    /// No other damage of a campaign may cost a witness.
+    pub fn damaged_inputs(&self, batch: &Batch, time: u64) -> impl Iterator<Item = &'a Place> {
         let since = batch.deeds.first().map_or(u64::MAX, |deed| deed.start);
-        self.damage().any(|damage| damage.start <= time && since <= damage.end)
+        let met = self.damage().filter(move |damage| damage.start <= time && since <= damage.end);
+        let is_input = |place: &&Place| {
+            ["_uploads/", "keys/"].iter().any(|kind| place.key().starts_with(kind))
+        };
+        met.flat_map(|damage| &damage.places).filter(is_input)
     }
 }
 
