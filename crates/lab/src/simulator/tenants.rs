@@ -58,9 +58,8 @@ impl World {
             }
             next => next.clone(),
         };
-        // Most calls take several trips to the stores.
         let pause = self.rng.random_range(5..if done { 3000 } else { 250 }) * MILLISECOND;
-        self.after(pause + 2 * self.weather.latency, move |world| world.tenant_acts(client));
+        self.after(pause, move |world| world.tenant_acts(client));
         // Only a leader stores keys, and a bucket that is not empty cannot be founded.
         if self.coordinators.iter().all(|coordinator| coordinator.leading().is_none()) {
             return Ok(());
