@@ -4,9 +4,10 @@ use std::{fmt, sync::LazyLock};
 
 use ark_bn254::Fr;
 
+use crate::field::portable::Portable;
+use crate::field::{Field, Packed};
 #[cfg(target_arch = "x86_64")]
-use crate::field::ifma;
-use crate::field::{Field, Packed, portable::Portable};
+use crate::field::{adx, avx2, ifma};
 
 /// A loop written once over [`Packed`], and compiled once for each kernel.
 ///
@@ -51,35 +52,55 @@ pub struct Kernel(Instructions);
 enum Instructions {
     Portable,
     #[cfg(target_arch = "x86_64")]
+    Adx(adx::Detected),
+    #[cfg(target_arch = "x86_64")]
+    Avx2(avx2::Detected),
+    #[cfg(target_arch = "x86_64")]
     Ifma(ifma::Detected),
 }
 
 impl Kernel {
     pub const PORTABLE: Self = Self(Instructions::Portable);
 
-    /// The fastest kernel, unless `SHARDPROOF_KERNEL` names another that is available.
+    /// The fastest kernel, unless `SHARDPROOF_KERNEL` [names](Self::named) another that is available.
     pub fn current() -> Self {
         static CURRENT: LazyLock<Kernel> = LazyLock::new(|| {
             let wanted = std::env::var("SHARDPROOF_KERNEL").unwrap_or_default();
-            let available = Kernel::available();
-            *available.iter().find(|kernel| kernel.to_string() == wanted).unwrap_or(&available[0])
+            Kernel::named(&wanted).unwrap_or(Kernel::available()[0])
         });
         *CURRENT
     }
 
+    /// An available kernel by its name, or for `no-avx512` the fastest that needs no AVX-512.
+    pub fn named(name: &str) -> Option<Self> {
+        Self::available().into_iter().find(|kernel| match name {
+            "no-avx512" => kernel.to_string() != "ifma",
+            _ => kernel.to_string() == name,
+        })
+    }
+
     /// Every kernel that this processor can run, fastest first.
     pub fn available() -> Vec<Self> {
-        #[cfg(target_arch = "x86_64")]
-        if let Some(detected) = ifma::Detected::new() {
-            return vec![Self(Instructions::Ifma(detected)), Self::PORTABLE];
-        }
-        vec![Self::PORTABLE]
+        let all = [
+            #[cfg(target_arch = "x86_64")]
+            ifma::Detected::new().map(Instructions::Ifma),
+            #[cfg(target_arch = "x86_64")]
+            avx2::Detected::new().map(Instructions::Avx2),
+            #[cfg(target_arch = "x86_64")]
+            adx::Detected::new().map(Instructions::Adx),
+            Some(Instructions::Portable),
+        ];
+        all.into_iter().flatten().map(Self).collect()
     }
 
     /// Runs `pass` on the calling thread.
     pub fn run<F: Field, T: Pass<F>>(self, pass: T) -> T::Output {
         match self.0 {
             Instructions::Portable => pass.run::<Portable<F>>(),
+            #[cfg(target_arch = "x86_64")]
+            Instructions::Adx(detected) => detected.run(pass),
+            #[cfg(target_arch = "x86_64")]
+            Instructions::Avx2(detected) => detected.run(pass),
             #[cfg(target_arch = "x86_64")]
             Instructions::Ifma(detected) => detected.run(pass),
         }
@@ -90,6 +111,10 @@ impl fmt::Display for Kernel {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.write_str(match self.0 {
             Instructions::Portable => "portable",
+            #[cfg(target_arch = "x86_64")]
+            Instructions::Adx(_) => "adx",
+            #[cfg(target_arch = "x86_64")]
+            Instructions::Avx2(_) => "avx2",
             #[cfg(target_arch = "x86_64")]
             Instructions::Ifma(_) => "ifma",
         })

@@ -7,6 +7,10 @@
 //! with the right residue. Every operation takes and returns such integers, so no caller tracks a
 //! bound. Both moduli lie between `1.512 · 2^253` and `1.513 · 2^253`, so `2^256 > 5.28 p`.
 
+#[cfg(target_arch = "x86_64")]
+pub(crate) mod adx;
+#[cfg(target_arch = "x86_64")]
+pub(crate) mod avx2;
 mod divsteps;
 #[cfg(target_arch = "x86_64")]
 pub(crate) mod ifma;
@@ -198,12 +202,12 @@ fn pad<F: Field, const K: usize>(values: &[F]) -> [[F; K]; MAX_LANES] {
 
 /// Derives negation and the assigning operators from `+`, `-` and `*`.
 macro_rules! derive_operators {
-    ($packed:ident) => {
-        $crate::field::derive_operators!($packed, AddAssign, add_assign, +);
-        $crate::field::derive_operators!($packed, SubAssign, sub_assign, -);
-        $crate::field::derive_operators!($packed, MulAssign, mul_assign, *);
+    ([$($generics:tt)*] $packed:ty) => {
+        $crate::field::derive_operators!([$($generics)*] $packed, AddAssign, add_assign, +);
+        $crate::field::derive_operators!([$($generics)*] $packed, SubAssign, sub_assign, -);
+        $crate::field::derive_operators!([$($generics)*] $packed, MulAssign, mul_assign, *);
 
-        impl<F: Field> std::ops::Neg for $packed<F> {
+        impl<$($generics)*> std::ops::Neg for $packed {
             type Output = Self;
 
             #[inline(always)]
@@ -212,8 +216,8 @@ macro_rules! derive_operators {
             }
         }
     };
-    ($packed:ident, $assign:ident, $method:ident, $operator:tt) => {
-        impl<F: Field> std::ops::$assign for $packed<F> {
+    ([$($generics:tt)*] $packed:ty, $assign:ident, $method:ident, $operator:tt) => {
+        impl<$($generics)*> std::ops::$assign for $packed {
             #[inline(always)]
             fn $method(&mut self, other: Self) {
                 *self = *self $operator other;

@@ -121,7 +121,7 @@ impl<F: Field> Mul for Ifma<F> {
     }
 }
 
-derive_operators!(Ifma);
+derive_operators!([F: Field] Ifma<F>);
 
 impl<F: Field> Raw for Ifma<F> {
     #[inline(always)]
