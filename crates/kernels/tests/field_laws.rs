@@ -7,14 +7,15 @@ use ark_ff::{BigInt, BigInteger};
 use common::every_kernel;
 use rand::{RngExt, SeedableRng, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
-use shardproof_kernels::{Field, MAX_LANES, Packed, Pass, invert_all};
+use shardproof_kernels::{Field, Kernel, MAX_LANES, Packed, Pass, invert_all};
 
 /// Elements whose *representations* sit on the edges of limbs, of words and of the field.
 fn edges<F: Field>() -> Vec<F> {
     let unit = F::from(2u64).pow([256]).inverse().unwrap();
-    let powers = [0, 1, 48, 52, 64, 104, 128, 156, 192, 208, 212, 252, 253, 254, 255, 256];
+    let powers = [0, 1, 48, 51, 52, 64, 102, 103, 104, 128, 153, 154, 156];
+    let powers = powers.into_iter().chain([192, 204, 205, 206, 208, 212, 252, 253, 254, 255, 256]);
     let near = |power| [-1, 0, 1].map(|offset| F::from(2u64).pow([power]) + F::from(offset));
-    powers.into_iter().flat_map(near).flat_map(|x| [x * unit, -x * unit]).collect()
+    powers.flat_map(near).flat_map(|x| [x * unit, -x * unit]).collect()
 }
 
 /// Half edges and half uniform.
@@ -98,6 +99,44 @@ fn operators_agree_on_edges_however_reduced<F: Field, P: Packed<F>>(rng: &mut Ch
             assert_eq!(checked_lanes(z.square_minus(x, y)), expect(|a, b, c| c * c - a - b));
             assert_eq!(checked_lanes(x.advance(x, z, y)), expect(|a, b, c| a + a * (b - c)));
         }
+    }
+}
+
+/// An element that AVX2 holds as five signed limbs, each as large as it can be or nearly so.
+/// Its representation is twice that integer, and just below `2p`.
+fn with_full_limbs<F: Field>(rng: &mut ChaCha8Rng) -> [u64; 4] {
+    let (top, signs): (u64, u8) = (F::P[3] >> 12, rng.random());
+    let mut half = BigInt::<4>::from(top - 1 - rng.random_range(0..1 << 20));
+    for limb in 0..4 {
+        let slack = rng.random::<u64>() >> rng.random_range(24..64);
+        let size = BigInt::from((1 << 50) - 1 - slack);
+        half <<= 51;
+        match signs >> limb & 1 {
+            0 => half.add_with_carry(&size),
+            _ => half.sub_with_borrow(&size),
+        };
+    }
+    (half << 1).0
+}
+
+law!(products_of_the_fullest_signed_limbs_agree);
+fn products_of_the_fullest_signed_limbs_agree<F: Field, P: Packed<F>>(rng: &mut ChaCha8Rng) {
+    for _ in 0..100_000 / P::LANES {
+        let [x, y] = [(); 2].map(|()| {
+            let words: Vec<_> = (0..P::LANES).map(|_| with_full_limbs::<F>(rng)).collect();
+            let packed = P::read(|lane| &words[lane]);
+            let element = |words: &[u64; 4]| {
+                let mut reduced = BigInt(*words);
+                assert!(!reduced.sub_with_borrow(&BigInt(F::P)));
+                F::from_words(reduced.0)
+            };
+            (packed, words.iter().map(element).collect::<Vec<_>>())
+        });
+        let expect =
+            |f: fn(F, F) -> F| x.1.iter().zip(&y.1).map(|(&a, &b)| f(a, b)).collect::<Vec<_>>();
+        assert_eq!(checked_lanes(x.0 * y.0), expect(|a, b| a * b));
+        assert_eq!(checked_lanes(x.0.square_minus(x.0, y.0)), expect(|a, b| a * a - a - b));
+        assert_eq!(checked_lanes(x.0 + y.0), expect(|a, b| a + b));
     }
 }
 
@@ -185,4 +224,11 @@ fn inversion_is_exact_and_reports_any_zero<F: Field, P: Packed<F>>(rng: &mut Cha
         assert_eq!(packed.into_iter().flat_map(lanes).collect::<Vec<_>>(), values);
     }
     assert!(invert_all::<F, P>(&mut []));
+}
+
+#[test]
+fn no_avx512_names_the_fastest_kernel_but_ifma() {
+    let mut names = every_kernel().into_iter().map(|kernel| kernel.to_string());
+    let chosen = Kernel::named("no-avx512").map(|kernel| kernel.to_string());
+    assert_eq!(chosen, names.find(|name| name != "ifma"));
 }

@@ -6,6 +6,7 @@
 //! **The invariant.** In a register an element is reduced lazily: it is any integer in `[0, 2p)`
 //! with the right residue. Every operation takes and returns such integers, so no caller tracks a
 //! bound. Both moduli lie between `1.512 · 2^253` and `1.513 · 2^253`, so `2^256 > 5.28 p`.
+//! The AVX2 kernel has a form of its own in registers, and meets this one in `read` and `write`.
 
 #[cfg(target_arch = "x86_64")]
 pub(crate) mod adx;
@@ -16,6 +17,8 @@ mod divsteps;
 pub(crate) mod ifma;
 mod invert;
 pub(crate) mod portable;
+#[cfg(target_arch = "x86_64")]
+mod vector;
 
 use std::ops::{Add, AddAssign, Mul, MulAssign, Neg, Sub, SubAssign};
 
@@ -72,7 +75,7 @@ pub trait Raw: Copy + Add<Output = Self> + Sub<Output = Self> + Mul<Output = Sel
     /// Hands each lane to `sink`, as an integer below `2p`.
     fn write(self, sink: impl FnMut(usize, Words));
 
-    /// The same residues, below `p`.
+    /// The same residues, which `write` hands over below `p`.
     fn canonical(self) -> Self;
 
     /// `self + other` in the lanes of `mask`, and `self − other` in the rest.

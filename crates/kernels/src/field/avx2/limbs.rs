@@ -1,78 +1,28 @@
-//! Four integers in five limbs of 51 bits: conversion, sums and comparison.
+//! Eight integers in five signed limbs of radix `2^51`: conversion, sums and comparison.
 //!
-//! A value is *carried* if it is not negative and its four lower limbs are below `2^51`. Every
-//! function takes and returns carried values below `2p < 2^255`, unless it says otherwise.
+//! An integer is *tight* if it is at most `1.01p` in size and its four lower limbs at most `u + 4`,
+//! where `u = 2^50`. Its top limb is then at most `0.77u`.
+//! Unless it says otherwise, a function takes and returns tight integers. Bounds leave out the 4.
+//!
+//! Five limbs make Montgomery's radix `2^255`, where memory's is `2^256`. So the integer here is
+//! *half* of the one in memory, modulo `p`.
+#![deny(unsafe_code)]
 
 use std::arch::x86_64::*;
 
-use crate::field::{Field, Words};
+use super::constants::{half_of_one_minus, modulus};
+use super::doubles::{self, Doubles, RADIX, each, fused, splat, with_features};
+use crate::field::Field;
 
-/// Limb `i` of each of four lanes, lowest first.
-pub type Limbs = [__m256i; 5];
+pub type Limbs = [Doubles; 5];
 
-pub const MASK: i64 = (1 << 51) - 1;
-
-pub const fn split(words: Words) -> [i64; 5] {
-    let [a, b, c, d] = words;
-    let [a, b, c, d, top] = [a, a >> 51 | b << 13, b >> 38 | c << 26, c >> 25 | d << 39, d >> 12];
-    [a as i64 & MASK, b as i64 & MASK, c as i64 & MASK, d as i64 & MASK, top as i64]
-}
-
-/// `k·p`, with each lower limb raised by `2^54` at the expense of the next. AVX2 cannot shift a
-/// negative limb, and adding this leaves none.
-const fn raised_multiple(p: Words, k: i64) -> [i64; 5] {
-    let [a, b, c, d, top] = split(p);
-    let (loan, debt) = (1 << 54, 1 << 3);
-    let both = loan - debt;
-    [k * a + loan, k * b + both, k * c + both, k * d + both, k * top - debt]
-}
-
-/// Declares functions that are compiled for this kernel's instructions.
-macro_rules! with_features {
-    ($($function:item)*) => { $(#[target_feature(enable = "avx2,fma")] #[inline] $function)* };
-}
-pub(super) use with_features;
-
-/// An array of an expression for each limb, spelled out so that it is certain to be unrolled.
-macro_rules! by_limbs {
-    ($i:ident => $limb:expr) => {
-        [
-            {
-                let $i = 0;
-                $limb
-            },
-            {
-                let $i = 1;
-                $limb
-            },
-            {
-                let $i = 2;
-                $limb
-            },
-            {
-                let $i = 3;
-                $limb
-            },
-            {
-                let $i = 4;
-                $limb
-            },
-        ]
-    };
-}
-pub(super) use by_limbs;
+/// The bits of `2^52 + n` are those of `2^52` and of `n`, for `0 ≤ n < 2^52`.
+const WHOLE: f64 = 2.0 * RADIX;
 
 with_features! {
+    /// Whatever is inlined into `body` is compiled with these instructions.
     pub fn call<T>(body: impl FnOnce() -> T) -> T {
         body()
-    }
-
-    pub fn splat(value: i64) -> __m256i {
-        _mm256_set1_epi64x(value)
-    }
-
-    pub fn low_bits(limb: __m256i) -> __m256i {
-        _mm256_and_si256(limb, splat(MASK))
     }
 
     fn transpose([a, b, c, d]: [__m256i; 4]) -> [__m256i; 4] {
@@ -90,90 +40,100 @@ with_features! {
         _mm256_or_si256(_mm256_srli_epi64::<DOWN>(low), _mm256_slli_epi64::<UP>(high))
     }
 
-    /// Each row is one lane's four words.
-    pub fn from_rows(rows: [__m256i; 4]) -> Limbs {
-        let [a, b, c, d] = transpose(rows);
-        [
-            low_bits(a),
-            low_bits(join::<51, 13>(a, b)),
-            low_bits(join::<38, 26>(b, c)),
-            low_bits(join::<25, 39>(c, d)),
-            _mm256_srli_epi64::<12>(d),
-        ]
+    /// Each row is the four words of one lane's `w < 2p`. The result is `w/2` or `(w − p)/2`.
+    pub fn from_rows<F: Field>(rows: [[__m256i; 4]; 2]) -> Limbs {
+        let correction = const { half_of_one_minus(F::P) };
+        let halves = each!(half h => {
+            let [a, b, c, d] = transpose(rows[h]);
+            let halved = [
+                _mm256_srli_epi64::<1>(a),
+                join::<52, 12>(a, b),
+                join::<39, 25>(b, c),
+                join::<26, 38>(c, d),
+                _mm256_srli_epi64::<13>(d),
+            ];
+            let parity = _mm256_add_epi64(a, a);
+            each!(limb i => {
+                let limb = _mm256_and_si256(halved[i], _mm256_set1_epi64x((1 << 51) - 1));
+                let raised = _mm256_or_pd(_mm256_castsi256_pd(limb), _mm256_set1_pd(WHOLE));
+                let (if_even, if_odd) = (WHOLE, WHOLE - correction[i]);
+                let choices = _mm256_setr_pd(if_even, if_odd, if_even, if_odd);
+                _mm256_sub_pd(raised, _mm256_permutevar_pd(choices, parity))
+            })
+        });
+        carry(each!(limb i => [halves[0][i], halves[1][i]]))
     }
 
-    pub fn to_rows([a, b, c, d, e]: Limbs) -> [__m256i; 4] {
-        transpose([join::<0, 51>(a, b), join::<13, 38>(b, c), join::<26, 25>(c, d), join::<39, 12>(d, e)])
-    }
-
-    /// No lower limb may be negative. The top one keeps the sign of the whole.
-    pub fn carry(mut x: Limbs) -> Limbs {
+    /// The words of `2x mod p`, below `p`. No limb passes `2u + 2u + u`, and a few carries.
+    pub fn to_rows<F: Field>(x: Limbs) -> [[__m256i; 4]; 2] {
+        let centred = centre::<F>(each!(limb i => doubles::add(x[i], x[i])));
+        let mut x = plus_multiple::<F>(centred, doubles::is_negative(approximate(centred)), 1.0);
         for i in 0..4 {
-            x[i + 1] = _mm256_add_epi64(x[i + 1], _mm256_srli_epi64::<51>(x[i]));
-            x[i] = low_bits(x[i]);
+            let (digit, carry) = doubles::split_unsigned(x[i]);
+            (x[i], x[i + 1]) = (digit, doubles::add(x[i + 1], carry));
         }
-        x
+        let whole = _mm256_set1_pd(WHOLE);
+        each!(half h => {
+            let [a, b, c, d, e] =
+                each!(limb i => _mm256_castpd_si256(_mm256_xor_pd(_mm256_add_pd(x[i][h], whole), whole)));
+            transpose([join::<0, 51>(a, b), join::<13, 38>(b, c), join::<26, 25>(c, d), join::<39, 12>(d, e)])
+        })
     }
 
-    /// Takes `x` in `((K − 2) p, (K + 2) p)`, with signed lower limbs below `2^53` in size.
-    ///
-    /// With `y = x − K·p`, the top limb tells `y < −p/2`, `y > p/2` or neither, to within `2^208`.
-    /// The result is `y + 2p`, `y` or `y + p`: in each case within `[0, 2p)`, with `p/2` to spare
-    /// where a threshold decides. The lowest value, `y = −2p`, is allowed too.
-    fn reduce<F: Field, const K: i64>(x: Limbs) -> Limbs {
-        let top = const { split(F::P)[4] };
-        let above = |threshold| _mm256_cmpgt_epi64(x[4], splat(K * top + threshold));
-        let minus_count = _mm256_add_epi32(above(-top / 2), above(top / 2));
-        let last_entry = splat(5 << 32 | 4);
-        let entry = _mm256_add_epi32(last_entry, _mm256_add_epi32(minus_count, minus_count));
-        let [none, once, twice] = const {
-            [raised_multiple(F::P, -K), raised_multiple(F::P, 1 - K), raised_multiple(F::P, 2 - K)]
-        };
-        carry(by_limbs!(i => {
-            let table = _mm256_setr_epi64x(none[i], once[i], twice[i], 0);
-            _mm256_add_epi64(x[i], _mm256_permutevar8x32_epi32(table, entry))
-        }))
+    /// The same integer with its lower limbs at most `u + 4`, from limbs of at most `8u`.
+    /// No carry waits for another.
+    pub fn carry(x: Limbs) -> Limbs {
+        let [a, b, c, d] = each!(i in [0, 1, 2, 3] => doubles::split(x[i]));
+        let (digits, carries) = ([b.0, c.0, d.0, x[4]], [a.1, b.1, c.1, d.1]);
+        let [b, c, d, top] = each!(i in [0, 1, 2, 3] => doubles::add(digits[i], carries[i]));
+        [a.0, b, c, d, top]
+    }
+
+    /// `x + sign·count·p`, not carried.
+    fn plus_multiple<F: Field>(x: Limbs, count: Doubles, sign: f64) -> Limbs {
+        let p = const { modulus(F::P) };
+        each!(limb i => fused(count, splat(sign * p[i]), x[i]))
+    }
+
+    /// Takes off the multiple of `p` that is nearest by the top limb, which leaves at most `0.501p`.
+    /// A sum of `n ≤ 3` tight integers loses at most `n·p`, so its limbs are then at most `2n·u`.
+    fn centre<F: Field>(x: Limbs) -> Limbs {
+        plus_multiple::<F>(x, doubles::nearest(x[4], const { 1.0 / modulus(F::P)[4] }), -1.0)
+    }
+
+    /// A double with the sign of `x`, and zero only if `x` is, for limbs of at most `7u`.
+    /// Each step is exact until the value passes `8u`, and then no lower limb can outweigh it.
+    fn approximate(x: Limbs) -> Doubles {
+        let mut value = x[4];
+        for i in (0..4).rev() {
+            value = fused(value, splat(RADIX), x[i]);
+        }
+        value
     }
 
     pub fn add<F: Field>(a: Limbs, b: Limbs) -> Limbs {
-        reduce::<F, 2>(by_limbs!(i => _mm256_add_epi64(a[i], b[i])))
+        carry(centre::<F>(each!(limb i => doubles::add(a[i], b[i]))))
     }
 
     pub fn sub<F: Field>(a: Limbs, b: Limbs) -> Limbs {
-        reduce::<F, 0>(by_limbs!(i => _mm256_sub_epi64(a[i], b[i])))
+        carry(centre::<F>(each!(limb i => doubles::sub(a[i], b[i]))))
+    }
+
+    pub fn sub_both<F: Field>(a: Limbs, b: Limbs, c: Limbs) -> Limbs {
+        carry(centre::<F>(each!(limb i => doubles::sub(a[i], doubles::add(b[i], c[i])))))
     }
 
     pub fn plus_or_minus<F: Field>(a: Limbs, mask: u32, b: Limbs) -> Limbs {
-        let p = const { split(F::P) };
-        let negated = by_limbs!(i => _mm256_sub_epi64(splat(2 * p[i]), b[i]));
-        sub::<F>(a, select(mask, negated, b))
-    }
-
-    /// `set` in the lanes whose sign bit is set in `signs`.
-    fn blend(signs: __m256i, set: Limbs, clear: Limbs) -> Limbs {
-        let float = |limb| _mm256_castsi256_pd(limb);
-        by_limbs!(i => _mm256_castpd_si256(_mm256_blendv_pd(float(clear[i]), float(set[i]), float(signs))))
+        let sign = doubles::blend(doubles::signs(mask), splat(1.0), splat(-1.0));
+        carry(centre::<F>(each!(limb i => fused(sign, b[i], a[i]))))
     }
 
     pub fn select(mask: u32, set: Limbs, clear: Limbs) -> Limbs {
-        blend(_mm256_sllv_epi64(splat(mask.into()), _mm256_setr_epi64x(63, 62, 61, 60)), set, clear)
+        let signs = doubles::signs(mask);
+        each!(limb i => doubles::blend(signs, set[i], clear[i]))
     }
 
-    pub fn canonical<F: Field>(x: Limbs) -> Limbs {
-        let minus_p = const { raised_multiple(F::P, -1) };
-        let less = carry(by_limbs!(i => _mm256_add_epi64(x[i], splat(minus_p[i]))));
-        blend(less[4], x, less)
-    }
-
-    /// The lanes that are 0 or `p`.
     pub fn zeros<F: Field>(x: Limbs) -> u32 {
-        let equal = |limbs: [i64; 5]| {
-            let mut all = splat(-1);
-            for i in 0..5 {
-                all = _mm256_and_si256(all, _mm256_cmpeq_epi64(x[i], splat(limbs[i])));
-            }
-            _mm256_movemask_pd(_mm256_castsi256_pd(all)) as u32
-        };
-        equal([0; 5]) | equal(const { split(F::P) })
+        doubles::zeros(approximate(centre::<F>(x)))
     }
 }

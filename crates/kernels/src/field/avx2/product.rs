@@ -1,172 +1,136 @@
 //! Montgomery's product on the floating-point multiplier, after Emmart, Zheng and Weems (ARITH 2018).
 //!
-//! For integers with `0 ≤ x·y ≤ 2^103`, two fused multiply-adds give the product exactly:
+//! Doubles from `2^103` to `2^104` are the multiples of the radix `2^51`. So from a total `t` in that
+//! range, two fused multiply-adds give a product `x·y` exactly, in two parts:
 //!
 //! ```text
-//! high = x·y + 2^103                      rounded to 2^103 + h·2^51
-//! low  = x·y + (2^103 + 3·2^51 − high)    exactly 3·2^51 + l,  with x·y = h·2^51 + l and |l| ≤ 2^50
+//! t' = x·y + t, rounded         low = x·y + (t − t'), at most u = 2^50 in size
 //! ```
 //!
-//! Each lies in one binade, so `h` and `l` are its bits less a constant. They are summed as integers.
-//! It needs rounding to nearest, which Rust assumes everywhere, and meets no denormal number.
+//! The total starts just above the middle of the range, with room for `4.06u²` below and `3.93u²`
+//! above. Should it rise further it is a multiple of `2^52`, which only lets that `low` reach `2u`.
+#![deny(unsafe_code)]
 
-use std::arch::x86_64::*;
+use super::constants::{inverse_power, modulus, signed_digit};
+use super::doubles::{Doubles, RADIX, add, each, fused, pin, splat, split, sub, with_features};
+use super::limbs::{self, Limbs};
+use crate::field::Field;
 
-use super::limbs::{Limbs, MASK, by_limbs, carry, low_bits, splat, split, with_features};
-use crate::field::{Field, Words};
+const MIDDLE: f64 = (3.0 + 1.0 / 64.0) * RADIX * RADIX;
 
-/// Column `i` has weight `2^(51 i)`.
-type Columns = [__m256i; 10];
+/// The multiples that reduction adds: of `2^−153`, `2^−102` and `2^−51`, and twice of `p`.
+struct Reduction {
+    powers: [[f64; 5]; 3],
+    p: [f64; 5],
+    minus_inverse: f64,
+}
 
-const HIGH: f64 = (1u128 << 103) as f64;
-const LOW: f64 = (3u64 << 51) as f64;
-
-/// Zero, as columns that stay positive whatever `l`s are added: at most ten reach each.
-const RAISED_ZERO: [i64; 10] = {
-    let (mut columns, mut i) = ([0; 10], 0);
-    while i < 9 {
-        columns[i] += 1 << 55;
-        columns[i + 1] -= 1 << 4;
-        i += 1;
-    }
-    columns
-};
-
-/// `2^(−51 k) mod p`.
-const fn inverse_power(p: Words, k: usize) -> [i64; 5] {
-    let (p, mut x, mut halvings) = (split(p), [1, 0, 0, 0, 0], 0);
-    while halvings < 51 * k {
-        let (is_odd, mut i) = (x[0] & 1, 0);
-        let mut sum = x[0] + is_odd * p[0];
-        while i < 4 {
-            let next = x[i + 1] + is_odd * p[i + 1] + (sum >> 51);
-            x[i] = (sum & MASK) >> 1 | (next & 1) << 50;
-            (sum, i) = (next, i + 1);
+impl Reduction {
+    /// It does not compile for a field in which the constants of one column exceed `3.9u`.
+    const fn of<F: Field>() -> Self {
+        let powers = [inverse_power(F::P, 153), inverse_power(F::P, 102), inverse_power(F::P, 51)];
+        let (p, mut i) = (modulus(F::P), 0);
+        while i < 5 {
+            let of_powers = powers[0][i].abs() + powers[1][i].abs() + powers[2][i].abs();
+            let of_p = p[i].abs() + if i > 0 { p[i - 1].abs() } else { 0.0 };
+            assert!(of_powers + of_p <= 3.9 * RADIX / 2.0);
+            i += 1;
         }
-        (x[4], halvings) = (sum >> 1, halvings + 1);
-    }
-    x
-}
-
-/// Repeats a statement for each value of an index, so that columns are certain to be registers.
-macro_rules! unrolled {
-    ($i:ident in [$($value:literal),*] $body:block) => { $({ let $i: usize = $value; $body })* };
-}
-
-with_features! {
-    /// `limb` is below `2^52`.
-    fn float(limb: __m256i) -> __m256d {
-        let magic = _mm256_set1_pd((1u64 << 52) as f64);
-        _mm256_sub_pd(_mm256_or_pd(_mm256_castsi256_pd(limb), magic), magic)
-    }
-
-    fn raised_zero() -> Columns {
-        let mut columns = [splat(0); 10];
-        for i in 0..10 {
-            columns[i] = splat(RAISED_ZERO[i]);
-        }
-        columns
-    }
-
-    fn add_product(columns: &mut Columns, at: usize, x: __m256d, y: __m256d) {
-        let high = _mm256_fmadd_pd(x, y, _mm256_set1_pd(HIGH));
-        let low = _mm256_fmadd_pd(x, y, _mm256_sub_pd(_mm256_set1_pd(HIGH + LOW), high));
-        let integer = |part, offset: f64| {
-            _mm256_sub_epi64(_mm256_castpd_si256(part), splat(offset.to_bits() as i64))
-        };
-        columns[at] = _mm256_add_epi64(columns[at], integer(low, LOW));
-        columns[at + 1] = _mm256_add_epi64(columns[at + 1], integer(high, HIGH));
-    }
-
-    fn add_multiple(columns: &mut Columns, at: usize, factor: __m256i, constant: [i64; 5]) {
-        let factor = float(factor);
-        unrolled!(i in [0, 1, 2, 3, 4] {
-            add_product(columns, at + i, factor, _mm256_set1_pd(constant[i] as f64));
-        });
-    }
-
-    fn pass_on(columns: &mut Columns, from: usize) {
-        let excess = _mm256_srli_epi64::<51>(columns[from]);
-        columns[from + 1] = _mm256_add_epi64(columns[from + 1], excess);
-    }
-
-    /// `−x/p mod 2^BITS`.
-    fn clearing_factor<F: Field, const BITS: u32>(x: __m256i) -> __m256i {
-        let (low, high) = (splat(F::MINUS_INVERSE as i64), splat((F::MINUS_INVERSE >> 32) as i64));
-        let cross = _mm256_add_epi64(_mm256_mul_epu32(x, high), _mm256_mul_epu32(_mm256_srli_epi64::<32>(x), low));
-        let product = _mm256_add_epi64(_mm256_mul_epu32(x, low), _mm256_slli_epi64::<32>(cross));
-        _mm256_and_si256(product, splat((1 << BITS) - 1))
+        Self { powers, p, minus_inverse: signed_digit(F::MINUS_INVERSE as i64) as f64 }
     }
 }
 
-/// Divides by `2^256` modulo `p`, for two sets of lanes by turns, as each step waits for the last.
+/// `(low, high)` with `low + high·RADIX = start + Σ x·y`, for `Σ |x·y| ≤ 4.06u²`.
+/// Each product adds its low part to `low`, and at most `|x·y| / 2u + 1` to `high`.
+macro_rules! column {
+    ($start:expr; $($x:expr, $y:expr);*) => {{
+        let (mut low, mut total) = ($start, splat(MIDDLE));
+        $(
+            let next = pin(fused($x, $y, total));
+            low = pin(add(low, fused($x, $y, sub(total, next))));
+            total = next;
+        )*
+        (low, fused(total, splat(1.0 / RADIX), splat(-MIDDLE / RADIX)))
+    }};
+}
+
+/// Divides ten columns of at most `7.1u` by `2^255` modulo `p`. The first is at most `u`, and the
+/// ninth `2u`.
 ///
-/// The three lowest columns are replaced by multiples of `2^(−51 k) mod p`, which adds less than
-/// `2^−50 p` to the result. Multiples of `p` clear the next 51 and 52 bits, which adds less than `p`.
-/// So a product of values below `2p` ends below `(4 / 5.28 + 1 + 2^−50) p < 1.76p`.
+/// The three lowest are replaced by multiples of inverse powers, which adds less than `2^−50 p` to the
+/// result. Multiples of `p` clear the next two, which adds at most `0.501p`. So a product of tight
+/// integers ends at most `(1.01² · 0.379 + 0.502) p < 0.9p`.
+///
+/// A column is split before anything is added to it. It then gets at most `1.96u` from the column
+/// below and `5u` from its own products, so it stays below `8u`. The splits stand between steps
+/// that wait for each other.
 macro_rules! reduce {
-    ($both:ident) => {{
-        let p = const { split(F::P) };
-        unrolled!(half in [0, 1] {
-            let columns = &mut $both[half];
-            unrolled!(i in [0, 1, 2] {
-                pass_on(columns, i);
-                let powers = const { [inverse_power(F::P, 3), inverse_power(F::P, 2), inverse_power(F::P, 1)] };
-                add_multiple(columns, 3, low_bits(columns[i]), powers[i]);
-            });
-        });
-        unrolled!(half in [0, 1] {
-            let columns = &mut $both[half];
-            add_multiple(columns, 3, clearing_factor::<F, 51>(columns[3]), p);
-            pass_on(columns, 3);
-        });
-        unrolled!(half in [0, 1] {
-            let columns = &mut $both[half];
-            let lowest = _mm256_add_epi64(columns[4], _mm256_slli_epi64::<51>(columns[5]));
-            add_multiple(columns, 4, clearing_factor::<F, 52>(lowest), p);
-            pass_on(columns, 4);
-        });
-        [upper_half(&$both[0]), upper_half(&$both[1])]
+    ($t:expr) => {{
+        let t: [Doubles; 10] = $t;
+        let Reduction { powers, p, minus_inverse } = const { Reduction::of::<F>() };
+        let p = each!(limb i => splat(p[i]));
+        let [k0, k1, k2] = each!(k in [0, 1, 2] => each!(limb i => splat(powers[k][i])));
+        let mut carry = splat(-0.0);
+        let mut digit = |column| {
+            let (digit, over) = split(column);
+            add(digit, std::mem::replace(&mut carry, over))
+        };
+        let (d0, d1, d2) = (t[0], digit(t[1]), digit(t[2]));
+        let (low3, high3) = column!(digit(t[3]); d0, k0[0]; d1, k1[0]; d2, k2[0]);
+        let own4 = digit(t[4]);
+        let (m3, high3) = clear(low3, high3, minus_inverse, p[0]);
+        let (own5, own6) = (digit(t[5]), digit(t[6]));
+        let (low4, high4) = column!(own4; d0, k0[1]; d1, k1[1]; d2, k2[1]; m3, p[1]);
+        let own7 = digit(t[7]);
+        let (m4, high4) = clear(add(low4, high3), high4, minus_inverse, p[0]);
+        let (low5, high5) = column!(own5; d0, k0[2]; d1, k1[2]; d2, k2[2]; m3, p[2]; m4, p[1]);
+        let (low6, high6) = column!(own6; d0, k0[3]; d1, k1[3]; d2, k2[3]; m3, p[3]; m4, p[2]);
+        let (low7, high7) = column!(own7; d0, k0[4]; d1, k1[4]; d2, k2[4]; m3, p[4]; m4, p[3]);
+        let (low8, high8) = column!(add(t[8], carry); m4, p[4]);
+        let (lows, highs) = ([low5, low6, low7, low8, t[9]], [high4, high5, high6, high7, high8]);
+        limbs::carry(each!(limb i => add(lows[i], highs[i])))
     }};
 }
 
 with_features! {
-    /// The five upper columns, whose sum is even, halved. The top one cannot be negative once carried.
-    fn upper_half(columns: &Columns) -> Limbs {
-        let double = carry(by_limbs!(i => columns[5 + i]));
-        by_limbs!(i => {
-            let half = _mm256_srli_epi64::<1>(double[i]);
-            match double.get(i + 1) {
-                Some(&next) => low_bits(_mm256_or_si256(half, _mm256_slli_epi64::<50>(next))),
-                None => half,
-            }
-        })
+    /// The `m` of at most `u` for which `low + m·p0` is a multiple of the radix, and `high` plus that
+    /// multiple. Having 51 bits at most, the multiple is exact.
+    fn clear(low: Doubles, high: Doubles, minus_inverse: f64, p0: Doubles) -> (Doubles, Doubles) {
+        let (digit, carry) = split(low);
+        let rounded = fused(digit, splat(minus_inverse), splat(MIDDLE));
+        let m = fused(digit, splat(minus_inverse), sub(splat(MIDDLE), rounded));
+        (m, fused(fused(m, p0, digit), splat(1.0 / RADIX), add(high, carry)))
     }
 
-    pub fn mul<F: Field>(a: [Limbs; 2], b: [Limbs; 2]) -> [Limbs; 2] {
-        let mut both = [raised_zero(); 2];
-        unrolled!(half in [0, 1] {
-            let (a, b) = (by_limbs!(i => float(a[half][i])), by_limbs!(i => float(b[half][i])));
-            unrolled!(i in [0, 1, 2, 3, 4] {
-                unrolled!(j in [0, 1, 2, 3, 4] {
-                    add_product(&mut both[half], i + j, a[i], b[j]);
-                });
-            });
-        });
-        reduce!(both)
+    /// Only the fourth column's total can pass `2^104`, at its last product: `1.5u + 3u + 2u`.
+    /// The fifth is the largest, with `2u` from below and `5u` of its own, and needs two totals.
+    pub fn mul<F: Field>(a: &Limbs, b: &Limbs) -> Limbs {
+        let (t0, high) = column!(splat(-0.0); a[0], b[0]);
+        let (t1, high) = column!(high; a[0], b[1]; a[1], b[0]);
+        let (t2, high) = column!(high; a[0], b[2]; a[1], b[1]; a[2], b[0]);
+        let (t3, high) = column!(high; a[0], b[3]; a[1], b[2]; a[2], b[1]; a[3], b[0]);
+        let (part, high) = column!(high; a[0], b[4]; a[1], b[3]; a[2], b[2]);
+        let (t4, more) = column!(part; a[3], b[1]; a[4], b[0]);
+        let (t5, high) = column!(add(high, more); a[1], b[4]; a[2], b[3]; a[3], b[2]; a[4], b[1]);
+        let (t6, high) = column!(high; a[2], b[4]; a[3], b[3]; a[4], b[2]);
+        let (t7, high) = column!(high; a[3], b[4]; a[4], b[3]);
+        let (t8, t9) = column!(high; a[4], b[4]);
+        reduce!([t0, t1, t2, t3, t4, t5, t6, t7, t8, t9])
     }
 
-    pub fn square<F: Field>(a: [Limbs; 2]) -> [Limbs; 2] {
-        let mut both = [raised_zero(); 2];
-        unrolled!(half in [0, 1] {
-            let a = by_limbs!(i => float(a[half][i]));
-            unrolled!(i in [0, 1, 2, 3, 4] {
-                add_product(&mut both[half], 2 * i, a[i], a[i]);
-                for j in i + 1..5 {
-                    add_product(&mut both[half], i + j, _mm256_add_pd(a[i], a[i]), a[j]);
-                }
-            });
-        });
-        reduce!(both)
+    /// Its totals are those of `mul`, with fewer low parts.
+    pub fn square<F: Field>(a: &Limbs) -> Limbs {
+        let twice = each!(i in [0, 1, 2, 3] => add(a[i], a[i]));
+        let (t0, high) = column!(splat(-0.0); a[0], a[0]);
+        let (t1, high) = column!(high; twice[0], a[1]);
+        let (t2, high) = column!(high; twice[0], a[2]; a[1], a[1]);
+        let (t3, high) = column!(high; twice[0], a[3]; twice[1], a[2]);
+        let (part, high) = column!(high; twice[0], a[4]; twice[1], a[3]);
+        let (t4, more) = column!(part; a[2], a[2]);
+        let (t5, high) = column!(add(high, more); twice[1], a[4]; twice[2], a[3]);
+        let (t6, high) = column!(high; twice[2], a[4]; a[3], a[3]);
+        let (t7, high) = column!(high; twice[3], a[4]);
+        let (t8, t9) = column!(high; a[4], a[4]);
+        reduce!([t0, t1, t2, t3, t4, t5, t6, t7, t8, t9])
     }
 }

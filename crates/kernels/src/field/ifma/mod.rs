@@ -1,4 +1,4 @@
-//! Sixteen elements at once on AVX-512 IFMA. This file holds all of the arithmetic's unsafe code.
+//! Sixteen elements at once on AVX-512 IFMA.
 //!
 //! The arithmetic in [`limbs`] and [`product`] is safe code that may only run on a processor with those
 //! instructions. **Why it never runs elsewhere:** [`Ifma`] is private to this file, and the one
@@ -10,12 +10,11 @@ mod limbs;
 mod product;
 
 use std::{
-    arch::x86_64::__m256i,
     marker::PhantomData,
-    mem::transmute,
     ops::{Add, Mul, Sub},
 };
 
+use super::vector::{detected, to_vector, to_words};
 use super::{Field, Packed, Raw, Words, derive_operators};
 use crate::Pass;
 use limbs::Limbs;
@@ -42,15 +41,6 @@ impl Detected {
 #[derive(Clone, Copy)]
 struct Ifma<F>([Limbs; 2], PhantomData<F>);
 
-/// Calls a function of [`limbs`] or [`product`] from a method of [`Ifma`].
-macro_rules! detected {
-    ($function:path, $($argument:expr),*) => {
-        // SAFETY: the function is safe but for the features it enables, and a method of `Ifma`
-        // runs only after they were detected (see the top of this file).
-        unsafe { $function($($argument),*) }
-    };
-}
-
 /// An [`Ifma`] from an expression for each half.
 macro_rules! by_halves {
     ($half:ident => $limbs:expr) => {
@@ -68,18 +58,6 @@ macro_rules! by_halves {
             PhantomData,
         )
     };
-}
-
-#[inline(always)]
-fn to_vector(words: Words) -> __m256i {
-    // SAFETY: both types are 32 bytes of plain integers, for which every bit pattern is valid.
-    unsafe { transmute(words) }
-}
-
-#[inline(always)]
-fn to_words(vector: __m256i) -> Words {
-    // SAFETY: as in `to_vector`.
-    unsafe { transmute(vector) }
 }
 
 /// `f` of each lane of a half, spelled out because `array::from_fn` is not reliably inlined.
