@@ -75,16 +75,18 @@ fn chunks_that_are_shared_among_threads_agree_with_the_reference() {
     agrees_with_the_reference(13_001, 13, 30);
 }
 
-/// The kernel is chosen once for a process, so the portable one needs a process of its own.
+/// The kernel is chosen once for a process, so each of the others needs a process of its own.
 #[test]
-fn the_portable_kernel_passes_the_same_tests() {
-    let output = Command::new(std::env::current_exe().unwrap())
-        .args(["with_the_reference", "hostile::", "slicing::", "the_proof_has_not_changed"])
-        .env("SHARDPROOF_KERNEL", "portable")
-        .output()
-        .unwrap();
-    let report = String::from_utf8_lossy(&output.stdout);
-    assert!(output.status.success() && !report.contains(" 0 passed"), "{report}");
+fn the_other_kernels_pass_the_same_tests() {
+    for kernel in &shardproof_kernels::Kernel::available()[1..] {
+        let output = Command::new(std::env::current_exe().unwrap())
+            .args(["with_the_reference", "hostile::", "slicing::", "the_proof_has_not_changed"])
+            .env("SHARDPROOF_KERNEL", kernel.to_string())
+            .output()
+            .unwrap();
+        let report = String::from_utf8_lossy(&output.stdout);
+        assert!(output.status.success() && !report.contains(" 0 passed"), "{kernel}: {report}");
+    }
 }
 
 #[test]
