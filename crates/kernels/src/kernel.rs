@@ -4,10 +4,9 @@ use std::{fmt, sync::LazyLock};
 
 use ark_bn254::Fr;
 
-use crate::field::portable::Portable;
-use crate::field::{Field, Packed};
+use crate::field::{Field, Packed, portable::Portable};
 #[cfg(target_arch = "x86_64")]
-use crate::field::{adx, avx2, ifma};
+use crate::field::{avx2, ifma};
 
 /// A loop written once over [`Packed`], and compiled once for each kernel.
 ///
@@ -52,8 +51,6 @@ pub struct Kernel(Instructions);
 enum Instructions {
     Portable,
     #[cfg(target_arch = "x86_64")]
-    Adx(adx::Detected),
-    #[cfg(target_arch = "x86_64")]
     Avx2(avx2::Detected),
     #[cfg(target_arch = "x86_64")]
     Ifma(ifma::Detected),
@@ -86,8 +83,6 @@ impl Kernel {
             ifma::Detected::new().map(Instructions::Ifma),
             #[cfg(target_arch = "x86_64")]
             avx2::Detected::new().map(Instructions::Avx2),
-            #[cfg(target_arch = "x86_64")]
-            adx::Detected::new().map(Instructions::Adx),
             Some(Instructions::Portable),
         ];
         all.into_iter().flatten().map(Self).collect()
@@ -97,8 +92,6 @@ impl Kernel {
     pub fn run<F: Field, T: Pass<F>>(self, pass: T) -> T::Output {
         match self.0 {
             Instructions::Portable => pass.run::<Portable<F>>(),
-            #[cfg(target_arch = "x86_64")]
-            Instructions::Adx(detected) => detected.run(pass),
             #[cfg(target_arch = "x86_64")]
             Instructions::Avx2(detected) => detected.run(pass),
             #[cfg(target_arch = "x86_64")]
@@ -111,8 +104,6 @@ impl fmt::Display for Kernel {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.write_str(match self.0 {
             Instructions::Portable => "portable",
-            #[cfg(target_arch = "x86_64")]
-            Instructions::Adx(_) => "adx",
             #[cfg(target_arch = "x86_64")]
             Instructions::Avx2(_) => "avx2",
             #[cfg(target_arch = "x86_64")]

@@ -9,8 +9,6 @@
 //! The AVX2 kernel has a form of its own in registers, and meets this one in `read` and `write`.
 
 #[cfg(target_arch = "x86_64")]
-pub(crate) mod adx;
-#[cfg(target_arch = "x86_64")]
 pub(crate) mod avx2;
 mod divsteps;
 #[cfg(target_arch = "x86_64")]
@@ -205,12 +203,12 @@ fn pad<F: Field, const K: usize>(values: &[F]) -> [[F; K]; MAX_LANES] {
 
 /// Derives negation and the assigning operators from `+`, `-` and `*`.
 macro_rules! derive_operators {
-    ([$($generics:tt)*] $packed:ty) => {
-        $crate::field::derive_operators!([$($generics)*] $packed, AddAssign, add_assign, +);
-        $crate::field::derive_operators!([$($generics)*] $packed, SubAssign, sub_assign, -);
-        $crate::field::derive_operators!([$($generics)*] $packed, MulAssign, mul_assign, *);
+    ($packed:ident) => {
+        $crate::field::derive_operators!($packed, AddAssign, add_assign, +);
+        $crate::field::derive_operators!($packed, SubAssign, sub_assign, -);
+        $crate::field::derive_operators!($packed, MulAssign, mul_assign, *);
 
-        impl<$($generics)*> std::ops::Neg for $packed {
+        impl<F: Field> std::ops::Neg for $packed<F> {
             type Output = Self;
 
             #[inline(always)]
@@ -219,8 +217,8 @@ macro_rules! derive_operators {
             }
         }
     };
-    ([$($generics:tt)*] $packed:ty, $assign:ident, $method:ident, $operator:tt) => {
-        impl<$($generics)*> std::ops::$assign for $packed {
+    ($packed:ident, $assign:ident, $method:ident, $operator:tt) => {
+        impl<F: Field> std::ops::$assign for $packed<F> {
             #[inline(always)]
             fn $method(&mut self, other: Self) {
                 *self = *self $operator other;

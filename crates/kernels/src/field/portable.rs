@@ -12,21 +12,7 @@ use std::{
 use super::{Field, Packed, Raw, Words, derive_operators};
 
 #[derive(Clone, Copy)]
-pub(crate) struct Scalar<F, M>(Words, PhantomData<(F, M)>);
-
-/// What differs among the kernels of one lane.
-pub(crate) trait Multiplier: Copy + Send + Sync {
-    /// `a·b / 2^256 mod p`, below `2p` as `a` and `b` are.
-    fn product<F: Field>(a: Words, b: Words) -> Words;
-
-    /// See [`Raw::out_of_line`].
-    fn out_of_line<T>(body: impl FnOnce() -> T) -> T;
-}
-
-#[derive(Clone, Copy)]
-pub(crate) struct Plain;
-
-pub(crate) type Portable<F> = Scalar<F, Plain>;
+pub(crate) struct Portable<F>(Words, PhantomData<F>);
 
 /// `a + b mod 2^256`.
 #[inline(always)]
@@ -48,7 +34,7 @@ pub(crate) fn sub_words(a: Words, b: Words) -> (Words, bool) {
     (difference, borrow)
 }
 
-impl<F: Field, M: Multiplier> Scalar<F, M> {
+impl<F: Field> Portable<F> {
     const TWO_P: Words = {
         let p = F::P;
         [p[0] << 1, p[1] << 1 | p[0] >> 63, p[2] << 1 | p[1] >> 63, p[3] << 1 | p[2] >> 63]
@@ -68,7 +54,7 @@ impl<F: Field, M: Multiplier> Scalar<F, M> {
     }
 }
 
-impl<F: Field, M: Multiplier> Add for Scalar<F, M> {
+impl<F: Field> Add for Portable<F> {
     type Output = Self;
 
     /// The sum is below `4p < 2^256`, and `2p` is taken off if it fits.
@@ -78,7 +64,7 @@ impl<F: Field, M: Multiplier> Add for Scalar<F, M> {
     }
 }
 
-impl<F: Field, M: Multiplier> Sub for Scalar<F, M> {
+impl<F: Field> Sub for Portable<F> {
     type Output = Self;
 
     /// The difference lies in `(−2p, 2p)`.
@@ -88,24 +74,17 @@ impl<F: Field, M: Multiplier> Sub for Scalar<F, M> {
     }
 }
 
-impl<F: Field, M: Multiplier> Mul for Scalar<F, M> {
+impl<F: Field> Mul for Portable<F> {
     type Output = Self;
 
-    #[inline(always)]
-    fn mul(self, other: Self) -> Self {
-        Self::new(M::product::<F>(self.0, other.0))
-    }
-}
-
-impl Multiplier for Plain {
-    /// Montgomery's product, a word of `b` at a time: `t ← (t + a·word + m·p) / 2^64`.
+    /// Montgomery's product, a word of `other` at a time: `t ← (t + a·word + m·p) / 2^64`.
     ///
     /// By induction `t < a + p < 3p < 2^256`, so the two top carries add without overflow.
     /// At the end `t < a·b / 2^256 + p < (4 / 5.28 + 1) p < 2p`.
     #[inline(always)]
-    fn product<F: Field>(a: Words, b: Words) -> Words {
-        let mut t = [0; 4];
-        for word in b {
+    fn mul(self, other: Self) -> Self {
+        let (a, mut t) = (self.0, [0; 4]);
+        for word in other.0 {
             let (low, mut product_carry) = a[0].carrying_mul(word, t[0]);
             let m = low.wrapping_mul(F::MINUS_INVERSE);
             let (_, mut reduction_carry) = m.carrying_mul(F::P[0], low);
@@ -116,18 +95,13 @@ impl Multiplier for Plain {
             }
             t[3] = product_carry + reduction_carry;
         }
-        t
-    }
-
-    #[inline(never)]
-    fn out_of_line<T>(body: impl FnOnce() -> T) -> T {
-        body()
+        Self::new(t)
     }
 }
 
-derive_operators!([F: Field, M: Multiplier] Scalar<F, M>);
+derive_operators!(Portable);
 
-impl<F: Field, M: Multiplier> Raw for Scalar<F, M> {
+impl<F: Field> Raw for Portable<F> {
     #[inline(always)]
     fn read<'a>(words: impl Fn(usize) -> &'a Words) -> Self {
         Self::new(*words(0))
@@ -158,13 +132,13 @@ impl<F: Field, M: Multiplier> Raw for Scalar<F, M> {
         self + slope * (to - from)
     }
 
-    #[inline(always)]
+    #[inline(never)]
     fn out_of_line<T>(body: impl FnOnce() -> T) -> T {
-        M::out_of_line(body)
+        body()
     }
 }
 
-impl<F: Field, M: Multiplier> Packed<F> for Scalar<F, M> {
+impl<F: Field> Packed<F> for Portable<F> {
     const LANES: usize = 1;
 
     #[inline(always)]

@@ -7,7 +7,7 @@ use std::sync::LazyLock;
 use shardproof_kernels::{Kernel, Packed, Pass};
 
 /// Each kernel that needs more than any processor has, and the flag by which Linux shows it.
-const OPTIONAL: [(&str, &str); 3] = [("ifma", "avx512ifma"), ("avx2", "avx2"), ("adx", "adx")];
+const OPTIONAL: [(&str, &str); 2] = [("ifma", "avx512ifma"), ("avx2", "avx2")];
 
 /// Fails if the processor has a kernel's instructions and the kernel does not run. Linux is asked,
 /// because the library's own detection is under test.

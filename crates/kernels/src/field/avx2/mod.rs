@@ -69,7 +69,7 @@ impl<F: Field> Mul for Avx2<F> {
     }
 }
 
-derive_operators!([F: Field] Avx2<F>);
+derive_operators!(Avx2);
 
 impl<F: Field> Raw for Avx2<F> {
     #[inline(always)]

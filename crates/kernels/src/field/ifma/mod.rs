@@ -99,7 +99,7 @@ impl<F: Field> Mul for Ifma<F> {
     }
 }
 
-derive_operators!([F: Field] Ifma<F>);
+derive_operators!(Ifma);
 
 impl<F: Field> Raw for Ifma<F> {
     #[inline(always)]
