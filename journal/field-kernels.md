@@ -67,7 +67,7 @@ plain x86-64 multiplies only through two fixed registers. The portable MSM's gai
 | the product as a function call | 4,333 | 3,952 |
 | compiled for BMI2 and ADX | 3,697 | 3,845 |
 
-4% does not pay for a third kernel. Assembly with `mulx` and `adx` might, on fleets without IFMA. It was not tried.
+4% does not pay for a third kernel. Assembly with `mulx` and `adx` might, on fleets without IFMA. It was [tried later](avx2-kernel.md), and AVX2 beat it.
 
 ## Result
 
