@@ -1,0 +1,94 @@
+//! Imports a halo2 circuit (halo2-axiom, over BN254) and its assignments.
+//!
+//! Cells that copy constraints tie together become one variable. Each time a gate or lookup is
+//! enabled becomes one use of a custom gate, whose cells are the variables that it queries, so no
+//! rotation is left. `docs/halo2.md` has an example, the layout and what is refused.
+
+#![deny(missing_docs)]
+
+mod constraints;
+mod error;
+mod gates;
+mod polynomial;
+mod rows;
+mod synthesis;
+mod variables;
+
+use ark_ff::{BigInt, PrimeField};
+pub use error::Error;
+use halo2_axiom::{
+    dev::{AdviceCellValue, MockProver},
+    halo2curves::bn256::Fr as Halo2Fr,
+    plonk::{self, ConstraintSystem},
+};
+use shardproof_circuit::{Circuit, Witness};
+use shardproof_relation::Fr;
+
+use crate::{polynomial::Source, synthesis::Synthesis, variables::Variables};
+
+type Result<T> = std::result::Result<T, Error>;
+
+/// A halo2 circuit as one of ours, and the way from its assignments to our witnesses.
+pub struct Imported {
+    circuit: Circuit,
+    k: u32,
+    variables: Variables,
+    /// For each address from 1 on, a cell that has its value.
+    sources: Vec<u32>,
+}
+
+impl Imported {
+    /// Synthesizes `circuit` in `2^k` rows, as halo2's key generation does: no value is needed.
+    ///
+    /// `instance_lengths` says how many values each instance column takes. They become the public
+    /// inputs, column after column.
+    pub fn new<C: plonk::Circuit<Halo2Fr>>(
+        k: u32,
+        circuit: &C,
+        instance_lengths: &[usize],
+    ) -> Result<Self> {
+        let synthesis = Synthesis::of(k, circuit, instance_lengths)?;
+        let variables = Variables::of(&synthesis)?;
+        let (circuit, sources) = rows::write(&synthesis, &variables)?;
+        Ok(Self { circuit, k, variables, sources })
+    }
+
+    /// What `shardproof keygen` and `register` take, once it is written to a file.
+    pub fn circuit(&self) -> &Circuit {
+        &self.circuit
+    }
+
+    /// The witness for one assignment of the same circuit.
+    ///
+    /// An assignment that breaks a copy constraint has none, since a variable has one value. Gates
+    /// and lookups are left to [`Circuit::first_failure`] and to the prover.
+    ///
+    /// # Panics
+    /// Where [`MockProver::run`] does, which collects the values: if one is unknown, for example.
+    pub fn witness<C: plonk::Circuit<Halo2Fr>>(
+        &self,
+        circuit: &C,
+        instances: &[Vec<Halo2Fr>],
+    ) -> Result<Witness> {
+        let (system, _) = synthesis::configure(circuit)?;
+        self.variables.check_shape(system.num_advice_columns(), instances.iter().map(Vec::len))?;
+        let assignment = MockProver::run(self.k, circuit, instances.to_vec())?;
+        // halo2 names a column only by handing out the next.
+        let mut blank = ConstraintSystem::<Halo2Fr>::default();
+        let advice: Vec<_> =
+            (0..system.num_advice_columns()).map(|_| blank.advice_column()).collect();
+        let values = self.variables.values(|source, row| match source {
+            Source::Instance(column) => scalar(instances[column][row]),
+            Source::Advice(column) => match &assignment.advice_values(advice[column])[row] {
+                AdviceCellValue::Assigned(value) => scalar(value.evaluate()),
+                AdviceCellValue::Poison(_) => unreachable!("no variable is in a blinding row"),
+            },
+        })?;
+        let values: Vec<_> = self.sources.iter().map(|&cell| values[cell as usize]).collect();
+        Ok(Witness::from_values(&values))
+    }
+}
+
+fn scalar(value: Halo2Fr) -> Fr {
+    Fr::from_bigint(BigInt(value.into())).expect("both libraries have the same field")
+}
