@@ -75,6 +75,11 @@ not cover a crash, so no object is written twice: repeats go under spare names (
 the node being written to whether the key was taken, and the test failed again, because that node was a
 few milliseconds behind. Now all are asked.
 
+The same abort struck once more, through a *first* write. A new leader took over the slices that the last one had stored, if most nodes showed them. But Garage shows
+a write that was cancelled at its last step, on every node, until the abort arrives. A test that cancels writes about when they end, and adopts at once, **lost 13 of 227
+adopted blobs**. Waiting for the abort would rest on a clock, so a leader now writes its own copy of what it adopts (4a5259b). That costs one more write for each slice of
+the uploads that are open at a failover. A slice whose tenant says that its PUT was acknowledged is still only looked up.
+
 ## Tuning Garage
 
 Gets took either 5 ms or 44 ms, and puts were no faster with fsync off (48 ms). That is Nagle's algorithm
