@@ -21,7 +21,7 @@ use shardproof_store::Write;
 use crate::{
     commits::Commits,
     ledger::{self, Circuits, Ledger, Limits},
-    panics::Handling,
+    panics::{Handling, Panic},
     proving::{self, Next, Proving, Rules, Task},
     records::{Records, Shelf, Shelved},
     scheduler::{self, Scheduler, SessionId, Tuning},
@@ -79,6 +79,7 @@ pub struct Core {
     now: Time,
     next_tick: Time,
     archiving: bool,
+    unarchivable: Vec<Shelved>,
     unreadable_records: u64,
     unreadable_may_name_blobs: bool,
 }
@@ -93,7 +94,7 @@ impl Core {
     ) -> Self {
         let mut rng = ChaCha12Rng::from_seed(seed);
         let mut scheduler = Scheduler::new(now, tuning, rng.random(), records.proven);
-        records.proving.verdicts.iter().for_each(|verdict| scheduler.ban(verdict));
+        records.proving.convicts.iter().for_each(|&convict| scheduler.ban(convict));
         let mut core = Self {
             ledger: Ledger::recover(now, limits, rng.random(), records.ledger, circuits),
             scheduler,
@@ -104,6 +105,7 @@ impl Core {
             now,
             next_tick: now,
             archiving: false,
+            unarchivable: Vec::new(),
             unreadable_records: records.unreadable,
             unreadable_may_name_blobs: records.may_name_blobs,
         };
@@ -181,21 +183,31 @@ impl Core {
     /// A deposed leader may still write them there, as they never change.
     fn archive(&mut self) {
         let recent = self.ledger.limits().recent_batches;
+        let batches = || self.ledger.shelves().find(|shelf| self.may_archive(shelf));
+        let receipts = || self.proving.shelf(recent).filter(|shelf| self.may_archive(shelf));
         if !self.archiving
-            && let Some(shelf) = self.ledger.shelf().or_else(|| self.proving.shelf(recent))
+            && let Some(shelf) = batches().or_else(receipts)
         {
             self.archiving = true;
             self.effects.once_durable(Effect::Act(Action::Archive(shelf)));
         }
     }
 
-    /// `None` if the blob store failed, and they are to be archived again.
-    pub fn archived(&mut self, shelved: Option<Shelved>) {
+    fn may_archive(&self, shelf: &Shelf) -> bool {
+        !self.unarchivable.contains(&shelf.shelved)
+    }
+
+    /// After an error they are archived again, unless it was a panic, which would only come again.
+    pub fn archived(&mut self, shelved: Shelved, outcome: anyhow::Result<()>) {
         self.archiving = false;
-        match shelved {
-            Some(Shelved::Batches { tenant, end }) => self.ledger(|l| l.archived(&tenant, end)),
-            Some(Shelved::Receipts { end }) => self.proving(|proving| proving.archived(end)),
-            None => {}
+        match (shelved, outcome) {
+            (Shelved::Batches { tenant, end }, Ok(())) => self.ledger(|l| l.archived(&tenant, end)),
+            (Shelved::Receipts { end }, Ok(())) => self.proving(|proving| proving.archived(end)),
+            (shelved, Err(error)) if error.is::<Panic>() => {
+                tracing::error!("{shelved:?} stay out of the archive for this term: {error:#}");
+                self.unarchivable.push(shelved);
+            }
+            (_, Err(error)) => tracing::warn!("cannot archive: {error:#}"),
         }
     }
 

@@ -20,7 +20,7 @@ use crate::{
     core::{Action, Core, Policy},
     keys,
     lost_verdicts::LostVerdicts,
-    panics::contain,
+    panics::{contain, contain_async},
     proofs::Proved,
     records::{Cut, JobRecord, Records},
     scheduler::SessionId,
@@ -218,11 +218,10 @@ impl Driver {
                 Action::Archive(shelf) => {
                     let archive = self.shop.archive.clone();
                     self.tasks.spawn(async move {
-                        let put = archive.put(&shelf.records).await;
                         let put =
-                            put.inspect_err(|error| tracing::warn!("cannot archive: {error}"));
-                        let shelved = put.is_ok().then_some(shelf.shelved);
-                        Box::new(|driver: &mut Self| driver.core.archived(shelved)) as Call
+                            contain_async(async { Ok(archive.put(&shelf.records).await?) }).await;
+                        Box::new(|driver: &mut Self| driver.core.archived(shelf.shelved, put))
+                            as Call
                     });
                 }
                 Action::Changed(tenant) => {

@@ -176,7 +176,6 @@ impl Leader {
         let leader = self.clone();
         // Made inside the call, so that it is dropped even if the caller is gone by then.
         let session = self.peek(move |driver| {
-            driver.lost_verdicts.admit(address)?;
             let id = driver.core.join(address, hello)?;
             driver.sessions.insert(id, orders);
             Ok(Session { leader, id })

@@ -21,7 +21,7 @@ mod lost_verdicts;
 mod memory_budget;
 mod node;
 mod opening;
-mod panics;
+pub mod panics;
 pub mod proofs;
 pub mod proving;
 pub mod records;

@@ -1,9 +1,9 @@
-//! Verdicts of which no copy can be read. Their keys still say who is banned.
+//! Verdicts of which no copy can be read. They keep their places in the feed.
 
 use std::collections::BTreeMap;
 
 use shardproof_protocol::Address;
-use shardproof_protocol::api::{ApiError, ErrorCode, VerdictSummary};
+use shardproof_protocol::api::VerdictSummary;
 use shardproof_store::Error;
 
 use crate::records::key;
@@ -19,14 +19,6 @@ impl LostVerdicts {
         };
         let lost = records.iter().filter(|(_, value)| value.is_empty());
         Self(lost.filter_map(|(key, _)| parse(key)).collect())
-    }
-
-    pub fn admit(&self, worker: Address) -> Result<(), ApiError> {
-        if self.0.values().all(|&convict| convict != worker) {
-            return Ok(());
-        }
-        let message = format!("worker {worker} was convicted of a lie, and is banned");
-        Err(ApiError::new(ErrorCode::Forbidden, message))
     }
 
     /// A page ends before a verdict that is lost, and one that would begin with it is refused.

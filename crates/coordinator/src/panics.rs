@@ -6,6 +6,7 @@
 
 use std::{any::Any, cell::Cell, panic, thread};
 
+use futures::FutureExt;
 use shardproof_protocol::Id;
 use shardproof_store::{MAX_WRITES, Term};
 
@@ -66,6 +67,12 @@ impl Panic {
 /// Whatever `work` has touched must be thrown away if it panics.
 pub fn contain<T>(work: impl FnOnce() -> T) -> Result<T, Panic> {
     panic::catch_unwind(panic::AssertUnwindSafe(work)).map_err(Panic::caught)
+}
+
+/// A panic becomes an error.
+pub async fn contain_async<T>(work: impl Future<Output = anyhow::Result<T>>) -> anyhow::Result<T> {
+    let outcome = panic::AssertUnwindSafe(work).catch_unwind().await;
+    outcome.unwrap_or_else(|panic| Err(Panic::caught(panic).into()))
 }
 
 #[cfg(test)]

@@ -96,6 +96,7 @@ pub struct Shelf {
 }
 
 /// Those numbered below `end`.
+#[derive(Debug, PartialEq, Eq)]
 pub enum Shelved {
     Batches { tenant: String, end: u64 },
     Receipts { end: u64 },

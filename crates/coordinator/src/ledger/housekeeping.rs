@@ -61,9 +61,9 @@ impl Ledger {
         self.uploads.keys().copied().chain(witnesses.map(|witness| witness.upload)).collect()
     }
 
-    /// The oldest published batches of a tenant that has enough of them.
-    pub fn shelf(&self) -> Option<Shelf> {
-        self.tenants.iter().find_map(|(name, tenant)| {
+    /// The oldest published batches of each tenant that has enough of them.
+    pub fn shelves(&self) -> impl Iterator<Item = Shelf> {
+        self.tenants.iter().filter_map(|(name, tenant)| {
             let published = tenant.next_batch - tenant.floor;
             let end = tenant.floor + Shelf::size(published, self.limits.recent_batches)?;
             let mut records = Vec::new();

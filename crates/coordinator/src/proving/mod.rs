@@ -30,9 +30,9 @@ use self::{
 };
 use crate::{
     commits::Durable,
-    panics::{Handling, STRIKES_ALLOWED},
+    panics::{Handling, Panic, STRIKES_ALLOWED},
     proofs::Proved,
-    records::{Effort, FailureRecord, Journal, ProvingRecords, Stored, VerdictRecord},
+    records::{Convict, Effort, FailureRecord, Journal, ProvingRecords, Stored, VerdictRecord},
     setback,
     spec::RunSpec,
     time::{MILLISECOND, Time},
@@ -131,7 +131,8 @@ pub struct Proving {
 
 impl Proving {
     pub fn recover(now: Time, rules: Rules, records: ProvingRecords) -> Self {
-        let ProvingRecords { journals, verdicts, verdict_count, receipts, feed, history } = records;
+        let ProvingRecords { journals, verdicts, convicts, verdict_count, receipts, feed, history } =
+            records;
         let ended = journals.iter().filter(|(_, journal)| journal.record.proved.is_some());
         Self {
             rules,
@@ -139,7 +140,7 @@ impl Proving {
             events: ended.map(|(&run, _)| Event::OnceDurable(Next(run, Move::Account))).collect(),
             journals,
             runs: BTreeMap::new(),
-            convicts: verdicts.iter().map(VerdictRecord::worker).collect(),
+            convicts: convicts.into_iter().map(Convict::worker).collect(),
             verdicts,
             verdict_count,
             hearings: BTreeMap::new(),
@@ -182,6 +183,11 @@ impl Proving {
             Ok(Outcome::Blamed(blamed)) => self.blamed(run, blamed),
             Ok(Outcome::Ruled(ruling)) => self.ruled(ruling),
             Ok(Outcome::Accounted { receipt, digest }) => self.accounted(run, receipt, digest),
+            // Its journal stays, for a leader whose code is mended.
+            Err(error) if error.is::<Panic>() && matches!(task, Task::Account(_)) => {
+                tracing::error!(%run, "its receipt is left to the next leader: {error:#}");
+                self.feed.put_off(&task);
+            }
             Err(error) if setback::is_passing(&error) || matches!(task, Task::Account(_)) => {
                 tracing::warn!(%run, "a task will be tried again: {error:#}");
                 self.feed.put_off(&task);

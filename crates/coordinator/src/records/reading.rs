@@ -6,7 +6,9 @@ use anyhow::bail;
 use shardproof_circuit::Digest;
 use shardproof_protocol::{Address, Id};
 
-use super::{Cut, FeedHead, JobRecord, Journal, Stored, UploadRecord, VerdictRecord, decode, key};
+use super::{
+    Convict, Cut, FeedHead, JobRecord, Journal, Stored, UploadRecord, VerdictRecord, decode, key,
+};
 use crate::time::Time;
 
 #[derive(Debug, Default)]
@@ -29,6 +31,8 @@ pub struct LedgerRecords {
 pub struct ProvingRecords {
     pub journals: BTreeMap<Id, Journal>,
     pub verdicts: Vec<VerdictRecord>,
+    /// Of every verdict, whether or not it can be read.
+    pub convicts: Vec<Convict>,
     /// One past the last verdict, whether or not that can be read.
     pub verdict_count: u64,
     /// Those not yet archived. Each holds a `SignedReceipt`.
@@ -124,8 +128,9 @@ impl Records {
                 self.proving.journals.insert(id.parse()?, journal);
             }
             ["entry", run, barrier] => self.add_entry(run, barrier, decode(value)?)?,
-            ["verdict", number, _] => {
+            ["verdict", number, worker] => {
                 self.proving.verdict_count = number.parse::<u64>()? + 1;
+                self.proving.convicts.push(Convict(worker.parse()?));
                 self.proving.verdicts.push(decode(value)?);
             }
             ["receipt", number] => {

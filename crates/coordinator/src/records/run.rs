@@ -68,6 +68,22 @@ impl VerdictRecord {
     }
 }
 
+/// A worker that a verdict names. The verdict's key says so even if its value is lost.
+#[derive(Clone, Copy, Debug)]
+pub struct Convict(pub(super) Address);
+
+impl Convict {
+    pub fn worker(self) -> Address {
+        self.0
+    }
+}
+
+impl From<&VerdictRecord> for Convict {
+    fn from(record: &VerdictRecord) -> Self {
+        Self(record.worker)
+    }
+}
+
 impl From<&VerdictRecord> for VerdictSummary {
     fn from(record: &VerdictRecord) -> Self {
         let VerdictRecord { number, worker, job, chunk, step, evidence, at } = record.clone();

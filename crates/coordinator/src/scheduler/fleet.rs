@@ -15,7 +15,7 @@ use super::{
     timing::{Kind, Performance, Preparation},
 };
 use crate::{
-    records::{VerdictRecord, key, put},
+    records::{Convict, key, put},
     time::{MILLISECOND, SECOND, Time},
 };
 
@@ -155,8 +155,8 @@ impl Fleet {
     }
 
     /// The only way in which a worker is marked faulty.
-    pub fn ban(&mut self, verdict: &VerdictRecord) {
-        self.banned.insert(verdict.worker());
+    pub fn ban(&mut self, convict: Convict) {
+        self.banned.insert(convict.worker());
     }
 
     pub fn is_banned(&self, worker: &Address) -> bool {

@@ -12,7 +12,7 @@ use super::{
     runs::{Role, Slot},
 };
 use crate::{
-    records::VerdictRecord,
+    records::Convict,
     time::{MILLISECOND, SECOND, Time},
     work::{Gathered, Outlook},
 };
@@ -136,11 +136,12 @@ impl Scheduler {
     }
 
     /// The convict's seats in open barriers are filled again.
-    pub fn ban(&mut self, verdict: &VerdictRecord) {
-        self.fleet.ban(verdict);
+    pub fn ban(&mut self, convict: impl Into<Convict>) {
+        let convict = convict.into();
+        self.fleet.ban(convict);
         let slots = self.runs.values_mut().flat_map(|run| &mut run.slots).flatten();
         for seat in slots.flat_map(|slot| &mut slot.seats) {
-            seat.reply.take_if(|reply| reply.worker() == verdict.worker());
+            seat.reply.take_if(|reply| reply.worker() == convict.worker());
         }
         self.replan();
     }

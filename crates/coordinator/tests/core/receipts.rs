@@ -3,8 +3,9 @@
 use shardproof_coordinator::{
     Workshop,
     core::{Action, Core},
+    panics::contain,
     proving::Task,
-    records::{Lookup, key},
+    records::{FeedHead, Lookup, Shelved, Stored, encode, key},
     time::SECOND,
 };
 use shardproof_protocol::{Identity, SignedReceipt};
@@ -77,4 +78,41 @@ async fn the_chain_goes_on_from_its_last_receipt_if_its_head_is_lost() {
     let mut core = store.elect(0, &cut).unwrap();
     finish(&mut core).await;
     assert_eq!(batches(&mut core).await.len(), 2);
+}
+
+fn panic() -> anyhow::Error {
+    contain(|| panic!("a test")).unwrap_err().into()
+}
+
+#[tokio::test]
+async fn a_receipt_that_panics_holds_up_no_other_and_is_left_to_the_next_leader() {
+    let (mut store, cut) = two_cancelled_jobs();
+    let mut core = store.elect(0, &cut).unwrap();
+    let task = drawing(&mut core);
+    core.proving(|p| p.finished(task, Err(panic())));
+    finish(&mut core).await;
+    store.follow(&mut core);
+    assert!(core.at(60 * SECOND).actions().is_empty());
+    let mut core = store.elect(0, &cut).unwrap();
+    finish(&mut core).await;
+    assert_eq!(batches(&mut core).await.len(), 2);
+}
+
+#[test]
+fn records_whose_archiving_panics_are_not_tried_again_and_hold_up_no_others() {
+    let ((mut core, cut), mut store) = (core_with_a_circuit(), Store::default());
+    (0..64).for_each(|batch| core.ledger(|l| l.skip("tenant", batch)).unwrap());
+    store.follow(&mut core);
+    let filler = encode(&Stored::Inline(Default::default()));
+    store.0.extend((0..64).map(|number| (key::receipt(number), filler.clone())));
+    store.0.insert(key::receipt_count(), encode(&FeedHead { count: 64, last: None }));
+    let (mut core, mut tried) = (store.elect(0, &cut).unwrap(), Vec::new());
+    for second in 0..9 {
+        for action in core.at(second * SECOND).actions() {
+            let Action::Archive(shelf) = action else { continue };
+            tried.push(matches!(shelf.shelved, Shelved::Receipts { .. }));
+            core.archived(shelf.shelved, Err(panic()));
+        }
+    }
+    assert_eq!(tried, [false, true]);
 }

@@ -9,9 +9,6 @@ mod court;
 mod inquiry;
 mod settle;
 
-use std::panic::AssertUnwindSafe;
-
-use futures::FutureExt;
 use shardproof_circuit::Digest;
 use shardproof_protocol::Id;
 
@@ -22,7 +19,7 @@ pub use self::{
     court::Conviction,
     settle::{Ruling, Settle},
 };
-use crate::{Workshop, panics::Panic, records::Stored};
+use crate::{Workshop, panics::contain_async, records::Stored};
 
 pub enum Task {
     Resume(Box<Resume>),
@@ -63,7 +60,7 @@ impl Task {
 
     /// A panic becomes an error.
     pub async fn run(&self, shop: &Workshop) -> anyhow::Result<Outcome> {
-        let outcome = AssertUnwindSafe(async {
+        contain_async(async {
             match self {
                 Self::Resume(task) => task.run(shop).await,
                 Self::Combine(task) => task.run(shop).await.map(Outcome::Combined),
@@ -71,7 +68,7 @@ impl Task {
                 Self::Settle(task) => task.run(shop).await.map(Outcome::Ruled),
                 Self::Account(task) => task.run(shop).await,
             }
-        });
-        outcome.catch_unwind().await.unwrap_or_else(|panic| Err(Panic::caught(panic).into()))
+        })
+        .await
     }
 }
