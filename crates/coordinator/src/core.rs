@@ -98,7 +98,7 @@ impl Core {
         let mut core = Self {
             ledger: Ledger::recover(now, limits, rng.random(), records.ledger, circuits),
             scheduler,
-            proving: Proving::recover(now, rules, records.proving),
+            proving: Proving::recover(now, rules, rng.random(), records.proving),
             moves: Commits::default(),
             effects: Commits::default(),
             actions: Vec::new(),
@@ -213,7 +213,7 @@ impl Core {
 
     pub fn keep(&self) -> Keep {
         Keep {
-            uploads: self.ledger.uploads_in_use(),
+            uploads: self.proving.uploads_in_use().chain(self.ledger.uploads_in_use()).collect(),
             journals: self.proving.journals(),
             is_doubtful: self.unreadable_may_name_blobs,
         }
@@ -282,6 +282,7 @@ impl Core {
             Acknowledged(run) => scheduler.acknowledge(run),
             Opened(run, opening) => scheduler.open_barrier(run, opening),
             Ask { run, chunk, request } => scheduler.ask(run, chunk, request),
+            Filled { run, chunk, reply } => scheduler.fill(run, chunk, reply),
             Withdrawn { run, chunk } => scheduler.withdraw(run, chunk),
             Closed(run) => scheduler.close_barrier(run),
             Released(run) => scheduler.remove_run(run),

@@ -81,6 +81,7 @@ mod tests {
     use shardproof_store::StoreConfig;
 
     use super::*;
+    use crate::records::{RunInputs, Stored};
 
     #[tokio::test]
     async fn a_panic_counts_against_the_innermost_run_or_else_a_little_against_all_that_are_live() {
@@ -91,6 +92,12 @@ mod tests {
         let record = |run| RunRecord {
             tenant: "alice".into(),
             batch: 0,
+            inputs: RunInputs {
+                circuit: Default::default(),
+                cut: Default::default(),
+                upload: run,
+                manifest: Stored::Inline(Default::default()),
+            },
             outline: Outline { scheme: Scheme::Pst, log_chunk: 0, schedule: Default::default() },
             attempt: 1,
             rewinds: None,

@@ -62,6 +62,11 @@ pub fn diagnose(key: &CutKey, mut history: History) -> Diagnosis {
 }
 
 impl Test {
+    /// Whoever answers this again, and agrees, has done the test.
+    pub fn query(&self) -> &Query {
+        &self.query
+    }
+
     pub fn footprint(&self) -> Footprint {
         match self.scope {
             Scope::Wires => Footprint::evaluation(self.place.log_chunk),

@@ -2,6 +2,7 @@
 
 mod access;
 mod bad_input;
+mod blame;
 mod commands;
 #[path = "../common/mod.rs"]
 mod common;

@@ -5,7 +5,7 @@ use std::fs;
 use serde_json::Value;
 use shardproof_coordinator::records::key;
 use shardproof_lab::cluster::Role;
-use shardproof_protocol::api::JobState;
+use shardproof_protocol::api::{JobState, WorkerState};
 
 use crate::service::{SMALL, Service, Shape, by, eventually};
 
@@ -25,7 +25,7 @@ const BLOWS: [(&str, Blow); 4] = [
     ("swapped", |_, other| Some(other)),
 ];
 
-fn rogue(behaviour: &str) -> Vec<Role> {
+pub fn rogue(behaviour: &str) -> Vec<Role> {
     vec![Role::Rogue(vec!["--behaviour".into(), behaviour.into()])]
 }
 
@@ -155,6 +155,10 @@ async fn a_lost_verdict_stops_nobody_and_keeps_its_number_and_its_ban() {
     workers[0].process.restart().unwrap();
     stopped.start().await;
     eventually("the convict's being turned away", async || !workers[0].process.is_running()).await;
+    let listed = service.cluster.operator().unwrap().workers().await.unwrap();
+    assert!(
+        listed.iter().any(|w| (w.address, w.state) == (workers[0].address, WorkerState::Faulty))
+    );
 
     service.cluster.fleet.add(rogue("malformed")).unwrap();
     let (operator, witness) = (service.cluster.operator().unwrap(), service.witness(BATCHES));

@@ -13,11 +13,16 @@ use super::{
     run::Run,
     tasks::{Combine, Passed, Task},
 };
-use crate::work::{Gathered, Opening, Outlook};
+use crate::{
+    time::Time,
+    work::{Gathered, Opening, Outlook},
+};
 
 pub struct Barrier {
     pub combiner: Arc<Combiner>,
     pub chunks: Vec<(State, Settled)>,
+    /// If it has been passed, and is being repeated for blame: when that ends at the latest.
+    pub until: Option<Time>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -31,6 +36,12 @@ pub enum State {
     Agreed,
     /// By a ruling or an earlier attempt. The scheduler is done with it.
     Settled,
+}
+
+impl State {
+    pub fn is_decided(self) -> bool {
+        matches!(self, Self::Agreed | Self::Settled)
+    }
 }
 
 impl Barrier {
@@ -50,7 +61,7 @@ impl Run {
     pub fn ask(&mut self, chunk: u32) -> Option<Event> {
         let barrier = self.barrier.as_ref().filter(|_| self.assignment.has_slice(chunk))?;
         let request = self.assignment.chunk_request(chunk, &barrier.combiner);
-        self.asked.insert(request.digest, (self.passed.len(), chunk));
+        self.asked.insert(request.digest, (barrier.combiner.barrier(), chunk));
         Some(Event::Ask { run: self.assignment.job.run, chunk, request })
     }
 }
@@ -72,7 +83,7 @@ impl Proving {
         });
         let open: Vec<_> = open.collect();
         let is_kept: Vec<_> = open.iter().map(|(state, _)| *state == State::Settled).collect();
-        run.barrier = Some(Barrier { combiner, chunks: open });
+        run.barrier = Some(Barrier { combiner, chunks: open, until: None });
         self.events.push_back(Event::Opened(id, opening));
         for (chunk, is_kept) in (0..).zip(is_kept) {
             self.events.extend(run.ask(chunk));
@@ -107,10 +118,12 @@ impl Proving {
     /// Hands a barrier that has all its answers to a task, which adds them and saves them.
     pub(super) fn close_if_settled(&mut self, id: Id) {
         let Some(run) = self.runs.get_mut(&id).filter(|run| run.acknowledged) else { return };
-        let is_settled = |open: &mut Barrier| {
-            open.chunks.iter().all(|(state, _)| matches!(state, State::Agreed | State::Settled))
+        let is_settled = |open: &mut Barrier| open.chunks.iter().all(|c| c.0.is_decided());
+        let (combiner, chunks) = match run.barrier.take_if(is_settled) {
+            Some(Barrier { combiner, chunks, until: None }) => (combiner, chunks),
+            Some(repeated) => return self.repeated(id, repeated),
+            None => return,
         };
-        let Some(Barrier { combiner, chunks }) = run.barrier.take_if(is_settled) else { return };
         run.resumed = false;
         let entry =
             Arc::new(Entry { chunks: chunks.into_iter().map(|(_, chunk)| chunk).collect() });

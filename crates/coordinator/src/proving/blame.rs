@@ -4,7 +4,7 @@ use shardproof_protocol::{Id, JobName, api::VerdictSummary};
 use shardproof_store::Write;
 
 use super::{
-    Event, Move, Proving,
+    Event, Move, Proving, Rules,
     tasks::{Blame, Blamed, Conviction, Depth, Repair, Task},
 };
 use crate::records::{Cause, VerdictRecord, key, put};
@@ -15,17 +15,15 @@ impl Proving {
         let (JobName { tenant, batch, .. }, attempt) = (&run.assignment.job, run.attempt);
         tracing::warn!(tenant, batch, run = %id, attempt, "the proof failed; looking for the cause");
         self.failed_attempts += 1;
-        let is_frugal = attempt <= self.rules.optimistic_attempts + 1;
-        self.spawn(Task::Blame(Box::new(Blame {
-            assignment: run.assignment.clone(),
-            passed: run.passed.clone(),
-            journal: self.journals[&id].clone(),
-            depth: if is_frugal && attempt < self.rules.max_attempts {
-                Depth::Frugal
-            } else {
-                Depth::Thorough
-            },
-        })));
+        let Rules { optimistic_attempts, max_attempts, .. } = self.rules;
+        let is_frugal = attempt - 1 <= optimistic_attempts && attempt < max_attempts;
+        self.blame(id, if is_frugal { Depth::Frugal } else { Depth::Thorough });
+    }
+
+    pub(super) fn blame(&mut self, id: Id, depth: Depth) {
+        let (run, journal) = (&self.runs[&id], self.journals[&id].clone());
+        let (assignment, passed) = (run.assignment.clone(), run.passed.clone());
+        self.spawn(Task::Blame(Box::new(Blame { assignment, passed, journal, depth })));
     }
 
     pub(super) fn blamed(&mut self, id: Id, Blamed { convictions, repair }: Blamed) {
@@ -59,7 +57,7 @@ impl Proving {
     pub(super) fn repair(&mut self, id: Id, Repair { barrier, kept, .. }: Repair) {
         let Some(run) = self.runs.get_mut(&id) else { return };
         run.longest_blame = run.longest_blame.max(self.now - run.failed_at);
-        run.attempt += 1;
+        (run.attempt, run.attempted_at) = (run.attempt + 1, self.now);
         run.kept = kept;
         let combiner = run.passed[barrier].combiner.clone();
         run.passed.truncate(barrier);

@@ -21,6 +21,7 @@ pub struct Settled {
 }
 
 /// One line of a receipt.
+#[derive(Clone, Copy)]
 pub struct Work<'a> {
     pub worker: Address,
     pub chunk: u32,

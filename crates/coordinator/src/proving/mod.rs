@@ -2,11 +2,13 @@
 //! and a receipt at the end. It does not choose who is asked, and knows nothing of tenants' queues.
 
 mod assignment;
+mod audits;
 mod barrier;
 mod blame;
 mod doubts;
 mod entry;
 mod receipts;
+mod repeat;
 mod rewind;
 mod run;
 mod tasks;
@@ -14,8 +16,10 @@ mod worklog;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
+use rand::SeedableRng;
+use rand_chacha::ChaCha12Rng;
 use shardproof_circuit::Digest;
-use shardproof_protocol::{Address, Id, api::Overview};
+use shardproof_protocol::{Address, Id, Reply, api::Overview};
 use shardproof_prover::Grouping;
 use shardproof_store::Write;
 
@@ -24,9 +28,10 @@ pub use self::{
     tasks::{Outcome, Task},
 };
 use self::{
+    audits::Audits,
     receipts::Feed,
     run::Run,
-    tasks::{Repair, Stand},
+    tasks::{Audited, Repair, Stand},
 };
 use crate::{
     commits::Durable,
@@ -81,6 +86,12 @@ pub enum Event {
         chunk: u32,
         request: ChunkRequest,
     },
+    /// Of the request that was just asked. It is to be repeated by another worker.
+    Filled {
+        run: Id,
+        chunk: u32,
+        reply: Reply,
+    },
     Withdrawn {
         run: Id,
         chunk: u32,
@@ -116,6 +127,7 @@ enum Move {
 pub struct Proving {
     rules: Rules,
     now: Time,
+    rng: ChaCha12Rng,
     journals: BTreeMap<Id, Journal>,
     runs: BTreeMap<Id, Run>,
     verdicts: Vec<VerdictRecord>,
@@ -123,6 +135,7 @@ pub struct Proving {
     convicts: BTreeSet<Address>,
     /// For each run, how many tasks under way may convict a worker of a lie in it.
     hearings: BTreeMap<Id, u32>,
+    audits: Audits,
     feed: Feed,
     failed_attempts: u64,
     stalled: VecDeque<(Time, Task)>,
@@ -130,13 +143,14 @@ pub struct Proving {
 }
 
 impl Proving {
-    pub fn recover(now: Time, rules: Rules, records: ProvingRecords) -> Self {
+    pub fn recover(now: Time, rules: Rules, seed: [u8; 32], records: ProvingRecords) -> Self {
         let ProvingRecords { journals, verdicts, convicts, verdict_count, receipts, feed, history } =
             records;
         let ended = journals.iter().filter(|(_, journal)| journal.record.proved.is_some());
         Self {
             rules,
             now,
+            rng: ChaCha12Rng::from_seed(seed),
             events: ended.map(|(&run, _)| Event::OnceDurable(Next(run, Move::Account))).collect(),
             journals,
             runs: BTreeMap::new(),
@@ -144,6 +158,7 @@ impl Proving {
             verdicts,
             verdict_count,
             hearings: BTreeMap::new(),
+            audits: Audits::default(),
             feed: Feed::new(history, feed, receipts),
             failed_attempts: 0,
             stalled: VecDeque::new(),
@@ -181,8 +196,14 @@ impl Proving {
             Ok(Outcome::JournalLost) => self.emit(Event::JournalLost(run)),
             Ok(Outcome::Combined(combined)) => self.combined(run, combined),
             Ok(Outcome::Blamed(blamed)) => self.blamed(run, blamed),
+            Ok(Outcome::Repeat { barrier }) => self.repeat(run, barrier),
             Ok(Outcome::Ruled(ruling)) => self.ruled(ruling),
+            Ok(Outcome::Audited(audited)) => self.audited(run, audited),
             Ok(Outcome::Accounted { receipt, digest }) => self.accounted(run, receipt, digest),
+            Err(error) if !setback::is_passing(&error) && matches!(task, Task::Audit(_)) => {
+                tracing::error!(%run, "its answers cannot be sampled, so none is paid: {error:#}");
+                self.audited(run, Audited::default());
+            }
             // Its journal stays, for a leader whose code is mended.
             Err(error) if error.is::<Panic>() && matches!(task, Task::Account(_)) => {
                 tracing::error!(%run, "its receipt is left to the next leader: {error:#}");
@@ -204,11 +225,15 @@ impl Proving {
 
     /// To be called several times a second.
     pub fn tick(&mut self) {
+        self.end_overdue_repeats();
         while let Some((_, task)) = self.stalled.pop_front_if(|(due, _)| *due <= self.now) {
             let run = task.run_id();
             if let Task::Account(_) = task {
                 self.account(run);
-            } else if self.runs.contains_key(&run) || self.is_live(run) {
+            } else if matches!(task, Task::Audit(_))
+                || self.runs.contains_key(&run)
+                || self.is_live(run)
+            {
                 self.spawn(task);
             }
         }
@@ -221,6 +246,11 @@ impl Proving {
 
     pub fn journals(&self) -> BTreeSet<Id> {
         self.journals.keys().copied().collect()
+    }
+
+    /// A run's witness outlives its job, until the run has had its audit.
+    pub fn uploads_in_use(&self) -> impl Iterator<Item = Id> {
+        self.journals.values().map(|journal| journal.record.inputs.upload)
     }
 
     pub fn count(&self, overview: &mut Overview) {

@@ -35,7 +35,10 @@ impl Feed {
 
 impl Proving {
     pub(super) fn account(&mut self, run: Id) {
-        self.feed.due.push_back(run);
+        if !self.audit_first(run) {
+            self.feed.due.push_back(run);
+        }
+        self.start_audit();
         self.draw_up_receipt();
     }
 
@@ -52,6 +55,7 @@ impl Proving {
             run,
             journal: self.journals[&run].clone(),
             liars: self.convicts.clone(),
+            audited: self.audits.passed.get(&run).cloned().unwrap_or_default(),
             history: *history,
             head: *head,
             last: recent.values().next_back().cloned(),
@@ -62,6 +66,7 @@ impl Proving {
     /// The receipt replaces the journal in one commit, so no work is credited twice.
     pub(super) fn accounted(&mut self, run: Id, receipt: Stored, digest: Digest) {
         let journal = self.journals.remove(&run).expect("a journal stays until its receipt");
+        self.audits.passed.remove(&run);
         let (number, feed) = (self.feed.head.count, &mut self.feed);
         (feed.head, feed.drawing_up) = (FeedHead { count: number + 1, last: Some(digest) }, false);
         let mut writes = vec![

@@ -42,6 +42,7 @@ pub struct Run {
     pub asked: BTreeMap<Digest, (usize, u32)>,
     /// Whether workers may answer the open barrier from their caches.
     pub resumed: bool,
+    pub attempted_at: Time,
     pub failed_at: Time,
     pub longest_blame: Time,
 }
@@ -66,7 +67,8 @@ impl Proving {
 
     /// Returns what must be committed with the job's own record.
     pub fn start(&mut self, spec: RunSpec, manifest: Stored) -> Write {
-        let record = RunRecord::new(&spec.job, &Plan::new(&spec.key, self.rules.grouping));
+        let record =
+            RunRecord::new(&spec, manifest.clone(), &Plan::new(&spec.key, self.rules.grouping));
         let write = put(key::run(spec.job.run), &record);
         self.journals.insert(spec.job.run, Journal { record, entries: Vec::new() });
         self.take_over(spec, manifest);
@@ -120,6 +122,7 @@ impl Proving {
             acknowledged,
             asked: BTreeMap::new(),
             resumed: acknowledged,
+            attempted_at: self.now,
             failed_at: self.now,
             longest_blame: 0,
         };

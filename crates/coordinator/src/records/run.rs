@@ -2,17 +2,21 @@
 
 use serde::{Deserialize, Serialize};
 use shardproof_circuit::Digest;
-use shardproof_protocol::{Address, JobName, Verdict, api::VerdictSummary};
+use shardproof_protocol::{Address, Id, JobName, Verdict, api::VerdictSummary};
 use shardproof_prover::{Outline, Plan};
 
 use super::Stored;
-use crate::time::{MILLISECOND, Time};
+use crate::{
+    spec::RunSpec,
+    time::{MILLISECOND, Time},
+};
 
 /// One run of a job. It outlives the run until its receipt is written.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct RunRecord {
     pub tenant: String,
     pub batch: u64,
+    pub inputs: RunInputs,
     pub outline: Outline,
     pub attempt: u32,
     /// A `Rewind` for each attempt that failed.
@@ -23,10 +27,23 @@ pub struct RunRecord {
     pub strikes: u8,
 }
 
+/// Enough to replay a run's requests once its job has moved on.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RunInputs {
+    pub circuit: Digest,
+    /// The digest of its `CutKey`.
+    pub cut: Digest,
+    pub upload: Id,
+    /// A `Manifest`.
+    pub manifest: Stored,
+}
+
 impl RunRecord {
-    pub fn new(job: &JobName, plan: &Plan) -> Self {
-        let (tenant, batch, outline) = (job.tenant.clone(), job.batch, plan.outline().clone());
-        Self { tenant, batch, outline, attempt: 1, rewinds: None, proved: None, strikes: 0 }
+    pub fn new(spec: &RunSpec, manifest: Stored, plan: &Plan) -> Self {
+        let RunSpec { job: JobName { tenant, batch, .. }, circuit, cut, upload, .. } = spec.clone();
+        let (inputs, outline) =
+            (RunInputs { circuit, cut, upload, manifest }, plan.outline().clone());
+        Self { tenant, batch, inputs, outline, attempt: 1, rewinds: None, proved: None, strikes: 0 }
     }
 
     pub fn plan(&self) -> Plan {

@@ -140,6 +140,15 @@ impl Scheduler {
         self.plan_soon();
     }
 
+    /// The chunk that was just asked has its own answer already, and wants only those of replicas.
+    pub fn fill(&mut self, id: Id, chunk: u32, reply: Reply) {
+        if let Some(slot) =
+            self.runs.get_mut(&id).and_then(|r| r.slot(chunk as usize, reply.request()))
+        {
+            slot.seats[0].reply = Some(reply);
+        }
+    }
+
     /// The chunk is being decided without workers.
     pub fn withdraw(&mut self, id: Id, chunk: u32) {
         self.runs.get_mut(&id).and_then(|run| run.slots.get_mut(chunk as usize)?.take());

@@ -98,7 +98,7 @@ async fn proving_opens_no_barrier_until_the_last_one_is_durable() {
     };
     let (run, key) = (job().run, cut.key.clone());
     let spec = RunSpec { job: job(), circuit: CIRCUIT, cut: CIRCUIT, key, upload: run };
-    let mut proving = Proving::recover(0, Default::default(), Default::default());
+    let mut proving = Proving::recover(0, Default::default(), [0; 32], Default::default());
     proving.start_early(spec.clone(), cut.public.clone());
     (0..).zip(slices(&cut)).for_each(|(chunk, slice)| proving.add_slice(run, chunk, slice));
     proving.start(spec, Stored::Lost(keys::upload(run)));

@@ -70,3 +70,41 @@ async fn liars_that_always_come_back_cannot_spoil_every_attempt() {
     let receipt = trial.run(|turn| (turn.attempt as u8, Says::Garbage)).await;
     assert!(receipt.proved && trial.convicts.len() <= 3 + receipt.steps.len());
 }
+
+/// The liar proves another witness, and `repeater` is drawn to check each chunk while it may be.
+fn checked_by(repeater: u8, says: Says) -> impl Fn(Turn) -> (u8, Says) {
+    move |turn| match turn.is_repeat {
+        true if turn.may_ask(repeater) && turn.chunk < GRABBED => (repeater, says),
+        true => (4, Says::Truth),
+        false => grab(|_| Says::OtherWitness)(turn),
+    }
+}
+
+#[tokio::test]
+async fn the_fleet_finds_a_flawless_run_on_another_witness_and_the_leader_reads_one_chunk() {
+    for lifetime in LIFETIMES {
+        let mut trial = Trial::new([0]).await;
+        trial.lifetime = lifetime;
+        assert!(trial.run(checked_by(3, Says::Truth)).await.proved);
+        assert_eq!(trial.convicts, [address(LIAR)].into());
+    }
+}
+
+#[tokio::test]
+async fn a_repeater_that_colludes_lies_or_is_silent_saves_no_liar_and_frames_nobody() {
+    let cases =
+        [(Says::OtherWitness, &[LIAR][..]), (Says::Nothing, &[LIAR]), (Says::Garbage, &[LIAR, 3])];
+    for (says, convicts) in cases {
+        let mut trial = Trial::new(0..CHUNKS).await;
+        assert!(trial.run(checked_by(3, says)).await.proved);
+        assert_eq!(trial.convicts, convicts.iter().copied().map(address).collect(), "{says:?}");
+    }
+}
+
+#[tokio::test]
+async fn a_convict_whose_verdict_is_lost_forfeits_its_work() {
+    let mut trial = Trial::new([0]).await;
+    (trial.lifetime, trial.loses_verdicts) = (1, true);
+    let receipt = trial.run(grab(|_| Says::Garbage)).await;
+    assert!(credits(&receipt, LIAR).into_keys().eq([Credit::Forfeited]));
+}

@@ -1,6 +1,7 @@
 //! The core in virtual time.
 
 mod alone;
+mod audits;
 mod blame;
 mod hostile;
 mod planning;

@@ -11,6 +11,7 @@ use shardproof_coordinator::{
     proving::{Event, Next, Proving, Rules, Task},
     records::{Lookup, Manifest, Stored},
     spec::RunSpec,
+    time::SECOND,
     work::{ChunkRequest, Gathered, Outlook},
 };
 use shardproof_protocol::{
@@ -33,6 +34,7 @@ pub enum Says {
     Malformed,
     /// Flawless, for another witness.
     OtherWitness,
+    Nothing,
 }
 
 /// A request, as a script sees it.
@@ -41,6 +43,8 @@ pub struct Turn<'a> {
     pub barrier: usize,
     pub is_last: bool,
     pub chunk: u32,
+    /// Whether it is asked for the sake of blame.
+    pub is_repeat: bool,
     banned: &'a BTreeSet<Address>,
 }
 
@@ -62,6 +66,11 @@ pub struct Trial {
     store: Store,
     /// The leader dies after this many commits.
     pub lifetime: usize,
+    /// The run is cancelled when this barrier opens.
+    pub cancelled_at: Option<usize>,
+    pub seed: [u8; 32],
+    /// Whether each verdict's record is destroyed when its leader dies.
+    pub loses_verdicts: bool,
     pub convicts: BTreeSet<Address>,
     /// The attempt, barrier and chunk of each request that went to a worker.
     pub asked: BTreeSet<(u32, usize, u32)>,
@@ -72,7 +81,8 @@ impl Trial {
     pub async fn new(readable: impl IntoIterator<Item = u32>) -> Self {
         let cuts = [0, 1].map(|batch| Fixture::generated(Kind::Random, 256, batch, 5));
         let (cut, blobs, run) = (&cuts[0], Blobs::in_memory(), job().run);
-        for key in cut.shards.iter().chain(&cut.bases) {
+        let cut_key = cut.key.to_bytes();
+        for key in cut.shards.iter().chain(&cut.bases).chain([&cut_key]) {
             blobs.put(&keys::key(Digest::of(key)), key.clone().into()).await.unwrap();
         }
         for chunk in readable {
@@ -83,25 +93,36 @@ impl Trial {
         let manifest = Manifest { public, log_chunk, slices: slices(cut) };
         let key = cut.key.clone();
         Self {
-            spec: RunSpec { job: job(), circuit: CIRCUIT, cut: CIRCUIT, key, upload: run },
+            spec: RunSpec {
+                job: job(),
+                circuit: CIRCUIT,
+                cut: Digest::of(&cut_key),
+                key,
+                upload: run,
+            },
             manifest: Stored::save(&blobs, &keys::upload(run), &manifest).await.unwrap(),
             shop: Workshop::new(blobs.clone(), blobs, Identity::from_seed([99; 32])),
             cuts,
             store: Store::default(),
             lifetime: usize::MAX,
+            cancelled_at: None,
+            seed: [0; 32],
+            loses_verdicts: false,
             convicts: BTreeSet::new(),
             asked: BTreeSet::new(),
         }
     }
 
     pub async fn run(&mut self, script: impl Fn(Turn) -> (u8, Says)) -> Receipt {
-        let mut first = Proving::recover(0, Rules::default(), Default::default());
+        let mut first = Proving::recover(0, Rules::default(), [0; 32], Default::default());
         self.store.apply(vec![first.start(self.spec.clone(), self.manifest.clone())]);
         loop {
+            let verdicts = self.store.0.iter_mut().filter(|(key, _)| key.starts_with("verdict/"));
+            verdicts.filter(|_| self.loses_verdicts).for_each(|(_, value)| value.clear());
             let records = self.store.records().unwrap();
-            self.convicts = records.proving.verdicts.iter().map(|v| v.worker()).collect();
+            self.convicts = records.proving.convicts.iter().map(|v| v.worker()).collect();
             let is_live = records.proving.journals.values().any(|j| j.record.proved.is_none());
-            let mut proving = Proving::recover(0, Rules::default(), records.proving);
+            let mut proving = Proving::recover(0, Rules::default(), self.seed, records.proving);
             if let Some((_, Lookup::Here(receipt))) = proving.receipts(0, 1).pop() {
                 return receipt.load::<SignedReceipt>(&self.shop.blobs).await.unwrap().receipt;
             }
@@ -117,6 +138,7 @@ impl Trial {
         let (run, mut commits) = (job().run, 0);
         let (mut opening, mut barriers) = (Default::default(), 0);
         let mut seats = BTreeMap::<u32, (ChunkRequest, Option<Address>)>::new();
+        let (mut filled, mut now) = (BTreeMap::new(), 0);
         let (mut moves, mut tasks) = (Commits::<Next>::default(), Vec::<Task>::new());
         while commits < self.lifetime {
             let mut commit = |writes: Vec<Write>| {
@@ -131,30 +153,47 @@ impl Trial {
                     Event::OnceDurable(next) => moves.once_durable(next),
                     Event::Run(task) => tasks.push(task),
                     Event::Begun { workload, .. } => barriers = workload.barriers.len(),
+                    Event::Opened(_, opened) if Some(opened.barrier) == self.cancelled_at => {
+                        commit(proving.end(run))
+                    }
                     Event::Opened(_, opened) => opening = opened,
                     Event::Ask { chunk, request, .. } => drop(seats.insert(chunk, (request, None))),
                     Event::Withdrawn { chunk, .. } => drop(seats.remove(&chunk)),
-                    Event::Closed(_) | Event::Released(_) => seats.clear(),
+                    Event::Filled { chunk, reply, .. } => drop(filled.insert(chunk, reply)),
+                    Event::Closed(_) | Event::Released(_) => (seats, filled) = Default::default(),
                     Event::Convicted(verdict) => drop(self.convicts.insert(verdict.worker())),
                     _ => {}
                 }
             } else if let Some((&chunk, (asked, seat))) =
-                seats.iter_mut().find(|(_, seat)| seat.1.is_none_or(|w| self.convicts.contains(&w)))
+                seats.iter_mut().find(|(chunk, (_, seat))| {
+                    let is_banned = |worker| self.convicts.contains(&worker);
+                    seat.is_none_or(is_banned)
+                        || filled.get(*chunk).is_some_and(|first: &Reply| is_banned(first.worker()))
+                })
             {
                 let (attempt, barrier, banned) = (opening.attempt, opening.barrier, &self.convicts);
                 let is_last = barrier + 1 == barriers;
-                let (worker, says) = script(Turn { attempt, barrier, is_last, chunk, banned });
+                let is_repeat = filled.contains_key(&chunk);
+                let turn = Turn { attempt, barrier, is_last, chunk, is_repeat, banned };
+                let (worker, says) = script(turn);
                 let answer = self.answer(&asked.request, says);
                 let reply = Reply::sign(&Identity::from_seed([worker; 32]), asked.digest, answer);
                 *seat = Some(reply.worker());
                 self.asked.insert((attempt, barrier, chunk));
-                let (replies, late, outlook) = (vec![reply], Vec::new(), Outlook::Complete);
-                proving.gathered(Gathered { run, chunk, replies, late, outlook });
+                filled.retain(|&of, first| of != chunk || !banned.contains(&first.worker()));
+                let replies = filled.get(&chunk).cloned().into_iter().chain([reply]).collect();
+                let (late, outlook) = (Vec::new(), Outlook::Complete);
+                if says != Says::Nothing {
+                    proving.gathered(Gathered { run, chunk, replies, late, outlook });
+                }
             } else if let Some(next) = moves.next_durable() {
                 proving.proceed(next);
             } else if let Some(task) = tasks.pop() {
                 let outcome = task.run(&self.shop).await;
                 proving.finished(task, outcome);
+            } else if !seats.is_empty() && now < 60 * SECOND {
+                now += SECOND;
+                proving.at(now).tick();
             } else {
                 return assert_eq!(proving.feed_head().count, 1, "the run is stuck");
             }
@@ -166,7 +205,7 @@ impl Trial {
             Says::Truth => (&self.cuts[0], request.place.chunk),
             Says::Garbage => (&self.cuts[0], (request.place.chunk + 1) % CHUNKS),
             Says::OtherWitness => (&self.cuts[1], request.place.chunk),
-            Says::Malformed => return "malformed".into(),
+            Says::Malformed | Says::Nothing => return "malformed".into(),
         };
         let inputs = cut.key.inputs(chunk, Digest::of(&cut.slices[chunk as usize]));
         let request = Request { place: cut.key.place(chunk), inputs, ..request.clone() };

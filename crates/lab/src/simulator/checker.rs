@@ -114,6 +114,7 @@ impl World {
     /// A request is leaving a coordinator, which may have been deposed.
     pub(super) fn check_request(&mut self, request: &Request) -> Result<()> {
         let run = request.job.run;
+        self.market.runs.insert(request.digest(), run);
         let recorded = self.written.journals.entry(run).or_default();
         let barrier = (recorded.schedule.barrier_of(request.scheme, &request.query))
             .with_context(|| format!("{run} was asked a step that is not in its recorded plan"))?;

@@ -269,6 +269,9 @@ impl World {
     }
 
     fn report(&mut self, number: usize, report: Report) {
+        if let Report::Reply(reply, _) = &report {
+            self.market.overhear(reply);
+        }
         let due = self.now + self.delay();
         let Some(link) = &mut self.fleet.machines[number].link else { return };
         link.last_report = link.last_report.max(due);

@@ -4,8 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Result, ensure};
 use rand::RngExt;
-use shardproof_protocol::api::{Credit, VerdictSummary, WorkerState};
-use shardproof_protocol::{Address, Id, SignedReceipt};
+use shardproof_circuit::Digest;
+use shardproof_protocol::api::{Credit, Receipt, VerdictSummary, WorkerState};
+use shardproof_protocol::{Address, Id, Reply, SignedReceipt};
 
 use super::{SECOND, World};
 use crate::rogue::Event;
@@ -17,6 +18,11 @@ pub struct Market {
     pub verdicts: Vec<VerdictSummary>,
     pub receipts: Vec<SignedReceipt>,
     liars: BTreeSet<Address>,
+    /// The different answers that each worker has sent to each request.
+    answers: BTreeMap<(Address, Digest), BTreeSet<Digest>>,
+    lies: BTreeSet<(Address, Digest)>,
+    /// The run of each request.
+    pub runs: BTreeMap<Digest, Id>,
     /// Listed as faulty, or turned away.
     banned: BTreeSet<Address>,
     /// Each with the run in which it lied.
@@ -43,6 +49,7 @@ impl World {
         self.call_any_leader(
             |_, leader| async move { leader.receipts(from as u64, PAGE).await },
             move |world, page| {
+                world.read_lies();
                 let mut numbered = page.unwrap_or_default().into_iter();
                 numbered.try_for_each(|(number, signed)| world.market.check(number, signed))
             },
@@ -69,6 +76,7 @@ impl World {
         for lie in self.fleet.log.take().into_iter().filter(|record| record.event == Event::Lie) {
             self.tally.lies += 1;
             self.market.liars.insert(lie.worker);
+            self.market.lies.insert((lie.worker, lie.request));
         }
     }
 
@@ -93,6 +101,28 @@ impl World {
 }
 
 impl Market {
+    pub fn overhear(&mut self, reply: &Reply) {
+        let answers = self.answers.entry((reply.worker(), reply.request())).or_default();
+        answers.insert(Digest::of(reply.answer()));
+    }
+
+    /// Where no proof vouches for its answers, a worker is paid only if one of them was true.
+    fn check_pay_for_garbage(&self, Receipt { run, proved, workers, .. }: &Receipt) -> Result<()> {
+        let needs_a_truth = |credit| match credit {
+            Credit::Used | Credit::UsedHedge | Credit::Spare => !proved,
+            Credit::Redone => true,
+            Credit::Late | Credit::Forfeited | Credit::Unchecked => false,
+        };
+        for account in workers.iter().filter(|w| w.lines.iter().any(|l| needs_a_truth(l.credit))) {
+            let has_a_truth = self.answers.iter().any(|(asked @ (worker, request), answers)| {
+                (*worker, self.runs.get(request)) == (account.worker, Some(run))
+                    && (answers.len() > 1 || !self.lies.contains(asked))
+            });
+            ensure!(has_a_truth, "{run} pays {} for nothing but lies", account.worker);
+        }
+        Ok(())
+    }
+
     pub fn banned_without_verdict(&self) -> Option<&Address> {
         self.banned.iter().find(|&&worker| self.verdicts.iter().all(|v| v.worker != worker))
     }
@@ -108,6 +138,7 @@ impl Market {
             ((signed.receipt.number, signed.receipt.previous), self.receipts.last());
         let follows = place == (number, last.map(|last| last.digest));
         ensure!(follows, "receipt {number} does not follow the one before it");
+        self.check_pay_for_garbage(&signed.receipt)?;
         let (run, workers) = (signed.receipt.run, &signed.receipt.workers);
         let credited =
             workers.iter().filter(|w| w.lines.iter().any(|line| line.credit != Credit::Forfeited));

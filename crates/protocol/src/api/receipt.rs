@@ -103,4 +103,6 @@ pub enum Credit {
     Late,
     /// The worker is a convicted liar, and earns nothing for this job.
     Forfeited,
+    /// No verified proof vouches for it, and none of its worker's such answers was sampled.
+    Unchecked,
 }

@@ -10,7 +10,10 @@ use shardproof_protocol::{
 use super::{Outcome, Workshop};
 use crate::{
     keys,
-    proving::{entry::Work, worklog::Worklog},
+    proving::{
+        entry::Work,
+        worklog::{Line, Worklog},
+    },
     records::{FeedHead, Journal, Stored},
 };
 
@@ -18,6 +21,8 @@ pub struct Account {
     pub run: Id,
     pub journal: Journal,
     pub liars: BTreeSet<Address>,
+    /// Those who passed the run's audit.
+    pub audited: BTreeSet<Address>,
     pub history: Id,
     pub head: FeedHead,
     /// The last receipt, which gives its digest if the head's record was lost.
@@ -30,8 +35,14 @@ impl Account {
         let (record, log) =
             (&self.journal.record, Worklog::load(&self.journal, &shop.blobs).await?);
         let mut lines: BTreeMap<_, Vec<_>> = BTreeMap::new();
-        for Work { worker, chunk, barrier, credit, .. } in log.lines() {
-            let credit = if self.liars.contains(&worker) { Credit::Forfeited } else { credit };
+        for Line { work: Work { worker, chunk, barrier, credit, .. }, is_unvouched, .. } in
+            log.lines()
+        {
+            let credit = match credit {
+                _ if self.liars.contains(&worker) => Credit::Forfeited,
+                _ if is_unvouched && !self.audited.contains(&worker) => Credit::Unchecked,
+                credit => credit,
+            };
             lines.entry(worker).or_default().push(ReceiptLine { chunk, barrier, credit });
         }
         let previous = match (self.head.last, &self.last) {

@@ -1,14 +1,14 @@
 //! Why a proof failed. Cheap checks find the chunks, and replay convicts the workers.
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
 use futures::{TryFutureExt, future::try_join_all};
 use shardproof_protocol::{Evidence, Verdict};
 
 use super::{
-    Conviction, Passed, Workshop,
+    Conviction, Outcome, Passed, Workshop,
     court::{Case, Obstacle},
-    inquiry::Inquiry,
+    inquiry::{Conclusion, Inquiry},
 };
 use crate::{
     keys,
@@ -29,10 +29,13 @@ pub struct Blame {
 }
 
 /// How much of a failed attempt the leader examines.
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, PartialEq, Eq)]
 pub enum Depth {
     /// It stops at the first kind of check that finds a liar, and replays one chunk of each.
+    /// Before it reads every chunk, it asks the fleet.
     Frugal,
+    /// The same, once the fleet has been asked. It gave other answers for these chunks.
+    Repeated { disputed: BTreeSet<u32> },
     /// It checks every chunk, and replays all that fail. So the first wrong barrier passes for good.
     Thorough,
 }
@@ -51,18 +54,21 @@ pub struct Repair {
 }
 
 impl Blame {
-    pub(super) async fn run(&self, shop: &Workshop) -> anyhow::Result<Blamed> {
-        let (convictions, repair) = match Obstacle::split(self.conclude(shop).await)? {
-            Ok((convictions, repair)) => (convictions, Ok(repair)),
-            Err(failure) => (Vec::new(), Err(failure)),
-        };
-        Ok(Blamed { convictions, repair })
+    pub(super) async fn run(&self, shop: &Workshop) -> anyhow::Result<Outcome> {
+        let failed = |failure| Blamed { convictions: Vec::new(), repair: Err(failure) };
+        let outcome = Obstacle::split(self.conclude(shop).await)?;
+        Ok(outcome.unwrap_or_else(|failure| Outcome::Blamed(failed(failure))))
     }
 
-    async fn conclude(&self, shop: &Workshop) -> Result<(Vec<Conviction>, Repair), Obstacle> {
-        let (findings, lies) = Inquiry::hold(self, shop).await?;
+    async fn conclude(&self, shop: &Workshop) -> Result<Outcome, Obstacle> {
+        let (findings, lies) = match Inquiry::hold(self, shop).await? {
+            Conclusion::Guilty(findings, lies) => (findings, lies),
+            Conclusion::Repeat { barrier } => return Ok(Outcome::Repeat { barrier }),
+        };
         let filed = lies.into_iter().map(|(verdict, bare)| self.file(shop, verdict, bare));
-        futures::try_join!(try_join_all(filed), self.repair(shop, findings).err_into())
+        let (convictions, repair) =
+            futures::try_join!(try_join_all(filed), self.repair(shop, findings).err_into())?;
+        Ok(Outcome::Blamed(Blamed { convictions, repair: Ok(repair) }))
     }
 
     async fn file(

@@ -27,6 +27,14 @@ const CHUNKS_PER_SECOND_LOOK: usize = 32;
 /// Its evidence lacks its inputs.
 type Lie = (Verdict, Evidence);
 
+pub enum Conclusion {
+    /// With one lie of each liar. There is at least one.
+    Guilty(Findings, Vec<Lie>),
+    Repeat {
+        barrier: usize,
+    },
+}
+
 pub struct Inquiry<'a> {
     task: Arc<Blame>,
     shop: &'a Workshop,
@@ -37,16 +45,17 @@ pub struct Inquiry<'a> {
 }
 
 impl<'a> Inquiry<'a> {
-    /// Returns one lie of each liar, and there is at least one.
-    pub async fn hold(task: &Blame, shop: &'a Workshop) -> Result<(Findings, Vec<Lie>), Obstacle> {
+    pub async fn hold(task: &Blame, shop: &'a Workshop) -> Result<Conclusion, Obstacle> {
         let chunks = vec![Finding::Consistent; task.assignment.chunks() as usize];
         let (task, lies, tried) = (Arc::new(task.clone()), BTreeMap::new(), BTreeSet::new());
         let mut inquiry = Self { task: task.clone(), shop, chunks, lies, tried };
         for pass in shop.compute(move || task.diagnose()).await??.passes {
-            inquiry.examine(pass).await?;
+            if let Some(barrier) = inquiry.examine(pass).await? {
+                return Ok(Conclusion::Repeat { barrier });
+            }
             if !inquiry.lies.is_empty() {
                 let (liars, lies) = inquiry.lies.into_iter().unzip();
-                return Ok((Findings { chunks: inquiry.chunks, liars }, lies));
+                return Ok(Conclusion::Guilty(Findings { chunks: inquiry.chunks, liars }, lies));
             }
         }
         let reason = "every gate holds, but the slices disagree with each other or with the public \
@@ -54,20 +63,34 @@ impl<'a> Inquiry<'a> {
         Err(Obstacle::Input(Cause::InconsistentWitness.with(reason)))
     }
 
-    async fn examine(&mut self, pass: Vec<(u32, Examination)>) -> Result<(), Obstacle> {
+    /// Returns the barrier that the fleet should repeat first, if any.
+    async fn examine(&mut self, pass: Vec<(u32, Examination)>) -> Result<Option<usize>, Obstacle> {
         let (mut suspects, mut tests) = (Vec::new(), Vec::new());
         for (chunk, examination) in pass {
-            match examination {
-                Examination::Replay(_) => suspects.push(chunk),
-                Examination::Test(test) => tests.push((chunk, test)),
+            match (examination, &self.task.depth) {
+                (Examination::Replay(_), _) => suspects.push(chunk),
+                (Examination::Test(test), depth) => {
+                    let is_disputed =
+                        matches!(depth, Depth::Repeated { disputed } if disputed.contains(&chunk));
+                    suspects.extend(
+                        (is_disputed && self.chunks[chunk as usize] == Finding::Consistent)
+                            .then_some(chunk),
+                    );
+                    tests.push((chunk, test));
+                }
             }
         }
         self.prosecute(suspects).await?;
-        if self.lies.is_empty() || self.task.depth == Depth::Thorough {
-            let suspects = self.test(tests).await?;
-            self.prosecute(suspects).await?;
+        if !self.lies.is_empty() && self.task.depth != Depth::Thorough {
+            return Ok(None);
         }
-        Ok(())
+        if let (Depth::Frugal, Some((_, test))) = (&self.task.depth, tests.first()) {
+            let asks_it = |passed: &Passed| passed.combiner.query() == test.query();
+            let barrier = self.task.passed.iter().position(asks_it);
+            return Ok(Some(barrier.expect("a test is of an answer")));
+        }
+        let suspects = self.test(tests).await?;
+        self.prosecute(suspects).await.map(|()| None)
     }
 
     /// Returns the chunks that fail.

@@ -3,6 +3,7 @@
 //! A task's outcome depends only on the task and on immutable blobs, so it can be run again.
 
 mod account;
+mod audit;
 mod blame;
 mod combine;
 mod court;
@@ -14,6 +15,7 @@ use shardproof_protocol::Id;
 
 pub use self::{
     account::Account,
+    audit::{Audit, Audited},
     blame::{Blame, Blamed, Depth, Repair},
     combine::{Combine, Combined, Passed, Resume, Resumed, Stand},
     court::Conviction,
@@ -26,6 +28,7 @@ pub enum Task {
     Combine(Combine),
     Blame(Box<Blame>),
     Settle(Settle),
+    Audit(Box<Audit>),
     Account(Box<Account>),
 }
 
@@ -35,7 +38,12 @@ pub enum Outcome {
     JournalLost,
     Combined(Combined),
     Blamed(Blamed),
+    /// The answers fit each other, so blame wants the fleet to repeat this barrier.
+    Repeat {
+        barrier: usize,
+    },
     Ruled(Ruling),
+    Audited(Audited),
     Accounted {
         receipt: Stored,
         digest: Digest,
@@ -50,6 +58,7 @@ impl Task {
                 assignment.job.run
             }
             Self::Blame(task) => task.assignment.job.run,
+            Self::Audit(task) => task.run,
             Self::Account(task) => task.run,
         }
     }
@@ -64,8 +73,9 @@ impl Task {
             match self {
                 Self::Resume(task) => task.run(shop).await,
                 Self::Combine(task) => task.run(shop).await.map(Outcome::Combined),
-                Self::Blame(task) => task.run(shop).await.map(Outcome::Blamed),
+                Self::Blame(task) => task.run(shop).await,
                 Self::Settle(task) => task.run(shop).await.map(Outcome::Ruled),
+                Self::Audit(task) => task.run(shop).await.map(Outcome::Audited),
                 Self::Account(task) => task.run(shop).await,
             }
         })

@@ -107,10 +107,11 @@ async fn a_false_helper_with_a_sum_to_fit_is_convicted_and_repaired_in_one_pass(
     assert_eq!(fixture.localize(history), []);
 
     let shop = Workshop::new(blobs.clone(), blobs, Identity::from_seed([9; 32]));
-    let record = RunRecord::new(&assignment.job, &assignment.plan);
+    let record = RunRecord::new(&assignment, Stored::Inline(Default::default()), &assignment.plan);
     let journal = Journal { record, entries: Vec::new() };
-    let blamed =
-        Blame { assignment, passed, journal, depth: Depth::Frugal }.run(&shop).await.unwrap();
+    let depth = Depth::Repeated { disputed: BTreeSet::new() };
+    let outcome = Blame { assignment, passed, journal, depth }.run(&shop).await.unwrap();
+    let Outcome::Blamed(blamed) = outcome else { panic!("it asked the fleet again") };
     let mut steps: Vec<_> = blamed.convictions.iter().map(|c| c.verdict.step()).collect();
     steps.sort();
     assert_eq!(steps, ["helper", "rounds", "table"]);

@@ -1,0 +1,79 @@
+//! Answers that no verified proof vouches for are sampled before they are paid.
+//!
+//! Whoever ends a run decides that it needs an audit. So audits run one at a time, and each tenant's
+//! draw on an allowance that only time refills. What is not sampled is not paid.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use rand::RngExt;
+use shardproof_protocol::{Address, Id};
+
+use super::{
+    Proving,
+    tasks::{Audit, Audited, Task},
+};
+use crate::{
+    records::Journal,
+    time::{SECOND, Time},
+};
+
+/// A sample replays one step of one chunk, and counts as the chunk's rows. This many are enough for
+/// each of 256 workers with chunks of 2^16.
+const ALLOWANCE_ROWS: u64 = 1 << 24;
+/// About a twentieth of a core.
+const REFILL_ROWS_A_SECOND: u64 = 1 << 15;
+
+#[derive(Default)]
+pub struct Audits {
+    due: VecDeque<Id>,
+    is_busy: bool,
+    /// For each tenant, when its allowance will be whole again.
+    refilled_at: BTreeMap<String, Time>,
+    /// For each run that waits for its receipt, the workers whose sample was true.
+    pub passed: BTreeMap<Id, BTreeSet<Address>>,
+}
+
+/// How long it takes to earn one sample of this run.
+fn price(journal: &Journal) -> Time {
+    (SECOND << journal.record.outline.log_chunk).div_ceil(REFILL_ROWS_A_SECOND)
+}
+
+impl Proving {
+    /// Whether the run's receipt must wait for an audit.
+    pub(super) fn audit_first(&mut self, run: Id) -> bool {
+        let Journal { record, entries } = &self.journals[&run];
+        let has_doubts =
+            record.rewinds.is_some() || record.proved != Some(true) && !entries.is_empty();
+        let must_wait = has_doubts && !self.audits.passed.contains_key(&run);
+        self.audits.due.extend(must_wait.then_some(run));
+        must_wait
+    }
+
+    /// An audit takes all that is left of its allowance, and hands back what it did not use.
+    pub(super) fn start_audit(&mut self) {
+        let Audits { due, is_busy: is_busy @ false, refilled_at, .. } = &mut self.audits else {
+            return;
+        };
+        let Some(run) = due.pop_front() else { return };
+        *is_busy = true;
+        let journal = self.journals[&run].clone();
+        let refilled_at = refilled_at.entry(journal.record.tenant.clone()).or_default();
+        *refilled_at = self.now.max(*refilled_at);
+        let left = self.now + ALLOWANCE_ROWS / REFILL_ROWS_A_SECOND * SECOND - *refilled_at;
+        let samples = left / price(&journal);
+        *refilled_at += samples * price(&journal);
+        let (liars, seed) = (self.convicts.clone(), self.rng.random());
+        let audit = Audit { run, journal, liars, samples: samples as usize, seed };
+        self.spawn(Task::Audit(Box::new(audit)));
+    }
+
+    pub(super) fn audited(&mut self, run: Id, Audited { convictions, passed, unused }: Audited) {
+        let journal = &self.journals[&run];
+        let refilled_at = self.audits.refilled_at.entry(journal.record.tenant.clone());
+        refilled_at.and_modify(|at| *at -= unused as Time * price(journal));
+        self.audits.is_busy = false;
+        self.audits.passed.insert(run, passed);
+        self.convict(convictions);
+        self.account(run);
+    }
+}

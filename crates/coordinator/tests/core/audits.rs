@@ -1,0 +1,100 @@
+//! Answers that no proof vouches for.
+
+use std::collections::BTreeSet;
+
+use shardproof_coordinator::{
+    commits::Commits,
+    proving::{Event, Proving, Task},
+    records::{Journal, ProvingRecords, Stored},
+};
+use shardproof_protocol::{Id, api::Credit};
+
+use crate::{
+    rig::{Store, core_with_a_circuit, submit},
+    trial::{CHUNKS, Says, Trial, Turn, address, credits},
+};
+
+#[tokio::test]
+async fn garbage_in_a_cancelled_run_convicts_and_honest_work_there_is_paid() {
+    for lifetime in [usize::MAX, 1, 2] {
+        let mut trial = Trial::new(0..CHUNKS).await;
+        (trial.lifetime, trial.cancelled_at) = (lifetime, Some(2));
+        let script =
+            |turn: Turn| if turn.chunk < 3 { (1, Says::Garbage) } else { (2, Says::Truth) };
+        let receipt = trial.run(script).await;
+        assert!(!receipt.proved && trial.convicts == [address(1)].into());
+        assert_eq!(credits(&receipt, 1), [(Credit::Forfeited, 6)].into());
+        assert_eq!(credits(&receipt, 2), [(Credit::Used, 10)].into());
+    }
+}
+
+#[tokio::test]
+async fn no_answer_is_safe_from_the_sample() {
+    for hidden in [0, CHUNKS - 1] {
+        let mut outcomes = BTreeSet::new();
+        for seed in 0..24 {
+            let mut trial = Trial::new(0..CHUNKS).await;
+            (trial.seed, trial.cancelled_at) = ([seed; 32], Some(1));
+            let says = |turn: &Turn| if turn.chunk == hidden { Says::Garbage } else { Says::Truth };
+            trial.run(|turn| ((turn.chunk % 3) as u8, says(&turn))).await;
+            outcomes.insert(trial.convicts.len());
+        }
+        assert_eq!(outcomes, [0, 1].into());
+    }
+}
+
+#[tokio::test]
+async fn what_cannot_be_sampled_is_not_paid() {
+    let mut trial = Trial::new([]).await;
+    trial.cancelled_at = Some(1);
+    let receipt = trial.run(|_| (1, Says::Garbage)).await;
+    assert_eq!(credits(&receipt, 1), [(Credit::Unchecked, CHUNKS as usize)].into());
+}
+
+#[tokio::test]
+async fn garbage_that_hides_behind_a_convict_is_not_paid_as_redone() {
+    let mut trial = Trial::new(0..CHUNKS).await;
+    let script = |turn: Turn| match (turn.attempt, turn.barrier) {
+        (1, 0) => (10, Says::OtherWitness),
+        (1, _) => (turn.chunk as u8, Says::Garbage),
+        _ => (11, Says::Truth),
+    };
+    let receipt = trial.run(script).await;
+    let of_hidden = (0..CHUNKS).flat_map(|worker| credits(&receipt, worker as u8).into_keys());
+    assert_eq!(of_hidden.collect::<BTreeSet<_>>(), [Credit::Forfeited, Credit::Unchecked].into());
+}
+
+#[test]
+fn a_tenant_that_cancels_again_and_again_uses_up_its_own_allowance() {
+    let ((mut core, cut), mut store) = (core_with_a_circuit(), Store::default());
+    let run = submit(&mut core, &cut, 0);
+    core.ledger(|l| l.cancel("tenant", 0)).unwrap();
+    store.follow(&mut core);
+    let record = store.records().unwrap().proving.journals[&run].record.clone();
+    let journals = (0..).zip(["a", "a", "a", "b"]).map(|(n, tenant)| {
+        let mut journal =
+            Journal { record: record.clone(), entries: vec![Stored::Lost("".into())] };
+        journal.record.tenant = tenant.into();
+        (Id([n; 16]), journal)
+    });
+    let records = ProvingRecords { journals: journals.collect(), ..Default::default() };
+    let mut proving = Proving::recover(0, Default::default(), [0; 32], records);
+    let (mut moves, mut allowed) = (Commits::default(), Vec::new());
+    while let Some(event) = proving.next_event() {
+        match event {
+            Event::OnceDurable(next) => {
+                moves.once_durable(next);
+                proving.proceed(moves.next_durable().unwrap());
+            }
+            Event::Run(Task::Audit(audit)) => {
+                allowed.push(audit.samples << record.outline.log_chunk);
+                proving.finished(Task::Audit(audit), Err(anyhow::anyhow!("it took them all")));
+            }
+            _ => {}
+        }
+    }
+    assert!(
+        matches!(allowed[..], [a, 0, 0, b] if a == b && (1..=1 << 24).contains(&a)),
+        "{allowed:?}"
+    );
+}
