@@ -11,6 +11,8 @@ abstract contract Openings is Curve {
     uint256 private constant H_Y1 = 4082367875863433681332203403145435568316851327593401208105741076214120093531;
     uint256 private constant H_Y0 = 8495653923123431417604973247489272438418190587263600148770280649306958101930;
 
+    bytes32 private constant BATCH_TAG = "shardproof batch v1";
+
     /// That the weighted sum of the key's columns and the proof's has `value` at `point`.
     struct Claim {
         /// The transcript, once it has absorbed all of the proof but the opening.
@@ -44,6 +46,22 @@ abstract contract Openings is Curve {
         bytes memory key = verifyingKey();
         Equation memory equation = emptyEquation(key);
         return addProof(equation, key, proof, publicInputs, 1) && holds(equation, key);
+    }
+
+    /// Whether there is at least one proof, and `verify` would accept each with its own inputs.
+    /// They share the pairings and the key's points.
+    function verifyAll(bytes[] calldata proofs, uint256[][] calldata publicInputs) external view returns (bool) {
+        if (proofs.length == 0 || proofs.length != publicInputs.length) return false;
+        bytes memory key = verifyingKey();
+        Equation memory equation = emptyEquation(key);
+        // Errors in two equations could cancel, were the weights known before all the proofs.
+        uint256 rho = uint256(keccak256(abi.encodePacked(BATCH_TAG, keccak256(key), keccak256(msg.data)))) % P;
+        uint256 weight = 1;
+        for (uint256 i = 0; i < proofs.length; i++) {
+            if (!addProof(equation, key, proofs[i], publicInputs[i], weight)) return false;
+            weight = mulmod(weight, rho, P);
+        }
+        return holds(equation, key);
     }
 
     /// Everything before the opening. False if the proof fails there.

@@ -1,4 +1,5 @@
-//! A ceremony for multilinear KZG: a setup whose secrets nobody knows if one participant is honest.
+//! Setups whose secrets nobody knows if one participant is honest. [`import_ptau`] takes one from a
+//! public ceremony. The rest is a ceremony of our own, for multilinear KZG:
 //! `docs/ceremony.md` has the argument and what it assumes.
 //!
 //! The secrets are `τ_0 … τ_{n−1}`. A ceremony's file holds the *chain* of all contributions so
@@ -12,6 +13,7 @@ mod ceremony;
 mod chain;
 mod error;
 mod lagrange;
+mod ptau;
 mod ratio;
 mod table;
 #[cfg(test)]
@@ -19,6 +21,7 @@ mod tests;
 
 pub use ceremony::{Ceremony, Contribution};
 pub use error::{Error, Flaw, Rejection, Result};
+pub use ptau::{Ptau, import_ptau};
 
 /// Told the name of each long phase, and its length, as it starts. What it returns is told of each
 /// part done, from any thread, and is dropped when the phase ends.

@@ -30,7 +30,7 @@ pub fn check_table(
 ) -> Result<(), Stop> {
     check_first(table.points(0..1)?)?;
     tau.iter().enumerate().try_for_each(|(j, tau)| {
-        let holds = all_scaled(1 << j, tau, done, |run| {
+        let holds = all_scaled::<Stop>(1 << j, tau, done, |run| {
             let above = (1 << j) + run.start..(1 << j) + run.end;
             Ok([table.points(run)?, table.points(above)?])
         })?;
@@ -42,7 +42,7 @@ pub fn check_table(
 pub fn check_setup(setup: &PstSetup, done: &(dyn Fn(u64) + Sync)) -> Result<(), Stop> {
     check_first(setup.points(0, 0..1)?)?;
     (0..setup.log_rows()).try_for_each(|level| {
-        let holds = all_scaled(1 << level, &setup.tau(level + 1)[0], done, |run| {
+        let holds = all_scaled::<Stop>(1 << level, &setup.tau(level + 1)[0], done, |run| {
             let halves = setup.points(level + 1, 2 * run.start..2 * run.end)?;
             let wholes = setup.points(level, run)?;
             if Bases::new(&halves).pairwise_sums().to_affine() != wholes {
@@ -60,21 +60,22 @@ fn check_first(points: Vec<G1Affine>) -> Result<(), Flaw> {
 }
 
 /// Whether `B_i = τ·A_i` for every `i < count`, where `read` gives a run of `[A, B]`.
-fn all_scaled(
+pub fn all_scaled<E: Send>(
     count: u64,
     tau: &G2Affine,
     done: &(dyn Fn(u64) + Sync),
-    read: impl Fn(Range<u64>) -> Result<[Vec<G1Affine>; 2], Stop> + Sync,
-) -> Result<bool, Stop> {
+    read: impl Fn(Range<u64>) -> Result<[Vec<G1Affine>; 2], E> + Sync,
+) -> Result<bool, E> {
     let run = (count / 8).clamp(1, RUN_POINTS);
     let weigh = |number| {
-        let mut rng = rand::rng();
-        let weights: Vec<_> = (0..run).map(|_| Fr::from(rng.random::<u128>())).collect();
-        let sums = read(number * run..(number + 1) * run)?.map(|p| Bases::new(&p).msm(&weights));
-        done(run);
-        Ok::<_, Stop>(sums)
+        let (mut rng, range) = (rand::rng(), number * run..count.min((number + 1) * run));
+        let weights: Vec<_> = range.clone().map(|_| Fr::from(rng.random::<u128>())).collect();
+        let sums = read(range)?.map(|p| Bases::new(&p).msm(&weights));
+        done(weights.len() as u64);
+        Ok(sums)
     };
     let add = |[a, b]: [G1Projective; 2], [c, d]: [G1Projective; 2]| Ok([a + c, b + d]);
-    let [a, b] = (0..count / run).into_par_iter().map(weigh).try_reduce(Default::default, add)?;
+    let [a, b] =
+        (0..count.div_ceil(run)).into_par_iter().map(weigh).try_reduce(Default::default, add)?;
     Ok(Bn254::multi_pairing([a, -b], [*tau, G2Affine::generator()]).is_zero())
 }

@@ -16,3 +16,9 @@ pub fn bar(what: &str, length: u64) -> ProgressBar {
     }
     bar
 }
+
+/// A bar for one phase of a longer task.
+pub fn phase(what: &str, length: u64) -> Box<dyn Fn(u64) + Sync> {
+    let bar = bar(what, length);
+    Box::new(move |steps| bar.inc(steps))
+}

@@ -63,7 +63,16 @@ pub fn instance(circuit: &(Circuit, Witness)) -> Instance {
     Instance::new(Scheme::Pst, circuit)
 }
 
+/// Each known answer's name, scheme and circuit. Under powers of tau: the least, and a typical one.
+pub fn under_each_scheme() -> Vec<(String, Scheme, (Circuit, Witness))> {
+    let pst = all().into_iter().map(|(name, circuit)| (name.into(), Scheme::Pst, circuit));
+    let powers = [("one-gate", one_gate()), ("transition", transition(Fr::ONE))];
+    pst.chain(powers.map(|(name, circuit)| (format!("powers-{name}"), Scheme::Powers, circuit)))
+        .collect()
+}
+
 /// The cases that tampering starts from.
-pub fn valid() -> [Case; 4] {
-    all().map(|(name, circuit)| instance(&circuit).prove(name))
+pub fn valid() -> Vec<Case> {
+    let cases = under_each_scheme().into_iter();
+    cases.map(|(name, scheme, circuit)| Instance::new(scheme, &circuit).prove(&name)).collect()
 }

@@ -2,10 +2,13 @@
 //! particular check, and a verifier without that check would accept it.
 
 use ark_ff::{AdditiveGroup, Field};
+use shardproof_prover::Scheme;
 use shardproof_verifier::{Fr, NODES, Rejection};
 
 use crate::Case;
-use crate::circuits::{instance, transition};
+use crate::circuits::transition;
+use crate::opening::Secrets;
+use crate::opening::powers::{Cheat, Prover};
 use crate::reference::{HELPER, Helped, Instance, Row, Summed, WIRE};
 
 /// The last gate of [`transition`]. In any cut it is in another chunk than row 0.
@@ -15,7 +18,22 @@ const QC: usize = 4;
 
 /// Each forgery, and the check that must stop it.
 pub fn all() -> Vec<(Case, Rejection)> {
-    let honest = &instance(&transition(Fr::ONE));
+    let [pst, powers] = Scheme::ALL.map(|scheme| Instance::new(scheme, &transition(Fr::ONE)));
+    [of_the_relation(&pst), of_the_relation(&powers), of_the_opening(&powers)].concat()
+}
+
+/// A broken gate, carried as far as the opening over powers of tau, and each way to cheat there.
+fn of_the_opening(honest: &Instance) -> Vec<(Case, Rejection)> {
+    let forge = |cheat| {
+        let secrets = Secrets::Powers(Prover::new(honest.key.log_rows, Some(cheat)));
+        let helped = Instance { secrets, ..broken_gate(honest) }.commit_wires().commit_helper();
+        (false_evals(helped.sum_check(meet_claim)).open(&format!("{cheat:?}")), Rejection::Opening)
+    };
+    let cheats = Cheat::OF_TRANSCRIPT.into_iter().chain([Cheat::LongRemainder]);
+    cheats.chain((0..4).map(Cheat::Excess)).map(forge).collect()
+}
+
+fn of_the_relation(honest: &Instance) -> Vec<(Case, Rejection)> {
     let lies = [
         ("a broken gate", broken_gate(honest).commit_wires().commit_helper()),
         ("a broken wire between chunks", broken_wire(honest).commit_wires().commit_helper()),

@@ -16,12 +16,12 @@ fn the_reference_prover_gives_the_known_answers() {
 
 #[test]
 fn the_real_prover_gives_them_at_every_cut() {
-    for (name, (circuit, witness)) in circuits::all() {
+    for (name, scheme, (circuit, witness)) in circuits::under_each_scheme() {
         for log_chunk in 0..=log_rows(&circuit) {
-            let fixture = Fixture::new(&circuit, &witness, log_chunk);
+            let fixture = Fixture::under(scheme, &circuit, &witness, log_chunk);
             let (proof, _) = fixture.attempt(Schedule::single(fixture.key.log_chunk), |_, _, _| ());
-            let case = Case::new(name, &fixture.key.verifying, &fixture.public, &proof);
-            assert_eq!(case, vectors::read(name), "chunks of 2^{log_chunk}");
+            let case = Case::new(&name, &fixture.key.verifying, &fixture.public, &proof);
+            assert_eq!(case, vectors::read(&name), "chunks of 2^{log_chunk}");
         }
     }
 }

@@ -107,6 +107,7 @@ impl From<Outline> for Plan {
                 Step::Helper | Step::Open => 1200,
                 Step::Rounds => 400 >> bound.min(8),
                 Step::Table => 2,
+                Step::Fold => 100,
             };
             BarrierPlan {
                 name: step.name(),

@@ -37,6 +37,7 @@ pub enum Step {
     Helper,
     Rounds,
     Table,
+    Fold,
     Open,
 }
 
@@ -47,12 +48,13 @@ impl Step {
             Self::Helper => "helper",
             Self::Rounds => "rounds",
             Self::Table => "table",
+            Self::Fold => "fold",
             Self::Open => "open",
         }
     }
 
     pub(crate) fn has_msm(self) -> bool {
-        !matches!(self, Self::Rounds | Self::Table)
+        !matches!(self, Self::Rounds | Self::Table | Self::Fold)
     }
 
     pub(crate) fn reads(self) -> &'static [InputKind] {
@@ -106,7 +108,7 @@ impl Query {
                 Self::Table { r, .. } => {
                     (r.len()..=r.len() + usize::from(MAX_LOG_TABLE)).contains(&variables)
                 }
-                Self::Open { r, stage, .. } => r.len() == variables && stage.fits(place),
+                Self::Open { r, .. } => r.len() == variables,
             }
     }
 

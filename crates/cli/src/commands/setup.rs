@@ -1,22 +1,30 @@
-use std::path::PathBuf;
+use std::fs::File;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use serde_json::json;
+use shardproof_ceremony::{Ptau, import_ptau};
 use shardproof_circuit::MAX_GATES;
 use shardproof_prover::{Scheme, Setup};
 
 use crate::output::{Outcome, Output};
 use crate::{progress, size};
 
-/// Make a universal setup from a seed, for tests. One that nobody can forge with takes a ceremony.
+/// Make a universal setup from public powers of tau, or from a seed for tests.
 #[derive(clap::Args)]
 pub struct Args {
-    /// The largest circuit that it will serve. The file takes 128 bytes a gate.
-    #[arg(long, value_parser = size::parse::<u64>)]
-    gates: u64,
+    /// A .ptau file in snarkjs's format, such as those of Hermez or the Perpetual Powers of Tau.
+    #[arg(long, required_unless_present = "insecure_seed", conflicts_with_all = ["insecure_seed", "scheme"])]
+    ptau: Option<PathBuf>,
     /// Whoever knows this number can forge proofs.
     #[arg(long)]
-    insecure_seed: u64,
+    insecure_seed: Option<u64>,
+    /// The commitment scheme of a setup from a seed: pst or powers.
+    #[arg(long, default_value_t = Scheme::Pst)]
+    scheme: Scheme,
+    /// The largest circuit that it will serve. The file takes 64 bytes a gate, or 128 for pst.
+    #[arg(long, value_parser = size::parse::<u64>)]
+    gates: u64,
     /// The file to write.
     #[arg(long)]
     out: PathBuf,
@@ -24,15 +32,34 @@ pub struct Args {
 
 pub fn run(args: Args, output: Output) -> Result<Outcome> {
     ensure!(args.gates <= MAX_GATES, "a circuit has at most {MAX_GATES} gates");
-    let rows = args.gates.next_power_of_two();
+    let (rows, out) = (args.gates.next_power_of_two(), args.out.display());
+    let log_rows = rows.ilog2() as u8;
+    if let Some(path) = &args.ptau {
+        let Ptau { hash, power, contributions } = import(path, log_rows, &args.out)
+            .with_context(|| format!("cannot make {out} from {}", path.display()))?;
+        let ptau = json!({ "blake2b": hash, "power": power, "contributions": contributions });
+        return output.yes(
+            json!({ "gates": rows, "insecure": false, "scheme": Scheme::Powers, "ptau": ptau }),
+            format_args!(
+                "wrote a setup for up to {rows} gates to {out}\n\
+                 Trust it only if the ceremony published this BLAKE2b hash for {}:\n{hash}",
+                path.display()
+            ),
+        );
+    }
+    let seed = args.insecure_seed.expect("there is no --ptau");
     let bar = progress::bar("making the setup", rows);
-    Setup::insecure(Scheme::Pst, &args.out, rows.ilog2() as u8, args.insecure_seed, |points| {
-        bar.inc(points)
-    })
-    .with_context(|| format!("cannot write {}", args.out.display()))?;
+    Setup::insecure(args.scheme, &args.out, log_rows, seed, |points| bar.inc(points))
+        .with_context(|| format!("cannot write {out}"))?;
     drop(bar);
     output.yes(
-        json!({ "gates": rows, "insecure": true }),
-        format_args!("wrote an insecure setup for up to {rows} gates to {}", args.out.display()),
+        json!({ "gates": rows, "insecure": true, "scheme": args.scheme }),
+        format_args!("wrote an insecure setup for up to {rows} gates to {out}"),
     )
+}
+
+fn import(path: &Path, log_rows: u8, out: &Path) -> Result<Ptau> {
+    let file = File::open(path)?;
+    let bytes = file.metadata()?.len();
+    Ok(import_ptau(file, bytes, log_rows, out, &progress::phase)?)
 }

@@ -1,5 +1,6 @@
 //! The suite, against the Solidity verifier on an EVM; and the example rollup.
 
+mod batch;
 mod chain;
 mod rollup;
 mod solc;
@@ -7,11 +8,13 @@ mod solc;
 use alloy_sol_types::{SolCall, sol};
 use revm::primitives::{Address, U256};
 use shardproof_conformance::{Case, circuits, forged, tampered, vectors};
+use shardproof_verifier::opening::OpeningKey;
 use shardproof_verifier::{VerifyingKey, solidity_verifier};
 
 use crate::chain::{Chain, PLENTY};
 
 const GAS_BUDGET: u64 = 1_500_000;
+const POWERS_GAS_BUDGET: u64 = 600_000;
 
 sol! {
     function verify(bytes proof, uint256[] publicInputs) returns (bool);
@@ -52,7 +55,13 @@ fn honest_proofs_of_up_to_2_to_the_25_gates_are_accepted_within_the_gas_budget()
     assert!(cases.iter().any(|case| case.key.log_rows == 25));
     for (case, gas) in cases.iter().zip(check(&cases, true)) {
         println!("{}: {gas} gas", case.name);
-        assert!(gas <= GAS_BUDGET);
+        assert!(
+            gas <= if let OpeningKey::Pst(_) = case.key.opening {
+                GAS_BUDGET
+            } else {
+                POWERS_GAS_BUDGET
+            }
+        );
     }
 }
 
@@ -80,11 +89,12 @@ fn malformed_bytes_are_rejected() {
 /// Or a caller could make a valid proof look false, by choosing the gas.
 #[test]
 fn running_out_of_gas_gives_no_answer() {
-    let [.., case] = circuits::valid();
-    let mut chain = Chain::new();
-    let verifier = deploy_verifiers(&mut chain, &[&case.key])[0];
-    let needed = chain.send(verifier, calldata(&case), PLENTY).tx_gas_used();
-    for gas in (needed / 4..needed).step_by(1000) {
-        assert!(!chain.send(verifier, calldata(&case), gas).is_success(), "{gas}");
+    for case in ["transition", "powers-transition"].map(vectors::read) {
+        let mut chain = Chain::new();
+        let verifier = deploy_verifiers(&mut chain, &[&case.key])[0];
+        let needed = chain.send(verifier, calldata(&case), PLENTY).tx_gas_used();
+        for gas in (needed / 4..needed).step_by(1000) {
+            assert!(!chain.send(verifier, calldata(&case), gas).is_success(), "{gas}");
+        }
     }
 }

@@ -3,6 +3,7 @@
 use shardproof_kernels::{Bases, Kernel};
 use shardproof_verifier::encoding::G1_BYTES;
 
+use super::powers::Layout;
 use super::{Scheme, pst};
 use crate::{Place, Refusal};
 
@@ -15,6 +16,8 @@ pub struct Basis {
 pub(super) enum Extra {
     /// The basis of each quotient.
     Pst(Vec<Bases>),
+    /// The whole block, if the chunk is only a part of one.
+    Powers(Option<Bases>),
 }
 
 impl Basis {
@@ -30,12 +33,26 @@ impl Basis {
         match scheme {
             Scheme::Pst => (points.len().ilog2() == place.log_chunk.into())
                 .then(|| Self { extra: Extra::Pst(pst::quotient_bases(&points)), rows: points }),
+            Scheme::Powers => {
+                let layout = Layout::of(place);
+                (points.len().ilog2() == (layout.stride + layout.log_blocks()).into())
+                    .then_some(())?;
+                if place.log_chunk >= layout.stride {
+                    return Some(Self { rows: points, extra: Extra::Powers(None) });
+                }
+                let rows =
+                    Bases::new(&points.to_affine()[layout.offset()..][..1 << place.log_chunk]);
+                Some(Self { rows, extra: Extra::Powers(Some(points)) })
+            }
         }
     }
 
     /// About how much memory this holds.
     pub fn memory_bytes(&self) -> usize {
-        let Extra::Pst(extra) = &self.extra;
+        let extra = match &self.extra {
+            Extra::Pst(levels) => levels,
+            Extra::Powers(block) => block.as_slice(),
+        };
         extra.iter().chain([&self.rows]).map(|points| points.len() * G1_BYTES).sum()
     }
 

@@ -12,7 +12,7 @@ use shardproof_verifier::encoding::{write_g1, write_scalar};
 use shardproof_verifier::opening::OpeningKey;
 use shardproof_verifier::{Fr, G1Affine};
 
-use super::{CombiningKey, Share, Stage, pst};
+use super::{CombiningKey, Share, Stage, powers, pst};
 
 /// A group that fails is split this many ways. If every chunk lies, that costs a seventh more than
 /// checking each alone, where halving would cost double.
@@ -66,6 +66,7 @@ fn search(key: &CombiningKey, weighted: &[Weighted]) -> Vec<u32> {
     let groups = weighted.par_chunks(weighted.len().div_ceil(SPLIT).max(1));
     let failed = groups.filter(|group| match &key.opening {
         OpeningKey::Pst(tau) => !pst::hold_together(tau, &key.points, group),
+        OpeningKey::Powers(public) => !powers::hold_together(public, key, group),
     });
     failed
         .flat_map_iter(|group| match group {

@@ -6,14 +6,17 @@ use shardproof_verifier::encoding::{G1_BYTES, Reader, write_g1};
 use shardproof_verifier::opening::OpeningKey;
 use shardproof_verifier::{DecodeError, G1Affine};
 
-use super::Scheme;
+use super::{Scheme, powers};
+use crate::Place;
 
 /// For one size of circuit, and one cut. Cheap to clone.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct CombiningKey {
     pub(super) opening: OpeningKey,
+    pub(super) log_rows: u8,
     pub(super) log_chunk: u8,
     /// Under PST, the sum of each chunk's basis, those of the padding included.
+    /// Under powers of tau, the first powers.
     pub(super) points: Arc<[G1Affine]>,
 }
 
@@ -24,6 +27,10 @@ impl CombiningKey {
 
     pub fn log_chunk(&self) -> u8 {
         self.log_chunk
+    }
+
+    pub(super) fn place(&self, chunk: u32) -> Place {
+        Place { log_rows: self.log_rows, log_chunk: self.log_chunk, chunk }
     }
 
     /// How much [`Self::write`] appends.
@@ -44,8 +51,12 @@ impl CombiningKey {
     ) -> Result<Self, DecodeError> {
         let count = match opening {
             OpeningKey::Pst(_) => 1 << (log_rows - log_chunk),
+            OpeningKey::Powers(key) if key.stride == powers::stride(log_rows) => {
+                powers::combiner_powers(log_rows)
+            }
+            OpeningKey::Powers(_) => return Err(DecodeError::Header("stride")),
         };
         let points = from.list(count, Reader::g1)?.into();
-        Ok(Self { opening: opening.clone(), log_chunk, points })
+        Ok(Self { opening: opening.clone(), log_rows, log_chunk, points })
     }
 }

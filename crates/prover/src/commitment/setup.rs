@@ -1,12 +1,16 @@
 //! A setup file of either scheme, and all that keys take from it.
 
+use std::fs::File;
+use std::io::Read;
+use std::ops::Range;
 use std::path::Path;
 
 use shardproof_circuit::{Digest, Error, Result};
 use shardproof_kernels::{Bases, Kernel};
+use shardproof_verifier::encoding::G1_BYTES;
 use shardproof_verifier::opening::OpeningKey;
 
-use super::{Basis, CombiningKey, PstSetup, Scheme};
+use super::{Basis, CombiningKey, PowersSetup, PstSetup, Scheme, powers};
 use crate::Place;
 
 /// An open setup file. Cheap to clone, and readable from many threads at once.
@@ -14,11 +18,22 @@ use crate::Place;
 #[derive(Clone, Debug)]
 pub enum Setup {
     Pst(PstSetup),
+    Powers(PowersSetup),
 }
 
 impl Setup {
     pub fn open(path: impl AsRef<Path>) -> Result<Self> {
-        PstSetup::open(path).map(Self::Pst)
+        let mut magic = Vec::new();
+        File::open(&path)?.take(8).read_to_end(&mut magic)?;
+        if magic.starts_with(b"ptau") {
+            return Err(Error::Malformed(
+                "it is a .ptau file: make a setup of it with `shardproof setup --ptau`".into(),
+            ));
+        }
+        match magic == PowersSetup::FORMAT.magic {
+            true => PowersSetup::open(path).map(Self::Powers),
+            false => PstSetup::open(path).map(Self::Pst),
+        }
     }
 
     /// A setup for up to `2^log_rows` rows whose secrets follow from `seed`: whoever knows the seed
@@ -33,12 +48,16 @@ impl Setup {
     ) -> Result<Self> {
         match scheme {
             Scheme::Pst => PstSetup::insecure(path, log_rows, seed, progress).map(Self::Pst),
+            Scheme::Powers => {
+                PowersSetup::insecure(path, log_rows, seed, progress).map(Self::Powers)
+            }
         }
     }
 
     pub fn scheme(&self) -> Scheme {
         match self {
             Self::Pst(_) => Scheme::Pst,
+            Self::Powers(_) => Scheme::Powers,
         }
     }
 
@@ -46,6 +65,7 @@ impl Setup {
     pub fn log_rows(&self) -> u8 {
         match self {
             Self::Pst(setup) => setup.log_rows(),
+            Self::Powers(setup) => setup.log_rows(),
         }
     }
 
@@ -53,18 +73,21 @@ impl Setup {
     pub fn is_insecure(&self) -> bool {
         match self {
             Self::Pst(setup) => setup.is_insecure(),
+            Self::Powers(setup) => setup.is_insecure(),
         }
     }
 
     pub fn digest(&self) -> Digest {
         match self {
             Self::Pst(setup) => setup.digest(),
+            Self::Powers(setup) => setup.digest(),
         }
     }
 
     pub fn opening_key(&self, log_rows: u8) -> OpeningKey {
         match self {
             Self::Pst(setup) => OpeningKey::Pst(setup.tau(log_rows).to_vec()),
+            Self::Powers(setup) => OpeningKey::Powers(setup.key(log_rows).into()),
         }
     }
 
@@ -73,8 +96,14 @@ impl Setup {
             Self::Pst(setup) => {
                 setup.points(log_rows - log_chunk, 0..1 << (log_rows - log_chunk))?
             }
+            Self::Powers(setup) => setup.points(0..powers::combiner_powers(log_rows) as u64)?,
         };
-        Ok(CombiningKey { opening: self.opening_key(log_rows), log_chunk, points: points.into() })
+        Ok(CombiningKey {
+            opening: self.opening_key(log_rows),
+            log_rows,
+            log_chunk,
+            points: points.into(),
+        })
     }
 
     /// What [`Basis::from_bytes`] takes for the chunk at `place`.
@@ -82,6 +111,7 @@ impl Setup {
         let rows = place.first_row()..place.first_row() + (1 << place.log_chunk);
         match self {
             Self::Pst(setup) => setup.point_bytes(place.log_rows, rows),
+            Self::Powers(setup) => setup.basis_bytes(place),
         }
     }
 
@@ -100,8 +130,26 @@ impl Setup {
                 let top = |range| setup.points(log_rows, range);
                 PstSetup::write(path, setup.tau(log_rows), setup.is_insecure(), top).map(Self::Pst)
             }
+            Self::Powers(setup) => setup.write_for(log_rows, path).map(Self::Powers),
         }
     }
+}
+
+/// A range of encoded points, out of blocks that each hold `block_points`.
+pub(super) fn read_points(
+    range: Range<u64>,
+    block_points: usize,
+    read: impl Fn(usize) -> Result<Vec<u8>>,
+) -> Result<Vec<u8>> {
+    let (mut next, end) = (range.start as usize * G1_BYTES, range.end as usize * G1_BYTES);
+    let (mut bytes, block) = (Vec::with_capacity(end - next), G1_BYTES * block_points);
+    while next < end {
+        let read = read(next / block)?;
+        let wanted = &read[next % block..][..(block - next % block).min(end - next)];
+        bytes.extend_from_slice(wanted);
+        next += wanted.len();
+    }
+    Ok(bytes)
 }
 
 pub(super) fn checked_points(bytes: &[u8]) -> Result<Bases> {

@@ -2,10 +2,11 @@
 
 use ark_bn254::G1Projective;
 use ark_ec::CurveGroup;
-use shardproof_verifier::encoding::Reader;
+use shardproof_verifier::encoding::{Reader, write_scalar};
 use shardproof_verifier::{DecodeError, Fr, G1Affine};
 
 use super::basis::Extra;
+use super::powers::{self, Layout};
 use super::{Basis, pst};
 use crate::{Place, Refusal, Step};
 
@@ -14,6 +15,10 @@ use crate::{Place, Refusal, Step};
 pub enum Stage {
     /// PST: commit to one quotient for each of the chunk's variables.
     Quotients,
+    /// Powers of tau: bind the variables that number the chunk's blocks.
+    Fold,
+    /// Powers of tau: divide each block by `Y − ξ`.
+    Divide { xi: Fr },
 }
 
 /// A chunk's part of one barrier of an opening.
@@ -34,26 +39,38 @@ impl Share {
 impl Stage {
     pub fn step(&self) -> Step {
         match self {
-            Self::Quotients => Step::Open,
+            Self::Fold => Step::Fold,
+            Self::Quotients | Self::Divide { .. } => Step::Open,
         }
     }
 
-    /// Whether a chunk at `place`, which exists, can be asked this.
-    pub(crate) fn fits(&self, _place: Place) -> bool {
-        true
-    }
-
     /// It ends a query, and PST's one stage takes no bytes.
-    pub(crate) fn write(&self, _out: &mut Vec<u8>) {}
-
-    pub(crate) fn read(_from: &mut Reader) -> Result<Self, DecodeError> {
-        Ok(Self::Quotients)
+    pub(crate) fn write(&self, out: &mut Vec<u8>) {
+        match self {
+            Self::Quotients => {}
+            Self::Fold => out.push(1),
+            Self::Divide { xi } => {
+                out.push(2);
+                write_scalar(out, xi);
+            }
+        }
     }
 
-    /// How many points and scalars a share has, at a place that this fits.
+    pub(crate) fn read(from: &mut Reader) -> Result<Self, DecodeError> {
+        match from.bytes() {
+            Err(_) => Ok(Self::Quotients),
+            Ok([1]) => Ok(Self::Fold),
+            Ok([2]) => Ok(Self::Divide { xi: from.scalar()? }),
+            Ok(_) => Err(DecodeError::Header("stage")),
+        }
+    }
+
+    /// How many points and scalars a share has, at a place that exists.
     pub(super) fn shape(&self, place: Place) -> (usize, usize) {
         match self {
             Self::Quotients => (place.log_chunk.into(), 0),
+            Self::Fold => (0, 1 << Layout::of(place).log_width()),
+            Self::Divide { .. } => (1, 1 << Layout::of(place).log_blocks()),
         }
     }
 
@@ -63,18 +80,22 @@ impl Stage {
         Ok(Share { points, scalars: from.list(scalars, Reader::scalar)? })
     }
 
-    /// The share of a chunk that this fits, whose `column` is to be opened at its own `point`.
+    /// The share of a chunk whose `column` is to be opened at its own `point`.
     /// The column continues with zeros.
     pub fn answer(
         &self,
-        _place: Place,
+        place: Place,
         column: Vec<Fr>,
         point: &[Fr],
         basis: Option<&Basis>,
     ) -> Result<Share, Refusal> {
-        match (self, basis.map(|basis| &basis.extra)) {
-            (Self::Quotients, Some(Extra::Pst(bases))) => {
+        match (self, basis.map(|basis| (basis.rows(), &basis.extra))) {
+            (Self::Quotients, Some((_, Extra::Pst(bases)))) => {
                 Ok(Share { points: pst::quotients(column, point, bases), scalars: Vec::new() })
+            }
+            (Self::Fold, _) => Ok(powers::fold(Layout::of(place), &column, point)),
+            (Self::Divide { xi }, Some((rows, Extra::Powers(block)))) => {
+                Ok(powers::divide(Layout::of(place), column, *xi, block.as_ref().unwrap_or(rows)))
             }
             _ => Err(Refusal::MalformedBasis),
         }

@@ -1,6 +1,7 @@
 //! The verifier's side of a commitment scheme. The rest of the verifier mixes its columns into one,
 //! and asks here whether that column has the claimed value at a point.
 
+pub mod powers;
 pub mod pst;
 
 use ark_bn254::{Bn254, G1Projective};
@@ -8,7 +9,7 @@ use ark_ec::pairing::Pairing;
 use ark_ec::{AffineRepr, CurveGroup};
 use ark_ff::{AdditiveGroup, Zero};
 
-use crate::encoding::{G1_BYTES, Reader, write_g1, write_g2};
+use crate::encoding::{G1_BYTES, Reader, SCALAR_BYTES, write_g1, write_g2};
 use crate::{DecodeError, Fr, G1Affine, G2Affine, Transcript};
 
 /// What a verifier needs of the setup. It is the last part of a key, and names the scheme.
@@ -16,6 +17,8 @@ use crate::{DecodeError, Fr, G1Affine, G2Affine, Transcript};
 pub enum OpeningKey {
     /// `τ_i·G2` for each variable, lowest first.
     Pst(Vec<G2Affine>),
+    /// Two powers of tau.
+    Powers(Box<powers::Key>),
 }
 
 /// The last part of a proof.
@@ -23,6 +26,8 @@ pub enum OpeningKey {
 pub enum Opening {
     /// One quotient commitment a variable, lowest first.
     Pst(Vec<G1Affine>),
+    /// Seven points and six scalars, for any size.
+    Powers(Box<powers::Opening>),
 }
 
 impl OpeningKey {
@@ -30,11 +35,16 @@ impl OpeningKey {
     pub fn write(&self, out: &mut Vec<u8>) {
         match self {
             Self::Pst(tau) => tau.iter().for_each(|point| write_g2(out, point)),
+            Self::Powers(key) => key.write(out),
         }
     }
 
     /// Accepts exactly what [`Self::write`] writes for columns of `2^log_rows` rows.
     pub fn read(from: &mut Reader, log_rows: u8) -> Result<Self, DecodeError> {
+        if from.rest().starts_with(&powers::TAG) {
+            from.bytes::<SCALAR_BYTES>()?;
+            return Ok(Self::Powers(powers::Key::read(from, log_rows)?.into()));
+        }
         from.list(log_rows.into(), Reader::g2).map(Self::Pst)
     }
 
@@ -42,6 +52,7 @@ impl OpeningKey {
     pub fn opening_bytes(&self) -> usize {
         match self {
             Self::Pst(tau) => G1_BYTES.saturating_mul(tau.len()),
+            Self::Powers(_) => powers::OPENING_BYTES,
         }
     }
 
@@ -49,6 +60,7 @@ impl OpeningKey {
     pub fn read_opening(&self, from: &mut Reader) -> Result<Opening, DecodeError> {
         match self {
             Self::Pst(tau) => from.list(tau.len(), Reader::g1).map(Opening::Pst),
+            Self::Powers(_) => Ok(Opening::Powers(powers::Opening::read(from)?.into())),
         }
     }
 
@@ -58,6 +70,8 @@ impl OpeningKey {
             (Self::Pst(tau), Opening::Pst(quotients)) => {
                 [tau.len(), quotients.len()] == [usize::from(log_rows); 2]
             }
+            (Self::Powers(key), Opening::Powers(_)) => key.stride <= log_rows,
+            _ => false,
         }
     }
 
@@ -65,7 +79,7 @@ impl OpeningKey {
     /// The transcript must have absorbed everything that those three follow from.
     pub fn opens(
         &self,
-        _transcript: Transcript,
+        transcript: Transcript,
         commitment: G1Affine,
         value: Fr,
         point: &[Fr],
@@ -75,6 +89,10 @@ impl OpeningKey {
             (Self::Pst(tau), Opening::Pst(quotients)) => {
                 pst::opens(tau, commitment, value, G1Affine::generator(), point, quotients)
             }
+            (Self::Powers(key), Opening::Powers(opening)) => {
+                key.holds(commitment, value, point, opening, &opening.challenges(transcript))
+            }
+            _ => false,
         }
     }
 
@@ -82,6 +100,7 @@ impl OpeningKey {
     pub(crate) fn solidity(&self) -> (String, &'static str) {
         let (own, name) = match self {
             Self::Pst(_) => (include_str!("../../../../contracts/Pst.sol"), "Pst"),
+            Self::Powers(_) => (include_str!("../../../../contracts/Powers.sol"), "Powers"),
         };
         let shared = [
             include_str!("../../../../contracts/Curve.sol"),
@@ -96,6 +115,7 @@ impl Opening {
     pub fn write(&self, out: &mut Vec<u8>) {
         match self {
             Self::Pst(quotients) => quotients.iter().for_each(|point| write_g1(out, point)),
+            Self::Powers(opening) => opening.write(out),
         }
     }
 }

@@ -16,7 +16,7 @@ use shardproof_kernels::{Bases, FixedBase, Kernel};
 use shardproof_verifier::encoding::{G1_BYTES, G2_BYTES, Reader, write_g2};
 use shardproof_verifier::{Fr, G1Affine, G2Affine, MAX_LOG_ROWS};
 
-use crate::commitment::setup::checked_points;
+use crate::commitment::setup::{checked_points, read_points};
 use crate::multilinear::{eq_at, eq_table};
 
 const FORMAT: Format = Format { name: "setup", magic: *b"SHPFsrs\0", version: 1 };
@@ -147,15 +147,9 @@ impl PstSetup {
 
     /// Some of a level's points, encoded. Those of a chunk's rows are its basis.
     pub fn point_bytes(&self, level: u8, range: Range<u64>) -> Result<Vec<u8>> {
-        let (mut next, end) = (range.start as usize * G1_BYTES, range.end as usize * G1_BYTES);
-        let (mut bytes, block) = (Vec::with_capacity(end - next), G1_BYTES << LOG_BLOCK);
-        while next < end {
-            let read = self.file.read(self.levels[usize::from(level)][next / block])?;
-            let wanted = &read[next % block..][..(block - next % block).min(end - next)];
-            bytes.extend_from_slice(wanted);
-            next += wanted.len();
-        }
-        Ok(bytes)
+        read_points(range, 1 << LOG_BLOCK, |block| {
+            self.file.read(self.levels[usize::from(level)][block])
+        })
     }
 
     /// Some of a level's points.

@@ -1,9 +1,13 @@
 //! All that the suite knows of commitment schemes: a reference prover that knows the setup's
 //! secrets, so that a commitment is one multiplication, and changes to keys and openings.
 
+pub mod powers;
+
 use ark_ec::{AffineRepr, CurveGroup};
 use ark_ff::{AdditiveGroup, Field};
 use shardproof_prover::{PstSetup, Scheme};
+use shardproof_verifier::encoding::G1_BYTES;
+use shardproof_verifier::opening::powers::Key;
 use shardproof_verifier::opening::{Opening, OpeningKey};
 use shardproof_verifier::{Fr, G1Affine, G2Affine, Transcript};
 
@@ -11,34 +15,38 @@ use shardproof_verifier::{Fr, G1Affine, G2Affine, Transcript};
 #[derive(Clone)]
 pub enum Secrets {
     Pst(Vec<Fr>),
+    Powers(powers::Prover),
 }
 
 impl Secrets {
     pub fn new(scheme: Scheme, log_rows: u8) -> Self {
         match scheme {
             Scheme::Pst => Self::Pst(PstSetup::insecure_secrets(log_rows, 1)),
+            Scheme::Powers => Self::Powers(powers::Prover::new(log_rows, None)),
         }
     }
 
     pub fn key(&self) -> OpeningKey {
         match self {
             Self::Pst(tau) => OpeningKey::Pst(tau.iter().copied().map(in_g2).collect()),
+            Self::Powers(prover) => OpeningKey::Powers(prover.key().into()),
         }
     }
 
     pub fn commit(&self, column: &[Fr]) -> G1Affine {
         match self {
             Self::Pst(tau) => in_g1(evaluate(column, tau)),
+            Self::Powers(prover) => prover.commit(column),
         }
     }
 
     /// `claimed` is what the verifier takes the column to be at `point`.
     pub fn open(
         &self,
-        _transcript: Transcript,
+        transcript: Transcript,
         column: &[Fr],
         point: &[Fr],
-        _claimed: Fr,
+        claimed: Fr,
     ) -> Opening {
         match self {
             Self::Pst(tau) => {
@@ -48,13 +56,21 @@ impl Secrets {
                 let quotient = |i| in_g1(at(i, Fr::ONE) - at(i, Fr::ZERO));
                 Opening::Pst((0..point.len()).map(quotient).collect())
             }
+            Self::Powers(prover) => {
+                let (opening, _) =
+                    prover.open(|sent| sent.challenges(transcript.clone()), column, point, claimed);
+                Opening::Powers(opening.into())
+            }
         }
     }
 }
 
 /// How much of the end of an opening is points. Whatever comes before them is scalars.
 pub(crate) fn point_bytes(key: &OpeningKey) -> usize {
-    key.opening_bytes()
+    match key {
+        OpeningKey::Pst(_) => key.opening_bytes(),
+        OpeningKey::Powers(_) => 7 * G1_BYTES,
+    }
 }
 
 /// Each field of the key, changed.
@@ -69,19 +85,30 @@ pub(crate) fn changed_keys(key: &OpeningKey) -> Vec<(String, OpeningKey)> {
             };
             (0..tau.len()).map(change).collect()
         }
+        OpeningKey::Powers(key) => [
+            ("tau moved", Key { tau: moved(key.tau), ..**key }),
+            ("tau^b moved", Key { tau_b: moved(key.tau_b), ..**key }),
+            ("the stride halved", Key { stride: key.stride / 2, ..**key }),
+        ]
+        .into_iter()
+        .filter(|(_, other)| *other != **key)
+        .map(|(how, key)| (how.into(), OpeningKey::Powers(key.into())))
+        .collect(),
     }
 }
 
 /// Gives it the shape of a key for twice the rows.
 pub(crate) fn add_key_variable(key: &mut OpeningKey) {
-    let OpeningKey::Pst(tau) = key;
-    tau.push(G2Affine::generator());
+    if let OpeningKey::Pst(tau) = key {
+        tau.push(G2Affine::generator());
+    }
 }
 
 /// Gives it the shape of an opening for twice the rows.
 pub(crate) fn add_variable(opening: &mut Opening) {
-    let Opening::Pst(quotients) = opening;
-    quotients.push(G1Affine::identity());
+    if let Opening::Pst(quotients) = opening {
+        quotients.push(G1Affine::identity());
+    }
 }
 
 /// A column as a multilinear polynomial.
