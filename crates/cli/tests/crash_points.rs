@@ -19,6 +19,7 @@ use shardproof_lab::rogue::{Event, Record};
 use shardproof_lab::tenant::{Proved, Tenant};
 use shardproof_protocol::api::{Credit, ErrorCode, Receipt, WorkerReceipt};
 use shardproof_protocol::{Identity, Tally};
+use shardproof_prover::Scheme;
 use tempfile::TempDir;
 use tokio::time::timeout;
 
@@ -38,9 +39,9 @@ struct Rig {
 }
 
 impl Rig {
-    async fn start(gates: u64, lie: Option<&str>) -> Self {
+    async fn start(scheme: Scheme, gates: u64, lie: Option<&str>) -> Self {
         let (binary, dir) = (Path::new(env!("CARGO_BIN_EXE_shardproof")), TempDir::new().unwrap());
-        let setup = OneMachine::new(binary, dir.path()).setup(gates).unwrap();
+        let setup = OneMachine::new(binary, dir.path()).setup_under(scheme, gates).unwrap();
         let mut plan = ClusterConfig::new(binary, dir.path(), setup, vec!["tenant".into()]);
         let fuse = dir.path().join("fuse");
         // A hedge repeats work on purpose, and would hide work that a crash repeats.
@@ -169,16 +170,21 @@ impl Rig {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn no_crash_shows_a_second_challenge_or_redoes_a_chunk() {
-    crash_at_every_write(GATES_FOR_A_BLOB_A_SLICE, CHUNKS).await;
+    crash_at_every_write(Scheme::Pst, GATES_FOR_A_BLOB_A_SLICE, CHUNKS).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn nor_does_one_while_small_slices_share_blobs() {
-    crash_at_every_write(GATES, 1).await;
+    crash_at_every_write(Scheme::Pst, GATES, 1).await;
 }
 
-async fn crash_at_every_write(gates: u64, least_blobs: u64) {
-    let rig = Rig::start(gates, None).await;
+#[tokio::test(flavor = "multi_thread")]
+async fn nor_does_one_under_powers_of_tau() {
+    crash_at_every_write(Scheme::Powers, GATES, 1).await;
+}
+
+async fn crash_at_every_write(scheme: Scheme, gates: u64, least_blobs: u64) {
+    let rig = Rig::start(scheme, gates, None).await;
     let (mut jobs, mut barriers) = (0, 0);
     let mut check = async |Proved { status, .. }| {
         assert_eq!((status.tries, status.attempts), (1, 1));
@@ -212,21 +218,31 @@ async fn crash_at_every_write(gates: u64, least_blobs: u64) {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn no_crash_during_blame_lets_a_liar_go_or_shows_a_challenge_without_a_verdict() {
-    crash_at_every_write_with_a_liar("lie:helper").await;
+    crash_at_every_write_with_a_liar(Scheme::Pst, "lie:helper").await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn nor_does_one_while_a_false_opening_is_repaired_in_place() {
-    crash_at_every_write_with_a_liar("lie:open").await;
+    crash_at_every_write_with_a_liar(Scheme::Pst, "lie:open").await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn nor_does_one_while_a_malformed_answer_is_replayed_at_once() {
-    crash_at_every_write_with_a_liar("malformed").await;
+    crash_at_every_write_with_a_liar(Scheme::Pst, "malformed").await;
 }
 
-async fn crash_at_every_write_with_a_liar(lie: &str) {
-    let rig = Rig::start(GATES, Some(lie)).await;
+#[tokio::test(flavor = "multi_thread")]
+async fn nor_does_one_while_a_false_fold_is_traced() {
+    crash_at_every_write_with_a_liar(Scheme::Powers, "lie:fold").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn nor_does_one_while_a_false_division_is_repaired_in_place() {
+    crash_at_every_write_with_a_liar(Scheme::Powers, "lie:open").await;
+}
+
+async fn crash_at_every_write_with_a_liar(scheme: Scheme, lie: &str) {
+    let rig = Rig::start(scheme, GATES, Some(lie)).await;
     let (operator, mut verdicts) = (rig.cluster.operator().unwrap(), 0);
     let mut check = async |proved: Proved| {
         let batch = proved.status.batch;

@@ -134,6 +134,13 @@ fn jobs_outlive_the_leader() {
 }
 
 #[test]
+fn under_powers_of_tau_a_market_gets_the_proofs_of_one_machine() {
+    let market = "--workers 8 --scenario market --tenants 3 --load 0.6 --capacity-jobs 4";
+    let report = bench(12, &format!("{market} --scheme powers --check-local"));
+    assert!(report["equal_to_local"] == 12 && struck(&report, "straggler") > 0, "{report}");
+}
+
+#[test]
 fn every_tenant_of_a_market_is_served() {
     let report =
         bench(12, "--workers 8 --scenario market --tenants 3 --load 0.6 --capacity-jobs 4");

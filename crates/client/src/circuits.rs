@@ -5,6 +5,7 @@ use std::path::Path;
 use reqwest::Method;
 use shardproof_circuit::Digest;
 use shardproof_protocol::api::{ApiError, CircuitInfo, ErrorCode, Registration};
+use shardproof_prover::Scheme;
 use shardproof_verifier::VerifyingKey;
 
 use crate::plain::{FileTail, hash_file};
@@ -24,6 +25,22 @@ impl Client {
         chunk_size: Option<u64>,
         progress: impl Fn(&Registration),
     ) -> Result<CircuitInfo, Error> {
+        self.register_under(None, file, chunk_size, progress).await
+    }
+
+    /// As [`Self::register`], with a commitment scheme. Without one, the service uses its first setup.
+    pub async fn register_under(
+        &self,
+        scheme: Option<Scheme>,
+        file: &Path,
+        chunk_size: Option<u64>,
+        progress: impl Fn(&Registration),
+    ) -> Result<CircuitInfo, Error> {
+        let asked = [
+            scheme.map(|scheme| format!("scheme={scheme}")),
+            chunk_size.map(|size| format!("chunk_size={size}")),
+        ];
+        let query = asked.into_iter().flatten().collect::<Vec<_>>().join("&");
         let id = hash_file(file).await?;
         let status = format!("/v1/circuits/{id}?wait_ms={PROGRESS_MS}&check=true");
         let mut sends = 0;
@@ -36,25 +53,20 @@ impl Client {
                             && sends == 0) =>
                 {
                     sends += 1;
-                    self.transport.repeat(|| self.send_circuit(file, chunk_size)).await?
+                    self.transport.repeat(|| self.send_circuit(file, &query)).await?
                 }
                 result => result?,
             };
             progress(&registration);
             if let Registration::Ready(info) = registration {
-                info.check_chunk_size(chunk_size)?;
+                info.check_cut(scheme, chunk_size)?;
                 return Ok(info);
             }
         }
     }
 
-    async fn send_circuit(
-        &self,
-        file: &Path,
-        chunk_size: Option<u64>,
-    ) -> Result<Registration, Error> {
-        let query = chunk_size.map(|size| format!("?chunk_size={size}")).unwrap_or_default();
-        let (path, tail) = (format!("/v1/circuits{query}"), FileTail::open(file, 0).await?);
+    async fn send_circuit(&self, file: &Path, query: &str) -> Result<Registration, Error> {
+        let (path, tail) = (format!("/v1/circuits?{query}"), FileTail::open(file, 0).await?);
         parse(&self.transport.once(Method::POST, &path, |request| tail.attach(request)).await?)
     }
 

@@ -11,6 +11,7 @@ use shardproof_circuit::generate::{Generator, Kind};
 use shardproof_client::{Client, SubmitOptions};
 use shardproof_protocol::Address;
 use shardproof_protocol::api::{JobState, WorkerState};
+use shardproof_prover::Scheme;
 use shardproof_verifier::Fr;
 
 use crate::bench::read_logs;
@@ -42,10 +43,14 @@ pub struct Summary {
 }
 
 impl Demo {
-    /// `dir` is an empty folder with an absolute path.
-    pub async fn start(binary: &Path, dir: &Path) -> Result<Self> {
+    /// `dir` is an empty folder with an absolute path. Without a `ptau` file, the powers of tau come from a seed.
+    pub async fn start(binary: &Path, dir: &Path, ptau: Option<&Path>) -> Result<Self> {
         let start = Instant::now();
-        let setup = OneMachine::new(binary, dir).setup(GATES)?;
+        let machine = OneMachine::new(binary, dir);
+        let setup = match ptau {
+            Some(ptau) => machine.setup_from_ptau(ptau, GATES)?,
+            None => machine.setup_under(Scheme::Powers, GATES)?,
+        };
         let mut plan = ClusterConfig::new(binary, dir, setup, vec![TENANT.into()]);
         plan.worker_flags = vec!["--threads".into(), "1".into()];
         let cluster = Cluster::start(plan).await?;

@@ -9,14 +9,19 @@ use shardproof_circuit::generate::Kind;
 use shardproof_lab::rogue::{Behaviour, Control, Event, Log, Pact, Rogue, Script, read_log};
 use shardproof_protocol::{Order, Reply};
 use shardproof_prover::fixture::Fixture;
-use shardproof_prover::{Answer, Check, History, Progress, Query, Schedule, Step};
+use shardproof_prover::{Answer, Check, History, Progress, Query, Schedule, Scheme, Step};
 use shardproof_verifier::verify;
 use shardproof_worker::fixture::{Harness, ROOMY, Store, core, request};
 
-static CUT: LazyLock<Fixture> = LazyLock::new(|| Fixture::generated(Kind::Random, 64, 0, 4));
+/// For conduct that no commitment scheme affects.
+static CUT: LazyLock<Fixture> = LazyLock::new(|| CUTS[0].clone());
+static CUTS: LazyLock<[Fixture; 2]> = LazyLock::new(|| {
+    Scheme::ALL.map(|scheme| Fixture::generated_under(scheme, Kind::Random, 64, 0, 4))
+});
 
 /// One rogue for each of the four chunks.
 struct Gang {
+    cut: &'static Fixture,
     members: Vec<Harness<Rogue>>,
     log: Log,
 }
@@ -28,42 +33,49 @@ struct Attempt {
     lies: Vec<(usize, Step)>,
 }
 
-fn rogue(seed: u8, script: impl Script + 'static, pact: &Pact, log: &Log) -> Harness<Rogue> {
-    Harness::new(Rogue::new(core(seed, ROOMY), script, pact.clone(), log.clone()), Store::of(&CUT))
+fn rogue(
+    cut: &Fixture,
+    seed: u8,
+    script: impl Script + 'static,
+    pact: &Pact,
+    log: &Log,
+) -> Harness<Rogue> {
+    Harness::new(Rogue::new(core(seed, ROOMY), script, pact.clone(), log.clone()), Store::of(cut))
 }
 
 fn loner(behaviour: &str) -> Harness<Rogue> {
-    rogue(0, vec![behaviour.parse().unwrap()], &Pact::in_memory(), &Log::in_memory())
+    rogue(&CUT, 0, vec![behaviour.parse().unwrap()], &Pact::in_memory(), &Log::in_memory())
 }
 
-fn is_lie(chunk: u32, query: &Query, reply: &Reply) -> bool {
-    let request = request(&CUT, chunk, query.clone());
-    Store::of(&CUT).judge(&request).convict(&request, reply).unwrap().is_some()
+fn is_lie(cut: &Fixture, chunk: u32, query: &Query, reply: &Reply) -> bool {
+    let request = request(cut, chunk, query.clone());
+    Store::of(cut).judge(&request).convict(&request, reply).unwrap().is_some()
 }
 
 impl Gang {
-    fn new(behaviours: [Behaviour; 4], pact: &Pact) -> Self {
+    fn new(cut: &'static Fixture, behaviours: [Behaviour; 4], pact: &Pact) -> Self {
         let log = Log::in_memory();
-        let member = |(seed, behaviour)| rogue(seed, vec![behaviour], pact, &log);
-        Self { members: (0..).zip(behaviours).map(member).collect(), log }
+        let member = |(seed, behaviour)| rogue(cut, seed, vec![behaviour], pact, &log);
+        Self { cut, members: (0..).zip(behaviours).map(member).collect(), log }
     }
 
-    fn with(behaviour: Behaviour) -> Self {
+    fn with(cut: &'static Fixture, behaviour: Behaviour) -> Self {
         let honest = Behaviour::Honest;
-        Self::new([honest, behaviour, honest, honest], &Pact::in_memory())
+        Self::new(cut, [honest, behaviour, honest, honest], &Pact::in_memory())
     }
 
     /// Takes each first reply, and stops where a coordinator would see at once that it cannot go on.
     fn attempt(&mut self) -> Attempt {
-        let mut combiner = CUT.combiner(Schedule(vec![1, 2]));
+        let cut = self.cut;
+        let mut combiner = cut.combiner(Schedule(vec![1, 2]));
         let (mut history, mut lies, mut convicted) = (Vec::new(), Vec::new(), BTreeSet::new());
         let verified = loop {
             let (query, mut answers) = (combiner.query().clone(), Vec::new());
             for (chunk, member) in (0..).zip(&mut self.members) {
-                let asked = request(&CUT, chunk, query.clone());
+                let asked = request(cut, chunk, query.clone());
                 let mut replies = member.ask(&asked);
                 replies.retain(|reply| reply.request() == asked.digest());
-                if replies.iter().any(|reply| is_lie(chunk, &query, reply)) {
+                if replies.iter().any(|reply| is_lie(cut, chunk, &query, reply)) {
                     lies.push((chunk as usize, query.step()));
                     convicted.insert(asked.digest());
                 }
@@ -81,7 +93,7 @@ impl Gang {
             match progress {
                 Progress::Next(next) => combiner = next,
                 Progress::Done(proof) => {
-                    break verify(&CUT.key.verifying, &CUT.public, &proof).is_ok();
+                    break verify(&cut.key.verifying, &cut.public, &proof).is_ok();
                 }
             }
         };
@@ -93,11 +105,13 @@ impl Gang {
 
 #[test]
 fn each_kind_of_lie_spoils_the_attempt_and_is_logged() {
-    assert!(Gang::with(Behaviour::Honest).attempt().verified);
-    for behaviour in Behaviour::LIES {
-        assert_eq!(behaviour.to_string().parse(), Ok(behaviour));
-        let attempt = Gang::with(behaviour).attempt();
-        assert!(!attempt.verified && !attempt.lies.is_empty(), "{behaviour}");
+    for cut in &*CUTS {
+        assert!(Gang::with(cut, Behaviour::Honest).attempt().verified);
+        for behaviour in Behaviour::lies_under(cut.key.scheme()) {
+            assert_eq!(behaviour.to_string().parse(), Ok(behaviour));
+            let attempt = Gang::with(cut, behaviour).attempt();
+            assert!(!attempt.verified && !attempt.lies.is_empty(), "{behaviour}");
+        }
     }
 }
 
@@ -108,24 +122,29 @@ fn the_careful_liars_pass_the_checks_that_they_are_meant_to() {
         (Behaviour::ZeroHelper, Check::SumCheck),
         (Behaviour::OtherWitness, Check::Evaluation),
     ] {
-        let history = Gang::with(behaviour).attempt().history;
-        assert_eq!(CUT.localize(history), [(1, first_to_fail)]);
+        for cut in &*CUTS {
+            let history = Gang::with(cut, behaviour).attempt().history;
+            assert_eq!(cut.localize(history), [(1, first_to_fail)]);
+        }
     }
 }
 
 #[test]
 fn cancelling_errors_leave_a_valid_proof() {
     use Behaviour::{CancelDown, CancelUp, Honest};
-    let attempt = Gang::new([CancelUp, Honest, CancelDown, Honest], &Pact::in_memory()).attempt();
-    assert!(attempt.verified);
-    assert_eq!(attempt.lies, [(0, Step::Open), (2, Step::Open)]);
+    for cut in &*CUTS {
+        let attempt =
+            Gang::new(cut, [CancelUp, Honest, CancelDown, Honest], &Pact::in_memory()).attempt();
+        assert!(attempt.verified);
+        assert_eq!(attempt.lies, [(0, Step::Open), (2, Step::Open)]);
+    }
 }
 
 #[test]
 fn spoilers_spend_one_colluder_an_attempt() {
     let folder = tempfile::tempdir().unwrap();
     for pact in [Pact::in_memory(), Pact::in_folder(folder.path().into()).unwrap()] {
-        let mut gang = Gang::new([Behaviour::Spoiler; 4], &pact);
+        let mut gang = Gang::new(&CUT, [Behaviour::Spoiler; 4], &pact);
         for (turn, step) in
             [Step::Wires, Step::Helper, Step::Rounds, Step::Rounds].into_iter().enumerate()
         {
@@ -140,12 +159,12 @@ fn spoilers_spend_one_colluder_an_attempt() {
 
 #[test]
 fn spoilers_agree_on_a_lie() {
-    let mut gang = Gang::new([Behaviour::Spoiler; 4], &Pact::in_memory());
+    let mut gang = Gang::new(&CUT, [Behaviour::Spoiler; 4], &Pact::in_memory());
     let mut ask = |member: usize, query: &Query| {
         gang.members[member].ask(&request(&CUT, 0, query.clone())).remove(0)
     };
     let [one, other] = [0, 1].map(|member| ask(member, &Query::Wires));
-    assert!(is_lie(0, &Query::Wires, &one) && one.answer() == other.answer());
+    assert!(is_lie(&CUT, 0, &Query::Wires, &one) && one.answer() == other.answer());
 }
 
 #[test]
@@ -158,7 +177,7 @@ fn delays_take_the_time_that_they_say_and_tell_no_lie() {
         member.assign(&request(&CUT, 1, Query::Wires), 1);
         let replies = member.ask(&request(&CUT, 0, Query::Wires));
         assert_eq!((replies.len(), member.now), (2, two_requests));
-        assert!(!is_lie(0, &Query::Wires, &replies[1]));
+        assert!(!is_lie(&CUT, 0, &Query::Wires, &replies[1]));
     }
     let mut hasty = loner("garbage");
     assert_eq!(hasty.ask(&request(&CUT, 0, Query::Wires)).len(), 1);
@@ -183,7 +202,8 @@ fn a_control_file_turns_an_honest_worker_and_the_log_shows_it() {
     let folder = tempfile::tempdir().unwrap();
     let [control, log] = ["control", "log"].map(|name| folder.path().join(name));
     let script = Control { file: Some(control.clone()), otherwise: Vec::new() };
-    let mut member = rogue(0, script, &Pact::in_memory(), &Log::open(Some(&log), true).unwrap());
+    let mut member =
+        rogue(&CUT, 0, script, &Pact::in_memory(), &Log::open(Some(&log), true).unwrap());
     member.ask(&request(&CUT, 0, Query::Wires));
     std::fs::write(control, "slow:2, lie:wires\n").unwrap();
     for chunk in [0, 1] {

@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 
 use anyhow::{Context, Result, ensure};
+use shardproof_prover::Scheme;
 
 /// Every cluster of the lab has the setup of this seed, so its proofs can be made again anywhere.
 const INSECURE_SEED: &str = "1";
@@ -19,15 +20,26 @@ impl OneMachine {
         Self { binary: binary.to_owned(), dir: dir.to_owned() }
     }
 
-    /// The insecure setup for up to `gates` gates, made unless it is there.
+    /// Under PST.
     pub fn setup(&self, gates: u64) -> Result<PathBuf> {
-        let path = self.dir.join(format!("insecure-{gates}.srs"));
+        self.setup_under(Scheme::Pst, gates)
+    }
+
+    /// The insecure setup for up to `gates` gates, made unless it is there.
+    pub fn setup_under(&self, scheme: Scheme, gates: u64) -> Result<PathBuf> {
+        let path = self.dir.join(format!("insecure-{scheme}-{gates}.srs"));
         if !path.exists() {
             let mut setup = self.command("setup");
             setup.args(["--gates", &gates.to_string(), "--insecure-seed", INSECURE_SEED]);
-            run(setup.arg("--out").arg(&path))?;
+            run(setup.args(["--scheme", &scheme.to_string(), "--out"]).arg(&path))?;
         }
         Ok(path)
+    }
+
+    pub fn setup_from_ptau(&self, ptau: &Path, gates: u64) -> Result<PathBuf> {
+        let (path, mut setup) = (self.dir.join("public.srs"), self.command("setup"));
+        setup.args(["--gates", &gates.to_string(), "--ptau"]).arg(std::path::absolute(ptau)?);
+        run(setup.arg("--out").arg(&path)).map(|()| path)
     }
 
     pub fn keygen(&self, setup: &Path, circuit: &Path) -> Result<()> {

@@ -7,8 +7,7 @@ use shardproof_circuit::Digest;
 use shardproof_prover::PstSetup;
 
 use crate::output::{Outcome, Output};
-use crate::progress::phase;
-use crate::size;
+use crate::{progress, size};
 
 /// Make a setup whose secrets nobody knows, so long as one participant is honest.
 #[derive(clap::Args)]
@@ -157,4 +156,9 @@ fn unused(path: &Path) -> Result<&Path> {
 
 fn named(path: &Path) -> impl FnOnce() -> String {
     || path.display().to_string()
+}
+
+fn phase(what: &str, length: u64) -> Box<dyn Fn(u64) + Sync> {
+    let bar = progress::bar(what, length);
+    Box::new(move |steps| bar.inc(steps))
 }

@@ -2,6 +2,7 @@ use std::path::PathBuf;
 
 use anyhow::Result;
 use shardproof_client::Registration;
+use shardproof_prover::Scheme;
 
 use crate::output::{Outcome, Output};
 use crate::{files, progress, service::Service, size};
@@ -15,6 +16,9 @@ pub struct Args {
     /// Gates a chunk, a power of two [default: what suits the fleet].
     #[arg(long, value_parser = size::parse::<u64>)]
     chunk_size: Option<u64>,
+    /// The commitment scheme: pst or powers [default: that of the service's first setup].
+    #[arg(long)]
+    scheme: Option<Scheme>,
     /// Where to write the verifying key.
     #[arg(long)]
     key: Option<PathBuf>,
@@ -35,7 +39,7 @@ pub fn run(args: Args, output: Output) -> Result<Outcome> {
                 bar.set_position(chunks_done.into());
             }
         };
-        let info = client.register(&args.circuit, args.chunk_size, show).await?;
+        let info = client.register_under(args.scheme, &args.circuit, args.chunk_size, show).await?;
         if let Some(path) = &args.key {
             files::write(path, &client.verifying_key(info.id).await?.to_bytes())?;
         }

@@ -61,5 +61,9 @@ pub fn run(args: Args, output: Output) -> Result<Outcome> {
 fn import(path: &Path, log_rows: u8, out: &Path) -> Result<Ptau> {
     let file = File::open(path)?;
     let bytes = file.metadata()?.len();
-    Ok(import_ptau(file, bytes, log_rows, out, &progress::phase)?)
+    let phase = |what: &str, length| -> Box<dyn Fn(u64) + Sync> {
+        let bar = progress::unlogged_bar(what, length);
+        Box::new(move |steps| bar.inc(steps))
+    };
+    Ok(import_ptau(file, bytes, log_rows, out, &phase)?)
 }

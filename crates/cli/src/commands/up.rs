@@ -8,6 +8,7 @@ use shardproof_local::cluster::credentials::CA;
 use shardproof_local::cluster::{Cluster, ClusterConfig, Role};
 use shardproof_local::one_machine::OneMachine;
 use shardproof_local::ready::await_workers;
+use shardproof_prover::Scheme;
 
 use crate::output::{Outcome, Output};
 use crate::signals::until_stopped;
@@ -26,7 +27,7 @@ pub struct Args {
     /// More than one run on etcd and S3, which scripts/install provides.
     #[arg(long, default_value = "1", value_parser = size::parse::<usize>)]
     coordinators: usize,
-    /// The setup to use [default: an insecure one, for circuits of up to --gates].
+    /// The setup to use [default: insecure powers of tau, for circuits of up to --gates].
     #[arg(long)]
     srs: Option<PathBuf>,
     #[arg(long, default_value = "2^20", value_parser = size::parse::<u64>, conflicts_with = "srs")]
@@ -46,7 +47,10 @@ async fn serve(args: Args, output: Output) -> Result<Outcome> {
     let lock = fs::File::open(&dir)?;
     let in_use = matches!(lock.try_lock(), Err(fs::TryLockError::WouldBlock));
     ensure!(!in_use, "a cluster is up in {} already: stop it, or use another --dir", dir.display());
-    let setup = args.srs.map_or_else(|| OneMachine::new(&binary, &dir).setup(args.gates), Ok)?;
+    let setup = args.srs.map_or_else(
+        || OneMachine::new(&binary, &dir).setup_under(Scheme::Powers, args.gates),
+        Ok,
+    )?;
     let mut plan = ClusterConfig::new(&binary, &dir, setup, vec![TENANT.into()]);
     plan.coordinators = args.coordinators;
     plan.coordinator_command.extend(args.coordinator_flags);

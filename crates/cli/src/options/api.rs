@@ -37,9 +37,9 @@ impl From<ApiOptions> for HttpConfig {
 
 #[derive(clap::Args)]
 struct IntakeOptions {
-    /// The setup from which circuits' keys are generated
-    #[arg(long, env = "SHARDPROOF_SRS")]
-    srs: PathBuf,
+    /// The setup from which circuits' keys are generated. Repeat it for a second commitment scheme; the first is the default
+    #[arg(long, env = "SHARDPROOF_SRS", required = true)]
+    srs: Vec<PathBuf>,
     /// Accept a setup made from a seed, although whoever knows the seed can forge proofs
     #[arg(long, env = "SHARDPROOF_ALLOW_INSECURE_SETUP")]
     allow_insecure_setup: bool,

@@ -19,6 +19,7 @@ mod parameters;
 mod poison;
 mod restoring;
 mod resuming;
+mod schemes;
 mod service;
 mod stopped;
 mod storage;

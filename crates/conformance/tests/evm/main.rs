@@ -14,6 +14,8 @@ use shardproof_verifier::{VerifyingKey, solidity_verifier};
 use crate::chain::{Chain, PLENTY};
 
 const GAS_BUDGET: u64 = 1_500_000;
+/// Below about this, a transaction with a small proof is not even admitted.
+const CALLDATA_FLOOR: u64 = 130_000;
 const POWERS_GAS_BUDGET: u64 = 600_000;
 
 sol! {
@@ -93,7 +95,7 @@ fn running_out_of_gas_gives_no_answer() {
         let mut chain = Chain::new();
         let verifier = deploy_verifiers(&mut chain, &[&case.key])[0];
         let needed = chain.send(verifier, calldata(&case), PLENTY).tx_gas_used();
-        for gas in (needed / 4..needed).step_by(1000) {
+        for gas in (CALLDATA_FLOOR..needed).step_by(1000) {
             assert!(!chain.send(verifier, calldata(&case), gas).is_success(), "{gas}");
         }
     }

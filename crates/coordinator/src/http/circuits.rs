@@ -7,6 +7,7 @@ use futures::FutureExt;
 use serde::Deserialize;
 use shardproof_circuit::Digest;
 use shardproof_protocol::api::{CircuitInfo, ErrorCode, Registration};
+use shardproof_prover::Scheme;
 use utoipa::IntoParams;
 use utoipa_axum::{router::OpenApiRouter, routes};
 
@@ -28,6 +29,9 @@ pub fn routes() -> OpenApiRouter<Api> {
 struct Cut {
     /// Gates a chunk, a power of two. By default it suits the present fleet. It cannot be changed.
     chunk_size: Option<u64>,
+    /// The commitment scheme, `pst` or `powers`. By default that of the service's first setup. It cannot be changed.
+    #[param(value_type = Option<String>)]
+    scheme: Option<Scheme>,
 }
 
 /// Register a circuit
@@ -45,7 +49,10 @@ async fn register(
     file: Incoming,
 ) -> Answer<Json<Registration>> {
     Ok(Json(
-        api.intake.registrar.register(&api.node.leader()?, &tenant, cut.chunk_size, file).await?,
+        api.intake
+            .registrar
+            .register(&api.node.leader()?, &tenant, cut.scheme, cut.chunk_size, file)
+            .await?,
     ))
 }
 

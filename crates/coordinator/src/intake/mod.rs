@@ -11,6 +11,7 @@ mod order;
 mod packs;
 mod plain;
 mod registrar;
+mod setups;
 mod sources;
 mod spool;
 mod submission;
@@ -23,16 +24,16 @@ use std::path::PathBuf;
 use std::sync::{Arc, Mutex, atomic::Ordering};
 use std::time::Duration;
 
-use anyhow::{Context, ensure};
+use anyhow::Context;
 use shardproof_protocol::Id;
 use shardproof_protocol::api::{ApiError, ErrorCode};
-use shardproof_prover::Setup;
 use shardproof_slicing::{Slicer, blocking};
 
 use crate::{Node, ledger::UploadInfo};
 use allowance::{Allowance, Allowances};
 pub use incoming::{Incoming, Pieces};
 use registrar::Registrar;
+use setups::Setups;
 use spool::Spools;
 use upload::Progress;
 
@@ -41,7 +42,7 @@ const UPLOADS_A_TENANT: usize = 256;
 
 #[derive(Clone, Debug)]
 pub struct IntakeConfig {
-    pub srs: PathBuf,
+    pub srs: Vec<PathBuf>,
     pub allow_insecure_setup: bool,
     pub max_circuit_mib: u32,
     pub max_public_inputs: u32,
@@ -64,17 +65,11 @@ pub struct Intake {
 
 impl Intake {
     pub fn open(node: Node, config: IntakeConfig, spool: PathBuf) -> anyhow::Result<Self> {
-        let srs = config.srs.display();
-        let setup = Setup::open(&config.srs).with_context(|| format!("cannot read {srs}"))?;
-        ensure!(
-            config.allow_insecure_setup || !setup.is_insecure(),
-            "{srs} was made from a seed, so proofs could be forged: use a ceremony's setup, or \
-             pass --allow-insecure-setup for a test"
-        );
+        let setups = Setups::open(&config.srs, config.allow_insecure_setup)?;
         let spools = Spools::open(spool.clone())
             .with_context(|| format!("cannot use {}", spool.display()))?;
         Ok(Self {
-            registrar: Arc::new(Registrar::new(node.clone(), setup, spools.clone(), &config)),
+            registrar: Arc::new(Registrar::new(node.clone(), setups, spools.clone(), &config)),
             allowances: Allowances::default(),
             node,
             allow_insecure: config.allow_insecure_setup,

@@ -11,12 +11,13 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use bytes::Bytes;
 use shardproof_circuit::{Circuit, Digest, Error};
 use shardproof_protocol::api::{ApiError, CircuitInfo, ErrorCode, Registration};
-use shardproof_prover::{CutKey, Setup, cut_keys};
+use shardproof_prover::{CutKey, Scheme, Setup, cut_keys};
 use shardproof_slicing::blocking;
 use tokio::runtime::Handle;
 use tokio::sync::watch;
 
 use super::audit::audit;
+use super::setups::Setups;
 use super::spool::{Spool, Spools, disk_error};
 use super::{Allowance, Incoming, IntakeConfig, bad_request, discard, sources, store_error};
 use crate::workshop::restore;
@@ -32,7 +33,7 @@ type Standing = Result<Registration, ApiError>;
 
 pub struct Registrar {
     node: Node,
-    setup: Setup,
+    setups: Setups,
     spools: Spools,
     max_bytes: u64,
     max_public_inputs: u32,
@@ -49,17 +50,18 @@ pub struct Registrar {
 struct Order {
     tenant: String,
     id: Digest,
+    scheme: Option<Scheme>,
     chunk_size: Option<u64>,
 }
 
 impl Registrar {
-    pub fn new(node: Node, setup: Setup, spools: Spools, config: &IntakeConfig) -> Self {
+    pub fn new(node: Node, setups: Setups, spools: Spools, config: &IntakeConfig) -> Self {
         let (max_bytes, max_public_inputs) =
             (u64::from(config.max_circuit_mib) << 20, config.max_public_inputs);
         let (turn, standings, endings, auditing) = Default::default();
         Self {
             node,
-            setup,
+            setups,
             spools,
             max_bytes,
             max_public_inputs,
@@ -140,6 +142,7 @@ impl Registrar {
         self: &Arc<Self>,
         leader: &Leader,
         tenant: &str,
+        scheme: Option<Scheme>,
         chunk_size: Option<u64>,
         mut file: Incoming,
     ) -> Standing {
@@ -154,12 +157,12 @@ impl Registrar {
         let path = spool.path().to_owned();
         let id = blocking(|| Digest::of_file(path)).await.map_err(disk_error)?;
         if let Ok(Registration::Ready(info)) = self.checked_status(leader, tenant, id).await {
-            return info.check_chunk_size(chunk_size).map(|()| Registration::Ready(info));
+            return info.check_cut(scheme, chunk_size).map(|()| Registration::Ready(info));
         }
         if let Some(Ok(under_way)) = self.standing(tenant, id) {
             return Ok(under_way);
         }
-        let order = Order { tenant: tenant.into(), id, chunk_size };
+        let order = Order { tenant: tenant.into(), id, scheme, chunk_size };
         self.set(&order, Some(Ok(Registration::Queued { id })));
         tokio::spawn(self.clone().see_through(order, spool));
         Ok(Registration::Queued { id })
@@ -196,7 +199,7 @@ impl Registrar {
                 }
             }
         };
-        CircuitInfo::new(order.id, &key).check_chunk_size(order.chunk_size)?;
+        CircuitInfo::new(order.id, &key).check_cut(order.scheme, order.chunk_size)?;
         leader.add_circuit(&order.tenant, order.id, key).await
     }
 
@@ -227,6 +230,7 @@ impl Registrar {
         leader.may_add_circuit(&order.tenant, order.id, circuit.gates()).await?;
         // Witnesses are sliced for one cut, so keys that are made again must be the very same.
         let (earlier, _) = leader.known_circuit(order.id).await?;
+        let setup = self.setups.choose(earlier.map(|cut| cut.scheme).or(order.scheme))?.clone();
         let log_chunk = match (earlier, order.chunk_size) {
             (Some(cut), _) => cut.log_chunk,
             (None, Some(size)) => size.ilog2() as u8,
@@ -240,7 +244,7 @@ impl Registrar {
         }
         let (registrar, order, runtime) = (self.clone(), order.clone(), Handle::current());
         let cut = move || {
-            registrar.cut(&order, &circuit, log_chunk, |blob, bytes| {
+            registrar.cut(&order, &setup, &circuit, log_chunk, |blob, bytes| {
                 let (blobs, bytes) = (registrar.node.blobs(), Bytes::copy_from_slice(bytes));
                 registrar.node.leader().map_err(io::Error::other)?;
                 let stored = match earlier {
@@ -264,6 +268,7 @@ impl Registrar {
     fn cut(
         &self,
         order: &Order,
+        setup: &Setup,
         circuit: &Circuit,
         log_chunk: u8,
         put: impl Fn(&str, &[u8]) -> io::Result<()> + Sync,
@@ -275,7 +280,7 @@ impl Registrar {
         let done = AtomicU32::new(0);
         report(0);
         circuit.check_gates()?;
-        let key = cut_keys(&self.setup, circuit, log_chunk, |_, shard, basis| {
+        let key = cut_keys(setup, circuit, log_chunk, |_, shard, basis| {
             put(&keys::key(Digest::of(shard)), shard)?;
             put(&keys::key(Digest::of(basis)), basis)?;
             report(done.fetch_add(1, Relaxed) + 1);

@@ -30,7 +30,7 @@ impl Ledger {
     ) -> Result<(), ApiError> {
         self.may_add_circuit(tenant, circuit, key.gates)?;
         let (cut, key) = self.circuits.entry(circuit).or_insert((cut, key)).clone();
-        let record = Cut { key: cut, log_chunk: key.log_chunk };
+        let record = Cut { key: cut, scheme: key.scheme(), log_chunk: key.log_chunk };
         self.tenant(tenant).circuits.insert(circuit, record);
         self.commit(vec![put(key::circuit(tenant, circuit), &record)]);
         self.events.push_back(Event::Registered { cut, key });

@@ -7,6 +7,7 @@ use shardproof_protocol::{
     Id,
     api::{Failure, FailureCode},
 };
+use shardproof_prover::Scheme;
 use shardproof_verifier::Fr;
 
 use super::Stored;
@@ -17,6 +18,7 @@ use crate::{keys::SliceRef, time::Time};
 pub struct Cut {
     /// The digest of its `CutKey`.
     pub key: Digest,
+    pub scheme: Scheme,
     pub log_chunk: u8,
 }
 

@@ -127,7 +127,7 @@ async fn a_damaged_key_is_not_used_even_if_it_decodes() {
         blobs.put(&keys::key(stored), bytes.into()).await.unwrap();
         let records = vec![(
             key::circuit("tenant", CIRCUIT),
-            encode(&Cut { key: stored, log_chunk: cut.key.log_chunk }),
+            encode(&Cut { key: stored, scheme: cut.key.scheme(), log_chunk: cut.key.log_chunk }),
         )];
         let mut core = recover(records, &shop, Policy::default(), [0; 32], 0).await.unwrap();
         assert_eq!(core.ledger(|l| l.circuit("tenant", CIRCUIT)).is_ok(), is_used);

@@ -41,7 +41,7 @@ impl Local {
         dir: &Path,
         tenants: Vec<String>,
     ) -> Result<Self> {
-        let setup = OneMachine::new(binary, dir).setup(gates)?;
+        let setup = OneMachine::new(binary, dir).setup_under(options.scheme, gates)?;
         let mut plan = ClusterConfig::new(binary, dir, setup, tenants);
         let asked = &options.cluster;
         plan.coordinators = options.coordinators();

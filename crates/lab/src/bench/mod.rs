@@ -85,7 +85,7 @@ pub async fn run(options: Options, binary: &Path, dir: &Path) -> Result<Report> 
     }
     if options.check_local {
         let machine = OneMachine::new(binary, dir);
-        machine.keygen(&machine.setup(workload.gates)?, circuit)?;
+        machine.keygen(&machine.setup_under(options.scheme, workload.gates)?, circuit)?;
         compare_with_one_machine(&mut report, &machine, &tenants, dir)?;
     }
     Ok(report)

@@ -6,6 +6,7 @@ use clap::ValueEnum;
 use serde::{Deserialize, Serialize};
 use shardproof_circuit::size;
 use shardproof_client::Slicing;
+use shardproof_prover::Scheme;
 
 use crate::workload;
 
@@ -67,6 +68,9 @@ pub struct Options {
     /// Gates in a chunk [default: the coordinator's choice].
     #[arg(long, value_parser = size::parse::<u64>)]
     pub chunk_size: Option<u64>,
+    /// The commitment scheme: pst or powers. With --join, that of the cluster, for --check-local.
+    #[arg(long, default_value_t = Scheme::Pst)]
+    pub scheme: Scheme,
     /// Who slices a witness: client, direct (and straight into S3) or coordinator [default: auto].
     #[arg(long)]
     pub slicing: Option<Slicing>,

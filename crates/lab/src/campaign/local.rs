@@ -10,6 +10,7 @@ use futures::future::try_join_all;
 use rand::SeedableRng;
 use rand::seq::SliceRandom;
 use rand_chacha::ChaCha8Rng;
+use shardproof_prover::Scheme;
 use tokio::time::sleep;
 
 use super::blows::{Blow, Striker};
@@ -40,12 +41,15 @@ pub struct Options {
     /// Only these faults [default: all]. Workers fail and lie in any case.
     #[arg(long, value_delimiter = ',')]
     faults: Vec<Blow>,
+    /// The commitment scheme: pst or powers.
+    #[arg(long, default_value_t = Scheme::Pst)]
+    scheme: Scheme,
 }
 
 /// Leaves the record among the cluster's logs, in `dir/logs`.
 pub async fn run(options: &Options, binary: &Path, dir: &Path) -> Result<Report> {
-    let Options { load, rounds, faults } = options;
-    let setup = OneMachine::new(binary, dir).setup(1 << load.log_gates)?;
+    let Options { load, rounds, faults, scheme } = options;
+    let setup = OneMachine::new(binary, dir).setup_under(*scheme, 1 << load.log_gates)?;
     let tenants = TENANTS.map(String::from);
     let mut plan = ClusterConfig::new(binary, dir, setup, tenants.to_vec());
     (plan.coordinators, plan.cuttable) = (3, true);
@@ -81,7 +85,7 @@ pub async fn run(options: &Options, binary: &Path, dir: &Path) -> Result<Report>
         anyhow::Ok(())
     };
     let all_faults = async {
-        let liars = (0..LIARS).map(async |liar| lie(cluster, liar, &control(liar)).await);
+        let liars = (0..LIARS).map(async |liar| lie(cluster, *scheme, liar, &control(liar)).await);
         tokio::select! {
             done = schedule => done?,
             failed = of_workers.harass_workers() => failed?,
@@ -102,12 +106,13 @@ pub async fn run(options: &Options, binary: &Path, dir: &Path) -> Result<Report>
 }
 
 /// Goes through the kinds of lie for ever, with a new identity after each ban.
-async fn lie(cluster: &Cluster, liar: usize, control: &Path) -> Result<()> {
+async fn lie(cluster: &Cluster, scheme: Scheme, liar: usize, control: &Path) -> Result<()> {
     let tell = |behaviour: &Behaviour| {
         fs::write(control.with_extension("next"), behaviour.to_string())?;
         fs::rename(control.with_extension("next"), control)
     };
-    for kind in Behaviour::LIES.iter().cycle().skip(liar * Behaviour::LIES.len() / LIARS) {
+    let kinds = Behaviour::lies_under(scheme);
+    for kind in kinds.iter().cycle().skip(liar * kinds.len() / LIARS) {
         sleep(PROBATION).await;
         tell(kind)?;
         sleep(TURN).await;

@@ -4,7 +4,7 @@ use std::fmt;
 use std::str::FromStr;
 use std::time::Duration;
 
-use shardproof_prover::Step;
+use shardproof_prover::{Scheme, Step};
 
 use crate::faults::Seat;
 
@@ -43,12 +43,13 @@ pub enum Behaviour {
     Rejoin,
 }
 
-const NAMES: [(&str, Behaviour); 22] = [
+const NAMES: [(&str, Behaviour); 23] = [
     ("honest", Behaviour::Honest),
     ("lie:wires", Behaviour::Lie(Step::Wires)),
     ("lie:helper", Behaviour::Lie(Step::Helper)),
     ("lie:rounds", Behaviour::Lie(Step::Rounds)),
     ("lie:table", Behaviour::Lie(Step::Table)),
+    ("lie:fold", Behaviour::Lie(Step::Fold)),
     ("lie:open", Behaviour::Lie(Step::Open)),
     ("other-witness", Behaviour::OtherWitness),
     ("zero-helper", Behaviour::ZeroHelper),
@@ -85,6 +86,12 @@ impl Behaviour {
         Self::Stale,
         Self::Malformed,
     ];
+
+    /// Those, and the kinds that only this scheme has a step for.
+    pub fn lies_under(scheme: Scheme) -> Vec<Self> {
+        let fold = (scheme == Scheme::Powers).then_some(Self::Lie(Step::Fold));
+        fold.into_iter().chain(Self::LIES).collect()
+    }
 }
 
 impl FromStr for Behaviour {

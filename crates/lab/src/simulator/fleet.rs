@@ -121,7 +121,8 @@ impl World {
         let colluding = self.rng.random_bool(0.3);
         let rogues =
             if colluding { self.rng.random_range(2..7) } else { self.rng.random_range(0..4) };
-        let lies = [&Behaviour::LIES[..], &[Behaviour::CancelUp, Behaviour::CancelDown]].concat();
+        let mut lies = Behaviour::lies_under(self.statements[0].key.scheme());
+        lies.extend([Behaviour::CancelUp, Behaviour::CancelDown]);
         for number in 0..rogues + self.rng.random_range(1..5) {
             let mut behaviours = Vec::new();
             if number < rogues {

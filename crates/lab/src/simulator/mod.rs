@@ -31,6 +31,7 @@ use rand_chacha::ChaCha8Rng;
 use serde::Serialize;
 use shardproof_coordinator::{Policy, ledger::Limits, proving::Rules, scheduler::Tuning};
 use shardproof_prover::Grouping;
+use shardproof_prover::Scheme;
 use shardproof_prover::{MAX_WIDTH, fixture::Fixture};
 use tempfile::TempDir;
 
@@ -147,8 +148,12 @@ pub fn simulate(stage: &Stage, seed: u64) -> Result<Tally> {
 }
 
 /// Runs seeds on all cores, and stops at the first that fails.
-pub fn simulate_all(seeds: std::ops::Range<u64>, progress: impl Fn() + Sync) -> Result<Tally> {
-    let (stage, seeds) = (Stage::new()?, std::sync::Mutex::new(seeds));
+pub fn simulate_all(
+    scheme: Scheme,
+    seeds: std::ops::Range<u64>,
+    progress: impl Fn() + Sync,
+) -> Result<Tally> {
+    let (stage, seeds) = (Stage::new(scheme)?, std::sync::Mutex::new(seeds));
     let next = || seeds.lock().expect("taking a seed cannot panic").next();
     let work = || {
         std::iter::from_fn(next).try_fold(Tally::default(), |sum, seed| {
@@ -264,7 +269,16 @@ mod tests {
 
     #[test]
     fn a_thousand_seeds_keep_every_promise() {
-        let tally = simulate_all(0..1000, || ()).unwrap();
+        keep_every_promise(Scheme::Pst, 1000);
+    }
+
+    #[test]
+    fn so_do_three_hundred_under_powers_of_tau() {
+        keep_every_promise(Scheme::Powers, 300);
+    }
+
+    fn keep_every_promise(scheme: Scheme, seeds: u64) {
+        let tally = simulate_all(scheme, 0..seeds, || ()).unwrap();
         // No schedule has a grid of more than three rounds.
         let Tally { fenced, failures, verdicts, rewinds, archived, damaged, lost, grids, .. } =
             tally;
@@ -279,6 +293,9 @@ mod tests {
 
     #[test]
     fn a_seed_replays_exactly() {
-        assert_eq!(simulate_all(0..40, || ()).unwrap(), simulate_all(0..40, || ()).unwrap());
+        assert_eq!(
+            simulate_all(Scheme::Pst, 0..40, || ()).unwrap(),
+            simulate_all(Scheme::Pst, 0..40, || ()).unwrap()
+        );
     }
 }

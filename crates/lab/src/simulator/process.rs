@@ -95,7 +95,7 @@ impl Process {
         shop.host = Arc::new(Machine { port: port.clone(), rng });
         let node = Node::new(metadata::connect(port.clone()), shop);
         let config = IntakeConfig {
-            srs: world.setup.clone(),
+            srs: vec![world.setup.clone()],
             allow_insecure_setup: true,
             max_circuit_mib: 1,
             max_public_inputs: 64,

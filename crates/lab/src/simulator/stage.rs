@@ -23,14 +23,15 @@ pub struct Stage {
 }
 
 impl Stage {
-    pub fn new() -> Result<Self> {
+    pub fn new(scheme: Scheme) -> Result<Self> {
         let statements = |(gates, log_chunk, weight)| {
-            let statement = |batch| Fixture::generated(Kind::Random, gates, batch, log_chunk);
+            let statement =
+                |batch| Fixture::generated_under(scheme, Kind::Random, gates, batch, log_chunk);
             ((0..STATEMENTS).map(statement).collect(), weight)
         };
         let stage = Self { circuits: CIRCUITS.map(statements).into(), folder: TempDir::new()? };
         Setup::insecure(
-            Scheme::Pst,
+            scheme,
             stage.setup(),
             CIRCUITS[2].0.next_power_of_two().ilog2() as u8,
             1,

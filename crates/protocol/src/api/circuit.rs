@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use shardproof_circuit::Digest;
-use shardproof_prover::CutKey;
+use shardproof_prover::{CutKey, Scheme};
 use utoipa::ToSchema;
 
 use super::{ApiError, ErrorCode};
@@ -21,6 +21,9 @@ pub struct CircuitInfo {
     pub public_inputs: u32,
     /// The setup came from a seed, so whoever knows the seed can forge proofs.
     pub insecure: bool,
+    /// The commitment scheme: `pst`, or `powers` of tau.
+    #[schema(value_type = String)]
+    pub scheme: Scheme,
 }
 
 impl CircuitInfo {
@@ -33,12 +36,22 @@ impl CircuitInfo {
             chunks: key.chunks.len() as u32,
             public_inputs: key.verifying.public_inputs as u32,
             insecure: key.verifying.insecure,
+            scheme: key.scheme(),
         }
     }
 
-    /// A circuit keeps its first cut, so asking for another is refused rather than ignored.
-    pub fn check_chunk_size(&self, asked: Option<u64>) -> Result<(), ApiError> {
-        if asked.is_none_or(|size| size.min(1 << self.log_rows) == 1 << self.log_chunk) {
+    /// A circuit keeps its first scheme and cut, so asking for another is refused rather than ignored.
+    pub fn check_cut(
+        &self,
+        scheme: Option<Scheme>,
+        chunk_size: Option<u64>,
+    ) -> Result<(), ApiError> {
+        if scheme.is_some_and(|scheme| scheme != self.scheme) {
+            let message =
+                format!("the circuit is already registered under the scheme {}", self.scheme);
+            return Err(ApiError::new(ErrorCode::Conflict, message));
+        }
+        if chunk_size.is_none_or(|size| size.min(1 << self.log_rows) == 1 << self.log_chunk) {
             return Ok(());
         }
         let message = format!("the circuit is already cut into chunks of 2^{}", self.log_chunk);

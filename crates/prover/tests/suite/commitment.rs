@@ -150,7 +150,9 @@ fn an_opening_has_the_length_that_its_key_states() {
 
 #[test]
 fn each_false_value_of_a_share_spoils_the_opening_and_names_its_chunk_alone() {
-    for_each(&[60], |column| {
+    for_each(&[60], |mut column| {
+        // A coordinate of 0 or 1 would give some of the values no weight.
+        column.point = (1..=6).map(|k| Fr::from(7).pow([99 * k])).collect();
         for log_chunk in [1, 4] {
             let shapes = std::cell::RefCell::new(Vec::new());
             column.open(log_chunk, |chunk, barrier, share| {

@@ -1,4 +1,5 @@
 use std::future::pending;
+use std::path::PathBuf;
 
 use anyhow::Result;
 use shardproof::output::{Outcome, Output};
@@ -13,11 +14,14 @@ pub struct Args {
     /// Leave the cluster and its dashboard running until Ctrl-C.
     #[arg(long)]
     stay: bool,
+    /// Public powers of tau, in a .ptau file [default: insecure ones, made from a seed].
+    #[arg(long)]
+    ptau: Option<PathBuf>,
 }
 
 pub fn run(args: Args, output: Output) -> Result<Outcome> {
     let play = async |binary: &_, dir: &_| {
-        let demo = Demo::start(binary, dir).await?;
+        let demo = Demo::start(binary, dir, args.ptau.as_deref()).await?;
         let summary = demo.play(dir).await?;
         let text = format!(
             "{} proofs verified in order, and the liar was named with evidence.",

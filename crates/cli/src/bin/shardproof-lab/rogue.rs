@@ -11,7 +11,7 @@ use shardproof_lab::rogue::{Behaviour, Control, Log, Pact, Rogue, Script};
 pub struct Args {
     #[command(flatten)]
     worker: worker::Args,
-    /// One or more, separated by commas: honest, lie:STEP (wires, helper, rounds, table, open),
+    /// One or more, separated by commas: honest, lie:STEP (wires, helper, rounds, table, fold, open),
     /// other-witness, zero-helper, cancel-up, cancel-down, false-refusal, stale,
     /// two-answers, malformed, lie-then-silent, garbage, grab, spoiler, sleeper, wait:MS,
     /// slow:FACTOR, just-late, staircase:INDEX/FLEET, understate, rejoin.

@@ -3,6 +3,7 @@ use serde_json::json;
 use shardproof::output::{Outcome, Output};
 use shardproof::progress;
 use shardproof_lab::simulator::simulate_all;
+use shardproof_prover::Scheme;
 
 /// Run the coordinator and workers in virtual time under seeded faults, and check every promise.
 #[derive(clap::Args)]
@@ -12,11 +13,14 @@ pub struct Args {
     /// The first seed. To replay a failure, give its seed here, with --seeds 1.
     #[arg(long, default_value_t = 0)]
     first: u64,
+    /// The commitment scheme: pst or powers.
+    #[arg(long, default_value_t = Scheme::Pst)]
+    scheme: Scheme,
 }
 
-pub fn run(Args { seeds, first }: Args, output: Output) -> Result<Outcome> {
+pub fn run(Args { seeds, first, scheme }: Args, output: Output) -> Result<Outcome> {
     let bar = progress::bar("seeds", seeds);
-    match simulate_all(first..first.saturating_add(seeds), || bar.inc(1)) {
+    match simulate_all(scheme, first..first.saturating_add(seeds), || bar.inc(1)) {
         Ok(tally) => {
             output.yes(json!(tally), format!("{seeds} seeds kept every promise: {tally:?}"))
         }
