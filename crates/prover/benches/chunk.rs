@@ -1,6 +1,6 @@
 //! Where a gate's time goes, on one thread: one chunk from the middle of a 2^20-gate circuit.
 //!
-//! `cargo bench -p shardproof-prover -- [KIND] [LOG_CHUNK]`. Each figure is the least of a few
+//! `cargo bench -p shardproof-prover --bench chunk -- [KIND] [LOG_CHUNK] [SCHEME]`. Each figure is the least of a few
 //! runs, in nanoseconds a row.
 
 use std::sync::Arc;
@@ -8,7 +8,7 @@ use std::time::Instant;
 
 use shardproof_circuit::generate::{Generator, Kind};
 use shardproof_prover::fixture::{Fixture, check_chunk};
-use shardproof_prover::{Carried, Chunk, Progress, Schedule, Shard, slice};
+use shardproof_prover::{Carried, Chunk, Progress, Schedule, Scheme, Shard, slice};
 
 const RUNS: usize = 5;
 
@@ -39,12 +39,12 @@ impl Stopwatch {
     }
 }
 
-fn measure(kind: Kind, log_chunk: u8) {
+fn measure(scheme: Scheme, kind: Kind, log_chunk: u8) {
     let (folder, generator) =
         (tempfile::tempdir().unwrap(), Generator::new(kind, 1 << 20, 1).unwrap());
     let circuit = generator.write_circuit(folder.path().join("circuit")).unwrap();
     let witness = generator.write_witness(0, folder.path().join("witness")).unwrap();
-    let cut = Fixture::new(&circuit, &witness, log_chunk);
+    let cut = Fixture::under(scheme, &circuit, &witness, log_chunk);
     let schedule = Schedule::few_barriers(log_chunk);
     let (_, history) = cut.attempt(schedule.clone(), |_, _, _| ());
     let middle = cut.shards.len() / 2;
@@ -64,7 +64,7 @@ fn measure(kind: Kind, log_chunk: u8) {
             held = held.max(shard.memory_bytes() + basis.memory_bytes() + chunk.memory_bytes());
         }
         others.time("slice", || slice(&shard, &witness, &Carried::default()).unwrap());
-        others.time("takeover", || load().answer(own[own.len() - 3].0, None));
+        others.time("takeover", || load().answer(own[1 + schedule.0.len()].0, None));
         others.time("check", || check_chunk(&cut.key, &own, &mut load()));
     };
     let pool = |threads| rayon::ThreadPoolBuilder::new().num_threads(threads).build().unwrap();
@@ -89,7 +89,7 @@ fn measure(kind: Kind, log_chunk: u8) {
     let each = |inputs: &[Vec<u8>]| inputs.iter().map(Vec::len).sum::<usize>() as f64 / 1048576.0;
     let replies: usize = own.iter().map(|(_, answer)| answer.to_bytes().len()).sum();
     println!(
-        "{kind}, chunks of 2^{log_chunk}: bytes a gate: shard {:.1}, slice {:.3}; replies {replies} bytes; holds {} MiB",
+        "{scheme}, {kind}, chunks of 2^{log_chunk}: bytes a gate: shard {:.1}, slice {:.3}; replies {replies} bytes; holds {} MiB",
         each(&cut.shards),
         each(&cut.slices),
         held >> 20
@@ -105,9 +105,10 @@ fn measure(kind: Kind, log_chunk: u8) {
 fn main() {
     let kinds: Vec<Kind> = std::env::args().filter_map(|arg| arg.parse().ok()).collect();
     let sizes: Vec<u8> = std::env::args().filter_map(|arg| arg.parse().ok()).collect();
+    let scheme = std::env::args().find_map(|arg| arg.parse().ok()).unwrap_or(Scheme::Pst);
     for &kind in if kinds.is_empty() { &Kind::ALL[..] } else { &kinds } {
         for &log_chunk in if sizes.is_empty() { &[14, 17][..] } else { &sizes } {
-            measure(kind, log_chunk);
+            measure(scheme, kind, log_chunk);
         }
     }
 }

@@ -43,7 +43,7 @@ impl CombiningKey {
     }
 
     /// The opening key must be for `2^log_rows` rows, and no chunk larger than that.
-    pub(crate) fn read(
+    pub fn read(
         from: &mut Reader,
         opening: &OpeningKey,
         log_rows: u8,
