@@ -11,18 +11,18 @@ Figures are from one thread of a **busy** Xeon (Emerald Rapids, about 3 GHz), th
 | ns | eight products and sums | MSM of 2^16, a point | `random` chunk of 2^16, a gate |
 |---|---:|---:|---:|
 | portable | 183 | 3,290 | 23,460 |
-| MULX and ADX, in assembly ("Try two kernels") | 169 | 3,030 | 22,240 |
-| AVX2: integer limbs, multiplied as doubles ("Try two kernels") | 138 | 2,870 | |
+| MULX and ADX, in assembly (`254d219`) | 169 | 3,030 | 22,240 |
+| AVX2: integer limbs, multiplied as doubles (`254d219`) | 138 | 2,870 | |
 | AVX2: signed limbs kept in doubles | 151 | 2,890 | |
 | the same, with the order of instructions fixed | 108 | 2,380 | |
-| the same, with carries that wait for no other (**kept**, "Keep AVX2's limbs in doubles") | 92 | 2% less, at 2^14 | **15,470** |
+| the same, with carries that wait for no other (**kept**, `62ec2a1`) | 92 | 2% less, at 2^14 | **15,470** |
 | IFMA, for comparison | 37 | 960 | 6,460 |
 
 The kept kernel takes **0.66** of the portable one's time for a chunk: 0.72 in the MSMs, and 0.44 in the sum-check. The last column is the mean of two runs of all four
 kernels at once (`cargo bench -p shardproof-prover -- random 16`), which agreed within 0.4%.
 
 **MULX and ADX.** The [earlier guess](field-kernels.md#the-portable-kernel) was that moves held the portable product back. They did not. One `mulx` with its two
-additions takes 0.43 ns in a bare loop, so 32 of them take 14 ns, and the portable product takes 20. It won 5%, and was removed ("Remove the kernel of MULX and ADX").
+additions takes 0.43 ns in a bare loop, so 32 of them take 14 ns, and the portable product takes 20. It won 5%, and was removed (`04be826`).
 
 **Integer limbs.** Two fused multiply-adds give the high and low halves of a 51-bit product, and their bits are summed as integers: five instructions a product of limbs.
 Limbs have 51 bits, since with 52 the trick needs rounding towards zero, and Rust does not allow the mode to be changed.
@@ -42,3 +42,4 @@ Uniform elements come nowhere near the bounds of a column, so a new law multipli
 Three faults were planted. The new law caught two: one total for the fifth column, and a total that starts too low. Leaving out the split of the eighth column was not caught.
 The proof of the bound needs it, and no input that we tried does.
 The pinned digests of the chunk function are checked on every kernel that the processor has.
+A `market` run of `payments` with rogues on AVX2, other workers on any kernel and the coordinator on IFMA convicted only its liar, and its eight proofs had the bytes of one machine's.
