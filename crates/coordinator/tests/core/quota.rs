@@ -5,7 +5,8 @@ use std::sync::Arc;
 use shardproof_circuit::{Digest, generate::Kind};
 use shardproof_coordinator::{Policy, ledger::Limits};
 use shardproof_protocol::api::ErrorCode;
-use shardproof_prover::{CutKey, fixture::Fixture};
+use shardproof_prover::{CutKey, commitment::CombiningKey, fixture::Fixture};
+use shardproof_verifier::encoding::{G1_BYTES, Reader};
 
 use crate::rig::{CIRCUIT, core_with, open, submit, try_open};
 
@@ -15,6 +16,8 @@ fn huge() -> Fixture {
     let chunks = vec![cut.key.chunks[0].clone(); 256];
     let mut key = CutKey { gates: 1 << 25, log_chunk: 17, chunks, ..(*cut.key).clone() };
     key.verifying.log_rows = 25;
+    let units = &mut Reader::new(&[0; 256 * G1_BYTES]);
+    key.combining = CombiningKey::read(units, &key.verifying.opening, 25, 17).unwrap();
     (cut.key, cut.slices) = (Arc::new(key), vec![Vec::new(); 256]);
     cut
 }

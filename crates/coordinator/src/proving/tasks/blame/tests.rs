@@ -3,12 +3,12 @@
 //! A chunk's sum of `h` is not in the transcript. So whoever can foresee `α` and `z`, by holding or
 //! knowing every chunk, can commit to a false helper and then claim the sum that its rounds will have.
 
-use ark_ec::CurveGroup;
+use ark_ec::{AffineRepr, CurveGroup};
 use shardproof_circuit::{Digest, generate::Kind};
 use shardproof_protocol::{Id, Identity, JobName, Reply};
 use shardproof_prover::{Answer, Chunk, Plan, Progress, Query, Schedule, fixture::Fixture};
 use shardproof_store::Blobs;
-use shardproof_verifier::{COLUMNS, Fr, eq, summand, verify};
+use shardproof_verifier::{COLUMNS, Fr, G1Affine, eq, summand, verify};
 
 use super::*;
 use crate::{
@@ -25,10 +25,9 @@ const HELPER: usize = COLUMNS - 1;
 fn shifted(fixture: &Fixture, chunk: &mut Chunk, query: &Query) -> Answer {
     let one = Fr::from(1);
     match (query, chunk.answer(query, Some(&fixture.basis(0)))) {
-        (_, Answer::Helper { commitment, sum }) => Answer::Helper {
-            commitment: (commitment + fixture.key.verifying.fixed[5]).into_affine(),
-            sum,
-        },
+        (_, Answer::Helper { commitment, sum }) => {
+            Answer::Helper { commitment: (commitment + G1Affine::generator()).into_affine(), sum }
+        }
         (_, Answer::Table(mut rows)) => {
             rows.iter_mut().for_each(|row| row[HELPER] += one);
             Answer::Table(rows)
