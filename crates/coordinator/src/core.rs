@@ -279,6 +279,7 @@ impl Core {
             Failed(run, failure) => self.ledger.fail(run, failure),
             JournalLost(run) => self.ledger.rerun(run),
             Begun { workload, acknowledged } => scheduler.add_run(workload, acknowledged),
+            Expected(workers) => scheduler.await_workers(workers),
             Acknowledged(run) => scheduler.acknowledge(run),
             Opened(run, opening) => scheduler.open_barrier(run, opening),
             Ask { run, chunk, request } => scheduler.ask(run, chunk, request),

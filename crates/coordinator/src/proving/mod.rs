@@ -79,6 +79,8 @@ pub enum Event {
         workload: Workload,
         acknowledged: bool,
     },
+    /// An earlier leader left the state of a run with these workers, or with anybody if none is named.
+    Expected(BTreeSet<Address>),
     Acknowledged(Id),
     Opened(Id, Opening),
     Ask {

@@ -6,7 +6,7 @@ use std::{
 };
 
 use shardproof_circuit::Digest;
-use shardproof_protocol::{Address, Id};
+use shardproof_protocol::{Address, Id, Reply};
 use shardproof_prover::Plan;
 use shardproof_store::Write;
 use shardproof_verifier::Fr;
@@ -45,6 +45,11 @@ pub struct Run {
     pub attempted_at: Time,
     pub failed_at: Time,
     pub longest_blame: Time,
+}
+
+fn last_signers(passed: &[Passed]) -> BTreeSet<Address> {
+    let chunks = passed.last().into_iter().flat_map(|passed| &passed.entry.chunks);
+    chunks.flat_map(|chunk| &chunk.replies).map(Reply::worker).collect()
 }
 
 impl Proving {
@@ -111,6 +116,7 @@ impl Proving {
     fn insert_run(&mut self, assignment: Assignment, so_far: Option<(Vec<Passed>, Kept)>) {
         let (id, acknowledged) = (assignment.job.run, so_far.is_some());
         let (passed, kept) = so_far.unwrap_or_default();
+        self.events.extend(acknowledged.then(|| Event::Expected(last_signers(&passed))));
         self.emit(Event::Begun { workload: assignment.workload(), acknowledged });
         let run = Run {
             assignment: Arc::new(assignment),
@@ -143,8 +149,8 @@ impl Proving {
             return self.once_durable(id, Move::Advance(stand));
         };
         journal.record.proved = Some(true);
-        let work = run.passed.iter().flat_map(|passed| passed.entry.work(0));
-        let workers = work.filter(|work| work.reply.is_some()).map(|work| work.worker).collect();
+        // Only those who saw the proof through: a stranger may have been left out after a failed attempt.
+        let workers = last_signers(&run.passed);
         self.report_progress(id);
         self.emit(Event::Proved(id, proved));
         self.emit(Event::Vouched(workers));

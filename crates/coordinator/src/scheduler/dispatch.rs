@@ -8,17 +8,15 @@ use shardproof_protocol::{
 
 use super::{
     Scheduler,
-    fleet::InFlight,
-    placement::{Candidates, Offer},
+    backlog::InFlight,
+    placement::{Candidates, Offer, Pool},
     runs::{Role, SeatId},
+    tuning::{MARGIN, MISS, MOST_DOUBLINGS, with},
 };
 use crate::{
     panics::Handling,
-    time::{MILLISECOND, SECOND, Time},
+    time::{MILLISECOND, Time},
 };
-
-/// A hedge must promise to win by this much, by half of its work, and by all that it takes to prepare.
-const MARGIN: Time = 10 * MILLISECOND;
 
 enum Move {
     Stay,
@@ -31,10 +29,8 @@ enum Move {
 #[derive(Clone, Copy)]
 struct Prospect {
     eta: Time,
-    /// All of them are late with it.
-    late: bool,
-    /// All of them are overdue altogether.
-    abandoned: bool,
+    /// That of the least late of them.
+    lateness: Time,
 }
 
 impl Scheduler {
@@ -64,7 +60,7 @@ impl Scheduler {
         let mut empty: Vec<_> = seats.map(|at| (self.prospect(at), at)).collect();
         // Most looks find everything on time and less than a step away, and need no candidates.
         let soon = self.now + MARGIN + self.costs.of(run.kind(run.opening.barrier)).usual;
-        if empty.iter().all(|(seat, _)| seat.eta <= soon && !seat.late && !seat.abandoned) {
+        if empty.iter().all(|(seat, _)| seat.eta <= soon && seat.lateness == 0) {
             return;
         }
         let mut candidates = self.candidates(run);
@@ -84,8 +80,8 @@ impl Scheduler {
                 Move::Waive => waived.push(at),
                 Move::Ask(offer) => {
                     end = end.max(offer.eta);
-                    candidates.book(&offer);
-                    self.send(at, offer);
+                    self.send(&mut candidates, at, offer);
+                    self.double(&mut candidates, at);
                 }
             }
         }
@@ -101,60 +97,82 @@ impl Scheduler {
     fn asked(&self, at: SeatId) -> impl Iterator<Item = (Address, usize, &InFlight)> {
         let (_, slot, seat) = self.seat(at);
         seat.asked.iter().filter_map(|address| {
-            let mut queue = self.fleet.workers.get(address)?.in_flight.iter().enumerate();
+            let mut queue = self.fleet.workers.get(address)?.backlog.queue.iter().enumerate();
             let (position, sent) = queue.find(|(_, sent)| sent.digest == slot.request.digest)?;
             Some((*address, position, sent))
         })
     }
 
     fn prospect(&self, at: SeatId) -> Prospect {
-        let nobody = Prospect { eta: Time::MAX, late: true, abandoned: true };
-        self.asked(at).fold(nobody, |rest, (worker, _, sent)| Prospect {
-            eta: rest.eta.min(sent.eta),
-            late: rest.late && sent.lateness > 0,
-            abandoned: rest.abandoned && self.fleet.workers[&worker].overdue,
+        let nobody = Prospect { eta: Time::MAX, lateness: Time::MAX };
+        self.asked(at).fold(nobody, |rest, (worker, _, sent)| {
+            let penalty = self.fleet.workers[&worker].reputation.penalty(self.now, at.run);
+            Prospect {
+                eta: rest.eta.min(sent.eta.max(self.now + penalty)),
+                lateness: rest.lateness.min(sent.lateness),
+            }
         })
     }
 
+    /// `end` is when the seats before this one will be filled.
     fn choose(&mut self, candidates: &Candidates, at: SeatId, now: Prospect, end: Time) -> Move {
-        let Prospect { eta, late, abandoned } = now;
+        let Prospect { eta, lateness } = now;
         let (run, slot, seat) = self.seat(at);
-        let cost = self.costs.of(run.kind(run.opening.barrier));
-        let unasked = seat.asked.is_empty();
-        let could_gain = candidates.healthy
-            && (late || cost.measured && !run.opening.resumed)
-            && eta > MARGIN + if abandoned { self.now } else { end };
-        let spare = slot.replies().next().is_some();
+        let (unasked, late) = (seat.asked.is_empty(), lateness > 0);
+        if !unasked && !self.tuning.hedging {
+            return Move::Stay;
+        }
+        if let Role::Replica(index) = seat.role {
+            let can_do_without = slot.replies().next().is_some();
+            let usual = self.costs.of(run.kind(run.opening.barrier)).usual;
+            if lateness <= usual.max(MISS) {
+                return Move::Stay;
+            }
+            let nobody = if can_do_without { Move::Waive } else { Move::Stay };
+            return self.draw(candidates, at, index).map_or(nobody, Move::Ask);
+        }
 
-        let offer = match seat.role {
-            _ if !self.tuning.hedging && !unasked => return Move::Stay,
-            Role::Replica(_) if !abandoned => return Move::Stay,
-            Role::Replica(index) => self.draw(candidates, at, index),
-            _ if !unasked && !could_gain => return Move::Stay,
-            _ => match self.best_offer(candidates, at) {
-                Some(offer)
-                    if !unasked && offer.eta + offer.price + offer.work / 2 + MARGIN >= eta =>
-                {
-                    return Move::Stay;
-                }
-                // Among busy workers, moving what is not late only shuffles it.
-                Some(offer) if !unasked && !late && !offer.idle => return Move::Stay,
-                offer => offer,
-            },
+        let is_rescue =
+            seat.failed.len() + usize::from(!unasked && late) > 1 && with("rescue-by-proven");
+        let pools = [Pool::Proven, Pool::Fresh, Pool::LastResort];
+        let pools = &pools[usize::from(!is_rescue)..2 + usize::from(lateness > MISS)];
+        let best = || pools.iter().find_map(|&pool| self.best_offer(candidates, at, pool));
+        if unasked {
+            return best().map_or(Move::Stay, Move::Ask);
+        }
+        let is_known = self.costs.of(run.kind(run.opening.barrier)).timed && !run.opening.resumed;
+        let end = if lateness > MISS || !with("critical") { self.now } else { end };
+        if !(late || is_known && with("steal")) || eta <= end + MARGIN {
+            return Move::Stay;
+        }
+        // Among busy workers, moving what is not late only shuffles it.
+        let wins = |offer: &Offer| {
+            offer.eta + offer.price + MARGIN < eta && (late || offer.idle || !with("idle-only"))
         };
-        match offer {
-            Some(offer) => Move::Ask(offer),
-            None if abandoned && spare => Move::Waive,
-            None => Move::Stay,
+        best().filter(wins).map_or(Move::Stay, Move::Ask)
+    }
+
+    /// However many workers would sit on a seat in turn, it gets past them in a few rounds.
+    fn double(&mut self, candidates: &mut Candidates, at: SeatId) {
+        let (_, _, seat) = self.seat(at);
+        if seat.role != Role::Placed || !self.tuning.hedging || !with("doubling") {
+            return;
+        }
+        for _ in 1..1 << seat.failed.len().saturating_sub(1).min(MOST_DOUBLINGS) {
+            let mut pools = [Pool::Proven, Pool::Fresh].into_iter();
+            if let Some(offer) = pools.find_map(|pool| self.best_offer(candidates, at, pool)) {
+                self.send(candidates, at, offer);
+            }
         }
     }
 
     /// A chunk keeps its replicas through an attempt, so that each builds the chunk's state once.
     fn draw(&mut self, candidates: &Candidates, at: SeatId, index: usize) -> Option<Offer> {
         let mut rng = self.rng.clone();
-        let (run, slot, _) = self.seat(at);
-        let allowed = |worker: Address| self.may_ask(worker, slot);
-        let kept = run.replicas[at.chunk].get(index).copied().filter(|&worker| allowed(worker));
+        let (run, slot, seat) = self.seat(at);
+        let allowed =
+            |worker: &Address| self.may_ask(worker, slot) && !seat.failed.contains(worker);
+        let kept = run.replicas[at.chunk].get(index).copied().filter(allowed);
         let offer = |worker| self.offer(candidates, at, worker);
         let offer = kept.and_then(offer).or_else(|| offer(candidates.draw(&mut rng, allowed)?))?;
         self.rng = rng;
@@ -166,9 +184,12 @@ impl Scheduler {
         Some(offer)
     }
 
-    fn send(&mut self, at: SeatId, offer: Offer) {
-        let before: Vec<_> =
-            self.asked(at).map(|(worker, i, sent)| (worker, i > 0, sent.lateness > 0)).collect();
+    fn send(&mut self, candidates: &mut Candidates, at: SeatId, offer: Offer) {
+        candidates.book(&offer);
+        let earlier = |(worker, position, sent): (_, _, &InFlight)| {
+            (worker, position > 0 && sent.at < self.now, sent.lateness > 0)
+        };
+        let before: Vec<_> = self.asked(at).map(earlier).collect();
         let run = self.runs.get_mut(&at.run).expect("it is asking");
         let (now, kind) = (self.now, run.kind(run.opening.barrier));
         let priority = run.priority.expect("it is asking");
@@ -193,6 +214,7 @@ impl Scheduler {
         for &(worker, queued, late) in &before {
             if late && !slot.late.contains(&worker) {
                 slot.late.push(worker);
+                slot.seats[at.seat].fail(worker);
             }
             if queued {
                 slot.seats[at.seat].asked.retain(|asked| *asked != worker);
@@ -206,35 +228,26 @@ impl Scheduler {
         }
 
         let worker = self.fleet.workers.get_mut(&offer.worker).expect("it made an offer");
-        // A light step waits for one heavy one at most. That can also be overtaken by more urgent runs.
-        let wait = self.costs.of(kind).allow(offer.eta - now);
-        let grace = match kind.heavy {
-            true => 2 * wait + SECOND,
-            false => wait / 2 + worker.longest_request(&self.costs, 1.0),
-        };
         let sent = InFlight {
             run: at.run,
             chunk: at.chunk,
+            role,
             digest: asked.digest,
             kind,
             priority,
+            booking: offer.booking,
             at: now,
-            role,
-            preparation: offer.preparation,
-            due: now + wait + grace,
-            neglected: 0,
-            typical: offer.typical,
+            start: now + worker.reputation.round_trip(),
+            leeway: 0,
             wanted: true,
             eta: offer.eta,
             lateness: 0,
             span,
         };
-        let behind = worker.in_flight.iter().rposition(|other| other.rank() <= sent.rank());
-        let position = (behind.unwrap_or(0) + 1).min(worker.in_flight.len());
-        // Those that it overtakes are not late for that.
-        let delay = sent.duration(&self.costs, 1.0).max(offer.work);
-        worker.in_flight[position..].iter_mut().for_each(|overtaken| overtaken.due += delay);
-        worker.in_flight.insert(position, sent);
+        worker.backlog.push(sent, &self.costs);
+        if offer.booking.typical && !offer.booking.cached {
+            self.costs.asked(kind, offer.worker);
+        }
         worker.runs.insert(at.run);
         let session = worker.session.expect("it made an offer");
         let sources = asked.reads.iter().map(|read| read.source.clone()).collect();
@@ -244,7 +257,8 @@ impl Scheduler {
     /// Tells a worker that a request is no longer wanted. It may be too late for that.
     pub(super) fn call_off(&mut self, address: Address, request: Digest) {
         let Some(worker) = self.fleet.workers.get_mut(&address) else { return };
-        let sent = worker.in_flight.iter_mut().find(|sent| sent.digest == request && sent.wanted);
+        let sent =
+            worker.backlog.queue.iter_mut().find(|sent| sent.digest == request && sent.wanted);
         if let (Some(sent), Some(session)) = (sent, worker.session) {
             sent.wanted = false;
             self.timelines.close(sent, self.now, SpanOutcome::Overtaken);

@@ -10,66 +10,25 @@ use shardproof_protocol::{
 use shardproof_store::Write;
 
 use super::{
+    backlog::Backlog,
+    costs::Costs,
     prefetch::Prefetch,
-    runs::Role,
-    timing::{Kind, Performance, Preparation},
+    reputation::Reputation,
+    tuning::{
+        HOLDERS_GRACE, LONGEST_GATHERING, MAX_CLAIMS, MAX_PROVEN, MAX_WORKERS, MISS, QUIET,
+        RETENTION, SILENCE,
+    },
 };
 use crate::{
     records::{Convict, key, put},
-    time::{MILLISECOND, SECOND, Time},
+    time::Time,
 };
-
-pub const MAX_WORKERS: usize = 16_384;
-/// Bounds what one worker can make the coordinator remember.
-pub const MAX_CLAIMS: usize = 16_384;
-/// How long a worker that has gone is still listed.
-pub const RETENTION: Time = 600 * SECOND;
-/// Beyond this many identities with verified work, a new leader does not wait to forget those that have gone.
-const MAX_PROVEN: usize = 32_768;
-/// Three missed heartbeats. No longer round trip is allowed for, either.
-pub const SILENCE: Time = 1500 * MILLISECOND;
-/// A new leader assigns nothing until workers have stopped arriving for this long, so that chunks
-/// go back to those who hold them.
-const QUIET: Time = 300 * MILLISECOND;
-const LONGEST_GATHERING: Time = 3 * SECOND;
 
 /// One connection of one worker.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct SessionId {
     pub worker: Address,
     number: u64,
-}
-
-/// A request that a worker has been sent and has not answered.
-pub struct InFlight {
-    pub run: Id,
-    pub chunk: usize,
-    pub digest: Digest,
-    pub kind: Kind,
-    pub priority: u64,
-    /// When it was sent.
-    pub at: Time,
-    pub role: Role,
-    pub preparation: Preparation,
-    /// It is late from then on, even if the worker keeps answering other requests.
-    pub due: Time,
-    /// Time for which it was first in line, and the worker answered other requests or did nothing.
-    pub neglected: Time,
-    /// Whether its time says something of the step's cost.
-    pub typical: bool,
-    /// False once it has been called off.
-    pub wanted: bool,
-    /// When it was last expected to be answered.
-    pub eta: Time,
-    pub lateness: Time,
-    pub span: usize,
-}
-
-impl InFlight {
-    /// Workers take requests in this order.
-    pub fn rank(&self) -> (bool, u64) {
-        (self.kind.heavy, self.priority)
-    }
 }
 
 #[derive(Default)]
@@ -84,14 +43,14 @@ pub struct Worker {
     pub head_start: BTreeSet<Digest>,
     /// The runs that it must be told to forget.
     pub runs: BTreeSet<Id>,
-    /// In the order in which it is expected to answer.
-    pub in_flight: Vec<InFlight>,
-    /// Requests that it was overdue with, and that nobody waits for any more.
-    pub withheld: Vec<InFlight>,
-    pub performance: Performance,
+    pub backlog: Backlog,
+    pub reputation: Reputation,
+    pub link_bytes_per_s: Option<u64>,
     pub heard: Time,
-    /// When it last answered, or was last found with nothing to do.
-    pub progressed: Time,
+    pub answered_at: Time,
+    /// When it would have finished what it has answered, at the speed that it is credited with.
+    /// It is not taken for free before, or instant garbage would win all the work.
+    pub booked_until: Time,
     pub pinged: Option<Time>,
     pub next_ping: Time,
     pub prefetching: Option<Prefetch>,
@@ -99,7 +58,6 @@ pub struct Worker {
     /// It is given nothing until then, because it could not get inputs or is under suspicion.
     pub resting: Time,
     pub draining: bool,
-    pub overdue: bool,
     pub answered: u64,
     pub late: u64,
     pub cpu_us: u64,
@@ -107,30 +65,30 @@ pub struct Worker {
 }
 
 impl Worker {
-    fn is_on_time(&self, now: Time) -> bool {
-        self.session.is_some() && !self.overdue && now < self.heard + SILENCE
+    pub fn is_heard(&self, now: Time) -> bool {
+        self.session.is_some() && now < self.heard + SILENCE
     }
 
     pub fn is_responsive(&self, now: Time) -> bool {
-        self.is_on_time(now) && self.withheld.is_empty()
+        self.is_heard(now) && !self.reputation.is_penalized(now)
     }
 
-    /// Whether it has let down no run but one, and that not `run`.
-    pub fn deserves_a_chance(&self, now: Time, run: Id) -> bool {
-        let mut runs = self.withheld.iter().map(|sent| sent.run);
-        self.is_on_time(now)
-            && runs.next().is_none_or(|first| first != run && runs.all(|other| other == first))
+    pub fn missed(&mut self, now: Time, run: Id, sent: Time, lateness: Time) {
+        self.late += u64::from(!self.reputation.is_penalized(now));
+        self.reputation.missed(now, run, sent, lateness);
     }
 
-    /// Every request that it has yet to answer or hand back.
-    pub fn owed(&self) -> impl Iterator<Item = &InFlight> {
-        self.in_flight.iter().chain(&self.withheld)
-    }
-
-    /// When it could first have begun on what it is doing now, as seen from here.
-    pub fn busy_since(&self) -> Option<Time> {
-        let first = self.in_flight.iter().map(|sent| sent.at).min()?;
-        Some(self.progressed.max(first + self.performance.round_trip()))
+    /// Returns how many requests it has in hand.
+    pub fn forecast(&mut self, now: Time, costs: &Costs) -> usize {
+        self.backlog.forecast(now, costs);
+        let late = self.backlog.queue.iter().filter(|sent| sent.lateness > MISS);
+        let late = late.chain(self.backlog.withheld.iter().filter(|sent| now > sent.eta + MISS));
+        for (run, at, lateness) in
+            late.map(|s| (s.run, s.at, s.lateness.max(MISS))).collect::<Vec<_>>()
+        {
+            self.missed(now, run, at, lateness);
+        }
+        self.backlog.queue.len()
     }
 }
 
@@ -141,12 +99,13 @@ pub struct Fleet {
     pub gone: BTreeMap<Address, Worker>,
     banned: BTreeSet<Address>,
     /// Those whose answers have gone into a verified proof.
-    pub proven: BTreeSet<Address>,
+    proven: BTreeSet<Address>,
     /// Who has each key in its cache.
     pub holders: BTreeMap<Digest, BTreeSet<Address>>,
     sessions: u64,
     first_join: Option<Time>,
     gathered_at: Time,
+    awaited: BTreeSet<Address>,
 }
 
 impl Fleet {
@@ -163,6 +122,15 @@ impl Fleet {
         self.banned.contains(worker)
     }
 
+    pub fn is_proven(&self, worker: &Address) -> bool {
+        self.proven.contains(worker)
+    }
+
+    /// Whether it is proven, if it is here.
+    pub fn standing(&self, worker: &Address) -> Option<bool> {
+        self.workers.get(worker)?.session.map(|_| self.is_proven(worker))
+    }
+
     /// Those who may be given requests.
     pub fn usable(&self) -> impl Iterator<Item = (&Address, &Worker)> + Clone {
         let workers = self.workers.iter();
@@ -174,6 +142,7 @@ impl Fleet {
             let first = *self.first_join.get_or_insert(now);
             self.gathered_at = (now + QUIET).min(first + LONGEST_GATHERING);
         }
+        self.awaited.remove(&address);
         self.sessions += 1;
         let session = SessionId { worker: address, number: self.sessions };
         let returning = || self.gone.remove(&address).unwrap_or_default();
@@ -205,6 +174,9 @@ impl Fleet {
     /// These workers' answers went into a verified proof. Those no longer listed are forgotten only
     /// here, so an outage of the whole fleet costs nobody its standing.
     pub fn vouch_for(&mut self, workers: BTreeSet<Address>, now: Time) -> Vec<Write> {
+        for address in &workers {
+            self.workers.entry(*address).and_modify(|worker| worker.reputation.verified());
+        }
         let new = workers.into_iter().filter(|worker| self.proven.insert(*worker));
         let mut writes: Vec<_> = new.map(|worker| put(key::proven(worker), &())).collect();
         let all_had_time_to_return = self.has_gathered(now.saturating_sub(RETENTION));
@@ -217,7 +189,16 @@ impl Fleet {
     }
 
     pub fn has_gathered(&self, now: Time) -> bool {
-        now >= self.gathered_at
+        let is_too_late = self.first_join.is_some_and(|first| now >= first + HOLDERS_GRACE);
+        now >= self.gathered_at && (self.awaited.is_empty() || is_too_late)
+    }
+
+    pub fn await_workers(&mut self, mut workers: BTreeSet<Address>) {
+        if workers.is_empty() {
+            workers.clone_from(&self.proven);
+        }
+        workers.retain(|worker| !self.knows(worker) && !self.is_banned(worker));
+        self.awaited.extend(workers);
     }
 
     pub fn claims_on(&self, run: Id) -> impl Iterator<Item = (Address, u32)> {
@@ -232,8 +213,12 @@ impl Fleet {
         let involved = self.workers.values_mut().filter_map(|worker| {
             worker.runs.take(&run)?;
             worker.claims.retain(|(id, _)| *id != run);
-            let in_flight = worker.in_flight.iter_mut();
-            in_flight.filter(|sent| sent.run == run).for_each(|e| e.wanted = false);
+            worker
+                .backlog
+                .queue
+                .iter_mut()
+                .filter(|sent| sent.run == run)
+                .for_each(|e| e.wanted = false);
             worker.session
         });
         involved.collect()
@@ -273,8 +258,8 @@ impl Fleet {
                 connected: worker.session.is_some(),
                 threads: worker.threads,
                 proven,
-                speed: 1.0 / worker.performance.slowness(now, proven),
-                outstanding: worker.owed().count() as u32,
+                speed: 1.0 / worker.reputation.slowness(now),
+                outstanding: worker.backlog.all().count() as u32,
                 cached_keys: worker.keys.len() as u32,
                 answered: worker.answered,
                 late: worker.late,

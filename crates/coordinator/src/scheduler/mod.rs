@@ -1,16 +1,19 @@
 //! The fleet, and who is asked for what. It knows a step only by its cost, and never reads an answer.
+//!
+//! `docs/scheduling.md` has its rules, and the argument for its worst case.
 
+mod backlog;
+mod costs;
 mod dispatch;
 mod fleet;
-mod forecast;
 mod placement;
 mod prefetch;
 mod queue;
 mod replies;
+mod reputation;
 mod runs;
 mod sessions;
 mod timeline;
-mod timing;
 mod tuning;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -22,18 +25,19 @@ use shardproof_protocol::{Address, Id, Order, Reply, api::Overview};
 use shardproof_store::Write;
 
 use self::{
-    fleet::Fleet, prefetch::Cut, queue::Queue, runs::Run, timeline::Timelines, timing::Costs,
+    costs::Costs,
+    fleet::Fleet,
+    prefetch::Cut,
+    queue::Queue,
+    runs::Run,
+    timeline::Timelines,
+    tuning::{PLANNING_PERIOD, REST_AFTER_PLANNING},
 };
 pub use self::{fleet::SessionId, tuning::Tuning};
 use crate::{
     time::{MILLISECOND, Time},
     work::Gathered,
 };
-
-/// How often late requests are looked for, while there are any requests.
-const PLANNING_PERIOD: Time = 8 * MILLISECOND;
-/// For each worker and request, since each costs every plan a little. It is many times that cost.
-const REST_AFTER_PLANNING: Time = 20;
 
 pub enum Event {
     Order(SessionId, Order),
@@ -114,12 +118,20 @@ impl Scheduler {
             return;
         }
         self.admit();
-        let requests = self.forecast();
+        self.costs.count(|worker| self.fleet.standing(worker));
+        let workers = self.fleet.workers.values_mut();
+        let requests: usize = workers.map(|worker| worker.forecast(self.now, &self.costs)).sum();
         self.dispatch();
         let size = (self.fleet.workers.len() + requests) as Time;
         self.rested = self.now + MILLISECOND + size * REST_AFTER_PLANNING;
         let busy = self.runs.values().any(Run::is_asking);
         self.next_plan = if busy { self.rested + PLANNING_PERIOD } else { Time::MAX };
+    }
+
+    /// The logarithm of the chunk size that suits the fleet.
+    pub fn log_chunk_for(&self, gates: u64) -> u8 {
+        let workers = self.fleet.connected().count().max(self.tuning.expected_workers).max(1);
+        tuning::log_chunk(gates, workers as u64)
     }
 
     pub fn count(&self, overview: &mut Overview) {

@@ -1,4 +1,7 @@
 //! Who would answer a request soonest, given speed, link, cache and queue.
+//!
+//! Whatever a worker claims can win it a request only by promising an earlier answer, and it is
+//! then held to that promise.
 
 use std::{
     cmp::Reverse,
@@ -10,32 +13,31 @@ use shardproof_protocol::Address;
 
 use super::{
     Scheduler,
+    backlog::Booking,
     fleet::Worker,
     runs::{Run, SeatId, Slot},
-    timing::Preparation,
+    tuning::{
+        DECODING, LARGEST_CROWD, LEAST_BUSY_CONSIDERED, OVERLOAD, REBUILDING, SHARE,
+        SPREADING_TOLL, USUAL_LINK, with,
+    },
 };
 use crate::{
     time::{SECOND, Time},
     work::Read,
 };
 
-/// Assumed until a worker reports its own.
-const LINK_BYTES_PER_S: u64 = 50_000_000;
-/// Of the workers that hold nothing of a chunk, this many of the least busy are considered.
-const STRANGERS: usize = 3;
-/// Setting up is charged for each job that is running, up to this many.
-const LARGEST_CROWD: usize = 4;
-/// More than any difference of speed or cache could make up for.
-const SPREADING_TOLL: Time = 60 * SECOND;
-
 /// One worker's prospects for one barrier.
 struct Lane {
     /// When it could begin on one more request.
     free: Time,
+    /// What it is expected to be late by.
+    penalty: Time,
     /// What later barriers would lose by depending on it.
     burden: Time,
     /// Requests that it has, of any run.
     queued: usize,
+    /// How many more of this barrier it may have.
+    share: usize,
     slowness: f64,
     proven: bool,
 }
@@ -44,16 +46,25 @@ struct Lane {
 #[derive(Clone, Copy)]
 pub struct Offer {
     pub worker: Address,
+    pub booking: Booking,
+    /// With the worker's penalty.
     pub eta: Time,
-    pub work: Time,
-    pub preparation: Preparation,
-    /// What setting up is reckoned to cost, all jobs considered.
+    /// What a hedge would cost the fleet, all jobs considered.
     pub price: Time,
-    pub typical: bool,
     /// Whether the worker would otherwise soon have nothing to do.
     pub idle: bool,
     /// Lower is better.
     score: (Time, Time),
+}
+
+/// Which workers a seat may go to.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Pool {
+    /// Those of the next with verified work. New identities cost nothing, and these are few.
+    Proven,
+    /// Those who have not had the seat, and are within their share.
+    Fresh,
+    LastResort,
 }
 
 /// The workers that one barrier may use, kept up to date as its requests are placed.
@@ -63,29 +74,29 @@ pub struct Candidates {
     step_cost: Time,
     first_cost: Time,
     /// When the barrier would end if its unplaced requests were spread perfectly. Offers that are
-    /// done by then are equally quick, so the one with the least to set up wins.
+    /// done by then are equally quick, so the one with the least to prepare wins.
     horizon: Time,
-    /// Setting up delays every job that is running, and not only this one.
+    /// Preparing delays every job that is running, and not only this one.
     crowd: u64,
     /// Added to a worker's burden for each request that it is given at this barrier.
     toll: Time,
-    /// False if no worker is in good standing, so that these are a last resort.
-    pub healthy: bool,
 }
 
 impl Lane {
+    fn step(&self, step_cost: Time) -> Time {
+        (step_cost as f64 * self.slowness) as Time
+    }
+
     fn score(&self, step_cost: Time) -> Time {
-        self.free + self.burden + (step_cost as f64 * self.slowness) as Time
+        self.free + self.penalty + self.burden + self.step(step_cost)
     }
 }
 
 impl Candidates {
     pub fn expect(&mut self, unplaced: usize) {
-        let step = |lane: &Lane| (self.step_cost as f64 * lane.slowness) as Time;
-        let ends =
-            self.lanes.values().map(|lane| Reverse((lane.score(self.step_cost), step(lane))));
-        let mut ends: BinaryHeap<_> = ends.collect();
-        for _ in 0..unplaced {
+        let end = |lane: &Lane| Reverse((lane.score(self.step_cost), lane.step(self.step_cost)));
+        let mut ends: BinaryHeap<_> = self.lanes.values().map(end).collect();
+        for _ in (0..unplaced).filter(|_| with("horizon")) {
             let Some(Reverse((end, step))) = ends.pop() else { return };
             self.horizon = end + self.step_cost / 4;
             ends.push(Reverse((end + step, step)));
@@ -95,69 +106,72 @@ impl Candidates {
     pub fn book(&mut self, offer: &Offer) {
         let lane = self.lanes.get_mut(&offer.worker).expect("offers come from lanes");
         self.by_score.remove(&(lane.score(self.step_cost), offer.worker));
-        lane.free = offer.eta;
-        lane.queued += 1;
-        lane.burden += self.toll;
+        (lane.free, lane.queued) = (offer.eta - lane.penalty, lane.queued + 1);
+        (lane.burden, lane.share) = (lane.burden + self.toll, lane.share.saturating_sub(1));
         self.by_score.insert((lane.score(self.step_cost), offer.worker));
     }
 
     /// Draws uniformly from the workers with verified work, or if they are used up, from the rest.
-    pub fn draw(&self, rng: &mut impl Rng, allowed: impl Fn(Address) -> bool) -> Option<Address> {
-        let lanes = self.lanes.iter().filter(|(worker, _)| allowed(**worker));
-        let (proven, fresh): (Vec<_>, Vec<_>) = lanes.partition(|(_, lane)| lane.proven);
-        proven.choose(rng).or_else(|| fresh.choose(rng)).map(|(worker, _)| **worker)
+    pub fn draw(&self, rng: &mut impl Rng, allowed: impl Fn(&Address) -> bool) -> Option<Address> {
+        let lanes = self.lanes.iter().filter(|(worker, _)| allowed(worker));
+        let (proven, strangers): (Vec<_>, Vec<_>) = lanes.partition(|(_, lane)| lane.proven);
+        proven.choose(rng).or_else(|| strangers.choose(rng)).map(|(worker, _)| **worker)
     }
 }
 
 impl Scheduler {
     pub(super) fn candidates(&self, run: &Run) -> Candidates {
-        let (now, kind) = (self.now, run.kind(run.opening.barrier));
-        let present = self.fleet.usable().filter(|(_, worker)| now >= worker.resting);
-        let healthy = present.clone().any(|(_, worker)| worker.is_responsive(now));
+        let (now, kind, id) = (self.now, run.kind(run.opening.barrier), run.workload.job.run);
+        let mut workers: Vec<_> = self.fleet.usable().filter(|(_, w)| now >= w.resting).collect();
+        if workers.iter().any(|(_, worker)| worker.is_heard(now)) {
+            workers.retain(|(_, worker)| worker.is_heard(now));
+        }
+        let is_good = |worker: &Worker| worker.reputation.penalty(now, id) == 0;
+        let proven = workers.iter().filter(|(a, w)| self.fleet.is_proven(a) && is_good(w)).count();
+        let can_carry = proven * OVERLOAD >= workers.len().min(run.workload.chunks());
+        if run.opening.attempt > 1 && can_carry && with("no-strangers") {
+            workers.retain(|(address, _)| self.fleet.is_proven(address));
+        }
+
+        let good = workers.iter().filter(|(_, worker)| is_good(worker)).count().max(1);
+        let fair = (run.workload.chunks() * (1 + run.opening.replicas)).div_ceil(good) as f64;
         let rank = (kind.heavy, run.priority.unwrap_or(u64::MAX));
         let later_barriers = (run.workload.barriers.len() - kind.barrier - 1) as u64;
-        let held = if kind.barrier == 0 { self.work_held(run) } else { BTreeMap::new() };
-
+        let later_barriers = if with("later-barriers") { later_barriers } else { 0 };
+        let held =
+            if kind.barrier == 0 && with("held") { self.work_held(run) } else { BTreeMap::new() };
         let lane = |(&address, worker): (&Address, &Worker)| {
-            let (proven, stall) =
-                (self.fleet.proven.contains(&address), worker.performance.stall(now));
-            let slowness = worker.performance.slowness(now, proven);
-            // The request that it is working on is not interrupted.
-            let ahead =
-                worker.in_flight.iter().enumerate().filter(|(i, e)| *i == 0 || e.rank() <= rank);
-            let idle = now.max(worker.performance.earned) + worker.performance.round_trip() + stall;
-            let free = ahead.map(|(_, sent)| sent.eta).fold(idle, Time::max);
+            let Worker { reputation, backlog, .. } = worker;
+            let (slowness, penalty) = (reputation.slowness(now), reputation.penalty(now, id));
             let held = (held.get(&address).copied().unwrap_or(0) as f64 * slowness) as Time;
-            (
-                address,
-                Lane {
-                    free,
-                    burden: held + stall * later_barriers,
-                    queued: worker.in_flight.len(),
-                    slowness,
-                    proven,
+            let idle = now.max(worker.booked_until) + reputation.round_trip();
+            let lane = Lane {
+                free: backlog.free_for(rank).max(idle),
+                penalty,
+                burden: held + penalty * later_barriers,
+                queued: backlog.queue.len(),
+                share: if with("share") {
+                    (SHARE * fair / slowness.min(1.0)) as usize
+                } else {
+                    usize::MAX
                 },
-            )
+                slowness,
+                proven: self.fleet.is_proven(&address),
+            };
+            (address, lane)
         };
-        let crowd =
-            self.runs.values().filter(|run| run.priority.is_some()).count().min(LARGEST_CROWD)
-                as u64;
-        // With jobs waiting, a worker's time is worth more than the hedge that it may cost.
-        let usable = present.filter(|(_, worker)| {
-            !healthy
-                || worker.is_responsive(now)
-                || crowd > 1 && worker.deserves_a_chance(now, run.workload.job.run)
-        });
-        let mut lanes: BTreeMap<_, _> = usable.map(lane).collect();
+        let mut lanes: BTreeMap<_, _> = workers.into_iter().map(lane).collect();
         let toll = if self.tuning.spread { SPREADING_TOLL } else { 0 };
-        for worker in run.slots.iter().flatten().filter(|_| toll > 0).flat_map(Slot::workers) {
-            lanes.entry(worker).and_modify(|lane| lane.burden += toll);
+        for worker in run.slots.iter().flatten().flat_map(Slot::workers) {
+            let Some(lane) = lanes.get_mut(&worker) else { continue };
+            (lane.burden, lane.share) = (lane.burden + toll, lane.share.saturating_sub(1));
         }
-        let step_cost = self.costs.of(kind).usual;
+        let [step_cost, first_cost] = [kind, run.kind(0)].map(|kind| self.costs.of(kind).usual);
         let by_score =
-            lanes.iter().map(|(&address, lane)| (lane.score(step_cost), address)).collect();
-        let first_cost = self.costs.of(run.kind(0)).usual;
-        Candidates { lanes, by_score, step_cost, first_cost, horizon: 0, crowd, toll, healthy }
+            lanes.iter().map(|(&worker, lane)| (lane.score(step_cost), worker)).collect();
+        let running = self.runs.values().filter(|run| run.priority.is_some());
+        let crowd = running.take(if with("crowd") { LARGEST_CROWD } else { 1 }).count() as u64;
+        Candidates { lanes, by_score, step_cost, first_cost, horizon: 0, crowd, toll }
     }
 
     /// Work that other runs will soon want from each worker, though its queue does not show it.
@@ -173,10 +187,10 @@ impl Scheduler {
     }
 
     /// A worker has at most one seat for a request, or it could vouch for itself.
-    pub(super) fn may_ask(&self, worker: Address, slot: &Slot) -> bool {
-        let owes = |worker: &Worker| worker.owed().any(|sent| sent.digest == slot.request.digest);
-        slot.workers().all(|other| other != worker)
-            && !self.fleet.workers.get(&worker).is_none_or(owes)
+    pub(super) fn may_ask(&self, worker: &Address, slot: &Slot) -> bool {
+        let owes = |w: &Worker| w.backlog.all().any(|sent| sent.digest == slot.request.digest);
+        slot.workers().all(|other| other != *worker)
+            && !self.fleet.workers.get(worker).is_none_or(owes)
     }
 
     pub(super) fn offer(
@@ -187,64 +201,77 @@ impl Scheduler {
     ) -> Option<Offer> {
         let (lane, worker) = (candidates.lanes.get(&address)?, &self.fleet.workers[&address]);
         let ((run, slot, seat), chunk) = (self.seat(at), at.chunk);
-        let hot = run.holders[chunk].contains(&address);
-        let first = run.opening.barrier == 0;
+        let (hot, first) = (run.holders[chunk].contains(&address), run.opening.barrier == 0);
 
         let has = |read: &Read| {
             hot && read.builds_state || read.is_key && worker.keys.contains(&read.source.digest)
         };
-        let lacking = slot.request.reads.iter().filter(|read| !has(read));
-        let (bytes, lacks_key) = lacking
-            .fold((0, false), |(bytes, key), read| (bytes + read.source.bytes, key || read.is_key));
-        let link = worker.performance.link_bytes_per_s.unwrap_or(LINK_BYTES_PER_S).max(1);
-        let fetch =
-            if bytes == 0 { 0 } else { worker.performance.round_trip() + bytes * SECOND / link };
-
-        // In tenths of the first step: decoding keys, and rebuilding the chunk's state.
-        let decoded = hot || self.cuts[&run.workload.keys.cut].last_hands[chunk] == Some(address);
-        let tenths = u64::from(lacks_key) + u64::from(!decoded) + 3 * u64::from(!hot && !first);
-        let scaled = |time: Time| (time as f64 * lane.slowness) as Time;
-        let preparation = Preparation { fetch, rebuild: candidates.first_cost * tenths / 10 };
-        let preparing = fetch + scaled(preparation.rebuild);
-        // A new leader's first barrier may be waiting in the cache of one of the holders.
-        let cached = hot && (first || worker.head_start.contains(&slot.request.digest));
-        let work = scaled(candidates.step_cost);
-        let eta = lane.free + preparing + work;
-        let price = preparing * candidates.crowd;
-        // The first step decides the queue at every later one, and setting up is done only once.
-        let once = if first { price / 3 } else { price };
-        let horizon = if seat.asked.is_empty() { candidates.horizon } else { 0 };
-        let score = if cached {
-            (0, 0)
-        } else {
-            ((lane.free + work + lane.burden).max(horizon) + once, eta)
+        let lacking = || slot.request.reads.iter().filter(|read| !has(read));
+        let (bytes, lacks_key): (u64, _) =
+            (lacking().map(|read| read.source.bytes).sum(), lacking().any(|read| read.is_key));
+        let download = bytes * SECOND / worker.link_bytes_per_s.unwrap_or(USUAL_LINK);
+        let last_hands = self.cuts[&run.workload.keys.cut].last_hands[chunk];
+        let decoded = hot || last_hands == Some(address) || !with("last-hands");
+        let share = DECODING * (f64::from(lacks_key) + f64::from(!decoded))
+            + REBUILDING * f64::from(!hot && !first);
+        let booking = Booking {
+            slowness: lane.slowness,
+            fetch: if bytes == 0 { 0 } else { worker.reputation.round_trip() + download },
+            rebuild: (candidates.first_cost as f64 * share) as Time,
+            typical: hot != first,
+            // Only a new leader asks what another has asked. A claim counts for nothing later.
+            cached: run.opening.resumed
+                && hot
+                && (first || worker.head_start.contains(&slot.request.digest)),
         };
-        let typical = hot != first && !run.opening.resumed;
+
+        let (work, preparing) = (lane.step(candidates.step_cost), booking.duration(0));
+        let eta = lane.free + lane.penalty + preparing + work;
+        let price = preparing * candidates.crowd;
+        // The first step decides the queue at every later one, and preparing is done only once.
+        let once = if first && with("first-step") { price / 3 } else { price };
+        let horizon = if seat.asked.is_empty() { candidates.horizon } else { 0 };
+        let score = match booking.cached && lane.penalty == 0 {
+            true => (0, 0),
+            false => (lane.score(candidates.step_cost).max(horizon) + once, eta),
+        };
         Some(Offer {
             worker: address,
+            booking,
             eta,
-            work,
-            preparation,
-            price,
-            typical,
+            price: price + work / 2,
             idle: lane.queued <= 1,
             score,
         })
     }
 
-    pub(super) fn best_offer(&self, candidates: &Candidates, at: SeatId) -> Option<Offer> {
-        let (run, slot, _) = self.seat(at);
-        let allowed = |worker: &Address| self.may_ask(*worker, slot);
+    pub(super) fn best_offer(
+        &self,
+        candidates: &Candidates,
+        at: SeatId,
+        pool: Pool,
+    ) -> Option<Offer> {
+        let (run, slot, seat) = self.seat(at);
+        let allowed = |worker: &Address| {
+            let Some(lane) = candidates.lanes.get(worker) else { return false };
+            let is_fresh = lane.share > 0 && !seat.failed.contains(worker);
+            let is_in_pool = match pool {
+                Pool::Proven => is_fresh && lane.proven,
+                Pool::Fresh => is_fresh,
+                Pool::LastResort => true,
+            };
+            is_in_pool && self.may_ask(worker, slot)
+        };
         let offer = |worker| self.offer(candidates, at, worker);
-        let hot = run.holders[at.chunk].iter().copied();
-        let stays = hot.clone().filter(allowed).filter_map(offer).next_back();
-        if let Some(offer) = stays.filter(|offer| offer.score.0 <= candidates.horizon) {
-            return Some(offer);
+        let hot = run.holders[at.chunk].iter().copied().filter(allowed);
+        let stays = hot.clone().filter_map(offer).min_by_key(|offer| offer.score);
+        if stays.is_some_and(|offer| offer.score.0 <= candidates.horizon) {
+            return stays;
         }
         let key = run.workload.keys.chunks[at.chunk][0].digest;
-        let warm = self.fleet.holders.get(&key).into_iter().flatten().copied();
-        let idle = candidates.by_score.iter().map(|&(_, worker)| worker);
-        let workers = hot.chain(warm).filter(allowed).chain(idle.filter(allowed).take(STRANGERS));
-        workers.filter_map(offer).min_by_key(|offer| offer.score)
+        let warm = self.fleet.holders.get(&key).into_iter().flatten().copied().filter(allowed);
+        let idle = candidates.by_score.iter().map(|&(_, worker)| worker).filter(allowed);
+        let others = warm.chain(idle.take(LEAST_BUSY_CONSIDERED)).filter_map(offer);
+        stays.into_iter().chain(others).min_by_key(|offer| offer.score)
     }
 }

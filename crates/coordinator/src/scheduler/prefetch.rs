@@ -9,21 +9,14 @@ use std::collections::BTreeMap;
 use shardproof_circuit::Digest;
 use shardproof_protocol::{Address, Order, Source};
 
-use super::{Event, Scheduler, fleet::Worker};
-use crate::{
-    time::{SECOND, Time},
-    work::ChunkKeys,
+use super::{
+    Event, Scheduler,
+    fleet::Worker,
+    tuning::{
+        AFTER_FAILURE, CUTS, DOWNLOADS, ORDER_BYTES, ORDER_CHUNKS, ORDER_TIMEOUT, PREFETCH_PERIOD,
+    },
 };
-
-/// How often the shares are looked at while no worker comes, goes or ends a download.
-const PERIOD: Time = SECOND;
-const DOWNLOADS: usize = 48;
-/// One order is for about this much, so that the shares follow a fleet that is still changing.
-const ORDER_BYTES: u64 = 24 << 20;
-const ORDER_TIMEOUT: Time = 60 * SECOND;
-const AFTER_FAILURE: Time = 5 * SECOND;
-/// Only this many cuts, the most recently used, are kept warm.
-const CUTS: usize = 8;
+use crate::{time::Time, work::ChunkKeys};
 
 pub struct Cut {
     keys: Vec<Vec<Source>>,
@@ -57,7 +50,7 @@ impl Scheduler {
         if now < self.next_prefetch {
             return;
         }
-        self.next_prefetch = now + PERIOD;
+        self.next_prefetch = now + PREFETCH_PERIOD;
         for worker in self.fleet.workers.values_mut() {
             worker.prefetching.take_if(|prefetch| now > prefetch.ordered + ORDER_TIMEOUT);
         }
@@ -71,7 +64,7 @@ impl Scheduler {
 
     fn prefetch_cut(&mut self, cut: Digest, cuts: u64) {
         let (now, keys) = (self.now, &self.cuts[&cut].keys);
-        let ready = self.fleet.usable().filter(|(_, worker)| worker.is_responsive(now));
+        let ready = self.fleet.usable().filter(|(_, worker)| worker.is_heard(now));
         let mut shares: BTreeMap<Address, usize> =
             ready.map(|(&address, _)| (address, 0)).collect();
         let mut copies = vec![0; keys.len()];
@@ -111,7 +104,9 @@ impl Scheduler {
                 (0..copies.len() as u32).filter(|&c| !holds(worker, &keys[c as usize])).collect();
             // Shuffled, so that a lost worker's chunks have their other copies on many machines.
             chunks.sort_by_key(|&c| (copies[c as usize], (c + 1).wrapping_mul(tie_break | 1)));
-            chunks.truncate(lacking.min(ORDER_BYTES.div_ceil(chunk_bytes) as usize).min(64));
+            chunks.truncate(
+                lacking.min(ORDER_BYTES.div_ceil(chunk_bytes) as usize).min(ORDER_CHUNKS),
+            );
             chunks.iter().for_each(|&chunk| copies[chunk as usize] += 1);
             let sources = chunks.iter().flat_map(|&chunk| keys[chunk as usize].clone()).collect();
             worker.prefetching = Some(Prefetch { cut, chunks, ordered: now });

@@ -8,18 +8,12 @@ use std::collections::BTreeMap;
 
 use shardproof_protocol::Id;
 
-use super::{Event, Scheduler, runs::Run};
+use super::{
+    Event, Scheduler,
+    runs::Run,
+    tuning::{EARLY_RUNS, MAX_ADMITTED, OVERLAP, PATIENCE, ROWS_A_THREAD},
+};
 use crate::work::Workload;
-
-/// A job waits behind at most this many times its own rows from each other tenant.
-const PATIENCE: u64 = 8;
-/// So many jobs run together, to fill the time that workers spend at each other's barriers.
-const OVERLAP: usize = 8;
-/// But no more join two once each thread holds the state of so many rows, which is up to 1 GiB.
-const ROWS_A_THREAD: u64 = 1 << 21;
-/// Bounds the state that workers hold, and the journals in the coordinator's memory. Beyond it
-/// each tenant may have one job, or another's tiny ones could keep it out.
-const MAX_ADMITTED: usize = 32;
 
 #[derive(Default)]
 pub struct Queue {
@@ -101,7 +95,7 @@ impl Scheduler {
             let mut own = admitted().filter(|other| other.workload.job.tenant == *tenant);
             match run.acknowledged {
                 true => room || !own.any(|other| other.acknowledged),
-                false => own.clone().next().is_none() || room && own.count() < 3,
+                false => own.clone().next().is_none() || room && own.count() < EARLY_RUNS,
             }
         };
         let next = waiting.filter(|(_, run)| may_start(run));

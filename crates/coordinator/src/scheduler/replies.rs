@@ -1,6 +1,6 @@
 //! What comes back from workers, and what is later learnt of it.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::collections::BTreeSet;
 
 use shardproof_circuit::Digest;
 use shardproof_protocol::{Address, Dropped, Id, Reply, api::SpanOutcome};
@@ -8,52 +8,58 @@ use shardproof_store::MAX_WRITES;
 
 use super::{
     Event, Scheduler,
-    fleet::InFlight,
+    backlog::InFlight,
     runs::{Role, Slot},
+    tuning::{LEAST_BUSY, LOSS, SUSPICION, with},
 };
 use crate::{
     records::Convict,
-    time::{MILLISECOND, SECOND, Time},
+    time::Time,
     work::{Gathered, Outlook},
 };
 
-/// How long a worker under suspicion is given nothing, if the replay takes that long.
-const SUSPICION: Time = 5 * SECOND;
-const REST: Time = 250 * MILLISECOND;
-/// When this many workers could not get a chunk's inputs, the coordinator looks for itself.
-const UNAVAILABLE_LIMIT: u32 = 3;
-
 impl Scheduler {
-    /// Returns the request, and when the worker could have begun it.
-    fn take_in_flight(&mut self, address: Address, request: Digest) -> Option<(InFlight, Time)> {
+    fn take_in_flight(&mut self, address: Address, request: Digest) -> Option<InFlight> {
         let worker = self.fleet.workers.get_mut(&address)?;
-        if let Some(position) = worker.withheld.iter().position(|sent| sent.digest == request) {
-            let sent = worker.withheld.swap_remove(position);
-            let since = sent.at + worker.performance.round_trip();
-            return Some((sent, since));
-        }
-        let since = worker.busy_since()?;
-        let position = worker.in_flight.iter().position(|sent| sent.digest == request)?;
-        Some((worker.in_flight.remove(position), since))
+        worker.backlog.take(request, self.now, &self.costs)
     }
 
     fn slot(&mut self, sent: &InFlight) -> Option<&mut Slot> {
         self.runs.get_mut(&sent.run)?.slot(sent.chunk, sent.digest)
     }
 
-    pub(super) fn replied(&mut self, reply: Reply, worked: Duration) {
-        let (address, digest) = (reply.worker(), reply.request());
-        let Some((sent, since)) = self.take_in_flight(address, digest) else {
-            return self.spare(reply);
-        };
-        let excused = self.learn(address, &sent, since, worked);
+    /// Only the leader's clock counts. What a worker says of its own time is ignored.
+    fn learn(&mut self, address: Address, sent: &InFlight) {
+        let (now, cost, booking) = (self.now, self.costs.of(sent.kind), sent.booking);
         let worker = self.fleet.workers.get_mut(&address).expect("it has just answered");
-        worker.in_flight.sort_by_key(InFlight::rank);
-        if let Some(first) = worker.in_flight.first_mut().filter(|first| first.at <= since) {
-            let excused = if sent.rank() <= first.rank() { excused } else { 0 };
-            first.neglected += self.now.saturating_sub(since + excused);
+        let since = worker.answered_at.max(sent.at + worker.reputation.round_trip());
+        (worker.answered_at, worker.answered) = (now, worker.answered + 1);
+        if booking.cached {
+            return;
         }
-        (worker.progressed, worker.answered) = (self.now, worker.answered + 1);
+        let took = now.saturating_sub(since);
+        let worked = took.saturating_sub(booking.fetch).max(took / 2);
+        if booking.typical {
+            self.costs.answered(sent.kind, address, worked);
+        }
+        // Only a heavy step is long enough to tell speed by.
+        if sent.kind.heavy && cost.timed && with("speed") {
+            worker.reputation.timed(now, worked as f64 / (cost.usual + booking.rebuild) as f64);
+        }
+        if sent.kind.heavy && sent.lateness == 0 {
+            worker.reputation.kept_its_word();
+        }
+        if sent.kind.heavy && with("least-busy") {
+            // One that is wrongly thought slow must not be booked for time that it never needed.
+            let least = (cost.usual as f64 * booking.slowness.min(1.0) * LEAST_BUSY) as Time;
+            worker.booked_until = worker.booked_until.max(sent.at) + least;
+        }
+    }
+
+    pub(super) fn replied(&mut self, reply: Reply) {
+        let (address, digest) = (reply.worker(), reply.request());
+        let Some(sent) = self.take_in_flight(address, digest) else { return self.spare(reply) };
+        self.learn(address, &sent);
         if self.fleet.is_banned(&address) {
             return self.give_up(address, &sent, SpanOutcome::Lost);
         }
@@ -77,33 +83,48 @@ impl Scheduler {
 
     fn spare(&mut self, reply: Reply) {
         let worker = self.fleet.workers.get(&reply.worker());
-        let is_suspect = worker.is_none_or(|worker| worker.resting > self.now + REST);
+        let is_suspect = worker.is_none_or(|worker| worker.resting > self.now + LOSS);
         self.events.extend((!is_suspect).then_some(Event::Spare(reply)));
     }
 
     pub(super) fn dropped(&mut self, address: Address, request: Digest, why: Dropped) {
-        let Some((sent, _)) = self.take_in_flight(address, request) else { return };
+        let Some(sent) = self.take_in_flight(address, request) else { return };
         if let Some(run) = self.runs.get_mut(&sent.run).filter(|run| run.opening.barrier == 0) {
             run.holders[sent.chunk].retain(|holder| *holder != address);
         }
         let worker = self.fleet.workers.get_mut(&address).expect("it has just reported");
         worker.draining |= why == Dropped::Draining;
         if sent.wanted {
-            // Handing work back at once must not make a worker look quick.
-            worker.resting = self.now + REST;
-            worker.performance.add_stall(self.now, sent.at, REST);
+            worker.resting = worker.resting.max(self.now + LOSS);
         }
-        self.give_up(address, &sent, SpanOutcome::Lost);
+        self.lost(address, &sent);
+        // A replay costs the leader, so strangers alone cannot call for one.
+        let mut others = self.fleet.usable().filter(|(other, _)| self.fleet.is_proven(other));
+        let is_believed = self.fleet.is_proven(&address) || others.next().is_none();
+        drop(others);
         if let Some(slot) = self.slot(&sent).filter(|_| why == Dropped::InputUnavailable) {
             slot.unavailable += 1;
-            if slot.unavailable >= UNAVAILABLE_LIMIT {
+            slot.is_unavailable |= is_believed;
+            if slot.lacks_inputs() {
                 self.pass_on(sent.run, sent.chunk);
             }
         }
     }
 
+    /// The worker handed a request back, or left with it. That is no quicker than being late.
+    pub(super) fn lost(&mut self, address: Address, sent: &InFlight) {
+        self.give_up(address, sent, SpanOutcome::Lost);
+        if !sent.wanted {
+            return;
+        }
+        let mut seats = self.slot(sent).into_iter().flat_map(|slot| &mut slot.seats);
+        seats.find(|seat| seat.role == sent.role).into_iter().for_each(|seat| seat.fail(address));
+        let worker = self.fleet.workers.get_mut(&address).expect("it had the request");
+        worker.missed(self.now, sent.run, sent.at, LOSS.max(self.now.saturating_sub(sent.start)));
+    }
+
     /// This worker will not fill the seat.
-    pub(super) fn give_up(&mut self, address: Address, sent: &InFlight, outcome: SpanOutcome) {
+    fn give_up(&mut self, address: Address, sent: &InFlight, outcome: SpanOutcome) {
         self.timelines.close(sent, self.now, outcome);
         if let Some(slot) = self.slot(sent) {
             slot.seats.iter_mut().for_each(|seat| seat.asked.retain(|asked| *asked != address));
@@ -119,7 +140,7 @@ impl Scheduler {
         let replies: Vec<_> = slot.replies().cloned().collect();
         let outlook = match () {
             () if replies.len() == slot.seats.len() => Outlook::Complete,
-            () if slot.unavailable >= UNAVAILABLE_LIMIT => Outlook::InputsUnavailable,
+            () if slot.lacks_inputs() => Outlook::InputsUnavailable,
             () => Outlook::MoreToCome,
         };
         let (chunk, late) = (chunk as u32, slot.late.clone());

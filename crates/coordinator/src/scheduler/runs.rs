@@ -8,7 +8,7 @@ use std::sync::Arc;
 use shardproof_circuit::Digest;
 use shardproof_protocol::{Address, Id, Order, Reply};
 
-use super::{Event, Scheduler, timing::Kind};
+use super::{Event, Scheduler, costs::Kind, tuning::UNAVAILABLE_LIMIT};
 use crate::work::{ChunkRequest, Opening, Workload};
 
 pub struct Run {
@@ -36,14 +36,17 @@ pub struct Slot {
     pub request: Arc<ChunkRequest>,
     pub seats: Vec<Seat>,
     pub late: Vec<Address>,
-    /// How many workers could not get the chunk's inputs.
+    /// How many workers could not get the chunk's inputs, and whether any of them is believed.
     pub unavailable: u32,
+    pub is_unavailable: bool,
 }
 
 pub struct Seat {
     pub role: Role,
     /// Those who were asked and have not answered.
     pub asked: Vec<Address>,
+    /// Those who were late with it, handed it back or left with it. It is not theirs again.
+    pub failed: Vec<Address>,
     pub reply: Option<Reply>,
 }
 
@@ -79,11 +82,23 @@ impl Run {
     }
 }
 
+impl Seat {
+    pub fn fail(&mut self, worker: Address) {
+        if !self.failed.contains(&worker) {
+            self.failed.push(worker);
+        }
+    }
+}
+
 impl Slot {
     /// Everybody who was asked for a seat, or has filled one.
     pub fn workers(&self) -> impl Iterator<Item = Address> {
         let seats = self.seats.iter();
         seats.flat_map(|s| s.asked.iter().copied().chain(s.reply.as_ref().map(Reply::worker)))
+    }
+
+    pub fn lacks_inputs(&self) -> bool {
+        self.is_unavailable && self.unavailable >= UNAVAILABLE_LIMIT
     }
 
     pub fn replies(&self) -> impl Iterator<Item = &Reply> {
@@ -133,8 +148,16 @@ impl Scheduler {
     pub fn ask(&mut self, id: Id, chunk: u32, request: ChunkRequest) {
         let Some(run) = self.runs.get_mut(&id) else { return };
         let roles = [Role::Placed].into_iter().chain((0..run.opening.replicas).map(Role::Replica));
-        let seats = roles.map(|role| Seat { role, asked: Vec::new(), reply: None }).collect();
-        let slot = Slot { request: Arc::new(request), seats, late: Vec::new(), unavailable: 0 };
+        let seats = roles
+            .map(|role| Seat { role, asked: Vec::new(), failed: Vec::new(), reply: None })
+            .collect();
+        let slot = Slot {
+            request: Arc::new(request),
+            seats,
+            late: Vec::new(),
+            unavailable: 0,
+            is_unavailable: false,
+        };
         run.slots[chunk as usize] = Some(slot);
         run.unready -= 1;
         self.plan_soon();

@@ -4,19 +4,15 @@ use std::collections::BTreeSet;
 
 use shardproof_protocol::{
     Address, Hello, Id, Order, Report,
-    api::{ApiError, ErrorCode, SpanOutcome, WorkerStatus},
+    api::{ApiError, ErrorCode, WorkerStatus},
 };
 
 use super::{
     Event, Scheduler,
-    fleet::{MAX_CLAIMS, MAX_WORKERS, SILENCE, SessionId},
+    fleet::SessionId,
+    tuning::{MAX_CLAIMS, MAX_THREADS, MAX_WORKERS, PING_PERIOD, SLOWEST_LINK},
 };
-use crate::time::{SECOND, Time};
-
-const MAX_THREADS: u32 = 256;
-/// Bytes a second. Deadlines allow for the link that a worker claims, but for none slower.
-const SLOWEST_LINK: u64 = 1_000_000;
-const PING_PERIOD: Time = 2 * SECOND;
+use crate::time::Time;
 
 impl Scheduler {
     /// A new leader may not have added every run that `is_live` yet. The worker forgets the others.
@@ -74,18 +70,17 @@ impl Scheduler {
         let Some(worker) = worker.filter(|worker| worker.session == Some(session)) else { return };
         worker.heard = now;
         match report {
-            Report::Reply(reply, worked) => self.replied(reply, worked),
+            Report::Reply(reply, _) => self.replied(reply),
             Report::Dropped { request, why } => self.dropped(address, request, why),
             Report::Cached { gained, lost } => self.fleet.cache_changed(address, gained, lost),
             Report::Prefetched => self.prefetched(address),
             Report::Pong => {
                 if let Some(sent) = worker.pinged.take() {
-                    worker.performance.add_round_trip((now - sent).min(SILENCE));
+                    worker.reputation.pinged(now - sent);
                 }
             }
             Report::Heartbeat { link_bytes_per_s, cpu_us, peak_memory_bytes } => {
-                worker.performance.link_bytes_per_s =
-                    link_bytes_per_s.map(|link| link.max(SLOWEST_LINK));
+                worker.link_bytes_per_s = link_bytes_per_s.map(|link| link.max(SLOWEST_LINK));
                 (worker.cpu_us, worker.peak_memory_bytes) = (cpu_us, peak_memory_bytes);
                 self.ping(session);
             }
@@ -93,31 +88,35 @@ impl Scheduler {
         }
     }
 
-    /// The session is over. Its worker loses its chunks, and is welcome back.
+    /// The session is over. Its worker loses its chunks, and is welcome back with the record that it has.
     pub fn leave(&mut self, session: SessionId) {
         let address = session.worker;
         let Some(worker) = self.fleet.workers.get_mut(&address) else { return };
         if worker.session.take_if(|current| *current == session).is_none() {
             return;
         }
-        (worker.draining, worker.overdue) = (false, false);
+        worker.draining = false;
         (worker.pinged, worker.prefetching) = (None, None);
         self.next_prefetch = self.now;
-        worker.withheld.clear();
         worker.claims.clear();
         worker.head_start.clear();
         let keys = worker.keys.iter().copied().collect();
-        let (in_flight, runs) =
-            (std::mem::take(&mut worker.in_flight), std::mem::take(&mut worker.runs));
+        let (backlog, runs) =
+            (std::mem::take(&mut worker.backlog), std::mem::take(&mut worker.runs));
         self.fleet.cache_changed(address, Vec::new(), keys);
-        for sent in in_flight {
-            self.give_up(address, &sent, SpanOutcome::Lost);
+        for sent in backlog.all() {
+            self.lost(address, sent);
         }
         for id in runs {
             for holders in self.runs.get_mut(&id).into_iter().flat_map(|run| &mut run.holders) {
                 holders.retain(|holder| *holder != address);
             }
         }
+    }
+
+    /// A new leader waits a little longer for these than for the rest, so that no work is repeated.
+    pub fn await_workers(&mut self, workers: BTreeSet<Address>) {
+        self.fleet.await_workers(workers);
     }
 
     pub fn dismiss(&mut self, worker: Address, reason: &str) {

@@ -1,6 +1,6 @@
 use shardproof_protocol::{Hello, Report};
 
-use super::{fleet::RETENTION, *};
+use super::{tuning::RETENTION, *};
 use crate::{records::key, time::SECOND};
 
 #[test]
@@ -27,5 +27,5 @@ fn verified_work_is_forgotten_once_its_worker_has_long_been_gone() {
     assert_eq!(deleted_by_a_proof_at(RETENTION - SECOND), []);
     assert_eq!(deleted_by_a_proof_at(RETENTION + SECOND), only(never_returns));
     assert_eq!(deleted_by_a_proof_at(2 * RETENTION), only(leaves));
-    assert_eq!(scheduler.fleet.proven, [stays].into());
+    assert_eq!([stays, leaves].map(|worker| scheduler.fleet.is_proven(&worker)), [true, false]);
 }

@@ -8,7 +8,7 @@ use shardproof_protocol::{
     api::{Span, SpanOutcome, Timeline},
 };
 
-use super::{Scheduler, fleet::InFlight};
+use super::{Scheduler, backlog::InFlight};
 use crate::time::{MILLISECOND, Time};
 
 /// Timelines are kept for this many runs, and up to this many requests each.

@@ -165,7 +165,7 @@ impl Proving {
 
     pub fn gathered(&mut self, gathered: Gathered, at: &mut Surroundings) {
         let Gathered { run: id, chunk, replies, outlook, .. } = gathered;
-        let run = self.runs.get_mut(&id).filter(|run| !run.doubted.contains_key(&chunk));
+        let run = self.runs.get_mut(&id);
         let Some(taken @ None) = run.and_then(|run| run.open.get_mut(chunk as usize)) else {
             return;
         };
@@ -236,7 +236,8 @@ impl Proving {
         }
         let liars: BTreeSet<_> = run.replies().filter(is_lie).map(Reply::worker).collect();
         if liars.is_empty() {
-            let workers: BTreeSet<_> = run.replies().map(Reply::worker).collect();
+            let last = run.passed.last().into_iter().flatten().flatten().flatten();
+            let workers: BTreeSet<_> = last.map(Reply::worker).collect();
             self.proven.extend(&workers);
             self.end(id, at);
             return at.scheduler.vouch_for(workers);
