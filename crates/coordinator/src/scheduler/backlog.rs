@@ -9,7 +9,7 @@ use shardproof_protocol::Id;
 use super::{
     costs::{Costs, Kind},
     runs::Role,
-    tuning::{JITTER, with},
+    tuning::JITTER,
 };
 use crate::time::Time;
 
@@ -44,8 +44,6 @@ pub struct InFlight {
     /// When it was sent, and when the worker could have begun it.
     pub at: Time,
     pub start: Time,
-    /// The worker may have begun one request that should have waited for this.
-    pub leeway: Time,
     /// False once it has been called off.
     pub wanted: bool,
     /// As of the latest forecast.
@@ -82,18 +80,9 @@ impl Backlog {
         self.queue.iter().chain(&self.withheld)
     }
 
-    pub fn push(&mut self, mut new: InFlight, costs: &Costs) {
+    pub fn push(&mut self, new: InFlight) {
         let behind = self.queue.iter().rposition(|other| other.rank() <= new.rank());
         let position = (behind.unwrap_or(0) + 1).min(self.queue.len());
-        if with("leeway") {
-            let overtaken = self.queue[position..].iter().map(|other| other.duration(costs));
-            new.leeway = overtaken.max().unwrap_or(0);
-            // A request that waits for a download is overtaken by any that does not.
-            for waiting in self.queue[..position].iter_mut().filter(|other| other.booking.fetch > 0)
-            {
-                waiting.leeway = waiting.leeway.max(new.duration(costs));
-            }
-        }
         self.queue.insert(position, new);
     }
 
@@ -127,7 +116,7 @@ impl Backlog {
                 due = sent.start.max(due) + sent.allowance(costs);
                 eta = sent.start.max(eta) + sent.duration(costs);
             }
-            sent.lateness = now.saturating_sub(due + sent.leeway + JITTER);
+            sent.lateness = now.saturating_sub(due + JITTER);
             eta = eta.max(now + sent.lateness);
             sent.eta = eta;
         }

@@ -71,15 +71,12 @@ impl Scheduler {
         // The barrier waits for its last answer, so that one has first pick.
         empty.sort_by_key(|(prospect, at)| (std::cmp::Reverse(prospect.eta), at.seat));
 
-        // Nothing is gained by hurrying a seat that is due before one that cannot be hurried.
-        let (mut waived, mut end) = (Vec::new(), self.now);
-        for (prospect @ Prospect { eta, .. }, at) in empty {
-            match self.choose(&candidates, at, prospect, end) {
-                Move::Stay if eta == Time::MAX => {}
-                Move::Stay => end = end.max(eta),
+        let mut waived = Vec::new();
+        for (prospect, at) in empty {
+            match self.choose(&candidates, at, prospect) {
+                Move::Stay => {}
                 Move::Waive => waived.push(at),
                 Move::Ask(offer) => {
-                    end = end.max(offer.eta);
                     self.send(&mut candidates, at, offer);
                     self.double(&mut candidates, at);
                 }
@@ -114,8 +111,7 @@ impl Scheduler {
         })
     }
 
-    /// `end` is when the seats before this one will be filled.
-    fn choose(&mut self, candidates: &Candidates, at: SeatId, now: Prospect, end: Time) -> Move {
+    fn choose(&mut self, candidates: &Candidates, at: SeatId, now: Prospect) -> Move {
         let Prospect { eta, lateness } = now;
         let (run, slot, seat) = self.seat(at);
         let (unasked, late) = (seat.asked.is_empty(), lateness > 0);
@@ -141,14 +137,10 @@ impl Scheduler {
             return best().map_or(Move::Stay, Move::Ask);
         }
         let is_known = self.costs.of(run.kind(run.opening.barrier)).timed && !run.opening.resumed;
-        let end = if lateness > MISS || !with("critical") { self.now } else { end };
-        if !(late || is_known && with("steal")) || eta <= end + MARGIN {
+        if !(late || is_known && with("steal")) || eta <= self.now + MARGIN {
             return Move::Stay;
         }
-        // Among busy workers, moving what is not late only shuffles it.
-        let wins = |offer: &Offer| {
-            offer.eta + offer.price + MARGIN < eta && (late || offer.idle || !with("idle-only"))
-        };
+        let wins = |offer: &Offer| offer.eta + offer.price + MARGIN < eta;
         best().filter(wins).map_or(Move::Stay, Move::Ask)
     }
 
@@ -238,13 +230,12 @@ impl Scheduler {
             booking: offer.booking,
             at: now,
             start: now + worker.reputation.round_trip(),
-            leeway: 0,
             wanted: true,
             eta: offer.eta,
             lateness: 0,
             span,
         };
-        worker.backlog.push(sent, &self.costs);
+        worker.backlog.push(sent);
         if offer.booking.typical && !offer.booking.cached {
             self.costs.asked(kind, offer.worker);
         }

@@ -32,10 +32,8 @@ struct Lane {
     free: Time,
     /// What it is expected to be late by.
     penalty: Time,
-    /// What later barriers would lose by depending on it.
-    burden: Time,
-    /// Requests that it has, of any run.
-    queued: usize,
+    /// Grows with its requests of this barrier, if they are to be spread.
+    toll: Time,
     /// How many more of this barrier it may have.
     share: usize,
     slowness: f64,
@@ -51,8 +49,6 @@ pub struct Offer {
     pub eta: Time,
     /// What a hedge would cost the fleet, all jobs considered.
     pub price: Time,
-    /// Whether the worker would otherwise soon have nothing to do.
-    pub idle: bool,
     /// Lower is better.
     score: (Time, Time),
 }
@@ -78,7 +74,7 @@ pub struct Candidates {
     horizon: Time,
     /// Preparing delays every job that is running, and not only this one.
     crowd: u64,
-    /// Added to a worker's burden for each request that it is given at this barrier.
+    /// Added to a worker's toll for each request that it is given at this barrier.
     toll: Time,
 }
 
@@ -88,7 +84,7 @@ impl Lane {
     }
 
     fn score(&self, step_cost: Time) -> Time {
-        self.free + self.penalty + self.burden + self.step(step_cost)
+        self.free + self.penalty + self.toll + self.step(step_cost)
     }
 }
 
@@ -106,8 +102,8 @@ impl Candidates {
     pub fn book(&mut self, offer: &Offer) {
         let lane = self.lanes.get_mut(&offer.worker).expect("offers come from lanes");
         self.by_score.remove(&(lane.score(self.step_cost), offer.worker));
-        (lane.free, lane.queued) = (offer.eta - lane.penalty, lane.queued + 1);
-        (lane.burden, lane.share) = (lane.burden + self.toll, lane.share.saturating_sub(1));
+        lane.free = offer.eta - lane.penalty;
+        (lane.toll, lane.share) = (lane.toll + self.toll, lane.share.saturating_sub(1));
         self.by_score.insert((lane.score(self.step_cost), offer.worker));
     }
 
@@ -136,20 +132,14 @@ impl Scheduler {
         let good = workers.iter().filter(|(_, worker)| is_good(worker)).count().max(1);
         let fair = (run.workload.chunks() * (1 + run.opening.replicas)).div_ceil(good) as f64;
         let rank = (kind.heavy, run.priority.unwrap_or(u64::MAX));
-        let later_barriers = (run.workload.barriers.len() - kind.barrier - 1) as u64;
-        let later_barriers = if with("later-barriers") { later_barriers } else { 0 };
-        let held =
-            if kind.barrier == 0 && with("held") { self.work_held(run) } else { BTreeMap::new() };
         let lane = |(&address, worker): (&Address, &Worker)| {
             let Worker { reputation, backlog, .. } = worker;
             let (slowness, penalty) = (reputation.slowness(now), reputation.penalty(now, id));
-            let held = (held.get(&address).copied().unwrap_or(0) as f64 * slowness) as Time;
             let idle = now.max(worker.booked_until) + reputation.round_trip();
             let lane = Lane {
                 free: backlog.free_for(rank).max(idle),
                 penalty,
-                burden: held + penalty * later_barriers,
-                queued: backlog.queue.len(),
+                toll: 0,
                 share: if with("share") {
                     (SHARE * fair / slowness.min(1.0)) as usize
                 } else {
@@ -164,7 +154,7 @@ impl Scheduler {
         let toll = if self.tuning.spread { SPREADING_TOLL } else { 0 };
         for worker in run.slots.iter().flatten().flat_map(Slot::workers) {
             let Some(lane) = lanes.get_mut(&worker) else { continue };
-            (lane.burden, lane.share) = (lane.burden + toll, lane.share.saturating_sub(1));
+            (lane.toll, lane.share) = (lane.toll + toll, lane.share.saturating_sub(1));
         }
         let [step_cost, first_cost] = [kind, run.kind(0)].map(|kind| self.costs.of(kind).usual);
         let by_score =
@@ -172,18 +162,6 @@ impl Scheduler {
         let running = self.runs.values().filter(|run| run.priority.is_some());
         let crowd = running.take(if with("crowd") { LARGEST_CROWD } else { 1 }).count() as u64;
         Candidates { lanes, by_score, step_cost, first_cost, horizon: 0, crowd, toll }
-    }
-
-    /// Work that other runs will soon want from each worker, though its queue does not show it.
-    fn work_held(&self, but: &Run) -> BTreeMap<Address, Time> {
-        let mut held = BTreeMap::new();
-        for run in self.runs.values().filter(|run| !std::ptr::eq(*run, but)) {
-            let rest = self.costs.of(run.kind(0)).usual / 2;
-            for &worker in run.holders.iter().filter_map(|holders| holders.last()) {
-                *held.entry(worker).or_default() += rest;
-            }
-        }
-        held
     }
 
     /// A worker has at most one seat for a request, or it could vouch for itself.
@@ -239,8 +217,7 @@ impl Scheduler {
             worker: address,
             booking,
             eta,
-            price: price + work / 2,
-            idle: lane.queued <= 1,
+            price: price + work / 2 - if with("full-price") { 0 } else { preparing },
             score,
         })
     }

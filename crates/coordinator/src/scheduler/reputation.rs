@@ -62,7 +62,7 @@ impl Reputation {
 
     /// It did a heavy step on time.
     pub fn kept_its_word(&mut self) {
-        self.misses = self.misses.saturating_sub(1);
+        self.misses = if with("slow-forgiveness") { self.misses.saturating_sub(1) } else { 0 };
     }
 
     /// The least of the recent ones: the rest is queueing.
