@@ -32,7 +32,7 @@ impl Cost {
     /// How long to wait for work that should take `booked`.
     pub fn allow(&self, booked: Time) -> Time {
         if self.timed {
-            (booked as f64 * if super::tuning::with("stretch") { STRETCH } else { 1.2 }) as Time
+            (booked as f64 * STRETCH) as Time
         } else {
             UNTIMED * booked + CEILING_SLACK
         }

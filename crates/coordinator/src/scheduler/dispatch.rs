@@ -11,7 +11,7 @@ use super::{
     backlog::InFlight,
     placement::{Candidates, Offer, Pool},
     runs::{Role, SeatId},
-    tuning::{MARGIN, MISS, MOST_DOUBLINGS, with},
+    tuning::{MARGIN, MISS, MOST_DOUBLINGS},
 };
 use crate::{
     panics::Handling,
@@ -128,8 +128,7 @@ impl Scheduler {
             return self.draw(candidates, at, index).map_or(nobody, Move::Ask);
         }
 
-        let is_rescue =
-            seat.failed.len() + usize::from(!unasked && late) > 1 && with("rescue-by-proven");
+        let is_rescue = seat.failed.len() + usize::from(!unasked && late) > 1;
         let pools = [Pool::Proven, Pool::Fresh, Pool::LastResort];
         let pools = &pools[usize::from(!is_rescue)..2 + usize::from(lateness > MISS)];
         let best = || pools.iter().find_map(|&pool| self.best_offer(candidates, at, pool));
@@ -137,7 +136,7 @@ impl Scheduler {
             return best().map_or(Move::Stay, Move::Ask);
         }
         let is_known = self.costs.of(run.kind(run.opening.barrier)).timed && !run.opening.resumed;
-        if !(late || is_known && with("steal")) || eta <= self.now + MARGIN {
+        if !(late || is_known) || eta <= self.now + MARGIN {
             return Move::Stay;
         }
         let wins = |offer: &Offer| offer.eta + offer.price + MARGIN < eta;
@@ -147,7 +146,7 @@ impl Scheduler {
     /// However many workers would sit on a seat in turn, it gets past them in a few rounds.
     fn double(&mut self, candidates: &mut Candidates, at: SeatId) {
         let (_, _, seat) = self.seat(at);
-        if seat.role != Role::Placed || !self.tuning.hedging || !with("doubling") {
+        if seat.role != Role::Placed || !self.tuning.hedging {
             return;
         }
         for _ in 1..1 << seat.failed.len().saturating_sub(1).min(MOST_DOUBLINGS) {

@@ -18,7 +18,7 @@ use super::{
     runs::{Run, SeatId, Slot},
     tuning::{
         DECODING, LARGEST_CROWD, LEAST_BUSY_CONSIDERED, OVERLOAD, REBUILDING, SHARE,
-        SPREADING_TOLL, USUAL_LINK, with,
+        SPREADING_TOLL, USUAL_LINK,
     },
 };
 use crate::{
@@ -47,7 +47,7 @@ pub struct Offer {
     pub booking: Booking,
     /// With the worker's penalty.
     pub eta: Time,
-    /// What a hedge would cost the fleet, all jobs considered.
+    /// What a hedge would cost the other jobs, and a margin for error.
     pub price: Time,
     /// Lower is better.
     score: (Time, Time),
@@ -92,7 +92,7 @@ impl Candidates {
     pub fn expect(&mut self, unplaced: usize) {
         let end = |lane: &Lane| Reverse((lane.score(self.step_cost), lane.step(self.step_cost)));
         let mut ends: BinaryHeap<_> = self.lanes.values().map(end).collect();
-        for _ in (0..unplaced).filter(|_| with("horizon")) {
+        for _ in 0..unplaced {
             let Some(Reverse((end, step))) = ends.pop() else { return };
             self.horizon = end + self.step_cost / 4;
             ends.push(Reverse((end + step, step)));
@@ -125,7 +125,7 @@ impl Scheduler {
         let is_good = |worker: &Worker| worker.reputation.penalty(now, id) == 0;
         let proven = workers.iter().filter(|(a, w)| self.fleet.is_proven(a) && is_good(w)).count();
         let can_carry = proven * OVERLOAD >= workers.len().min(run.workload.chunks());
-        if run.opening.attempt > 1 && can_carry && with("no-strangers") {
+        if run.opening.attempt > 1 && can_carry {
             workers.retain(|(address, _)| self.fleet.is_proven(address));
         }
 
@@ -140,11 +140,7 @@ impl Scheduler {
                 free: backlog.free_for(rank).max(idle),
                 penalty,
                 toll: 0,
-                share: if with("share") {
-                    (SHARE * fair / slowness.min(1.0)) as usize
-                } else {
-                    usize::MAX
-                },
+                share: (SHARE * fair / slowness.min(1.0)) as usize,
                 slowness,
                 proven: self.fleet.is_proven(&address),
             };
@@ -160,7 +156,7 @@ impl Scheduler {
         let by_score =
             lanes.iter().map(|(&worker, lane)| (lane.score(step_cost), worker)).collect();
         let running = self.runs.values().filter(|run| run.priority.is_some());
-        let crowd = running.take(if with("crowd") { LARGEST_CROWD } else { 1 }).count() as u64;
+        let crowd = running.take(LARGEST_CROWD).count() as u64;
         Candidates { lanes, by_score, step_cost, first_cost, horizon: 0, crowd, toll }
     }
 
@@ -189,7 +185,7 @@ impl Scheduler {
             (lacking().map(|read| read.source.bytes).sum(), lacking().any(|read| read.is_key));
         let download = bytes * SECOND / worker.link_bytes_per_s.unwrap_or(USUAL_LINK);
         let last_hands = self.cuts[&run.workload.keys.cut].last_hands[chunk];
-        let decoded = hot || last_hands == Some(address) || !with("last-hands");
+        let decoded = hot || last_hands == Some(address);
         let share = DECODING * (f64::from(lacks_key) + f64::from(!decoded))
             + REBUILDING * f64::from(!hot && !first);
         let booking = Booking {
@@ -207,19 +203,13 @@ impl Scheduler {
         let eta = lane.free + lane.penalty + preparing + work;
         let price = preparing * candidates.crowd;
         // The first step decides the queue at every later one, and preparing is done only once.
-        let once = if first && with("first-step") { price / 3 } else { price };
+        let once = if first { price / 3 } else { price };
         let horizon = if seat.asked.is_empty() { candidates.horizon } else { 0 };
         let score = match booking.cached && lane.penalty == 0 {
             true => (0, 0),
             false => (lane.score(candidates.step_cost).max(horizon) + once, eta),
         };
-        Some(Offer {
-            worker: address,
-            booking,
-            eta,
-            price: price + work / 2 - if with("full-price") { 0 } else { preparing },
-            score,
-        })
+        Some(Offer { worker: address, booking, eta, price: price - preparing + work / 2, score })
     }
 
     pub(super) fn best_offer(

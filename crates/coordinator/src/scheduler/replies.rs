@@ -10,7 +10,7 @@ use super::{
     Event, Scheduler,
     backlog::InFlight,
     runs::{Role, Slot},
-    tuning::{LEAST_BUSY, LOSS, SUSPICION, with},
+    tuning::{LEAST_BUSY, LOSS, SUSPICION},
 };
 use crate::{
     records::Convict,
@@ -43,13 +43,13 @@ impl Scheduler {
             self.costs.answered(sent.kind, address, worked);
         }
         // Only a heavy step is long enough to tell speed by.
-        if sent.kind.heavy && cost.timed && with("speed") {
+        if sent.kind.heavy && cost.timed {
             worker.reputation.timed(now, worked as f64 / (cost.usual + booking.rebuild) as f64);
         }
         if sent.kind.heavy && sent.lateness == 0 {
             worker.reputation.kept_its_word();
         }
-        if sent.kind.heavy && with("least-busy") {
+        if sent.kind.heavy {
             // One that is wrongly thought slow must not be booked for time that it never needed.
             let least = (cost.usual as f64 * booking.slowness.min(1.0) * LEAST_BUSY) as Time;
             worker.booked_until = worker.booked_until.max(sent.at) + least;

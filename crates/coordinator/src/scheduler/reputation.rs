@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 
 use shardproof_protocol::Id;
 
-use super::tuning::{FASTEST, HALF_LIFE, LONGEST_PENALTY, SILENCE, SLOWEST, with};
+use super::tuning::{FASTEST, HALF_LIFE, LONGEST_PENALTY, SILENCE, SLOWEST};
 use crate::time::Time;
 
 #[derive(Default)]
@@ -16,7 +16,7 @@ pub struct Reputation {
     /// The speed that it has shown in verified proofs, if that is above the usual.
     verified_speed: f64,
     round_trips: VecDeque<Time>,
-    /// Spells of lateness that punctual work has not made up for.
+    /// Spells of lateness since it last did a heavy step on time.
     misses: u32,
     missed_at: Time,
     /// How late it has been, until when that counts, and for which runs if it was the first time.
@@ -41,7 +41,6 @@ impl Reputation {
     /// Instant garbage is fast, so only verified speed is believed.
     pub fn slowness(&self, now: Time) -> f64 {
         match self.measured_slowness() {
-            slow if slow > 1.0 && !with("half-life") => slow,
             slow if slow > 1.0 => {
                 1.0 + (slow - 1.0) * 0.5f64.powf(((now - self.timed_at) / HALF_LIFE) as f64)
             }
@@ -62,7 +61,7 @@ impl Reputation {
 
     /// It did a heavy step on time.
     pub fn kept_its_word(&mut self) {
-        self.misses = if with("slow-forgiveness") { self.misses.saturating_sub(1) } else { 0 };
+        self.misses = 0;
     }
 
     /// The least of the recent ones: the rest is queueing.
@@ -87,7 +86,7 @@ impl Reputation {
             self.let_down.push(run);
         }
         self.penalty = self.penalty.max(lateness.min(LONGEST_PENALTY));
-        let doublings = if with("backoff") { self.misses.saturating_sub(1) } else { 0 };
+        let doublings = self.misses.saturating_sub(1);
         self.penalized_until = now + (self.penalty << doublings).min(LONGEST_PENALTY);
     }
 
@@ -95,11 +94,11 @@ impl Reputation {
         now < self.penalized_until
     }
 
-    /// The delay that `run` should expect of it at each barrier. It is a price and not a ban, so a
+    /// The delay that `run` should expect of it. It is a price and not a ban, so a
     /// fleet that is late as a whole is still used as a whole. It never lengthens a deadline.
     pub fn penalty(&self, now: Time, run: Id) -> Time {
-        let counts = self.misses > 1 || self.let_down.contains(&run) || !with("first-miss");
-        if self.is_penalized(now) && counts && with("penalty") { self.penalty } else { 0 }
+        let counts = self.misses > 1 || self.let_down.contains(&run);
+        if self.is_penalized(now) && counts { self.penalty } else { 0 }
     }
 }
 
@@ -119,7 +118,7 @@ mod tests {
             seconds
         };
         assert_eq!([(); 8].map(|()| shunned_for(&mut worker)), [1, 2, 4, 8, 16, 32, 60, 60]);
-        (0..8).for_each(|_| worker.kept_its_word());
+        worker.kept_its_word();
         assert_eq!(shunned_for(&mut worker), 1);
     }
 

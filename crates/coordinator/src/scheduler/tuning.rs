@@ -23,13 +23,6 @@ impl Default for Tuning {
     }
 }
 
-/// A trial: whether a heuristic is left in. `SHARDPROOF_WITHOUT` lists those that are not.
-pub fn with(heuristic: &str) -> bool {
-    static WITHOUT: std::sync::LazyLock<String> =
-        std::sync::LazyLock::new(|| std::env::var("SHARDPROOF_WITHOUT").unwrap_or_default());
-    WITHOUT.is_empty() || !WITHOUT.split(',').any(|name| name == heuristic)
-}
-
 // What a step costs.
 
 /// A step costs this quantile of the workers' times. It is an honest worker's time, whether a
@@ -56,7 +49,8 @@ pub const STRETCH: f64 = 1.4;
 pub const JITTER: Time = 20 * MILLISECOND;
 /// A hedge must promise to win by this much, beyond all that it costs.
 pub const MARGIN: Time = 10 * MILLISECOND;
-/// Each further failure at one seat doubles its hedges, up to 2 to this power at a time.
+/// From the second failure at one seat it goes to proven workers, and each further failure
+/// doubles its hedges, up to 2 to this power at a time.
 pub const MOST_DOUBLINGS: usize = 3;
 /// When this many workers could not get a chunk's inputs, the coordinator looks for itself.
 pub const UNAVAILABLE_LIMIT: u32 = 3;

@@ -2,6 +2,7 @@
 
 mod alone;
 mod audits;
+mod believing;
 mod blame;
 mod hostile;
 mod planning;
