@@ -103,7 +103,7 @@ impl Scheduler {
     fn prospect(&self, at: SeatId) -> Prospect {
         let nobody = Prospect { eta: Time::MAX, lateness: Time::MAX };
         self.asked(at).fold(nobody, |rest, (worker, _, sent)| {
-            let penalty = self.fleet.workers[&worker].reputation.penalty(self.now, at.run);
+            let penalty = self.fleet.workers[&worker].penalty(self.now, at.run);
             Prospect {
                 eta: rest.eta.min(sent.eta.max(self.now + penalty)),
                 lateness: rest.lateness.min(sent.lateness),
@@ -118,29 +118,30 @@ impl Scheduler {
         if !unasked && !self.tuning.hedging {
             return Move::Stay;
         }
-        if let Role::Replica(index) = seat.role {
-            let can_do_without = slot.replies().next().is_some();
-            let usual = self.costs.of(run.kind(run.opening.barrier)).usual;
-            if lateness <= usual.max(MISS) {
-                return Move::Stay;
+        let cost = self.costs.of(run.kind(run.opening.barrier));
+        let is_abandoned = lateness > cost.usual.max(MISS);
+        // If nobody else can take the seat, the chunk makes do with the replies that it has.
+        let nobody =
+            if is_abandoned && slot.replies().next().is_some() { Move::Waive } else { Move::Stay };
+        match seat.role {
+            Role::Replica(_) if !is_abandoned => return Move::Stay,
+            Role::Replica(index) => {
+                return self.draw(candidates, at, index).map_or(nobody, Move::Ask);
             }
-            let nobody = if can_do_without { Move::Waive } else { Move::Stay };
-            return self.draw(candidates, at, index).map_or(nobody, Move::Ask);
+            Role::Placed => {}
         }
-
-        let is_rescue = seat.failed.len() + usize::from(!unasked && late) > 1;
-        let pools = [Pool::Proven, Pool::Fresh, Pool::LastResort];
-        let pools = &pools[usize::from(!is_rescue)..2 + usize::from(lateness > MISS)];
-        let best = || pools.iter().find_map(|&pool| self.best_offer(candidates, at, pool));
-        if unasked {
-            return best().map_or(Move::Stay, Move::Ask);
-        }
-        let is_known = self.costs.of(run.kind(run.opening.barrier)).timed && !run.opening.resumed;
-        if !(late || is_known) || eta <= self.now + MARGIN {
+        let could_gain = (late || cost.timed && !run.opening.resumed) && eta > self.now + MARGIN;
+        if !could_gain {
             return Move::Stay;
         }
-        let wins = |offer: &Offer| offer.eta + offer.price + MARGIN < eta;
-        best().filter(wins).map_or(Move::Stay, Move::Ask)
+        let is_rescue = seat.failed.len() + usize::from(!unasked && late) > 1;
+        let pools = [Pool::Proven, Pool::Fresh, Pool::LastResort];
+        let pools = &pools[usize::from(!is_rescue)..2 + usize::from(is_abandoned)];
+        match pools.iter().find_map(|&pool| self.best_offer(candidates, at, pool)) {
+            Some(offer) if offer.eta + offer.price + MARGIN < eta => Move::Ask(offer),
+            Some(_) => Move::Stay,
+            None => nobody,
+        }
     }
 
     /// However many workers would sit on a seat in turn, it gets past them in a few rounds.
@@ -161,11 +162,13 @@ impl Scheduler {
     fn draw(&mut self, candidates: &Candidates, at: SeatId, index: usize) -> Option<Offer> {
         let mut rng = self.rng.clone();
         let (run, slot, seat) = self.seat(at);
-        let allowed =
-            |worker: &Address| self.may_ask(worker, slot) && !seat.failed.contains(worker);
+        let may_ask = |worker: &Address| self.may_ask(worker, slot);
+        let allowed = |worker: &Address| may_ask(worker) && !seat.failed.contains(worker);
         let kept = run.replicas[at.chunk].get(index).copied().filter(allowed);
         let offer = |worker| self.offer(candidates, at, worker);
-        let offer = kept.and_then(offer).or_else(|| offer(candidates.draw(&mut rng, allowed)?))?;
+        let mut drawn =
+            || candidates.draw(&mut rng, allowed).or_else(|| candidates.draw(&mut rng, may_ask));
+        let offer = kept.and_then(offer).or_else(|| offer(drawn()?))?;
         self.rng = rng;
         let replicas = &mut self.runs.get_mut(&at.run).expect("it is asking").replicas[at.chunk];
         match replicas.get_mut(index) {

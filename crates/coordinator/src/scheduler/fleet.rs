@@ -73,6 +73,15 @@ impl Worker {
         self.is_heard(now) && !self.reputation.is_penalized(now)
     }
 
+    /// While it still withholds an answer, it is expected to take as long again.
+    pub fn penalty(&self, now: Time, run: Id) -> Time {
+        let withheld = self.backlog.withheld.iter().map(|sent| now.saturating_sub(sent.eta));
+        match self.reputation.penalty(now, run) {
+            0 => 0,
+            penalty => withheld.fold(penalty, Time::max),
+        }
+    }
+
     pub fn missed(&mut self, now: Time, run: Id, sent: Time, lateness: Time) {
         self.late += u64::from(!self.reputation.is_penalized(now));
         self.reputation.missed(now, run, sent, lateness);

@@ -122,7 +122,7 @@ impl Scheduler {
         if workers.iter().any(|(_, worker)| worker.is_heard(now)) {
             workers.retain(|(_, worker)| worker.is_heard(now));
         }
-        let is_good = |worker: &Worker| worker.reputation.penalty(now, id) == 0;
+        let is_good = |worker: &Worker| worker.penalty(now, id) == 0;
         let proven = workers.iter().filter(|(a, w)| self.fleet.is_proven(a) && is_good(w)).count();
         let can_carry = proven * OVERLOAD >= workers.len().min(run.workload.chunks());
         if run.opening.attempt > 1 && can_carry {
@@ -134,7 +134,7 @@ impl Scheduler {
         let rank = (kind.heavy, run.priority.unwrap_or(u64::MAX));
         let lane = |(&address, worker): (&Address, &Worker)| {
             let Worker { reputation, backlog, .. } = worker;
-            let (slowness, penalty) = (reputation.slowness(now), reputation.penalty(now, id));
+            let (slowness, penalty) = (reputation.slowness(now), worker.penalty(now, id));
             let idle = now.max(worker.booked_until) + reputation.round_trip();
             let lane = Lane {
                 free: backlog.free_for(rank).max(idle),
