@@ -3,46 +3,56 @@ pragma solidity ^0.8.25;
 
 import "./Openings.sol";
 /// The verifier of Shardproof's docs/protocol.md, section 7, up to the opening.
-/// `shardproof contract` adds a commitment scheme and a key.
+/// `shardproof contract` adds a commitment scheme, a key, and the code of the key's relation.
 abstract contract ShardproofVerifier is Openings {
-    uint256 private constant INVERSE_OF_120 = 8572895124803716128713175583559099409681442723496280117948463306408858327450;
-    bytes32 private constant TRANSCRIPT_TAG = "shardproof transcript v1";
+    bytes32 private constant TRANSCRIPT_TAG = "shardproof transcript v2";
 
     /// Offsets in a key.
     uint256 private constant KEY_LOG_ROWS = 32;
     uint256 private constant KEY_PUBLIC_INPUTS = 64;
-    uint256 private constant KEY_FIXED = 128;
 
-    /// A proof's parts, in bytes.
-    uint256 private constant WIRES_BYTES = 192;
-    uint256 private constant COMMITMENTS_BYTES = 256;
-    uint256 private constant ROUND_BYTES = 192;
-    uint256 private constant EVALS_BYTES = 480;
-
-    struct Proof {
-        bytes commitments;
-        bytes rounds;
-        bytes evals;
-        bytes opening;
+    /// A relation's sizes. `tuple` is the length of the table's entries.
+    struct Shape {
+        uint256 fixedColumns;
+        uint256 wired;
+        uint256 cells;
+        uint256 gates;
+        uint256 lookups;
+        uint256 tuple;
+        uint256 degree;
+        uint256 maxWitnesses;
     }
 
-    struct Challenges {
+    /// One proof, as far as it has been read.
+    struct Reading {
+        Shape shape;
+        uint256 witnesses;
+        /// Where the wires and the helpers start in a row, and where it ends.
+        uint256 wires;
+        uint256 helpers;
+        uint256 width;
         uint256 beta;
         uint256 gamma;
+        uint256 delta;
         uint256 alpha;
-        uint256[] r;
-        /// eq(z, r), which is all that is needed of z.
-        uint256 eq;
-        /// After the evals.
-        bytes32 state;
+        /// The constraints so far, and the power of α for the next.
+        uint256 constraints;
+        uint256 power;
+        /// Σ h + α·(Σ g − t) over the helpers so far.
+        uint256 balance;
     }
+
+    function shape() internal pure virtual returns (Shape memory);
+
+    /// For the witness whose cells start there: each gate, and then the selector and the tuple of
+    /// the table and of each lookup. Every tuple is as long as the table's.
+    function evaluate(uint256[] memory row, uint256 firstCell) internal pure virtual returns (uint256[] memory);
+
+    /// The round at this offset in the calldata, at `r`, and whether its values are all below P.
+    function interpolate(uint256 offset, uint256 r) internal pure virtual returns (uint256, bool);
 
     function logRows(bytes memory key) internal pure override returns (uint256) {
         return word(key, KEY_LOG_ROWS);
-    }
-
-    function fixedCommitments(bytes memory) internal pure override returns (uint256, uint256) {
-        return (KEY_FIXED, 11);
     }
 
     function claim(bytes memory key, bytes calldata proof, uint256[] calldata publicInputs)
@@ -51,125 +61,226 @@ abstract contract ShardproofVerifier is Openings {
         override
         returns (bool, Claim memory claimed)
     {
-        uint256 n = logRows(key);
-        if (publicInputs.length != word(key, KEY_PUBLIC_INPUTS)) return (false, claimed);
-        if (proof.length != COMMITMENTS_BYTES + EVALS_BYTES + n * ROUND_BYTES + openingBytes(n)) return (false, claimed);
-
-        Proof memory parts = split(proof, n);
-        bytes memory inputs = abi.encodePacked(publicInputs);
-        if (!arePoints(parts.commitments) || !areScalars(parts.rounds)) return (false, claimed);
-        if (!areScalars(parts.evals) || !areScalars(inputs)) return (false, claimed);
-
-        Challenges memory c = challenges(keccak256(abi.encodePacked(TRANSCRIPT_TAG, keccak256(key), inputs)), parts, n);
-        return (sumChecks(parts, publicInputs, c), mix(parts, c));
-    }
-
-    /// The columns, weighted by the powers of λ.
-    function mix(Proof memory proof, Challenges memory c) private pure returns (Claim memory) {
         unchecked {
-            uint256[] memory weights = new uint256[](15);
-            (uint256 lambda, uint256 power, uint256 value) = (challenge(c.state, 0), 1, 0);
-            for (uint256 k = 0; k < 15; k++) {
-                weights[k] = power;
-                value = addmod(value, mulmod(power, word(proof.evals, 32 * k), P), P);
-                power = mulmod(power, lambda, P);
+            Reading memory c = measure(logRows(key), proof.length);
+            if (c.witnesses == 0 || publicInputs.length != c.witnesses * word(key, KEY_PUBLIC_INPUTS)) {
+                return (false, claimed);
             }
-            return Claim(c.state, c.r, value, proof.commitments, weights, proof.opening);
+            claimed.commitments = proof[:(c.width - c.wires) * POINT_BYTES];
+            claimed.opening = proof[proof.length - openingBytes(logRows(key)):];
+            claimed.point = new uint256[](logRows(key));
+            if (!arePoints(claimed.commitments) || !begin(c, claimed, key, publicInputs)) return (false, claimed);
+
+            bytes calldata scalars = proof[claimed.commitments.length:proof.length - claimed.opening.length];
+            return (sumChecks(c, claimed, scalars, publicInputs), claimed);
         }
     }
 
-    function split(bytes calldata proof, uint256 n) private pure returns (Proof memory) {
-        uint256 evals = COMMITMENTS_BYTES + n * ROUND_BYTES;
-        uint256 opening = evals + EVALS_BYTES;
-        return Proof(proof[:COMMITMENTS_BYTES], proof[COMMITMENTS_BYTES:evals], proof[evals:opening], proof[opening:]);
-    }
-
-    /// Section 5, from the hash of the statement.
-    function challenges(bytes32 state, Proof memory proof, uint256 n) private pure returns (Challenges memory c) {
+    /// The layout of section 3, from a proof's length. It has no witnesses if no proof is that long.
+    function measure(uint256 n, uint256 length) private pure returns (Reading memory c) {
         unchecked {
-            state = absorb(state, proof.commitments, 0, WIRES_BYTES);
-            (c.beta, c.gamma) = (challenge(state, 0), challenge(state, 1));
-            state = absorb(state, proof.commitments, WIRES_BYTES, POINT_BYTES);
-            c.alpha = challenge(state, 0);
-
-            bytes32 afterHelper = state;
-            c.r = new uint256[](n);
-            c.eq = 1;
-            for (uint256 i = 0; i < n; i++) {
-                state = absorb(state, proof.rounds, i * ROUND_BYTES, ROUND_BYTES);
-                (uint256 z, uint256 r) = (challenge(afterHelper, i + 1), challenge(state, 0));
-                c.r[i] = r;
-                c.eq = mulmod(c.eq, mulmod(z, r, P) + mulmod(P + 1 - z, P + 1 - r, P), P);
-            }
-            c.state = absorb(state, proof.evals, 0, EVALS_BYTES);
+            Shape memory s = c.shape = shape();
+            c.wires = s.fixedColumns + 2 * s.wired;
+            uint256 table = s.lookups == 0 ? 0 : 1;
+            uint256 shared = (s.wired + s.degree - 2) / (s.degree - 1) + 2 * table;
+            uint256 base = 32 * (n * (s.degree + 2) + c.wires) + 96 * shared + openingBytes(n);
+            uint256 each = s.cells + s.lookups;
+            if (length < base || (length - base) % (96 * each) != 0) return c;
+            uint256 witnesses = (length - base) / (96 * each);
+            if (witnesses > s.maxWitnesses) return c;
+            c.witnesses = witnesses;
+            c.helpers = c.wires + witnesses * s.cells + table;
+            c.width = c.wires + witnesses * each + shared;
         }
     }
 
-    /// Steps 3 to 5.
-    function sumChecks(Proof memory proof, uint256[] calldata publicInputs, Challenges memory c)
+    /// Section 5, as far as α. False if an input is not a scalar.
+    function begin(Reading memory c, Claim memory claimed, bytes memory key, uint256[] calldata publicInputs)
+        private
+        pure
+        returns (bool)
+    {
+        unchecked {
+            bytes memory inputs = abi.encodePacked(publicInputs);
+            bytes32 state = keccak256(abi.encodePacked(TRANSCRIPT_TAG, keccak256(key), c.witnesses, inputs));
+            uint256 wireBytes = (c.helpers - c.wires) * POINT_BYTES;
+            state = absorb(state, claimed.commitments, 0, wireBytes);
+            (c.beta, c.gamma, c.delta) = (challenge(state, 0), challenge(state, 1), challenge(state, 2));
+            claimed.state = absorb(state, claimed.commitments, wireBytes, claimed.commitments.length - wireBytes);
+            c.alpha = challenge(claimed.state, 0);
+            return areScalars(inputs);
+        }
+    }
+
+    /// Steps 3 to 5, on the rounds and the evals. It completes the claim.
+    function sumChecks(Reading memory c, Claim memory claimed, bytes calldata scalars, uint256[] calldata publicInputs)
         private
         view
         returns (bool)
     {
         unchecked {
-            (uint256 numerator, uint256 denominator) = (0, 1);
-            for (uint256 i = 0; i < publicInputs.length; i++) {
-                uint256 read = cell(c, publicInputs[i], i + 1);
+            uint256[] memory row = new uint256[](c.width);
+            assembly ("memory-safe") {
+                let size := shl(5, mload(row))
+                calldatacopy(add(row, 32), sub(add(scalars.offset, scalars.length), size), size)
+            }
+            constrain(c, row);
+            (uint256 sum, uint256 eqZR) = rounds(claimed, scalars, 32 * (c.shape.degree + 2), firstClaim(c, publicInputs));
+            return sum == addmod(mulmod(eqZR, c.constraints, P), mulmod(c.power, c.balance, P), P) && mix(claimed, row);
+        }
+    }
+
+    /// Step 3. P, which no sum equals, if a denominator is zero.
+    function firstClaim(Reading memory c, uint256[] calldata publicInputs) private view returns (uint256) {
+        unchecked {
+            (uint256 numerator, uint256 denominator, uint256 each) = (0, 1, publicInputs.length / c.witnesses);
+            for (uint256 i = 0; i < each; i++) {
+                uint256 read = 0;
+                for (uint256 l = c.witnesses; l > 0; l--) {
+                    read = mulmod(read, c.delta, P) + publicInputs[(l - 1) * each + i];
+                }
+                read += c.beta + mulmod(c.gamma, i + 1, P);
                 numerator = addmod(mulmod(numerator, read, P), denominator, P);
                 denominator = mulmod(denominator, read, P);
             }
-            if (denominator == 0) return false;
-            uint256 sum = mulmod(mulmod(P - c.alpha, c.alpha, P), mulmod(numerator, inverse(denominator), P), P);
-
-            for (uint256 i = 0; i < c.r.length; i++) {
-                uint256[6] memory values = round(proof.rounds, i * ROUND_BYTES);
-                if (addmod(values[0], values[1], P) != sum) return false;
-                sum = interpolate(values, c.r[i]);
-            }
-            return summand(abi.decode(proof.evals, (uint256[15])), c) == sum;
+            if (denominator == 0) return P;
+            return mulmod(P - c.power, mulmod(numerator, inverse(denominator), P), P);
         }
     }
 
-    /// Lagrange's formula times 120, which makes its weights −1, 5, −10, 10, −5, 1.
-    /// Each line multiplies the terms so far by r − j, and adds node j's.
-    function interpolate(uint256[6] memory s, uint256 r) private pure returns (uint256 sum) {
-        // 2^256 is more than 5·P, so these sums of reduced terms do not overflow.
+    /// Step 4: the last claim, or P if a round fails, and eq(z, r).
+    function rounds(Claim memory claimed, bytes calldata scalars, uint256 size, uint256 sum)
+        private
+        pure
+        returns (uint256, uint256 eqZR)
+    {
         unchecked {
-            uint256 earlier = r;
-            sum = mulmod(P - s[0], r + P - 1, P) + mulmod(5 * s[1], earlier, P);
-            earlier = mulmod(earlier, r + P - 1, P);
-            sum = mulmod(sum, r + P - 2, P) + mulmod(5 * (P - s[2]), 2 * earlier, P);
-            earlier = mulmod(earlier, r + P - 2, P);
-            sum = mulmod(sum, r + P - 3, P) + mulmod(5 * s[3], 2 * earlier, P);
-            earlier = mulmod(earlier, r + P - 3, P);
-            sum = mulmod(sum, r + P - 4, P) + mulmod(5 * (P - s[4]), earlier, P);
-            earlier = mulmod(earlier, r + P - 4, P);
-            sum = mulmod(sum, r + P - 5, P) + mulmod(s[5], earlier, P);
-            return mulmod(sum, INVERSE_OF_120, P);
+            uint256 offset;
+            assembly ("memory-safe") {
+                offset := scalars.offset
+            }
+            (bytes32 afterHelpers, uint256[] memory point) = (claimed.state, claimed.point);
+            eqZR = 1;
+            for (uint256 i = 1; i <= point.length; i++) {
+                uint256 r;
+                bool ok;
+                assembly ("memory-safe") {
+                    ok := eq(addmod(calldataload(offset), calldataload(add(offset, 32)), P), sum)
+                    // The state is the claim's first field.
+                    let scratch := mload(0x40)
+                    mstore(scratch, mload(claimed))
+                    calldatacopy(add(scratch, 32), offset, size)
+                    mstore(claimed, keccak256(scratch, add(32, size)))
+                }
+                if (!ok) return (P, 0);
+                point[i - 1] = r = challenge(claimed.state, 0);
+                (sum, ok) = interpolate(offset, r);
+                if (!ok) return (P, 0);
+                eqZR = mulmod(eqZR, factor(challenge(afterHelpers, i), r), P);
+                offset += size;
+            }
+            return (sum, eqZR);
         }
     }
 
-    /// Section 6. `v` is ql qr qo qm qc addr0-2 mult0-2 w0-2 h.
-    function summand(uint256[15] memory v, Challenges memory c) private pure returns (uint256) {
-        uint256 gate = mulmod(v[0], v[11], P) + mulmod(v[1], v[12], P) + mulmod(v[2], v[13], P);
-        gate = addmod(gate, mulmod(v[3], mulmod(v[11], v[12], P), P) + v[4], P);
-
-        (uint256 d0, uint256 d1, uint256 d2) = (cell(c, v[11], v[5]), cell(c, v[12], v[6]), cell(c, v[13], v[7]));
-        uint256 wiring = mulmod(mulmod(v[14], d0, P) + P - v[8], mulmod(d1, d2, P), P);
-        wiring += P - mulmod(mulmod(v[9], d2, P) + mulmod(v[10], d1, P), d0, P);
-
-        uint256 zeros = mulmod(c.eq, gate + mulmod(c.alpha, wiring, P), P);
-        return addmod(zeros, mulmod(mulmod(c.alpha, c.alpha, P), v[14], P), P);
+    /// eq in one variable, not reduced.
+    function factor(uint256 z, uint256 r) private pure returns (uint256) {
+        unchecked {
+            return mulmod(z, r, P) + mulmod(P + 1 - z, P + 1 - r, P);
+        }
     }
 
-    /// β + value + γ·address.
-    function cell(Challenges memory c, uint256 value, uint256 address_) private pure returns (uint256) {
-        return addmod(c.beta + value, mulmod(c.gamma, address_, P), P);
-    }
-
-    function round(bytes memory data, uint256 offset) private pure returns (uint256[6] memory values) {
+    /// Absorbs the evals, and weights the columns by the powers of λ. False if one is not a scalar.
+    function mix(Claim memory claimed, uint256[] memory row) private pure returns (bool reduced) {
+        bytes memory evals;
         assembly ("memory-safe") {
-            mcopy(values, add(add(data, 32), offset), ROUND_BYTES)
+            evals := row
+        }
+        claimed.state = absorb(claimed.state, evals, 0, 32 * row.length);
+        (uint256 lambda, uint256 value) = (challenge(claimed.state, 0), 0);
+        // Each value gives way to its weight.
+        assembly ("memory-safe") {
+            reduced := 1
+            let power := 1
+            for { let slot := add(row, 32) let end := add(slot, shl(5, mload(row))) } lt(slot, end) { slot := add(slot, 32) } {
+                reduced := and(reduced, lt(mload(slot), P))
+                value := addmod(value, mulmod(power, mload(slot), P), P)
+                mstore(slot, power)
+                power := mulmod(power, lambda, P)
+            }
+        }
+        (claimed.value, claimed.weights) = (value, row);
+    }
+
+    // Section 6. 2^256 is more than 5·P, so sums of up to five reduced terms do not overflow. If an
+    // eval is not reduced the results are worthless, and `mix` says so.
+
+    function constrain(Reading memory c, uint256[] memory row) private pure {
+        unchecked {
+            Shape memory s = c.shape;
+            c.power = 1;
+            for (uint256 g = 0; g < s.gates; g++) {
+                c.power = mulmod(c.power, c.alpha, P);
+            }
+            uint256 helper = c.helpers;
+            for (uint256 first = 0; first < s.wired; first += s.degree - 1) {
+                wire(c, row, first, row[helper++]);
+            }
+            uint256 weight = 1;
+            for (uint256 l = 0; l < c.witnesses; l++) {
+                uint256[] memory values = evaluate(row, c.wires + l * s.cells);
+                c.constraints = addmod(c.constraints, mulmod(weight, horner(values, 0, s.gates, c.alpha), P), P);
+                weight = mulmod(weight, c.delta, P);
+                // Entry 0 is the table's, which is the same for every witness.
+                for (uint256 entry = l == 0 && s.lookups > 0 ? 0 : 1; entry <= s.lookups; entry++) {
+                    lookUp(c, values, entry, row[helper++], row[c.helpers - 1]);
+                }
+            }
+        }
+    }
+
+    /// The helper of the group of wired cells that starts at `first`.
+    function wire(Reading memory c, uint256[] memory row, uint256 first, uint256 h) private pure {
+        unchecked {
+            Shape memory s = c.shape;
+            c.balance = addmod(c.balance, h, P);
+            uint256 earlier = 1;
+            for (uint256 j = first; j < s.wired && j < first + s.degree - 1; j++) {
+                uint256 d = 0;
+                for (uint256 l = c.witnesses; l > 0; l--) {
+                    d = mulmod(d, c.delta, P) + row[c.wires + (l - 1) * s.cells + j];
+                }
+                d += c.beta + mulmod(c.gamma, row[s.fixedColumns + j], P);
+                h = mulmod(h, d, P) + P - mulmod(row[s.fixedColumns + s.wired + j], earlier, P);
+                earlier = mulmod(earlier, d, P);
+            }
+            append(c, h);
+        }
+    }
+
+    function lookUp(Reading memory c, uint256[] memory values, uint256 entry, uint256 helper, uint256 count)
+        private
+        pure
+    {
+        unchecked {
+            uint256 start = c.shape.gates + entry * (1 + c.shape.tuple);
+            uint256 d = c.beta + horner(values, start + 1, c.shape.tuple, c.gamma);
+            append(c, mulmod(helper, d, P) + P - mulmod(values[start], entry == 0 ? count : 1, P));
+            c.balance = addmod(c.balance, mulmod(helper, entry == 0 ? P - c.alpha : c.alpha, P), P);
+        }
+    }
+
+    function append(Reading memory c, uint256 constraint) private pure {
+        c.constraints = addmod(c.constraints, mulmod(c.power, constraint, P), P);
+        c.power = mulmod(c.power, c.alpha, P);
+    }
+
+    /// Σ x^i·values[start + i].
+    function horner(uint256[] memory values, uint256 start, uint256 count, uint256 x) private pure returns (uint256 sum) {
+        unchecked {
+            for (; count > 0; count--) {
+                sum = addmod(mulmod(sum, x, P), values[start + count - 1], P);
+            }
         }
     }
 }

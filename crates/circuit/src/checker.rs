@@ -14,6 +14,7 @@ use crate::{Circuit, Result, Row, Witness, error::malformed};
 pub struct Failure {
     pub row: u64,
     pub constraint: Constraint,
+    /// Like `cells`, empty for a lookup that was found to fail only after its row had passed.
     pub fixed: Vec<Fr>,
     pub cells: Vec<Fr>,
 }
@@ -40,6 +41,9 @@ impl fmt::Display for Failure {
                 let (tag, values) = (listed(tag), listed(values));
                 write!(f, "lookup `{name}` fails on row {row}: table {tag} has no ({values})")?
             }
+        }
+        if cells.is_empty() {
+            return Ok(());
         }
         write!(f, "; its cells are [{}] and its fixed values [{}]", listed(cells), listed(fixed))
     }

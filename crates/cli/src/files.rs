@@ -19,11 +19,13 @@ pub fn read_proof(key: &VerifyingKey, path: &Path) -> Result<Proof> {
     read(path, |bytes| Ok(Proof::from_bytes(key, bytes)?))
 }
 
-pub fn read_public(path: &Path) -> Result<Vec<Fr>> {
+/// The inputs of each witness.
+pub fn read_public(path: &Path) -> Result<Vec<Vec<Fr>>> {
     read(path, |bytes| {
-        let strings: Vec<String> =
-            serde_json::from_slice(bytes).context("not a JSON array of decimal strings")?;
-        Ok(parse_public(&strings)?)
+        let lists: Vec<Vec<String>> = (serde_json::from_slice(bytes).map(|only| vec![only]))
+            .or_else(|_| serde_json::from_slice(bytes))
+            .context("not a JSON array of decimal strings, or an array of such arrays")?;
+        lists.iter().map(|strings| Ok(parse_public(strings)?)).collect()
     })
 }
 

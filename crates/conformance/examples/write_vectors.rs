@@ -3,6 +3,6 @@
 use shardproof_conformance::{circuits, vectors};
 
 fn main() {
-    circuits::valid().iter().for_each(vectors::write);
+    circuits::valid().iter().chain(&circuits::padded()).for_each(vectors::write);
     vectors::all().iter().for_each(vectors::write);
 }

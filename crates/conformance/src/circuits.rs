@@ -2,7 +2,7 @@
 
 use ark_ff::Field;
 use shardproof_circuit::{Builder, Circuit, Witness};
-use shardproof_prover::Scheme;
+use shardproof_prover::{Scheme, fixture::custom};
 use shardproof_verifier::Fr;
 
 use crate::Case;
@@ -48,31 +48,55 @@ pub fn transition(old_state: Fr) -> (Circuit, Witness) {
     builder.finish().expect("the circuit is well formed")
 }
 
-/// The circuits by name.
-pub fn all() -> [(&'static str, (Circuit, Witness)); 4] {
+/// The steps of the circuit with custom gates and lookups. With its tables it has 20 rows.
+pub const CUSTOM_STEPS: u32 = 8;
+
+/// A circuit, and the witnesses of one proof.
+pub type Batch = (Circuit, Vec<Witness>);
+
+/// The batches by name.
+pub fn all() -> [(&'static str, Batch); 6] {
+    let alone = |(circuit, witness)| (circuit, vec![witness]);
+    let transitions = [1, 2].map(|old_state| transition(old_state.into()).1);
+    let customs = [0, 1, 2].map(|seed| custom::witness(CUSTOM_STEPS, seed));
     [
-        ("no-challenges", no_challenges()),
-        ("one-gate", one_gate()),
-        ("no-inputs", no_inputs()),
-        ("transition", transition(Fr::ONE)),
+        ("no-challenges", alone(no_challenges())),
+        ("one-gate", alone(one_gate())),
+        ("no-inputs", alone(no_inputs())),
+        ("two-witnesses", (transition(Fr::ONE).0, transitions.into())),
+        ("lookups", (custom::circuit(CUSTOM_STEPS), customs.into())),
+        ("transition", alone(transition(Fr::ONE))),
     ]
 }
 
 /// A circuit as the reference prover takes it, under the insecure setup of seed 1.
-pub fn instance(circuit: &(Circuit, Witness)) -> Instance {
-    Instance::new(Scheme::Pst, circuit)
+pub fn instance((circuit, witness): &(Circuit, Witness)) -> Instance {
+    Instance::new(Scheme::Pst, circuit, std::slice::from_ref(witness))
 }
 
 /// Each known answer's name, scheme and circuit. Under powers of tau: the least, and a typical one.
-pub fn under_each_scheme() -> Vec<(String, Scheme, (Circuit, Witness))> {
+pub fn under_each_scheme() -> Vec<(String, Scheme, Batch)> {
     let pst = all().into_iter().map(|(name, circuit)| (name.into(), Scheme::Pst, circuit));
-    let powers = [("one-gate", one_gate()), ("transition", transition(Fr::ONE))];
-    pst.chain(powers.map(|(name, circuit)| (format!("powers-{name}"), Scheme::Powers, circuit)))
+    let powers = all().into_iter().filter(|(name, _)| ["one-gate", "transition"].contains(name));
+    pst.chain(powers.map(|(name, batch)| (format!("powers-{name}"), Scheme::Powers, batch)))
         .collect()
 }
 
 /// The cases that tampering starts from.
 pub fn valid() -> Vec<Case> {
     let cases = under_each_scheme().into_iter();
-    cases.map(|(name, scheme, circuit)| Instance::new(scheme, &circuit).prove(&name)).collect()
+    cases
+        .map(|(name, scheme, (circuit, witnesses))| {
+            Instance::new(scheme, &circuit, &witnesses).prove(&name)
+        })
+        .collect()
+}
+
+/// Proofs of the sizes at which gas is measured, which depends on the rows and not on what is in them.
+pub fn padded() -> [Case; 2] {
+    let eight: Vec<_> = (1..=8).map(|old_state| transition(old_state.into()).1).collect();
+    let prove = |name, witnesses, log_rows| {
+        Instance::new(Scheme::Pst, &transition(Fr::ONE).0, witnesses).padded(log_rows).prove(name)
+    };
+    [prove("padded-2-25", &eight[..1], 25), prove("eight-padded-2-22", &eight, 22)]
 }

@@ -9,13 +9,14 @@ pub mod tampered;
 pub mod vectors;
 
 use shardproof_verifier::encoding::{Reader, Word, scalar_word};
-use shardproof_verifier::{DecodeError, Fr, Proof, VerifyingKey};
+use shardproof_verifier::{DecodeError, Fr, Layout, Proof, VerifyingKey};
 
 /// What a verifier is given. The proof and the inputs are bytes, so that they can be malformed.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Case {
     pub name: String,
     pub key: VerifyingKey,
+    /// The witnesses' inputs, one after another.
     pub public: Vec<Word>,
     pub proof: Vec<u8>,
 }
@@ -24,6 +25,21 @@ impl Case {
     pub fn new(name: &str, key: &VerifyingKey, public: &[Fr], proof: &Proof) -> Self {
         let public = public.iter().map(scalar_word).collect();
         Self { name: name.to_owned(), key: key.clone(), public, proof: proof.to_bytes() }
+    }
+
+    /// The one that the proof's length gives, if any does.
+    pub fn layout(&self) -> Option<Layout> {
+        let fits = |&layout: &Layout| Proof::encoded_len(&self.key, layout) == self.proof.len();
+        self.key.relation.layouts().find(fits)
+    }
+
+    /// The inputs as a file has them: with several witnesses, an array for each.
+    pub fn public_json(&self, decimal: impl Fn(&Word) -> String) -> serde_json::Value {
+        let inputs: Vec<_> = self.public.iter().map(decimal).collect();
+        match self.layout().map_or(1, |layout| layout.witnesses()) {
+            1 => inputs.into(),
+            _ => inputs.chunks(self.key.public_inputs).collect(),
+        }
     }
 
     pub fn decode(&self) -> Result<(Vec<Fr>, Proof), DecodeError> {

@@ -2,33 +2,28 @@
 //! real one. It knows `τ`, only so that a commitment is one multiplication. It checks nothing, and
 //! its steps are apart, so that a forger can come between them.
 
-use std::array;
 use std::collections::HashMap;
 
-use ark_ff::Field;
+use ark_ff::{AdditiveGroup, Field};
 use shardproof_circuit::{Circuit, Witness};
 use shardproof_prover::{Scheme, log_rows};
+use shardproof_relation::{Entry, limits::MAX_TUPLE};
 use shardproof_verifier::opening::mix_values;
 use shardproof_verifier::{
-    COLUMNS, FIXED, Fr, G1Affine, NODES, Proof, Transcript, VerifyingKey, Wiring, eq, interpolate,
-    public_reads, summand,
+    Argument, Fr, G1Affine, Layout, Proof, Transcript, VerifyingKey, Wiring, eq, interpolate,
+    public_reads,
 };
 
 use crate::Case;
 use crate::opening::Secrets;
 
-pub type Row = [Fr; COLUMNS];
-
-/// Where groups of columns start in a [`Row`].
-pub const ADDR: usize = 5;
-pub const MULT: usize = 8;
-pub const WIRE: usize = FIXED;
-pub const HELPER: usize = COLUMNS - 1;
+pub type Row = Vec<Fr>;
 
 /// A statement, and the table that is claimed to satisfy it.
 #[derive(Clone)]
 pub struct Instance {
     pub key: VerifyingKey,
+    pub layout: Layout,
     pub public: Vec<Fr>,
     pub rows: Vec<Row>,
     pub secrets: Secrets,
@@ -36,35 +31,101 @@ pub struct Instance {
 
 impl Instance {
     /// Section 3, under the insecure setup of seed 1.
-    pub fn new(scheme: Scheme, (circuit, witness): &(Circuit, Witness)) -> Self {
-        let log_rows = log_rows(circuit);
-        let rows = circuit.read(0..circuit.gates()).expect("the circuit is readable");
-        let gates = shardproof_circuit::Gate::all_of(&rows).expect("the circuit is plain");
-        let public = witness.public(circuit.public_inputs()).expect("the witness is whole");
+    pub fn new(scheme: Scheme, circuit: &Circuit, witnesses: &[Witness]) -> Self {
+        let (log_rows, relation) = (log_rows(circuit), circuit.relation().clone());
+        let layout = relation.layout(witnesses.len()).expect("there are not too many witnesses");
+        let gates = circuit.read(0..circuit.gates()).expect("the circuit is readable");
+        let public =
+            |witness: &Witness| witness.public(circuit.public_inputs()).expect("it is whole");
         let mut readers = HashMap::<u32, i64>::new();
-        let cells = gates.iter().flat_map(|gate| gate.cells);
-        for address in cells.chain(1..=circuit.public_inputs()) {
+        for address in gates.cells().iter().copied().chain(1..=circuit.public_inputs()) {
             *readers.entry(address).or_default() += 1;
         }
-        let mut rows = vec![Row::default(); 1 << log_rows];
-        for (index, gate) in gates.iter().enumerate() {
-            let row = &mut rows[index];
-            row[..ADDR].copy_from_slice(&gate.selectors);
+        let mut rows = vec![vec![Fr::ZERO; layout.width()]; 1 << log_rows];
+        for (row, gate) in rows.iter_mut().zip(gates.iter()) {
+            row[layout.fixed()].copy_from_slice(gate.fixed);
             for (j, &address) in gate.cells.iter().enumerate().filter(|cell| *cell.1 != 0) {
-                row[ADDR + j] = address.into();
-                row[MULT + j] = readers.remove(&address).map_or(1, |all| 1 - all).into();
-                row[WIRE + j] = witness.get(address).expect("the witness is whole");
+                if j < relation.columns().wired {
+                    row[layout.addresses()][j] = address.into();
+                    row[layout.mults()][j] =
+                        readers.remove(&address).map_or(1, |all| 1 - all).into();
+                }
+                for (l, witness) in witnesses.iter().enumerate() {
+                    row[layout.cells(l)][j] = witness.get(address).expect("the witness is whole");
+                }
             }
         }
         let secrets = Secrets::new(scheme, log_rows);
         let key = VerifyingKey {
             log_rows,
-            public_inputs: public.len(),
+            public_inputs: circuit.public_inputs() as usize,
             insecure: true,
-            fixed: array::from_fn(|k| secrets.commit(&column(&rows, k))),
+            relation,
+            fixed: layout.key().map(|k| secrets.commit(&column(&rows, k))).collect(),
             opening: secrets.key(),
         };
-        Self { key, public, rows, secrets }
+        let public = witnesses.iter().flat_map(public).collect();
+        Self { key, layout, public, rows, secrets }.counted()
+    }
+
+    /// The same under PST, with padding up to `2^log_rows` rows, which is not stored.
+    pub fn padded(mut self, log_rows: u8) -> Self {
+        self.secrets = Secrets::new(Scheme::Pst, log_rows);
+        let (fixed, opening) = (self.commit(self.layout.key()), self.secrets.key());
+        Self { key: VerifyingKey { log_rows, fixed, opening, ..self.key }, ..self }
+    }
+
+    /// One witness's selector and tuple of an entry, on one row.
+    fn entry(&self, entry: &Entry, row: &Row, witness: usize) -> (Fr, Vec<Fr>) {
+        let values = self.key.relation.evaluate(row, &row[self.layout.cells(witness)]);
+        let mut tuple: Vec<_> = entry.tuple.iter().map(|&node| values[node]).collect();
+        tuple.resize(MAX_TUPLE, Fr::ZERO);
+        (values[entry.selector], tuple)
+    }
+
+    /// With each read counted on the first row that has its entry, if any does.
+    fn counted(mut self) -> Self {
+        let Some(table) = self.key.relation.table().cloned() else { return self };
+        let mut reads = HashMap::<_, Fr>::new();
+        for (row, witness) in
+            self.rows.iter().flat_map(|row| (0..self.layout.witnesses()).map(move |l| (row, l)))
+        {
+            for lookup in self.key.relation.lookups() {
+                let (selector, tuple) = self.entry(&lookup.entry, row, witness);
+                *reads.entry(tuple).or_default() += selector;
+            }
+        }
+        for row in 0..self.rows.len() {
+            let (selector, tuple) = self.entry(&table, &self.rows[row], 0);
+            if selector == Fr::ONE {
+                self.rows[row][self.layout.counts().start] =
+                    reads.remove(&tuple).unwrap_or_default();
+            }
+        }
+        self
+    }
+
+    fn helpers(&self, row: &Row, wiring: &Wiring) -> Vec<Fr> {
+        let (layout, relation) = (self.layout, &self.key.relation);
+        let witnesses = 0..layout.witnesses();
+        let cell = |j: usize| {
+            let values: Vec<_> = witnesses.clone().map(|l| row[layout.cells(l)][j]).collect();
+            let address = wiring.gamma * row[layout.addresses()][j];
+            row[layout.mults()][j] / (wiring.beta + mix_values(&values, wiring.delta) + address)
+        };
+        let fraction = |entry, witness| {
+            let (selector, tuple) = self.entry(entry, row, witness);
+            selector / (wiring.beta + mix_values(&tuple, wiring.gamma))
+        };
+        let table = relation.table().map(|table| row[layout.counts().start] * fraction(table, 0));
+        let lookups = witnesses
+            .clone()
+            .flat_map(|l| relation.lookups().iter().map(move |k| fraction(&k.entry, l)));
+        layout.groups().map(|group| group.map(cell).sum()).chain(table).chain(lookups).collect()
+    }
+
+    fn commit(&self, columns: std::ops::Range<usize>) -> Vec<G1Affine> {
+        columns.map(|k| self.secrets.commit(&column(&self.rows, k))).collect()
     }
 
     /// Every step, honestly.
@@ -73,35 +134,36 @@ impl Instance {
     }
 
     pub fn commit_wires(mut self) -> Wired {
-        let wires = array::from_fn(|j| self.secrets.commit(&column(&self.rows, WIRE + j)));
-        let mut transcript = Transcript::new(&self.key, &self.public);
+        let wires = self.commit(self.layout.wires());
+        let mut transcript = Transcript::new(&self.key, self.layout.witnesses(), &self.public);
         let wiring = transcript.wires(&wires);
-        for row in &mut self.rows {
-            let fraction = |j| row[MULT + j] / wiring.denominator(row[WIRE + j], row[ADDR + j]);
-            row[HELPER] = (0..3).map(fraction).sum();
+        for row in 0..self.rows.len() {
+            let helpers = self.helpers(&self.rows[row], &wiring);
+            self.rows[row][self.layout.helpers()].copy_from_slice(&helpers);
         }
         Wired { instance: self, transcript, wires, wiring }
     }
 }
 
-/// The wires are committed, and the helper column is filled in.
+/// The wires are committed, and the helper columns are filled in.
 #[derive(Clone)]
 pub struct Wired {
     pub instance: Instance,
     pub transcript: Transcript,
     pub wiring: Wiring,
-    wires: [G1Affine; 3],
+    wires: Vec<G1Affine>,
 }
 
 impl Wired {
     pub fn reads(&self) -> Fr {
-        public_reads(&self.wiring, &self.instance.public).expect("no denominator is zero")
+        public_reads(&self.wiring, &self.instance.public, self.instance.key.public_inputs)
+            .expect("no denominator is zero")
     }
 
     pub fn commit_helper(mut self) -> Helped {
-        let helper = self.instance.secrets.commit(&column(&self.instance.rows, HELPER));
-        let (alpha, z) = self.transcript.helper(&helper);
-        Helped { wired: self, helper, alpha, z }
+        let helpers = self.instance.commit(self.instance.layout.helpers());
+        let (alpha, z) = self.transcript.helpers(&helpers);
+        Helped { wired: self, helpers, alpha, z }
     }
 }
 
@@ -109,7 +171,7 @@ impl Wired {
 #[derive(Clone)]
 pub struct Helped {
     pub wired: Wired,
-    helper: G1Affine,
+    helpers: Vec<G1Affine>,
     alpha: Fr,
     z: Vec<Fr>,
 }
@@ -126,20 +188,25 @@ impl Helped {
     }
 
     pub fn summand(&self, row: &Row, point: &[Fr]) -> Fr {
-        summand(row, eq(&self.z, point), &self.wired.wiring, self.alpha)
+        self.argument().summand(row, eq(&self.z, point))
+    }
+
+    fn argument(&self) -> Argument<'_> {
+        let Wired { instance: Instance { key, layout, .. }, wiring, .. } = &self.wired;
+        Argument { relation: &key.relation, layout: *layout, wiring: *wiring, alpha: self.alpha }
     }
 
     /// What the verifier takes the whole sum to be.
     pub fn first_claim(&self) -> Fr {
-        -self.alpha.square() * self.wired.reads()
+        -self.argument().balance_weight() * self.wired.reads()
     }
 
     /// `meddle` sees each round's true values and the verifier's claim before they are sent.
-    pub fn sum_check(mut self, meddle: impl Fn(&mut [Fr; NODES], Fr)) -> Summed {
+    pub fn sum_check(mut self, meddle: impl Fn(&mut [Fr], Fr)) -> Summed {
         let (mut rounds, mut point, mut claim) = (Vec::new(), Vec::new(), self.first_claim());
         while point.len() < self.z.len() {
             let at = |node| self.partial_sum(&[&point[..], &[Fr::from(node as u64)]].concat());
-            let mut values = array::from_fn(at);
+            let mut values: Vec<_> = (0..self.wired.instance.layout.nodes()).map(at).collect();
             meddle(&mut values, claim);
             let r = self.wired.transcript.round(&values);
             claim = interpolate(&values, r);
@@ -158,29 +225,31 @@ pub struct Summed {
     /// The verifier's last claim.
     pub claim: Fr,
     pub evals: Row,
-    rounds: Vec<[Fr; NODES]>,
+    rounds: Vec<Vec<Fr>>,
 }
 
 impl Summed {
     /// Opens the true columns, whatever `evals` has become.
     pub fn open(self, name: &str) -> Case {
-        let Self { helped: Helped { wired, helper, .. }, rounds, point, evals, .. } = self;
+        let Self { helped: Helped { wired, helpers, .. }, rounds, point, evals, .. } = self;
         let Wired { instance, mut transcript, wires, .. } = wired;
         let lambda = transcript.evals(&evals);
         let mixed: Vec<_> = instance.rows.iter().map(|row| mix_values(row, lambda)).collect();
         let opening = instance.secrets.open(transcript, &mixed, &point, mix_values(&evals, lambda));
-        let proof = Proof { wires, helper, rounds, evals, opening };
+        let proof = Proof { wires, helpers, rounds, evals, opening };
         Case::new(name, &instance.key, &instance.public, &proof)
     }
 }
 
 fn fold(rows: &[Row], r: Fr) -> Vec<Row> {
-    let pairs = rows.as_chunks().0.iter();
-    pairs.map(|[low, high]| array::from_fn(|k| low[k] + r * (high[k] - low[k]))).collect()
+    let folded = |pair: &[Row], k: usize| {
+        pair[0][k] + r * (pair.get(1).map_or(Fr::ZERO, |high| high[k]) - pair[0][k])
+    };
+    rows.chunks(2).map(|pair| (0..pair[0].len()).map(|k| folded(pair, k)).collect()).collect()
 }
 
 fn evaluate(rows: &[Row], point: &[Fr]) -> Row {
-    point.iter().fold(rows.to_vec(), |rows, &r| fold(&rows, r))[0]
+    point.iter().fold(rows.to_vec(), |rows, &r| fold(&rows, r)).swap_remove(0)
 }
 
 fn column(rows: &[Row], k: usize) -> Vec<Fr> {

@@ -4,6 +4,7 @@ use std::ops::Range;
 
 use ark_ec::{AffineRepr, CurveGroup};
 use ark_ff::{BigInt, BigInteger, Field, PrimeField};
+use shardproof_relation::{Node, Relation};
 use shardproof_verifier::encoding::{G1_BYTES, Reader, SCALAR_BYTES, Word, scalar_word, write_g1};
 use shardproof_verifier::{DecodeError, Fr, G1Affine, Proof};
 
@@ -42,7 +43,7 @@ pub fn fields(valid: &Case) -> Vec<Case> {
     cases.push(changed(valid, "a proof of zeros".into(), |case| case.proof.fill(0)));
     cases.push(changed(valid, "a round more".into(), |case| {
         let mut proof = Proof::from_bytes(&case.key, &case.proof).expect("the case is valid");
-        proof.rounds.push(Default::default());
+        proof.rounds.push(vec![Fr::from(0); case.key.relation.alone().nodes()]);
         opening::add_variable(&mut proof.opening);
         case.proof = proof.to_bytes();
     }));
@@ -64,6 +65,11 @@ pub fn keys(valid: &Case) -> Vec<Case> {
     // The flag acts only through the challenges. A proof that uses none is honest under either.
     if valid.key.log_rows > 0 || !valid.public.is_empty() {
         cases.push(changed(valid, "the insecure flag flipped".into(), |c| c.key.insecure ^= true));
+    }
+    if valid.key.log_rows > 0 {
+        cases.push(changed(valid, "a gate changed".into(), |case| {
+            case.key.relation = changed_gate(&case.key.relation)
+        }));
     }
     for k in 0..valid.key.fixed.len() {
         cases.push(changed(valid, format!("fixed column {k} moved"), |case| {
@@ -103,12 +109,29 @@ pub fn malformed(valid: &Case) -> Vec<(Case, DecodeError)> {
         });
     }
     let whole = valid.proof.len();
-    for length in [0, 1, whole - G1_BYTES, whole - 1, whole + 1, whole + SCALAR_BYTES, 1 << 14] {
+    for length in [0, 1, whole - G1_BYTES, whole - 1, whole + 1, whole + SCALAR_BYTES, 1 << 17] {
         add(format!("{length} bytes"), DecodeError::ProofLength(length), &|case| {
             case.proof.resize(length, 0);
         });
     }
     cases
+}
+
+/// With the last sum or difference among its polynomials turned into the other.
+fn changed_gate(relation: &Relation) -> Relation {
+    let size = |node: &Node| match node {
+        Node::Constant(_) => 34,
+        Node::Fixed(_) | Node::Cell(_) => 4,
+        _ => 6,
+    };
+    let nodes = relation.polynomials().nodes();
+    let last = nodes
+        .iter()
+        .rposition(|node| matches!(node, Node::Add(..) | Node::Sub(..)))
+        .expect("it has one");
+    let mut bytes = relation.to_bytes();
+    bytes[9 + nodes[..last].iter().map(size).sum::<usize>()] ^= 3 ^ 4;
+    Relation::from_bytes(&bytes).expect("it is as valid as before")
 }
 
 fn changed(valid: &Case, how: String, change: impl FnOnce(&mut Case)) -> Case {
@@ -119,7 +142,9 @@ fn changed(valid: &Case, how: String, change: impl FnOnce(&mut Case)) -> Case {
 
 /// A proof is points, then scalars, then points.
 fn scalar_bytes(case: &Case) -> Range<usize> {
-    4 * G1_BYTES..case.proof.len() - opening::point_bytes(&case.key.opening)
+    let layout = case.layout().expect("the case is valid");
+    (layout.width() - layout.key().len()) * G1_BYTES
+        ..case.proof.len() - opening::point_bytes(&case.key.opening)
 }
 
 fn scalars(case: &Case) -> impl Iterator<Item = Range<usize>> {

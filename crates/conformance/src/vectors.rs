@@ -3,8 +3,9 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 
+use ark_ff::PrimeField;
 use serde_json::{Value, json};
-use shardproof_verifier::{Proof, Transcript, VerifyingKey, format_public, parse_public};
+use shardproof_verifier::{Fr, Proof, Transcript, VerifyingKey, format_public, parse_public};
 
 use crate::Case;
 
@@ -24,7 +25,9 @@ pub fn all() -> Vec<Case> {
 pub fn read(name: &str) -> Case {
     let file = |file| fs::read(folder().join(name).join(file)).unwrap();
     let key = VerifyingKey::from_bytes(&file("verifying.key")).unwrap();
-    let public: Vec<String> = serde_json::from_slice(&file("public.json")).unwrap();
+    let public: Vec<String> = serde_json::from_slice(&file("public.json")).unwrap_or_else(|_| {
+        serde_json::from_slice::<Vec<Vec<String>>>(&file("public.json")).unwrap().concat()
+    });
     let proof = Proof::from_bytes(&key, &file("proof.bin")).unwrap();
     Case::new(name, &key, &parse_public(&public).unwrap(), &proof)
 }
@@ -36,7 +39,10 @@ pub fn write(case: &Case) {
     for (file, bytes) in [
         ("verifying.key", case.key.to_bytes()),
         ("proof.bin", case.proof.clone()),
-        ("public.json", pretty(json!(format_public(&case.decode().unwrap().0)))),
+        (
+            "public.json",
+            pretty(case.public_json(|word| Fr::from_be_bytes_mod_order(word).to_string())),
+        ),
         ("challenges.json", pretty(challenges(case))),
     ] {
         fs::write(folder.join(file), bytes).unwrap();
@@ -46,13 +52,14 @@ pub fn write(case: &Case) {
 /// What the transcript draws, in decimal.
 pub fn challenges(case: &Case) -> Value {
     let (public, proof) = case.decode().unwrap();
-    let mut transcript = Transcript::new(&case.key, &public);
+    let mut transcript = Transcript::new(&case.key, case.layout().unwrap().witnesses(), &public);
     let wiring = transcript.wires(&proof.wires);
-    let (alpha, z) = transcript.helper(&proof.helper);
+    let (alpha, z) = transcript.helpers(&proof.helpers);
     let r: Vec<_> = proof.rounds.iter().map(|values| transcript.round(values)).collect();
     json!({
         "beta": wiring.beta.to_string(),
         "gamma": wiring.gamma.to_string(),
+        "delta": wiring.delta.to_string(),
         "alpha": alpha.to_string(),
         "z": format_public(&z),
         "r": format_public(&r),

@@ -28,7 +28,7 @@ impl Attack {
         let prover = Prover { stride, ..Prover::new(log_rows, cheat) };
         let (commitment, claimed) =
             (prover.commit(&column), evaluate(&column, &point) + Fr::from(error));
-        let transcript = Transcript::new(&vectors::read("one-gate").key, &[claimed]);
+        let transcript = Transcript::new(&vectors::read("one-gate").key, 1, &[claimed]);
         Self { prover, column, point, commitment, claimed, transcript }
     }
 

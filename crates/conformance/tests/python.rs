@@ -17,8 +17,8 @@ fn check(cases: impl IntoIterator<Item = (Case, &'static str)>) {
     python.arg(format!("{ROOT}/tests/python/verifier.py"));
     for (index, (case, _)) in cases.iter().enumerate() {
         let folder = scratch.path().join(index.to_string());
-        let decimal = |&word| U256::from_be_bytes(word).to_string();
-        let public: Vec<_> = case.public.iter().map(decimal).collect();
+        let decimal = |word: &_| U256::from_be_bytes::<32>(*word).to_string();
+        let public = case.public_json(decimal);
         fs::create_dir(&folder).unwrap();
         fs::write(folder.join("verifying.key"), case.key.to_bytes()).unwrap();
         fs::write(folder.join("public.json"), serde_json::to_vec(&public).unwrap()).unwrap();
@@ -48,6 +48,7 @@ fn any_change_to_a_proof_its_inputs_or_its_key_is_rejected() {
 #[test]
 fn each_forgery_is_stopped_by_the_step_meant_for_it() {
     check(forged::all().into_iter().map(|(case, rejection)| match rejection {
+        Rejection::PublicCount { .. } => (case, "rejected: step 1"),
         Rejection::Round(0) => (case, "rejected: step 4: round 0 "),
         Rejection::Relation => (case, "rejected: step 5"),
         Rejection::Opening => (case, "rejected: step 6"),

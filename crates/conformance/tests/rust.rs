@@ -1,7 +1,7 @@
 //! The suite, against the Rust verifier.
 
 use shardproof_circuit::{Builder, Circuit, Gate, Variable, Witness};
-use shardproof_conformance::{Case, circuits, forged, reference::WIRE, tampered, vectors};
+use shardproof_conformance::{Case, circuits, forged, tampered, vectors};
 use shardproof_verifier::{DecodeError, Fr, Rejection, verify};
 
 fn verdict(case: &Case) -> Result<(), Rejection> {
@@ -49,7 +49,7 @@ fn a_forger_may_fill_an_unused_cell_so_the_builder_refuses_gates_that_read_one()
     let five = Fr::from(5);
     let circuit = (Circuit::from_gates(1, 2, [gate]).unwrap(), Witness::from_values(&[five]));
     let mut forger = circuits::instance(&circuit);
-    forger.rows[0][WIRE + 1] = five;
+    forger.rows[0][forger.layout.cells(0)][1] = five;
     assert_eq!(verdict(&forger.prove("5 = 0")), Ok(()));
 
     for (selector, unused) in [(0, 0), (1, 1), (2, 2), (3, 0), (3, 1)] {

@@ -9,16 +9,17 @@ use shardproof_prover::{Schedule, log_rows};
 
 #[test]
 fn the_reference_prover_gives_the_known_answers() {
-    for case in circuits::valid() {
+    for case in circuits::valid().into_iter().chain(circuits::padded()) {
         assert_eq!(case, vectors::read(&case.name));
     }
 }
 
 #[test]
 fn the_real_prover_gives_them_at_every_cut() {
-    for (name, scheme, (circuit, witness)) in circuits::under_each_scheme() {
+    for (name, scheme, (circuit, witnesses)) in circuits::under_each_scheme() {
         for log_chunk in 0..=log_rows(&circuit) {
-            let fixture = Fixture::under(scheme, &circuit, &witness, log_chunk);
+            let fixture = Fixture::under(scheme, &circuit, &witnesses[0], log_chunk)
+                .with_witnesses(&witnesses);
             let (proof, _) = fixture.attempt(Schedule::single(fixture.key.log_chunk), |_, _, _| ());
             let case = Case::new(&name, &fixture.key.verifying, &fixture.public, &proof);
             assert_eq!(case, vectors::read(&name), "chunks of 2^{log_chunk}");

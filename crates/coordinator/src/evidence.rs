@@ -68,7 +68,7 @@ mod tests {
         let cut = Fixture::generated(Kind::Random, 256, 0, 8);
         let [shard, basis, slice] =
             [&cut.shards, &cut.bases, &cut.slices].map(|all| Bytes::from(all[0].clone()));
-        let inputs = cut.key.inputs(0, Digest::of(&slice));
+        let inputs = cut.key.inputs(0, [Digest::of(&slice)]);
         let blobs = Blobs::in_memory();
         for key in [&shard, &basis] {
             blobs.put(&keys::key(Digest::of(key)), key.clone()).await.unwrap();
@@ -85,7 +85,7 @@ mod tests {
 
     #[tokio::test]
     async fn a_bundle_is_filed_without_its_keys_and_comes_back_whole() {
-        let wiring = Wiring { beta: Fr::from(2), gamma: Fr::from(3) };
+        let wiring = Wiring { beta: Fr::from(2), gamma: Fr::from(3), delta: Fr::from(4) };
         for query in [Query::Wires, Query::Table { wiring, r: vec![Fr::from(5); 7] }] {
             let (shop, whole) = lie(query).await;
             let (bundle, slice_bytes) =

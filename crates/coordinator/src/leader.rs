@@ -186,8 +186,13 @@ impl Leader {
     }
 
     /// Whether [`Self::add_circuit`] would be let through, asked before generating keys for nothing.
-    pub async fn may_add_circuit(&self, tenant: &str, circuit: Digest, gates: u64) -> Result<()> {
-        self.as_tenant(tenant, move |l, t| l.may_add_circuit(t, circuit, gates)).await
+    pub async fn may_add_circuit(
+        &self,
+        tenant: &str,
+        circuit: Digest,
+        key_bytes: u64,
+    ) -> Result<()> {
+        self.as_tenant(tenant, move |l, t| l.may_add_circuit(t, circuit, key_bytes)).await
     }
 
     /// The circuit's shards and bases must be durable.

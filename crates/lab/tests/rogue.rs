@@ -79,8 +79,9 @@ impl Gang {
                     lies.push((chunk as usize, query.step()));
                     convicted.insert(asked.digest());
                 }
-                let read =
-                    |reply: &Reply| Answer::from_bytes(asked.place, &query, reply.answer()).ok();
+                let read = |reply: &Reply| {
+                    Answer::from_bytes(asked.place, CUT.layout(), &query, reply.answer()).ok()
+                };
                 answers.extend(
                     replies.first().and_then(read).filter(|a| !matches!(a, Answer::Refusal(_))),
                 );

@@ -10,7 +10,7 @@ use crate::Id;
 use crate::fields::{read_field, write_field};
 
 /// Names the version of the chunk function too. A judge of another version must not replay it.
-const TAG: [u8; 21] = *b"shardproof/2/request\0";
+const TAG: [u8; 21] = *b"shardproof/3/request\0";
 
 /// One run of one of a tenant's batches.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -53,12 +53,14 @@ impl Workbench {
         Request { scheme, place, inputs, query, .. }: &Request,
         read: impl Fn(Digest) -> Result<Bytes, Stop>,
     ) -> Result<Answer, Stop> {
+        let slices = || inputs.among(&[InputKind::Slice]).map(|slice| read(slice.digest));
         let read = |kind| read(inputs.digest(kind));
         let chunk = once(&mut self.chunk, || {
             let shard = once(&mut self.shard, || {
                 Shard::from_bytes(&read(InputKind::Shard)?).map(Arc::new).map_err(Stop::Refused)
             })?;
-            Chunk::new(*place, shard.clone(), &read(InputKind::Slice)?).map_err(Stop::Refused)
+            let slices = slices().collect::<Result<Vec<_>, _>>()?;
+            Chunk::new(*place, shard.clone(), &slices).map_err(Stop::Refused)
         })?;
         if !query.reads().contains(&InputKind::Basis) {
             return Ok(chunk.answer(query, None));

@@ -54,8 +54,9 @@ fn request() -> impl Strategy<Value = Request> {
         Inputs::new(kinds.zip(digests).map(|(kind, digest)| Input { kind, digest }).collect())
             .unwrap()
     });
-    let table = (scalar(), scalar(), vec(scalar(), 0..3))
-        .prop_map(|(beta, gamma, r)| Query::Table { wiring: Wiring { beta, gamma }, r });
+    let table = (scalar(), scalar(), vec(scalar(), 0..3)).prop_map(|(beta, gamma, r)| {
+        Query::Table { wiring: Wiring { beta, gamma, delta: beta + gamma }, r }
+    });
     (job, place, inputs, prop_oneof![Just(Query::Wires), table]).prop_map(
         |(job, place, inputs, query)| Request { job, scheme: Scheme::Pst, place, inputs, query },
     )

@@ -1,14 +1,14 @@
 //! Where a gate's time goes, on one thread: one chunk from the middle of a 2^20-gate circuit.
 //!
-//! `cargo bench -p shardproof-prover --bench chunk -- [KIND] [LOG_CHUNK] [SCHEME]`. Each figure is the least of a few
-//! runs, in nanoseconds a row.
+//! `cargo bench -p shardproof-prover --bench chunk -- [KIND] [LOG_CHUNK] [SCHEME] [xWITNESSES]`.
+//! Each figure is the least of a few runs, in nanoseconds a row of one witness.
 
 use std::sync::Arc;
 use std::time::Instant;
 
 use shardproof_circuit::generate::{Generator, Kind};
 use shardproof_prover::fixture::{Fixture, check_chunk};
-use shardproof_prover::{Carried, Chunk, Progress, Schedule, Scheme, Shard, slice};
+use shardproof_prover::{Carried, Chunk, Progress, Scheme, Shard, slice};
 
 const RUNS: usize = 5;
 
@@ -39,13 +39,15 @@ impl Stopwatch {
     }
 }
 
-fn measure(scheme: Scheme, kind: Kind, log_chunk: u8) {
+fn measure(scheme: Scheme, kind: Kind, log_chunk: u8, witnesses: u64) {
     let (folder, generator) =
         (tempfile::tempdir().unwrap(), Generator::new(kind, 1 << 20, 1).unwrap());
     let circuit = generator.write_circuit(folder.path().join("circuit")).unwrap();
-    let witness = generator.write_witness(0, folder.path().join("witness")).unwrap();
-    let cut = Fixture::under(scheme, &circuit, &witness, log_chunk);
-    let schedule = Schedule::few_barriers(log_chunk);
+    let witness =
+        |batch: u64| generator.write_witness(batch, folder.path().join(batch.to_string())).unwrap();
+    let batch: Vec<_> = (0..witnesses).map(witness).collect();
+    let cut = Fixture::under(scheme, &circuit, &batch[0], log_chunk).with_witnesses(&batch);
+    let schedule = cut.few_barriers();
     let (_, history) = cut.attempt(schedule.clone(), |_, _, _| ());
     let middle = cut.shards.len() / 2;
     let own: Vec<_> = history.iter().map(|(query, answers)| (query, &answers[middle])).collect();
@@ -57,13 +59,13 @@ fn measure(scheme: Scheme, kind: Kind, log_chunk: u8) {
         let shard =
             Arc::new(keys.time("shard", || Shard::from_bytes(&cut.shards[middle]).unwrap()));
         let basis = keys.time("basis", || cut.basis(middle as u32));
-        let load = || Chunk::new(place, shard.clone(), &cut.slices[middle]).unwrap();
+        let load = || Chunk::new(place, shard.clone(), &cut.slices_of(place.chunk)).unwrap();
         let mut chunk = job.time("load", load);
         for (barrier, (query, _)) in own.iter().enumerate() {
             job.time(format!("{barrier}:{}", query.step()), || chunk.answer(query, Some(&basis)));
             held = held.max(shard.memory_bytes() + basis.memory_bytes() + chunk.memory_bytes());
         }
-        others.time("slice", || slice(&shard, &witness, &Carried::default()).unwrap());
+        others.time("slice", || slice(&shard, &batch[0], &Carried::default()).unwrap());
         others.time("takeover", || load().answer(own[1 + schedule.0.len()].0, None));
         others.time("check", || check_chunk(&cut.key, &own, &mut load()));
     };
@@ -94,7 +96,7 @@ fn measure(scheme: Scheme, kind: Kind, log_chunk: u8) {
         each(&cut.slices),
         held >> 20
     );
-    let rows = f64::from(1 << log_chunk);
+    let rows = (witnesses << log_chunk) as f64;
     keys.print("once a circuit", rows);
     job.print("each job", rows);
     shared.print("on four threads", rows);
@@ -106,9 +108,11 @@ fn main() {
     let kinds: Vec<Kind> = std::env::args().filter_map(|arg| arg.parse().ok()).collect();
     let sizes: Vec<u8> = std::env::args().filter_map(|arg| arg.parse().ok()).collect();
     let scheme = std::env::args().find_map(|arg| arg.parse().ok()).unwrap_or(Scheme::Pst);
+    let witnesses =
+        std::env::args().find_map(|arg| arg.strip_prefix('x')?.parse().ok()).unwrap_or(1);
     for &kind in if kinds.is_empty() { &Kind::ALL[..] } else { &kinds } {
         for &log_chunk in if sizes.is_empty() { &[14, 17][..] } else { &sizes } {
-            measure(scheme, kind, log_chunk);
+            measure(scheme, kind, log_chunk, witnesses);
         }
     }
 }

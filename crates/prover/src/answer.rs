@@ -1,24 +1,25 @@
 //! What a chunk replies. Each answer has one encoding, so two can be compared byte for byte.
 
 use shardproof_verifier::encoding::{Reader, scalar_word, write_g1, write_scalar};
-use shardproof_verifier::{COLUMNS, DecodeError, Fr, G1Affine};
+use shardproof_verifier::{DecodeError, Fr, G1Affine, Layout};
 
-use crate::{Place, Query, Share, grid};
+use crate::grid::Shape;
+use crate::{Place, Query, Share};
 
 /// A chunk's share of one step.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Answer {
-    /// Commitments to `w0 w1 w2`.
-    Wires([G1Affine; 3]),
-    /// The commitment to `h`, and the sum of `h` over the chunk.
+    /// Commitments to the [wires](Layout::wires).
+    Wires(Vec<G1Affine>),
+    /// The commitment to each helper column, and its sum over the chunk.
     Helper {
-        commitment: G1Affine,
-        sum: Fr,
+        commitments: Vec<G1Affine>,
+        sums: Vec<Fr>,
     },
-    /// `5^width` sums of the constraints, then `2^width` sums of `h`.
+    /// `(degree + 1)^width` sums of the constraints, then `2^width` sums of the balance.
     Grid(Vec<Fr>),
-    /// The rows that are left after binding.
-    Table(Vec<[Fr; COLUMNS]>),
+    /// The rows that are left after binding, one after another.
+    Table(Vec<Fr>),
     /// What one stage of the opening asks for.
     Opening(Share),
     Refusal(Refusal),
@@ -27,16 +28,16 @@ pub enum Answer {
 /// Why a request has no other answer. A refusal is as exact as any answer, and a false one is a lie.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Refusal {
-    /// `row` is the chunk's lowest failing row, numbered in the whole array.
-    #[error("the witness does not satisfy gate {row}")]
-    Unsatisfied { row: u64 },
+    /// The first witness that fails, counted from 0, and its lowest failing row in the whole array.
+    #[error("witness {witness} does not satisfy gate {row}")]
+    Unsatisfied { witness: u8, row: u64 },
     #[error("the wiring challenges make a denominator zero")]
     ZeroDenominator,
     #[error("the query is malformed or does not fit the chunk")]
     MalformedQuery,
     #[error("the shard is malformed or larger than the chunk")]
     MalformedShard,
-    #[error("the slice is malformed or is not for this shard")]
+    #[error("a slice is malformed or is not for this shard, or there are too many")]
     MalformedSlice,
     #[error("the basis is malformed or is not of the chunk's size")]
     MalformedBasis,
@@ -60,8 +61,7 @@ impl Answer {
 
     pub(crate) fn points(&self) -> &[G1Affine] {
         match self {
-            Self::Wires(points) => points,
-            Self::Helper { commitment, .. } => std::slice::from_ref(commitment),
+            Self::Wires(points) | Self::Helper { commitments: points, .. } => points,
             Self::Opening(share) => &share.points,
             Self::Grid(_) | Self::Table(_) | Self::Refusal(_) => &[],
         }
@@ -69,19 +69,22 @@ impl Answer {
 
     pub(crate) fn scalars(&self) -> &[Fr] {
         match self {
-            Self::Helper { sum, .. } => std::slice::from_ref(sum),
-            Self::Grid(values) => values,
-            Self::Table(rows) => rows.as_flattened(),
+            Self::Helper { sums: values, .. } | Self::Grid(values) | Self::Table(values) => values,
             Self::Opening(share) => &share.scalars,
             Self::Wires(_) | Self::Refusal(_) => &[],
         }
     }
 
     /// Accepts exactly the encodings of refusals, and of answers in the shape that `query` asks for.
-    pub fn from_bytes(place: Place, query: &Query, bytes: &[u8]) -> Result<Self, DecodeError> {
+    pub fn from_bytes(
+        place: Place,
+        layout: Layout,
+        query: &Query,
+        bytes: &[u8],
+    ) -> Result<Self, DecodeError> {
         let mut reader = Reader::new(bytes);
         let answer = match reader.bytes()? {
-            [0] if query.fits(place) => Self::read(place, query, &mut reader)?,
+            [0] if query.fits(place, layout) => Self::read(place, layout, query, &mut reader)?,
             [status] => Self::Refusal(Refusal::read(status, &mut reader)?),
         };
         reader.finish().map(|()| answer)
@@ -89,14 +92,14 @@ impl Answer {
 
     /// Whether [`Self::from_bytes`] would give an answer that is not a refusal. It is much quicker
     /// for the long answers, whose scalars need only be compared with the modulus.
-    pub fn is_share(place: Place, query: &Query, bytes: &[u8]) -> bool {
+    pub fn is_share(place: Place, layout: Layout, query: &Query, bytes: &[u8]) -> bool {
         let scalars = match query {
-            _ if !query.fits(place) => return false,
-            Query::Rounds { width, .. } => grid::length((*width).into()),
-            Query::Table { r, .. } => COLUMNS << (usize::from(place.log_chunk) - r.len()),
+            _ if !query.fits(place, layout) => return false,
+            Query::Rounds { width, .. } => grid_length(layout, *width),
+            Query::Table { r, .. } => layout.width() << (usize::from(place.log_chunk) - r.len()),
             _ => {
                 return !matches!(
-                    Self::from_bytes(place, query, bytes),
+                    Self::from_bytes(place, layout, query, bytes),
                     Err(_) | Ok(Self::Refusal(_))
                 );
             }
@@ -107,26 +110,38 @@ impl Answer {
             && words.as_chunks().0.iter().all(|word| word[0] < largest[0] || *word <= largest)
     }
 
-    fn read(place: Place, query: &Query, from: &mut Reader) -> Result<Self, DecodeError> {
+    fn read(
+        place: Place,
+        layout: Layout,
+        query: &Query,
+        from: &mut Reader,
+    ) -> Result<Self, DecodeError> {
         let variables = usize::from(place.log_chunk);
         Ok(match query {
-            Query::Wires => Self::Wires(from.array(Reader::g1)?),
-            Query::Helper { .. } => Self::Helper { commitment: from.g1()?, sum: from.scalar()? },
+            Query::Wires => Self::Wires(from.list(layout.wires().len(), Reader::g1)?),
+            Query::Helper { .. } => Self::Helper {
+                commitments: from.list(layout.helpers().len(), Reader::g1)?,
+                sums: from.list(layout.helpers().len(), Reader::scalar)?,
+            },
             Query::Rounds { width, .. } => {
-                Self::Grid(from.list(grid::length((*width).into()), Reader::scalar)?)
+                Self::Grid(from.list(grid_length(layout, *width), Reader::scalar)?)
             }
             Query::Table { r, .. } => {
-                Self::Table(from.list(1 << (variables - r.len()), |row| row.array(Reader::scalar))?)
+                Self::Table(from.list(layout.width() << (variables - r.len()), Reader::scalar)?)
             }
             Query::Open { stage, .. } => Self::Opening(stage.read_share(place, from)?),
         })
     }
 }
 
+pub(crate) fn grid_length(layout: Layout, width: u8) -> usize {
+    Shape { degree: layout.degree(), width: width.into() }.length()
+}
+
 impl Refusal {
     fn to_bytes(self) -> Vec<u8> {
         match self {
-            Self::Unsatisfied { row } => [&[1][..], &row.to_be_bytes()].concat(),
+            Self::Unsatisfied { witness, row } => [&[1, witness][..], &row.to_be_bytes()].concat(),
             Self::ZeroDenominator => vec![2],
             Self::MalformedQuery => vec![3],
             Self::MalformedShard => vec![4],
@@ -137,7 +152,10 @@ impl Refusal {
 
     fn read(status: u8, from: &mut Reader) -> Result<Self, DecodeError> {
         Ok(match status {
-            1 => Self::Unsatisfied { row: u64::from_be_bytes(from.bytes()?) },
+            1 => Self::Unsatisfied {
+                witness: u8::from_be_bytes(from.bytes()?),
+                row: u64::from_be_bytes(from.bytes()?),
+            },
             2 => Self::ZeroDenominator,
             3 => Self::MalformedQuery,
             4 => Self::MalformedShard,

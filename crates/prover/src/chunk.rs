@@ -6,14 +6,18 @@ use std::sync::Arc;
 use ark_ec::CurveGroup;
 use ark_ff::AdditiveGroup;
 use rayon::prelude::*;
-use shardproof_verifier::{Fr, Wiring};
+use shardproof_relation::mix;
+use shardproof_verifier::{Argument, Fr, G1Affine, Layout, Wiring};
 
+use crate::constraints::Constraints;
 use crate::multilinear::eq_at;
-use crate::rows::{self, Bound, ShardRows};
+use crate::rows::{self, ChunkRows};
 use crate::sum_check::Rounds;
+use crate::symbolic::Graph;
 use crate::table::Table;
 use crate::{
-    Answer, Basis, InputKind, Place, Query, Refusal, Scheme, Shard, gates, helper, packing, wires,
+    Answer, Basis, InputKind, Place, Query, Refusal, Scheme, Shard, gates, helper, limits, packing,
+    wires,
 };
 
 /// A table is kept from this many bound variables on. A larger one costs as much to write out as to
@@ -25,11 +29,11 @@ pub fn replay(
     scheme: Scheme,
     place: Place,
     shard: &[u8],
-    slice: &[u8],
+    slices: &[&[u8]],
     basis: Option<&[u8]>,
     query: &Query,
 ) -> Answer {
-    match Chunk::from_inputs(place, [(InputKind::Shard, shard), (InputKind::Slice, slice)]) {
+    match Shard::from_bytes(shard).and_then(|shard| Chunk::new(place, shard.into(), slices)) {
         Ok(mut chunk) => {
             let basis = basis
                 .filter(|_| query.has_msm())
@@ -40,32 +44,67 @@ pub fn replay(
     }
 }
 
-/// A shard with values that satisfy it. What it keeps between queries saves time, and never
+/// A shard with witnesses that satisfy its gates. What it keeps between queries saves time, and never
 /// changes an answer.
 #[derive(Clone)]
 pub struct Chunk {
     place: Place,
     shard: Arc<Shard>,
-    /// By position in the shard.
-    values: Vec<Fr>,
-    helper: Option<(Wiring, Arc<Vec<Fr>>)>,
-    /// The table for that helper column, and the point at which it is bound.
+    layout: Layout,
+    /// For each witness, by position in the shard.
+    values: Vec<Vec<Fr>>,
+    /// No column, or one.
+    counts: Vec<Vec<Fr>>,
+    helpers: Option<(Wiring, Arc<Vec<Vec<Fr>>>)>,
+    /// The table for those helper columns, and the point at which it is bound.
     bound: Option<(Vec<Fr>, Table)>,
 }
 
 impl Chunk {
-    /// An error is the chunk's answer to every query.
-    pub fn new(place: Place, shard: Arc<Shard>, slice: &[u8]) -> Result<Self, Refusal> {
+    /// From a slice of each witness. An error is the chunk's answer to every query.
+    pub fn new(
+        place: Place,
+        shard: Arc<Shard>,
+        slices: &[impl AsRef<[u8]> + Sync],
+    ) -> Result<Self, Refusal> {
         if !place.exists() {
             return Err(Refusal::MalformedQuery);
         }
-        if shard.first_row != place.first_row() || shard.rows.len() as u64 > 1 << place.log_chunk {
+        if shard.first_row != place.first_row() || shard.rows() as u64 > 1 << place.log_chunk {
             return Err(Refusal::MalformedShard);
         }
-        let mut values = vec![Fr::ZERO; shard.variables.len()];
-        packing::unpack(slice, &shard.given, &mut values).ok_or(Refusal::MalformedSlice)?;
-        gates::run(&shard, &mut values, |_| true).map_err(|row| Refusal::Unsatisfied { row })?;
-        Ok(Self { place, shard, values, helper: None, bound: None })
+        let layout = (shard.relation.layout(slices.len()))
+            .filter(|&layout| limits::holds(layout, shard.rows() as u64))
+            .ok_or(Refusal::MalformedSlice)?;
+        let unpack = |slice: &_| {
+            packing::unpack(AsRef::as_ref(slice), shard.given.len() + shard.listing.len())
+        };
+        let unpacked: Option<Vec<_>> = slices.par_iter().map(unpack).collect();
+        let unpacked = unpacked.ok_or(Refusal::MalformedSlice)?;
+
+        let count = |_| {
+            let mut column = vec![Fr::ZERO; shard.rows()];
+            for counts in unpacked.iter().map(|slice| &slice[shard.given.len()..]) {
+                shard
+                    .listing
+                    .iter()
+                    .zip(counts)
+                    .for_each(|(&row, count)| column[row as usize] += count);
+            }
+            column
+        };
+        let counts = layout.counts().map(count).collect();
+        let complete = |(witness, given): (usize, Vec<Fr>)| {
+            let mut values = vec![Fr::ZERO; shard.variables.len()];
+            shard.given.iter().zip(given).for_each(|(&at, value)| values[at as usize] = value);
+            let unsatisfied =
+                |row| Refusal::Unsatisfied { witness: witness as u8, row: shard.number(row) };
+            gates::run(&shard, &mut values, |_| true).map(|()| values).map_err(unsatisfied)
+        };
+        // All of them first, so that the refusal does not depend on which thread is quickest.
+        let values: Vec<_> = unpacked.into_par_iter().enumerate().map(complete).collect();
+        let values = values.into_iter().collect::<Result<_, _>>()?;
+        Ok(Self { place, shard, layout, values, counts, helpers: None, bound: None })
     }
 
     /// From the bytes of the inputs of [`InputKind::OF_CHUNK`]. One that is absent is malformed.
@@ -74,9 +113,15 @@ impl Chunk {
         inputs: impl IntoIterator<Item = (InputKind, &'a [u8])>,
     ) -> Result<Self, Refusal> {
         let inputs: Vec<_> = inputs.into_iter().collect();
-        let find = |wanted| inputs.iter().find(|(kind, _)| *kind == wanted).map(|input| input.1);
-        let shard = Shard::from_bytes(find(InputKind::Shard).ok_or(Refusal::MalformedShard)?)?;
-        Self::new(place, Arc::new(shard), find(InputKind::Slice).ok_or(Refusal::MalformedSlice)?)
+        let all =
+            |wanted| inputs.iter().filter(move |input| input.0 == wanted).map(|input| input.1);
+        let shard =
+            Shard::from_bytes(all(InputKind::Shard).next().ok_or(Refusal::MalformedShard)?)?;
+        Self::new(place, Arc::new(shard), &all(InputKind::Slice).collect::<Vec<_>>())
+    }
+
+    pub fn layout(&self) -> Layout {
+        self.layout
     }
 
     pub fn place(&self) -> Place {
@@ -85,9 +130,10 @@ impl Chunk {
 
     /// About how much memory this holds now, apart from its shard.
     pub fn memory_bytes(&self) -> usize {
-        size_of_val(&self.values[..])
-            + self.helper.as_ref().map_or(0, |(_, helper)| size_of_val(&helper[..]))
-            + self.bound.as_ref().map_or(0, |(_, table)| size_of_val(&table.0[..]))
+        let helpers = self.helpers.iter().flat_map(|(_, columns)| columns.iter());
+        let table = self.bound.iter().map(|(_, table)| &table.values);
+        let lists = self.values.iter().chain(&self.counts).chain(helpers).chain(table);
+        lists.map(|list| size_of_val(&list[..])).sum()
     }
 
     /// Runs on the current rayon pool. A basis that does not decode is passed as `None`.
@@ -101,73 +147,98 @@ impl Chunk {
         if query.has_msm() {
             basis?;
         }
-        if !query.fits(self.place) {
+        if !query.fits(self.place, self.layout) {
             return Err(Refusal::MalformedQuery);
         }
         Ok(match query {
-            Query::Wires => {
-                let rows = basis?.rows();
-                let commit =
-                    |column| wires::commit(&self.shard, &self.values, column, rows).into_affine();
-                let commitments: Vec<_> = (0..3).into_par_iter().map(commit).collect();
-                Answer::Wires([0, 1, 2].map(|column| commitments[column]))
-            }
+            Query::Wires => Answer::Wires(self.commit_wires(basis?)),
             Query::Helper { wiring } => {
-                let helper = self.helper(wiring)?;
-                let commitment = basis?.rows().msm(&helper).into_affine();
-                Answer::Helper { commitment, sum: helper.iter().sum() }
+                let (helpers, bases) = (self.helpers(wiring)?, basis?.rows());
+                let of_lookups = self.layout.lookup_helpers(0).start - self.layout.helpers().start;
+                let commit = |(number, column): (usize, &Vec<Fr>)| match number < of_lookups {
+                    true => bases.msm(column).into_affine(),
+                    false => wires::commit_by_value(column, bases).into_affine(),
+                };
+                Answer::Helper {
+                    commitments: helpers.par_iter().enumerate().map(commit).collect(),
+                    sums: helpers.iter().map(|column| column.iter().sum()).collect(),
+                }
             }
             Query::Rounds { wiring, alpha, z, r, width } => {
-                let width = usize::from(*width);
+                let (relation, layout, width) =
+                    (&self.shard.relation, self.layout, usize::from(*width));
+                let constraints = &Constraints::new(&Argument {
+                    relation,
+                    layout,
+                    wiring: *wiring,
+                    alpha: *alpha,
+                });
                 let scale = eq_at(&z[variables..], self.place.chunk.into());
-                let z = &z[r.len() + width..variables];
-                let rounds = Rounds { wiring, alpha: *alpha, width, z, scale };
+                let rounds =
+                    Rounds { constraints, width, z: &z[r.len() + width..variables], scale };
                 Answer::Grid(if r.len() < KEPT_FROM {
-                    let helper = self.helper(wiring)?;
-                    rounds.grid(&Bound::new(&self.rows(&helper), r))
+                    let helpers = self.helpers(wiring)?;
+                    rounds.grid(&self.rows(&helpers), r)
                 } else {
-                    rounds.grid(&self.table(wiring, r)?.0[..])
+                    rounds.grid(self.table(wiring, r)?, &[])
                 })
             }
             Query::Table { wiring, r } => {
                 Answer::Table(self.table(wiring, r)?.rows(1 << (variables - r.len())))
             }
             Query::Open { wiring, r, lambda, stage } => {
-                let helper = self.helper(wiring)?;
-                let mixed = rows::mix(&self.rows(&helper), *lambda);
+                let (helpers, graph) = (self.helpers(wiring)?, Graph::default());
+                let row = graph.inputs(self.layout.width());
+                let mixed = mix(row.iter().copied(), *lambda, |power| graph.constant(power));
+                let mixed = rows::map(&self.rows(&helpers), &graph.compile(&row, &[mixed]));
                 Answer::Opening(stage.answer(self.place, mixed, r, basis.ok())?)
             }
         })
     }
 
-    /// One of `w0 w1 w2`.
-    pub(crate) fn wire(&self, column: usize) -> Vec<Fr> {
-        self.shard.rows.iter().map(|row| self.values[row.cells[column] as usize]).collect()
+    fn commit_wires(&self, basis: &Basis) -> Vec<G1Affine> {
+        let (cells, bases) = (self.shard.columns.cells(), basis.rows());
+        let commit = |wire: usize| match self.values.get(wire / cells) {
+            Some(values) => wires::commit_cells(&self.shard, values, wire % cells, bases),
+            None => bases.msm(&self.counts[0]),
+        };
+        let commitments: Vec<_> =
+            (0..self.layout.wires().len()).into_par_iter().map(commit).collect();
+        CurveGroup::normalize_batch(&commitments)
     }
 
-    pub(crate) fn helper(&mut self, wiring: &Wiring) -> Result<Arc<Vec<Fr>>, Refusal> {
-        if let Some((_, helper)) = self.helper.as_ref().filter(|(known, _)| known == wiring) {
-            return Ok(helper.clone());
+    /// Each of the [wires](Layout::wires) in turn.
+    pub(crate) fn wires(&self) -> impl Iterator<Item = Vec<Fr>> {
+        let cells = self.values.iter().flat_map(|values| {
+            (0..self.shard.columns.cells())
+                .map(|cell| self.shard.column(cell).map(|at| values[at]).collect())
+        });
+        cells.chain(self.counts.iter().cloned())
+    }
+
+    pub(crate) fn helpers(&mut self, wiring: &Wiring) -> Result<Arc<Vec<Vec<Fr>>>, Refusal> {
+        if let Some((_, helpers)) = self.helpers.as_ref().filter(|(known, _)| known == wiring) {
+            return Ok(helpers.clone());
         }
-        let helper = helper::column(&self.shard, &self.values, wiring);
-        let helper = Arc::new(helper.ok_or(Refusal::ZeroDenominator)?);
-        (self.helper, self.bound) = (Some((*wiring, helper.clone())), None);
-        Ok(helper)
+        (self.helpers, self.bound) = (None, None);
+        let helpers = helper::columns(&self.rows(&[]), wiring).ok_or(Refusal::ZeroDenominator)?;
+        Ok(self.helpers.insert((*wiring, Arc::new(helpers))).1.clone())
     }
 
-    fn rows<'a>(&'a self, helper: &'a [Fr]) -> ShardRows<'a> {
-        ShardRows { shard: &self.shard, values: &self.values, helper }
+    fn rows<'a>(&'a self, helpers: &'a [Vec<Fr>]) -> ChunkRows<'a> {
+        let Self { shard, layout, values, counts, .. } = self;
+        ChunkRows { shard, layout: *layout, values, counts, helpers }
     }
 
     /// All columns bound at `r`, going on from the last query's table if that is on the way.
     fn table(&mut self, wiring: &Wiring, r: &[Fr]) -> Result<&Table, Refusal> {
-        let helper = self.helper(wiring)?;
+        let helpers = self.helpers(wiring)?;
         let table = match self.bound.take().filter(|(point, _)| r.starts_with(point)) {
             Some((point, mut table)) => {
                 table.bind(&r[point.len()..]);
                 table
             }
-            None => Table::bound(&self.rows(&helper), r),
+            None => Table::bound(&self.rows(&helpers), r),
         };
         Ok(&self.bound.insert((r.to_vec(), table)).1)
     }

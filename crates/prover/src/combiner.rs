@@ -7,9 +7,13 @@ use ark_bn254::G1Projective;
 use ark_ec::CurveGroup;
 use ark_ff::{AdditiveGroup, Field};
 use shardproof_verifier::opening::mix_values;
-use shardproof_verifier::{COLUMNS, Fr, G1Affine, NODES, Proof, Transcript, VerifyingKey, Wiring};
+use shardproof_verifier::{
+    Argument, Fr, G1Affine, Layout, Proof, Relation, Transcript, VerifyingKey, Wiring,
+};
 
+use crate::answer::grid_length;
 use crate::commitment::{CombiningKey, Opened, Opener};
+use crate::constraints::Constraints;
 use crate::grid::{self, Grid};
 use crate::sum_check::Rounds;
 use crate::table::Table;
@@ -26,15 +30,17 @@ pub struct Combiner {
     z: Vec<Fr>,
     r: Vec<Fr>,
     grids_done: usize,
-    wires: [G1Affine; 3],
-    helper: G1Affine,
-    rounds: Vec<[Fr; NODES]>,
-    evals: [Fr; COLUMNS],
+    wires: Vec<G1Affine>,
+    helpers: Vec<G1Affine>,
+    rounds: Vec<Vec<Fr>>,
+    evals: Vec<Fr>,
     /// From the end of the sum-check on.
     opener: Option<Opener>,
 }
 
 struct Cut {
+    relation: Relation,
+    layout: Layout,
     log_chunk: usize,
     chunks: usize,
     combining: CombiningKey,
@@ -51,10 +57,18 @@ pub enum Progress {
 }
 
 impl Combiner {
-    /// The plan must be for this key.
+    /// The plan must be for this key. `public` has its witnesses' inputs one after another.
     pub fn new(key: Arc<CutKey>, public: Vec<Fr>, plan: &Plan) -> Self {
-        let schedule = plan.outline().schedule.clone();
-        Self::start(&key.verifying, key.combining.clone(), key.chunks.len(), &public, schedule)
+        let (schedule, layout) =
+            (plan.outline().schedule.clone(), key.layout(plan.outline().witnesses));
+        Self::start(
+            &key.verifying,
+            key.combining.clone(),
+            key.chunks.len(),
+            layout,
+            &public,
+            schedule,
+        )
     }
 
     /// The first `chunks` of the cut hold gates.
@@ -62,24 +76,35 @@ impl Combiner {
         key: &VerifyingKey,
         combining: CombiningKey,
         chunks: usize,
+        layout: Layout,
         public: &[Fr],
         schedule: Schedule,
     ) -> Self {
         let log_chunk = combining.log_chunk();
-        assert!(schedule.fits(log_chunk), "{schedule:?} is not for chunks of 2^{log_chunk}");
+        assert!(
+            schedule.fits(log_chunk, layout),
+            "{schedule:?} is not for chunks of 2^{log_chunk}"
+        );
         Self {
-            cut: Arc::new(Cut { log_chunk: log_chunk.into(), chunks, combining, schedule }),
-            transcript: Transcript::new(key, public),
+            cut: Arc::new(Cut {
+                relation: key.relation.clone(),
+                layout,
+                log_chunk: log_chunk.into(),
+                chunks,
+                combining,
+                schedule,
+            }),
+            transcript: Transcript::new(key, layout.witnesses(), public),
             barrier: 0,
             query: Query::Wires,
             alpha: Fr::ZERO,
             z: Vec::new(),
             r: Vec::new(),
             grids_done: 0,
-            wires: Default::default(),
-            helper: Default::default(),
+            wires: Vec::new(),
+            helpers: Vec::new(),
             rounds: Vec::new(),
-            evals: Default::default(),
+            evals: Vec::new(),
             opener: None,
         }
     }
@@ -87,6 +112,11 @@ impl Combiner {
     /// Its place among the [plan's barriers](Plan::barriers).
     pub fn barrier(&self) -> usize {
         self.barrier
+    }
+
+    /// The columns of the proof, which give its answers their shapes.
+    pub fn layout(&self) -> Layout {
+        self.cut.layout
     }
 
     /// What every chunk is asked at this barrier.
@@ -101,18 +131,18 @@ impl Combiner {
         let mut next = Self { barrier: self.barrier + 1, ..self.clone() };
         next.query = match self.query {
             Query::Wires => {
-                let sums = add_points(answers, 3);
-                next.wires.copy_from_slice(&sums);
+                next.wires = add_points(answers, self.cut.layout.wires().len());
                 Query::Helper { wiring: next.transcript.wires(&next.wires) }
             }
             Query::Helper { wiring } => {
-                next.helper = add_points(answers, 1)[0];
-                (next.alpha, next.z) = next.transcript.helper(&next.helper);
+                next.helpers = add_points(answers, self.cut.layout.helpers().len());
+                (next.alpha, next.z) = next.transcript.helpers(&next.helpers);
                 next.sum_check_query(wiring)
             }
             Query::Rounds { wiring, width, .. } => {
-                let zeros = vec![Fr::ZERO; grid::length(width.into())];
+                let zeros = vec![Fr::ZERO; grid_length(self.cut.layout, width)];
                 next.play(
+                    &self.cut.argument(wiring, self.alpha),
                     &answers.iter().map(Answer::scalars).fold(zeros, grid::add),
                     width.into(),
                 );
@@ -120,8 +150,9 @@ impl Combiner {
                 next.sum_check_query(wiring)
             }
             Query::Table { wiring, .. } => {
-                let rows = answers.iter().flat_map(|answer| answer.scalars().as_chunks().0);
-                next.finish_sum_check(wiring, Table(rows.copied().collect()))
+                let values = answers.iter().flat_map(Answer::scalars).copied().collect();
+                let table = Table { width: self.cut.layout.width(), values };
+                next.finish_sum_check(&self.cut.argument(wiring, self.alpha), table)
             }
             Query::Open { wiring, ref r, lambda, .. } => {
                 let shares: Vec<_> = answers.iter().filter_map(Answer::share).collect();
@@ -133,8 +164,8 @@ impl Combiner {
                         stage: next.opener.insert(opener).stage(),
                     },
                     Opened::Done(opening) => {
-                        let Self { wires, helper, rounds, evals, .. } = next;
-                        return Progress::Done(Proof { wires, helper, rounds, evals, opening });
+                        let Self { wires, helpers, rounds, evals, .. } = next;
+                        return Progress::Done(Proof { wires, helpers, rounds, evals, opening });
                     }
                 }
             }
@@ -153,8 +184,8 @@ impl Combiner {
     }
 
     /// Plays the rounds that a grid holds.
-    fn play(&mut self, values: &[Fr], width: usize) {
-        let mut grid = Grid::new(values, self.alpha, &self.z, &self.r, width);
+    fn play(&mut self, argument: &Argument, values: &[Fr], width: usize) {
+        let mut grid = Grid::new(argument, values, &self.z, &self.r, width);
         for _ in 0..width {
             let round = grid.round();
             let challenge = self.transcript.round(&round);
@@ -165,25 +196,33 @@ impl Combiner {
     }
 
     /// Plays rounds on the table until `end` variables are bound.
-    fn play_table(&mut self, wiring: &Wiring, table: &mut Table, end: usize) {
+    fn play_table(&mut self, argument: &Argument, table: &mut Table, end: usize) {
+        let constraints = &Constraints::new(argument);
         for variable in self.r.len()..end {
-            let (alpha, z) = (self.alpha, &self.z[variable + 1..]);
-            self.play(&Rounds { wiring, alpha, width: 1, z, scale: Fr::ONE }.grid(&table.0[..]), 1);
+            let rounds =
+                Rounds { constraints, width: 1, z: &self.z[variable + 1..], scale: Fr::ONE };
+            self.play(argument, &rounds.grid(table, &[]), 1);
             table.bind(&self.r[variable..]);
         }
     }
 
-    fn finish_sum_check(&mut self, wiring: Wiring, mut table: Table) -> Query {
-        self.play_table(&wiring, &mut table, self.cut.log_chunk);
-        let chunks: Vec<[Fr; COLUMNS]> = table.rows(self.cut.chunks);
-        self.play_table(&wiring, &mut table, self.z.len());
-        self.evals = table.rows(1)[0];
-        let lambda = self.transcript.evals(&self.evals);
+    fn finish_sum_check(&mut self, argument: &Argument, mut table: Table) -> Query {
+        self.play_table(argument, &mut table, self.cut.log_chunk);
+        let chunks = table.rows(self.cut.chunks);
+        self.play_table(argument, &mut table, self.z.len());
+        self.evals = table.rows(1);
+        let (wiring, lambda) = (argument.wiring, self.transcript.evals(&self.evals));
 
-        let mixed = chunks.iter().map(|row| mix_values(row, lambda)).collect();
+        let mixed = chunks.chunks(table.width).map(|row| mix_values(row, lambda)).collect();
         let opener = Opener::new(&self.cut.combining, self.transcript.clone(), &self.r, mixed);
         let stage = self.opener.insert(opener).stage();
         Query::Open { wiring, r: self.r[..self.cut.log_chunk].to_vec(), lambda, stage }
+    }
+}
+
+impl Cut {
+    fn argument(&self, wiring: Wiring, alpha: Fr) -> Argument<'_> {
+        Argument { relation: &self.relation, layout: self.layout, wiring, alpha }
     }
 }
 

@@ -2,14 +2,16 @@
 
 use shardproof_circuit::Digest;
 use shardproof_verifier::encoding::{Reader, write_g1};
-use shardproof_verifier::{DecodeError, FIXED, G1Affine, VerifyingKey};
+use shardproof_verifier::{DecodeError, G1Affine, Layout, Relation, VerifyingKey};
 
 use crate::commitment::CombiningKey;
-use crate::{Input, InputKind, Inputs, Place, Scheme, packing};
+use crate::{Input, InputKind, Inputs, Place, Scheme, limits, packing};
 
-const MAGIC: [u8; 8] = *b"SPcutky2";
-/// A gate with selectors and variables all of its own, its point of the basis, and its source.
-const KEY_BYTES_A_ROW: u64 = 272;
+const MAGIC: [u8; 8] = *b"SPcutky3";
+/// Beside its columns: a row's kind, its point of the basis, its source, and its share of headers.
+const KEY_BYTES_A_ROW: u64 = 76;
+/// A relation of this size counts as a header.
+const HEADER_BYTES: u64 = 256;
 
 /// The key of a circuit that is cut into chunks of `2^log_chunk` rows.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -36,24 +38,49 @@ pub struct ChunkKey {
     /// The shard's [`last_variable`](crate::Shard::last_variable).
     pub last_variable: u32,
     /// Commitments to its rows of the fixed columns.
-    pub fixed: [G1Affine; FIXED],
+    pub fixed: Vec<G1Affine>,
 }
 
 impl CutKey {
-    /// The most that all the stored keys of a circuit of so many gates can take, however it is cut.
-    pub fn max_key_bytes(gates: u64) -> u64 {
-        KEY_BYTES_A_ROW * gates.next_power_of_two()
+    /// The most that all the stored keys of a circuit of so many gates can take, in at most so many
+    /// chunks: each row may have fixed values and variables of its own, and each shard has the relation.
+    pub fn max_key_bytes(relation: &Relation, gates: u64, chunks: u64) -> u64 {
+        let (columns, rows) = (relation.columns(), gates.next_power_of_two());
+        let repeated = (relation.to_bytes().len() as u64).saturating_sub(HEADER_BYTES);
+        (KEY_BYTES_A_ROW + (32 * columns.fixed + 12 * columns.cells()) as u64) * rows
+            + repeated * chunks.min(rows)
+    }
+
+    /// The same for this cut.
+    pub fn max_bytes(&self) -> u64 {
+        Self::max_key_bytes(&self.verifying.relation, self.gates, self.chunks.len() as u64)
+    }
+
+    /// The most witnesses that a batch can have with this cut. It is at least 1.
+    pub fn max_witnesses(&self) -> usize {
+        let rows = self.gates.min(1 << self.log_chunk);
+        self.verifying.relation.layouts().take_while(|&layout| limits::holds(layout, rows)).count()
+    }
+
+    /// The columns of a proof about so many witnesses.
+    ///
+    /// # Panics
+    /// If there are none, or more than the relation allows.
+    pub fn layout(&self, witnesses: usize) -> Layout {
+        self.verifying
+            .layout(witnesses)
+            .expect("a batch's witnesses are counted when it is accepted")
     }
 
     pub fn scheme(&self) -> Scheme {
         self.combining.scheme()
     }
 
-    /// The inputs of a chunk whose part of the witness has this digest.
-    pub fn inputs(&self, chunk: u32, slice: Digest) -> Inputs {
+    /// The inputs of a chunk whose parts of the witnesses have these digests.
+    pub fn inputs(&self, chunk: u32, slices: impl IntoIterator<Item = Digest>) -> Inputs {
         let keys = self.chunks[chunk as usize].keys().map(|(key, _)| key);
-        let list = keys.chain([Input { kind: InputKind::Slice, digest: slice }]).collect();
-        Inputs::new(list).expect("a chunk has its keys and a slice")
+        let slices = slices.into_iter().map(|digest| Input { kind: InputKind::Slice, digest });
+        Inputs::new(keys.chain(slices).collect()).expect("a chunk has its keys and 1 to 64 slices")
     }
 
     pub fn place(&self, chunk: u32) -> Place {
@@ -62,10 +89,10 @@ impl CutKey {
 
     /// No slice that a chunk of this cut accepts is longer.
     pub fn max_slice_bytes(&self) -> u64 {
-        packing::max_bytes(3 << self.log_chunk)
+        packing::max_bytes((self.layout(1).wires().len() as u64) << self.log_chunk)
     }
 
-    /// The most that all the slices of one batch can take.
+    /// The most that all the slices of one witness can take.
     pub fn max_witness_bytes(&self) -> u64 {
         self.chunks.len() as u64 * self.max_slice_bytes()
     }
@@ -74,15 +101,15 @@ impl CutKey {
         let mut out = [&MAGIC[..], &[self.verifying.log_rows, self.log_chunk]].concat();
         out.extend(self.gates.to_be_bytes());
         out.extend(self.witness_len.to_be_bytes());
+        let verifying = self.verifying.to_bytes();
+        out.extend((verifying.len() as u32).to_be_bytes());
+        out.extend(verifying);
         for chunk in &self.chunks {
             out.extend([chunk.shard.0, chunk.basis.0].as_flattened());
             out.extend([chunk.shard_bytes, chunk.basis_bytes].map(u64::to_be_bytes).as_flattened());
             out.extend(chunk.last_variable.to_be_bytes());
             chunk.fixed.iter().for_each(|point| write_g1(&mut out, point));
         }
-        let verifying = self.verifying.to_bytes();
-        out.extend((verifying.len() as u32).to_be_bytes());
-        out.extend(verifying);
         self.combining.write(&mut out);
         out
     }
@@ -100,7 +127,6 @@ impl CutKey {
         {
             return Err(DecodeError::Header("size"));
         }
-        let chunks = reader.list(gates.div_ceil(1 << log_chunk) as usize, ChunkKey::read)?;
         let length = u32::from_be_bytes(reader.bytes()?) as usize;
         let (verifying, rest) =
             reader.rest().split_at_checked(length).ok_or(DecodeError::Truncated)?;
@@ -108,6 +134,8 @@ impl CutKey {
         if verifying.log_rows != log_rows {
             return Err(DecodeError::Header("number of rows"));
         }
+        let (count, fixed) = (gates.div_ceil(1 << log_chunk) as usize, verifying.fixed.len());
+        let chunks = reader.list(count, |from| ChunkKey::read(from, fixed))?;
         let combining = CombiningKey::read(&mut reader, &verifying.opening, log_rows, log_chunk)?;
         reader.finish()?;
         Ok(Self { verifying, log_chunk, gates, witness_len, chunks, combining })
@@ -122,14 +150,14 @@ impl ChunkKey {
         [(shard, self.shard_bytes), (basis, self.basis_bytes)].into_iter()
     }
 
-    fn read(from: &mut Reader) -> Result<Self, DecodeError> {
+    fn read(from: &mut Reader, fixed: usize) -> Result<Self, DecodeError> {
         Ok(Self {
             shard: Digest(from.bytes()?),
             basis: Digest(from.bytes()?),
             shard_bytes: u64::from_be_bytes(from.bytes()?),
             basis_bytes: u64::from_be_bytes(from.bytes()?),
             last_variable: u32::from_be_bytes(from.bytes()?),
-            fixed: from.array(Reader::g1)?,
+            fixed: from.list(fixed, Reader::g1)?,
         })
     }
 }

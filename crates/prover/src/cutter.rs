@@ -5,15 +5,20 @@
 
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
+use ark_ff::{AdditiveGroup, Field};
 use rayon::prelude::*;
-use shardproof_circuit::{Circuit, Error, Gate, Result};
+use shardproof_circuit::{Circuit, Error, Result, Row, Rows};
+use shardproof_verifier::Fr;
 
-use crate::Shard;
+use crate::limits::{self, MAX_TABLE_VALUES, narrowed};
+use crate::program::{Machine, Program};
+use crate::shard::Context;
 use crate::slicer::is_defined_here;
+use crate::{Shard, selectors};
 
-/// About how many rows are in memory at once, unless one chunk has more.
-const WAVE_ROWS: u64 = 1 << 20;
-const COUNTING_ROWS: u64 = 1 << 13;
+/// About how many narrow rows are in memory at once, unless one chunk has more.
+const LOG_WAVE_ROWS: u8 = 20;
+const LOG_COUNTING_ROWS: u8 = 13;
 
 /// The circuit is padded to `2^log_rows` rows.
 pub fn log_rows(circuit: &Circuit) -> u8 {
@@ -26,20 +31,32 @@ pub(crate) fn cut<E: From<Error>>(
     log_chunk: u8,
     mut each: impl FnMut(u32, Vec<Shard>) -> std::result::Result<(), E>,
 ) -> std::result::Result<(), E> {
-    if *circuit.relation() != shardproof_circuit::Relation::plain() {
-        return Err(Error::Malformed("custom gates and lookups cannot be proved yet".into()).into());
+    let (relation, rows) = (circuit.relation(), 1u64 << log_chunk);
+    let layout = relation.alone();
+    if !limits::holds(layout, rows.min(circuit.gates())) {
+        let most = limits::max_rows(layout).ilog2();
+        return Err(Error::Malformed(format!(
+            "a chunk of this circuit may have at most 2^{most} rows"
+        ))
+        .into());
     }
-    let mut readers = count_readers(circuit)?;
-    let (rows, wave_rows) = (1 << log_chunk, WAVE_ROWS.max(1 << log_chunk));
+    let (mut readers, table_rows) = survey(circuit)?;
+    let wave_rows = rows.max(1 << narrowed(LOG_WAVE_ROWS, layout));
     for start in (0..circuit.gates()).step_by(wave_rows as usize) {
         // Reading a circuit decodes thousands of gates at a time, however few are wanted.
-        let read_rows = COUNTING_ROWS.max(rows);
+        let read_rows = rows.max(1 << narrowed(LOG_COUNTING_ROWS, layout));
+        let shard = |first_row: u64, own: &[Row]| {
+            let rows_after = (circuit.gates() - first_row - own.len() as u64) as u32;
+            let context = Context { witness_len: circuit.witness_len(), table_rows, rows_after };
+            Shard::unwired(relation, first_row, context, own)
+        };
         let read = |start: u64| {
-            let gates =
-                Gate::all_of(&circuit.read(start..start + read_rows)?).expect("it is plain");
-            let chunks = (start..).step_by(rows as usize).zip(gates.chunks(rows as usize));
-            Ok(chunks
-                .map(|(row, gates)| Shard::unwired(row, circuit.witness_len(), gates))
+            let part = circuit.read(start..start + read_rows)?;
+            let part: Vec<_> = part.iter().collect();
+            Ok((start..)
+                .step_by(rows as usize)
+                .zip(part.chunks(rows as usize))
+                .map(|(row, own)| shard(row, own))
                 .collect())
         };
         let starts: Vec<_> =
@@ -60,16 +77,77 @@ pub(crate) fn cut<E: From<Error>>(
     Ok(())
 }
 
-/// How many cells each variable has, and one more if the verifier reads it.
-fn count_readers(circuit: &Circuit) -> Result<Vec<u32>> {
+/// Where a run of rows has lookups, and where it has the table.
+#[derive(Clone, Copy, Default)]
+struct TableUse {
+    last_lookup: Option<u64>,
+    first_entry: Option<u64>,
+    entries: u64,
+}
+
+impl TableUse {
+    /// `selectors` gives the table's and then the lookups'.
+    fn of(rows: &Rows, first_row: u64, selectors: &Program) -> Result<Self> {
+        let (mut found, mut machine) =
+            (Self::default(), Machine::<Fr>::new(selectors, |value| value));
+        for (number, Row { fixed, .. }) in (first_row..).zip(rows.iter()) {
+            machine.run(fixed);
+            for output in 0..selectors.outputs.len() {
+                found = found.then(match machine.output(output, fixed) {
+                    off if off == Fr::ZERO => continue,
+                    on if on != Fr::ONE => {
+                        return Err(Error::Malformed(format!(
+                            "the selector of a lookup or of the table is neither 0 nor 1 on row {number}"
+                        )));
+                    }
+                    _ if output == 0 => Self { first_entry: Some(number), entries: 1, last_lookup: None },
+                    _ => Self { last_lookup: Some(number), ..Self::default() },
+                });
+            }
+        }
+        Ok(found)
+    }
+
+    fn then(self, later: Self) -> Self {
+        Self {
+            last_lookup: later.last_lookup.or(self.last_lookup),
+            first_entry: self.first_entry.or(later.first_entry),
+            entries: self.entries + later.entries,
+        }
+    }
+
+    /// The table's rows, each of which has `tuple` values.
+    fn checked(self, tuple: usize) -> Result<u32> {
+        if let (Some(lookup), Some(entry)) = (self.last_lookup, self.first_entry)
+            && lookup > entry
+        {
+            return Err(Error::Malformed(format!(
+                "row {lookup} has a lookup after the table has begun on row {entry}: put the table last"
+            )));
+        }
+        if self.entries * tuple as u64 > MAX_TABLE_VALUES {
+            return Err(Error::Malformed(format!("the table has over {MAX_TABLE_VALUES} values")));
+        }
+        Ok(self.entries as u32)
+    }
+}
+
+/// How many cells each variable has, and one more if the verifier reads it; and the table's rows.
+fn survey(circuit: &Circuit) -> Result<(Vec<u32>, u32)> {
     let counts: Vec<_> = (0..circuit.variables()).map(|_| AtomicU32::new(0)).collect();
-    (0..circuit.gates().div_ceil(COUNTING_ROWS)).into_par_iter().try_for_each(|part| {
-        let gates = circuit.read(part * COUNTING_ROWS..(part + 1) * COUNTING_ROWS)?;
-        for address in gates.cells().iter().copied().filter(|&address| address != 0) {
+    let (relation, part_rows) =
+        (circuit.relation(), 1 << narrowed(LOG_COUNTING_ROWS, circuit.relation().alone()));
+    let selectors = selectors::of_fixed(relation, selectors::of_entries(relation));
+    let count = |part: u64| {
+        let rows = circuit.read(part * part_rows..(part + 1) * part_rows)?;
+        for &address in rows.cells().iter().filter(|&&address| address != 0) {
             counts[address as usize].fetch_add(1, Relaxed);
         }
-        Result::Ok(())
-    })?;
+        TableUse::of(&rows, part * part_rows, &selectors)
+    };
+    let parts = (0..circuit.gates().div_ceil(part_rows)).into_par_iter().map(count);
+    let table = parts.try_reduce(TableUse::default, |earlier, later| Ok(earlier.then(later)))?;
+    let table_rows = table.checked(relation.table().map_or(0, |table| table.tuple.len()))?;
     let mut counts: Vec<u32> = counts.into_iter().map(AtomicU32::into_inner).collect();
     for (index, count) in counts[1..=circuit.public_inputs() as usize].iter_mut().enumerate() {
         if *count == 0 {
@@ -79,11 +157,11 @@ fn count_readers(circuit: &Circuit) -> Result<Vec<u32>> {
         }
         *count += 1;
     }
-    Ok(counts)
+    Ok((counts, table_rows))
 }
 
 fn finish(shard: Shard) -> Result<Shard> {
-    let shard = shard.wired().expect("every position was made from a cell");
+    let shard = shard.completed().expect("every position was made from a cell");
     match shard.given.iter().find(|&&position| is_defined_here(&shard, position as usize)) {
         None => Ok(shard),
         Some(&position) => Err(Error::Malformed(format!(

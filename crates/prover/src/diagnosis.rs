@@ -1,13 +1,13 @@
 //! Which chunks of a failed proof must be replayed. Only replay convicts, and it costs as much as
 //! proving, so each chunk first gets the cheapest test that could clear it.
 
-use crate::localize::{Check, check_answers, has_true_wires};
-use crate::{Answer, Chunk, CutKey, Footprint, InputKind, Place, Query, Refusal};
+use crate::localize::{Check, check_answers, has_true_wires, layout_of};
+use crate::{Answer, Chunk, CutKey, Footprint, InputKind, Place, Query, Refusal, RowSize};
 
 /// Each barrier's query, with every chunk's answer.
 pub type History = Vec<(Query, Vec<Answer>)>;
 
-/// The first barrier whose answers depend on each chunk's sum of the helper column.
+/// The first barrier whose answers depend on each chunk's sums of the helper columns.
 const FIRST_ROUND: usize = 2;
 
 /// Examine all chunks of one pass, and stop after the first pass in which replay finds a lie. If
@@ -28,6 +28,7 @@ pub enum Examination {
 /// A comparison of one of a chunk's answers with its true inputs. It takes no MSM.
 pub struct Test {
     place: Place,
+    row: RowSize,
     query: Query,
     answer: Answer,
     scope: Scope,
@@ -41,14 +42,16 @@ enum Scope {
 
 /// Runs the checks that need no chunk's inputs, on the whole history of an attempt.
 pub fn diagnose(key: &CutKey, mut history: History) -> Diagnosis {
-    let failed = check_answers(key, &history);
+    let layout = layout_of(key, &history[0].1[0]);
+    let row = RowSize::new(&key.verifying.relation, layout);
+    let failed = check_answers(key, layout, &history);
     let tests = |(query, answers): (Query, Vec<Answer>), scope| {
         (0..).zip(answers).map(move |(chunk, answer)| {
             let (place, query) = (key.place(chunk), query.clone());
-            (chunk, Examination::Test(Box::new(Test { place, query, answer, scope })))
+            (chunk, Examination::Test(Box::new(Test { place, row, query, answer, scope })))
         })
     };
-    // If each chunk is consistent, it is their sums of the helper column that do not cancel.
+    // If each chunk is consistent, it is their sums of the helper columns that do not cancel.
     // The job does not fail on the workers' word for that, so the round after is computed again.
     let sums = tests(history[FIRST_ROUND].clone(), Scope::WholeAnswer).collect();
 
@@ -69,8 +72,10 @@ impl Test {
 
     pub fn footprint(&self) -> Footprint {
         match self.scope {
-            Scope::Wires => Footprint::evaluation(self.place.log_chunk),
-            Scope::WholeAnswer => Footprint::replay(self.place.log_chunk, self.query.reads()),
+            Scope::Wires => Footprint::evaluation(self.place.log_chunk, self.row),
+            Scope::WholeAnswer => {
+                Footprint::replay(self.place.log_chunk, self.row, self.query.reads())
+            }
         }
     }
 

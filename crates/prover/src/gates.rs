@@ -1,113 +1,144 @@
-//! Running a shard's gates over its variables' values, to derive some and check the rest.
+//! Running a shard's gates over one witness's values, to derive some and check the rest.
+
+use std::ops::{Add, Mul, Sub};
 
 use ark_ff::{AdditiveGroup, Field};
-use shardproof_kernels::{Kernel, MAX_LANES, Packed, Pass};
+use shardproof_kernels::{Kernel, Packed, Pass};
 use shardproof_verifier::Fr;
 
 use crate::Shard;
-use crate::shard::{MINUS_ONE, Row};
+use crate::derivation::MINUS_ONE;
+use crate::program::{Machine, Program};
+use crate::rows::{Rows, WitnessRows};
+use crate::symbolic::Graph;
 
-/// Goes through the rows. One that derives a variable whose position is `unknown` computes it, and
-/// any other must hold. The error is the first that does not, numbered in the whole array.
+/// How many patterns have their programs at once. A hostile shard may have one for each row.
+const KEPT_PROGRAMS: usize = 64;
+
+/// Computes the derived variables whose positions are `unknown`. Then every gate must hold, and the
+/// error is the first row where one does not.
 pub(crate) fn run(
     shard: &Shard,
     values: &mut [Fr],
     unknown: impl Fn(usize) -> bool,
-) -> Result<(), u64> {
-    let computes = |row: &Row| row.derives && unknown(row.cells[2] as usize);
-    let failed = Kernel::current().run(RunGates { shard, values, computes });
-    failed.map_or(Ok(()), |index| Err(shard.first_row.saturating_add(index as u64)))
+) -> Result<(), u32> {
+    let gates = shard.relation.gates().len();
+    let (mut deriving, mut checked) = (Vec::new(), Vec::new());
+    for row in 0..shard.rows() {
+        let computed = shard.derived(row).filter(|&position| unknown(position)).count();
+        deriving.extend((computed > 0).then_some(row as u32));
+        checked.extend((computed < gates).then_some(row as u32));
+    }
+    derive(shard, &deriving, values, unknown);
+
+    let graph = Graph::default();
+    let (row, polynomials) = graph.row(&shard.relation);
+    let gates: Vec<_> = shard.relation.gates().iter().map(|g| polynomials[g.polynomial]).collect();
+    let (rows, program) =
+        (WitnessRows { shard, values, rows: &checked }, graph.compile(&row, &gates));
+    Kernel::current().run(FirstFailure(&rows, &program)).map_or(Ok(()), |at| Err(checked[at]))
 }
 
-struct RunGates<'a, F> {
-    shard: &'a Shard,
-    values: &'a mut [Fr],
-    computes: F,
+/// Goes through `rows` in order. A row reads what the one before it wrote, as often as not, so this
+/// is scalar code.
+pub(crate) fn derive(
+    shard: &Shard,
+    rows: &[u32],
+    values: &mut [Fr],
+    unknown: impl Fn(usize) -> bool,
+) {
+    let mut kept: Vec<Option<(usize, Machine<Mostly>)>> =
+        (0..KEPT_PROGRAMS).map(|_| None).collect();
+    let mut inputs = vec![Mostly(Fr::ZERO); shard.columns.fixed + shard.columns.cells()];
+    for row in rows.iter().map(|&row| row as usize) {
+        let pattern = shard.derives[row] as usize;
+        let slot = &mut kept[pattern % KEPT_PROGRAMS];
+        slot.take_if(|(known, _)| *known != pattern);
+        let (_, machine) = slot.get_or_insert_with(|| {
+            let program = shard.solutions.program(&shard.relation, &shard.patterns[pattern]);
+            (pattern, Machine::new(&program, Mostly))
+        });
+        let (fixed, cells) = inputs.split_at_mut(shard.columns.fixed);
+        fixed.iter_mut().zip(shard.fixed(row)).for_each(|(input, value)| input.0 = *value);
+        cells
+            .iter_mut()
+            .zip(shard.cells(row))
+            .for_each(|(input, &at)| input.0 = values[at as usize]);
+        machine.run(&inputs);
+        for (output, position) in shard.derived(row).enumerate().filter(|(_, at)| unknown(*at)) {
+            values[position] = machine.output(output, &inputs).0;
+        }
+    }
 }
 
-impl<F: Fn(&Row) -> bool> Pass for RunGates<'_, F> {
+/// The first of the rows on which an output of the program is not zero.
+struct FirstFailure<'a>(&'a WitnessRows<'a>, &'a Program);
+
+impl Pass for FirstFailure<'_> {
     type Output = Option<usize>;
 
     #[inline(always)]
-    fn run<P: Packed>(mut self) -> Option<usize> {
-        for (group, rows) in self.shard.rows.chunks(P::LANES).enumerate() {
-            let fills_a_vector = P::LANES > 1 && rows.len() == P::LANES;
-            let failed = if fills_a_vector && self.independent(rows) {
-                self.at_once::<P>(rows)
-            } else {
-                self.in_turn(rows)
-            };
-            if let Some(lane) = failed {
-                return Some(group * P::LANES + lane);
+    fn run<P: Packed>(self) -> Option<usize> {
+        let Self(rows, program) = self;
+        let (mut machine, mut row) =
+            (Machine::new(program, P::splat), vec![P::zero(); rows.width()]);
+        for first in (0..rows.count()).step_by(P::LANES) {
+            rows.load(first, 1, &mut row);
+            machine.run(&row);
+            let mut holding = u32::MAX;
+            for output in 0..program.outputs.len() {
+                holding &= machine.output(output, &row).zeros();
+            }
+            if (holding.trailing_ones() as usize) < P::LANES {
+                return Some(first + holding.trailing_ones() as usize);
             }
         }
         None
     }
 }
 
-impl<F: Fn(&Row) -> bool> RunGates<'_, F> {
-    /// True only if none of the rows reads what another computes. Variables are mostly numbered in
-    /// the order in which they are defined, so it is enough to compare positions.
-    #[inline(always)]
-    fn independent(&self, rows: &[Row]) -> bool {
-        let (mut last_read, mut first_computed) = (0, u32::MAX);
-        for row @ &Row { cells: [a, b, c], .. } in rows {
-            let computes = (self.computes)(row);
-            last_read = last_read.max(a).max(b).max(if computes { 0 } else { c });
-            first_computed = first_computed.min(if computes { c } else { u32::MAX });
-        }
-        last_read < first_computed
-    }
+/// A scalar that is mostly 0, 1 or -1, as selectors and bits are. A comparison costs less than a
+/// multiplication.
+#[derive(Clone, Copy)]
+struct Mostly(Fr);
 
+impl Mostly {
     #[inline(always)]
-    fn at_once<P: Packed>(&mut self, rows: &[Row]) -> Option<usize> {
-        let (mut selectors, mut cells) = ([P::zero(); 5], [P::zero(); 3]);
-        for (k, selector) in selectors.iter_mut().enumerate() {
-            *selector = P::gather(|lane| &self.shard.selectors[rows[lane].kind as usize][k]);
+    fn times_unit(self, other: Self) -> Option<Self> {
+        match self.0 {
+            value if value == Fr::ZERO => Some(self),
+            value if value == Fr::ONE => Some(other),
+            value if value == MINUS_ONE => Some(Self(-other.0)),
+            _ => None,
         }
-        for (j, cell) in cells.iter_mut().enumerate() {
-            *cell = P::gather(|lane| &self.values[rows[lane].cells[j] as usize]);
-        }
-        let ([ql, qr, qo, qm, qc], [a, b, c]) = (selectors, cells);
-        let (output, mut outputs) = ((ql + qm * b) * a + qr * b + qc, [Fr::ZERO; MAX_LANES]);
-        let holding = (output + qo * c).zeros();
-        output.store(&mut outputs);
-        for (lane, row) in rows.iter().enumerate() {
-            if (self.computes)(row) {
-                self.values[row.cells[2] as usize] = outputs[lane];
-            } else if holding >> lane & 1 == 0 {
-                return Some(lane);
-            }
-        }
-        None
-    }
-
-    fn in_turn(&mut self, rows: &[Row]) -> Option<usize> {
-        rows.iter().position(|row| {
-            let (output, c) = (output(self.shard, row, self.values), row.cells[2] as usize);
-            if (self.computes)(row) {
-                self.values[c] = output;
-                return false;
-            }
-            output + times(&self.shard.selectors[row.kind as usize][2], &self.values[c]) != Fr::ZERO
-        })
     }
 }
 
-/// `ql·a + qr·b + qm·a·b + qc`.
-pub(crate) fn output(shard: &Shard, row: &Row, values: &[Fr]) -> Fr {
-    let [ql, qr, _, qm, qc] = &shard.selectors[row.kind as usize];
-    let (a, b) = (&values[row.cells[0] as usize], &values[row.cells[1] as usize]);
-    times(&(times(qm, b) + ql), a) + times(qr, b) + qc
+impl Add for Mostly {
+    type Output = Self;
+
+    #[inline(always)]
+    fn add(self, other: Self) -> Self {
+        Self(self.0 + other.0)
+    }
 }
 
-/// Most selectors are 0, 1 or -1, and a comparison costs less than a multiplication.
-#[inline(always)]
-fn times(selector: &Fr, value: &Fr) -> Fr {
-    match *selector {
-        selector if selector == Fr::ZERO => Fr::ZERO,
-        selector if selector == Fr::ONE => *value,
-        selector if selector == MINUS_ONE => -*value,
-        selector => selector * value,
+impl Sub for Mostly {
+    type Output = Self;
+
+    #[inline(always)]
+    fn sub(self, other: Self) -> Self {
+        Self(self.0 - other.0)
+    }
+}
+
+impl Mul for Mostly {
+    type Output = Self;
+
+    #[inline(always)]
+    fn mul(self, other: Self) -> Self {
+        self.times_unit(other)
+            .or_else(|| other.times_unit(self))
+            .unwrap_or_else(|| Self(self.0 * other.0))
     }
 }

@@ -3,37 +3,39 @@
 //! With `r` bound so far, the next `k` variables `X` and the remaining ones `y`, a grid holds
 //!
 //! ```text
-//! Q(X) = Σ_y eq(z_y, y)·(gate + α·wiring)(r, X, y)    on {0..4}^k
-//! H(X) = Σ_y h(r, X, y)                               on {0,1}^k
+//! Q(X) = Σ_y eq(z_y, y)·constraints(r, X, y)    on {0..=degree}^k
+//! H(X) = Σ_y balance(r, X, y)                   on {0,1}^k
 //! ```
 //!
 //! each with the first variable varying fastest. The partial sum is then
-//! `eq(z_r, r)·eq(z_X, X)·Q(X) + α²·H(X)`. Grids of different chunks add up.
+//! `eq(z_r, r)·eq(z_X, X)·Q(X) + weight·H(X)`. Grids of different chunks add up.
 
-use ark_ff::{AdditiveGroup, Field};
-use shardproof_verifier::{Fr, NODES, eq, interpolate};
+use ark_ff::AdditiveGroup;
+use shardproof_relation::Argument;
+use shardproof_verifier::{Fr, eq, interpolate};
 
 use crate::multilinear::{bind, eq_at};
 
-/// The constraints have degree 4 in each variable.
-pub(crate) const POINTS: usize = 5;
-
-/// The values of `Q` in a grid of `width` rounds.
-pub(crate) fn points(width: usize) -> usize {
-    POINTS.pow(width as u32)
+/// A grid of `width` rounds, for constraints of this degree.
+#[derive(Clone, Copy)]
+pub(crate) struct Shape {
+    pub degree: usize,
+    pub width: usize,
 }
 
-/// All values in a grid of `width` rounds.
-pub(crate) fn length(width: usize) -> usize {
-    points(width) + (1 << width)
+impl Shape {
+    /// The values of `Q`.
+    pub fn points(self) -> usize {
+        (self.degree + 1).pow(self.width as u32)
+    }
+
+    /// All its values.
+    pub fn length(self) -> usize {
+        self.points() + (1 << self.width)
+    }
 }
 
-/// The index in `Q` of a corner of the cube.
-pub(crate) fn corner(bits: usize) -> usize {
-    if bits == 0 { 0 } else { bits % 2 + POINTS * corner(bits / 2) }
-}
-
-/// Adds the values of two grids of one width.
+/// Adds the values of two grids of one shape.
 pub(crate) fn add(mut sum: Vec<Fr>, other: &[Fr]) -> Vec<Fr> {
     sum.iter_mut().zip(other).for_each(|(sum, value)| *sum += value);
     sum
@@ -41,51 +43,58 @@ pub(crate) fn add(mut sum: Vec<Fr>, other: &[Fr]) -> Vec<Fr> {
 
 /// A grid from which round polynomials are taken one by one.
 pub(crate) struct Grid<'a> {
+    /// The points along one variable.
+    line: usize,
     constraints: Vec<Fr>,
-    helper: Vec<Fr>,
+    /// Already weighted.
+    balances: Vec<Fr>,
     /// The coordinates of `z` for the grid's unbound variables.
     z: &'a [Fr],
     /// `eq(z, r)` over the bound variables.
     bound: Fr,
-    alpha: Fr,
 }
 
 impl<'a> Grid<'a> {
     /// `values` are those of the `width` rounds that follow `r`.
-    pub fn new(values: &[Fr], alpha: Fr, z: &'a [Fr], r: &[Fr], width: usize) -> Self {
-        assert_eq!(values.len(), length(width));
-        let (constraints, helper) = values.split_at(points(width));
-        let (constraints, helper) = (constraints.to_vec(), helper.to_vec());
-        Self { constraints, helper, z: &z[r.len()..][..width], bound: eq(z, r), alpha }
+    pub fn new(argument: &Argument, values: &[Fr], z: &'a [Fr], r: &[Fr], width: usize) -> Self {
+        let (shape, weight) =
+            (Shape { degree: argument.layout.degree(), width }, argument.balance_weight());
+        assert_eq!(values.len(), shape.length());
+        let (constraints, balances) = values.split_at(shape.points());
+        Self {
+            line: shape.degree + 1,
+            constraints: constraints.to_vec(),
+            balances: balances.iter().map(|balance| weight * balance).collect(),
+            z: &z[r.len()..][..width],
+            bound: eq(z, r),
+        }
     }
 
     /// The polynomial of the first unbound variable, the others summed over the cube.
-    pub fn round(&self) -> [Fr; NODES] {
-        let (mut q, mut h) = ([Fr::ZERO; POINTS], [Fr::ZERO; 2]);
-        for (rest, pair) in self.helper.chunks(2).enumerate() {
+    pub fn round(&self) -> Vec<Fr> {
+        let (mut q, mut h) = (vec![Fr::ZERO; self.line], [Fr::ZERO; 2]);
+        for (rest, pair) in self.balances.chunks(2).enumerate() {
             let weight = self.bound * eq_at(&self.z[1..], rest as u64);
-            let line = &self.constraints[POINTS * corner(rest)..];
+            let line = &self.constraints[self.line * self.corner(rest)..];
             q.iter_mut().zip(line).for_each(|(sum, value)| *sum += weight * value);
             h = [h[0] + pair[0], h[1] + pair[1]];
         }
-        let q = extend(&q);
-        std::array::from_fn(|node| {
-            let x = Fr::from(node as u64);
-            eq(self.z, &[x]) * q[node] + self.alpha.square() * (h[0] + x * (h[1] - h[0]))
-        })
+        q.push(interpolate(&q, Fr::from(self.line as u64)));
+        let at = |(x, q): (Fr, Fr)| eq(self.z, &[x]) * q + h[0] + x * (h[1] - h[0]);
+        (0u64..).map(Fr::from).zip(q).map(at).collect()
     }
 
     /// Binds the first unbound variable.
     pub fn bind(&mut self, r: Fr) {
-        let lines = self.constraints.as_chunks().0.iter();
-        self.constraints = lines.map(|line| interpolate(&extend(line), r)).collect();
-        self.helper = bind(std::mem::take(&mut self.helper), &[r]);
+        self.constraints =
+            self.constraints.chunks(self.line).map(|line| interpolate(line, r)).collect();
+        self.balances = bind(std::mem::take(&mut self.balances), &[r]);
         self.bound *= eq(self.z, &[r]);
         self.z = &self.z[1..];
     }
-}
 
-/// Appends a quartic's value at 5: its fifth difference is zero.
-fn extend(&[a, b, c, d, e]: &[Fr; POINTS]) -> [Fr; NODES] {
-    [a, b, c, d, e, a + Fr::from(5) * (e - b + (c - d).double())]
+    /// The index in `Q` of a corner of the cube.
+    fn corner(&self, bits: usize) -> usize {
+        if bits == 0 { 0 } else { bits % 2 + self.line * self.corner(bits / 2) }
+    }
 }

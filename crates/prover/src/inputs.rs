@@ -3,12 +3,13 @@
 use std::ops::{Deref, RangeInclusive};
 
 use shardproof_circuit::Digest;
+use shardproof_relation::limits::MAX_WITNESSES;
 use shardproof_verifier::DecodeError;
 use shardproof_verifier::encoding::Reader;
 
 /// How many inputs of each kind a chunk has, in the order in which they are listed.
 const LAYOUT: [(InputKind, RangeInclusive<usize>); 3] =
-    [(InputKind::Shard, 1..=1), (InputKind::Basis, 1..=1), (InputKind::Slice, 1..=1)];
+    [(InputKind::Shard, 1..=1), (InputKind::Basis, 1..=1), (InputKind::Slice, 1..=MAX_WITNESSES)];
 
 /// The discriminant is the kind's byte in a request.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -17,7 +18,7 @@ pub enum InputKind {
     Shard = 0,
     /// The chunk's points of the setup.
     Basis = 1,
-    /// The chunk's part of a witness.
+    /// The chunk's part of a witness. There is one for each witness of the batch, in order.
     Slice = 2,
 }
 

@@ -7,11 +7,9 @@ use ark_ec::CurveGroup;
 use rayon::prelude::*;
 use shardproof_circuit::{Circuit, Digest, Error, Result};
 use shardproof_kernels::Bases;
-use shardproof_verifier::{FIXED, Fr, G1Affine, VerifyingKey};
+use shardproof_verifier::{Fr, G1Affine, VerifyingKey};
 
 use crate::cutter::{cut, log_rows};
-use crate::rows::{ADDRESSES, MULTS};
-use crate::shard::Row;
 use crate::{ChunkKey, CutKey, Place, Setup, Shard};
 
 /// Cuts the circuit into chunks of `2^log_chunk` rows, or into one if it is smaller than that.
@@ -51,7 +49,8 @@ pub fn cut_keys(
         log_rows,
         public_inputs: circuit.public_inputs() as usize,
         insecure: setup.is_insecure(),
-        fixed: std::array::from_fn(|column| total(column).into_affine()),
+        relation: circuit.relation().clone(),
+        fixed: circuit.relation().alone().key().map(|column| total(column).into_affine()).collect(),
         opening: setup.opening_key(log_rows),
     };
     let combining = setup.combining_key(log_rows, log_chunk)?;
@@ -65,20 +64,22 @@ pub fn cut_keys(
     })
 }
 
-fn commit_fixed(shard: &Shard, bases: &Bases) -> [G1Affine; FIXED] {
-    // Rows of one kind share all five selectors, so their points are summed once for the five.
-    let kinds: Vec<u32> = shard.rows.iter().map(|row| row.kind).collect();
-    let by_kind = bases.sum_groups(&kinds, shard.selectors.len());
-    let integer = |row: &Row, column: usize| match column {
-        ..MULTS => Fr::from(shard.variables[row.cells[column - ADDRESSES] as usize].address),
-        _ => Fr::from(row.mults[column - MULTS]),
-    };
-    let commit = |column: usize| match column {
-        ..ADDRESSES => {
-            by_kind.msm(&shard.selectors.iter().map(|kind| kind[column]).collect::<Vec<_>>())
-        }
-        _ => bases.msm(&shard.rows.iter().map(|row| integer(row, column)).collect::<Vec<_>>()),
-    };
-    let commitments: Vec<_> = (0..FIXED).into_par_iter().map(commit).collect();
-    G1Projective::normalize_batch(&commitments).try_into().expect("one for each column")
+fn commit_fixed(shard: &Shard, bases: &Bases) -> Vec<G1Affine> {
+    // Rows of one kind share all their fixed values, so their points are summed once for all columns.
+    let by_kind = bases.sum_groups(&shard.kinds, shard.kind_count());
+    let fixed = (0..shard.columns.fixed).into_par_iter().map(|column| {
+        by_kind
+            .msm(&(0..shard.kind_count()).map(|kind| shard.kind(kind)[column]).collect::<Vec<_>>())
+    });
+    let wired = (0..shard.columns.wired).into_par_iter();
+    let addresses = wired.clone().map(|cell| {
+        bases.msm(
+            &shard.column(cell).map(|at| Fr::from(shard.variables[at].address)).collect::<Vec<_>>(),
+        )
+    });
+    let mults = wired.map(|cell| {
+        let mults = shard.mults[cell..].iter().step_by(shard.columns.wired);
+        bases.msm(&mults.map(|&mult| Fr::from(mult)).collect::<Vec<_>>())
+    });
+    G1Projective::normalize_batch(&fixed.chain(addresses).chain(mults).collect::<Vec<_>>())
 }

@@ -4,7 +4,7 @@
 //! ```text
 //! Setup + Circuit ── cut_keys ──> CutKey, and a Shard and a Basis for each chunk
 //! Shard + Witness ── slice ─────> a slice
-//! Chunk (shard + slice) + Query ─> Answer ──> Combiner ──> the next Query, or the Proof
+//! Chunk (shard, slices) + Query ─> Answer ──> Combiner ──> the next Query, or the Proof
 //! CutKey + Grouping ────────────> a Plan: each barrier's name, inputs and cost
 //! a failed History ── diagnose ─> the chunks to replay
 //! ```
@@ -15,8 +15,10 @@ mod answer;
 mod chunk;
 mod combiner;
 pub mod commitment;
+mod constraints;
 mod cut_key;
 mod cutter;
+mod derivation;
 mod diagnosis;
 #[cfg(feature = "fixture")]
 pub mod fixture;
@@ -25,18 +27,23 @@ mod grid;
 mod helper;
 mod inputs;
 mod keygen;
+mod limits;
 mod local;
 mod localize;
 mod multilinear;
 mod packing;
 mod place;
 mod plan;
+mod program;
 mod query;
+mod reads;
 mod rows;
 mod schedule;
+mod selectors;
 mod shard;
 mod slicer;
 mod sum_check;
+mod symbolic;
 mod table;
 mod wires;
 mod words;
@@ -50,11 +57,12 @@ pub use cutter::log_rows;
 pub use diagnosis::{Diagnosis, Examination, History, Test, diagnose};
 pub use inputs::{Input, InputKind, Inputs};
 pub use keygen::cut_keys;
-pub use local::Keys;
+pub use limits::{MAX_CHUNK_VALUES, MAX_LOG_TABLE, MAX_WIDTH, narrowed};
+pub use local::{Keys, ProveError, Proved};
 pub use localize::Check;
 pub use place::Place;
-pub use plan::{BarrierPlan, Footprint, Grouping, Outline, Plan};
-pub use query::{MAX_LOG_TABLE, MAX_WIDTH, Query, Step};
+pub use plan::{BarrierPlan, Footprint, Grouping, Outline, Plan, RowSize};
+pub use query::{Query, Step};
 pub use schedule::Schedule;
 pub use shard::Shard;
 pub use slicer::{Carried, SliceError, slice, slice_in_order};

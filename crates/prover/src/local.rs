@@ -8,12 +8,12 @@ use std::sync::Arc;
 
 use rayon::prelude::*;
 use shardproof_circuit::{Circuit, Error, Result, Witness};
-use shardproof_verifier::{VerifiedProof, VerifyingKey, verify};
+use shardproof_verifier::{Fr, Layout, VerifiedProof, VerifyingKey, verify};
 
 use crate::cutter::{cut, log_rows};
 use crate::{
     Answer, Basis, Carried, Chunk, Combiner, Place, Progress, Query, Schedule, Setup, Shard,
-    SliceError, cut_keys, slice_in_order,
+    SliceError, cut_keys, limits, narrowed, slice_in_order,
 };
 
 const VERIFYING_KEY: &str = "verifying.key";
@@ -30,6 +30,24 @@ pub struct Keys {
     setup: Setup,
 }
 
+/// Why there is no proof.
+#[derive(Debug, thiserror::Error)]
+pub enum ProveError {
+    /// Witnesses are counted from 0.
+    #[error("witness {number}: {error}")]
+    Witness { number: usize, error: SliceError },
+    #[error(transparent)]
+    Other(#[from] Error),
+}
+
+/// A proof, its statement, and how much a tenant would have sent for it.
+pub struct Proved {
+    pub verified: VerifiedProof,
+    /// The inputs of each witness.
+    pub public: Vec<Vec<Fr>>,
+    pub slice_bytes: u64,
+}
+
 impl Keys {
     /// Writes the keys into `folder`. `progress` is told of each run of rows done.
     pub fn generate(
@@ -39,11 +57,12 @@ impl Keys {
         progress: impl Fn(u64) + Sync,
     ) -> Result<Self> {
         circuit.check_gates()?;
+        let log_chunk = narrowed(KEYGEN_LOG_CHUNK, circuit.relation().alone());
         let report = |_, _: &[u8], _: &[u8]| {
-            progress(1 << KEYGEN_LOG_CHUNK);
+            progress(1 << log_chunk);
             Ok(())
         };
-        let key = cut_keys(setup, circuit, KEYGEN_LOG_CHUNK, report)?.verifying;
+        let key = cut_keys(setup, circuit, log_chunk, report)?.verifying;
         // Files are renamed into place, since the inputs may be the very files being replaced.
         let folder = folder.as_ref();
         fs::create_dir_all(folder)?;
@@ -71,6 +90,15 @@ impl Keys {
         Ok(Self { verifying, circuit, setup })
     }
 
+    /// The columns of a proof about so many witnesses, and the largest chunk that it can be made in.
+    pub fn layout(&self, witnesses: usize) -> Result<(Layout, u8)> {
+        let most = self.verifying.max_witnesses();
+        let wrong =
+            || Error::Malformed(format!("a proof for this circuit has 1 to {most} witnesses"));
+        let layout = self.verifying.layout(witnesses).ok_or_else(wrong)?;
+        Ok((layout, self.verifying.log_rows.min(limits::max_rows(layout).ilog2() as u8)))
+    }
+
     /// Proves in chunks of `2^log_chunk` rows, which `schedule` must fit, and verifies the proof.
     /// `progress` is told of each chunk sliced, and of each chunk's answer at each barrier.
     ///
@@ -78,16 +106,21 @@ impl Keys {
     /// file, and are taken up afresh at each step, as a worker does when it takes over.
     pub fn prove(
         &self,
-        witness: &Witness,
+        witnesses: &[Witness],
         log_chunk: u8,
         schedule: Schedule,
         progress: impl Fn(u64) + Sync,
-    ) -> std::result::Result<VerifiedProof, SliceError> {
-        let inputs = self.slice(witness, log_chunk, &progress)?;
-        let (log_rows, count) = (self.verifying.log_rows, inputs.ends.len() / 2);
-        let public = witness.public(self.circuit.public_inputs())?;
+    ) -> std::result::Result<Proved, ProveError> {
+        let (layout, _) = self.layout(witnesses.len())?;
+        let inputs = self.slice(witnesses, log_chunk, &progress)?;
+        let (log_rows, count) = (self.verifying.log_rows, inputs.chunks());
+        let statements =
+            witnesses.iter().map(|witness| witness.public(self.circuit.public_inputs()));
+        let statements = statements.collect::<Result<Vec<_>>>()?;
+        let public = statements.concat();
         let combining = self.setup.combining_key(log_rows, log_chunk)?;
-        let mut combiner = Combiner::start(&self.verifying, combining, count, &public, schedule);
+        let mut combiner =
+            Combiner::start(&self.verifying, combining, count, layout, &public, schedule);
 
         let threads = rayon::current_num_threads();
         let mut kept: Vec<Loaded> = (0..threads).map(|_| Loaded::default()).collect();
@@ -108,22 +141,30 @@ impl Keys {
                 Progress::Done(proof) => break proof,
             }
         };
-        Ok(verify(&self.verifying, &public, &proof).map_err(mismatch)?)
+        let verified = verify(&self.verifying, &public, &proof).map_err(mismatch)?;
+        Ok(Proved { verified, public: statements, slice_bytes: inputs.slice_bytes })
     }
 
     fn slice(
         &self,
-        witness: &Witness,
+        witnesses: &[Witness],
         log_chunk: u8,
         progress: impl Fn(u64),
-    ) -> std::result::Result<Scratch, SliceError> {
-        let mut inputs = Scratch { file: tempfile::tempfile().map_err(Error::Io)?, ends: vec![0] };
-        let mut carried = Carried::default();
+    ) -> std::result::Result<Scratch, ProveError> {
+        let file = tempfile::tempfile().map_err(Error::Io)?;
+        let mut inputs = Scratch { file, each: 1 + witnesses.len(), ends: vec![0], slice_bytes: 0 };
+        let mut carried = vec![Carried::default(); witnesses.len()];
         cut(&self.circuit, log_chunk, |_, shards| {
-            let slices = slice_in_order(&shards, witness, &mut carried)?;
-            inputs.append(&shards, slices).map_err(Error::Io)?;
+            let slice = |(number, (witness, carried))| {
+                slice_in_order(&shards, witness, carried)
+                    .map_err(|error| ProveError::Witness { number, error })
+            };
+            let slices: Vec<_> =
+                witnesses.par_iter().zip(&mut carried).enumerate().map(slice).collect();
+            let slices = slices.into_iter().collect::<std::result::Result<Vec<_>, _>>()?;
+            inputs.append(&shards, &slices).map_err(Error::Io)?;
             progress(shards.len() as u64);
-            std::result::Result::<_, SliceError>::Ok(())
+            std::result::Result::<_, ProveError>::Ok(())
         })?;
         Ok(inputs)
     }
@@ -141,9 +182,9 @@ impl Keys {
         let chunk = match &mut loaded.chunk {
             Some(chunk) => chunk,
             absent => {
-                let number = 2 * place.chunk as usize;
-                let shard = Shard::from_bytes(&inputs.read(number)?).map_err(mismatch)?;
-                let chunk = Chunk::new(place, Arc::new(shard), &inputs.read(number + 1)?);
+                let pieces = inputs.read(place.chunk as usize)?;
+                let shard = Shard::from_bytes(&pieces[0]).map_err(mismatch)?;
+                let chunk = Chunk::new(place, Arc::new(shard), &pieces[1..]);
                 absent.insert(chunk.map_err(mismatch)?)
             }
         };
@@ -154,25 +195,39 @@ impl Keys {
     }
 }
 
-/// Each chunk's shard and then its slice, in a file with no name.
+/// Each chunk's shard and then its slices, in a file with no name.
 struct Scratch {
     file: File,
+    /// How many pieces a chunk has.
+    each: usize,
     ends: Vec<u64>,
+    slice_bytes: u64,
 }
 
 impl Scratch {
-    fn append(&mut self, shards: &[Shard], slices: Vec<Vec<u8>>) -> io::Result<()> {
-        let pairs = shards.par_iter().zip(slices).map(|(shard, slice)| [shard.to_bytes(), slice]);
-        for piece in pairs.collect::<Vec<_>>().into_iter().flatten() {
-            self.file.write_all(&piece)?;
-            self.ends.push(self.file.stream_position()?);
+    /// `slices` has a list for each witness.
+    fn append(&mut self, shards: &[Shard], slices: &[Vec<Vec<u8>>]) -> io::Result<()> {
+        let shards: Vec<_> = shards.par_iter().map(Shard::to_bytes).collect();
+        for (chunk, shard) in shards.iter().enumerate() {
+            for piece in [shard].into_iter().chain(slices.iter().map(|own| &own[chunk])) {
+                self.file.write_all(piece)?;
+                self.ends.push(self.file.stream_position()?);
+            }
         }
+        self.slice_bytes += slices.iter().flatten().map(|slice| slice.len() as u64).sum::<u64>();
         Ok(())
     }
 
-    fn read(&self, piece: usize) -> io::Result<Vec<u8>> {
-        let mut bytes = vec![0; (self.ends[piece + 1] - self.ends[piece]) as usize];
-        self.file.read_exact_at(&mut bytes, self.ends[piece]).map(|()| bytes)
+    fn chunks(&self) -> usize {
+        self.ends.len() / self.each
+    }
+
+    fn read(&self, chunk: usize) -> io::Result<Vec<Vec<u8>>> {
+        let piece = |ends: &[u64]| {
+            let mut bytes = vec![0; (ends[1] - ends[0]) as usize];
+            self.file.read_exact_at(&mut bytes, ends[0]).map(|()| bytes)
+        };
+        self.ends[chunk * self.each..][..=self.each].windows(2).map(piece).collect()
     }
 }
 

@@ -19,9 +19,9 @@ pub(crate) fn max_bytes(values: u64) -> u64 {
     MAGIC.len() as u64 + values.div_ceil(4) + 32 * values
 }
 
-pub(crate) fn pack(values: impl ExactSizeIterator<Item = Fr>) -> Vec<u8> {
+pub(crate) fn pack(count: usize, values: impl Iterator<Item = Fr>) -> Vec<u8> {
     let mut out = MAGIC.to_vec();
-    out.resize(MAGIC.len() + values.len().div_ceil(4), 0);
+    out.resize(MAGIC.len() + count.div_ceil(4), 0);
     for (index, value) in values.enumerate() {
         let tag = if value == Fr::ZERO {
             ZERO
@@ -52,9 +52,8 @@ fn write_number(out: &mut Vec<u8>, number: BigInt<4>) -> u8 {
     SMALL
 }
 
-/// Stores the values at `positions`, of which the slice must hold exactly one each.
-pub(crate) fn unpack(slice: &[u8], positions: &[u32], values: &mut [Fr]) -> Option<()> {
-    let count = positions.len();
+/// `None` unless the slice holds exactly `count` values.
+pub(crate) fn unpack(slice: &[u8], count: usize) -> Option<Vec<Fr>> {
     let (tags, mut rest) = slice.strip_prefix(MAGIC)?.split_at_checked(count.div_ceil(4))?;
     let tag = |index: usize| tags[index / 4] >> (index % 4 * 2) & 3;
     let mut given = Vec::with_capacity(count);
@@ -72,8 +71,7 @@ pub(crate) fn unpack(slice: &[u8], positions: &[u32], values: &mut [Fr]) -> Opti
         });
     }
     words::convert(&mut given);
-    positions.iter().zip(given).for_each(|(&position, value)| values[position as usize] = value);
-    (rest.is_empty() && (count..4 * tags.len()).all(|index| tag(index) == ZERO)).then_some(())
+    (rest.is_empty() && (count..4 * tags.len()).all(|index| tag(index) == ZERO)).then_some(given)
 }
 
 #[cfg(test)]
@@ -87,12 +85,8 @@ mod tests {
     /// A small value may be written in full, too. A slice is named by its bytes, not by its values.
     #[test]
     fn slices_round_trip() {
-        let decode = |like: &Vec<Fr>, slice: &[u8]| {
-            let positions: Vec<_> = (0..like.len() as u32).collect();
-            let mut values = vec![Fr::from(7); like.len()];
-            unpack(slice, &positions, &mut values).map(|()| values)
-        };
-        Codec::shaped(|values: &Vec<Fr>| pack(values.iter().copied()), decode)
+        let decode = |like: &Vec<Fr>, slice: &[u8]| unpack(slice, like.len());
+        Codec::shaped(|values: &Vec<Fr>| pack(values.len(), values.iter().copied()), decode)
             .round_trips(vec(scalar(), 0..40));
     }
 
@@ -100,7 +94,7 @@ mod tests {
     fn no_slice_is_longer_than_its_bound() {
         for_all(vec(scalar(), 0..10), |values| {
             let bound = max_bytes(values.len() as u64);
-            assert!(pack(values.into_iter()).len() as u64 <= bound);
+            assert!(pack(values.len(), values.into_iter()).len() as u64 <= bound);
         });
     }
 }

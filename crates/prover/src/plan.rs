@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use shardproof_verifier::{Layout, Relation};
 
 use crate::{CutKey, InputKind, Schedule, Scheme, Step};
 
@@ -20,6 +21,50 @@ pub struct Outline {
     pub scheme: Scheme,
     pub log_chunk: u8,
     pub schedule: Schedule,
+    pub witnesses: usize,
+    pub row: RowSize,
+}
+
+/// What the time and the memory of one row depend on, for all its witnesses.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RowSize {
+    key: u16,
+    wires: u16,
+    helpers: u16,
+    /// The relation's, at all the points of one round.
+    operations: u32,
+}
+
+impl RowSize {
+    pub fn new(relation: &Relation, layout: Layout) -> Self {
+        let [key, wires, helpers] =
+            [layout.key(), layout.wires(), layout.helpers()].map(|all| all.len() as u16);
+        let each = relation.polynomials().nodes().len() + 8;
+        Self {
+            key,
+            wires,
+            helpers,
+            operations: ((layout.degree() + 1) * layout.witnesses() * each) as u32,
+        }
+    }
+
+    /// `[key, wires, helpers, operations]`.
+    fn parts(self) -> [u64; 4] {
+        [self.key.into(), self.wires.into(), self.helpers.into(), self.operations.into()]
+    }
+
+    /// A guess, which serves only until the fleet's own times are known.
+    fn nanoseconds(self, step: Step, bound: usize) -> u64 {
+        let [key, wires, helpers, operations] = self.parts();
+        match step {
+            Step::Wires => 1000 * wires,
+            Step::Helper => 1200 * helpers,
+            Step::Rounds => (10 * (key + wires + helpers) + 2 * operations) >> bound.min(8),
+            Step::Table => 2,
+            Step::Fold => 100,
+            Step::Open => 1200,
+        }
+    }
 }
 
 /// The barriers of one attempt, in order. The first is asked before any challenge is drawn, so it
@@ -56,13 +101,19 @@ pub struct Footprint {
 
 impl Footprint {
     /// Deriving a chunk's wires and binding them.
-    pub(crate) fn evaluation(log_chunk: u8) -> Self {
-        Self { reads: InputKind::OF_CHUNK, copies: 2, working_bytes: 192 << log_chunk }
+    pub(crate) fn evaluation(log_chunk: u8, row: RowSize) -> Self {
+        let [_, wires, ..] = row.parts();
+        Self { reads: InputKind::OF_CHUNK, copies: 2, working_bytes: (64 * wires) << log_chunk }
     }
 
     /// Answering requests that read these inputs, and writing evidence.
-    pub(crate) fn replay(log_chunk: u8, reads: &'static [InputKind]) -> Self {
-        Self { reads, copies: 3, working_bytes: 512 << log_chunk }
+    pub(crate) fn replay(log_chunk: u8, row: RowSize, reads: &'static [InputKind]) -> Self {
+        let [key, wires, helpers, _] = row.parts();
+        Self {
+            reads,
+            copies: 3,
+            working_bytes: (4 * key + 80 * (wires + helpers) + 148) << log_chunk,
+        }
     }
 
     /// `input_bytes` is the size of all that it reads.
@@ -72,17 +123,19 @@ impl Footprint {
 }
 
 impl Plan {
-    pub fn new(key: &CutKey, grouping: Grouping) -> Self {
+    /// For at most the key's [most witnesses](CutKey::max_witnesses).
+    pub fn new(key: &CutKey, witnesses: usize, grouping: Grouping) -> Self {
         let schedule = match grouping {
             Grouping::One => Schedule::single(key.log_chunk),
-            Grouping::Several => Schedule::few_barriers(key.log_chunk),
+            Grouping::Several => Schedule::few_barriers(key.log_chunk, key.layout(witnesses)),
         };
-        Self::with_schedule(key, schedule)
+        Self::with_schedule(key, witnesses, schedule)
     }
 
     /// The schedule must [fit](Schedule::fits) the key's chunks.
-    pub fn with_schedule(key: &CutKey, schedule: Schedule) -> Self {
-        Outline { scheme: key.scheme(), log_chunk: key.log_chunk, schedule }.into()
+    pub fn with_schedule(key: &CutKey, witnesses: usize, schedule: Schedule) -> Self {
+        let row = RowSize::new(&key.verifying.relation, key.layout(witnesses));
+        Outline { scheme: key.scheme(), log_chunk: key.log_chunk, schedule, witnesses, row }.into()
     }
 
     pub fn outline(&self) -> &Outline {
@@ -95,20 +148,14 @@ impl Plan {
 
     /// What it takes to replay every barrier of one chunk.
     pub fn replay(&self) -> Footprint {
-        Footprint::replay(self.outline.log_chunk, InputKind::ALL)
+        Footprint::replay(self.outline.log_chunk, self.outline.row, InputKind::ALL)
     }
 }
 
 impl From<Outline> for Plan {
     fn from(outline: Outline) -> Self {
         let barrier = |(step, bound): (Step, usize)| {
-            let nanoseconds_a_row: u64 = match step {
-                Step::Wires => 3000,
-                Step::Helper | Step::Open => 1200,
-                Step::Rounds => 400 >> bound.min(8),
-                Step::Table => 2,
-                Step::Fold => 100,
-            };
+            let nanoseconds_a_row = outline.row.nanoseconds(step, bound);
             BarrierPlan {
                 name: step.name(),
                 reads: step.reads(),

@@ -5,21 +5,17 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 use shardproof_verifier::encoding::{Reader, write_scalar};
-use shardproof_verifier::{DecodeError, Fr, MAX_LOG_ROWS, Wiring};
+use shardproof_verifier::{DecodeError, Fr, Layout, MAX_LOG_ROWS, Wiring};
 
+use crate::limits::{max_log_table, max_width};
 use crate::{InputKind, Place, Refusal, Stage};
-
-/// The most rounds that one query may ask for: a grid grows fivefold with each.
-pub const MAX_WIDTH: u8 = 4;
-/// A table that is sent has at most `2^MAX_LOG_TABLE` rows.
-pub const MAX_LOG_TABLE: u8 = 8;
 
 /// One step's question. `r` is the sum-check's point so far, lowest variable first.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub enum Query {
-    /// Commit to the three wire columns.
+    /// Commit to the witnesses' cells, and to the counts of their lookups.
     Wires,
-    /// Commit to the helper column, and sum it.
+    /// Commit to the helper columns, and sum each.
     Helper { wiring: Wiring },
     /// The next `width` rounds of the sum-check, as one grid.
     Rounds { wiring: Wiring, alpha: Fr, z: Vec<Fr>, r: Vec<Fr>, width: u8 },
@@ -95,18 +91,18 @@ impl Query {
     }
 
     /// Whether the lengths suit a chunk at `place`. A query that does not fit is refused.
-    pub fn fits(&self, place: Place) -> bool {
+    pub fn fits(&self, place: Place, layout: Layout) -> bool {
         let variables = usize::from(place.log_chunk);
         place.exists()
             && match self {
                 Self::Wires | Self::Helper { .. } => true,
                 Self::Rounds { z, r, width, .. } => {
                     z.len() == usize::from(place.log_rows)
-                        && (1..=MAX_WIDTH).contains(width)
+                        && (1..=max_width(layout)).contains(width)
                         && r.len() + usize::from(*width) <= variables
                 }
                 Self::Table { r, .. } => {
-                    (r.len()..=r.len() + usize::from(MAX_LOG_TABLE)).contains(&variables)
+                    (r.len()..=r.len() + usize::from(max_log_table(layout))).contains(&variables)
                 }
                 Self::Open { r, .. } => r.len() == variables,
             }
@@ -122,7 +118,8 @@ impl Query {
             Self::Open { wiring, r, lambda, .. } => (4, Some(wiring), Some(lambda), &[r]),
         };
         let mut out = vec![tag];
-        let scalars = wiring.into_iter().flat_map(|wiring| [&wiring.beta, &wiring.gamma]);
+        let scalars =
+            wiring.into_iter().flat_map(|wiring| [&wiring.beta, &wiring.gamma, &wiring.delta]);
         scalars.chain(scalar).for_each(|scalar| write_scalar(&mut out, scalar));
         for point in points {
             out.push(point.len().try_into().unwrap_or(u8::MAX));
@@ -168,7 +165,7 @@ impl Query {
 }
 
 fn read_wiring(from: &mut Reader) -> Result<Wiring, DecodeError> {
-    Ok(Wiring { beta: from.scalar()?, gamma: from.scalar()? })
+    Ok(Wiring { beta: from.scalar()?, gamma: from.scalar()?, delta: from.scalar()? })
 }
 
 fn read_point(from: &mut Reader) -> Result<Vec<Fr>, DecodeError> {

@@ -1,30 +1,29 @@
-//! Rows of all 15 columns, read a vector of rows at a time.
+//! Rows of scalars, read a vector of rows at a time.
 //!
-//! A chunk's rows are never laid out in full: at 480 bytes each they would take more memory than
-//! all else together. They are gathered from the compact shard, and bound on their way into
-//! registers, by whichever pass consumes them.
+//! A chunk's rows are never laid out in full: they would take more memory than all else together.
+//! They are gathered from the compact shard, and bound on their way into registers, by whichever
+//! pass consumes them.
 
 use ark_ff::{AdditiveGroup, Field};
 use rayon::prelude::*;
 use shardproof_kernels::{Kernel, MAX_LANES, Packed, Pass};
-use shardproof_verifier::{COLUMNS, Fr};
+use shardproof_relation::Layout;
+use shardproof_relation::limits::{MAX_CELLS, MAX_COLUMNS};
+use shardproof_verifier::Fr;
 
+use crate::Shard;
 use crate::multilinear::{GRAIN, eq_table};
-use crate::{Shard, shard};
+use crate::program::{Machine, Program};
 
-/// `ql qr qo qm qc addr0-2 mult0-2 w0-2 h`.
-pub(crate) type Row<T = Fr> = [T; COLUMNS];
-
-pub(crate) const ADDRESSES: usize = 5;
-pub(crate) const MULTS: usize = 8;
-pub(crate) const WIRES: usize = 11;
-pub(crate) const HELPER: usize = 14;
-pub(crate) static PADDING: Row = [Fr::ZERO; COLUMNS];
+static ZEROS: [Fr; MAX_COLUMNS] = [Fr::ZERO; MAX_COLUMNS];
+static UNUSED: [u32; MAX_CELLS] = [0; MAX_CELLS];
 
 /// Some rows, followed by as much padding as is asked for.
 pub(crate) trait Rows: Sync {
     /// The rows before the padding.
     fn count(&self) -> usize;
+
+    fn width(&self) -> usize;
 
     /// Whether every row is known to satisfy the constraints, as no bound row is.
     fn satisfied(&self) -> bool {
@@ -32,37 +31,95 @@ pub(crate) trait Rows: Sync {
     }
 
     /// Lane `i` is row `first + i·stride`.
-    fn load<P: Packed>(&self, first: usize, stride: usize, out: &mut Row<P>);
+    fn load<P: Packed>(&self, first: usize, stride: usize, out: &mut [P]);
 }
 
-impl Rows for [Row] {
-    fn count(&self) -> usize {
-        self.len()
+/// Lane `i` of column `k` is `rows(i)[k]`, or zero where there is no such row.
+#[inline(always)]
+pub(crate) fn transpose<'a, P: Packed>(rows: impl Fn(usize) -> Option<&'a [Fr]>, out: &mut [P]) {
+    let mut lanes = [&ZEROS[..out.len()]; MAX_LANES];
+    for (lane, slot) in lanes[..P::LANES].iter_mut().enumerate() {
+        if let Some(row) = rows(lane) {
+            *slot = &row[..out.len()];
+        }
+    }
+    for (column, out) in out.iter_mut().enumerate() {
+        *out = P::gather(|lane| &lanes[lane][column]);
+    }
+}
+
+/// The positions of the variables in each lane's cells.
+struct Cells<'a>([&'a [u32]; MAX_LANES]);
+
+impl<'a> Cells<'a> {
+    /// Also loads the rows' fixed columns.
+    #[inline(always)]
+    fn of<P: Packed>(
+        shard: &'a Shard,
+        row: impl Fn(usize) -> Option<usize>,
+        fixed: &mut [P],
+    ) -> Self {
+        transpose(|lane| Some(shard.fixed(row(lane)?)), fixed);
+        let mut cells = [&UNUSED[..]; MAX_LANES];
+        for (lane, slot) in cells[..P::LANES].iter_mut().enumerate() {
+            if let Some(row) = row(lane) {
+                *slot = shard.cells(row);
+            }
+        }
+        Self(cells)
     }
 
     #[inline(always)]
-    fn load<P: Packed>(&self, first: usize, stride: usize, out: &mut Row<P>) {
-        let mut rows = [&PADDING; MAX_LANES];
-        for (lane, row) in rows[..P::LANES].iter_mut().enumerate() {
-            *row = self.get(first + lane * stride).unwrap_or(&PADDING);
-        }
-        for (column, out) in out.iter_mut().enumerate() {
-            *out = P::gather(|lane| &rows[lane][column]);
+    fn load<P: Packed>(&self, values: &[Fr], out: &mut [P]) {
+        for (j, out) in out.iter_mut().enumerate() {
+            *out = P::gather(|lane| &values[self.0[lane][j] as usize]);
         }
     }
 }
 
-/// A chunk's own rows.
-pub(crate) struct ShardRows<'a> {
+/// Chosen rows of a shard for one witness: the fixed columns, and then the cells.
+pub(crate) struct WitnessRows<'a> {
     pub shard: &'a Shard,
     /// By position in the shard.
     pub values: &'a [Fr],
-    pub helper: &'a [Fr],
+    pub rows: &'a [u32],
 }
 
-impl Rows for ShardRows<'_> {
+impl Rows for WitnessRows<'_> {
     fn count(&self) -> usize {
-        self.shard.rows.len()
+        self.rows.len()
+    }
+
+    fn width(&self) -> usize {
+        self.shard.columns.fixed + self.shard.columns.cells()
+    }
+
+    #[inline(always)]
+    fn load<P: Packed>(&self, first: usize, stride: usize, out: &mut [P]) {
+        let (fixed, cells) = out.split_at_mut(self.shard.columns.fixed);
+        let row = |lane| self.rows.get(first + lane * stride).map(|&row| row as usize);
+        Cells::of(self.shard, row, fixed).load(self.values, cells);
+    }
+}
+
+/// A chunk's own rows, with all the columns of its layout.
+pub(crate) struct ChunkRows<'a> {
+    pub shard: &'a Shard,
+    pub layout: Layout,
+    /// For each witness, by position in the shard.
+    pub values: &'a [Vec<Fr>],
+    /// No column, or one.
+    pub counts: &'a [Vec<Fr>],
+    pub helpers: &'a [Vec<Fr>],
+}
+
+impl Rows for ChunkRows<'_> {
+    fn count(&self) -> usize {
+        self.shard.rows()
+    }
+
+    fn width(&self) -> usize {
+        self.layout.width()
     }
 
     fn satisfied(&self) -> bool {
@@ -70,129 +127,119 @@ impl Rows for ShardRows<'_> {
     }
 
     #[inline(always)]
-    fn load<P: Packed>(&self, first: usize, stride: usize, out: &mut Row<P>) {
-        let mut rows = [&shard::Row::UNUSED; MAX_LANES];
-        let (mut selectors, mut helper) = ([&[Fr::ZERO; 5]; MAX_LANES], [&Fr::ZERO; MAX_LANES]);
-        for lane in 0..P::LANES {
-            let index = first + lane * stride;
-            if let Some(row) = self.shard.rows.get(index) {
-                rows[lane] = row;
-                selectors[lane] = &self.shard.selectors[row.kind as usize];
-                helper[lane] = &self.helper[index];
-            }
+    fn load<P: Packed>(&self, first: usize, stride: usize, out: &mut [P]) {
+        let Self { shard, layout, .. } = *self;
+        let index = |lane| first + lane * stride;
+        let row = |lane| Some(index(lane)).filter(|&row| row < shard.rows());
+        let cells = Cells::of(shard, row, &mut out[layout.fixed()]);
+        let wired = shard.columns.wired;
+        for (j, (address, mult)) in layout.addresses().zip(layout.mults()).enumerate() {
+            out[address] =
+                P::from_integers(|lane| shard.variables[cells.0[lane][j] as usize].address.into());
+            out[mult] = P::from_integers(|lane| {
+                shard.mults.get(index(lane) * wired + j).map_or(0, |&m| m.into())
+            });
         }
-        for (column, out) in out[..ADDRESSES].iter_mut().enumerate() {
-            *out = P::gather(|lane| &selectors[lane][column]);
+        for (witness, values) in self.values.iter().enumerate() {
+            cells.load(values, &mut out[layout.cells(witness)]);
         }
-        for j in 0..3 {
-            let cell = |lane: usize| rows[lane].cells[j] as usize;
-            out[ADDRESSES + j] =
-                P::from_integers(|lane| self.shard.variables[cell(lane)].address.into());
-            out[MULTS + j] = P::from_integers(|lane| rows[lane].mults[j].into());
-            out[WIRES + j] = P::gather(|lane| &self.values[cell(lane)]);
+        for (column, out) in
+            self.counts.iter().chain(self.helpers).zip(&mut out[layout.counts().start..])
+        {
+            *out = P::gather(|lane| column.get(index(lane)).unwrap_or(&ZEROS[0]));
         }
-        out[HELPER] = P::gather(|lane| helper[lane]);
     }
 }
 
 /// Rows with their lowest few variables bound, worked out as they are read.
-pub(crate) struct Bound<'a, R: ?Sized> {
+pub(crate) struct Bound<'a, R> {
     rows: &'a R,
     /// `eq(point, b)` for each of the rows `b` that make one.
     weights: Vec<Fr>,
 }
 
-impl<'a, R: Rows + ?Sized> Bound<'a, R> {
+impl<'a, R: Rows> Bound<'a, R> {
     pub fn new(rows: &'a R, point: &[Fr]) -> Self {
         Self { rows, weights: eq_table(point, Fr::ONE, 1 << point.len()) }
     }
 
-    pub fn to_vec(&self) -> Vec<Row> {
-        let mut rows = vec![PADDING; self.count()];
-        let pieces = rows.par_chunks_mut(GRAIN / 8).enumerate();
-        pieces
-            .for_each(|(piece, out)| Kernel::current().run(CopyRows(self, piece * GRAIN / 8, out)));
-        rows
-    }
-}
-
-impl<R: Rows + ?Sized> Rows for Bound<'_, R> {
-    fn count(&self) -> usize {
+    pub fn count(&self) -> usize {
         self.rows.count().div_ceil(self.weights.len())
     }
 
-    fn satisfied(&self) -> bool {
+    pub fn satisfied(&self) -> bool {
         self.weights.len() == 1 && self.rows.satisfied()
+    }
+
+    /// Room for [`Self::load`].
+    #[inline(always)]
+    pub fn room<P: Packed>(&self) -> Vec<P> {
+        vec![P::zero(); 3 * self.rows.width()]
     }
 
     /// The weights sum to 1, so the result is `row_0 + Σ weight_b·(row_b − row_0)`.
     #[inline(always)]
-    fn load<P: Packed>(&self, first: usize, stride: usize, out: &mut Row<P>) {
+    pub fn load<'b, P: Packed>(&self, first: usize, stride: usize, room: &'b mut [P]) -> &'b [P] {
         let (first, stride) = (first * self.weights.len(), stride * self.weights.len());
-        self.rows.load(first, stride, out);
-        if self.weights.len() == 1 {
-            return;
-        }
-        let (base, mut other) = (*out, *out);
-        for (offset, &weight) in self.weights.iter().enumerate().skip(1) {
-            self.rows.load(first + offset, stride, &mut other);
-            let weight = P::splat(weight);
-            for column in 0..COLUMNS {
-                out[column] += weight * (other[column] - base[column]);
+        let (base, room) = room.split_at_mut(self.rows.width());
+        let (other, out) = room.split_at_mut(base.len());
+        for (offset, &weight) in self.weights.iter().enumerate() {
+            self.rows.load(
+                first + offset,
+                stride,
+                if offset == 0 { &mut *base } else { &mut *other },
+            );
+            if offset > 0 {
+                let weight = P::splat(weight);
+                for ((out, base), other) in out.iter_mut().zip(&*base).zip(&*other) {
+                    *out = *(if offset == 1 { base } else { &*out }) + weight * (*other - *base);
+                }
             }
         }
+        if self.weights.len() == 1 { base } else { out }
+    }
+
+    /// The outputs of `program` on each row, one row after another.
+    pub fn map(&self, program: &Program) -> Vec<Fr> {
+        let (outputs, piece) = (program.outputs.len(), (GRAIN / self.weights.len()).max(MAX_LANES));
+        let mut all = vec![Fr::ZERO; self.count() * outputs];
+        all.par_chunks_mut(piece * outputs).enumerate().for_each(|(number, out)| {
+            Kernel::current().run(Map { rows: self, program, first: number * piece, out })
+        });
+        all
     }
 }
 
-/// Copies rows, from the given one on.
-struct CopyRows<'a, R>(&'a R, usize, &'a mut [Row]);
-
-impl<R: Rows> Pass for CopyRows<'_, R> {
-    type Output = ();
-
-    #[inline(always)]
-    fn run<P: Packed>(self) {
-        let (Self(rows, first, out), mut row) = (self, [P::zero(); COLUMNS]);
-        for (index, out) in (first..).step_by(P::LANES).zip(out.chunks_mut(P::LANES)) {
-            rows.load(index, 1, &mut row);
-            P::store_interleaved(row, out.as_flattened_mut());
-        }
-    }
+/// The outputs of `program` on each row, one row after another.
+pub(crate) fn map(rows: &impl Rows, program: &Program) -> Vec<Fr> {
+    Bound::new(rows, &[]).map(program)
 }
 
-/// `Σ λ^k·column_k` on each row.
-pub(crate) fn mix(rows: &impl Rows, lambda: Fr) -> Vec<Fr> {
-    let mut mixed = vec![Fr::ZERO; rows.count()];
-    mixed.par_chunks_mut(GRAIN).enumerate().for_each(|(piece, out)| {
-        Kernel::current().run(Mix { rows, first: piece * GRAIN, lambda, out });
-    });
-    mixed
-}
-
-struct Mix<'a, R> {
-    rows: &'a R,
+struct Map<'a, R> {
+    rows: &'a Bound<'a, R>,
+    program: &'a Program,
     first: usize,
-    lambda: Fr,
     out: &'a mut [Fr],
 }
 
-impl<R: Rows> Pass for Mix<'_, R> {
+impl<R: Rows> Pass for Map<'_, R> {
     type Output = ();
 
     #[inline(always)]
     fn run<P: Packed>(self) {
-        // Powers rather than Horner's rule, whose products would each wait for the last.
-        let (mut powers, mut row) = ([P::splat(self.lambda); COLUMNS - 1], [P::zero(); COLUMNS]);
-        for k in 1..powers.len() {
-            powers[k] = powers[k - 1] * powers[0];
-        }
-        for (index, out) in (self.first..).step_by(P::LANES).zip(self.out.chunks_mut(P::LANES)) {
-            self.rows.load(index, 1, &mut row);
-            let mut sum = row[0];
-            for (&power, &value) in powers.iter().zip(&row[1..]) {
-                sum += power * value;
+        let (mut machine, mut room) = (Machine::new(self.program, P::splat), self.rows.room());
+        let (outputs, mut lanes) = (self.program.outputs.len(), [Fr::ZERO; MAX_LANES]);
+        for (index, out) in
+            (self.first..).step_by(P::LANES).zip(self.out.chunks_mut(P::LANES * outputs))
+        {
+            let row = self.rows.load(index, 1, &mut room);
+            machine.run(row);
+            for output in 0..outputs {
+                machine.output(output, row).store(&mut lanes);
+                out.chunks_exact_mut(outputs)
+                    .zip(&lanes)
+                    .for_each(|(row, lane)| row[output] = *lane);
             }
-            sum.store(out);
         }
     }
 }

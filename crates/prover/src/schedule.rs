@@ -1,8 +1,20 @@
 //! How a chunk's sum-check rounds are grouped into messages. The proof does not depend on it.
 
 use serde::{Deserialize, Serialize};
+use shardproof_verifier::Layout;
 
-use crate::{MAX_LOG_TABLE, MAX_WIDTH, Query, Scheme, Step};
+use crate::grid::Shape;
+use crate::limits::{max_log_table, max_width};
+use crate::{Query, Scheme, Step};
+
+/// A grid is widened only while it evaluates the constraints at most so often for each of the
+/// chunk's rows. One round alone, with nothing bound, takes half of the degree.
+const POINTS_A_ROW: f64 = 3.2;
+/// A wider grid would be most of a chunk's replies.
+const USUAL_WIDTH: u8 = 3;
+/// The table is sent once it has at most so many rows, and so many values.
+const SENT_ROWS: usize = 32;
+const SENT_VALUES: usize = 1024;
 
 /// The widths of the `Rounds` steps. The variables that they leave unbound go as a `Table`.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -14,15 +26,21 @@ impl Schedule {
         Self(vec![1; log_chunk.into()])
     }
 
-    /// Grids that widen as the table shrinks, until at most 32 rows are left to send. The last is
-    /// not narrowed to fit: a round more costs fewer bytes than the half of the table that it saves.
-    pub fn few_barriers(log_chunk: u8) -> Self {
-        let mut left = log_chunk.saturating_sub(5);
-        let mut widths = Vec::new();
-        while left > 0 {
-            let width = (widths.len() as u8 + 1).min(3);
+    /// Grids that widen as the table shrinks, the more slowly the higher the degree, until the table
+    /// is small enough to send. The last is narrowed only if it must be: a round more costs fewer
+    /// bytes than the half of the table that it saves.
+    pub fn few_barriers(log_chunk: u8, layout: Layout) -> Self {
+        let sent = (SENT_VALUES / layout.width()).clamp(1, SENT_ROWS).ilog2() as u8;
+        let (mut bound, mut widths) = (0, Vec::new());
+        while bound + sent < log_chunk {
+            let is_cheap = |&width: &u8| {
+                let points = Shape { degree: layout.degree(), width: width.into() }.points();
+                points as f64 <= POINTS_A_ROW * f64::from(bound + width).exp2()
+            };
+            let widest = USUAL_WIDTH.min(max_width(layout)).min(log_chunk - bound);
+            let width = (1..=widest).rfind(is_cheap).unwrap_or(1);
             widths.push(width);
-            left = left.saturating_sub(width);
+            bound += width;
         }
         Self(widths)
     }
@@ -48,9 +66,9 @@ impl Schedule {
     }
 
     /// Whether chunks of `2^log_chunk` rows would answer every query of this schedule.
-    pub fn fits(&self, log_chunk: u8) -> bool {
+    pub fn fits(&self, log_chunk: u8, layout: Layout) -> bool {
         let bound: usize = self.0.iter().copied().map(usize::from).sum();
-        self.0.iter().all(|width| (1..=MAX_WIDTH).contains(width))
-            && (bound..=bound + usize::from(MAX_LOG_TABLE)).contains(&log_chunk.into())
+        self.0.iter().all(|width| (1..=max_width(layout)).contains(width))
+            && (bound..=bound + usize::from(max_log_table(layout))).contains(&log_chunk.into())
     }
 }

@@ -1,102 +1,164 @@
-//! A chunk's gates and wiring. Decoding is a copy and one pass over the cells, because the slicer
+//! A chunk's rows and wiring. Decoding is a copy and one pass over the cells, because the slicer
 //! does it for every chunk inside a job's latency. `docs/chunks.md` has the format.
 
 use std::collections::HashMap;
 
-use ark_ff::{AdditiveGroup, MontFp};
-use shardproof_circuit::Gate;
+use shardproof_circuit::Row;
+use shardproof_relation::{Columns, Relation};
 use shardproof_verifier::Fr;
 
 use crate::Refusal;
+use crate::derivation::{Pattern, Solutions, Source};
+use crate::selectors::Roles;
 use crate::words::held_as;
 
-const MAGIC: &[u8; 8] = b"SPshard1";
-pub(crate) const MINUS_ONE: Fr = MontFp!("-1");
+const MAGIC: &[u8; 8] = b"SPshard2";
 
 /// A variable that the chunk's cells name by its position in the shard's list.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Variable {
     pub address: u32,
-    /// The multiplicity of its first cell in this chunk; the others have 1. It is positive only if
-    /// an earlier chunk has the variable too.
+    /// The multiplicity of its first wired cell in this chunk; the others have 1. It is positive only
+    /// if an earlier chunk has the variable too.
     pub first: i32,
 }
 
+/// What the slicer needs to know of the rest of the circuit. The chunk function reads none of it.
 #[derive(Clone, Copy, Debug)]
-pub(crate) struct Row {
-    /// The position of its selectors.
-    pub kind: u32,
-    /// The positions of its variables.
-    pub cells: [u32; 3],
-    pub mults: [i32; 3],
-    /// Whether `qo = -1` and the chunk has not met the variable in `c` before.
-    pub derives: bool,
+pub(crate) struct Context {
+    /// The number of values in a .wtns file.
+    pub witness_len: u32,
+    /// The rows of the whole circuit that are in the table.
+    pub table_rows: u32,
+    /// The rows in later chunks.
+    pub rows_after: u32,
 }
 
-/// The rows of one chunk that hold gates, of which there is at least one.
+/// The rows of one chunk that are not padding, of which there is at least one.
 #[derive(Clone, Debug)]
 pub struct Shard {
+    pub(crate) relation: Relation,
+    pub(crate) columns: Columns,
     pub(crate) first_row: u64,
-    pub(crate) witness_len: u32,
-    /// Each distinct `ql qr qo qm qc`.
-    pub(crate) selectors: Vec<[Fr; 5]>,
+    pub(crate) context: Context,
+    /// Each distinct row of the fixed columns, one after another.
+    pub(crate) fixed: Vec<Fr>,
     /// By rising address. Position 0 has address 0, and stands for the unused cells.
     pub(crate) variables: Vec<Variable>,
-    pub(crate) rows: Vec<Row>,
+    /// For each row, the position of its fixed values.
+    pub(crate) kinds: Vec<u32>,
+    /// For each row, the positions of its variables.
+    pub(crate) cells: Vec<u32>,
+
+    // The rest follows from the above.
+    /// For each row, those of its wired cells.
+    pub(crate) mults: Vec<i32>,
+    pub(crate) solutions: Solutions,
+    /// Each distinct one, starting with the empty one.
+    pub(crate) patterns: Vec<Pattern>,
+    /// For each row, the position of its pattern.
+    pub(crate) derives: Vec<u32>,
     /// The positions of the variables that no row derives, rising: what a slice holds.
     pub(crate) given: Vec<u32>,
+    /// The positions of the variables that have a wired cell, rising.
+    pub(crate) wired: Vec<u32>,
+    /// The rows that are in the table.
+    pub(crate) listing: Vec<u32>,
+    /// The rows that have a lookup.
+    pub(crate) reading: Vec<u32>,
 }
 
 impl Shard {
-    /// Numbers the selectors and variables of `gates`. Every `first` is left at zero, and the
-    /// shard is complete once they are set and it is [`Self::wired`].
-    pub(crate) fn unwired(first_row: u64, witness_len: u32, gates: &[Gate]) -> Self {
-        let (mut kinds, mut selectors, mut rows) = (HashMap::new(), Vec::new(), Vec::new());
-        for gate in gates {
-            let kind = *kinds.entry(&gate.selectors).or_insert_with(|| {
-                selectors.push(gate.selectors);
-                selectors.len() as u32 - 1
-            });
-            rows.push(Row::new([kind, 0, 0, 0]));
+    fn empty(relation: Relation, first_row: u64, context: Context) -> Self {
+        Self {
+            columns: relation.columns(),
+            solutions: Solutions::new(&relation),
+            relation,
+            first_row,
+            context,
+            fixed: Vec::new(),
+            variables: Vec::new(),
+            kinds: Vec::new(),
+            cells: Vec::new(),
+            mults: Vec::new(),
+            patterns: vec![Pattern::new()],
+            derives: Vec::new(),
+            given: Vec::new(),
+            wired: Vec::new(),
+            listing: Vec::new(),
+            reading: Vec::new(),
         }
-        let mut cells: Vec<(u32, u32)> = gates.iter().flat_map(|g| g.cells).zip(0..).collect();
+    }
+
+    /// Numbers the fixed values and the variables of `rows`. Every `first` is left at zero, and the
+    /// shard is complete once they are set and it is [`Self::completed`].
+    pub(crate) fn unwired(
+        relation: &Relation,
+        first_row: u64,
+        context: Context,
+        rows: &[Row],
+    ) -> Self {
+        let (mut shard, mut kinds) =
+            (Self::empty(relation.clone(), first_row, context), HashMap::new());
+        for row in rows {
+            let next = kinds.len() as u32;
+            shard.kinds.push(*kinds.entry(row.fixed).or_insert_with(|| {
+                shard.fixed.extend(row.fixed);
+                next
+            }));
+        }
+        let mut cells: Vec<(u32, u32)> =
+            rows.iter().flat_map(|row| row.cells).copied().zip(0..).collect();
         cells.sort_unstable_by_key(|(address, _)| *address);
-        let mut variables = vec![Variable { address: 0, first: 0 }];
+        shard.variables.push(Variable { address: 0, first: 0 });
+        shard.cells.resize(cells.len(), 0);
         for (address, cell) in cells {
-            if address != variables[variables.len() - 1].address {
-                variables.push(Variable { address, first: 0 });
+            if address != shard.variables[shard.variables.len() - 1].address {
+                shard.variables.push(Variable { address, first: 0 });
             }
-            rows[cell as usize / 3].cells[cell as usize % 3] = variables.len() as u32 - 1;
+            shard.cells[cell as usize] = shard.variables.len() as u32 - 1;
         }
-        Self { first_row, witness_len, selectors, variables, rows, given: Vec::new() }
+        shard
     }
 
     /// Works out what the format leaves implicit. `None` if a position is out of range or a
     /// variable has no cell.
-    pub(crate) fn wired(mut self) -> Option<Self> {
-        #[derive(Clone, Copy, PartialEq)]
-        enum Met {
-            No,
-            Given,
-            Derived,
-        }
-        let mut met = vec![Met::No; self.variables.len()];
-        *met.first_mut()? = Met::Derived;
-        for row in &mut self.rows {
-            let defines = self.selectors.get(row.kind as usize)?[2] == MINUS_ONE;
-            for (column, cell) in row.cells.into_iter().enumerate() {
-                let met = met.get_mut(cell as usize)?;
-                row.mults[column] = i32::from(cell != 0);
-                if *met == Met::No {
-                    row.mults[column] = self.variables[cell as usize].first;
-                    row.derives = defines && column == 2;
-                    *met = if row.derives { Met::Derived } else { Met::Given };
+    pub(crate) fn completed(mut self) -> Option<Self> {
+        let count = self.variables.len();
+        self.cells.iter().all(|&position| (position as usize) < count).then_some(())?;
+        let kinds = (0..self.kind_count()).map(|kind| self.kind(kind));
+        let roles = Roles::new(&self.relation, &self.solutions, kinds);
+        let (mut sources, mut is_wired) = (vec![Source::Unknown; count], vec![false; count]);
+        sources[0] = Source::Derived;
+        let (mut numbers, mut pattern, mut last) = (HashMap::new(), Pattern::new(), 0);
+        self.mults.reserve_exact(self.rows() * self.columns.wired);
+        self.derives.reserve_exact(self.rows());
+        for ((row, &kind), cells) in
+            (0..).zip(&self.kinds).zip(self.cells.chunks(self.columns.cells()))
+        {
+            let (allowed, lists, reads) = roles.of(kind)?;
+            self.listing.extend(lists.then_some(row));
+            self.reading.extend(reads.then_some(row));
+            self.mults.extend(cells[..self.columns.wired].iter().map(|&position| {
+                match std::mem::replace(&mut is_wired[position as usize], true) {
+                    true => i32::from(position != 0),
+                    false => self.variables[position as usize].first,
                 }
+            }));
+            self.solutions.apply(allowed, cells, &mut sources, &mut pattern);
+            if !pattern.is_empty() && !pattern.iter().eq(&self.patterns[last]) {
+                last = *numbers.entry(pattern.clone()).or_insert_with(|| {
+                    self.patterns.push(pattern.clone());
+                    self.patterns.len() - 1
+                });
             }
+            self.derives.push(if pattern.is_empty() { 0 } else { last as u32 });
         }
+        let positions = 1..count as u32;
         self.given =
-            (0..).zip(&met).filter(|(_, met)| **met == Met::Given).map(|(at, _)| at).collect();
-        (!met.contains(&Met::No)).then_some(self)
+            positions.clone().filter(|&at| sources[at as usize] == Source::Given).collect();
+        self.wired = positions.filter(|&at| is_wired[at as usize]).collect();
+        (!sources.contains(&Source::Unknown)).then_some(self)
     }
 
     pub fn from_bytes(bytes: &[u8]) -> Result<Self, Refusal> {
@@ -105,52 +167,80 @@ impl Shard {
 
     fn decode(bytes: &[u8]) -> Option<Self> {
         let (first_row, bytes) = bytes.strip_prefix(MAGIC)?.split_first_chunk()?;
-        let (counts, bytes) = bytes.split_first_chunk::<16>()?;
-        let [witness_len, kinds, variables, rows] = words(counts);
-        let (selectors, bytes) = bytes.split_at_checked(kinds as usize * 160)?;
-        let (variables, bytes) = bytes.split_at_checked(variables as usize * 8)?;
-        if rows == 0 || bytes.len() != rows as usize * 16 {
-            return None;
+        let (counts, bytes) = bytes.split_first_chunk::<24>()?;
+        let [witness_len, table_rows, rows_after, kinds, variables, rows] = words(counts);
+        let (relation, mut bytes) = Relation::from_prefix(bytes).ok()?;
+        let context = Context { witness_len, table_rows, rows_after };
+        let mut shard = Self::empty(relation, u64::from_le_bytes(*first_row), context);
+        let mut take = |count: u32, each: usize| bytes.split_off(..count as usize * each);
+
+        // Fixed values are stored as they are held, so reading one takes no multiplication.
+        let fixed = take(kinds, 32 * shard.columns.fixed)?.as_chunks().0;
+        shard.fixed.reserve_exact(fixed.len());
+        for value in fixed {
+            shard.fixed.push(held_as(value)?);
         }
-        // Selectors are stored as they are held, so reading one takes no multiplication.
-        let mut kinds = vec![[Fr::ZERO; 5]; kinds as usize];
-        for (selector, bytes) in kinds.as_flattened_mut().iter_mut().zip(selectors.as_chunks().0) {
-            *selector = held_as(bytes)?;
-        }
-        let variables: Vec<_> = (variables.chunks_exact(8).map(words))
+        shard.variables = (take(variables, 8)?.chunks_exact(8).map(words))
             .map(|[address, first]| Variable { address, first: first as i32 })
             .collect();
-        let well_formed = matches!(variables[..], [Variable { address: 0, first: 0 }, ..])
-            && variables.is_sorted_by(|one, next| one.address < next.address);
-        let rows = bytes.chunks_exact(16).map(words).map(Row::new).collect();
-        let first_row = u64::from_le_bytes(*first_row);
-        let shard =
-            Self { first_row, witness_len, selectors: kinds, variables, rows, given: Vec::new() };
-        well_formed.then_some(shard)?.wired()
+        let mut positions = |each: usize| {
+            Some(
+                take(rows, 4 * each)?
+                    .as_chunks()
+                    .0
+                    .iter()
+                    .copied()
+                    .map(u32::from_le_bytes)
+                    .collect(),
+            )
+        };
+        (shard.kinds, shard.cells) = (positions(1)?, positions(shard.columns.cells())?);
+        let well_formed = bytes.is_empty()
+            && rows > 0
+            && kinds as usize == shard.kind_count()
+            && matches!(shard.variables[..], [Variable { address: 0, first: 0 }, ..])
+            && shard.variables.is_sorted_by(|one, next| one.address < next.address);
+        well_formed.then_some(shard)?.completed()
     }
 
     pub fn to_bytes(&self) -> Vec<u8> {
         let mut out = [*MAGIC, self.first_row.to_le_bytes()].concat();
-        let counts = [self.selectors.len(), self.variables.len(), self.rows.len()];
-        out.reserve(16 + counts[0] * 160 + counts[1] * 8 + counts[2] * 16);
-        put(&mut out, [self.witness_len]);
-        put(&mut out, counts.map(|count| count as u32));
-        for selector in self.selectors.as_flattened() {
-            out.extend(selector.0.0.map(u64::to_le_bytes).as_flattened());
+        let Context { witness_len, table_rows, rows_after } = self.context;
+        put(&mut out, &[witness_len, table_rows, rows_after]);
+        put(
+            &mut out,
+            &[self.kind_count(), self.variables.len(), self.rows()].map(|count| count as u32),
+        );
+        out.extend(self.relation.to_bytes());
+        out.reserve_exact(self.stored_bytes());
+        for value in &self.fixed {
+            out.extend(value.0.0.map(u64::to_le_bytes).as_flattened());
         }
-        self.variables.iter().for_each(|v| put(&mut out, [v.address, v.first as u32]));
-        for &Row { kind, cells: [a, b, c], .. } in &self.rows {
-            put(&mut out, [kind, a, b, c]);
-        }
+        self.variables.iter().for_each(|v| put(&mut out, &[v.address, v.first as u32]));
+        put(&mut out, &self.kinds);
+        put(&mut out, &self.cells);
         out
+    }
+
+    pub fn relation(&self) -> &Relation {
+        &self.relation
     }
 
     /// About how much memory this holds.
     pub fn memory_bytes(&self) -> usize {
-        size_of_val(&self.selectors[..])
-            + size_of_val(&self.variables[..])
-            + size_of_val(&self.rows[..])
-            + size_of_val(&self.given[..])
+        let lists = [&self.derives, &self.given, &self.wired, &self.listing, &self.reading];
+        self.stored_bytes()
+            + 4 * (self.mults.len() + lists.map(Vec::len).iter().sum::<usize>())
+            + self
+                .patterns
+                .iter()
+                .map(|pattern| size_of::<Pattern>() + 2 * pattern.len())
+                .sum::<usize>()
+            + size_of_val(self.relation.polynomials().nodes())
+    }
+
+    fn stored_bytes(&self) -> usize {
+        32 * self.fixed.len() + 8 * self.variables.len() + 4 * (self.kinds.len() + self.cells.len())
     }
 
     /// The last value of the .wtns file that slicing this chunk reads.
@@ -160,15 +250,50 @@ impl Shard {
 
     /// The position of the first variable that the .wtns file does not have.
     pub(crate) fn first_beyond_witness(&self) -> usize {
-        self.variables.partition_point(|variable| variable.address < self.witness_len.max(1))
+        let witness_len = self.context.witness_len.max(1);
+        self.variables.partition_point(|variable| variable.address < witness_len)
     }
-}
 
-impl Row {
-    pub const UNUSED: Self = Self::new([0; 4]);
+    #[inline(always)]
+    pub(crate) fn rows(&self) -> usize {
+        self.kinds.len()
+    }
 
-    const fn new([kind, a, b, c]: [u32; 4]) -> Self {
-        Self { kind, cells: [a, b, c], mults: [0; 3], derives: false }
+    /// Without fixed columns, all rows are of one kind.
+    pub(crate) fn kind_count(&self) -> usize {
+        self.fixed.len().checked_div(self.columns.fixed).unwrap_or(1)
+    }
+
+    #[inline(always)]
+    pub(crate) fn kind(&self, kind: usize) -> &[Fr] {
+        &self.fixed[kind * self.columns.fixed..][..self.columns.fixed]
+    }
+
+    #[inline(always)]
+    pub(crate) fn fixed(&self, row: usize) -> &[Fr] {
+        self.kind(self.kinds[row] as usize)
+    }
+
+    #[inline(always)]
+    pub(crate) fn cells(&self, row: usize) -> &[u32] {
+        let count = self.columns.wired + self.columns.local;
+        &self.cells[row * count..][..count]
+    }
+
+    /// The positions in one column of cells.
+    pub(crate) fn column(&self, cell: usize) -> impl Iterator<Item = usize> {
+        self.cells[cell..].iter().step_by(self.columns.cells()).map(|&position| position as usize)
+    }
+
+    /// The positions of the variables that a row derives.
+    pub(crate) fn derived(&self, row: usize) -> impl Iterator<Item = usize> {
+        let pattern = self.patterns[self.derives[row] as usize].iter();
+        pattern.map(move |&solution| self.cells(row)[self.solutions.output(solution)] as usize)
+    }
+
+    /// A row's number in the whole array.
+    pub(crate) fn number(&self, row: u32) -> u64 {
+        self.first_row.saturating_add(row.into())
     }
 }
 
@@ -176,6 +301,6 @@ fn words<const N: usize>(bytes: &[u8]) -> [u32; N] {
     std::array::from_fn(|i| u32::from_le_bytes(bytes.as_chunks().0[i]))
 }
 
-fn put<const N: usize>(out: &mut Vec<u8>, words: [u32; N]) {
-    out.extend(words.map(u32::to_le_bytes).as_flattened());
+fn put(out: &mut Vec<u8>, words: &[u32]) {
+    out.extend(words.iter().flat_map(|word| word.to_le_bytes()));
 }

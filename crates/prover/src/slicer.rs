@@ -1,34 +1,63 @@
 //! From a tenant's witness to each chunk's slice. Values that a chunk can derive do not travel,
-//! so every gate is checked here: a worker would silently repair a wrong derived value.
+//! so every gate is checked here: a worker would silently repair a wrong derived value. So is every
+//! lookup, which no one chunk can check. Each witness of a batch is sliced by itself.
 
 use std::borrow::Borrow;
 use std::collections::HashMap;
 
 use ark_ff::AdditiveGroup;
 use rayon::prelude::*;
-use shardproof_circuit::{Error, Witness};
+use shardproof_circuit::{Constraint, Error, Failure, Witness};
 use shardproof_verifier::Fr;
 
+use crate::reads::Reads;
 use crate::{Shard, gates, packing, words};
 
 /// Why a witness has no slice, or no proof.
 #[derive(Debug, thiserror::Error)]
 pub enum SliceError {
-    /// `gate` is the lowest that fails among those sliced, numbered in the whole circuit.
-    #[error("the witness does not satisfy gate {gate}")]
-    Unsatisfied { gate: u64 },
+    /// The lowest row where a gate fails among those sliced, or else the lowest where a lookup does.
+    #[error("the witness does not satisfy gate {}: {}", .0.row, .0)]
+    Unsatisfied(Box<Failure>),
     #[error(transparent)]
     Input(#[from] Error),
 }
 
 /// The slice of one chunk. `witness` may be partial, if it reaches [`Shard::last_variable`].
-/// `carried` must have absorbed the earlier chunks.
+/// `carried` must have absorbed the earlier chunks and, if there are lookups, this one.
 pub fn slice(shard: &Shard, witness: &Witness, carried: &Carried) -> Result<Vec<u8>, SliceError> {
     let mut values = carried.known_values(shard, witness, |_| true)?;
     let defined_here = |position| is_defined_here(shard, position);
-    gates::run(shard, &mut values, defined_here)
-        .map_err(|gate| SliceError::Unsatisfied { gate })?;
-    Ok(packing::pack(shard.given.iter().map(|&position| values[position as usize])))
+    if let Err(row) = gates::run(shard, &mut values, defined_here) {
+        return Err(SliceError::Unsatisfied(failed_gate(shard, &values, row).into()));
+    }
+    if let Some(failure) = carried.reads.missing(shard) {
+        return Err(SliceError::Unsatisfied(failure.clone().into()));
+    }
+    let counts = carried.reads.counts(shard).ok_or_else(out_of_order)?;
+    let given = shard.given.iter().map(|&position| values[position as usize]);
+    Ok(packing::pack(
+        shard.given.len() + counts.len(),
+        given.chain(counts.iter().map(|&n| n.into())),
+    ))
+}
+
+fn failed_gate(shard: &Shard, values: &[Fr], row: u32) -> Failure {
+    let fixed = shard.fixed(row as usize).to_vec();
+    let cells: Vec<_> = shard.cells(row as usize).iter().map(|&at| values[at as usize]).collect();
+    let (polynomials, mut gates) =
+        (shard.relation.evaluate(&fixed, &cells), shard.relation.gates().iter());
+    let gate = gates.find(|gate| polynomials[gate.polynomial] != Fr::ZERO).expect("the row fails");
+    Failure {
+        row: shard.number(row),
+        constraint: Constraint::Gate { name: gate.name.clone() },
+        fixed,
+        cells,
+    }
+}
+
+fn out_of_order() -> Error {
+    Error::Malformed("the chunks of a circuit with lookups must be sliced in order".into())
 }
 
 /// The slices of the next few chunks, made in parallel. An error is that of the lowest chunk.
@@ -42,47 +71,63 @@ pub fn slice_in_order(
     slices.into_iter().collect()
 }
 
-/// The variables that a .wtns file lacks (the partial sums of the circom conversion), and that one
-/// chunk defines for a later one. It stays empty for a circuit that has no such variables.
+/// What one witness's earlier chunks leave for its later ones.
 #[derive(Clone, Debug, Default)]
-pub struct Carried(HashMap<u32, Fr>);
+pub struct Carried {
+    /// The variables that a .wtns file lacks (the partial sums of the circom conversion), and that
+    /// one chunk defines for a later one.
+    variables: HashMap<u32, Fr>,
+    reads: Reads,
+    /// The rows whose reads are counted.
+    counted: u64,
+}
 
 impl Carried {
-    /// Takes the chunks in order. It computes only the rows that a carried value depends on,
-    /// since this is the one part of slicing that cannot run in parallel.
+    /// Takes the chunks in order; one that comes again changes nothing. It computes only the rows
+    /// that a carried value or a lookup depends on, since this part of slicing cannot run in parallel.
     pub fn absorb(&mut self, shard: &Shard, witness: &Witness) -> Result<(), SliceError> {
-        if shard.first_beyond_witness() == shard.variables.len() {
+        let counts = shard.relation.table().is_some() && shard.first_row >= self.counted;
+        if counts && shard.first_row > self.counted {
+            return Err(out_of_order().into());
+        }
+        if !counts && shard.first_beyond_witness() == shard.variables.len() {
             return Ok(());
         }
-        // Multiplicities that do not cancel within the chunk have readers in later ones.
-        let mut balance = vec![0i64; shard.variables.len()];
-        for (cell, mult) in shard.rows.iter().flat_map(|row| row.cells.into_iter().zip(row.mults)) {
-            balance[cell as usize] += i64::from(mult);
-        }
-        let leaves = |position: &usize| balance[*position] < 0 && is_defined_here(shard, *position);
-        let leaving: Vec<usize> = (0..balance.len()).filter(leaves).collect();
-
-        let (mut needed, mut rows) = (vec![false; balance.len()], Vec::new());
+        let (leaving, mut needed) = (leaving(shard), vec![false; shard.variables.len()]);
+        let need = |needed: &mut [bool], row| {
+            shard.cells(row).iter().for_each(|&at| needed[at as usize] = true)
+        };
         leaving.iter().for_each(|&position| needed[position] = true);
-        for row in shard.rows.iter().rev() {
-            let [a, b, c] = row.cells.map(|cell| cell as usize);
-            if row.derives && needed[c] && is_defined_here(shard, c) {
-                (needed[a], needed[b]) = (true, true);
-                rows.push(row);
+        shard.reading.iter().for_each(|&row| need(&mut needed, row as usize));
+        let (mut rows, defined_here) = (Vec::new(), |position| is_defined_here(shard, position));
+        for row in (0..shard.rows()).rev() {
+            if shard.derived(row).any(|position| needed[position] && defined_here(position)) {
+                need(&mut needed, row);
+                rows.push(row as u32);
             }
         }
+        rows.reverse();
         let mut values = self.known_values(shard, witness, |position| needed[position])?;
-        for row in rows.into_iter().rev() {
-            values[row.cells[2] as usize] = gates::output(shard, row, &values);
+        gates::derive(shard, &rows, &mut values, defined_here);
+        self.variables
+            .extend(leaving.into_iter().map(|at| (shard.variables[at].address, values[at])));
+        if counts {
+            self.reads.absorb(shard, &values);
+            self.counted = shard.number(shard.rows() as u32);
         }
-        self.0.extend(leaving.into_iter().map(|at| (shard.variables[at].address, values[at])));
         Ok(())
     }
 
     /// The part that one chunk reads, so that it can be sliced while later ones are absorbed.
     pub fn read_by(&self, shard: &Shard) -> Self {
         let beyond = shard.variables[shard.first_beyond_witness()..].iter().map(|v| v.address);
-        Self(beyond.filter_map(|address| Some((address, *self.0.get(&address)?))).collect())
+        let variables =
+            beyond.filter_map(|address| Some((address, *self.variables.get(&address)?)));
+        Self {
+            variables: variables.collect(),
+            reads: self.reads.read_by(shard),
+            counted: self.counted,
+        }
     }
 
     /// The shard's variables: those `wanted` from the witness and the earlier chunks, else zero.
@@ -92,8 +137,7 @@ impl Carried {
         witness: &Witness,
         wanted: impl Fn(usize) -> bool,
     ) -> Result<Vec<Fr>, Error> {
-        let needs = shard.witness_len;
-        witness.check_len(needs)?;
+        witness.check_len(shard.context.witness_len)?;
         let mut values = vec![Fr::ZERO; shard.variables.len()];
         let beyond = shard.first_beyond_witness();
         for position in (1..beyond).filter(|&position| wanted(position)) {
@@ -110,14 +154,27 @@ impl Carried {
             let address = shard.variables[position].address;
             let undefined =
                 || Error::Malformed(format!("no earlier chunk defines variable {address}"));
-            values[position] = *self.0.get(&address).ok_or_else(undefined)?;
+            values[position] = *self.variables.get(&address).ok_or_else(undefined)?;
         }
         Ok(values)
     }
 }
 
+/// The variables that the chunk defines for later ones: their multiplicities do not cancel in it.
+fn leaving(shard: &Shard) -> Vec<usize> {
+    let mut balance = vec![0i64; shard.variables.len()];
+    for (row, mults) in shard.mults.chunks(shard.columns.wired).enumerate() {
+        shard
+            .cells(row)
+            .iter()
+            .zip(mults)
+            .for_each(|(&at, &mult)| balance[at as usize] += i64::from(mult));
+    }
+    (0..balance.len()).filter(|&at| balance[at] < 0 && is_defined_here(shard, at)).collect()
+}
+
 /// Whether the variable is beyond the .wtns file, and has its very first cell in this chunk.
 pub(crate) fn is_defined_here(shard: &Shard, position: usize) -> bool {
     let variable = shard.variables[position];
-    variable.address >= shard.witness_len && variable.first <= 0
+    variable.address >= shard.context.witness_len && variable.first <= 0
 }

@@ -1,22 +1,23 @@
 //! Computing a [grid](crate::grid) from rows.
 //!
-//! Each lane takes a group of `2^width` rows, which gives one term of every sum in the grid. Every
-//! column is linear in each variable, so stepping from one point of the grid to the next takes only
-//! additions: 12 multiplications a point are left, those of the constraints themselves.
+//! Each lane takes a group of `2^width` rows, which gives one term of every sum in the grid. What
+//! is linear in a row is linear in each variable, so stepping from one point of the grid to the next
+//! takes only additions. The multiplications that are left are those of the constraints themselves.
 
 use ark_ff::AdditiveGroup;
 use rayon::prelude::*;
 use shardproof_kernels::{Kernel, Packed, Pass};
-use shardproof_verifier::{COLUMNS, Fr, Wiring};
+use shardproof_verifier::Fr;
 
-use crate::grid::{self, POINTS};
+use crate::constraints::Constraints;
+use crate::grid::{self, Shape};
 use crate::multilinear::{GRAIN, eq_table};
-use crate::rows::{ADDRESSES, HELPER, Row, Rows, WIRES};
+use crate::program::Machine;
+use crate::rows::{Bound, Rows};
 
 /// What a grid depends on, apart from the rows.
 pub(crate) struct Rounds<'a> {
-    pub wiring: &'a Wiring,
-    pub alpha: Fr,
+    pub constraints: &'a Constraints,
     pub width: usize,
     /// The coordinates of `z` for the rows' variables after the grid's own.
     pub z: &'a [Fr],
@@ -25,52 +26,62 @@ pub(crate) struct Rounds<'a> {
 }
 
 impl Rounds<'_> {
-    pub fn grid(&self, rows: &(impl Rows + ?Sized)) -> Vec<Fr> {
+    /// The grid of `rows` once their lowest variables are bound to `point`.
+    pub fn grid(&self, rows: &impl Rows, point: &[Fr]) -> Vec<Fr> {
+        let rows = &Bound::new(rows, point);
         let weights = eq_table(self.z, self.scale, rows.count().div_ceil(1 << self.width));
         let groups = GRAIN >> self.width;
         let sum = |(piece, weights)| {
             Kernel::current().run(Groups { rounds: self, rows, first: piece * groups, weights })
         };
-        let zeros = || vec![Fr::ZERO; grid::length(self.width)];
+        let zeros = || vec![Fr::ZERO; self.shape().length()];
         weights.par_chunks(groups).enumerate().map(sum).reduce(zeros, |a, b| grid::add(a, &b))
+    }
+
+    fn shape(&self) -> Shape {
+        Shape { degree: self.constraints.degree, width: self.width }
     }
 }
 
 /// The part of a grid that comes from some consecutive groups, each with its `eq`.
-struct Groups<'a, R: ?Sized> {
+struct Groups<'a, R> {
     rounds: &'a Rounds<'a>,
-    rows: &'a R,
+    rows: &'a Bound<'a, R>,
     first: usize,
     weights: &'a [Fr],
 }
 
-impl<R: Rows + ?Sized> Pass for Groups<'_, R> {
+impl<R: Rows> Pass for Groups<'_, R> {
     type Output = Vec<Fr>;
 
     #[inline(always)]
     fn run<P: Packed>(self) -> Vec<Fr> {
-        let Rounds { wiring, alpha, width, .. } = *self.rounds;
-        let (beta, gamma, alpha) = (P::splat(wiring.beta), P::splat(wiring.gamma), P::splat(alpha));
-        let mut sums = vec![P::zero(); grid::length(width)];
-        let (constraints, helper) = sums.split_at_mut(grid::points(width));
-        // Points 0 and 1 are rows themselves: two fifths of the first round, which is the largest.
+        let (shape, Constraints { linear, products, .. }) =
+            (self.rounds.shape(), self.rounds.constraints);
+        let (parts, width) = (linear.outputs.len() - 1, shape.width);
+        let (mut linear, mut products) =
+            (Machine::new(linear, P::splat), Machine::new(products, P::splat));
+        let mut sums = vec![P::zero(); shape.length()];
+        let (constraints, balances) = sums.split_at_mut(shape.points());
+        // Points 0 and 1 are rows themselves: a good part of the first round, which is the largest.
         let known_zeros = if self.rows.satisfied() { 2 } else { 0 };
-        let mut walk = Walk::new(width);
+        let (mut walk, mut room) = (Walk::new(shape, parts), self.rows.room());
         for (group, weights) in (self.first..).step_by(P::LANES).zip(self.weights.chunks(P::LANES))
         {
-            for (offset, (row, sum)) in walk.group().iter_mut().zip(&mut *helper).enumerate() {
-                self.rows.load((group << width) + offset, 1 << width, row);
-                *sum += row[HELPER];
-                // A denominator is linear in the row, so it can take the place of the address.
-                for j in 0..3 {
-                    row[ADDRESSES + j] = beta + row[WIRES + j] + gamma * row[ADDRESSES + j];
+            for (offset, sum) in balances.iter_mut().enumerate() {
+                let row = self.rows.load((group << width) + offset, 1 << width, &mut room);
+                linear.run(row);
+                for (part, out) in walk.corner(offset).iter_mut().enumerate() {
+                    *out = linear.output(part, row);
                 }
+                *sum += linear.output(parts, row);
             }
             let weight = P::load(weights);
             for (point, sum) in constraints.iter_mut().enumerate() {
                 let row = walk.step(point);
                 if point >= known_zeros {
-                    *sum += weight * constraints_at(row, alpha);
+                    products.run(row);
+                    *sum += weight * products.output(0, row);
                 }
             }
         }
@@ -82,60 +93,51 @@ impl<R: Rows + ?Sized> Pass for Groups<'_, R> {
     }
 }
 
-/// `gate + α·wiring`, on a row that has denominators in place of addresses.
-#[inline(always)]
-fn constraints_at<P: Packed>(row: &Row<P>, alpha: P) -> P {
-    let [ql, qr, qo, qm, qc, d0, d1, d2, m0, m1, m2, w0, w1, w2, h] = row;
-    let gate = (*ql + *qm * *w1) * *w0 + *qr * *w1 + *qo * *w2 + *qc;
-    let wired = (*h * *d0 - *m0) * (*d1 * *d2) - (*m1 * *d2 + *m2 * *d1) * *d0;
-    gate + alpha * wired
-}
-
-/// A walk over `{0..4}^width`, like an odometer. Level `l` is at `2^l..2^(l+1)`: the `2^l` rows that
-/// are left with the variables from `l` on set to the current point, and their slopes along variable `l`.
+/// A walk over a grid, like an odometer. Level `l` is rows `2^l..2^(l+1)`: the `2^l` rows that are
+/// left with the variables from `l` on set to the current point, and their slopes along variable `l`.
 struct Walk<P> {
-    width: usize,
-    rows: Vec<Row<P>>,
-    slopes: Vec<Row<P>>,
+    shape: Shape,
+    /// The length of a row.
+    parts: usize,
+    rows: Vec<P>,
+    slopes: Vec<P>,
 }
 
 impl<P: Packed> Walk<P> {
     #[inline(always)]
-    fn new(width: usize) -> Self {
-        let zeros = [P::zero(); COLUMNS];
-        Self { width, rows: vec![zeros; 2 << width], slopes: vec![zeros; 1 << width] }
+    fn new(shape: Shape, parts: usize) -> Self {
+        let slopes = vec![P::zero(); parts << shape.width];
+        Self { shape, parts, rows: vec![P::zero(); 2 * slopes.len()], slopes }
     }
 
-    /// The top level, to be filled before point 0.
+    /// A row of the top level, to be filled before point 0.
     #[inline(always)]
-    fn group(&mut self) -> &mut [Row<P>] {
-        &mut self.rows[1 << self.width..]
+    fn corner(&mut self, offset: usize) -> &mut [P] {
+        &mut self.rows[self.slopes.len() + offset * self.parts..][..self.parts]
     }
 
     /// The row at `point`, which follows the point of the last call.
     #[inline(always)]
-    fn step(&mut self, point: usize) -> &Row<P> {
-        let mut level = 0;
-        while level < self.width && point.is_multiple_of(POINTS.pow(level as u32 + 1)) {
+    fn step(&mut self, point: usize) -> &[P] {
+        let (Shape { degree, width }, mut level) = (self.shape, 0);
+        while level < width && point.is_multiple_of((degree + 1).pow(level as u32 + 1)) {
             level += 1;
         }
-        if level < self.width {
-            let range = 1 << level..2 << level;
-            let rows = self.rows[range.clone()].as_flattened_mut();
-            for (value, &slope) in rows.iter_mut().zip(self.slopes[range].as_flattened()) {
+        if level < width {
+            let range = self.parts << level..2 * (self.parts << level);
+            for (value, &slope) in self.rows[range.clone()].iter_mut().zip(&self.slopes[range]) {
                 *value += slope;
             }
         }
-        for size in (0..level).rev().map(|below| 1 << below) {
+        for size in (0..level).rev().map(|below| self.parts << below) {
             let (rows, above) = self.rows[size..].split_at_mut(size);
             rows.copy_from_slice(&above[..size]);
-            let ends = rows.as_flattened().iter().zip(above[size..].as_flattened());
             for (slope, (&low, &high)) in
-                self.slopes[size..].as_flattened_mut().iter_mut().zip(ends)
+                self.slopes[size..].iter_mut().zip(rows.iter().zip(&above[size..]))
             {
                 *slope = high - low;
             }
         }
-        &self.rows[1]
+        &self.rows[self.parts..][..self.parts]
     }
 }

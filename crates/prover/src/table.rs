@@ -1,21 +1,29 @@
 //! The sum-check's table, once it has shrunk enough to be worth keeping.
 
+use ark_ff::AdditiveGroup;
+use shardproof_kernels::Packed;
 use shardproof_verifier::Fr;
 
-use crate::rows::{Bound, PADDING, Row, Rows};
+use crate::program::Program;
+use crate::rows::{Bound, Rows, transpose};
 
 /// The most variables that one pass binds. With more, the last passes could not fill a vector.
 const BOUND_AT_ONCE: usize = 3;
 
 /// Rows, followed by as much padding as the cube needs.
 #[derive(Clone)]
-pub(crate) struct Table(pub Vec<Row>);
+pub(crate) struct Table {
+    pub width: usize,
+    /// One row after another.
+    pub values: Vec<Fr>,
+}
 
 impl Table {
     /// `rows` with the lowest variables bound to `point`.
     pub fn bound(rows: &impl Rows, point: &[Fr]) -> Self {
         let (first, rest) = point.split_at(point.len().min(BOUND_AT_ONCE));
-        let mut table = Self(Bound::new(rows, first).to_vec());
+        let width = rows.width();
+        let mut table = Self { width, values: Bound::new(rows, first).map(&Program::copy(width)) };
         table.bind(rest);
         table
     }
@@ -23,12 +31,29 @@ impl Table {
     /// Binds the lowest variables.
     pub fn bind(&mut self, point: &[Fr]) {
         for part in point.chunks(BOUND_AT_ONCE) {
-            self.0 = Bound::new(&self.0[..], part).to_vec();
+            self.values = Bound::new(self, part).map(&Program::copy(self.width));
         }
     }
 
     /// The first `count` rows.
-    pub fn rows(&self, count: usize) -> Vec<Row> {
-        (0..count).map(|index| *self.0.get(index).unwrap_or(&PADDING)).collect()
+    pub fn rows(&self, count: usize) -> Vec<Fr> {
+        let padded = self.values.iter().copied().chain(std::iter::repeat(Fr::ZERO));
+        padded.take(count * self.width).collect()
+    }
+}
+
+impl Rows for Table {
+    fn count(&self) -> usize {
+        self.values.len() / self.width
+    }
+
+    fn width(&self) -> usize {
+        self.width
+    }
+
+    #[inline(always)]
+    fn load<P: Packed>(&self, first: usize, stride: usize, out: &mut [P]) {
+        let start = |lane| (first + lane * stride) * self.width;
+        transpose(|lane| self.values.get(start(lane)..start(lane) + self.width), out);
     }
 }

@@ -1,7 +1,9 @@
-//! Committing to a wire column with fewer terms than it has rows.
+//! Committing to a column with fewer terms than it has rows.
 //!
-//! A variable that is in several cells of the column is multiplied once, by the sum of their points:
-//! one addition for each repeat, where a term of an MSM takes nearly twenty.
+//! A value that is in several rows is multiplied once, by the sum of their points: one addition for
+//! each repeat, where a term of an MSM takes nearly twenty.
+
+use std::collections::HashMap;
 
 use ark_bn254::G1Projective;
 use ark_ff::{AdditiveGroup, Field};
@@ -10,24 +12,53 @@ use shardproof_verifier::Fr;
 
 use crate::Shard;
 
-/// The group of all cells that hold 1, whatever their variable.
+/// The group of all rows that hold 1.
 const ONES: u32 = 0;
-/// Beyond every group, which leaves out the cells that hold 0.
+/// Beyond every group, which leaves out the rows that hold 0.
 const NO_GROUP: u32 = u32::MAX;
 
-pub(crate) fn commit(shard: &Shard, values: &[Fr], column: usize, bases: &Bases) -> G1Projective {
-    let (mut group_of_variable, mut scalars) = (vec![NO_GROUP; values.len()], vec![Fr::ONE]);
-    let mut group = |cell: u32| {
-        let (group, value) = (&mut group_of_variable[cell as usize], values[cell as usize]);
-        if value == Fr::ONE {
-            return ONES;
+/// One column of a witness's cells. A variable repeats only in a wired one.
+pub(crate) fn commit_cells(
+    shard: &Shard,
+    values: &[Fr],
+    cell: usize,
+    bases: &Bases,
+) -> G1Projective {
+    let column = shard.column(cell).map(|position| (position, values[position]));
+    if cell >= shard.columns.wired {
+        return commit(column, bases, |_, next| next);
+    }
+    let mut groups = vec![NO_GROUP; values.len()];
+    commit(column, bases, |position, next| {
+        groups[position] = groups[position].min(next);
+        groups[position]
+    })
+}
+
+/// A column with few distinct values, as the helper of a lookup into a small table has.
+pub(crate) fn commit_by_value(column: &[Fr], bases: &Bases) -> G1Projective {
+    let mut groups = HashMap::new();
+    commit(column.iter().map(|&value| (value, value)), bases, |value, next| {
+        *groups.entry(value).or_insert(next)
+    })
+}
+
+/// `group` is given a row's key and the next free group. Rows with one key must have one value.
+fn commit<Key>(
+    column: impl Iterator<Item = (Key, Fr)>,
+    bases: &Bases,
+    mut group: impl FnMut(Key, u32) -> u32,
+) -> G1Projective {
+    let mut scalars = vec![Fr::ONE];
+    let place = |(key, value): (Key, Fr)| match value {
+        _ if value == Fr::ONE => ONES,
+        _ if value == Fr::ZERO => NO_GROUP,
+        _ => {
+            let group = group(key, scalars.len() as u32);
+            scalars.extend((group as usize == scalars.len()).then_some(value));
+            group
         }
-        if *group == NO_GROUP && value != Fr::ZERO {
-            *group = scalars.len() as u32;
-            scalars.push(value);
-        }
-        *group
     };
-    let groups: Vec<u32> = shard.rows.iter().map(|row| group(row.cells[column])).collect();
+    let groups: Vec<u32> = column.map(place).collect();
     bases.sum_groups(&groups, scalars.len()).msm(&scalars)
 }

@@ -43,6 +43,11 @@ impl Polynomials {
         &self.0
     }
 
+    /// The position of each node.
+    pub fn ids(&self) -> impl Iterator<Item = NodeId> + use<> {
+        (0..self.0.len() as u16).map(NodeId)
+    }
+
     /// Every polynomial on one row, given the values of constants, fixed columns and cells.
     pub fn evaluate<T: Ring>(
         &self,
@@ -65,9 +70,15 @@ impl Polynomials {
         values
     }
 
-    /// Upper bounds on the degrees, where a fixed column counts as `fixed` and a cell as 1.
-    pub(crate) fn degrees(&self, fixed: usize) -> Values<Degree> {
-        self.evaluate(|_| Degree(0), |_| Degree(fixed), |_| Degree(1))
+    /// Upper bounds on the degrees in the cells alone. Zero means that no cell is read.
+    pub fn degrees_in_cells(&self) -> Values<usize> {
+        self.degrees(0)
+    }
+
+    /// The same, where a fixed column counts as `fixed`.
+    pub(crate) fn degrees(&self, fixed: usize) -> Values<usize> {
+        let degrees = self.evaluate(|_| Degree(0), |_| Degree(fixed), |_| Degree(1));
+        Values(degrees.0.into_iter().map(|degree| degree.0).collect())
     }
 }
 
@@ -91,7 +102,7 @@ impl<T> Index<NodeId> for Values<T> {
 }
 
 #[derive(Clone, Copy)]
-pub(crate) struct Degree(pub usize);
+struct Degree(usize);
 
 impl Add for Degree {
     type Output = Self;

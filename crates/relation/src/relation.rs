@@ -210,8 +210,8 @@ impl Parts {
         if let Some(gate) = self.gates.iter().position(|g| padding[g.polynomial] != Fr::ZERO) {
             return Err(InvalidRelation::FailsOnPadding(gate));
         }
-        let in_cells = self.polynomials.degrees(0);
-        let is_fixed = |node: &NodeId| in_cells[*node].0 == 0;
+        let in_cells = self.polynomials.degrees_in_cells();
+        let is_fixed = |node: &NodeId| in_cells[*node] == 0;
         let selects = |e: &Entry| is_fixed(&e.selector) && padding[e.selector] == Fr::ZERO;
         InvalidRelation::Selector.unless(self.entries().all(selects))?;
         InvalidRelation::Table.unless(match &self.table {
@@ -227,7 +227,7 @@ impl Parts {
     /// An entry's helper is multiplied by its tuple, and the table's selector by a count.
     fn degree(&self) -> usize {
         let degrees = self.polynomials.degrees(1);
-        let of = |node: &NodeId| degrees[*node].0;
+        let of = |node: &NodeId| degrees[*node];
         let entries = self.entries().flat_map(|entry| entry.tuple.iter().chain([&entry.selector]));
         let gates = self.gates.iter().map(|gate| of(&gate.polynomial));
         gates.chain(entries.map(|node| of(node).saturating_add(1))).fold(MIN_DEGREE, usize::max)

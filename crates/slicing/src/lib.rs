@@ -124,7 +124,9 @@ impl Slicer {
 
 fn flaw<E>(error: SliceError) -> Stop<E> {
     Stop::Flawed(match error {
-        SliceError::Unsatisfied { gate } => Flaw::Unsatisfied { gate },
+        SliceError::Unsatisfied(failure) => {
+            Flaw::Unsatisfied { gate: failure.row, reason: Some(failure.to_string()) }
+        }
         SliceError::Input(error) => Flaw::Malformed { reason: error.to_string() },
     })
 }

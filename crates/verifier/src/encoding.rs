@@ -5,6 +5,7 @@ use ark_bn254::{Fq, Fq2};
 use ark_ec::AffineRepr;
 use ark_ec::short_weierstrass::{Affine, SWCurveConfig};
 use ark_ff::{BigInt, PrimeField, Zero};
+use shardproof_relation::InvalidRelation;
 
 use crate::{Fr, G1Affine, G2Affine};
 
@@ -34,11 +35,15 @@ pub enum DecodeError {
     OffCurve,
     #[error("a point is outside the prime-order subgroup")]
     OutsideSubgroup,
-    #[error("not a Shardproof verifying key of version 1")]
+    #[error("not a Shardproof verifying key of version 2")]
     NotAKey,
+    #[error("the relation is invalid: {0}")]
+    Relation(#[from] InvalidRelation),
     #[error("the header's {0} is out of range")]
     Header(&'static str),
-    #[error("no proof for this key is {0} bytes long: it is cut off, too long, or for another key")]
+    #[error(
+        "{0} bytes is not the size of a proof for this key: it is cut off or has trailing bytes"
+    )]
     ProofLength(usize),
     #[error("public input {0} is not a plain decimal number below the order of the BN254 group")]
     PublicInput(usize),

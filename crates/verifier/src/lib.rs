@@ -1,4 +1,4 @@
-//! The Shardproof verifier: keys, proofs, the transcript and the relation of `docs/protocol.md`.
+//! The Shardproof verifier: keys, proofs, the transcript and the checks of `docs/protocol.md`.
 //!
 //! Hostile bytes arrive here, so the code is serial and the lints below keep it from panicking.
 
@@ -20,8 +20,8 @@ mod key;
 pub mod opening;
 mod proof;
 mod public;
-pub mod relation;
 mod solidity;
+mod sum_check;
 mod transcript;
 mod verify;
 
@@ -30,7 +30,8 @@ pub use encoding::DecodeError;
 pub use key::{MAX_LOG_ROWS, VerifyingKey};
 pub use proof::Proof;
 pub use public::{format_public, parse_public};
-pub use relation::{COLUMNS, FIXED, NODES, Wiring, eq, interpolate, public_reads, summand};
+pub use shardproof_relation::{Argument, Layout, Relation, Wiring};
 pub use solidity::solidity_verifier;
+pub use sum_check::{eq, interpolate, public_reads};
 pub use transcript::{TRANSCRIPT_TAG, Transcript};
 pub use verify::{Rejection, VerifiedProof, verify};

@@ -2,7 +2,7 @@
 //! precedes it, so no caller can draw one too early.
 //!
 //! ```text
-//! state       = keccak(tag ‖ key digest ‖ public inputs)
+//! state       = keccak(tag ‖ key digest ‖ number of witnesses ‖ public inputs)
 //! state       = keccak(state ‖ message)
 //! challenge k = keccak(state ‖ k) mod the group's order
 //! ```
@@ -11,10 +11,10 @@ use ark_ff::PrimeField;
 use sha3::{Digest, Keccak256};
 
 use crate::encoding::{Word, integer_word, write_g1, write_scalar};
-use crate::{COLUMNS, Fr, G1Affine, NODES, VerifyingKey, Wiring};
+use crate::{Fr, G1Affine, VerifyingKey, Wiring};
 
 /// The first word hashed, which sets this protocol apart from any other.
-pub const TRANSCRIPT_TAG: Word = *b"shardproof transcript v1\0\0\0\0\0\0\0\0";
+pub const TRANSCRIPT_TAG: Word = *b"shardproof transcript v2\0\0\0\0\0\0\0\0";
 
 /// The hash of a statement and of every message so far.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -24,35 +24,36 @@ pub struct Transcript {
 }
 
 impl Transcript {
-    /// Starts from the whole statement.
-    pub fn new(key: &VerifyingKey, public: &[Fr]) -> Self {
+    /// Starts from the whole statement. `public` has the witnesses' inputs one after another.
+    pub fn new(key: &VerifyingKey, witnesses: usize, public: &[Fr]) -> Self {
         let mut transcript = Self { state: TRANSCRIPT_TAG, log_rows: key.log_rows };
-        let mut statement = key.digest().to_vec();
+        let mut statement =
+            [key.digest(), integer_word(witnesses.try_into().unwrap_or(u64::MAX))].concat();
         public.iter().for_each(|value| write_scalar(&mut statement, value));
         transcript.state = transcript.hash(&statement);
         transcript
     }
 
-    /// Absorbs the wire commitments and draws `β, γ`.
-    pub fn wires(&mut self, wires: &[G1Affine; 3]) -> Wiring {
+    /// Absorbs the wire commitments and draws `β, γ, δ`.
+    pub fn wires(&mut self, wires: &[G1Affine]) -> Wiring {
         self.absorb(wires, write_g1);
-        Wiring { beta: self.challenge(0), gamma: self.challenge(1) }
+        Wiring { beta: self.challenge(0), gamma: self.challenge(1), delta: self.challenge(2) }
     }
 
-    /// Absorbs the helper's commitment and draws `α` and the point `z`.
-    pub fn helper(&mut self, helper: &G1Affine) -> (Fr, Vec<Fr>) {
-        self.absorb(&[*helper], write_g1);
+    /// Absorbs the helpers' commitments and draws `α` and the point `z`.
+    pub fn helpers(&mut self, helpers: &[G1Affine]) -> (Fr, Vec<Fr>) {
+        self.absorb(helpers, write_g1);
         (self.challenge(0), (1..=self.log_rows).map(|index| self.challenge(index)).collect())
     }
 
     /// Absorbs a round polynomial and draws the next coordinate of `r`.
-    pub fn round(&mut self, values: &[Fr; NODES]) -> Fr {
+    pub fn round(&mut self, values: &[Fr]) -> Fr {
         self.absorb(values, write_scalar);
         self.challenge(0)
     }
 
     /// Absorbs the columns' values at `r` and draws `λ`.
-    pub fn evals(&mut self, evals: &[Fr; COLUMNS]) -> Fr {
+    pub fn evals(&mut self, evals: &[Fr]) -> Fr {
         self.absorb(evals, write_scalar);
         self.challenge(0)
     }

@@ -1,10 +1,7 @@
 //! The verifier, step for step as in `docs/protocol.md`.
 
-use ark_ff::Field;
-
 use crate::opening::{mix_commitments, mix_values};
-use crate::relation::{eq, interpolate, public_reads, summand};
-use crate::{Fr, Proof, Transcript, VerifyingKey};
+use crate::{Argument, Fr, Proof, Transcript, VerifyingKey, eq, interpolate, public_reads};
 
 /// A proof that [`verify`] has accepted. Nothing else makes one.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -35,44 +32,43 @@ pub enum Rejection {
     Opening,
 }
 
-/// Checks that `proof` shows the circuit of `key` to be satisfiable with these public inputs.
+/// Checks that `proof` shows the circuit of `key` to be satisfiable with these public inputs:
+/// those of each of the proof's witnesses, one after another.
 pub fn verify(
     key: &VerifyingKey,
     public: &[Fr],
     proof: &Proof,
 ) -> Result<VerifiedProof, Rejection> {
-    if public.len() != key.public_inputs {
-        return Err(Rejection::PublicCount { expected: key.public_inputs, found: public.len() });
-    }
-    if proof.rounds.len() != usize::from(key.log_rows)
-        || !key.opening.fits(key.log_rows, &proof.opening)
-    {
-        return Err(Rejection::Shape { log_rows: key.log_rows });
+    let layout = proof.layout(key).ok_or(Rejection::Shape { log_rows: key.log_rows })?;
+    let expected = key.public_inputs.saturating_mul(layout.witnesses());
+    if public.len() != expected {
+        return Err(Rejection::PublicCount { expected, found: public.len() });
     }
 
-    let mut transcript = Transcript::new(key, public);
+    let mut transcript = Transcript::new(key, layout.witnesses(), public);
     let wiring = transcript.wires(&proof.wires);
-    let (alpha, z) = transcript.helper(&proof.helper);
+    let (alpha, z) = transcript.helpers(&proof.helpers);
+    let argument = Argument { relation: &key.relation, layout, wiring, alpha };
 
     // The verifier computes the sum itself: the prover is never asked what it should be.
-    let reads = public_reads(&wiring, public).ok_or(Rejection::ZeroDenominator)?;
-    let mut claim = -(alpha.square() * reads);
+    let reads =
+        public_reads(&wiring, public, key.public_inputs).ok_or(Rejection::ZeroDenominator)?;
+    let mut claim = -(argument.balance_weight() * reads);
     let mut point = Vec::new();
     for (round, values) in proof.rounds.iter().enumerate() {
-        let [at_zero, at_one, ..] = *values;
-        if at_zero + at_one != claim {
+        if values.iter().take(2).sum::<Fr>() != claim {
             return Err(Rejection::Round(round));
         }
         let r = transcript.round(values);
         claim = interpolate(values, r);
         point.push(r);
     }
-    if summand(&proof.evals, eq(&z, &point), &wiring, alpha) != claim {
+    if argument.summand(&proof.evals, eq(&z, &point)) != claim {
         return Err(Rejection::Relation);
     }
 
     let lambda = transcript.evals(&proof.evals);
-    let commitments = [key.fixed.as_slice(), &proof.wires, &[proof.helper]].concat();
+    let commitments = [key.fixed.as_slice(), &proof.wires, &proof.helpers].concat();
     let commitment = mix_commitments(&commitments, lambda);
     let value = mix_values(&proof.evals, lambda);
     if !key.opening.opens(transcript, commitment, value, &point, &proof.opening) {

@@ -1,12 +1,13 @@
 //! The laws of a codec, for all that a verifier reads.
 
 use shardproof_laws::Codec;
-use shardproof_laws::proptest::{array::uniform, collection::vec, prelude::*};
+use shardproof_laws::proptest::{collection::vec, prelude::*};
 use shardproof_laws::values::{point, scalar};
 use shardproof_verifier::encoding::{Reader, integer_word, write_g1, write_g2, write_scalar};
 use shardproof_verifier::opening::{Opening, OpeningKey};
 use shardproof_verifier::{
-    DecodeError, Fr, G1Affine, MAX_LOG_ROWS, Proof, VerifyingKey, format_public, parse_public,
+    DecodeError, Fr, G1Affine, MAX_LOG_ROWS, Proof, Relation, VerifyingKey, format_public,
+    parse_public,
 };
 
 fn alone<T: std::fmt::Debug + PartialEq + 'static>(
@@ -35,11 +36,12 @@ fn integers_scalars_and_points() {
 
 #[test]
 fn verifying_keys() {
-    let keys = (any::<u32>(), any::<bool>(), uniform(point()), vec(point(), 0..3)).prop_map(
+    let keys = (any::<u32>(), any::<bool>(), vec(point(), 11), vec(point(), 0..3)).prop_map(
         |(inputs, insecure, fixed, tau)| VerifyingKey {
             log_rows: tau.len() as u8,
             public_inputs: inputs as usize,
             insecure,
+            relation: Relation::plain(),
             fixed,
             opening: OpeningKey::Pst(tau),
         },
@@ -50,18 +52,20 @@ fn verifying_keys() {
 
 #[test]
 fn proofs() {
-    let variables = vec((uniform(scalar()), point::<G1Affine>()), 0..=usize::from(MAX_LOG_ROWS));
-    let proofs = (uniform(point()), point(), uniform(scalar()), variables).prop_map(
-        |(wires, helper, evals, variables)| {
-            let (rounds, opening) = variables.into_iter().unzip();
-            Proof { wires, helper, rounds, evals, opening: Opening::Pst(opening) }
-        },
-    );
+    let proofs = (1..4usize).prop_flat_map(|witnesses| {
+        let variables = vec((vec(scalar(), 6), point::<G1Affine>()), 0..=usize::from(MAX_LOG_ROWS));
+        (vec(point(), 3 * witnesses), vec(point(), 1), vec(scalar(), 12 + 3 * witnesses), variables)
+    });
+    let proofs = proofs.prop_map(|(wires, helpers, evals, variables)| {
+        let (rounds, opening) = variables.into_iter().unzip();
+        Proof { wires, helpers, rounds, evals, opening: Opening::Pst(opening) }
+    });
     let decode = |Proof { rounds, .. }: &Proof, bytes: &[u8]| {
         let key = VerifyingKey {
             log_rows: rounds.len() as u8,
             public_inputs: 0,
             insecure: true,
+            relation: Relation::plain(),
             fixed: Default::default(),
             opening: OpeningKey::Pst(vec![Default::default(); rounds.len()]),
         };

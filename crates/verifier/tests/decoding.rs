@@ -5,14 +5,21 @@ use ark_ec::AffineRepr;
 use ark_ff::PrimeField;
 use shardproof_verifier::opening::OpeningKey;
 use shardproof_verifier::{
-    DecodeError, FIXED, Fr, G1Affine, G2Affine, VerifyingKey, format_public, parse_public,
+    DecodeError, Fr, G1Affine, G2Affine, VerifyingKey, format_public, parse_public,
 };
 
 fn key() -> VerifyingKey {
-    let mut fixed = [G1Affine::generator(); FIXED];
+    let mut fixed = vec![G1Affine::generator(); 11];
     fixed[4] = G1Affine::identity();
     let opening = OpeningKey::Pst(vec![G2Affine::generator(), -G2Affine::generator()]);
-    VerifyingKey { log_rows: 2, public_inputs: 3, insecure: true, fixed, opening }
+    VerifyingKey {
+        log_rows: 2,
+        public_inputs: 3,
+        insecure: true,
+        relation: shardproof_verifier::Relation::plain(),
+        fixed,
+        opening,
+    }
 }
 
 #[test]
@@ -45,7 +52,7 @@ fn a_header_that_lies_is_refused() {
         bytes[offset] = byte;
         VerifyingKey::from_bytes(&bytes).err()
     };
-    assert_eq!(with(26, b'2'), Some(DecodeError::NotAKey));
+    assert_eq!(with(26, b'1'), Some(DecodeError::NotAKey));
     assert_eq!(with(63, 3), Some(DecodeError::Truncated));
     assert_eq!(with(63, 33), Some(DecodeError::Header("number of rows")));
     assert_eq!(with(91, 1), Some(DecodeError::Header("number of public inputs")));

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use shardproof_circuit::Digest;
 use shardproof_protocol::{Id, Identity, JobName, Judge, Order, Reply, Report, Request, Source};
 use shardproof_prover::Query;
-use shardproof_prover::fixture::{Fixture, inputs};
+use shardproof_prover::fixture::Fixture;
 
 pub use crate::shell::dial::{Dialer, Line, read_authorities};
 use crate::{Action, Core, Event, Item, Limits, Logic, Task};
@@ -21,7 +21,7 @@ pub fn core(seed: u8, limits: Limits) -> Core {
 }
 
 pub fn request(cut: &Fixture, chunk: u32, query: Query) -> Request {
-    let inputs = inputs(cut.inputs(chunk).map(|(_, bytes)| Digest::of(bytes)));
+    let inputs = cut.named_inputs(chunk);
     let job = JobName { tenant: "tollgate".into(), batch: 7, run: RUN };
     Request { job, scheme: cut.key.scheme(), place: cut.key.place(chunk), inputs, query }
 }
@@ -37,7 +37,12 @@ pub struct Store(pub BTreeMap<Digest, Bytes>);
 
 impl Store {
     pub fn of(cut: &Fixture) -> Self {
-        let inputs = cut.shards.iter().chain(&cut.bases).chain(&cut.slices);
+        let inputs = cut
+            .shards
+            .iter()
+            .chain(&cut.bases)
+            .chain(&cut.slices)
+            .chain(cut.more_slices.iter().flatten());
         Self(inputs.map(|bytes| (Digest::of(bytes), bytes.clone().into())).collect())
     }
 

@@ -21,7 +21,7 @@ fn wires(chunk: u32) -> Request {
 }
 
 fn table(chunk: u32) -> Request {
-    let wiring = Wiring { beta: 3.into(), gamma: 5.into() };
+    let wiring = Wiring { beta: 3.into(), gamma: 5.into(), delta: 7.into() };
     request(&CUT, chunk, Query::Table { wiring, r: Vec::new() })
 }
 

@@ -39,9 +39,11 @@ fn try_to_frame(worker: &mut Harness<Core>, request: &Request) -> Answer {
     let [reply] = &worker.ask(request)[..] else { panic!("no single reply to {request:?}") };
     let evidence = accuse(&worker.store, request, reply);
     assert_eq!(evidence.verify(), Err(Acquittal::Truthful), "{request:?}");
-    let [shard, basis, slice] = digests(request).map(|digest| &worker.store.0[&digest]);
+    let inputs: Vec<_> =
+        request.inputs.iter().map(|input| &worker.store.0[&input.digest][..]).collect();
+    let [shard, basis, slices @ ..] = &inputs[..] else { unreachable!() };
     let specified =
-        replay(request.scheme, request.place, shard, slice, Some(basis), &request.query);
+        replay(request.scheme, request.place, shard, slices, Some(basis), &request.query);
     assert_eq!(specified.to_bytes(), *reply.answer());
     specified
 }
@@ -126,9 +128,19 @@ fn a_list_that_no_chunk_has_is_no_request() {
         let list: Vec<_> = kinds.iter().flat_map(|&kind| [kind; 33]).collect();
         Request::from_bytes(&[head, &[kinds.len() as u8], &list, &query].concat()).is_ok()
     };
-    assert!(decodes(&[0, 1, 2]));
-    for kinds in [&[][..], &[0, 2], &[0, 2, 1], &[0, 0, 1, 2], &[0, 1, 2, 2], &[0, 1, 3], &[2; 255]]
-    {
+    let slices = |count| [&[0, 1][..], &vec![2; count]].concat();
+    assert!([1, 2, 64].into_iter().all(|count| decodes(&slices(count))));
+    for kinds in [
+        &[][..],
+        &[0, 2],
+        &[0, 2, 1],
+        &[0, 0, 1, 2],
+        &slices(0),
+        &slices(65),
+        &[0, 2, 1, 2],
+        &[0, 1, 3],
+        &[2; 255],
+    ] {
         assert!(!decodes(kinds), "{kinds:?}");
     }
 }
@@ -203,11 +215,44 @@ fn a_coordinator_cannot_poison_the_caches() {
     }
 }
 
+/// On warm caches: witnesses reordered, left out, repeated or damaged, and a damaged relation.
+#[test]
+fn nobody_can_frame_with_lookups_or_several_witnesses() {
+    let cut = shardproof_prover::fixture::custom::cut(12, 3, 3);
+    let (_, history) = cut.attempt(Schedule(vec![1, 1]), |_, _, _| ());
+    let mut worker = Harness::new(core(1, ROOMY), Store::of(&cut));
+    // This chunk has lookups, and the start of the table.
+    let (base, slices) = (request(&cut, 1, Query::Wires), cut.slices_of(1));
+    let [a, b, c] = [0, 1, 2].map(|witness| worker.store.add(slices[witness].to_vec()));
+    let mut lists =
+        vec![vec![a, b, c], vec![b, a, c], vec![a, b], vec![a], vec![c, c, c], vec![a; 64]];
+    let damaged =
+        (8..slices[2].len()).step_by(3).map(|at| worker.store.add(flipped(slices[2], at)));
+    lists.extend(damaged.map(|slice| vec![a, b, slice]));
+    let mut all: Vec<_> = lists.into_iter().map(|slices| cut.key.inputs(1, slices)).collect();
+    for at in (41..40 + cut.key.verifying.relation.to_bytes().len()).step_by(2) {
+        let mut list = base.inputs.to_vec();
+        list[0].digest = worker.store.add(flipped(&cut.shards[1], at));
+        all.extend(shardproof_prover::Inputs::new(list));
+    }
+    let (mut answered, mut refused) = (0, 0);
+    for (query, _) in history.iter().rev() {
+        for inputs in &all {
+            let asked = Request { inputs: inputs.clone(), query: query.clone(), ..base.clone() };
+            match try_to_frame(&mut worker, &asked) {
+                Answer::Refusal(_) => refused += 1,
+                _ => answered += 1,
+            }
+        }
+    }
+    assert!(answered > 100 && refused > 100, "{answered} answered, {refused} refused");
+}
+
 #[test]
 fn degenerate_challenges_and_impossible_places_have_one_answer() {
     let mut worker = honest();
     for value in [0, 1, -1].map(Fr::from) {
-        let wiring = Wiring { beta: value, gamma: value };
+        let wiring = Wiring { beta: value, gamma: value, delta: value };
         for length in [0, 1, 3, 4, 32] {
             let (r, z) = (vec![value; length], vec![value; 5]);
             let rounds =
@@ -237,7 +282,8 @@ fn degenerate_challenges_and_impossible_places_have_one_answer() {
 fn a_tenant_cannot_frame_with_a_bad_witness_or_bad_keys() {
     let cut = Fixture::generated(Kind::Bits, 256, 0, 5);
     let mut worker = Harness::new(core(1, ROOMY), Store::of(&cut));
-    let helper = Query::Helper { wiring: Wiring { beta: 0.into(), gamma: 0.into() } };
+    let helper =
+        Query::Helper { wiring: Wiring { beta: 0.into(), gamma: 0.into(), delta: 0.into() } };
     let mut refusals = Vec::new();
     for chunk in 0..cut.slices.len() {
         for (input, bytes) in [&cut.shards, &cut.bases, &cut.slices].into_iter().enumerate() {
@@ -254,9 +300,13 @@ fn a_tenant_cannot_frame_with_a_bad_witness_or_bad_keys() {
         }
     }
     use Refusal::*;
-    for met in
-        [Unsatisfied { row: 0 }, ZeroDenominator, MalformedShard, MalformedSlice, MalformedBasis]
-    {
+    for met in [
+        Unsatisfied { witness: 0, row: 0 },
+        ZeroDenominator,
+        MalformedShard,
+        MalformedSlice,
+        MalformedBasis,
+    ] {
         assert!(refusals.contains(&std::mem::discriminant(&met)), "never tried: {met}");
     }
 }

@@ -3,7 +3,7 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, ensure};
 use serde_json::json;
 use shardproof_circuit::Witness;
-use shardproof_prover::{Keys, Schedule, Scheme, SliceError};
+use shardproof_prover::{Keys, ProveError, Proved, Schedule, Scheme, SliceError, narrowed};
 use shardproof_verifier::format_public;
 
 use crate::output::{Outcome, Output};
@@ -12,23 +12,23 @@ use crate::{files, progress, size};
 /// Small enough for every thread to hold a chunk, and large enough for an MSM to be efficient.
 const DEFAULT_LOG_CHUNK: u8 = 16;
 
-/// Prove one witness on this machine.
+/// Prove one witness, or several in one proof, on this machine.
 #[derive(clap::Args)]
 pub struct Args {
     /// The folder that keygen wrote.
     #[arg(long)]
     keys: PathBuf,
-    /// A .wtns file.
-    #[arg(long)]
-    witness: PathBuf,
+    /// A .wtns file. Give up to 64, in the order of their statements.
+    #[arg(long, required = true)]
+    witness: Vec<PathBuf>,
     /// A power of two. More chunks take less memory, and give the same proof.
-    /// [default: chunks of 2^16 rows]
+    /// [default: chunks of 2^16 rows, and fewer if they are wide]
     #[arg(long, value_parser = size::parse::<u64>)]
     chunks: Option<u64>,
     /// Where to write the proof.
     #[arg(long)]
     proof: PathBuf,
-    /// Where to write the public inputs.
+    /// Where to write the public inputs: with several witnesses, an array for each.
     #[arg(long)]
     public: PathBuf,
 }
@@ -37,40 +37,54 @@ pub fn run(args: Args, output: Output) -> Result<Outcome> {
     ensure!(args.chunks.is_none_or(u64::is_power_of_two), "--chunks must be a power of two");
     let keys = Keys::open(&args.keys)
         .with_context(|| format!("cannot read the keys in {}", args.keys.display()))?;
-    let witness = Witness::open(&args.witness)
-        .with_context(|| format!("cannot read {}", args.witness.display()))?;
-    let log_rows = keys.verifying.log_rows;
-    let log_chunk = match args.chunks {
-        Some(chunks) => log_rows.saturating_sub(chunks.ilog2() as u8),
-        None => log_rows.min(DEFAULT_LOG_CHUNK),
+    let open = |path: &PathBuf| {
+        Witness::open(path).with_context(|| format!("cannot read {}", path.display()))
     };
-    let schedule = Schedule::few_barriers(log_chunk);
+    let witnesses = args.witness.iter().map(open).collect::<Result<Vec<_>>>()?;
+    let (layout, largest) = keys.layout(witnesses.len())?;
+    let log_chunk = largest.min(match args.chunks {
+        Some(chunks) => keys.verifying.log_rows.saturating_sub(chunks.ilog2() as u8),
+        None => narrowed(DEFAULT_LOG_CHUNK, layout),
+    });
+    let schedule = Schedule::few_barriers(log_chunk, layout);
     let chunks = keys.circuit.gates().div_ceil(1 << log_chunk);
     let barriers = schedule.barriers(Scheme::of(&keys.verifying.opening));
     let bar = progress::bar("proving", chunks * (1 + barriers as u64));
-    let proved = keys.prove(&witness, log_chunk, schedule, |steps| bar.inc(steps));
+    let proved = keys.prove(&witnesses, log_chunk, schedule, |steps| bar.inc(steps));
     drop(bar);
 
-    let proof = match proved {
-        Ok(verified) => verified.proof().to_bytes(),
-        Err(failure @ SliceError::Unsatisfied { gate }) => {
-            let constraint = keys.circuit.source_constraint(gate)?;
+    let Proved { verified, public, slice_bytes } = match proved {
+        Ok(proved) => proved,
+        Err(ProveError::Witness { number, error }) => {
+            let path = args.witness[number].display();
+            let SliceError::Unsatisfied(failure) = &error else {
+                return Err(error).context(format!("cannot prove {path}"));
+            };
+            let (gate, constraint) = (failure.row, keys.circuit.source_constraint(failure.row)?);
             let source = constraint.map(|number| format!(", which comes from constraint {number}"));
+            let which = if witnesses.len() > 1 {
+                format!("witness {number} ({path})")
+            } else {
+                "the witness".into()
+            };
+            let reason = failure.to_string();
             return output.no(
-                json!({ "satisfied": false, "gate": gate, "constraint": constraint }),
-                format_args!("{failure}{}", source.unwrap_or_default()),
+                json!({ "satisfied": false, "witness": number, "gate": gate, "constraint": constraint, "reason": reason }),
+                format_args!("{which} does not satisfy gate {gate}{}: {reason}", source.unwrap_or_default()),
             );
         }
-        Err(SliceError::Input(error)) => {
-            return Err(error).context(format!("cannot prove {}", args.witness.display()));
-        }
+        Err(ProveError::Other(error)) => return Err(error).context("cannot prove"),
     };
-    let public = format_public(&witness.public(keys.circuit.public_inputs())?);
+    let proof = verified.proof().to_bytes();
+    let public = match &public.iter().map(|own| format_public(own)).collect::<Vec<_>>()[..] {
+        [only] => json!(only),
+        several => json!(several),
+    };
     for (path, bytes) in [(&args.public, &serde_json::to_vec(&public)?), (&args.proof, &proof)] {
         files::write(path, bytes)?;
     }
     output.yes(
-        json!({ "satisfied": true, "chunks": chunks, "proof_bytes": proof.len() }),
+        json!({ "satisfied": true, "chunks": chunks, "proof_bytes": proof.len(), "slice_bytes": slice_bytes }),
         format_args!("wrote a proof of {} bytes to {}", proof.len(), args.proof.display()),
     )
 }

@@ -1,6 +1,6 @@
 use std::path::PathBuf;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use serde_json::json;
 use shardproof_verifier::{Rejection, verify};
 
@@ -16,7 +16,8 @@ pub struct Args {
     /// The proof.
     #[arg(long)]
     proof: PathBuf,
-    /// The public inputs: a JSON array of decimal strings, as snarkjs writes it.
+    /// The public inputs: a JSON array of decimal strings, as snarkjs writes it. With several
+    /// witnesses, an array of those.
     #[arg(long)]
     public: PathBuf,
 }
@@ -25,7 +26,16 @@ pub fn run(args: Args, output: Output) -> Result<Outcome> {
     let key = read_key(&args.key)?;
     let proof = read_proof(&key, &args.proof)?;
     let public = read_public(&args.public)?;
-    match verify(&key, &public, &proof) {
+    let witnesses = proof.layout(&key).map_or(0, |layout| layout.witnesses());
+    ensure!(
+        public.len() == witnesses,
+        "the proof is about {witnesses} witnesses, but there are public inputs for {}",
+        public.len()
+    );
+    if let Some(own) = public.iter().find(|own| own.len() != key.public_inputs) {
+        return Err(Rejection::PublicCount { expected: key.public_inputs, found: own.len() }.into());
+    }
+    match verify(&key, &public.concat(), &proof) {
         Ok(_) => {
             if key.insecure {
                 tracing::warn!("the key's setup is insecure: its seed lets anyone forge proofs");

@@ -111,10 +111,13 @@ pub(crate) fn add_variable(opening: &mut Opening) {
     }
 }
 
-/// A column as a multilinear polynomial.
+/// A column as a multilinear polynomial. It goes on with zeros as far as need be.
 pub fn evaluate(column: &[Fr], point: &[Fr]) -> Fr {
     let bind = |values: Vec<Fr>, r: &Fr| {
-        values.as_chunks().0.iter().map(|[low, high]| *low + *r * (high - low)).collect()
+        values
+            .chunks(2)
+            .map(|pair| pair[0] + *r * (pair.get(1).unwrap_or(&Fr::ZERO) - &pair[0]))
+            .collect()
     };
     point.iter().fold(column.to_vec(), bind)[0]
 }

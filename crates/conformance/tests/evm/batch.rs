@@ -32,7 +32,8 @@ fn send(chain: &mut Chain, verifier: Address, call: &verifyAllCall) -> (bool, u6
 }
 
 fn instance(scheme: Scheme, old_state: u64) -> Instance {
-    Instance::new(scheme, &circuits::transition(Fr::from(old_state)))
+    let (circuit, witness) = circuits::transition(Fr::from(old_state));
+    Instance::new(scheme, &circuit, &[witness])
 }
 
 #[test]

@@ -65,7 +65,7 @@ fn batches_are_accepted_only_in_order_and_from_the_last_root() {
 
 #[test]
 fn a_batch_of_2_to_the_25_gates_is_posted_within_the_gas_budget() {
-    let (mut chain, case) = (Chain::new(), vectors::read("rollup-2-25"));
+    let (mut chain, case) = (Chain::new(), vectors::read("padded-2-25"));
     let rollup = deploy(&mut chain, &case);
     let call = postCall { batch: U256::ZERO, newRoot: root(&case, 1), proof: case.proof.into() };
     let result = chain.send(rollup, call.abi_encode(), PLENTY);

@@ -9,9 +9,9 @@ use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use bytes::Bytes;
-use shardproof_circuit::{Circuit, Digest, Error};
+use shardproof_circuit::{Circuit, Digest, Error, Relation};
 use shardproof_protocol::api::{ApiError, CircuitInfo, ErrorCode, Registration};
-use shardproof_prover::{CutKey, Scheme, Setup, cut_keys};
+use shardproof_prover::{CutKey, Scheme, Setup, cut_keys, narrowed};
 use shardproof_slicing::blocking;
 use tokio::runtime::Handle;
 use tokio::sync::watch;
@@ -187,7 +187,13 @@ impl Registrar {
     async fn add(self: &Arc<Self>, order: &Order, spool: &Spool) -> Result<(), ApiError> {
         let leader = self.node.leader()?;
         // Its size is not known until its turn, but even the least may be too much.
-        leader.may_add_circuit(&order.tenant, order.id, 1).await?;
+        leader
+            .may_add_circuit(
+                &order.tenant,
+                order.id,
+                CutKey::max_key_bytes(&Relation::plain(), 1, 1),
+            )
+            .await?;
         // Having sent the same file, this tenant learns no secret from another's keys.
         let (key, _turn) = match self.sound_key(&leader, order.id).await? {
             Some(key) => (key, None),
@@ -227,21 +233,29 @@ impl Registrar {
                  make their hash public instead"
             )));
         }
-        leader.may_add_circuit(&order.tenant, order.id, circuit.gates()).await?;
+        let layout = circuit.relation().alone();
         // Witnesses are sliced for one cut, so keys that are made again must be the very same.
         let (earlier, _) = leader.known_circuit(order.id).await?;
         let setup = self.setups.choose(earlier.map(|cut| cut.scheme).or(order.scheme))?.clone();
         let log_chunk = match (earlier, order.chunk_size) {
             (Some(cut), _) => cut.log_chunk,
             (None, Some(size)) => size.ilog2() as u8,
-            (None, None) => leader.chunk_size_for(circuit.gates()).await?,
+            (None, None) => narrowed(leader.chunk_size_for(circuit.gates()).await?, layout),
         };
+        let largest = narrowed(MAX_LOG_CHUNK, layout);
+        if log_chunk > largest {
+            return Err(bad_request(format!(
+                "with rows so wide, a chunk size is at most 2^{largest}"
+            )));
+        }
         let chunks = circuit.gates().div_ceil(1 << log_chunk);
         if chunks > MAX_CHUNKS {
             return Err(bad_request(format!(
                 "that makes {chunks} chunks, and the limit is {MAX_CHUNKS}"
             )));
         }
+        let key_bytes = CutKey::max_key_bytes(circuit.relation(), circuit.gates(), chunks);
+        leader.may_add_circuit(&order.tenant, order.id, key_bytes).await?;
         let (registrar, order, runtime) = (self.clone(), order.clone(), Handle::current());
         let cut = move || {
             registrar.cut(&order, &setup, &circuit, log_chunk, |blob, bytes| {

@@ -103,19 +103,21 @@ impl Intake {
     }
 }
 
+/// What is kept of a tenant's own words.
+fn printable(reason: &str) -> String {
+    reason.chars().filter(|c| !c.is_control()).take(MAX_REASON_CHARS).collect()
+}
+
 async fn explain(upload: &Upload, flaw: Flaw) -> Result<FailureRecord, ApiError> {
     Ok(match flaw {
-        Flaw::Unsatisfied { gate } => {
+        Flaw::Unsatisfied { gate, reason } => {
             let constraint = sources::constraint(&upload.blobs, upload.circuit, gate).await?;
             let source = constraint.map(|number| format!(", from constraint {number} of the R1CS"));
-            let reason =
-                format!("the witness does not satisfy gate {gate}{}", source.unwrap_or_default());
+            let detail = reason.map(|reason| format!(": {}", printable(&reason)));
+            let (source, detail) = (source.unwrap_or_default(), detail.unwrap_or_default());
+            let reason = format!("the witness does not satisfy gate {gate}{source}{detail}");
             Cause::UnsatisfiedWitness.with(reason)
         }
-        Flaw::Malformed { reason } => {
-            let reason: String =
-                reason.chars().filter(|c| !c.is_control()).take(MAX_REASON_CHARS).collect();
-            Cause::MalformedWitness.with(reason)
-        }
+        Flaw::Malformed { reason } => Cause::MalformedWitness.with(printable(&reason)),
     })
 }

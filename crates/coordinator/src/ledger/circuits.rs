@@ -28,7 +28,7 @@ impl Ledger {
         cut: Digest,
         key: Arc<CutKey>,
     ) -> Result<(), ApiError> {
-        self.may_add_circuit(tenant, circuit, key.gates)?;
+        self.may_add_circuit(tenant, circuit, key.max_bytes())?;
         let (cut, key) = self.circuits.entry(circuit).or_insert((cut, key)).clone();
         let record = Cut { key: cut, scheme: key.scheme(), log_chunk: key.log_chunk };
         self.tenant(tenant).circuits.insert(circuit, record);

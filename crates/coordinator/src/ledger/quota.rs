@@ -7,7 +7,6 @@ use std::collections::BTreeSet;
 
 use shardproof_circuit::Digest;
 use shardproof_protocol::api::{ApiError, ErrorCode};
-use shardproof_prover::CutKey;
 
 use super::Ledger;
 use crate::{records::JobRecord, time::SECOND};
@@ -25,7 +24,7 @@ impl Ledger {
         &mut self,
         tenant: &str,
         circuit: Digest,
-        gates: u64,
+        key_bytes: u64,
     ) -> Result<(), ApiError> {
         let circuits = &self.tenant(tenant).circuits;
         if circuits.contains_key(&circuit) {
@@ -35,8 +34,7 @@ impl Ledger {
             let message = format!("a tenant may register {CIRCUITS_PER_TENANT} circuits");
             return Err(ApiError::new(ErrorCode::Forbidden, message));
         }
-        let bytes = CutKey::max_key_bytes(gates);
-        self.check_storage(tenant, "this circuit's keys", bytes, ErrorCode::Forbidden)
+        self.check_storage(tenant, "this circuit's keys", key_bytes, ErrorCode::Forbidden)
     }
 
     pub(super) fn check_window(&self, tenant: &str, batch: u64) -> Result<(), ApiError> {
@@ -122,8 +120,7 @@ impl Ledger {
         let kept = self.tenants[tenant].unpublished().filter(|(_, job)| job.has_witness());
         let uploads = self.uploads_of(tenant).into_iter().map(|(_, upload)| upload.statement);
         let witnesses = uploads.chain(kept.filter_map(|(_, job)| job.statement));
-        let keys =
-            self.circuits(tenant).into_iter().map(|(_, key)| CutKey::max_key_bytes(key.gates));
+        let keys = self.circuits(tenant).into_iter().map(|(_, key)| key.max_bytes());
         keys.chain(witnesses.map(|statement| self.witness_bytes(statement.circuit))).sum()
     }
 

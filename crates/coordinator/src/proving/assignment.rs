@@ -69,7 +69,7 @@ impl Assignment {
 
     pub fn request(&self, chunk: u32, query: Query) -> Request {
         let (job, scheme, place) = (self.job.clone(), self.key.scheme(), self.key.place(chunk));
-        let inputs = self.key.inputs(chunk, self.slice(chunk).digest);
+        let inputs = self.key.inputs(chunk, [self.slice(chunk).digest]);
         Request { job, scheme, place, inputs, query }
     }
 

@@ -102,7 +102,9 @@ impl Proving {
         };
         let (place, query) = (assignment.key.place(chunk), barrier.combiner.query());
         let is_doubtful = outlook == Outlook::InputsUnavailable
-            || replies.first().is_some_and(|first| !Answer::is_share(place, query, first.answer()))
+            || replies.first().is_some_and(|first| {
+                !Answer::is_share(place, barrier.combiner.layout(), query, first.answer())
+            })
             || replies.windows(2).any(|pair| pair[0].answer() != pair[1].answer());
         late.retain(|&worker| replies.iter().all(|reply| reply.worker() != worker));
         *settled = Settled { replies, recomputed: None, hedged: !late.is_empty(), late };

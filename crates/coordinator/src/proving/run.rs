@@ -55,7 +55,7 @@ fn last_signers(passed: &[Passed]) -> BTreeSet<Address> {
 impl Proving {
     /// The first barrier has no challenge, so it can run while the witness is still arriving.
     pub fn start_early(&mut self, spec: RunSpec, public: Vec<Fr>) {
-        let plan = Plan::new(&spec.key, self.rules.grouping);
+        let plan = Plan::new(&spec.key, 1, self.rules.grouping);
         let slices = vec![None; spec.key.chunks.len()];
         let (id, assignment) = (spec.job.run, Assignment { spec, public, plan, slices });
         let combiner = assignment.combiner();
@@ -73,7 +73,7 @@ impl Proving {
     /// Returns what must be committed with the job's own record.
     pub fn start(&mut self, spec: RunSpec, manifest: Stored) -> Write {
         let record =
-            RunRecord::new(&spec, manifest.clone(), &Plan::new(&spec.key, self.rules.grouping));
+            RunRecord::new(&spec, manifest.clone(), &Plan::new(&spec.key, 1, self.rules.grouping));
         let write = put(key::run(spec.job.run), &record);
         self.journals.insert(spec.job.run, Journal { record, entries: Vec::new() });
         self.take_over(spec, manifest);

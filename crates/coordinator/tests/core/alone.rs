@@ -62,9 +62,10 @@ fn the_scheduler_gives_replicas_to_other_workers_and_reads_no_answer() {
     let barriers = vec![BarrierCost { name: "any", estimate: SECOND, heavy: true }];
     scheduler.at(SECOND).add_run(Workload { job: job(), keys, chunk_rows: 64, barriers }, true);
     scheduler.open_barrier(run, Opening { replicas: 2, ..Opening::default() });
-    let plan = Plan::new(&cut.key, Grouping::One);
+    let plan = Plan::new(&cut.key, 1, Grouping::One);
     let query = Combiner::new(cut.key.clone(), cut.public.clone(), &plan).query().clone();
-    let (scheme, place, inputs) = (cut.key.scheme(), cut.key.place(0), cut.key.inputs(0, CIRCUIT));
+    let (scheme, place, inputs) =
+        (cut.key.scheme(), cut.key.place(0), cut.key.inputs(0, [CIRCUIT]));
     let request = Arc::new(Request { job: job(), scheme, place, inputs, query });
     let digest = request.digest();
     scheduler.ask(run, 0, ChunkRequest { request, digest, reads: Vec::new() });

@@ -24,10 +24,10 @@ fn worker(number: u8) -> Address {
 fn requests() -> (Workload, Vec<Arc<Request>>) {
     let cut = Fixture::generated(Kind::Random, 16 * u64::from(CHUNKS), 0, 4);
     let job = JobName { tenant: "tenant".into(), batch: 0, run: RUN };
-    let plan = Plan::new(&cut.key, Grouping::One);
+    let plan = Plan::new(&cut.key, 1, Grouping::One);
     let query = Combiner::new(cut.key.clone(), cut.public.clone(), &plan).query().clone();
     let request = |chunk| {
-        let (place, inputs) = (cut.key.place(chunk), cut.key.inputs(chunk, CIRCUIT));
+        let (place, inputs) = (cut.key.place(chunk), cut.key.inputs(chunk, [CIRCUIT]));
         let (job, scheme, query) = (job.clone(), cut.key.scheme(), query.clone());
         Arc::new(Request { job, scheme, place, inputs, query })
     };

@@ -77,7 +77,7 @@ impl Hand {
 
     fn answer(&mut self, core: &mut Core) {
         let Some(request) = self.queue.pop_front() else { return };
-        let answer = Answer::Wires(Default::default()).to_bytes().into();
+        let answer = Answer::Wires(vec![Default::default(); 3]).to_bytes().into();
         let reply = Reply::sign(&self.identity, request, answer);
         core.scheduler(|s| {
             s.report(self.session, Report::Reply(reply, Duration::from_micros(self.claim)))

@@ -29,7 +29,14 @@ fn by_default_a_full_queue_of_the_largest_witnesses_fits() {
     for batch in 0..Limits::default().queue_limit as u64 {
         submit(&mut core, &cut, batch);
     }
-    core.ledger(|l| l.may_add_circuit("tenant", Digest([2; 32]), 1 << 25)).unwrap();
+    core.ledger(|l| {
+        l.may_add_circuit(
+            "tenant",
+            Digest([2; 32]),
+            CutKey::max_key_bytes(&shardproof_verifier::Relation::plain(), 1 << 25, 256),
+        )
+    })
+    .unwrap();
 }
 
 #[test]

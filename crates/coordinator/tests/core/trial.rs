@@ -207,7 +207,7 @@ impl Trial {
             Says::OtherWitness => (&self.cuts[1], request.place.chunk),
             Says::Malformed | Says::Nothing => return "malformed".into(),
         };
-        let inputs = cut.key.inputs(chunk, Digest::of(&cut.slices[chunk as usize]));
+        let inputs = cut.key.inputs(chunk, [Digest::of(&cut.slices[chunk as usize])]);
         let request = Request { place: cut.key.place(chunk), inputs, ..request.clone() };
         let blobs = [&cut.shards, &cut.bases, &cut.slices].into_iter().flatten();
         let read = |digest| Some(blobs.clone().find(|b| Digest::of(b) == digest)?.clone().into());

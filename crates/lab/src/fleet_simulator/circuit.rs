@@ -51,8 +51,15 @@ pub struct Question {
 
 impl Circuit {
     pub fn new(gates: u64, log_chunk: u8) -> Self {
-        let schedule = Schedule::few_barriers(log_chunk);
-        let plan = Plan::from(Outline { scheme: Scheme::Pst, log_chunk, schedule });
+        let plain = shardproof_verifier::Relation::plain();
+        let schedule = Schedule::few_barriers(log_chunk, plain.alone());
+        let plan = Plan::from(Outline {
+            witnesses: 1,
+            row: shardproof_prover::RowSize::new(&plain, plain.alone()),
+            scheme: Scheme::Pst,
+            log_chunk,
+            schedule,
+        });
         let (mut heavy, mut light) = (WITH_MSM.into_iter(), FIELD_WORK.into_iter());
         let costs = plan.barriers().iter().map(|barrier| {
             let timed = if barrier.has_msm { heavy.next() } else { light.next() };

@@ -110,9 +110,12 @@ pub enum SlicedWitness {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum Flaw {
-    /// The lowest gate that does not hold.
+    /// The lowest row where a gate fails, or else a lookup.
     Unsatisfied {
         gate: u64,
+        /// Its name, and the row's values.
+        #[serde(default)]
+        reason: Option<String>,
     },
     Malformed {
         reason: String,

@@ -27,7 +27,7 @@ fn sources(path: &Path) -> Vec<PathBuf> {
 
 #[test]
 fn only_the_prover_and_the_liars_name_a_step() {
-    let plan = Plan::new(&Sample::new(100, 4).cut(4).key, Grouping::One);
+    let plan = Plan::new(&Sample::new(100, 4).cut(4).key, 1, Grouping::One);
     let names = plan.barriers().iter().map(|barrier| barrier.name);
     let in_pages: Vec<_> =
         names.clone().filter(|name| !EVERYDAY.contains(name)).map(String::from).collect();

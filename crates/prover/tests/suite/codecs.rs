@@ -11,12 +11,12 @@ use shardproof_laws::proptest::{
 };
 use shardproof_laws::values::{point, scalar};
 use shardproof_laws::{Codec, file_of, never_panics, resealed};
-use shardproof_prover::fixture::Fixture;
+use shardproof_prover::fixture::{Fixture, custom};
 use shardproof_prover::{
     Answer, Basis, CutKey, Place, PstSetup, Query, Refusal, Scheme, Shard, Stage,
 };
 use shardproof_verifier::encoding::write_g1;
-use shardproof_verifier::{MAX_LOG_ROWS, Wiring};
+use shardproof_verifier::{Layout, MAX_LOG_ROWS, Wiring};
 
 use crate::chunk_function::queries;
 use crate::sample::Sample;
@@ -24,7 +24,11 @@ use crate::sample::Sample;
 /// Making keys is slow, so the cases share these.
 fn cuts() -> Vec<Fixture> {
     let cut = |(gates, log_chunk)| Sample::new(gates, gates as u64).cut(log_chunk);
-    [(1, 0), (3, 0), (5, 1), (7, 3), (20, 3), (30, 4)].map(cut).into()
+    [(1, 0), (3, 0), (5, 1), (7, 3), (20, 3), (30, 4)]
+        .map(cut)
+        .into_iter()
+        .chain([custom::cut(6, 2, 3), custom::cut(3, 1, 4)])
+        .collect()
 }
 
 #[test]
@@ -71,7 +75,13 @@ fn setups_with_their_checksums_put_right() {
 
 #[test]
 fn queries_whether_or_not_they_fit() {
-    let wiring = || (scalar(), scalar()).prop_map(|(beta, gamma)| Wiring { beta, gamma });
+    let wiring = || {
+        (scalar(), scalar(), scalar()).prop_map(|(beta, gamma, delta)| Wiring {
+            beta,
+            gamma,
+            delta,
+        })
+    };
     let point = || prop_oneof![vec(scalar(), 0..3), vec(scalar(), 0..=usize::from(MAX_LOG_ROWS))];
     let queries = prop_oneof![
         Just(Query::Wires),
@@ -94,7 +104,7 @@ fn answers_and_refusals() {
     use Refusal::*;
     let cuts = cuts();
     let refusal = prop_oneof![
-        any::<u64>().prop_map(|row| Unsatisfied { row }),
+        any::<(u8, u64)>().prop_map(|(witness, row)| Unsatisfied { witness, row }),
         select(vec![
             ZeroDenominator,
             MalformedQuery,
@@ -109,13 +119,13 @@ fn answers_and_refusals() {
         let query = queries(cut.key.place(0), 1, &mut ChaCha8Rng::seed_from_u64(seed)).remove(0);
         let share = || cut.chunk(0).answer(&query, Some(&cut.basis(0)));
         let answer = refusal.map_or_else(share, Answer::Refusal);
-        (cut.key.place(0), query, answer)
+        ((cut.key.place(0), cut.layout()), query, answer)
     });
-    let decode = |(place, query, _): &(Place, Query, Answer), bytes: &[u8]| {
-        let answer = Answer::from_bytes(*place, query, bytes).ok();
+    let decode = |((place, layout), query, _): &((Place, Layout), Query, Answer), bytes: &[u8]| {
+        let answer = Answer::from_bytes(*place, *layout, query, bytes).ok();
         let is_share = !matches!(answer, None | Some(Answer::Refusal(_)));
-        assert_eq!(Answer::is_share(*place, query, bytes), is_share);
-        Some((*place, query.clone(), answer?))
+        assert_eq!(Answer::is_share(*place, *layout, query, bytes), is_share);
+        Some(((*place, *layout), query.clone(), answer?))
     };
     Codec::shaped(|(_, _, answer): &(_, _, Answer)| answer.to_bytes(), decode)
         .is_canonical(answers);

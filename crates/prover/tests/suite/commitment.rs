@@ -50,7 +50,7 @@ impl Column {
             setup: Setup::insecure(scheme, file.path(), log_rows as u8, 1, |_| ()).unwrap(),
             values: (0..rows).map(|_| scalar(rng)).collect(),
             point: (0..log_rows).map(|_| scalar(rng)).collect(),
-            transcript: Transcript::new(&any.key.verifying, &any.public),
+            transcript: Transcript::new(&any.key.verifying, 1, &any.public),
         }
     }
 

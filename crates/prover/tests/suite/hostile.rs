@@ -5,18 +5,19 @@ mod crafted;
 use std::sync::Arc;
 
 use ark_ff::Field;
-use rand::{RngExt, SeedableRng};
+use rand::{RngExt, SeedableRng, seq::IndexedMutRandom};
 use rand_chacha::ChaCha8Rng;
 use rayon::prelude::*;
 use shardproof_circuit::{Circuit, Digest, Gate, Witness};
-use shardproof_prover::fixture::Fixture;
+use shardproof_prover::fixture::{Fixture, custom};
 use shardproof_prover::{Answer, Chunk, Place, Query, Refusal, Scheme, Shard, Stage, replay};
 use shardproof_verifier::{Fr, Wiring};
 
 use crate::chunk_function::queries;
 use crate::sample::Sample;
 
-const WIRING: Wiring = Wiring { beta: ark_ff::MontFp!("1234567"), gamma: ark_ff::MontFp!("89") };
+const WIRING: Wiring =
+    Wiring { beta: ark_ff::MontFp!("1234567"), gamma: ark_ff::MontFp!("89"), delta: Fr::ONE };
 
 fn mutate(bytes: &[u8], rng: &mut ChaCha8Rng) -> Vec<u8> {
     let mut bytes = bytes.to_vec();
@@ -33,40 +34,55 @@ fn mutate(bytes: &[u8], rng: &mut ChaCha8Rng) -> Vec<u8> {
     bytes
 }
 
-/// The digest is that of the answers of the first prover, which used arkworks for everything.
-#[test]
-fn damaged_inputs_get_the_same_answers_everywhere() {
-    let cut = Sample::new(60, 2).cut(4);
+/// A digest of the answers of chunk 1, each with one input damaged.
+fn answers_to_damage(cut: &Fixture, count: u64) -> String {
     let place = cut.key.place(1);
-    let answers = (0..20_000).into_par_iter().filter_map(|seed| {
+    let answers = (0..count).into_par_iter().filter_map(|seed| {
         let rng = &mut ChaCha8Rng::seed_from_u64(seed);
         let query = queries(place, 1, rng)[0].to_bytes();
-        let mut inputs = [&cut.shards[1], &cut.slices[1], &cut.bases[1], &query].map(Vec::clone);
-        let victim = &mut inputs[rng.random_range(0..4)];
+        let mut inputs: Vec<_> =
+            cut.inputs(1).into_iter().map(|(_, bytes)| bytes.to_vec()).chain([query]).collect();
+        let victim = inputs.choose_mut(rng).unwrap();
         *victim = mutate(victim, rng);
-        let [shard, slice, basis, query] = inputs;
-        if let Ok(decoded) = Shard::from_bytes(&shard) {
-            assert_eq!(decoded.to_bytes(), shard);
+        let [shard, basis, slices @ .., query] = &inputs[..] else { unreachable!() };
+        let mut layout = cut.layout();
+        if let Ok(decoded) = Shard::from_bytes(shard) {
+            assert_eq!(decoded.to_bytes(), *shard);
+            layout = decoded.relation().layout(slices.len()).unwrap();
         }
-        let decoded = Query::from_bytes(&query).ok()?;
-        assert_eq!(decoded.to_bytes(), query);
-        let answer = replay(Scheme::Pst, place, &shard, &slice, Some(&basis), &decoded);
-        assert_eq!(Answer::from_bytes(place, &decoded, &answer.to_bytes()).as_ref(), Ok(&answer));
+        let slices: Vec<_> = slices.iter().map(Vec::as_slice).collect();
+        let decoded = Query::from_bytes(query).ok()?;
+        assert_eq!(decoded.to_bytes(), *query);
+        let answer = replay(Scheme::Pst, place, shard, &slices, Some(basis), &decoded);
+        assert_eq!(
+            Answer::from_bytes(place, layout, &decoded, &answer.to_bytes()).as_ref(),
+            Ok(&answer)
+        );
         let damaged = mutate(&answer.to_bytes(), rng);
         for bytes in [&answer.to_bytes(), &damaged] {
-            let parsed = Answer::from_bytes(place, &decoded, bytes);
+            let parsed = Answer::from_bytes(place, layout, &decoded, bytes);
             let is_share = !matches!(parsed, Err(_) | Ok(Answer::Refusal(_)));
-            assert_eq!(Answer::is_share(place, &decoded, bytes), is_share);
+            assert_eq!(Answer::is_share(place, layout, &decoded, bytes), is_share);
         }
-        if let Ok(other) = Answer::from_bytes(place, &decoded, &damaged) {
+        if let Ok(other) = Answer::from_bytes(place, layout, &decoded, &damaged) {
             assert_eq!(other.to_bytes(), damaged);
         }
         Some(answer.to_bytes())
     });
-    let digest = Digest::of(&answers.collect::<Vec<_>>().concat());
+    Digest::of(&answers.collect::<Vec<_>>().concat()).to_string()
+}
+
+/// The digests are the same on every kernel. A change to one is a change of the worker protocol.
+#[test]
+fn damaged_inputs_get_the_same_answers_everywhere() {
+    let [plain, custom] = [Sample::new(60, 2).cut(4), custom::cut(12, 3, 3)]
+        .map(|cut| answers_to_damage(&cut, 20_000));
     assert_eq!(
-        digest.to_string(),
-        "f89bdc784c63a5152b78f33a464b299fec87b83970e65bad66cc56bf70d13fbf"
+        [plain, custom],
+        [
+            "3b743cb601a3e3c4964381f97019c24c6981c5144708aa82f8a27317587e9244",
+            "9229890f8a085b1b8d5180cf463f48e04a20d9f40dce0c22e41b0b0508ff466f"
+        ]
     );
 }
 
@@ -84,7 +100,7 @@ fn refusals_come_in_the_specified_order() {
         (cut.key.place(1), &cut.shards[1], &cut.slices[1], &cut.bases[1]);
     let nowhere = Place { chunk: 2, ..place };
     let unsatisfied = [&slice[..8], &[0b0001]].concat();
-    let zero = Wiring { beta: -Fr::ONE, gamma: Fr::from(0) };
+    let zero = Wiring { beta: -Fr::ONE, gamma: Fr::from(0), delta: Fr::ONE };
     let open = |length| Query::Open {
         wiring: zero,
         r: vec![Fr::ONE; length],
@@ -104,7 +120,7 @@ fn refusals_come_in_the_specified_order() {
             Refusal::MalformedShard,
         ),
         (place, shard, &[], &[], open(2), Refusal::MalformedSlice),
-        (place, shard, &unsatisfied, &[], open(2), Refusal::Unsatisfied { row: 3 }),
+        (place, shard, &unsatisfied, &[], open(2), Refusal::Unsatisfied { witness: 0, row: 3 }),
         (place, shard, slice, &[], open(2), Refusal::MalformedBasis),
         (place, shard, slice, &basis[..64], open(2), Refusal::MalformedBasis),
         (place, shard, slice, &[1; 128], open(2), Refusal::MalformedBasis),
@@ -112,7 +128,7 @@ fn refusals_come_in_the_specified_order() {
         (place, shard, slice, basis, open(1), Refusal::ZeroDenominator),
     ] {
         assert_eq!(
-            replay(Scheme::Pst, place, shard, slice, Some(basis), &query),
+            replay(Scheme::Pst, place, shard, &[slice], Some(basis), &query),
             Answer::Refusal(refusal)
         );
     }
@@ -123,13 +139,15 @@ fn a_huge_place_costs_only_what_its_shard_holds() {
     let cut = ones();
     let shard = Arc::new(Shard::from_bytes(&cut.shards[0]).unwrap());
     let place = Place { log_rows: 32, log_chunk: 32, chunk: 0 };
-    let mut chunk = Chunk::new(place, shard, &cut.slices[0]).unwrap();
+    let mut chunk = Chunk::new(place, shard, &cut.slices_of(0)).unwrap();
     let point = |length| vec![Fr::from(5); length];
     let rounds =
         |width| Query::Rounds { wiring: WIRING, alpha: Fr::ONE, z: point(32), r: point(0), width };
     let table = |length| Query::Table { wiring: WIRING, r: point(length) };
     assert!(matches!(chunk.answer(&rounds(4), None), Answer::Grid(_)));
-    assert!(matches!(chunk.answer(&table(24), None), Answer::Table(rows) if rows.len() == 256));
+    assert!(
+        matches!(chunk.answer(&table(24), None), Answer::Table(rows) if rows.len() == 256 * 15)
+    );
     for query in [rounds(0), rounds(5), table(23), table(33)] {
         assert_eq!(chunk.answer(&query, None), Answer::Refusal(Refusal::MalformedQuery));
     }

@@ -22,16 +22,16 @@ fn shift(answer: &mut Answer, by: i64) {
     let by = Fr::from(by);
     let moved = |point: &mut G1Affine| *point = (G1Affine::generator() * by + *point).into_affine();
     match answer {
-        Answer::Wires([point, ..]) | Answer::Helper { commitment: point, .. } => moved(point),
+        Answer::Wires(points) | Answer::Helper { commitments: points, .. } => moved(&mut points[0]),
         Answer::Opening(share) => moved(&mut share.points[0]),
         Answer::Grid(values) => values[0] += by,
-        Answer::Table(rows) => rows[0][0] += by,
+        Answer::Table(rows) => rows[0] += by,
         Answer::Refusal(refusal) => panic!("{refusal}"),
     }
 }
 
 /// Whether the proof verifies, and what localization finds.
-fn run(
+pub fn run(
     cut: &Fixture,
     schedule: &Schedule,
     tamper: impl Fn(u32, &Query, &mut Answer) + Sync,
@@ -148,7 +148,7 @@ fn a_flawless_run_on_another_witness_fails_the_evaluation() {
 fn a_consistent_run_with_no_helper_column_is_found() {
     let cut = sample().cut(4);
     let mut lazy = Reference::new(&sample(), cut.key.place(2), &cut.bases[2]);
-    lazy.skips_helper = true;
+    lazy.skipped = Some(lazy.layout.helpers().start);
     for schedule in schedules() {
         let found = run(&cut, &schedule, |chunk, query, answer| {
             if chunk == 2 {

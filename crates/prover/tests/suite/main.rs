@@ -9,6 +9,7 @@ mod keys;
 mod localization;
 mod plan;
 mod reference;
+mod relations;
 mod same_proof;
 mod sample;
 mod slicing;

@@ -8,7 +8,7 @@ use crate::sample::Sample;
 fn a_plan_describes_each_barrier_of_an_attempt() {
     let sample = Sample::new(600, 4);
     for cut in [3, 8].map(|log_chunk| sample.cut(log_chunk)) {
-        for plan in [Grouping::One, Grouping::Several].map(|each| Plan::new(&cut.key, each)) {
+        for plan in [Grouping::One, Grouping::Several].map(|each| Plan::new(&cut.key, 1, each)) {
             let outline @ Outline { schedule, .. } = plan.outline();
             assert_eq!(Plan::from(outline.clone()), plan);
             let (_, history) = cut.attempt(schedule.clone(), |_, _, _| ());

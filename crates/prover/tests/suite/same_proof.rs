@@ -2,9 +2,9 @@
 
 use shardproof_circuit::Digest;
 use shardproof_circuit::generate::{Generator, Kind};
-use shardproof_prover::fixture::Fixture;
+use shardproof_prover::fixture::{Fixture, custom};
 use shardproof_prover::{Keys, Schedule, Scheme, Setup};
-use shardproof_verifier::verify;
+use shardproof_verifier::{Relation, verify};
 
 use crate::sample::Sample;
 
@@ -44,8 +44,13 @@ fn one_proof_for_1_2_16_and_1024_chunks(kind: Kind, log_rows: u8) {
     let keys = Keys::generate(&setup, &circuit, path("keys"), |_| ()).unwrap();
     let proofs = [0, 1, 4, 10].map(|log_chunks| {
         let log_chunk = log_rows - log_chunks;
-        let proof = keys.prove(&witness, log_chunk, Schedule::few_barriers(log_chunk), |_| ());
-        proof.unwrap().proof().to_bytes()
+        let proof = keys.prove(
+            std::slice::from_ref(&witness),
+            log_chunk,
+            Schedule::few_barriers(log_chunk, circuit.relation().alone()),
+            |_| (),
+        );
+        proof.unwrap().verified.proof().to_bytes()
     });
     assert!(proofs.iter().all(|proof| *proof == proofs[0]), "{kind}");
     assert!(proofs[0].len() <= 6500);
@@ -61,21 +66,27 @@ fn one_proof_at_2_to_the_20() {
     one_proof_for_1_2_16_and_1024_chunks(Kind::Rollup, 20);
 }
 
-/// The digest is that of the first prover, which used arkworks for everything.
+/// The digest is the same on every kernel. A change to it is a change of protocol.
 #[test]
 fn the_proof_has_not_changed() {
     let cut = Sample::new(5000, 1).cut(11);
-    let (proof, _) = cut.attempt(Schedule::few_barriers(11), |_, _, _| ());
+    let (proof, _) = cut.attempt(cut.few_barriers(), |_, _, _| ());
     assert_eq!(
         Digest::of(&proof.to_bytes()).to_string(),
-        "40d030f7be6bb231b6f1d9e04a1fd3c9f184e82b577197986c59da86cefc5edb"
+        "b685b208b21fe105226e4985df238261f5c802627012221e6291c7723905d6dd"
     );
 }
 
 #[test]
 fn few_barriers_keeps_within_its_budget() {
-    assert!((0..=32).all(|t| Schedule::few_barriers(t).fits(t) && Schedule::single(t).fits(t)));
-    let schedule = Schedule::few_barriers(17);
+    for layout in Relation::plain().layouts().chain(custom::relation().layouts()) {
+        let fit =
+            |t| [Schedule::few_barriers(t, layout), Schedule::single(t)].map(|s| s.fits(t, layout));
+        assert!((0..=32).all(|t| fit(t) == [true; 2]));
+    }
+    let barriers = |layout| Schedule::few_barriers(20, layout).barriers(Scheme::Pst);
+    assert!(Relation::plain().layouts().all(|layout| barriers(layout) <= 12));
+    let schedule = Schedule::few_barriers(17, Relation::plain().alone());
     let cut = Fixture::generated(Kind::Bits, 1 << 17, 0, 17);
     let (_, history) = cut.attempt(schedule.clone(), |_, _, _| ());
     let bytes: usize = history.iter().map(|(_, answers)| answers[0].to_bytes().len()).sum();

@@ -9,7 +9,7 @@ use shardproof_verifier::{Fr, verify};
 
 use crate::sample::Sample;
 
-fn shards(cut: &Fixture) -> Vec<Shard> {
+pub fn shards(cut: &Fixture) -> Vec<Shard> {
     cut.shards.iter().map(|bytes| Shard::from_bytes(bytes).unwrap()).collect()
 }
 
@@ -19,7 +19,7 @@ fn variables_beyond_the_witness_cross_chunks() {
     for log_chunk in [0, 2, 5, 9] {
         let cut = sample.cut(log_chunk);
         assert_eq!(cut.slices, sample.clone().spelled_out().cut(log_chunk).slices);
-        let (proof, _) = cut.attempt(Schedule::few_barriers(log_chunk), |_, _, _| ());
+        let (proof, _) = cut.attempt(cut.few_barriers(), |_, _, _| ());
         verify(&cut.key.verifying, &cut.public, &proof).unwrap();
     }
 }
@@ -34,7 +34,7 @@ fn any_wrong_value_names_the_lowest_gate_that_fails() {
         let expected = (wrong.gates.iter())
             .position(|gate| !gate.holds(gate.cells.map(|cell| wrong.values[cell as usize])));
         let found = match slice_in_order(&shards, &wrong.witness(), &mut Carried::default()) {
-            Err(SliceError::Unsatisfied { gate }) => Some(gate as usize),
+            Err(SliceError::Unsatisfied(failure)) => Some(failure.row as usize),
             other => other.map(|_| None).unwrap(),
         };
         assert_eq!(found, expected, "value {address}");
@@ -54,7 +54,9 @@ fn a_wrong_value_is_found_in_every_lane() {
         let mut wrong = values.clone();
         wrong[50 + row..].iter_mut().for_each(|value| *value += Fr::ONE);
         let sliced = slice(&shards(&cut)[0], &Witness::from_values(&wrong), &Carried::default());
-        assert!(matches!(sliced, Err(SliceError::Unsatisfied { gate }) if gate == row as u64));
+        assert!(
+            matches!(sliced, Err(SliceError::Unsatisfied(failure)) if failure.row == row as u64)
+        );
     }
 }
 

@@ -40,8 +40,13 @@ pub enum Stand {
 impl Passed {
     fn answer(&self, key: &CutKey, chunk: usize) -> anyhow::Result<Answer> {
         let bytes = self.entry.chunks[chunk].answer();
-        Answer::from_bytes(key.place(chunk as u32), self.combiner.query(), bytes)
-            .context("the journal holds a malformed answer")
+        Answer::from_bytes(
+            key.place(chunk as u32),
+            self.combiner.layout(),
+            self.combiner.query(),
+            bytes,
+        )
+        .context("the journal holds a malformed answer")
     }
 
     /// Every chunk's answer. It takes a while.

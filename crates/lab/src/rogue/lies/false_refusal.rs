@@ -6,6 +6,7 @@ use super::{Forgery, from_truth};
 
 pub(in crate::rogue) fn forge() -> Forgery {
     from_truth(|work, _| {
-        Answer::Refusal(Refusal::Unsatisfied { row: work.request.place.first_row() }).to_bytes()
+        Answer::Refusal(Refusal::Unsatisfied { witness: 0, row: work.request.place.first_row() })
+            .to_bytes()
     })
 }

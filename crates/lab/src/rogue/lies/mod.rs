@@ -11,8 +11,9 @@ pub(super) mod stale;
 pub(super) mod two_answers;
 pub(super) mod zero_helper;
 
-use shardproof_protocol::WrongInput;
-use shardproof_prover::Answer;
+use shardproof_protocol::{Request, WrongInput};
+use shardproof_prover::{Answer, InputKind};
+use shardproof_verifier::{DecodeError, Relation};
 use shardproof_worker::Work;
 
 /// Runs on the proving threads, in place of the honest computation.
@@ -33,4 +34,15 @@ pub(super) fn from_truth(
         let bytes = change(work, truth);
         Ok(Forged { is_lie: bytes != honest, bytes })
     })
+}
+
+/// Decodes an answer with nothing fetched, and so as one about plain gates.
+fn decode_as_plain(request: &Request, bytes: &[u8]) -> Result<Answer, DecodeError> {
+    let layout = Relation::plain().layout(request.inputs.among(&[InputKind::Slice]).count());
+    Answer::from_bytes(
+        request.place,
+        layout.expect("a request has 1 to 64 slices"),
+        &request.query,
+        bytes,
+    )
 }

@@ -5,12 +5,14 @@ use ark_ff::PrimeField;
 use shardproof_circuit::Digest;
 use shardproof_protocol::Request;
 use shardproof_prover::Answer;
-use shardproof_verifier::{FIXED, Fr, G1Affine};
+use shardproof_verifier::{Fr, G1Affine};
 
 use super::{Forgery, from_truth};
 
 /// Off the cube, so that the round still adds up to the claim before it.
 const GRID_NODE: usize = 2;
+/// In a row of plain gates. With another relation, any column will do.
+const FIRST_WIRE: usize = 11;
 
 pub(in crate::rogue) fn forge() -> Forgery {
     from_truth(|work, truth| spoil(work.request, truth).to_bytes())
@@ -29,9 +31,12 @@ pub(super) fn shift(mut answer: Answer, error: Fr) -> Answer {
     let moved =
         |point: &mut G1Affine| *point = (G1Affine::generator() * error + *point).into_affine();
     match &mut answer {
-        Answer::Wires([commitment, ..]) | Answer::Helper { commitment, .. } => moved(commitment),
+        Answer::Wires(points) | Answer::Helper { commitments: points, .. } => moved(&mut points[0]),
         Answer::Grid(values) => values[GRID_NODE] += error,
-        Answer::Table(rows) => rows[0][FIXED] += error,
+        Answer::Table(rows) => {
+            let column = FIRST_WIRE % rows.len();
+            rows[column] += error;
+        }
         Answer::Opening(share) => match (&mut share.points[..], &mut share.scalars[..]) {
             ([point, ..], _) => moved(point),
             ([], [scalar, ..]) => *scalar += error,

@@ -46,16 +46,18 @@ impl Doubles {
     }
 }
 
-/// Flips one bit of the slice at a time, until the gates accept the result.
+/// Flips one bit of the last slice at a time, until the gates accept the result.
 fn find_double(work: &Work) -> Option<Chunk> {
     let Request { place, inputs, .. } = work.request;
     let decode =
         || Shard::from_bytes(&(work.read)(inputs.digest(InputKind::Shard))?).ok().map(Arc::new);
     let shard = work.bench.shard.clone().or_else(decode)?;
-    let slice = (work.read)(inputs.digest(InputKind::Slice))?;
+    let slices = inputs.among(&[InputKind::Slice]).map(|slice| (work.read)(slice.digest));
+    let mut slices = slices.collect::<Option<Vec<_>>>()?;
+    let slice = slices.pop()?;
     (0..GUESSES).find_map(|guess| {
         let mut other = slice.to_vec();
         *other.iter_mut().nth_back(slice.len() * guess / GUESSES)? ^= 1;
-        Chunk::new(*place, shard.clone(), &other).ok()
+        Chunk::new(*place, shard.clone(), &[&slices[..], &[other.into()]].concat()).ok()
     })
 }

@@ -1,13 +1,12 @@
 //! Signs both the truth and a lie for one request.
 
 use shardproof_protocol::Request;
-use shardproof_prover::Answer;
 
 use super::one_value::spoil;
 
 /// The false twin of a true answer, if it has one.
 pub(in crate::rogue) fn twin(request: &Request, truth: &[u8]) -> Option<Vec<u8>> {
-    let answer = Answer::from_bytes(request.place, &request.query, truth).ok()?;
+    let answer = super::decode_as_plain(request, truth).ok()?;
     Some(spoil(request, answer).to_bytes()).filter(|twin| twin != truth)
 }
 

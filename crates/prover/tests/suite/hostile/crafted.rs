@@ -12,7 +12,7 @@ use shardproof_circuit::Digest;
 use shardproof_prover::{
     Answer, Basis, Chunk, MAX_LOG_TABLE, Place, Query, Scheme, Shard, Stage, replay,
 };
-use shardproof_verifier::{Fr, G1Affine, Wiring, encoding::write_g1};
+use shardproof_verifier::{Fr, G1Affine, Relation, Wiring, encoding::write_g1};
 
 /// A number at the edge of a limb, a window or the field: as its value, or as it is held in memory.
 fn edge(rng: &mut ChaCha8Rng) -> Fr {
@@ -34,7 +34,7 @@ fn shard_and_slice(place: Place, rng: &mut ChaCha8Rng) -> (Vec<u8>, Vec<u8>) {
     let (fresh, reach) = (rng.random_range(0.05..1.0), *[2, 40, usize::MAX].choose(rng).unwrap());
     let (mut values, mut given) = (vec![Fr::ZERO], Vec::new());
     let (mut selectors, mut cells) = (Vec::new(), Vec::new());
-    for row in 0..rows {
+    for _ in 0..rows {
         let [ql, qr, qo, qm] = [(); 4].map(|()| edge(rng));
         let qo = if rng.random() { -Fr::ONE } else { qo };
         let own = [0, 1, 2].map(|column| {
@@ -43,13 +43,13 @@ fn shard_and_slice(place: Place, rng: &mut ChaCha8Rng) -> (Vec<u8>, Vec<u8>) {
                 return rng.random_range(0..values.len().min(reach));
             }
             values.push(edge(rng));
-            given.extend(values.last().filter(|_| column < 2 || qo != -Fr::ONE).copied());
+            given.extend(values.last().filter(|_| column < 2 || qo.square() != Fr::ONE).copied());
             values.len() - 1
         });
         let [a, b, c] = own.map(|cell| values[cell]);
         let qc = -(ql * a + qr * b + qo * c + qm * a * b);
         selectors.extend([ql, qr, qo, qm, qc].iter().flat_map(|held| held.0.to_bytes_le()));
-        cells.extend([row].into_iter().chain(own.map(|cell| cell as u32)));
+        cells.extend(own.map(|cell| cell as u32));
     }
 
     let count = values.len() as u32;
@@ -60,9 +60,16 @@ fn shard_and_slice(place: Place, rng: &mut ChaCha8Rng) -> (Vec<u8>, Vec<u8>) {
         variables.extend([lowest + position, first as u32]);
     }
     let words = |words: &[u32]| words.iter().flat_map(|word| word.to_le_bytes()).collect();
-    let start = [*b"SPshard1", place.first_row().to_le_bytes()].concat();
-    let shard =
-        [start, words(&[0, rows, count, rows]), selectors, words(&variables), words(&cells)];
+    let start = [*b"SPshard2", place.first_row().to_le_bytes()].concat();
+    let shard = [
+        start,
+        words(&[0, 0, 0, rows, count, rows]),
+        Relation::plain().to_bytes(),
+        selectors,
+        words(&variables),
+        words(&(0..rows).collect::<Vec<_>>()),
+        words(&cells),
+    ];
 
     let mut slice = b"SPslice1".to_vec();
     slice.extend(given.chunks(4).map(|four| u8::MAX >> (8 - 2 * four.len())));
@@ -85,7 +92,7 @@ fn queries(place: Place, rng: &mut ChaCha8Rng) -> Vec<Query> {
     let variables = usize::from(place.log_chunk);
     let mut point = |length| (0..length).map(|_| edge(rng)).collect::<Vec<_>>();
     let (trunk, z) = (point(variables), point(place.log_rows.into()));
-    let wirings = [(); 2].map(|()| Wiring { beta: edge(rng), gamma: edge(rng) });
+    let wirings = [(); 2].map(|()| Wiring { beta: edge(rng), gamma: edge(rng), delta: Fr::ONE });
     let mut all = vec![Query::Wires];
     for _ in 0..4 {
         let (wiring, scalar, mut r) = (*wirings.choose(rng).unwrap(), edge(rng), trunk.clone());
@@ -123,11 +130,11 @@ fn crafted_inputs_get_the_same_answers_with_any_history_and_threads() {
         let ((shard, slice), basis) = (shard_and_slice(place, rng), basis(place, rng));
         let queries = queries(place, rng);
 
-        let afresh = |query| replay(Scheme::Pst, place, &shard, &slice, Some(&basis), query);
+        let afresh = |query| replay(Scheme::Pst, place, &shard, &[&slice], Some(&basis), query);
         let answers: Vec<_> = queries.par_iter().map(afresh).collect();
         one_thread.install(|| {
             let shard = Arc::new(Shard::from_bytes(&shard).unwrap());
-            let mut chunk = Chunk::new(place, shard, &slice).unwrap();
+            let mut chunk = Chunk::new(place, shard, &[&slice]).unwrap();
             let basis = Basis::from_bytes(Scheme::Pst, place, &basis).unwrap();
             for (query, answer) in queries.iter().zip(&answers) {
                 assert!(chunk.answer(query, Some(&basis)) == *answer, "seed {seed}: {query:?}");

@@ -8,7 +8,7 @@ use shardproof_circuit::{Digest, generate::Kind};
 use shardproof_protocol::{Id, Identity, JobName, Reply};
 use shardproof_prover::{Answer, Chunk, Plan, Progress, Query, Schedule, fixture::Fixture};
 use shardproof_store::Blobs;
-use shardproof_verifier::{COLUMNS, Fr, G1Affine, eq, summand, verify};
+use shardproof_verifier::{Argument, Fr, G1Affine, eq, verify};
 
 use super::*;
 use crate::{
@@ -18,6 +18,7 @@ use crate::{
     spec::RunSpec,
 };
 
+const COLUMNS: usize = 15;
 const HELPER: usize = COLUMNS - 1;
 
 /// The true answer of a lone chunk whose helper is one too large on every row. The quotients of an
@@ -25,22 +26,30 @@ const HELPER: usize = COLUMNS - 1;
 fn shifted(fixture: &Fixture, chunk: &mut Chunk, query: &Query) -> Answer {
     let one = Fr::from(1);
     match (query, chunk.answer(query, Some(&fixture.basis(0)))) {
-        (_, Answer::Helper { commitment, sum }) => {
-            Answer::Helper { commitment: (commitment + G1Affine::generator()).into_affine(), sum }
-        }
+        (_, Answer::Helper { commitments, sums }) => Answer::Helper {
+            commitments: vec![(commitments[0] + G1Affine::generator()).into_affine()],
+            sums,
+        },
         (_, Answer::Table(mut rows)) => {
-            rows.iter_mut().for_each(|row| row[HELPER] += one);
+            rows.chunks_mut(COLUMNS).for_each(|row| row[HELPER] += one);
             Answer::Table(rows)
         }
         // The one round leaves one variable.
         (&Query::Rounds { wiring, alpha, ref z, .. }, _) => {
+            let argument = Argument {
+                relation: &fixture.key.verifying.relation,
+                layout: fixture.layout(),
+                wiring,
+                alpha,
+            };
             let (mut constraints, mut helper) = (Vec::new(), Vec::new());
             for x in (0..5).map(Fr::from) {
                 let table = Query::Table { wiring, r: vec![x] };
                 let Answer::Table(rows) = shifted(fixture, chunk, &table) else { unreachable!() };
-                let h: Fr = rows.iter().map(|row| row[HELPER]).sum();
-                let term = |(row, y)| summand(row, eq(&z[1..], &[Fr::from(y)]), &wiring, alpha);
-                constraints.push(rows.iter().zip(0..).map(term).sum::<Fr>() - alpha * alpha * h);
+                let h: Fr = rows.chunks(COLUMNS).map(|row| row[HELPER]).sum();
+                let term = |(row, y)| argument.summand(row, eq(&z[1..], &[Fr::from(y)]));
+                constraints
+                    .push(rows.chunks(COLUMNS).zip(0..).map(term).sum::<Fr>() - alpha * alpha * h);
                 helper.push(h);
             }
             Answer::Grid([&constraints, &helper[..2]].concat())
@@ -73,7 +82,7 @@ async fn a_false_helper_with_a_sum_to_fit_is_convicted_and_repaired_in_one_pass(
             upload: Id::default(),
         },
         public: fixture.public.clone(),
-        plan: Plan::with_schedule(&fixture.key, Schedule(vec![1])),
+        plan: Plan::with_schedule(&fixture.key, 1, Schedule(vec![1])),
         slices: vec![Some(SliceRef { digest, bytes, home: Default::default() })],
     });
     let (blobs, sources) =
@@ -87,8 +96,8 @@ async fn a_false_helper_with_a_sum_to_fit_is_convicted_and_repaired_in_one_pass(
     let proof = loop {
         let mut answer = shifted(&fixture, &mut fixture.chunk(0), combiner.query());
         let progress = combiner.absorb(std::slice::from_ref(&answer));
-        if let (Answer::Helper { sum, .. }, Progress::Next(next)) = (&mut answer, &progress) {
-            *sum = fitting_sum(&fixture, next.query());
+        if let (Answer::Helper { sums, .. }, Progress::Next(next)) = (&mut answer, &progress) {
+            sums[0] = fitting_sum(&fixture, next.query());
         }
         let signer = Identity::from_seed([passed.len() as u8; 32]);
         let request = assignment.request(0, combiner.query().clone()).digest();

@@ -1,10 +1,13 @@
-//! The same verifier for Ethereum: `contracts/ShardproofVerifier.sol`, with a key.
+//! The same verifier for Ethereum: `contracts/ShardproofVerifier.sol`, with a key and the code
+//! of its relation.
+
+mod relation;
 
 use crate::VerifyingKey;
 use crate::encoding::SCALAR_BYTES;
 
 const PREAMBLE: &str = "// SPDX-License-Identifier: MIT OR Apache-2.0\npragma solidity ^0.8.25;\n";
-const VERIFIER: &str = include_str!("../../../contracts/ShardproofVerifier.sol");
+const VERIFIER: &str = include_str!("../../../../contracts/ShardproofVerifier.sol");
 
 /// One Solidity file whose contract `Verifier` accepts the proofs that [`crate::verify`] does.
 pub fn solidity_verifier(key: &VerifyingKey) -> String {
@@ -17,14 +20,15 @@ pub fn solidity_verifier(key: &VerifyingKey) -> String {
     let line = |word| format!("\n            hex\"{}\"", hex::encode(word));
     let words: String = key.to_bytes().chunks(SCALAR_BYTES).map(line).collect();
     let ((openings, scheme), verifier) = (key.opening.solidity(), body(VERIFIER));
+    let relation = relation::functions(key);
     format!(
         "{PREAMBLE}{openings}{verifier}
-/// For one circuit of 2^{log_rows} rows and {public_inputs} public inputs.{warning}
+/// For one circuit of 2^{log_rows} rows and {public_inputs} public inputs a witness.{warning}
 contract Verifier is ShardproofVerifier, {scheme} {{
     function verifyingKey() public pure override returns (bytes memory) {{
         return{words};
     }}
-}}
+{relation}}}
 "
     )
 }

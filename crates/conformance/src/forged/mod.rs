@@ -1,25 +1,35 @@
 //! Proofs by cheating provers. Each is as good as its cheat allows, so it gets as far as one
 //! particular check, and a verifier without that check would accept it.
 
+mod batches;
+
 use ark_ff::{AdditiveGroup, Field};
 use shardproof_prover::Scheme;
-use shardproof_verifier::{Fr, NODES, Rejection};
+use shardproof_verifier::{Fr, Rejection};
 
 use crate::Case;
 use crate::circuits::transition;
 use crate::opening::Secrets;
 use crate::opening::powers::{Cheat, Prover};
-use crate::reference::{HELPER, Helped, Instance, Row, Summed, WIRE};
+use crate::reference::{Helped, Instance, Row, Summed};
 
 /// The last gate of [`transition`]. In any cut it is in another chunk than row 0.
 const SQUARE: usize = 49;
-const QL: usize = 0;
-const QC: usize = 4;
+/// Columns of one witness of plain gates.
+const WIRE: usize = 11;
+const HELPER: usize = 14;
 
 /// Each forgery, and the check that must stop it.
 pub fn all() -> Vec<(Case, Rejection)> {
-    let [pst, powers] = Scheme::ALL.map(|scheme| Instance::new(scheme, &transition(Fr::ONE)));
-    [of_the_relation(&pst), of_the_relation(&powers), of_the_opening(&powers)].concat()
+    let [pst, powers] = Scheme::ALL.map(transition_under);
+    [
+        of_the_relation(&pst),
+        of_the_relation(&powers),
+        of_the_opening(&powers),
+        carried(batches::lies()),
+        batches::changed_statements(),
+    ]
+    .concat()
 }
 
 /// A broken gate, carried as far as the opening over powers of tau, and each way to cheat there.
@@ -34,7 +44,7 @@ fn of_the_opening(honest: &Instance) -> Vec<(Case, Rejection)> {
 }
 
 fn of_the_relation(honest: &Instance) -> Vec<(Case, Rejection)> {
-    let lies = [
+    let lies = vec![
         ("a broken gate", broken_gate(honest).commit_wires().commit_helper()),
         ("a broken wire between chunks", broken_wire(honest).commit_wires().commit_helper()),
         ("a helper forged to cancel a broken wire", balanced_helper(honest)),
@@ -42,7 +52,11 @@ fn of_the_relation(honest: &Instance) -> Vec<(Case, Rejection)> {
         ("a helper chosen after its challenges", late_helper(honest)),
         ("a false public input", false_input(honest).commit_wires().commit_helper()),
     ];
-    let mut all = vec![(late_inputs(honest), Rejection::Round(0))];
+    [vec![(late_inputs(honest), Rejection::Round(0))], carried(lies)].concat()
+}
+
+fn carried(lies: Vec<(&str, Helped)>) -> Vec<(Case, Rejection)> {
+    let mut all = Vec::new();
     for (lie, helped) in lies {
         // A lie can be told plainly, or be carried from each check to the next.
         let plain = helped.clone().sum_check(|_, _| ());
@@ -55,6 +69,11 @@ fn of_the_relation(honest: &Instance) -> Vec<(Case, Rejection)> {
         ]);
     }
     all
+}
+
+fn transition_under(scheme: Scheme) -> Instance {
+    let (circuit, witness) = transition(Fr::ONE);
+    Instance::new(scheme, &circuit, &[witness])
 }
 
 /// Every wire is whole.
@@ -110,36 +129,39 @@ fn late_helper(honest: &Instance) -> Helped {
 fn late_inputs(honest: &Instance) -> Case {
     let wired = honest.clone().commit_wires();
     let (wiring, first) = (wired.wiring, honest.public[0] + Fr::ONE);
-    let second_read = wired.reads() - Fr::ONE / wiring.denominator(first, Fr::ONE);
-    let second = Fr::ONE / second_read - wiring.denominator(Fr::ZERO, Fr::from(2));
+    let second_read = wired.reads() - Fr::ONE / wiring.denominator([first, Fr::ONE], Fr::from);
+    let second = Fr::ONE / second_read - wiring.denominator([Fr::ZERO, Fr::from(2)], Fr::from);
     let mut summed = wired.commit_helper().sum_check(|_, _| ());
     summed.helped.wired.instance.public = vec![first, second];
     summed.open("public inputs chosen after the challenges")
 }
 
 /// Moves a round polynomial by a constant, so that it adds up to the claim.
-fn meet_claim(values: &mut [Fr; NODES], claim: Fr) {
+fn meet_claim(values: &mut [Fr], claim: Fr) {
     let shift = (claim - values[0] - values[1]) / Fr::from(2);
     values.iter_mut().for_each(|value| *value += shift);
 }
 
 fn false_evals(summed: Summed) -> Summed {
-    fit_evals(summed, |evals, shift| evals[QC] += shift)
+    let helper = summed.evals.len() - 1;
+    fit_evals(summed, |evals, shift| evals[helper] += shift)
 }
 
 /// Beats a transcript that draws `λ` before it has the evals: two errors that `λ` cancels.
 fn late_evals(summed: Summed) -> Summed {
     let lambda = summed.helped.wired.transcript.clone().evals(&summed.evals);
+    // The summand is linear in the first two multiplicities together.
+    let mult = summed.helped.wired.instance.layout.mults().start;
     fit_evals(summed, |evals, shift| {
-        evals[QC] += shift;
-        evals[QL] -= shift * lambda.pow([QC as u64]);
+        evals[mult + 1] += shift;
+        evals[mult] -= shift * lambda;
     })
 }
 
 /// Moves the evals in one direction until they satisfy the relation.
 fn fit_evals(mut summed: Summed, step: impl Fn(&mut Row, Fr)) -> Summed {
     let shift = solve(summed.claim, |shift| {
-        let mut evals = summed.evals;
+        let mut evals = summed.evals.clone();
         step(&mut evals, shift);
         summed.helped.summand(&evals, &summed.point)
     });

@@ -1,0 +1,90 @@
+//! The summand as two programs, for a [grid](crate::grid).
+//!
+//! Whatever is linear in a row is computed at the grid's corners only, and reaches the other points
+//! by additions. The gates are mixed by `δ` as early as they can be, so that for the plain gate a
+//! further witness leaves one product at each point.
+
+use ark_ff::Field;
+use shardproof_relation::{Argument, Node, NodeId, Values, mix};
+use shardproof_verifier::Fr;
+
+use crate::program::Program;
+use crate::symbolic::{Graph, Symbol};
+
+pub(crate) struct Constraints {
+    pub degree: usize,
+    /// From a row to the inputs of `products`, followed by its balance.
+    pub linear: Program,
+    /// The constraints, mixed by `α`.
+    pub products: Program,
+}
+
+impl Constraints {
+    pub fn new(argument: &Argument) -> Self {
+        let (graph, layout) = (&Graph::default(), argument.layout);
+        let (row, lift) = (graph.inputs(layout.width()), |value| graph.constant(value));
+        let witnesses = argument.witnesses(&row, lift);
+        let helpers =
+            mix(argument.helper_constraints(&row, &witnesses, lift), argument.alpha, lift);
+        let after_gates = argument.alpha.pow([argument.relation.gates().len() as u64]);
+        let all = gates(graph, argument, &witnesses) + lift(after_gates) * helpers;
+
+        // Each part takes memory at every level of a grid, so there must not be many for a column.
+        let parts = Some(graph.linear_parts(all)).filter(|parts| parts.len() <= 2 * row.len());
+        let parts = parts.unwrap_or_else(|| row.clone());
+        let balance = argument.balance(&row[layout.helpers()], lift);
+        Self {
+            degree: layout.degree(),
+            linear: graph.compile(&row, &[&parts[..], &[balance]].concat()),
+            products: graph.compile(&parts, &[all]),
+        }
+    }
+}
+
+/// `Σ α^g·Σ δ^l·gate_g(witness_l)`. Consecutive gates under one selector are multiplied by it once.
+fn gates<'a>(
+    graph: &'a Graph,
+    argument: &Argument,
+    witnesses: &[Values<Symbol<'a>>],
+) -> Symbol<'a> {
+    let (lift, polynomials) = (|value| graph.constant(value), argument.relation.polynomials());
+    let (nodes, in_cells) = (polynomials.nodes(), polynomials.degrees_in_cells());
+    let selected = |node: NodeId| match nodes[node.index()] {
+        Node::Mul(a, b) if in_cells[a] == 0 => (Some(a), b),
+        Node::Mul(a, b) if in_cells[b] == 0 => (Some(b), a),
+        _ => (None, node),
+    };
+    let deltas: Vec<_> = powers(argument.wiring.delta).take(witnesses.len()).collect();
+    let sum = |term: &dyn Fn(Symbol<'a>, &Values<Symbol<'a>>) -> Symbol<'a>| {
+        let terms = deltas.iter().zip(witnesses).map(|(&delta, values)| term(lift(delta), values));
+        terms.reduce(|sum, term| sum + term).expect("there is a witness")
+    };
+
+    let mut mixed: Vec<Symbol> = Vec::with_capacity(nodes.len());
+    for id in polynomials.ids() {
+        mixed.push(match (nodes[id.index()], selected(id)) {
+            _ if in_cells[id] == 0 => lift(deltas.iter().sum()) * witnesses[0][id],
+            (Node::Add(a, b), _) => mixed[a.index()] + mixed[b.index()],
+            (Node::Sub(a, b), _) => mixed[a.index()] - mixed[b.index()],
+            (_, (Some(factor), rest)) => witnesses[0][factor] * mixed[rest.index()],
+            (Node::Mul(a, b), _) => {
+                let (low, high) = if in_cells[a] <= in_cells[b] { (a, b) } else { (b, a) };
+                sum(&|delta, values| delta * values[low] * values[high])
+            }
+            _ => sum(&|delta, values| delta * values[id]),
+        });
+    }
+
+    let gates = argument.relation.gates().iter().map(|gate| selected(gate.polynomial));
+    let gates: Vec<_> = gates.zip(powers(argument.alpha)).collect();
+    let zero = lift(Fr::from(0));
+    gates.chunk_by(|(one, _), (next, _)| one.0 == next.0).fold(zero, |total, run| {
+        let terms = run.iter().map(|&((_, rest), alpha)| lift(alpha) * mixed[rest.index()]);
+        let selector = run[0].0.0.map_or(lift(Fr::ONE), |selector| witnesses[0][selector]);
+        total + selector * terms.fold(zero, |sum, term| sum + term)
+    })
+}
+
+fn powers(base: Fr) -> impl Iterator<Item = Fr> {
+    std::iter::successors(Some(Fr::ONE), move |power| Some(*power * base))
+}

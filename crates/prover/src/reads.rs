@@ -1,0 +1,115 @@
+//! Counting how often one witness reads each entry of the table.
+//!
+//! The table's rows come after every lookup. So the reads are gathered chunk by chunk, the table's
+//! chunks take their counts out, and what is left at the end is not in the table.
+
+use std::collections::{BTreeMap, HashMap};
+
+use ark_ff::AdditiveGroup;
+use shardproof_circuit::{Constraint, Failure};
+use shardproof_relation::Entry;
+use shardproof_verifier::Fr;
+
+use crate::Shard;
+use crate::rows::{WitnessRows, map};
+use crate::symbolic::Graph;
+
+/// How many rows have their tuples in memory at once.
+const PIECE: usize = 1 << 12;
+
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Reads {
+    /// By the tuple without its last zeros.
+    open: HashMap<Box<[Fr]>, Read>,
+    /// By the first row of a chunk: a count for each of its rows that is in the table.
+    counts: BTreeMap<u64, Vec<u64>>,
+    /// The first read that is not in the table, once the last chunk has been absorbed.
+    missing: Option<Failure>,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Read {
+    count: u64,
+    /// Where it was first.
+    row: u64,
+    lookup: usize,
+}
+
+impl Reads {
+    /// Takes each chunk once, in order.
+    pub fn absorb(&mut self, shard: &Shard, values: &[Fr]) {
+        let Some(table) = shard.relation.table() else { return };
+        let lookups: Vec<_> = shard.relation.lookups().iter().map(|lookup| &lookup.entry).collect();
+        each_tuple(shard, values, &shard.reading, &lookups, |row, lookup, tuple| {
+            if let Some(read) = self.open.get_mut(tuple) {
+                read.count += 1;
+            // With more tuples than the table has, the first that is missing is among them already.
+            } else if self.open.len() <= shard.context.table_rows as usize {
+                self.open.insert(tuple.into(), Read { count: 1, row: shard.number(row), lookup });
+            }
+        });
+        let counts = self.counts.entry(shard.first_row).or_default();
+        each_tuple(shard, values, &shard.listing, &[table], |_, _, tuple| {
+            counts.push(self.open.remove(tuple).map_or(0, |read| read.count));
+        });
+        if shard.context.rows_after == 0 {
+            let first = std::mem::take(&mut self.open)
+                .into_iter()
+                .min_by_key(|(_, read)| (read.row, read.lookup));
+            self.missing = first.and_then(|(tuple, Read { row, lookup, .. })| {
+                let (lookup, mut entry) = (shard.relation.lookups().get(lookup)?, tuple.into_vec());
+                entry.resize(lookup.entry.tuple.len(), Fr::ZERO);
+                let constraint = Constraint::Lookup { name: lookup.name.clone(), entry };
+                Some(Failure { row, constraint, fixed: Vec::new(), cells: Vec::new() })
+            });
+        }
+    }
+
+    /// The part that slicing one chunk reads.
+    pub fn read_by(&self, shard: &Shard) -> Self {
+        let counts = self.counts.range(shard.first_row..=shard.first_row);
+        let counts = counts.map(|(row, counts)| (*row, counts.clone())).collect();
+        Self { open: HashMap::new(), counts, missing: self.missing(shard).cloned() }
+    }
+
+    /// `None` if the chunk has lookups to count, and has not been absorbed.
+    pub fn counts(&self, shard: &Shard) -> Option<&[u64]> {
+        match shard.relation.table() {
+            Some(_) => self.counts.get(&shard.first_row).map(Vec::as_slice),
+            None => Some(&[]),
+        }
+    }
+
+    /// It is reported with the last chunk, however far absorbing has run ahead of slicing.
+    pub fn missing(&self, shard: &Shard) -> Option<&Failure> {
+        self.missing.as_ref().filter(|_| shard.context.rows_after == 0)
+    }
+}
+
+/// Each selected entry of `rows` in order: its row, its place among `entries`, and its tuple without
+/// the last zeros.
+fn each_tuple(
+    shard: &Shard,
+    values: &[Fr],
+    rows: &[u32],
+    entries: &[&Entry],
+    mut each: impl FnMut(u32, usize, &[Fr]),
+) {
+    let graph = Graph::default();
+    let (row, polynomials) = graph.row(&shard.relation);
+    let nodes = entries.iter().flat_map(|entry| [&entry.selector].into_iter().chain(&entry.tuple));
+    let program = graph.compile(&row, &nodes.map(|&node| polynomials[node]).collect::<Vec<_>>());
+    for rows in rows.chunks(PIECE) {
+        let outputs = map(&WitnessRows { shard, values, rows }, &program);
+        for (&row, mut rest) in rows.iter().zip(outputs.chunks(program.outputs.len())) {
+            for (number, entry) in entries.iter().enumerate() {
+                let own;
+                (own, rest) = rest.split_at(1 + entry.tuple.len());
+                if own[0] != Fr::ZERO {
+                    let last = own.iter().rposition(|value| *value != Fr::ZERO).unwrap_or(0);
+                    each(row, number, &own[1..=last]);
+                }
+            }
+        }
+    }
+}
