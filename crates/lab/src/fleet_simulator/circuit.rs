@@ -8,7 +8,7 @@ use shardproof_coordinator::{
     work::{BarrierCost, ChunkKeys, ChunkRequest, Read, Workload},
 };
 use shardproof_protocol::{Id, JobName, Request, Source};
-use shardproof_prover::{InputKind, Outline, Place, Plan, Query, Schedule, Scheme, fixture};
+use shardproof_prover::{InputKind, Outline, Place, Plan, Schedule, Scheme, fixture};
 
 use crate::faults::SPARED;
 
@@ -117,7 +117,7 @@ impl Circuit {
             scheme: self.plan.outline().scheme,
             place: Place { log_rows: 0, log_chunk: self.log_chunk, chunk },
             inputs: fixture::inputs([shard.digest, basis.digest, challenges]),
-            query: Query::Wires,
+            query: fixture::FIRST_QUERY,
         });
         let question = Question {
             digest: request.digest(),
