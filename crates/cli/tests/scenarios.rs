@@ -112,6 +112,14 @@ fn a_staircase_of_late_answers_convicts_nobody() {
 }
 
 #[test]
+fn workers_who_only_rejoin_are_found_late_and_not_convicted() {
+    let report = delayers_are_outlived_and_never_convicted("rejoin", "rejoin");
+    let found_late = report["found_late"].as_array().unwrap();
+    let attackers = report["attackers"].as_array().unwrap();
+    assert!(attackers.iter().any(|attacker| found_late.contains(attacker)), "{report}");
+}
+
+#[test]
 fn understated_times_convict_nobody() {
     delayers_are_outlived_and_never_convicted("understated", "understate");
 }

@@ -23,6 +23,7 @@ pub enum Event {
     Start {
         seat: usize,
     },
+    Replace(usize),
     KillATenth,
     KillLeader,
     ElectLeader,

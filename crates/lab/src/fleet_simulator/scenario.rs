@@ -98,7 +98,7 @@ impl Scenario {
     }
 
     /// The targets of docs/performance.md.
-    pub(super) fn meets_target(self, figures: &Figures) -> bool {
+    pub fn meets_target(self, figures: &Figures) -> bool {
         let t = figures.clean_latency_s;
         let within = |times: f64, plus_s: f64| figures.slowest_s <= times * t + plus_s;
         figures.given_up == 0

@@ -6,7 +6,9 @@ use shardproof_coordinator::time::{MILLISECOND, Time};
 use shardproof_protocol::Dropped;
 
 use super::{
-    attacks::{Attack, Claims, Grab, Intent, Loot, Lots, Quitter, Rejoin, Staircase, Turns},
+    attacks::{
+        Attack, Claims, Grab, Intent, Loot, Lots, NewKey, Quitter, Rejoin, Staircase, Turns,
+    },
     scenario::Cast,
 };
 use crate::rogue::Stairs;
@@ -24,6 +26,8 @@ pub struct Tactic {
     /// Each evades and climbs at one barrier in so many, and in one job in so many.
     barrier_turns: usize,
     job_turns: usize,
+    /// So long after its first request, each takes a new key.
+    new_key_ms: Option<Time>,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -36,7 +40,7 @@ enum Evasion {
     BlameTheStore,
 }
 
-const GENES: u32 = 17;
+const GENES: u32 = 18;
 
 impl Tactic {
     pub(super) fn random(rng: &mut impl Rng) -> Self {
@@ -49,6 +53,7 @@ impl Tactic {
             evasion_ms: 50,
             barrier_turns: 1,
             job_turns: 1,
+            new_key_ms: None,
         };
         (0..GENES).for_each(|gene| tactic.redraw(gene, rng));
         tactic
@@ -90,6 +95,10 @@ impl Tactic {
             13 => self.evaders_one_in = any(rng, &[1, 1, 2, 5]),
             14 => self.evasion_ms = any(rng, &[5, 20, 50, 100, 200, 400, 1000, 3000]),
             15 => self.barrier_turns = any(rng, &[1, 1, 2, 3, 5, 9]),
+            16 => {
+                let delay = any(rng, &[20, 100, 250, 500, 1500, 4000]);
+                self.new_key_ms = rng.random_bool(0.5).then_some(delay);
+            }
             _ => self.job_turns = any(rng, &[1, 1, 2, 4]),
         }
         self.stairs = self.stairs.and(Some(stairs));
@@ -110,6 +119,7 @@ impl Tactic {
             if self.grabs {
                 attacks.push(Box::new(Grab::new(&loot, &Lots::default(), None)));
             }
+            attacks.extend(self.new_key_ms.map(|ms| Box::new(NewKey(ms * MILLISECOND)) as _));
             attacks.push(Box::new(self.claims));
             attacks
         })

@@ -243,6 +243,10 @@ impl Worker {
         let (mut intent, request) = (Intent::Compute, question.digest);
         for attack in self.attacks.iter_mut().filter(|_| !question.is_spared) {
             intent = attack.assigned(&question).unwrap_or(intent);
+            attack
+                .leaves_in()
+                .into_iter()
+                .for_each(|delay| at.after(delay, Event::Replace(self.number)));
         }
         self.consider_reconnecting(at);
         match intent {

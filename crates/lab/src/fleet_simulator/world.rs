@@ -182,6 +182,7 @@ impl World {
                 self.workers[number].handle(stimulus, &mut self.agenda, &self.circuit)
             }
             (Some(Event::Start { seat }), _) => self.start(seat),
+            (Some(Event::Replace(number)), _) => self.replace(number),
             (Some(Event::KillATenth), _) => self.kill_a_tenth(),
             (Some(Event::ElectLeader), _) => self.elect(),
             (Some(Event::Hello(..) | Event::Report(..) | Event::KillLeader), Some(_)) => {}

@@ -4,6 +4,7 @@ mod cheater;
 mod claims;
 mod grab;
 mod lots;
+mod new_key;
 mod quitter;
 mod rejoin;
 mod rotating;
@@ -20,6 +21,7 @@ pub use self::{
     claims::Claims,
     grab::{Grab, Loot},
     lots::Lots,
+    new_key::NewKey,
     quitter::Quitter,
     rejoin::Rejoin,
     rotating::Rotating,
@@ -67,6 +69,11 @@ pub trait Attack {
 
     /// Asked after each request and each new session.
     fn reconnects_in(&self) -> Option<Time> {
+        None
+    }
+
+    /// Asked after each request, apart from those of clean jobs. A new identity takes its seat.
+    fn leaves_in(&self) -> Option<Time> {
         None
     }
 
