@@ -16,6 +16,7 @@ use tokio::sync::mpsc;
 use super::blobs::at_once;
 use super::process::{Port, Seat};
 use super::{MILLISECOND, SECOND, Time, World};
+use crate::faults;
 use crate::rogue::{Behaviour, Log, Pact, Rogue};
 
 const BEAT: Time = 250 * MILLISECOND;
@@ -117,7 +118,14 @@ impl World {
     /// At least one worker is honest, though it may be slow.
     pub(super) fn start_fleet(&mut self) {
         let pause = Duration::from_millis(self.rng.random_range(1..600));
-        let awkward = [Behaviour::Wait(pause), Behaviour::Slow(5.0), Behaviour::JustLate];
+        let stairs = Behaviour::Staircase(faults::Seat { index: 0, fleet: 1 });
+        let awkward = [
+            Behaviour::Wait(pause),
+            Behaviour::Slow(5.0),
+            Behaviour::JustLate,
+            stairs,
+            Behaviour::Understate,
+        ];
         let colluding = self.rng.random_bool(0.3);
         let rogues =
             if colluding { self.rng.random_range(2..7) } else { self.rng.random_range(0..4) };
@@ -129,7 +137,12 @@ impl World {
                 let lie = *lies.choose(&mut self.rng).expect("there are lies");
                 behaviours.push(if colluding { Behaviour::Spoiler } else { lie });
             }
-            behaviours.extend(awkward.get(self.rng.random_range(0..12)));
+            let way = self.rng.random_range(0..12);
+            behaviours.extend(awkward.get(way));
+            let pretences = [(10, Behaviour::Rejoin), (11, Behaviour::Grab)].into_iter();
+            behaviours.extend(
+                pretences.filter(|(at, _)| number < rogues && *at == way).map(|(_, how)| how),
+            );
             let scale = self.statements[0].key.log_chunk - 3;
             let limits = Limits {
                 threads: 1,
