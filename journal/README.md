@@ -40,6 +40,8 @@ are not kept up to date with the code; [`docs/`](../docs) is.
 | [witness-path](witness-path.md) | Who slices a 1 GiB witness, and where does the time before the acknowledgement go? |
 | [worker-link](worker-link.md) | How does a worker log in, fetch, and find a new leader within seconds? |
 | [blame-at-scale](blame-at-scale.md) | What does blame cost with a thousand chunks, and what bounds its memory? |
+| [frugal-blame](frugal-blame.md) | How does a liar with most of the chunks cost the leader one replay, and where is the journal rewound to? |
+| [unvouched-work](unvouched-work.md) | How is garbage kept from being paid when no proof vouches for it, and how are copies of a batch proved once? |
 | [stores](stores.md) | How are etcd and Garage held to a latency budget, with a member frozen? |
 | [old-disks-and-power-cuts](old-disks-and-power-cuts.md) | In which four ways could the stores lose or deny an acknowledged write? |
 | [damaged-blobs](damaged-blobs.md) | How is a damaged blob or proof caught and mended, and a job that makes leaders panic set aside? |

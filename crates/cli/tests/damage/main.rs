@@ -35,7 +35,7 @@ const KINDS: &[&str] = &[
     "copy/job/*/*",
     "cuts/* (cut key)",
     "deployment",
-    "deployment/v2-*/*",
+    "deployment/v3-*/*",
     "entry/*/*",
     "evidence/*",
     "floor/*",

@@ -20,8 +20,11 @@ use crate::{
 /// A sample replays one step of one chunk, and counts as the chunk's rows. This many are enough for
 /// each of 256 workers with chunks of 2^16.
 const ALLOWANCE_ROWS: u64 = 1 << 24;
-/// About a twentieth of a core.
+/// About a tenth of a core, if every sample is of the dearest step.
 const REFILL_ROWS_A_SECOND: u64 = 1 << 15;
+
+/// Of one tenant. Each holds on to a witness that the tenant's quota no longer counts.
+const MOST_WAITING: usize = 8;
 
 #[derive(Default)]
 pub struct Audits {
@@ -38,14 +41,25 @@ fn price(journal: &Journal) -> Time {
     (SECOND << journal.record.outline.log_chunk).div_ceil(REFILL_ROWS_A_SECOND)
 }
 
+fn needs_audit(Journal { record, entries }: &Journal) -> bool {
+    record.rewinds.is_some() || record.proved != Some(true) && !entries.is_empty()
+}
+
 impl Proving {
+    /// A run's witness outlives its job, if it may be needed for an audit.
+    pub fn uploads_in_use(&self) -> impl Iterator<Item = Id> {
+        let audited = self.journals.values().filter(|journal| needs_audit(journal));
+        audited.map(|journal| journal.record.inputs.upload)
+    }
+
     /// Whether the run's receipt must wait for an audit.
     pub(super) fn audit_first(&mut self, run: Id) -> bool {
-        let Journal { record, entries } = &self.journals[&run];
-        let has_doubts =
-            record.rewinds.is_some() || record.proved != Some(true) && !entries.is_empty();
-        let must_wait = has_doubts && !self.audits.passed.contains_key(&run);
-        self.audits.due.extend(must_wait.then_some(run));
+        let (journal, Audits { due, passed, .. }) = (&self.journals[&run], &mut self.audits);
+        let own =
+            due.iter().filter(|run| self.journals[run].record.tenant == journal.record.tenant);
+        let must_wait =
+            needs_audit(journal) && !passed.contains_key(&run) && own.count() < MOST_WAITING;
+        due.extend(must_wait.then_some(run));
         must_wait
     }
 

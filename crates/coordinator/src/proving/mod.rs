@@ -58,7 +58,7 @@ pub struct Rules {
 
 impl Default for Rules {
     fn default() -> Self {
-        Self { max_attempts: 12, optimistic_attempts: 2, grouping: Grouping::Several }
+        Self { max_attempts: 15, optimistic_attempts: 2, grouping: Grouping::Several }
     }
 }
 
@@ -248,11 +248,6 @@ impl Proving {
 
     pub fn journals(&self) -> BTreeSet<Id> {
         self.journals.keys().copied().collect()
-    }
-
-    /// A run's witness outlives its job, until the run has had its audit.
-    pub fn uploads_in_use(&self) -> impl Iterator<Item = Id> {
-        self.journals.values().map(|journal| journal.record.inputs.upload)
     }
 
     pub fn count(&self, overview: &mut Overview) {

@@ -71,7 +71,7 @@ fn a_tenant_that_cancels_again_and_again_uses_up_its_own_allowance() {
     core.ledger(|l| l.cancel("tenant", 0)).unwrap();
     store.follow(&mut core);
     let record = store.records().unwrap().proving.journals[&run].record.clone();
-    let journals = (0..).zip(["a", "a", "a", "b"]).map(|(n, tenant)| {
+    let journals = (0..).zip(["a"; 20].into_iter().chain(["b"])).map(|(n, tenant)| {
         let mut journal =
             Journal { record: record.clone(), entries: vec![Stored::Lost("".into())] };
         journal.record.tenant = tenant.into();
@@ -93,8 +93,7 @@ fn a_tenant_that_cancels_again_and_again_uses_up_its_own_allowance() {
             _ => {}
         }
     }
-    assert!(
-        matches!(allowed[..], [a, 0, 0, b] if a == b && (1..=1 << 24).contains(&a)),
-        "{allowed:?}"
-    );
+    let [first, ref rest @ .., other] = allowed[..] else { panic!("{allowed:?}") };
+    assert!(first == other && (1..=1 << 24).contains(&first), "{allowed:?}");
+    assert_eq!(rest, [0; 8], "no more wait for an audit, or hold their witness for one");
 }

@@ -8,7 +8,7 @@ use super::report::{Report, hold};
 use super::view::{Batch, Known, Line, Name, Seen, View};
 use crate::campaign::history::{Answer, Ask};
 
-const MOST_ATTEMPTS: u32 = 12;
+const MOST_ATTEMPTS: u32 = 15;
 
 pub fn check(view: &View, report: &mut Report) {
     for line in &view.calls {
