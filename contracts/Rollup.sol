@@ -8,6 +8,8 @@ interface IVerifier {
 
 /// An example: a rollup's state root, moved on by proofs whose public inputs are the old root and the new.
 ///
+/// A batch may be several witnesses of the circuit under one proof, each a step from one root to the next.
+///
 /// Anyone may post, so the circuit must check who authorized each change: the generated `rollup` circuit has
 /// no signatures, and with it anyone who knows the state can move any balance. A real rollup would also
 /// publish each batch's data, and bind it to the proof as a further public input.
@@ -26,15 +28,27 @@ contract Rollup {
         stateRoot = genesisRoot;
     }
 
-    /// The old root is not an argument: a proof from any root but the present one is invalid.
+    /// A batch of one witness.
     function post(uint256 batch, uint256 newRoot, bytes calldata proof) external {
+        uint256[] memory newRoots = new uint256[](1);
+        newRoots[0] = newRoot;
+        postSteps(batch, newRoots, proof);
+    }
+
+    /// `newRoots` has the root after each witness. The old roots are not arguments: the first is the present
+    /// root and each other is the new root before it, so a proof of steps that do not chain is invalid.
+    function postSteps(uint256 batch, uint256[] memory newRoots, bytes calldata proof) public {
         if (batch != nextBatch) revert OutOfOrder(nextBatch);
-        uint256[] memory roots = new uint256[](2);
-        (roots[0], roots[1]) = (stateRoot, newRoot);
+        uint256[] memory roots = new uint256[](2 * newRoots.length);
+        uint256 root = stateRoot;
+        for (uint256 step = 0; step < newRoots.length; step++) {
+            (roots[2 * step], roots[2 * step + 1]) = (root, newRoots[step]);
+            root = newRoots[step];
+        }
         if (!verifier.verify(proof, roots)) revert InvalidProof();
 
-        stateRoot = newRoot;
+        stateRoot = root;
         nextBatch = batch + 1;
-        emit BatchAccepted(batch, newRoot);
+        emit BatchAccepted(batch, root);
     }
 }

@@ -37,6 +37,7 @@ are not kept up to date with the code; [`docs/`](../docs) is.
 | [leader-cost](leader-cost.md) | Does a leader of a thousand workers need relays? |
 | [guards](guards.md) | When colluders lie one at a time, should steps be replicated or probed? |
 | [narrow-links](narrow-links.md) | Why did five batches sent at once all finish last, and which way should a witness go? |
+| [several-witnesses](several-witnesses.md) | How does a batch of up to 64 witnesses go through a service that was made for one? |
 | [witness-path](witness-path.md) | Who slices a 1 GiB witness, and where does the time before the acknowledgement go? |
 | [worker-link](worker-link.md) | How does a worker log in, fetch, and find a new leader within seconds? |
 | [blame-at-scale](blame-at-scale.md) | What does blame cost with a thousand chunks, and what bounds its memory? |

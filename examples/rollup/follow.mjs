@@ -10,7 +10,7 @@ import { account } from "./chain.mjs";
 
 const ABI = [
   "function nextBatch() view returns (uint256)",
-  "function post(uint256 batch, uint256 newRoot, bytes proof)",
+  "function postSteps(uint256 batch, uint256[] newRoots, bytes proof)",
   "error InvalidProof()",
   "error OutOfOrder(uint256 nextBatch)",
 ];
@@ -50,12 +50,13 @@ async function acceptedBatches() {
 
 async function post(batch, published) {
   if ((await acceptedBatches()) !== batch) return;
-  const call = [batch, published.public[1], `0x${published.proof}`];
-  await rollup.post.staticCall(...call).catch((error) => {
+  const newRoots = published.public.filter((_, at) => at % 2 === 1);
+  const call = [batch, newRoots, `0x${published.proof}`];
+  await rollup.postSteps.staticCall(...call).catch((error) => {
     if (error.revert?.name !== "InvalidProof") throw error;
-    stop(`the service's batch ${published.batch} is for another circuit, or does not start at the chain's root`, 1);
+    stop(`the service's batch ${published.batch} is for another circuit, or its roots do not follow on from the chain's`, 1);
   });
-  const { gasUsed, hash } = await (await rollup.post(...call)).wait();
+  const { gasUsed, hash } = await (await rollup.postSteps(...call)).wait();
   console.log(`batch ${batch} accepted for ${gasUsed} gas in ${hash}`);
 }
 

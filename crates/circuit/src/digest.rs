@@ -38,7 +38,16 @@ impl Digest {
     }
 
     pub fn of_file(path: impl AsRef<Path>) -> io::Result<Self> {
-        Ok(blake3::Hasher::new().update_reader(File::open(path)?)?.finalize().into())
+        Self::of_files([path])
+    }
+
+    /// That of the files laid end to end.
+    pub fn of_files(paths: impl IntoIterator<Item: AsRef<Path>>) -> io::Result<Self> {
+        let mut hasher = blake3::Hasher::new();
+        for path in paths {
+            hasher.update_reader(File::open(path)?)?;
+        }
+        Ok(hasher.finalize().into())
     }
 }
 

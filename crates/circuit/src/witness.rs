@@ -1,6 +1,6 @@
 //! A witness in circom's .wtns format, read in place.
 
-use std::{fs::File, path::Path};
+use std::{fs::File, ops::Range, path::Path};
 
 use ark_bn254::Fr;
 use ark_ff::Field;
@@ -31,6 +31,18 @@ impl Witness {
     /// Maps the file, which must not be rewritten while the witness is in use.
     pub fn open(path: impl AsRef<Path>) -> Result<Self> {
         Self::from_bytes(Bytes::from_owner(map_file(&File::open(path)?)?))
+    }
+
+    /// Like [`Self::open`], for one of several files that were laid end to end.
+    pub fn open_part(path: impl AsRef<Path>, part: Range<usize>) -> Result<Self> {
+        let all = Bytes::from_owner(map_file(&File::open(path)?)?);
+        ensure!(all.get(part.clone()).is_some(), "the file ends before byte {}", part.end);
+        Self::from_bytes(all.slice(part))
+    }
+
+    /// The length of a .wtns file that has so many values.
+    pub fn file_bytes(values: u32) -> u64 {
+        Self::HEADER_BYTES + 32 * u64::from(values)
     }
 
     /// Reads the content of a .wtns file.

@@ -84,7 +84,7 @@ impl Rig {
 
     /// Returns once the batch's last write, its receipt, is durable, and says if the fuse blew.
     async fn prove_with_fuse(&self, fuse: &str) -> (Proved, bool) {
-        let batch = self.tenant.next_batch(self.dir.path()).unwrap();
+        let batch = self.tenant.next_batch(1, self.dir.path()).unwrap();
         fs::write(&self.fuse, fuse).unwrap();
         let options =
             SubmitOptions { deadline: Some(Duration::from_secs(120)), ..SubmitOptions::default() };

@@ -3,6 +3,8 @@
 use std::process::Command;
 
 use serde_json::Value;
+use shardproof_circuit::generate::Kind;
+use shardproof_prover::fixture::Fixture;
 
 fn lab(args: &str) -> Value {
     let mut command = Command::new(env!("CARGO_BIN_EXE_shardproof-lab"));
@@ -48,6 +50,19 @@ fn clean_proofs_are_those_of_one_machine_and_every_figure_is_there() {
     for figure in figures.split_whitespace() {
         assert!(report.pointer(&format!("/{figure}")).unwrap().as_f64().unwrap() > 0.0, "{figure}");
     }
+}
+
+#[test]
+fn batches_of_several_witnesses_get_one_machines_proofs_and_their_liars_are_named() {
+    let report =
+        bench(6, "--workers 4 --witnesses 4 --gates 2^15 --scenario cheater --check-local");
+    assert_eq!((&report["gates"], &report["chunks"]), (&(1 << 15).into(), &4.into()));
+    assert_eq!((&report["equal_to_local"], count(&report, "convicted")), (&6.into(), 2));
+    let of_one = Fixture::generated(Kind::Random, 1 << 13, 0, 11).slices.concat().len() as u64;
+    assert!(
+        report["slice_bytes"].as_u64().unwrap().abs_diff(4 * of_one) < of_one / 100,
+        "{report}"
+    );
 }
 
 #[test]

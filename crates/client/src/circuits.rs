@@ -8,7 +8,7 @@ use shardproof_protocol::api::{ApiError, CircuitInfo, ErrorCode, Registration};
 use shardproof_prover::Scheme;
 use shardproof_verifier::VerifyingKey;
 
-use crate::plain::{FileTail, hash_file};
+use crate::plain::{FileTail, hash_files};
 use crate::{Client, Error, transport::parse};
 
 /// How often progress is asked for.
@@ -41,7 +41,7 @@ impl Client {
             chunk_size.map(|size| format!("chunk_size={size}")),
         ];
         let query = asked.into_iter().flatten().collect::<Vec<_>>().join("&");
-        let id = hash_file(file).await?;
+        let id = hash_files(&[file.into()]).await?;
         let status = format!("/v1/circuits/{id}?wait_ms={PROGRESS_MS}&check=true");
         let mut sends = 0;
         loop {
@@ -66,7 +66,8 @@ impl Client {
     }
 
     async fn send_circuit(&self, file: &Path, query: &str) -> Result<Registration, Error> {
-        let (path, tail) = (format!("/v1/circuits?{query}"), FileTail::open(file, 0).await?);
+        let (path, tail) =
+            (format!("/v1/circuits?{query}"), FileTail::open(&[file.into()], 0).await?);
         parse(&self.transport.once(Method::POST, &path, |request| tail.attach(request)).await?)
     }
 

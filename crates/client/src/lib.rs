@@ -15,6 +15,7 @@
 //! # Ok(()) }
 //! ```
 
+mod batch;
 mod circuits;
 mod coordinators;
 mod error;
@@ -31,7 +32,7 @@ use std::{path::PathBuf, sync::Arc, time::Duration};
 
 pub use error::Error;
 pub use shardproof_protocol::api::{CircuitInfo, NumberedReceipt, Registration};
-pub use submit::SubmitOptions;
+pub use submit::{SubmitOptions, Submitted};
 pub use way::Slicing;
 
 use crate::{shards::KeyCache, transport::Transport};

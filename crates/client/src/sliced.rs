@@ -1,4 +1,4 @@
-//! Slicing a witness here, and sending its slices while the next ones are made.
+//! Slicing witnesses here, and sending their slices while the next ones are made.
 //!
 //! A call carries whatever is ready when a connection is free. So the first slice leaves at once,
 //! and on a slow link a thousand tiny slices still take only a few round trips. Each call is
@@ -6,19 +6,19 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
-use std::{convert::Infallible, path::Path, pin::pin, time::Duration};
+use std::{convert::Infallible, future::ready, ops::Range, time::Duration};
 
 use bytes::Bytes;
 use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt, future::try_join_all, stream};
 use reqwest::{Body, Method};
-use shardproof_circuit::Witness;
+use shardproof_circuit::Digest;
 use shardproof_protocol::Id;
-use shardproof_protocol::api::{JobStatus, NewUpload, SliceName, SlicedSubmission, SlicedWitness};
+use shardproof_protocol::api::{SliceName, SlicedSubmission, SlicedWitness};
 use shardproof_prover::CutKey;
 use shardproof_slicing::{Cutting, Slice, Stop};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 
-use crate::{Client, Error, Slicing, plain::hash_file, transport::parse};
+use crate::{Client, Error, Slicing, Submitted, batch::Batch, transport::parse};
 
 const CALLS_AT_ONCE: usize = 16;
 /// A call takes no more slices once it has this many bytes.
@@ -56,21 +56,26 @@ impl<'a> SlicedUpload<'a> {
 
     pub async fn send(
         &self,
-        new: &NewUpload,
+        circuit: Digest,
         key: Arc<CutKey>,
-        witness: Witness,
-        file: &Path,
-    ) -> Result<JobStatus, Error> {
+        batch: &Batch,
+    ) -> Result<Submitted, Error> {
         let backlog = Arc::new(Semaphore::new(BACKLOG_BYTES as usize));
         let (queue, queued) = mpsc::unbounded_channel();
+        let slice = |witnesses: Range<u8>| {
+            let cutting = |number| Cutting::new(number, batch.witnesses[number as usize].clone());
+            let chunks = stream::iter(0..key.chunks.len() as u32);
+            let shard =
+                |chunk| self.client.clone().shard(circuit, chunk, key.chunks[chunk as usize].shard);
+            self.client
+                .keys
+                .slicer
+                .slices(key.clone(), witnesses.map(cutting).collect(), chunks, shard)
+                .boxed()
+        };
         let slice_all = async {
             let (queue, mut names) = (queue, Vec::new());
-            let chunks = stream::iter(0..key.chunks.len() as u32);
-            let shard = |chunk| {
-                self.client.clone().shard(new.circuit, chunk, key.chunks[chunk as usize].shard)
-            };
-            let cutting = Cutting::new(key.clone(), witness);
-            let mut slices = pin!(self.client.keys.slicer.slices(cutting, chunks, shard));
+            let mut slices = slice(0..batch.witnesses.len() as u8);
             while let Some(slice) = slices.try_next().await? {
                 names.push(slice.name);
                 let room = backlog
@@ -85,13 +90,22 @@ impl<'a> SlicedUpload<'a> {
             .map(Ok)
             .try_for_each_concurrent(CALLS_AT_ONCE, |call| self.store(call))
             .boxed();
-        let witness = match tokio::try_join!(slice_all, send_all.map_err(Stop::Other)) {
+        let mut sliced = tokio::try_join!(slice_all, send_all.map_err(Stop::Other));
+        // A plain upload names the first witness that is wrong, and so must this.
+        if let Err(Stop::Flawed { witness, .. }) = sliced {
+            let earlier = stream::iter(0..witness).flat_map(|number| slice(number..number + 1));
+            sliced = earlier.boxed().try_for_each(|_| ready(Ok(()))).await.and(sliced);
+        }
+        let witness = match sliced {
             Ok((names, ())) => SlicedWitness::Slices(names),
-            Err(Stop::Flawed(flaw)) => SlicedWitness::Bad { digest: hash_file(file).await?, flaw },
+            Err(Stop::Flawed { witness, flaw }) => {
+                SlicedWitness::Bad { digest: batch.digest().await?, witness, flaw }
+            }
             Err(Stop::Other(error)) => return Err(error),
         };
-        let submission = SlicedSubmission { public: new.public.clone(), witness };
-        self.client.transport.post(&format!("{}/submit", self.path), &submission).await
+        let submission = SlicedSubmission { public: batch.public.clone(), witness };
+        let job = self.client.transport.post(&format!("{}/submit", self.path), &submission).await?;
+        Ok(Submitted { job, witness_bytes: self.sent.load(Relaxed) })
     }
 
     async fn store(&self, call: Vec<Waiting>) -> Result<(), Error> {

@@ -2,12 +2,11 @@
 
 use std::{path::Path, sync::Arc, time::Duration};
 
-use shardproof_circuit::{Digest, Witness};
+use shardproof_circuit::Digest;
 use shardproof_protocol::api::{ErrorCode, JobStatus, NewUpload, Submission};
 use shardproof_prover::CutKey;
-use shardproof_slicing::public_inputs;
-use shardproof_verifier::format_public;
 
+use crate::batch::Batch;
 use crate::sliced::SlicedUpload;
 use crate::{Client, Error, Slicing};
 
@@ -21,9 +20,16 @@ pub struct SubmitOptions {
     pub deadline: Option<Duration>,
 }
 
+#[derive(Clone, Debug)]
+pub struct Submitted {
+    pub job: JobStatus,
+    /// The length of the slices or files that were sent, each counted once. It is zero if the
+    /// service knew the statement.
+    pub witness_bytes: u64,
+}
+
 impl Client {
-    /// Returns once the job and its witness are durable. A witness that breaks a gate gives a
-    /// failed job, not an error. It is always safe to call again.
+    /// Submits a batch of one witness. See [`Self::submit_all`].
     pub async fn submit(
         &self,
         circuit: Digest,
@@ -31,24 +37,43 @@ impl Client {
         file: &Path,
         options: SubmitOptions,
     ) -> Result<JobStatus, Error> {
-        let witness = Witness::open(file).map_err(|error| Error::file(file, error))?;
+        Ok(self.submit_all(circuit, batch, &[file], options).await?.job)
+    }
+
+    /// Submits witnesses of one circuit, which get one proof together.
+    ///
+    /// Returns once the job and its witnesses are durable. A witness that breaks a gate gives a
+    /// failed job, not an error. It is always safe to call again.
+    pub async fn submit_all(
+        &self,
+        circuit: Digest,
+        number: u64,
+        files: &[impl AsRef<Path> + Sync],
+        options: SubmitOptions,
+    ) -> Result<Submitted, Error> {
         let key = self.cut_key(circuit).await?;
-        let public = public_inputs(&key, &witness).map_err(|error| Error::file(file, error))?;
-        let deadline_s = options.deadline.map(|deadline| deadline.as_secs_f64().ceil() as u64);
-        let new = NewUpload { batch, circuit, public: format_public(&public), deadline_s };
-        let slicing = self.choose(options.slicing, circuit, &key).await?;
+        let batch = Batch::open(&key, files)?;
+        let new = NewUpload {
+            batch: number,
+            circuit,
+            witnesses: files.len() as u8,
+            public: batch.public.clone(),
+            deadline_s: options.deadline.map(|deadline| deadline.as_secs_f64().ceil() as u64),
+        };
         let mut openings = 0;
         loop {
             openings += 1;
             let id = match self.transport.post("/v1/uploads", &new).await? {
-                Submission::Job(job) => return Ok(job),
+                Submission::Job(job) => return Ok(Submitted { job, witness_bytes: 0 }),
                 Submission::Upload(upload) => upload.id,
             };
-            let sent = match slicing {
-                Slicing::Coordinator => self.send_plain(id, file).await,
-                Slicing::Auto | Slicing::Client | Slicing::Direct => {
-                    let upload = SlicedUpload::new(self, id, slicing);
-                    upload.send(&new, key.clone(), witness.clone(), file).await
+            let sent = match self.choose(options.slicing, circuit, &key, &batch).await? {
+                Slicing::Coordinator => {
+                    let sent = self.send_plain(id, &batch.files).await;
+                    sent.map(|job| Submitted { job, witness_bytes: batch.bytes() })
+                }
+                slicing => {
+                    SlicedUpload::new(self, id, slicing).send(circuit, key.clone(), &batch).await
                 }
             };
             match sent {
@@ -63,10 +88,10 @@ impl Client {
         asked: Slicing,
         circuit: Digest,
         key: &Arc<CutKey>,
+        batch: &Batch,
     ) -> Result<Slicing, Error> {
-        let witness_bytes = 32 * u64::from(key.witness_len);
         if asked == Slicing::Auto
-            && Slicing::is_plain_quicker(witness_bytes, self.keys.missing_bytes(key).await?)
+            && Slicing::is_plain_quicker(batch.bytes(), self.keys.missing_bytes(key).await?)
         {
             // The shards come down while the witness goes up, so they cost this batch nothing.
             self.prepare_in_background(circuit);

@@ -260,7 +260,7 @@ impl Core {
             }
             Recovered(spec, manifest) => self.proving.take_over(spec, manifest),
             Opened(spec, public) => self.proving.start_early(spec, public),
-            SliceStored { upload, chunk, slice } => self.proving.add_slice(upload, chunk, slice),
+            SliceStored { upload, number, slice } => self.proving.add_slice(upload, number, slice),
             Abandoned(upload) => self.proving.release(upload),
             Registered { cut, key } => self.scheduler.expect(&proving::chunk_keys(cut, &key)),
             Changed(tenant) => self.actions.push(Action::Changed(tenant)),

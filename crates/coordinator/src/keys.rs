@@ -59,10 +59,20 @@ pub fn upload(id: Id) -> String {
     format!("{UPLOADS}/{id}")
 }
 
-pub fn slice(id: Id, chunk: u32, slice: &SliceRef) -> String {
+/// A batch's slices are numbered chunk by chunk, and within a chunk in the order of the witnesses.
+pub fn slice_number(chunk: u32, witness: u8, witnesses: u8) -> u32 {
+    chunk * u32::from(witnesses) + u32::from(witness)
+}
+
+/// The chunk and the witness of a slice.
+pub fn slice_origin(number: u32, witnesses: u8) -> (u32, u8) {
+    (number / u32::from(witnesses), (number % u32::from(witnesses)) as u8)
+}
+
+pub fn slice(id: Id, number: u32, slice: &SliceRef) -> String {
     let SliceRef { digest, bytes, home } = *slice;
     match home {
-        Home::Own => format!("{}/{chunk}-{digest}", upload(id)),
+        Home::Own => format!("{}/{number}-{digest}", upload(id)),
         Home::Pack { digest, offset } => part_key(&pack(id, digest), offset..offset + bytes),
     }
 }
@@ -76,10 +86,10 @@ pub fn parse_pack(key: &str) -> Option<Digest> {
     key.rsplit('/').next()?.strip_prefix("pack-")?.parse().ok()
 }
 
-/// The chunk and digest of a slice that is not in a pack.
+/// The number and digest of a slice that is not in a pack.
 pub fn parse_slice(key: &str) -> Option<(u32, Digest)> {
-    let (chunk, digest) = key.rsplit('/').next()?.split_once('-')?;
-    Some((chunk.parse().ok()?, digest.parse().ok()?))
+    let (number, digest) = key.rsplit('/').next()?.split_once('-')?;
+    Some((number.parse().ok()?, digest.parse().ok()?))
 }
 
 pub fn journal(run: Id) -> String {

@@ -60,7 +60,7 @@ pub enum Opened {
 
 /// The end of an upload.
 pub enum Witness {
-    /// One for each chunk, all durable.
+    /// One for each chunk and witness, all durable.
     Slices(Vec<SliceRef>),
     /// It could not be sliced. `digest` is that of what was sent.
     Bad { digest: Digest, failure: FailureRecord },
@@ -82,7 +82,7 @@ fn unavailable(error: impl Into<anyhow::Error>) -> ApiError {
 }
 
 fn statement_of(job: &JobStatus) -> Option<Statement> {
-    Some(Statement { circuit: job.circuit?, digest: job.statement? })
+    Some(Statement { circuit: job.circuit?, witnesses: job.witnesses?, digest: job.statement? })
 }
 
 impl Leader {
@@ -306,13 +306,13 @@ impl Leader {
         &self,
         tenant: &str,
         batch: u64,
-        circuit: Digest,
+        statement: Statement,
         public: Vec<Fr>,
         deadline_s: Option<u64>,
     ) -> Result<Opened> {
-        let prior = self.prior(tenant, batch, Some(Statement::new(circuit, &public))).await?;
+        let prior = self.prior(tenant, batch, Some(statement)).await?;
         let open =
-            move |l: &mut Ledger, t: &str| l.open(t, batch, circuit, public, deadline_s, &prior);
+            move |l: &mut Ledger, t: &str| l.open(t, batch, statement, public, deadline_s, &prior);
         Ok(match self.as_tenant(tenant, open).await? {
             Some(upload) => Opened::Upload(upload),
             None => Opened::Job(Box::new(self.job(tenant, batch).await?)),
@@ -323,9 +323,10 @@ impl Leader {
         self.as_tenant(tenant, move |l, t| l.upload(t, id)).await
     }
 
-    /// A slice is durable, so its chunk can be started.
-    pub async fn slice_stored(&self, upload: Id, chunk: u32, slice: SliceRef) {
-        self.tell(move |driver| driver.core.ledger(|l| l.slice_stored(upload, chunk, slice))).await;
+    /// A slice is durable. A chunk can be started when all of its own are.
+    pub async fn slice_stored(&self, upload: Id, number: u32, slice: SliceRef) {
+        self.tell(move |driver| driver.core.ledger(|l| l.slice_stored(upload, number, slice)))
+            .await;
     }
 
     /// Acknowledges a job.
@@ -357,8 +358,7 @@ impl Leader {
                 (Digest::of(&encode(&digests)), Ok((manifest.slices, stored.map_err(unavailable)?)))
             }
         };
-        let statement = Statement::new(upload.circuit, &public);
-        let prior = self.prior(tenant, upload.batch, Some(statement)).await?;
+        let prior = self.prior(tenant, upload.batch, Some(upload.statement)).await?;
         let submission = FinishedUpload { public, digest, witness };
         self.change(tenant, move |l, t| l.submit(t, id, submission, &prior)).await
     }
@@ -399,7 +399,8 @@ impl Leader {
         if let (Some(proof), Some(statement)) = (proof, statement_of(&status)) {
             let ProofRecord { public, proof } =
                 self.published(tenant, batch, statement, &proof).await?.into_record();
-            return Ok(PublishedProof { batch, circuit: statement.circuit, public, proof });
+            let Statement { circuit, witnesses, .. } = statement;
+            return Ok(PublishedProof { batch, circuit, witnesses, public, proof });
         }
         let (code, why) = match (status.state, status.failure, status.waiting) {
             (JobState::Skipped, ..) => (ErrorCode::Conflict, "was skipped".into()),

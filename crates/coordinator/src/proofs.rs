@@ -3,7 +3,6 @@
 use std::sync::Arc;
 
 use anyhow::{Context, ensure};
-use shardproof_circuit::Digest;
 use shardproof_prover::CutKey;
 use shardproof_verifier::{Fr, Proof, VerifiedProof, format_public, parse_public, verify};
 
@@ -11,6 +10,7 @@ use crate::{
     Workshop, keys,
     records::{ProofRecord, Statement, Stored},
     setback,
+    spec::RunSpec,
 };
 
 /// A saved proof that this process has verified, for this statement. Only this module makes one,
@@ -25,13 +25,13 @@ pub struct Proved {
 impl Proved {
     pub(crate) async fn save(
         shop: &Workshop,
-        circuit: Digest,
+        RunSpec { circuit, witnesses, .. }: &RunSpec,
         public: &[Fr],
         proof: VerifiedProof,
     ) -> anyhow::Result<Self> {
         let record = ProofRecord { public: format_public(public), proof: proof.proof().to_bytes() };
         let stored = Stored::save(&shop.blobs, keys::PROOFS, &record).await?;
-        Ok(Self { statement: Statement::new(circuit, public), stored, record })
+        Ok(Self { statement: Statement::new(*circuit, *witnesses, public), stored, record })
     }
 
     /// `key` must be that of the statement's circuit.
@@ -45,10 +45,12 @@ impl Proved {
         let record: ProofRecord = stored.load(&shop.blobs).await?;
         let check = move || {
             let public = parse_public(&record.public)?;
-            let is_stated = Statement::new(statement.circuit, &public) == statement;
+            let proof = Proof::from_bytes(&key.verifying, &record.proof)?;
+            let witnesses = proof.layout(&key.verifying).map_or(0, |layout| layout.witnesses());
+            let is_stated =
+                Statement::new(statement.circuit, witnesses as u8, &public) == statement;
             ensure!(is_stated, "it is the proof of another statement");
-            verify(&key.verifying, &public, &Proof::from_bytes(&key.verifying, &record.proof)?)
-                .context("it does not verify")?;
+            verify(&key.verifying, &public, &proof).context("it does not verify")?;
             Ok(Self { statement, stored, record })
         };
         shop.compute(check).await?

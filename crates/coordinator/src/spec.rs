@@ -6,7 +6,7 @@ use shardproof_circuit::Digest;
 use shardproof_protocol::{Id, JobName};
 use shardproof_prover::CutKey;
 
-/// The circuit and the witness of one run.
+/// The circuit and the witnesses of one run.
 #[derive(Clone)]
 pub struct RunSpec {
     pub job: JobName,
@@ -14,5 +14,6 @@ pub struct RunSpec {
     /// The digest of `key`.
     pub cut: Digest,
     pub key: Arc<CutKey>,
+    pub witnesses: u8,
     pub upload: Id,
 }

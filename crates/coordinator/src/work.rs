@@ -18,6 +18,7 @@ pub struct ChunkKeys {
 pub struct Workload {
     pub job: JobName,
     pub keys: ChunkKeys,
+    /// Those of all the witnesses together.
     pub chunk_rows: u64,
     pub barriers: Vec<BarrierCost>,
 }

@@ -80,7 +80,7 @@ impl Demo {
 
         let (mut root, mut convicted) = (None, Vec::new());
         for _ in 0..BATCHES {
-            let batch = tenant.next_batch(dir)?;
+            let batch = tenant.next_batch(1, dir)?;
             let &[old, new] = &batch.public[..] else {
                 unreachable!("a rollup batch has two roots")
             };

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
 use shardproof_circuit::Digest;
-use shardproof_client::{CircuitInfo, Client, ClientConfig, SubmitOptions};
+use shardproof_client::{CircuitInfo, Client, ClientConfig, SubmitOptions, Submitted};
 use shardproof_protocol::api::{JobState, JobStatus};
 use shardproof_verifier::{Fr, Proof, VerifyingKey, verify};
 use tempfile::{NamedTempFile, TempPath};
@@ -23,11 +23,11 @@ pub struct Tenant {
     next_batch: AtomicU64,
 }
 
-/// A batch that is ready to be sent. Its witness is deleted with it.
+/// A batch that is ready to be sent. Its witnesses are deleted with it.
 pub struct Batch {
     pub number: u64,
     pub public: Vec<Fr>,
-    pub witness: TempPath,
+    pub witnesses: Vec<TempPath>,
 }
 
 /// A proof that this side has verified against its own public inputs.
@@ -35,6 +35,7 @@ pub struct Batch {
 pub struct Proved {
     pub status: JobStatus,
     pub proof: Vec<u8>,
+    pub witness_bytes: u64,
     /// Since the batch was due to be sent.
     pub acknowledged_after: Duration,
     pub fetched_after: Duration,
@@ -67,19 +68,24 @@ impl Tenant {
         })
     }
 
-    /// Generates the next batch, with its witness in `dir`. It blocks.
-    pub fn next_batch(&self, dir: &Path) -> Result<Batch> {
-        self.batch(self.next_batch.fetch_add(1, Ordering::Relaxed), dir)
+    /// Generates the next batch, with its witnesses in `dir`. It blocks.
+    pub fn next_batch(&self, witnesses: u8, dir: &Path) -> Result<Batch> {
+        self.batch(self.next_batch.fetch_add(1, Ordering::Relaxed), witnesses, dir)
     }
 
     /// Each tenant has its own stretch of the statements, so that no two jobs share one
     /// and no cache can help.
-    pub fn batch(&self, number: u64, dir: &Path) -> Result<Batch> {
+    pub fn batch(&self, number: u64, witnesses: u8, dir: &Path) -> Result<Batch> {
         let [a, b, c, ..] = Digest::of(self.name.as_bytes()).0;
         let first = u64::from_le_bytes([0, 0, 0, a, b, c, 0, 0]);
-        let witness = NamedTempFile::with_suffix_in(".wtns", dir)?.into_temp_path();
-        let values = self.witnesses.write(first + number, &witness)?;
-        Ok(Batch { number, public: values.public(self.circuit.public_inputs)?, witness })
+        let mut batch = Batch { number, public: Vec::new(), witnesses: Vec::new() };
+        for statement in (first + number * u64::from(witnesses)..).take(witnesses.into()) {
+            let file = NamedTempFile::with_suffix_in(".wtns", dir)?.into_temp_path();
+            let values = self.witnesses.write(statement, &file)?;
+            batch.public.extend(values.public(self.circuit.public_inputs)?);
+            batch.witnesses.push(file);
+        }
+        Ok(batch)
     }
 
     pub async fn prove(
@@ -88,7 +94,10 @@ impl Tenant {
         options: SubmitOptions,
         due: Instant,
     ) -> Result<Proved> {
-        self.client.submit(self.circuit.id, batch.number, &batch.witness, options).await?;
+        let Submitted { witness_bytes, .. } = self
+            .client
+            .submit_all(self.circuit.id, batch.number, &batch.witnesses, options)
+            .await?;
         let acknowledged_after = due.elapsed();
         let status = self.client.wait(batch.number).await?;
         if status.state != JobState::Published {
@@ -102,6 +111,6 @@ impl Tenant {
         let (key, public, decoded) =
             (self.key.clone(), batch.public.clone(), Proof::from_bytes(&self.key, &proof)?);
         tokio::task::spawn_blocking(move || verify(&key, &public, &decoded)).await??;
-        Ok(Proved { status, proof, acknowledged_after, fetched_after })
+        Ok(Proved { status, proof, witness_bytes, acknowledged_after, fetched_after })
     }
 }

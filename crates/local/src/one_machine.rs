@@ -48,10 +48,13 @@ impl OneMachine {
     }
 
     /// The bytes of the proof, under the keys of the last `keygen`.
-    pub fn prove(&self, witness: &Path) -> Result<Vec<u8>> {
+    pub fn prove(&self, witnesses: &[impl AsRef<Path>]) -> Result<Vec<u8>> {
         let mut prove = self.command("prove");
         prove.args(["--keys", "keys", "--proof", "proof.bin", "--public", "public.json"]);
-        run(prove.arg("--witness").arg(witness))?;
+        for witness in witnesses {
+            prove.arg("--witness").arg(witness.as_ref());
+        }
+        run(&mut prove)?;
         Ok(fs::read(self.dir.join("proof.bin"))?)
     }
 

@@ -1,4 +1,4 @@
-//! Slicing a witness on many cores while it arrives and while its slices leave.
+//! Slicing witnesses on many cores while they arrive and while their slices leave.
 //!
 //! The client and the coordinator both slice with this, so a witness has the same slices, or the
 //! same flaw, whichever way it is sent.
@@ -9,7 +9,7 @@ use std::sync::{Arc, Mutex};
 use std::{num::NonZero, panic};
 
 use bytes::Bytes;
-use futures::{FutureExt, Stream, StreamExt};
+use futures::{FutureExt, Stream, StreamExt, TryStreamExt, stream};
 use shardproof_circuit::{Error, Witness};
 use shardproof_protocol::api::{Flaw, SliceName};
 use shardproof_prover::{Carried, CutKey, Shard, SliceError};
@@ -28,8 +28,8 @@ pub struct Slice {
 /// Why slicing ended early.
 #[derive(Debug)]
 pub enum Stop<E> {
-    /// The first flaw in the witness.
-    Flawed(Flaw),
+    /// The first flaw in that witness. An earlier witness may still have one in a later chunk.
+    Flawed { witness: u8, flaw: Flaw },
     /// The caller's own error, from fetching a shard or from handling a slice.
     Other(E),
 }
@@ -42,14 +42,15 @@ pub fn public_inputs(key: &CutKey, witness: &Witness) -> Result<Vec<Fr>, Error> 
 
 /// One witness, and what its earlier chunks have left for later ones.
 pub struct Cutting {
-    key: Arc<CutKey>,
+    /// In its batch.
+    number: u8,
     witness: Witness,
     carried: Mutex<Carried>,
 }
 
 impl Cutting {
-    pub fn new(key: Arc<CutKey>, witness: Witness) -> Arc<Self> {
-        Arc::new(Self { key, witness, carried: Mutex::default() })
+    pub fn new(number: u8, witness: Witness) -> Arc<Self> {
+        Arc::new(Self { number, witness, carried: Mutex::default() })
     }
 
     /// `earlier` ends when the chunk before has had its turn at the carried values, and dropping
@@ -83,11 +84,12 @@ impl Slicer {
         Self { threads: threads as u32, idle: Arc::new(Semaphore::new(threads)) }
     }
 
-    /// The slices of `chunks`, in order. Chunks must be consecutive, from one whose predecessors
+    /// The slices of `chunks`, in order, and for each chunk those of all the witnesses. Chunks must be consecutive, from one whose predecessors
     /// were all sliced, and each may come as soon as the witness reaches its last variable.
     pub fn slices<E, F>(
         &self,
-        cutting: Arc<Cutting>,
+        key: Arc<CutKey>,
+        cuttings: Vec<Arc<Cutting>>,
         chunks: impl Stream<Item = u32>,
         shard: impl Fn(u32) -> F,
     ) -> impl Stream<Item = Result<Slice, Stop<E>>>
@@ -95,40 +97,48 @@ impl Slicer {
         E: Send + 'static,
         F: Future<Output = Result<Shard, E>> + Send + 'static,
     {
-        let (threads, idle, key) = (self.threads, self.idle.clone(), cutting.key.clone());
+        let (threads, idle) = (self.threads, self.idle.clone());
+        let more_slices = (cuttings.len() as u64 - 1) * key.max_slice_bytes();
         // Taken in order, or a chunk could hold the thread that the one before it is waiting for.
         let admitted = chunks.then(move |chunk| {
-            let weight = key.chunks[chunk as usize].shard_bytes.div_ceil(SHARD_BYTES_A_THREAD);
+            let weight = (key.chunks[chunk as usize].shard_bytes + more_slices)
+                .div_ceil(SHARD_BYTES_A_THREAD);
             let permit = idle.clone().acquire_many_owned(weight.min(threads.into()) as u32);
             permit.map(move |permit| (chunk, permit))
         });
-        let mut latest = oneshot::channel().1;
+        let mut latest: Vec<_> = cuttings.iter().map(|_| oneshot::channel().1).collect();
         let started = admitted.map(move |(chunk, permit)| {
-            let (turn, next) = oneshot::channel();
-            let earlier = std::mem::replace(&mut latest, next);
-            let (cutting, shard) = (cutting.clone(), shard(chunk));
+            let queue_up = |(cutting, latest): (&Arc<Cutting>, _)| {
+                let (turn, next) = oneshot::channel();
+                (cutting.clone(), std::mem::replace(latest, next), turn)
+            };
+            let turns: Vec<_> = cuttings.iter().zip(&mut latest).map(queue_up).collect();
+            let shard = shard(chunk);
             let work = async move {
                 let shard = shard.await.map_err(Stop::Other)?;
-                blocking(move || {
-                    let bytes = cutting.slice(&shard, earlier, turn).map_err(flaw)?;
-                    Ok(Slice { name: SliceName::of(chunk, &bytes), bytes: bytes.into() })
-                })
-                .await
+                let slice = move |(cutting, earlier, turn): (Arc<Cutting>, _, _)| {
+                    let witness = cutting.number;
+                    let bytes = (cutting.slice(&shard, earlier, turn))
+                        .map_err(|error| Stop::Flawed { witness, flaw: flaw(error) })?;
+                    Ok(Slice { name: SliceName::of(chunk, witness, &bytes), bytes: bytes.into() })
+                };
+                blocking(|| turns.into_iter().map(slice).collect::<Result<Vec<_>, _>>()).await
             };
             // The permit lasts until the slice is handed over, which bounds finished slices too.
-            joined(tokio::spawn(work.map(|slice| (slice, permit))))
+            joined(tokio::spawn(work.map(|slices| (slices, permit))))
         });
-        started.buffered(threads as usize).map(|(slice, _permit)| slice)
+        let chunks = started.buffered(threads as usize).map(|(slices, _permit)| slices);
+        chunks.map_ok(|slices| stream::iter(slices).map(Ok)).try_flatten()
     }
 }
 
-fn flaw<E>(error: SliceError) -> Stop<E> {
-    Stop::Flawed(match error {
+fn flaw(error: SliceError) -> Flaw {
+    match error {
         SliceError::Unsatisfied(failure) => {
             Flaw::Unsatisfied { gate: failure.row, reason: Some(failure.to_string()) }
         }
         SliceError::Input(error) => Flaw::Malformed { reason: error.to_string() },
-    })
+    }
 }
 
 /// Runs `work` off the runtime's own threads.

@@ -13,7 +13,7 @@ pub struct Args {
     /// Where to write the proof.
     #[arg(long, required_unless_present = "json")]
     proof: Option<PathBuf>,
-    /// Where to write the public inputs.
+    /// Where to write the public inputs: an array, or with several witnesses an array of them.
     #[arg(long)]
     public: Option<PathBuf>,
     /// Wait until the batch is published, failed or skipped.
@@ -32,7 +32,10 @@ pub fn run(args: Args, output: Output) -> Result<Outcome> {
             return output.no(&job, format_args!("no proof for {}", describe(&job)));
         }
         let published = client.proof(batch).await?;
-        let public = serde_json::to_vec(&published.public)?;
+        let public = match &published.public_by_witness()[..] {
+            [only] => serde_json::to_vec(only)?,
+            several => serde_json::to_vec(several)?,
+        };
         for (path, bytes) in [(&args.public, &public), (&args.proof, &published.proof)] {
             path.iter().try_for_each(|path| files::write(path, bytes))?;
         }

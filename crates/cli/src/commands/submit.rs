@@ -13,9 +13,9 @@ pub struct Args {
     /// The id that register printed.
     #[arg(long, env = "SHARDPROOF_CIRCUIT")]
     circuit: Digest,
-    /// A .wtns file.
-    #[arg(long)]
-    witness: PathBuf,
+    /// A .wtns file. Give it up to 64 times for a batch of several witnesses, with one proof.
+    #[arg(long, required = true)]
+    witness: Vec<PathBuf>,
     /// auto: choose among the others. client: slice here, and send slices through the coordinator. direct: slice here, and send
     /// large slices straight to the blob store. coordinator: send the file as it is.
     #[arg(long, default_value_t)]
@@ -35,7 +35,7 @@ pub fn run(args: Args, output: Output) -> Result<Outcome> {
     let deadline = args.deadline.map(Duration::from_secs);
     let options = SubmitOptions { slicing: args.slicing, deadline };
     let job = service.call(async |client| {
-        let job = client.submit(args.circuit, batch, &args.witness, options).await?;
+        let job = client.submit_all(args.circuit, batch, &args.witness, options).await?.job;
         if !args.wait || job.state.is_settled() {
             return Ok(job);
         }

@@ -55,7 +55,7 @@ async fn a_tenant_that_slices_dishonestly_fails_its_own_job() {
     let (own, other) =
         (service.slices(&service.witness(0)).await, service.slices(&service.witness(1)).await);
     let with = |slice| [&own[..5], &[slice], &own[6..]].concat();
-    let garbage = (SliceName::of(5, b"garbage"), b"garbage".to_vec());
+    let garbage = (SliceName::of(5, 0, b"garbage"), b"garbage".to_vec());
     for (slices, expected) in [
         (with(other[5].clone()), FailureCode::InconsistentWitness),
         (other.clone(), FailureCode::InconsistentWitness),
@@ -92,14 +92,14 @@ async fn what_is_not_a_witness_for_the_circuit_makes_no_job() {
     let (upload, slices) = (service.open(0, 0).await, service.slices(&service.witness(0)).await);
     let huge = vec![0; 1 << 16];
     for (slice, refusal) in [
-        ((SliceName::of(8, b""), Vec::new()), "400 bad_request"),
-        ((SliceName::of(0, &huge), huge.clone()), "413 too_large"),
+        ((SliceName::of(8, 0, b""), Vec::new()), "400 bad_request"),
+        ((SliceName::of(0, 0, &huge), huge.clone()), "413 too_large"),
         ((slices[0].0, Vec::new()), "400 bad_request"),
     ] {
         assert_eq!(service.put_slices(&upload, &[slice]).await.refusal(), refusal);
     }
     service.put_slices(&upload, &slices[1..]).await.ok();
-    let replacement = (SliceName::of(1, b"other"), b"other".to_vec());
+    let replacement = (SliceName::of(1, 0, b"other"), b"other".to_vec());
     assert_eq!(service.put_slices(&upload, &[replacement]).await.refusal(), "409 conflict");
     for claimed in [&slices[..], &slices[1..]] {
         assert_eq!(service.submit_slices(&upload, 0, claimed).await.refusal(), "400 bad_request");

@@ -21,6 +21,7 @@ mod restoring;
 mod resuming;
 mod schemes;
 mod service;
+mod several;
 mod stopped;
 mod storage;
 mod twins;

@@ -54,7 +54,7 @@ async fn circuits_under_both_setups_are_proved_as_on_one_machine_and_keep_their_
         assert_eq!(key.to_bytes(), fs::read(folder.path("keys/verifying.key")).unwrap());
         assert_eq!(
             alice.proof(batch).await.unwrap().proof,
-            machine.prove(&folder.path("wtns")).unwrap()
+            machine.prove(&[folder.path("wtns")]).unwrap()
         );
     }
 }

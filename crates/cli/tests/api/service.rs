@@ -189,7 +189,7 @@ impl Service {
             let shard = self.get("alice", &format!("{circuit}/shards/{chunk}")).await.body;
             let bytes =
                 slice(&Shard::from_bytes(&shard).unwrap(), &witness, &Carried::default()).unwrap();
-            slices.push((SliceName::of(chunk, &bytes), bytes));
+            slices.push((SliceName::of(chunk, 0, &bytes), bytes));
         }
         slices
     }

@@ -159,7 +159,7 @@ async fn begin_upload(alice: &ClientConfig, dir: &Path) -> Result<()> {
         call(alice, Method::GET, &format!("/v1/circuits/{circuit}/shards/0"), vec![]).await?;
     let witness = Witness::open(UPLOADING.witness(dir))?;
     let bytes = slice(&Shard::from_bytes(&shard)?, &witness, &Carried::default())?;
-    let framed = [&SliceName::of(0, &bytes).header().to_bytes(), &bytes[..]].concat();
+    let framed = [&SliceName::of(0, 0, &bytes).header().to_bytes(), &bytes[..]].concat();
     call(alice, Method::PUT, &format!("/v1/uploads/{id}/slices"), framed).await.map(drop)
 }
 

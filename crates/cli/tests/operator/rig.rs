@@ -56,15 +56,18 @@ impl Rig {
     }
 
     pub async fn prove(&self) -> Proved {
-        let batch = self.tenant.next_batch(&self.folder.path("")).unwrap();
+        let batch = self.tenant.next_batch(1, &self.folder.path("")).unwrap();
         self.tenant.prove(&batch, SubmitOptions::default(), Instant::now()).await.unwrap()
     }
 
     /// Returns at the acknowledgement.
     pub async fn submit(&self, number: u64) {
-        let batch = self.tenant.batch(number, &self.folder.path("")).unwrap();
+        let batch = self.tenant.batch(number, 1, &self.folder.path("")).unwrap();
         let (client, circuit) = (&self.tenant.client, self.tenant.circuit.id);
-        client.submit(circuit, number, &batch.witness, SubmitOptions::default()).await.unwrap();
+        client
+            .submit(circuit, number, &batch.witnesses[0], SubmitOptions::default())
+            .await
+            .unwrap();
     }
 
     /// A receipt comes a little after its proof.

@@ -4,6 +4,7 @@ use alloy_sol_types::{SolCall, SolError, SolValue, sol};
 use revm::primitives::{Address, U256};
 use shardproof_conformance::circuits::{instance, transition};
 use shardproof_conformance::{Case, vectors};
+use shardproof_prover::fixture::Fixture;
 use shardproof_verifier::Fr;
 
 use crate::chain::{Chain, PLENTY};
@@ -11,6 +12,7 @@ use crate::{GAS_BUDGET, deploy_verifiers, solc};
 
 sol! {
     function post(uint256 batch, uint256 newRoot, bytes proof);
+    function postSteps(uint256 batch, uint256[] newRoots, bytes proof);
     function stateRoot() returns (uint256);
     error OutOfOrder(uint256 nextBatch);
     error InvalidProof();
@@ -61,6 +63,42 @@ fn batches_are_accepted_only_in_order_and_from_the_last_root() {
 
     let result = chain.send(rollup, stateRootCall {}.abi_encode(), PLENTY);
     assert_eq!(stateRootCall::abi_decode_returns(result.output().unwrap()), Ok(root(&third, 1)));
+}
+
+/// A true proof of transitions from each of these states.
+fn steps(from: &[Fr]) -> Case {
+    let alone = |&state| {
+        let (circuit, witness) = transition(state);
+        Fixture::new(&circuit, &witness, 4)
+    };
+    let batch = from.iter().map(alone).reduce(Fixture::followed_by).unwrap();
+    let (proof, _) = batch.attempt(batch.few_barriers(), |_, _, _| {});
+    Case::new("steps", &batch.key.verifying, &batch.public, &proof)
+}
+
+#[test]
+fn a_batch_of_several_witnesses_is_accepted_only_if_their_roots_chain() {
+    let next = |state: &Fr| Some(transition(*state).1.public(2).unwrap()[1]);
+    let states: Vec<_> = std::iter::successors(Some(Fr::from(1)), next).take(4).collect();
+    let [chained, gapped, swapped, last] = [&[0, 1, 2][..], &[0, 2], &[0, 2, 1], &[3]]
+        .map(|from| steps(&from.iter().map(|&at| states[at]).collect::<Vec<_>>()));
+
+    let mut chain = Chain::new();
+    let rollup = deploy(&mut chain, &chained);
+    let mut post = |batch: u64, case: &Case, steps: usize| {
+        let new_roots = (0..steps).map(|step| root(case, 2 * step + 1)).collect();
+        let (batch, proof) = (U256::from(batch), case.proof.clone().into());
+        let call = postStepsCall { batch, newRoots: new_roots, proof };
+        chain.send(rollup, call.abi_encode(), PLENTY).into_output().unwrap().to_vec()
+    };
+    let (accepted, invalid) = (Vec::<u8>::new(), InvalidProof {}.abi_encode());
+
+    assert_eq!(post(0, &gapped, 2), invalid, "a step left out");
+    assert_eq!(post(0, &swapped, 3), invalid, "steps in another order");
+    assert_eq!(post(0, &chained, 2), invalid, "only the first steps");
+    assert_eq!(post(0, &chained, 0), invalid, "no steps");
+    assert_eq!(post(0, &chained, 3), accepted);
+    assert_eq!(post(1, &last, 1), accepted, "from the last step's root");
 }
 
 #[test]

@@ -40,6 +40,7 @@ struct Batch {
 ///
 /// The body is a .wtns file, which is sliced, stored and proved as it arrives. The answer is the
 /// acknowledgement: the job and its witness are durable. A wrong witness gives a failed job.
+/// A batch of several witnesses needs an upload, because its statement is not at the body's start.
 #[utoipa::path(put, path = "/v1/batches/{batch}/witness", tag = "submitting",
     params(("batch" = u64, Path), Batch),
     request_body(content = Binary, content_type = "application/octet-stream"),
@@ -90,7 +91,7 @@ struct Offset {
 
 /// Send part of a .wtns file
 ///
-/// The answer is the offset to continue from or, after the last byte, the acknowledged job.
+/// The files of several witnesses are laid end to end. The answer is the offset to continue from or, after the last byte, the acknowledged job.
 #[utoipa::path(put, path = "/v1/uploads/{upload}/witness", tag = "submitting",
     params(("upload" = String, Path), Offset),
     request_body(content = Binary, content_type = "application/octet-stream"),
@@ -108,8 +109,8 @@ async fn append_witness(
 
 /// Store slices
 ///
-/// The body is any number of slices, each after its chunk and its length as big-endian 32-bit
-/// numbers. A chunk is proved as soon as its slice is stored.
+/// The body is any number of slices, each after its witness in one byte, its chunk in three and
+/// its length in four, big-endian. A chunk is proved as soon as all of its slices are stored.
 #[utoipa::path(put, path = "/v1/uploads/{upload}/slices", tag = "submitting",
     params(("upload" = String, Path)),
     request_body(content = Binary, content_type = "application/octet-stream"),

@@ -29,7 +29,7 @@ use shardproof_protocol::Id;
 use shardproof_protocol::api::{ApiError, ErrorCode};
 use shardproof_slicing::{Slicer, blocking};
 
-use crate::{Node, ledger::UploadInfo};
+use crate::Node;
 use allowance::{Allowance, Allowances};
 pub use incoming::{Incoming, Pieces};
 use registrar::Registrar;
@@ -107,7 +107,7 @@ impl Intake {
     }
 
     /// What is known of an upload. A new one may push out the tenant's stalest.
-    fn progress(&self, tenant: &str, id: Id, info: &UploadInfo) -> Arc<Progress> {
+    fn progress(&self, tenant: &str, id: Id, batch: u64) -> Arc<Progress> {
         let mut uploads = self.uploads();
         if let Some(known) = uploads.get(&id) {
             return known.clone();
@@ -118,8 +118,8 @@ impl Intake {
             let stalest = idle.max_by_key(|(_, known)| known.idle_for()).map(|(&id, _)| id);
             discard(&self.node, stalest.and_then(|id| uploads.remove(&id)));
         }
-        let turn = self.allowances.of(tenant).line.join(info.batch, id);
-        uploads.entry(id).or_insert(Progress::new(tenant, info.key.chunks.len(), turn)).clone()
+        let turn = self.allowances.of(tenant).line.join(batch, id);
+        uploads.entry(id).or_insert(Progress::new(tenant, turn)).clone()
     }
 
     fn forget(&self, id: Id) {

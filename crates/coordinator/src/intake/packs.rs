@@ -77,15 +77,18 @@ impl Packer {
     }
 }
 
-/// Each slice in the pack that is named `digest`, with its chunk.
-pub fn contents(digest: Digest, pack: &[u8]) -> Vec<(u32, SliceRef)> {
+/// Each slice in the pack that is named `digest`, with its chunk and witness.
+pub fn contents(digest: Digest, pack: &[u8]) -> Vec<((u32, u8), SliceRef)> {
     let (mut slices, mut rest) = (Vec::new(), pack);
     while let Some((header, after)) = rest.split_first_chunk()
-        && let SliceHeader { chunk, bytes } = SliceHeader::from_bytes(*header)
+        && let SliceHeader { witness, chunk, bytes } = SliceHeader::from_bytes(*header)
         && let Some((slice, after_slice)) = after.split_at_checked(bytes as usize)
     {
         let home = Home::Pack { digest, offset: (pack.len() - after.len()) as u64 };
-        slices.push((chunk, SliceRef { digest: Digest::of(slice), bytes: bytes.into(), home }));
+        slices.push((
+            (chunk, witness),
+            SliceRef { digest: Digest::of(slice), bytes: bytes.into(), home },
+        ));
         rest = after_slice;
     }
     slices

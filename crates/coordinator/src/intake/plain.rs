@@ -1,4 +1,4 @@
-//! A plain .wtns file: spooled to disk, and sliced and stored while it arrives.
+//! Plain .wtns files, laid end to end: spooled to disk, and sliced and stored while they arrive.
 //!
 //! A gate may read any earlier value, so the file is kept until its last chunk is sliced. The call
 //! that brings bytes also does the slicing, and nothing runs between calls.
@@ -16,19 +16,21 @@ use tokio::sync::{Mutex, watch};
 use super::spool::{Spool, disk_error};
 use super::upload::{STORES_AT_ONCE, Upload};
 use super::{Incoming, Intake, bad_request, discard, store_error};
-use crate::{leader::Opened, ledger::UploadInfo};
+use crate::{leader::Opened, ledger::UploadInfo, records::Statement};
 
 pub struct PlainFile {
     pub spool: Arc<Spool>,
-    slicing: Mutex<Option<Slicing>>,
+    slicing: Mutex<Slicing>,
     /// A tenant that resumes has given up on its last call, even if we have not heard so.
     newest_call: watch::Sender<()>,
 }
 
-/// From when the file's head has arrived.
+#[derive(Default)]
 struct Slicing {
-    public: Vec<Fr>,
-    cutting: Arc<Cutting>,
+    /// All earlier witnesses are stored.
+    witness: u8,
+    /// From when that witness's head has arrived.
+    cutting: Option<Arc<Cutting>>,
     /// All earlier chunks are stored.
     next: u32,
     flaw: Option<Flaw>,
@@ -36,7 +38,7 @@ struct Slicing {
 
 /// Where value `address` ends in a .wtns file.
 fn end_of(address: u32) -> u64 {
-    Witness::HEADER_BYTES + 32 * (u64::from(address) + 1)
+    Witness::file_bytes(address + 1)
 }
 
 /// The header, the constant and the public inputs.
@@ -44,16 +46,25 @@ fn head_bytes(key: &CutKey) -> u64 {
     end_of(key.verifying.public_inputs as u32)
 }
 
-fn file_bytes(key: &CutKey) -> u64 {
-    end_of(key.witness_len - 1)
+/// Where a witness's file starts.
+fn start_of(key: &CutKey, witness: u8) -> u64 {
+    u64::from(witness) * Witness::file_bytes(key.witness_len)
 }
 
-fn statement(key: &CutKey, head: bytes::Bytes) -> Result<Vec<Fr>, ApiError> {
+fn all_bytes(upload: &Upload) -> u64 {
+    start_of(&upload.key, upload.witnesses)
+}
+
+fn public_in(key: &CutKey, head: bytes::Bytes) -> Result<Vec<Fr>, ApiError> {
     Witness::from_start(head).and_then(|start| public_inputs(key, &start)).map_err(bad_request)
 }
 
+fn public_of(key: &CutKey, spool: &Spool, witness: u8) -> Result<Vec<Fr>, ApiError> {
+    public_in(key, spool.read(start_of(key, witness), head_bytes(key)).map_err(disk_error)?)
+}
+
 impl Intake {
-    /// A whole submission from one body, which names its own statement.
+    /// A whole batch of one witness from one body, which names its own statement.
     pub async fn submit_whole(
         &self,
         tenant: &str,
@@ -65,17 +76,18 @@ impl Intake {
         let leader = self.node.leader()?;
         let key = self.trusted_key(&leader, tenant, circuit).await?;
         let head = body.take(head_bytes(&key) as usize).await?;
-        let public = statement(&key, head.clone())?;
+        let public = public_in(&key, head.clone())?;
+        let statement = Statement::new(circuit, 1, &public);
         body.put_back(head);
-        let id = match leader.open(tenant, batch, circuit, public, deadline_s).await? {
+        let id = match leader.open(tenant, batch, statement, public, deadline_s).await? {
             Opened::Job(job) => return Ok(*job),
             Opened::Upload(id) => id,
         };
-        let upload = self.track(leader, tenant, id, UploadInfo { batch, circuit, key });
+        let upload = self.track(leader, tenant, id, UploadInfo { batch, statement, key });
         // Nobody has been told the id, so nobody could resume: however this call ends, so does it.
         self.forget(id);
         let appended = self.append(&upload, 0, body).await;
-        let expected = file_bytes(&upload.key);
+        let expected = all_bytes(&upload);
         discard(&self.node, upload);
         match appended? {
             Submission::Job(job) => Ok(job),
@@ -96,7 +108,7 @@ impl Intake {
         if offset > upload.status().offset {
             return Ok(Submission::Upload(upload.status()));
         }
-        body.limit(file_bytes(&upload.key) - offset, "the rest of this circuit's witness")?;
+        body.limit(all_bytes(upload) - offset, "the rest of this batch")?;
         let file = self.file_of(upload)?;
         file.newest_call.send_replace(());
         let mut newer_call = file.newest_call.subscribe();
@@ -123,7 +135,7 @@ impl Intake {
         if let Some(file) = &*plain {
             return Ok(file.clone());
         }
-        let spool = self.spools.create(&upload.tenant, file_bytes(&upload.key))?;
+        let spool = self.spools.create(&upload.tenant, all_bytes(upload))?;
         let file = PlainFile { spool, slicing: Mutex::default(), newest_call: Default::default() };
         Ok(plain.insert(Arc::new(file)).clone())
     }
@@ -147,38 +159,44 @@ impl Intake {
             }
         };
         let slice = async {
-            if slicing.is_none() && has_arrived(head_bytes(key)).await {
-                *slicing = Some(Slicing::start(key, spool)?);
-            }
-            match &mut *slicing {
-                Some(slicing) if slicing.flaw.is_none() => {
-                    self.slice(upload, slicing, has_arrived).await
+            while slicing.flaw.is_none() && slicing.witness < upload.witnesses {
+                let start = start_of(key, slicing.witness);
+                if !has_arrived(start + head_bytes(key)).await {
+                    break;
                 }
-                _ => Ok(()),
+                self.slice(upload, spool, &mut slicing, |bytes| has_arrived(start + bytes)).await?;
+                if (slicing.next as usize) < key.chunks.len() {
+                    break;
+                }
+                *slicing = Slicing { witness: slicing.witness + 1, ..Slicing::default() };
             }
+            Ok(())
         };
         tokio::try_join!(received.clone(), slice)?;
 
-        let Some(slicing) = slicing.as_ref().filter(|_| spool.filled() == file_bytes(key)) else {
+        if spool.filled() < all_bytes(upload) {
             return Ok(Submission::Upload(upload.status()));
-        };
+        }
+        let public = (0..upload.witnesses).map(|witness| public_of(key, spool, witness));
+        let public = public.collect::<Result<Vec<_>, _>>()?.concat();
         let witness = match slicing.flaw.clone() {
             None => SlicedWitness::Slices(upload.stored()),
             Some(flaw) => {
                 let path = spool.path().to_owned();
                 let digest = blocking(|| Digest::of_file(path)).await.map_err(disk_error)?;
-                SlicedWitness::Bad { digest, flaw }
+                SlicedWitness::Bad { digest, witness: slicing.witness, flaw }
             }
         };
-        let job = self.submit(upload, slicing.public.clone(), witness).await?;
+        let job = self.submit(upload, public, witness).await?;
         upload.progress.plain.lock().expect("no holder panics").take();
         Ok(Submission::Job(job))
     }
 
-    /// Slices and stores each further chunk whose values arrive, up to the first flaw.
+    /// Slices and stores each further chunk of one witness whose values arrive, up to the first flaw.
     async fn slice<F: Future<Output = bool> + Send>(
         &self,
         upload: &Upload,
+        spool: &Spool,
         slicing: &mut Slicing,
         has_arrived: impl Fn(u64) -> F + Sync,
     ) -> Result<(), ApiError> {
@@ -195,7 +213,7 @@ impl Intake {
         };
         let stored = self
             .slicer
-            .slices(slicing.cutting.clone(), chunks, shard)
+            .slices(upload.key.clone(), vec![slicing.cutting(&upload.key, spool)?], chunks, shard)
             .boxed()
             .and_then(|slice| async { Ok((self.storing.memory(slice.name.bytes).await, slice)) })
             .map_ok(|(memory, slice)| {
@@ -209,7 +227,7 @@ impl Intake {
             });
         match stored.await {
             Ok(()) => {}
-            Err(Stop::Flawed(flaw)) => slicing.flaw = Some(flaw),
+            Err(Stop::Flawed { flaw, .. }) => slicing.flaw = Some(flaw),
             Err(Stop::Other(error)) => return Err(error),
         }
         Ok(())
@@ -217,9 +235,16 @@ impl Intake {
 }
 
 impl Slicing {
-    fn start(key: &Arc<CutKey>, spool: &Spool) -> Result<Self, ApiError> {
-        let public = statement(key, spool.head(head_bytes(key) as usize).map_err(disk_error)?)?;
-        let witness = Witness::open(spool.path()).map_err(|error| disk_error(error.into()))?;
-        Ok(Self { public, cutting: Cutting::new(key.clone(), witness), next: 0, flaw: None })
+    fn cutting(&mut self, key: &CutKey, spool: &Spool) -> Result<Arc<Cutting>, ApiError> {
+        if let Some(cutting) = &self.cutting {
+            return Ok(cutting.clone());
+        }
+        // A wrong head is the tenant's fault, and any error after this is the disk's.
+        public_of(key, spool, self.witness)?;
+        let [start, end] = [0, 1].map(|next| start_of(key, self.witness + next) as usize);
+        let witness = Witness::open_part(spool.path(), start..end);
+        let cutting =
+            Cutting::new(self.witness, witness.map_err(|error| disk_error(error.into()))?);
+        Ok(self.cutting.insert(cutting).clone())
     }
 }

@@ -101,9 +101,9 @@ impl Spool {
         let _ = self.filled.subscribe().wait_for(|&filled| filled >= bytes).await;
     }
 
-    pub fn head(&self, bytes: usize) -> io::Result<Bytes> {
-        let mut head = vec![0; bytes];
-        self.file.as_file().read_exact_at(&mut head, 0).map(|()| head.into())
+    pub fn read(&self, offset: u64, bytes: u64) -> io::Result<Bytes> {
+        let mut part = vec![0; bytes as usize];
+        self.file.as_file().read_exact_at(&mut part, offset).map(|()| part.into())
     }
 
     /// Takes in `body`, which starts at `offset`. That must not be beyond what is filled.

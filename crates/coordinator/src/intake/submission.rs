@@ -14,9 +14,10 @@ use super::upload::Upload;
 use super::{Intake, bad_request, sources};
 use crate::{
     Leader, Witness,
+    keys::slice_origin,
     leader::Opened,
     ledger::UploadInfo,
-    records::{Cause, FailureRecord},
+    records::{Cause, FailureRecord, Statement},
 };
 
 /// The reason is the tenant's own text, and it is kept with the job.
@@ -27,10 +28,11 @@ impl Intake {
         let (leader, public) =
             (self.node.leader()?, parse_public(&new.public).map_err(bad_request)?);
         let key = self.trusted_key(&leader, tenant, new.circuit).await?;
-        Ok(match leader.open(tenant, new.batch, new.circuit, public, new.deadline_s).await? {
+        let statement = Statement::new(new.circuit, new.witnesses, &public);
+        Ok(match leader.open(tenant, new.batch, statement, public, new.deadline_s).await? {
             Opened::Job(job) => Submission::Job(*job),
             Opened::Upload(id) => {
-                let info = UploadInfo { batch: new.batch, circuit: new.circuit, key };
+                let info = UploadInfo { batch: new.batch, statement, key };
                 Submission::Upload(self.track(leader, tenant, id, info).status())
             }
         })
@@ -64,10 +66,20 @@ impl Intake {
     }
 
     pub(super) fn track(&self, leader: Leader, tenant: &str, id: Id, info: UploadInfo) -> Upload {
-        let progress = self.progress(tenant, id, &info);
-        let UploadInfo { circuit, key, .. } = info;
+        let UploadInfo { batch, statement: Statement { circuit, witnesses, .. }, key } = info;
+        let progress = self.progress(tenant, id, batch);
         let (blobs, allowance) = (self.node.blobs().clone(), self.allowances.of(tenant));
-        Upload { id, tenant: tenant.into(), circuit, key, leader, blobs, allowance, progress }
+        Upload {
+            id,
+            tenant: tenant.into(),
+            circuit,
+            witnesses,
+            key,
+            leader,
+            blobs,
+            allowance,
+            progress,
+        }
     }
 
     pub async fn submit_sliced(
@@ -87,14 +99,15 @@ impl Intake {
     ) -> Result<JobStatus, ApiError> {
         let witness = match witness {
             SlicedWitness::Slices(names) => {
-                let chunks = upload.key.chunks.len() as u32;
-                if !names.iter().map(|name| name.chunk).eq(0..chunks) {
-                    return Err(bad_request(format!("name all {chunks} slices, in order")));
+                let slices = upload.slices();
+                let all = (0..slices as u32).map(|number| slice_origin(number, upload.witnesses));
+                if !names.iter().map(|name| (name.chunk, name.witness)).eq(all) {
+                    return Err(bad_request(format!("name all {slices} slices, in order")));
                 }
                 Witness::Slices(upload.confirm(&names).await?)
             }
-            SlicedWitness::Bad { digest, flaw } => {
-                Witness::Bad { digest, failure: explain(upload, flaw).await? }
+            SlicedWitness::Bad { digest, witness, flaw } => {
+                Witness::Bad { digest, failure: explain(upload, witness, flaw).await? }
             }
         };
         let job = upload.leader.submit(&upload.tenant, upload.id, public, witness).await?;
@@ -108,16 +121,22 @@ fn printable(reason: &str) -> String {
     reason.chars().filter(|c| !c.is_control()).take(MAX_REASON_CHARS).collect()
 }
 
-async fn explain(upload: &Upload, flaw: Flaw) -> Result<FailureRecord, ApiError> {
+async fn explain(upload: &Upload, witness: u8, flaw: Flaw) -> Result<FailureRecord, ApiError> {
+    upload.check_witness(witness)?;
+    let numbered = (upload.witnesses > 1).then(|| format!("witness {witness}"));
     Ok(match flaw {
         Flaw::Unsatisfied { gate, reason } => {
             let constraint = sources::constraint(&upload.blobs, upload.circuit, gate).await?;
             let source = constraint.map(|number| format!(", from constraint {number} of the R1CS"));
             let detail = reason.map(|reason| format!(": {}", printable(&reason)));
             let (source, detail) = (source.unwrap_or_default(), detail.unwrap_or_default());
-            let reason = format!("the witness does not satisfy gate {gate}{source}{detail}");
+            let which = numbered.as_deref().unwrap_or("the witness");
+            let reason = format!("{which} does not satisfy gate {gate}{source}{detail}");
             Cause::UnsatisfiedWitness.with(reason)
         }
-        Flaw::Malformed { reason } => Cause::MalformedWitness.with(printable(&reason)),
+        Flaw::Malformed { reason } => {
+            let which = numbered.map(|which| which + ": ").unwrap_or_default();
+            Cause::MalformedWitness.with(which + &printable(&reason))
+        }
     })
 }

@@ -1,6 +1,6 @@
 //! An open upload, and getting its slices into the blob store.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
@@ -16,7 +16,7 @@ use tokio::time::Instant;
 use super::order::Turn;
 use super::packs::{self, Packer};
 use super::{Allowance, Incoming, bad_request, plain::PlainFile, store_error, unless_lost};
-use crate::keys::{Home, SliceRef};
+use crate::keys::{Home, SliceRef, slice_number, slice_origin};
 use crate::{Leader, keys};
 
 /// Slices of one call that may be waiting to be stored. Their bytes have a bound of their own.
@@ -27,27 +27,28 @@ const GRANT_LIFETIME: Duration = Duration::from_secs(300);
 /// What this coordinator knows of an upload from one call to the next.
 pub struct Progress {
     pub tenant: String,
-    /// A chunk gets one slice for good, which bounds what an upload can put in the store.
-    slots: Mutex<Vec<SliceState>>,
+    /// Each gets one slice for good, which bounds what an upload can put in the store.
+    slots: Mutex<BTreeMap<Slot, SliceState>>,
     packer: Packer,
     pub plain: Mutex<Option<Arc<PlainFile>>>,
     pub(super) turn: Arc<Turn>,
     touched: Mutex<Instant>,
 }
 
+/// A chunk and a witness.
+type Slot = (u32, u8);
+
 #[derive(Clone, Copy, PartialEq)]
 enum SliceState {
-    Empty,
     Promised(SliceName),
     Stored(SliceName, SliceRef),
 }
 
 impl Progress {
-    pub(super) fn new(tenant: &str, chunks: usize, turn: Turn) -> Arc<Self> {
-        let slots = Mutex::new(vec![SliceState::Empty; chunks]);
+    pub(super) fn new(tenant: &str, turn: Turn) -> Arc<Self> {
         Arc::new(Self {
             tenant: tenant.into(),
-            slots,
+            slots: Mutex::default(),
             packer: Packer::default(),
             plain: Mutex::default(),
             turn: turn.into(),
@@ -65,6 +66,7 @@ pub struct Upload {
     pub id: Id,
     pub tenant: String,
     pub circuit: Digest,
+    pub witnesses: u8,
     pub key: Arc<CutKey>,
     pub leader: Leader,
     pub(super) blobs: Blobs,
@@ -92,7 +94,7 @@ impl Upload {
         let stored = |slot: &SliceState| {
             if let SliceState::Stored(name, _) = slot { Some(*name) } else { None }
         };
-        self.slots().iter().filter_map(stored).collect()
+        self.slots().values().filter_map(stored).collect()
     }
 
     /// Stores each slice of `body` while the next ones arrive.
@@ -105,7 +107,7 @@ impl Upload {
             }
             let cut_off = || bad_request("the body ends in the middle of a slice");
             let header = SliceHeader::from_bytes(header[..].try_into().map_err(|_| cut_off())?);
-            self.check_shape(header.chunk, header.bytes.into())?;
+            self.check_shape((header.chunk, header.witness), header.bytes.into())?;
             self.check_count(count + 1)?;
             body.give_way().await;
             let memory = self.allowance.memory(header.bytes.into()).await;
@@ -113,10 +115,11 @@ impl Upload {
             if bytes.len() < header.bytes as usize {
                 return Err(cut_off());
             }
-            Ok(Some(((header.chunk, bytes, memory), (body, count + 1))))
+            Ok(Some(((header, bytes, memory), (body, count + 1))))
         });
-        let stores = arriving.boxed().map_ok(|(chunk, bytes, memory)| async move {
-            let name = move || Slice { name: SliceName::of(chunk, &bytes), bytes };
+        let stores = arriving.boxed().map_ok(|(header, bytes, memory)| async move {
+            let name =
+                move || Slice { name: SliceName::of(header.chunk, header.witness, &bytes), bytes };
             let slice = self.leader.shop.compute(name).await.map_err(store_error)?;
             let stored = self.store(slice).await;
             drop(memory);
@@ -133,7 +136,7 @@ impl Upload {
             self.store_in_pack(Arc::new(slice)).await?;
         } else if self.place(name).is_none() {
             self.blobs.put(&self.own_blob(name), slice.bytes).await.map_err(store_error)?;
-            self.announce(name.chunk, alone(name)).await;
+            self.announce(slot(name), alone(name)).await;
         }
         Ok(name)
     }
@@ -177,17 +180,14 @@ impl Upload {
     pub async fn confirm(&self, names: &[SliceName]) -> Result<Vec<SliceRef>, ApiError> {
         self.check_count(names.len())?;
         names.iter().try_for_each(|&name| self.promise(name))?;
-        let unknown: Vec<_> = names
-            .iter()
-            .filter(|&&name| self.place(name).is_none())
-            .map(|n| (n.chunk, n.digest))
-            .collect();
+        let unknown = names.iter().copied().filter(|&name| self.place(name).is_none()).collect();
         self.look_up(unknown).await?;
         if names.iter().any(|&name| self.place(name).is_none()) {
             self.recover().await?;
         }
-        let missing = |chunk| bad_request(format!("the slice of chunk {chunk} is not stored"));
-        names.iter().map(|&name| self.place(name).ok_or_else(|| missing(name.chunk))).collect()
+        let missing =
+            |name| bad_request(format!("the slice of {} is not stored", self.describe(name)));
+        names.iter().map(|&name| self.place(name).ok_or_else(|| missing(name))).collect()
     }
 
     /// Learns of the slices that were stored under another leader. One that is damaged is passed
@@ -207,60 +207,58 @@ impl Upload {
 
         // Nothing says how long these should be, so they are read.
         let most = self.key.max_slice_bytes();
-        let read = |(chunk, digest)| async move {
+        let read = |((chunk, witness), digest)| async move {
             let _memory = self.allowance.memory(most).await;
-            let name = SliceName { chunk, digest, bytes: 0 };
+            let name = SliceName { chunk, witness, digest, bytes: 0 };
             let slice = self.blobs.at_most(most).adopt(&self.own_blob(name), digest).await;
             if let Some(slice) = unless_lost(slice)? {
-                self.announce(chunk, SliceRef { bytes: slice.len() as u64, ..alone(name) }).await;
+                self.announce(slot(name), SliceRef { bytes: slice.len() as u64, ..alone(name) })
+                    .await;
             }
             Ok(())
         };
-        let known: BTreeSet<_> = self.stored().iter().map(|name| name.chunk).collect();
+        let known: BTreeSet<_> = self.stored().into_iter().map(slot).collect();
         let slices = found.iter().filter_map(|blob| keys::parse_slice(blob));
-        let slices: Vec<_> = slices.filter(|(chunk, _)| !known.contains(chunk)).collect();
+        let slices = slices.map(|(number, digest)| (slice_origin(number, self.witnesses), digest));
+        let slices: Vec<_> = slices.filter(|(slot, _)| !known.contains(slot)).collect();
         stream::iter(slices).map(Ok).try_for_each_concurrent(LOOKUPS_AT_ONCE, read).await
     }
 
     /// Learns which of these slices, none of them packed, are in the store.
-    async fn look_up(&self, slices: Vec<(u32, Digest)>) -> Result<(), ApiError> {
+    async fn look_up(&self, slices: Vec<SliceName>) -> Result<(), ApiError> {
         let blobs = &self.blobs.at_most(self.key.max_slice_bytes());
-        let look_up = |(chunk, digest)| async move {
-            let name = SliceName { chunk, digest, bytes: 0 };
-            if let Some(bytes) = unless_lost(blobs.confirm(&self.own_blob(name), digest).await)? {
-                self.announce(chunk, SliceRef { bytes, ..alone(name) }).await;
+        let look_up = |name: SliceName| async move {
+            if let Some(bytes) =
+                unless_lost(blobs.confirm(&self.own_blob(name), name.digest).await)?
+            {
+                self.announce(slot(name), SliceRef { bytes, ..alone(name) }).await;
             }
             Ok(())
         };
         stream::iter(slices).map(Ok).try_for_each_concurrent(LOOKUPS_AT_ONCE, look_up).await
     }
 
-    /// Gives the chunk this slice, unless it has another.
+    /// Gives the slice its slot, unless another has that.
     fn promise(&self, name: SliceName) -> Result<(), ApiError> {
-        self.check_shape(name.chunk, name.bytes)?;
-        let slot = &mut self.slots()[name.chunk as usize];
-        match *slot {
-            SliceState::Empty => *slot = SliceState::Promised(name),
-            SliceState::Promised(given) | SliceState::Stored(given, _) if given == name => {}
-            _ => {
-                let message = format!("chunk {} has another slice; open a new upload", name.chunk);
-                return Err(ApiError::new(ErrorCode::Conflict, message));
-            }
-        }
-        Ok(())
+        self.check_shape(slot(name), name.bytes)?;
+        let (SliceState::Promised(given) | SliceState::Stored(given, _)) =
+            *self.slots().entry(slot(name)).or_insert(SliceState::Promised(name));
+        (given == name).then_some(()).ok_or_else(|| {
+            let message = format!("{} has another slice; open a new upload", self.describe(name));
+            ApiError::new(ErrorCode::Conflict, message)
+        })
     }
 
     /// Where a promised slice is, if it is durable.
     fn place(&self, name: SliceName) -> Option<SliceRef> {
-        if let SliceState::Stored(_, place) = self.slots()[name.chunk as usize] {
-            Some(place)
-        } else {
-            None
+        match self.slots().get(&slot(name))? {
+            SliceState::Stored(_, place) => Some(*place),
+            SliceState::Promised(_) => None,
         }
     }
 
     fn knows_pack(&self, pack: Digest) -> bool {
-        self.slots().iter().any(|slot| match slot {
+        self.slots().values().any(|slot| match slot {
             SliceState::Stored(_, SliceRef { home: Home::Pack { digest, .. }, .. }) => {
                 *digest == pack
             }
@@ -269,45 +267,70 @@ impl Upload {
     }
 
     async fn announce_pack(&self, digest: Digest, pack: &[u8]) {
-        for (chunk, place) in packs::contents(digest, pack) {
-            self.announce(chunk, place).await;
+        for (slot, place) in packs::contents(digest, pack) {
+            self.announce(slot, place).await;
         }
     }
 
-    /// Notes a durable slice, and lets its chunk start. One that is not the chunk's is ignored.
-    async fn announce(&self, chunk: u32, place: SliceRef) {
-        let name = SliceName { chunk, digest: place.digest, bytes: place.bytes };
+    /// Notes a durable slice, and tells the leader. One that is not the slot's is ignored.
+    async fn announce(&self, (chunk, witness): Slot, place: SliceRef) {
+        let name = SliceName { chunk, witness, digest: place.digest, bytes: place.bytes };
         if self.promise(name).is_ok() && self.place(name).is_none() {
-            self.slots()[chunk as usize] = SliceState::Stored(name, place);
-            self.leader.slice_stored(self.id, chunk, place).await;
+            self.slots().insert(slot(name), SliceState::Stored(name, place));
+            self.leader.slice_stored(self.id, self.number(name), place).await;
         }
     }
 
-    fn check_shape(&self, chunk: u32, bytes: u64) -> Result<(), ApiError> {
+    pub(super) fn check_witness(&self, witness: u8) -> Result<(), ApiError> {
+        let absent = || bad_request(format!("the batch has no witness {witness}"));
+        (witness < self.witnesses).then_some(()).ok_or_else(absent)
+    }
+
+    fn check_shape(&self, (chunk, witness): Slot, bytes: u64) -> Result<(), ApiError> {
         let most = self.key.max_slice_bytes();
         if chunk as usize >= self.key.chunks.len() {
             Err(bad_request(format!("the circuit has no chunk {chunk}")))
         } else if bytes > most {
             Err(ApiError::new(ErrorCode::TooLarge, format!("a slice may have {most} bytes")))
         } else {
-            Ok(())
+            self.check_witness(witness)
         }
     }
 
     fn check_count(&self, slices: usize) -> Result<(), ApiError> {
-        let chunks = self.key.chunks.len();
+        let most = self.slices();
         let too_many =
-            || ApiError::new(ErrorCode::TooLarge, format!("a call may name {chunks} slices"));
-        (slices <= chunks).then_some(()).ok_or_else(too_many)
+            || ApiError::new(ErrorCode::TooLarge, format!("a call may name {most} slices"));
+        (slices <= most).then_some(()).ok_or_else(too_many)
+    }
+
+    /// How many the batch has.
+    pub(super) fn slices(&self) -> usize {
+        self.key.chunks.len() * usize::from(self.witnesses)
+    }
+
+    fn describe(&self, SliceName { chunk, witness, .. }: SliceName) -> String {
+        match self.witnesses {
+            1 => format!("chunk {chunk}"),
+            _ => format!("chunk {chunk} of witness {witness}"),
+        }
+    }
+
+    fn number(&self, name: SliceName) -> u32 {
+        slice_number(name.chunk, name.witness, self.witnesses)
     }
 
     fn own_blob(&self, name: SliceName) -> String {
-        keys::slice(self.id, name.chunk, &alone(name))
+        keys::slice(self.id, self.number(name), &alone(name))
     }
 
-    fn slots(&self) -> MutexGuard<'_, Vec<SliceState>> {
+    fn slots(&self) -> MutexGuard<'_, BTreeMap<Slot, SliceState>> {
         self.progress.slots.lock().expect("no holder panics")
     }
+}
+
+fn slot(name: SliceName) -> Slot {
+    (name.chunk, name.witness)
 }
 
 fn alone(name: SliceName) -> SliceRef {

@@ -12,7 +12,7 @@ use shardproof_prover::CutKey;
 use super::{Event, Ledger};
 use crate::{
     keys,
-    records::{Cut, key, put},
+    records::{Cut, Statement, key, put},
     spec::RunSpec,
 };
 
@@ -66,10 +66,10 @@ impl Ledger {
     pub(super) fn spec(
         &self,
         job: JobName,
-        circuit: Digest,
+        Statement { circuit, witnesses, .. }: Statement,
         upload: Id,
     ) -> Result<RunSpec, ApiError> {
         let key = self.circuit(&job.tenant, circuit)?;
-        Ok(RunSpec { job, circuit, cut: self.circuits[&circuit].0, key, upload })
+        Ok(RunSpec { job, circuit, cut: self.circuits[&circuit].0, key, witnesses, upload })
     }
 }

@@ -211,6 +211,6 @@ impl Ledger {
         let statement = job.statement.expect("a job with a witness has a statement");
         let witness = job.witness.as_ref().expect("a job runs on a witness");
         let manifest = witness.manifest.clone().expect("a usable witness has a manifest");
-        Ok((self.spec(name, statement.circuit, witness.upload)?, manifest))
+        Ok((self.spec(name, statement, witness.upload)?, manifest))
     }
 }

@@ -70,7 +70,7 @@ pub enum Event {
     Opened(RunSpec, Vec<Fr>),
     SliceStored {
         upload: Id,
-        chunk: u32,
+        number: u32,
         slice: SliceRef,
     },
     /// Early work on this upload would be neither used nor paid.

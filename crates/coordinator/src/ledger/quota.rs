@@ -9,7 +9,10 @@ use shardproof_circuit::Digest;
 use shardproof_protocol::api::{ApiError, ErrorCode};
 
 use super::Ledger;
-use crate::{records::JobRecord, time::SECOND};
+use crate::{
+    records::{JobRecord, Statement},
+    time::SECOND,
+};
 
 const CIRCUITS_PER_TENANT: usize = 64;
 /// How far ahead of its first unpublished batch a tenant may go.
@@ -68,13 +71,13 @@ impl Ledger {
         &mut self,
         tenant: &str,
         batch: u64,
-        circuit: Digest,
+        statement: Statement,
     ) -> Result<(), ApiError> {
         self.check_queue(tenant, batch)?;
         // If jobs are live, they will make room by themselves.
         let is_busy = self.tenants[tenant].live().next().is_some();
         let code = if is_busy { ErrorCode::QueueFull } else { ErrorCode::Forbidden };
-        let bytes = self.witness_bytes(circuit);
+        let bytes = self.witness_bytes(statement);
         if self.check_storage(tenant, "this witness", bytes, code).is_err() {
             self.abandon_leftovers(tenant, 0);
             // As with the queue, later batches must not keep out the one that they wait for.
@@ -121,10 +124,11 @@ impl Ledger {
         let uploads = self.uploads_of(tenant).into_iter().map(|(_, upload)| upload.statement);
         let witnesses = uploads.chain(kept.filter_map(|(_, job)| job.statement));
         let keys = self.circuits(tenant).into_iter().map(|(_, key)| key.max_bytes());
-        keys.chain(witnesses.map(|statement| self.witness_bytes(statement.circuit))).sum()
+        keys.chain(witnesses.map(|statement| self.witness_bytes(statement))).sum()
     }
 
-    fn witness_bytes(&self, circuit: Digest) -> u64 {
-        self.known_circuit(circuit).map_or(0, |key| key.max_witness_bytes())
+    fn witness_bytes(&self, statement: Statement) -> u64 {
+        let each = self.known_circuit(statement.circuit).map_or(0, |key| key.max_witness_bytes());
+        each * u64::from(statement.witnesses)
     }
 }

@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, sync::Arc};
 use shardproof_circuit::Digest;
 use shardproof_protocol::{
     Id, JobName,
-    api::{ApiError, ErrorCode},
+    api::{ApiError, ErrorCode, max_witnesses},
 };
 use shardproof_prover::CutKey;
 use shardproof_store::Write;
@@ -38,7 +38,7 @@ impl OpenUpload {
 #[derive(Clone)]
 pub struct UploadInfo {
     pub batch: u64,
-    pub circuit: Digest,
+    pub statement: Statement,
     pub key: Arc<CutKey>,
 }
 
@@ -65,6 +65,19 @@ fn bad_request<T>(message: String) -> Result<T, ApiError> {
     Err(ApiError::new(ErrorCode::BadRequest, message))
 }
 
+fn check_shape(key: &CutKey, witnesses: u8, inputs: usize) -> Result<(), ApiError> {
+    let (most, each) = (max_witnesses(key), key.verifying.public_inputs);
+    let expected = each * usize::from(witnesses);
+    bad_request(match witnesses {
+        _ if !(1..=most).contains(&witnesses) => {
+            format!("a batch of this circuit has 1 to {most} witnesses, not {witnesses}")
+        }
+        _ if inputs == expected => return Ok(()),
+        1 => format!("the circuit has {each} public inputs, not {inputs}"),
+        _ => format!("{witnesses} witnesses have {expected} public inputs, not {inputs}"),
+    })
+}
+
 fn moved_on() -> ApiError {
     ApiError::new(ErrorCode::Unavailable, "a batch was proved or archived during the call")
         .retry_after(0)
@@ -76,25 +89,20 @@ impl Ledger {
         &mut self,
         tenant: &str,
         batch: u64,
-        circuit: Digest,
+        statement: Statement,
         public: Vec<Fr>,
         deadline_s: Option<u64>,
         prior: &Prior,
     ) -> Result<Option<Id>, ApiError> {
-        let (expected, got) =
-            (self.circuit(tenant, circuit)?.verifying.public_inputs, public.len());
-        if got != expected {
-            return bad_request(format!("the circuit has {expected} public inputs, not {got}"));
-        }
+        check_shape(&*self.circuit(tenant, statement.circuit)?, statement.witnesses, public.len())?;
         let allowance = deadline_s.unwrap_or(u64::MAX).min(self.limits.deadline) * SECOND;
-        let statement = Statement::new(circuit, &public);
         let record = UploadRecord { tenant: tenant.into(), batch, statement, allowance };
         if self.needs_no_witness(&record, prior)? {
             return Ok(None);
         }
-        self.make_room(tenant, batch, circuit)?;
+        self.make_room(tenant, batch, statement)?;
         let id = self.fresh_id();
-        let spec = self.spec(JobName { tenant: tenant.into(), batch, run: id }, circuit, id)?;
+        let spec = self.spec(JobName { tenant: tenant.into(), batch, run: id }, statement, id)?;
         self.commit(vec![put(key::upload(id), &record)]);
         if !self.has_twin(tenant, batch, statement) {
             self.events.push_back(Event::Opened(spec, public));
@@ -105,8 +113,7 @@ impl Ledger {
 
     pub fn upload(&mut self, tenant: &str, id: Id) -> Result<UploadInfo, ApiError> {
         let UploadRecord { batch, statement, .. } = self.touch(tenant, id)?;
-        let circuit = statement.circuit;
-        Ok(UploadInfo { batch, circuit, key: self.circuit(tenant, circuit)? })
+        Ok(UploadInfo { batch, statement, key: self.circuit(tenant, statement.circuit)? })
     }
 
     fn touch(&mut self, tenant: &str, id: Id) -> Result<UploadRecord, ApiError> {
@@ -119,11 +126,11 @@ impl Ledger {
     }
 
     /// A slice of an open upload is durable.
-    pub fn slice_stored(&mut self, upload: Id, chunk: u32, slice: SliceRef) {
+    pub fn slice_stored(&mut self, upload: Id, number: u32, slice: SliceRef) {
         let Some(open) = self.uploads.get_mut(&upload) else { return };
         open.touched = self.now;
-        open.slices.entry(chunk).or_insert_with(|| {
-            self.events.push_back(Event::SliceStored { upload, chunk, slice });
+        open.slices.entry(number).or_insert_with(|| {
+            self.events.push_back(Event::SliceStored { upload, number, slice });
             slice
         });
     }
@@ -147,12 +154,13 @@ impl Ledger {
             return Ok(batch);
         }
         let upload @ UploadRecord { batch, statement, allowance, .. } = self.touch(tenant, id)?;
-        if Statement::new(statement.circuit, &public) != statement {
+        if Statement::new(statement.circuit, statement.witnesses, &public) != statement {
             return bad_request("the public inputs are not those of the upload".into());
         }
         let chunks = self.circuit(tenant, statement.circuit)?.chunks.len();
-        if witness.as_ref().is_ok_and(|(slices, _)| slices.len() != chunks) {
-            return bad_request(format!("the circuit needs {chunks} slices"));
+        let needed = chunks * usize::from(statement.witnesses);
+        if witness.as_ref().is_ok_and(|(slices, _)| slices.len() != needed) {
+            return bad_request(format!("the batch needs {needed} slices"));
         }
         let is_known = self.needs_no_witness(&upload, prior)?;
         let failed = self.tenant(tenant).jobs.get(&batch).cloned();
@@ -173,7 +181,7 @@ impl Ledger {
         let manifest = witness.as_ref().ok().map(|(_, manifest)| manifest.clone());
         job.witness = Some(WitnessRecord { digest, upload: id, manifest });
         let slices = witness.iter().flat_map(|(slices, _)| (0..).zip(slices));
-        slices.clone().for_each(|(chunk, slice)| self.slice_stored(id, chunk, *slice));
+        slices.clone().for_each(|(number, slice)| self.slice_stored(id, number, *slice));
         let early = self.uploads.remove(&id).expect("it is open").slices;
         // The first run carries the early work on, if that was done on these very slices.
         let keeps_early = witness.is_ok()

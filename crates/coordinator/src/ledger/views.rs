@@ -23,6 +23,7 @@ pub fn status_of(tenant: &str, batch: u64, job: &JobRecord, next_batch: u64) -> 
         state,
         circuit: job.statement.map(|statement| statement.circuit),
         statement: job.statement.map(|statement| statement.digest),
+        witnesses: job.statement.map(|statement| statement.witnesses),
         waiting,
         failure: if let Stage::Failed(failure) = &job.stage { Some(failure.into()) } else { None },
         tries: job.runs,

@@ -19,7 +19,7 @@ pub struct Assignment {
     pub spec: RunSpec,
     pub public: Vec<Fr>,
     pub plan: Plan,
-    /// One for each chunk. Some are absent only while the upload is still running.
+    /// By [`keys::slice_number`]. Some are absent only while the upload is still running.
     pub slices: Vec<Option<SliceRef>>,
 }
 
@@ -50,7 +50,7 @@ impl Assignment {
         Workload {
             job: self.job.clone(),
             keys: chunk_keys(self.cut, &self.key),
-            chunk_rows: 1 << self.key.log_chunk,
+            chunk_rows: u64::from(self.witnesses) << self.key.log_chunk,
             barriers: self.plan.barriers().iter().map(cost).collect(),
         }
     }
@@ -59,17 +59,22 @@ impl Assignment {
         Arc::new(Combiner::new(self.key.clone(), self.public.clone(), &self.plan))
     }
 
-    pub fn has_slice(&self, chunk: u32) -> bool {
-        self.slices[chunk as usize].is_some()
+    pub fn has_slices(&self, chunk: u32) -> bool {
+        self.slice_numbers(chunk).all(|number| self.slices[number as usize].is_some())
     }
 
-    fn slice(&self, chunk: u32) -> SliceRef {
-        self.slices[chunk as usize].expect("a chunk is asked only once its slice is stored")
+    fn slice_numbers(&self, chunk: u32) -> impl Iterator<Item = u32> {
+        (0..self.witnesses).map(move |witness| keys::slice_number(chunk, witness, self.witnesses))
+    }
+
+    fn slice(&self, number: u32) -> SliceRef {
+        self.slices[number as usize].expect("a chunk is asked only once its slices are stored")
     }
 
     pub fn request(&self, chunk: u32, query: Query) -> Request {
         let (job, scheme, place) = (self.job.clone(), self.key.scheme(), self.key.place(chunk));
-        let inputs = self.key.inputs(chunk, [self.slice(chunk).digest]);
+        let slices = self.slice_numbers(chunk).map(|number| self.slice(number).digest);
+        let inputs = self.key.inputs(chunk, slices);
         Request { job, scheme, place, inputs, query }
     }
 
@@ -86,10 +91,13 @@ impl Assignment {
 
     /// Where a chunk's inputs of these kinds are, in order.
     pub fn sources(&self, chunk: u32, kinds: &[InputKind]) -> Vec<(InputKind, Source)> {
-        let stored @ SliceRef { digest, bytes, .. } = self.slice(chunk);
-        let slice = Source { digest, key: keys::slice(self.upload, chunk, &stored), bytes };
+        let slices = self.slice_numbers(chunk).map(|number| {
+            let stored @ SliceRef { digest, bytes, .. } = self.slice(number);
+            let key = keys::slice(self.upload, number, &stored);
+            (InputKind::Slice, Source { digest, key, bytes })
+        });
         let keys = self.key.chunks[chunk as usize].keys().map(|key| (key.0.kind, key_source(key)));
-        keys.chain([(InputKind::Slice, slice)]).filter(|(kind, _)| kinds.contains(kind)).collect()
+        keys.chain(slices).filter(|(kind, _)| kinds.contains(kind)).collect()
     }
 
     pub fn memory_bytes(&self, chunk: u32, footprint: Footprint) -> u64 {

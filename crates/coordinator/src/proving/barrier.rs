@@ -59,7 +59,7 @@ impl Barrier {
 
 impl Run {
     pub fn ask(&mut self, chunk: u32) -> Option<Event> {
-        let barrier = self.barrier.as_ref().filter(|_| self.assignment.has_slice(chunk))?;
+        let barrier = self.barrier.as_ref().filter(|_| self.assignment.has_slices(chunk))?;
         let request = self.assignment.chunk_request(chunk, &barrier.combiner);
         self.asked.insert(request.digest, (barrier.combiner.barrier(), chunk));
         Some(Event::Ask { run: self.assignment.job.run, chunk, request })

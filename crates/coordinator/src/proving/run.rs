@@ -19,7 +19,7 @@ use super::{
     tasks::{Combined, Passed, Resume, Resumed, Stand, Task},
 };
 use crate::{
-    keys::SliceRef,
+    keys::{SliceRef, slice_origin},
     panics::Handling,
     records::{Effort, Journal, RunRecord, Stored, key, put},
     spec::RunSpec,
@@ -55,25 +55,26 @@ fn last_signers(passed: &[Passed]) -> BTreeSet<Address> {
 impl Proving {
     /// The first barrier has no challenge, so it can run while the witness is still arriving.
     pub fn start_early(&mut self, spec: RunSpec, public: Vec<Fr>) {
-        let plan = Plan::new(&spec.key, 1, self.rules.grouping);
-        let slices = vec![None; spec.key.chunks.len()];
+        let plan = Plan::new(&spec.key, spec.witnesses.into(), self.rules.grouping);
+        let slices = vec![None; spec.key.chunks.len() * usize::from(spec.witnesses)];
         let (id, assignment) = (spec.job.run, Assignment { spec, public, plan, slices });
         let combiner = assignment.combiner();
         self.insert_run(assignment, None);
         self.open_barrier(id, combiner);
     }
 
-    /// Once for each chunk of an early run.
-    pub fn add_slice(&mut self, id: Id, chunk: u32, slice: SliceRef) {
+    /// Once for each slice of an early run.
+    pub fn add_slice(&mut self, id: Id, number: u32, slice: SliceRef) {
         let Some(run) = self.runs.get_mut(&id) else { return };
-        Arc::make_mut(&mut run.assignment).slices[chunk as usize] = Some(slice);
+        Arc::make_mut(&mut run.assignment).slices[number as usize] = Some(slice);
+        let (chunk, _) = slice_origin(number, run.assignment.witnesses);
         self.events.extend(run.ask(chunk));
     }
 
     /// Returns what must be committed with the job's own record.
     pub fn start(&mut self, spec: RunSpec, manifest: Stored) -> Write {
-        let record =
-            RunRecord::new(&spec, manifest.clone(), &Plan::new(&spec.key, 1, self.rules.grouping));
+        let plan = Plan::new(&spec.key, spec.witnesses.into(), self.rules.grouping);
+        let record = RunRecord::new(&spec, manifest.clone(), &plan);
         let write = put(key::run(spec.job.run), &record);
         self.journals.insert(spec.job.run, Journal { record, entries: Vec::new() });
         self.take_over(spec, manifest);

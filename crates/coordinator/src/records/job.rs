@@ -22,22 +22,27 @@ pub struct Cut {
     pub log_chunk: u8,
 }
 
-/// A circuit and its public inputs.
+/// A circuit, and the public inputs of each of a batch's witnesses, in order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Statement {
     pub circuit: Digest,
+    pub witnesses: u8,
     pub digest: Digest,
 }
 
 impl Statement {
     /// Clients keep the digest, so it depends on no format of ours. `docs/service.md` defines it.
-    pub fn new(circuit: Digest, public: &[Fr]) -> Self {
+    pub fn new(circuit: Digest, witnesses: u8, public: &[Fr]) -> Self {
         let mut hasher = blake3::Hasher::new();
-        hasher.update(b"shardproof statement 1").update(&circuit.0);
+        // A circuit may have no public inputs, so their number does not tell that of the witnesses.
+        match witnesses {
+            1 => hasher.update(b"shardproof statement 1").update(&circuit.0),
+            _ => hasher.update(b"shardproof statement n").update(&circuit.0).update(&[witnesses]),
+        };
         for input in public {
             hasher.update(&input.into_bigint().to_bytes_be());
         }
-        Self { circuit, digest: hasher.finalize().into() }
+        Self { circuit, witnesses, digest: hasher.finalize().into() }
     }
 }
 
@@ -47,6 +52,7 @@ pub struct Manifest {
     pub public: Vec<String>,
     /// The cut that the slices were made for.
     pub log_chunk: u8,
+    /// By [`slice_number`](crate::keys::slice_number).
     pub slices: Vec<SliceRef>,
 }
 
@@ -196,10 +202,12 @@ mod tests {
 
     #[test]
     fn a_statements_digest_is_pinned() {
-        let statement = Statement::new(Digest([7; 32]), &[Fr::from(1), -Fr::from(1)]);
+        let statement = Statement::new(Digest([7; 32]), 1, &[Fr::from(1), -Fr::from(1)]);
         assert_eq!(
             statement.digest.to_string(),
             "469b34fdfd33b2bd7d9f38c5475ed6d497e335357c786ca64798e7ad2f3fc006"
         );
+        let several = [&b"shardproof statement n"[..], &[7; 32], &[2]].concat();
+        assert_eq!(Statement::new(Digest([7; 32]), 2, &[]).digest, Digest::of(&several));
     }
 }

@@ -3,6 +3,7 @@
 use std::{iter::from_fn, sync::Arc, time::Duration};
 
 use shardproof_circuit::generate::Kind;
+use shardproof_coordinator::records::Statement;
 use shardproof_coordinator::{
     Workshop,
     commits::Commits,
@@ -29,7 +30,14 @@ fn the_ledger_keeps_early_work_only_for_the_slices_that_are_submitted() {
             Ledger::recover(0, Default::default(), [0; 32], Default::default(), [].into());
         ledger.add_circuit("tenant", CIRCUIT, CIRCUIT, cut.key.clone()).unwrap();
         let (prior, public) = (Prior::default(), cut.public.clone());
-        let upload = ledger.open("tenant", 0, CIRCUIT, public.clone(), None, &prior);
+        let upload = ledger.open(
+            "tenant",
+            0,
+            Statement::new(CIRCUIT, 1, &public),
+            public.clone(),
+            None,
+            &prior,
+        );
         let upload = upload.unwrap().unwrap();
         ledger.slice_stored(upload, 0, slices(&cut)[usize::from(!is_same)]);
         let witness = Ok((slices(&cut), Stored::Inline(Default::default())));
@@ -98,7 +106,8 @@ async fn proving_opens_no_barrier_until_the_last_one_is_durable() {
         found.map(|blob| blob.clone().into())
     };
     let (run, key) = (job().run, cut.key.clone());
-    let spec = RunSpec { job: job(), circuit: CIRCUIT, cut: CIRCUIT, key, upload: run };
+    let spec =
+        RunSpec { job: job(), circuit: CIRCUIT, cut: CIRCUIT, key, witnesses: 1, upload: run };
     let mut proving = Proving::recover(0, Default::default(), [0; 32], Default::default());
     proving.start_early(spec.clone(), cut.public.clone());
     (0..).zip(slices(&cut)).for_each(|(chunk, slice)| proving.add_slice(run, chunk, slice));

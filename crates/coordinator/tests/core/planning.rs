@@ -4,6 +4,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use shardproof_circuit::{Digest, generate::Kind};
+use shardproof_coordinator::records::Statement;
 use shardproof_coordinator::{
     Policy,
     core::{Action, Core},
@@ -23,8 +24,16 @@ const STEP: Time = 20 * MILLISECOND;
 /// The first barrier of an upload starts with its slices.
 fn upload(core: &mut Core, cut: &Fixture, tenant: &str) {
     core.ledger(|l| l.add_circuit(tenant, CIRCUIT, CIRCUIT, cut.key.clone())).unwrap();
-    let opened =
-        core.ledger(|l| l.open(tenant, 0, CIRCUIT, cut.public.clone(), None, &Prior::default()));
+    let opened = core.ledger(|l| {
+        l.open(
+            tenant,
+            0,
+            Statement::new(CIRCUIT, 1, &cut.public),
+            cut.public.clone(),
+            None,
+            &Prior::default(),
+        )
+    });
     let Ok(Some(id)) = opened else { panic!("it was not opened") };
     for chunk in 0..cut.slices.len() as u32 {
         core.ledger(|l| {

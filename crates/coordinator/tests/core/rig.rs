@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use shardproof_circuit::Digest;
 use shardproof_circuit::generate::Kind;
+use shardproof_coordinator::records::Statement;
 use shardproof_coordinator::{
     Policy,
     core::{Action, Core},
@@ -48,7 +49,16 @@ fn public(cut: &Fixture, statement: u64) -> Vec<Fr> {
 }
 
 fn open_with(core: &mut Core, batch: u64, public: Vec<Fr>) -> Result<Id, ApiError> {
-    let upload = core.ledger(|l| l.open("tenant", batch, CIRCUIT, public, None, &Prior::default()));
+    let upload = core.ledger(|l| {
+        l.open(
+            "tenant",
+            batch,
+            Statement::new(CIRCUIT, 1, &public),
+            public,
+            None,
+            &Prior::default(),
+        )
+    });
     Ok(upload?.expect("it needs a witness"))
 }
 

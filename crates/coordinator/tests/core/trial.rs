@@ -98,6 +98,7 @@ impl Trial {
                 circuit: CIRCUIT,
                 cut: Digest::of(&cut_key),
                 key,
+                witnesses: 1,
                 upload: run,
             },
             manifest: Stored::save(&blobs, &keys::upload(run), &manifest).await.unwrap(),

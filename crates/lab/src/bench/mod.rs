@@ -193,9 +193,11 @@ impl Timings {
         let clean_latency_s = median_latency(clean)?;
         let sample =
             clean.jobs.iter().find_map(|job| job.outcome.as_ref()).context("no clean job")?;
+        let witnesses = options.workload.witnesses;
+        let gates = u64::from(witnesses) * tenant.circuit.gates;
         let per_gate = |phase: &Measured, usage: fn(&Reading) -> Option<u64>| {
             let spent = usage(&phase.after)? - usage(&phase.before)?;
-            Some(spent as f64 / (phase.jobs.len() as u64 * tenant.circuit.gates) as f64)
+            Some(spent as f64 / (phase.jobs.len() as u64 * gates) as f64)
         };
         let workers =
             |phase| per_gate(phase, |reading| Some(reading.workers.cpu_us)).unwrap_or_default();
@@ -221,8 +223,10 @@ impl Timings {
         Ok(Report {
             scenario: options.scenario,
             kind: workload.kind.clone(),
-            constraints: workload.constraints,
-            gates: tenant.circuit.gates,
+            constraints: workload.constraints.map(|each| u64::from(witnesses) * each),
+            gates,
+            witnesses,
+            slice_bytes: sample.slice_bytes,
             chunks: tenant.circuit.chunks,
             workers: options.workers,
             jobs: jobs.len(),
@@ -285,8 +289,8 @@ fn compare_with_one_machine(
     for tenant in tenants {
         for job in report.each_job.iter().filter(|job| job.tenant == tenant.name) {
             let Some(outcome) = &job.outcome else { continue };
-            if Digest::of(&machine.prove(&tenant.batch(job.batch, dir)?.witness)?) == outcome.proof
-            {
+            let batch = tenant.batch(job.batch, report.witnesses, dir)?;
+            if Digest::of(&machine.prove(&batch.witnesses)?) == outcome.proof {
                 equal += 1;
             } else {
                 report.errors.push(format!("{job}, but its proof differs from one machine's"));

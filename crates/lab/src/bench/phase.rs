@@ -63,7 +63,8 @@ impl Rig {
     pub async fn run(self: &Arc<Self>, phase: Phase<'_>) -> Result<Measured> {
         let options = &self.options;
         let times = phase.arrivals.times(phase.jobs, options.seed);
-        let witness_bytes = 32 * phase.tenants[0].circuit.gates;
+        let witnesses = options.workload.witnesses;
+        let witness_bytes = 32 * u64::from(witnesses) * phase.tenants[0].circuit.gates;
         let fitting = options.load.witness_gib * f64::from(1 << 30) / witness_bytes as f64;
         let ahead = times.as_ref().map_or(1, |_| (fitting as usize).min(phase.jobs).max(1));
 
@@ -76,7 +77,8 @@ impl Rig {
         maker.spawn(async move {
             for tenant in senders {
                 let (place, dir) = (room.clone().acquire_owned().await?, dir.clone());
-                let make = move || tenant.next_batch(&dir).map(|batch| (tenant, batch, place));
+                let make =
+                    move || tenant.next_batch(witnesses, &dir).map(|batch| (tenant, batch, place));
                 let _ = made.send(spawn_blocking(make).await?);
             }
             anyhow::Ok(())

@@ -21,7 +21,11 @@ pub struct Report {
     pub kind: String,
     /// Of the R1CS, for the kinds that are written in circom.
     pub constraints: Option<u64>,
+    /// Like every other figure, of all a batch's witnesses together.
     pub gates: u64,
+    pub witnesses: u8,
+    /// What the tenant sends for one batch.
+    pub slice_bytes: u64,
     pub chunks: u32,
     pub workers: usize,
     pub jobs: usize,
@@ -90,6 +94,7 @@ pub struct Job {
 pub struct Outcome {
     pub latency_s: f64,
     pub upload_s: f64,
+    pub slice_bytes: u64,
     pub attempts: u32,
     pub blame_s: f64,
     pub barriers: u32,
@@ -118,6 +123,7 @@ impl From<Proved> for Outcome {
         Self {
             latency_s: proved.fetched_after.as_secs_f64(),
             upload_s: proved.acknowledged_after.as_secs_f64(),
+            slice_bytes: proved.witness_bytes,
             attempts: proved.status.attempts,
             blame_s: proved.status.blame_ms as f64 / 1e3,
             barriers: proved.status.barriers,
@@ -221,6 +227,7 @@ impl fmt::Display for Report {
         ] {
             spread.map_or(Ok(()), |spread| row(name, spread.to_string()))?;
         }
+        row("a batch", format!("{} bytes sent; witnesses: {}", self.slice_bytes, self.witnesses))?;
         row("T", format!("{:.3} s", self.clean_latency_s))?;
         for (name, Quantiles { jobs, p50, p99 }) in
             self.tenants.iter().filter(|_| self.tenants.len() > 1)

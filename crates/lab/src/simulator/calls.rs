@@ -70,13 +70,19 @@ impl Pieces for Body {
 impl Batch {
     pub fn slices(&self, statements: &[Fixture], chunks: Range<u32>) -> Vec<(SliceName, Bytes)> {
         let statement = self.statement + usize::from(self.witness == Witness::Foreign);
-        let slice = |chunk| {
-            let whole = &statements[statement % statements.len()].slices[chunk as usize];
-            let cut = usize::from(self.witness == Witness::Malformed && chunk == 1);
-            let bytes = Bytes::copy_from_slice(&whole[..whole.len() - cut]);
-            (SliceName::of(chunk, &bytes), bytes)
+        let source = &statements[statement % statements.len()];
+        let witnesses = statements[self.statement].layout().witnesses() as u8;
+        let slice = |chunk, witness: u8, whole: &[u8]| {
+            let is_cut =
+                self.witness == Witness::Malformed && (chunk, witness + 1) == (1, witnesses);
+            let bytes = Bytes::copy_from_slice(&whole[..whole.len() - usize::from(is_cut)]);
+            (SliceName::of(chunk, witness, &bytes), bytes)
         };
-        chunks.map(slice).collect()
+        let of_chunk = |chunk| {
+            let slices = (0..witnesses).zip(source.slices_of(chunk).into_iter().cycle());
+            slices.map(move |(witness, whole)| slice(chunk, witness, whole))
+        };
+        chunks.flat_map(of_chunk).collect()
     }
 
     pub async fn call(
@@ -98,7 +104,9 @@ impl Batch {
                 Heard::Registered
             }
             Call::Open => {
-                let new = NewUpload { batch, circuit: CIRCUIT, public, deadline_s: None };
+                let witnesses = fixture.layout().witnesses() as u8;
+                let new =
+                    NewUpload { batch, circuit: CIRCUIT, witnesses, public, deadline_s: None };
                 match intake.open_upload(tenant, new).await? {
                     Submission::Job(job) => status(job),
                     Submission::Upload(upload) => Heard::Upload(upload.id, 0),

@@ -11,7 +11,8 @@ use shardproof_circuit::generate::Kind;
 use shardproof_prover::{Scheme, Setup, fixture::Fixture};
 use tempfile::TempDir;
 
-const STATEMENTS: u64 = 5;
+/// The generator's witnesses that each has.
+const STATEMENTS: [&[u64]; 5] = [&[0], &[1], &[2], &[3, 0], &[4, 1, 4]];
 
 /// Gates, the logarithm of the chunk size, and how often it is drawn. A chunk needs 2^7 rows for a
 /// grid of two rounds and 2^9 for one of three, and those cost more.
@@ -25,9 +26,11 @@ pub struct Stage {
 impl Stage {
     pub fn new(scheme: Scheme) -> Result<Self> {
         let statements = |(gates, log_chunk, weight)| {
-            let statement =
-                |batch| Fixture::generated_under(scheme, Kind::Random, gates, batch, log_chunk);
-            ((0..STATEMENTS).map(statement).collect(), weight)
+            let alone = |number: &u64| {
+                Fixture::generated_under(scheme, Kind::Random, gates, *number, log_chunk)
+            };
+            let statement = |all: &[u64]| all.iter().map(alone).reduce(Fixture::followed_by);
+            (STATEMENTS.into_iter().flat_map(statement).collect(), weight)
         };
         let stage = Self { circuits: CIRCUITS.map(statements).into(), folder: TempDir::new()? };
         Setup::insecure(

@@ -135,11 +135,13 @@ impl World {
         Ok(())
     }
 
-    /// As a tenant does with the URLs that it is granted.
+    /// As a tenant does with the URLs that it is granted. `slices` are those of whole chunks.
     pub(super) fn put_slices(&self, upload: Id, slices: Vec<(SliceName, Bytes)>) -> Result<()> {
-        for (SliceName { chunk, digest, bytes }, slice) in slices {
+        let witnesses = slices.iter().map(|(name, _)| name.witness + 1).max().unwrap_or(1);
+        for (SliceName { chunk, witness, digest, bytes }, slice) in slices {
+            let number = keys::slice_number(chunk, witness, witnesses);
             let alone = SliceRef { digest, bytes, home: Default::default() };
-            at_once(self.blobs().put(&keys::slice(upload, chunk, &alone), slice))?;
+            at_once(self.blobs().put(&keys::slice(upload, number, &alone), slice))?;
         }
         Ok(())
     }

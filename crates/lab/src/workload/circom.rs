@@ -33,7 +33,7 @@ pub(super) fn prepare(
     let kept = options.compiled.clone().unwrap_or_else(|| Path::new(SOURCES).join("compiled"));
     let folder = compile(name, &kept)?;
     let r1cs = fs::read(folder.join("circuit.r1cs"))?;
-    let fitting = options.gates / Circuit::from_r1cs(&r1cs)?.gates();
+    let fitting = options.circuit_gates() / Circuit::from_r1cs(&r1cs)?.gates();
     let copies = Copies::new(&r1cs, fitting.max(1).try_into()?)?;
     let witnesses = witness_files(&folder.join("witnesses"))?.into_iter().map(Witness::open);
     let witnesses = witnesses.collect::<Result<_, _>>()?;

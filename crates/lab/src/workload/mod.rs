@@ -18,18 +18,27 @@ pub struct Options {
     /// Written in circom: payments, sha256, curve, bigint or poseidon. Generated: rollup, random or bits.
     #[arg(long, default_value = "random")]
     kind: Kind,
-    /// A circom circuit is copied as often as fits, and at least once.
+    /// Those of a whole batch. A circom circuit is copied as often as fits, and at least once.
     #[arg(long, default_value = "2^20", value_parser = size::parse::<u64>)]
     gates: u64,
+    /// How many witnesses a batch has. The circuit has that share of the gates.
+    #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u8).range(1..=64))]
+    pub witnesses: u8,
     /// Where compiled circom circuits are kept [default: circuits/compiled in the source tree].
     #[arg(long, env = "SHARDPROOF_COMPILED")]
     compiled: Option<PathBuf>,
     /// Any file that `register` takes, in place of a kind.
     #[arg(long, requires = "witness_dir", conflicts_with_all = ["kind", "gates"])]
     circuit: Option<PathBuf>,
-    /// Its .wtns files: one with a statement of its own for each job, the untimed ones included.
+    /// Its .wtns files: one with a statement of its own for each witness of each job, the untimed ones included.
     #[arg(long, requires = "circuit")]
     witness_dir: Option<PathBuf>,
+}
+
+impl Options {
+    fn circuit_gates(&self) -> u64 {
+        self.gates / u64::from(self.witnesses)
+    }
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -86,7 +95,7 @@ impl Workload {
             (Some((file, witness_dir)), _) => folder::prepare(file, witness_dir, circuit),
             (None, Kind::Circom(name)) => circom::prepare(name, options, seed, circuit),
             (None, Kind::Generated(kind)) => {
-                let generator = Generator::new(kind, options.gates, seed)?;
+                let generator = Generator::new(kind, options.circuit_gates(), seed)?;
                 let gates = generator.write_circuit(&circuit)?.gates();
                 let witnesses = Arc::new(generator);
                 Ok(Self { kind: kind.to_string(), circuit, gates, constraints: None, witnesses })

@@ -7,6 +7,11 @@ use utoipa::ToSchema;
 
 use super::{ApiError, ErrorCode};
 
+/// One call names all the slices of a batch, and the leader holds their names.
+const MAX_SLICES: usize = 1 << 15;
+/// The rows of all the witnesses in one chunk, which one worker holds, and the leader in a replay.
+const MAX_CHUNK_ROWS: usize = 1 << 21;
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct CircuitInfo {
     /// The BLAKE3 hash of the file that was registered.
@@ -18,7 +23,11 @@ pub struct CircuitInfo {
     pub log_chunk: u8,
     /// Chunks that hold gates. A witness has one slice for each.
     pub chunks: u32,
+    /// Of one witness.
     pub public_inputs: u32,
+    /// The most that one batch may have.
+    #[serde(default = "super::upload::one")]
+    pub max_witnesses: u8,
     /// The setup came from a seed, so whoever knows the seed can forge proofs.
     pub insecure: bool,
     /// The commitment scheme: `pst`, or `powers` of tau.
@@ -35,6 +44,7 @@ impl CircuitInfo {
             log_chunk: key.log_chunk,
             chunks: key.chunks.len() as u32,
             public_inputs: key.verifying.public_inputs as u32,
+            max_witnesses: max_witnesses(key),
             insecure: key.verifying.insecure,
             scheme: key.scheme(),
         }
@@ -57,6 +67,12 @@ impl CircuitInfo {
         let message = format!("the circuit is already cut into chunks of 2^{}", self.log_chunk);
         Err(ApiError::new(ErrorCode::Conflict, message))
     }
+}
+
+/// The most witnesses that a batch of a circuit with this cut may have.
+pub fn max_witnesses(key: &CutKey) -> u8 {
+    let by_cut = (MAX_SLICES / key.chunks.len()).min(MAX_CHUNK_ROWS >> key.log_chunk);
+    key.max_witnesses().min(by_cut.max(1)) as u8
 }
 
 /// How far a circuit is from taking batches.

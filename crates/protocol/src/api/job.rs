@@ -74,6 +74,8 @@ pub struct JobStatus {
     pub circuit: Option<Digest>,
     #[schema(value_type = Option<String>)]
     pub statement: Option<Digest>,
+    /// How many witnesses the statement has.
+    pub witnesses: Option<u8>,
     pub waiting: Option<Waiting>,
     pub failure: Option<Failure>,
     /// How often the job was started: once, and again for each retry or new witness.
@@ -102,12 +104,22 @@ pub struct PublishedProof {
     pub batch: u64,
     #[schema(value_type = String)]
     pub circuit: Digest,
-    /// Decimal strings, as snarkjs writes them.
+    #[serde(default = "super::upload::one")]
+    pub witnesses: u8,
+    /// Decimal strings, as snarkjs writes them: each witness's, one after another.
     pub public: Vec<String>,
     /// Hexadecimal.
     #[serde(with = "hex")]
     #[schema(value_type = String)]
     pub proof: Vec<u8>,
+}
+
+impl PublishedProof {
+    /// The public inputs of each witness.
+    pub fn public_by_witness(&self) -> Vec<&[String]> {
+        let each = self.public.len() / usize::from(self.witnesses.max(1));
+        (0..self.witnesses.into()).map(|at: usize| &self.public[at * each..][..each]).collect()
+    }
 }
 
 /// Consecutive published proofs. A batch that is left out was skipped.

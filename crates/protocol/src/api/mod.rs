@@ -8,7 +8,7 @@ mod receipt;
 mod tokens;
 mod upload;
 
-pub use circuit::{CircuitInfo, Registration};
+pub use circuit::{CircuitInfo, Registration, max_witnesses};
 pub use error::{ApiError, ErrorCode};
 pub use fleet::{Latency, Overview, VerdictSummary, WorkerState, WorkerStatus};
 pub use job::{

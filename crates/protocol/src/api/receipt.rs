@@ -68,6 +68,7 @@ pub struct Receipt {
     #[schema(value_type = String)]
     pub run: Id,
     pub proved: bool,
+    /// The rows of one chunk, those of all the batch's witnesses together.
     pub chunk_rows: u64,
     /// The step of each barrier.
     pub steps: Vec<String>,

@@ -1,4 +1,4 @@
-//! Sending a witness in several calls: open an upload, store the witness, submit.
+//! Sending a batch in several calls: open an upload, store the witnesses, submit.
 
 use serde::{Deserialize, Serialize};
 use shardproof_circuit::Digest;
@@ -13,10 +13,22 @@ pub struct NewUpload {
     pub batch: u64,
     #[schema(value_type = String)]
     pub circuit: Digest,
-    /// Decimal strings, as snarkjs writes them.
+    /// How many witnesses the batch has. One by default.
+    #[serde(default = "one", skip_serializing_if = "is::<1>")]
+    pub witnesses: u8,
+    /// Decimal strings, as snarkjs writes them: each witness's, one after another.
     pub public: Vec<String>,
     /// The job fails if it is not proved this long after it is acknowledged.
     pub deadline_s: Option<u64>,
+}
+
+pub(super) fn one() -> u8 {
+    1
+}
+
+/// Defaults are left out, so a batch of one witness says nothing of their number.
+fn is<const DEFAULT: u8>(value: &u8) -> bool {
+    *value == DEFAULT
 }
 
 /// Where a submission stands.
@@ -33,7 +45,7 @@ pub enum Submission {
 pub struct UploadStatus {
     #[schema(value_type = String)]
     pub id: Id,
-    /// Where a plain .wtns continues.
+    /// Where the plain .wtns files, laid end to end, continue.
     pub offset: u64,
     /// Slices that are durable, and need not be sent again.
     pub slices: Vec<SliceName>,
@@ -42,6 +54,9 @@ pub struct UploadStatus {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct SliceName {
     pub chunk: u32,
+    /// Which of the batch's witnesses it is cut from, counted from 0.
+    #[serde(default, skip_serializing_if = "is::<0>")]
+    pub witness: u8,
     /// The BLAKE3 hash of the slice.
     #[schema(value_type = String)]
     pub digest: Digest,
@@ -49,12 +64,12 @@ pub struct SliceName {
 }
 
 impl SliceName {
-    pub fn of(chunk: u32, slice: &[u8]) -> Self {
-        Self { chunk, digest: Digest::of(slice), bytes: slice.len() as u64 }
+    pub fn of(chunk: u32, witness: u8, slice: &[u8]) -> Self {
+        Self { chunk, witness, digest: Digest::of(slice), bytes: slice.len() as u64 }
     }
 
     pub fn header(&self) -> SliceHeader {
-        SliceHeader { chunk: self.chunk, bytes: self.bytes as u32 }
+        SliceHeader { witness: self.witness, chunk: self.chunk, bytes: self.bytes as u32 }
     }
 
     /// Storing a blob this small costs as much as storing many, so such slices are best sent
@@ -67,19 +82,24 @@ impl SliceName {
 /// Comes before each slice in a body that carries several.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct SliceHeader {
+    pub witness: u8,
+    /// Below 2^24.
     pub chunk: u32,
     pub bytes: u32,
 }
 
 impl SliceHeader {
-    /// Both numbers, big-endian.
+    /// The witness in one byte, the chunk in three and the length in four, big-endian.
     pub fn to_bytes(self) -> [u8; 8] {
-        (u64::from(self.chunk) << 32 | u64::from(self.bytes)).to_be_bytes()
+        let mut all = (u64::from(self.chunk) << 32 | u64::from(self.bytes)).to_be_bytes();
+        all[0] = self.witness;
+        all
     }
 
-    pub fn from_bytes(bytes: [u8; 8]) -> Self {
-        let both = u64::from_be_bytes(bytes);
-        Self { chunk: (both >> 32) as u32, bytes: both as u32 }
+    pub fn from_bytes(mut all: [u8; 8]) -> Self {
+        let witness = std::mem::take(&mut all[0]);
+        let both = u64::from_be_bytes(all);
+        Self { witness, chunk: (both >> 32) as u32, bytes: both as u32 }
     }
 }
 
@@ -95,13 +115,16 @@ pub struct SlicedSubmission {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum SlicedWitness {
-    /// One for each chunk, in order, all stored.
+    /// One for each chunk and witness, all stored: the first chunk's first, in the order of the witnesses.
     Slices(Vec<SliceName>),
-    /// Slicing showed the witness to be wrong. The batch fails, as it would after a plain upload.
+    /// Slicing showed a witness to be wrong. The batch fails, as it would after a plain upload.
     Bad {
-        /// The BLAKE3 hash of the .wtns file.
+        /// The BLAKE3 hash of the .wtns files, laid end to end.
         #[schema(value_type = String)]
         digest: Digest,
+        /// The first witness that is wrong, counted from 0.
+        #[serde(default, skip_serializing_if = "is::<0>")]
+        witness: u8,
         flaw: Flaw,
     },
 }

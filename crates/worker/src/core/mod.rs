@@ -267,7 +267,9 @@ impl Core {
         let (mut pinned, mut room, mut missing) =
             (BTreeSet::new(), self.limits.cache_bytes, vec![]);
         let in_hand = self.running_request().into_iter().chain(&self.queue);
-        for (item, source) in in_hand.flat_map(|held| &held.needs) {
+        let needs = in_hand.flat_map(|held| held.needs.iter().map(|need| (held.digest, need)));
+        let mut fetching_for = None;
+        for (request, (item, source)) in needs {
             if pinned.contains(item) {
                 continue;
             }
@@ -275,7 +277,10 @@ impl Core {
             room = left;
             pinned.insert(*item);
             let absent = !self.shelf.has(*item) && !self.shelf.awaits(*item);
-            if absent && missing.len() + self.shelf.fetches() < FETCHES_AT_ONCE {
+            // A request's slices go together, or 64 witnesses would take 22 round trips.
+            let joins = fetching_for == Some(request) && matches!(item, Item::Slice(..));
+            if absent && (joins || missing.len() + self.shelf.fetches() < FETCHES_AT_ONCE) {
+                fetching_for = Some(request);
                 missing.push((*item, source.clone()));
             }
         }

@@ -59,7 +59,7 @@ impl Account {
             batch: record.batch,
             run: self.run,
             proved: record.proved == Some(true),
-            chunk_rows: 1 << record.outline.log_chunk,
+            chunk_rows: (record.outline.witnesses as u64) << record.outline.log_chunk,
             steps: record.plan().barriers().iter().map(|barrier| barrier.name.into()).collect(),
             workers: lines
                 .into_iter()

@@ -91,11 +91,11 @@ impl Audit {
 
     /// `None` if the journal is damaged.
     async fn resume(&self, shop: &Workshop) -> anyhow::Result<Option<Resumed>> {
-        let RunRecord { tenant, batch, inputs, .. } = self.journal.record.clone();
+        let RunRecord { tenant, batch, inputs, outline, .. } = self.journal.record.clone();
         let RunInputs { circuit, cut, upload, manifest } = inputs;
         let key = Arc::new(CutKey::from_bytes(&shop.key(cut).await?)?);
-        let spec =
-            RunSpec { job: JobName { tenant, batch, run: self.run }, circuit, cut, key, upload };
+        let (job, witnesses) = (JobName { tenant, batch, run: self.run }, outline.witnesses as u8);
+        let spec = RunSpec { job, circuit, cut, key, witnesses, upload };
         Ok(match (Resume { spec, journal: self.journal.clone(), manifest }).run(shop).await? {
             Outcome::Resumed(resumed) => Some(*resumed),
             _ => None,

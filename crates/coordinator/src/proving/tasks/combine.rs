@@ -94,7 +94,7 @@ impl Combine {
             {
                 Ok(proof) => {
                     let Assignment { spec, public, .. } = &*self.assignment;
-                    Stand::Proved(Proved::save(shop, spec.circuit, public, proof).await?)
+                    Stand::Proved(Proved::save(shop, spec, public, proof).await?)
                 }
                 Err(_) => Stand::Rejected,
             },

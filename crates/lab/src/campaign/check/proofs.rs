@@ -55,7 +55,12 @@ pub fn check(view: &View, report: &mut Report) -> Result<()> {
 
 fn verifies(key: &VerifyingKey, published: &PublishedProof) -> bool {
     match (parse_public(&published.public), Proof::from_bytes(key, &published.proof)) {
-        (Ok(public), Ok(proof)) => verify(key, &public, &proof).is_ok(),
+        (Ok(public), Ok(proof)) => {
+            verify(key, &public, &proof).is_ok()
+                && proof
+                    .layout(key)
+                    .is_some_and(|layout| layout.witnesses() == usize::from(published.witnesses))
+        }
         _ => false,
     }
 }

@@ -20,6 +20,8 @@ use crate::campaign::history::{Answer, Ask};
 use crate::tenant::Batch;
 
 const PAUSE: Duration = Duration::from_millis(100);
+/// Of each statement in turn. A batch's rival may have another number, and may share a witness with another batch.
+const WITNESSES: [u8; 5] = [1, 1, 3, 1, 2];
 
 /// One submission that can be sent any number of times.
 struct Offer {
@@ -130,7 +132,7 @@ impl<'a> Story<'a> {
 
     /// Until the service has taken it or turned it down for good.
     async fn submit(&mut self, offer: &Offer) {
-        let Offer { batch: Batch { public, witness, .. }, sound, deadline_s } = offer;
+        let Offer { batch: Batch { public, witnesses, .. }, sound, deadline_s } = offer;
         let (seat, batch) = (self.seat, self.batch);
         loop {
             let slicing = *Slicing::ALL.choose(&mut self.rng).expect("there are three");
@@ -144,7 +146,7 @@ impl<'a> Story<'a> {
             };
             let call = async |client: &Client| {
                 let circuit = seat.tenant.circuit.id;
-                client.submit(circuit, batch, witness, options).await.map(Answer::Job)
+                Ok(Answer::Job(client.submit_all(circuit, batch, witnesses, options).await?.job))
             };
             let route = if self.rng.random() { Route::Patient } else { self.route() };
             match seat.caller.note(route, ask, call).await {
@@ -177,17 +179,19 @@ impl<'a> Story<'a> {
     fn offer(&self, statement: u64) -> impl Future<Output = Result<Offer>> + use<> {
         let tenant = Arc::clone(&self.seat.tenant);
         let dir = self.seat.caller.history.dir().to_owned();
-        let batch = tokio::task::spawn_blocking(move || tenant.batch(statement, &dir));
+        let witnesses = WITNESSES[statement as usize % WITNESSES.len()];
+        let batch = tokio::task::spawn_blocking(move || tenant.batch(statement, witnesses, &dir));
         async { Ok(Offer { batch: batch.await??, sound: true, deadline_s: None }) }
     }
 
     /// With one bit of the last value flipped, which breaks the last gate.
     async fn broken(&self, statement: u64) -> Result<Offer> {
         let offer = self.offer(statement).await?;
-        let mut bytes = fs::read(&offer.batch.witness)?;
+        let file = offer.batch.witnesses.last().expect("a batch has a witness");
+        let mut bytes = fs::read(file)?;
         let last_value = bytes.len() - 32;
         bytes[last_value] ^= 1;
-        fs::write(&offer.batch.witness, bytes)?;
+        fs::write(file, bytes)?;
         Ok(Offer { sound: false, ..offer })
     }
 }

@@ -79,6 +79,7 @@ async fn a_false_helper_with_a_sum_to_fit_is_convicted_and_repaired_in_one_pass(
             circuit: Digest::default(),
             key: fixture.key.clone(),
             cut: Digest::default(),
+            witnesses: 1,
             upload: Id::default(),
         },
         public: fixture.public.clone(),
