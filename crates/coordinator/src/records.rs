@@ -12,7 +12,7 @@ use shardproof_store::Write;
 pub use self::{job::*, reading::*, run::*, stored::Stored};
 
 /// Leads every value, so that a coordinator refuses records that it would misread.
-const FORMAT: u8 = 4;
+const FORMAT: u8 = 5;
 
 pub fn encode(value: &impl Serialize) -> Vec<u8> {
     postcard::to_extend(value, vec![FORMAT]).expect("records hold only plain data")
