@@ -2,6 +2,8 @@ mod agreement;
 mod circuits;
 mod medley;
 mod mutation;
+mod proofs;
+mod prover;
 mod refusals;
 
 use std::process::Command;
