@@ -7,7 +7,7 @@ use ark_ff::{BigInteger, PrimeField};
 use common::failing_gate;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use shardproof_circuit::{Circuit, Copies, Error, Witness};
+use shardproof_circuit::{Circuit, Copies, Error, R1csLayout, Witness};
 use shardproof_laws::never_panics;
 use shardproof_laws::proptest::{array::uniform, collection::vec, prelude::*};
 
@@ -46,6 +46,10 @@ impl R1cs {
         let labels = vec![0; 8 * self.wires as usize];
         let preamble = b"r1cs\x01\0\0\0\x03\0\0\0".to_vec();
         [preamble, section(1, &header), section(2, &body), section(3, &labels)].concat()
+    }
+
+    fn in_every_layout(&self) -> impl Iterator<Item = Circuit> {
+        R1csLayout::ALL.into_iter().map(|it| Circuit::from_r1cs_in(&self.to_bytes(), it).unwrap())
     }
 
     fn convert(&self) -> Circuit {
@@ -87,30 +91,69 @@ fn the_gates_accept_exactly_what_the_constraints_accept() {
             constraints.push([a, b, c]);
         }
         let r1cs = R1cs { wires: 5, public: below(5), constraints };
-        let circuit = r1cs.convert();
+        let circuits: Vec<_> = r1cs.in_every_layout().collect();
         for digits in 0..81 {
             let [a, b, c, d] = [1, 3, 9, 27].map(|place| digits / place % 3 - 1);
             let expected = r1cs.failing_constraint(&[1, a, b, c, d]);
-            assert_eq!(blamed_constraint(&circuit, &[1, a, b, c, d]), expected);
+            for circuit in &circuits {
+                assert_eq!(blamed_constraint(circuit, &[1, a, b, c, d]), expected);
+            }
             *if expected.is_none() { &mut accepted } else { &mut rejected } += 1;
         }
     }
     assert!(accepted > 2000 && rejected > 2000, "{accepted} accepted, {rejected} rejected");
 }
 
+/// Sides of every length around a row's, so that each spills over in every way.
 #[test]
-fn a_huge_combination_costs_a_gate_a_term() {
+fn long_sides_are_split_without_losing_a_term() {
+    let mut rng = ChaCha8Rng::seed_from_u64(2);
+    let mut below = |bound: u32| rng.next_u32() % bound;
+    for lengths in 0..11 * 11 * 11 {
+        let mut values: Vec<i64> = (0..40).map(|_| i64::from(below(99)) + 1).collect();
+        values[0] = 1;
+        let [a, b, mut c] = [1, 11, 121].map(|place| -> Side {
+            (0..lengths / place % 11).map(|_| (below(40), i64::from(below(9)) - 4)).collect()
+        });
+        let value = |side: &Side| side.iter().map(|&(w, k)| k * values[w as usize]).sum::<i64>();
+        c.push((0, value(&a) * value(&b) - value(&c)));
+        let constraints = vec![[a.clone(), b.clone(), c.clone()], [b, a, c]];
+        let r1cs = R1cs { wires: 40, public: 1, constraints };
+        for circuit in r1cs.in_every_layout() {
+            circuit.check_gates().unwrap();
+            assert_eq!(blamed_constraint(&circuit, &values), None);
+            let mut changed = values.clone();
+            changed[1 + below(39) as usize] += 1;
+            assert_eq!(blamed_constraint(&circuit, &changed), r1cs.failing_constraint(&changed));
+        }
+    }
+}
+
+#[test]
+fn only_a_large_circuit_of_long_sums_gets_wide_rows() {
+    let cells = |terms: u32, copies: usize| {
+        let constraint =
+            [vec![(1, 1)], vec![(2, 1)], (3..3 + terms).map(|wire| (wire, 1)).collect()];
+        let r1cs = R1cs { wires: 20, public: 0, constraints: vec![constraint; copies] };
+        r1cs.convert().relation().columns().wired
+    };
+    assert_eq!([cells(1, 40_000), cells(4, 1_000), cells(4, 10_000)], [3, 3, 6]);
+}
+
+#[test]
+fn a_huge_combination_costs_a_gate_for_every_term_or_every_four() {
     let terms = 100_000;
     let sum: Side = (2..terms + 2).map(|wire| (wire, 3)).collect();
     let square = [sum.clone(), sum, vec![(1, 1)]];
     let nothing = [vec![], vec![], vec![]];
-    let circuit =
-        R1cs { wires: terms + 2, public: 1, constraints: vec![nothing, square] }.convert();
-    assert_eq!(circuit.gates(), terms.into());
-    let mut values = vec![1; terms as usize + 2];
-    assert_eq!(blamed_constraint(&circuit, &values), Some(1));
-    values[1] = (3 * i64::from(terms)).pow(2);
-    assert_eq!(blamed_constraint(&circuit, &values), None);
+    let r1cs = R1cs { wires: terms + 2, public: 1, constraints: vec![nothing, square] };
+    for (circuit, gates) in r1cs.in_every_layout().zip([terms, terms / 4 + 1]) {
+        assert_eq!(circuit.gates(), gates.into());
+        let mut values = vec![1; terms as usize + 2];
+        assert_eq!(blamed_constraint(&circuit, &values), Some(1));
+        values[1] = (3 * i64::from(terms)).pow(2);
+        assert_eq!(blamed_constraint(&circuit, &values), None);
+    }
 }
 
 #[test]

@@ -8,20 +8,35 @@ use std::collections::HashMap;
 
 use ark_bn254::Fr;
 use ark_ff::{AdditiveGroup, Field};
-use shardproof_relation::Relation;
 
-use super::r1cs::{Combination, R1cs, Term};
-use crate::{Circuit, CircuitWriter, Gate, Result, error::malformed, gate::MINUS_ONE};
+use super::{
+    layout::{R1csLayout, WideGate},
+    r1cs::{Combination, R1cs, Term},
+};
+use crate::{Circuit, CircuitWriter, Result, error::malformed, gate::MINUS_ONE};
 
-const ZERO: Fr = Fr::ZERO;
-const NO_TERM: Term = (0, ZERO);
 /// Bounds the memory of remembered sums, and how far back a gate may reach for one.
 const REMEMBERED_TERMS: usize = 1 << 16;
 
-pub fn convert(bytes: &[u8]) -> Result<Circuit> {
+pub fn convert(bytes: &[u8], layout: R1csLayout) -> Result<Circuit> {
     let r1cs = R1cs::parse(bytes)?;
+    let mut writer = CircuitWriter::new(layout.relation(), r1cs.public, r1cs.wires)?;
+    for_each_gate(r1cs, layout, |constraint, mut gate| {
+        gate.normalize();
+        writer.push_from(constraint, gate.row())
+    })?;
+    writer.finish()
+}
+
+/// Gives `each` the gates in order, and the number of the constraint that each comes from.
+pub(super) fn for_each_gate(
+    r1cs: R1cs,
+    layout: R1csLayout,
+    each: impl FnMut(u32, WideGate) -> Result<()>,
+) -> Result<()> {
     let mut converter = Converter {
-        writer: CircuitWriter::new(Relation::plain(), r1cs.public, r1cs.wires)?,
+        each,
+        layout,
         source: 0,
         next_variable: r1cs.wires,
         seen: vec![false; r1cs.wires as usize],
@@ -31,12 +46,12 @@ pub fn convert(bytes: &[u8]) -> Result<Circuit> {
     r1cs.for_each(|number, sides| {
         converter.source = number;
         converter.constraint(sides)
-    })?;
-    converter.writer.finish()
+    })
 }
 
-struct Converter {
-    writer: CircuitWriter,
+struct Converter<F> {
+    each: F,
+    layout: R1csLayout,
     source: u32,
     next_variable: u32,
     /// For each wire, whether a gate has it yet.
@@ -46,53 +61,57 @@ struct Converter {
     remembered_terms: usize,
 }
 
-impl Converter {
-    fn constraint(&mut self, [a, b, c]: [Combination; 3]) -> Result<()> {
+impl<F: FnMut(u32, WideGate) -> Result<()>> Converter<F> {
+    fn constraint(&mut self, [mut a, mut b, c]: [Combination; 3]) -> Result<()> {
         if a.terms.is_empty() || b.terms.is_empty() {
             let (factor, other) =
                 if a.terms.is_empty() { (a.constant, b) } else { (b.constant, a) };
             return self.linear(other.times(factor).chain(c.times(MINUS_ONE)).collect());
         }
 
-        // (p·x + a₀)(q·y + b₀) − C, where C's constant and its terms in x and y need no cell.
-        let ((x, p), (y, q)) = (self.factor(a.terms)?, self.factor(b.terms)?);
-        let (mut ql, mut qr, qm) = (p * b.constant, q * a.constant, p * q);
-        let qc = a.constant * b.constant - c.constant;
-        let mut rest = Vec::new();
-        for (wire, coefficient) in c.terms {
-            if wire == x {
-                ql -= coefficient;
-            } else if wire == y {
-                qr -= coefficient;
-            } else {
-                rest.push((wire, -coefficient));
-            }
+        // A must become one variable, and B can stay a sum if it fits. So B is the longer that does.
+        let room = self.layout.cells() - 2;
+        let saving =
+            |side: &Combination| if side.terms.len() <= room { side.terms.len() - 1 } else { 0 };
+        if saving(&a) > saving(&b) {
+            (a, b) = (b, a);
         }
-        if rest.len() > 1 {
-            // Summing C first would cost as many gates, but could never leave a wire in column c.
-            rest.push((self.define([ql, qr, qm, qc], x, y)?, Fr::ONE));
-            return self.linear(rest);
+        let x = self.factor(a.terms)?;
+        if b.terms.len() > room || self.sums.contains_key(&b.terms) {
+            b.terms = vec![self.factor(b.terms)?];
         }
-        let (z, qo) = rest.pop().unwrap_or(NO_TERM);
-        self.require(Gate { selectors: [ql, qr, qo, qm, qc], cells: [x, y, z] })
+        let mut gate = WideGate::product(self.layout, (x, a.constant), (&b.terms, b.constant));
+        let mut rest: Vec<_> = c.times(MINUS_ONE).filter(|&term| !gate.absorbs(term)).collect();
+        let last = self.take_last(&mut rest);
+        let overflow = rest.split_off(rest.len().min(gate.room()));
+        rest.into_iter().for_each(|term| gate.push(term));
+        if overflow.is_empty() {
+            return self.emit(gate, last);
+        }
+        // Summing C first would cost as many gates, but could never leave a wire in the last cell.
+        let so_far = self.define(gate)?;
+        self.linear(overflow.into_iter().chain([last, so_far]).collect())
     }
 
     /// Requires the terms to add up to zero.
     fn linear(&mut self, terms: Vec<Term>) -> Result<()> {
         let Combination { constant, mut terms } = Combination::of(terms);
-        if terms.is_empty() && constant == ZERO {
+        if terms.is_empty() && constant == Fr::ZERO {
             return Ok(());
         }
-        // A wire that first appears in column c is derived by the prover instead of being sent.
-        let fresh =
-            terms.iter().rposition(|&(wire, _)| self.seen.get(wire as usize) == Some(&false));
-        let (z, qo) = fresh.map(|at| terms.remove(at)).or_else(|| terms.pop()).unwrap_or(NO_TERM);
-        let (y, qr) = terms.pop().unwrap_or(NO_TERM);
-        let (x, ql) = self.sum(&terms)?;
-        self.require(Gate { selectors: [ql, qr, qo, ZERO, constant], cells: [x, y, z] })
+        let last = self.take_last(&mut terms);
+        let gate = self.adding(&terms, constant)?;
+        self.emit(gate, last)
     }
 
-    /// Like [`Converter::sum`], but costs nothing if the same terms were a factor recently.
+    /// A wire that first appears in the last cell is derived by the prover instead of being sent.
+    fn take_last(&self, terms: &mut Vec<Term>) -> Term {
+        let fresh =
+            terms.iter().rposition(|&(wire, _)| self.seen.get(wire as usize) == Some(&false));
+        fresh.map(|at| terms.remove(at)).or_else(|| terms.pop()).unwrap_or((0, Fr::ZERO))
+    }
+
+    /// One term that equals the sum of `terms`. It costs nothing if they were a factor recently.
     fn factor(&mut self, terms: Vec<Term>) -> Result<Term> {
         if let [term] = terms[..] {
             return Ok(term);
@@ -100,7 +119,8 @@ impl Converter {
         if let Some(&known) = self.sums.get(&terms) {
             return Ok(known);
         }
-        let sum = self.sum(&terms)?;
+        let gate = self.adding(&terms, Fr::ZERO)?;
+        let sum = self.define(gate)?;
         if self.remembered_terms > REMEMBERED_TERMS {
             self.sums.clear();
             self.remembered_terms = 0;
@@ -110,40 +130,37 @@ impl Converter {
         Ok(sum)
     }
 
-    /// One term that equals the sum of `terms`, for a gate less than there are terms.
-    fn sum(&mut self, terms: &[Term]) -> Result<Term> {
-        let Some((&first, rest)) = terms.split_first() else { return Ok(NO_TERM) };
-        rest.iter().try_fold(first, |(x, ql), &(y, qr)| {
-            Ok((self.define([ql, qr, ZERO, ZERO], x, y)?, Fr::ONE))
-        })
+    /// A gate that adds up the terms and the constant, after gates for as many as do not fit.
+    fn adding(&mut self, terms: &[Term], constant: Fr) -> Result<WideGate> {
+        let mut gate = WideGate::new(self.layout, Fr::ZERO);
+        for &term in terms {
+            if gate.room() == 0 {
+                let so_far = self.define(gate)?;
+                gate = WideGate::new(self.layout, Fr::ZERO);
+                gate.push(so_far);
+            }
+            gate.push(term);
+        }
+        gate.absorbs((0, constant));
+        Ok(gate)
     }
 
-    fn define(&mut self, selectors: [Fr; 4], x: u32, y: u32) -> Result<u32> {
+    /// A new variable, for the value of all the gate's terms.
+    fn define(&mut self, gate: WideGate) -> Result<Term> {
         let variable = self.next_variable;
         self.next_variable = variable
             .checked_add(1)
             .ok_or_else(|| malformed!("the circuit has too many variables"))?;
-        self.push(Gate::defining(selectors, [x, y, variable]))?;
-        Ok(variable)
+        self.emit(gate, (variable, MINUS_ONE)).map(|()| (variable, Fr::ONE))
     }
 
-    /// Pushes a constraint's last gate, scaled to `qo = -1` if it has a cell `c`.
-    fn require(&mut self, mut gate: Gate) -> Result<()> {
-        let divisor = -gate.selectors[2];
-        // An inversion costs more than all else here, and nearly every divisor is its own inverse.
-        let scale = if divisor.square() == Fr::ONE { Some(divisor) } else { divisor.inverse() };
-        if let Some(scale) = scale {
-            gate.selectors = gate.selectors.map(|selector| selector * scale);
-        }
-        self.push(gate)
-    }
-
-    fn push(&mut self, gate: Gate) -> Result<()> {
-        for cell in gate.cells {
+    fn emit(&mut self, mut gate: WideGate, last: Term) -> Result<()> {
+        gate.set_last(last);
+        for &cell in gate.row().cells {
             if let Some(seen) = self.seen.get_mut(cell as usize) {
                 *seen = true;
             }
         }
-        self.writer.push_from(self.source, gate.row())
+        (self.each)(self.source, gate)
     }
 }

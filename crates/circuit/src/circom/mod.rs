@@ -1,11 +1,15 @@
 //! circom's binary files, and the conversion of its R1CS to gates.
 
+mod choice;
 mod container;
 mod convert;
 mod copies;
+mod layout;
 mod r1cs;
 
+pub use choice::cheapest;
 pub use container::{Cursor, field_header, scalar_from_bytes, scalar_to_bytes};
 pub use convert::convert;
 pub use copies::Copies;
+pub use layout::R1csLayout;
 pub use r1cs::MAGIC as R1CS_MAGIC;

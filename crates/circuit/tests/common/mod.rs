@@ -1,7 +1,7 @@
-//! A plain reading of what it means for a witness to satisfy a circuit.
+//! A plain reading of what it means for a witness to satisfy plain gates, or their wider form.
 
 use ark_bn254::Fr;
-use shardproof_circuit::{Circuit, Gate, Witness};
+use shardproof_circuit::{Circuit, Row, Witness};
 
 /// The first gate that fails. Panics if the circuit breaks a rule that the prover relies on.
 pub fn failing_gate(circuit: &Circuit, witness: &Witness) -> Option<u64> {
@@ -10,19 +10,27 @@ pub fn failing_gate(circuit: &Circuit, witness: &Witness) -> Option<u64> {
     values.extend((1..circuit.witness_len()).map(|address| witness.get(address).unwrap()));
     let mut wired = vec![false; circuit.variables() as usize];
     let mut failing = None;
-    let gates = circuit.stream().flat_map(|rows| Gate::all_of(&rows.unwrap()).unwrap());
-    for (row, gate) in gates.enumerate() {
-        let [a, b, c] = gate.cells.map(|cell| cell as usize);
-        if c == values.len() {
-            assert!(gate.defines_c(), "gate {row} brings in a variable without defining it");
-            values.push(gate.output(values[a], values[b]));
-        }
+    for (number, Row { fixed, cells }) in circuit.read(0..u64::MAX).unwrap().iter().enumerate() {
         // A prover may put anything in an unused cell, so no gate may depend on one.
-        let cells = [a, b, c].map(|at| if at == 0 { Fr::from(0xbad) } else { values[at] });
-        if !gate.holds(cells) {
-            failing.get_or_insert(row as u64);
+        let gate = |values: &[Fr]| {
+            let cell = |&at: &u32| if at == 0 { Fr::from(0xbad) } else { values[at as usize] };
+            let (cells, (linear, rest)) =
+                (Vec::from_iter(cells.iter().map(cell)), fixed.split_at(cells.len()));
+            let (constant, factor) = rest.split_last().unwrap();
+            let dot =
+                |by: &[Fr], cells: &[Fr]| by.iter().zip(cells).map(|(q, w)| q * w).sum::<Fr>();
+            dot(linear, &cells) + cells[0] * dot(factor, &cells[1..]) + constant
+        };
+        let last = cells.len() - 1;
+        if cells[last] as usize == values.len() {
+            assert_eq!(fixed[last], Fr::from(-1), "gate {number} does not define its new variable");
+            values.push(Fr::from(0));
+            values[cells[last] as usize] = gate(&values);
         }
-        [a, b, c].into_iter().for_each(|at| wired[at] = true);
+        if gate(&values) != Fr::from(0) {
+            failing.get_or_insert(number as u64);
+        }
+        cells.iter().for_each(|&at| wired[at as usize] = true);
     }
     assert_eq!(values.len(), wired.len());
     assert!(wired[1..=circuit.public_inputs() as usize].iter().all(|&wired| wired));
