@@ -29,6 +29,5 @@ fn price_of_a_row(layout: R1csLayout) -> u64 {
     match layout {
         R1csLayout::Plain => 8,
         R1csLayout::Six => 13,
-        R1csLayout::Nine => 18,
     }
 }

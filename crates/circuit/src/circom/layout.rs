@@ -19,13 +19,12 @@ use crate::Row;
 pub enum R1csLayout {
     Plain = 3,
     Six = 6,
-    Nine = 9,
 }
 
-const MAX_CELLS: usize = R1csLayout::Nine as usize;
+const MAX_CELLS: usize = R1csLayout::Six as usize;
 
 impl R1csLayout {
-    pub const ALL: [Self; 3] = [Self::Plain, Self::Six, Self::Nine];
+    pub const ALL: [Self; 2] = [Self::Plain, Self::Six];
 
     pub(super) fn cells(self) -> usize {
         self as usize
