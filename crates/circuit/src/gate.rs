@@ -23,11 +23,6 @@ impl Gate {
         Self { selectors: [ql, qr, MINUS_ONE, qm, qc], cells }
     }
 
-    /// Whether `qo = -1`, so that `c` is [`Gate::output`] of the other two cells.
-    pub fn defines_c(&self) -> bool {
-        self.selectors[2] == MINUS_ONE
-    }
-
     /// `ql·a + qr·b + qm·a·b + qc`.
     pub fn output(&self, a: Fr, b: Fr) -> Fr {
         let [ql, qr, _, qm, qc] = self.selectors;

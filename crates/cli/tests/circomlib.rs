@@ -69,6 +69,17 @@ fn prove(name: &str, optimization: &str, input: &Value) -> Value {
     let checked = snarkjs(format!("wtns check @{name}.r1cs @bad.wtns"));
     assert_eq!(refusal["constraint"], number_after("at constraint ", &checked));
     assert!(!folder.path("none").exists());
+
+    for layout in ["plain", "six"] {
+        let made =
+            folder.run(0, &format!("convert --circuit {name}.r1cs --layout {layout} --out c"));
+        println!("{name} {optimization}: {} gates as {layout}", made["gates"]);
+        folder.run(0, "keygen --srs srs --circuit c --out keys");
+        folder.run(0, &format!("prove --keys keys --witness good.wtns --chunks 8 {files}"));
+        assert_eq!(read_json(&folder, "public"), public);
+        let again = folder.run(1, &format!("prove --keys keys --witness bad.wtns {files}"));
+        assert_eq!(again["constraint"], refusal["constraint"]);
+    }
     public
 }
 

@@ -3,6 +3,7 @@
 mod ceremony;
 mod configure;
 mod contract;
+mod convert;
 pub mod coordinator;
 mod evidence;
 mod generate;
@@ -34,6 +35,7 @@ use crate::service::Feed;
 pub enum Command {
     Setup(setup::Args),
     Generate(generate::Args),
+    Convert(convert::Args),
     Keygen(keygen::Args),
     Prove(prove::Args),
     Verify(verify::Args),
@@ -65,6 +67,7 @@ impl Command {
         match self {
             Self::Setup(args) => setup::run(args, output),
             Self::Generate(args) => generate::run(args, output),
+            Self::Convert(args) => convert::run(args, output),
             Self::Keygen(args) => keygen::run(args, output),
             Self::Prove(args) => prove::run(args, output),
             Self::Verify(args) => verify::run(args, output),
