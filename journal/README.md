@@ -11,6 +11,8 @@ are not kept up to date with the code; [`docs/`](../docs) is.
 | [verifiers](verifiers.md) | How do we know that three verifiers can say no, and what do they cost in time and gas? |
 | [ceremony](ceremony.md) | How can strangers make a setup for multilinear KZG, and check it? |
 | [circom-import](circom-import.md) | How does R1CS become few gates that accept exactly the same witnesses? |
+| [r1cs-layouts](r1cs-layouts.md) | How wide should a row of a circom circuit be? |
+| [halo2-import](halo2-import.md) | How do halo2's rotations, copies and lookups become independent rows, and what does a proof cost then? |
 | [generators](generators.md) | How is any batch of 2^25 gates made in seconds, without the ones before? |
 
 ## The prover
