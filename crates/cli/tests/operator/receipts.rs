@@ -31,7 +31,7 @@ fn places(receipt: &Receipt) -> impl Iterator<Item = (u32, u32)> {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_liar_forfeits_all_and_the_work_that_it_spoiled_is_credited_as_redone() {
-    use Credit::{Forfeited, Redone, Used};
+    use Credit::{Forfeited, Redone, Unchecked, Used};
     let rig = Rig::start(1, "--no-hedging", Some("cheater@1")).await;
     rig.prove().await;
     assert_eq!(rig.prove().await.status.attempts, 2);
@@ -45,16 +45,26 @@ async fn a_liar_forfeits_all_and_the_work_that_it_spoiled_is_credited_as_redone(
     assert!(lines(spoiled).all(|(by, line)| (by == verdict.worker) == (line.credit == Forfeited)));
     assert_eq!(credits(spoiled, verdict.chunk, 1), [Forfeited]);
     assert!(lines(spoiled).any(|(_, line)| line.credit == Redone));
+    let of_liar = lines(spoiled).filter(|(by, _)| *by == verdict.worker);
+    let (touched, mut replayed): (BTreeSet<_>, _) =
+        (of_liar.map(|(_, line)| line.chunk).collect(), BTreeSet::new());
     for (chunk, barrier) in places(spoiled) {
-        // The lie was at barrier 1, so all later ones were asked twice, as were the liar's other chunks.
-        let expected: &[Credit] = match barrier {
-            ..=1 if chunk == verdict.chunk => &[Forfeited],
-            _ if credits(spoiled, chunk, 0).contains(&Forfeited) => &[Used, Forfeited],
-            ..=1 => &[Used],
-            _ => &[Used, Redone],
-        };
-        assert_eq!(credits(spoiled, chunk, barrier), expected, "chunk {chunk}, barrier {barrier}");
+        // The lie was at barrier 1, so all later ones were asked twice. So were the liar's other chunks.
+        match (barrier, &credits(spoiled, chunk, barrier)[..]) {
+            (..=1, [Forfeited]) => drop(replayed.insert(chunk)),
+            (..=1, [Used]) | (2.., [Used, Redone]) | (_, [Used, Forfeited]) => {}
+            (2.., [Used, Unchecked]) if touched.contains(&chunk) => {}
+            other => panic!("chunk {chunk}: {other:?}"),
+        }
     }
+    // A second one is looked at only for the sake of another worker who had a hand in it.
+    replayed.remove(&verdict.chunk);
+    let is_shared = |chunk: &u32| {
+        lines(spoiled).any(|(_, l)| {
+            l.chunk == *chunk && (l.credit == Redone || l.barrier <= 1 && l.credit == Used)
+        })
+    };
+    assert!(replayed.len() <= 1 && replayed.iter().all(is_shared), "{replayed:?}");
 
     // What docs/market.md tells a market to run.
     let service = format!("--url {} --token {}", rig.cluster.urls()[0], rig.operator_token());
