@@ -27,6 +27,12 @@ The aims were a third of halo2 with IFMA, and no more than halo2 without. The fi
 in a row, which would share an opening but cost gas, and putting constants into fixed columns instead of variables. halo2 was run at one size each, `2^15` rows
 with as many columns as that needs, and `2^11` for the last. Other shapes may suit it better.
 
+## Through the service
+
+One run each of `shardproof-lab bench --check-local` with four workers, on files from `--example export`. Under `cheater`, the signature and the range checks each had
+two liars in six jobs, and exactly those were convicted. The signature also ran five jobs under `market`, and the range checks five under `crash`. Every proof verified, and
+was the same bytes as one made on one machine.
+
 ## Getting the values
 
 halo2's `Assignment` must return a reference that outlives it, which takes unsafe code or a leak. Key generation needs no values, so the import has

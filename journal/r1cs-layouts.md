@@ -30,8 +30,8 @@ They include reading the circuit and slicing. The choice that the converter now 
 | `payments` | 11.99 | 11.20 | 13.24 | 10.07 | 9.62 | 11.69 |
 | `sha256` | 7.18 | 4.15 | 4.89 | 8.73 | 4.78 | 5.68 |
 
-**Nine lost.** It beat six by at most 9%, on three circuits under `--O2`, and its proof has 47 columns against 31. It is in "Convert R1CS to rows of three, six or nine cells, whichever is cheapest",
-and was removed in the next commit.
+**Nine lost.** It beat six by at most 9%, on three circuits under `--O2`, and its proof has 47 columns against 31. It is in f5c7104,
+and was removed in 4c0f879.
 
 **The choice.** A plain row took about 8 µs and one of six about 11. A proof with six cells took 126,000 more gas under either setup: 1,553,756 against 1,427,562 with PST at 2^25 rows.
 No price makes gas and CPU comparable for every tenant, so the rule is blunt: a row of six counts as 13, small circuits stay plain, and `shardproof convert` overrides it.
