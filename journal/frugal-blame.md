@@ -34,7 +34,8 @@ spoiled job costs the coordinator beyond a clean one, the second attempt and the
 | `grab`, 3 jobs | 87% | 18% | 98% | 14.6% |
 | `cheater` with `other-witness`, 1 job | 18% | 12% | 22% | 16% |
 
-So by that upper bound 2^20 misses the 15%, and 2^22 barely meets it. We did not profile what makes up the difference between the tables.
+Those are under the earlier scheduler, which gave a stranger nearly every chunk. By that upper bound 2^20 missed the 15%, and 2^22 barely met it.
+Under the scheduler that caps a stranger's share, `grab` at 2^22 gave 8.7% over 2 jobs, at a load average of 90. We did not profile what makes up the difference between the tables.
 Asking the fleet did not shorten blame here: 0.39 s against 0.51 s at 2^20, and 2.7 s against 2.5 s at 2^22. It moves the work, which matters only when the fleet is
 much larger than the leader.
 
