@@ -9,7 +9,7 @@ use shardproof_protocol::{
     Acquittal, Dropped, Evidence, Identity, Mistrial, Order, Reply, Report, Request,
 };
 use shardproof_prover::fixture::{Fixture, inputs};
-use shardproof_prover::{Answer, Place, Query, Refusal, Schedule, replay};
+use shardproof_prover::{Answer, Place, Query, Refusal, Schedule, Scheme, replay};
 use shardproof_verifier::{Fr, Wiring};
 use shardproof_worker::Core;
 use shardproof_worker::fixture::{Harness, ROOMY, Store, core, digests, request};
@@ -308,5 +308,24 @@ fn a_tenant_cannot_frame_with_a_bad_witness_or_bad_keys() {
         MalformedBasis,
     ] {
         assert!(refusals.contains(&std::mem::discriminant(&met)), "never tried: {met}");
+    }
+}
+
+/// A decoded basis depends on the scheme and, in a chunk smaller than a block, on the place.
+#[test]
+fn nobody_can_frame_by_asking_about_one_basis_under_another_scheme_or_place() {
+    for log_chunk in [1, 3] {
+        let cut = Fixture::generated_under(Scheme::Powers, Kind::Random, 32, 0, log_chunk);
+        let (_, history) = cut.attempt(Schedule(vec![1]), |_, _, _| ());
+        let mut worker = Harness::new(core(1, ROOMY), Store::of(&cut));
+        for (query, answers) in &history {
+            for chunk in 0..4 {
+                let asked = request(&cut, chunk, query.clone());
+                assert_eq!(try_to_frame(&mut worker, &asked), answers[chunk as usize]);
+                let place = Place { log_rows: 9, ..asked.place };
+                try_to_frame(&mut worker, &Request { place, ..asked.clone() });
+                try_to_frame(&mut worker, &Request { scheme: Scheme::Pst, ..asked });
+            }
+        }
     }
 }

@@ -19,7 +19,7 @@ use crate::sample::Sample;
 const WIRING: Wiring =
     Wiring { beta: ark_ff::MontFp!("1234567"), gamma: ark_ff::MontFp!("89"), delta: Fr::ONE };
 
-fn mutate(bytes: &[u8], rng: &mut ChaCha8Rng) -> Vec<u8> {
+pub fn mutate(bytes: &[u8], rng: &mut ChaCha8Rng) -> Vec<u8> {
     let mut bytes = bytes.to_vec();
     // Headers are short, and so are hit on purpose.
     let reach = if rng.random_bool(0.3) { bytes.len().min(40) } else { bytes.len() };

@@ -8,6 +8,7 @@ mod hostile;
 mod keys;
 mod localization;
 mod plan;
+mod powers;
 mod reference;
 mod relations;
 mod same_proof;
