@@ -74,10 +74,11 @@ pub fn instance((circuit, witness): &(Circuit, Witness)) -> Instance {
     Instance::new(Scheme::Pst, circuit, std::slice::from_ref(witness))
 }
 
-/// Each known answer's name, scheme and circuit. Under powers of tau: the least, and a typical one.
+/// Each known answer's name, scheme and circuit. Under powers of tau: the least, the richest, and a typical one.
 pub fn under_each_scheme() -> Vec<(String, Scheme, Batch)> {
     let pst = all().into_iter().map(|(name, circuit)| (name.into(), Scheme::Pst, circuit));
-    let powers = all().into_iter().filter(|(name, _)| ["one-gate", "transition"].contains(name));
+    let powers =
+        all().into_iter().filter(|(name, _)| ["one-gate", "lookups", "transition"].contains(name));
     pst.chain(powers.map(|(name, batch)| (format!("powers-{name}"), Scheme::Powers, batch)))
         .collect()
 }

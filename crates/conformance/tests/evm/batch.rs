@@ -6,7 +6,7 @@ use revm::primitives::{Address, U256};
 use shardproof_conformance::opening::Secrets;
 use shardproof_conformance::opening::powers::{Cheat, Prover};
 use shardproof_conformance::reference::Instance;
-use shardproof_conformance::{Case, circuits, tampered};
+use shardproof_conformance::{Case, circuits, tampered, vectors};
 use shardproof_prover::Scheme;
 use shardproof_verifier::opening::Opening;
 use shardproof_verifier::{Fr, G1Affine, solidity_verifier};
@@ -90,4 +90,15 @@ fn false_proofs_that_would_cancel_without_their_weights_are_rejected() {
         });
         assert_eq!(verdicts.collect::<Vec<_>>(), [false, true], "{scheme}");
     }
+}
+
+/// The work is the same whether or not the proofs differ. `--nocapture` shows the figure.
+#[test]
+fn eight_proofs_of_2_to_the_25_gates_are_within_their_gas_budget() {
+    let batch = vec![vectors::read("powers-rollup-2-25"); 8];
+    let chain = &mut Chain::new();
+    let verifier = deploy_verifiers(chain, &[&batch[0].key])[0];
+    let (accepted, gas) = send(chain, verifier, &call(&batch));
+    println!("eight in one call: {} gas each", gas / 8);
+    assert!(accepted && gas <= 8 * 400_000);
 }

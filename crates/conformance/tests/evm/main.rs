@@ -17,6 +17,7 @@ const GAS_BUDGET: u64 = 1_500_000;
 /// Below about this, a transaction with a small proof is not even admitted.
 const CALLDATA_FLOOR: u64 = 130_000;
 const POWERS_GAS_BUDGET: u64 = 600_000;
+const SEVERAL_WITNESSES_GAS_BUDGET: u64 = 800_000;
 
 sol! {
     function verify(bytes proof, uint256[] publicInputs) returns (bool);
@@ -57,13 +58,14 @@ fn honest_proofs_of_up_to_2_to_the_25_gates_are_accepted_within_the_gas_budget()
     assert!(cases.iter().any(|case| case.key.log_rows == 25));
     for (case, gas) in cases.iter().zip(check(&cases, true)) {
         println!("{}: {gas} gas", case.name);
-        assert!(
-            gas <= if let OpeningKey::Pst(_) = case.key.opening {
-                GAS_BUDGET
-            } else {
+        let budget = match case.key.opening {
+            OpeningKey::Pst(_) => GAS_BUDGET,
+            OpeningKey::Powers(_) if case.public.len() <= case.key.public_inputs => {
                 POWERS_GAS_BUDGET
             }
-        );
+            OpeningKey::Powers(_) => SEVERAL_WITNESSES_GAS_BUDGET,
+        };
+        assert!(gas <= budget);
     }
 }
 
