@@ -18,21 +18,19 @@ pub(super) fn finish(dividing: &Dividing, g: &[Fr], quotient: G1Affine) -> Openi
     let commit = |polynomial: &[Fr]| powers.msm(polynomial).into_affine();
     let (lo, hi) = start.halves();
 
-    // All but a few terms of S are g's part, which waits for no challenge. So three of the five
-    // MSMs run side by side.
     let reversed: Vec<_> = g.iter().rev().copied().collect();
-    let with_commitment = |polynomial: Vec<Fr>| (commit(&polynomial), polynomial);
-    let ([g_commitment, d_commitment], (of_g, mut symmetric)) =
-        rayon::join(|| both([g, &reversed], commit), || with_commitment(tail(g, hi, along_eq)));
+    let (([g_commitment, d_commitment], mut symmetric), of_fold) = (
+        rayon::join(|| both([g, &reversed], commit), || tail(g, hi, along_eq)),
+        tail(fold, lo, along_eq),
+    );
     let division = [g_commitment, quotient];
     let kappa = transcript.opening_points(&division);
 
     let geometric: Vec<_> = squares(*xi).take(lo.len()).collect();
-    let mut of_fold = tail(fold, &geometric, |own, above, x| own + x * above);
-    of_fold.iter_mut().zip(tail(fold, lo, along_eq)).for_each(|(a, e)| *a = kappa * e - *a);
     symmetric.resize(powers.len(), Fr::ZERO);
-    add_multiple(&mut symmetric, Fr::ONE, &of_fold);
-    let identities = [(of_g + commit(&of_fold)).into_affine(), d_commitment];
+    add_multiple(&mut symmetric, kappa, &of_fold);
+    add_multiple(&mut symmetric, -Fr::ONE, &tail(fold, &geometric, |own, next, x| own + x * next));
+    let identities = [commit(&symmetric), d_commitment];
     let zeta = transcript.opening_points(&identities);
 
     // The verifier rejects a zero, which no hash is known to give.
