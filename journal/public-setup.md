@@ -70,3 +70,9 @@ block, at most 64 KB, and treats the other rows as zeros. A decoded basis then d
 - **Splitting the contract first cost 29,000 gas**, and took posting a PST proof over its budget of 1.5M. Range checks in assembly, and writing
   points straight into the pairing's input, won 25,000 of it back.
 - **A law failed for the wrong reason.** Its points had coordinates of 0 and 1, which give some values of a fold no weight. It now uses a point without them.
+
+## Under faults
+
+One `shardproof-lab campaign run --scheme powers --log-gates 10`, with leaders frozen and cut off, etcd frozen, everything killed, and records
+and blobs damaged: 150 batches published, 159 lies, 14 verdicts, and no promise broken. The test suite runs 300 seeds of the simulator,
+three sweeps of crash points and a market under this scheme.
