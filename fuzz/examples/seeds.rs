@@ -43,7 +43,7 @@ fn main() {
 fn steps() {
     let cut = &honest().cut;
     let [shard, basis, slice] = [&cut.shards, &cut.bases, &cut.slices].map(|all| &all[1]);
-    let inputs = cut.key.inputs(1, Digest::of(slice));
+    let inputs = cut.key.inputs(1, [Digest::of(slice)]);
     for (query, answers) in &honest().history {
         let job = JobName { tenant: "tollgate".into(), batch: 7, run: RUN };
         let (scheme, place) = (cut.key.scheme(), cut.key.place(1));

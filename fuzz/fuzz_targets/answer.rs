@@ -2,7 +2,7 @@
 #![no_main]
 
 use libfuzzer_sys::fuzz_target;
-use shardproof_fuzz::split;
+use shardproof_fuzz::{honest, split};
 use shardproof_protocol::Request;
 use shardproof_prover::Answer;
 
@@ -10,7 +10,8 @@ fuzz_target!(|bytes: &[u8]| {
     let [asked, answered] = split(bytes);
     let Ok(request) = Request::from_bytes(asked) else { return };
     assert_eq!(request.to_bytes(), asked);
-    if let Ok(answer) = Answer::from_bytes(request.place, &request.query, answered) {
+    let layout = honest().cut.key.layout(request.inputs.len() - 2);
+    if let Ok(answer) = Answer::from_bytes(request.place, layout, &request.query, answered) {
         assert_eq!(answer.to_bytes(), answered);
     }
 });

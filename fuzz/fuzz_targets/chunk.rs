@@ -4,11 +4,13 @@
 use libfuzzer_sys::fuzz_target;
 use shardproof_fuzz::split;
 use shardproof_protocol::Request;
-use shardproof_prover::{Answer, replay};
+use shardproof_prover::{Answer, Shard, replay};
 
 fuzz_target!(|bytes: &[u8]| {
     let [request, shard, slice, basis] = split(bytes);
     let Ok(Request { scheme, place, query, .. }) = Request::from_bytes(request) else { return };
-    let answer = replay(scheme, place, shard, slice, Some(basis), &query);
-    assert_eq!(Answer::from_bytes(place, &query, &answer.to_bytes()), Ok(answer));
+    let answer = replay(scheme, place, shard, &[slice, slice], Some(basis), &query);
+    let Ok(shard) = Shard::from_bytes(shard) else { return };
+    let layout = shard.relation().layout(2).expect("every relation allows two witnesses");
+    assert_eq!(Answer::from_bytes(place, layout, &query, &answer.to_bytes()), Ok(answer));
 });

@@ -16,7 +16,7 @@ fuzz_target!(|bytes: &[u8]| {
     for (chunk, shard) in (0..).zip(&cut.shards) {
         let shard = Shard::from_bytes(shard).unwrap();
         if let Ok(slice) = slice(&shard, &witness, &Carried::default()) {
-            assert!(Chunk::new(cut.key.place(chunk), shard.into(), &slice).is_ok());
+            assert!(Chunk::new(cut.key.place(chunk), shard.into(), &[slice]).is_ok());
         }
     }
 });
