@@ -8,6 +8,7 @@ are not kept up to date with the code; [`docs/`](../docs) is.
 | entry | the question |
 |---|---|
 | [proof-system](proof-system.md) | What is taken from Cirrus and HyperPianist, what differs, and which of their faults are excluded? |
+| [relation](relation.md) | How do one prover and three verifiers take any gates, lookups and several witnesses, and what does that cost? |
 | [verifiers](verifiers.md) | How do we know that three verifiers can say no, and what do they cost in time and gas? |
 | [ceremony](ceremony.md) | How can strangers make a setup for multilinear KZG, and check it? |
 | [public-setup](public-setup.md) | How is a column opened in chunks over public powers of tau, and what does that cost? |

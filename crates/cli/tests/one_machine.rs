@@ -133,3 +133,29 @@ fn files_that_do_not_belong_together_are_bad_input() {
     folder.run("generate --kind random --gates 1025 --out .", 0);
     assert!(folder.run(KEYGEN, 2).contains("use a setup for 2^11"));
 }
+
+#[test]
+fn several_witnesses_have_one_proof_and_a_false_one_is_named() {
+    let folder = Folder::with_setup();
+    folder.run("generate --kind random --gates 100 --batches 2 --out .", 0);
+    folder.run(KEYGEN, 0);
+    let prove = format!("{PROVE} --witness 1.wtns");
+    assert!(folder.run(&format!("{prove} --chunks 4 --json"), 0).contains("slice_bytes"));
+    folder.run(VERIFY, 0);
+
+    let public: [Vec<String>; 2] = serde_json::from_slice(&folder.read("public.json")).unwrap();
+    let [first, second] = public;
+    for (statements, status) in [(vec![second, first.clone()], 1), (vec![first], 2)] {
+        folder.write("public.json", &serde_json::to_vec(&statements).unwrap());
+        folder.run(VERIFY, status);
+    }
+
+    let mut wrong = folder.read("1.wtns");
+    *wrong.iter_mut().nth_back(31).unwrap() ^= 1;
+    folder.write("1.wtns", &wrong);
+    let reason = folder.run(&prove, 1);
+    assert!(reason.contains("witness 1 (1.wtns)") && reason.contains("`plain`"), "{reason}");
+    assert!(
+        folder.run(&format!("{PROVE}{}", " --witness 0.wtns".repeat(64)), 2).contains("1 to 64")
+    );
+}

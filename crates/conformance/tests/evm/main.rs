@@ -69,6 +69,16 @@ fn honest_proofs_of_up_to_2_to_the_25_gates_are_accepted_within_the_gas_budget()
     }
 }
 
+/// The builder lays out relations of its own, which no vector has.
+#[test]
+fn a_circuit_with_range_checks_is_verified() {
+    let mut builder = shardproof_circuit::Builder::new();
+    let mut range = shardproof_circuit::gadgets::Range::new(&mut builder, 3);
+    let input = builder.public_input(300.into());
+    range.check(&mut builder, input, 10);
+    check(&[circuits::instance(&builder.finish().unwrap()).prove("range")], true);
+}
+
 #[test]
 fn any_change_to_a_proof_or_its_inputs_is_rejected() {
     check(&circuits::valid().iter().flat_map(tampered::fields).collect::<Vec<_>>(), false);
