@@ -288,7 +288,7 @@ impl Core {
             Closed(run) => scheduler.close_barrier(run),
             Released(run) => scheduler.remove_run(run),
             Suspected(worker, is_suspect) => scheduler.suspect(worker, is_suspect),
-            Lied { run, worker, request } => scheduler.mark_lie(run, worker, request),
+            Lied { run, worker, request } => scheduler.lied(run, worker, request),
             Vouched(workers) => scheduler.vouch_for(workers),
             Convicted(verdict) => {
                 scheduler.ban(&verdict);

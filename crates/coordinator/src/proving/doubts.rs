@@ -34,6 +34,7 @@ impl Proving {
         let (assignment, replies) = (run.assignment.clone(), settled.replies.clone());
         run.barrier.iter_mut().for_each(|open| open.chunks[chunk as usize].0 = State::Replayed);
         self.emit(Event::Withdrawn { run: id, chunk });
+        self.events.extend(replies.iter().map(|reply| Event::Suspected(reply.worker(), true)));
         self.settle(Settle { assignment, request, replies });
     }
 
@@ -51,18 +52,19 @@ impl Proving {
             return;
         }
         let request = Arc::new(run.assignment.request(chunk, combiner.query().clone()));
-        let is_same_request = request.digest() == reply.request();
+        let (is_same_request, challenger) = (request.digest() == reply.request(), reply.worker());
         let replies: Vec<_> = taken.replies.iter().cloned().chain([reply]).collect();
         let is_explained = replies.iter().any(|reply| self.convicts.contains(&reply.worker()));
         if is_same_request && !is_explained && !run.is_on_trial(&replies) {
             self.settle(Settle { assignment: run.assignment.clone(), request, replies });
+            // Not the other side, or any loser of a race could have an honest worker rested.
+            self.emit(Event::Suspected(challenger, true));
         }
     }
 
     fn settle(&mut self, task: Settle) {
         let tried = task.replies.iter().map(Reply::worker);
-        self.runs.entry(task.request.job.run).and_modify(|run| run.on_trial.extend(tried.clone()));
-        self.events.extend(tried.map(|worker| Event::Suspected(worker, true)));
+        self.runs.entry(task.request.job.run).and_modify(|run| run.on_trial.extend(tried));
         self.spawn(Task::Settle(task));
     }
 

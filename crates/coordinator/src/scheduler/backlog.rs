@@ -17,6 +17,7 @@ use crate::time::Time;
 #[derive(Clone, Copy)]
 pub struct Booking {
     pub slowness: f64,
+    pub round_trip: Time,
     pub fetch: Time,
     /// Decoding and rebuilding, at the usual speed.
     pub rebuild: Time,

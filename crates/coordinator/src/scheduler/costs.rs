@@ -8,7 +8,9 @@ use std::collections::BTreeMap;
 use shardproof_circuit::Digest;
 use shardproof_protocol::Address;
 
-use super::tuning::{CEILING, CEILING_SLACK, PROVEN_QUORUM, QUANTILE, STRETCH, UNTIMED};
+use super::tuning::{
+    ATTACKERS, CEILING, CEILING_SLACK, MISS, PROVEN_QUORUM, QUANTILE, STRETCH, UNTIMED,
+};
 use crate::time::Time;
 
 /// Requests of one kind cost an honest worker about the same.
@@ -61,7 +63,7 @@ impl Costs {
     }
 
     /// `standing` says whether a worker is proven, or `None` if it has lost its vote by leaving.
-    pub fn count(&mut self, standing: impl Fn(&Address) -> Option<bool>) {
+    pub fn count(&mut self, fleet: usize, standing: impl Fn(&Address) -> Option<bool>) {
         for (kind, votes) in self.0.iter_mut().filter(|(_, votes)| votes.changed) {
             let (mut proven, mut times) = (Vec::new(), Vec::new());
             votes.times.retain(|worker, time| {
@@ -71,11 +73,15 @@ impl Costs {
                 standing.is_some()
             });
             votes.changed = false;
+            let is_majority = times.len() as f64 * (1.0 - QUANTILE) > fleet as f64 * ATTACKERS;
             let mut times = if proven.len() >= PROVEN_QUORUM { proven } else { times };
             times.sort_unstable();
             let time = times.get((times.len() as f64 * QUANTILE) as usize);
             let time = time.filter(|&&time| time != Time::MAX);
-            let ceiling = CEILING * kind.estimate + CEILING_SLACK;
+            let ceiling = match is_majority {
+                true => CEILING * kind.estimate + CEILING_SLACK,
+                false => UNTIMED * kind.estimate + MISS,
+            };
             votes.result = time.map(|&time| time.min(ceiling)).or(votes.result);
         }
     }

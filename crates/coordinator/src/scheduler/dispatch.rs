@@ -231,7 +231,7 @@ impl Scheduler {
             priority,
             booking: offer.booking,
             at: now,
-            start: now + worker.reputation.round_trip(),
+            start: now + offer.booking.round_trip,
             wanted: true,
             eta: offer.eta,
             lateness: 0,

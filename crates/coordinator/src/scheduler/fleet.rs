@@ -47,7 +47,9 @@ pub struct Worker {
     pub reputation: Reputation,
     pub link_bytes_per_s: Option<u64>,
     pub heard: Time,
+    /// When it last answered, and which request.
     pub answered_at: Time,
+    pub last_answered: Digest,
     /// When it would have finished what it has answered, at the speed that it is credited with.
     /// It is not taken for free before, or instant garbage would win all the work.
     pub booked_until: Time,

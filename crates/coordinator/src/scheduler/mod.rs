@@ -118,7 +118,7 @@ impl Scheduler {
             return;
         }
         self.admit();
-        self.costs.count(|worker| self.fleet.standing(worker));
+        self.costs.count(self.fleet.connected().count(), |worker| self.fleet.standing(worker));
         let workers = self.fleet.workers.values_mut();
         let requests: usize = workers.map(|worker| worker.forecast(self.now, &self.costs)).sum();
         self.dispatch();

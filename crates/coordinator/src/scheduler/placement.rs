@@ -15,9 +15,9 @@ use super::{
     Scheduler,
     backlog::Booking,
     fleet::Worker,
-    runs::{Run, SeatId, Slot},
+    runs::{Role, Run, SeatId, Slot},
     tuning::{
-        DECODING, LARGEST_CROWD, LEAST_BUSY_CONSIDERED, OVERLOAD, REBUILDING, SHARE,
+        DECODING, LARGEST_CROWD, LEAST_BUSY_CONSIDERED, OVERLOAD, REBUILDING, REPLICA_SLACK, SHARE,
         SPREADING_TOLL, USUAL_LINK,
     },
 };
@@ -38,6 +38,49 @@ struct Lane {
     share: usize,
     slowness: f64,
     proven: bool,
+}
+
+/// What a worker's deadlines allow for.
+#[derive(Clone, Copy)]
+struct Terms {
+    slowness: f64,
+    round_trip: Time,
+    /// Bytes a second.
+    link: u64,
+}
+
+impl Terms {
+    fn of(worker: &Worker, now: Time) -> Self {
+        let link = worker.link_bytes_per_s.unwrap_or(USUAL_LINK);
+        Self {
+            slowness: worker.reputation.slowness(now),
+            round_trip: worker.reputation.round_trip(),
+            link,
+        }
+    }
+
+    fn median(workers: &[(&Address, &Worker)]) -> Self {
+        let median = |of: fn(&Worker) -> u64| {
+            let mut all: Vec<_> = workers.iter().map(|(_, worker)| of(worker)).collect();
+            all.sort_unstable();
+            all.get(all.len() / 2).copied()
+        };
+        Self {
+            slowness: 1.0,
+            round_trip: median(|worker| worker.reputation.round_trip()).unwrap_or(0),
+            link: median(|worker| worker.link_bytes_per_s.unwrap_or(USUAL_LINK))
+                .unwrap_or(USUAL_LINK),
+        }
+    }
+
+    /// A replica is drawn, and has not won its seat by a promise. So it does not set its own terms.
+    fn within(self, usual: Self) -> Self {
+        Self {
+            slowness: self.slowness.min(usual.slowness * REPLICA_SLACK as f64),
+            round_trip: self.round_trip.min(usual.round_trip * REPLICA_SLACK),
+            link: self.link.max(usual.link / REPLICA_SLACK),
+        }
+    }
 }
 
 /// What it would mean to give one request to one worker.
@@ -67,6 +110,8 @@ pub enum Pool {
 pub struct Candidates {
     lanes: BTreeMap<Address, Lane>,
     by_score: BTreeSet<(Time, Address)>,
+    /// Those of the median worker, if the barrier has replicas.
+    usual: Terms,
     step_cost: Time,
     first_cost: Time,
     /// When the barrier would end if its unplaced requests were spread perfectly. Offers that are
@@ -125,7 +170,7 @@ impl Scheduler {
         let is_good = |worker: &Worker| worker.penalty(now, id) == 0;
         let proven = workers.iter().filter(|(a, w)| self.fleet.is_proven(a) && is_good(w)).count();
         let can_carry = proven * OVERLOAD >= workers.len().min(run.workload.chunks());
-        if run.opening.attempt > 1 && can_carry {
+        if run.is_spoiled && can_carry {
             workers.retain(|(address, _)| self.fleet.is_proven(address));
         }
 
@@ -146,6 +191,7 @@ impl Scheduler {
             };
             (address, lane)
         };
+        let usual = Terms::median(if run.opening.replicas > 0 { &workers } else { &[] });
         let mut lanes: BTreeMap<_, _> = workers.into_iter().map(lane).collect();
         let toll = if self.tuning.spread { SPREADING_TOLL } else { 0 };
         for worker in run.slots.iter().flatten().flat_map(Slot::workers) {
@@ -157,7 +203,7 @@ impl Scheduler {
             lanes.iter().map(|(&worker, lane)| (lane.score(step_cost), worker)).collect();
         let running = self.runs.values().filter(|run| run.priority.is_some());
         let crowd = running.take(LARGEST_CROWD).count() as u64;
-        Candidates { lanes, by_score, step_cost, first_cost, horizon: 0, crowd, toll }
+        Candidates { lanes, by_score, usual, step_cost, first_cost, horizon: 0, crowd, toll }
     }
 
     /// A worker has at most one seat for a request, or it could vouch for itself.
@@ -183,14 +229,18 @@ impl Scheduler {
         let lacking = || slot.request.reads.iter().filter(|read| !has(read));
         let (bytes, lacks_key): (u64, _) =
             (lacking().map(|read| read.source.bytes).sum(), lacking().any(|read| read.is_key));
-        let download = bytes * SECOND / worker.link_bytes_per_s.unwrap_or(USUAL_LINK);
+        let terms = match seat.role {
+            Role::Placed => Terms::of(worker, self.now),
+            Role::Replica(_) => Terms::of(worker, self.now).within(candidates.usual),
+        };
         let last_hands = self.cuts[&run.workload.keys.cut].last_hands[chunk];
         let decoded = hot || last_hands == Some(address);
         let share = DECODING * (f64::from(lacks_key) + f64::from(!decoded))
             + REBUILDING * f64::from(!hot && !first);
         let booking = Booking {
-            slowness: lane.slowness,
-            fetch: if bytes == 0 { 0 } else { worker.reputation.round_trip() + download },
+            slowness: terms.slowness,
+            round_trip: terms.round_trip,
+            fetch: if bytes == 0 { 0 } else { terms.round_trip + bytes * SECOND / terms.link },
             rebuild: (candidates.first_cost as f64 * share) as Time,
             typical: hot != first,
             // Only a new leader asks what another has asked. A claim counts for nothing later.

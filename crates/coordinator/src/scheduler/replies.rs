@@ -34,6 +34,7 @@ impl Scheduler {
         let worker = self.fleet.workers.get_mut(&address).expect("it has just answered");
         let since = worker.answered_at.max(sent.at + worker.reputation.round_trip());
         (worker.answered_at, worker.answered) = (now, worker.answered + 1);
+        worker.last_answered = sent.digest;
         if booking.cached {
             return;
         }
@@ -58,7 +59,14 @@ impl Scheduler {
 
     pub(super) fn replied(&mut self, reply: Reply) {
         let (address, digest) = (reply.worker(), reply.request());
-        let Some(sent) = self.take_in_flight(address, digest) else { return self.spare(reply) };
+        let Some(sent) = self.take_in_flight(address, digest) else {
+            // Only a second answer is looked at. Anybody could send a first one, and cost us a replay.
+            if self.fleet.workers.get(&address).is_some_and(|worker| worker.last_answered == digest)
+            {
+                self.spare(reply);
+            }
+            return;
+        };
         self.learn(address, &sent);
         if self.fleet.is_banned(&address) {
             return self.give_up(address, &sent, SpanOutcome::Lost);
@@ -165,6 +173,12 @@ impl Scheduler {
             seat.reply.take_if(|reply| reply.worker() == convict.worker());
         }
         self.replan();
+    }
+
+    /// A lie was found in this run. That shuts strangers out of it, even if it cost no attempt.
+    pub fn lied(&mut self, run: Id, worker: Address, request: Digest) {
+        self.runs.entry(run).and_modify(|run| run.is_spoiled = true);
+        self.timelines.mark_lie(run, worker, request);
     }
 
     /// These workers' answers went into a verified proof.

@@ -19,6 +19,8 @@ pub struct Run {
     pub turn: u64,
     /// Where its turn ends, once it has been let in.
     pub priority: Option<u64>,
+    /// Whether anybody has been found to lie in it.
+    pub is_spoiled: bool,
     /// The latest barrier.
     pub opening: Opening,
     /// Empty between barriers. A chunk has none until it can be asked, or once it needs no reply.
@@ -125,6 +127,7 @@ impl Scheduler {
             workload,
             acknowledged,
             priority: None,
+            is_spoiled: false,
             opening: Opening::default(),
             slots: Vec::new(),
             unready: 0,
@@ -139,6 +142,7 @@ impl Scheduler {
         if opening.attempt != run.opening.attempt {
             run.replicas.iter_mut().for_each(Vec::clear);
         }
+        run.is_spoiled |= opening.attempt > 1;
         (run.opening, run.unready) = (opening, run.workload.chunks());
         run.slots = (0..run.unready).map(|_| None).collect();
         self.replan();

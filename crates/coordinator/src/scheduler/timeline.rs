@@ -40,6 +40,12 @@ impl Timelines {
         number
     }
 
+    pub fn mark_lie(&mut self, run: Id, worker: Address, request: Digest) {
+        let mut spans = self.spans(run).into_iter().flatten();
+        let lie = spans.rfind(|(span, asked)| (span.worker, *asked) == (worker, short(request)));
+        lie.into_iter().for_each(|(span, _)| span.outcome = SpanOutcome::Lie);
+    }
+
     pub fn close(&mut self, sent: &InFlight, now: Time, outcome: SpanOutcome) {
         if let Some((span, _)) = self.spans(sent.run).and_then(|spans| spans.get_mut(sent.span))
             && (span.ended_at.is_none() || outcome == SpanOutcome::Answered)
@@ -50,12 +56,6 @@ impl Timelines {
 }
 
 impl Scheduler {
-    pub fn mark_lie(&mut self, run: Id, worker: Address, request: Digest) {
-        let mut spans = self.timelines.spans(run).into_iter().flatten();
-        let lie = spans.rfind(|(span, asked)| (span.worker, *asked) == (worker, short(request)));
-        lie.into_iter().for_each(|(span, _)| span.outcome = SpanOutcome::Lie);
-    }
-
     pub fn timeline(&self, tenant: &str, batch: u64) -> Timeline {
         let mut runs = self.timelines.0.iter();
         let latest = runs.rfind(|(job, _)| job.tenant == tenant && job.batch == batch);

@@ -28,6 +28,8 @@ impl Default for Tuning {
 /// A step costs this quantile of the workers' times. It is an honest worker's time, whether a
 /// third of the fleet are slow or a third are instant.
 pub const QUANTILE: f64 = 0.4;
+/// The share of the fleet that is assumed to attack, at most.
+pub const ATTACKERS: f64 = 1.0 / 3.0;
 /// With so many proven workers timed, strangers' times are ignored: their number has no bound.
 pub const PROVEN_QUORUM: usize = 3;
 /// No step is believed to cost more than this times the plan's estimate, plus the next. A busy
@@ -35,6 +37,7 @@ pub const PROVEN_QUORUM: usize = 3;
 pub const CEILING: Time = 32;
 pub const CEILING_SLACK: Time = SECOND;
 /// Until a step has been timed, it is allowed this times the estimate, plus [`CEILING_SLACK`].
+/// It is also the ceiling, plus [`MISS`], while the voters are so few that attackers could outvote the rest.
 pub const UNTIMED: Time = 10;
 /// Shares of the first step: decoding keys that have just been fetched, and rebuilding a chunk's
 /// state with no MSM.
@@ -52,6 +55,8 @@ pub const MARGIN: Time = 10 * MILLISECOND;
 /// From the second failure at one seat it goes to proven workers, and each further failure
 /// doubles its hedges, up to 2 to this power at a time.
 pub const MOST_DOUBLINGS: usize = 3;
+/// A replica is allowed for being this many times as slow or as far as the median worker, at most.
+pub const REPLICA_SLACK: u64 = 3;
 /// When this many workers could not get a chunk's inputs, the coordinator looks for itself.
 pub const UNAVAILABLE_LIMIT: u32 = 3;
 

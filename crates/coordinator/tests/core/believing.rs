@@ -9,7 +9,9 @@ use shardproof_coordinator::{
     time::{MILLISECOND, SECOND},
     work::{BarrierCost, ChunkRequest, Opening, Workload},
 };
-use shardproof_protocol::{Address, Hello, Id, JobName, Order, Request, api::WorkerState};
+use shardproof_protocol::{
+    Address, Hello, Id, Identity, JobName, Order, Reply, Report, Request, api::WorkerState,
+};
 use shardproof_prover::{Combiner, Grouping, Plan, fixture::Fixture};
 
 use crate::rig::CIRCUIT;
@@ -113,4 +115,21 @@ fn a_new_leader_waits_a_second_for_a_worker_that_holds_a_chunk_and_no_longer() {
         }
         assert_eq!(plan(scheduler.at(SECOND)).len(), 1 + usize::from(returns));
     }
+}
+
+#[test]
+fn a_lie_that_cost_no_attempt_shuts_strangers_out_too() {
+    let mut scheduler = asking(4, Opening::default());
+    (0..16).for_each(|number| _ = join(&mut scheduler, number, false));
+    scheduler.lied(RUN, worker(99), CIRCUIT);
+    assert_eq!(plan(scheduler.at(SECOND)).len(), 4);
+}
+
+#[test]
+fn a_reply_that_nobody_asked_for_costs_no_replay() {
+    let (mut scheduler, stranger) = (asking(0, Opening::default()), Identity::from_seed([1; 32]));
+    let session = scheduler.join(stranger.address(), Hello::default(), |_| true).unwrap();
+    let reply = Reply::sign(&stranger, requests().1[0].digest(), "junk".into());
+    scheduler.report(session, Report::Reply(reply, Default::default()));
+    assert!(!from_fn(|| scheduler.next_event()).any(|event| matches!(event, Event::Spare(_))));
 }
