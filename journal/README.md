@@ -36,6 +36,7 @@ are not kept up to date with the code; [`docs/`](../docs) is.
 |---|---|
 | [coordinator](coordinator.md) | Why one core with no I/O and one way to recover, and what did the simulator find? |
 | [three-machines](three-machines.md) | How was the coordinator taken apart, and why did it not get shorter? |
+| [scheduler](scheduler.md) | How is a worker kept from gaining time, and which heuristics were worth keeping? |
 | [hedging](hedging.md) | When is a request given to a second worker, and how did the first rule feed on noise? |
 | [market-tail](market-tail.md) | Why did jobs queue on a half-idle fleet, and who should wait out a burst? |
 | [leader-cost](leader-cost.md) | Does a leader of a thousand workers need relays? |
