@@ -17,7 +17,7 @@ use super::{
     fleet::Worker,
     runs::{Role, Run, SeatId, Slot},
     tuning::{
-        DECODING, LARGEST_CROWD, LEAST_BUSY_CONSIDERED, OVERLOAD, REBUILDING, REPLICA_SLACK, SHARE,
+        DECODING, LARGEST_CROWD, LEAST_BUSY_CONSIDERED, OVERLOAD, REBUILDING, SHARE, SLACK,
         SPREADING_TOLL, USUAL_LINK,
     },
 };
@@ -62,8 +62,8 @@ impl Terms {
     fn median(workers: &[(&Address, &Worker)]) -> Self {
         let median = |of: fn(&Worker) -> u64| {
             let mut all: Vec<_> = workers.iter().map(|(_, worker)| of(worker)).collect();
-            all.sort_unstable();
-            all.get(all.len() / 2).copied()
+            let middle = all.len() / 2;
+            (!all.is_empty()).then(|| *all.select_nth_unstable(middle).1)
         };
         Self {
             slowness: 1.0,
@@ -73,12 +73,11 @@ impl Terms {
         }
     }
 
-    /// A replica is drawn, and has not won its seat by a promise. So it does not set its own terms.
     fn within(self, usual: Self) -> Self {
         Self {
-            slowness: self.slowness.min(usual.slowness * REPLICA_SLACK as f64),
-            round_trip: self.round_trip.min(usual.round_trip * REPLICA_SLACK),
-            link: self.link.max(usual.link / REPLICA_SLACK),
+            slowness: self.slowness.min(usual.slowness * SLACK as f64),
+            round_trip: self.round_trip.min(usual.round_trip * SLACK),
+            link: self.link.max(usual.link / SLACK),
         }
     }
 }
@@ -110,7 +109,7 @@ pub enum Pool {
 pub struct Candidates {
     lanes: BTreeMap<Address, Lane>,
     by_score: BTreeSet<(Time, Address)>,
-    /// Those of the median worker, if the barrier has replicas.
+    /// Those of the median worker.
     usual: Terms,
     step_cost: Time,
     first_cost: Time,
@@ -191,7 +190,7 @@ impl Scheduler {
             };
             (address, lane)
         };
-        let usual = Terms::median(if run.opening.replicas > 0 { &workers } else { &[] });
+        let usual = Terms::median(&workers);
         let mut lanes: BTreeMap<_, _> = workers.into_iter().map(lane).collect();
         let toll = if self.tuning.spread { SPREADING_TOLL } else { 0 };
         for worker in run.slots.iter().flatten().flat_map(Slot::workers) {
@@ -229,9 +228,13 @@ impl Scheduler {
         let lacking = || slot.request.reads.iter().filter(|read| !has(read));
         let (bytes, lacks_key): (u64, _) =
             (lacking().map(|read| read.source.bytes).sum(), lacking().any(|read| read.is_key));
-        let terms = match seat.role {
-            Role::Placed => Terms::of(worker, self.now),
-            Role::Replica(_) => Terms::of(worker, self.now).within(candidates.usual),
+        let own = Terms::of(worker, self.now);
+        let (capped, is_drawn) = (own.within(candidates.usual), seat.role != Role::Placed);
+        // A replica has not won its seat by a promise, so it does not set its own terms.
+        // A slow link counts against an offer in full, and lengthens its deadline only so far.
+        let terms = if is_drawn { capped } else { Terms { link: capped.link, ..own } };
+        let fetch = |terms: Terms| {
+            if bytes == 0 { 0 } else { terms.round_trip + bytes * SECOND / terms.link }
         };
         let last_hands = self.cuts[&run.workload.keys.cut].last_hands[chunk];
         let decoded = hot || last_hands == Some(address);
@@ -240,7 +243,7 @@ impl Scheduler {
         let booking = Booking {
             slowness: terms.slowness,
             round_trip: terms.round_trip,
-            fetch: if bytes == 0 { 0 } else { terms.round_trip + bytes * SECOND / terms.link },
+            fetch: fetch(terms),
             rebuild: (candidates.first_cost as f64 * share) as Time,
             typical: hot != first,
             // Only a new leader asks what another has asked. A claim counts for nothing later.
@@ -249,7 +252,8 @@ impl Scheduler {
                 && (first || worker.head_start.contains(&slot.request.digest)),
         };
 
-        let (work, preparing) = (lane.step(candidates.step_cost), booking.duration(0));
+        let work = lane.step(candidates.step_cost);
+        let preparing = Booking { fetch: fetch(own), ..booking }.duration(0);
         let eta = lane.free + lane.penalty + preparing + work;
         let price = preparing * candidates.crowd;
         // The first step decides the queue at every later one, and preparing is done only once.

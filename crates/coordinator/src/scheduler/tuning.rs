@@ -55,8 +55,9 @@ pub const MARGIN: Time = 10 * MILLISECOND;
 /// From the second failure at one seat it goes to proven workers, and each further failure
 /// doubles its hedges, up to 2 to this power at a time.
 pub const MOST_DOUBLINGS: usize = 3;
-/// A replica is allowed for being this many times as slow or as far as the median worker, at most.
-pub const REPLICA_SLACK: u64 = 3;
+/// Deadlines allow for a link this many times as slow as the median worker's, at most. A replica's
+/// allow for no more than that in speed and distance, either.
+pub const SLACK: u64 = 3;
 /// When this many workers could not get a chunk's inputs, the coordinator looks for itself.
 pub const UNAVAILABLE_LIMIT: u32 = 3;
 
