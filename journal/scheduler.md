@@ -63,11 +63,17 @@ cost a tenth. We have no run on a noisy real fleet that shows the collapse does 
 
 ## What an independent review found
 
-Four holes, by reading, within minutes: see [the reviews](../docs/reviews.md). All four were places where the argument said "a request goes to the earliest
-promise" or "a third of the fleet", and the code had a way round: an unasked reply, a lie that cost no attempt, a drawn seat, and a vote among few.
+Five holes, each shown with a worker of its own, of up to 15 times a clean job: see [the reviews](../docs/reviews.md). All were places where the argument said "a request goes to the earliest
+promise" or "a third of the fleet", and the code had a way round: an unasked reply, a lie that cost no attempt, a drawn seat, a vote among few, and a new key that claims a chunk.
+
+## What the search found
+
+On 24 and 64 workers, 1.9 and 2.9 times a clean job. On 256 it found **4.6 times**, over the limit: claim a link of 1 MB/s, and fall silent. We had argued that a slow link only loses
+requests. But the first step charges a third of a download, so the offer could win and bring its whole deadline with it. Deadlines now allow for a third of the median link at least,
+and that tactic takes 1.7 times. The search was not run again at that size.
 
 ## What is left
 
-- `market` misses its target in the simulator: 1.57 to 1.67 times the ideal queue's p99, against 1.5. Faults add 40% to the work, and the ideal queue has none.
+- `market` misses its target in the simulator: 1.59, 1.73 and 1.86 times the ideal queue's p99 on three seeds, against 1.5. Faults add 30 to 40% to the work, and the ideal queue has none.
 - `spoilers` on 256 workers takes 4.9 clean jobs until its 51 colluders, who start out proven, have been convicted one by one.
 - Prices die with the leader. With a leader killed in every job, `rejoin` takes 6.5 s where it takes 2.5 s.

@@ -21,6 +21,8 @@ pub struct Run {
     pub priority: Option<u64>,
     /// Whether anybody has been found to lie in it.
     pub is_spoiled: bool,
+    /// Until a barrier opens that no earlier leader can have asked.
+    pub takes_claims: bool,
     /// The latest barrier.
     pub opening: Opening,
     /// Empty between barriers. A chunk has none until it can be asked, or once it needs no reply.
@@ -127,6 +129,7 @@ impl Scheduler {
             workload,
             acknowledged,
             priority: None,
+            takes_claims: true,
             is_spoiled: false,
             opening: Opening::default(),
             slots: Vec::new(),
@@ -142,6 +145,7 @@ impl Scheduler {
         if opening.attempt != run.opening.attempt {
             run.replicas.iter_mut().for_each(Vec::clear);
         }
+        run.takes_claims = opening.resumed;
         run.is_spoiled |= opening.attempt > 1;
         (run.opening, run.unready) = (opening, run.workload.chunks());
         run.slots = (0..run.unready).map(|_| None).collect();

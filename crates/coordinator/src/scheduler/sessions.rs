@@ -49,8 +49,9 @@ impl Scheduler {
         }
         hello.chunks.retain(|(run, _)| worker.runs.contains(run));
         for &(run, chunk) in &hello.chunks {
-            let holders =
-                self.runs.get_mut(&run).and_then(|run| run.holders.get_mut(chunk as usize));
+            // This leader knows who holds the chunks of a barrier that it alone has asked.
+            let resumed = self.runs.get_mut(&run).filter(|run| run.takes_claims);
+            let holders = resumed.and_then(|run| run.holders.get_mut(chunk as usize));
             if let Some(holders) = holders.filter(|holders| !holders.contains(&address)) {
                 holders.push(address);
             }

@@ -34,7 +34,8 @@ fn requests() -> (Workload, Vec<Arc<Request>>) {
         Arc::new(Request { job, scheme, place, inputs, query })
     };
     let requests = (0..CHUNKS).map(request).collect();
-    let barriers = vec![BarrierCost { name: "any", estimate: SECOND, heavy: true }];
+    let barriers =
+        [(); 2].map(|()| BarrierCost { name: "any", estimate: SECOND, heavy: true }).into();
     (Workload { job, keys: chunk_keys(CIRCUIT, &cut.key), chunk_rows: 16, barriers }, requests)
 }
 
@@ -132,4 +133,11 @@ fn a_reply_that_nobody_asked_for_costs_no_replay() {
     let reply = Reply::sign(&stranger, requests().1[0].digest(), "junk".into());
     scheduler.report(session, Report::Reply(reply, Default::default()));
     assert!(!from_fn(|| scheduler.next_event()).any(|event| matches!(event, Event::Spare(_))));
+}
+
+#[test]
+fn only_a_new_leader_heeds_a_claim_to_hold_a_chunk() {
+    let mut scheduler = asking(0, Opening { barrier: 1, ..Opening::default() });
+    (0..32).for_each(|number| _ = join(&mut scheduler, number, number == 31));
+    assert_eq!(plan(scheduler.at(SECOND)).get(&worker(31)), None);
 }
