@@ -42,6 +42,25 @@ With three-wire gates, one witness, and the machine at a load of about 40 on 32 
 Groth16 pays almost nothing for a bit, while each of our gates pays for a full-size helper and opening, and a constraint of `sha256` is over three gates.
 A user who compiles with `--O2`, as Groth16 wants, pays us up to 2.8 times as much.
 
+## With rows of six cells, and several witnesses
+
+The same script, on a merge of [the wider layout](r1cs-layouts.md) and [several witnesses](several-witnesses.md) made minutes before both were on the main branch. The load fell from 77 to 33 meanwhile,
+yet Groth16's times moved by at most 8% from the first table's. The figures are in [performance.md](../docs/performance.md#against-groth16).
+With IFMA and one witness, `sha256` went from 1.39 of Groth16 to 0.92, `bigint` from 0.85 to 0.59, and `curve` from 0.43 to 0.30. The worst price of `--O2` fell from 2.8 times to 1.5.
+
+Against the old binary, by the CPU seconds of `prove` on one thread with `--O1`, which on both sides includes loading keys; medians of three alternating runs:
+
+| | b28f2c6, IFMA | now | ratio | b28f2c6, portable | now, AVX2 | ratio |
+|---|---:|---:|---:|---:|---:|---:|
+| `payments` | 2.91 | 3.26 | 1.12 | 9.34 | 6.77 | 0.73 |
+| `curve` | 1.40 | 0.90 | 0.64 | 4.49 | 1.86 | 0.41 |
+| `sha256` | 2.44 | 1.56 | 0.64 | 7.95 | 3.08 | 0.39 |
+| `bigint` | 3.06 | 2.19 | 0.72 | 9.42 | 4.54 | 0.48 |
+| `poseidon` | 1.18 | 1.30 | 1.10 | 3.68 | 2.71 | 0.74 |
+
+Without AVX-512 the aim of 0.75 is met, twice narrowly. With IFMA the aim was at most 1.05, and **`payments` and `poseidon` miss it**.
+Before the relation became data, `payments` measured 1.01 in the same way. The cause was not looked for.
+
 ## Where the service's CPU goes
 
 A `random` gate had cost 8.3 µs through the service and 5.9 in the chunk function. For 2^20 gates on eight workers, at the same load:

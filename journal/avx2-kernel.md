@@ -41,5 +41,6 @@ The price of five limbs is a radix of `2^255`. Registers hold half of what memor
 Uniform elements come nowhere near the bounds of a column, so a new law multiplies elements whose signed limbs are all as large as they can be.
 Three faults were planted. The new law caught two: one total for the fifth column, and a total that starts too low. Leaving out the split of the eighth column was not caught.
 The proof of the bound needs it, and no input that we tried does.
+The field and curve fuzz targets ran for 150 s each on all kernels, with overflow checks and no sanitizer (294,006 inputs), and found nothing.
 The pinned digests of the chunk function are checked on every kernel that the processor has.
 A `market` run of `payments` with rogues on AVX2, other workers on any kernel and the coordinator on IFMA convicted only its liar, and its eight proofs had the bytes of one machine's.
