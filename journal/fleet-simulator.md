@@ -33,9 +33,10 @@ A third of the runs are random, and the rest vary the five worst so far. The sco
 | a draft of the new | 64 | 160 | 5.2 s, 2.9 T | Claim every chunk, climb, and hand back after 1 s. |
 | new, 12dd2d4 | 24 | 320 | 3.8 s, 1.8 T | Claim a slow link, a long round trip and every chunk; dawdle and freeze. |
 | new, just before 12dd2d4 | 256 | 128 | **11.0 s, 4.6 T**, where the target is 9.2 s | Claim the slowest link, and fall silent in every other job. |
+| new, with that mended (bb02e59) | 256 | 96 | 5.4 s, 2.5 T | Claim eight threads and every chunk, dawdle, and take turns to say after 3 s that the store failed. It also costs the scheduler ten times its usual CPU. |
 
 At 12dd2d4 that last tactic takes 10.9 s in its first job, and at most 3.4 s in the next seven. With the true link the slowest is 3.7 s, so the claim is the cause.
-A chunk's keys take 6 s at the slowest link that is believed, which is probably the wait. The searches are short, so each figure is a lower bound.
+A chunk's keys take 6 s at the slowest link that is believed, which was the wait: since 9551ced a slow link lengthens a deadline three times at most, and the tactic takes 4.0 s. The searches are short, so each figure is a lower bound.
 
 ```
 shardproof-lab simulate-fleet --search 1 --jobs 8 --tactic '{"barrier_turns":1,"claims":{"dawdling":5.0,"link_bytes_per_s":1,"pong_delay_us":0,"threads":1,"worked":1.0},"evaders_one_in":1,"evasion":"silence","evasion_ms":1000,"grabs":false,"job_turns":2,"new_key_ms":null,"stairs":{"first_ms":30.0,"first_steps":1.0,"group":8,"growth":2.5,"ratio":2.8,"retreat":0.6}}'
