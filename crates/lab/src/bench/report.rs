@@ -94,6 +94,7 @@ pub struct Job {
 pub struct Outcome {
     pub latency_s: f64,
     pub upload_s: f64,
+    #[serde(default)]
     pub slice_bytes: u64,
     pub attempts: u32,
     pub blame_s: f64,
