@@ -73,8 +73,8 @@ impl Costs {
                 standing.is_some()
             });
             votes.changed = false;
-            let is_majority = times.len() as f64 * (1.0 - QUANTILE) > fleet as f64 * ATTACKERS;
             let mut times = if proven.len() >= PROVEN_QUORUM { proven } else { times };
+            let is_majority = times.len() as f64 * (1.0 - QUANTILE) > fleet as f64 * ATTACKERS;
             times.sort_unstable();
             let time = times.get((times.len() as f64 * QUANTILE) as usize);
             let time = time.filter(|&&time| time != Time::MAX);

@@ -18,7 +18,7 @@ use super::{
     runs::{Role, Run, SeatId, Slot},
     tuning::{
         DECODING, LARGEST_CROWD, LEAST_BUSY_CONSIDERED, OVERLOAD, REBUILDING, SHARE, SLACK,
-        SPREADING_TOLL, USUAL_LINK,
+        SLOWEST_REPLICA, SPREADING_TOLL, USUAL_LINK,
     },
 };
 use crate::{
@@ -75,7 +75,7 @@ impl Terms {
 
     fn within(self, usual: Self) -> Self {
         Self {
-            slowness: self.slowness.min(usual.slowness * SLACK as f64),
+            slowness: self.slowness.min(SLOWEST_REPLICA),
             round_trip: self.round_trip.min(usual.round_trip * SLACK),
             link: self.link.max(usual.link / SLACK),
         }

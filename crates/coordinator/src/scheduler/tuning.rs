@@ -56,8 +56,10 @@ pub const MARGIN: Time = 10 * MILLISECOND;
 /// doubles its hedges, up to 2 to this power at a time.
 pub const MOST_DOUBLINGS: usize = 3;
 /// Deadlines allow for a link this many times as slow as the median worker's, at most. A replica's
-/// allow for no more than that in speed and distance, either.
+/// allow for no more than that in distance, either.
 pub const SLACK: u64 = 3;
+/// A replica has twice a share of the work, so it is allowed to be only this slow. Then it is drawn again.
+pub const SLOWEST_REPLICA: f64 = 1.5;
 /// When this many workers could not get a chunk's inputs, the coordinator looks for itself.
 pub const UNAVAILABLE_LIMIT: u32 = 3;
 
