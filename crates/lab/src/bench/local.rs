@@ -69,7 +69,7 @@ impl Local {
     }
 
     pub fn flood(&self) -> Result<()> {
-        let garbage = Role::Rogue(vec!["--behaviour".into(), "garbage".into()]);
+        let garbage = rogue(&self.options, vec!["--behaviour".into(), "garbage".into()]);
         self.cluster.fleet.add(vec![garbage; self.options.cluster.flood])
     }
 
@@ -193,7 +193,14 @@ fn role(options: &Options, seat: usize, parts: &Path) -> Role {
     if speed < 1.0 {
         flags.extend(["--behaviour".into(), format!("slow:{}", 1.0 / speed)]);
     }
-    if flags.is_empty() { Role::Worker } else { Role::Rogue(flags) }
+    if flags.is_empty() { Role::Worker } else { rogue(options, flags) }
+}
+
+fn rogue(options: &Options, mut flags: Vec<String>) -> Role {
+    flags.extend(
+        options.workload.circuit.iter().map(|file| format!("--circuit={}", file.display())),
+    );
+    Role::Rogue(flags)
 }
 
 /// Keeps the fleet at its size. A convict's successor has its role, so liars do not run out.

@@ -17,6 +17,7 @@ use std::time::Duration;
 use shardproof_circuit::Digest;
 use shardproof_protocol::{Address, Hello, Id, Order, Reply, Report, Request};
 use shardproof_prover::Step;
+use shardproof_verifier::Relation;
 use shardproof_worker::{self as worker, Action, Computed, Core, Logic, Task};
 
 use crate::faults::Seat;
@@ -40,6 +41,7 @@ pub struct Rogue {
     script: Box<dyn Script>,
     pact: Pact,
     log: Log,
+    relation: Relation,
     /// By request, until its run is released.
     plans: BTreeMap<Digest, Intent>,
     /// When the task in hand started, and by what factor it is slowed.
@@ -123,6 +125,7 @@ impl Rogue {
             script: Box::new(script),
             pact,
             log,
+            relation: Relation::plain(),
             plans: BTreeMap::new(),
             task: (Duration::ZERO, 1.0),
             slowed: None,
@@ -136,6 +139,12 @@ impl Rogue {
             pretence: Default::default(),
             runs_served: 0,
         }
+    }
+
+    /// A request does not say what shape its answer has, so lies that are made without the shard
+    /// take it from this relation. It is that of plain gates otherwise.
+    pub fn expecting(self, relation: Relation) -> Self {
+        Self { relation, ..self }
     }
 
     fn me(&self) -> Address {
@@ -200,7 +209,7 @@ impl Rogue {
             out.extend(old.map(|old| Action::Report(Report::Reply(old, Duration::ZERO))));
         }
         let invents = plan.has(Behaviour::Garbage) || plan.has(Behaviour::Grab);
-        let invented = invents.then(|| garbage::invent(request)).flatten();
+        let invented = invents.then(|| garbage::invent(&self.relation, request)).flatten();
         self.plans.insert(digest, plan);
         if let Some(answer) = &invented {
             self.deliver(now, self.sign_lie(request, answer.to_bytes()), Duration::ZERO);
@@ -276,7 +285,7 @@ impl Rogue {
             worked.mul_f64(if plan.has(Behaviour::Understate) { UNDERSTATEMENT } else { 1.0 });
         let mut replies = vec![reply];
         if plan.has(Behaviour::TwoAnswers)
-            && let Some(twin) = two_answers::twin(request, replies[0].answer())
+            && let Some(twin) = two_answers::twin(&self.relation, request, replies[0].answer())
         {
             let position = usize::from(!two_answers::lies_first(request));
             replies.insert(position, self.sign_lie(request, twin));

@@ -29,7 +29,7 @@ pub struct Options {
     compiled: Option<PathBuf>,
     /// Any file that `register` takes, in place of a kind.
     #[arg(long, requires = "witness_dir", conflicts_with_all = ["kind", "gates"])]
-    circuit: Option<PathBuf>,
+    pub circuit: Option<PathBuf>,
     /// Its .wtns files: one with a statement of its own for each witness of each job, the untimed ones included.
     #[arg(long, requires = "circuit")]
     witness_dir: Option<PathBuf>,

@@ -3,6 +3,7 @@ use std::path::PathBuf;
 use anyhow::{Context, Result};
 use shardproof::commands::worker;
 use shardproof::output::{Outcome, Output};
+use shardproof_circuit::{Circuit, Relation};
 use shardproof_lab::faults::Faults;
 use shardproof_lab::rogue::{Behaviour, Control, Log, Pact, Rogue, Script};
 
@@ -29,6 +30,9 @@ pub struct Args {
     /// The folder through which spoilers collude. Without it a spoiler acts alone.
     #[arg(long)]
     pact: Option<PathBuf>,
+    /// The circuit whose shape of answers garbage, grab and two-answers imitate [default: one of plain gates].
+    #[arg(long)]
+    circuit: Option<PathBuf>,
     #[command(flatten)]
     faults: Faults,
 }
@@ -37,8 +41,12 @@ pub fn run(args: Args, output: Output) -> Result<Outcome> {
     let log = Log::open(args.log.as_deref(), args.log_requests).context("cannot open --log")?;
     let pact = args.pact.map(Pact::in_folder).transpose().context("cannot use --pact")?;
     let pact = pact.unwrap_or_else(Pact::in_memory);
+    let circuit = args.circuit.map(Circuit::open).transpose().context("cannot read --circuit")?;
+    let relation = circuit.map_or_else(Relation::plain, |circuit| circuit.relation().clone());
     let mut control = Control { file: args.control, otherwise: args.behaviour };
     let script =
         move |request: &_| [args.faults.behaviours(request), control.behaviours(request)].concat();
-    worker::run_wrapped(args.worker, output, |core| Rogue::new(core, script, pact, log))
+    worker::run_wrapped(args.worker, output, |core| {
+        Rogue::new(core, script, pact, log).expecting(relation)
+    })
 }

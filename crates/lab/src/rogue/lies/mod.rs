@@ -36,13 +36,9 @@ pub(super) fn from_truth(
     })
 }
 
-/// Decodes an answer with nothing fetched, and so as one about plain gates.
-fn decode_as_plain(request: &Request, bytes: &[u8]) -> Result<Answer, DecodeError> {
-    let layout = Relation::plain().layout(request.inputs.among(&[InputKind::Slice]).count());
-    Answer::from_bytes(
-        request.place,
-        layout.expect("a request has 1 to 64 slices"),
-        &request.query,
-        bytes,
-    )
+/// Decodes an answer with nothing fetched, as one about `relation`.
+fn decode(relation: &Relation, request: &Request, bytes: &[u8]) -> Result<Answer, DecodeError> {
+    let layout = relation.layout(request.inputs.among(&[InputKind::Slice]).count());
+    let layout = layout.ok_or(DecodeError::Header("number of witnesses"))?;
+    Answer::from_bytes(request.place, layout, &request.query, bytes)
 }

@@ -1,12 +1,17 @@
 //! Signs both the truth and a lie for one request.
 
 use shardproof_protocol::Request;
+use shardproof_verifier::Relation;
 
 use super::one_value::spoil;
 
 /// The false twin of a true answer, if it has one.
-pub(in crate::rogue) fn twin(request: &Request, truth: &[u8]) -> Option<Vec<u8>> {
-    let answer = super::decode_as_plain(request, truth).ok()?;
+pub(in crate::rogue) fn twin(
+    relation: &Relation,
+    request: &Request,
+    truth: &[u8],
+) -> Option<Vec<u8>> {
+    let answer = super::decode(relation, request, truth).ok()?;
     Some(spoil(request, answer).to_bytes()).filter(|twin| twin != truth)
 }
 
