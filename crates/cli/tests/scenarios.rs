@@ -1,9 +1,14 @@
 //! A short form of each scenario of the benchmark, and the demo, on real processes.
 
+#[path = "common/lookup_circuit.rs"]
+mod lookup_circuit;
+
 use std::process::Command;
 
 use serde_json::Value;
 use shardproof_circuit::generate::Kind;
+use shardproof_lab::rogue::Behaviour;
+use shardproof_prover::Scheme;
 use shardproof_prover::fixture::Fixture;
 
 fn lab(args: &str) -> Value {
@@ -63,6 +68,61 @@ fn batches_of_several_witnesses_get_one_machines_proofs_and_their_liars_are_name
         report["slice_bytes"].as_u64().unwrap().abs_diff(4 * of_one) < of_one / 100,
         "{report}"
     );
+}
+
+/// Batches of two witnesses of a circuit with lookups, which must get the proofs of one machine.
+fn bench_lookups(jobs: u64, args: &str) -> Value {
+    const UNTIMED_JOBS_AT_MOST: u64 = 32;
+    let folder = tempfile::tempdir().unwrap();
+    lookup_circuit::build(0, None).0.write_to(folder.path().join("circuit")).unwrap();
+    for statement in 0..2 * (jobs + UNTIMED_JOBS_AT_MOST) {
+        let file = folder.path().join(format!("{statement}.wtns"));
+        lookup_circuit::build(statement, None).1.write_to(file).unwrap();
+    }
+    let dir = folder.path().display();
+    let report = lab(&format!(
+        "bench --circuit {dir}/circuit --witness-dir {dir} --witnesses 2 --chunk-size 2^6 \
+         --warmups 1 --clean-jobs 2 --deadline-s 120 --yardstick-runs 0 --check-local \
+         --jobs {jobs} {args}"
+    ));
+    assert!(report["verified"] == jobs && report["equal_to_local"] == jobs, "{report}");
+    assert_eq!(report["blame_exact"], true, "{report}");
+    report
+}
+
+/// One job in five has a liar, and the kinds of lie take turns.
+fn every_kind_of_lie_about_lookups_is_blamed_exactly(scheme: Scheme) {
+    let lies: Vec<_> = Behaviour::lies_under(scheme).iter().map(ToString::to_string).collect();
+    let cheater = format!("--scenario cheater --worker-flags=--lies={}", lies.join(","));
+    let report =
+        bench_lookups(5 * lies.len() as u64, &format!("--workers 4 --scheme {scheme} {cheater}"));
+    assert_eq!(struck(&report, "liar"), lies.len() as u64, "{report}");
+    assert_eq!(count(&report, "liars"), lies.len(), "{report}");
+    assert!(count(&report, "convicted") > 0, "{report}");
+}
+
+#[test]
+fn jobs_with_lookups_overlap_among_liars_stragglers_and_dying_workers() {
+    let market = "--workers 8 --scenario market --tenants 3 --load 0.6 --capacity-jobs 4";
+    let report = bench_lookups(24, market);
+    assert!(struck(&report, "worker_killed") > 0 && struck(&report, "liar") > 0, "{report}");
+}
+
+#[test]
+fn jobs_with_lookups_outlive_the_leader() {
+    let report = bench_lookups(4, "--workers 4 --scheme powers --scenario failover");
+    assert!(struck(&report, "leader_killed") + struck(&report, "leader_frozen") > 0, "{report}");
+    assert_eq!(count(&report, "convicted"), 0, "{report}");
+}
+
+#[test]
+fn every_kind_of_lie_about_lookups_is_blamed_exactly_under_pst() {
+    every_kind_of_lie_about_lookups_is_blamed_exactly(Scheme::Pst);
+}
+
+#[test]
+fn every_kind_of_lie_about_lookups_is_blamed_exactly_under_powers_of_tau() {
+    every_kind_of_lie_about_lookups_is_blamed_exactly(Scheme::Powers);
 }
 
 #[test]

@@ -13,6 +13,9 @@ mod document;
 mod exhaustion;
 mod jobs;
 mod keys;
+#[path = "../common/lookup_circuit.rs"]
+mod lookup_circuit;
+mod lookups;
 mod mending;
 mod narrow_link;
 mod parameters;
