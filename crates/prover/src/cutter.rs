@@ -3,7 +3,7 @@
 //! A variable's first cell carries minus the count of its other readers in the whole array, so the
 //! circuit is read twice, and a counter for each variable is the one thing held that grows with it.
 
-use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
 
 use ark_ff::{AdditiveGroup, Field};
 use rayon::prelude::*;
@@ -138,10 +138,17 @@ fn survey(circuit: &Circuit) -> Result<(Vec<u32>, u32)> {
     let (relation, part_rows) =
         (circuit.relation(), 1 << narrowed(LOG_COUNTING_ROWS, circuit.relation().alone()));
     let selectors = selectors::of_fixed(relation, selectors::of_entries(relation));
+    let columns = relation.columns();
+    let with_locals = if columns.cells() > columns.wired { circuit.variables() } else { 0 };
+    let is_local: Vec<_> = (0..with_locals).map(|_| AtomicBool::new(false)).collect();
     let count = |part: u64| {
         let rows = circuit.read(part * part_rows..(part + 1) * part_rows)?;
-        for &address in rows.cells().iter().filter(|&&address| address != 0) {
+        let cells = (0..columns.cells()).cycle().zip(rows.cells());
+        for (column, &address) in cells.filter(|(_, address)| **address != 0) {
             counts[address as usize].fetch_add(1, Relaxed);
+            if column >= columns.wired {
+                is_local[address as usize].store(true, Relaxed);
+            }
         }
         TableUse::of(&rows, part * part_rows, &selectors)
     };
@@ -156,6 +163,13 @@ fn survey(circuit: &Circuit) -> Result<(Vec<u32>, u32)> {
             )));
         }
         *count += 1;
+    }
+    // No wiring ties a local cell, so to the verifier its variable would be two.
+    let mut variables = is_local.into_iter().zip(&counts);
+    if let Some(address) = variables.position(|(local, &count)| local.into_inner() && count > 1) {
+        return Err(Error::Malformed(format!(
+            "variable {address} is in a local cell, and is public or has another cell: wire it"
+        )));
     }
     Ok((counts, table_rows))
 }

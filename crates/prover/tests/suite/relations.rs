@@ -152,20 +152,31 @@ fn reads_are_counted_once_and_in_order() {
     }
 }
 
+fn keygen_refusal(rows: &[[u64; 6]], cells: [u32; 6]) -> Option<String> {
+    let mut writer = CircuitWriter::new(custom::relation(), 0, 3).unwrap();
+    for fixed in rows {
+        writer.push(Row { fixed: &fixed.map(Fr::from), cells: &cells }).unwrap();
+    }
+    let folder = tempfile::tempdir().unwrap();
+    let setup = Setup::insecure(Scheme::Pst, folder.path().join("setup"), 1, 1, |_| ()).unwrap();
+    Keys::generate(&setup, &writer.finish().unwrap(), &folder, |_| ())
+        .err()
+        .map(|error| error.to_string())
+}
+
+#[test]
+fn keys_are_refused_for_a_variable_that_only_a_local_cell_would_tie() {
+    let idle = [0; 6];
+    assert_eq!(keygen_refusal(&[idle], [1, 0, 0, 0, 0, 2]), None);
+    for (rows, cells) in [(2, [1, 0, 0, 0, 0, 2]), (1, [1, 2, 0, 0, 0, 2])] {
+        let refusal = keygen_refusal(&vec![idle; rows], cells).unwrap();
+        assert!(refusal.contains("variable 2 is in a local cell"), "{refusal}");
+    }
+}
+
 #[test]
 fn keys_are_refused_for_lookups_that_could_not_be_counted() {
-    let refusal = |rows: &[[u64; 6]]| {
-        let mut writer = CircuitWriter::new(custom::relation(), 0, 3).unwrap();
-        for fixed in rows {
-            writer.push(Row { fixed: &fixed.map(Fr::from), cells: &[0, 1, 2, 0, 0, 0] }).unwrap();
-        }
-        let folder = tempfile::tempdir().unwrap();
-        let setup =
-            Setup::insecure(Scheme::Pst, folder.path().join("setup"), 1, 1, |_| ()).unwrap();
-        Keys::generate(&setup, &writer.finish().unwrap(), &folder, |_| ())
-            .err()
-            .map(|error| error.to_string())
-    };
+    let refusal = |rows: &[[u64; 6]]| keygen_refusal(rows, [0, 1, 2, 0, 0, 0]);
     let (lookup, entry) = ([0, 1, 0, 2, 0, 0], [0, 0, 1, 2, 0, 0]);
     assert_eq!(refusal(&[lookup, entry]), None);
     assert!(refusal(&[entry, lookup]).unwrap().contains("put the table last"));
