@@ -137,11 +137,15 @@ impl Scheduler {
         let is_rescue = seat.failed.len() + usize::from(!unasked && late) > 1;
         let pools = [Pool::Proven, Pool::Fresh, Pool::LastResort];
         let pools = &pools[usize::from(!is_rescue)..2 + usize::from(is_abandoned)];
-        match pools.iter().find_map(|&pool| self.best_offer(candidates, at, pool)) {
-            Some(offer) if offer.eta + offer.price + MARGIN < eta => Move::Ask(offer),
-            Some(_) => Move::Stay,
-            None => nobody,
+        let offers = pools.iter().filter_map(|&pool| self.best_offer(candidates, at, pool));
+        let mut offers = offers.peekable();
+        if offers.peek().is_none() {
+            return nobody;
         }
+        // An offer that is not worth taking must not shut the later pools for good.
+        let looked_at = if is_abandoned { pools.len() } else { 1 };
+        let gains = |offer: &Offer| offer.eta + offer.price + MARGIN < eta;
+        offers.take(looked_at).find(gains).map_or(Move::Stay, Move::Ask)
     }
 
     /// However many workers would sit on a seat in turn, it gets past them in a few rounds.
