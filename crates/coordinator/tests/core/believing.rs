@@ -1,6 +1,10 @@
 //! The scheduler alone, against workers who try to be believed.
 
-use std::{collections::BTreeMap, iter::from_fn, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    iter::from_fn,
+    sync::Arc,
+};
 
 use shardproof_circuit::generate::Kind;
 use shardproof_coordinator::{
@@ -10,7 +14,7 @@ use shardproof_coordinator::{
     work::{BarrierCost, ChunkRequest, Opening, Workload},
 };
 use shardproof_protocol::{
-    Address, Hello, Id, Identity, JobName, Order, Reply, Report, Request, api::WorkerState,
+    Address, Dropped, Hello, Id, Identity, JobName, Order, Reply, Report, Request, api::WorkerState,
 };
 use shardproof_prover::{Combiner, Grouping, Plan, fixture::Fixture};
 
@@ -140,4 +144,41 @@ fn only_a_new_leader_heeds_a_claim_to_hold_a_chunk() {
     let mut scheduler = asking(0, Opening { barrier: 1, ..Opening::default() });
     (0..32).for_each(|number| _ = join(&mut scheduler, number, number == 31));
     assert_eq!(plan(scheduler.at(SECOND)).get(&worker(31)), None);
+}
+
+/// The only worker that ever answers hands each request back once. The others only send heartbeats.
+#[test]
+fn silent_workers_cannot_keep_a_seat_from_one_that_handed_it_back() {
+    let honest = Identity::from_seed([1; 32]);
+    for silent in 1..=8 {
+        let mut scheduler = asking(0, Opening::default());
+        let own = scheduler.join(honest.address(), Hello::default(), |_| true).unwrap();
+        let others = (0..silent).map(|number| join(&mut scheduler, number, false));
+        let sessions: Vec<_> = others.chain([own]).collect();
+        let (mut handed_back, mut answered) = (BTreeSet::new(), BTreeSet::new());
+        for now in (0..3000).map(|tenths| tenths * 100 * MILLISECOND) {
+            scheduler.at(now);
+            sessions.iter().for_each(|&session| scheduler.report(session, Report::Pong));
+            scheduler.tick();
+            scheduler.plan();
+            while let Some(event) = scheduler.next_event() {
+                match event {
+                    Event::Order(to, Order::Assign { request, .. }) if to == own => {
+                        let request = request.digest();
+                        let report = match handed_back.insert(request) {
+                            true => Report::Dropped { request, why: Dropped::InputUnavailable },
+                            false => Report::Reply(
+                                Reply::sign(&honest, request, "any".into()),
+                                Default::default(),
+                            ),
+                        };
+                        scheduler.report(own, report);
+                    }
+                    Event::Gathered(gathered) => _ = answered.insert(gathered.chunk),
+                    _ => {}
+                }
+            }
+        }
+        assert_eq!(answered.len(), CHUNKS as usize, "beside {silent} silent workers");
+    }
 }
