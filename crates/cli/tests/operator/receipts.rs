@@ -48,12 +48,15 @@ async fn a_liar_forfeits_all_and_the_work_that_it_spoiled_is_credited_as_redone(
     let of_liar = lines(spoiled).filter(|(by, _)| *by == verdict.worker);
     let (touched, mut replayed): (BTreeSet<_>, _) =
         (of_liar.map(|(_, line)| line.chunk).collect(), BTreeSet::new());
+    // Honest work goes unpaid only if the audit's one sample was spent on another worker.
+    let was_sampled = lines(spoiled).any(|(_, l)| l.credit == Redone && touched.contains(&l.chunk));
     for (chunk, barrier) in places(spoiled) {
         // The lie was at barrier 1, so all later ones were asked twice. So were the liar's other chunks.
         match (barrier, &credits(spoiled, chunk, barrier)[..]) {
             (..=1, [Forfeited]) => drop(replayed.insert(chunk)),
-            (..=1, [Used]) | (2.., [Used, Redone]) | (_, [Used, Forfeited]) => {}
-            (2.., [Used, Unchecked]) if touched.contains(&chunk) => {}
+            (..=1, [Used]) | (2.., [Used, Redone | Forfeited]) => {}
+            (..=1, [Used, Forfeited]) if chunk != verdict.chunk => {}
+            (2.., [Used, Unchecked]) if touched.contains(&chunk) && was_sampled => {}
             other => panic!("chunk {chunk}: {other:?}"),
         }
     }

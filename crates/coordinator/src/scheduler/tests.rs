@@ -27,5 +27,6 @@ fn verified_work_is_forgotten_once_its_worker_has_long_been_gone() {
     assert_eq!(deleted_by_a_proof_at(RETENTION - SECOND), []);
     assert_eq!(deleted_by_a_proof_at(RETENTION + SECOND), only(never_returns));
     assert_eq!(deleted_by_a_proof_at(2 * RETENTION), only(leaves));
-    assert_eq!([stays, leaves].map(|worker| scheduler.fleet.is_proven(&worker)), [true, false]);
+    let proven = [stays, leaves, never_returns].map(|worker| scheduler.fleet.is_proven(&worker));
+    assert_eq!(proven, [true, false, false]);
 }

@@ -139,7 +139,7 @@ impl Trial {
         let (run, mut commits) = (job().run, 0);
         let (mut opening, mut barriers) = (Default::default(), 0);
         let mut seats = BTreeMap::<u32, (ChunkRequest, Option<Address>)>::new();
-        let (mut filled, mut now) = (BTreeMap::new(), 0);
+        let (mut filled, mut now, mut met_silence) = (BTreeMap::new(), 0, false);
         let (mut moves, mut tasks) = (Commits::<Next>::default(), Vec::<Task>::new());
         while commits < self.lifetime {
             let mut commit = |writes: Vec<Write>| {
@@ -184,6 +184,7 @@ impl Trial {
                 filled.retain(|&of, first| of != chunk || !banned.contains(&first.worker()));
                 let replies = filled.get(&chunk).cloned().into_iter().chain([reply]).collect();
                 let (late, outlook) = (Vec::new(), Outlook::Complete);
+                met_silence |= says == Says::Nothing;
                 if says != Says::Nothing {
                     proving.gathered(Gathered { run, chunk, replies, late, outlook });
                 }
@@ -192,7 +193,7 @@ impl Trial {
             } else if let Some(task) = tasks.pop() {
                 let outcome = task.run(&self.shop).await;
                 proving.finished(task, outcome);
-            } else if !seats.is_empty() && now < 60 * SECOND {
+            } else if met_silence && !seats.is_empty() && now < 60 * SECOND {
                 now += SECOND;
                 proving.at(now).tick();
             } else {

@@ -118,8 +118,10 @@ async fn a_false_helper_with_a_sum_to_fit_is_convicted_and_repaired_in_one_pass(
     let shop = Workshop::new(blobs.clone(), blobs, Identity::from_seed([9; 32]));
     let record = RunRecord::new(&assignment, Stored::Inline(Default::default()), &assignment.plan);
     let journal = Journal { record, entries: Vec::new() };
+    let first = Blame { assignment, passed, journal, depth: Depth::Frugal };
+    assert!(matches!(first.run(&shop).await.unwrap(), Outcome::Repeat { .. }));
     let depth = Depth::Repeated { disputed: BTreeSet::new() };
-    let outcome = Blame { assignment, passed, journal, depth }.run(&shop).await.unwrap();
+    let outcome = Blame { depth, ..first }.run(&shop).await.unwrap();
     let Outcome::Blamed(blamed) = outcome else { panic!("it asked the fleet again") };
     let mut steps: Vec<_> = blamed.convictions.iter().map(|c| c.verdict.step()).collect();
     steps.sort();
