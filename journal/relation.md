@@ -33,7 +33,18 @@ wall's, and runs of one program differed by up to 30%.
 | `rollup` | 5,481 | 5,646 | 1.03 | 3,002 | 0.55 |
 | `bits` | 3,256 | 3,348 | 1.03 | 726 | 0.22 |
 
-The targets were 1.05 for one witness, and for eight 0.6, 0.6 and 0.3. **`random` misses both** on these figures. Its three pairs of runs gave 1.02, 0.88 and 1.09, so it needs a quiet machine to settle.
+The targets were 1.05 for one witness, and for eight 0.6, 0.6 and 0.3. `random` misses both on these figures, but its three pairs of runs gave 1.02, 0.88 and 1.09.
+
+So it was measured again at a load of about 12, through the service: one worker, chunks of 2^16 rows, 2^18 gates (2^19 in all for eight
+witnesses), ee7d85b and b28f2c6 alternately. These are all the runs, in µs of worker CPU a gate, and the ratios of the medians.
+
+| circuit | b28f2c6 | one witness | ratio | eight witnesses | ratio |
+|---|---|---|---:|---|---:|
+| `random` | 6.05, 5.85, 6.24 | 6.46, 6.12, 6.59 | 1.07 | 2.92, 2.73, 3.05 | 0.48 |
+| `rollup` | 5.51, 5.30, 5.32 | 5.85, 5.49, 5.81 | 1.09 | 2.93, 2.83, 3.06 | 0.55 |
+| `bits` | 3.36, 3.33, 3.29 | 3.50, 3.50, 3.36 | 1.05 | 0.77, 0.72, 0.72 | 0.22 |
+
+Eight witnesses meet their targets. **One witness misses 1.05** on `random` and `rollup`.
 
 One witness pays for generality in two places. Deriving values is interpreted scalar code: 78 ns a gate against 44 for `bits`, and 253 against
 97 for `random`, whose rows used to be run a vector at a time. The sum-check has one product more at each point, because `qm·(a·b)` mixes over
