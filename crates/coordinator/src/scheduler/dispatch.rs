@@ -21,7 +21,7 @@ use crate::{
 enum Move {
     Stay,
     Ask(Offer),
-    /// Nobody else can take the seat.
+    /// Nobody else is worth asking for the seat.
     Waive,
 }
 
@@ -120,7 +120,7 @@ impl Scheduler {
         }
         let cost = self.costs.of(run.kind(run.opening.barrier));
         let is_abandoned = lateness > cost.usual.max(MISS);
-        // If nobody else can take the seat, the chunk makes do with the replies that it has.
+        // If nobody else is worth asking, the chunk makes do with the replies that it has.
         let nobody =
             if is_abandoned && slot.replies().next().is_some() { Move::Waive } else { Move::Stay };
         match seat.role {
@@ -138,14 +138,10 @@ impl Scheduler {
         let pools = [Pool::Proven, Pool::Fresh, Pool::LastResort];
         let pools = &pools[usize::from(!is_rescue)..2 + usize::from(is_abandoned)];
         let offers = pools.iter().filter_map(|&pool| self.best_offer(candidates, at, pool));
-        let mut offers = offers.peekable();
-        if offers.peek().is_none() {
-            return nobody;
-        }
-        // An offer that is not worth taking must not shut the later pools for good.
+        // An offer that is not worth taking must not keep an abandoned seat from its other ways out.
         let looked_at = if is_abandoned { pools.len() } else { 1 };
         let gains = |offer: &Offer| offer.eta + offer.price + MARGIN < eta;
-        offers.take(looked_at).find(gains).map_or(Move::Stay, Move::Ask)
+        offers.take(looked_at).find(gains).map_or(nobody, Move::Ask)
     }
 
     /// However many workers would sit on a seat in turn, it gets past them in a few rounds.

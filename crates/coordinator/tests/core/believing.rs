@@ -11,7 +11,7 @@ use shardproof_coordinator::{
     proving::chunk_keys,
     scheduler::{Event, Scheduler, SessionId},
     time::{MILLISECOND, SECOND},
-    work::{BarrierCost, ChunkRequest, Opening, Workload},
+    work::{BarrierCost, ChunkRequest, Gathered, Opening, Outlook, Workload},
 };
 use shardproof_protocol::{
     Address, Dropped, Hello, Id, Identity, JobName, Order, Reply, Report, Request, api::WorkerState,
@@ -146,39 +146,44 @@ fn only_a_new_leader_heeds_a_claim_to_hold_a_chunk() {
     assert_eq!(plan(scheduler.at(SECOND)).get(&worker(31)), None);
 }
 
-/// The only worker that ever answers hands each request back once. The others only send heartbeats.
-#[test]
-fn silent_workers_cannot_keep_a_seat_from_one_that_handed_it_back() {
-    let honest = Identity::from_seed([1; 32]);
-    for silent in 1..=8 {
-        let mut scheduler = asking(0, Opening::default());
-        let own = scheduler.join(honest.address(), Hello::default(), |_| true).unwrap();
-        let others = (0..silent).map(|number| join(&mut scheduler, number, false));
-        let sessions: Vec<_> = others.chain([own]).collect();
-        let (mut handed_back, mut answered) = (BTreeSet::new(), BTreeSet::new());
-        for now in (0..3000).map(|tenths| tenths * 100 * MILLISECOND) {
-            scheduler.at(now);
-            sessions.iter().for_each(|&session| scheduler.report(session, Report::Pong));
-            scheduler.tick();
-            scheduler.plan();
-            while let Some(event) = scheduler.next_event() {
-                match event {
-                    Event::Order(to, Order::Assign { request, .. }) if to == own => {
-                        let request = request.digest();
-                        let report = match handed_back.insert(request) {
-                            true => Report::Dropped { request, why: Dropped::InputUnavailable },
-                            false => Report::Reply(
-                                Reply::sign(&honest, request, "any".into()),
-                                Default::default(),
-                            ),
-                        };
-                        scheduler.report(own, report);
-                    }
-                    Event::Gathered(gathered) => _ = answered.insert(gathered.chunk),
-                    _ => {}
+/// How many chunks are complete after five minutes beside workers who only send heartbeats. The one
+/// honest worker hands each request back once.
+fn complete_beside(silent: u8, opening: Opening) -> usize {
+    let (mut scheduler, honest) = (asking(0, opening), Identity::from_seed([1; 32]));
+    let own = scheduler.join(honest.address(), Hello::default(), |_| true).unwrap();
+    let others = (0..silent).map(|number| join(&mut scheduler, number, false));
+    let sessions: Vec<_> = others.chain([own]).collect();
+    let (mut handed_back, mut complete) = (BTreeSet::new(), BTreeSet::new());
+    for now in (0..3000).map(|tenths| tenths * 100 * MILLISECOND) {
+        scheduler.at(now);
+        sessions.iter().for_each(|&session| scheduler.report(session, Report::Pong));
+        scheduler.tick();
+        scheduler.plan();
+        while let Some(event) = scheduler.next_event() {
+            match event {
+                Event::Order(to, Order::Assign { request, .. }) if to == own => {
+                    let request = request.digest();
+                    let reply = Reply::sign(&honest, request, "any".into());
+                    let report = match handed_back.insert(request) {
+                        true => Report::Dropped { request, why: Dropped::InputUnavailable },
+                        false => Report::Reply(reply, Default::default()),
+                    };
+                    scheduler.report(own, report);
                 }
+                Event::Gathered(Gathered { chunk, outlook: Outlook::Complete, .. }) => {
+                    complete.insert(chunk);
+                }
+                _ => {}
             }
         }
-        assert_eq!(answered.len(), CHUNKS as usize, "beside {silent} silent workers");
+    }
+    complete.len()
+}
+
+#[test]
+fn silent_workers_cannot_hold_a_seat_for_ever() {
+    for (silent, replicas) in (1..=8).flat_map(|silent| [(silent, 0), (silent, 2)]) {
+        let complete = complete_beside(silent, Opening { replicas, ..Opening::default() });
+        assert_eq!(complete, CHUNKS as usize, "{silent} silent workers, {replicas} replicas");
     }
 }
