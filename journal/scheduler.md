@@ -66,6 +66,10 @@ cost a tenth. We have no run on a noisy real fleet that shows the collapse does 
 Five holes, each shown with a worker of its own, of up to 15 times a clean job: see [the reviews](../docs/reviews.md). All were places where the argument said "a request goes to the earliest
 promise" or "a third of the fleet", and the code had a way round: an unasked reply, a lie that cost no attempt, a drawn seat, a vote among few, and a new key that claims a chunk.
 
+The last check of the promises found two hangs, in the full simulator (seeds 731130533 and 733184914). In both, a silent worker held a seat, and a second silent worker's offer was
+never worth taking. That offer's being there shut the other ways out: asking again a worker that had handed the seat back (5efc9fd), and going on with the replies at hand (8858a62).
+We had assumed that any offer meant progress.
+
 ## What the search found
 
 On 24 and 64 workers, 1.9 and 2.9 times a clean job. On 256 it found **4.6 times**, over the limit: claim a link of 1 MB/s, and fall silent. We had argued that a slow link only loses
