@@ -33,7 +33,7 @@ so killed workers are charged in full.
 
 ## A crash at every write
 
-`crates/cli/tests/crash_points.rs` runs the real coordinator on stores that send it SIGKILL at the nth
+`crates/service/cli/tests/crash_points.rs` runs the real coordinator on stores that send it SIGKILL at the nth
 moment, counting one before and one after each write, for every n that a job has. Hedging is off,
 because it repeats work on purpose. The workers' own logs are the record.
 

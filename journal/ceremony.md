@@ -43,7 +43,7 @@ Proofs of knowledge are Schnorr's, on the *previous* point as the base. The pair
 
 ## Attacks that shaped it
 
-Each is a test in `crates/ceremony/src/tests.rs`, where the forger makes all checksums right.
+Each is a test in `crates/snark/ceremony/src/tests.rs`, where the forger makes all checksums right.
 
 - **A factor of zero** has a perfectly good proof of knowledge, and erases everyone before it.
 - **A table multiplied by a constant** passes every pairing check. Only `M[0] = G` catches it.

@@ -82,7 +82,7 @@ A full disk is the same kind of handicap. Refusing to lead with one would turn t
 need no disk. So such a coordinator still stands, and each time that it makes way it doubles its patience: about eight times in an hour at most.
 Room that spools take is not counted as lacking, or a tenant could force an election by filling the disk.
 
-None of this was tried on separate machines. The tests are in `crates/cli/tests/api/{cut_off,storage}.rs`.
+None of this was tried on separate machines. The tests are in `crates/service/cli/tests/api/{cut_off,storage}.rs`.
 
 ## A record that cannot be read
 

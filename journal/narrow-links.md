@@ -14,7 +14,7 @@ each) through one proxy that is limited to 100 Mbit/s. Seconds until each is ack
 | now, straight after `register` | **2.21** | 3.12 | 4.05 | 5.12 |
 | now, as plain files of 8 MB | **0.78** | 1.43 | 2.09 | 2.73 |
 
-The test is `narrow_link` in `crates/cli/tests/api`. It now runs at 60 Mbit/s, to leave slack for slow machines.
+The test is `narrow_link` in `crates/service/cli/tests/api`. It now runs at 60 Mbit/s, to leave slack for slow machines.
 
 ## Who keeps the order
 

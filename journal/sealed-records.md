@@ -2,7 +2,7 @@
 
 ## The problem
 
-The tests in `crates/cli/tests/api/{mending,wrong_stores}.rs` were first run before any of this existed, on real processes:
+The tests in `crates/service/cli/tests/api/{mending,wrong_stores}.rs` were first run before any of this existed, on real processes:
 
 | what was done | what happened |
 |---|---|

@@ -21,7 +21,7 @@ strikes. A job whose record makes that panic would again have ended every term. 
 
 ## It did not get shorter
 
-Lines of `crates/coordinator/src` without tests: 10,292 in b28f2c6, 11,340 with checked storage (64e7d17), and **12,000** after this
+Lines of `crates/service/coordinator/src` without tests: 10,292 in b28f2c6, 11,340 with checked storage (64e7d17), and **12,000** after this
 (771aeb2). The aim was no more than before. We had guessed that removing shared lookups would pay for the interfaces, and it paid for little.
 About 400 lines are the events, their routing and the values in them. About 120 keep stored records apart from API values. The rest
 is the heads of 13 more files. Sharing one state among the three would win most of it back, and was the problem.

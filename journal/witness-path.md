@@ -9,7 +9,7 @@ the last durable slice could easily be most of the job. Papers leave this part u
 ## The three ways
 
 All three are kept, because a tenant with only curl must be served. They share one slicer
-(`crates/slicing`), so they store the same slices and find the same flaw.
+(`crates/service/slicing`), so they store the same slices and find the same flaw.
 
 - **coordinator:** the file is sent as it is. The leader spools it to disk, and slices and stores each
   chunk once the file has reached the chunk's last variable.

@@ -1,4 +1,4 @@
-// An operator's visit. crates/cli/tests/operator/dashboard.rs runs it, and does what it prints.
+// An operator's visit. crates/service/cli/tests/operator/dashboard.rs runs it, and does what it prints.
 
 import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";

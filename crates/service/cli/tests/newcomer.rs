@@ -1,0 +1,81 @@
+//! Does what the documents tell a newcomer to do, and makes a newcomer's mistakes.
+
+use std::fs;
+use std::os::unix::fs::symlink;
+use std::path::Path;
+use std::process::{Command, Stdio};
+
+use shardproof_lab::process::free_port;
+
+/// The `sh` blocks of a page, with free ports in place of these.
+fn commands(page: &str, ports: &[&str]) -> String {
+    let blocks = page.split("```sh\n").skip(1).map(|rest| rest.split("```").next().unwrap());
+    let variable = |text: String, port: &&str| text.replace(port, &format!("$PORT_{port}"));
+    let values = ports.iter().map(|port| format!("PORT_{port}={}\n", free_port().unwrap()));
+    values.collect::<String>() + &ports.iter().fold(blocks.collect(), variable)
+}
+
+/// Runs a script in a stand-in for the repository's top, and returns what it printed.
+fn run(commands: &str) -> String {
+    let repository = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../..");
+    let top = tempfile::tempdir().unwrap();
+    for name in ["examples", "node_modules"] {
+        symlink(repository.join(name), top.path().join(name)).unwrap();
+    }
+    fs::create_dir_all(top.path().join("target/release")).unwrap();
+    symlink(env!("CARGO_BIN_EXE_shardproof"), top.path().join("target/release/shardproof"))
+        .unwrap();
+
+    let script = format!("trap 'jobs -p | xargs -r kill' EXIT\n{commands}");
+    // The waiting loops would otherwise wait for ever on a program that failed to start.
+    let output = Command::new("timeout")
+        .args(["300", "bash", "-euxc", &script])
+        .current_dir(&top)
+        .env("SHARDPROOF_CACHE", top.path().join("cache"))
+        .stdin(Stdio::null())
+        .output()
+        .unwrap();
+
+    let [stdout, stderr] = [&output.stdout, &output.stderr].map(|out| String::from_utf8_lossy(out));
+    assert!(output.status.success(), "{stdout}\n{stderr}");
+    stdout.into()
+}
+
+#[test]
+fn the_tutorial_ends_with_its_proofs_on_the_chain() {
+    let stdout = run(&commands(include_str!("../../../../docs/tutorial.md"), &["8545"]));
+    let accepted = stdout.lines().filter_map(|line| line.split_once(" accepted for "));
+    let batches: Vec<_> = accepted.map(|(batch, _)| batch).collect();
+    assert_eq!(batches, ["batch 0", "batch 1", "batch 2"], "{stdout}");
+}
+
+const FIRST_DAY: &str = r#"
+says() { # runs a command until it has said the text
+  "${@:2}" > said 2>&1 & until grep -qF -e "$1" said; do sleep 0.1; done
+  kill $! || true; wait $! || true; rm said
+}
+export SHARDPROOF_URL=https://localhost:$PORT_7400
+export SHARDPROOF_TOKEN=$(sed -n 's/^tollgate = \["\(.*\)"\]/\1/p' config/tenants.toml)
+export SHARDPROOF_CA=config/ca.pem
+shardproof generate --kind rollup --gates 2^12 --seed 1 --batches 2 --out .
+CIRCUIT=$(shardproof register --circuit circuit)
+says "64 hexadecimal digits" shardproof submit --circuit circuit --batch 0 --witness 0.wtns
+says "waiting for batch 0" shardproof submit --circuit $CIRCUIT --batch 1 --witness 1.wtns --wait
+shardproof submit --circuit $CIRCUIT --batch 0 --witness 0.wtns --wait
+
+shardproof up --dir other --workers 1 --gates 2^4 > other.txt &
+until [ -s other.txt ]; do sleep 0.1; done
+says "already" shardproof up --dir other
+says "ticket" shardproof worker --coordinators https://localhost:$PORT_7401
+says "check that --ca" shardproof worker --coordinators https://localhost:$PORT_7401 --ca other/config/ca.pem
+says "the gateway's port" shardproof worker --coordinators "$(sed -n 's/.*URL=http\([^ ]*\).*/https\1/p' other.txt)"
+"#;
+
+#[test]
+fn a_service_started_by_hand_proves_and_mistakes_are_explained() {
+    let page = include_str!("../../../../docs/operations.md");
+    let section = page.split("\n## ").find(|section| section.starts_with("A coordinator")).unwrap();
+    let start = commands(section, &["7400", "7401"]);
+    let stdout = run(&format!("PATH=$PWD/target/release:$PATH\n{start}{FIRST_DAY}"));
+    assert!(stdout.contains("batch 0: published"), "{stdout}");
+}

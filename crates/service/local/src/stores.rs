@@ -1,0 +1,271 @@
+//! A real three-member etcd and three-node Garage on this machine, with handles to break them.
+//!
+//! Members run under the scripts in `deploy/`, so what is tested here is what an operator runs.
+
+use std::net::UdpSocket;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+use std::{fs, io};
+
+use anyhow::{Result, ensure};
+use shardproof_store::{Secret, StoreConfig};
+use tokio::net::TcpStream;
+use tokio::time::{Instant, sleep};
+
+use crate::process::{Launch, Process, free_port};
+
+const ETCD_MEMBER: &str = include_str!("../../../../deploy/etcd-member");
+const GARAGE_NODE: &str = include_str!("../../../../deploy/garage-node");
+const MEMBERS: usize = 3;
+const START_WITHIN: Duration = Duration::from_secs(120);
+
+/// Dropping it kills every member.
+pub struct Stores {
+    pub etcd: Vec<Member>,
+    pub garage: Vec<Member>,
+    config: StoreConfig,
+}
+
+/// PEM files for etcd. The certificate must serve 127.0.0.1, and be good for clients too.
+pub struct EtcdTls {
+    pub ca: PathBuf,
+    pub cert: PathBuf,
+    pub key: PathBuf,
+}
+
+impl Stores {
+    /// Founds both clusters in `dir`, or resumes those that it holds, and waits until they serve.
+    pub async fn start(dir: &Path) -> Result<Self> {
+        Self::start_with(dir, None).await
+    }
+
+    pub async fn start_with(dir: &Path, tls: Option<EtcdTls>) -> Result<Self> {
+        fs::create_dir_all(dir)?;
+        let dir = &dir.canonicalize()?;
+        let scheme = if tls.is_some() { "https" } else { "http" };
+        let secret = |name| remembered(dir, name, || Ok(hex::encode(rand::random::<[u8; 32]>())));
+        let mut config = StoreConfig {
+            s3_access_key: Some("shardproof".into()),
+            s3_secret_key: Some(Secret(secret("s3.secret")?)),
+            ..StoreConfig::embedded(dir)
+        };
+        if let Some(EtcdTls { ca, cert, key }) = tls {
+            (config.etcd_ca, config.etcd_cert, config.etcd_key) = (Some(ca), Some(cert), Some(key));
+        }
+        let mut env = environment(&config);
+        env.push(("GARAGE_RPC_SECRET", secret("rpc.secret")?));
+
+        let etcd = cluster(dir, "etcd", ETCD_MEMBER, &env)?;
+        let garage = cluster(dir, "garage", GARAGE_NODE, &env)?;
+        config.etcd = etcd.iter().map(|m| format!("{scheme}://{}", m.address())).collect();
+        config.s3 = garage.iter().map(|m| format!("http://{}", m.address())).collect();
+        let stores = Self { etcd, garage, config };
+        stores.ready().await?;
+        Ok(stores)
+    }
+
+    /// How a coordinator finds these stores. Give each its own `dir`.
+    pub fn config(&self) -> StoreConfig {
+        self.config.clone()
+    }
+
+    /// The same, as environment variables for a coordinator process.
+    pub fn environment(&self) -> Vec<(&'static str, String)> {
+        environment(&self.config)
+    }
+
+    /// Settings that reach only the etcd member and the Garage node of one index.
+    pub fn config_through(&self, index: usize) -> StoreConfig {
+        let only = |urls: &[String]| vec![urls[index].clone()];
+        StoreConfig { etcd: only(&self.config.etcd), s3: only(&self.config.s3), ..self.config() }
+    }
+
+    /// Waits until every member serves, which one that is catching up does not.
+    pub async fn ready(&self) -> Result<()> {
+        let deadline = Instant::now() + START_WITHIN;
+        for index in 0..MEMBERS {
+            let (metadata, blobs) = self.config_through(index).open().await?;
+            self.etcd[index].until(deadline, || metadata.leader()).await?;
+            self.garage[index].until(deadline, || blobs.folders("")).await?;
+        }
+        Ok(())
+    }
+}
+
+fn environment(config: &StoreConfig) -> Vec<(&'static str, String)> {
+    let list = |urls: &[String]| (!urls.is_empty()).then(|| urls.join(","));
+    let file = |path: &Option<PathBuf>| path.as_ref().map(|path| path.display().to_string());
+    let variables = [
+        ("SHARDPROOF_ETCD", list(&config.etcd)),
+        ("SHARDPROOF_ETCD_CA", file(&config.etcd_ca)),
+        ("SHARDPROOF_ETCD_CERT", file(&config.etcd_cert)),
+        ("SHARDPROOF_ETCD_KEY", file(&config.etcd_key)),
+        ("SHARDPROOF_S3", list(&config.s3)),
+        ("SHARDPROOF_S3_ACCESS_KEY", config.s3_access_key.clone()),
+        ("SHARDPROOF_S3_SECRET_KEY", config.s3_secret_key.clone().map(|secret| secret.0)),
+    ];
+    variables.into_iter().filter_map(|(name, value)| Some((name, value?))).collect()
+}
+
+/// Addresses and secrets are part of a cluster's identity, so a second start needs the same.
+fn remembered(dir: &Path, name: &str, make: impl FnOnce() -> Result<String>) -> Result<String> {
+    let file = dir.join(name);
+    if !file.exists() {
+        fs::write(&file, make()?)?;
+    }
+    Ok(fs::read_to_string(file)?)
+}
+
+fn cluster(
+    dir: &Path,
+    name: &str,
+    script: &'static str,
+    env: &[(&'static str, String)],
+) -> Result<Vec<Member>> {
+    let (mut verb, mut claims) = ("start", Vec::new());
+    let addresses = remembered(dir, &format!("{name}.addresses"), || {
+        verb = "found";
+        claims = (0..MEMBERS).map(|_| claim_ports()).collect::<Result<_>>()?;
+        let addresses = claims.iter().map(|[first, _]| Ok(first.local_addr()?.to_string()));
+        Ok(addresses.collect::<Result<Vec<_>>>()?.join(","))
+    })?;
+    let member = |index| {
+        let disk = dir.join(format!("{name}{index}"));
+        let (addresses, env) = (addresses.clone(), env.to_vec());
+        let seat = Seat { script, disk, index, addresses, env, _claim: claims.pop() };
+        Ok(Member { process: Mutex::new(seat.launch(verb, None, None)?), seat })
+    };
+    (0..MEMBERS).map(member).collect()
+}
+
+/// Two free ports in a row. Holding them for UDP keeps other labs' stores from taking them while
+/// a member is down.
+fn claim_ports() -> Result<[UdpSocket; 2]> {
+    loop {
+        let (first, second) = (free_port()?, free_port()?);
+        let claim = |port| UdpSocket::bind(("127.0.0.1", port));
+        if second == first + 1
+            && let (Ok(first), Ok(second)) = (claim(first), claim(second))
+        {
+            return Ok([first, second]);
+        }
+    }
+}
+
+/// One etcd member or Garage node. Starting one returns at once; see [`Stores::ready`].
+pub struct Member {
+    seat: Seat,
+    process: Mutex<Arc<Process>>,
+}
+
+struct Seat {
+    script: &'static str,
+    disk: PathBuf,
+    index: usize,
+    addresses: String,
+    env: Vec<(&'static str, String)>,
+    _claim: Option<[UdpSocket; 2]>,
+}
+
+impl Seat {
+    fn launch(
+        &self,
+        verb: &str,
+        snapshot: Option<&Path>,
+        preload: Option<&Path>,
+    ) -> Result<Arc<Process>> {
+        let launch = Launch::new("bash", self.disk.with_extension("log"))
+            .args(["-c", self.script, "deploy", verb])
+            .args([&self.disk])
+            .args([&self.index.to_string(), &self.addresses])
+            .args(snapshot);
+        let launch = self.env.iter().fold(launch, |launch, (name, value)| launch.env(name, value));
+        let launch = preload
+            .iter()
+            .fold(launch, |launch, library| launch.env("LD_PRELOAD", library.to_string_lossy()));
+        Ok(Arc::new(launch.start()?))
+    }
+}
+
+impl Member {
+    /// Where clients connect, as `HOST:PORT`.
+    pub fn address(&self) -> &str {
+        self.seat.addresses.split(',').nth(self.seat.index).unwrap_or_default()
+    }
+
+    /// The folder that holds all its state.
+    pub fn disk(&self) -> &Path {
+        &self.seat.disk
+    }
+
+    pub fn kill(&self) {
+        self.process().kill();
+    }
+
+    pub fn freeze(&self) {
+        self.process().freeze();
+    }
+
+    pub fn thaw(&self) {
+        self.process().thaw();
+    }
+
+    /// Kills it and destroys its disk. A restart then replaces it.
+    pub fn wipe(&self) -> Result<()> {
+        self.kill();
+        match fs::remove_dir_all(self.disk()) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+            removed => Ok(removed?),
+        }
+    }
+
+    /// Kills it if it runs, and starts it on the disk that it has.
+    pub fn restart(&self) -> Result<()> {
+        self.relaunch("start", None, None)
+    }
+
+    /// Like `restart`, for a disk that is known to be old.
+    pub fn rejoin(&self) -> Result<()> {
+        self.relaunch("rejoin", None, None)
+    }
+
+    /// Like `restart`, vouching for the disk, and perhaps with a library preloaded.
+    pub fn resume(&self, preload: Option<&Path>) -> Result<()> {
+        self.relaunch("resume", None, preload)
+    }
+
+    /// Starts a wiped etcd member from a snapshot. All three must be restored together.
+    pub fn restore(&self, snapshot: &Path) -> Result<()> {
+        self.relaunch("restore", Some(snapshot), None)
+    }
+
+    /// For its log, and what it has cost since it was last started.
+    pub fn process(&self) -> Arc<Process> {
+        self.process.lock().expect("no holder panics").clone()
+    }
+
+    fn relaunch(&self, verb: &str, snapshot: Option<&Path>, preload: Option<&Path>) -> Result<()> {
+        let mut process = self.process.lock().expect("no holder panics");
+        process.kill();
+        *process = self.seat.launch(verb, snapshot, preload)?;
+        Ok(())
+    }
+
+    async fn until<T, E, F>(&self, deadline: Instant, serves: impl Fn() -> F) -> Result<()>
+    where
+        F: Future<Output = Result<T, E>>,
+    {
+        while TcpStream::connect(self.address()).await.is_err() || serves().await.is_err() {
+            let process = self.process();
+            ensure!(
+                process.is_running() && Instant::now() < deadline,
+                "{} does not serve (scripts/install/ has etcd and garage); its log ends:\n{}",
+                self.disk().display(),
+                process.last_words()
+            );
+            sleep(Duration::from_millis(50)).await;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,78 @@
+//! The circuits of `circuits/`. Compiling one and making its witnesses is slow, so both are done
+//! once, at a small size. A large circuit is copies of that, each with a witness from the pool.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::sync::Arc;
+
+use anyhow::{Context, Result, ensure};
+use rand::SeedableRng;
+use rand::seq::IndexedRandom;
+use rand_chacha::ChaCha8Rng;
+use shardproof_circuit::{Circuit, Copies, Digest, Witness};
+
+use super::folder::witness_files;
+use super::{Options, Witnesses, Workload};
+
+pub(super) const NAMES: [&str; 5] = ["payments", "sha256", "curve", "bigint", "poseidon"];
+const SOURCES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../../circuits");
+
+struct Pool {
+    copies: Copies,
+    witnesses: Vec<Witness>,
+    seed: u64,
+}
+
+pub(super) fn prepare(
+    name: &str,
+    options: &Options,
+    seed: u64,
+    circuit: PathBuf,
+) -> Result<Workload> {
+    let kept = options.compiled.clone().unwrap_or_else(|| Path::new(SOURCES).join("compiled"));
+    let folder = compile(name, &kept)?;
+    let r1cs = fs::read(folder.join("circuit.r1cs"))?;
+    let fitting = options.circuit_gates() / Circuit::from_r1cs(&r1cs)?.gates();
+    let copies = Copies::new(&r1cs, fitting.max(1).try_into()?)?;
+    let witnesses = witness_files(&folder.join("witnesses"))?.into_iter().map(Witness::open);
+    let witnesses = witnesses.collect::<Result<_, _>>()?;
+
+    let whole = circuit.with_extension("r1cs");
+    copies.write_r1cs(&whole)?;
+    let converted = Circuit::open(&whole)?;
+    fs::remove_file(whole)?;
+    converted.write_to(&circuit)?;
+    Ok(Workload {
+        kind: name.into(),
+        circuit,
+        gates: converted.gates(),
+        constraints: Some(copies.constraints().into()),
+        witnesses: Arc::new(Pool { copies, witnesses, seed }),
+    })
+}
+
+/// The circuit's folder under `kept`, made unless it is there.
+fn compile(name: &str, kept: &Path) -> Result<PathBuf> {
+    let folder = kept.join(format!("{name}-O1"));
+    if !folder.exists() {
+        tracing::info!("compiling {name} into {}", folder.display());
+        let mut make = Command::new("node");
+        let made = make.arg(Path::new(SOURCES).join("make.mjs")).arg(name).arg(&folder).output();
+        let advice = "run scripts/install/npm, or bring compiled circuits and give --compiled";
+        let made = made.with_context(|| format!("cannot run node: {advice}"))?;
+        let complaint = String::from_utf8_lossy(&made.stderr);
+        // If another run made it meanwhile, that will do.
+        ensure!(folder.exists(), "cannot compile {name}: {advice}\n{}", complaint.trim());
+    }
+    Ok(folder)
+}
+
+impl Witnesses for Pool {
+    fn write(&self, number: u64, path: &Path) -> Result<Witness> {
+        let key = Digest::of([self.seed, number].map(u64::to_le_bytes).as_flattened());
+        let mut rng = ChaCha8Rng::from_seed(key.0);
+        let draw = || self.witnesses.choose(&mut rng).expect("a pool is not empty");
+        Ok(self.copies.write_witness(number, draw, path)?)
+    }
+}
