@@ -15,7 +15,7 @@ macro_rules! ordered_by_bytes {
     ($name:ty) => {
         impl Ord for $name {
             #[inline]
-            fn cmp(&self, other: &Self) -> std::cmp::Ordering {
+            fn cmp(&self, other: &Self) -> core::cmp::Ordering {
                 let head = |name: &Self| name.0.first_chunk().copied().map(u64::from_be_bytes);
                 head(self).cmp(&head(other)).then_with(|| self.0.cmp(&other.0))
             }
@@ -23,7 +23,7 @@ macro_rules! ordered_by_bytes {
 
         impl PartialOrd for $name {
             #[inline]
-            fn partial_cmp(&self, other: &Self) -> Option<std::cmp::Ordering> {
+            fn partial_cmp(&self, other: &Self) -> Option<core::cmp::Ordering> {
                 Some(self.cmp(other))
             }
         }

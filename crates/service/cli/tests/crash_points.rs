@@ -18,7 +18,7 @@ use shardproof_lab::process::Process;
 use shardproof_lab::rogue::{Event, Record};
 use shardproof_lab::tenant::{Proved, Tenant};
 use shardproof_protocol::api::{Credit, ErrorCode, Receipt, WorkerReceipt};
-use shardproof_protocol::{Identity, Tally};
+use shardproof_protocol::{Identity, KeyFile, Tally};
 use shardproof_prover::Scheme;
 use tempfile::TempDir;
 use tokio::time::timeout;

@@ -3,7 +3,8 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::identity::Domain;
+use shardproof_accountable::Domain;
+
 use crate::{Address, Identity, Signature};
 
 /// A secret that the two ends of one TLS connection share, and that no other connection has.

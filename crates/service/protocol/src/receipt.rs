@@ -4,7 +4,8 @@ use serde::{Deserialize, Serialize};
 use shardproof_circuit::Digest;
 
 use crate::api::Receipt;
-use crate::identity::Domain;
+use shardproof_accountable::Domain;
+
 use crate::{Address, Identity, Signature};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
@@ -45,6 +46,7 @@ fn canonical(receipt: &Receipt) -> Vec<u8> {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::KeyFile;
 
     #[test]
     fn a_receipt_survives_json_and_not_a_change() {

@@ -6,7 +6,7 @@ use shardproof_circuit::Digest;
 use shardproof_circuit::generate::Kind;
 use shardproof_protocol::wire::pb;
 use shardproof_protocol::{
-    Acquittal, Dropped, Evidence, Identity, Mistrial, Order, Reply, Report, Request,
+    Acquittal, Dropped, Evidence, Identity, KeyFile, Mistrial, Order, Reply, Report, Request,
 };
 use shardproof_prover::fixture::{Fixture, inputs};
 use shardproof_prover::{Answer, Place, Query, Refusal, Schedule, Scheme, replay};

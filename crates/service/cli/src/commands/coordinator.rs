@@ -9,7 +9,7 @@ use shardproof_coordinator::gateway::{self, GatewayConfig};
 use shardproof_coordinator::http;
 use shardproof_coordinator::{Node, Workshop};
 use shardproof_local::cluster::credentials::RECEIPT_KEY;
-use shardproof_protocol::{Identity, KeyError};
+use shardproof_protocol::{Identity, KeyError, KeyFile};
 use shardproof_store::{Blobs, Metadata, StoreConfig};
 use tokio::signal::unix::{SignalKind, signal};
 

@@ -2,7 +2,7 @@ use std::path::PathBuf;
 
 use anyhow::Result;
 use serde_json::json;
-use shardproof_protocol::Identity;
+use shardproof_protocol::{Identity, KeyFile};
 
 use crate::output::{Outcome, Output};
 

@@ -2,7 +2,7 @@ use std::path::PathBuf;
 use std::time::UNIX_EPOCH;
 
 use anyhow::Result;
-use shardproof_protocol::{Address, Identity, Ticket};
+use shardproof_protocol::{Address, Identity, KeyFile, Ticket};
 
 use crate::output::{Outcome, Output};
 

@@ -5,7 +5,7 @@ use std::{collections::BTreeSet, fs, process::Command};
 
 use serde_json::{Value, json};
 use shardproof_lab::cluster::credentials::RECEIPT_KEY;
-use shardproof_protocol::Identity;
+use shardproof_protocol::{Identity, KeyFile};
 
 use crate::rig::{Rig, get};
 

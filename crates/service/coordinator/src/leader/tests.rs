@@ -4,7 +4,7 @@ use std::future::pending;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
-use shardproof_protocol::Identity;
+use shardproof_protocol::{Identity, KeyFile};
 use shardproof_store::{Blobs, Term, Write};
 
 use super::*;

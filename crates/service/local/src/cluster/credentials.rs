@@ -8,8 +8,8 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result};
 use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, DnType, IsCa, KeyPair};
 use shardproof_client::ClientConfig;
-use shardproof_protocol::Identity;
 use shardproof_protocol::api::Tokens;
+use shardproof_protocol::{Identity, KeyFile};
 
 /// What workers and clients trust. It is the only file that a worker needs.
 pub const CA: &str = "ca.pem";

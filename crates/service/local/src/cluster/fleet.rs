@@ -6,7 +6,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 
 use anyhow::Result;
 use rayon::prelude::*;
-use shardproof_protocol::{Address, Identity};
+use shardproof_protocol::{Address, Identity, KeyFile};
 
 use crate::binaries::with_command;
 use crate::process::{Launch, Process, Usage};

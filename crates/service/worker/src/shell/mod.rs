@@ -12,7 +12,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use shardproof_protocol::{Identity, Order, Report, Request};
+use shardproof_protocol::{Identity, KeyFile, Order, Report, Request};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;

@@ -6,7 +6,7 @@ use futures::TryStreamExt;
 use shardproof_circuit::Digest;
 use shardproof_coordinator::gateway::GatewayConfig;
 use shardproof_protocol::wire::{MAX_LISTED, MAX_MESSAGE_BYTES, pb};
-use shardproof_protocol::{Hello, Identity, Order, Reply, Report, Ticket};
+use shardproof_protocol::{Hello, Identity, KeyFile, Order, Reply, Report, Ticket};
 use shardproof_worker::fixture::{Line, RUN, digests};
 use tokio::io::AsyncReadExt;
 use tokio::net::TcpStream;

@@ -3,9 +3,7 @@
 //! Whatever is signed starts with a tag for its purpose and the signer's address, so a signature
 //! that was made for one purpose means nothing for another.
 
-use std::io::{self, ErrorKind, Write};
-use std::path::{Path, PathBuf};
-use std::{fmt, fs};
+use core::fmt;
 
 use secp256k1::ecdsa::{RecoverableSignature, RecoveryId};
 use secp256k1::{Message, PublicKey, SecretKey};
@@ -18,10 +16,14 @@ const V_OFFSET: u8 = 27;
 
 /// What a signature is for.
 #[derive(Clone, Copy)]
-pub(crate) enum Domain {
+pub enum Domain {
+    /// A worker's answer.
     Reply,
+    /// A worker's opening of a session.
     Login,
+    /// A market's admission of a worker.
     Ticket,
+    /// A coordinator's account of a run.
     Receipt,
 }
 
@@ -39,18 +41,6 @@ impl Domain {
     }
 }
 
-#[derive(Debug, thiserror::Error)]
-pub enum KeyError {
-    #[error(
-        "there is no key at {0}; check the path, or make one with `shardproof identity --create`"
-    )]
-    Missing(PathBuf),
-    #[error("{0} is not a secp256k1 key in 64 hexadecimal digits")]
-    Malformed(PathBuf),
-    #[error("cannot use the key {0}")]
-    Unusable(PathBuf, #[source] io::Error),
-}
-
 /// The secret key of a worker, a coordinator or a market.
 #[derive(Clone)]
 pub struct Identity {
@@ -59,64 +49,31 @@ pub struct Identity {
 }
 
 impl Identity {
-    pub fn generate() -> Self {
-        Self::from_seed(rand::random())
-    }
-
     /// The same seed gives the same identity. Any 32 bytes will do.
     pub fn from_seed(seed: [u8; 32]) -> Self {
         let hashed = Keccak256::digest(seed).into();
         Self::from_secret(hashed).unwrap_or_else(|| Self::from_seed(hashed))
     }
 
-    fn from_secret(bytes: [u8; 32]) -> Option<Self> {
+    /// `None` unless the bytes are a secp256k1 secret key.
+    pub fn from_secret(bytes: [u8; 32]) -> Option<Self> {
         let secret = SecretKey::from_secret_bytes(bytes).ok()?;
         Some(Self { secret, address: address_of(&secret.public_key()) })
     }
 
-    /// Reads a private key written in hexadecimal, as Ethereum wallets export it.
-    pub fn load(path: impl AsRef<Path>) -> Result<Self, KeyError> {
-        let path = path.as_ref();
-        let text = fs::read_to_string(path).map_err(|error| match error.kind() {
-            ErrorKind::NotFound => KeyError::Missing(path.into()),
-            _ => KeyError::Unusable(path.into(), error),
-        })?;
-        let bytes = hex::FromHex::from_hex(text.trim().trim_start_matches("0x"));
-        bytes.ok().and_then(Self::from_secret).ok_or_else(|| KeyError::Malformed(path.into()))
-    }
-
-    /// Like [`Self::load`], but first makes a key that only its owner can read if there is none.
-    /// Not for a key that others know already: a mistyped path would replace it unnoticed.
-    pub fn load_or_create(path: impl AsRef<Path>) -> Result<Self, KeyError> {
-        let path = path.as_ref();
-        create_if_missing(path).map_err(|error| KeyError::Unusable(path.into(), error))?;
-        Self::load(path)
-    }
-
+    /// The name by which the service and Ethereum know it.
     pub fn address(&self) -> Address {
         self.address
     }
 
-    pub(crate) fn sign(&self, domain: Domain, body: &[u8]) -> Signature {
+    /// Signs `body` for one purpose.
+    pub fn sign(&self, domain: Domain, body: &[u8]) -> Signature {
         let message = domain.message(self.address, body);
         let (id, compact) =
             RecoverableSignature::sign_ecdsa_recoverable(message, &self.secret).serialize_compact();
         let mut bytes = [V_OFFSET + id.to_u8(); 65];
         bytes[..64].copy_from_slice(&compact);
         Signature(bytes)
-    }
-}
-
-fn create_if_missing(path: &Path) -> io::Result<()> {
-    let path = std::path::absolute(path)?;
-    let (false, Some(folder)) = (path.try_exists()?, path.parent()) else { return Ok(()) };
-    fs::create_dir_all(folder)?;
-    let mut file = tempfile::NamedTempFile::new_in(folder)?;
-    writeln!(file, "{}", hex::encode(Identity::generate().secret.to_secret_bytes()))?;
-    file.as_file().sync_all()?;
-    match file.persist_noclobber(&path).map_err(io::Error::from) {
-        Err(error) if error.kind() != ErrorKind::AlreadyExists => Err(error),
-        _ => fs::File::open(folder)?.sync_all(),
     }
 }
 
@@ -127,7 +84,8 @@ impl fmt::Debug for Identity {
 }
 
 impl Signature {
-    pub(crate) fn is_by(&self, signer: Address, domain: Domain, body: &[u8]) -> bool {
+    /// Whether `signer` signed `body` for this purpose.
+    pub fn is_by(&self, signer: Address, domain: Domain, body: &[u8]) -> bool {
         self.recover(domain.message(signer, body)) == Some(signer)
     }
 
@@ -147,31 +105,12 @@ impl Signature {
 
 fn address_of(key: &PublicKey) -> Address {
     let hash = Keccak256::digest(&key.serialize_uncompressed()[1..]);
-    Address(std::array::from_fn(|i| hash[12 + i]))
+    Address(core::array::from_fn(|i| hash[12 + i]))
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    #[test]
-    fn addresses_are_ethereums() {
-        let folder = tempfile::tempdir().unwrap();
-        let path = folder.path().join("identity");
-        fs::write(&path, format!("0x{:064x}\n", 1)).unwrap();
-        let address = Identity::load_or_create(&path).unwrap().address();
-        assert_eq!(address.to_string(), "0x7e5f4552091a69125d5dfcb7b8c2659029395bdf");
-    }
-
-    #[test]
-    fn a_key_is_made_once_and_a_damaged_one_is_not_replaced() {
-        let folder = tempfile::tempdir().unwrap();
-        let path = folder.path().join("new/identity");
-        let first = Identity::load_or_create(&path).unwrap();
-        assert_eq!(Identity::load_or_create(&path).unwrap().address(), first.address());
-        fs::write(&path, "0123").unwrap();
-        assert!(Identity::load_or_create(&path).is_err());
-    }
 
     #[test]
     fn a_signature_serves_one_purpose_and_every_byte_of_it_counts() {

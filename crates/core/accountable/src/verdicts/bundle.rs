@@ -1,14 +1,15 @@
 //! A bundle of evidence as bytes, with its keys apart. An archive needs no more than that, so it
 //! can hold bundles of every version, even those that this judge refuses.
 
+use alloc::vec::Vec;
 use bytes::Bytes;
 use shardproof_circuit::Digest;
 use shardproof_verifier::DecodeError;
 use shardproof_verifier::encoding::Reader;
 
+use super::evidence::TAG;
 use crate::Request;
-use crate::evidence::TAG;
-use crate::fields::{read_field, write_field};
+use crate::messages::fields::{read_field, write_field};
 
 const TAG_1: [u8; 22] = *b"shardproof/1/evidence\0";
 

@@ -1,6 +1,7 @@
 //! Byte strings of any length inside a canonical encoding: each follows its length, which is
 //! eight bytes, big-endian.
 
+use alloc::vec::Vec;
 use shardproof_verifier::DecodeError;
 use shardproof_verifier::encoding::Reader;
 

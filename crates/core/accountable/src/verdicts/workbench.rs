@@ -1,7 +1,8 @@
 //! The one way from a request to its answer. Workers and the judge both take it, so they agree
 //! even on which refusal comes first when several inputs are bad.
 
-use std::sync::Arc;
+use alloc::sync::Arc;
+use alloc::vec::Vec;
 
 use bytes::Bytes;
 use shardproof_circuit::Digest;

@@ -1,12 +1,12 @@
 //! A worker's signed answer to one request.
 
-use std::sync::Arc;
+use alloc::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use shardproof_circuit::Digest;
 
-use crate::identity::Domain;
+use crate::Domain;
 use crate::{Address, Identity, Signature};
 
 /// A reply whose signature was checked. The answer is any bytes that the worker chose to sign.

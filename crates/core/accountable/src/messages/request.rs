@@ -1,5 +1,6 @@
 //! A request holds everything that its answer depends on, so its digest stands for the question.
 
+use alloc::{borrow::ToOwned, string::String, vec::Vec};
 use serde::{Deserialize, Serialize};
 use shardproof_circuit::Digest;
 use shardproof_prover::{Input, Inputs, Place, Query, Scheme};
@@ -7,7 +8,7 @@ use shardproof_verifier::DecodeError;
 use shardproof_verifier::encoding::Reader;
 
 use crate::Id;
-use crate::fields::{read_field, write_field};
+use crate::messages::fields::{read_field, write_field};
 
 /// Names the version of the chunk function too. A judge of another version must not replay it.
 const TAG: [u8; 21] = *b"shardproof/3/request\0";

@@ -1,8 +1,9 @@
 //! The judge replays a request and compares. It trusts nobody: the request names its inputs by
 //! digest, the reply names the request, and only the worker can have signed the reply.
 
-use std::collections::BTreeMap;
-use std::fmt;
+use alloc::collections::BTreeMap;
+use alloc::vec::Vec;
+use core::fmt;
 
 use bytes::Bytes;
 use shardproof_circuit::Digest;

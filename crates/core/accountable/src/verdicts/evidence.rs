@@ -1,10 +1,11 @@
 //! A bundle with all that it takes to convict a worker, offline. `docs/evidence.md` has the format.
 
+use alloc::vec::Vec;
 use bytes::Bytes;
 use shardproof_verifier::DecodeError;
 use shardproof_verifier::encoding::Reader;
 
-use crate::fields::{read_field, write_field};
+use crate::messages::fields::{read_field, write_field};
 use crate::{Address, Judge, Mistrial, Reply, Request, Signature, Verdict};
 
 pub(crate) const TAG: [u8; 22] = *b"shardproof/2/evidence\0";

@@ -1,6 +1,7 @@
 //! Short names that are bytes on the wire and hexadecimal in text.
 
-use std::{fmt, str::FromStr};
+use alloc::string::String;
+use core::{fmt, str::FromStr};
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error};
 

@@ -1,0 +1,16 @@
+//! What is asked of a worker, what it signs in reply, and the keys with which it signs.
+
+pub(crate) mod fields;
+mod identity;
+mod names;
+mod reply;
+mod request;
+mod signature;
+
+pub use self::{
+    identity::{Domain, Identity},
+    names::{Address, Id},
+    reply::Reply,
+    request::{JobName, Request},
+    signature::Signature,
+};
