@@ -2,6 +2,9 @@
 
 use halo2_axiom::plonk;
 
+const UNCONSTRAINED: &str = "so a false statement would have a proof: import a halo2-base builder \
+    in its Keygen or Mock stage, or use `Imported::allowing_unconstrained` if this is meant";
+
 /// Nothing is ever left out silently: what cannot be carried over is one of these.
 #[derive(Debug, thiserror::Error)]
 #[allow(missing_docs, reason = "each message is the documentation")]
@@ -20,6 +23,10 @@ pub enum Error {
     UnequalConstants(String, String),
     #[error("{cell} is not equal to {tied_to}, which the circuit ties it to")]
     BrokenCopy { cell: String, tied_to: String },
+    #[error("the circuit assigns advice and enables no gate, {UNCONSTRAINED}")]
+    NoGate,
+    #[error("no constraint reaches public input {0}, {UNCONSTRAINED}")]
+    FreeInput(usize),
     #[error("the columns or the instances' lengths are not those of the circuit")]
     Shape,
     #[error("the circuit has 2^32 cells or more")]

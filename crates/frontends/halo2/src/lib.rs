@@ -24,7 +24,7 @@ use halo2_axiom::{
 use shardproof_circuit::{Circuit, Witness};
 use shardproof_relation::Fr;
 
-use crate::{polynomial::Source, synthesis::Synthesis, variables::Variables};
+use crate::{polynomial::Source, rows::Written, synthesis::Synthesis, variables::Variables};
 
 type Result<T> = std::result::Result<T, Error>;
 
@@ -42,15 +42,45 @@ impl Imported {
     ///
     /// `instance_lengths` says how many values each instance column takes. They become the public
     /// inputs, column after column.
+    ///
+    /// It refuses a circuit that assigns advice and enables no gate, or that has a public input
+    /// which no constraint reaches. A halo2-base builder in its `Prover` stage looks like that.
     pub fn new<C: plonk::Circuit<Halo2Fr>>(
         k: u32,
         circuit: &C,
         instance_lengths: &[usize],
     ) -> Result<Self> {
+        let (imported, laxity) = Self::import(k, circuit, instance_lengths)?;
+        laxity.map_or(Ok(imported), Err)
+    }
+
+    /// As [`Self::new`], for a circuit that is meant to have only lookups, or a public input that
+    /// merely labels its proof.
+    pub fn allowing_unconstrained<C: plonk::Circuit<Halo2Fr>>(
+        k: u32,
+        circuit: &C,
+        instance_lengths: &[usize],
+    ) -> Result<Self> {
+        Ok(Self::import(k, circuit, instance_lengths)?.0)
+    }
+
+    fn import<C: plonk::Circuit<Halo2Fr>>(
+        k: u32,
+        circuit: &C,
+        instance_lengths: &[usize],
+    ) -> Result<(Self, Option<Error>)> {
         let synthesis = Synthesis::of(k, circuit, instance_lengths)?;
         let variables = Variables::of(&synthesis)?;
-        let (circuit, sources) = rows::write(&synthesis, &variables)?;
-        Ok(Self { circuit, k, variables, sources })
+        let Written { circuit, sources, laxity } = rows::write(&synthesis, &variables)?;
+        Ok((Self { circuit, k, variables, sources }, laxity))
+    }
+
+    /// The address of the variable in an advice cell, to find a cell of a witness or of a
+    /// [`Failure`](shardproof_circuit::Failure). `None` if no constraint reads it. It is a search.
+    pub fn address(&self, advice_column: usize, row: usize) -> Option<u32> {
+        let name = self.variables.at(Source::Advice(advice_column), row)?;
+        let at = self.sources.iter().position(|&cell| self.variables.of_cell(cell) == name)?;
+        Some(at as u32 + 1)
     }
 
     /// What `shardproof keygen` and `register` take, once it is written to a file.

@@ -6,7 +6,7 @@ use shardproof_circuit::{Builder, Circuit, CustomGate, Requirement, Variable, Wi
 use shardproof_relation::Fr;
 
 use crate::{
-    Result, constraints,
+    Error, Result, constraints,
     gates::{Group, groups},
     polynomial::Source,
     synthesis::Synthesis,
@@ -20,8 +20,15 @@ struct Use<'a> {
     cells: Vec<Option<u32>>,
 }
 
-/// The circuit, and for each of its addresses from 1 on the number of a cell that has the value.
-pub fn write(synthesis: &Synthesis, variables: &Variables) -> Result<(Circuit, Vec<u32>)> {
+pub struct Written {
+    pub circuit: Circuit,
+    /// For each address from 1 on, the number of a cell that has the value.
+    pub sources: Vec<u32>,
+    /// Why the circuit seems to have lost its constraints, if it does.
+    pub laxity: Option<Error>,
+}
+
+pub fn write(synthesis: &Synthesis, variables: &Variables) -> Result<Written> {
     let (enabled, entries) = constraints::enabled(synthesis)?;
     let (mut builder, mut tables) = (Builder::new(), Vec::new());
     for entries in &entries {
@@ -37,6 +44,7 @@ pub fn write(synthesis: &Synthesis, variables: &Variables) -> Result<(Circuit, V
             uses.extend(cells.map(|cells| (strip, Use { group, row, cells })));
         }
     }
+    let laxity = laxity(synthesis, variables, &uses);
     let mut writer = Writer::new(builder, variables);
     for Use { group, row, cells } in in_order(uses, variables.bound()) {
         let fixed: Vec<_> = group.fixed.iter().map(|&query| synthesis.preset(query, row)).collect();
@@ -45,7 +53,20 @@ pub fn write(synthesis: &Synthesis, variables: &Variables) -> Result<(Circuit, V
         let cells: Vec<_> = cells.collect();
         writer.builder.enable(group.gate, &fixed, &cells);
     }
-    Ok((writer.builder.finish()?.0, writer.sources))
+    Ok(Written { circuit: writer.builder.finish()?.0, sources: writer.sources, laxity })
+}
+
+fn laxity(synthesis: &Synthesis, variables: &Variables, uses: &[(usize, Use)]) -> Option<Error> {
+    let has_advice = synthesis.assigned.iter().any(|column| column.contains(&true));
+    if has_advice && uses.iter().all(|(_, it)| it.group.only_looks_up()) {
+        return Some(Error::NoGate);
+    }
+    let mut is_read = vec![false; variables.bound()];
+    for &variable in uses.iter().flat_map(|(_, it)| it.cells.iter().flatten()) {
+        is_read[variable as usize] = true;
+    }
+    let is_free = |name: u32| !is_read[name as usize] && variables.constant(name).is_none();
+    variables.instances().position(|cell| is_free(variables.of_cell(cell))).map(Error::FreeInput)
 }
 
 /// For each group, a number that it shares with those whose advice columns overlap with its own.

@@ -17,7 +17,11 @@ fn sampled<C: Circuit<Fr>>(subject: &Subject<C>, cells: usize) -> BTreeSet<Verdi
     subject.verdicts(subject.cells.sample(&mut ChaCha8Rng::seed_from_u64(1), cells))
 }
 
-fn takes<C: Circuit<Fr>>(imported: &Imported, (circuit, instances): base::Assigned<C>) {
+fn takes<C: Circuit<Fr>>(subject: &Subject<C>, (circuit, instances): base::Assigned<C>) {
+    let lengths: Vec<_> = instances.iter().map(Vec::len).collect();
+    let strict = Imported::new(subject.k, &circuit, &lengths).unwrap();
+    let imported = &subject.imported;
+    assert_eq!(strict.circuit().digest(), imported.circuit().digest());
     let witness = imported.witness(&circuit, &instances).unwrap();
     assert_eq!(imported.circuit().first_failure(&witness).unwrap(), None);
 }
@@ -28,7 +32,7 @@ fn range_checks_with_every_cell_changed() {
     for (k, count) in [(8, 3), (7, 6)] {
         let subject = Subject::new(k, base::range_checks(k, 6, count, 0));
         assert_eq!(subject.verdicts(&subject.cells), [Satisfied, Copy, Gate, Lookup].into());
-        takes(&subject.imported, base::range_checks(k, 6, count, 7));
+        takes(&subject, base::range_checks(k, 6, count, 7));
     }
 }
 
@@ -36,7 +40,7 @@ fn range_checks_with_every_cell_changed() {
 fn poseidon() {
     let subject = Subject::new(11, base::poseidon(11, 2, 0));
     assert!(sampled(&subject, 60).is_superset(&[Copy, Gate].into()));
-    takes(&subject.imported, base::poseidon(11, 2, 7));
+    takes(&subject, base::poseidon(11, 2, 7));
 }
 
 #[test]
@@ -46,14 +50,14 @@ fn poseidon_in_a_row_is_wired_only_at_its_ends() {
     assert_eq!(circuit.relation().columns(), Columns { fixed: 1, wired: 2, local: 78 });
     assert_eq!(circuit.gates(), 3);
     assert!(sampled(&subject, 12).contains(&Gate));
-    takes(&subject.imported, wide::poseidon(3, 7));
+    takes(&subject, wide::poseidon(3, 7));
 }
 
 #[test]
 fn an_ecdsa_signature() {
     let subject = Subject::new(15, base::ecdsa(15, 14, 0));
     assert!(sampled(&subject, 4).is_superset(&[Copy, Gate].into()));
-    takes(&subject.imported, base::ecdsa(15, 14, 7));
+    takes(&subject, base::ecdsa(15, 14, 7));
 
     let circuit = subject.imported.circuit();
     let mut chunks = HashMap::<u32, BTreeSet<usize>>::new();

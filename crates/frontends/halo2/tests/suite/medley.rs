@@ -141,7 +141,7 @@ fn a_witness_that_the_importer_would_not_make_fails_too() {
 #[test]
 fn a_value_in_a_cell_that_the_imported_circuit_never_assigned_is_refused() {
     let (medley, instances) = assigned();
-    let imported = shardproof_halo2::Imported::new(5, &medley, &[3, 2]).unwrap();
+    let imported = shardproof_halo2::Imported::allowing_unconstrained(5, &medley, &[3, 2]).unwrap();
     let changes =
         [((Medley::configure(&mut ConstraintSystem::default()).advice[3].into(), 9), Fr::from(1))];
     let refusal = imported.witness(&crate::mutation::Mutated(&medley, &changes), &instances);

@@ -25,7 +25,7 @@ pub type Cell = (Column<Any>, usize);
 
 /// A circuit, its import, and what a mutation needs to know of its assignment.
 pub struct Subject<C> {
-    k: u32,
+    pub k: u32,
     assigned: Assigned<C>,
     pub imported: Imported,
     /// Every advice cell that the circuit assigns, and every instance value.
@@ -37,8 +37,12 @@ pub struct Subject<C> {
 impl<C: Circuit<Fr>> Subject<C> {
     pub fn new(k: u32, assigned: Assigned<C>) -> Self {
         let (circuit, instances) = &assigned;
-        let imported =
-            Imported::new(k, circuit, &Vec::from_iter(instances.iter().map(Vec::len))).unwrap();
+        let imported = Imported::allowing_unconstrained(
+            k,
+            circuit,
+            &Vec::from_iter(instances.iter().map(Vec::len)),
+        )
+        .unwrap();
         let mock = MockProver::run(k, circuit, instances.clone()).unwrap();
         let mut system = ConstraintSystem::default();
         C::configure_with_params(&mut system, circuit.params());

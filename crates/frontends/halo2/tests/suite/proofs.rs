@@ -13,8 +13,12 @@ use crate::{medley, prover};
 /// Two assignments in one proof, which is the same for two cuts and holds for no other instances.
 fn is_proved<C: Circuit<Fr>>(k: u32, log_chunk: u8, assigned: impl Fn(u64) -> base::Assigned<C>) {
     let (circuit, instances) = assigned(0);
-    let imported =
-        Imported::new(k, &circuit, &Vec::from_iter(instances.iter().map(Vec::len))).unwrap();
+    let imported = Imported::allowing_unconstrained(
+        k,
+        &circuit,
+        &Vec::from_iter(instances.iter().map(Vec::len)),
+    )
+    .unwrap();
     let witness = |(circuit, instances): base::Assigned<C>| imported.witness(&circuit, &instances);
     let mut witnesses = [1, 2].map(|seed| witness(assigned(seed)).unwrap());
     let keys = prover::keys(imported.circuit());

@@ -5,7 +5,9 @@ use halo2_axiom::halo2curves::bn256::Fr;
 use halo2_axiom::plonk::{
     Advice, Circuit, Column, ConstraintSystem, Error, Expression, FirstPhase, Fixed, SecondPhase,
 };
-use shardproof_halo2::Imported;
+use halo2_base::gates::circuit::{CircuitBuilderStage, builder::BaseCircuitBuilder};
+use halo2_base::gates::{GateInstructions, RangeInstructions};
+use shardproof_halo2::{Error as Refusal, Imported};
 
 type Columns = (Column<Advice>, Column<Fixed>);
 type Configure = fn(&mut ConstraintSystem<Fr>, Columns);
@@ -98,4 +100,48 @@ fn for_its_assignment() {
         Sketch(|_, _| (), |region, (_, f)| _ = region.assign_fixed(f, 15, Fr::one())),
         "too small",
     );
+}
+
+/// "I know two factors of this number, each of eight bits."
+fn factors(mut builder: BaseCircuitBuilder<Fr>, x: u64, y: u64) -> BaseCircuitBuilder<Fr> {
+    let (range, ctx) = (builder.range_chip(), builder.main(0));
+    let [x, y] = [x, y].map(|factor| ctx.load_witness(Fr::from(factor)));
+    [x, y].into_iter().for_each(|factor| range.range_check(ctx, factor, 8));
+    builder.assigned_instances[0] = vec![range.gate().mul(ctx, x, y)];
+    builder
+}
+
+/// With 2^7 rows the circuit has one column. With 2^5, its lookups are enabled on every row.
+#[test]
+fn for_the_stage_in_which_halo2_base_drops_its_constraints() {
+    for k in [7, 5] {
+        let blank = BaseCircuitBuilder::from_stage(CircuitBuilderStage::Keygen).use_k(k as usize);
+        let mut keygen = factors(blank.use_lookup_bits(2).use_instance_columns(1), 0, 0);
+        let params = keygen.calculate_params(Some(9));
+        let sound = Imported::new(k, &keygen, &[1]).unwrap();
+        let prover =
+            || factors(BaseCircuitBuilder::prover(params.clone(), keygen.break_points()), 11, 13);
+        assert!(matches!(Imported::new(k, &prover(), &[1]), Err(Refusal::NoGate)));
+
+        let proves = |imported: &Imported, product: u64| {
+            let witness = imported.witness(&prover(), &[vec![Fr::from(product)]]);
+            witness.is_ok_and(|it| imported.circuit().first_failure(&it).unwrap().is_none())
+        };
+        assert!(proves(&sound, 143) && !proves(&sound, 65537));
+        assert!(proves(&Imported::allowing_unconstrained(k, &prover(), &[1]).unwrap(), 65537));
+    }
+}
+
+#[test]
+fn for_a_public_input_that_no_constraint_reaches() {
+    let sketch = Sketch(
+        |system, (a, f)| {
+            let instance = system.instance_column();
+            system.create_gate("first", |_| [f.cur() * (a.cur() - instance.cur())]);
+        },
+        |_, _| (),
+    );
+    assert!(Imported::new(4, &sketch, &[1]).is_ok());
+    assert!(matches!(Imported::new(4, &sketch, &[2]), Err(Refusal::FreeInput(1))));
+    assert!(Imported::allowing_unconstrained(4, &sketch, &[2]).is_ok());
 }
