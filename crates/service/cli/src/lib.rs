@@ -7,6 +7,7 @@ mod logging;
 mod options;
 pub mod output;
 pub mod progress;
+mod provenance;
 mod service;
 pub mod signals;
 

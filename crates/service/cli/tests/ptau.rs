@@ -5,6 +5,8 @@ mod common;
 use std::fs;
 use std::process::Command;
 
+use serde_json::Value;
+
 use crate::common::Folder;
 
 const SNARKJS: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../../node_modules/.bin/snarkjs");
@@ -38,7 +40,8 @@ fn files_before_and_after_prepare_phase2_give_one_setup_which_proves() {
     snarkjs(&folder, "prepare phase2 two.ptau final.ptau");
     snarkjs(&folder, "truncate final.ptau");
     let setups = ["two", "final", "final_07"].map(|name| {
-        let made = folder.run(0, &format!("setup --ptau {name}.ptau --gates 2^7 --out srs"));
+        let made = folder
+            .run(0, &format!("setup --ptau {name}.ptau --unknown-ceremony --gates 2^7 --out srs"));
         let b2sum = output(&folder, "b2sum", &format!("{name}.ptau")).stdout;
         assert_eq!(made["ptau"]["blake2b"], str::from_utf8(&b2sum[..128]).unwrap());
         assert_eq!(
@@ -49,7 +52,7 @@ fn files_before_and_after_prepare_phase2_give_one_setup_which_proves() {
     });
     assert!(setups.iter().all(|setup| *setup == setups[0]));
 
-    folder.run(0, "setup --ptau final.ptau --gates 2^8 --out srs");
+    folder.run(0, "setup --ptau final.ptau --unknown-ceremony --gates 2^8 --out srs");
     for gates in [1, 100, 256] {
         folder.run(
             0,
@@ -71,6 +74,39 @@ fn files_before_and_after_prepare_phase2_give_one_setup_which_proves() {
 }
 
 #[test]
+fn a_flawless_file_of_an_unknown_ceremony_needs_a_flag_and_is_never_named() {
+    let folder = ceremony();
+    folder.run(2, "setup --ptau two.ptau --gates 2^4 --out srs");
+    assert!(!folder.path("srs").exists());
+    let small = folder.run(0, "setup --ptau two.ptau --unknown-ceremony --gates 2^2 --out srs");
+    let other = folder.run(0, "setup --ptau one.ptau --unknown-ceremony --gates 2^2 --out srs");
+    assert_ne!(small["setup"], other["setup"]);
+    for report in reports(&folder, "two.ptau --unknown-ceremony") {
+        assert_eq!((&report["setup"], &report["ceremony"]), (&small["setup"], &Value::Null));
+    }
+}
+
+/// A public file is too large to keep here, so `HERMEZ_PTAU` names one.
+#[test]
+#[ignore = "needs a file of the Hermez ceremony"]
+fn the_hermez_ceremony_is_named() {
+    for report in reports(&Folder::new(), &std::env::var("HERMEZ_PTAU").unwrap()) {
+        assert_eq!(report["ceremony"], "Hermez");
+    }
+}
+
+/// What `setup`, `keygen`, `verify` and `contract` print, for a proof under these powers of tau.
+fn reports(folder: &Folder, ptau: &str) -> [Value; 4] {
+    let files = "--proof proof --public public.json";
+    let setup = folder.run(0, &format!("setup --ptau {ptau} --gates 2^8 --out srs"));
+    folder.run(0, "generate --kind random --gates 50 --seed 1 --batches 1 --out made");
+    let keys = folder.run(0, "keygen --srs srs --circuit made/circuit --out keys");
+    folder.run(0, &format!("prove --keys keys --witness made/0.wtns {files}"));
+    let verdict = folder.run(0, &format!("verify --key keys/verifying.key {files}"));
+    [setup, keys, verdict, folder.run(0, "contract --key keys/verifying.key --out Verifier.sol")]
+}
+
+#[test]
 fn a_file_that_cannot_be_trusted_is_refused_in_one_line_and_leaves_nothing() {
     let folder = ceremony();
     snarkjs(&folder, "new bls12-381 2 bls.ptau");
@@ -79,7 +115,10 @@ fn a_file_that_cannot_be_trusted_is_refused_in_one_line_and_leaves_nothing() {
     let refused = |bytes: &[u8], gates: usize, reason: &str| {
         fs::write(folder.path("bad.ptau"), bytes).unwrap();
         let files = || fs::read_dir(folder.path("")).unwrap().count();
-        let (before, args) = (files(), format!("setup --ptau bad.ptau --gates {gates} --out srs"));
+        let (before, args) = (
+            files(),
+            format!("setup --ptau bad.ptau --unknown-ceremony --gates {gates} --out srs"),
+        );
         let output = output(&folder, env!("CARGO_BIN_EXE_shardproof"), &args);
         let complaint = String::from_utf8_lossy(&output.stderr);
         assert_eq!((output.status.code(), files()), (Some(2), before), "{reason}: {complaint}");

@@ -21,7 +21,7 @@ mod tests;
 
 pub use ceremony::{Ceremony, Contribution};
 pub use error::{Error, Flaw, Rejection, Result};
-pub use ptau::{Ptau, import_ptau};
+pub use ptau::{Ptau, Trust, import_ptau};
 
 /// Told the name of each long phase, and its length, as it starts. What it returns is told of each
 /// part done, from any thread, and is dropped when the phase ends.

@@ -7,6 +7,7 @@ use shardproof_verifier::solidity_verifier;
 
 use crate::files::read_key;
 use crate::output::{Outcome, Output};
+use crate::provenance::Provenance;
 
 /// Write a Solidity verifier for a key.
 #[derive(clap::Args)]
@@ -21,11 +22,12 @@ pub struct Args {
 
 pub fn run(args: Args, output: Output) -> Result<Outcome> {
     let key = read_key(&args.key)?;
-    if key.insecure {
-        tracing::warn!("the key's setup is insecure: do not let this contract guard anything");
-    }
+    let source = Provenance::of_key(&key);
+    source.warn();
     let out = args.out.display();
     fs::write(&args.out, solidity_verifier(&key)).with_context(|| format!("cannot write {out}"))?;
-    output
-        .yes(json!({ "contract": args.out, "insecure": key.insecure }), format_args!("wrote {out}"))
+    output.yes(
+        source.added_to(json!({ "contract": args.out })),
+        format_args!("wrote {out}, for a key from {source}"),
+    )
 }

@@ -7,6 +7,7 @@ use shardproof_prover::{Keys, Setup};
 
 use crate::output::{Outcome, Output};
 use crate::progress;
+use crate::provenance::Provenance;
 
 /// Make a circuit's keys, for proving on one machine and for verifying.
 #[derive(clap::Args)]
@@ -31,14 +32,13 @@ pub fn run(args: Args, output: Output) -> Result<Outcome> {
         .with_context(|| format!("cannot make keys in {}", args.out.display()))?
         .verifying;
     drop(bar);
-    let (gates, marked) = (circuit.gates(), if key.insecure { "insecure " } else { "" });
+    let (gates, source) = (circuit.gates(), Provenance::of_key(&key));
     output.yes(
-        json!({
+        source.added_to(json!({
             "gates": gates,
             "rows": 1u64 << key.log_rows,
             "public_inputs": key.public_inputs,
-            "insecure": key.insecure,
-        }),
-        format_args!("wrote {marked}keys for {gates} gates to {}", args.out.display()),
+        })),
+        format_args!("wrote keys for {gates} gates to {}, from {source}", args.out.display()),
     )
 }

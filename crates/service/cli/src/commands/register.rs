@@ -5,6 +5,7 @@ use shardproof_client::Registration;
 use shardproof_prover::Scheme;
 
 use crate::output::{Outcome, Output};
+use crate::provenance::Provenance;
 use crate::{files, progress, service::Service, size};
 
 /// Register a circuit with a service, wait for its keys, fetch its shards, and print its id.
@@ -50,6 +51,11 @@ pub fn run(args: Args, output: Output) -> Result<Outcome> {
         }
         Ok(info)
     })?;
-    tracing::info!("{} gates, in {} chunks of 2^{}", info.gates, info.chunks, info.log_chunk);
+    let (source, gates, chunks) = (Provenance::of_circuit(&info), info.gates, info.chunks);
+    tracing::info!(
+        "{gates} gates, in {chunks} chunks of 2^{}, with keys from {source}",
+        info.log_chunk
+    );
+    source.warn();
     output.yes(&info, info.id)
 }

@@ -3,11 +3,12 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use serde_json::json;
-use shardproof_ceremony::{Ptau, import_ptau};
+use shardproof_ceremony::{Ptau, Trust, import_ptau};
 use shardproof_circuit::MAX_GATES;
 use shardproof_prover::{Scheme, Setup};
 
 use crate::output::{Outcome, Output};
+use crate::provenance::Provenance;
 use crate::{progress, size};
 
 /// Make a universal setup from public powers of tau, or from a seed for tests.
@@ -16,6 +17,9 @@ pub struct Args {
     /// A .ptau file in snarkjs's format, such as those of Hermez or the Perpetual Powers of Tau.
     #[arg(long, required_unless_present = "insecure_seed", conflicts_with_all = ["insecure_seed", "scheme"])]
     ptau: Option<PathBuf>,
+    /// Accept a .ptau file whose secret is that of no ceremony known here. Check its hash first.
+    #[arg(long, conflicts_with = "insecure_seed")]
+    unknown_ceremony: bool,
     /// Whoever knows this number can forge proofs.
     #[arg(long)]
     insecure_seed: Option<u64>,
@@ -35,35 +39,38 @@ pub fn run(args: Args, output: Output) -> Result<Outcome> {
     let (rows, out) = (args.gates.next_power_of_two(), args.out.display());
     let log_rows = rows.ilog2() as u8;
     if let Some(path) = &args.ptau {
-        let Ptau { hash, power, contributions } = import(path, log_rows, &args.out)
+        let trust = if args.unknown_ceremony { Trust::AnyCeremony } else { Trust::KnownCeremonies };
+        let Ptau { hash, power, contributions } = import(path, log_rows, trust, &args.out)
             .with_context(|| format!("cannot make {out} from {}", path.display()))?;
         let ptau = json!({ "blake2b": hash, "power": power, "contributions": contributions });
+        let source = Provenance::of_setup(&Setup::open(&args.out)?);
+        source.warn();
         return output.yes(
-            json!({ "gates": rows, "insecure": false, "scheme": Scheme::Powers, "ptau": ptau }),
+            source.added_to(json!({ "gates": rows, "scheme": Scheme::Powers, "ptau": ptau })),
             format_args!(
-                "wrote a setup for up to {rows} gates to {out}\n\
-                 Trust it only if the ceremony published this BLAKE2b hash for {}:\n{hash}",
+                "wrote a setup for up to {rows} gates to {out}, from {source}\n\
+                 The BLAKE2b hash of {} is\n{hash}",
                 path.display()
             ),
         );
     }
     let seed = args.insecure_seed.expect("there is no --ptau");
     let bar = progress::bar("making the setup", rows);
-    Setup::insecure(args.scheme, &args.out, log_rows, seed, |points| bar.inc(points))
+    let setup = Setup::insecure(args.scheme, &args.out, log_rows, seed, |points| bar.inc(points))
         .with_context(|| format!("cannot write {out}"))?;
     drop(bar);
     output.yes(
-        json!({ "gates": rows, "insecure": true, "scheme": args.scheme }),
+        Provenance::of_setup(&setup).added_to(json!({ "gates": rows, "scheme": args.scheme })),
         format_args!("wrote an insecure setup for up to {rows} gates to {out}"),
     )
 }
 
-fn import(path: &Path, log_rows: u8, out: &Path) -> Result<Ptau> {
+fn import(path: &Path, log_rows: u8, trust: Trust, out: &Path) -> Result<Ptau> {
     let file = File::open(path)?;
     let bytes = file.metadata()?.len();
     let phase = |what: &str, length| -> Box<dyn Fn(u64) + Sync> {
         let bar = progress::unlogged_bar(what, length);
         Box::new(move |steps| bar.inc(steps))
     };
-    Ok(import_ptau(file, bytes, log_rows, out, &phase)?)
+    Ok(import_ptau(file, bytes, log_rows, trust, out, &phase)?)
 }

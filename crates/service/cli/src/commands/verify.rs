@@ -6,6 +6,7 @@ use shardproof_verifier::{Rejection, verify};
 
 use crate::files::{read_key, read_proof, read_public};
 use crate::output::{Outcome, Output};
+use crate::provenance::Provenance;
 
 /// Check a proof against a verifying key and public inputs.
 #[derive(clap::Args)]
@@ -37,10 +38,12 @@ pub fn run(args: Args, output: Output) -> Result<Outcome> {
     }
     match verify(&key, &public.concat(), &proof) {
         Ok(_) => {
-            if key.insecure {
-                tracing::warn!("the key's setup is insecure: its seed lets anyone forge proofs");
-            }
-            output.yes(json!({ "valid": true, "insecure": key.insecure }), "the proof is valid")
+            let source = Provenance::of_key(&key);
+            source.warn();
+            output.yes(
+                source.added_to(json!({ "valid": true })),
+                format_args!("the proof is valid, under a key from {source}"),
+            )
         }
         // Files of the wrong length are bad input rather than a false proof.
         Err(misfit @ (Rejection::PublicCount { .. } | Rejection::Shape { .. })) => {

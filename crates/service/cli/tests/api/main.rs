@@ -24,6 +24,7 @@ mod restoring;
 mod resuming;
 mod schemes;
 mod service;
+mod setups;
 mod several;
 mod stopped;
 mod storage;

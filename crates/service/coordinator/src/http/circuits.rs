@@ -71,6 +71,7 @@ async fn list_circuits(
 #[into_params(parameter_in = Query)]
 struct Check {
     /// Read all the circuit's keys, and give `not_found` if one is lost that only its file can mend.
+    /// If the keys are from a setup that was replaced, answer for the file's new circuit instead.
     #[serde(default)]
     #[param(required = false)]
     check: bool,

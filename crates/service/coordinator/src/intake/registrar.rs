@@ -33,7 +33,7 @@ type Standing = Result<Registration, ApiError>;
 
 pub struct Registrar {
     node: Node,
-    setups: Setups,
+    pub(super) setups: Setups,
     spools: Spools,
     max_bytes: u64,
     max_public_inputs: u32,
@@ -89,8 +89,25 @@ impl Registrar {
         }
     }
 
-    /// As `status`, but a circuit is ready only if all its keys are sound, and else not found.
-    pub async fn checked_status(&self, leader: &Leader, tenant: &str, id: Digest) -> Standing {
+    /// The id under which a file with this hash is registered now. A successor's scheme is settled.
+    async fn current(
+        &self,
+        leader: &Leader,
+        file: Digest,
+    ) -> Result<(Digest, Option<Scheme>), ApiError> {
+        Ok(match leader.known_circuit(file).await? {
+            (_, Some(key)) if self.setups.vouch_for(&key).is_err() => {
+                let (id, scheme) = self.setups.successor(file, &key);
+                (id, Some(scheme))
+            }
+            _ => (file, None),
+        })
+    }
+
+    /// As `status`, for the circuit that sending the file would give. It is ready only if all its
+    /// keys are sound, and else not found.
+    pub async fn checked_status(&self, leader: &Leader, tenant: &str, file: Digest) -> Standing {
+        let (id, _) = self.current(leader, file).await?;
         let loss = match self.status(leader, tenant, id).await {
             Ok(Registration::Ready(info)) => {
                 let key = leader.circuit(tenant, id).await?;
@@ -155,14 +172,15 @@ impl Registrar {
         let spool = self.spools.create(tenant, 0)?;
         spool.receive(0, file).await?;
         let path = spool.path().to_owned();
-        let id = blocking(|| Digest::of_file(path)).await.map_err(disk_error)?;
-        if let Ok(Registration::Ready(info)) = self.checked_status(leader, tenant, id).await {
+        let hash = blocking(|| Digest::of_file(path)).await.map_err(disk_error)?;
+        let (id, settled) = self.current(leader, hash).await?;
+        if let Ok(Registration::Ready(info)) = self.checked_status(leader, tenant, hash).await {
             return info.check_cut(scheme, chunk_size).map(|()| Registration::Ready(info));
         }
         if let Some(Ok(under_way)) = self.standing(tenant, id) {
             return Ok(under_way);
         }
-        let order = Order { tenant: tenant.into(), id, scheme, chunk_size };
+        let order = Order { tenant: tenant.into(), id, scheme: settled.or(scheme), chunk_size };
         self.set(&order, Some(Ok(Registration::Queued { id })));
         tokio::spawn(self.clone().see_through(order, spool));
         Ok(Registration::Queued { id })
@@ -205,6 +223,7 @@ impl Registrar {
                 }
             }
         };
+        self.setups.vouch_for(&key)?;
         CircuitInfo::new(order.id, &key).check_cut(order.scheme, order.chunk_size)?;
         leader.add_circuit(&order.tenant, order.id, key).await
     }

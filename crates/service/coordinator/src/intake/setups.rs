@@ -1,10 +1,14 @@
 //! The setups that circuits' keys are made from: one for each commitment scheme at most.
+//!
+//! An operator replaces a setup when its secret may be known. Keys that were made from it are then
+//! *retired*: they take no more batches, and registering the same file makes a new circuit.
 
 use std::path::PathBuf;
 
 use anyhow::{Context, ensure};
-use shardproof_protocol::api::ApiError;
-use shardproof_prover::{Scheme, Setup};
+use shardproof_circuit::Digest;
+use shardproof_protocol::api::{ApiError, ErrorCode};
+use shardproof_prover::{CutKey, Scheme, Setup};
 
 use super::bad_request;
 
@@ -26,10 +30,32 @@ impl Setups {
                 setups.iter().all(|earlier| earlier.scheme() != scheme),
                 "{srs} is a second setup for the scheme {scheme}: give only the larger"
             );
+            let (id, ceremony) = (setup.id(), setup.id().ceremony().unwrap_or("unknown"));
+            tracing::info!(%srs, setup = %id, ceremony, "keys are made from this setup");
             setups.push(setup);
         }
         ensure!(!setups.is_empty(), "a service needs a setup");
         Ok(Self(setups))
+    }
+
+    /// Refuses a key that is retired.
+    pub fn vouch_for(&self, key: &CutKey) -> Result<(), ApiError> {
+        if self.0.iter().any(|setup| setup.is_source_of(&key.verifying)) {
+            return Ok(());
+        }
+        let message = format!(
+            "the circuit's keys are from setup {}, which the service has replaced: register the \
+             circuit again, and use its new id and verifying key",
+            key.verifying.opening.setup()
+        );
+        Err(ApiError::new(ErrorCode::Forbidden, message))
+    }
+
+    /// The id that a file has now, and its scheme, given the key of its first registration if that
+    /// is retired. Published proofs keep the old id, and with it the key that they verify against.
+    pub fn successor(&self, file: Digest, retired: &CutKey) -> (Digest, Scheme) {
+        let setup = self.choose(Some(retired.scheme())).unwrap_or(&self.0[0]);
+        (Digest::of(format!("{file} under {}", setup.id()).as_bytes()), setup.scheme())
     }
 
     /// With no scheme, the first.

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use shardproof_circuit::Digest;
 use shardproof_protocol::Id;
 use shardproof_protocol::api::{
-    ApiError, ErrorCode, Flaw, JobStatus, NewUpload, SlicedSubmission, SlicedWitness, Submission,
+    ApiError, Flaw, JobStatus, NewUpload, SlicedSubmission, SlicedWitness, Submission,
 };
 use shardproof_prover::CutKey;
 use shardproof_verifier::{Fr, parse_public};
@@ -38,7 +38,7 @@ impl Intake {
         })
     }
 
-    /// A circuit outlives the setting under which it was registered.
+    /// A circuit outlives the setup under which it was registered.
     pub(super) async fn trusted_key(
         &self,
         leader: &Leader,
@@ -46,10 +46,7 @@ impl Intake {
         circuit: Digest,
     ) -> Result<Arc<CutKey>, ApiError> {
         let key = leader.circuit(tenant, circuit).await?;
-        if key.verifying.insecure && !self.allow_insecure {
-            let message = "the circuit's keys are from an insecure setup, which is not allowed now";
-            return Err(ApiError::new(ErrorCode::Forbidden, message));
-        }
+        self.registrar.setups.vouch_for(&key)?;
         Ok(key)
     }
 

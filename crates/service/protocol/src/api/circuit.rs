@@ -14,7 +14,8 @@ const MAX_CHUNK_ROWS: usize = 1 << 21;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct CircuitInfo {
-    /// The BLAKE3 hash of the file that was registered.
+    /// The BLAKE3 hash of the file that was registered. If the service had that file under a setup
+    /// that it has since replaced, a hash of that hash and of the new setup.
     #[schema(value_type = String)]
     pub id: Digest,
     /// Before padding.
@@ -30,6 +31,10 @@ pub struct CircuitInfo {
     pub max_witnesses: u8,
     /// The setup came from a seed, so whoever knows the seed can forge proofs.
     pub insecure: bool,
+    /// Names the secret of the setup that the keys were made from, as `shardproof setup` prints it.
+    pub setup: String,
+    /// The public ceremony that made that secret, if it is a known one.
+    pub ceremony: Option<String>,
     /// The commitment scheme: `pst`, or `powers` of tau.
     #[schema(value_type = String)]
     pub scheme: Scheme,
@@ -37,6 +42,7 @@ pub struct CircuitInfo {
 
 impl CircuitInfo {
     pub fn new(id: Digest, key: &CutKey) -> Self {
+        let setup = key.verifying.opening.setup();
         Self {
             id,
             gates: key.gates,
@@ -46,6 +52,8 @@ impl CircuitInfo {
             public_inputs: key.verifying.public_inputs as u32,
             max_witnesses: max_witnesses(key),
             insecure: key.verifying.insecure,
+            setup: setup.to_string(),
+            ceremony: setup.ceremony().map(Into::into),
             scheme: key.scheme(),
         }
     }

@@ -1,7 +1,7 @@
 //! A setup from a public ceremony of powers of tau.
 //!
 //! The checks here show that the points are powers of one secret. They cannot show that nobody
-//! knows it: only the file's hash, compared with the one that the ceremony published, says that.
+//! knows it: only recognising the secret as that of a public ceremony says that.
 
 mod file;
 
@@ -15,7 +15,7 @@ use shardproof_kernels::Bases;
 use shardproof_prover::commitment::{PowersSetup, PowersWriter};
 use shardproof_verifier::encoding::{G1_BYTES, G2_BYTES};
 use shardproof_verifier::opening::balances;
-use shardproof_verifier::{G1Affine, G2Affine};
+use shardproof_verifier::{G1Affine, G2Affine, SetupId};
 
 use crate::Progress;
 use crate::ratio::all_scaled;
@@ -35,12 +35,22 @@ pub struct Ptau {
     pub contributions: u32,
 }
 
+/// Whose secrets an import accepts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Trust {
+    /// Only those of the ceremonies that [`SetupId::ceremony`] names.
+    KnownCeremonies,
+    /// Any: the caller has made sure by other means that nobody knows the secret.
+    AnyCeremony,
+}
+
 /// Writes to `out` the setup for up to `2^log_rows` rows, unless the file fails a check.
 /// `source_bytes` is for `progress` alone.
 pub fn import_ptau(
     source: impl Read,
     source_bytes: u64,
     log_rows: u8,
+    trust: Trust,
     out: &Path,
     progress: Progress,
 ) -> Result<Ptau> {
@@ -50,6 +60,15 @@ pub fn import_ptau(
     // With two rows or more, the file's `τ` in G2 is checked against its `τ` in G1.
     let (ptau, setup) = copy(source, log_rows.max(1), &path, &progress("reading", source_bytes))?;
     check(&setup, ptau.contributions, &progress("checking the powers", 1 << log_rows))?;
+    let id = SetupId::Powers(setup.squares()[0]);
+    if trust == Trust::KnownCeremonies && id.ceremony().is_none() {
+        return Err(malformed(format_args!(
+            "its secret is that of no known public ceremony, and whoever knows it can forge \
+             proofs: pass --unknown-ceremony if a ceremony that you trust published the BLAKE2b \
+             hash {}",
+            ptau.hash
+        )));
+    }
     std::fs::rename(path, out)?;
     Ok(ptau)
 }

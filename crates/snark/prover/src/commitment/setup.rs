@@ -9,6 +9,7 @@ use shardproof_circuit::{Digest, Error, Result};
 use shardproof_kernels::{Bases, Kernel};
 use shardproof_verifier::encoding::G1_BYTES;
 use shardproof_verifier::opening::OpeningKey;
+use shardproof_verifier::{SetupId, VerifyingKey};
 
 use super::{Basis, CombiningKey, PowersSetup, PstSetup, Scheme, powers};
 use crate::Place;
@@ -75,6 +76,17 @@ impl Setup {
             Self::Pst(setup) => setup.is_insecure(),
             Self::Powers(setup) => setup.is_insecure(),
         }
+    }
+
+    /// The same for every size of file with these secrets.
+    pub fn id(&self) -> SetupId {
+        self.opening_key(self.log_rows()).setup()
+    }
+
+    /// Whether the key was made from this setup, or from a file of another size with its secrets.
+    pub fn is_source_of(&self, key: &VerifyingKey) -> bool {
+        let own = self.opening_key(key.log_rows.min(self.log_rows()));
+        (own.setup(), self.is_insecure()) == (key.opening.setup(), key.insecure)
     }
 
     pub fn digest(&self) -> Digest {

@@ -1,0 +1,47 @@
+//! An operator replaces a setup whose secret has leaked.
+
+use std::fs;
+
+use shardproof_client::{Slicing, SubmitOptions};
+use shardproof_protocol::api::{ErrorCode, JobState};
+use shardproof_verifier::{Proof, parse_public, verify};
+
+use crate::service::{SMALL, Service, by, code};
+
+#[tokio::test]
+async fn replacing_a_setup_retires_its_keys_and_registering_again_makes_new_ones() {
+    let service = Service::start(SMALL).await;
+    let Service { alice, folder, circuit: old, .. } = &service;
+    service.submit(0, 0).await.unwrap();
+    let first = service.proved(0, 0).await;
+    let mut keys = vec![alice.verifying_key(*old).await.unwrap()];
+
+    for (batch, flags) in [(1, "--insecure-seed 2"), (2, "--insecure-seed 2 --scheme powers")] {
+        let coordinator = &service.cluster.coordinators[0].process;
+        coordinator.kill();
+        let setup = folder.run(0, &format!("setup --gates 2^9 {flags} --out srs"));
+        coordinator.restart().unwrap();
+
+        let info = alice.register(&folder.path("circuit"), None, |_| {}).await.unwrap();
+        let key = alice.verifying_key(info.id).await.unwrap();
+        assert!(!keys.contains(&key), "it is a key of a setup that was replaced");
+        folder.run(0, "keygen --srs srs --circuit circuit --out keys");
+        assert_eq!(key.to_bytes(), fs::read(folder.path("keys/verifying.key")).unwrap());
+        assert_eq!(info.setup, setup["setup"]);
+        assert_eq!(alice.register(&folder.path("circuit"), None, |_| {}).await.unwrap(), info);
+
+        let witness = service.witness(0);
+        for slicing in Slicing::ALL {
+            let refused = alice.submit(*old, batch, &witness, by(slicing)).await;
+            assert_eq!(code(refused), ErrorCode::Forbidden);
+        }
+        alice.submit(info.id, batch, &witness, SubmitOptions::default()).await.unwrap();
+        assert_eq!(service.settled(batch).await.state, JobState::Published);
+        let published = alice.proof(batch).await.unwrap();
+        let proof = Proof::from_bytes(&key, &published.proof).unwrap();
+        verify(&key, &parse_public(&published.public).unwrap(), &proof).unwrap();
+        keys.push(key);
+    }
+    // What was published stays, with the key that it verifies against.
+    assert_eq!(service.proved(0, 0).await, first);
+}
