@@ -6,10 +6,11 @@ pub const LAB: &str = "shardproof-lab";
 pub const LAB_COMMANDS: [&str; 7] =
     ["demo", "bench", "bench-blame", "rogue", "simulate", "campaign", "fused-coordinator"];
 
-/// `shardproof` itself, or the lab's binary beside it.
+/// `shardproof` itself, or the lab's binary beside it. Early commits had only the first.
 pub(crate) fn with_command(shardproof: &Path, command: &str) -> PathBuf {
-    match LAB_COMMANDS.contains(&command) {
-        true => shardproof.with_file_name(LAB),
+    let lab = shardproof.with_file_name(LAB);
+    match LAB_COMMANDS.contains(&command) && lab.exists() {
+        true => lab,
         false => shardproof.to_owned(),
     }
 }

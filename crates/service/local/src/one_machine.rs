@@ -31,7 +31,12 @@ impl OneMachine {
         if !path.exists() {
             let mut setup = self.command("setup");
             setup.args(["--gates", &gates.to_string(), "--insecure-seed", INSECURE_SEED]);
-            run(setup.args(["--scheme", &scheme.to_string(), "--out"]).arg(&path))?;
+            // Early commits know only PST, and not the flag.
+            let help = self.command("setup").arg("--help").output()?.stdout;
+            if scheme != Scheme::Pst || String::from_utf8_lossy(&help).contains("--scheme") {
+                setup.args(["--scheme", &scheme.to_string()]);
+            }
+            run(setup.arg("--out").arg(&path))?;
         }
         Ok(path)
     }

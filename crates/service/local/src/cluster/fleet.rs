@@ -8,6 +8,8 @@ use anyhow::Result;
 use rayon::prelude::*;
 use shardproof_protocol::{Address, Identity, KeyFile};
 
+use super::link::Link;
+use super::network::{Endpoint, Network, behind};
 use crate::binaries::with_command;
 use crate::process::{Launch, Process, Usage};
 
@@ -26,12 +28,20 @@ pub struct Worker {
     pub address: Address,
     pub process: Process,
     role: Role,
+    _links: Vec<Link>,
+}
+
+/// How workers reach the coordinators.
+pub(super) enum Gateways {
+    Urls(Vec<String>),
+    Across(Arc<Network>, Vec<Endpoint>),
 }
 
 pub struct Fleet {
     binary: PathBuf,
     dir: PathBuf,
     flags: Vec<String>,
+    gateways: Gateways,
     members: Mutex<Members>,
 }
 
@@ -42,9 +52,32 @@ struct Members {
     departed: Usage,
 }
 
+impl Gateways {
+    /// Tells a worker where to dial. The links must live as long as it does.
+    fn connect(&self, seat: usize, launch: Launch) -> Result<(Launch, Vec<Link>)> {
+        let (network, gateways) = match self {
+            Self::Urls(urls) => return Ok((launch.flag("--coordinators", urls.join(",")), vec![])),
+            Self::Across(network, gateways) => (network, gateways),
+        };
+        let machine = network.new_worker(seat);
+        let links = gateways.iter().map(|gateway| gateway.link_from(&machine));
+        let mut links = links.collect::<Result<Vec<_>, _>>()?;
+        let urls: Vec<_> = links.iter().map(|link| super::gateway_url(link.port())).collect();
+        let proxy = network.proxy_for(&machine)?;
+        let launch = behind(&proxy, launch).flag("--coordinators", urls.join(","));
+        links.push(proxy);
+        Ok((launch, links))
+    }
+}
+
 impl Fleet {
-    pub(super) fn new(binary: PathBuf, dir: PathBuf, flags: Vec<String>) -> Self {
-        Self { binary, dir, flags, members: Mutex::default() }
+    pub(super) fn new(
+        binary: PathBuf,
+        dir: PathBuf,
+        flags: Vec<String>,
+        gateways: Gateways,
+    ) -> Self {
+        Self { binary, dir, flags, gateways, members: Mutex::default() }
     }
 
     /// Starts one more worker for each role, without waiting for them to join.
@@ -59,6 +92,11 @@ impl Fleet {
 
     /// Kills the worker, if it is here, and starts one with a new identity and an empty disk.
     pub fn replace(&self, address: Address) -> Result<()> {
+        self.recast(address, None)
+    }
+
+    /// Like `replace`, perhaps with another role for the seat.
+    pub fn recast(&self, address: Address, role: Option<Role>) -> Result<()> {
         let mut members = self.members();
         let Some(seat) = members.workers.iter().position(|worker| worker.address == address) else {
             return Ok(());
@@ -66,7 +104,7 @@ impl Fleet {
         let old = members.workers[seat].clone();
         old.process.kill();
         fs::remove_dir_all(self.home(seat))?;
-        members.workers[seat] = self.start(seat, old.role.clone())?;
+        members.workers[seat] = self.start(seat, role.unwrap_or_else(|| old.role.clone()))?;
         members.departed = members.departed.merge(old.process.usage());
         Ok(())
     }
@@ -96,7 +134,8 @@ impl Fleet {
             Role::Rogue(flags) => launch("rogue").args(flags).flag("--log", log(ROGUE_LOG_SUFFIX)),
         };
         let launch = launch.flag("--dir", home).args(&self.flags);
-        Ok(Arc::new(Worker { address, process: launch.start()?, role }))
+        let (launch, _links) = self.gateways.connect(seat, launch)?;
+        Ok(Arc::new(Worker { address, process: launch.start()?, role, _links }))
     }
 
     fn home(&self, seat: usize) -> PathBuf {

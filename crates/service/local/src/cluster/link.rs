@@ -12,9 +12,13 @@ use std::time::{Duration, Instant};
 
 use socket2::SockRef;
 
+use super::network::Access;
+
 /// Up to 64 MiB may be under way in each direction, so the delay does not limit throughput.
 const READ_BYTES: usize = 64 << 10;
 const READS_UNDER_WAY: usize = 1024;
+/// Between two interfaces, each delay is longer by a random share of up to this.
+const JITTER: f64 = 0.1;
 
 /// What a link holds back until it is mended, as TCP does across a partition.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
@@ -68,6 +72,51 @@ impl Gate {
     }
 }
 
+/// One machine's connection to the network, which all its links share.
+pub(super) struct Interface {
+    round_trip: Duration,
+    sending: Mutex<Lane>,
+    receiving: Mutex<Lane>,
+}
+
+impl Interface {
+    pub fn new(Access { round_trip, mbit_s }: Access) -> Arc<Self> {
+        let lane = || Mutex::new(Lane { bytes_a_second: Some(mbit_s * 125e3), ..Lane::default() });
+        Arc::new(Self { round_trip, sending: lane(), receiving: lane() })
+    }
+}
+
+/// Where a connection goes, and what it passes on the way.
+#[derive(Clone)]
+pub(super) struct Route {
+    port: u16,
+    round_trip: Duration,
+    /// The sender's and the receiver's, if they are separate machines.
+    ends: Option<[Arc<Interface>; 2]>,
+}
+
+impl Route {
+    pub fn between(from: &Arc<Interface>, to: &Arc<Interface>, port: u16) -> Self {
+        let round_trip = from.round_trip + to.round_trip;
+        Self { port, round_trip, ends: Some([from.clone(), to.clone()]) }
+    }
+
+    fn reversed(&self) -> Self {
+        Self { ends: self.ends.clone().map(|[from, to]| [to, from]), ..*self }
+    }
+
+    /// Waits until both ends have had room for the bytes, and returns when they will arrive.
+    fn transmit(&self, bytes: usize) -> Instant {
+        let delay = self.round_trip / 2;
+        let Some([from, to]) = &self.ends else { return Instant::now() + delay };
+        let waits = [&from.sending, &to.receiving].map(|lane| lock(lane).book(bytes));
+        thread::sleep(waits[0].max(waits[1]).unwrap_or_default());
+        Instant::now() + delay.mul_f64(rand::random_range(1.0..1.0 + JITTER))
+    }
+}
+
+type Router = dyn Fn(&TcpStream) -> io::Result<Route> + Send + Sync;
+
 /// Takes connections until it is dropped.
 pub struct Link {
     port: u16,
@@ -77,13 +126,20 @@ pub struct Link {
 
 impl Link {
     pub fn to(target_port: u16, round_trip: Duration) -> io::Result<Self> {
+        Self::routing(move |_| Ok(Route { port: target_port, round_trip, ends: None }))
+    }
+
+    /// A link that chooses a route for each connection.
+    pub(super) fn routing(
+        router: impl Fn(&TcpStream) -> io::Result<Route> + Send + Sync + 'static,
+    ) -> io::Result<Self> {
         let listener = TcpListener::bind(("127.0.0.1", 0))?;
         let port = listener.local_addr()?.port();
         let open = Arc::new(());
         let still_open = Arc::downgrade(&open);
         let gate = Arc::<Gate>::default();
         let shared = gate.clone();
-        thread::spawn(move || accept(&listener, target_port, round_trip / 2, &shared, &still_open));
+        thread::spawn(move || accept(&listener, Arc::new(router), &shared, &still_open));
         Ok(Self { port, open: Some(open), gate })
     }
 
@@ -116,26 +172,25 @@ impl Drop for Link {
     }
 }
 
-fn accept(
-    listener: &TcpListener,
-    target_port: u16,
-    delay: Duration,
-    gate: &Arc<Gate>,
-    open: &Weak<()>,
-) {
+fn accept(listener: &TcpListener, router: Arc<Router>, gate: &Arc<Gate>, open: &Weak<()>) {
     for near in listener.incoming().take_while(|_| open.strong_count() > 0).flatten() {
-        let (gate, back_gate) = (gate.clone(), gate.clone());
+        let (gate, back_gate, router) = (gate.clone(), gate.clone(), router.clone());
         // Connecting to a frozen target can block, and must not hold up the others.
         thread::spawn(move || {
-            let far = Arc::new(TcpStream::connect(("127.0.0.1", target_port))?);
+            let route = router(&near)?;
+            let far = Arc::new(TcpStream::connect(("127.0.0.1", route.port))?);
+            if route.ends.is_some() {
+                // TCP's handshake.
+                thread::sleep(route.round_trip);
+            }
             let near = Arc::new(near);
-            let (back_from, back_to) = (far.clone(), near.clone());
+            let (back_from, back_to, back) = (far.clone(), near.clone(), route.reversed());
             thread::spawn(move || {
-                carry(&back_from, &back_to, delay, &back_gate.lanes[1], || {
+                carry(&back_from, &back_to, &back, &back_gate.lanes[1], || {
                     back_gate.pass(&[Cut::Replies, Cut::Both])
                 })
             });
-            carry(&near, &far, delay, &gate.lanes[0], || gate.pass(&[Cut::Both]))
+            carry(&near, &far, &route, &gate.lanes[0], || gate.pass(&[Cut::Both]))
         });
     }
 }
@@ -143,17 +198,21 @@ fn accept(
 fn carry(
     mut from: &TcpStream,
     mut to: &TcpStream,
-    delay: Duration,
+    route: &Route,
     lane: &Mutex<Lane>,
     pass: impl Fn(),
 ) -> io::Result<()> {
     to.set_nodelay(true)?;
+    if route.ends.is_some() {
+        // Or the sender would get megabytes ahead of its interface.
+        SockRef::from(from).set_recv_buffer_size(4 * READ_BYTES)?;
+    }
     let (sender, under_way) = sync_channel::<(Instant, Vec<u8>)>(READS_UNDER_WAY);
     thread::scope(|scope| {
         scope.spawn(move || {
             let mut buffer = vec![0; READ_BYTES];
             while let Ok(length @ 1..) = from.read(&mut buffer)
-                && sender.send((Instant::now() + delay, buffer[..length].to_vec())).is_ok()
+                && sender.send((route.transmit(length), buffer[..length].to_vec())).is_ok()
             {
             }
         });

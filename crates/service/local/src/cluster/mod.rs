@@ -4,10 +4,12 @@
 pub mod credentials;
 mod fleet;
 mod link;
+mod network;
 
-use std::fs;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::Duration;
+use std::{fs, io};
 
 use anyhow::{Context, Result, bail};
 use shardproof_client::{Client, ClientConfig};
@@ -16,9 +18,12 @@ use crate::binaries::with_command;
 use crate::process::{Launch, Process, Usage, free_port};
 use crate::stores::Stores;
 use credentials::{CA, CERTIFICATE, CERTIFICATE_KEY, Credentials, RECEIPT_KEY, TOKENS};
+use fleet::Gateways;
+use network::{Endpoint, Network, behind};
 
 pub use fleet::{Fleet, ROGUE_LOG_SUFFIX, Role, Worker};
 pub use link::{Cut, Link};
+pub use network::{Access, Topology};
 
 const HOST: &str = "127.0.0.1";
 
@@ -38,6 +43,8 @@ pub struct ClusterConfig {
     pub cuttable: bool,
     /// Puts links in front of each coordinator's API too: one for clients, one for the others.
     pub cuttable_api: bool,
+    /// Puts every process on a machine of its own, in effect. It does not go with `cuttable`.
+    pub topology: Option<Topology>,
 }
 
 impl ClusterConfig {
@@ -53,6 +60,7 @@ impl ClusterConfig {
             link_delay: Duration::ZERO,
             cuttable: false,
             cuttable_api: false,
+            topology: None,
         }
     }
 }
@@ -69,6 +77,8 @@ pub struct Coordinator {
     /// One for each member, if the plan is cuttable.
     pub to_etcd: Vec<Link>,
     pub to_storage: Vec<Link>,
+    /// Under a topology: where workers' links end, and its own way to other servers.
+    on_network: Option<(Endpoint, Link)>,
 }
 
 /// Dropping it kills every process. Each has a log in [`Cluster::logs`].
@@ -78,6 +88,7 @@ pub struct Cluster {
     pub stores: Option<Stores>,
     pub credentials: Credentials,
     dir: PathBuf,
+    _to_storage: Vec<Link>,
 }
 
 impl Cluster {
@@ -105,16 +116,30 @@ impl Cluster {
             1 => None,
             _ => Some(Stores::start(&plan.dir.join("stores")).await?),
         };
-        let store_env = stores.as_ref().map(Stores::environment).unwrap_or_default();
-        let start = |number| Coordinator::start(&plan, number, &credentials, &store_env);
+        let mut store_env = stores.as_ref().map(Stores::environment).unwrap_or_default();
+        let network = plan.topology.clone().map(Network::new).map(Arc::new);
+        let mut _to_storage = Vec::new();
+        if let Some(network) = &network
+            && let Some((_, urls)) = store_env.iter_mut().find(|(name, _)| *name == "SHARDPROOF_S3")
+        {
+            let publish = |port| network.publish(Endpoint { machine: network.new_server(), port });
+            _to_storage = reroute(urls, publish)?;
+        }
+        let start =
+            |number| Coordinator::start(&plan, number, &credentials, &store_env, network.as_ref());
         let coordinators = (0..plan.coordinators).map(start).collect::<Result<Vec<_>>>()?;
 
-        let gateways: Vec<_> = coordinators.iter().map(|each| each.gateway.as_str()).collect();
-        let ca = credentials.file(CA).display().to_string();
-        let flags = ["--coordinators", &gateways.join(","), "--ca", &ca].map(String::from);
-        let fleet =
-            Fleet::new(plan.binary, plan.dir.clone(), [&flags[..], &plan.worker_flags].concat());
-        Ok(Self { fleet, coordinators, stores, credentials, dir: plan.dir })
+        let gateways = match network {
+            Some(network) => {
+                let ends = coordinators.iter().flat_map(|each| &each.on_network);
+                Gateways::Across(network, ends.map(|(gateway, _)| gateway.clone()).collect())
+            }
+            None => Gateways::Urls(coordinators.iter().map(|each| each.gateway.clone()).collect()),
+        };
+        let ca = vec!["--ca".into(), credentials.file(CA).display().to_string()];
+        let flags = [ca, plan.worker_flags].concat();
+        let fleet = Fleet::new(plan.binary, plan.dir.clone(), flags, gateways);
+        Ok(Self { fleet, coordinators, stores, credentials, dir: plan.dir, _to_storage })
     }
 
     pub fn urls(&self) -> Vec<String> {
@@ -179,65 +204,92 @@ impl Coordinator {
         number: usize,
         credentials: &Credentials,
         store_env: &[(&str, String)],
+        network: Option<&Arc<Network>>,
     ) -> Result<Self> {
         let (api_port, gateway_port) = (free_port()?, free_port()?);
         let is_tls = plan.coordinator_command.iter().any(|flag| flag == "--api-tls");
+        let placed = network.map(|network| (network, network.new_server()));
         let way_in = || {
-            let link = plan.cuttable_api.then(|| Link::to(api_port, Duration::ZERO)).transpose()?;
+            let link = match placed.clone() {
+                Some((network, machine)) => {
+                    Some(network.publish(Endpoint { machine, port: api_port })?)
+                }
+                None => plan.cuttable_api.then(|| cuttable(api_port)).transpose()?,
+            };
             let port = link.as_ref().map_or(api_port, Link::port);
             anyhow::Ok((format!("{}://{HOST}:{port}", if is_tls { "https" } else { "http" }), link))
         };
         let ((api, from_clients), (advertise, from_standbys)) = (way_in()?, way_in()?);
         let disk = plan.dir.join(format!("coordinator-{number}"));
         let binary = with_command(&plan.binary, &plan.coordinator_command[0]);
-        let launch = Launch::new(binary, plan.dir.join(format!("logs/coordinator-{number}.log")))
-            .args(&plan.coordinator_command)
-            .args(["--allow-insecure-setup", "--open-admission"])
-            .flag("--dir", &disk)
-            .flag("--srs", &plan.setup)
-            .flag("--api", format!("{HOST}:{api_port}"))
-            .flag("--gateway", format!("{HOST}:{gateway_port}"))
-            .flag("--advertise", advertise)
-            .flag("--api-ca", credentials.file(CA))
-            .flag("--tenants", credentials.file(TOKENS))
-            .flag("--tls-cert", credentials.file(CERTIFICATE))
-            .flag("--tls-key", credentials.file(CERTIFICATE_KEY))
-            .flag("--receipt-key", credentials.file(RECEIPT_KEY));
+        let mut launch =
+            Launch::new(binary, plan.dir.join(format!("logs/coordinator-{number}.log")))
+                .args(&plan.coordinator_command)
+                .args(["--allow-insecure-setup", "--open-admission"])
+                .flag("--dir", &disk)
+                .flag("--srs", &plan.setup)
+                .flag("--api", format!("{HOST}:{api_port}"))
+                .flag("--gateway", format!("{HOST}:{gateway_port}"))
+                .flag("--advertise", advertise)
+                .flag("--api-ca", credentials.file(CA))
+                .flag("--tenants", credentials.file(TOKENS))
+                .flag("--tls-cert", credentials.file(CERTIFICATE))
+                .flag("--tls-key", credentials.file(CERTIFICATE_KEY))
+                .flag("--receipt-key", credentials.file(RECEIPT_KEY));
         let (mut store_env, mut to_etcd, mut to_storage) = (store_env.to_vec(), vec![], vec![]);
-        for (name, urls) in store_env.iter_mut().filter(|_| plan.cuttable) {
-            match *name {
-                "SHARDPROOF_ETCD" => to_etcd = reroute(urls)?,
-                "SHARDPROOF_S3" => to_storage = reroute(urls)?,
+        for (name, urls) in &mut store_env {
+            match (*name, &placed) {
+                ("SHARDPROOF_ETCD", Some((network, machine))) => {
+                    let member = |port| Endpoint { machine: network.new_server(), port };
+                    to_etcd = reroute(urls, |port| member(port).link_from(machine))?;
+                }
+                ("SHARDPROOF_ETCD", _) if plan.cuttable => to_etcd = reroute(urls, cuttable)?,
+                ("SHARDPROOF_S3", _) if plan.cuttable => to_storage = reroute(urls, cuttable)?,
                 _ => {}
             }
+        }
+        let linked = plan.cuttable || !plan.link_delay.is_zero();
+        let link = linked.then(|| Link::to(gateway_port, plan.link_delay)).transpose()?;
+        let port = link.as_ref().map_or(gateway_port, Link::port);
+        let mut on_network = None;
+        if let Some((network, machine)) = placed {
+            let proxy = network.proxy_for(&machine)?;
+            launch = behind(&proxy, launch);
+            on_network = Some((Endpoint { machine, port }, proxy));
         }
         let process = store_env
             .iter()
             .fold(launch, |launch, (name, value)| launch.env(name, value))
             .start()?;
-        let linked = plan.cuttable || !plan.link_delay.is_zero();
-        let link = linked.then(|| Link::to(gateway_port, plan.link_delay)).transpose()?;
-        let gateway = format!("https://{HOST}:{}", link.as_ref().map_or(gateway_port, Link::port));
         Ok(Self {
             process,
             api,
-            gateway,
+            gateway: gateway_url(port),
             disk,
             from_workers: link,
             from_clients,
             from_standbys,
             to_etcd,
             to_storage,
+            on_network,
         })
     }
 }
 
+fn gateway_url(port: u16) -> String {
+    format!("https://{HOST}:{port}")
+}
+
+fn cuttable(port: u16) -> io::Result<Link> {
+    Link::to(port, Duration::ZERO)
+}
+
 /// Puts a link in front of each of a list of local URLs, and rewrites the list.
-fn reroute(urls: &mut String) -> Result<Vec<Link>> {
+fn reroute(urls: &mut String, link_to: impl Fn(u16) -> io::Result<Link>) -> Result<Vec<Link>> {
     let (mut links, mut rerouted) = (Vec::new(), Vec::new());
     for url in urls.split(',') {
         let (host, port) = url.rsplit_once(':').context("a store's URL has no port")?;
-        let link = Link::to(port.parse()?, Duration::ZERO)?;
+        let link = link_to(port.parse()?)?;
         rerouted.push(format!("{host}:{}", link.port()));
         links.push(link);
     }
