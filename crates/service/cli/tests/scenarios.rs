@@ -20,9 +20,10 @@ fn lab(args: &str) -> Value {
 
 fn bench(jobs: u64, args: &str) -> Value {
     let small = "--chunk-size 2^11 --warmups 1 --clean-jobs 2 --deadline-s 120";
+    let network = if args.contains("--network") { "" } else { "--network loopback" };
     let gates = if args.contains("--gates") { "" } else { "--gates 2^14" };
     let yardstick = if args.contains("--yardstick-runs") { "" } else { "--yardstick-runs 0" };
-    let report = lab(&format!("bench {small} {gates} {yardstick} --jobs {jobs} {args}"));
+    let report = lab(&format!("bench {small} {network} {gates} {yardstick} --jobs {jobs} {args}"));
     assert_eq!(report["verified"], jobs, "{report}");
     assert_eq!(report["blame_exact"], true, "{report}");
     report
@@ -58,6 +59,27 @@ fn clean_proofs_are_those_of_one_machine_and_every_figure_is_there() {
 }
 
 #[test]
+fn on_the_internet_every_barrier_pays_a_round_trip_and_so_does_the_blob_store() {
+    let report = bench(1, "--workers 4 --network internet --coordinators 3 --slicing direct");
+    assert_eq!(report["network"], "internet");
+    let barriers = report["each_job"][0]["time"].as_array().unwrap();
+    assert_eq!(report["barriers"], barriers.len());
+    let took = |barrier: &Value| {
+        barrier["half_s"].as_f64().unwrap() - barrier["start_s"].as_f64().unwrap()
+    };
+    assert!(barriers.iter().all(|barrier| took(barrier) >= 0.019), "{report}");
+    assert!(took(&barriers[0]) >= 0.039, "{report}");
+}
+
+#[test]
+fn a_run_through_the_commands_alone_verifies_proofs_and_replays_evidence() {
+    let folder = std::path::Path::new(env!("CARGO_BIN_EXE_shardproof")).with_file_name("");
+    let cheater = "--workers 4 --witnesses 2 --gates 2^15 --scenario cheater";
+    let report = bench(2, &format!("{cheater} --check-local --binaries {}", folder.display()));
+    assert_eq!((&report["equal_to_local"], count(&report, "convicted")), (&2.into(), 1));
+}
+
+#[test]
 fn batches_of_several_witnesses_get_one_machines_proofs_and_their_liars_are_named() {
     let report =
         bench(6, "--workers 4 --witnesses 4 --gates 2^15 --scenario cheater --check-local");
@@ -82,7 +104,7 @@ fn bench_lookups(jobs: u64, args: &str) -> Value {
     let dir = folder.path().display();
     let report = lab(&format!(
         "bench --circuit {dir}/circuit --witness-dir {dir} --witnesses 2 --chunk-size 2^6 \
-         --warmups 1 --clean-jobs 2 --deadline-s 120 --yardstick-runs 0 --check-local \
+         --warmups 1 --clean-jobs 2 --deadline-s 120 --network loopback --yardstick-runs 0 --check-local \
          --jobs {jobs} {args}"
     ));
     assert!(report["verified"] == jobs && report["equal_to_local"] == jobs, "{report}");

@@ -18,9 +18,18 @@ pub struct Tenant {
     pub name: String,
     pub client: Client,
     pub circuit: CircuitInfo,
+    pub batches: Batches,
     key: Arc<VerifyingKey>,
+}
+
+/// Makes one tenant's batches.
+pub struct Batches {
+    /// Each tenant has its own stretch of the statements, so that no two jobs share one and no
+    /// cache can help.
+    first_statement: u64,
     witnesses: Box<dyn Witnesses>,
-    next_batch: AtomicU64,
+    public_inputs: u32,
+    next: AtomicU64,
 }
 
 /// A batch that is ready to be sent. Its witnesses are deleted with it.
@@ -41,6 +50,33 @@ pub struct Proved {
     pub fetched_after: Duration,
 }
 
+impl Batches {
+    /// `next` is the number of the first batch to make.
+    pub fn new(tenant: &str, witnesses: impl Witnesses, public_inputs: u32, next: u64) -> Self {
+        let [a, b, c, ..] = Digest::of(tenant.as_bytes()).0;
+        let first_statement = u64::from_le_bytes([0, 0, 0, a, b, c, 0, 0]);
+        Self { first_statement, witnesses: Box::new(witnesses), public_inputs, next: next.into() }
+    }
+
+    /// Generates the next batch, with its witnesses in `dir`. It blocks.
+    pub fn next(&self, witnesses: u8, dir: &Path) -> Result<Batch> {
+        self.numbered(self.next.fetch_add(1, Ordering::Relaxed), witnesses, dir)
+    }
+
+    /// Generates any batch, perhaps again.
+    pub fn numbered(&self, number: u64, witnesses: u8, dir: &Path) -> Result<Batch> {
+        let mut batch = Batch { number, public: Vec::new(), witnesses: Vec::new() };
+        let first = self.first_statement + number * u64::from(witnesses);
+        for statement in (first..).take(witnesses.into()) {
+            let file = NamedTempFile::with_suffix_in(".wtns", dir)?.into_temp_path();
+            let values = self.witnesses.write(statement, &file)?;
+            batch.public.extend(values.public(self.public_inputs)?);
+            batch.witnesses.push(file);
+        }
+        Ok(batch)
+    }
+}
+
 impl Tenant {
     /// Registers the witnesses' circuit, which is in `file`, and carries on after the last batch
     /// that the service knows.
@@ -58,34 +94,18 @@ impl Tenant {
         let known = client.jobs(None, 1).await?.next_batch;
         let unfinished = client.jobs(Some(known), 1).await?.jobs;
         ensure!(unfinished.is_empty(), "batch {known} of {name} is unfinished; wait, or skip it");
-        Ok(Self {
-            name: name.to_owned(),
-            client,
-            circuit,
-            key,
-            witnesses: Box::new(witnesses),
-            next_batch: known.into(),
-        })
+        let batches = Batches::new(name, witnesses, circuit.public_inputs, known);
+        Ok(Self { name: name.to_owned(), client, circuit, batches, key })
     }
 
-    /// Generates the next batch, with its witnesses in `dir`. It blocks.
+    /// As [`Batches::next`].
     pub fn next_batch(&self, witnesses: u8, dir: &Path) -> Result<Batch> {
-        self.batch(self.next_batch.fetch_add(1, Ordering::Relaxed), witnesses, dir)
+        self.batches.next(witnesses, dir)
     }
 
-    /// Each tenant has its own stretch of the statements, so that no two jobs share one
-    /// and no cache can help.
+    /// As [`Batches::numbered`].
     pub fn batch(&self, number: u64, witnesses: u8, dir: &Path) -> Result<Batch> {
-        let [a, b, c, ..] = Digest::of(self.name.as_bytes()).0;
-        let first = u64::from_le_bytes([0, 0, 0, a, b, c, 0, 0]);
-        let mut batch = Batch { number, public: Vec::new(), witnesses: Vec::new() };
-        for statement in (first + number * u64::from(witnesses)..).take(witnesses.into()) {
-            let file = NamedTempFile::with_suffix_in(".wtns", dir)?.into_temp_path();
-            let values = self.witnesses.write(statement, &file)?;
-            batch.public.extend(values.public(self.circuit.public_inputs)?);
-            batch.witnesses.push(file);
-        }
-        Ok(batch)
+        self.batches.numbered(number, witnesses, dir)
     }
 
     pub async fn prove(

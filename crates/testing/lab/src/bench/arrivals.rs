@@ -5,11 +5,15 @@ use std::time::Duration;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
+const FIRST_OF_A_BURST: Duration = Duration::from_millis(150);
+
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Arrivals {
     /// Each job is due when the one before has ended.
     OneAtATime,
     Backlog,
+    /// A backlog whose first job comes a little after the others.
+    Burst,
     /// Jobs a second.
     Even(f64),
     Poisson(f64),
@@ -21,7 +25,7 @@ impl Arrivals {
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
         let mut gap = || match self {
             Self::OneAtATime => None,
-            Self::Backlog => Some(0.0),
+            Self::Backlog | Self::Burst => Some(0.0),
             Self::Even(rate) => Some(1.0 / rate),
             Self::Poisson(rate) => Some(-(1.0 - rng.random::<f64>()).ln() / rate),
         };
@@ -30,7 +34,11 @@ impl Arrivals {
             let after = next + Duration::from_secs_f64(gap()?);
             Some(std::mem::replace(&mut next, after))
         };
-        (0..jobs).map(due).collect()
+        let mut times = (0..jobs).map(due).collect::<Option<Vec<_>>>()?;
+        if let (Self::Burst, [first, ..]) = (self, &mut times[..]) {
+            *first = FIRST_OF_A_BURST;
+        }
+        Some(times)
     }
 }
 

@@ -7,8 +7,9 @@ use std::path::Path;
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 use shardproof_protocol::Address;
-use shardproof_protocol::api::{SpanOutcome, Timeline};
+use shardproof_protocol::api::Timeline;
 
+use super::barriers::was_used;
 use super::report::Job;
 use crate::cluster::ROGUE_LOG_SUFFIX;
 use crate::rogue::{Event, Record, read_log};
@@ -24,8 +25,7 @@ pub struct Turn {
 /// The requests whose replies, if they ever came, went into no attempt.
 pub(super) fn unused(timeline: Timeline) -> Vec<Turn> {
     let spans = timeline.spans.into_iter();
-    let unused =
-        spans.filter(|span| !matches!(span.outcome, SpanOutcome::Answered | SpanOutcome::Lie));
+    let unused = spans.filter(|span| !was_used(span));
     unused.map(|span| Turn { worker: span.worker, chunk: span.chunk, step: span.step }).collect()
 }
 

@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use futures::future::FusedFuture;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
@@ -16,6 +16,8 @@ use shardproof_protocol::Address;
 use tokio::task::{JoinSet, spawn_blocking};
 use tokio::time::sleep;
 
+use super::network::{Network, topology};
+use super::observer::Observer;
 use super::options::{Options, Scenario};
 use crate::cluster::{Cluster, ClusterConfig, Role};
 use crate::faults::Faults;
@@ -23,6 +25,7 @@ use crate::one_machine::OneMachine;
 
 pub struct Local {
     pub cluster: Arc<Cluster>,
+    operator: Observer,
     options: Options,
     parts: PathBuf,
     blows: Mutex<BTreeMap<String, u64>>,
@@ -41,6 +44,8 @@ impl Local {
         dir: &Path,
         tenants: Vec<String>,
     ) -> Result<Self> {
+        // Another commit may need more gates for the same constraints.
+        let gates = if options.binaries.is_some() { 2 * gates } else { gates };
         let setup = OneMachine::new(binary, dir).setup_under(options.scheme, gates)?;
         let mut plan = ClusterConfig::new(binary, dir, setup, tenants);
         let asked = &options.cluster;
@@ -55,17 +60,32 @@ impl Local {
             ["--threads", "1", "--cache-size", &cache.to_string()].map(String::from).into();
         plan.worker_flags.extend(asked.worker_flags.clone());
         plan.link_delay = Duration::from_secs_f64(asked.link_delay_ms.unwrap_or(0.0) / 1e3);
+        plan.topology = (asked.network == Network::Internet).then(|| topology(options.workers));
 
-        let cluster = Arc::new(Cluster::start(plan).await?);
+        let cluster = Arc::new(Cluster::launch(plan).await?);
+        let operator = Observer::new(cluster.credentials.operator(&cluster.urls())?)?;
+        tokio::select! {
+            leader = operator.leader() => leader?,
+            stopped = cluster.first_to_stop() => bail!("a coordinator stopped:\n{}", stopped.process.last_words()),
+        };
         let parts = dir.join("parts");
         cluster
             .fleet
             .add((0..options.workers).map(|seat| role(options, seat, &parts)).collect())?;
         let mut keeper = JoinSet::new();
-        keeper.spawn(replace_convicts(cluster.clone()));
+        keeper.spawn(replace_convicts(cluster.clone(), operator.clone()));
         let (blows, leader_down, escaped_in) = Default::default();
         let options = options.clone();
-        Ok(Self { cluster, options, parts, blows, leader_down, escaped_in, _keeper: keeper })
+        Ok(Self {
+            cluster,
+            operator,
+            options,
+            parts,
+            blows,
+            leader_down,
+            escaped_in,
+            _keeper: keeper,
+        })
     }
 
     pub fn flood(&self) -> Result<()> {
@@ -95,7 +115,7 @@ impl Local {
             Scenario::Crash | Scenario::Failover => {
                 let turn = async {
                     moment.await;
-                    (self.leader_down.lock().await, self.cluster.leader().await)
+                    (self.leader_down.lock().await, self.operator.leader().await)
                 };
                 let (_down, leader) = tokio::select! {
                     biased;
@@ -105,7 +125,7 @@ impl Local {
                     }
                     turn = turn => turn,
                 };
-                let leader = &leader?.process;
+                let leader = &self.cluster.coordinators[leader?].process;
                 if self.options.scenario == Scenario::Failover && number % 2 == 1 {
                     self.count("leader_frozen", 1);
                     leader.freeze();
@@ -189,7 +209,7 @@ fn role(options: &Options, seat: usize, parts: &Path) -> Role {
         flags.extend(["--seat".into(), format!("{seat}/{attackers}")]);
         flags.extend(["--pact".into(), parts.with_file_name("pact").display().to_string()]);
     }
-    let speed = options.speeds()[seat % options.speeds().len()];
+    let speed = options.speed(seat);
     if speed < 1.0 {
         flags.extend(["--behaviour".into(), format!("slow:{}", 1.0 / speed)]);
     }
@@ -204,8 +224,7 @@ fn rogue(options: &Options, mut flags: Vec<String>) -> Role {
 }
 
 /// Keeps the fleet at its size. A convict's successor has its role, so liars do not run out.
-async fn replace_convicts(cluster: Arc<Cluster>) {
-    let Ok(operator) = cluster.operator() else { return };
+async fn replace_convicts(cluster: Arc<Cluster>, operator: Observer) {
     let mut seen = 0;
     loop {
         sleep(Duration::from_millis(200)).await;

@@ -5,10 +5,10 @@ use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use shardproof_client::Client;
 use shardproof_protocol::Address;
 use tokio::task::{JoinSet, spawn_blocking};
 
+use super::observer::Observer;
 use crate::cluster::Cluster;
 use crate::process::Usage;
 
@@ -24,7 +24,7 @@ pub enum Readings {
     /// The operating system's accounts.
     Processes(Arc<Cluster>),
     /// What workers say of themselves. A worker that dies takes its last half second with it.
-    Reports { operator: Client, latest: Mutex<HashMap<Address, Usage>> },
+    Reports { operator: Observer, latest: Mutex<HashMap<Address, Usage>> },
 }
 
 /// Reads its source all the time, to catch peaks of memory and workers that are about to die.

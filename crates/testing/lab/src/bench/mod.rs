@@ -4,16 +4,21 @@
 //! the scenario. Last it checks the evidence, the blame and, if asked, the bytes of the proofs.
 
 pub(crate) mod arrivals;
+mod barriers;
 mod blame;
+mod commands;
 mod local;
 mod meter;
+mod network;
+mod observer;
 mod options;
 mod phase;
 pub(crate) mod report;
+mod sender;
 mod yardstick;
 
 use std::fs;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -24,52 +29,66 @@ use shardproof_local::tenants::tenant_names;
 
 use crate::cluster::credentials::Credentials;
 use crate::one_machine::OneMachine;
-use crate::operator::{await_workers, check_evidence};
-use crate::tenant::Tenant;
-use crate::workload::Workload;
+use crate::operator::check_evidence;
+use crate::workload::{Format, Workload};
 use arrivals::{Arrivals, ideal_latencies};
+use commands::Commands;
 use local::Local;
 use meter::{Meter, Reading, Readings};
+use observer::Observer;
 use phase::{Measured, Phase, Rig};
 use report::Sample;
+use sender::Sender;
 
 pub use blame::read_logs;
+pub use network::Network;
 pub use options::{Options, Scenario};
 pub use report::Report;
 
 /// `dir` is an empty folder with an absolute path.
 pub async fn run(options: Options, binary: &Path, dir: &Path) -> Result<Report> {
     let yardstick_us = yardstick::measure(options.yardstick_runs);
-    let workload = Workload::prepare(&options.workload, options.seed, dir)?;
+    let other = options.binaries.as_ref().map(|folder| folder.join("shardproof"));
+    let missing = |path: &PathBuf| format!("--binaries has no {}", path.display());
+    let other =
+        other.map(|path| path.canonicalize().with_context(|| missing(&path))).transpose()?;
+    let (other, binary) = (other.as_deref(), other.as_deref().unwrap_or(binary));
+    let format = if other.is_some() { Format::Source } else { Format::Converted };
+    let workload = Workload::prepare(&options.workload, format, options.seed, dir)?;
     let names = tenant_names(options.tenants());
     let (rig, credentials, urls) = connect(options, workload.gates, binary, dir, &names).await?;
     let (rig, circuit) = (Arc::new(rig), &workload.circuit);
     let options = &rig.options;
-    await_workers(&rig.operator, options.workers).await?;
+    rig.operator.await_workers(options.workers).await?;
     let earlier_verdicts = rig.operator.verdicts(0).await?.len() as u64;
 
     tracing::info!("registering the circuit");
     let timed_names =
         &names[if options.has_faults() { options.tenants() } else { 0 }..][..options.tenants()];
     let mut tenants = Vec::new();
+    let shards = format!("shards-{}", Digest::of(binary.as_os_str().as_encoded_bytes()));
+    let cache = Some(options.workload.keep.as_deref().unwrap_or(dir).join(shards));
     for name in names[..1].iter().chain(timed_names.iter().filter(|&name| *name != names[0])) {
-        let config =
-            ClientConfig { cache: Some(dir.join("shards")), ..credentials.tenant(&urls, name)? };
-        let witnesses = workload.witnesses.clone();
+        let config = ClientConfig { cache: cache.clone(), ..credentials.tenant(&urls, name)? };
         tenants.push(Arc::new(
-            Tenant::register(name, config, witnesses, circuit, options.chunk_size).await?,
+            Sender::register(name, config, other, &workload, options.chunk_size).await?,
         ));
     }
-    if !options.check_local {
+    if !options.check_local && circuit.starts_with(dir) {
         fs::remove_file(circuit)?;
     }
 
     let timings = time(&rig, &tenants[..1], &tenants[tenants.len() - options.tenants()..]).await?;
     let mut report = timings.report(options, &workload, &tenants[0], yardstick_us)?;
     for verdict in rig.operator.verdicts(earlier_verdicts).await? {
-        report.errors.extend(
-            check_evidence(&rig.operator, &verdict).await.err().map(|error| format!("{error:#}")),
-        );
+        let config = credentials.operator(&urls)?;
+        let checked = match other {
+            Some(binary) => {
+                Commands { binary: binary.into(), config }.check_evidence(&verdict).await
+            }
+            None => check_evidence(&Client::new(config)?, &verdict).await,
+        };
+        report.errors.extend(checked.err().map(|error| format!("{error:#}")));
         report.convicted.push(verdict.worker);
     }
     report.convicted.sort_unstable();
@@ -101,13 +120,7 @@ async fn connect(
 ) -> Result<(Rig, Credentials, Vec<String>)> {
     let (local, config, urls) = match &options.credentials {
         Some(config) => {
-            let needs_hands = [
-                Scenario::Rotating,
-                Scenario::Spoilers,
-                Scenario::Sleepers,
-                Scenario::Crash,
-                Scenario::Failover,
-            ];
+            let needs_hands = [Scenario::Rotating, Scenario::Crash, Scenario::Failover];
             ensure!(
                 !needs_hands.contains(&options.scenario),
                 "that scenario needs a local cluster; leave out --join"
@@ -122,7 +135,7 @@ async fn connect(
         }
     };
     let credentials = Credentials::open(&config)?;
-    let operator = Client::new(credentials.operator(&urls)?)?;
+    let operator = Observer::new(credentials.operator(&urls)?)?;
     let meter = Meter::start(match &local {
         Some(local) => Readings::Processes(local.cluster.clone()),
         None => Readings::Reports { operator: operator.clone(), latest: Default::default() },
@@ -138,7 +151,7 @@ struct Timings {
     timed: Measured,
 }
 
-async fn time(rig: &Arc<Rig>, spared: &[Arc<Tenant>], tenants: &[Arc<Tenant>]) -> Result<Timings> {
+async fn time(rig: &Arc<Rig>, spared: &[Arc<Sender>], tenants: &[Arc<Sender>]) -> Result<Timings> {
     let (options, load) = (&rig.options, &rig.options.load);
     let calm = async |name, jobs, arrivals| {
         rig.run(Phase { name, tenants: spared, jobs, arrivals, strike_within: None })
@@ -148,7 +161,8 @@ async fn time(rig: &Arc<Rig>, spared: &[Arc<Tenant>], tenants: &[Arc<Tenant>]) -
     // Each phase ends only when the workers have stopped fetching keys.
     calm("warm-up", options.warmups, Arrivals::OneAtATime).await?;
 
-    let overlapping = load.backlog || load.rate.or(load.load).is_some();
+    let is_burst = options.scenario == Scenario::Burst;
+    let overlapping = is_burst || load.backlog || load.rate.or(load.load).is_some();
     let (mut clean, mut capacity) = (None, None);
     if options.has_faults() || overlapping {
         clean = Some(calm("clean", options.clean_jobs, Arrivals::OneAtATime).await?);
@@ -161,12 +175,13 @@ async fn time(rig: &Arc<Rig>, spared: &[Arc<Tenant>], tenants: &[Arc<Tenant>]) -
     let arrivals = match rate {
         Some(rate) if load.even => Arrivals::Even(rate),
         Some(rate) => Arrivals::Poisson(rate),
+        None if is_burst => Arrivals::Burst,
         None if load.backlog => Arrivals::Backlog,
         None => Arrivals::OneAtATime,
     };
     if let Some(local) = &rig.local {
         local.flood()?;
-        await_workers(&rig.operator, options.workers + options.cluster.flood).await?;
+        rig.operator.await_workers(options.workers + options.cluster.flood).await?;
     }
     let strike_within =
         clean.as_ref().map(median_latency).transpose()?.map(Duration::from_secs_f64);
@@ -186,7 +201,7 @@ impl Timings {
         self,
         options: &Options,
         workload: &Workload,
-        tenant: &Tenant,
+        tenant: &Sender,
         yardstick_us: Option<f64>,
     ) -> Result<Report> {
         let (timed, clean) = (&self.timed, self.clean.as_ref().unwrap_or(&self.timed));
@@ -194,7 +209,7 @@ impl Timings {
         let sample =
             clean.jobs.iter().find_map(|job| job.outcome.as_ref()).context("no clean job")?;
         let witnesses = options.workload.witnesses;
-        let gates = u64::from(witnesses) * tenant.circuit.gates;
+        let gates = u64::from(witnesses) * tenant.submitter.circuit().gates;
         let per_gate = |phase: &Measured, usage: fn(&Reading) -> Option<u64>| {
             let spent = usage(&phase.after)? - usage(&phase.before)?;
             Some(spent as f64 / (phase.jobs.len() as u64 * gates) as f64)
@@ -222,12 +237,13 @@ impl Timings {
         let outcomes = || jobs.iter().flat_map(|job| &job.outcome);
         Ok(Report {
             scenario: options.scenario,
+            network: options.network(),
             kind: workload.kind.clone(),
             constraints: workload.constraints.map(|each| u64::from(witnesses) * each),
             gates,
             witnesses,
             slice_bytes: sample.slice_bytes,
-            chunks: tenant.circuit.chunks,
+            chunks: tenant.submitter.circuit().chunks,
             workers: options.workers,
             jobs: jobs.len(),
             verified: outcomes().count(),
@@ -236,6 +252,10 @@ impl Timings {
             ack_to_proof_s: Sample::of(jobs, |job| job.latency_s - job.upload_s)
                 .map(Sample::spread),
             clean_latency_s,
+            first_proof_s: jobs
+                .iter()
+                .filter_map(|job| Some(job.due_s + job.outcome.as_ref()?.latency_s))
+                .min_by(f64::total_cmp),
             tenants: tenant_names(options.tenants()).iter().filter_map(latency_of).collect(),
             capacity_jobs_per_s: self.capacity,
             offered_jobs_per_s: self.rate,
@@ -281,7 +301,7 @@ impl Timings {
 fn compare_with_one_machine(
     report: &mut Report,
     machine: &OneMachine,
-    tenants: &[Arc<Tenant>],
+    tenants: &[Arc<Sender>],
     dir: &Path,
 ) -> Result<()> {
     tracing::info!("proving each batch again on one machine");
@@ -289,7 +309,7 @@ fn compare_with_one_machine(
     for tenant in tenants {
         for job in report.each_job.iter().filter(|job| job.tenant == tenant.name) {
             let Some(outcome) = &job.outcome else { continue };
-            let batch = tenant.batch(job.batch, report.witnesses, dir)?;
+            let batch = tenant.submitter.batches().numbered(job.batch, report.witnesses, dir)?;
             if Digest::of(&machine.prove(&batch.witnesses)?) == outcome.proof {
                 equal += 1;
             } else {

@@ -8,6 +8,7 @@ use shardproof_circuit::size;
 use shardproof_client::Slicing;
 use shardproof_prover::Scheme;
 
+use super::network::{self, Network};
 use crate::workload;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum, Serialize, Deserialize)]
@@ -41,6 +42,8 @@ pub enum Scenario {
     Failover,
     /// Straggler, churn and cheater at once, with uneven tenants and workers.
     Market,
+    /// A tenant sends all its batches at once, the first a little after the others.
+    Burst,
 }
 
 #[derive(Clone, Debug, clap::Args)]
@@ -56,6 +59,10 @@ pub struct Options {
     pub seed: u64,
     #[arg(long, default_value = "clean")]
     pub scenario: Scenario,
+    /// A folder with the `shardproof` of any commit, and its `shardproof-lab` if it has one. They
+    /// are run for every process, and the tenant uses their commands instead of this build's library.
+    #[arg(long, value_name = "DIR")]
+    pub binaries: Option<PathBuf>,
     /// Untimed jobs at the start.
     #[arg(long, default_value_t = 2)]
     pub warmups: usize,
@@ -139,10 +146,13 @@ pub struct LoadOptions {
 #[derive(Clone, Debug, clap::Args)]
 #[command(next_help_heading = "The local cluster")]
 pub struct ClusterOptions {
+    /// What lies between the processes.
+    #[arg(long, default_value = "internet")]
+    pub network: Network,
     /// More than one run on etcd and S3 [default: 1, and 3 in failover].
     #[arg(long, value_parser = size::parse::<usize>)]
     pub coordinators: Option<usize>,
-    /// Speeds up to 1, dealt to the workers in turn [default: 1, and 1,1,0.333 in market].
+    /// Speeds up to 1, dealt to the workers in turn [default: the network's, and 1,1,0.333 in market on loopback].
     #[arg(long, value_delimiter = ',', value_parser = positive)]
     pub speeds: Vec<f64>,
     /// Milliseconds added to each round trip between a worker and a coordinator.
@@ -178,12 +188,18 @@ impl Options {
         self.cluster.coordinators.unwrap_or(if self.scenario == Scenario::Failover { 3 } else { 1 })
     }
 
-    pub(super) fn speeds(&self) -> &[f64] {
-        match (&self.cluster.speeds[..], self.scenario) {
-            ([], Scenario::Market) => &[1.0, 1.0, 1.0 / 3.0],
-            ([], _) => &[1.0],
-            (speeds, _) => speeds,
-        }
+    pub(super) fn network(&self) -> Network {
+        if self.join.is_empty() { self.cluster.network } else { Network::Real }
+    }
+
+    pub(super) fn speed(&self, seat: usize) -> f64 {
+        let speeds = match (&self.cluster.speeds[..], self.network(), self.scenario) {
+            ([], Network::Internet, _) => &network::speeds(self.workers)[..],
+            ([], _, Scenario::Market) => &[1.0, 1.0, 1.0 / 3.0],
+            ([], ..) => &[1.0],
+            (speeds, ..) => speeds,
+        };
+        speeds[seat % speeds.len()]
     }
 
     /// The fault of those who attack in every job, and how many they are.
@@ -201,7 +217,7 @@ impl Options {
     }
 
     pub(super) fn has_faults(&self) -> bool {
-        self.scenario != Scenario::Clean || self.cluster.flood > 0
+        !matches!(self.scenario, Scenario::Clean | Scenario::Burst) || self.cluster.flood > 0
     }
 }
 

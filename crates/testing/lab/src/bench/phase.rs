@@ -7,30 +7,35 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use futures::FutureExt;
-use shardproof_client::{Client, SubmitOptions};
+use shardproof_client::SubmitOptions;
 use tokio::sync::{Semaphore, mpsc};
 use tokio::task::{JoinSet, spawn_blocking};
 
 use super::arrivals::{Arrivals, senders};
+use super::barriers;
 use super::local::Local;
 use super::meter::{Meter, Reading};
+use super::observer::Observer;
 use super::options::Options;
-use super::report::{Job, Outcome};
-use crate::operator::await_quiet;
-use crate::tenant::{Batch, Tenant};
+use super::report::Job;
+use super::sender::Sender;
+use crate::tenant::Batch;
+
+/// With more jobs than this, timelines are read only when they are needed.
+const JOBS_WITH_BARRIERS: usize = 50;
 
 /// What all phases of a run share.
 pub struct Rig {
     pub options: Options,
     pub dir: PathBuf,
-    pub operator: Client,
+    pub operator: Observer,
     pub meter: Meter,
     pub local: Option<Local>,
 }
 
 pub struct Phase<'a> {
     pub name: &'static str,
-    pub tenants: &'a [Arc<Tenant>],
+    pub tenants: &'a [Arc<Sender>],
     pub jobs: usize,
     pub arrivals: Arrivals,
     /// T, if the scenario's blows are to fall in this phase.
@@ -64,7 +69,7 @@ impl Rig {
         let options = &self.options;
         let times = phase.arrivals.times(phase.jobs, options.seed);
         let witnesses = options.workload.witnesses;
-        let witness_bytes = 32 * u64::from(witnesses) * phase.tenants[0].circuit.gates;
+        let witness_bytes = 32 * u64::from(witnesses) * phase.tenants[0].submitter.circuit().gates;
         let fitting = options.load.witness_gib * f64::from(1 << 30) / witness_bytes as f64;
         let ahead = times.as_ref().map_or(1, |_| (fitting as usize).min(phase.jobs).max(1));
 
@@ -77,8 +82,13 @@ impl Rig {
         maker.spawn(async move {
             for tenant in senders {
                 let (place, dir) = (room.clone().acquire_owned().await?, dir.clone());
-                let make =
-                    move || tenant.next_batch(witnesses, &dir).map(|batch| (tenant, batch, place));
+                let make = move || {
+                    tenant
+                        .submitter
+                        .batches()
+                        .next(witnesses, &dir)
+                        .map(|batch| (tenant, batch, place))
+                };
                 let _ = made.send(spawn_blocking(make).await?);
             }
             anyhow::Ok(())
@@ -89,7 +99,7 @@ impl Rig {
 
         let ready = self.operator.workers().await?.into_iter().filter(|worker| worker.connected);
         let threads: u32 = ready.map(|worker| worker.threads).sum();
-        let earlier = self.operator.overview().await?;
+        let earlier = self.operator.counts().await?;
         let (before, start, mut running) =
             (self.meter.read().await?, Instant::now(), JoinSet::new());
         for number in 0..phase.jobs {
@@ -121,8 +131,8 @@ impl Rig {
         let elapsed = start.elapsed();
         jobs.sort_by_key(|&(number, _)| number);
         // Work that is still running was caused by these jobs, and is theirs to pay for.
-        await_quiet(&self.operator).await?;
-        let later = self.operator.overview().await?;
+        self.operator.await_quiet().await?;
+        let later = self.operator.counts().await?;
         let since = if later.epoch == earlier.epoch { earlier } else { Default::default() };
         let latencies = jobs.iter().flat_map(|(_, job)| &job.outcome).map(|job| job.latency_s);
         let busy_s = if times.is_some() { elapsed.as_secs_f64() } else { latencies.sum() };
@@ -138,42 +148,46 @@ impl Rig {
         })
     }
 
-    async fn prove(&self, tenant: &Tenant, batch: Batch, due: Instant, start: Instant) -> Job {
+    async fn prove(&self, tenant: &Sender, batch: Batch, due: Instant, start: Instant) -> Job {
         let options = SubmitOptions {
             slicing: self.options.slicing.unwrap_or_default(),
             deadline: Some(Duration::from_secs(self.options.deadline_s)),
         };
-        let proved = tenant.prove(&batch, options, due).await.and_then(|proved| {
-            ensure!(proved.status.attempts > 0, "its statement had been proved before");
+        let proved = tenant.submitter.prove(&batch, options, due).await.and_then(|proved| {
+            ensure!(proved.attempts > 0, "its statement had been proved before");
             Ok(proved)
         });
         if proved.is_err() {
-            // Or it would hold up all later batches. These are refused if there is no need.
-            let _ = tenant.client.cancel(batch.number).await;
-            let _ = tenant.client.skip(batch.number).await;
+            tenant.submitter.abandon(batch.number).await;
         }
         Job {
             tenant: tenant.name.clone(),
             batch: batch.number,
             due_s: (due - start).as_secs_f64(),
             error: proved.as_ref().err().map(|error| format!("{error:#}")),
-            outcome: proved.ok().map(Outcome::from),
+            outcome: proved.ok(),
+            time: Vec::new(),
             unused: Vec::new(),
         }
     }
 
-    async fn with_timeline(&self, tenant: &Tenant, mut job: Job) -> Result<Job> {
-        if job.had_failed_attempt() || self.options.timelines.is_some() {
+    async fn with_timeline(&self, tenant: &Sender, mut job: Job) -> Result<Job> {
+        let Options { jobs, timelines, .. } = &self.options;
+        if job.had_failed_attempt() || timelines.is_some() || *jobs <= JOBS_WITH_BARRIERS {
             // A new leader has forgotten it. Every lie in the job then counts as used.
-            let timeline = tenant.client.timeline(job.batch).await.unwrap_or_default();
-            if let Some(dir) = &self.options.timelines {
+            let timeline = tenant.timeline(job.batch).await.unwrap_or_default();
+            if let Some(dir) = timelines {
                 fs::create_dir_all(dir)?;
                 fs::write(
                     dir.join(format!("{}.{}.json", job.tenant, job.batch)),
                     serde_json::to_vec(&timeline)?,
                 )?;
             }
-            job.unused = super::blame::unused(timeline);
+            job.time =
+                job.outcome.iter().flat_map(|proved| barriers::of(&timeline, proved)).collect();
+            if job.had_failed_attempt() {
+                job.unused = super::blame::unused(timeline);
+            }
         }
         Ok(job)
     }

@@ -7,7 +7,9 @@ use serde::{Deserialize, Serialize};
 use shardproof_circuit::Digest;
 use shardproof_protocol::Address;
 
+use super::barriers::Barrier;
 use super::blame::{Culprits, Turn};
+use super::network::Network;
 use super::options::Scenario;
 use crate::rogue::Record;
 use crate::tenant::Proved;
@@ -18,13 +20,14 @@ const JOBS_FOR_P99: usize = 300;
 #[derive(Serialize, Deserialize)]
 pub struct Report {
     pub scenario: Scenario,
+    pub network: Network,
     pub kind: String,
     /// Of the R1CS, for the kinds that are written in circom.
     pub constraints: Option<u64>,
     /// Like every other figure, of all a batch's witnesses together.
     pub gates: u64,
     pub witnesses: u8,
-    /// What the tenant sends for one batch.
+    /// What the tenant sends for one batch. It is unknown, and zero, with `--binaries`.
     pub slice_bytes: u64,
     pub chunks: u32,
     pub workers: usize,
@@ -34,6 +37,8 @@ pub struct Report {
     pub upload_s: Option<Spread>,
     pub ack_to_proof_s: Option<Spread>,
     pub clean_latency_s: f64,
+    /// From the start of the timed jobs until the first proof was fetched.
+    pub first_proof_s: Option<f64>,
     pub tenants: BTreeMap<String, Quantiles>,
     pub ideal_latency_s: Option<Quantiles>,
     pub capacity_jobs_per_s: Option<f64>,
@@ -88,6 +93,9 @@ pub struct Job {
     pub error: Option<String>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub unused: Vec<Turn>,
+    /// Where its time went, as far as the last leader saw.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub time: Vec<Barrier>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -100,6 +108,8 @@ pub struct Outcome {
     pub blame_s: f64,
     pub barriers: u32,
     pub reply_bytes_per_chunk: u64,
+    /// By the leader's clock, in milliseconds.
+    pub acknowledged_at: u64,
     pub proof_bytes: usize,
     pub proof: Digest,
 }
@@ -129,6 +139,7 @@ impl From<Proved> for Outcome {
             blame_s: proved.status.blame_ms as f64 / 1e3,
             barriers: proved.status.barriers,
             reply_bytes_per_chunk: proved.status.reply_bytes_per_chunk,
+            acknowledged_at: proved.status.acknowledged_at,
             proof_bytes: proved.proof.len(),
             proof: Digest::of(&proved.proof),
         }
@@ -183,6 +194,14 @@ impl Sample {
 }
 
 impl Report {
+    fn median_job(&self) -> Option<&Job> {
+        let timed =
+            self.each_job.iter().filter_map(|job| Some((job.outcome.as_ref()?.latency_s, job)));
+        let mut timed: Vec<_> = timed.collect();
+        timed.sort_by(|a, b| a.0.total_cmp(&b.0));
+        timed.get(timed.len() / 2).map(|&(_, job)| job)
+    }
+
     /// Compares the verdicts with the rogues' own records.
     pub fn settle_blame(&mut self, records: &[Record]) {
         let blame = Culprits::new(records, &self.each_job);
@@ -230,6 +249,13 @@ impl fmt::Display for Report {
         }
         row("a batch", format!("{} bytes sent; witnesses: {}", self.slice_bytes, self.witnesses))?;
         row("T", format!("{:.3} s", self.clean_latency_s))?;
+        if let (Some(first), Scenario::Burst) = (self.first_proof_s, self.scenario) {
+            row("first proof", format!("{first:.3} s"))?;
+        }
+        if let Some(job) = self.median_job() {
+            row("a median job", job.to_string())?;
+            job.time.iter().try_for_each(|barrier| row("", barrier.to_string()))?;
+        }
         for (name, Quantiles { jobs, p50, p99 }) in
             self.tenants.iter().filter(|_| self.tenants.len() > 1)
         {

@@ -13,7 +13,7 @@ use rand_chacha::ChaCha8Rng;
 use shardproof_circuit::{Circuit, Copies, Digest, Witness};
 
 use super::folder::witness_files;
-use super::{Options, Witnesses, Workload};
+use super::{Format, Options, Witnesses, Workload};
 
 pub(super) const NAMES: [&str; 5] = ["payments", "sha256", "curve", "bigint", "poseidon"];
 const SOURCES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../../circuits");
@@ -27,26 +27,42 @@ struct Pool {
 pub(super) fn prepare(
     name: &str,
     options: &Options,
+    format: Format,
     seed: u64,
     circuit: PathBuf,
 ) -> Result<Workload> {
     let kept = options.compiled.clone().unwrap_or_else(|| Path::new(SOURCES).join("compiled"));
     let folder = compile(name, &kept)?;
     let r1cs = fs::read(folder.join("circuit.r1cs"))?;
-    let fitting = options.circuit_gates() / Circuit::from_r1cs(&r1cs)?.gates();
-    let copies = Copies::new(&r1cs, fitting.max(1).try_into()?)?;
+    let gates_each = Circuit::from_r1cs(&r1cs)?.gates();
+    let count = (options.circuit_gates() / gates_each).max(1);
+    let copies = Copies::new(&r1cs, count.try_into()?)?;
     let witnesses = witness_files(&folder.join("witnesses"))?.into_iter().map(Witness::open);
     let witnesses = witnesses.collect::<Result<_, _>>()?;
 
-    let whole = circuit.with_extension("r1cs");
-    copies.write_r1cs(&whole)?;
-    let converted = Circuit::open(&whole)?;
-    fs::remove_file(whole)?;
-    converted.write_to(&circuit)?;
+    let whole = match &options.keep {
+        Some(keep) => keep.join(format!("{name}-x{count}.r1cs")),
+        None => circuit.with_extension("r1cs"),
+    };
+    if !whole.exists() {
+        let partial = whole.with_extension("partial");
+        fs::create_dir_all(whole.with_file_name(""))?;
+        copies.write_r1cs(&partial)?;
+        fs::rename(partial, &whole)?;
+    }
+    let (circuit, gates) = match format {
+        Format::Source => (whole, count * gates_each),
+        Format::Converted => {
+            let converted = Circuit::open(&whole)?;
+            fs::remove_file(whole)?;
+            converted.write_to(&circuit)?;
+            (circuit, converted.gates())
+        }
+    };
     Ok(Workload {
         kind: name.into(),
         circuit,
-        gates: converted.gates(),
+        gates,
         constraints: Some(copies.constraints().into()),
         witnesses: Arc::new(Pool { copies, witnesses, seed }),
     })

@@ -7,7 +7,7 @@ use std::sync::{Arc, Mutex, PoisonError};
 use anyhow::{Context, Result, ensure};
 use shardproof_circuit::{Circuit, Witness};
 
-use super::{Witnesses, Workload};
+use super::{Format, Witnesses, Workload};
 
 struct Folder {
     files: Vec<PathBuf>,
@@ -15,10 +15,18 @@ struct Folder {
     dealt: Mutex<Vec<u64>>,
 }
 
-pub(super) fn prepare(file: &Path, witness_dir: &Path, circuit: PathBuf) -> Result<Workload> {
+pub(super) fn prepare(
+    file: &Path,
+    witness_dir: &Path,
+    format: Format,
+    circuit: PathBuf,
+) -> Result<Workload> {
     let opened = Circuit::open(file).with_context(|| format!("cannot read {}", file.display()))?;
     let files = witness_files(witness_dir)?;
-    opened.write_to(&circuit)?;
+    match format {
+        Format::Converted => opened.write_to(&circuit)?,
+        Format::Source => fs::copy(file, &circuit).map(drop)?,
+    }
     Ok(Workload {
         kind: file.file_stem().unwrap_or_default().to_string_lossy().into(),
         circuit,

@@ -27,6 +27,9 @@ pub struct Options {
     /// Where compiled circom circuits are kept [default: circuits/compiled in the source tree].
     #[arg(long, env = "SHARDPROOF_COMPILED")]
     compiled: Option<PathBuf>,
+    /// Keep the joined circom circuit and the tenants' shards in this folder, for later runs.
+    #[arg(long, requires = "binaries")]
+    pub keep: Option<PathBuf>,
     /// Any file that `register` takes, in place of a kind.
     #[arg(long, requires = "witness_dir", conflicts_with_all = ["kind", "gates"])]
     pub circuit: Option<PathBuf>,
@@ -78,9 +81,18 @@ impl Witnesses for Arc<dyn Witnesses> {
     }
 }
 
+/// In what form a circuit that was not generated is registered.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Format {
+    /// Converted into gates by this build.
+    Converted,
+    /// As it was written, so that each commit converts it in its own way. Its gates are estimated.
+    Source,
+}
+
 pub struct Workload {
     pub kind: String,
-    /// A file of the run's own, which it may delete.
+    /// It may be deleted if it is in the run's folder.
     pub circuit: PathBuf,
     pub gates: u64,
     pub constraints: Option<u64>,
@@ -89,17 +101,22 @@ pub struct Workload {
 
 impl Workload {
     /// Writes the circuit into `dir`. It blocks.
-    pub fn prepare(options: &Options, seed: u64, dir: &Path) -> Result<Self> {
+    pub fn prepare(options: &Options, format: Format, seed: u64, dir: &Path) -> Result<Self> {
         let circuit = dir.join("circuit");
         match (options.circuit.as_ref().zip(options.witness_dir.as_ref()), options.kind) {
-            (Some((file, witness_dir)), _) => folder::prepare(file, witness_dir, circuit),
-            (None, Kind::Circom(name)) => circom::prepare(name, options, seed, circuit),
+            (Some((file, witness_dir)), _) => folder::prepare(file, witness_dir, format, circuit),
+            (None, Kind::Circom(name)) => circom::prepare(name, options, format, seed, circuit),
             (None, Kind::Generated(kind)) => {
-                let generator = Generator::new(kind, options.circuit_gates(), seed)?;
-                let gates = generator.write_circuit(&circuit)?.gates();
-                let witnesses = Arc::new(generator);
-                Ok(Self { kind: kind.to_string(), circuit, gates, constraints: None, witnesses })
+                Self::generate(kind, options.circuit_gates(), seed, circuit)
             }
         }
+    }
+
+    /// Writes a generated circuit to the file `circuit`. It blocks.
+    pub fn generate(kind: generate::Kind, gates: u64, seed: u64, circuit: PathBuf) -> Result<Self> {
+        let generator = Generator::new(kind, gates, seed)?;
+        let gates = generator.write_circuit(&circuit)?.gates();
+        let witnesses = Arc::new(generator);
+        Ok(Self { kind: kind.to_string(), circuit, gates, constraints: None, witnesses })
     }
 }

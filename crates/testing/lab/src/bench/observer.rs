@@ -1,0 +1,153 @@
+//! Reads a service's state over plain HTTP. Unlike the client library it names no version, and asks
+//! only for the fields that it needs, so it can watch the service of another commit.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use futures::FutureExt;
+use futures::future::select_ok;
+use serde::Deserialize;
+use serde::de::DeserializeOwned;
+use shardproof_client::ClientConfig;
+use shardproof_local::ready::{PATIENCE, POLL};
+use shardproof_protocol::Address;
+use shardproof_protocol::api::{VerdictSummary, WorkerState};
+use tokio::time::sleep;
+
+/// Longer than the time between a worker's heartbeats.
+const QUIET: Duration = Duration::from_millis(700);
+/// A coordinator that takes longer may be frozen, so the leader is looked for again.
+const CALL_TIMEOUT: Duration = Duration::from_secs(10);
+
+#[derive(Deserialize)]
+pub struct Worker {
+    pub address: Address,
+    pub state: WorkerState,
+    pub connected: bool,
+    pub threads: u32,
+    pub outstanding: u32,
+    pub cached_keys: u32,
+    pub late: u64,
+    pub cpu_us: u64,
+    pub peak_memory_bytes: u64,
+}
+
+/// The leader's counts, since its term began.
+#[derive(Default, Deserialize)]
+pub struct Counts {
+    pub epoch: u64,
+    pub requests: u64,
+    pub hedges: u64,
+}
+
+#[derive(Clone)]
+pub struct Observer {
+    http: reqwest::Client,
+    config: ClientConfig,
+    /// The coordinator that led when last asked.
+    presumed: Arc<AtomicUsize>,
+}
+
+impl Observer {
+    pub fn new(config: ClientConfig) -> Result<Self> {
+        let mut http = reqwest::Client::builder().timeout(CALL_TIMEOUT);
+        if let Some(ca) = &config.ca {
+            http =
+                http.tls_certs_merge(reqwest::Certificate::from_pem_bundle(&std::fs::read(ca)?)?);
+        }
+        Ok(Self { http: http.build()?, config, presumed: Arc::default() })
+    }
+
+    /// Waits until a coordinator leads, and returns its place among the URLs.
+    pub async fn leader(&self) -> Result<usize> {
+        let start = Instant::now();
+        let probe = |index| async move {
+            loop {
+                let ready = self.http.get(format!("{}/readyz", self.config.urls[index])).send();
+                if ready.await.is_ok_and(|response| response.status().is_success()) {
+                    return Ok(index);
+                }
+                ensure!(start.elapsed() < self.config.patience, "no coordinator leads");
+                sleep(POLL / 5).await;
+            }
+        };
+        let (index, _) = select_ok((0..self.config.urls.len()).map(|i| probe(i).boxed())).await?;
+        self.presumed.store(index, Relaxed);
+        Ok(index)
+    }
+
+    /// Repeats the call across changes of leader.
+    pub async fn get<T: DeserializeOwned>(&self, path: &str) -> Result<T> {
+        let start = Instant::now();
+        loop {
+            let url = format!("{}{path}", self.config.urls[self.presumed.load(Relaxed)]);
+            let call = self.http.get(url).bearer_auth(&self.config.token).send();
+            let error = match async { call.await?.error_for_status()?.bytes().await }.await {
+                Ok(body) => return Ok(serde_json::from_slice(&body)?),
+                Err(error) => error,
+            };
+            let is_final = error.status() == Some(reqwest::StatusCode::NOT_FOUND);
+            if is_final || start.elapsed() > self.config.patience {
+                return Err(error).with_context(|| format!("cannot read {path}"));
+            }
+            sleep(POLL).await;
+            self.leader().await?;
+        }
+    }
+
+    pub async fn workers(&self) -> Result<Vec<Worker>> {
+        self.get("/v1/workers").await
+    }
+
+    pub async fn counts(&self) -> Result<Counts> {
+        self.get("/v1/overview").await
+    }
+
+    /// Every verdict from number `from` on.
+    pub async fn verdicts(&self, from: u64) -> Result<Vec<VerdictSummary>> {
+        let mut all = Vec::new();
+        loop {
+            let path = format!("/v1/verdicts?from={}", from + all.len() as u64);
+            let page: Vec<VerdictSummary> = self.get(&path).await?;
+            if page.is_empty() {
+                return Ok(all);
+            }
+            all.extend(page);
+        }
+    }
+
+    pub async fn await_workers(&self, wanted: usize) -> Result<()> {
+        let start = Instant::now();
+        while let ready = self.ready_workers().await?.len()
+            && ready < wanted
+        {
+            ensure!(start.elapsed() < PATIENCE, "{ready} of {wanted} workers joined; see the logs");
+            sleep(POLL).await;
+        }
+        Ok(())
+    }
+
+    /// Waits until no worker has had work in hand, or gained a key, for a while. The figures that
+    /// workers report about themselves are then up to date as well.
+    pub async fn await_quiet(&self) -> Result<()> {
+        let (start, mut since, mut keys) = (Instant::now(), Instant::now(), 0);
+        while since.elapsed() < QUIET {
+            ensure!(start.elapsed() < PATIENCE, "the workers never fell idle");
+            sleep(POLL).await;
+            let workers = self.ready_workers().await?;
+            let held: u64 = workers.iter().map(|worker| u64::from(worker.cached_keys)).sum();
+            if held != keys || workers.iter().any(|worker| worker.outstanding > 0) {
+                (since, keys) = (Instant::now(), held);
+            }
+        }
+        Ok(())
+    }
+
+    async fn ready_workers(&self) -> Result<Vec<Worker>> {
+        let mut workers = self.workers().await?;
+        workers.retain(|worker| worker.connected && worker.state == WorkerState::Ready);
+        Ok(workers)
+    }
+}

@@ -1,0 +1,96 @@
+//! The benchmark's tenants, who use either this build's client library or another's commands.
+
+use std::path::Path;
+use std::time::Instant;
+
+use anyhow::Result;
+use async_trait::async_trait;
+use serde::Deserialize;
+use shardproof_circuit::Digest;
+use shardproof_client::{CircuitInfo, ClientConfig, SubmitOptions};
+use shardproof_protocol::api::Timeline;
+
+use super::commands::{CommandLineTenant, Commands};
+use super::observer::Observer;
+use super::report::Outcome;
+use crate::tenant::{Batch, Batches, Tenant};
+use crate::workload::Workload;
+
+/// What the service says of a circuit.
+#[derive(Clone, Copy, Deserialize)]
+pub struct Registered {
+    pub id: Digest,
+    pub gates: u64,
+    pub chunks: u32,
+    pub public_inputs: u32,
+}
+
+/// One way to have batches proved.
+#[async_trait]
+pub trait Submitter: Send + Sync {
+    fn circuit(&self) -> Registered;
+
+    fn batches(&self) -> &Batches;
+
+    /// Succeeds only once the proof is verified here, against the batch's own public inputs.
+    async fn prove(&self, batch: &Batch, options: SubmitOptions, due: Instant) -> Result<Outcome>;
+
+    /// Keeps a batch that gave no proof from holding up the later ones.
+    async fn abandon(&self, batch: u64);
+}
+
+pub struct Sender {
+    pub name: String,
+    pub submitter: Box<dyn Submitter>,
+    observer: Observer,
+}
+
+impl Sender {
+    /// With a `binary`, everything goes through its commands.
+    pub async fn register(
+        name: &str,
+        config: ClientConfig,
+        binary: Option<&Path>,
+        workload: &Workload,
+        chunk_size: Option<u64>,
+    ) -> Result<Self> {
+        let observer = Observer::new(config.clone())?;
+        let submitter: Box<dyn Submitter> = match binary {
+            Some(binary) => {
+                let commands = Commands { binary: binary.to_owned(), config };
+                Box::new(CommandLineTenant::register(name, commands, workload, chunk_size).await?)
+            }
+            None => {
+                let (witnesses, file) = (workload.witnesses.clone(), &workload.circuit);
+                Box::new(Tenant::register(name, config, witnesses, file, chunk_size).await?)
+            }
+        };
+        Ok(Self { name: name.to_owned(), submitter, observer })
+    }
+
+    pub async fn timeline(&self, batch: u64) -> Result<Timeline> {
+        self.observer.get(&format!("/v1/batches/{batch}/timeline")).await
+    }
+}
+
+#[async_trait]
+impl Submitter for Tenant {
+    fn circuit(&self) -> Registered {
+        let CircuitInfo { id, gates, chunks, public_inputs, .. } = self.circuit;
+        Registered { id, gates, chunks, public_inputs }
+    }
+
+    fn batches(&self) -> &Batches {
+        &self.batches
+    }
+
+    async fn prove(&self, batch: &Batch, options: SubmitOptions, due: Instant) -> Result<Outcome> {
+        Tenant::prove(self, batch, options, due).await.map(Outcome::from)
+    }
+
+    async fn abandon(&self, batch: u64) {
+        // Each is refused if there is no need.
+        let _ = self.client.cancel(batch).await;
+        let _ = self.client.skip(batch).await;
+    }
+}
