@@ -74,5 +74,10 @@ panicked terms against every live job is general, but fails the innocent with th
 that unwinds through it costs that run three strikes; any other costs every live run one; six are too many. The fallback keeps the guard
 general when somebody forgets to name the run. In the test a poisoned job ends two terms, and its neighbour is proved.
 
-Not covered: a panic that a call causes ends a term each time that the call is made, and six of those fail the jobs that lived through them.
+**That fallback was a mistake, and is gone.** An independent review reached a panic from the API. `retry` looked up a proof, another call gave
+the batch another statement, and the ledger asserted that the two matched. Six such terms failed every tenant's live jobs; `races.rs` ended 21 terms in 24 tries.
+Now the ledger checks all that was read outside its step, only the run in hand gets a strike, and a call that panics in the ledger is undone.
+Undoing costs a copy of the tenant's recent jobs for each call that may change them. Shutting the tenant out for a while would have been less code, but would
+still have cost a term on each coordinator. The price of no fallback: a job that makes leaders panic where no run is named keeps doing so until it is cancelled or expires.
+
 A receipt or a shelf of the archive whose task panics is tried again for ever, without ending the term.

@@ -3,10 +3,14 @@
 //! A call returns only once all that it saw and did is durable, and the metadata store has
 //! confirmed this term since. So a leader that was frozen or cut off answers nothing.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use futures::{StreamExt, TryStreamExt, future::ready, stream};
+use futures::{
+    StreamExt, TryStreamExt,
+    future::{Either, ready},
+    stream,
+};
 use serde::de::DeserializeOwned;
 use shardproof_circuit::Digest;
 use shardproof_protocol::{
@@ -19,7 +23,8 @@ use shardproof_protocol::{
 use shardproof_prover::CutKey;
 use shardproof_store::Error;
 use shardproof_verifier::{Fr, format_public};
-use tokio::sync::{Semaphore, mpsc, oneshot, watch};
+use tokio::sync::{Mutex, Semaphore, mpsc, oneshot, watch};
+use tokio::time::{Instant, timeout};
 
 use crate::{
     core::Core,
@@ -42,12 +47,16 @@ type Job = (JobStatus, Option<Stored>);
 
 /// Calls whose writes may wait for the store, and so be ahead of a job's next journal entry.
 const CALLS_AT_ONCE: usize = 1024;
+/// A core that leaves a call waiting for this long is not ready.
+const STALL: Duration = Duration::from_secs(2);
 
 /// One term of leadership.
 #[derive(Clone)]
 pub struct Leader {
     inbox: mpsc::Sender<Call>,
     places: Arc<Semaphore>,
+    /// When the core was last seen to take a call.
+    pulse: Arc<Mutex<Instant>>,
     pub(crate) shop: Workshop,
     pub(crate) epoch: u64,
 }
@@ -87,7 +96,8 @@ fn statement_of(job: &JobStatus) -> Option<Statement> {
 
 impl Leader {
     pub(crate) fn new(inbox: mpsc::Sender<Call>, shop: Workshop, epoch: u64) -> Self {
-        Self { inbox, places: Arc::new(Semaphore::new(CALLS_AT_ONCE)), shop, epoch }
+        let places = Arc::new(Semaphore::new(CALLS_AT_ONCE));
+        Self { inbox, places, pulse: Arc::new(Instant::now().into()), shop, epoch }
     }
 
     async fn tell(&self, call: impl FnOnce(&mut Driver) + Send + 'static) {
@@ -123,22 +133,24 @@ impl Leader {
     async fn peek_ledger<T: Send + 'static>(
         &self,
         tenant: &str,
-        call: impl FnOnce(&mut Ledger, &str) -> T + Send + 'static,
+        call: impl FnOnce(&Ledger, &str) -> Result<T> + Send + 'static,
     ) -> Result<T> {
         let tenant = tenant.to_owned();
-        self.peek(move |driver| driver.core.ledger(|ledger| call(ledger, &tenant))).await
+        self.peek(move |driver| driver.core.ledger(|l| l.read(&tenant, |l| call(l, &tenant))))
+            .await?
     }
 
-    async fn as_tenant<T: Send + 'static>(
+    async fn read<T: Send + 'static>(
         &self,
         tenant: &str,
-        call: impl FnOnce(&mut Ledger, &str) -> Result<T> + Send + 'static,
+        call: impl FnOnce(&Ledger, &str) -> Result<T> + Send + 'static,
     ) -> Result<T> {
-        self.as_tenant_then(tenant, call, |_, _, answer| Ok(answer)).await
+        let tenant = tenant.to_owned();
+        self.call(move |core| core.ledger(|l| l.read(&tenant, |l| call(l, &tenant)))).await?
     }
 
-    /// `then` sees all that has followed from `call`.
-    async fn as_tenant_then<T, U: Send + 'static>(
+    /// `then` sees all that has followed from `call`, and no other call comes between them.
+    async fn change_then<T, U: Send + 'static>(
         &self,
         tenant: &str,
         call: impl FnOnce(&mut Ledger, &str) -> Result<T> + Send + 'static,
@@ -146,9 +158,8 @@ impl Leader {
     ) -> Result<U> {
         let tenant = tenant.to_owned();
         let call = move |core: &mut Core| {
-            let answer =
-                core.ledger(|l| l.check_records(&tenant).and_then(|()| call(l, &tenant)))?;
-            core.ledger(|ledger| then(ledger, &tenant, answer))
+            let answer = core.ledger(|l| l.change(&tenant, |l| call(l, &tenant)))?;
+            core.ledger(|l| l.read(&tenant, |l| then(l, &tenant, answer)))
         };
         self.call(call).await?
     }
@@ -159,7 +170,23 @@ impl Leader {
         tenant: &str,
         call: impl FnOnce(&mut Ledger, &str) -> Result<u64> + Send + 'static,
     ) -> Result<JobStatus> {
-        Ok(self.found(tenant, self.as_tenant_then(tenant, call, Ledger::job).await?).await?.0)
+        Ok(self.found(tenant, self.change_then(tenant, call, Ledger::job).await?).await?.0)
+    }
+
+    /// Fails if the core does not get to a call in good time.
+    pub async fn check_pulse(&self) -> Result<()> {
+        let pulse = async {
+            // Anybody may ask, so askers share one call.
+            let mut felt = self.pulse.lock().await;
+            if felt.elapsed() > STALL / 20 {
+                self.peek(|_| ()).await?;
+                *felt = Instant::now();
+            }
+            Ok(())
+        };
+        timeout(STALL, pulse).await.unwrap_or_else(|_| {
+            Err(unavailable(anyhow::anyhow!("this coordinator leads, but its core has stalled")))
+        })
     }
 
     /// Returns when the term is over.
@@ -192,7 +219,7 @@ impl Leader {
         circuit: Digest,
         key_bytes: u64,
     ) -> Result<()> {
-        self.as_tenant(tenant, move |l, t| l.may_add_circuit(t, circuit, key_bytes)).await
+        self.read(tenant, move |l, t| l.may_add_circuit(t, circuit, key_bytes)).await
     }
 
     /// The circuit's shards and bases must be durable.
@@ -202,7 +229,8 @@ impl Leader {
         // A copy that is there may be that of an interrupted write, and may yet be taken back.
         self.shop.blobs.put(&keys::key(stored), bytes.clone()).await.map_err(unavailable)?;
         store_cut_key(&self.shop.blobs, bytes).await.map_err(unavailable)?;
-        self.as_tenant(tenant, move |l, t| l.add_circuit(t, circuit, stored, key)).await
+        let add = move |l: &mut Ledger, t: &str| l.add_circuit(t, circuit, stored, key);
+        self.change_then(tenant, add, |_, _, ()| Ok(())).await
     }
 
     /// The circuit's cut if any tenant has registered it, and its key unless that is lost.
@@ -214,11 +242,11 @@ impl Leader {
     }
 
     pub async fn circuit(&self, tenant: &str, circuit: Digest) -> Result<Arc<CutKey>> {
-        self.as_tenant(tenant, move |l, t| l.circuit(t, circuit)).await
+        self.read(tenant, move |l, t| l.circuit(t, circuit)).await
     }
 
     pub async fn circuits(&self, tenant: &str) -> Result<Vec<(Digest, Arc<CutKey>)>> {
-        self.as_tenant(tenant, |l, t| Ok(l.circuits(t))).await
+        self.read(tenant, |l, t| Ok(l.circuits(t))).await
     }
 
     /// The logarithm of the chunk size that suits the fleet.
@@ -232,8 +260,8 @@ impl Leader {
     }
 
     async fn prior(&self, tenant: &str, batch: u64, statement: Option<Statement>) -> Result<Prior> {
-        let floor = self.peek_ledger(tenant, |ledger, tenant| ledger.floor(tenant)).await?;
-        let mut prior = Prior { floor, ..Prior::default() };
+        let floor = self.peek_ledger(tenant, |ledger, tenant| Ok(ledger.floor(tenant))).await?;
+        let mut prior = Prior { floor, statement, ..Prior::default() };
         if batch < floor {
             prior.job = Some(self.shelved(key::job(tenant, batch)).await?);
         } else if let Some(statement) = statement {
@@ -245,7 +273,7 @@ impl Leader {
 
     /// All that claims to be the tenant's proof of this statement, the oldest first.
     async fn stored_proofs(&self, tenant: &str, statement: Statement) -> Result<Vec<Stored>> {
-        let look = move |l: &mut Ledger, t: &str| (l.floor(t), l.stored_proofs(t, statement));
+        let look = move |l: &Ledger, t: &str| Ok((l.floor(t), l.stored_proofs(t, statement)));
         let (floor, recent) = self.peek_ledger(tenant, look).await?;
         let archived = match floor {
             0 => None,
@@ -287,7 +315,7 @@ impl Leader {
         statement: Statement,
         own: &Stored,
     ) -> Result<Proved> {
-        let key = self.peek_ledger(tenant, move |l, t| l.circuit(t, statement.circuit)).await??;
+        let key = self.peek_ledger(tenant, move |l, t| l.circuit(t, statement.circuit)).await?;
         let error = match Proved::load(&self.shop, &key, statement, own).await {
             Ok(proved) => return Ok(proved),
             Err(error) => error,
@@ -313,14 +341,18 @@ impl Leader {
         let prior = self.prior(tenant, batch, Some(statement)).await?;
         let open =
             move |l: &mut Ledger, t: &str| l.open(t, batch, statement, public, deadline_s, &prior);
-        Ok(match self.as_tenant(tenant, open).await? {
-            Some(upload) => Opened::Upload(upload),
-            None => Opened::Job(Box::new(self.job(tenant, batch).await?)),
+        let or_job = move |l: &Ledger, t: &str, upload| match upload {
+            Some(upload) => Ok(Either::Left(upload)),
+            None => l.job(t, batch).map(Either::Right),
+        };
+        Ok(match self.change_then(tenant, open, or_job).await? {
+            Either::Left(upload) => Opened::Upload(upload),
+            Either::Right(job) => Opened::Job(Box::new(self.found(tenant, job).await?.0)),
         })
     }
 
     pub async fn upload(&self, tenant: &str, id: Id) -> Result<UploadInfo> {
-        self.as_tenant(tenant, move |l, t| l.upload(t, id)).await
+        self.change_then(tenant, move |l, t| l.touch(t, id), move |l, t, _| l.upload(t, id)).await
     }
 
     /// A slice is durable. A chunk can be started when all of its own are.
@@ -337,7 +369,7 @@ impl Leader {
         public: Vec<Fr>,
         witness: Witness,
     ) -> Result<JobStatus> {
-        let Ok(upload) = self.peek_ledger(tenant, move |l, t| l.upload(t, id)).await? else {
+        let Ok(upload) = self.peek_ledger(tenant, move |l, t| l.upload(t, id)).await else {
             let repeated =
                 move |ledger: &mut Ledger, tenant: &str| match ledger.submitted(tenant, id) {
                     Some(batch) => Ok(batch),
@@ -376,12 +408,12 @@ impl Leader {
     }
 
     pub async fn job(&self, tenant: &str, batch: u64) -> Result<JobStatus> {
-        self.change(tenant, move |_, _| Ok(batch)).await
+        Ok(self.found(tenant, self.read(tenant, move |l, t| l.job(t, batch)).await?).await?.0)
     }
 
     pub async fn jobs(&self, tenant: &str, from: Option<u64>, limit: usize) -> Result<JobList> {
-        let list = move |l: &mut Ledger, t: &str| Ok((l.next_batch(t), l.jobs(t, from, limit)));
-        let (next_batch, jobs) = self.as_tenant(tenant, list).await?;
+        let list = move |l: &Ledger, t: &str| Ok((l.next_batch(t), l.jobs(t, from, limit)));
+        let (next_batch, jobs) = self.read(tenant, list).await?;
         let jobs = stream::iter(jobs).map(|job| async move {
             match job {
                 Lookup::Here(status) => Ok(status),
@@ -394,7 +426,7 @@ impl Leader {
     }
 
     pub async fn proof(&self, tenant: &str, batch: u64) -> Result<PublishedProof> {
-        let job = self.as_tenant(tenant, move |ledger, tenant| ledger.job(tenant, batch)).await?;
+        let job = self.read(tenant, move |ledger, tenant| ledger.job(tenant, batch)).await?;
         let (status, proof) = self.found(tenant, job).await?;
         if let (Some(proof), Some(statement)) = (proof, statement_of(&status)) {
             let ProofRecord { public, proof } =

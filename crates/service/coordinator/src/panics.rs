@@ -1,20 +1,19 @@
 //! No job may bring down every leader.
 //!
 //! A core that has panicked cannot be trusted, so its term ends. But the next leader would take up
-//! the same job and meet the same end. So the term's last write gives strikes to the run that was
-//! being handled, or to every live run if none was. Recovery fails a run that has too many.
+//! the same job and meet the same end. So the term's last write gives a strike to the run that was
+//! being handled, and to no other. Recovery fails a run that has too many.
 
 use std::{any::Any, cell::Cell, panic, thread};
 
 use futures::FutureExt;
 use shardproof_protocol::Id;
-use shardproof_store::{MAX_WRITES, Term};
+use shardproof_store::Term;
 
 use crate::records::{RunRecord, decode, key, put};
 
-/// Two panics while a run is handled, or six that cannot be traced to any.
-pub const STRIKES_ALLOWED: u8 = 5;
-const STRIKES_WHEN_HANDLED: u8 = 3;
+/// A run fails at the second panic that happens while it is handled.
+pub const STRIKES_ALLOWED: u8 = 1;
 
 thread_local! {
     static CULPRIT: Cell<Option<Id>> = const { Cell::new(None) };
@@ -48,17 +47,13 @@ impl Panic {
 
     /// It reads the records from the store, since the core's own may be half changed.
     pub async fn give_strikes(&self, term: &dyn Term) -> anyhow::Result<()> {
-        let (prefix, strikes) = match self.culprit {
-            Some(run) => (key::run(run), STRIKES_WHEN_HANDLED),
-            None => (key::RUNS.into(), 1),
-        };
-        let struck = term.scan(&prefix).await?.into_iter().filter_map(|(key, value)| {
-            let mut record: RunRecord = decode(&value).ok()?;
-            record.strikes = record.strikes.saturating_add(strikes);
-            record.proved.is_none().then(|| put(key, &record))
-        });
-        for writes in struck.collect::<Vec<_>>().chunks(MAX_WRITES) {
-            term.commit(writes.to_vec()).await?;
+        let Some(run) = self.culprit else { return Ok(()) };
+        for (key, value) in term.scan(&key::run(run)).await? {
+            let mut record: RunRecord = decode(&value)?;
+            if record.proved.is_none() {
+                record.strikes = record.strikes.saturating_add(1);
+                term.commit(vec![put(key, &record)]).await?;
+            }
         }
         Ok(())
     }
@@ -84,7 +79,7 @@ mod tests {
     use crate::records::{RunInputs, Stored};
 
     #[tokio::test]
-    async fn a_panic_counts_against_the_innermost_run_or_else_a_little_against_all_that_are_live() {
+    async fn a_panic_counts_against_the_innermost_run_and_no_other() {
         let dir = tempfile::tempdir().unwrap();
         let term =
             StoreConfig::embedded(dir.path()).open().await.unwrap().0.lead("").await.unwrap();
@@ -122,7 +117,7 @@ mod tests {
             drop(Handling(outer));
             panic!("untraced")
         };
-        for (panic, expected) in [(contain(traced), [0, 3, 0]), (contain(untraced), [1, 4, 0])] {
+        for (panic, expected) in [(contain(traced), [0, 1, 0]), (contain(untraced), [0, 1, 0])] {
             Result::<(), _>::unwrap_err(panic).give_strikes(&*term).await.unwrap();
             let runs = term.scan(key::RUNS).await.unwrap();
             let strikes = runs.iter().map(|(_, run)| decode::<RunRecord>(run).unwrap().strikes);

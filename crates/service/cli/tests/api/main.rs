@@ -20,6 +20,7 @@ mod mending;
 mod narrow_link;
 mod parameters;
 mod poison;
+mod races;
 mod restoring;
 mod resuming;
 mod schemes;

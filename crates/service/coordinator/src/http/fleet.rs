@@ -25,11 +25,12 @@ async fn health() -> &'static str {
     "up\n"
 }
 
-/// Whether this coordinator leads, and so takes calls
+/// Whether this coordinator leads and its core takes calls
 #[utoipa::path(get, path = "/readyz", tag = "service", security(()),
     responses((status = OK, body = String, description = "It does")))]
 async fn readiness(State(api): State<Api>) -> Answer<&'static str> {
-    Ok(api.node.leader().map(|_| "leading\n")?)
+    api.node.leader()?.check_pulse().await?;
+    Ok("leading\n")
 }
 
 /// List workers (operators and markets)

@@ -48,3 +48,12 @@ async fn callers_who_hang_up_cannot_pile_up_writes() {
     }
     assert_eq!(taken.load(Relaxed), CALLS_AT_ONCE);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_core_that_takes_no_calls_has_no_pulse() {
+    let shop = Workshop::new(Blobs::in_memory(), Blobs::in_memory(), Identity::generate());
+    let (inbox, _untaken) = mpsc::channel(8);
+    let leader = Leader::new(inbox, shop, 1);
+    tokio::time::sleep(STALL).await;
+    assert!(leader.check_pulse().await.unwrap_err().message.contains("stalled"));
+}

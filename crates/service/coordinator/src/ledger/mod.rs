@@ -8,6 +8,7 @@ mod quota;
 mod submission;
 mod tenant;
 mod twins;
+mod undo;
 mod views;
 
 use std::{

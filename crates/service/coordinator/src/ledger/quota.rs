@@ -24,16 +24,16 @@ const LEFTOVER_UPLOADS: usize = 32;
 
 impl Ledger {
     pub fn may_add_circuit(
-        &mut self,
+        &self,
         tenant: &str,
         circuit: Digest,
         key_bytes: u64,
     ) -> Result<(), ApiError> {
-        let circuits = &self.tenant(tenant).circuits;
-        if circuits.contains_key(&circuit) {
+        let circuits = self.tenants.get(tenant).map(|tenant| &tenant.circuits);
+        if circuits.is_some_and(|circuits| circuits.contains_key(&circuit)) {
             return Ok(());
         }
-        if circuits.len() >= CIRCUITS_PER_TENANT {
+        if circuits.map_or(0, |circuits| circuits.len()) >= CIRCUITS_PER_TENANT {
             let message = format!("a tenant may register {CIRCUITS_PER_TENANT} circuits");
             return Err(ApiError::new(ErrorCode::Forbidden, message));
         }
@@ -120,7 +120,8 @@ impl Ledger {
     }
 
     fn stored_bytes(&self, tenant: &str) -> u64 {
-        let kept = self.tenants[tenant].unpublished().filter(|(_, job)| job.has_witness());
+        let jobs = self.tenants.get(tenant).into_iter().flat_map(|tenant| tenant.unpublished());
+        let kept = jobs.filter(|(_, job)| job.has_witness());
         let uploads = self.uploads_of(tenant).into_iter().map(|(_, upload)| upload.statement);
         let witnesses = uploads.chain(kept.filter_map(|(_, job)| job.statement));
         let keys = self.circuits(tenant).into_iter().map(|(_, key)| key.max_bytes());

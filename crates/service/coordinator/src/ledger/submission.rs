@@ -22,16 +22,17 @@ use crate::{
     time::{SECOND, Time},
 };
 
+#[derive(Clone)]
 pub struct OpenUpload {
     pub record: UploadRecord,
     pub touched: Time,
     /// Those that early work may have used.
-    slices: BTreeMap<u32, SliceRef>,
+    slices: Arc<BTreeMap<u32, SliceRef>>,
 }
 
 impl OpenUpload {
     pub fn new(now: Time, record: UploadRecord) -> Self {
-        Self { record, touched: now, slices: BTreeMap::new() }
+        Self { record, touched: now, slices: Arc::default() }
     }
 }
 
@@ -42,12 +43,15 @@ pub struct UploadInfo {
     pub key: Arc<CutKey>,
 }
 
-/// What the stores say of a call's batch and statement.
+/// What the stores said of a call's batch and statement, before the call. Other calls may have
+/// come between, so the ledger checks each part against its own records before it acts on it.
 #[derive(Clone, Debug, Default)]
 pub struct Prior {
     /// The tenant's [`Ledger::floor`] before the archive was read.
     pub floor: u64,
     pub job: Option<JobRecord>,
+    /// The statement whose proof was looked for.
+    pub statement: Option<Statement>,
     /// The stored proofs of the statement that were searched, and the first that verifies.
     pub searched: Vec<Stored>,
     pub proof: Option<Proved>,
@@ -79,7 +83,7 @@ fn check_shape(key: &CutKey, witnesses: u8, inputs: usize) -> Result<(), ApiErro
 }
 
 fn moved_on() -> ApiError {
-    ApiError::new(ErrorCode::Unavailable, "a batch was proved or archived during the call")
+    ApiError::new(ErrorCode::Unavailable, "a batch changed during the call; call again")
         .retry_after(0)
 }
 
@@ -111,28 +115,35 @@ impl Ledger {
         Ok(Some(id))
     }
 
-    pub fn upload(&mut self, tenant: &str, id: Id) -> Result<UploadInfo, ApiError> {
-        let UploadRecord { batch, statement, .. } = self.touch(tenant, id)?;
+    pub fn upload(&self, tenant: &str, id: Id) -> Result<UploadInfo, ApiError> {
+        let UploadRecord { batch, statement, .. } = self.open_upload(tenant, id)?.record;
         Ok(UploadInfo { batch, statement, key: self.circuit(tenant, statement.circuit)? })
     }
 
-    fn touch(&mut self, tenant: &str, id: Id) -> Result<UploadRecord, ApiError> {
-        let upload = self.uploads.get_mut(&id).filter(|upload| upload.record.tenant == tenant);
-        let upload = upload.ok_or_else(|| {
+    /// Keeps an upload from expiring.
+    pub fn touch(&mut self, tenant: &str, id: Id) -> Result<UploadRecord, ApiError> {
+        let record = self.open_upload(tenant, id)?.record.clone();
+        self.uploads.entry(id).and_modify(|upload| upload.touched = self.now);
+        Ok(record)
+    }
+
+    fn open_upload(&self, tenant: &str, id: Id) -> Result<&OpenUpload, ApiError> {
+        self.uploads.get(&id).filter(|upload| upload.record.tenant == tenant).ok_or_else(|| {
             ApiError::new(ErrorCode::NotFound, format!("upload {id} is not open; open another"))
-        })?;
-        upload.touched = self.now;
-        Ok(upload.record.clone())
+        })
     }
 
     /// A slice of an open upload is durable.
     pub fn slice_stored(&mut self, upload: Id, number: u32, slice: SliceRef) {
         let Some(open) = self.uploads.get_mut(&upload) else { return };
         open.touched = self.now;
-        open.slices.entry(number).or_insert_with(|| {
+        let Statement { circuit, witnesses, .. } = open.record.statement;
+        let chunks = self.circuits.get(&circuit).map_or(0, |(_, key)| key.chunks.len());
+        if (number as usize) < chunks * usize::from(witnesses) && !open.slices.contains_key(&number)
+        {
+            Arc::make_mut(&mut open.slices).insert(number, slice);
             self.events.push_back(Event::SliceStored { upload, number, slice });
-            slice
-        });
+        }
     }
 
     /// The batch that this upload has already become, if any.
@@ -231,12 +242,15 @@ impl Ledger {
         statement: Statement,
         prior: &'a Prior,
     ) -> Result<Option<&'a Proved>, ApiError> {
-        // A batch may have been proved, or have been archived, after the search.
+        // After the search a batch may have been proved, archived, or given another statement.
         let is_stale = self.floor(tenant) != prior.floor
             || self.stored_proofs(tenant, statement).iter().any(|s| !prior.searched.contains(s));
         match &prior.proof {
-            None if is_stale => Err(moved_on()),
-            proof => Ok(proof.as_ref()),
+            Some(proof) if proof.statement() == statement => Ok(Some(proof)),
+            None if !is_stale && prior.statement.is_none_or(|sought| sought == statement) => {
+                Ok(None)
+            }
+            _ => Err(moved_on()),
         }
     }
 

@@ -16,7 +16,7 @@ use crate::{
     time::Time,
 };
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Tenant {
     pub circuits: BTreeMap<Digest, Cut>,
     pub jobs: BTreeMap<u64, JobRecord>,

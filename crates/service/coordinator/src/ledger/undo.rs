@@ -1,0 +1,64 @@
+//! A tenant's call that panics is undone, so a bug that one tenant can reach ends no term.
+//!
+//! The ledger acts only through its events, and a call touches no other tenant's jobs. So putting
+//! back that tenant, the shared indexes and the length of the queue of events undoes all of it.
+
+use shardproof_protocol::api::{ApiError, ErrorCode};
+
+use super::Ledger;
+use crate::panics::{Panic, contain};
+
+type Answer<T> = Result<T, ApiError>;
+
+impl Ledger {
+    /// Makes a call that may change this tenant's circuits, uploads and jobs.
+    pub fn change<T>(
+        &mut self,
+        name: &str,
+        call: impl FnOnce(&mut Self) -> Answer<T>,
+    ) -> Answer<T> {
+        self.check_records(name)?;
+        let (tenant, events) = (self.tenant(name).clone(), self.events.len());
+        let Self { circuits, uploads, live, admitted, counts, .. } = &*self;
+        let shared =
+            (circuits.clone(), uploads.clone(), live.clone(), admitted.clone(), counts.clone());
+        contain(|| call(self)).unwrap_or_else(|panic| {
+            (self.circuits, self.uploads, self.live, self.admitted, self.counts) = shared;
+            *self.tenant(name) = tenant;
+            self.events.truncate(events);
+            Err(refusal(name, &panic))
+        })
+    }
+
+    /// Makes a call that only reads.
+    pub fn read<T>(&self, name: &str, call: impl FnOnce(&Self) -> Answer<T>) -> Answer<T> {
+        self.check_records(name)?;
+        contain(|| call(self)).unwrap_or_else(|panic| Err(refusal(name, &panic)))
+    }
+}
+
+fn refusal(tenant: &str, panic: &Panic) -> ApiError {
+    tracing::error!(tenant, "a call was undone: {panic}");
+    let message = format!("{panic}; the call had no effect, and the operator should report it");
+    ApiError::new(ErrorCode::Unavailable, message).retry_after(10_000)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::ledger::Limits;
+
+    #[test]
+    fn a_call_that_panics_leaves_no_trace() {
+        let mut ledger =
+            Ledger::recover(0, Limits::default(), [0; 32], Default::default(), Default::default());
+        let half_done = |ledger: &mut Ledger| -> Answer<()> {
+            ledger.skip("eve", 0)?;
+            panic!("a bug")
+        };
+        assert!(ledger.change("eve", half_done).unwrap_err().message.contains("a bug"));
+        assert!(ledger.next_batch("eve") == 0 && ledger.next_event().is_none());
+        ledger.change("eve", |ledger| ledger.skip("eve", 0)).unwrap();
+        assert!(ledger.next_batch("eve") == 1 && ledger.next_event().is_some());
+    }
+}
