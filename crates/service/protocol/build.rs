@@ -2,7 +2,9 @@
 
 fn main() -> Result<(), Box<dyn std::error::Error>> {
     println!("cargo::rerun-if-changed=proto");
-    let definition = protox::compile(["gateway.proto"], ["proto"])?;
-    tonic_prost_build::configure().build_transport(false).compile_fds(definition)?;
+    #[cfg(feature = "wire")]
+    tonic_prost_build::configure()
+        .build_transport(false)
+        .compile_fds(protox::compile(["gateway.proto"], ["proto"])?)?;
     Ok(())
 }

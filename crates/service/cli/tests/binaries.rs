@@ -33,6 +33,15 @@ fn shardproof_depends_on_no_lab_and_no_fixture() {
     }
 }
 
+#[test]
+fn the_http_client_depends_on_no_grpc() {
+    let (client, worker) =
+        (dependencies("-p shardproof-client"), dependencies("-p shardproof-worker"));
+    for name in ["tonic", "prost"] {
+        assert!(worker.contains(name) && !client.contains(name), "{name} in\n{client}");
+    }
+}
+
 /// A build of both binaries compiles the lab and the fixtures, so this looks at what was linked.
 #[test]
 fn shardproof_holds_no_symbol_of_the_lab_or_of_a_fixture() {

@@ -7,6 +7,7 @@ mod receipt;
 mod session;
 mod tally;
 mod version;
+#[cfg(feature = "wire")]
 pub mod wire;
 
 pub use admission::{Admission, Admitted, Binding, Login, NotAdmitted, Ticket};
