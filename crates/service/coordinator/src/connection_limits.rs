@@ -1,30 +1,39 @@
-//! Bounds on connections. When a bound is reached the oldest goes, and not the newest: otherwise
-//! a few idle sockets would lock everybody else out.
+//! Bounds on connections. When a bound is reached somebody who is inside goes, and not the
+//! newcomer: otherwise a few idle sockets would lock everybody else out.
 
 use std::collections::BTreeMap;
+use std::net::{IpAddr, Ipv6Addr};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
+use std::time::{Duration, Instant};
 
+use rand::seq::IteratorRandom;
 use tokio_util::sync::CancellationToken;
 
 #[derive(Clone, Copy)]
 pub struct Limits {
-    /// Connections that have not logged in.
+    /// Connections that have not logged in. The oldest goes, of the network that has the most.
     pub strangers: usize,
+    /// One that is not protected goes, drawn at random.
     pub members: usize,
-    /// Connections of one member.
+    /// Connections of one member. The oldest goes.
     pub each_member: usize,
 }
 
-/// By order of arrival.
-type Connections = BTreeMap<u64, CancellationToken>;
+struct Connection {
+    evicted: CancellationToken,
+    protected_until: Instant,
+}
+
+/// Connections by whose they are, and then by order of arrival. No group is empty.
+type Groups<Owner> = BTreeMap<Owner, BTreeMap<u64, Connection>>;
 
 /// A member is whoever a connection logs in as: a worker, or a caller of the API.
 pub struct Limiter<Member>(Arc<Mutex<Inside<Member>>>);
 
 struct Inside<Member> {
     arrivals: u64,
-    strangers: Connections,
-    members: BTreeMap<Member, Connections>,
+    strangers: Groups<IpAddr>,
+    members: Groups<Member>,
     limits: Limits,
 }
 
@@ -32,6 +41,7 @@ struct Inside<Member> {
 pub struct Pass<Member: Ord> {
     limiter: Limiter<Member>,
     number: u64,
+    network: IpAddr,
     member: OnceLock<Member>,
     /// The connection must close when this is cancelled.
     pub evicted: CancellationToken,
@@ -43,12 +53,21 @@ impl<Member: Ord> Limiter<Member> {
         Self(Arc::new(Mutex::new(Inside { arrivals: 0, strangers, members, limits })))
     }
 
-    pub fn enter(&self) -> Pass<Member> {
-        let inside = &mut *self.inside();
-        inside.arrivals += 1;
-        let (number, evicted) = (inside.arrivals, CancellationToken::new());
-        add(&mut inside.strangers, number, evicted.clone(), inside.limits.strangers);
-        Pass { limiter: Self(self.0.clone()), number, member: OnceLock::new(), evicted }
+    pub fn enter(&self, peer: IpAddr) -> Pass<Member> {
+        let Inside { arrivals, strangers, limits, .. } = &mut *self.inside();
+        *arrivals += 1;
+        let (number, network, evicted) = (*arrivals, network(peer), CancellationToken::new());
+        let connection = Connection { evicted: evicted.clone(), protected_until: Instant::now() };
+        strangers.entry(network).or_default().insert(number, connection);
+        if strangers.values().map(BTreeMap::len).sum::<usize>() > limits.strangers {
+            let oldest = strangers.iter().filter_map(|(&network, own)| {
+                Some((std::cmp::Reverse(own.len()), *own.keys().next()?, network))
+            });
+            if let Some((_, oldest, network)) = oldest.min() {
+                remove(strangers, &network, oldest).inspect(|gone| gone.evicted.cancel());
+            }
+        }
+        Pass { limiter: Self(self.0.clone()), number, network, member: OnceLock::new(), evicted }
     }
 
     fn inside(&self) -> MutexGuard<'_, Inside<Member>> {
@@ -57,40 +76,72 @@ impl<Member: Ord> Limiter<Member> {
 }
 
 impl<Member: Ord + Clone> Pass<Member> {
-    /// Counts the connection as `member`'s. False if there is no room for another member, or the
-    /// connection is another's already.
+    /// Counts the connection as `member`'s. False if every place is protected, or the connection
+    /// is another's already.
     pub fn log_in(&self, member: &Member) -> bool {
         let Inside { strangers, members, limits, .. } = &mut *self.limiter.inside();
-        let room = members.len() < limits.members || members.contains_key(member);
-        if room && let Some(evicted) = strangers.remove(&self.number) {
+        if self.member.get().is_none()
+            && !self.evicted.is_cancelled()
+            && (members.len() < limits.members || members.contains_key(member) || evict(members))
+            && let Some(connection) = remove(strangers, &self.network, self.number)
+        {
             let own = members.entry(member.clone()).or_default();
-            add(own, self.number, evicted, limits.each_member);
+            own.insert(self.number, connection);
+            if own.len() > limits.each_member {
+                own.pop_first().inspect(|(_, oldest)| oldest.evicted.cancel());
+            }
             self.member.get_or_init(|| member.clone());
         }
         self.member.get() == Some(member)
+    }
+
+    /// No newcomer takes this member's place for `time`, counted from now.
+    pub fn protect(&self, time: Duration) {
+        let members = &mut self.limiter.inside().members;
+        let own = self.member.get().and_then(|member| members.get_mut(member));
+        if let Some(connection) = own.and_then(|own| own.get_mut(&self.number)) {
+            connection.protected_until = Instant::now() + time;
+        }
     }
 }
 
 impl<Member: Ord> Drop for Pass<Member> {
     fn drop(&mut self) {
         let mut inside = self.limiter.inside();
-        inside.strangers.remove(&self.number);
-        if let Some(member) = self.member.get()
-            && let Some(own) = inside.members.get_mut(member)
-            && own.remove(&self.number).is_some()
-            && own.is_empty()
-        {
-            inside.members.remove(member);
-        }
+        match self.member.get() {
+            Some(member) => remove(&mut inside.members, member, self.number),
+            None => remove(&mut inside.strangers, &self.network, self.number),
+        };
     }
 }
 
-fn add(connections: &mut Connections, number: u64, evicted: CancellationToken, limit: usize) {
-    connections.insert(number, evicted);
-    if connections.len() > limit
-        && let Some((_, oldest)) = connections.pop_first()
-    {
-        oldest.cancel();
+fn remove<Owner: Ord>(
+    groups: &mut Groups<Owner>,
+    owner: &Owner,
+    number: u64,
+) -> Option<Connection> {
+    let own = groups.get_mut(owner)?;
+    let removed = own.remove(&number);
+    if own.is_empty() {
+        groups.remove(owner);
+    }
+    removed
+}
+
+/// Whether a member could be pushed out.
+fn evict<Member: Ord + Clone>(members: &mut Groups<Member>) -> bool {
+    let now = Instant::now();
+    let idle = members.iter().filter(|(_, own)| own.values().all(|c| c.protected_until <= now));
+    let drawn = idle.choose(&mut rand::rng()).map(|(member, _)| member.clone());
+    let gone = drawn.and_then(|member| members.remove(&member));
+    gone.inspect(|own| own.values().for_each(|connection| connection.evicted.cancel())).is_some()
+}
+
+/// One IPv6 host has a whole /64 to itself.
+fn network(peer: IpAddr) -> IpAddr {
+    match peer.to_canonical() {
+        IpAddr::V6(address) => Ipv6Addr::from_bits(address.to_bits() >> 64 << 64).into(),
+        address => address,
     }
 }
 
@@ -98,27 +149,45 @@ fn add(connections: &mut Connections, number: u64, evicted: CancellationToken, l
 mod tests {
     use super::*;
 
+    const HERE: IpAddr = IpAddr::V6(Ipv6Addr::LOCALHOST);
     const LIMITS: Limits = Limits { strangers: 2, members: 1, each_member: 4 };
 
     #[test]
     fn strangers_push_out_only_older_strangers() {
         let limiter = Limiter::new(LIMITS);
-        let worker = limiter.enter();
+        let worker = limiter.enter(HERE);
         assert!(worker.log_in(&1));
-        let flood: Vec<_> = (0..5).map(|_| limiter.enter()).collect();
+        let flood: Vec<_> = (0..5).map(|_| limiter.enter(HERE)).collect();
         let evicted: Vec<_> = flood.iter().map(|pass| pass.evicted.is_cancelled()).collect();
         assert_eq!(evicted, [true, true, true, false, false]);
         assert!(!worker.evicted.is_cancelled());
     }
 
     #[test]
+    fn a_flood_from_one_network_pushes_out_no_stranger_from_another() {
+        let limiter = Limiter::<u8>::new(LIMITS);
+        let far = limiter.enter([192, 0, 2, 1].into());
+        let _flood: Vec<_> =
+            (1..9).map(|n| limiter.enter(Ipv6Addr::from_bits(n << 48).into())).collect();
+        assert!(!far.evicted.is_cancelled());
+    }
+
+    #[test]
+    fn a_newcomer_takes_the_place_of_a_member_that_is_not_protected() {
+        let limiter = Limiter::new(LIMITS);
+        let (idle, newcomer) = (limiter.enter(HERE), limiter.enter(HERE));
+        assert!(idle.log_in(&1) && newcomer.log_in(&2) && idle.evicted.is_cancelled());
+    }
+
+    #[test]
     fn members_and_their_connections_are_bounded_until_they_leave() {
         let (limiter, first, second) = (Limiter::new(Limits { strangers: 8, ..LIMITS }), &1, &2);
-        let own: Vec<_> = (0..=LIMITS.each_member).map(|_| limiter.enter()).collect();
+        let own: Vec<_> = (0..=LIMITS.each_member).map(|_| limiter.enter(HERE)).collect();
         assert!(own.iter().all(|pass| pass.log_in(first)));
         assert!(own[0].evicted.is_cancelled() && !own[1].evicted.is_cancelled());
-        assert!(!limiter.enter().log_in(second));
+        own[1].protect(Duration::from_secs(600));
+        assert!(!limiter.enter(HERE).log_in(second));
         drop(own);
-        assert!(limiter.enter().log_in(second));
+        assert!(limiter.enter(HERE).log_in(second));
     }
 }

@@ -39,7 +39,7 @@ where
             Ok((socket, peer)) => {
                 // It fails only on a socket that is broken already, as the first read will show.
                 let _ = socket.set_nodelay(true);
-                let pass = limiter.enter();
+                let pass = limiter.enter(peer.ip());
                 let (evicted, talk) = (pass.evicted.clone(), converse(socket, pass));
                 connections.spawn(async move {
                     if let Some(Err(error)) = evicted.run_until_cancelled(talk).await {

@@ -21,7 +21,7 @@ pub struct GatewayOptions {
     /// Admit any worker. Whoever connects may then see parts of witnesses
     #[arg(long, env = "SHARDPROOF_OPEN_ADMISSION")]
     open_admission: bool,
-    /// The most workers that may be connected
+    /// The most workers that may be connected; beyond it a newcomer replaces an idle one
     #[arg(long, env = "SHARDPROOF_MAX_WORKERS", default_value_t = GatewayConfig::default().max_workers)]
     max_workers: usize,
     /// The most connections that have not logged in yet; beyond it the oldest is closed

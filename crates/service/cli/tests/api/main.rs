@@ -11,6 +11,7 @@ mod damage;
 mod damaged_blobs;
 mod document;
 mod exhaustion;
+mod floods;
 mod jobs;
 mod keys;
 #[path = "../common/lookup_circuit.rs"]

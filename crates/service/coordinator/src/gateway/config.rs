@@ -29,7 +29,7 @@ impl Default for GatewayConfig {
             tls_key: None,
             market: None,
             open_admission: false,
-            max_workers: 4096,
+            max_workers: 2048,
             max_strangers: 1024,
         }
     }

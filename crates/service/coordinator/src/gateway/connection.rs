@@ -1,6 +1,7 @@
 //! One connection, from the TLS handshake to its calls. Each call's login is checked against this
 //! connection's own secret before any of its body is read.
 
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, UNIX_EPOCH};
 
@@ -8,14 +9,16 @@ use hyper::server::conn::http2;
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use shardproof_protocol::wire::pb::{self, gateway_server};
-use shardproof_protocol::wire::{MAX_MESSAGE_BYTES, check_version};
+use shardproof_protocol::wire::{MAX_REPORT_BYTES, check_version};
 use shardproof_protocol::{Address, Admitted, Binding, Login};
 use tokio::net::TcpStream;
 use tokio::time::{sleep, timeout};
 use tokio_stream::wrappers::ReceiverStream;
 use tonic::service::interceptor::InterceptedService;
 use tonic::{Request, Response, Status, Streaming};
+use tower::Service;
 
+use super::toll::{Metered, Toll};
 use super::{Shared, session};
 use crate::connection_limits::Pass;
 
@@ -28,10 +31,16 @@ const MAX_CALLS: u32 = 8;
 const MAX_HEADER_BYTES: u32 = 4 << 10;
 /// All that a stranger can make us buffer. The largest true reply still goes in one round trip.
 const WINDOW_BYTES: u32 = 256 << 10;
+/// All that a call to fetch has to say is a digest.
+const MAX_WANTED_BYTES: usize = 64;
+/// What a call may have ready for a worker that does not read.
+const UNSENT_BYTES: usize = 128 << 10;
 
 struct Connection {
     shared: Arc<Shared>,
-    pass: Pass<Address>,
+    pass: Arc<Pass<Address>>,
+    toll: Arc<Toll>,
+    has_session: AtomicBool,
     binding: Binding,
     admitted: OnceLock<Admitted>,
 }
@@ -41,11 +50,28 @@ pub(super) async fn converse(
     socket: TcpStream,
     pass: Pass<Address>,
 ) -> anyhow::Result<()> {
-    let stream = timeout(STRANGER_PATIENCE, shared.tls.accept(socket)).await??;
+    let (toll, (from, to)) = (Toll::new(shared.budget.clone()), socket.into_split());
+    let handshake = async {
+        from.readable().await?;
+        shared.budget.handshakes.draw(1).await;
+        shared.tls.accept(tokio::io::join(Metered::new(from, toll.clone()), to)).await
+    };
+    let stream = timeout(STRANGER_PATIENCE, handshake).await??;
     let binding = Binding::of(stream.get_ref().1)?;
-    let connection = Arc::new(Connection { shared, pass, binding, admitted: OnceLock::new() });
-    let calls = gateway_server::GatewayServer::from_arc(connection.clone())
-        .max_decoding_message_size(MAX_MESSAGE_BYTES);
+    let connection = Arc::new(Connection {
+        shared,
+        pass: pass.into(),
+        toll,
+        has_session: false.into(),
+        binding,
+        admitted: OnceLock::new(),
+    });
+    let server = gateway_server::GatewayServer::from_arc(connection.clone());
+    let calls = tower::service_fn(move |call: hyper::Request<hyper::body::Incoming>| {
+        let is_session = call.uri().path().ends_with("/Session");
+        let most = if is_session { MAX_REPORT_BYTES } else { MAX_WANTED_BYTES };
+        server.clone().max_decoding_message_size(most).call(call)
+    });
     let doorman = connection.clone();
     let calls = InterceptedService::new(calls, move |call| doorman.admit(call));
     let http = http2::Builder::new(TokioExecutor::new())
@@ -54,6 +80,7 @@ pub(super) async fn converse(
         .keep_alive_timeout(PING_TIMEOUT)
         .max_concurrent_streams(MAX_CALLS)
         .max_header_list_size(MAX_HEADER_BYTES)
+        .max_send_buf_size(UNSENT_BYTES)
         .initial_stream_window_size(WINDOW_BYTES)
         .initial_connection_window_size(WINDOW_BYTES)
         .serve_connection(TokioIo::new(stream), TowerToHyperService::new(calls));
@@ -71,9 +98,6 @@ impl Connection {
                 .ok_or_else(|| Status::unauthenticated("the call has no login"))?;
             let admitted = (self.shared.admission.admit(&login, self.binding, unix_seconds()))
                 .map_err(|why| Status::unauthenticated(why.to_string()))?;
-            if !self.pass.log_in(&admitted.worker) {
-                return Err(Status::resource_exhausted("the service has no room for more workers"));
-            }
             self.admitted.get_or_init(|| admitted);
         }
         Ok(call)
@@ -102,7 +126,17 @@ impl gateway_server::Gateway for Connection {
         &self,
         call: Request<Streaming<pb::FromWorker>>,
     ) -> Result<Response<Self::SessionStream>, Status> {
-        let orders = session::start(self.shared.clone(), self.worker(), call.into_inner());
+        if self.has_session.swap(true, Relaxed) {
+            return Err(Status::failed_precondition(
+                "a connection carries one session; open another",
+            ));
+        }
+        self.toll.session().await;
+        if !self.pass.log_in(&self.worker()) {
+            return Err(Status::resource_exhausted("the service has no room for more workers"));
+        }
+        let (shared, pass, toll) = (self.shared.clone(), self.pass.clone(), self.toll.clone());
+        let orders = session::start(shared, self.worker(), pass, toll, call.into_inner());
         Ok(Response::new(orders.into()))
     }
 
@@ -111,9 +145,13 @@ impl gateway_server::Gateway for Connection {
         call: Request<pb::Wanted>,
     ) -> Result<Response<Self::FetchStream>, Status> {
         let digest = call.into_inner().into_digest()?;
-        let grant = self.shared.grants.find(self.worker(), digest).ok_or_else(|| {
-            Status::permission_denied(format!("{digest} was not assigned to this worker"))
-        })?;
+        let grant = self.shared.grants.take(self.worker(), digest);
+        let Some(grant) = grant.filter(|_| self.pass.log_in(&self.worker())) else {
+            self.toll.items(1).await;
+            let why = format!("{digest} was not assigned to this worker, or was fetched too often");
+            return Err(Status::permission_denied(why));
+        };
+        self.toll.downloading(grant.source.bytes);
         Ok(Response::new(self.shared.relay.start(grant).into()))
     }
 }

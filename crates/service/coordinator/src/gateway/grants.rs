@@ -11,6 +11,7 @@ use shardproof_protocol::{Address, Id, Order, Source};
 use shardproof_prover::Input;
 use shardproof_store::Blobs;
 use tokio::sync::Semaphore;
+use tokio_util::sync::CancellationToken;
 
 /// A URL cannot be revoked, so it is short-lived. It is handed out during the first half only.
 const URL_LIFE: Duration = Duration::from_secs(600);
@@ -21,7 +22,9 @@ const SIGNING_PAUSE: Duration = Duration::from_secs(5);
 const SIGNINGS_AT_ONCE: usize = 8;
 /// A grant that no order has named for this long is forgotten.
 const GRANT_LIFE: Duration = Duration::from_secs(3600);
-const TRANSFERS_PER_WORKER: usize = 4;
+/// A worker tries twice, and twice more if its disk damages the copy. So orders bound downloads.
+const FETCHES_AN_ORDER: u8 = 4;
+const TRANSFERS_PER_SESSION: usize = 4;
 
 /// The grants of each worker's latest session.
 pub(super) struct Registry {
@@ -35,6 +38,7 @@ pub(super) struct Grants {
     /// A slice is granted for a run, and a key for none.
     entries: Mutex<BTreeMap<(Digest, Option<Id>), Entry>>,
     transfers: Arc<Semaphore>,
+    ended: CancellationToken,
 }
 
 struct Entry {
@@ -42,14 +46,17 @@ struct Entry {
     named: Instant,
     url: String,
     url_until: Instant,
+    fetches_left: u8,
 }
 
-/// Leave to read one blob.
+/// Leave to read one blob once.
 pub(super) struct Grant {
     pub source: Source,
     pub is_slice: bool,
     /// Shared by all of the session's transfers.
     pub transfers: Arc<Semaphore>,
+    /// Cancelled when the session ends.
+    pub ended: CancellationToken,
 }
 
 impl Registry {
@@ -62,7 +69,8 @@ impl Registry {
         let grants = Arc::new(Grants {
             blobs: self.blobs.clone(),
             entries: Mutex::default(),
-            transfers: Arc::new(Semaphore::new(TRANSFERS_PER_WORKER)),
+            transfers: Arc::new(Semaphore::new(TRANSFERS_PER_SESSION)),
+            ended: CancellationToken::new(),
         });
         let mut sessions = lock(&self.sessions);
         sessions.retain(|_, grants| grants.strong_count() > 0);
@@ -70,13 +78,16 @@ impl Registry {
         grants
     }
 
-    pub fn find(&self, worker: Address, digest: Digest) -> Option<Grant> {
+    /// Uses up one fetch of an input.
+    pub fn take(&self, worker: Address, digest: Digest) -> Option<Grant> {
         let grants = lock(&self.sessions).get(&worker)?.upgrade()?;
-        let entries = lock(&grants.entries);
-        let named = entries.range((digest, None)..).take_while(|((of, _), _)| *of == digest);
-        let ((_, run), entry) = named.max_by_key(|(_, entry)| entry.named)?;
-        let transfers = grants.transfers.clone();
-        Some(Grant { source: entry.source.clone(), is_slice: run.is_some(), transfers })
+        let mut entries = lock(&grants.entries);
+        let named = entries.range_mut((digest, None)..).take_while(|((of, _), _)| *of == digest);
+        let usable = named.filter(|(_, entry)| entry.fetches_left > 0);
+        let ((_, run), entry) = usable.max_by_key(|(_, entry)| entry.named)?;
+        entry.fetches_left -= 1;
+        let (transfers, ended) = (grants.transfers.clone(), grants.ended.clone());
+        Some(Grant { source: entry.source.clone(), is_slice: run.is_some(), transfers, ended })
     }
 }
 
@@ -111,7 +122,7 @@ impl Grants {
             && now < entry.url_until
             && entry.source == source
         {
-            entry.named = now;
+            (entry.named, entry.fetches_left) = (now, FETCHES_AN_ORDER);
             return Source { key: entry.url.clone(), ..source };
         }
         let signing = self.blobs.presign_get(&source.key, URL_LIFE);
@@ -120,8 +131,17 @@ impl Grants {
             _ => (String::new(), now + SIGNING_PAUSE),
         };
         let granted = Source { key: url.clone(), ..source };
-        lock(&self.entries).insert(name, Entry { source, named: now, url, url_until });
+        lock(&self.entries).insert(
+            name,
+            Entry { source, named: now, url, url_until, fetches_left: FETCHES_AN_ORDER },
+        );
         granted
+    }
+}
+
+impl Drop for Grants {
+    fn drop(&mut self) {
+        self.ended.cancel();
     }
 }
 

@@ -1,6 +1,7 @@
 //! Where workers connect: gRPC over TLS. The gateway lets them in, checks their signatures and
 //! grants them their inputs, so that the core sees only orders and reports.
 
+mod budget;
 mod config;
 mod connection;
 mod grants;
@@ -22,11 +23,11 @@ use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 use tokio_rustls::TlsAcceptor;
 
+use budget::Budget;
 pub use config::GatewayConfig;
 use grants::Registry;
 pub use leadership::serve;
 use relay::Relay;
-use toll::Toll;
 
 use crate::connection_limits::{Limiter, Limits};
 use crate::sockets;
@@ -64,7 +65,7 @@ pub struct Gateway {
 struct Shared {
     tls: TlsAcceptor,
     admission: Admission,
-    toll: Toll,
+    budget: Arc<Budget>,
     grants: Registry,
     relay: Relay,
     terms: Terms,
@@ -81,7 +82,7 @@ impl Gateway {
         let shared = Arc::new(Shared {
             admission: config.admission()?,
             tls: config.acceptor()?,
-            toll: Toll::default(),
+            budget: Arc::new(Budget::new(config.max_workers)),
             grants: Registry::new(blobs.clone()),
             relay: Relay::new(blobs, key_blobs),
             terms,

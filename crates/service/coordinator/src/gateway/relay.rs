@@ -1,24 +1,29 @@
-//! Passes blobs on to workers that cannot read the store themselves, within a fixed budget of
-//! memory however many ask and however slowly they read.
+//! Passes blobs on to workers that cannot read the store themselves.
+//!
+//! A blob is sent from a file, a piece at a time. So a transfer holds nothing that another needs
+//! while it waits for its worker, however slowly that reads.
 
 use std::collections::BTreeMap;
-use std::sync::{Arc, Mutex};
+use std::fs::File;
+use std::io::Write;
+use std::os::unix::fs::FileExt;
+use std::sync::{Arc, Mutex, Weak};
 use std::time::Duration;
 
+use bytes::Bytes;
 use shardproof_circuit::Digest;
 use shardproof_protocol::{Source, wire::pb};
+use shardproof_slicing::blocking;
 use shardproof_store::Blobs;
-use tokio::sync::{Semaphore, mpsc};
+use tokio::sync::{Semaphore, SemaphorePermit, mpsc};
 use tokio::time::Instant;
 use tonic::Status;
 
 use super::grants::Grant;
 
+/// For blobs on their way from the store to a file, which no worker can slow.
 const BUDGET_KIB: u32 = 256 << 10;
-const PIECE_BYTES: usize = 128 << 10;
-/// A transfer that takes longer gives up its share of the budget, and reads the blob again when
-/// the worker is ready for more. So a worker that stops reading holds a few pieces, and no blob.
-const TURN: Duration = Duration::from_secs(2);
+const PIECE_BYTES: u64 = 128 << 10;
 /// Workers that cannot reach the store at all must not have every key read from it each time.
 const BETWEEN_CHECKS: Duration = Duration::from_secs(600);
 
@@ -29,30 +34,82 @@ pub(super) struct Relay {
     blobs: Blobs,
     key_blobs: Blobs,
     budget: Arc<Semaphore>,
+    /// Temporary files of blobs that have none on this machine, while any transfer reads them.
+    spilled: Arc<Mutex<BTreeMap<Digest, Weak<File>>>>,
     checked: Arc<Mutex<BTreeMap<Digest, Instant>>>,
 }
 
 impl Relay {
     pub fn new(blobs: Blobs, key_blobs: Blobs) -> Self {
         let budget = Arc::new(Semaphore::new(BUDGET_KIB as usize));
-        Self { blobs, key_blobs, budget, checked: Arc::default() }
+        Self { blobs, key_blobs, budget, spilled: Arc::default(), checked: Arc::default() }
     }
 
     pub fn start(&self, grant: Grant) -> mpsc::Receiver<Outgoing> {
-        let (relay, (out, pieces)) = (self.clone(), mpsc::channel(2));
+        let (relay, (out, pieces)) = (self.clone(), mpsc::channel(1));
         tokio::spawn(async move {
             let transfer = tokio::select! {
                 transfer = relay.transfer(&grant, &out) => transfer,
+                () = grant.ended.cancelled() => return,
                 () = out.closed() => return,
             };
-            if let Err(why) = transfer {
-                let _ = out.send(Err(why)).await;
+            if let Err(error) = transfer {
+                tracing::warn!("cannot read a worker's input: {error:#}");
+                let _ =
+                    out.send(Err(Status::unavailable("the blob store could not supply it"))).await;
             } else if !grant.is_slice {
                 drop(out);
                 relay.mend(&grant.source).await;
             }
         });
         pieces
+    }
+
+    async fn transfer(&self, grant: &Grant, out: &mpsc::Sender<Outgoing>) -> anyhow::Result<()> {
+        let Grant { source, is_slice, transfers, .. } = grant;
+        let store = if *is_slice { &self.blobs } else { &self.key_blobs }.at_most(source.bytes);
+        let _slot = transfers.acquire().await;
+        if source.bytes <= PIECE_BYTES {
+            let data = self.read(&store, source).await?.0.to_vec();
+            return Ok(out.send(Ok(pb::Piece { data })).await?);
+        }
+        let (file, start) = self.open(&store, source).await?;
+        let sent = send(file, start, source, out).await;
+        if sent.is_err() && !out.is_closed() {
+            // A checked read replaces a damaged file of the cache, ready for the worker's next try.
+            drop(self.read(&store, source).await?);
+        }
+        sent
+    }
+
+    /// A file that has the blob, and where in it the blob starts.
+    async fn open(&self, store: &Blobs, source: &Source) -> anyhow::Result<(Arc<File>, u64)> {
+        let spilled = || self.spilled.lock().expect("no holder panics");
+        let at_hand = || {
+            let own = store.local_file(&source.key).map(|(file, start)| (Arc::new(file), start));
+            own.or_else(|| Some((spilled().get(&source.digest)?.upgrade()?, 0)))
+        };
+        if let Some(found) = at_hand() {
+            return Ok(found);
+        }
+        let (blob, _share) = self.read(store, source).await?;
+        if let Some(cached) = at_hand() {
+            return Ok(cached);
+        }
+        let spill = move || tempfile::tempfile().and_then(|mut f| f.write_all(&blob).map(|()| f));
+        let file = Arc::new(blocking(spill).await?);
+        spilled().retain(|_, file| file.strong_count() > 0);
+        spilled().insert(source.digest, Arc::downgrade(&file));
+        Ok((file, 0))
+    }
+
+    async fn read(
+        &self,
+        store: &Blobs,
+        source: &Source,
+    ) -> anyhow::Result<(Bytes, SemaphorePermit<'_>)> {
+        let share = self.budget.acquire_many(share(source)).await?;
+        Ok((store.get(&source.key, source.digest).await?, share))
     }
 
     /// A worker asks us when the store fails it, perhaps because the store's copy is damaged.
@@ -72,32 +129,26 @@ impl Relay {
         checked.entry(key).or_insert_with(Instant::now);
         is_due
     }
+}
 
-    async fn transfer(&self, grant: &Grant, out: &mpsc::Sender<Outgoing>) -> Result<(), Status> {
-        let store = if grant.is_slice { &self.blobs } else { &self.key_blobs };
-        let store = store.at_most(grant.source.bytes);
-        let _slot = grant.transfers.acquire().await;
-        let mut sent = 0;
-        while out.reserve().await.is_ok() {
-            let _share = self.budget.acquire_many(share(&grant.source)).await;
-            let blob =
-                store.get(&grant.source.key, grant.source.digest).await.map_err(|error| {
-                    tracing::warn!(%error, "cannot read a worker's input");
-                    Status::unavailable("the blob store could not supply it")
-                })?;
-            let turn = async {
-                for piece in blob.chunks(PIECE_BYTES).skip(sent) {
-                    out.send(Ok(pb::Piece { data: piece.to_vec() })).await.ok()?;
-                    sent += 1;
-                }
-                Some(())
-            };
-            if tokio::time::timeout(TURN, turn).await.is_ok() {
-                break;
-            }
-        }
-        Ok(())
+/// Checks the digest as it goes, so a worker that hangs up has cost only what it took.
+async fn send(
+    file: Arc<File>,
+    start: u64,
+    source: &Source,
+    out: &mpsc::Sender<Outgoing>,
+) -> anyhow::Result<()> {
+    let mut hasher = blake3::Hasher::new();
+    for offset in (0..source.bytes).step_by(PIECE_BYTES as usize) {
+        let (room, file) = (out.reserve().await?, file.clone());
+        let mut data = vec![0; PIECE_BYTES.min(source.bytes - offset) as usize];
+        let data = blocking(move || file.read_exact_at(&mut data, start + offset).map(|()| data));
+        let data = data.await?;
+        hasher.update(&data);
+        room.send(Ok(pb::Piece { data }));
     }
+    anyhow::ensure!(Digest::from(hasher.finalize()) == source.digest, "{} is damaged", source.key);
+    Ok(())
 }
 
 fn share(source: &Source) -> u32 {
@@ -106,32 +157,34 @@ fn share(source: &Source) -> u32 {
 
 #[cfg(test)]
 mod tests {
+    use tokio_util::sync::CancellationToken;
+
     use super::*;
 
-    #[tokio::test(start_paused = true)]
-    async fn workers_that_stop_reading_stay_within_the_budget_and_give_it_back() {
-        let (blobs, blob) = (Blobs::in_memory(), vec![0; 8 * PIECE_BYTES]);
-        let digest = Digest::of(&blob);
+    #[tokio::test]
+    async fn workers_that_stop_reading_hold_none_of_the_budget_and_share_one_file() {
+        let (blobs, blob) = (Blobs::in_memory(), vec![0; 8 * PIECE_BYTES as usize]);
+        let source =
+            Source { digest: Digest::of(&blob), key: "blob".into(), bytes: blob.len() as u64 };
         blobs.put("blob", blob.into()).await.unwrap();
-        let relay = Relay::new(blobs.clone(), blobs);
-        // Each is charged for a quarter of the budget.
-        let bytes = u64::from(BUDGET_KIB) << 8;
-        let source = Source { digest, key: "blob".into(), bytes };
-        let start = |_| {
-            let transfers = Arc::new(Semaphore::new(1));
-            relay.start(Grant { source: source.clone(), is_slice: true, transfers })
-        };
-        let mut stalled: Vec<_> = (0..12).map(start).collect();
-        tokio::time::sleep(TURN / 2).await;
-        for served in [4, 8, 12] {
-            assert_eq!(stalled.iter().filter(|pieces| !pieces.is_empty()).count(), served);
-            tokio::time::sleep(TURN).await;
+        let (relay, ended) = (Relay::new(blobs.clone(), blobs), CancellationToken::new());
+        let mut stalled = Vec::new();
+        for _ in 0..12 {
+            let (source, transfers) = (source.clone(), Arc::new(Semaphore::new(1)));
+            let grant = Grant { source, is_slice: true, transfers, ended: ended.clone() };
+            let mut pieces = relay.start(grant);
+            pieces.recv().await.unwrap().unwrap();
+            stalled.push(pieces);
         }
         assert_eq!(relay.budget.available_permits(), BUDGET_KIB as usize);
-        let mut received = 0;
-        while let Some(piece) = stalled[0].recv().await {
-            received += piece.unwrap().data.len();
-        }
-        assert_eq!(received, 8 * PIECE_BYTES);
+        assert!(relay.spilled.lock().unwrap()[&source.digest].strong_count() >= 12);
+        let pieces = async |from: &mut mpsc::Receiver<Outgoing>| {
+            let rest = futures::stream::poll_fn(|context| from.poll_recv(context));
+            1 + futures::StreamExt::count(rest).await
+        };
+        assert_eq!(pieces(&mut stalled[0]).await, 8);
+        ended.cancel();
+        tokio::task::yield_now().await;
+        assert!(pieces(&mut stalled[1]).await < 8, "a transfer ends with its session");
     }
 }

@@ -1,33 +1,38 @@
 //! One worker's session: it waits until this coordinator leads, and lasts for that term at most.
 
 use std::convert::Infallible;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use shardproof_protocol::api::ErrorCode;
 use shardproof_protocol::wire::pb;
-use shardproof_protocol::{Address, Order};
+use shardproof_protocol::{Address, Order, Report};
 use tokio::sync::mpsc;
 use tonic::{Status, Streaming};
 
-use super::{Shared, Term};
+use super::{Shared, Term, toll::Toll};
+use crate::connection_limits::Pass;
 
 /// A worker this far behind with its orders is not reading them, and loses its session.
 const MAX_UNSENT_ORDERS: usize = 1 << 14;
 /// Orders that are ready together leave in one write.
 const OUTBOX: usize = 32;
 const HELLO_TIMEOUT: Duration = Duration::from_secs(10);
+/// After answering a request, a worker cannot be pushed out of a full gateway for this long.
+const TENURE: Duration = Duration::from_secs(600);
 
 type Outgoing = Result<pb::ToWorker, Status>;
 
 pub(super) fn start(
     shared: Arc<Shared>,
     worker: Address,
+    pass: Arc<Pass<Address>>,
+    toll: Arc<Toll>,
     inbound: Streaming<pb::FromWorker>,
 ) -> mpsc::Receiver<Outgoing> {
     let (outbox, outbound) = mpsc::channel(OUTBOX);
     tokio::spawn(async move {
-        let mut session = Session { shared, worker, inbound, outbox: outbox.clone() };
+        let mut session = Session { shared, worker, pass, toll, inbound, outbox: outbox.clone() };
         tokio::select! {
             Err(why) = session.run() => {
                 tracing::info!(%worker, why = why.message(), "a session ended");
@@ -43,14 +48,22 @@ pub(super) fn start(
 struct Session {
     shared: Arc<Shared>,
     worker: Address,
+    pass: Arc<Pass<Address>>,
+    toll: Arc<Toll>,
     inbound: Streaming<pb::FromWorker>,
     outbox: mpsc::Sender<Outgoing>,
+}
+
+/// A worker whose answer got it banned must not keep its place by that answer.
+impl Drop for Session {
+    fn drop(&mut self) {
+        self.pass.protect(Duration::ZERO);
+    }
 }
 
 impl Session {
     async fn run(&mut self) -> Result<Infallible, Status> {
         let over = || Status::unavailable("this coordinator no longer leads");
-        self.shared.toll.session(self.worker).await;
         let mut terms = self.shared.terms.clone();
         let term = terms.wait_for(Option::is_some).await.ok().and_then(|term| term.clone());
         let (epoch, term) = term.ok_or_else(over)?;
@@ -61,13 +74,13 @@ impl Session {
     }
 
     async fn serve(&mut self, epoch: u64, term: &dyn Term) -> Result<Infallible, Status> {
-        let Self { shared, worker, inbound, outbox } = self;
+        let Self { shared, worker, pass, toll, inbound, outbox } = self;
         let left = || Status::cancelled("the worker left");
         outbox.send(Ok(pb::ToWorker::welcome(epoch))).await.map_err(|_| left())?;
         let first = tokio::time::timeout(HELLO_TIMEOUT, inbound.message()).await;
         let first = first.map_err(|_| Status::deadline_exceeded("no hello came"))?;
         let hello = first?.ok_or_else(left)?.into_hello()?;
-        shared.toll.hello(*worker, &hello).await;
+        toll.hello(&hello);
         let (orders, mut unsent) = mpsc::channel(MAX_UNSENT_ORDERS);
         let reports =
             term.join(*worker, hello, orders).await.map_err(|error| match error.code {
@@ -76,9 +89,15 @@ impl Session {
             })?;
         tracing::info!(%worker, "a worker joined");
         let grants = shared.grants.open(*worker);
+        let last_asked = Mutex::new(None);
+        let last_asked = || last_asked.lock().expect("no holder panics");
         let down = async {
             while let Some(order) = unsent.recv().await {
                 let last = matches!(order, Order::Dismiss { .. });
+                if let Order::Assign { request, .. } = &order {
+                    *last_asked() = Some(request.digest());
+                }
+                toll.ordered(&order);
                 if outbox.send(Ok(grants.apply(order).await.into())).await.is_err() || last {
                     break;
                 }
@@ -88,7 +107,12 @@ impl Session {
         let up = async {
             loop {
                 let report = inbound.message().await?.ok_or_else(left)?.into_report(*worker)?;
-                shared.toll.report(*worker, &report).await;
+                toll.report(&report).await;
+                if let Report::Reply(reply, _) = &report
+                    && last_asked().take_if(|asked| *asked == reply.request()).is_some()
+                {
+                    pass.protect(TENURE);
+                }
                 reports.report(report).await;
             }
         };

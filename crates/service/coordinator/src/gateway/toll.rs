@@ -1,58 +1,113 @@
-//! How fast one worker may make the leader work. All workers share the core's one thread, and a
-//! single message can list 30,000 keys.
-//!
-//! Everything that a worker sends has a price in time, many times what it costs the core. A worker
-//! that has spent more than the clock has given it is not read until the clock catches up.
+//! One connection's account: what each order lets its worker send, and paying for what comes.
 
-use std::collections::BTreeMap;
-use std::sync::Mutex;
-use std::time::Duration;
+use std::io;
+use std::pin::Pin;
+use std::sync::Arc;
+use std::task::{Context, Poll, ready};
 
-use shardproof_protocol::{Address, Hello, Report};
-use tokio::time::{Instant, sleep_until};
+use futures::{FutureExt, future::BoxFuture};
+use shardproof_protocol::wire::MAX_REPORT_BYTES;
+use shardproof_protocol::{Hello, Order, Report};
+use tokio::io::{AsyncRead, ReadBuf};
 
-/// The longest honest hello costs a third of this.
-const CREDIT: Duration = Duration::from_secs(2);
-const SESSION: Duration = Duration::from_millis(20);
-const MESSAGE: Duration = Duration::from_micros(200);
-const LISTED: Duration = Duration::from_micros(20);
-const BYTE: Duration = Duration::from_nanos(20);
+use super::budget::{Budget, Credit};
 
-/// When each worker's debt will be paid off. A debt outlasts its session and its connection.
-#[derive(Default)]
-pub(super) struct Toll(Mutex<BTreeMap<Address, Instant>>);
+/// So many entries in a hello cost the core about as much as the rest of a session.
+const LISTED_A_SESSION: usize = 256;
+/// An input may be gained, push another out, and be lost. Each is a report that lists one key.
+const ITEMS_AN_INPUT: u64 = 6;
+/// Enough for a short report, or for the headers of a fetch.
+const BYTES_AN_ITEM: u64 = 256;
+/// A download is acknowledged by far less than one byte for so many.
+const BYTES_AN_ACKNOWLEDGED_BYTE: u64 = 64;
+
+pub(super) struct Toll {
+    budget: Arc<Budget>,
+    items: Credit,
+    bytes: Credit,
+}
 
 impl Toll {
-    pub async fn session(&self, worker: Address) {
-        let now = Instant::now();
-        self.0.lock().expect("no holder panics").retain(|_, paid_off| *paid_off > now);
-        self.pay(worker, SESSION).await;
+    pub fn new(budget: Arc<Budget>) -> Arc<Self> {
+        Arc::new(Self { budget, items: Credit::of_items(), bytes: Credit::of_bytes() })
     }
 
-    pub async fn hello(&self, worker: Address, hello: &Hello) {
+    /// Waits for a turn to open a session, which covers its hello.
+    pub async fn session(&self) {
+        self.budget.sessions.draw(1).await;
+        self.bytes.earn(MAX_REPORT_BYTES as u64);
+    }
+
+    /// A long hello counts as several sessions. It does not wait, since a failover waits for it.
+    pub fn hello(&self, hello: &Hello) {
         let listed = hello.keys.len() + hello.chunks.len() + hello.requests.len();
-        self.pay(worker, LISTED * listed as u32).await;
+        self.budget.sessions.charge((listed / LISTED_A_SESSION) as u64);
     }
 
-    pub async fn report(&self, worker: Address, report: &Report) {
-        let content = match report {
-            Report::Reply(reply, _) => BYTE * reply.answer().len() as u32,
-            Report::Cached { gained, lost } => LISTED * (gained.len() + lost.len()) as u32,
-            _ => Duration::ZERO,
+    pub fn ordered(&self, order: &Order) {
+        let (inputs, answer_bytes) = match order {
+            Order::Assign { sources, .. } => (sources.len() as u64, MAX_REPORT_BYTES as u64),
+            Order::Prefetch { sources } => (sources.len() as u64, 0),
+            Order::Ping => (0, 0),
+            Order::Cancel { .. } | Order::Release { .. } | Order::Dismiss { .. } => return,
         };
-        self.pay(worker, MESSAGE + content).await;
+        let items = 1 + ITEMS_AN_INPUT * inputs;
+        self.items.earn(items);
+        self.bytes.earn(answer_bytes + BYTES_AN_ITEM * items);
     }
 
-    async fn pay(&self, worker: Address, price: Duration) {
-        let now = Instant::now();
-        let paid_off = {
-            let mut debts = self.0.lock().expect("no holder panics");
-            let paid_off = debts.entry(worker).or_insert(now);
-            *paid_off = now.max(*paid_off) + price;
-            *paid_off
+    /// A download of so many bytes was granted.
+    pub fn downloading(&self, bytes: u64) {
+        self.bytes.earn(8 * BYTES_AN_ITEM + bytes / BYTES_AN_ACKNOWLEDGED_BYTE);
+    }
+
+    /// Returns once the core may be given the report.
+    pub async fn report(&self, report: &Report) {
+        let listed = match report {
+            Report::Cached { gained, lost } => gained.len() + lost.len(),
+            _ => 0,
         };
-        if paid_off > now + CREDIT {
-            sleep_until(paid_off - CREDIT).await;
+        self.items(1 + listed as u64).await;
+    }
+
+    pub async fn items(&self, items: u64) {
+        self.budget.items.draw(self.items.spend(items)).await;
+    }
+}
+
+/// A socket that is not read again until its last bytes are paid for. It sits under TLS, so it
+/// also counts what never becomes a report: padding, pings and frames that mean nothing.
+pub(super) struct Metered<R> {
+    socket: R,
+    toll: Arc<Toll>,
+    paying: Option<BoxFuture<'static, ()>>,
+}
+
+impl<R> Metered<R> {
+    pub fn new(socket: R, toll: Arc<Toll>) -> Self {
+        Self { socket, toll, paying: None }
+    }
+}
+
+impl<R: AsyncRead + Unpin> AsyncRead for Metered<R> {
+    fn poll_read(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        buffer: &mut ReadBuf<'_>,
+    ) -> Poll<io::Result<()>> {
+        if let Some(paying) = &mut self.paying {
+            ready!(paying.poll_unpin(context));
+            self.paying = None;
         }
+        let before = buffer.filled().len();
+        ready!(Pin::new(&mut self.socket).poll_read(context, buffer))?;
+        let owed = self.toll.bytes.spend((buffer.filled().len() - before) as u64);
+        if owed > 0 {
+            // A task of its own, or a connection that stops reading would hold up the whole lane.
+            let budget = self.toll.budget.clone();
+            let draw = tokio::spawn(async move { budget.bytes.draw(owed).await });
+            self.paying = Some(tokio_util::task::AbortOnDropHandle::new(draw).map(drop).boxed());
+        }
+        Poll::Ready(Ok(()))
     }
 }

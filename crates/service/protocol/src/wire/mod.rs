@@ -16,10 +16,12 @@ pub mod pb {
     tonic::include_proto!("shardproof.v1");
 }
 
-/// The largest message either way. The largest true answer has 121 KiB.
+/// The largest message to a worker.
 pub const MAX_MESSAGE_BYTES: usize = 1 << 20;
+/// The largest message from a worker. The largest true answer has 121 KiB.
+pub const MAX_REPORT_BYTES: usize = 256 << 10;
 /// The most keys, and the most chunks, that one message lists. Such a message is within the limit.
-pub const MAX_LISTED: usize = 1 << 14;
+pub const MAX_LISTED: usize = 1 << 11;
 /// The name by which TLS agrees on HTTP/2.
 pub const ALPN: &[u8] = b"h2";
 

@@ -13,7 +13,8 @@ impl pb::FromWorker {
     /// A session's first message.
     pub fn into_hello(self) -> Result<Hello, Status> {
         let Some(Kind::Hello(hello)) = self.kind else { return Err(out_of_turn()) };
-        let chunks = hello.chunks.into_iter().map(|held| Ok((Id(array(held.run)?), held.chunk)));
+        let chunks = hello.chunks.into_iter().take(MAX_LISTED);
+        let chunks = chunks.map(|held| Ok((Id(array(held.run)?), held.chunk)));
         Ok(Hello {
             threads: hello.threads,
             cache_bytes: hello.cache_bytes,
@@ -55,9 +56,7 @@ impl pb::FromWorker {
 
 impl From<Hello> for pb::FromWorker {
     /// The lists only guide placement, so it does no harm to cut them short.
-    fn from(mut hello: Hello) -> Self {
-        // What a message has room for, beside the two other lists at their longest.
-        hello.requests.truncate(MAX_LISTED / 16);
+    fn from(hello: Hello) -> Self {
         let chunks = hello.chunks.into_iter().take(MAX_LISTED);
         let hello = pb::Hello {
             threads: hello.threads,
@@ -105,7 +104,7 @@ impl From<Report> for pb::FromWorker {
 }
 
 fn read_digests(list: Vec<Vec<u8>>) -> Result<Vec<Digest>, Status> {
-    list.into_iter().map(digest).collect()
+    list.into_iter().take(MAX_LISTED).map(digest).collect()
 }
 
 fn write_digests(list: Vec<Digest>) -> Vec<Vec<u8>> {

@@ -73,8 +73,7 @@ impl Cache {
     }
 
     pub(super) async fn get(self: &Arc<Self>, key: &str, digest: Hash) -> Option<Bytes> {
-        let (cache, file) = (self.clone(), self.file(key));
-        self.index.lock().expect("no holder panics").sizes.get(&file)?;
+        let (cache, file) = (self.clone(), self.whole_file(key)?);
         let read = spawn_blocking(move || {
             let bytes = fs::read(&file).ok().filter(|bytes| blake3::hash(bytes) == digest);
             if bytes.is_none() {
@@ -83,6 +82,12 @@ impl Cache {
             bytes.map(Bytes::from)
         });
         read.await.ok()?
+    }
+
+    /// The blob's file, if it has been written to its end. That counts as a use.
+    pub(super) fn whole_file(&self, key: &str) -> Option<PathBuf> {
+        let file = self.file(key);
+        self.index.lock().expect("no holder panics").sizes.get(&file).is_some().then_some(file)
     }
 
     fn file(&self, key: &str) -> PathBuf {

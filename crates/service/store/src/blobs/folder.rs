@@ -41,9 +41,13 @@ impl Folder {
         ask(self.objects.clone()).await
     }
 
+    pub(super) fn path(&self, key: &Key) -> PathBuf {
+        self.root.join(key.as_ref())
+    }
+
     /// Takes the remains of interrupted writes too, and the parents that this leaves empty.
     pub(super) async fn remove(&self, prefix: &Key) -> Result<(), Error> {
-        let folder = self.root.join(prefix.as_ref());
+        let folder = self.path(prefix);
         match fs::remove_dir_all(&folder).await {
             Err(e) if matches!(e.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory) => {}
             removed => removed?,

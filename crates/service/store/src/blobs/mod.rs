@@ -12,6 +12,7 @@ mod s3;
 mod spare;
 
 use std::collections::BTreeSet;
+use std::fs::File;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
@@ -176,6 +177,18 @@ impl Blobs {
     /// and is for one PUT: on Garage a second can destroy the first.
     pub async fn presign_put(&self, key: &str, ttl: Duration) -> Option<String> {
         self.s3()?.presign_put(&parse(key).ok()?, ttl).await.ok()
+    }
+
+    /// A file on this machine that has the blob unchecked, and where in it the blob starts.
+    pub fn local_file(&self, key: &str) -> Option<(File, u64)> {
+        let (path, start) = match (&*self.backend, parts::split(key)) {
+            (Backend::Folder(folder), Some((blob, part))) => {
+                (folder.path(&parse(blob).ok()?), part.start)
+            }
+            (Backend::Folder(folder), None) => (folder.path(&parse(key).ok()?), 0),
+            _ => (self.cache.as_ref()?.whole_file(key)?, 0),
+        };
+        Some((File::open(path).ok()?, start as u64))
     }
 
     fn s3(&self) -> Option<&S3> {

@@ -6,14 +6,17 @@ use futures::TryStreamExt;
 use shardproof_circuit::Digest;
 use shardproof_coordinator::gateway::GatewayConfig;
 use shardproof_protocol::wire::{MAX_LISTED, MAX_MESSAGE_BYTES, pb};
-use shardproof_protocol::{Hello, Identity, KeyFile, Order, Reply, Report, Ticket};
+use shardproof_protocol::{Hello, Identity, KeyFile, Order, Reply, Report, Source, Ticket};
+use shardproof_store::Blobs;
 use shardproof_worker::fixture::{Line, RUN, digests};
 use tokio::io::AsyncReadExt;
 use tokio::net::TcpStream;
+use tokio::sync::mpsc::UnboundedReceiver;
+use tokio::task::JoinSet;
 use tonic::{Code, Streaming};
 
 use crate::patiently;
-use crate::rig::{Coordinator, STORE, Site, wires};
+use crate::rig::{Coordinator, Joined, STORE, Site, wires};
 
 /// A worker's end of a session, without a worker.
 struct Raw {
@@ -215,6 +218,57 @@ async fn a_flood_of_reports_is_slowed_even_across_connections() {
         }
         // 20 lists at a third of a second each, less two seconds of credit.
         assert!(began.elapsed() > Duration::from_secs(4));
+    })
+    .await;
+}
+
+/// A session that has been told to fetch `source`.
+async fn granted(
+    site: &Site,
+    coordinator: &Coordinator,
+    joins: &mut UnboundedReceiver<Joined>,
+    source: &Source,
+) -> (Line, Raw, Joined) {
+    let line = site.dial(&coordinator.url, &Identity::generate(), None).await.unwrap();
+    let (mut raw, session) = (join(&line).await.unwrap(), joins.recv().await.unwrap());
+    session.orders.send(Order::Prefetch { sources: vec![source.clone()] }).await.unwrap();
+    raw.orders.message().await.unwrap();
+    (line, raw, session)
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn slow_downloads_make_nobody_else_wait() {
+    patiently(async {
+        let (site, blobs) = (Site::new(), Blobs::in_memory());
+        let store = async |key: &str, bytes| {
+            let blob = vec![7; bytes];
+            let source = Source { digest: Digest::of(&blob), key: key.into(), bytes: bytes as u64 };
+            blobs.put(key, blob.into()).await.unwrap();
+            source
+        };
+        let (large, small) = (store("large", 64 << 20).await, store("small", 1 << 20).await);
+        let coordinator = Coordinator::on(site.open_admission(), blobs.clone(), blobs);
+        let (mut joins, mut hogs, mut readers) = (coordinator.lead(1), Vec::new(), JoinSet::new());
+        for _ in 0..3 {
+            let (line, raw, session) = granted(&site, &coordinator, &mut joins, &large).await;
+            for _ in 0..4 {
+                let wanted = line.login.call(pb::Wanted { digest: large.digest.0.into() });
+                let mut pieces = line.client.clone().fetch(wanted).await.unwrap().into_inner();
+                readers.spawn(async move {
+                    while pieces.message().await.unwrap().is_some() {
+                        tokio::time::sleep(Duration::from_millis(100)).await;
+                    }
+                });
+            }
+            hogs.push((raw, session));
+        }
+        let began = Instant::now();
+        for _ in 0..8 {
+            let (line, _raw, _session) = granted(&site, &coordinator, &mut joins, &small).await;
+            assert_eq!(fetch(&line, small.digest).await, Ok(small.digest));
+        }
+        assert!(began.elapsed() < Duration::from_secs(4), "{:?}", began.elapsed());
+        assert!(readers.try_join_next().is_none(), "the slow are still being served");
     })
     .await;
 }
