@@ -3,8 +3,10 @@
 use std::process::Command;
 
 use shardproof_lab::campaign::check::{Promise, Record};
-use shardproof_lab::campaign::history::{Answer, Ask, Call, Entry};
+use shardproof_lab::campaign::history::{Answer, Ask, Call, Damage, Entry};
+use shardproof_lab::damage::Place;
 use shardproof_lab::rogue::Event;
+use shardproof_protocol::Id;
 use shardproof_protocol::api::{ErrorCode, Failure, FailureCode, JobState, WorkerState};
 use shardproof_prover::Step;
 
@@ -79,6 +81,29 @@ fn the_promises_hold_under_faults_and_each_check_can_fail() {
         let Answer::Receipts(feed) = &mut feed.answer else { unreachable!() };
         feed[1].receipt = feed[0].receipt.clone();
     });
+    only_a_damaged_journal_ends_a_run_within_a_try(record);
+}
+
+/// A convict was paid for a run of a batch, whose first try is still proving after the verdict.
+fn only_a_damaged_journal_ends_a_run_within_a_try(mut record: Record) {
+    let mut proving = last(&mut record, is_published).clone();
+    let Answer::Job(job) = &mut proving.answer else { unreachable!() };
+    (job.state, job.tries, proving.start, proving.end) = (JobState::Proving, 1, u64::MAX, u64::MAX);
+    let verdicts = last(&mut record, |call| matches!(call.answer, Answer::Verdicts(_)));
+    let Answer::Verdicts(verdicts) = verdicts.answer.clone() else { unreachable!() };
+    let feed = last(&mut record, |call| matches!(call.answer, Answer::Receipts(_)));
+    let Answer::Receipts(feed) = &mut feed.answer else { unreachable!() };
+    let paid = feed.iter_mut().map(|it| &mut it.receipt.receipt).find(|it| it.proved).unwrap();
+    (paid.tenant, paid.batch, paid.proved) = (job.tenant.clone(), job.batch, false);
+    paid.run = Id::default();
+    paid.workers.iter_mut().for_each(|earner| earner.worker = verdicts[0].worker);
+    let places = vec![Place::Record(format!("entry/{}/000", paid.run))];
+    record.entries.push(Entry::Call(proving.into()));
+
+    let alarms = |record: &Record| record.check().unwrap().promises[&Promise::Receipts].violations;
+    let mut damaged = record.clone();
+    damaged.entries.push(Entry::Damage(Damage { places, start: u64::MAX, end: u64::MAX }));
+    assert!(alarms(&damaged) < alarms(&record));
 }
 
 fn is_published(call: &Call) -> bool {

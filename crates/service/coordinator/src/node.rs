@@ -6,7 +6,7 @@
 use std::{sync::Arc, time::Duration};
 
 use shardproof_protocol::api::{ApiError, ErrorCode};
-use shardproof_store::{Archive, Blobs, Deployment, Error, Metadata, Sealed, Term};
+use shardproof_store::{Archive, Blobs, Error, Metadata, Sealed, Term};
 use tokio::sync::{mpsc, watch};
 
 use crate::{
@@ -76,7 +76,7 @@ impl Node {
                 () = &mut shutdown => return,
             };
             let (why, pause) = match elected {
-                Err(error) => (error.to_string(), Some(PAUSE)),
+                Err(error) => (error.to_string(), Some(pause_after(&error.into()))),
                 Ok(term) => {
                     let end = tokio::select! {
                         biased;
@@ -105,24 +105,32 @@ impl Node {
 
     async fn stand(&self, advertise: &str) -> Result<Arc<dyn Term>, Error> {
         if self.metadata.has_standbys() {
-            step_down::reach(self.blobs()).await;
+            step_down::reach(self.blobs(), &self.vitals).await;
         }
         self.metadata.lead(advertise).await
     }
 
     async fn lead(&self, term: Arc<dyn Term>, policy: Policy) -> anyhow::Error {
-        let fresh = Deployment(*self.shop.host.seed().first_chunk().expect("a seed is longer"));
-        let (term, records) = match opening::open(term, self.blobs().clone(), fresh).await {
+        let nonce =
+            u128::from_be_bytes(*self.shop.host.seed().first_chunk().expect("a seed is longer"));
+        let (term, records) = match opening::open(term, self.blobs().clone(), nonce).await {
             Ok(opened) => opened,
             Err(error) => return error.into(),
         };
-        let end = self.drive(term.clone(), records, policy).await;
-        if let Some(panic) = end.downcast_ref::<Panic>()
-            && let Err(error) = panic.give_strikes(&*term).await
-        {
-            tracing::warn!("cannot record a panic: {error:#}");
+        let work = async {
+            let end = self.drive(term.clone(), records, policy).await;
+            if let Some(panic) = end.downcast_ref::<Panic>()
+                && let Err(error) = panic.give_strikes(&*term).await
+            {
+                tracing::warn!("cannot record a panic: {error:#}");
+            }
+            end
+        };
+        tokio::select! {
+            biased;
+            error = term.keep_marking() => error.into(),
+            end = work => end,
         }
-        end
     }
 
     async fn drive(
@@ -147,8 +155,7 @@ impl Node {
         tokio::select! {
             biased;
             Some(end) = running.join_next() => end.unwrap_or_else(Into::into),
-            never = collector::collect(leader) => never,
-            never = term.keep_marking() => never,
+            never = collector::collect(leader, &term) => never,
         }
     }
 
@@ -156,12 +163,16 @@ impl Node {
     async fn follow(&self, advertise: &str) -> ! {
         loop {
             tokio::time::sleep(PAUSE).await;
+            let trouble = self.vitals.blob_trouble.borrow().clone();
+            let trouble =
+                trouble.map(|it| format!("; this coordinator cannot use its bucket: {it}"));
+            let trouble = trouble.unwrap_or_default();
             let refusal = match self.metadata.leader().await {
-                Ok(Some(leader)) if leader != advertise => ApiError {
-                    leader: Some(leader.clone()),
-                    ..ApiError::new(ErrorCode::NotLeader, format!("the leader is at {leader}"))
+                Ok(Some(at)) if at != advertise => ApiError {
+                    leader: Some(at.clone()),
+                    ..ApiError::new(ErrorCode::NotLeader, format!("the leader is at {at}{trouble}"))
                 },
-                Ok(_) => leaderless("an election is under way, or the blob store is out of reach"),
+                Ok(_) => leaderless(&format!("an election is under way{trouble}")),
                 Err(error) => leaderless(&format!("the metadata store has no quorum: {error}")),
             };
             self.leader.send_modify(|leader| *leader = Err(refusal));

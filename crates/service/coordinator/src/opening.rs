@@ -3,24 +3,24 @@
 use std::sync::Arc;
 
 use shardproof_protocol::Id;
-use shardproof_store::{Blobs, Deployment, Error, Sealed, Term, Worth, Write};
+use shardproof_store::{Blobs, Error, Sealed, Term, Worth, Write};
 
 use crate::records::{encode, key};
 
 pub fn worth(key: &str) -> Worth {
     match key.split('/').next() {
-        Some("entry" | "upload" | "proven" | "time-left") => Worth::Replaceable,
+        Some("entry" | "upload" | "proven" | "time-left" | "statement") => Worth::Replaceable,
         _ => Worth::Irreplaceable,
     }
 }
 
-/// The sealed term, and its records. If both stores are empty they become the deployment `fresh`.
+/// The sealed term, and its records. `nonce` must be new for each term.
 pub async fn open(
     term: Arc<dyn Term>,
     blobs: Blobs,
-    fresh: Deployment,
+    nonce: u128,
 ) -> Result<(Arc<Sealed>, Vec<(String, Vec<u8>)>), Error> {
-    let (term, mut records) = Sealed::open(term, blobs, worth, fresh).await?;
+    let (term, mut records) = Sealed::open(term, blobs, worth, nonce).await?;
     // A lost entry stays, since its run must not go on from a shorter journal.
     let is_needless = |key: &str| worth(key) == Worth::Replaceable && !key.starts_with("entry/");
     let needless = records.extract_if(.., |key, value| value.is_empty() && is_needless(key));

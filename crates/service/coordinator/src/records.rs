@@ -7,13 +7,11 @@ mod stored;
 
 use anyhow::bail;
 use serde::{Serialize, de::DeserializeOwned};
-use shardproof_store::Write;
+use shardproof_store::{FORMAT, Write};
 
 pub use self::{job::*, reading::*, run::*, stored::Stored};
 
-/// Leads every value, so that a coordinator refuses records that it would misread.
-const FORMAT: u8 = 5;
-
+/// Every value is led by [`FORMAT`], the one number that the stores are checked for.
 pub fn encode(value: &impl Serialize) -> Vec<u8> {
     postcard::to_extend(value, vec![FORMAT]).expect("records hold only plain data")
 }

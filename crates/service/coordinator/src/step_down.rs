@@ -6,6 +6,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use shardproof_store::{Blobs, Error, Metadata};
+use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::Leader;
@@ -17,12 +18,16 @@ const PERIOD: Duration = Duration::from_millis(500);
 const HEARING: Duration = Duration::from_secs(4);
 /// For this long, having made way for a handicap doubles the patience with the next.
 const MEMORY: Duration = Duration::from_secs(3600);
+/// Trouble that lasts is logged again so often.
+const REMINDER: Duration = Duration::from_secs(30);
 
 /// What the API tells of this coordinator's health, over all its terms.
 #[derive(Default)]
 pub struct Vitals {
     pub tenant_called: AtomicBool,
     pub disk_full: AtomicBool,
+    /// Why the blob store did not answer the latest question.
+    pub blob_trouble: watch::Sender<Option<Error>>,
     made_way: Mutex<Vec<Instant>>,
 }
 
@@ -43,14 +48,18 @@ impl Vitals {
     }
 }
 
-/// Returns once the blob store has answered a question.
-pub async fn reach(blobs: &Blobs) {
-    while !matches!(
-        timeout(PATIENCE / 2, blobs.size("probe")).await,
-        Ok(Ok(_) | Err(Error::NotFound(_)))
-    ) {
+/// Returns once the blob store has answered a question. Until then it says why not.
+pub async fn reach(blobs: &Blobs, vitals: &Vitals) {
+    let mut logged: Option<Instant> = None;
+    while let Err(error) = blobs.probe().await {
+        if logged.is_none_or(|at| at.elapsed() > REMINDER) {
+            tracing::error!("cannot use the blob store, and so cannot lead: {error}");
+            logged = Some(Instant::now());
+        }
+        vitals.blob_trouble.send_replace(Some(error));
         sleep(PERIOD).await;
     }
+    vitals.blob_trouble.send_replace(None);
 }
 
 /// Returns why this leader should step down.
@@ -70,17 +79,17 @@ pub async fn watch(leader: Leader, metadata: &dyn Metadata, vitals: &Vitals) -> 
     };
     tokio::select! {
         biased;
-        why = stranded(leader) => why,
+        why = stranded(leader, vitals) => why,
         () = vitals.endure(is_unreachable) => "tenants reach a standby, and neither reaches this coordinator",
         () = vitals.endure(is_full) => "its disk is full",
     }
 }
 
 /// Returns once no job can advance.
-async fn stranded(leader: Leader) -> &'static str {
+async fn stranded(leader: Leader, vitals: &Vitals) -> &'static str {
     loop {
         sleep(PERIOD).await;
-        if timeout(PATIENCE, reach(&leader.shop.blobs)).await.is_err() {
+        if timeout(PATIENCE, reach(&leader.shop.blobs, vitals)).await.is_err() {
             return "the blob store is out of reach";
         }
         // A term that never had workers stays, or an empty fleet would keep the leaders turning.

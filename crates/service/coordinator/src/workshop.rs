@@ -65,7 +65,7 @@ pub async fn store_cut_key(blobs: &Blobs, key: Bytes) -> Result<(), Error> {
 /// Like `put`, but a sound copy is left alone: on S3 each put would keep one more.
 pub async fn restore(blobs: &Blobs, key: &str, bytes: Bytes) -> Result<(), Error> {
     let digest = Digest::of(&bytes);
-    match blobs.get(key, digest).await {
+    match blobs.hasty().get(key, digest).await {
         Err(error) if error.is_loss() => blobs.put(key, bytes).await,
         Err(error) => Err(error),
         Ok(_) => blobs.confirm(key, digest).await.map(drop),

@@ -59,7 +59,7 @@ impl StoreConfig {
         match (self.etcd.is_empty(), self.s3.is_empty()) {
             (true, true) => {
                 let blobs = Blobs::in_folder(self.dir.join("blobs"))?;
-                Ok((Arc::new(Embedded::new(self.dir.join("metadata.redb"))), blobs))
+                Ok((Arc::new(Embedded::new(self.dir.clone())), blobs))
             }
             (false, false) => Ok((Arc::new(Etcd::new(self)?), Blobs::in_s3(self)?)),
             _ => Err(Error::Invalid(

@@ -74,6 +74,9 @@ impl From<object_store::Error> for Error {
     fn from(error: object_store::Error) -> Self {
         use object_store::Error::{NotFound, PermissionDenied, Unauthenticated};
         match error {
+            NotFound { ref source, .. } if source.to_string().contains("NoSuchBucket") => {
+                Self::Invalid(format!("the bucket does not exist; check --s3-bucket: {source}"))
+            }
             NotFound { path, .. } => Self::NotFound(path),
             PermissionDenied { .. } | Unauthenticated { .. } => {
                 Self::Invalid(format!("the blob store refused our credentials: {error}"))

@@ -19,3 +19,8 @@ pub use metadata::{Metadata, STORE_COMMIT_BYTES, STORE_WRITES, Term, Write};
 pub use sealed::{
     Archive, Deployment, Envelope, MAX_COMMIT_BYTES, MAX_WRITES, Restoring, Sealed, Worth,
 };
+
+/// The format of everything in both stores: each record, the coordinator's values in it, and the
+/// names of blobs. A coordinator refuses stores of any other before it writes. Add one whenever any
+/// of these changes.
+pub const FORMAT: u8 = 6;

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use shardproof_store::{
-    Blobs, Deployment, Error, MAX_COMMIT_BYTES, MAX_WRITES, Restoring, Sealed, StoreConfig, Term,
+    Archive, Blobs, Error, MAX_COMMIT_BYTES, MAX_WRITES, Restoring, Sealed, StoreConfig, Term,
     Worth, Write,
 };
 use tempfile::TempDir;
@@ -33,7 +33,7 @@ impl Stores {
     }
 
     async fn open(&self) -> Result<(Arc<Sealed>, Records), Error> {
-        Sealed::open(self.raw.clone(), self.blobs.clone(), worth, Deployment(rand::random())).await
+        Sealed::open(self.raw.clone(), self.blobs.clone(), worth, rand::random()).await
     }
 
     async fn commit(&self, writes: Vec<Write>) {
@@ -99,4 +99,52 @@ async fn two_empty_metadata_stores_never_both_get_one_bucket() {
         let _ = tokio::join!(first.open(), second.open());
         assert!(first.open().await.is_err() || second.open().await.is_err());
     }
+}
+
+#[tokio::test]
+async fn of_two_copies_of_a_metadata_store_at_most_one_goes_on() {
+    for _ in 0..20 {
+        let (first, second) = (Stores::new().await, Stores::new().await);
+        let second = Stores { blobs: first.blobs.clone(), ..second };
+        first.commit(vec![put("job/0", "value")]).await;
+        let copied = first.raw.scan("").await.unwrap().into_iter();
+        second.raw.commit(copied.map(|(key, value)| put(&key, value)).collect()).await.unwrap();
+        let opened = tokio::join!(first.open(), second.open());
+        assert!(opened.0.is_err() || opened.1.is_err());
+        assert!(first.open().await.is_err() || second.open().await.is_err());
+    }
+}
+
+#[tokio::test]
+async fn an_archived_record_is_never_replaced_by_other_sound_bytes() {
+    let stores = Stores::new().await;
+    let archive = Archive::of(stores.open().await.unwrap().0);
+    let put = async |value: &str| archive.put(&[("job/0".into(), value.into())]).await;
+    assert_eq!((put("first").await, put("first").await), (Ok(()), Ok(())));
+    assert!(put("second").await.unwrap_err().to_string().contains("job/0"));
+    assert_eq!(archive.get("job/0").await, Ok("first".into()));
+}
+
+#[tokio::test]
+async fn old_marks_are_deleted() {
+    let stores = Stores::new().await;
+    let archive = Archive::of(stores.open().await.unwrap().0);
+    for _ in 0..300 {
+        archive.put(&[]).await.unwrap();
+    }
+    assert!((64..=128).contains(&stores.blobs.list("deployment").await.unwrap().len()));
+    stores.open().await.unwrap();
+}
+
+#[tokio::test]
+async fn a_deployment_with_no_record_yet_outlives_its_marks_but_takes_no_other_bucket() {
+    let (first, second) = (Stores::new().await, Stores::new().await);
+    let second = Stores { blobs: first.blobs.clone(), ..second };
+    let founded = first.open().await.unwrap().0.deployment();
+    first.blobs.delete_prefix("deployment").await.unwrap();
+    assert_eq!(first.open().await.unwrap().0.deployment(), founded);
+
+    first.blobs.delete_prefix("deployment").await.unwrap();
+    second.open().await.unwrap();
+    assert!(matches!(first.open().await, Err(Error::Refused(_))));
 }

@@ -7,7 +7,7 @@ use std::time::Instant;
 
 use anyhow::Result;
 use shardproof_lab::stores::Stores;
-use shardproof_store::{Deployment, Sealed, StoreConfig, Term, Worth, Write};
+use shardproof_store::{Sealed, StoreConfig, Term, Worth, Write};
 
 const ROUNDS: usize = 300;
 
@@ -28,8 +28,9 @@ async fn compare(config: &StoreConfig) -> Result<()> {
         true => Worth::Irreplaceable,
         false => Worth::Replaceable,
     };
-    let sealed: Arc<dyn Term> =
-        Sealed::open(plain.clone(), blobs, worth, Deployment::default()).await?.0;
+    let marked = Sealed::open(plain.clone(), blobs, worth, 0).await?.0;
+    let sealed: Arc<dyn Term> = marked.clone();
+    let marking = tokio::spawn(async move { marked.keep_marking().await });
     let ways =
         [("plain", &plain), ("inventory", &plain), ("empty copy", &sealed), ("copied", &sealed)];
     for bytes in [300, 16 << 10, 96 << 10] {
@@ -51,5 +52,6 @@ async fn compare(config: &StoreConfig) -> Result<()> {
             println!("  {bytes} bytes, {way}: median {median:.2?}, ninth decile {tail:.2?}");
         }
     }
+    marking.abort();
     Ok(())
 }

@@ -1,6 +1,7 @@
 //! The HTTP API, the client and their commands, against clusters of real processes.
 
 mod access;
+mod bad_bucket;
 mod bad_input;
 mod blame;
 mod commands;
@@ -14,10 +15,12 @@ mod exhaustion;
 mod floods;
 mod jobs;
 mod keys;
+mod lone;
 #[path = "../common/lookup_circuit.rs"]
 mod lookup_circuit;
 mod lookups;
 mod mending;
+mod metadata_files;
 mod narrow_link;
 mod parameters;
 mod poison;
@@ -25,6 +28,7 @@ mod races;
 mod restoring;
 mod resuming;
 mod schemes;
+mod second_etcd;
 mod service;
 mod setups;
 mod several;

@@ -1,14 +1,17 @@
 //! `shardproof restore`, as docs/operations.md has an operator use it.
 
 use std::collections::BTreeSet;
+use std::fs;
+use std::path::Path;
 use std::process::Command;
 
 use serde_json::Value;
 use shardproof_coordinator::records::key;
 use shardproof_lab::cluster::Role;
 use shardproof_lab::stores::Stores;
-use shardproof_protocol::api::ErrorCode;
+use shardproof_protocol::api::{ErrorCode, FailureCode};
 
+use crate::lone::run_on;
 use crate::service::{SMALL, Service, Shape, code, eventually};
 use crate::stopped::{Contents, Stopped};
 use crate::wrong_stores::refused;
@@ -105,4 +108,94 @@ async fn records_that_are_beyond_mending_are_given_up_only_on_request() {
     assert_eq!(code(service.submit(0, 0).await), ErrorCode::Conflict);
     service.submit(1, 1).await.unwrap();
     service.proved(1, 1).await;
+}
+
+#[tokio::test]
+async fn a_bucket_whose_marks_are_gone_is_taken_back_with_all_that_it_holds() {
+    let service = Service::start(ARCHIVING).await;
+    service.submit(0, 0).await.unwrap();
+    let stopped = service.stop().await;
+    fs::remove_dir_all(service.disk("blobs/deployment")).unwrap();
+    restore(&service, refused(&service, stopped, "has no mark").await).await;
+    service.cluster.fleet.add(vec![Role::Worker]).unwrap();
+    service.proved(0, 0).await;
+}
+
+#[tokio::test]
+async fn with_its_marks_and_its_records_gone_a_deployment_is_known_by_its_archive() {
+    let service = Service::start(Shape { workers: 1, ..ARCHIVING }).await;
+    for batch in 0..ARCHIVED {
+        service.submit(batch, batch).await.unwrap();
+    }
+    let proof = service.proved(0, 0).await;
+    let last = service.disk("blobs/archive").join(key::job("alice", 1));
+    eventually("the archive", async || last.exists()).await;
+    let stopped = service.stop().await;
+    fs::remove_dir_all(service.disk("blobs/deployment")).unwrap();
+    stopped.set_all(&Contents::new()).await;
+    restore(&service, refused(&service, stopped, "shardproof restore").await).await;
+    service.alice.register(&service.folder.path("circuit"), Some(64), |_| {}).await.unwrap();
+    assert_eq!(service.proved(0, 0).await, proof);
+}
+
+/// `left` is given the bucket as it was some seconds ago, and makes of it what is left.
+async fn a_deployment_goes_on_without_its_bucket(why: &str, left: fn(&Path)) {
+    let service = Service::start(ARCHIVING).await;
+    let (bucket, old) = (service.disk("blobs"), service.disk("old"));
+    let stopped = service.stop().await;
+    assert!(Command::new("cp").arg("-a").args([&bucket, &old]).status().unwrap().success());
+    let marks = async || service.stores().open().await.unwrap().1.list("deployment").await.unwrap();
+    let marked = marks().await.len();
+    stopped.start().await;
+    service.alice.skip(0).await.unwrap();
+    service.submit(1, 1).await.unwrap();
+    let mut batches = 2..;
+    eventually("later marks", async || {
+        service.alice.skip(batches.next().unwrap()).await.unwrap();
+        marks().await.len() > marked + 5
+    })
+    .await;
+
+    let stopped = service.stop().await;
+    fs::remove_dir_all(&bucket).unwrap();
+    left(&old);
+    fs::rename(&old, &bucket).unwrap();
+    restore(&service, refused(&service, stopped, why).await).await;
+    service.alice.register(&service.folder.path("circuit"), Some(64), |_| {}).await.unwrap();
+    service.cluster.fleet.add(vec![Role::Worker]).unwrap();
+    assert_eq!(service.settled(1).await.failure.unwrap().code, FailureCode::WitnessLost);
+    assert_eq!(code(service.submit(0, 0).await), ErrorCode::Conflict);
+    service.submit(1, 1).await.unwrap();
+    service.proved(1, 1).await;
+}
+
+#[tokio::test]
+async fn a_lost_bucket_is_replaced() {
+    let empty = |old: &Path| fs::remove_dir_all(old).and_then(|()| fs::create_dir(old)).unwrap();
+    a_deployment_goes_on_without_its_bucket("has no mark", empty).await;
+}
+
+#[tokio::test]
+async fn so_is_one_that_is_older_than_the_metadata_store() {
+    a_deployment_goes_on_without_its_bucket("the bucket is older", |_| {}).await;
+}
+
+#[tokio::test]
+async fn another_deployments_bucket_is_not_taken_even_if_its_marks_are_gone() {
+    let (service, other) = tokio::join!(Service::start(ARCHIVING), Service::start(ARCHIVING));
+    for batch in 0..ARCHIVED {
+        other.alice.skip(batch).await.unwrap();
+    }
+    let last = other.disk("blobs/archive").join(key::job("alice", 1));
+    eventually("the archive", async || last.exists()).await;
+    other.stop().await;
+    let before = service.stop().await.records().await;
+    fs::remove_dir_all(service.disk("blobs")).unwrap();
+    fs::rename(other.disk("blobs"), service.disk("blobs")).unwrap();
+    for _ in 0..2 {
+        let output = run_on(&service.stores(), &["restore"]).await;
+        assert!(String::from_utf8_lossy(&output.stderr).contains("that belong together"));
+        assert!(service.stop().await.records().await == before);
+        drop(fs::remove_dir_all(service.disk("blobs/deployment")));
+    }
 }

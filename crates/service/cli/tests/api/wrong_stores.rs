@@ -4,9 +4,11 @@ use std::fs;
 use std::path::Path;
 
 use shardproof_lab::cluster::{Cluster, ClusterConfig};
-use shardproof_store::Envelope;
+use shardproof_store::{Envelope, FORMAT};
 
 use crate::common::Folder;
+use crate::lone::run_on;
+use crate::metadata_files::files;
 use crate::service::{SMALL, Service, Shape, eventually};
 use crate::stopped::{Contents, Stopped};
 
@@ -49,7 +51,7 @@ async fn no_other_metadata_store_is_used(shape: Shape) {
         (other.stop().await.records().await, "that belong together"),
         (older, "older than the bucket"),
         ([("floor/alice".into(), vec![1, 32])].into(), "is in format 1"),
-        (right.iter().map(of_next_version).collect(), "is in format 4"),
+        (right.iter().map(of_next_version).collect(), &format!("is in format {}", FORMAT + 1)),
     ] {
         stopped.set_all(&records).await;
         stopped = refused(&service, stopped, why).await;
@@ -95,9 +97,10 @@ async fn no_other_bucket_is_used() {
 async fn a_snapshot_that_was_taken_in_mid_term_is_known_to_be_older() {
     let service = Service::start(SMALL).await;
     let marks = async || service.stores().open().await.unwrap().1.list("deployment").await.unwrap();
-    let (leader, file) = (&service.cluster.coordinators[0].process, service.disk("metadata.redb"));
+    let (leader, files) = (&service.cluster.coordinators[0].process, files(&service));
     leader.freeze();
-    let (snapshot, marked) = (fs::read(&file).unwrap(), marks().await.len());
+    let snapshot: Vec<_> = files.iter().map(|file| (file, fs::read(file).unwrap())).collect();
+    let marked = marks().await.len();
     leader.thaw();
     let mut batches = 0..;
     // The snapshot may know of one mark that had not been written yet.
@@ -107,7 +110,7 @@ async fn a_snapshot_that_was_taken_in_mid_term_is_known_to_be_older() {
     })
     .await;
     leader.kill();
-    fs::write(&file, snapshot).unwrap();
+    snapshot.iter().for_each(|(file, bytes)| fs::write(file, bytes).unwrap());
     refused(&service, service.stop().await, "older than the bucket").await;
 }
 
@@ -144,4 +147,22 @@ async fn no_crash_in_a_first_start_or_in_the_next_election_leaves_stores_that_ar
             }
         }
     }
+}
+
+/// As when a release has written among the records of another.
+#[tokio::test]
+async fn one_record_of_another_format_stops_the_leader_and_restore_before_they_write() {
+    let service = Service::start(Shape { workers: 0, ..SMALL }).await;
+    service.submit(0, 0).await.unwrap();
+    let stopped = service.stop().await;
+    let mut records = stopped.records().await;
+    for (key, bytes) in records.iter_mut().filter(|(key, _)| key.contains("run/")) {
+        let envelope = Envelope::open(key, bytes).unwrap();
+        *bytes = Envelope { version: envelope.version - 1, ..envelope }.seal(key);
+    }
+    stopped.set_all(&records).await;
+    refused(&service, stopped, "is in format").await.release().await;
+    let output = run_on(&service.stores(), &["restore"]).await;
+    assert!(String::from_utf8_lossy(&output.stderr).contains("is in format"));
+    assert!(service.stop().await.records().await == records);
 }

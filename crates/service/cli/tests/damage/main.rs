@@ -35,7 +35,7 @@ const KINDS: &[&str] = &[
     "copy/job/*/*",
     "cuts/* (cut key)",
     "deployment",
-    "deployment/v3-*/*",
+    "deployment/*/*-*-*-*",
     "entry/*/*",
     "evidence/*",
     "floor/*",

@@ -42,6 +42,7 @@ pub struct Blobs {
     wholes: Arc<Wholes>,
     watcher: Option<Arc<dyn Fn() + Send + Sync>>,
     longest: u64,
+    is_hasty: bool,
 }
 
 enum Backend {
@@ -76,6 +77,7 @@ impl Blobs {
             wholes: Arc::new(Wholes::new()),
             watcher: None,
             longest: u64::MAX,
+            is_hasty: false,
         }
     }
 
@@ -105,6 +107,23 @@ impl Blobs {
         Self { longest: bytes, ..self.clone() }
     }
 
+    /// The same blobs, for a reader that expects some to be absent, and believes it at once.
+    /// Any other reader takes absence for a suspicion, and spends two seconds on checking it.
+    pub fn hasty(&self) -> Self {
+        Self { is_hasty: true, ..self.clone() }
+    }
+
+    /// Whether the store answers us. It takes one round trip.
+    pub async fn probe(&self) -> Result<(), Error> {
+        let ask = |objects: Objects| async move {
+            match objects.get(&"probe".into()).await.map_err(Error::from) {
+                Ok(_) | Err(Error::NotFound(_)) => Ok(Vec::new()),
+                Err(error) => Err(error),
+            }
+        };
+        self.gather(ask).await.map(drop)
+    }
+
     /// Returns once the bytes are durable. A reader sees all of them or none.
     /// They replace any other bytes under this key.
     pub async fn put(&self, key: &str, bytes: Bytes) -> Result<(), Error> {
@@ -122,6 +141,7 @@ impl Blobs {
         written
     }
 
+    /// It is hasty: an absent blob is not looked for again.
     pub async fn size(&self, key: &str) -> Result<u64, Error> {
         self.read(key, 0, |objects, name| async move { Ok(objects.head(&name).await?.size) }).await
     }
@@ -130,6 +150,16 @@ impl Blobs {
     pub async fn list(&self, prefix: &str) -> Result<Vec<String>, Error> {
         let names = self.names(&parse(prefix)?).await?;
         Ok(BTreeSet::from_iter(names.iter().map(spare::key_of)).into_iter().collect())
+    }
+
+    /// Those of [`Self::list`] that sort after `start`.
+    pub async fn list_after(&self, prefix: &str, start: &str) -> Result<Vec<String>, Error> {
+        let (prefix, start) = (&parse(prefix)?, &parse(start)?);
+        let names = self.gather(|objects| {
+            let blobs = objects.list_with_offset(Some(prefix), start);
+            blobs.map_ok(|blob| blob.location).try_collect().err_into()
+        });
+        Ok(BTreeSet::from_iter(names.await?.iter().map(spare::key_of)).into_iter().collect())
     }
 
     /// The bare names of the folders directly under `prefix`, sorted.

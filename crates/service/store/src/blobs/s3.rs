@@ -10,10 +10,10 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use futures::{FutureExt, TryFutureExt};
+use futures::{FutureExt, TryFutureExt, TryStreamExt};
 use object_store::aws::{AmazonS3, AmazonS3Builder};
 use object_store::signer::Signer;
-use object_store::{ClientOptions, ObjectStoreExt, RetryConfig};
+use object_store::{ClientOptions, ObjectStore, ObjectStoreExt, RetryConfig};
 use reqwest::Method;
 
 use super::{Key, spare};
@@ -110,7 +110,7 @@ impl S3 {
             write(node, name).await
         };
         self.any(bytes.len() as u64, attempt).await.map_err(|error| match error {
-            Error::NotFound(_) => bad("the bucket does not exist"),
+            Error::NotFound(_) => Error::Unavailable(format!("a write of {key} got a 404")),
             error => error,
         })?;
         for name in &earlier {
@@ -186,6 +186,22 @@ impl S3 {
             .flatten()
             .next()
             .ok_or(damage)
+    }
+
+    /// Whether any node's listing has the blob.
+    pub(super) async fn lists(&self, key: &Key) -> Result<bool, Error> {
+        let (name, folder) = (key.as_ref(), &key.parent());
+        let before = &Key::parse(&name[..name.floor_char_boundary(name.len() - 1)]).map_err(bad)?;
+        let lists = |node: Node| async move {
+            let mut blobs = node.list_with_offset(folder.as_ref(), before);
+            while let Some(blob) = blobs.try_next().await? {
+                if blob.location >= *key {
+                    return Ok(spare::key_of(&blob.location) == name);
+                }
+            }
+            Ok(false)
+        };
+        Ok(self.all(lists).await?.contains(&true))
     }
 
     /// Whether most nodes have the blob, so that any later majority will find it.

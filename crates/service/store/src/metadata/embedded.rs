@@ -1,30 +1,29 @@
-//! Metadata in one redb file. To lead is to hold the file open, which redb lets only one do.
+//! Metadata in a folder. To lead is to hold the lock on a file there.
 
+use std::fs::{File, TryLockError};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, Weak};
 use std::time::Duration;
 
 use async_trait::async_trait;
-use redb::{Database, DatabaseError, ReadableDatabase, ReadableTable, TableDefinition};
 use tokio::sync::watch;
 use tokio::task::spawn_blocking;
 
+use super::mirror::Mirror;
 use super::{Changes, Metadata, Term, Write, changes};
 use crate::Error;
 
-const RECORDS: TableDefinition<&str, &[u8]> = TableDefinition::new("records");
-const EPOCH: TableDefinition<(), u64> = TableDefinition::new("epoch");
-const CACHE_BYTES: usize = 64 << 20;
+const LOCK: &str = "metadata.lock";
 const LOCK_POLL: Duration = Duration::from_millis(50);
 
 pub(crate) struct Embedded {
-    file: PathBuf,
+    dir: PathBuf,
     latest: watch::Sender<Weak<EmbeddedTerm>>,
 }
 
 impl Embedded {
-    pub(crate) fn new(file: PathBuf) -> Self {
-        Self { file, latest: watch::Sender::default() }
+    pub(crate) fn new(dir: PathBuf) -> Self {
+        Self { dir, latest: watch::Sender::default() }
     }
 }
 
@@ -32,21 +31,21 @@ impl Embedded {
 impl Metadata for Embedded {
     async fn lead(&self, advertise: &str) -> Result<Arc<dyn Term>, Error> {
         let mut polls = 0u64;
-        let (database, epoch) = loop {
-            let file = self.file.clone();
-            if let Some(begun) = spawn_blocking(move || begin(&file)).await?? {
+        let held = loop {
+            let dir = self.dir.clone();
+            if let Some(begun) = spawn_blocking(move || begin(&dir)).await?? {
                 break begun;
             }
             polls += 1;
             if polls == 20 {
-                tracing::warn!("waiting for another coordinator to close {}", self.file.display());
+                tracing::warn!("waiting for another coordinator to leave {}", self.dir.display());
             }
             tokio::time::sleep(LOCK_POLL).await;
         };
         let term = Arc::new(EmbeddedTerm {
             advertise: advertise.to_owned(),
-            epoch,
-            database: Arc::new(Mutex::new(Some(database))),
+            epoch: held.mirror.commits(),
+            held: Arc::new(Mutex::new(Some(held))),
             over: watch::Sender::new(false),
         });
         self.latest.send_replace(Arc::downgrade(&term));
@@ -59,28 +58,28 @@ impl Metadata for Embedded {
     }
 }
 
-/// Opens the file and counts a new epoch, unless somebody else has it open.
-fn begin(file: &Path) -> Result<Option<(Database, u64)>, redb::Error> {
-    let database = match Database::builder().set_cache_size(CACHE_BYTES).create(file) {
-        Err(DatabaseError::DatabaseAlreadyOpen) => return Ok(None),
-        opened => opened?,
-    };
-    // The file may be new, and its name has to be as durable as its contents.
-    file.parent().map_or(Ok(()), |folder| std::fs::File::open(folder)?.sync_all())?;
-    let transaction = database.begin_write()?;
-    transaction.open_table(RECORDS)?;
-    let mut epochs = transaction.open_table(EPOCH)?;
-    let epoch = epochs.get(())?.map_or(0, |last| last.value()) + 1;
-    epochs.insert((), epoch)?;
-    drop(epochs);
-    transaction.commit()?;
-    Ok(Some((database, epoch)))
+struct Held {
+    mirror: Mirror,
+    /// Last, so that it is released once the files are closed.
+    _lock: File,
+}
+
+/// Opens the files and commits once, which gives a new epoch, unless somebody else has them.
+fn begin(dir: &Path) -> Result<Option<Held>, Error> {
+    let lock = File::options().append(true).create(true).open(dir.join(LOCK))?;
+    match lock.try_lock() {
+        Err(TryLockError::WouldBlock) => return Ok(None),
+        locked => locked.map_err(std::io::Error::from)?,
+    }
+    let mut mirror = Mirror::open(dir)?;
+    mirror.commit(&Changes::new())?;
+    Ok(Some(Held { mirror, _lock: lock }))
 }
 
 struct EmbeddedTerm {
     advertise: String,
     epoch: u64,
-    database: Arc<Mutex<Option<Database>>>,
+    held: Arc<Mutex<Option<Held>>>,
     over: watch::Sender<bool>,
 }
 
@@ -88,14 +87,14 @@ impl EmbeddedTerm {
     /// A failure ends the term: after an I/O error redb serves nothing until it is opened again.
     async fn run<T: Send + 'static>(
         &self,
-        work: impl FnOnce(&Database) -> Result<T, redb::Error> + Send + 'static,
+        work: impl FnOnce(&mut Mirror) -> Result<T, Error> + Send + 'static,
     ) -> Result<T, Error> {
-        let database = self.database.clone();
+        let held = self.held.clone();
         let result = spawn_blocking(move || {
-            let database = database.lock().map_err(|_| Error::Deposed)?;
-            Ok(work(database.as_ref().ok_or(Error::Deposed)?)?)
-        })
-        .await?;
+            let mut held = held.lock().map_err(|_| Error::Deposed)?;
+            work(&mut held.as_mut().ok_or(Error::Deposed)?.mirror)
+        });
+        let result = result.await.map_err(Error::from).flatten();
         if result.is_err() {
             self.resign().await;
         }
@@ -114,23 +113,12 @@ impl Term for EmbeddedTerm {
         if changes.is_empty() {
             return if *self.over.borrow() { Err(Error::Deposed) } else { Ok(()) };
         }
-        self.run(move |database| apply(database, changes)).await
+        self.run(move |mirror| mirror.commit(&changes)).await
     }
 
     async fn scan(&self, prefix: &str) -> Result<Vec<(String, Vec<u8>)>, Error> {
         let prefix = prefix.to_owned();
-        self.run(move |database| {
-            let mut records = Vec::new();
-            for record in database.begin_read()?.open_table(RECORDS)?.range(prefix.as_str()..)? {
-                let (key, value) = record?;
-                if !key.value().starts_with(&prefix) {
-                    break;
-                }
-                records.push((key.value().to_owned(), value.value().to_vec()));
-            }
-            Ok(records)
-        })
-        .await
+        self.run(move |mirror| mirror.scan(&prefix)).await
     }
 
     async fn lost(&self) {
@@ -139,30 +127,8 @@ impl Term for EmbeddedTerm {
 
     async fn resign(&self) {
         self.over.send_replace(true);
-        let database = self.database.clone();
-        let close = move || drop(database.lock().unwrap_or_else(|e| e.into_inner()).take());
+        let held = self.held.clone();
+        let close = move || drop(held.lock().unwrap_or_else(|e| e.into_inner()).take());
         let _ = spawn_blocking(close).await;
-    }
-}
-
-fn apply(database: &Database, changes: Changes) -> Result<(), redb::Error> {
-    let transaction = database.begin_write()?;
-    let mut records = transaction.open_table(RECORDS)?;
-    for (key, value) in changes {
-        match value {
-            Some(value) => records.insert(key.as_str(), value.as_slice())?,
-            None => records.remove(key.as_str())?,
-        };
-    }
-    drop(records);
-    Ok(transaction.commit()?)
-}
-
-impl From<redb::Error> for Error {
-    fn from(error: redb::Error) -> Self {
-        match error {
-            redb::Error::Io(cause) => cause.into(),
-            other => Self::failed(other),
-        }
     }
 }

@@ -2,6 +2,7 @@
 
 mod embedded;
 mod etcd;
+mod mirror;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;

@@ -2,12 +2,15 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Duration;
 
-use super::envelope::Deployment;
-use super::{COPIES, Sealed, copy_of};
+use super::envelope::{Deployment, Envelope};
+use super::{COPIES, Sealed, Worth, copy_of};
 use crate::{Blobs, Error};
 
 const FOLDER: &str = "archive";
+/// The caller will try again, and a conflict does not pass.
+const PAUSE_AFTER_CONFLICT: Duration = Duration::from_secs(5);
 
 #[derive(Clone)]
 pub struct Archive {
@@ -27,22 +30,50 @@ impl Archive {
 
     /// The records must be durable in the metadata store, and never change again. They go one at
     /// a time: nobody waits for this, and the journals of live jobs share the store.
+    ///
+    /// A record that is there with other sound bytes stays. That is an error unless it is replaceable.
     pub async fn put(&self, records: &[(String, Vec<u8>)]) -> Result<(), Error> {
         if let Some(term) = &self.term {
             // No metadata store that lacks these records will pass for the latest from here on.
             term.mark().await?;
         }
         for (record, value) in records {
+            match self.get_from(&self.blobs.hasty(), record).await {
+                Ok(found) if found != *value && self.is_replaceable(record) => continue,
+                Ok(found) if found != *value => {
+                    tokio::time::sleep(PAUSE_AFTER_CONFLICT).await;
+                    return Err(Error::Invalid(format!(
+                        "the archive holds another {record}, of a history that was abandoned; \
+                         move both its copies out of the bucket, and ours will be archived"
+                    )));
+                }
+                Err(error) if !error.is_loss() => return Err(error),
+                _ => {}
+            }
             let [first, second] = names(record);
             futures::try_join!(self.write(&first, value), self.write(&second, value))?;
         }
         Ok(())
     }
 
-    /// Reads both copies, and mends either from the other.
+    /// Reads both copies, and mends either from the other. A replaceable record need not be there.
     pub async fn get(&self, record: &str) -> Result<Vec<u8>, Error> {
+        match self.get_from(&self.blobs.hasty(), record).await {
+            Err(loss) if loss.is_loss() && !self.is_replaceable(record) => {
+                self.get_from(&self.blobs, record).await
+            }
+            read => read,
+        }
+    }
+
+    fn is_replaceable(&self, record: &str) -> bool {
+        self.term.as_ref().is_some_and(|term| (term.worth)(record) == Worth::Replaceable)
+    }
+
+    async fn get_from(&self, blobs: &Blobs, record: &str) -> Result<Vec<u8>, Error> {
         let [first, second] = names(record);
-        let (value, name, error) = match futures::join!(self.read(&first), self.read(&second)) {
+        let reads = futures::join!(self.read(blobs, &first), self.read(blobs, &second));
+        let (value, name, error) = match reads {
             (Ok(value), Ok(_)) => return Ok(value),
             (Ok(value), Err(error)) => (value, second, error),
             (Err(error), Ok(value)) => (value, first, error),
@@ -77,16 +108,31 @@ impl Archive {
     }
 
     async fn write(&self, name: &str, value: &[u8]) -> Result<(), Error> {
+        if let Some(term) = &self.term {
+            // A leader that was frozen may have lost the bucket meanwhile.
+            term.await_lease().await?;
+        }
         self.blobs.put(name, self.deployment().seal(name, value).into()).await
     }
 
-    async fn read(&self, name: &str) -> Result<Vec<u8>, Error> {
+    async fn read(&self, blobs: &Blobs, name: &str) -> Result<Vec<u8>, Error> {
         let deployment = self.deployment();
-        let bytes = self.blobs.get_if(name, |bytes| deployment.unseal(name, bytes).is_some());
+        let bytes = blobs.get_if(name, |bytes| deployment.unseal(name, bytes).is_some());
         Ok(deployment.unseal(name, &bytes.await?).expect("it was just checked").to_vec())
     }
 }
 
 fn names(record: &str) -> [String; 2] {
     [record, &copy_of(record)].map(|key| format!("{FOLDER}/{key}"))
+}
+
+/// Whose archive the bucket holds, named as in a mark.
+pub(super) async fn owner(blobs: &Blobs) -> Result<Option<String>, Error> {
+    for name in blobs.list(FOLDER).await? {
+        let bytes = blobs.get_if(&name, |_| true).await?;
+        if let Some(Envelope { version, deployment, .. }) = Envelope::open(&name, &bytes) {
+            return Ok(Some(format!("v{version}-{deployment}")));
+        }
+    }
+    Ok(None)
 }

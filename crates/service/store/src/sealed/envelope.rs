@@ -2,13 +2,13 @@
 //!
 //! The checksum is BLAKE3 of the key's length (8 bytes, little endian), the key, and all that
 //! precedes the checksum. Every later version keeps this frame, so that each can name the others.
+//! Format 1 had no envelope, but also led with its number.
 
 use std::fmt;
 
 use blake3::OUT_LEN;
 
-/// Of everything in both stores. Version 1 had no envelope, but also led with its number.
-pub const VERSION: u8 = 3;
+use crate::FORMAT;
 
 /// Drawn at random when a metadata store and a bucket are first used together.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -39,13 +39,13 @@ impl<'a> Envelope<'a> {
 
 impl Deployment {
     pub(super) fn seal(self, key: &str, value: &[u8]) -> Vec<u8> {
-        Envelope { version: VERSION, deployment: self, value }.seal(key)
+        Envelope { version: FORMAT, deployment: self, value }.seal(key)
     }
 
     /// The value, if this version of this deployment stored these very bytes under `key`.
     pub(super) fn unseal<'a>(self, key: &str, bytes: &'a [u8]) -> Option<&'a [u8]> {
         let Envelope { version, deployment, value } = Envelope::open(key, bytes)?;
-        (version == VERSION && deployment == self).then_some(value)
+        (version == FORMAT && deployment == self).then_some(value)
     }
 }
 

@@ -1,46 +1,57 @@
 //! The record that says whose metadata store this is, and what it should hold.
 
-use super::envelope::{Deployment, Envelope, VERSION};
+use super::envelope::{Deployment, Envelope};
 use super::inventory::Inventory;
+use super::marks::Mark;
 use super::{Pairs, copy_of};
-use crate::{Error, Write};
+use crate::{Error, FORMAT, Write};
 
 pub(super) const HEAD: &str = "deployment";
 
 #[derive(Clone, Default)]
 pub(super) struct Head {
-    /// The latest mark that may be in the bucket. Zero until the bucket is known to be ours.
-    pub(super) mark: u64,
+    /// A mark that was written, and then seen to have no rival.
+    pub(super) last: Mark,
+    /// The only later mark that this metadata store can have written.
+    pub(super) next: Mark,
     /// The keys of the irreplaceable records.
     pub(super) inventory: Inventory,
 }
 
 impl Head {
     pub(super) fn put(&self) -> Write {
-        Write::Put(HEAD.into(), [&self.mark.to_le_bytes(), &self.inventory.0[..]].concat())
+        let mark =
+            |mark: Mark| [&mark.number.to_le_bytes()[..], &mark.nonce.to_le_bytes()].concat();
+        Write::Put(
+            HEAD.into(),
+            [mark(self.last), mark(self.next), self.inventory.0.clone()].concat(),
+        )
     }
 
-    /// `None` if neither copy can be read.
+    /// `None` if neither copy can be read. A store with any record of another format is refused.
     pub(super) fn find(stored: &Pairs) -> Result<Option<(Deployment, Self)>, Error> {
-        let open = |key: &String| Envelope::open(key, stored.get(key)?);
-        let Some(envelope) = [HEAD.into(), copy_of(HEAD)].iter().find_map(open) else {
-            let is_first_version =
-                !stored.is_empty() && stored.values().all(|value| value.first() == Some(&1));
-            return if is_first_version { Err(another_version(1)) } else { Ok(None) };
-        };
-        if envelope.version != VERSION {
-            return Err(another_version(envelope.version));
+        let mut versions = stored.iter().filter_map(|(key, bytes)| Envelope::open(key, bytes));
+        let is_first = !stored.is_empty() && stored.values().all(|value| value.first() == Some(&1));
+        let other = versions.find(|found| found.version != FORMAT).map(|found| found.version);
+        if let Some(version) = other.or(is_first.then_some(1)) {
+            return Err(Error::Refused(format!(
+                "the metadata store is in format {version}, and this version reads only format \
+                 {FORMAT}; run the version that wrote it, or start on an empty metadata store and \
+                 an empty bucket"
+            )));
         }
-        Ok(envelope.value.split_first_chunk().map(|(mark, inventory)| {
-            let (mark, inventory) = (u64::from_le_bytes(*mark), Inventory(inventory.to_vec()));
-            (envelope.deployment, Self { mark, inventory })
-        }))
+        let read = |key: &String| {
+            let Envelope { deployment, value, .. } = Envelope::open(key, stored.get(key)?)?;
+            let (last, value) = split_mark(value)?;
+            let (next, inventory) = split_mark(value)?;
+            Some((deployment, Self { last, next, inventory: Inventory(inventory.to_vec()) }))
+        };
+        Ok([copy_of(HEAD), HEAD.into()].iter().filter_map(read).max_by_key(|(_, head)| head.next))
     }
 }
 
-fn another_version(version: u8) -> Error {
-    Error::Refused(format!(
-        "the metadata store is in format {version}, and this version reads only format {VERSION}; \
-         run the version that wrote it, or start on an empty metadata store and an empty bucket"
-    ))
+fn split_mark(bytes: &[u8]) -> Option<(Mark, &[u8])> {
+    let (&number, rest) = bytes.split_first_chunk()?;
+    let (&nonce, rest) = rest.split_first_chunk()?;
+    Some((Mark { number: u64::from_le_bytes(number), nonce: u128::from_le_bytes(nonce) }, rest))
 }

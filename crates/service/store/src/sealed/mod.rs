@@ -10,14 +10,15 @@ mod head;
 mod inventory;
 mod marks;
 mod opening;
+mod ownership;
+mod restoring;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::time::Duration;
 
 use async_trait::async_trait;
-use tokio::sync::{Mutex, Notify};
+use tokio::sync::{Mutex, watch};
 
 use crate::metadata::{STORE_COMMIT_BYTES, STORE_WRITES};
 use crate::{Error, Term, Write};
@@ -26,7 +27,8 @@ use audit::Audit;
 pub use envelope::{Deployment, Envelope};
 use head::{HEAD, Head};
 use marks::Marks;
-pub use opening::Restoring;
+use ownership::Lease;
+pub use restoring::Restoring;
 
 /// The most writes in one commit. Each is made twice, and so is the head's.
 pub const MAX_WRITES: usize = STORE_WRITES / 2 - 1;
@@ -34,8 +36,6 @@ pub const MAX_WRITES: usize = STORE_WRITES / 2 - 1;
 pub const MAX_COMMIT_BYTES: usize = STORE_COMMIT_BYTES / 2 - (16 << 10);
 
 const COPIES: &str = "copy/";
-/// A metadata store that has lost less than this much of its past can pass for the latest.
-const MARKING_PERIOD: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Worth {
@@ -54,9 +54,11 @@ pub struct Sealed {
     worth: WorthOf,
     /// Held across a commit.
     book: Mutex<Book>,
-    /// Held from a mark's commit to its blob, so that marks leave no gap.
-    marking: Mutex<()>,
-    unmarked: Notify,
+    /// Of this term's marks.
+    nonce: u128,
+    /// Whether the head's next mark is in the bucket. Held while a mark is made.
+    marking: Mutex<bool>,
+    lease: watch::Sender<Lease>,
     mended: AtomicU64,
 }
 
@@ -77,33 +79,31 @@ impl Sealed {
         self.marks.deployment
     }
 
-    /// Has the bucket follow the irreplaceable records, for as long as it is polled.
-    pub async fn keep_marking(&self) -> ! {
-        loop {
-            self.unmarked.notified().await;
-            if let Err(error) = self.mark().await {
-                tracing::debug!("the bucket will be marked later: {error}");
-                self.unmarked.notify_one();
-            }
-            tokio::time::sleep(MARKING_PERIOD).await;
-        }
-    }
+    /// Commits `writes`, and the head if they change the inventory.
+    async fn write(&self, mut writes: Vec<Write>) -> Result<(), Error> {
+        let listed = writes.iter().filter(|write| self.is_irreplaceable(write));
+        let stays: BTreeMap<_, _> =
+            listed.map(|write| (write.key().to_owned(), matches!(write, Write::Put(..)))).collect();
 
-    /// Leaves a mark in the bucket that no earlier state of the metadata store knows of.
-    async fn mark(&self) -> Result<(), Error> {
-        let _turn = self.marking.lock().await;
-        let last = self.book.lock().await.head.mark;
-        if !self.marks.has(last).await? {
-            self.marks.put(last).await?;
-        }
-        self.set_mark(last + 1).await?;
-        self.marks.put(last + 1).await
-    }
-
-    async fn set_mark(&self, mark: u64) -> Result<(), Error> {
         let mut book = self.book.lock().await;
-        let head = Head { mark, ..book.head.clone() };
-        self.apply(&mut book, vec![head.put()], head).await
+        let toggled = stays.iter().filter(|&(key, &stays)| book.keys.contains(key) != stays);
+        let toggled: Vec<_> = toggled.map(|(key, _)| key).collect();
+        let mut head = book.head.clone();
+        if !toggled.is_empty() {
+            head.inventory = head.inventory.toggled(toggled.iter().copied());
+            writes.push(head.put());
+        }
+        self.apply(&mut book, writes, head).await?;
+        for key in toggled {
+            if !book.keys.remove(key) {
+                book.keys.insert(key.clone());
+            }
+        }
+        Ok(())
+    }
+
+    fn is_irreplaceable(&self, write: &Write) -> bool {
+        (self.worth)(write.key()) == Worth::Irreplaceable
     }
 
     /// `head` is what the store holds after `writes`. The book changes only once the store has.
@@ -145,30 +145,13 @@ impl Term for Sealed {
         self.term.epoch()
     }
 
-    async fn commit(&self, mut writes: Vec<Write>) -> Result<(), Error> {
-        let is_listed = |write: &&Write| (self.worth)(write.key()) == Worth::Irreplaceable;
-        let listed = writes.iter().filter(is_listed);
-        let stays: BTreeMap<_, _> =
-            listed.map(|write| (write.key().to_owned(), matches!(write, Write::Put(..)))).collect();
-
-        let mut book = self.book.lock().await;
-        let toggled = stays.iter().filter(|&(key, &stays)| book.keys.contains(key) != stays);
-        let toggled: Vec<_> = toggled.map(|(key, _)| key).collect();
-        let mut head = book.head.clone();
-        if !toggled.is_empty() {
-            head.inventory = head.inventory.toggled(toggled.iter().copied());
-            writes.push(head.put());
+    /// While the bucket takes no marks, reads go on, and so does whatever can be made again.
+    async fn commit(&self, writes: Vec<Write>) -> Result<(), Error> {
+        match self.await_lease().await {
+            Err(Error::Unavailable(_)) if !writes.iter().any(|it| self.is_irreplaceable(it)) => {}
+            lease => lease?,
         }
-        self.apply(&mut book, writes, head).await?;
-        for key in toggled {
-            if !book.keys.remove(key) {
-                book.keys.insert(key.clone());
-            }
-        }
-        if !stays.is_empty() {
-            self.unmarked.notify_one();
-        }
-        Ok(())
+        self.write(writes).await
     }
 
     /// A record that is lost has an empty value.

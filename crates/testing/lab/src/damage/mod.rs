@@ -1,5 +1,7 @@
 //! Harm done to records and blobs behind the service's back. It knows no format, only bytes.
 
+mod lone;
+mod meddler;
 mod raw;
 
 use std::collections::BTreeMap;
@@ -7,6 +9,8 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
+pub use lone::Lone;
+pub use meddler::{Meddler, Meddling};
 pub use raw::RawStores;
 
 /// Where some bytes are stored.
@@ -39,7 +43,11 @@ impl Place {
     /// The key with a star for each tenant, number and hash in it, such as `archive/job/*/*`.
     pub fn kind(&self, tenants: &[&str]) -> String {
         let word = |word: &str| {
-            let is_number = word.trim_start_matches("0x").bytes().all(|b| b.is_ascii_hexdigit());
+            let is_number = word
+                .trim_start_matches("0x")
+                .trim_start_matches('v')
+                .bytes()
+                .all(|b| b.is_ascii_hexdigit());
             if is_number || tenants.contains(&word) { "*" } else { word }.to_owned()
         };
         let segment = |segment: &str| segment.split('-').map(word).collect::<Vec<_>>().join("-");

@@ -72,7 +72,7 @@ pub fn check(view: &View, convicts: &BTreeSet<(Address, Id)>, report: &mut Repor
         let published = job.state == JobState::Published;
         // A run whose journal is damaged makes way for another, which `tries` does not count.
         let given_up =
-            receipts.iter().filter(|each| !each.proved && view.damaged_journal(each.run));
+            receipts.iter().filter(|each| !each.proved && view.damaged_journal(each.run, u64::MAX));
         let due = usize::from(job.attempts > 0)..=job.tries as usize + given_up.count();
         let right = due.contains(&all) && (published || proved == 0);
         hold!(report, Receipts, right, "{name} has {all} receipts, {proved} of them for a proof");
@@ -93,12 +93,12 @@ fn forfeits_once_convicted(view: &View, feed: &[NumberedReceipt], report: &mut R
         _ => None,
     }));
     for verdict in view.verdicts.unwrap_or_default() {
-        let (worker, mut paid) = (verdict.worker, BTreeMap::<_, u32>::new());
+        let (worker, mut paid) = (verdict.worker, BTreeMap::<_, Vec<_>>::new());
         for receipt in feed.iter().map(|entry| &entry.receipt.receipt) {
             let own = receipt.workers.iter().filter(|earner| earner.worker == worker);
             if own.flat_map(|earner| &earner.lines).any(|line| line.credit != Credit::Forfeited) {
                 let name = Name { tenant: &receipt.tenant, batch: receipt.batch };
-                *paid.entry(name).or_default() += 1;
+                paid.entry(name).or_default().push(receipt);
             }
         }
         for (name, paid) in paid {
@@ -112,11 +112,15 @@ fn forfeits_once_convicted(view: &View, feed: &[NumberedReceipt], report: &mut R
                     }
                     _ => continue,
                 };
+                // A run whose journal was damaged ends with no new try.
+                let is_given_up =
+                    |it: &&&Receipt| !it.proved && view.damaged_journal(it.run, line.end);
+                let paid = paid.len() - paid.iter().filter(is_given_up).count();
                 if announced.before(line).is_some_and(|(number, _)| number >= verdict.number) {
                     hold!(
                         report,
                         Receipts,
-                        paid <= ended,
+                        paid <= ended as usize,
                         "{name} pays {worker} for a run that ended after {line} and its verdict"
                     );
                 }

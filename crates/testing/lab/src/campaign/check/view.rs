@@ -176,9 +176,11 @@ impl<'a> View<'a> {
         done.flat_map(|damage| &damage.places).any(|place| place.is_named_in(words))
     }
 
-    pub fn damaged_journal(&self, run: Id) -> bool {
+    /// Whether the run's journal had been damaged by `time`.
+    pub fn damaged_journal(&self, run: Id, time: u64) -> bool {
         let folders = [format!("entry/{run}/"), format!("_journals/{run}/")];
-        let mut places = self.damage().flat_map(|damage| &damage.places);
+        let done = self.damage().filter(|damage| damage.start <= time);
+        let mut places = done.flat_map(|damage| &damage.places);
         places.any(|place| folders.iter().any(|folder| place.key().starts_with(folder)))
     }
 

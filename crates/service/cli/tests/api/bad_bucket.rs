@@ -1,0 +1,107 @@
+//! A bucket that is slow, that says for a while that blobs are absent, or that refuses requests.
+
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+use std::time::{Duration, Instant};
+
+use shardproof_lab::cluster::{Cluster, ClusterConfig, Role};
+use shardproof_lab::damage::{Lone, Meddler, Meddling};
+use shardproof_store::Secret;
+
+use crate::lone::{OnS3, log, readiness, says};
+use crate::service::{SMALL, Shape, eventually};
+
+const NO_WORKERS: Shape = Shape { workers: 0, ..SMALL };
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_slow_bucket_keeps_its_leader_and_gets_a_new_one() {
+    let site = OnS3::start(SMALL).await;
+    site.bucket.meddle(|_| Some(Meddling::Delay(Duration::from_millis(1100))));
+    site.service.submit(0, 0).await.unwrap();
+    site.service.proved(0, 0).await;
+    assert!(!log(site.coordinator()).contains("not leading"), "{}", log(site.coordinator()));
+    site.coordinator().process.restart().unwrap();
+    eventually("a leader", async || readiness(site.coordinator()).await.is_ok()).await;
+    site.service.alice.skip(1).await.unwrap();
+}
+
+/// Reads of blobs in `folder` get a 404 for `spell`, counted from the first. Returns how many did.
+fn hide(bucket: &Meddler, folder: &str, spell: Duration) -> Arc<AtomicU32> {
+    let (first, path) = (std::sync::OnceLock::new(), format!(" /shardproof/{folder}/"));
+    let hidden = Arc::new(AtomicU32::new(0));
+    let count = hidden.clone();
+    bucket.meddle(move |request| {
+        let is_read = request.contains(&path) && !request.starts_with("PUT");
+        let is_hidden = is_read && first.get_or_init(Instant::now).elapsed() < spell;
+        count.fetch_add(is_hidden.into(), Relaxed);
+        is_hidden.then_some(Meddling::Answer(404))
+    });
+    hidden
+}
+
+/// A new leader has to read the job's slices, or its circuit's key.
+async fn a_passing_404_costs_only_time(folder: &str, spell: Duration) {
+    let site = OnS3::start(NO_WORKERS).await;
+    site.service.submit(0, 0).await.unwrap();
+    site.coordinator().process.kill();
+    std::fs::remove_dir_all(site.service.disk("key-cache")).unwrap();
+    let hidden = hide(&site.bucket, folder, spell);
+    site.coordinator().process.restart().unwrap();
+    site.service.cluster.fleet.add(vec![Role::Worker]).unwrap();
+    site.service.proved(0, 0).await;
+    assert!(hidden.load(Relaxed) > 0);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_passing_404_fails_no_job() {
+    for seconds in [0.2, 8.0] {
+        a_passing_404_costs_only_time("_uploads", Duration::from_secs_f64(seconds)).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_passing_404_at_an_election_loses_no_circuit() {
+    for seconds in [0.2, 8.0] {
+        a_passing_404_costs_only_time("keys", Duration::from_secs_f64(seconds)).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn while_marks_are_refused_proofs_are_served_and_soon_nothing_is_acknowledged() {
+    let site = OnS3::start(SMALL).await;
+    let (service, hasty) = (&site.service, site.service.impatient("alice"));
+    service.submit(0, 0).await.unwrap();
+    let proof = service.proved(0, 0).await;
+    service.await_receipts(1).await;
+    let is_mark = |request: &str| request.starts_with("PUT /shardproof/deployment/");
+    site.bucket.meddle(move |request| is_mark(request).then_some(Meddling::Answer(403)));
+
+    // What is acknowledged from here on would be lost unseen if etcd were rolled back.
+    let mut batches = 1..;
+    eventually("a refusal", async || hasty.skip(batches.next().unwrap()).await.is_err()).await;
+    assert!(log(site.coordinator()).contains("the bucket takes no mark"));
+    site.coordinator().process.restart().unwrap();
+    assert_eq!(service.proved(0, 0).await, proof);
+    assert!(hasty.skip(batches.start).await.is_err());
+
+    site.bucket.meddle(|_| None);
+    service.alice.skip(batches.start).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_wrong_secret_or_bucket_is_named() {
+    let site = OnS3::start(NO_WORKERS).await;
+    site.coordinator().process.kill();
+    let mut forged = site.config.clone();
+    forged.s3_secret_key = Some(Secret("wrong".into()));
+    let elsewhere = [Lone::flags(&site.config), vec!["--s3-bucket=absent".into()]].concat();
+    for (flags, why) in [(Lone::flags(&forged), "credentials"), (elsewhere, "NoSuchBucket")] {
+        let (binary, folder) = (Path::new(env!("CARGO_BIN_EXE_shardproof")), &site.service.folder);
+        let mut plan = ClusterConfig::new(binary, &folder.path(why), folder.path("srs"), vec![]);
+        plan.coordinator_command.extend(flags);
+        says(&Cluster::launch(plan).await.unwrap().coordinators[0], why).await;
+    }
+    site.coordinator().process.restart().unwrap();
+    site.service.alice.skip(0).await.unwrap();
+}

@@ -1,0 +1,62 @@
+//! A service on an etcd and a Garage of its own, with a proxy before the bucket.
+
+use std::fs;
+use std::process::{Command, Output};
+
+use shardproof_lab::cluster::Coordinator;
+use shardproof_lab::damage::{Lone, Meddler};
+use shardproof_store::StoreConfig;
+use tempfile::TempDir;
+
+use crate::service::{Service, Shape, eventually};
+
+pub struct OnS3 {
+    pub service: Service,
+    pub bucket: Meddler,
+    pub etcd: Lone,
+    pub garage: Lone,
+    pub config: StoreConfig,
+    _dir: TempDir,
+}
+
+impl OnS3 {
+    pub async fn start(shape: Shape) -> Self {
+        let dir = TempDir::new().unwrap();
+        let (etcd, garage) =
+            tokio::try_join!(Lone::etcd(dir.path()), Lone::garage(dir.path())).unwrap();
+        let bucket = Meddler::before(&garage.address).await.unwrap();
+        let config = Lone::config(dir.path(), &etcd.address, &bucket.address);
+        let flags = format!("{} {}", shape.flags, Lone::flags(&config).join(" ")).leak();
+        let service = Service::start(Shape { flags, ..shape }).await;
+        Self { service, bucket, etcd, garage, config, _dir: dir }
+    }
+
+    pub fn coordinator(&self) -> &Coordinator {
+        &self.service.cluster.coordinators[0]
+    }
+}
+
+/// Runs a command of `shardproof` on these stores.
+pub async fn run_on(config: &StoreConfig, args: &[&str]) -> Output {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_shardproof"));
+    command.args(args).arg("--dir").arg(&config.dir).args(Lone::flags(config));
+    tokio::task::spawn_blocking(move || command.output().unwrap()).await.unwrap()
+}
+
+/// Whether it leads, and otherwise what it says.
+pub async fn readiness(coordinator: &Coordinator) -> Result<(), String> {
+    let reply = reqwest::get(format!("{}/readyz", coordinator.api)).await;
+    let reply = reply.map_err(|error| error.to_string())?;
+    if reply.status().is_success() { Ok(()) } else { Err(reply.text().await.unwrap_or_default()) }
+}
+
+/// Waits until both `/readyz` and the log give this reason for not leading.
+pub async fn says(coordinator: &Coordinator, why: &str) {
+    let is_said = async || readiness(coordinator).await.is_err_and(|words| words.contains(why));
+    eventually(why, is_said).await;
+    eventually("its log's saying so", async || log(coordinator).contains(why)).await;
+}
+
+pub fn log(coordinator: &Coordinator) -> String {
+    fs::read_to_string(coordinator.process.log()).unwrap()
+}

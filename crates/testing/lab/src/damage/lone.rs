@@ -1,0 +1,101 @@
+//! An etcd and a Garage of one member each, which start in a moment and never sync.
+
+use std::fs;
+use std::path::Path;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use shardproof_store::{Secret, StoreConfig};
+use tokio::net::TcpStream;
+use tokio::time::{sleep, timeout};
+
+use crate::process::{Launch, Process, free_port};
+
+const ACCESS_KEY: &str = "shardproof";
+const SECRET: &str = "0123456789abcdef0123456789abcdef0123456789abcdef0123456789abcdef";
+
+/// One server. Dropping it kills it.
+pub struct Lone {
+    /// Where clients connect, as `HOST:PORT`.
+    pub address: String,
+    _process: Process,
+}
+
+impl Lone {
+    /// Its data is in `dir/etcd`, which may hold a restored snapshot.
+    pub async fn etcd(dir: &Path) -> Result<Self> {
+        let (address, peers) = (free_address()?, free_address()?);
+        let launch = Launch::new("etcd", dir.join("logs/etcd.log"))
+            .args(["--unsafe-no-fsync", "--heartbeat-interval", "10", "--election-timeout", "100"])
+            .flag("--data-dir", dir.join("etcd"))
+            .flag("--listen-client-urls", format!("http://{address}"))
+            .flag("--advertise-client-urls", format!("http://{address}"))
+            .flag("--listen-peer-urls", format!("http://{peers}"));
+        Self::start(launch, address).await
+    }
+
+    /// It has the default bucket, and the key of [`Self::config`].
+    pub async fn garage(dir: &Path) -> Result<Self> {
+        let (home, address, rpc) = (dir.display(), free_address()?, free_address()?);
+        let settings = format!(
+            r#"metadata_dir = "{home}/garage/meta"
+            data_dir = "{home}/garage/data"
+            db_engine = "lmdb"
+            lmdb_map_size = "1GiB"
+            replication_factor = 1
+            rpc_bind_addr = "{rpc}"
+            rpc_secret = "{SECRET}"
+            [s3_api]
+            s3_region = "us-east-1"
+            api_bind_addr = "{address}""#
+        );
+        fs::write(dir.join("garage.toml"), settings)?;
+        // Without the library, which `deploy/garage-node` loads too, requests stall for 40 ms.
+        let launch = Launch::new("bash", dir.join("logs/garage.log"))
+            .args(["-c", r#"LD_PRELOAD=$(type -P garage-nodelay.so) exec garage "$@""#, "garage"])
+            .flag("--config", dir.join("garage.toml"))
+            .args(["server", "--single-node", "--default-bucket"])
+            .env("RUST_LOG", "warn")
+            .env("GARAGE_DEFAULT_ACCESS_KEY", ACCESS_KEY)
+            .env("GARAGE_DEFAULT_SECRET_KEY", SECRET)
+            .env("GARAGE_DEFAULT_BUCKET", StoreConfig::DEFAULT_BUCKET);
+        Self::start(launch, address).await
+    }
+
+    async fn start(launch: Launch, address: String) -> Result<Self> {
+        let process = launch.start()?;
+        let listening = async {
+            while TcpStream::connect(&address).await.is_err() {
+                sleep(Duration::from_millis(25)).await;
+            }
+        };
+        timeout(Duration::from_secs(60), listening).await.with_context(|| process.last_words())?;
+        Ok(Self { address, _process: process })
+    }
+
+    /// The settings for an etcd and an S3 at these addresses.
+    pub fn config(dir: &Path, etcd: &str, s3: &str) -> StoreConfig {
+        StoreConfig {
+            etcd: vec![format!("http://{etcd}")],
+            s3: vec![format!("http://{s3}")],
+            s3_access_key: Some(ACCESS_KEY.into()),
+            s3_secret_key: Some(Secret(SECRET.into())),
+            ..StoreConfig::embedded(dir)
+        }
+    }
+
+    /// The same, as a command's flags.
+    pub fn flags(config: &StoreConfig) -> Vec<String> {
+        let ([etcd], [s3], Some(Secret(secret))) =
+            (&config.etcd[..], &config.s3[..], &config.s3_secret_key)
+        else {
+            return Vec::new();
+        };
+        let keys = ["--s3-access-key", ACCESS_KEY, "--s3-secret-key", secret];
+        ["--etcd", etcd, "--s3", s3].into_iter().chain(keys).map(String::from).collect()
+    }
+}
+
+fn free_address() -> Result<String> {
+    Ok(format!("127.0.0.1:{}", free_port()?))
+}

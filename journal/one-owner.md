@@ -1,0 +1,61 @@
+# One owner for a bucket, and absence as a suspicion
+
+## The problem
+
+Independent reviews of 7abaf52 found several ways in which the two stores fell out of step. Sixteen tests on real processes were written first
+(`second_etcd.rs`, `bad_bucket.rs`, `metadata_files.rs`, and additions to `restoring.rs` and `wrong_stores.rs`). Fifteen failed on that code.
+
+| what was done | what happened |
+|---|---|
+| A snapshot of an idle etcd restored into a second one | Both led. Marks were written only when jobs changed, and only a new leader looked at them. |
+| `restore` on that copy | Both led again. |
+| The bucket refused marks | The leader acknowledged for the two minutes of the test, and logged nothing. |
+| One record of another format | The leader wrote among them. Only the head's format was checked, and values had a second number of their own. |
+| Marks deleted, or the bucket emptied | `restore` refused too. |
+| 1.1 s for each request | No leader: the check of health took four requests, and was allowed four seconds. |
+| A 404 for 0.2 s | A job failed. |
+
+## Options for ownership
+
+| option | |
+|---|---|
+| A lock object, changed by conditional PUT | Garage 2.5 has no conditional PUT. |
+| Recording etcd's cluster id | A restore with the same member names keeps the id. It also says nothing about whether the original is alive. |
+| Asking the bucket before each acknowledgement | Exact, but it adds the slower store to every commit. |
+| **A mark each second, named by a number and the term's nonce; write, then list** | Chosen. Only this one was built. |
+
+Of two copies that write at once, at least one lists the other's mark, so safety needs no clock. The metadata store names the last confirmed mark and the one next mark.
+It cannot go on to a third until the second is in the bucket, so a store that cannot write cannot count its way past a rival.
+
+The steady beat does two more jobs. A snapshot is stale after a second, and etcd's takeover needs two, so a drill's copy is refused and production never notices.
+And `restore` can hear a live owner. Time is used only for the lease: ten seconds without a mark, and irreplaceable commits stop. `restore` listens for as long.
+
+The price is one commit, one PUT and one LIST a second when idle, as there already was one of each under load, and ten seconds for each `restore`. Old marks are now deleted, where they grew for ever.
+Two copies that start within the same second can both be refused; `restore` on one settles it.
+
+The same list sees a second founder, so the separate check that a365460 had skipped is gone.
+
+**A mistake.** The first version let a founder lead although its second mark had failed. Seed 187 of the simulator deleted the only mark, a registration stored keys, and the
+stores refused each other for ever. A store with no records now leads only once it has two marks.
+
+## Absence
+
+Every reader that expects a blob now looks again for two seconds, and then asks for a listing. While the bucket lists the blob, the error is `Unavailable`, for however long,
+and no job fails. Readers that expect absence say so (`Blobs::hasty`), since a submission should not wait for a statement that was never proved. So a passing 404 there can still cause one proof too many.
+
+## What was not dropped
+
+The design suggested dropping three guards, as being against tidy deletions that disks do not make.
+
+| guard | |
+|---|---|
+| The inventory | Disks do make that deletion. etcd's file is ordered by revision, so both copies of a record lie side by side in one page. We stored 40 pairs in etcd 3.4, and flipped one of the five low bits of a leaf page's count. Of 30 flips, 16 stopped etcd and 5 did nothing. **After 9, etcd served, and both copies of a record were gone.** Only the inventory sees that. |
+| The empty copies | Nothing else shows that a journal's last entry is gone, and they take about ten lines. |
+| The archive's second copy | The archive is the only home of a published proof, and one flipped bit in the embedded store would lose it. |
+
+## What is left
+
+- An archived record is compared before it is written, and the lease is checked just before the write. A leader that is frozen between that check and the write, for as long as a restore and the
+  archiving of the same number take, could still replace one record. Only a conditional PUT would close that.
+- If a journal's last entry and its empty copy both vanish, the run asks that barrier again. Other answers would give other challenges, so no false proof can come of it.
+- A slice that is deleted before its job is acknowledged gives `bad_request`. Nothing has been promised by then, and the service cannot tell it from one that was never sent.
