@@ -43,6 +43,8 @@ stores refused each other for ever. A store with no records now leads only once 
 Every reader that expects a blob now looks again for two seconds, and then asks for a listing. While the bucket lists the blob, the error is `Unavailable`, for however long,
 and no job fails. Readers that expect absence say so (`Blobs::hasty`), since a submission should not wait for a statement that was never proved. So a passing 404 there can still cause one proof too many.
 
+At first each reader waited its own two seconds. The damage test then deleted a pack of slices, whose readers take turns, and the job had not failed after a minute. They now share one wait.
+
 ## What was not dropped
 
 The design suggested dropping three guards, as being against tidy deletions that disks do not make.

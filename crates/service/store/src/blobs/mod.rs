@@ -10,6 +10,7 @@ mod parts;
 mod reading;
 mod s3;
 mod spare;
+mod suspicions;
 
 use std::collections::BTreeSet;
 use std::fs::File;
@@ -29,6 +30,7 @@ use folder::Folder;
 use parts::Wholes;
 pub use parts::part_key;
 use s3::S3;
+use suspicions::Suspicions;
 
 /// Garage deletes one after the other, and a request should take well under a second.
 const DELETES_AT_ONCE: usize = 32;
@@ -40,6 +42,7 @@ pub struct Blobs {
     backend: Arc<Backend>,
     cache: Option<Arc<Cache>>,
     wholes: Arc<Wholes>,
+    suspicions: Arc<Suspicions>,
     watcher: Option<Arc<dyn Fn() + Send + Sync>>,
     longest: u64,
     is_hasty: bool,
@@ -75,6 +78,7 @@ impl Blobs {
             backend: Arc::new(backend),
             cache: None,
             wholes: Arc::new(Wholes::new()),
+            suspicions: Arc::new(Suspicions::new()),
             watcher: None,
             longest: u64::MAX,
             is_hasty: false,

@@ -1,7 +1,5 @@
 //! Reading blobs. Every read says what it expects, and gets that or an error that names the key.
 
-use std::time::Duration;
-
 use blake3::Hash;
 use bytes::Bytes;
 use object_store::ObjectStoreExt;
@@ -11,8 +9,6 @@ use crate::Error;
 
 /// What a read is taken to move, since it cannot know beforehand.
 const USUAL_BLOB_BYTES: u64 = 16 << 20;
-/// The pauses, in ms, after which a blob that should be there is looked for again.
-const SECOND_LOOKS: [u64; 4] = [100, 300, 600, 1000];
 
 impl Blobs {
     /// The blob with this BLAKE3 digest, or the range of one that a [`super::part_key`] names.
@@ -95,18 +91,23 @@ impl Blobs {
             })
         };
         let is_believed = self.is_hasty || matches!(*self.backend, Backend::Memory(_));
-        let mut pauses = SECOND_LOOKS.into_iter().map(Duration::from_millis);
         loop {
-            match (self.read(key, USUAL_BLOB_BYTES, ask).await, pauses.next(), self.s3()) {
-                (read @ Err(Error::NotFound(_)), ..) if is_believed => return read,
-                (Err(Error::NotFound(_)), Some(pause), _) => tokio::time::sleep(pause).await,
+            let read = self.read(key, USUAL_BLOB_BYTES, ask).await;
+            if read.is_ok() {
+                self.suspicions.clear(key);
+            }
+            if is_believed || !matches!(read, Err(Error::NotFound(_))) {
+                return read;
+            }
+            match (self.suspicions.missed(key), self.s3()) {
+                (Some(pause), _) => tokio::time::sleep(pause).await,
                 // However long this lasts, the blob is not lost.
-                (Err(Error::NotFound(_)), None, Some(s3)) if s3.lists(&parse(key)?).await? => {
+                (None, Some(s3)) if s3.lists(&parse(key)?).await? => {
                     return Err(Error::Unavailable(format!(
                         "it lists {key}, and does not serve it"
                     )));
                 }
-                (read, ..) => return read,
+                (None, _) => return read,
             }
         }
     }
