@@ -1,5 +1,6 @@
 mod agreement;
 mod circuits;
+mod drawn;
 mod medley;
 mod mutation;
 mod proofs;
