@@ -9,7 +9,7 @@ use shardproof_relation::Relation;
 
 use crate::{
     BlockFile, BlockWriter, CircuitWriter, Digest, Format, Gate, Result, Rows, Width,
-    circom::{R1CS_MAGIC, R1csLayout, cheapest, convert},
+    circom::{R1CS_MAGIC, R1csLayout, convert},
     error::{ensure, malformed},
     row_block::{BLOCK_ROWS, RowBlock},
     unused,
@@ -66,11 +66,11 @@ impl Circuit {
 
     /// Converts the content of a .r1cs file, to the layout that is cheapest for it.
     pub fn from_r1cs(bytes: &[u8]) -> Result<Self> {
-        convert(bytes, cheapest(bytes)?)
+        convert(bytes, None)
     }
 
     pub fn from_r1cs_in(bytes: &[u8], layout: R1csLayout) -> Result<Self> {
-        convert(bytes, layout)
+        convert(bytes, Some(layout))
     }
 
     /// The given plain gates in a temporary file, followed by a cell for each public input that has none.

@@ -129,6 +129,91 @@ fn long_sides_are_split_without_losing_a_term() {
     }
 }
 
+/// For each constraint, whether all its rows hold. A forger owns the unused cells and every variable
+/// beyond the witness, so this also shows that the first row of each such variable forces its value.
+fn rows_that_hold(circuit: &Circuit, values: &[i64], constraints: usize) -> Vec<bool> {
+    let mut values: Vec<_> = values.iter().map(|&value| Some(Fr::from(value))).collect();
+    values.resize(circuit.variables() as usize, None);
+    let (relation, mut junk, mut holds) =
+        (circuit.relation(), Fr::from(3), vec![true; constraints]);
+    let (rows, sources) =
+        (circuit.read(0..u64::MAX).unwrap(), circuit.source_constraints(0..u64::MAX).unwrap());
+    for (row, source) in rows.iter().zip(sources) {
+        let mut gates = |values: &[Option<Fr>]| {
+            junk = junk * junk + Fr::from(1);
+            let cell =
+                |&at: &u32| if at == 0 { junk } else { values[at as usize].expect("one is new") };
+            let all = relation.evaluate(row.fixed, &Vec::from_iter(row.cells.iter().map(cell)));
+            Vec::from_iter(relation.gates().iter().map(|gate| all[gate.polynomial]))
+        };
+        if let Some(new) = row.cells.iter().map(|&at| at as usize).find(|&at| values[at].is_none())
+        {
+            let [p, q, r] = [0, 1, 2].map(|guess| {
+                values[new] = Some(Fr::from(guess));
+                gates(&values)[0]
+            });
+            assert!(p != q && p + r == q + q, "variable {new} is not forced");
+            values[new] = Some(p / (p - q));
+        }
+        holds[source as usize] &= gates(&values).iter().all(|value| *value == Fr::from(0));
+    }
+    holds
+}
+
+/// Sides often come again, negated or with another constant. A few systems are large enough to be
+/// reordered, and for remembered sums to be forgotten.
+#[test]
+fn each_constraint_holds_exactly_when_its_rows_do_whatever_a_forger_adds() {
+    let mut rng = ChaCha8Rng::seed_from_u64(3);
+    let mut below = |bound: u32| rng.next_u32() % bound;
+    for trial in 0..1500 {
+        let (wires, count) = (
+            [2, 3, 4, 6, 12, 40][trial % 6],
+            if trial % 499 == 5 { 30_000 } else { 1 + below(11) },
+        );
+        let mut values: Vec<_> = (0..wires).map(|_| i64::from(below(5)) - 2).collect();
+        values[0] = 1;
+        let at = |side: &Side, values: &[i64]| {
+            side.iter().map(|&(w, k)| k * values[w as usize]).sum::<i64>()
+        };
+        let (mut sides, mut constraints) = (vec![Side::new()], Vec::new());
+        for _ in 0..count {
+            let [a, b, mut c] = [(); 3].map(|()| {
+                let earlier =
+                    sides[sides.len() - 1 - below(sides.len().min(20) as u32) as usize].clone();
+                let length = [0, 1, 1, 2, 3, 4, 5, 6, 9, 20][below(10) as usize];
+                sides.push(match below(12) {
+                    0 | 1 => earlier,
+                    2 => [earlier, vec![(0, 2)]].concat(),
+                    3 => earlier.into_iter().map(|(wire, k)| (wire, -k)).collect(),
+                    _ => (0..length).map(|_| (below(wires), i64::from(below(7)) - 3)).collect(),
+                });
+                sides[sides.len() - 1].clone()
+            });
+            c.push((
+                0,
+                at(&a, &values) * at(&b, &values) - at(&c, &values) + i64::from(below(30) == 0),
+            ));
+            constraints.push([a, b, c]);
+        }
+        let r1cs = R1cs { wires, public: below(wires.min(5)), constraints };
+        for circuit in r1cs.in_every_layout() {
+            circuit.check_gates().unwrap();
+            for change in 0..3 {
+                let mut values = values.clone();
+                values[1 + below(wires - 1) as usize] += change;
+                let holds =
+                    |[a, b, c]: &[Side; 3]| at(a, &values) * at(b, &values) == at(c, &values);
+                let expected: Vec<_> = r1cs.constraints.iter().map(holds).collect();
+                assert!(
+                    rows_that_hold(&circuit, &values, count as usize) == expected,
+                    "trial {trial}"
+                );
+            }
+        }
+    }
+}
+
 #[test]
 fn only_a_large_circuit_of_long_sums_gets_wide_rows() {
     let cells = |terms: u32, copies: usize| {

@@ -5,7 +5,8 @@ use std::path::{Path, PathBuf};
 use std::process::{Command, Output};
 
 use serde_json::Value;
-use shardproof_circuit::Witness;
+use shardproof_circuit::{Circuit, Witness};
+use shardproof_prover::fixture::Fixture;
 use tempfile::TempDir;
 
 const ROOT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../..");
@@ -41,6 +42,20 @@ fn every_circuit_is_proved_from_its_files() {
     for name in ["sha256", "curve", "bigint", "poseidon"] {
         let kept = TempDir::new().unwrap();
         assert_eq!(report(&format!("{} --jobs 1", own_files(&make(name, &kept))))["verified"], 1);
+    }
+}
+
+/// In the smallest chunks that the service chooses. The file has 32 bytes a constraint.
+#[test]
+fn little_of_a_witness_travels() {
+    for (name, most) in [("payments", 1.5), ("curve", 2.0)] {
+        let kept = TempDir::new().unwrap();
+        let folder = make(name, &kept);
+        let circuit = Circuit::open(folder.join("circuit.r1cs")).unwrap();
+        let witness = Witness::open(folder.join("witnesses/0000.wtns")).unwrap();
+        let constraints = circuit.source_constraints(0..circuit.gates()).unwrap().into_iter().max();
+        let bytes = Fixture::new(&circuit, &witness, 13).slices.concat().len();
+        assert!(bytes as f64 <= most * f64::from(constraints.unwrap()), "{name}: {bytes} bytes");
     }
 }
 

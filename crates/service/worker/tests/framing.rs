@@ -2,12 +2,15 @@
 
 use std::sync::LazyLock;
 
+use rand::SeedableRng;
+use rand_chacha::ChaCha8Rng;
 use shardproof_circuit::Digest;
 use shardproof_circuit::generate::Kind;
 use shardproof_protocol::wire::pb;
 use shardproof_protocol::{
     Acquittal, Dropped, Evidence, Identity, KeyFile, Mistrial, Order, Reply, Report, Request,
 };
+use shardproof_prover::fixture::drawn::{Drawn, Rows};
 use shardproof_prover::fixture::{Fixture, inputs};
 use shardproof_prover::{Answer, Place, Query, Refusal, Schedule, Scheme, replay};
 use shardproof_verifier::{Fr, Wiring};
@@ -246,6 +249,49 @@ fn nobody_can_frame_with_lookups_or_several_witnesses() {
         }
     }
     assert!(answered > 100 && refused > 100, "{answered} answered, {refused} refused");
+}
+
+/// The same under powers of tau, for relations whose workers divide: damage reaches the steps and
+/// the exceptions too, and each list of inputs is asked about every barrier.
+#[test]
+fn nobody_can_frame_under_powers_of_tau_with_any_relation_and_several_witnesses() {
+    let (mut answered, mut refused, mut with_lookups) = (0, 0, 0);
+    for seed in 0..12 {
+        let rng = &mut ChaCha8Rng::seed_from_u64(seed);
+        let (circuit, witnesses) = Drawn::new(rng, 7, 3, Rows::Sound).circuit(rng);
+        let cut =
+            Fixture::under(Scheme::Powers, &circuit, &witnesses[0], 3).with_witnesses(&witnesses);
+        let (_, history) = cut.attempt(Schedule(vec![1]), |_, _, _| ());
+        let mut worker = Harness::new(core(1, ROOMY), Store::of(&cut));
+        let honest = cut.named_inputs(0).to_vec();
+        let mut lists =
+            vec![honest.clone(), honest[..4].to_vec(), [&honest[..], &honest[2..]].concat()];
+        for (input, bytes) in
+            [(0, &cut.shards[0][..]), (1, &cut.bases[0]), (4, cut.slices_of(0)[2])]
+        {
+            let anywhere = (0..bytes.len()).step_by(bytes.len().div_ceil(10));
+            for at in anywhere.chain((0..bytes.len()).rev().take(20)) {
+                let mut list = honest.clone();
+                list[input].digest = worker.store.add(flipped(bytes, at));
+                lists.push(list);
+            }
+        }
+        for (query, answers) in history.iter().rev() {
+            let asked = request(&cut, 0, query.clone());
+            for inputs in lists.iter().cloned().filter_map(shardproof_prover::Inputs::new) {
+                match try_to_frame(&mut worker, &Request { inputs, ..asked.clone() }) {
+                    Answer::Refusal(_) => refused += 1,
+                    _ => answered += 1,
+                }
+            }
+            assert_eq!(try_to_frame(&mut worker, &asked), answers[0]);
+        }
+        with_lookups += usize::from(circuit.relation().table().is_some());
+    }
+    assert!(
+        answered > 500 && refused > 500 && with_lookups > 3,
+        "{answered} {refused} {with_lookups}"
+    );
 }
 
 #[test]

@@ -10,14 +10,15 @@ use shardproof_relation::mix;
 use shardproof_verifier::{Argument, Fr, G1Affine, Layout, Wiring};
 
 use crate::constraints::Constraints;
+use crate::derivation::run::derive;
 use crate::multilinear::eq_at;
+use crate::packing::Slice;
 use crate::rows::{self, ChunkRows};
 use crate::sum_check::Rounds;
 use crate::symbolic::Graph;
 use crate::table::Table;
 use crate::{
-    Answer, Basis, InputKind, Place, Query, Refusal, Scheme, Shard, gates, helper, limits, packing,
-    wires,
+    Answer, Basis, InputKind, Place, Query, Refusal, Scheme, Shard, gates, helper, limits, wires,
 };
 
 /// A table is kept from this many bound variables on. A larger one costs as much to write out as to
@@ -76,15 +77,20 @@ impl Chunk {
         let layout = (shard.relation.layout(slices.len()))
             .filter(|&layout| limits::holds(layout, shard.rows() as u64))
             .ok_or(Refusal::MalformedSlice)?;
-        let unpack = |slice: &_| {
-            packing::unpack(AsRef::as_ref(slice), shard.given.len() + shard.listing.len())
-        };
-        let unpacked: Option<Vec<_>> = slices.par_iter().map(unpack).collect();
-        let unpacked = unpacked.ok_or(Refusal::MalformedSlice)?;
+        let complete = |slice: &_| values_of(&shard, AsRef::as_ref(slice));
+        let completed: Option<Vec<_>> = slices.par_iter().map(complete).collect();
+        let (values, counts): (Vec<_>, Vec<_>) =
+            completed.ok_or(Refusal::MalformedSlice)?.into_iter().unzip();
 
+        let check = |(witness, values): (usize, &Vec<Fr>)| {
+            let row = shard.number(gates::failures(&shard, values).next()?);
+            Some(Refusal::Unsatisfied { witness: witness as u8, row })
+        };
+        // The first in order, so that the refusal does not depend on which thread is quickest.
+        values.par_iter().enumerate().find_map_first(check).map_or(Ok(()), Err)?;
         let count = |_| {
             let mut column = vec![Fr::ZERO; shard.rows()];
-            for counts in unpacked.iter().map(|slice| &slice[shard.given.len()..]) {
+            for counts in &counts {
                 shard
                     .listing
                     .iter()
@@ -94,16 +100,6 @@ impl Chunk {
             column
         };
         let counts = layout.counts().map(count).collect();
-        let complete = |(witness, given): (usize, Vec<Fr>)| {
-            let mut values = vec![Fr::ZERO; shard.variables.len()];
-            shard.given.iter().zip(given).for_each(|(&at, value)| values[at as usize] = value);
-            let unsatisfied =
-                |row| Refusal::Unsatisfied { witness: witness as u8, row: shard.number(row) };
-            gates::run(&shard, &mut values, |_| true).map(|()| values).map_err(unsatisfied)
-        };
-        // All of them first, so that the refusal does not depend on which thread is quickest.
-        let values: Vec<_> = unpacked.into_par_iter().enumerate().map(complete).collect();
-        let values = values.into_iter().collect::<Result<_, _>>()?;
         Ok(Self { place, shard, layout, values, counts, helpers: None, bound: None })
     }
 
@@ -242,4 +238,14 @@ impl Chunk {
         };
         Ok(&self.bound.insert((r.to_vec(), table)).1)
     }
+}
+
+/// One witness's value at each position of the shard, and its counts. `None` if the slice is malformed.
+fn values_of(shard: &Shard, slice: &[u8]) -> Option<(Vec<Fr>, Vec<Fr>)> {
+    let (given, steps) = (shard.given.len(), &shard.derivation.steps);
+    let slice = Slice::from_bytes(slice, given + shard.listing.len(), steps.len())?;
+    let mut values = vec![Fr::ZERO; shard.variables.len()];
+    shard.given.iter().zip(&slice.values).for_each(|(&at, value)| values[at as usize] = *value);
+    derive(shard, &shard.derivation, steps, &mut values, &slice.exceptions)?;
+    Some((values, slice.values[given..].to_vec()))
 }

@@ -5,6 +5,7 @@ use shardproof_verifier::encoding::{Reader, write_g1};
 use shardproof_verifier::{DecodeError, G1Affine, Layout, Relation, VerifyingKey};
 
 use crate::commitment::CombiningKey;
+use crate::derivation::Derivation;
 use crate::{Input, InputKind, Inputs, Place, Scheme, limits, packing};
 
 const MAGIC: [u8; 8] = *b"SPcutky3";
@@ -47,7 +48,9 @@ impl CutKey {
     pub fn max_key_bytes(relation: &Relation, gates: u64, chunks: u64) -> u64 {
         let (columns, rows) = (relation.columns(), gates.next_power_of_two());
         let repeated = (relation.to_bytes().len() as u64).saturating_sub(HEADER_BYTES);
-        (KEY_BYTES_A_ROW + (32 * columns.fixed + 12 * columns.cells()) as u64) * rows
+        let solutions = 2 * relation.gates().len().min(columns.cells());
+        let steps = solutions * Derivation::MAX_SOLUTION_BYTES;
+        (KEY_BYTES_A_ROW + (32 * columns.fixed + 12 * columns.cells() + steps) as u64) * rows
             + repeated * chunks.min(rows)
     }
 

@@ -10,6 +10,7 @@ use rayon::prelude::*;
 use shardproof_circuit::{Circuit, Error, Result, Row, Rows};
 use shardproof_verifier::Fr;
 
+use crate::derivation::planner;
 use crate::limits::{self, MAX_TABLE_VALUES, narrowed};
 use crate::program::{Machine, Program};
 use crate::shard::Context;
@@ -174,13 +175,14 @@ fn survey(circuit: &Circuit) -> Result<(Vec<u32>, u32)> {
     Ok((counts, table_rows))
 }
 
-fn finish(shard: Shard) -> Result<Shard> {
-    let shard = shard.completed().expect("every position was made from a cell");
-    match shard.given.iter().find(|&&position| is_defined_here(&shard, position as usize)) {
-        None => Ok(shard),
-        Some(&position) => Err(Error::Malformed(format!(
+fn finish(mut shard: Shard) -> Result<Shard> {
+    let definitions = planner::definitions(&shard, |position| !is_defined_here(&shard, position));
+    shard.definitions = definitions.map_err(|position| {
+        Error::Malformed(format!(
             "variable {} is neither in the witness nor defined by its first gate",
-            shard.variables[position as usize].address
-        ))),
-    }
+            shard.variables[position].address
+        ))
+    })?;
+    shard.derivation = planner::derivation(&shard);
+    Ok(shard.completed().expect("every position was made from a cell"))
 }

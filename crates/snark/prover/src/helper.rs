@@ -69,8 +69,7 @@ fn of_entry(entry: &Entry, rows: &WitnessRows, wiring: &Wiring) -> Option<Vec<Fr
     let (row, values) = graph.row(&rows.shard.relation);
     let fraction = [values[entry.selector], wiring.of_entry(entry, &values, |c| graph.constant(c))];
     let fractions = map(rows, &graph.compile(&row, &fraction));
-    let divide = |fractions| Kernel::current().run(Divide(fractions));
-    let pieces: Vec<_> = fractions.par_chunks(2 * GRAIN).map(divide).collect::<Option<_>>()?;
+    let pieces: Vec<_> = fractions.par_chunks(2 * GRAIN).map(quotients).collect::<Option<_>>()?;
     let mut column = vec![Fr::ZERO; rows.shard.rows()];
     rows.rows
         .iter()
@@ -144,6 +143,10 @@ impl Pass for Sum<'_> {
 }
 
 /// The quotient of each pair. Zero over anything is zero, and anything else over zero is `None`.
+pub(crate) fn quotients(fractions: &[Fr]) -> Option<Vec<Fr>> {
+    Kernel::current().run(Divide(fractions))
+}
+
 struct Divide<'a>(&'a [Fr]);
 
 impl Pass for Divide<'_> {

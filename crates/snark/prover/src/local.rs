@@ -7,10 +7,11 @@ use std::path::Path;
 use std::sync::Arc;
 
 use rayon::prelude::*;
-use shardproof_circuit::{Circuit, Error, Result, Witness};
+use shardproof_circuit::{Circuit, Error, Failure, Result, Witness};
 use shardproof_verifier::{Fr, Layout, VerifiedProof, VerifyingKey, verify};
 
 use crate::cutter::{cut, log_rows};
+use crate::slicer::foremost_failure;
 use crate::{
     Answer, Basis, Carried, Chunk, Combiner, Place, Progress, Query, Schedule, Setup, Shard,
     SliceError, cut_keys, limits, narrowed, slice_in_order,
@@ -143,6 +144,32 @@ impl Keys {
         };
         let verified = verify(&self.verifying, &public, &proof).map_err(mismatch)?;
         Ok(Proved { verified, public: statements, slice_bytes: inputs.slice_bytes })
+    }
+
+    /// Rows are not in the order of an R1CS's constraints, so this reads the whole circuit to find
+    /// the failure that comes from the file's first broken constraint. `None` if no gate fails, or
+    /// if the circuit is not from an R1CS.
+    pub fn first_broken_constraint(
+        &self,
+        witness: &Witness,
+    ) -> std::result::Result<Option<Failure>, SliceError> {
+        let (mut carried, mut first) = (Carried::default(), None);
+        if self.circuit.source_constraint(0)?.is_none() {
+            return Ok(None);
+        }
+        cut(&self.circuit, KEYGEN_LOG_CHUNK, |_, shards| {
+            for shard in shards {
+                let sources = self
+                    .circuit
+                    .source_constraints(shard.first_row..shard.number(shard.rows() as u32))?;
+                let source = |row: u32| sources.get(row as usize).copied().unwrap_or(u32::MAX);
+                carried.absorb(&shard, witness)?;
+                let own = foremost_failure(&shard, witness, &carried, source)?;
+                first = first.take().into_iter().chain(own).min_by_key(|(source, _)| *source);
+            }
+            std::result::Result::<_, SliceError>::Ok(())
+        })?;
+        Ok(first.map(|(_, failure)| failure))
     }
 
     fn slice(

@@ -1,4 +1,4 @@
-//! A slice's bytes: a list of scalars in which zeros, ones and small numbers of either sign take
+//! A slice's bytes: lists of scalars in which zeros, ones and small numbers of either sign take
 //! little room. `docs/chunks.md` has the format.
 
 use ark_ff::{AdditiveGroup, BigInt, BigInteger, Field, PrimeField};
@@ -15,24 +15,57 @@ const FULL: u8 = 3;
 /// In the first byte of a small value, beside the length of its magnitude.
 const NEGATIVE: u8 = 0x80;
 
-pub(crate) fn max_bytes(values: u64) -> u64 {
-    MAGIC.len() as u64 + values.div_ceil(4) + 32 * values
+/// What a slice holds.
+#[derive(Clone, Debug, PartialEq)]
+pub(crate) struct Slice {
+    /// The given values and then the counts. The shard says how many.
+    pub values: Vec<Fr>,
+    /// The outputs of the divisions whose divisor is zero, in the order of the steps.
+    pub exceptions: Vec<Fr>,
 }
 
-pub(crate) fn pack(count: usize, values: impl Iterator<Item = Fr>) -> Vec<u8> {
-    let mut out = MAGIC.to_vec();
-    out.resize(MAGIC.len() + count.div_ceil(4), 0);
-    for (index, value) in values.enumerate() {
+/// For so many values and exceptions together.
+pub(crate) fn max_bytes(values: u64) -> u64 {
+    (MAGIC.len() + size_of::<u32>()) as u64 + values.div_ceil(4) + 1 + 32 * values
+}
+
+impl Slice {
+    pub fn to_bytes(&self) -> Vec<u8> {
+        let mut out = MAGIC.to_vec();
+        pack(&mut out, &self.values);
+        if !self.exceptions.is_empty() {
+            out.extend((self.exceptions.len() as u32).to_le_bytes());
+            pack(&mut out, &self.exceptions);
+        }
+        out
+    }
+
+    /// `None` unless it holds exactly `count` values, and at most so many exceptions.
+    pub fn from_bytes(bytes: &[u8], count: usize, most_exceptions: usize) -> Option<Self> {
+        let mut rest = bytes.strip_prefix(MAGIC)?;
+        let mut slice = Self { values: unpack(&mut rest, count)?, exceptions: Vec::new() };
+        if !rest.is_empty() {
+            let count = u32::from_le_bytes(*rest.split_off(..4)?.first_chunk()?) as usize;
+            (1..=most_exceptions).contains(&count).then_some(())?;
+            slice.exceptions = unpack(&mut rest, count)?;
+        }
+        rest.is_empty().then_some(slice)
+    }
+}
+
+fn pack(out: &mut Vec<u8>, values: &[Fr]) {
+    let tags = out.len();
+    out.resize(tags + values.len().div_ceil(4), 0);
+    for (index, &value) in values.iter().enumerate() {
         let tag = if value == Fr::ZERO {
             ZERO
         } else if value == Fr::ONE {
             ONE
         } else {
-            write_number(&mut out, value.into_bigint())
+            write_number(out, value.into_bigint())
         };
-        out[MAGIC.len() + index / 4] |= tag << (index % 4 * 2);
+        out[tags + index / 4] |= tag << (index % 4 * 2);
     }
-    out
 }
 
 fn write_number(out: &mut Vec<u8>, number: BigInt<4>) -> u8 {
@@ -52,9 +85,8 @@ fn write_number(out: &mut Vec<u8>, number: BigInt<4>) -> u8 {
     SMALL
 }
 
-/// `None` unless the slice holds exactly `count` values.
-pub(crate) fn unpack(slice: &[u8], count: usize) -> Option<Vec<Fr>> {
-    let (tags, mut rest) = slice.strip_prefix(MAGIC)?.split_at_checked(count.div_ceil(4))?;
+fn unpack(rest: &mut &[u8], count: usize) -> Option<Vec<Fr>> {
+    let tags = rest.split_off(..count.div_ceil(4))?;
     let tag = |index: usize| tags[index / 4] >> (index % 4 * 2) & 3;
     let mut given = Vec::with_capacity(count);
     for index in 0..count {
@@ -71,30 +103,34 @@ pub(crate) fn unpack(slice: &[u8], count: usize) -> Option<Vec<Fr>> {
         });
     }
     words::convert(&mut given);
-    (rest.is_empty() && (count..4 * tags.len()).all(|index| tag(index) == ZERO)).then_some(given)
+    (count..4 * tags.len()).all(|index| tag(index) == ZERO).then_some(given)
 }
 
 #[cfg(test)]
 mod tests {
-    use shardproof_laws::proptest::collection::vec;
+    use shardproof_laws::proptest::{collection::vec, strategy::Strategy};
     use shardproof_laws::values::scalar;
     use shardproof_laws::{Codec, for_all};
 
     use super::*;
 
+    fn slices(most: usize) -> impl Strategy<Value = Slice> {
+        (vec(scalar(), 0..most), vec(scalar(), 0..6))
+            .prop_map(|(values, exceptions)| Slice { values, exceptions })
+    }
+
     /// A small value may be written in full, too. A slice is named by its bytes, not by its values.
     #[test]
     fn slices_round_trip() {
-        let decode = |like: &Vec<Fr>, slice: &[u8]| unpack(slice, like.len());
-        Codec::shaped(|values: &Vec<Fr>| pack(values.len(), values.iter().copied()), decode)
-            .round_trips(vec(scalar(), 0..40));
+        let decode = |like: &Slice, bytes: &[u8]| Slice::from_bytes(bytes, like.values.len(), 5);
+        Codec::shaped(Slice::to_bytes, decode).round_trips(slices(40));
     }
 
     #[test]
     fn no_slice_is_longer_than_its_bound() {
-        for_all(vec(scalar(), 0..10), |values| {
-            let bound = max_bytes(values.len() as u64);
-            assert!(pack(values.len(), values.into_iter()).len() as u64 <= bound);
+        for_all(slices(10), |slice| {
+            let bound = max_bytes((slice.values.len() + slice.exceptions.len()) as u64);
+            assert!(slice.to_bytes().len() as u64 <= bound);
         });
     }
 }

@@ -4,7 +4,6 @@ use ark_ff::AdditiveGroup;
 use shardproof_relation::{NodeId, Relation};
 use shardproof_verifier::Fr;
 
-use crate::derivation::Solutions;
 use crate::program::{Machine, Program};
 use crate::symbolic::Graph;
 
@@ -22,41 +21,21 @@ pub(crate) fn of_entries(relation: &Relation) -> impl Iterator<Item = NodeId> {
     relation.table().into_iter().chain(lookups).map(|entry| entry.selector)
 }
 
-/// What each kind of row does.
-pub(crate) struct Roles {
-    solutions: usize,
-    /// For each kind: which solutions it allows, whether it is in the table, and whether it reads it.
-    flags: Vec<bool>,
+/// What one kind of row does with the table.
+#[derive(Clone, Copy)]
+pub(crate) struct Role {
+    pub lists: bool,
+    pub reads: bool,
 }
 
-impl Roles {
-    pub fn new<'a>(
-        relation: &Relation,
-        solutions: &Solutions,
-        kinds: impl Iterator<Item = &'a [Fr]>,
-    ) -> Self {
-        let (owners, factors): (Vec<_>, Vec<_>) = solutions.factors().unzip();
-        let program = of_fixed(relation, factors.into_iter().chain(of_entries(relation)));
-        let (mut machine, solutions) = (Machine::new(&program, |value| value), solutions.count());
-        let mut flags = Vec::new();
-        for fixed in kinds {
-            machine.run(fixed);
-            let start = flags.len();
-            flags.resize(start + solutions, true);
-            for (output, owner) in owners.iter().enumerate() {
-                flags[start + owner] &= Solutions::allows(machine.output(output, fixed));
-            }
-            let mut selected = (owners.len()..program.outputs.len())
-                .map(|output| machine.output(output, fixed) != Fr::ZERO);
-            flags.extend([selected.next() == Some(true), selected.any(|on| on)]);
-        }
-        Self { solutions, flags }
-    }
-
-    /// The solutions that it allows, whether it is in the table, and whether it has a lookup.
-    pub fn of(&self, kind: u32) -> Option<(&[bool], bool, bool)> {
-        let length = self.solutions + 2;
-        let flags = self.flags.get(kind as usize * length..)?.get(..length)?;
-        Some((&flags[..self.solutions], flags[length - 2], flags[length - 1]))
-    }
+pub(crate) fn roles<'a>(relation: &Relation, kinds: impl Iterator<Item = &'a [Fr]>) -> Vec<Role> {
+    let program = of_fixed(relation, of_entries(relation));
+    let mut machine = Machine::new(&program, |value| value);
+    let role = |fixed| {
+        machine.run(fixed);
+        let mut selected =
+            (0..program.outputs.len()).map(|at| machine.output(at, fixed) != Fr::ZERO);
+        Role { lists: selected.next() == Some(true), reads: selected.any(|on| on) }
+    };
+    kinds.map(role).collect()
 }

@@ -8,11 +8,11 @@ use shardproof_relation::{Columns, Relation};
 use shardproof_verifier::Fr;
 
 use crate::Refusal;
-use crate::derivation::{Pattern, Solutions, Source};
-use crate::selectors::Roles;
+use crate::derivation::Derivation;
+use crate::selectors;
 use crate::words::held_as;
 
-const MAGIC: &[u8; 8] = b"SPshard2";
+const MAGIC: &[u8; 8] = b"SPshard3";
 
 /// A variable that the chunk's cells name by its position in the shard's list.
 #[derive(Clone, Copy, Debug)]
@@ -49,16 +49,15 @@ pub struct Shard {
     pub(crate) kinds: Vec<u32>,
     /// For each row, the positions of its variables.
     pub(crate) cells: Vec<u32>,
+    /// How the chunk works out the variables that a slice lacks.
+    pub(crate) derivation: Derivation,
+    /// How the slicer works out those that a .wtns file lacks, and that no earlier chunk has.
+    pub(crate) definitions: Derivation,
 
     // The rest follows from the above.
     /// For each row, those of its wired cells.
     pub(crate) mults: Vec<i32>,
-    pub(crate) solutions: Solutions,
-    /// Each distinct one, starting with the empty one.
-    pub(crate) patterns: Vec<Pattern>,
-    /// For each row, the position of its pattern.
-    pub(crate) derives: Vec<u32>,
-    /// The positions of the variables that no row derives, rising: what a slice holds.
+    /// The positions of the variables that are not derived, rising: what a slice holds.
     pub(crate) given: Vec<u32>,
     /// The positions of the variables that have a wired cell, rising.
     pub(crate) wired: Vec<u32>,
@@ -72,7 +71,6 @@ impl Shard {
     fn empty(relation: Relation, first_row: u64, context: Context) -> Self {
         Self {
             columns: relation.columns(),
-            solutions: Solutions::new(&relation),
             relation,
             first_row,
             context,
@@ -80,9 +78,9 @@ impl Shard {
             variables: Vec::new(),
             kinds: Vec::new(),
             cells: Vec::new(),
+            derivation: Derivation::default(),
+            definitions: Derivation::default(),
             mults: Vec::new(),
-            patterns: vec![Pattern::new()],
-            derives: Vec::new(),
             given: Vec::new(),
             wired: Vec::new(),
             listing: Vec::new(),
@@ -91,7 +89,7 @@ impl Shard {
     }
 
     /// Numbers the fixed values and the variables of `rows`. Every `first` is left at zero, and the
-    /// shard is complete once they are set and it is [`Self::completed`].
+    /// shard is complete once they and its derivations are set, and it is [`Self::completed`].
     pub(crate) fn unwired(
         relation: &Relation,
         first_row: u64,
@@ -121,44 +119,34 @@ impl Shard {
         shard
     }
 
-    /// Works out what the format leaves implicit. `None` if a position is out of range or a
-    /// variable has no cell.
+    /// Works out what the format leaves implicit. `None` if a position is out of range, a
+    /// variable has no cell, or a step writes an unused cell.
     pub(crate) fn completed(mut self) -> Option<Self> {
         let count = self.variables.len();
         self.cells.iter().all(|&position| (position as usize) < count).then_some(())?;
         let kinds = (0..self.kind_count()).map(|kind| self.kind(kind));
-        let roles = Roles::new(&self.relation, &self.solutions, kinds);
-        let (mut sources, mut is_wired) = (vec![Source::Unknown; count], vec![false; count]);
-        sources[0] = Source::Derived;
-        let (mut numbers, mut pattern, mut last) = (HashMap::new(), Pattern::new(), 0);
+        let roles = selectors::roles(&self.relation, kinds);
+        let (mut has_cell, mut is_wired) = (vec![false; count], vec![false; count]);
         self.mults.reserve_exact(self.rows() * self.columns.wired);
-        self.derives.reserve_exact(self.rows());
         for ((row, &kind), cells) in
             (0..).zip(&self.kinds).zip(self.cells.chunks(self.columns.cells()))
         {
-            let (allowed, lists, reads) = roles.of(kind)?;
-            self.listing.extend(lists.then_some(row));
-            self.reading.extend(reads.then_some(row));
-            self.mults.extend(cells[..self.columns.wired].iter().map(|&position| {
+            let (role, (wired, local)) =
+                (roles.get(kind as usize)?, cells.split_at(self.columns.wired));
+            self.listing.extend(role.lists.then_some(row));
+            self.reading.extend(role.reads.then_some(row));
+            self.mults.extend(wired.iter().map(|&position| {
                 match std::mem::replace(&mut is_wired[position as usize], true) {
                     true => i32::from(position != 0),
                     false => self.variables[position as usize].first,
                 }
             }));
-            self.solutions.apply(allowed, cells, &mut sources, &mut pattern);
-            if !pattern.is_empty() && !pattern.iter().eq(&self.patterns[last]) {
-                last = *numbers.entry(pattern.clone()).or_insert_with(|| {
-                    self.patterns.push(pattern.clone());
-                    self.patterns.len() - 1
-                });
-            }
-            self.derives.push(if pattern.is_empty() { 0 } else { last as u32 });
+            local.iter().for_each(|&position| has_cell[position as usize] = true);
         }
-        let positions = 1..count as u32;
-        self.given =
-            positions.clone().filter(|&at| sources[at as usize] == Source::Given).collect();
+        let (positions, derived) = (1..count as u32, self.derivation.written(&self));
+        self.given = positions.clone().filter(|&at| !derived[at as usize]).collect();
         self.wired = positions.filter(|&at| is_wired[at as usize]).collect();
-        (!sources.contains(&Source::Unknown)).then_some(self)
+        (!derived[0] && (1..count).all(|at| is_wired[at] || has_cell[at])).then_some(self)
     }
 
     pub fn from_bytes(bytes: &[u8]) -> Result<Self, Refusal> {
@@ -195,6 +183,8 @@ impl Shard {
             )
         };
         (shard.kinds, shard.cells) = (positions(1)?, positions(shard.columns.cells())?);
+        shard.derivation = Derivation::read(&mut bytes, &shard.relation, rows)?;
+        shard.definitions = Derivation::read(&mut bytes, &shard.relation, rows)?;
         let well_formed = bytes.is_empty()
             && rows > 0
             && kinds as usize == shard.kind_count()
@@ -212,13 +202,15 @@ impl Shard {
             &[self.kind_count(), self.variables.len(), self.rows()].map(|count| count as u32),
         );
         out.extend(self.relation.to_bytes());
-        out.reserve_exact(self.stored_bytes());
+        out.reserve(self.stored_bytes() + 3 * self.rows());
         for value in &self.fixed {
             out.extend(value.0.0.map(u64::to_le_bytes).as_flattened());
         }
         self.variables.iter().for_each(|v| put(&mut out, &[v.address, v.first as u32]));
         put(&mut out, &self.kinds);
         put(&mut out, &self.cells);
+        self.derivation.write(&mut out);
+        self.definitions.write(&mut out);
         out
     }
 
@@ -228,14 +220,11 @@ impl Shard {
 
     /// About how much memory this holds.
     pub fn memory_bytes(&self) -> usize {
-        let lists = [&self.derives, &self.given, &self.wired, &self.listing, &self.reading];
+        let lists = [&self.given, &self.wired, &self.listing, &self.reading];
         self.stored_bytes()
             + 4 * (self.mults.len() + lists.map(Vec::len).iter().sum::<usize>())
-            + self
-                .patterns
-                .iter()
-                .map(|pattern| size_of::<Pattern>() + 2 * pattern.len())
-                .sum::<usize>()
+            + self.derivation.memory_bytes()
+            + self.definitions.memory_bytes()
             + size_of_val(self.relation.polynomials().nodes())
     }
 
@@ -283,12 +272,6 @@ impl Shard {
     /// The positions in one column of cells.
     pub(crate) fn column(&self, cell: usize) -> impl Iterator<Item = usize> {
         self.cells[cell..].iter().step_by(self.columns.cells()).map(|&position| position as usize)
-    }
-
-    /// The positions of the variables that a row derives.
-    pub(crate) fn derived(&self, row: usize) -> impl Iterator<Item = usize> {
-        let pattern = self.patterns[self.derives[row] as usize].iter();
-        pattern.map(move |&solution| self.cells(row)[self.solutions.output(solution)] as usize)
     }
 
     /// A row's number in the whole array.

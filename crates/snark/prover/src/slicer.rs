@@ -10,8 +10,10 @@ use rayon::prelude::*;
 use shardproof_circuit::{Constraint, Error, Failure, Witness};
 use shardproof_verifier::Fr;
 
+use crate::derivation::{Step, run};
+use crate::packing::Slice;
 use crate::reads::Reads;
-use crate::{Shard, gates, packing, words};
+use crate::{Shard, gates, words};
 
 /// Why a witness has no slice, or no proof.
 #[derive(Debug, thiserror::Error)]
@@ -26,9 +28,8 @@ pub enum SliceError {
 /// The slice of one chunk. `witness` may be partial, if it reaches [`Shard::last_variable`].
 /// `carried` must have absorbed the earlier chunks and, if there are lookups, this one.
 pub fn slice(shard: &Shard, witness: &Witness, carried: &Carried) -> Result<Vec<u8>, SliceError> {
-    let mut values = carried.known_values(shard, witness, |_| true)?;
-    let defined_here = |position| is_defined_here(shard, position);
-    if let Err(row) = gates::run(shard, &mut values, defined_here) {
+    let values = carried.values(shard, witness, |_| true, &shard.definitions.steps)?;
+    if let Some(row) = gates::failures(shard, &values).next() {
         return Err(SliceError::Unsatisfied(failed_gate(shard, &values, row).into()));
     }
     if let Some(failure) = carried.reads.missing(shard) {
@@ -36,10 +37,20 @@ pub fn slice(shard: &Shard, witness: &Witness, carried: &Carried) -> Result<Vec<
     }
     let counts = carried.reads.counts(shard).ok_or_else(out_of_order)?;
     let given = shard.given.iter().map(|&position| values[position as usize]);
-    Ok(packing::pack(
-        shard.given.len() + counts.len(),
-        given.chain(counts.iter().map(|&n| n.into())),
-    ))
+    let sent = given.chain(counts.iter().map(|&count| count.into())).collect();
+    Ok(Slice { values: sent, exceptions: run::exceptions(shard, &values) }.to_bytes())
+}
+
+/// Of all the chunk's rows on which a gate fails, the one for which `rank` is least.
+pub(crate) fn foremost_failure(
+    shard: &Shard,
+    witness: &Witness,
+    carried: &Carried,
+    rank: impl Fn(u32) -> u32,
+) -> Result<Option<(u32, Failure)>, Error> {
+    let values = carried.values(shard, witness, |_| true, &shard.definitions.steps)?;
+    let row = gates::failures(shard, &values).min_by_key(|&row| rank(row));
+    Ok(row.map(|row| (rank(row), failed_gate(shard, &values, row))))
 }
 
 fn failed_gate(shard: &Shard, values: &[Fr], row: u32) -> Failure {
@@ -99,16 +110,15 @@ impl Carried {
         };
         leaving.iter().for_each(|&position| needed[position] = true);
         shard.reading.iter().for_each(|&row| need(&mut needed, row as usize));
-        let (mut rows, defined_here) = (Vec::new(), |position| is_defined_here(shard, position));
-        for row in (0..shard.rows()).rev() {
-            if shard.derived(row).any(|position| needed[position] && defined_here(position)) {
-                need(&mut needed, row);
-                rows.push(row as u32);
+        let mut steps = Vec::new();
+        for &step in shard.definitions.steps.iter().rev() {
+            if shard.definitions.outputs(shard, step).any(|position| needed[position]) {
+                need(&mut needed, step.row as usize);
+                steps.push(step);
             }
         }
-        rows.reverse();
-        let mut values = self.known_values(shard, witness, |position| needed[position])?;
-        gates::derive(shard, &rows, &mut values, defined_here);
+        steps.reverse();
+        let values = self.values(shard, witness, |position| needed[position], &steps)?;
         self.variables
             .extend(leaving.into_iter().map(|at| (shard.variables[at].address, values[at])));
         if counts {
@@ -130,12 +140,14 @@ impl Carried {
         }
     }
 
-    /// The shard's variables: those `wanted` from the witness and the earlier chunks, else zero.
-    fn known_values(
+    /// The shard's variables: those `wanted` from the witness and the earlier chunks, and those that
+    /// `steps` define. The others are zero.
+    fn values(
         &self,
         shard: &Shard,
         witness: &Witness,
         wanted: impl Fn(usize) -> bool,
+        steps: &[Step],
     ) -> Result<Vec<Fr>, Error> {
         witness.check_len(shard.context.witness_len)?;
         let mut values = vec![Fr::ZERO; shard.variables.len()];
@@ -156,6 +168,8 @@ impl Carried {
                 || Error::Malformed(format!("no earlier chunk defines variable {address}"));
             values[position] = *self.variables.get(&address).ok_or_else(undefined)?;
         }
+        run::derive(shard, &shard.definitions, steps, &mut values, &[])
+            .ok_or_else(|| Error::Malformed("the shard defines a variable by a division".into()))?;
         Ok(values)
     }
 }

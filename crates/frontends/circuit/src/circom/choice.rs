@@ -2,17 +2,21 @@
 
 use rayon::prelude::*;
 
-use super::{convert::for_each_gate, layout::R1csLayout, r1cs::R1cs};
+use super::{
+    convert::for_each_gate,
+    layout::R1csLayout,
+    r1cs::{Located, R1cs},
+};
 use crate::Result;
 
 /// So few rows are proved in a quarter of a second, and no saving on that is worth more gas.
 const FEW_ROWS: u64 = 1 << 15;
 
 /// Found by counting the rows of each. A tie goes to the narrower.
-pub fn cheapest(bytes: &[u8]) -> Result<R1csLayout> {
+pub(super) fn cheapest(r1cs: &R1cs, order: &[Located]) -> Result<R1csLayout> {
     let cost = |layout| {
         let mut rows = 0;
-        for_each_gate(R1cs::parse(bytes)?, layout, |_, _| {
+        for_each_gate(r1cs, order, layout, |_, _| {
             rows += 1;
             Ok(())
         })?;

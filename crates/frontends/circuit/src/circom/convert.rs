@@ -10,19 +10,23 @@ use ark_bn254::Fr;
 use ark_ff::{AdditiveGroup, Field};
 
 use super::{
+    choice::cheapest,
     layout::{R1csLayout, WideGate},
-    r1cs::{Combination, R1cs, Term},
+    order::for_locality,
+    r1cs::{Combination, Located, R1cs, Term},
 };
 use crate::{Circuit, CircuitWriter, Result, error::malformed, gate::MINUS_ONE};
 
 /// Bounds the memory of remembered sums, and how far back a gate may reach for one.
 const REMEMBERED_TERMS: usize = 1 << 16;
 
-pub fn convert(bytes: &[u8], layout: R1csLayout) -> Result<Circuit> {
+/// With no layout, in the one that is cheapest.
+pub fn convert(bytes: &[u8], layout: Option<R1csLayout>) -> Result<Circuit> {
     let r1cs = R1cs::parse(bytes)?;
+    let order = for_locality(&r1cs)?;
+    let layout = layout.map_or_else(|| cheapest(&r1cs, &order), Ok)?;
     let mut writer = CircuitWriter::new(layout.relation(), r1cs.public, r1cs.wires)?;
-    for_each_gate(r1cs, layout, |constraint, mut gate| {
-        gate.normalize();
+    for_each_gate(&r1cs, &order, layout, |constraint, gate| {
         writer.push_from(constraint, gate.row())
     })?;
     writer.finish()
@@ -30,7 +34,8 @@ pub fn convert(bytes: &[u8], layout: R1csLayout) -> Result<Circuit> {
 
 /// Gives `each` the gates in order, and the number of the constraint that each comes from.
 pub(super) fn for_each_gate(
-    r1cs: R1cs,
+    r1cs: &R1cs,
+    order: &[Located],
     layout: R1csLayout,
     each: impl FnMut(u32, WideGate) -> Result<()>,
 ) -> Result<()> {
@@ -39,13 +44,12 @@ pub(super) fn for_each_gate(
         layout,
         source: 0,
         next_variable: r1cs.wires,
-        seen: vec![false; r1cs.wires as usize],
         sums: HashMap::new(),
         remembered_terms: 0,
     };
-    r1cs.for_each(|number, sides| {
-        converter.source = number;
-        converter.constraint(sides)
+    order.iter().try_for_each(|&constraint| {
+        converter.source = constraint.number;
+        converter.constraint(r1cs.read(constraint)?)
     })
 }
 
@@ -54,8 +58,6 @@ struct Converter<F> {
     layout: R1csLayout,
     source: u32,
     next_variable: u32,
-    /// For each wire, whether a gate has it yet.
-    seen: Vec<bool>,
     /// The variables that hold recent factors: an S-box `x^5` has `x` as a factor three times.
     sums: HashMap<Vec<Term>, Term>,
     remembered_terms: usize,
@@ -82,13 +84,12 @@ impl<F: FnMut(u32, WideGate) -> Result<()>> Converter<F> {
         }
         let mut gate = WideGate::product(self.layout, (x, a.constant), (&b.terms, b.constant));
         let mut rest: Vec<_> = c.times(MINUS_ONE).filter(|&term| !gate.absorbs(term)).collect();
-        let last = self.take_last(&mut rest);
+        let last = rest.pop().unwrap_or_default();
         let overflow = rest.split_off(rest.len().min(gate.room()));
         rest.into_iter().for_each(|term| gate.push(term));
         if overflow.is_empty() {
             return self.emit(gate, last);
         }
-        // Summing C first would cost as many gates, but could never leave a wire in the last cell.
         let so_far = self.define(gate)?;
         self.linear(overflow.into_iter().chain([last, so_far]).collect())
     }
@@ -99,16 +100,9 @@ impl<F: FnMut(u32, WideGate) -> Result<()>> Converter<F> {
         if terms.is_empty() && constant == Fr::ZERO {
             return Ok(());
         }
-        let last = self.take_last(&mut terms);
+        let last = terms.pop().unwrap_or_default();
         let gate = self.adding(&terms, constant)?;
         self.emit(gate, last)
-    }
-
-    /// A wire that first appears in the last cell is derived by the prover instead of being sent.
-    fn take_last(&self, terms: &mut Vec<Term>) -> Term {
-        let fresh =
-            terms.iter().rposition(|&(wire, _)| self.seen.get(wire as usize) == Some(&false));
-        fresh.map(|at| terms.remove(at)).or_else(|| terms.pop()).unwrap_or((0, Fr::ZERO))
     }
 
     /// One term that equals the sum of `terms`. It costs nothing if they were a factor recently.
@@ -156,11 +150,6 @@ impl<F: FnMut(u32, WideGate) -> Result<()>> Converter<F> {
 
     fn emit(&mut self, mut gate: WideGate, last: Term) -> Result<()> {
         gate.set_last(last);
-        for &cell in gate.row().cells {
-            if let Some(seen) = self.seen.get_mut(cell as usize) {
-                *seen = true;
-            }
-        }
         (self.each)(self.source, gate)
     }
 }

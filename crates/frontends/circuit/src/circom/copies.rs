@@ -39,8 +39,8 @@ impl Copies {
         let fits = copies > 0 && (wires.max(constraints) + 1).checked_mul(copies).is_some();
         ensure!(fits, "a .r1cs file cannot hold {copies} copies");
         let (mut pattern, mut mentions) = (Vec::new(), Vec::new());
-        r1cs.for_each(|_, sides| {
-            for side in sides {
+        for constraint in r1cs.locate()? {
+            for side in r1cs.read(constraint)? {
                 let terms: Vec<_> = side.times(Fr::ONE).filter(|term| term.1 != Fr::ZERO).collect();
                 pattern.extend((terms.len() as u32).to_le_bytes());
                 for (wire, coefficient) in terms {
@@ -49,8 +49,7 @@ impl Copies {
                     pattern.extend(scalar_to_bytes(coefficient));
                 }
             }
-            Ok(())
-        })?;
+        }
         Ok(Self { copies, wires, public, constraints, pattern, mentions })
     }
 

@@ -5,10 +5,10 @@
 //! ```
 //!
 //! With three cells it is the plain gate. With more, a row takes more terms of a sum, and one factor
-//! of a product is a sum that needs no variable. The last cell is in no product, so it can be derived.
+//! of a product is a sum that needs no variable. The last cell is in no product.
 
 use ark_bn254::Fr;
-use ark_ff::{AdditiveGroup, Field};
+use ark_ff::AdditiveGroup;
 use shardproof_relation::{Columns, Definition, Expr, Relation};
 
 use super::r1cs::Term;
@@ -93,16 +93,6 @@ impl WideGate {
 
     pub fn set_last(&mut self, term: Term) {
         (self.cells[self.n - 1], self.fixed[self.n - 1]) = term;
-    }
-
-    /// Scales the gate so that its last cell, if it has one, has the coefficient −1.
-    pub fn normalize(&mut self) {
-        let divisor = -self.fixed[self.n - 1];
-        // An inversion costs more than all else here, and nearly every divisor is its own inverse.
-        let scale = if divisor.square() == Fr::ONE { Some(divisor) } else { divisor.inverse() };
-        if let Some(scale) = scale.filter(|&scale| scale != Fr::ONE) {
-            self.fixed[..2 * self.n - 1].iter_mut().for_each(|value| *value *= scale);
-        }
     }
 
     pub fn row(&self) -> Row<'_> {

@@ -5,9 +5,9 @@ mod container;
 mod convert;
 mod copies;
 mod layout;
+mod order;
 mod r1cs;
 
-pub use choice::cheapest;
 pub use container::{Cursor, field_header, scalar_from_bytes, scalar_to_bytes};
 pub use convert::convert;
 pub use copies::Copies;

@@ -53,7 +53,15 @@ pub struct R1cs<'a> {
     /// Outputs, then public inputs: wires 1 and up, which is snarkjs's order.
     pub public: u32,
     pub constraints: u32,
-    unread: Cursor<'a>,
+    section: &'a [u8],
+}
+
+/// Where a constraint is in the file.
+#[derive(Clone, Copy)]
+pub struct Located {
+    pub number: u32,
+    pub highest_wire: u32,
+    offset: usize,
 }
 
 impl<'a> R1cs<'a> {
@@ -89,35 +97,56 @@ impl<'a> R1cs<'a> {
             None => wires as usize <= bytes.len(),
         };
         ensure!(plausible, "the R1CS's header claims {wires} wires, which is not what it holds");
-        Ok(Self { wires, public: public as u32, constraints, unread })
+        Ok(Self { wires, public: public as u32, constraints, section: unread.0 })
     }
 
-    /// Calls `visit` with each constraint's number and its `[A, B, C]`.
-    pub fn for_each(
-        mut self,
-        mut visit: impl FnMut(u32, [Combination; 3]) -> Result<()>,
-    ) -> Result<()> {
+    /// Every constraint, in the file's order. Its coefficients are not read yet.
+    pub fn locate(&self) -> Result<Vec<Located>> {
+        let (mut unread, mut located) = (Cursor(self.section), Vec::new());
         for number in 0..self.constraints {
-            let mut side =
-                || self.combination().map_err(|error| malformed!("constraint {number}: {error}"));
-            visit(number, [side()?, side()?, side()?])?;
+            let (offset, mut highest_wire) = (self.section.len() - unread.0.len(), 0);
+            for _ in 0..3 {
+                self.side(number, &mut unread, |wire, _| {
+                    highest_wire = highest_wire.max(wire);
+                    Ok(())
+                })?;
+            }
+            located.push(Located { number, highest_wire, offset });
         }
         let claimed = self.constraints;
-        ensure!(
-            self.unread.0.is_empty(),
-            "the R1CS has more than the {claimed} constraints it claims"
-        );
-        Ok(())
+        ensure!(unread.0.is_empty(), "the R1CS has more than the {claimed} constraints it claims");
+        Ok(located)
     }
 
-    fn combination(&mut self) -> Result<Combination> {
-        let mut terms = Vec::new();
-        for _ in 0..self.unread.u32()? {
-            let (wire, coefficient) = (self.unread.u32()?, self.unread.array()?);
-            ensure!(wire < self.wires, "there is no wire {wire}");
-            let unreduced = || malformed!("a coefficient is not below the modulus");
-            terms.push((wire, scalar_from_bytes(coefficient).ok_or_else(unreduced)?));
-        }
-        Ok(Combination::of(terms))
+    /// A constraint's `[A, B, C]`.
+    pub fn read(&self, Located { number, offset, .. }: Located) -> Result<[Combination; 3]> {
+        let mut unread = Cursor(&self.section[offset..]);
+        let mut side = || -> Result<_> {
+            let mut terms = Vec::new();
+            self.side(number, &mut unread, |wire, coefficient| {
+                let unreduced = || malformed!("a coefficient is not below the modulus");
+                terms.push((wire, scalar_from_bytes(coefficient).ok_or_else(unreduced)?));
+                Ok(())
+            })?;
+            Ok(Combination::of(terms))
+        };
+        Ok([side()?, side()?, side()?])
+    }
+
+    /// Gives `each` the wire and the coefficient of every term of the next side.
+    fn side(
+        &self,
+        number: u32,
+        unread: &mut Cursor,
+        mut each: impl FnMut(u32, &[u8; 32]) -> Result<()>,
+    ) -> Result<()> {
+        let mut terms = || {
+            (0..unread.u32()?).try_for_each(|_| {
+                let (wire, coefficient) = (unread.u32()?, unread.array()?);
+                ensure!(wire < self.wires, "there is no wire {wire}");
+                each(wire, coefficient)
+            })
+        };
+        terms().map_err(|error| malformed!("constraint {number}: {error}"))
     }
 }

@@ -97,6 +97,7 @@ fn the_other_kernels_pass_the_same_tests() {
             .args([
                 "with_the_reference",
                 "hostile::",
+                "derivation::",
                 "slicing::",
                 "its_definition",
                 "the_proof_has_not_changed",

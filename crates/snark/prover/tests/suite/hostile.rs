@@ -1,5 +1,6 @@
 //! Whatever the bytes, a request has one answer or one specified refusal.
 
+mod any_relation;
 mod crafted;
 
 use std::sync::Arc;
@@ -80,15 +81,15 @@ fn damaged_inputs_get_the_same_answers_everywhere() {
     assert_eq!(
         [plain, custom],
         [
-            "3b743cb601a3e3c4964381f97019c24c6981c5144708aa82f8a27317587e9244",
-            "9229890f8a085b1b8d5180cf463f48e04a20d9f40dce0c22e41b0b0508ff466f"
+            "f49373c61695a8664849b3480f76de7c840b540d08d907994f9688c9725c2577",
+            "d8e4ebc2665dcab9f7af3d9129769a1a885d35b9c7116a8f1e686aa541548cc6"
         ]
     );
 }
 
-/// Four gates `x_i = 1`, in two chunks.
+/// Four gates `x_i·x_i = 1`, in two chunks.
 fn ones() -> Fixture {
-    let gate = |x| Gate { selectors: [1, 0, 0, 0, -1].map(Fr::from), cells: [x, 0, 0] };
+    let gate = |x| Gate { selectors: [0, 0, 0, 1, -1].map(Fr::from), cells: [x, x, 0] };
     let circuit = Circuit::from_gates(0, 5, (1..5).map(gate)).unwrap();
     Fixture::new(&circuit, &Witness::from_values(&[Fr::ONE; 4]), 1)
 }

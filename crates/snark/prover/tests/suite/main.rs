@@ -4,6 +4,7 @@ mod boundary;
 mod chunk_function;
 mod codecs;
 mod commitment;
+mod derivation;
 mod hostile;
 mod keys;
 mod localization;

@@ -13,7 +13,7 @@ use shardproof_verifier::encoding::Reader;
 use shardproof_verifier::opening::mix_values;
 use shardproof_verifier::{Argument, Fr, G1Affine, Layout, Relation, Wiring, eq};
 
-use crate::sample::{PUBLIC, Sample};
+use crate::sample::Sample;
 
 type Row = Vec<Fr>;
 
@@ -37,7 +37,8 @@ impl Reference {
         let (relation, gates) =
             (circuit.relation().clone(), circuit.read(0..circuit.gates()).unwrap());
         let layout = relation.layout(witnesses.len()).unwrap();
-        let mut readers: HashMap<u32, i64> = (1..=PUBLIC).map(|address| (address, 1)).collect();
+        let mut readers: HashMap<u32, i64> =
+            (1..=circuit.public_inputs()).map(|address| (address, 1)).collect();
         gates.cells().iter().for_each(|&at| *readers.entry(at).or_default() += 1);
         let mut rows = vec![vec![Fr::ZERO; layout.width()]; 1 << place.log_rows];
         for (row, gate) in rows.iter_mut().zip(gates.iter()) {
@@ -74,12 +75,13 @@ impl Reference {
 
     fn count(&mut self) {
         let Some(table) = self.relation.table().cloned() else { return };
-        let gamma = Fr::from(u64::MAX);
-        let reads: Vec<_> = self.rows.iter().flat_map(|row| self.reads(row, gamma)).collect();
+        let gamma = Fr::from(0x9e37_79b9_7f4a_7c15_u64).pow([5]);
+        let mut reads: Vec<_> = self.rows.iter().flat_map(|row| self.reads(row, gamma)).collect();
         for row in 0..self.rows.len() {
             let (listed, entry) = self.entry(&table, &self.rows[row], 0, gamma);
-            let count: Fr = reads.iter().filter(|read| read.1 == entry).map(|read| read.0).sum();
-            self.rows[row][self.layout.counts().start] = listed * count;
+            // An entry that is listed twice is counted on its first row.
+            let own = reads.extract_if(.., |read| listed != Fr::ZERO && read.1 == entry);
+            self.rows[row][self.layout.counts().start] = own.map(|read| read.0).sum();
         }
     }
 

@@ -4,28 +4,53 @@
 use std::sync::Arc;
 
 use ark_ec::{AffineRepr, CurveGroup};
-use ark_ff::{AdditiveGroup, BigInt, BigInteger, Field, PrimeField};
+use ark_ff::{AdditiveGroup, BigInteger, Field, PrimeField};
 use rand::{RngExt, SeedableRng, seq::IndexedRandom, seq::SliceRandom};
 use rand_chacha::ChaCha8Rng;
 use rayon::{ThreadPoolBuilder, prelude::*};
 use shardproof_circuit::Digest;
+use shardproof_prover::fixture::drawn::edge;
 use shardproof_prover::{
     Answer, Basis, Chunk, MAX_LOG_TABLE, Place, Query, Scheme, Shard, Stage, replay,
 };
 use shardproof_verifier::{Fr, G1Affine, Relation, Wiring, encoding::write_g1};
 
-/// A number at the edge of a limb, a window or the field: as its value, or as it is held in memory.
-fn edge(rng: &mut ChaCha8Rng) -> Fr {
-    let bits = *[0, 1, 15, 51, 52, 63, 64, 65, 104, 128, 156, 192, 208, 252].choose(rng).unwrap();
-    let base = match rng.random_range(0..8) {
-        0 | 1 => Fr::ZERO,
-        2 => Fr::from(Fr::MODULUS_MINUS_ONE_DIV_TWO),
-        3 => Fr::from_le_bytes_mod_order(&rng.random::<[u8; 32]>()),
-        _ => Fr::from(BigInt::one() << bits),
+pub fn words(words: &[u32]) -> Vec<u8> {
+    words.iter().flat_map(|word| word.to_le_bytes()).collect()
+}
+
+/// As a slice has them, none of them shortened.
+pub fn in_full(values: &[Fr]) -> Vec<u8> {
+    let tags = values.chunks(4).map(|four| u8::MAX >> (8 - 2 * four.len()));
+    tags.chain(values.iter().flat_map(|value| value.into_bigint().to_bytes_le())).collect()
+}
+
+/// So many variables as a shard has them, with extreme addresses and multiplicities.
+pub fn extreme_variables(count: u32, rng: &mut ChaCha8Rng) -> Vec<u8> {
+    let lowest = *[0, (1 << 31) - count / 2, u32::MAX - (count - 1)].choose(rng).unwrap();
+    let mut variables = vec![0, 0];
+    for position in 1..count {
+        let first = *[i32::MIN, i32::MAX, -2, -1, 0, 1].choose(rng).unwrap();
+        variables.extend([lowest + position, first as u32]);
+    }
+    words(&variables)
+}
+
+/// As a shard has it. A method is its numbers, and a step is a row and the position of a method.
+pub fn derivation(methods: &[&[u64]], steps: Vec<(u32, usize)>) -> Vec<u8> {
+    let (count, mut last) = (methods.len() as u64, 0);
+    let mut numbers = [&[count], &methods.concat()[..], &[steps.len() as u64]].concat();
+    for (row, method) in steps {
+        let distance = i64::from(row) - std::mem::replace(&mut last, row.into());
+        numbers
+            .push((2 * distance.unsigned_abs() - u64::from(distance < 0)) * count + method as u64);
+    }
+    let bytes = |number: u64| {
+        let rests =
+            std::iter::successors(Some(number), |rest| Some(rest >> 7).filter(|&it| it > 0));
+        rests.map(|rest| rest as u8 & 0x7f | u8::from(rest > 0x7f) << 7)
     };
-    let near =
-        (base + Fr::from(rng.random_range(-1..=1))) * Fr::from(*[1, -1].choose(rng).unwrap());
-    if rng.random_bool(0.3) { Fr::new_unchecked(near.into_bigint()) } else { near }
+    numbers.into_iter().flat_map(bytes).collect()
 }
 
 /// A shard with extreme addresses and multiplicities, and a slice that satisfies it.
@@ -33,8 +58,8 @@ fn shard_and_slice(place: Place, rng: &mut ChaCha8Rng) -> (Vec<u8>, Vec<u8>) {
     let rows = rng.random_range(1..=1u32 << place.log_chunk);
     let (fresh, reach) = (rng.random_range(0.05..1.0), *[2, 40, usize::MAX].choose(rng).unwrap());
     let (mut values, mut given) = (vec![Fr::ZERO], Vec::new());
-    let (mut selectors, mut cells) = (Vec::new(), Vec::new());
-    for _ in 0..rows {
+    let (mut selectors, mut cells, mut deriving) = (Vec::new(), Vec::new(), Vec::new());
+    for row in 0..rows {
         let [ql, qr, qo, qm] = [(); 4].map(|()| edge(rng));
         let qo = if rng.random() { -Fr::ONE } else { qo };
         let own = [0, 1, 2].map(|column| {
@@ -43,7 +68,10 @@ fn shard_and_slice(place: Place, rng: &mut ChaCha8Rng) -> (Vec<u8>, Vec<u8>) {
                 return rng.random_range(0..values.len().min(reach));
             }
             values.push(edge(rng));
-            given.extend(values.last().filter(|_| column < 2 || qo.square() != Fr::ONE).copied());
+            match column == 2 && qo.square() == Fr::ONE {
+                true => deriving.push(row),
+                false => given.extend(values.last().copied()),
+            }
             values.len() - 1
         });
         let [a, b, c] = own.map(|cell| values[cell]);
@@ -53,42 +81,34 @@ fn shard_and_slice(place: Place, rng: &mut ChaCha8Rng) -> (Vec<u8>, Vec<u8>) {
     }
 
     let count = values.len() as u32;
-    let lowest = *[0, (1 << 31) - count / 2, u32::MAX - (count - 1)].choose(rng).unwrap();
-    let mut variables = vec![0, 0];
-    for position in 1..count {
-        let first = *[i32::MIN, i32::MAX, -2, -1, 0, 1].choose(rng).unwrap();
-        variables.extend([lowest + position, first as u32]);
-    }
-    let words = |words: &[u32]| words.iter().flat_map(|word| word.to_le_bytes()).collect();
-    let start = [*b"SPshard2", place.first_row().to_le_bytes()].concat();
+    let start = [*b"SPshard3", place.first_row().to_le_bytes()].concat();
     let shard = [
         start,
         words(&[0, 0, 0, rows, count, rows]),
         Relation::plain().to_bytes(),
         selectors,
-        words(&variables),
+        extreme_variables(count, rng),
         words(&(0..rows).collect::<Vec<_>>()),
         words(&cells),
+        derivation(&[&[1, 0, 2]], deriving.into_iter().map(|row| (row, 0)).collect()),
+        derivation(&[], Vec::new()),
     ];
 
-    let mut slice = b"SPslice1".to_vec();
-    slice.extend(given.chunks(4).map(|four| u8::MAX >> (8 - 2 * four.len())));
-    slice.extend(given.iter().flat_map(|value| value.into_bigint().to_bytes_le()));
-    (shard.concat(), slice)
+    (shard.concat(), [b"SPslice1".to_vec(), in_full(&given)].concat())
 }
 
 /// Small multiples of the generator, so that sums are often doublings or the identity.
-fn basis(place: Place, rng: &mut ChaCha8Rng) -> Vec<u8> {
+pub fn basis(log_points: u8, rng: &mut ChaCha8Rng) -> Vec<u8> {
     let multiple = |k| (G1Affine::generator() * Fr::from(k)).into_affine();
     let points: Vec<_> =
         [1, -1, 0, 2, -2, 3][..rng.random_range(1..=6)].iter().copied().map(multiple).collect();
     let mut bytes = Vec::new();
-    (0..1 << place.log_chunk).for_each(|_| write_g1(&mut bytes, points.choose(rng).unwrap()));
+    (0..1 << log_points).for_each(|_| write_g1(&mut bytes, points.choose(rng).unwrap()));
     bytes
 }
 
 /// Queries in no order, which share wirings and starts of points so that caches are tempted.
-fn queries(place: Place, rng: &mut ChaCha8Rng) -> Vec<Query> {
+pub fn queries(place: Place, rng: &mut ChaCha8Rng) -> Vec<Query> {
     let variables = usize::from(place.log_chunk);
     let mut point = |length| (0..length).map(|_| edge(rng)).collect::<Vec<_>>();
     let (trunk, z) = (point(variables), point(place.log_rows.into()));
@@ -127,7 +147,7 @@ fn crafted_inputs_get_the_same_answers_with_any_history_and_threads() {
         let rng = &mut ChaCha8Rng::seed_from_u64(seed);
         let log_chunk = if seed % 40 == 0 { 12 } else { rng.random_range(1..9) };
         let place = Place { log_rows: 32, log_chunk, chunk: rng.random::<u32>() >> log_chunk };
-        let ((shard, slice), basis) = (shard_and_slice(place, rng), basis(place, rng));
+        let ((shard, slice), basis) = (shard_and_slice(place, rng), basis(log_chunk, rng));
         let queries = queries(place, rng);
 
         let afresh = |query| replay(Scheme::Pst, place, &shard, &[&slice], Some(&basis), query);

@@ -1,0 +1,226 @@
+//! Choosing a shard's steps. `journal/derivable-values.md` compares the heuristics.
+//!
+//! A gate with one unknown cell, in which it is linear, gives that cell. The planner follows such
+//! gates in any order of rows, dividing only when nothing else is left. When it is stuck it lets one
+//! more variable be given, and goes on.
+
+use std::collections::HashMap;
+
+use super::slopes::{Slope, Slopes};
+use super::solver::CellSet;
+use super::{Derivation, Method, Solution, Step};
+use crate::Shard;
+
+/// Steps that leave few variables to be given.
+pub(crate) fn derivation(shard: &Shard) -> Derivation {
+    let (mut planner, rows_of) = (Planner::new(shard, |_| false), RowsOf::new(shard));
+    let mut queue =
+        Queue { rows: (0..shard.rows() as u32).rev().collect(), has: vec![true; shard.rows()] };
+    let (mut divisions, mut givens) = (Vec::new(), order_of_giving(shard, planner.unsolvable()));
+    loop {
+        if let Some(row) = queue.pop() {
+            let division = planner.solve_directly(row);
+            divisions.extend(division.map(|solution| (row, solution)));
+        } else if let Some((row, solution)) = divisions.pop() {
+            planner.divide(row, solution);
+        } else if let Some(position) = givens.find(|&at| planner.depths[at].is_none()) {
+            planner.learn(position, 0);
+        } else {
+            return planner.finish();
+        }
+        for position in planner.learnt.drain(..) {
+            rows_of.get(position).iter().rev().for_each(|&row| queue.push(row));
+        }
+    }
+}
+
+/// Steps for the variables that are not `known`, each by its first row and with no division.
+/// The error is the position of one that its first row does not define.
+pub(crate) fn definitions(
+    shard: &Shard,
+    known: impl Fn(usize) -> bool,
+) -> Result<Derivation, usize> {
+    let mut planner = Planner::new(shard, known);
+    for row in 0..shard.rows() as u32 {
+        let mut cells = shard.cells(row as usize).iter().map(|&at| at as usize);
+        let is_unknown = |planner: &Planner, at: usize| planner.depths[at].is_none();
+        if cells.clone().any(|at| is_unknown(&planner, at)) {
+            planner.solve_directly(row);
+            cells.find(|&at| is_unknown(&planner, at)).map_or(Ok(()), Err)?;
+        }
+    }
+    Ok(planner.finish())
+}
+
+/// First those that must be given anyway. Then bits, which cost least and are nearly always hints.
+/// Then by rising address, since compilers number a computation's inputs before its results.
+fn order_of_giving(shard: &Shard, unsolvable: Vec<usize>) -> impl Iterator<Item = usize> {
+    let mode: u32 = std::env::var("GIVE").map_or(0, |it| it.parse().unwrap());
+    let only_variable = |row| {
+        let mut used = shard.cells(row).iter().filter(|&&at| at != 0);
+        let first = used.next()?;
+        used.all(|at| at == first).then_some(*first as usize)
+    };
+    let bits = (0..shard.rows()).filter_map(only_variable).filter(move |_| mode & 1 == 0);
+    let earlier = (1..shard.variables.len())
+        .filter(move |&at| mode & 2 != 0 && shard.variables[at].first > 0);
+    let by_row = shard.cells.iter().map(|&at| at as usize).filter(move |_| mode & 4 != 0);
+    unsolvable
+        .into_iter()
+        .filter(move |_| mode & 8 == 0)
+        .chain(bits)
+        .chain(earlier)
+        .chain(by_row)
+        .chain(1..shard.variables.len())
+}
+
+struct Planner<'a> {
+    shard: &'a Shard,
+    slopes: Slopes<'a>,
+    /// For each variable that is known, the longest chain of divisions that leads to it.
+    depths: Vec<Option<u32>>,
+    /// The variables that have become known, for the caller to take.
+    learnt: Vec<usize>,
+    methods: HashMap<Method, u32>,
+    /// Each with its phase: twice the depth of its row, and one more for a division.
+    steps: Vec<(u32, Step)>,
+}
+
+impl<'a> Planner<'a> {
+    fn new(shard: &'a Shard, known: impl Fn(usize) -> bool) -> Self {
+        let depth = |position| (position == 0 || known(position)).then_some(0);
+        Self {
+            shard,
+            slopes: Slopes::new(shard),
+            depths: (0..shard.variables.len()).map(depth).collect(),
+            learnt: Vec::new(),
+            methods: HashMap::new(),
+            steps: Vec::new(),
+        }
+    }
+
+    /// The variables that no gate can be solved for.
+    fn unsolvable(&mut self) -> Vec<usize> {
+        let shard = self.shard;
+        let (mut of_kinds, mut solvable) =
+            (vec![None; shard.kind_count()], vec![false; shard.variables.len()]);
+        for row in 0..shard.rows() {
+            let kind = shard.kinds[row];
+            let cells =
+                of_kinds[kind as usize].get_or_insert_with(|| self.slopes.solvable_cells(kind));
+            for (cell, &at) in (0..).zip(shard.cells(row)) {
+                solvable[at as usize] |= cells.has(cell);
+            }
+        }
+        (1..solvable.len()).filter(|&at| !solvable[at]).collect()
+    }
+
+    /// Adds a step for all that the row's gates give with no division. Returns a division that the
+    /// row allows.
+    fn solve_directly(&mut self, row: u32) -> Option<Solution> {
+        let cells = self.shard.cells(row as usize);
+        let is_unknown = |&cell: &u16| self.depths[cells[usize::from(cell)] as usize].is_none();
+        let mut unknown: CellSet = (0..cells.len() as u16).filter(is_unknown).collect();
+        let (mut direct, mut division) = (Vec::<Solution>::new(), None);
+        for gate in 0..self.shard.relation.gates().len() as u16 {
+            let Some(cell) = self.slopes.solver.read_by(gate).only_shared(&unknown) else {
+                continue;
+            };
+            let is_twin = |it: &Solution| cells[usize::from(it.cell)] == cells[usize::from(cell)];
+            match self.slopes.of(self.shard.kinds[row as usize], Solution { gate, cell }) {
+                Slope::Unit if !direct.iter().any(is_twin) => {
+                    direct.push(Solution { gate, cell });
+                    unknown.remove(cell);
+                }
+                Slope::Other => division = division.or(Some(Solution { gate, cell })),
+                _ => {}
+            }
+        }
+        if !direct.is_empty() {
+            self.add(row, Method::Direct(direct));
+        }
+        division
+    }
+
+    /// Unless something else has given the cell meanwhile. Either way the row is looked at again.
+    fn divide(&mut self, row: u32, solution: Solution) {
+        let position = self.shard.cells(row as usize)[usize::from(solution.cell)];
+        if self.depths[position as usize].is_none() {
+            self.add(row, Method::Division(solution));
+        }
+    }
+
+    fn add(&mut self, row: u32, method: Method) {
+        let cells = self.shard.cells(row as usize);
+        let depth = cells.iter().filter_map(|&at| self.depths[at as usize]).max().unwrap_or(0);
+        let divides = u32::from(matches!(method, Method::Division(_)));
+        for solution in method.solutions() {
+            self.learn(cells[usize::from(solution.cell)] as usize, depth + divides);
+        }
+        let next = self.methods.len() as u32;
+        let method = *self.methods.entry(method).or_insert(next);
+        self.steps.push((2 * depth + divides, Step { row, method }));
+    }
+
+    fn learn(&mut self, position: usize, depth: u32) {
+        self.depths[position] = Some(depth);
+        self.learnt.push(position);
+    }
+
+    /// Sorting by phase puts divisions that do not depend on each other side by side. Any steps may
+    /// be left out, since what they wrote is then given.
+    fn finish(mut self) -> Derivation {
+        self.steps.truncate(Derivation::MAX_STEPS_A_ROW * self.shard.rows());
+        self.steps.sort_by_key(|&(phase, _)| phase);
+        let mut methods: Vec<_> = self.methods.into_iter().collect();
+        methods.sort_by_key(|&(_, number)| number);
+        Derivation {
+            methods: methods.into_iter().map(|(method, _)| method).collect(),
+            steps: self.steps.into_iter().map(|(_, step)| step).collect(),
+        }
+    }
+}
+
+/// The rows to look at, the latest first, so that a chain of gates is followed to its end.
+struct Queue {
+    rows: Vec<u32>,
+    has: Vec<bool>,
+}
+
+impl Queue {
+    fn push(&mut self, row: u32) {
+        if !std::mem::replace(&mut self.has[row as usize], true) {
+            self.rows.push(row);
+        }
+    }
+
+    fn pop(&mut self) -> Option<u32> {
+        self.rows.pop().inspect(|&row| self.has[row as usize] = false)
+    }
+}
+
+/// For each variable, the row of each of its cells.
+struct RowsOf {
+    starts: Vec<u32>,
+    rows: Vec<u32>,
+}
+
+impl RowsOf {
+    fn new(shard: &Shard) -> Self {
+        let mut starts = vec![0; shard.variables.len() + 1];
+        shard.cells.iter().for_each(|&at| starts[at as usize] += 1);
+        (1..starts.len()).for_each(|at| starts[at] += starts[at - 1]);
+        let mut rows = vec![0; shard.cells.len()];
+        for row in (0..shard.rows()).rev() {
+            for &at in shard.cells(row) {
+                starts[at as usize] -= 1;
+                rows[starts[at as usize] as usize] = row as u32;
+            }
+        }
+        Self { starts, rows }
+    }
+
+    fn get(&self, position: usize) -> &[u32] {
+        &self.rows[self.starts[position] as usize..self.starts[position + 1] as usize]
+    }
+}

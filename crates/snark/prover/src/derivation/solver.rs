@@ -1,0 +1,152 @@
+//! Splitting a gate into `offset + slope·cell`, over any ring.
+
+use std::num::Wrapping;
+
+use ark_ff::{AdditiveGroup, Field};
+use shardproof_relation::limits::MAX_CELLS;
+use shardproof_relation::{Node, NodeId, Relation, Ring};
+use shardproof_verifier::Fr;
+
+use super::{Method, Solution};
+use crate::program::Program;
+use crate::symbolic::Graph;
+
+/// The most nodes of a gate that may depend on the cell that it is solved for, with the gate written
+/// out as a tree.
+const MAX_DEPENDENT_NODES: usize = 64;
+
+pub(super) struct Solver<'a> {
+    relation: &'a Relation,
+    /// For each node, the cells that it reads.
+    reads: Vec<CellSet>,
+}
+
+impl<'a> Solver<'a> {
+    pub fn new(relation: &'a Relation) -> Self {
+        let mut reads: Vec<CellSet> = Vec::new();
+        for node in relation.polynomials().nodes() {
+            reads.push(match *node {
+                Node::Constant(_) | Node::Fixed(_) => CellSet::default(),
+                Node::Cell(cell) => CellSet::from_iter([cell]),
+                Node::Add(a, b) | Node::Sub(a, b) | Node::Mul(a, b) => {
+                    reads[a.index()].union(&reads[b.index()])
+                }
+            });
+        }
+        Self { relation, reads }
+    }
+
+    pub fn read_by(&self, gate: u16) -> &CellSet {
+        &self.reads[self.relation.gates()[usize::from(gate)].polynomial.index()]
+    }
+
+    /// Whether each gate exists and is linear in its cell, which no earlier gate of the method reads.
+    pub fn can_run(&self, method: &Method) -> bool {
+        let mut earlier = CellSet::default();
+        method.solutions().iter().all(|&solution @ Solution { gate, cell }| {
+            let exists = usize::from(gate) < self.relation.gates().len()
+                && usize::from(cell) < self.relation.columns().cells();
+            if !exists || earlier.has(cell) || !self.read_by(gate).has(cell) {
+                return false;
+            }
+            earlier = earlier.union(self.read_by(gate));
+            self.split(solution, &|_| Wrapping(0u8), &|_| Wrapping(0)).is_some()
+        })
+    }
+
+    /// The offset and the slope, given the value of each node that does not read the cell.
+    /// `None` if the gate multiplies the cell by itself, or has too many nodes that depend on it.
+    pub fn split<T: Ring>(
+        &self,
+        Solution { gate, cell }: Solution,
+        value: &impl Fn(NodeId) -> T,
+        constant: &impl Fn(Fr) -> T,
+    ) -> Option<[T; 2]> {
+        let root = self.relation.gates()[usize::from(gate)].polynomial;
+        self.split_node(root, cell, value, constant, &mut { MAX_DEPENDENT_NODES })
+    }
+
+    fn split_node<T: Ring>(
+        &self,
+        at: NodeId,
+        cell: u16,
+        value: &impl Fn(NodeId) -> T,
+        constant: &impl Fn(Fr) -> T,
+        budget: &mut usize,
+    ) -> Option<[T; 2]> {
+        let depends = |node: NodeId| self.reads[node.index()].has(cell);
+        if !depends(at) {
+            return Some([value(at), constant(Fr::ZERO)]);
+        }
+        *budget = budget.checked_sub(1)?;
+        let mut split = |node| self.split_node(node, cell, value, constant, budget);
+        Some(match self.relation.polynomials().nodes()[at.index()] {
+            Node::Add(a, b) => zip(split(a)?, split(b)?, T::add),
+            Node::Sub(a, b) => zip(split(a)?, split(b)?, T::sub),
+            Node::Mul(a, b) if !depends(a) => split(b)?.map(|part| value(a) * part),
+            Node::Mul(a, b) if !depends(b) => split(a)?.map(|part| part * value(b)),
+            Node::Mul(..) => return None,
+            _ => [Fr::ZERO, Fr::ONE].map(constant),
+        })
+    }
+
+    /// From a row's fixed columns and cells to the new value of each cell of a direct method, or to
+    /// the numerator and the denominator of a division. The method must be one that [can run](Self::can_run).
+    pub fn program(&self, method: &Method) -> Program {
+        let graph = Graph::default();
+        let (row, values) = graph.row(self.relation);
+        let fraction = |solution| {
+            let split = self.split(solution, &|node| values[node], &|value| graph.constant(value));
+            let [offset, slope] = split.expect("the gate is linear in the cell");
+            [graph.constant(Fr::ZERO) - offset, slope]
+        };
+        let solutions = match method {
+            Method::Division(solution) => return graph.compile(&row, &fraction(*solution)),
+            Method::Direct(solutions) => solutions,
+        };
+        let fractions = solutions.iter().map(|&solution| fraction(solution));
+        let outputs: Vec<_> = fractions.map(|[numerator, slope]| numerator * slope).collect();
+        for (solution, &output) in solutions.iter().zip(&outputs) {
+            row[self.relation.columns().fixed + usize::from(solution.cell)].define(output);
+        }
+        graph.compile(&row, &outputs)
+    }
+}
+
+fn zip<T>([a, b]: [T; 2], [c, d]: [T; 2], join: impl Fn(T, T) -> T) -> [T; 2] {
+    [join(a, c), join(b, d)]
+}
+
+/// Some of a row's cells.
+#[derive(Clone, Copy, Default)]
+pub(super) struct CellSet([u64; MAX_CELLS / 64]);
+
+impl CellSet {
+    pub fn has(&self, cell: u16) -> bool {
+        self.0[usize::from(cell / 64)] >> (cell % 64) & 1 == 1
+    }
+
+    fn union(&self, other: &Self) -> Self {
+        Self(std::array::from_fn(|word| self.0[word] | other.0[word]))
+    }
+
+    /// The cell that is in both sets, if there is exactly one.
+    pub fn only_shared(&self, other: &Self) -> Option<u16> {
+        let words = (0..).zip(self.0.iter().zip(&other.0)).map(|(at, (a, b))| (at, a & b));
+        let mut shared = words.filter(|&(_, word)| word != 0);
+        let (at, word): (u16, u64) = shared.next()?;
+        (word.is_power_of_two() && shared.next().is_none()).then(|| 64 * at + word.ilog2() as u16)
+    }
+
+    pub fn remove(&mut self, cell: u16) {
+        self.0[usize::from(cell / 64)] &= !(1 << (cell % 64));
+    }
+}
+
+impl FromIterator<u16> for CellSet {
+    fn from_iter<I: IntoIterator<Item = u16>>(cells: I) -> Self {
+        let mut set = Self::default();
+        cells.into_iter().for_each(|cell| set.0[usize::from(cell / 64)] |= 1 << (cell % 64));
+        set
+    }
+}
