@@ -23,7 +23,7 @@ are not kept up to date with the code; [`docs/`](../docs) is.
 |---|---|
 | [chunk-function](chunk-function.md) | Why does a query carry all its challenges, and have exactly one answer? |
 | [plan](plan.md) | How does a coordinator run barriers, and trace a failed proof, without knowing a step by name? |
-| [derivable-values](derivable-values.md) | Which witness values need not travel, and what does leaving them out cost? |
+| [derivable-values](derivable-values.md) | Which witness values need not travel, how are they solved for, and what does leaving them out cost? |
 | [field-kernels](field-kernels.md) | How do AVX-512 IFMA and portable arithmetic give the same bytes, with little written twice? |
 | [avx2-kernel](avx2-kernel.md) | What is fastest without AVX-512: MULX and ADX, or floating-point multiplies? |
 | [msm](msm.md) | How is a batch-affine MSM made complete, with no slow inputs? |

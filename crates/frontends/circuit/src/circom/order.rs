@@ -16,7 +16,7 @@ const FEW_CONSTRAINTS: usize = 1 << 12;
 
 pub(super) fn for_locality(r1cs: &R1cs) -> Result<Vec<Located>> {
     let mut constraints = r1cs.locate()?;
-    if constraints.len() > FEW_CONSTRAINTS && std::env::var("FILE_ORDER").is_err() {
+    if constraints.len() > FEW_CONSTRAINTS {
         constraints.par_sort_unstable_by_key(|it| (it.highest_wire, it.number));
     }
     Ok(constraints)

@@ -55,23 +55,13 @@ pub(crate) fn definitions(
 /// First those that must be given anyway. Then bits, which cost least and are nearly always hints.
 /// Then by rising address, since compilers number a computation's inputs before its results.
 fn order_of_giving(shard: &Shard, unsolvable: Vec<usize>) -> impl Iterator<Item = usize> {
-    let mode: u32 = std::env::var("GIVE").map_or(0, |it| it.parse().unwrap());
     let only_variable = |row| {
         let mut used = shard.cells(row).iter().filter(|&&at| at != 0);
         let first = used.next()?;
         used.all(|at| at == first).then_some(*first as usize)
     };
-    let bits = (0..shard.rows()).filter_map(only_variable).filter(move |_| mode & 1 == 0);
-    let earlier = (1..shard.variables.len())
-        .filter(move |&at| mode & 2 != 0 && shard.variables[at].first > 0);
-    let by_row = shard.cells.iter().map(|&at| at as usize).filter(move |_| mode & 4 != 0);
-    unsolvable
-        .into_iter()
-        .filter(move |_| mode & 8 == 0)
-        .chain(bits)
-        .chain(earlier)
-        .chain(by_row)
-        .chain(1..shard.variables.len())
+    let bits = (0..shard.rows()).filter_map(only_variable);
+    unsolvable.into_iter().chain(bits).chain(1..shard.variables.len())
 }
 
 struct Planner<'a> {
