@@ -9,7 +9,6 @@ mod folder;
 mod parts;
 mod reading;
 mod s3;
-mod spare;
 mod suspicions;
 
 use std::collections::BTreeSet;
@@ -139,10 +138,13 @@ impl Blobs {
         let written = match &*self.backend {
             Backend::Memory(objects) => write(objects.clone(), name).await,
             Backend::Folder(folder) => folder.run(|objects| write(objects, name.clone())).await,
-            Backend::S3(s3) => s3.put(&name, bytes, |node, name| write(node, name)).await,
+            Backend::S3(s3) => s3.any(bytes.len() as u64, |node| write(node, name.clone())).await,
         };
         self.watcher.iter().for_each(|watcher| watcher());
-        written
+        written.map_err(|error| match error {
+            Error::NotFound(_) => Error::Unavailable(format!("a write of {key} got a 404")),
+            error => error,
+        })
     }
 
     /// It is hasty: an absent blob is not looked for again.
@@ -152,8 +154,7 @@ impl Blobs {
 
     /// The full keys of all blobs under `prefix`, at any depth, sorted.
     pub async fn list(&self, prefix: &str) -> Result<Vec<String>, Error> {
-        let names = self.names(&parse(prefix)?).await?;
-        Ok(BTreeSet::from_iter(names.iter().map(spare::key_of)).into_iter().collect())
+        Ok(self.names(&parse(prefix)?).await?.into_iter().map(String::from).collect())
     }
 
     /// Those of [`Self::list`] that sort after `start`.
@@ -163,7 +164,7 @@ impl Blobs {
             let blobs = objects.list_with_offset(Some(prefix), start);
             blobs.map_ok(|blob| blob.location).try_collect().err_into()
         });
-        Ok(BTreeSet::from_iter(names.await?.iter().map(spare::key_of)).into_iter().collect())
+        Ok(names.await?.into_iter().map(String::from).collect())
     }
 
     /// The bare names of the folders directly under `prefix`, sorted.
@@ -172,9 +173,7 @@ impl Blobs {
         let folders = self.gather(|objects| async move {
             Ok(objects.list_with_delimiter(Some(prefix)).await?.common_prefixes)
         });
-        let folders = folders.await?;
-        let names = folders.iter().filter_map(Key::filename);
-        Ok(names.filter(|name| !name.ends_with(spare::MARK)).map(str::to_owned).collect())
+        Ok(folders.await?.iter().filter_map(Key::filename).map(str::to_owned).collect())
     }
 
     /// Deletes every blob under `prefix`. Some may linger on a node that is behind, or be back
@@ -207,8 +206,7 @@ impl Blobs {
         s3.presign_get(&parse(key).ok()?, ttl).await.ok()
     }
 
-    /// As `presign_get`, for writing the blob with an HTTP PUT. Each URL writes a copy of its own,
-    /// and is for one PUT: on Garage a second can destroy the first.
+    /// As `presign_get`, for writing the blob with an HTTP PUT.
     pub async fn presign_put(&self, key: &str, ttl: Duration) -> Option<String> {
         self.s3()?.presign_put(&parse(key).ok()?, ttl).await.ok()
     }
@@ -273,8 +271,5 @@ impl Blobs {
 }
 
 fn parse(key: &str) -> Result<Key, Error> {
-    if key.contains(spare::MARK) {
-        return Err(Error::Invalid(format!("a blob key may not contain {}: {key}", spare::MARK)));
-    }
     Key::parse(key).map_err(|error| Error::Invalid(format!("not a blob key: {error}")))
 }

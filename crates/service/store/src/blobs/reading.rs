@@ -43,11 +43,13 @@ impl Blobs {
         }
     }
 
-    /// Like `get`, for a blob whose writer may have been interrupted. Garage shows such a blob on
-    /// every node, and then takes it back. So this writes a copy of its own.
+    /// Like `get`, for a blob whose writer may have been interrupted. It returns only once most
+    /// nodes have the blob.
     pub async fn adopt(&self, key: &str, digest: impl Into<Hash>) -> Result<Bytes, Error> {
         let bytes = self.get_stored(key, digest.into()).await?;
-        if self.s3().is_some() {
+        if let Some(s3) = self.s3()
+            && !s3.most_hold(&parse(key)?).await?
+        {
             self.put(key, bytes.clone()).await?;
         }
         Ok(bytes)

@@ -2,21 +2,20 @@
 //!
 //! Blobs never change, so a node that has a sound copy is right. A node that lacks one may only be
 //! behind, so loss is believed only from all the nodes that answer. That lets each node of a small
-//! Garage read from its own disk alone, where a frozen peer cannot hold it up.
+//! Garage read from its own disk alone, where a frozen peer cannot hold it up. With one
+//! endpoint, as a managed S3 has, every operation is a single request.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
-use bytes::Bytes;
 use futures::{FutureExt, TryFutureExt, TryStreamExt};
 use object_store::aws::{AmazonS3, AmazonS3Builder};
 use object_store::signer::Signer;
 use object_store::{ClientOptions, ObjectStore, ObjectStoreExt, RetryConfig};
 use reqwest::Method;
 
-use super::{Key, spare};
+use super::Key;
 use crate::members::{Members, Patience};
 use crate::{Error, StoreConfig, config};
 
@@ -86,58 +85,7 @@ impl S3 {
         self.nodes.all(self.patience(0), ask).await
     }
 
-    /// Stores `bytes`, by having `write` store them under some name.
-    pub(super) async fn put<F>(
-        &self,
-        key: &Key,
-        bytes: &Bytes,
-        write: impl Fn(Node, Key) -> F,
-    ) -> Result<(), Error>
-    where
-        F: Future<Output = Result<(), Error>>,
-    {
-        let is_present =
-            self.all(|node| async move { has(&node, key).await }).await?.contains(&true);
-        // Listed before our own copy is written, so two writers cannot each delete the other's.
-        let mut earlier = BTreeSet::new();
-        if is_present {
-            let spares = self.all(|node| async move { spare::find(&node, key).await }).await?;
-            earlier.extend(spares.into_iter().flatten().chain([key.clone()]));
-        }
-        let (taken, write) = (&AtomicBool::new(is_present), &write);
-        let attempt = |node: Node| async move {
-            let name = if taken.swap(true, Relaxed) { spare::fresh(key)? } else { key.clone() };
-            write(node, name).await
-        };
-        self.any(bytes.len() as u64, attempt).await.map_err(|error| match error {
-            Error::NotFound(_) => Error::Unavailable(format!("a write of {key} got a 404")),
-            error => error,
-        })?;
-        for name in &earlier {
-            if self.delete_unless_equal(name, bytes).await? && name == key {
-                // Or the next put would take the blob for absent, and leave our spare behind.
-                self.any(bytes.len() as u64, |node| write(node, key.clone())).await?;
-            }
-        }
-        Ok(())
-    }
-
-    /// Whether it was deleted. A copy that cannot be read just now may be a good one, and stays.
-    async fn delete_unless_equal(&self, name: &Key, bytes: &Bytes) -> Result<bool, Error> {
-        let differs = |node: Node| async move {
-            let Ok(found) = node.get(name).await else { return Ok(false) };
-            Ok(found.meta.size != bytes.len() as u64
-                || found.bytes().await.is_ok_and(|found| found != bytes))
-        };
-        let differs =
-            self.nodes.all(self.patience(bytes.len() as u64), differs).await?.contains(&true);
-        if differs {
-            self.any(0, |node| async move { Ok(node.delete(name).await?) }).await?;
-        }
-        Ok(differs)
-    }
-
-    /// Has `read` read a blob of about `bytes`, from a node and under a name where it succeeds.
+    /// Has `read` read a blob of about `bytes`, from a node where it succeeds.
     pub(super) async fn read<T, F>(
         &self,
         key: &Key,
@@ -147,24 +95,11 @@ impl S3 {
     where
         F: Future<Output = Result<T, Error>>,
     {
-        let read = &read;
-        let from = |node: Node| async move {
-            let mut failure = match read(node.clone(), key.clone()).await {
-                Ok(found) => return Ok(found),
-                Err(failure) => failure,
-            };
-            for name in spare::find(&node, key).await? {
-                match read(node.clone(), name).await {
-                    Ok(found) => return Ok(found),
-                    Err(Error::NotFound(_)) => {}
-                    // A blob is not lost while one of its copies is only out of reach.
-                    Err(other) if failure.is_loss() => failure = other,
-                    Err(_) => {}
-                }
-            }
-            Err(failure)
-        };
+        let from = &|node: Node| read(node, key.clone());
         let mut result = self.any(bytes, from).await;
+        if self.nodes.len() == 1 {
+            return result;
+        }
         if matches!(result, Err(Error::NotFound(_))) && self.holders(key).await? > 0 {
             let insisting = |node| {
                 from(node).map_err(|error| match error {
@@ -196,7 +131,7 @@ impl S3 {
             let mut blobs = node.list_with_offset(folder.as_ref(), before);
             while let Some(blob) = blobs.try_next().await? {
                 if blob.location >= *key {
-                    return Ok(spare::key_of(&blob.location) == name);
+                    return Ok(blob.location == *key);
                 }
             }
             Ok(false)
@@ -204,15 +139,13 @@ impl S3 {
         Ok(self.all(lists).await?.contains(&true))
     }
 
-    /// Whether most nodes have the blob, so that any later majority will find it.
+    /// Whether most nodes have a blob that one has, so that any later majority will find it.
     pub(super) async fn most_hold(&self, key: &Key) -> Result<bool, Error> {
-        Ok(self.holders(key).await? >= self.nodes.majority())
+        Ok(self.nodes.len() == 1 || self.holders(key).await? >= self.nodes.majority())
     }
 
     async fn holders(&self, key: &Key) -> Result<usize, Error> {
-        let holds = |node: Node| async move {
-            Ok(has(&node, key).await? || !spare::find(&node, key).await?.is_empty())
-        };
+        let holds = |node: Node| async move { has(&node, key).await };
         Ok(self.all(holds).await?.into_iter().filter(|&held| held).count())
     }
 
@@ -226,9 +159,7 @@ impl S3 {
     }
 
     pub(super) async fn presign_put(&self, key: &Key, ttl: Duration) -> Result<String, Error> {
-        // An earlier URL may have been used, or be in use, and no node can tell.
-        let name = &spare::fresh(key)?;
-        let sign = |node: Node| async move { Ok(node.signed_url(Method::PUT, name, ttl).await?) };
+        let sign = |node: Node| async move { Ok(node.signed_url(Method::PUT, key, ttl).await?) };
         Ok(self.nodes.any(self.patience(0), sign).await?.into())
     }
 

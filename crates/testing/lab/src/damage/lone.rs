@@ -1,4 +1,4 @@
-//! An etcd and a Garage of one member each, which start in a moment and never sync.
+//! An etcd, a Garage or a SeaweedFS of one member, which starts in a moment and never syncs.
 
 use std::fs;
 use std::path::Path;
@@ -50,9 +50,7 @@ impl Lone {
             api_bind_addr = "{address}""#
         );
         fs::write(dir.join("garage.toml"), settings)?;
-        // Without the library, which `deploy/garage-node` loads too, requests stall for 40 ms.
-        let launch = Launch::new("bash", dir.join("logs/garage.log"))
-            .args(["-c", r#"LD_PRELOAD=$(type -P garage-nodelay.so) exec garage "$@""#, "garage"])
+        let launch = Launch::new("shardproof-garage", dir.join("logs/garage.log"))
             .flag("--config", dir.join("garage.toml"))
             .args(["server", "--single-node", "--default-bucket"])
             .env("RUST_LOG", "warn")
@@ -60,6 +58,33 @@ impl Lone {
             .env("GARAGE_DEFAULT_SECRET_KEY", SECRET)
             .env("GARAGE_DEFAULT_BUCKET", StoreConfig::DEFAULT_BUCKET);
         Self::start(launch, address).await
+    }
+
+    /// A second implementation of S3, with the same bucket and key, and no workaround.
+    pub async fn seaweedfs(dir: &Path) -> Result<Self> {
+        let (home, port) = (dir.join("seaweedfs"), free_port()?);
+        fs::create_dir_all(&home)?;
+        let mut launch = Launch::new("weed", dir.join("logs/seaweedfs.log"))
+            .args(["server", "-s3", "-ip=127.0.0.1", "-master.telemetry=false"])
+            .args(["-s3.port.iceberg=0", "-s3.port.lance=0", "-master.volumeSizeLimitMB=256"])
+            .args(["-volume.max=64", &format!("-s3.port={port}")])
+            .flag("-dir", &home)
+            .flag("-filer.localSocket", home.join("filer.sock"))
+            .flag("-s3.localSocket", home.join("s3.sock"))
+            .env("AWS_ACCESS_KEY_ID", ACCESS_KEY)
+            .env("AWS_SECRET_ACCESS_KEY", SECRET);
+        for part in ["master", "volume", "filer"] {
+            launch = launch.flag(&format!("-{part}.port"), free_port()?.to_string());
+        }
+        for part in ["master", "volume", "filer", "s3"] {
+            launch = launch.flag(&format!("-{part}.port.grpc"), free_port()?.to_string());
+        }
+        let lone = Self::start(launch, format!("127.0.0.1:{port}")).await?;
+        // The first write makes the bucket.
+        let blobs = Self::config(dir, "unused", &lone.address).open().await?.1;
+        blobs.put("_doctor/first", "write".into()).await?;
+        blobs.delete_prefix("_doctor").await?;
+        Ok(lone)
     }
 
     async fn start(launch: Launch, address: String) -> Result<Self> {

@@ -25,10 +25,10 @@ pub enum Place {
 pub type Changes = BTreeMap<Place, Option<Vec<u8>>>;
 
 impl Place {
-    /// As the service calls it. On S3 a blob may lie under a spare name, `KEY~/NONCE`.
+    /// As the service calls it.
     pub fn key(&self) -> &str {
         let (Self::Record(name) | Self::Blob(name)) = self;
-        name.split('~').next().unwrap_or(name)
+        name
     }
 
     /// The key that all copies of one record share.

@@ -7,9 +7,15 @@ use futures::future::join_all;
 use shardproof_store::{Blobs, Error, StoreConfig};
 use tokio::time::timeout;
 
-use crate::{cluster, conformance, contents, eventually, raw};
+use crate::{cluster, conformance, contents, eventually, on_seaweedfs, raw};
 
 conformance!(obeys_the_laws, an_interrupted_repeat_never_harms_a_blob);
+on_seaweedfs!(
+    obeys_the_laws,
+    an_interrupted_repeat_never_harms_a_blob,
+    urls_are_safe_to_interrupt,
+    urls_grant_one_blob
+);
 
 async fn an_interrupted_repeat_never_harms_a_blob(config: StoreConfig) {
     let blobs = &config.open().await.unwrap().1;
@@ -75,6 +81,7 @@ async fn prefixes_are_folders(blobs: &Blobs) {
     }
     assert_eq!(blobs.list("jobs/1").await.unwrap(), ["jobs/1/a/x", "jobs/1/a/y"]);
     assert_eq!(blobs.folders("jobs/").await.unwrap(), ["1", "10"]);
+    assert_eq!(blobs.list_after("jobs", "jobs/1/a/x").await.unwrap()[..1], ["jobs/1/a/y"]);
     while blobs.folders("jobs").await.unwrap() != ["10"] {
         blobs.delete_prefix("jobs/1/a").await.unwrap();
     }
@@ -124,7 +131,11 @@ async fn presigned_urls_open_one_blob_and_spread_over_live_nodes() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn an_interrupted_put_to_a_second_url_never_harms_a_blob() {
     let (_dir, stores) = cluster().await;
-    let (blobs, http) = (stores.config().open().await.unwrap().1, reqwest::Client::new());
+    urls_are_safe_to_interrupt(stores.config()).await;
+}
+
+async fn urls_are_safe_to_interrupt(config: StoreConfig) {
+    let (blobs, http) = (config.open().await.unwrap().1, reqwest::Client::new());
     let key = |step| format!("granted/{step:02}");
     let grant = async |step| {
         let url = blobs.presign_put(&key(step), Duration::from_secs(600)).await.unwrap();
@@ -198,7 +209,11 @@ async fn the_cache_is_bounded_checked_and_kept() {
 #[tokio::test]
 async fn a_granted_url_can_neither_copy_a_blob_nor_make_us_fetch_a_longer_one() {
     let (_dir, stores) = cluster().await;
-    let (blobs, http) = (stores.config().open().await.unwrap().1, reqwest::Client::new());
+    urls_grant_one_blob(stores.config()).await;
+}
+
+async fn urls_grant_one_blob(config: StoreConfig) {
+    let (blobs, http) = (config.open().await.unwrap().1, reqwest::Client::new());
     blobs.put("secret", contents("secret", 100)).await.unwrap();
     let url = blobs.presign_put("granted", Duration::from_secs(600)).await.unwrap();
     let source = format!("/{}/secret", url.split('/').nth(3).unwrap());

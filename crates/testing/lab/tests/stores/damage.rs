@@ -5,9 +5,10 @@ use std::time::Duration;
 use blake3::hash;
 use shardproof_store::{Blobs, Error, StoreConfig, part_key};
 
-use crate::{cluster, conformance, contents, eventually, raw};
+use crate::{cluster, conformance, contents, eventually, on_seaweedfs, raw};
 
 conformance!(damage_is_named_and_a_put_replaces_it);
+on_seaweedfs!(damage_is_named_and_a_put_replaces_it);
 
 async fn damage_is_named_and_a_put_replaces_it(config: StoreConfig) {
     let (blobs, good) = (config.open().await.unwrap().1, contents("good", 10_000));

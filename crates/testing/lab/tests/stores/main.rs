@@ -38,6 +38,23 @@ macro_rules! conformance {
 }
 pub(crate) use conformance;
 
+/// Runs each law against a second implementation of S3.
+macro_rules! on_seaweedfs {
+    ($($law:ident),* $(,)?) => {
+        mod seaweedfs {
+            use shardproof_lab::damage::Lone;
+
+            $(#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+            async fn $law() {
+                let dir = tempfile::tempdir().unwrap();
+                let s3 = Lone::seaweedfs(dir.path()).await.unwrap();
+                super::$law(Lone::config(dir.path(), "unused", &s3.address)).await;
+            })*
+        }
+    };
+}
+pub(crate) use on_seaweedfs;
+
 /// In this order, the members are killed before their folder is removed.
 async fn cluster() -> (TempDir, Stores) {
     let dir = tempfile::tempdir().unwrap();

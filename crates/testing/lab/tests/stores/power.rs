@@ -4,8 +4,11 @@ use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 use std::process::Command;
+use std::time::Duration;
 
+use futures::future::join_all;
 use shardproof_lab::stores::Member;
+use tokio::time::sleep;
 
 use crate::{cluster, contents};
 
@@ -26,28 +29,25 @@ async fn a_put_that_returned_survives_a_power_cut_everywhere() {
         pair.iter().for_each(|node| node.resume(Some(&disk)).unwrap());
         blobs.put(&format!("warm-up{round}"), contents(key, length)).await.unwrap();
         pair.iter().for_each(|node| fs::write(slow(node), "").unwrap());
-        blobs.put(key, contents(key, length)).await.unwrap();
+        // Some commit while another's sync is under way, which must not count for them.
+        let keys: Vec<_> = (0..=round as u64).map(|turn| (turn, format!("{key}-{turn}"))).collect();
+        let put = async |(turn, key): &(u64, String)| {
+            sleep(Duration::from_millis(70 * turn)).await;
+            blobs.put(key, contents(key, length)).await.unwrap();
+        };
+        join_all(keys.iter().map(put)).await;
         pair.iter().for_each(Member::freeze);
         pair.iter().for_each(lose_power);
 
         for (index, node) in pair.iter().enumerate() {
             node.resume(None).unwrap();
             let alone = stores.config_through(index).open().await.unwrap().1;
-            assert_eq!(crate::raw(&alone, key).await, Ok(contents(key, length)));
+            for (_, key) in &keys {
+                assert_eq!(crate::raw(&alone, key).await, Ok(contents(key, length)));
+            }
             node.kill();
         }
     }
-}
-
-#[test]
-fn nothing_is_sent_on_the_strength_of_a_sync_that_began_too_early_or_has_not_ended() {
-    let dir = tempfile::tempdir().unwrap();
-    let program = dir.path().join("racing");
-    let sources = ["tests/stores/racing.c", "../../../deploy/garage-metasync.c"];
-    let mut cc = Command::new("cc");
-    cc.current_dir(env!("CARGO_MANIFEST_DIR")).args(sources).args(["-pthread", "-o"]).arg(&program);
-    assert!(cc.status().unwrap().success());
-    assert_eq!(Command::new(program).status().unwrap().code(), Some(0));
 }
 
 fn slow(node: &Member) -> PathBuf {
