@@ -59,3 +59,7 @@ groups:
         expr: max(shardproof_unreadable_records) > 0
         labels: { severity: page }
         annotations: { summary: "A record of the metadata store is damaged, and a tenant may be held up." }
+      - alert: ShardproofCertificateExpiring
+        expr: min(shardproof_certificate_remaining_seconds) < 30 * 86400
+        labels: { severity: ticket }
+        annotations: { summary: "A coordinator's certificate ends within 30 days, and workers will then refuse it." }

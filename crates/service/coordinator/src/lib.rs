@@ -4,6 +4,7 @@
 //! [`core`] passes events among them. A [`Node`] runs the core for as long as it leads, and its
 //! [`Leader`] is what the servers call.
 
+pub mod certificate;
 mod collector;
 pub mod commits;
 mod connection_limits;
@@ -25,6 +26,7 @@ pub mod panics;
 pub mod proofs;
 pub mod proving;
 pub mod records;
+mod reloading;
 mod restore;
 pub mod scheduler;
 mod setback;

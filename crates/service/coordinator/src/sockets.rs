@@ -1,14 +1,9 @@
 //! Listening, for workers and for the API alike.
 
-use std::{convert::Infallible, io, net::SocketAddr, path::Path, sync::Arc, time::Duration};
+use std::{convert::Infallible, io, net::SocketAddr, time::Duration};
 
-use anyhow::Context;
-use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{CertificateDer, PrivateKeyDer};
-use rustls::{ServerConfig, SupportedProtocolVersion};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::task::JoinSet;
-use tokio_rustls::TlsAcceptor;
 
 use crate::connection_limits::{Limiter, Pass};
 
@@ -54,27 +49,6 @@ where
         }
         while connections.try_join_next().is_some() {}
     }
-}
-
-pub fn tls(
-    chain: &Path,
-    key: &Path,
-    versions: &[&'static SupportedProtocolVersion],
-    protocol: &[u8],
-) -> anyhow::Result<TlsAcceptor> {
-    let chain = CertificateDer::pem_file_iter(chain)
-        .and_then(Iterator::collect)
-        .with_context(|| format!("cannot read {}", chain.display()))?;
-    let key = PrivateKeyDer::from_pem_file(key)
-        .with_context(|| format!("cannot read {}", key.display()))?;
-    let provider = rustls::crypto::aws_lc_rs::default_provider();
-    let mut tls = ServerConfig::builder_with_provider(provider.into())
-        .with_protocol_versions(versions)?
-        .with_no_client_auth()
-        .with_single_cert(chain, key)
-        .context("cannot use --tls-cert with --tls-key")?;
-    tls.alpn_protocols = vec![protocol.to_vec()];
-    Ok(Arc::new(tls).into())
 }
 
 /// The usual soft limit of 1,024 open files would stop at about 500 workers.

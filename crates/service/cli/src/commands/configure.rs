@@ -2,7 +2,7 @@ use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
 use serde_json::json;
-use shardproof_local::cluster::credentials::{CA, Credentials, TOKENS};
+use shardproof_local::cluster::credentials::{CA, CA_KEY, Credentials, TOKENS};
 use shardproof_local::tenants::tenant_names;
 
 use crate::output::{Outcome, Output};
@@ -24,7 +24,9 @@ pub fn run(Args { hosts, tenants, out }: Args, output: Output) -> Result<Outcome
     ensure!(!out.join(TOKENS).exists(), "{} holds a cluster's secrets already", out.display());
     let tenants = if tenants.is_empty() { tenant_names(8) } else { tenants };
     Credentials::create(&out, &hosts, &tenants)?;
-    let text =
-        format!("wrote {}; coordinators need all of it, and workers only {CA}", out.display());
+    let text = format!(
+        "wrote {}; keep {CA_KEY} and {TOKENS} to yourself, give coordinators the rest, and workers only {CA}",
+        out.display()
+    );
     output.yes(json!({ "dir": out, "tenants": tenants }), text)
 }

@@ -75,6 +75,8 @@ async fn serve(
     args: Args,
     wrap: impl FnOnce(Arc<dyn Metadata>, Blobs) -> (Arc<dyn Metadata>, Blobs),
 ) -> Result<()> {
+    // Operators send SIGHUP to have files read again. That happens anyway, so it need only not kill.
+    let _hangup = signal(SignalKind::hangup())?;
     let (store, gateway) = (StoreConfig::from(args.store), GatewayConfig::from(args.gateway));
     let (metadata, blobs) = store.open().await.context("cannot open the stores")?;
     let (metadata, blobs) = wrap(metadata, blobs);

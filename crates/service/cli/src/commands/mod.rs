@@ -1,6 +1,7 @@
 //! One file a command, each with its `Args` and its `run`.
 
 mod ceremony;
+mod certify;
 mod configure;
 mod contract;
 mod convert;
@@ -20,6 +21,7 @@ mod steer;
 mod submit;
 mod tally;
 mod ticket;
+mod token;
 mod up;
 mod verdicts;
 mod verify;
@@ -60,6 +62,8 @@ pub enum Command {
     Evidence(evidence::Args),
     Up(up::Args),
     Configure(configure::Args),
+    Certify(certify::Args),
+    Token(token::Args),
 }
 
 impl Command {
@@ -90,6 +94,8 @@ impl Command {
             Self::Evidence(args) => evidence::run(args, output),
             Self::Up(args) => up::run(args, output),
             Self::Configure(args) => configure::run(args, output),
+            Self::Certify(args) => certify::run(args, output),
+            Self::Token(args) => token::run(args, output),
         }
     }
 }

@@ -16,7 +16,7 @@ pub struct ApiOptions {
     /// The authority of the other coordinators' certificates, to forward calls to a leader over TLS
     #[arg(long, env = "SHARDPROOF_API_CA")]
     api_ca: Option<PathBuf>,
-    /// TOML file with the tokens of tenants, operators and markets
+    /// TOML file with the tokens of tenants, operators and markets, or their hashes. Changes need no restart
     #[arg(long, env = "SHARDPROOF_TENANTS")]
     tenants: PathBuf,
     #[command(flatten)]

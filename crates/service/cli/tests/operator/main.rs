@@ -2,6 +2,7 @@
 
 #[path = "../common/mod.rs"]
 mod common;
+mod credentials;
 mod dashboard;
 mod draining;
 mod metrics;

@@ -2,13 +2,14 @@
 
 use std::net::SocketAddr;
 use std::path::PathBuf;
+use std::sync::Arc;
 
 use anyhow::{Result, bail};
 use shardproof_protocol::wire::ALPN;
 use shardproof_protocol::{Address, Admission};
 use tokio_rustls::TlsAcceptor;
 
-use crate::sockets;
+use crate::certificate::Certificate;
 
 #[derive(Clone, Debug)]
 pub struct GatewayConfig {
@@ -49,6 +50,6 @@ impl GatewayConfig {
         let (Some(chain), Some(key)) = (&self.tls_cert, &self.tls_key) else {
             bail!("workers connect over TLS: give --tls-cert and --tls-key");
         };
-        sockets::tls(chain, key, &[&rustls::version::TLS13], ALPN)
+        Arc::new(Certificate::open(chain, key)?).acceptor(&[&rustls::version::TLS13], ALPN)
     }
 }

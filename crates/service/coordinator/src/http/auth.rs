@@ -1,8 +1,7 @@
 //! Bearer tokens. A handler says who may call it by the extractor that it takes.
 
-use std::{collections::HashMap, path::Path, sync::Arc, sync::atomic::Ordering};
+use std::{collections::HashMap, iter::repeat, path::Path, sync::Arc, sync::atomic::Ordering};
 
-use anyhow::ensure;
 use axum::extract::{FromRequestParts, Query};
 use axum::http::{header::AUTHORIZATION, request::Parts};
 use serde::Deserialize;
@@ -12,9 +11,7 @@ use utoipa::IntoParams;
 use super::Api;
 use super::error::{Answer, Refused, refuse};
 use crate::connection_limits::Pass;
-
-const MIN_TOKEN_CHARS: usize = 16;
-const MAX_NAME_CHARS: usize = 64;
+use crate::reloading::Reloading;
 
 /// Anyone with a valid token.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -25,39 +22,30 @@ pub enum Caller {
 }
 
 /// Tokens are looked up by their hash, so the time that a guess takes says nothing about them.
-pub struct Holders(HashMap<blake3::Hash, Caller>);
+pub struct Holders(Reloading<HashMap<String, Caller>>);
 
 impl Holders {
+    /// Reads the tenants file, and again whenever it changes.
     pub fn read(path: &Path) -> anyhow::Result<Self> {
-        Self::parse(&std::fs::read_to_string(path)?)
+        Reloading::start([path], |[bytes]| Self::parse(str::from_utf8(bytes)?)).map(Self)
     }
 
-    fn parse(text: &str) -> anyhow::Result<Self> {
+    fn parse(text: &str) -> anyhow::Result<HashMap<String, Caller>> {
         // Only the message: the parser's full error quotes the line, which may hold a token.
-        let tokens: Tokens =
+        let listed: Tokens =
             toml::from_str(text).map_err(|e| anyhow::anyhow!("{}", e.message()))?;
-        let mut holders =
-            vec![(Caller::Operator, tokens.operators), (Caller::Market, tokens.markets)];
-        for (name, tokens) in tokens.tenants {
-            ensure!(is_name(&name), "{name:?} is not 1 to {MAX_NAME_CHARS} of a-z, 0-9, _ and -");
-            holders.push((Caller::Tenant(name), tokens));
+        let tokens = listed.clone().hashed().map_err(anyhow::Error::msg)?;
+        if tokens != listed {
+            tracing::warn!("the tenants file holds tokens in the clear, where hashes would do");
         }
-        let mut by_hash = HashMap::new();
-        for (caller, tokens) in holders {
-            for token in tokens {
-                ensure!(
-                    token.len() >= MIN_TOKEN_CHARS && token.bytes().all(|b| b.is_ascii_graphic()),
-                    "a token of {caller:?} is not {MIN_TOKEN_CHARS} or more printable characters"
-                );
-                let earlier = by_hash.insert(blake3::hash(token.as_bytes()), caller.clone());
-                ensure!(earlier.is_none(), "a token of {caller:?} is listed twice");
-            }
-        }
-        Ok(Self(by_hash))
+        let tenants = tokens.tenants.into_iter().map(|(name, list)| (Caller::Tenant(name), list));
+        let others = [(Caller::Operator, tokens.operators), (Caller::Market, tokens.markets)];
+        let each = |(caller, list): (Caller, Vec<String>)| list.into_iter().zip(repeat(caller));
+        Ok(tenants.chain(others).flat_map(each).collect())
     }
 
     /// From then on the connection is the caller's, and no stranger's.
-    pub fn admit(&self, parts: &Parts) -> Answer<Caller> {
+    pub(super) fn admit(&self, parts: &Parts) -> Answer<Caller> {
         let unknown = "send a valid token, as `Authorization: Bearer TOKEN`";
         let caller =
             self.caller(parts).ok_or_else(|| refuse(ErrorCode::Unauthenticated, unknown))?;
@@ -69,15 +57,9 @@ impl Holders {
 
     fn caller(&self, parts: &Parts) -> Option<Caller> {
         let (scheme, token) = parts.headers.get(AUTHORIZATION)?.to_str().ok()?.split_once(' ')?;
-        let caller = self.0.get(&blake3::hash(token.trim().as_bytes()))?;
-        scheme.eq_ignore_ascii_case("bearer").then(|| caller.clone())
+        let caller = self.0.get().get(&Tokens::hash(token.trim()))?.clone();
+        scheme.eq_ignore_ascii_case("bearer").then_some(caller)
     }
-}
-
-/// Names become parts of keys in the stores.
-fn is_name(name: &str) -> bool {
-    (1..=MAX_NAME_CHARS).contains(&name.len())
-        && name.bytes().all(|byte| matches!(byte, b'a'..=b'z' | b'0'..=b'9' | b'_' | b'-'))
 }
 
 fn needs(token: &str) -> Refused {
@@ -154,7 +136,7 @@ impl FromRequestParts<Api> for Viewed {
         match (caller, named) {
             (Caller::Tenant(name), None) => Ok(Self(name)),
             (Caller::Tenant(name), Some(named)) if named == name => Ok(Self(name)),
-            (Caller::Operator, Some(named)) if is_name(&named) => Ok(Self(named)),
+            (Caller::Operator, Some(named)) if Tokens::is_name(&named) => Ok(Self(named)),
             (Caller::Operator, _) => Err(refuse(ErrorCode::BadRequest, "add ?tenant=NAME")),
             _ => Err(needs("that tenant's or an operator's")),
         }
@@ -164,7 +146,7 @@ impl FromRequestParts<Api> for Viewed {
 impl Holders {
     /// Every tenant's name, sorted.
     pub fn tenants(&self) -> std::collections::BTreeSet<String> {
-        self.0.values().filter_map(Caller::tenant).map(str::to_owned).collect()
+        self.0.get().values().filter_map(Caller::tenant).map(str::to_owned).collect()
     }
 }
 
@@ -189,10 +171,11 @@ mod tests {
             "[tenants]\na = ['short']".to_owned(),
             format!("[tenants]\n'a/b' = ['{token}']"),
             format!("operators = ['{token}']\n[tenants]\na = ['{token}']"),
+            format!("operators = ['sha256:{token}']"),
             format!("operator = ['{token}']"),
             format!("[tenants]\na = ['{token}'"),
         ] {
-            let error = Holders::parse(&bad).err().expect(&bad);
+            let error = Holders::parse(&bad).expect_err(&bad);
             assert!(!format!("{error:#}").contains(token), "{error}");
         }
     }

@@ -1,6 +1,6 @@
 //! Sockets and TLS, with bounds on what a stranger, or any one caller, can hold open.
 
-use std::{net::SocketAddr, path::Path, pin::pin, sync::Arc, time::Duration};
+use std::{net::SocketAddr, pin::pin, sync::Arc, time::Duration};
 
 use anyhow::Context;
 use axum::{Extension, Router};
@@ -16,6 +16,7 @@ use tokio_util::sync::CancellationToken;
 use tower::Layer;
 
 use super::auth::Caller;
+use crate::certificate::Certificate;
 use crate::connection_limits::{Limiter, Limits, Pass};
 use crate::sockets;
 
@@ -36,12 +37,12 @@ struct Server {
 
 pub async fn serve(
     address: SocketAddr,
-    tls: Option<(&Path, &Path)>,
+    tls: Option<Arc<Certificate>>,
     router: Router,
     shutdown: impl Future<Output = ()>,
 ) -> anyhow::Result<()> {
     // HTTP/2 would put all of a witness's slices behind one TCP window.
-    let tls = tls.map(|(chain, key)| sockets::tls(chain, key, rustls::ALL_VERSIONS, b"http/1.1"));
+    let tls = tls.map(|certificate| certificate.acceptor(rustls::ALL_VERSIONS, b"http/1.1"));
     let server = Server { tls: tls.transpose()?, router, closing: CancellationToken::new() };
     let listener =
         sockets::listen(address).with_context(|| format!("cannot serve the API on {address}"))?;

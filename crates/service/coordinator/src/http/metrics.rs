@@ -15,17 +15,23 @@ pub fn routes() -> Router<Api> {
     Router::new().route("/metrics", get(scrape))
 }
 
-/// A coordinator that does not lead says only that, so a sum over all of them is the service's.
+/// A coordinator that does not lead gives no counts, so a sum over all of them is the service's.
 async fn scrape(State(api): State<Api>, _: Operator) -> String {
     let seen = async {
         let leader = api.node.leader()?;
         futures::try_join!(leader.overview(), leader.workers())
     };
-    page(seen.await.ok()).expect("every name is valid")
+    let now = api.node.shop.host.wall_clock().as_secs() as i64;
+    let remaining = api.certificate.as_ref().map(|certificate| certificate.expiry() - now);
+    page(seen.await.ok(), remaining).expect("every name is valid")
 }
 
-fn page(seen: Option<(Overview, Vec<WorkerStatus>)>) -> Result<String> {
+fn page(seen: Option<(Overview, Vec<WorkerStatus>)>, certificate: Option<i64>) -> Result<String> {
     let mut page = single("leader", "Whether this coordinator leads.", seen.is_some().into())?;
+    if let Some(left) = certificate {
+        let help = "Until this coordinator's certificate expires.";
+        page.extend(single("certificate_remaining_seconds", help, left as f64)?);
+    }
     if let Some((all, workers)) = seen {
         for (name, help, value) in singles(&all, &workers) {
             page.extend(single(name, help, value)?);

@@ -27,9 +27,10 @@ use anyhow::Context;
 use axum::{Router, middleware};
 
 use crate::Node;
+use crate::certificate::Certificate;
 use crate::intake::Intake;
 pub use crate::intake::IntakeConfig;
-use auth::Holders;
+pub use auth::Holders;
 use forward::Forwarder;
 
 #[derive(Clone, Debug)]
@@ -48,6 +49,7 @@ struct Api {
     intake: Arc<Intake>,
     holders: Arc<Holders>,
     forwarder: Arc<Forwarder>,
+    certificate: Option<Arc<Certificate>>,
 }
 
 /// Serves until `shutdown`. Uploads are spooled under `dir`. `tls` is a certificate and its key.
@@ -58,15 +60,22 @@ pub async fn serve(
     tls: Option<(&Path, &Path)>,
     shutdown: impl Future<Output = ()> + Send + 'static,
 ) -> anyhow::Result<()> {
-    let holders = Holders::read(&config.tenants)
-        .with_context(|| format!("cannot use the tenants file {}", config.tenants.display()))?;
-    let tls = config.api_tls.then(|| tls.context("--api-tls needs --tls-cert and --tls-key"));
+    let holders = Holders::read(&config.tenants)?;
+    let certificate = tls.map(|(chain, key)| Certificate::open(chain, key)).transpose()?;
+    let certificate = certificate.map(Arc::new);
+    let tls = certificate.clone().context("--api-tls needs --tls-cert and --tls-key");
+    let tls = config.api_tls.then_some(tls);
     let intake = Arc::new(Intake::open(node.clone(), config.intake, dir.join("spool"))?);
     let forwarder = Forwarder::new(node.clone(), config.api_ca.as_deref());
     let forwarder = Arc::new(forwarder.context("cannot use --api-ca")?);
     let holders = Arc::new(holders);
-    let router =
-        router(Api { node, intake: intake.clone(), holders, forwarder: forwarder.clone() });
+    let router = router(Api {
+        node,
+        intake: intake.clone(),
+        holders,
+        forwarder: forwarder.clone(),
+        certificate,
+    });
     tokio::select! {
         served = listener::serve(config.api, tls.transpose()?, router, shutdown) => served,
         never = intake.collect() => match never {},

@@ -6,19 +6,25 @@ use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
-use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, DnType, IsCa, KeyPair};
 use shardproof_client::ClientConfig;
 use shardproof_protocol::api::Tokens;
+
+use super::authority::{self, CERTIFICATE_DAYS};
 use shardproof_protocol::{Identity, KeyFile};
 
 /// What workers and clients trust. It is the only file that a worker needs.
 pub const CA: &str = "ca.pem";
+/// It signs certificates. No coordinator needs it.
+pub const CA_KEY: &str = "ca.key";
 /// The certificate of every coordinator, and its key.
 pub const CERTIFICATE: &str = "coordinator.pem";
 pub const CERTIFICATE_KEY: &str = "coordinator.key";
 /// The key with which every coordinator signs receipts.
 pub const RECEIPT_KEY: &str = "receipts.key";
+/// The tokens to hand out.
 pub const TOKENS: &str = "tenants.toml";
+/// Their hashes, which are all that a coordinator needs.
+pub const HASHED_TOKENS: &str = "tenants.hashed.toml";
 
 pub struct Credentials {
     dir: PathBuf,
@@ -26,25 +32,19 @@ pub struct Credentials {
 }
 
 impl Credentials {
-    /// Writes fresh secrets for coordinators on `hosts`, which are names or IP addresses. The
-    /// key of the certificate authority is thrown away.
+    /// Writes fresh secrets for coordinators on `hosts`, which are names or IP addresses.
     pub fn create(dir: &Path, hosts: &[String], tenants: &[String]) -> Result<Self> {
         DirBuilder::new().recursive(true).mode(0o700).create(dir)?;
-        let mut authority = CertificateParams::default();
-        authority.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
-        authority.distinguished_name.push(DnType::CommonName, "Shardproof cluster authority");
-        let authority = CertifiedIssuer::self_signed(authority, KeyPair::generate()?)?;
-        let key = KeyPair::generate()?;
-        let certificate = CertificateParams::new(hosts)?.signed_by(&key, &authority)?;
-        fs::write(dir.join(CA), authority.pem())?;
-        fs::write(dir.join(CERTIFICATE), certificate.pem())?;
-        write_secret(dir, CERTIFICATE_KEY, &key.serialize_pem())?;
+        authority::found(dir)?;
+        authority::certify(dir, hosts, CERTIFICATE_DAYS)?;
         Identity::load_or_create(dir.join(RECEIPT_KEY))?;
 
-        let token = || vec![hex::encode(rand::random::<[u8; 16]>())];
+        let token = || vec![Tokens::draw()];
         let tenants = tenants.iter().map(|name| (name.clone(), token())).collect();
         let tokens = Tokens { operators: token(), markets: token(), tenants };
-        write_secret(dir, TOKENS, &toml::to_string(&tokens)?)?;
+        let hashed = tokens.clone().hashed().map_err(anyhow::Error::msg)?;
+        fs::write(dir.join(HASHED_TOKENS), toml::to_string(&hashed)?)?;
+        write_secret(&dir.join(TOKENS), &toml::to_string(&tokens)?)?;
         Ok(Self { dir: dir.to_owned(), tokens })
     }
 
@@ -76,10 +76,10 @@ impl Credentials {
 }
 
 /// For its owner alone, as a temporary file is: the folder may have been there already, open to all.
-fn write_secret(dir: &Path, name: &str, secret: &str) -> Result<()> {
-    let mut file = tempfile::NamedTempFile::new_in(dir)?;
+pub(super) fn write_secret(path: &Path, secret: &str) -> Result<()> {
+    let mut file = tempfile::NamedTempFile::new_in(path.parent().expect("it is in a folder"))?;
     file.write_all(secret.as_bytes())?;
-    Ok(file.persist(dir.join(name)).map(drop)?)
+    Ok(file.persist(path).map(drop)?)
 }
 
 #[cfg(test)]
@@ -92,7 +92,7 @@ mod tests {
     fn only_their_owner_can_read_secrets() {
         let dir = tempfile::tempdir().unwrap();
         let credentials = Credentials::create(dir.path(), &["localhost".into()], &[]).unwrap();
-        for name in [CERTIFICATE_KEY, RECEIPT_KEY, TOKENS] {
+        for name in [CA_KEY, CERTIFICATE_KEY, RECEIPT_KEY, TOKENS] {
             assert_eq!(credentials.file(name).metadata().unwrap().mode() & 0o077, 0, "{name}");
         }
     }

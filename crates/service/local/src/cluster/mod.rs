@@ -1,6 +1,7 @@
 //! A cluster of real processes on one machine: one coordinator on the embedded stores, or several
 //! on etcd and S3, and any number of workers.
 
+pub mod authority;
 pub mod credentials;
 mod fleet;
 mod link;

@@ -1,0 +1,78 @@
+//! Tokens and certificates change under a coordinator that keeps its term.
+
+use std::fs;
+use std::process::Command;
+
+use shardproof_lab::cluster::credentials::{CA, CERTIFICATE, TOKENS};
+
+use crate::rig::{Rig, TENANT, get, until};
+
+fn log(rig: &Rig) -> String {
+    fs::read_to_string(rig.cluster.coordinators[0].process.log()).unwrap()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_tenant_is_added_and_revoked_and_only_hashes_are_stored() {
+    let rig = Rig::start(1, "", None).await;
+    let (coordinator, file) = (&rig.cluster.coordinators[0], rig.cluster.credentials.file(TOKENS));
+    let token = |status, words: &str| {
+        rig.folder.run(status, &format!("token {words} --tenants {}", file.display()))
+    };
+    let status = async |token: &str| get(coordinator, "/v1/circuits", token).await.0;
+    let added = token(0, "add --tenant newcomer");
+    let [new, hash] = ["token", "hash"].map(|field| added[field].as_str().unwrap());
+    until("the new tenant", async || status(new).await == 200).await;
+    let (stored, old) = (fs::read_to_string(&file).unwrap(), rig.cluster.tenant(TENANT).unwrap());
+    assert!(stored.contains(hash) && !stored.contains(new) && !stored.contains(&old.token));
+    assert_eq!((status(hash).await, status(&old.token).await), (401, 200));
+
+    token(2, "add --tenant No/Name");
+    fs::write(&file, "[tenants").unwrap();
+    until("a complaint", async || log(&rig).contains("cannot reload")).await;
+    assert_eq!(status(new).await, 200);
+    fs::write(&file, stored).unwrap();
+
+    let pid = coordinator.process.id().unwrap().to_string();
+    assert!(Command::new("bash").args(["-c", "kill -HUP $0", &pid]).status().unwrap().success());
+    token(0, &format!("revoke {hash}"));
+    token(2, &format!("revoke {hash}"));
+    until("the revocation", async || status(new).await == 401).await;
+    rig.prove().await;
+    assert!(coordinator.process.is_running() && !log(&rig).contains("not leading"));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_host_is_added_under_the_same_authority() {
+    let rig = Rig::start(1, "", None).await;
+    let (coordinator, file) = (&rig.cluster.coordinators[0], |it| rig.cluster.credentials.file(it));
+    let is_trusted_as = |host: &str| {
+        let mut openssl = Command::new("openssl");
+        openssl.args([
+            "s_client",
+            "-x509_strict",
+            "-verify_return_error",
+            "-verify_hostname",
+            host,
+        ]);
+        openssl.args(["-connect", coordinator.gateway.trim_start_matches("https://"), "-CAfile"]);
+        openssl.arg(file(CA)).output().unwrap().status.success()
+    };
+    let days_left = async || {
+        let page = get(coordinator, "/metrics", &rig.operator_token()).await.1;
+        let series = "shardproof_certificate_remaining_seconds ";
+        let left = page.lines().find_map(|line| line.strip_prefix(series)).unwrap();
+        (left.parse::<f64>().unwrap() / 86_400.0).round()
+    };
+    assert!(is_trusted_as("localhost") && !is_trusted_as("new.example"));
+    assert_eq!(days_left().await, 397.0);
+
+    fs::write(file(CERTIFICATE), "rubbish").unwrap();
+    until("a complaint", async || log(&rig).contains("cannot reload")).await;
+    assert!(is_trusted_as("localhost"));
+    rig.folder.run(0, "certify --dir config --hosts 127.0.0.1,new.example --days 90");
+    until("the new host", async || is_trusted_as("new.example")).await;
+    until("the new expiry", async || days_left().await == 90.0).await;
+    rig.cluster.fleet.workers().iter().for_each(|worker| worker.process.restart().unwrap());
+    rig.prove().await;
+    assert!(!log(&rig).contains("not leading"));
+}

@@ -1,0 +1,63 @@
+//! The coordinator's certificate, for workers and for the API alike. It follows its files.
+
+use std::path::Path;
+use std::sync::Arc;
+
+use anyhow::Result;
+use rustls::crypto::aws_lc_rs::default_provider;
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use rustls::server::{ClientHello, ResolvesServerCert};
+use rustls::sign::CertifiedKey;
+use rustls::{ServerConfig, SupportedProtocolVersion};
+use tokio_rustls::TlsAcceptor;
+
+use crate::reloading::Reloading;
+
+/// New connections get the latest. Those that are open go on.
+#[derive(Debug)]
+pub struct Certificate(Reloading<Loaded>);
+
+struct Loaded {
+    key: Arc<CertifiedKey>,
+    expiry: i64,
+}
+
+impl Certificate {
+    /// Both files are PEM, and the key must be the certificate's.
+    pub fn open(chain: &Path, key: &Path) -> Result<Self> {
+        let parse = |[chain, key]: &[Vec<u8>; 2]| {
+            let chain: Vec<_> = CertificateDer::pem_slice_iter(chain).collect::<Result<_, _>>()?;
+            let key = PrivateKeyDer::from_pem_slice(key)?;
+            let key = Arc::new(CertifiedKey::from_der(chain, key, &default_provider())?);
+            let (_, parsed) = x509_parser::parse_x509_certificate(key.end_entity_cert()?)?;
+            let expiry = parsed.validity().not_after.timestamp();
+            Ok(Loaded { key, expiry })
+        };
+        Reloading::start([chain, key], parse).map(Self)
+    }
+
+    /// When it ends, in seconds since 1970.
+    pub fn expiry(&self) -> i64 {
+        self.0.get().expiry
+    }
+
+    pub(crate) fn acceptor(
+        self: Arc<Self>,
+        versions: &[&'static SupportedProtocolVersion],
+        protocol: &[u8],
+    ) -> Result<TlsAcceptor> {
+        let mut tls = ServerConfig::builder_with_provider(default_provider().into())
+            .with_protocol_versions(versions)?
+            .with_no_client_auth()
+            .with_cert_resolver(self);
+        tls.alpn_protocols = vec![protocol.to_vec()];
+        Ok(Arc::new(tls).into())
+    }
+}
+
+impl ResolvesServerCert for Certificate {
+    fn resolve(&self, _: ClientHello<'_>) -> Option<Arc<CertifiedKey>> {
+        Some(self.0.get().key.clone())
+    }
+}

@@ -1,0 +1,67 @@
+//! Settings that follow their files, so that tokens and certificates change with no restart.
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+use std::{fmt, fs};
+
+use anyhow::{Context, Result};
+use tokio::sync::watch;
+
+/// Looking is simpler than being told, and also sees a mounted secret whose link is swapped.
+const PERIOD: Duration = Duration::from_secs(1);
+
+/// What some files gave when they were last sound.
+pub struct Reloading<T>(watch::Receiver<Arc<T>>);
+
+impl<T: Send + Sync + 'static> Reloading<T> {
+    /// Fails if the files are not sound now. Later faults are logged, and change nothing.
+    pub fn start<const N: usize>(
+        paths: [&Path; N],
+        parse: impl Fn(&[Vec<u8>; N]) -> Result<T> + Send + 'static,
+    ) -> Result<Self> {
+        let paths = paths.map(Path::to_owned);
+        let names = paths.each_ref().map(|path| path.display().to_string()).join(" with ");
+        let mut seen = read(&paths)?;
+        let first = parse(&seen).with_context(|| format!("cannot use {names}"))?;
+        let (latest, receiver) = watch::channel(Arc::new(first));
+        std::thread::spawn(move || {
+            while !latest.is_closed() {
+                std::thread::sleep(PERIOD);
+                let now = read(&paths);
+                let bytes = now.as_ref().cloned().unwrap_or([const { Vec::new() }; N]);
+                if std::mem::replace(&mut seen, bytes) == seen {
+                    continue;
+                }
+                match now.and_then(|bytes| parse(&bytes)) {
+                    Ok(value) => {
+                        latest.send_replace(Arc::new(value));
+                        tracing::info!("reloaded {names}");
+                    }
+                    Err(error) => tracing::error!("cannot reload {names}; no change: {error:#}"),
+                }
+            }
+        });
+        Ok(Self(receiver))
+    }
+
+    pub fn get(&self) -> Arc<T> {
+        self.0.borrow().clone()
+    }
+}
+
+impl<T> fmt::Debug for Reloading<T> {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        formatter.write_str("Reloading(..)")
+    }
+}
+
+/// An empty file is taken for one that is being rewritten.
+fn read<const N: usize>(paths: &[PathBuf; N]) -> Result<[Vec<u8>; N]> {
+    let mut all = [const { Vec::new() }; N];
+    for (bytes, path) in all.iter_mut().zip(paths) {
+        *bytes = fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
+        anyhow::ensure!(!bytes.is_empty(), "{} is empty", path.display());
+    }
+    Ok(all)
+}
