@@ -32,7 +32,7 @@ async fn an_interrupted_repeat_never_harms_a_blob(config: StoreConfig) {
     assert_eq!(blobs.folders("repeated").await, Ok(Vec::new()));
     eventually("every copy is deleted", async || {
         blobs.delete_prefix("repeated").await.unwrap();
-        blobs.folders("").await.unwrap().is_empty()
+        blobs.list("").await.unwrap().is_empty()
     })
     .await;
 }
