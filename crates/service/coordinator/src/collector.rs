@@ -1,19 +1,25 @@
 //! Deletes the witnesses, abandoned uploads and journals that nothing refers to any more.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
-use shardproof_store::Sealed;
+use shardproof_store::{Blobs, Sealed};
+use tokio::time::Instant;
 
-use crate::{Leader, keys};
+use crate::{Leader, backup, keys};
 
 const PERIOD: Duration = Duration::from_secs(3);
+/// A backup that takes longer over what is live has probably died.
+const LONGEST_HOLD: Duration = Duration::from_secs(30 * 60);
 
 /// Runs for as long as it is polled.
 pub async fn collect(leader: Leader, term: &Sealed) -> ! {
-    let mut spared = None;
+    let (mut spared, mut backups) = (None, BTreeMap::new());
     loop {
         tokio::time::sleep(PERIOD).await;
-        if let Err(error) = sweep(&leader, term, &mut spared).await {
+        if let Err(error) = sweep(&leader, term, &mut spared, &mut backups).await {
             tracing::debug!("collection will be tried again: {error:#}");
         }
     }
@@ -27,10 +33,14 @@ async fn sweep(
     leader: &Leader,
     term: &Sealed,
     spared: &mut Option<BTreeSet<String>>,
+    backups: &mut BTreeMap<String, Instant>,
 ) -> anyhow::Result<()> {
     let blobs = &leader.shop.blobs;
     let (uploads, journals) =
         futures::try_join!(blobs.folders(keys::UPLOADS), blobs.folders(keys::JOURNALS))?;
+    if hold_for_backups(blobs, term, &journals, backups).await? {
+        return Ok(());
+    }
     let keep = leader.call(|core| core.keep()).await?;
     let mut dead = BTreeSet::new();
     for (parent, folders, kept) in
@@ -49,4 +59,32 @@ async fn sweep(
         blobs.delete_prefix(folder).await?;
     }
     Ok(())
+}
+
+/// Gives each new request for a backup its snapshot. Returns whether any backup is under way.
+async fn hold_for_backups(
+    blobs: &Blobs,
+    term: &Sealed,
+    journals: &[String],
+    answered: &mut BTreeMap<String, Instant>,
+) -> anyhow::Result<bool> {
+    let mut is_held = false;
+    for name in journals.iter().filter(|name| name.starts_with(backup::REQUEST)) {
+        let folder = format!("{}/{name}", keys::JOURNALS);
+        // Some stores go on listing a folder that is empty.
+        if blobs.list(&folder).await?.is_empty() {
+            continue;
+        }
+        if !answered.contains_key(name) {
+            let snapshot = term.snapshot().await?.to_bytes();
+            blobs.put(&format!("{folder}/{}", backup::RECORDS), snapshot.into()).await?;
+            tracing::info!("nothing is collected until the backup {folder} is done");
+        }
+        match answered.entry(name.clone()).or_insert_with(Instant::now).elapsed() < LONGEST_HOLD {
+            true => is_held = true,
+            false => blobs.delete_prefix(&folder).await?,
+        }
+    }
+    answered.retain(|name, _| journals.contains(name));
+    Ok(is_held)
 }

@@ -4,6 +4,7 @@
 //! [`core`] passes events among them. A [`Node`] runs the core for as long as it leads, and its
 //! [`Leader`] is what the servers call.
 
+mod backup;
 pub mod certificate;
 mod collector;
 pub mod commits;
@@ -39,6 +40,7 @@ pub mod work;
 mod workshop;
 
 pub use self::{
+    backup::{BackedUp, back_up},
     core::Policy,
     driver::recover,
     leader::{Leader, Session, Witness},

@@ -6,10 +6,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use anyhow::Context;
 use serde::Serialize;
 use shardproof_protocol::{Id, SignedReceipt};
 use shardproof_store::{Archive, Blobs, MAX_WRITES, Restoring, Term, Write};
 
+use crate::backup;
 use crate::opening::worth;
 use crate::records::{FeedHead, Records, Stored, decode, key, put};
 
@@ -26,8 +28,20 @@ pub struct Restored {
 }
 
 /// Safe to repeat. If it is interrupted, no coordinator leads until it has been run again.
-pub async fn restore(term: Arc<dyn Term>, blobs: Blobs) -> anyhow::Result<Restored> {
+/// A backup goes into an empty metadata store, and gives the bucket the blobs that it lacks.
+pub async fn restore(
+    term: Arc<dyn Term>,
+    blobs: Blobs,
+    from: Option<Blobs>,
+) -> anyhow::Result<Restored> {
+    if let Some(from) = &from {
+        let snapshot = backup::read(from, backup::RECORDS).await;
+        snapshot.context("that is not a finished backup")?.import(&*term).await?;
+    }
     let restoring = Restoring::begin(term, blobs.clone(), worth).await?;
+    if let Some(from) = &from {
+        backup::copy_missing(from, &blobs, |_| true).await?;
+    }
     let (term, archive) = (&restoring.term, Archive::of(restoring.term.clone()));
     let records = Records::parse(restoring.records.clone().into_iter().collect())?;
 

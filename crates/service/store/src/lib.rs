@@ -6,6 +6,7 @@
 //! and ties the two stores to each other.
 
 mod blobs;
+mod checkup;
 mod config;
 mod error;
 mod members;
@@ -13,11 +14,13 @@ mod metadata;
 mod sealed;
 
 pub use blobs::{Blobs, part_key};
+pub use checkup::{Finding, check_up};
 pub use config::{Secret, StoreConfig};
 pub use error::Error;
 pub use metadata::{Metadata, STORE_COMMIT_BYTES, STORE_WRITES, Term, Write};
 pub use sealed::{
-    Archive, Deployment, Envelope, MAX_COMMIT_BYTES, MAX_WRITES, Restoring, Sealed, Worth,
+    Archive, Deployment, Envelope, MARKS, MAX_COMMIT_BYTES, MAX_WRITES, Restoring, Sealed,
+    Snapshot, Worth,
 };
 
 /// The format of everything in both stores: each record, the coordinator's values in it, and the

@@ -9,7 +9,7 @@ use shardproof_coordinator::gateway::{self, GatewayConfig};
 use shardproof_coordinator::http;
 use shardproof_coordinator::{Node, Workshop};
 use shardproof_local::cluster::credentials::RECEIPT_KEY;
-use shardproof_protocol::{Identity, KeyError, KeyFile};
+use shardproof_protocol::{Identity, KeyFile};
 use shardproof_store::{Blobs, Metadata, StoreConfig};
 use tokio::signal::unix::{SignalKind, signal};
 
@@ -33,16 +33,16 @@ pub struct Args {
     /// The key that signs receipts, which `configure` writes. Give all coordinators the same one
     /// [default: DIR/receipts.key, which a coordinator on the embedded stores makes].
     #[arg(long, env = "SHARDPROOF_RECEIPT_KEY")]
-    receipt_key: Option<PathBuf>,
+    pub(super) receipt_key: Option<PathBuf>,
     /// Bytes of local disk for copies of keys that are in S3.
     #[arg(long, env = "SHARDPROOF_KEY_CACHE_SIZE", default_value = "2^33", value_parser = size::parse::<u64>)]
     key_cache_size: u64,
     #[command(flatten)]
-    store: StoreOptions,
+    pub(super) store: StoreOptions,
     #[command(flatten)]
-    gateway: GatewayOptions,
+    pub(super) gateway: GatewayOptions,
     #[command(flatten)]
-    http: ApiOptions,
+    pub(super) http: ApiOptions,
     #[command(flatten)]
     policy: PolicyOptions,
 }
@@ -82,8 +82,11 @@ async fn serve(
     let (metadata, blobs) = wrap(metadata, blobs);
     let dir = &store.dir;
     std::fs::create_dir_all(dir).with_context(|| format!("cannot make {}", dir.display()))?;
-    let identity = receipt_key(args.receipt_key, dir, metadata.has_standbys())
-        .context("cannot use --receipt-key")?;
+    let identity = match receipt_key_file(args.receipt_key, dir, metadata.has_standbys()) {
+        (path, true) => Identity::load_or_create(path),
+        (path, false) => Identity::load(path),
+    };
+    let identity = identity.context("cannot use --receipt-key")?;
     tracing::info!(signer = %identity.address(), "receipts are signed");
     let key_blobs = blobs.through_cache(dir.join("key-cache"), args.key_cache_size)?;
     let node = Node::new(metadata, Workshop::new(blobs, key_blobs, identity));
@@ -109,12 +112,13 @@ async fn serve(
     Ok(())
 }
 
-/// Markets pay by one key. So none is made for a path that may be mistyped, or for one of a group.
-fn receipt_key(named: Option<PathBuf>, dir: &Path, in_group: bool) -> Result<Identity, KeyError> {
+/// Where the key is, and whether it may be made. Markets pay by one key, so none is made for a path
+/// that may be mistyped, or for one of a group.
+pub(super) fn receipt_key_file(
+    named: Option<PathBuf>,
+    dir: &Path,
+    in_group: bool,
+) -> (PathBuf, bool) {
     let old = Some(dir.join(OLD_RECEIPT_KEY)).filter(|old| old.exists());
-    match named.or(old) {
-        Some(path) => Identity::load(path),
-        None if in_group => Identity::load(dir.join(RECEIPT_KEY)),
-        None => Identity::load_or_create(dir.join(RECEIPT_KEY)),
-    }
+    named.or(old).map_or_else(|| (dir.join(RECEIPT_KEY), !in_group), |path| (path, false))
 }

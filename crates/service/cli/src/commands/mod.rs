@@ -1,11 +1,13 @@
 //! One file a command, each with its `Args` and its `run`.
 
+mod backup;
 mod ceremony;
 mod certify;
 mod configure;
 mod contract;
 mod convert;
 pub mod coordinator;
+mod doctor;
 mod evidence;
 mod generate;
 mod identity;
@@ -44,6 +46,8 @@ pub enum Command {
     Ceremony(ceremony::Args),
     Contract(contract::Args),
     Coordinator(Box<coordinator::Args>),
+    Doctor(Box<doctor::Args>),
+    Backup(Box<backup::Args>),
     Restore(Box<restore::Args>),
     Worker(worker::Args),
     Identity(identity::Args),
@@ -78,6 +82,8 @@ impl Command {
             Self::Ceremony(args) => ceremony::run(args, output),
             Self::Contract(args) => contract::run(args, output),
             Self::Coordinator(args) => coordinator::run(*args, output),
+            Self::Doctor(args) => doctor::run(*args, output),
+            Self::Backup(args) => backup::run(*args, output),
             Self::Restore(args) => restore::run(*args, output),
             Self::Worker(args) => worker::run(args, output),
             Self::Identity(args) => identity::run(args, output),

@@ -1,8 +1,9 @@
+use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use shardproof_coordinator::{Restored, restore};
-use shardproof_store::StoreConfig;
+use shardproof_store::{Blobs, StoreConfig};
 
 use crate::options::StoreOptions;
 use crate::output::{Outcome, Output};
@@ -10,25 +11,30 @@ use crate::output::{Outcome, Output};
 /// Long enough to win the stores from coordinators that keep refusing them.
 const ELECTION: Duration = Duration::from_secs(30);
 
-/// Accept that the metadata store has lost some of its past, and catch it up from the archive.
+/// Go on from a backup, or from stores that have lost some of their past.
 ///
-/// Run it after every restore from a backup, before starting the coordinators. Batches that were
+/// Run it after either store is put back by other means too, before starting the coordinators. Batches that were
 /// acknowledged after the backup and never archived are gone, and must be submitted again.
 #[derive(clap::Args)]
 #[group(id = "restore")]
 pub struct Args {
+    /// A folder that `backup` wrote. The metadata store must be empty, and the bucket may be.
+    #[arg(long, value_name = "DIR")]
+    from: Option<PathBuf>,
     #[command(flatten)]
     store: StoreOptions,
 }
 
 pub fn run(args: Args, output: Output) -> Result<Outcome> {
+    ensure!(args.from.as_ref().is_none_or(|from| from.is_dir()), "--from must name a folder");
+    let from = args.from.map(Blobs::in_folder).transpose()?;
     let restored = tokio::runtime::Runtime::new()?.block_on(async {
         let (metadata, blobs) =
             StoreConfig::from(args.store).open().await.context("cannot open the stores")?;
         let term = tokio::time::timeout(ELECTION, metadata.lead("restore")).await;
         let term =
             term.context("a coordinator leads, or etcd has no quorum; stop the coordinators")??;
-        let restored = restore(term.clone(), blobs).await;
+        let restored = restore(term.clone(), blobs, from).await;
         term.resign().await;
         restored
     })?;

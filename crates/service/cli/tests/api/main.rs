@@ -1,6 +1,7 @@
 //! The HTTP API, the client and their commands, against clusters of real processes.
 
 mod access;
+mod backup;
 mod bad_bucket;
 mod bad_input;
 mod blame;
@@ -10,6 +11,7 @@ mod common;
 mod cut_off;
 mod damage;
 mod damaged_blobs;
+mod doctor;
 mod document;
 mod exhaustion;
 mod floods;

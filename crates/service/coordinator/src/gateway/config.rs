@@ -37,7 +37,8 @@ impl Default for GatewayConfig {
 }
 
 impl GatewayConfig {
-    pub(super) fn admission(&self) -> Result<Admission> {
+    /// Who may join, if the settings say so.
+    pub fn admission(&self) -> Result<Admission> {
         match (self.market, self.open_admission) {
             (Some(market), false) => Ok(Admission::Market(market)),
             (None, true) => Ok(Admission::Open),

@@ -33,7 +33,7 @@ use crate::Node;
 use allowance::{Allowance, Allowances};
 pub use incoming::{Incoming, Pieces};
 use registrar::Registrar;
-use setups::Setups;
+pub use setups::Setups;
 use spool::Spools;
 use upload::Progress;
 

@@ -66,3 +66,14 @@ impl Setups {
         })
     }
 }
+
+impl std::fmt::Display for Setups {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
+        let describe = |setup: &Setup| {
+            let source =
+                if setup.is_insecure() { "an INSECURE seed" } else { "an unknown ceremony" };
+            format!("{} from {}", setup.scheme(), setup.id().ceremony().unwrap_or(source))
+        };
+        formatter.write_str(&self.0.iter().map(describe).collect::<Vec<_>>().join(", "))
+    }
+}

@@ -64,7 +64,8 @@ impl Blobs {
         Self::on(Backend::Memory(objects))
     }
 
-    pub(crate) fn in_folder(root: PathBuf) -> Result<Self, Error> {
+    /// As files under `root`, which is made if need be.
+    pub fn in_folder(root: PathBuf) -> Result<Self, Error> {
         Ok(Self::on(Backend::Folder(Folder::open(root)?)))
     }
 

@@ -9,9 +9,11 @@ use bytes::Bytes;
 
 use super::envelope::Deployment;
 use super::head::Head;
+use crate::checkup::SCRATCH;
 use crate::{Blobs, Error, FORMAT};
 
-const FOLDER: &str = "deployment";
+/// The folder of the marks.
+pub const MARKS: &str = "deployment";
 /// Marks are deleted by the group, once there are two later groups.
 const GROUP: u64 = 64;
 /// So many of the latest marks may be missing before the bucket counts as an old one.
@@ -40,7 +42,7 @@ pub(super) async fn list(blobs: &Blobs, from: u64) -> Result<Vec<Found>, Error> 
         let nonce = u128::from_str_radix(fields.next()?, 16).ok()?;
         Some((Mark { number, nonce }, fields.next()?.to_owned()))
     };
-    let keys = blobs.list_after(FOLDER, &stem(from)).await?;
+    let keys = blobs.list_after(MARKS, &stem(from)).await?;
     // Format 3 named its marks `deployment/OWNER/NUMBER`.
     let older = |key: &String| Some((Mark::default(), key.split('/').nth(1)?.to_owned()));
     let mut found: Vec<_> =
@@ -61,8 +63,16 @@ pub(super) fn deployment_of(owner: &str) -> Result<Deployment, Error> {
     Ok(Deployment(id.to_be_bytes()))
 }
 
+/// Whose the bucket is, for an operator.
+pub(crate) async fn describe_owner(blobs: &Blobs) -> Result<String, Error> {
+    match list(blobs, 0).await?.last() {
+        Some((_, owner)) => Ok(format!("deployment {}, in format {FORMAT}", deployment_of(owner)?)),
+        None => Ok("no deployment has marked the bucket".into()),
+    }
+}
+
 fn stem(number: u64) -> String {
-    format!("{FOLDER}/{:018}/{number:020}", number / GROUP)
+    format!("{MARKS}/{:018}/{number:020}", number / GROUP)
 }
 
 impl Marks {
@@ -80,9 +90,9 @@ impl Marks {
         if !number.is_multiple_of(GROUP) {
             return Ok(());
         }
-        for group in self.blobs.folders(FOLDER).await? {
+        for group in self.blobs.folders(MARKS).await? {
             if group.parse().is_ok_and(|group: u64| group + 2 <= number / GROUP) {
-                self.blobs.delete_prefix(&format!("{FOLDER}/{group}")).await?;
+                self.blobs.delete_prefix(&format!("{MARKS}/{group}")).await?;
             }
         }
         Ok(())
@@ -116,7 +126,13 @@ impl Marks {
                     self.owner()
                 )));
             }
-            (None, None) => match self.blobs.folders("").await?.iter().find(|it| *it != FOLDER) {
+            (None, None) => match self
+                .blobs
+                .folders("")
+                .await?
+                .iter()
+                .find(|it| ![MARKS, SCRATCH].contains(&it.as_str()))
+            {
                 Some(folder) => format!("holds {folder}/"),
                 None => return Ok(()),
             },

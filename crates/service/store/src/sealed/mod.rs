@@ -12,6 +12,7 @@ mod marks;
 mod opening;
 mod ownership;
 mod restoring;
+mod snapshot;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -26,9 +27,12 @@ pub use archive::Archive;
 use audit::Audit;
 pub use envelope::{Deployment, Envelope};
 use head::{HEAD, Head};
+pub use marks::MARKS;
 use marks::Marks;
+pub(crate) use marks::describe_owner;
 use ownership::Lease;
 pub use restoring::Restoring;
+pub use snapshot::Snapshot;
 
 /// The most writes in one commit. Each is made twice, and so is the head's.
 pub const MAX_WRITES: usize = STORE_WRITES / 2 - 1;

@@ -12,7 +12,7 @@ use tokio::task::JoinSet;
 /// What becomes of one request.
 pub enum Meddling {
     Delay(Duration),
-    /// With this status, and without reaching the store.
+    /// With this status and a date of 1970, without reaching the store.
     Answer(u16),
 }
 
@@ -54,7 +54,7 @@ async fn serve(client: TcpStream, target: String, rules: watch::Receiver<Rule>) 
     let meddling = rules.borrow()(&line);
     match meddling {
         Some(Meddling::Answer(status)) => {
-            let head = "Content-Length: 0\r\nConnection: close\r\n\r\n";
+            let head = "Date: Thu, 01 Jan 1970 00:00:00 GMT\r\nContent-Length: 0\r\nConnection: close\r\n\r\n";
             client.write_all(format!("HTTP/1.1 {status} Meddled\r\n{head}").as_bytes()).await?;
             return tokio::io::copy(&mut client, &mut tokio::io::sink()).await.map(drop);
         }

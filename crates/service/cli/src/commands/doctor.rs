@@ -1,0 +1,87 @@
+use std::path::PathBuf;
+use std::time::SystemTime;
+
+use anyhow::{Context, Result, ensure};
+use serde::Serialize;
+use serde_json::json;
+use shardproof_coordinator::certificate::Certificate;
+use shardproof_coordinator::gateway::GatewayConfig;
+use shardproof_coordinator::http::{Holders, HttpConfig};
+use shardproof_coordinator::intake::Setups;
+use shardproof_protocol::{Identity, KeyFile};
+use shardproof_store::{StoreConfig, check_up};
+
+use super::coordinator;
+use crate::output::{Outcome, Output};
+
+/// Less than this leaves too little time to renew a certificate.
+const LEAST_DAYS: i64 = 14;
+
+/// Check a coordinator's stores, setup, files and clock. Give it the coordinator's own options.
+///
+/// It is safe beside a running service. It exits with 1 if any check fails.
+#[derive(clap::Args)]
+#[group(id = "doctor")]
+pub struct Args {
+    #[command(flatten)]
+    coordinator: coordinator::Args,
+}
+
+#[derive(Serialize)]
+struct Check {
+    name: String,
+    ok: bool,
+    detail: String,
+}
+
+pub fn run(Args { coordinator: args }: Args, output: Output) -> Result<Outcome> {
+    let (store, http) = (StoreConfig::from(args.store), HttpConfig::from(args.http));
+    let gateway = GatewayConfig::from(args.gateway);
+    let tenants =
+        Holders::read(&http.tenants).map(|all| format!("{} tenants", all.tenants().len()));
+    let setups = Setups::open(&http.intake.srs, http.intake.allow_insecure_setup);
+    let mut findings = vec![
+        ("setup".to_owned(), setups.map(|setups| setups.to_string())),
+        ("tenants".into(), tenants),
+        ("certificate".into(), certificate(&gateway)),
+        ("admission".into(), gateway.admission().map(|admission| format!("{admission:?}"))),
+        ("receipt key".into(), receipt_key(args.receipt_key, &store)),
+    ];
+    match tokio::runtime::Runtime::new()?.block_on(check_up(&store)) {
+        Ok(all) => {
+            findings.extend(all.into_iter().map(|(name, seen)| (name, seen.map_err(Into::into))))
+        }
+        Err(error) => findings.push(("stores".into(), Err(error.into()))),
+    }
+
+    let check = |(name, seen): (String, Result<String>)| Check {
+        name,
+        ok: seen.is_ok(),
+        detail: seen.unwrap_or_else(|error| format!("{error:#}")),
+    };
+    let checks: Vec<_> = findings.into_iter().map(check).collect();
+    let line =
+        |it: &Check| format!("{:4}  {}: {}", if it.ok { "ok" } else { "FAIL" }, it.name, it.detail);
+    let text = checks.iter().map(line).collect::<Vec<_>>().join("\n");
+    let ok = checks.iter().all(|check| check.ok);
+    let report = json!({ "ok": ok, "checks": checks });
+    if ok { output.yes(report, text) } else { output.no(report, text) }
+}
+
+fn certificate(gateway: &GatewayConfig) -> Result<String> {
+    let files = gateway.tls_cert.as_ref().zip(gateway.tls_key.as_ref());
+    let (chain, key) = files.context("give --tls-cert and --tls-key")?;
+    let now = SystemTime::UNIX_EPOCH.elapsed()?.as_secs() as i64;
+    let days = (Certificate::open(chain, key)?.expiry() - now) / 86_400;
+    ensure!(days >= LEAST_DAYS, "it has {days} days left; renew it with `shardproof certify`");
+    Ok(format!("it matches its key, and has {days} days left"))
+}
+
+fn receipt_key(named: Option<PathBuf>, store: &StoreConfig) -> Result<String> {
+    let (path, may_be_made) =
+        coordinator::receipt_key_file(named, &store.dir, !store.etcd.is_empty());
+    if may_be_made && !path.exists() {
+        return Ok(format!("the first start will make {}", path.display()));
+    }
+    Ok(format!("receipts are signed by {}", Identity::load(path)?.address()))
+}

@@ -1,0 +1,86 @@
+//! `shardproof doctor`, on sound deployments and on ones with something wrong.
+
+use serde_json::Value;
+use shardproof_lab::damage::{Lone, Meddler, Meddling};
+use shardproof_store::StoreConfig;
+
+use crate::lone::{OnS3, log, run_on};
+use crate::service::{SMALL, Service};
+
+/// The names of the checks that fail.
+async fn failures(service: &Service, stores: &StoreConfig, more: &str) -> Vec<String> {
+    let flags = format!(
+        "doctor --json --advertise http://here --open-admission --srs @srs --tls-cert \
+         @cluster/config/coordinator.pem --tls-key @cluster/config/coordinator.key --tenants \
+         @cluster/config/tenants.hashed.toml --receipt-key @cluster/config/receipts.key {more}"
+    );
+    let flags = flags.replace('@', service.folder.path("").to_str().unwrap());
+    let output = run_on(stores, &flags.split_whitespace().collect::<Vec<_>>()).await;
+    let report: Value = serde_json::from_slice(&output.stdout).unwrap();
+    println!("{report:#}");
+    let failed = report["checks"].as_array().unwrap().iter().filter(|check| check["ok"] == false);
+    let name = |check: &Value| check["name"].as_str().unwrap().split(' ').next().unwrap().into();
+    let failed: Vec<_> = failed.map(name).collect();
+    assert_eq!(output.status.code(), Some(i32::from(!failed.is_empty())));
+    failed
+}
+
+const TEST_SETUP: &str = "--allow-insecure-setup";
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn it_passes_beside_a_running_service_and_leaves_nothing() {
+    let site = OnS3::start(SMALL).await;
+    assert_eq!(failures(&site.service, &site.config, TEST_SETUP).await, [""; 0]);
+    let blobs = site.config.open().await.unwrap().1;
+    assert_eq!(blobs.list("_doctor").await, Ok(Vec::new()));
+    assert!(!log(site.coordinator()).contains("not leading"));
+
+    let seaweedfs = Lone::seaweedfs(&site.service.folder.path("")).await.unwrap();
+    let other = Lone::config(&site.config.dir, &site.etcd.address, &seaweedfs.address);
+    assert_eq!(failures(&site.service, &other, TEST_SETUP).await, [""; 0]);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn it_names_each_file_that_is_wrong() {
+    let service = Service::start(SMALL).await;
+    assert_eq!(failures(&service, &service.stores(), TEST_SETUP).await, [""; 0]);
+    service.folder.run(0, "certify --dir cluster/config --hosts localhost --days 3");
+    service.file("cluster/config/tenants.hashed.toml", b"operators = ['short']");
+    let failed = failures(&service, &service.stores(), "--receipt-key @absent").await;
+    assert_eq!(failed, ["setup", "tenants", "certificate", "receipt"]);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn it_names_what_a_store_lacks() {
+    let site = OnS3::start(SMALL).await;
+    let bucket = Meddler::before(&site.garage.address).await.unwrap();
+    let stores = Lone::config(&site.config.dir, &site.etcd.address, &bucket.address);
+    type Rule = fn(&str) -> bool;
+    let cases: [(Rule, u16, &[&str]); 5] = [
+        (|_| true, 403, &["s3", "writes"]),
+        (
+            |it| it.starts_with("GET /shardproof/_doctor") && it.contains("/b1 "),
+            404,
+            &["consistency"],
+        ),
+        (|it| it.starts_with("PUT") && it.contains("X-Amz-Signature"), 403, &["signed"]),
+        (|it| it.starts_with("GET") && it.contains("/cut/"), 404, &["interrupted"]),
+        (|it| it.starts_with("POST"), 403, &["deletes"]),
+    ];
+    for (rule, status, expected) in cases {
+        bucket.meddle(move |request| rule(request).then_some(Meddling::Answer(status)));
+        assert_eq!(failures(&site.service, &stores, TEST_SETUP).await, expected);
+    }
+    bucket.meddle(|it| {
+        let is_read = it.starts_with("GET /shardproof/_doctor") && it.contains("/a?");
+        is_read.then_some(Meddling::Answer(200))
+    });
+    assert_eq!(failures(&site.service, &stores, TEST_SETUP).await, ["clock"]);
+    bucket.meddle(|it| {
+        (it.starts_with("GET") && it.contains("/a HTTP")).then_some(Meddling::Answer(200))
+    });
+    assert!(failures(&site.service, &stores, TEST_SETUP).await.contains(&"privacy".into()));
+
+    let no_etcd = Lone::config(&site.config.dir, &site.garage.address, &site.garage.address);
+    assert_eq!(failures(&site.service, &no_etcd, TEST_SETUP).await, ["etcd"]);
+}
