@@ -3,6 +3,7 @@
 mod backup;
 mod ceremony;
 mod certify;
+mod completions;
 mod configure;
 mod contract;
 mod convert;
@@ -68,6 +69,7 @@ pub enum Command {
     Configure(configure::Args),
     Certify(certify::Args),
     Token(token::Args),
+    Completions(completions::Args),
 }
 
 impl Command {
@@ -102,6 +104,7 @@ impl Command {
             Self::Configure(args) => configure::run(args, output),
             Self::Certify(args) => certify::run(args, output),
             Self::Token(args) => token::run(args, output),
+            Self::Completions(args) => completions::run(args, output),
         }
     }
 }

@@ -76,11 +76,15 @@ async fn metrics_and_logs_tell_what_happened() {
         sample(&page, "oldest_job_age_seconds") + sample(&page, "next_deadline_seconds");
     assert!((allowance - 6.0 * 3600.0).abs() < 0.005, "{allowance}");
 
-    let rules = fs::read_to_string(in_repository("deploy/alerts.yml")).unwrap();
+    let read = |path| fs::read_to_string(in_repository(path)).unwrap();
+    let rules = ["deploy/alerts.yml", "deploy/grafana.json"].map(read).concat();
     let words = rules.split(|c: char| !c.is_ascii_alphanumeric() && c != '_');
     for metric in words.filter(|word| word.starts_with("shardproof_")) {
         let is_sample = |line: &str| line.split([' ', '{']).next() == Some(metric);
-        assert!(page.lines().any(is_sample), "a rule needs {metric}, which is not served");
+        assert!(
+            page.lines().any(is_sample),
+            "a rule or a panel needs {metric}, which is not served"
+        );
     }
 
     let log = fs::read_to_string(coordinator.process.log()).unwrap();

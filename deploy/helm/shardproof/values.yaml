@@ -1,0 +1,34 @@
+# Built from deploy/Containerfile, with its tag. Required.
+image: ""
+# A Secret with ca.pem, coordinator.pem, coordinator.key, receipts.key and tenants.hashed.toml. Required.
+# Coordinators follow changes to its tokens and its certificate with no restart.
+configSecret: ""
+# A PersistentVolumeClaim that every coordinator can read, with the setup as the file `srs`. Required.
+setupClaim: ""
+
+# Who may join: a market's address, or else anybody who reaches the gateway.
+market: ""
+openAdmission: false
+
+# The stores are not part of this chart. With none, one coordinator keeps all on its own volume.
+etcd: []
+s3: { endpoints: [], bucket: shardproof, region: us-east-1 }
+# A Secret whose keys become variables, such as SHARDPROOF_S3_ACCESS_KEY and SHARDPROOF_S3_SECRET_KEY.
+environmentSecret: ""
+
+coordinator:
+  replicas: 1
+  storage: 100Gi
+  resources: {}
+  serviceAccountName: ""
+  extraArgs: []
+  # Each coordinator has a Service of its own, since workers dial them all. LoadBalancer opens it to a market.
+  serviceType: ClusterIP
+  # How tenants reach a coordinator, with $(POD_NAME) for its name. The default works inside the cluster.
+  advertise: ""
+
+# Workers inside the cluster have no tickets, so they need openAdmission.
+worker:
+  replicas: 0
+  resources: {}
+  extraArgs: []

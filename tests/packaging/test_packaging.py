@@ -1,0 +1,169 @@
+"""Validates each way of deploying, and then runs its commands here until a batch is proved.
+
+No container runtime, Kubernetes or systemd runs. Each file's commands and variables are taken as they
+are, with its folders moved into a temporary one, and its hosts and ports made local.
+crates/service/cli/tests/packaging.rs runs this, with `shardproof` on PATH.
+"""
+
+import json
+import os
+import re
+import shlex
+import shutil
+import socket
+import subprocess
+import sys
+import tempfile
+import unittest
+from pathlib import Path
+
+import helm_python as helm
+import kubernetes_validate
+import yaml
+
+ROOT = Path(__file__).parents[2]
+DEPLOY, TOOLS = ROOT / "deploy", Path(sys.executable).parent
+CHART = DEPLOY / "helm/shardproof"
+VALUES = {"image": "shardproof", "configSecret": "config", "setupClaim": "setup"}
+STORES = {"etcd": ["http://a:2379", "http://b:2379"], "s3": {"endpoints": ["https://s3"]}}
+
+
+def run(*words, **options):
+    done = subprocess.run(words, capture_output=True, text=True, timeout=300, **options)
+    assert done.returncode == 0, f"{words}: {done.stdout}{done.stderr}"
+    return done.stdout
+
+
+def render(**values):
+    with helm.Chart.load(str(CHART)) as chart:
+        files = chart.render(VALUES | values, name="test")
+    return [each for text in files.values() for each in yaml.safe_load_all(text) if each]
+
+
+class Packaging(unittest.TestCase):
+    def setUp(self):
+        self.dir = Path(tempfile.mkdtemp())
+        self.addCleanup(shutil.rmtree, self.dir)
+        with socket.socket() as api, socket.socket() as gateway:
+            api.bind(("127.0.0.1", 0))
+            gateway.bind(("127.0.0.1", 0))
+            self.ports = {"7400": api.getsockname()[1], "7401": gateway.getsockname()[1]}
+
+    def folder(self, name):
+        (self.dir / name).mkdir(parents=True, exist_ok=True)
+        return self.dir / name
+
+    def start(self, words, variables, mounts):
+        """`mounts` has a folder here for each that the command may use."""
+
+        def localize(text):
+            text = re.sub(r"/(etc|srv|var/lib)/shardproof[-\w]*", lambda it: str(mounts[it[0]]), text)
+            text = re.sub(r"//[^/,]+:(?=740)", "//localhost:", text).replace("0.0.0.0", "127.0.0.1")
+            return re.sub(r":(740[01])\b", lambda it: f":{self.ports[it[1]]}", text)
+
+        variables = {name: localize(value) for name, value in variables.items()}
+        folder = mounts.get("/var/lib/shardproof", self.dir)
+        process = subprocess.Popen(map(localize, words), env=os.environ | variables, cwd=folder)
+        self.addCleanup(lambda: (process.kill(), process.wait()))
+        return process
+
+    def configure(self):
+        for command in [
+            "configure --hosts localhost --tenants tollgate --out config",
+            "ceremony new --gates 2^8 --out 0",
+            "ceremony contribute 0 --name me --out 1",
+            "ceremony finish 1 --out config/srs",
+        ]:
+            run("shardproof", *command.split(), cwd=self.dir)
+        return self.dir / "config"
+
+    def prove(self, scheme, config):
+        token = re.search(r'tollgate = \["(\w+)', (config / "tenants.toml").read_text())[1]
+        url, ca = f"{scheme}://localhost:{self.ports['7400']}", config / "ca.pem"
+        script = """shardproof generate --kind random --gates 2^8 --seed 1 --batches 1 --out .
+            shardproof submit --circuit $(shardproof register --circuit circuit) --batch 0 --witness 0.wtns --wait"""
+        variables = {"SHARDPROOF_URL": url, "SHARDPROOF_TOKEN": token, "SHARDPROOF_CA": str(ca)}
+        self.assertIn("published", run("sh", "-ec", script, cwd=self.dir, env=os.environ | variables))
+
+    def test_compose(self):
+        parse = [TOOLS / "podman-compose", "--dry-run", "--file", DEPLOY / "compose.yaml", "config"]
+        services = yaml.safe_load(run(*parse, env=os.environ | {"GATES": "2^8"}))["services"]
+        for name in ["configure", "configure", "coordinator", "worker"]:
+            service = services[name]
+            volumes = [volume.split(":") for volume in service["volumes"]]
+            mounts = {"/var/lib/shardproof": self.folder(name)} | {it[1]: self.folder(it[0]) for it in volumes}
+            words = service.get("entrypoint", ["shardproof"]) + service["command"]
+            process = self.start(words, service.get("environment", {}), mounts)
+            if name == "configure":
+                self.assertEqual(process.wait(), 0)
+        self.prove("http", self.dir / "secrets/config")
+
+    def test_systemd(self):
+        config = self.configure()
+        for name in ["coordinator", "worker"]:
+            unit = (DEPLOY / f"systemd/shardproof-{name}.service").read_text()
+            unit = dict(re.findall(r"(?m)^(\w+)=(.*)", unit))
+            text = (DEPLOY / "systemd" / Path(unit["EnvironmentFile"]).name).read_text()
+            variables = dict(re.findall(r"(?m)^(\w+)=(.*)", text.replace("#SHARDPROOF_OPEN", "SHARDPROOF_OPEN")))
+            mounts = {"/etc/shardproof": config, f"/var/lib/{unit['StateDirectory']}": self.folder(name)}
+            self.start(shlex.split(unit["ExecStart"].removeprefix("/usr/local/bin/")), variables, mounts)
+            if name == "coordinator":
+                self.assertEqual(self.start(["shardproof", "doctor"], variables, mounts).wait(), 0)
+        self.prove("https", config)
+
+    @unittest.skipUnless(shutil.which("systemd-analyze"), "this machine has no systemd")
+    def test_systemd_accepts_the_units(self):
+        shutil.copy(shutil.which("shardproof"), self.dir)
+        for script in ["etcd-member", "garage-node"]:
+            shutil.copy(DEPLOY / script, self.dir)
+        for unit in DEPLOY.glob("systemd/*.service"):
+            (self.dir / unit.name).write_text(unit.read_text().replace("/usr/local/bin", str(self.dir)))
+            run("systemd-analyze", "verify", "--recursive-errors=no", self.dir / unit.name)
+
+    def test_helm(self):
+        config = self.configure()
+        for each in render(openAdmission=True, worker={"replicas": 1}):
+            for container in each["spec"].get("template", {}).get("spec", {}).get("containers", []):
+                folders = {"config": config, "setup": config, "data": self.folder(container["name"])}
+                mounts = {it["mountPath"]: folders.get(it["name"]) for it in container["volumeMounts"]}
+                variables = {it["name"]: it["value"] for it in container["env"] if "value" in it}
+                self.start(["shardproof", *container["args"]], variables, mounts)
+        self.prove("https", config)
+
+    def test_kubernetes_accepts_the_chart(self):
+        group = STORES | {"coordinator": {"replicas": 3}, "environmentSecret": "keys"}
+        for values in [{"market": "0x12"}, group | {"openAdmission": True, "worker": {"replicas": 2}}]:
+            for each in render(**values):
+                kubernetes_validate.validate(each, "1.33", strict=True)
+        for values in [{}, {"openAdmission": True, "coordinator": {"replicas": 3}}, {"market": "0x12", "image": ""}]:
+            self.assertRaises(helm.HelmError, render, **values)
+
+    def test_the_containerfile_is_well_formed(self):
+        run(TOOLS / "hadolint", "--ignore", "DL3006", DEPLOY / "Containerfile")  # it misses the tags in ARG
+        rust = re.search(r'rust-version = "(.*)"', (ROOT / "Cargo.toml").read_text())[1]
+        self.assertIn(f"rust:{rust}-", (DEPLOY / "Containerfile").read_text())
+
+    def test_prometheus_accepts_the_boards_queries(self):
+        panels = json.loads((DEPLOY / "grafana.json").read_text())["panels"]
+        queries = [target["expr"] for panel in panels for target in panel["targets"]]
+        rules = [{"record": f"query{number}", "expr": query} for number, query in enumerate(queries)]
+        (self.dir / "rules.yml").write_text(yaml.dump({"groups": [{"name": "board", "rules": rules}]}))
+        run("promtool", "check", "rules", self.dir / "rules.yml")
+
+    def test_a_release_is_repeatable_and_its_completions_work(self):
+        for name in "ab":
+            run(ROOT / "scripts/release", self.dir / name, shutil.which("shardproof"))
+        self.assertEqual(*[(self.dir / name / "SHA256SUMS").read_text() for name in "ab"])
+        run("sh", "-ec", "sha256sum --check SHA256SUMS; tar --strip-components 1 -xf *.tar.gz", cwd=self.dir / "a")
+        helm.Chart.load(str(next(self.dir.glob("a/*.tgz")))).close()
+        run(self.dir / "a/bin/shardproof", "--version")
+        bash = """. ./shardproof; COMP_WORDS=(shardproof restore --fr) COMP_CWORD=2
+            _shardproof shardproof --fr restore; echo $COMPREPLY"""
+        fish = "source shardproof.fish; complete -C 'shardproof restore --fr'"
+        for shell, script in [("bash", bash), ("fish", fish)]:
+            self.assertIn("--from", run(shell, "-c", script, cwd=self.dir / "a/completions"))
+        run("zsh", "-n", self.dir / "a/completions/_shardproof")
+
+
+if __name__ == "__main__":
+    unittest.main()
