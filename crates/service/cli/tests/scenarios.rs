@@ -221,6 +221,51 @@ fn understated_times_convict_nobody() {
     delayers_are_outlived_and_never_convicted("understated", "understate");
 }
 
+/// The attack signs nothing false, and every job is proved all the same.
+fn is_outlived_with_nobody_convicted(args: &str) -> Value {
+    let report = bench(3, &format!("--workers 6 {args}"));
+    assert_eq!((count(&report, "convicted"), &report["attempts_max"]), (0, &1.into()), "{report}");
+    report
+}
+
+#[test]
+fn jobs_outlive_claims_of_keys() {
+    is_outlived_with_nobody_convicted("--scenario claims --members 1");
+}
+
+#[test]
+fn jobs_outlive_slow_downloads() {
+    is_outlived_with_nobody_convicted("--scenario hog");
+}
+
+#[test]
+fn jobs_outlive_an_anchor_and_its_accomplice() {
+    is_outlived_with_nobody_convicted("--scenario anchor --coordinator-flags=--spread");
+}
+
+#[test]
+fn jobs_outlive_a_worker_that_goes_mute_under_a_new_leader() {
+    let report = is_outlived_with_nobody_convicted("--scenario mute --coordinator-flags=--spread");
+    assert!(struck(&report, "mute") > 0 && struck(&report, "leader_killed") > 0, "{report}");
+}
+
+#[test]
+fn jobs_outlive_a_crowd_of_idle_identities() {
+    is_outlived_with_nobody_convicted("--scenario crowd");
+}
+
+#[test]
+fn a_ring_and_its_throwaway_keys_get_only_liars_convicted() {
+    let report = bench(3, "--workers 9 --scenario ring --coordinator-flags=--spread");
+    assert!(struck(&report, "worker_killed") > 0 && count(&report, "convicted") > 0, "{report}");
+}
+
+#[test]
+fn a_burst_is_proved_though_its_first_batch_comes_last() {
+    let report = bench(6, "--workers 4 --scenario burst");
+    assert!(report["first_proof_s"].as_f64().unwrap() > 0.15, "{report}");
+}
+
 #[test]
 fn a_flood_of_fresh_liars_does_not_stop_a_job() {
     bench(2, "--workers 4 --flood 12");

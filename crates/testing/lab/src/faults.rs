@@ -33,6 +33,7 @@ pub enum Fault {
     Staircase,
     Understate,
     Grab,
+    Mute,
 }
 
 /// A fault, in the jobs that its scenario names or in one batch alone: `cheater` or `cheater@3`.
@@ -76,7 +77,7 @@ impl FromStr for Seat {
 #[command(next_help_heading = "Seeded faults")]
 pub struct Faults {
     /// Take part in these faults: straggler, cheater, rotating, churn, spoiler, sleeper, rejoin,
-    /// staircase (among the colluders of --seat), understate, grab. With @BATCH after one, only
+    /// staircase (among the colluders of --seat), understate, grab, mute. With @BATCH after one, only
     /// in that batch. Tenants whose names start with "clean" are spared.
     #[arg(long, value_delimiter = ',', requires = "parts")]
     faults: Vec<Cue>,
@@ -132,6 +133,7 @@ impl Faults {
             Fault::Sleeper => Some(Behaviour::Sleeper),
             Fault::Rejoin => self.noted("rejoin", job, Behaviour::Rejoin),
             Fault::Understate => self.noted("understate", job, Behaviour::Understate),
+            Fault::Mute => self.noted("mute", job, Behaviour::Mute),
             Fault::Staircase => {
                 let seat = self.seat.unwrap_or(Seat { index: 0, fleet: 1 });
                 self.noted("staircase", job, Behaviour::Staircase(seat))

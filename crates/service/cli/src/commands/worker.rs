@@ -17,10 +17,10 @@ pub struct Args {
     dir: PathBuf,
     /// The gateway of every coordinator, as https://HOST:PORT, separated by commas.
     #[arg(long, env = "SHARDPROOF_COORDINATORS", value_delimiter = ',', required = true)]
-    coordinators: Vec<String>,
+    pub coordinators: Vec<String>,
     /// The certificate, in PEM, that the coordinators' own must be signed by.
     #[arg(long, env = "SHARDPROOF_CA")]
-    ca: PathBuf,
+    pub ca: PathBuf,
     /// The market's ticket for this worker. A service with open admission needs none.
     #[arg(long, env = "SHARDPROOF_TICKET")]
     ticket: Option<PathBuf>,

@@ -31,6 +31,7 @@ pub struct Dialer {
     tls: TlsConnector,
     identity: Identity,
     ticket: Option<PathBuf>,
+    stream_window: u32,
 }
 
 /// One TLS connection. It never reconnects, since its login is good for no other.
@@ -78,9 +79,16 @@ impl Dialer {
         .with_root_certificates(roots)
         .with_no_client_auth();
         tls.alpn_protocols = vec![ALPN.to_vec()];
-        let dialer = Self { url, tls: Arc::new(tls).into(), identity, ticket };
+        let dialer =
+            Self { url, tls: Arc::new(tls).into(), identity, ticket, stream_window: WINDOW_BYTES };
         dialer.read_ticket()?;
         Ok(dialer)
+    }
+
+    /// Lets each call have only so many bytes under way, as a slow reader would.
+    #[cfg(feature = "fixture")]
+    pub fn with_stream_window(self, stream_window: u32) -> Self {
+        Self { stream_window, ..self }
     }
 
     pub async fn dial(&self) -> Result<Line> {
@@ -102,7 +110,7 @@ impl Dialer {
             .origin(self.url.clone())
             .http2_keep_alive_interval(PING_INTERVAL)
             .keep_alive_timeout(PING_TIMEOUT)
-            .initial_stream_window_size(WINDOW_BYTES)
+            .initial_stream_window_size(self.stream_window)
             .initial_connection_window_size(WINDOW_BYTES)
             .connect_with_connector(once)
             .await?;

@@ -88,12 +88,20 @@ impl CommandLineTenant {
         struct Jobs {
             next_batch: u64,
         }
-        let folder = TempDir::new()?;
-        let cut = chunk_size.map(|size| format!("--chunk-size {size}")).unwrap_or_default();
-        let files = [("--circuit", &*workload.circuit), ("--key", &folder.path().join("key"))];
-        let circuit: Registered = commands.run(&format!("register {cut}"), &files).await?;
-        let Jobs { next_batch } =
-            Observer::new(commands.config.clone())?.get("/v1/batches").await?;
+        let (folder, observer) = (TempDir::new()?, Observer::new(commands.config.clone())?);
+        let path = format!("/v1/circuits/{}", Digest::of_files([workload.circuit.clone()])?);
+        // Registering again would have the service check every key, for a minute at full size.
+        let circuit: Registered = match observer.get(&path).await {
+            Ok(known) if chunk_size.is_none() => known,
+            _ => {
+                let cut = chunk_size.map(|size| format!("--chunk-size {size}"));
+                let register = format!("register {}", cut.unwrap_or_default());
+                commands.run(&register, &[("--circuit", &workload.circuit)]).await?
+            }
+        };
+        let key = observer.bytes(&format!("/v1/circuits/{}/verifying-key", circuit.id)).await?;
+        fs::write(folder.path().join("key"), key)?;
+        let Jobs { next_batch } = observer.get("/v1/batches").await?;
         let witnesses = workload.witnesses.clone();
         let batches = Batches::new(name, witnesses, circuit.public_inputs, next_batch);
         Ok(Self { commands, circuit, batches, folder })

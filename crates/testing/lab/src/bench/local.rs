@@ -3,7 +3,7 @@
 
 use std::collections::BTreeMap;
 use std::fs;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
@@ -16,18 +16,20 @@ use shardproof_protocol::Address;
 use tokio::task::{JoinSet, spawn_blocking};
 use tokio::time::sleep;
 
+use super::cast::Cast;
 use super::network::{Network, topology};
 use super::observer::Observer;
 use super::options::{Options, Scenario};
-use crate::cluster::{Cluster, ClusterConfig, Role};
-use crate::faults::Faults;
+use crate::cluster::{Cluster, ClusterConfig, Worker};
 use crate::one_machine::OneMachine;
+
+const TIME_TO_JOIN: Duration = Duration::from_millis(1500);
 
 pub struct Local {
     pub cluster: Arc<Cluster>,
     operator: Observer,
     options: Options,
-    parts: PathBuf,
+    cast: Cast,
     blows: Mutex<BTreeMap<String, u64>>,
     /// Held while a leader is down, so that overlapping jobs do not bring down its successor too.
     leader_down: tokio::sync::Mutex<()>,
@@ -68,10 +70,8 @@ impl Local {
             leader = operator.leader() => leader?,
             stopped = cluster.first_to_stop() => bail!("a coordinator stopped:\n{}", stopped.process.last_words()),
         };
-        let parts = dir.join("parts");
-        cluster
-            .fleet
-            .add((0..options.workers).map(|seat| role(options, seat, &parts)).collect())?;
+        let cast = Cast::new(options, dir);
+        cluster.fleet.add((0..options.workers).map(|seat| cast.role(seat)).collect())?;
         let mut keeper = JoinSet::new();
         keeper.spawn(replace_convicts(cluster.clone(), operator.clone()));
         let (blows, leader_down, escaped_in) = Default::default();
@@ -80,7 +80,7 @@ impl Local {
             cluster,
             operator,
             options,
-            parts,
+            cast,
             blows,
             leader_down,
             escaped_in,
@@ -88,9 +88,28 @@ impl Local {
         })
     }
 
-    pub fn flood(&self) -> Result<()> {
-        let garbage = rogue(&self.options, vec!["--behaviour".into(), "garbage".into()]);
-        self.cluster.fleet.add(vec![garbage; self.options.cluster.flood])
+    /// Starts the attacks that would not spare the clean jobs, and lets them take hold.
+    pub async fn unleash(&self) -> Result<()> {
+        let Options { workers, cluster, .. } = &self.options;
+        let settling = self.cast.unleash(&self.cluster.fleet)?;
+        if settling.is_zero() {
+            self.operator.await_workers(workers + cluster.flood).await?;
+        }
+        sleep(settling).await;
+        Ok(())
+    }
+
+    /// In `ring`, honest machines come and go: a sixth of them are new to each job.
+    pub async fn before_job(&self, number: usize) -> Result<()> {
+        if self.options.scenario == Scenario::Ring {
+            let workers = self.cluster.fleet.workers();
+            let honest = &workers[self.options.attackers()..self.options.workers];
+            let count = honest.len().div_ceil(6);
+            let leaving = honest.iter().cycle().skip(number * count).take(count);
+            self.replace(leaving.cloned().collect()).await?;
+            sleep(TIME_TO_JOIN).await;
+        }
+        Ok(())
     }
 
     /// Strikes at a random moment of a job that should take `clean_latency`, unless it ends first.
@@ -112,7 +131,7 @@ impl Local {
                 moment.await;
                 self.kill_a_tenth(number, &mut rng).await
             }
-            Scenario::Crash | Scenario::Failover => {
+            Scenario::Crash | Scenario::Failover | Scenario::Mute => {
                 let turn = async {
                     moment.await;
                     (self.leader_down.lock().await, self.operator.leader().await)
@@ -147,7 +166,7 @@ impl Local {
     /// How often each fault really happened.
     pub fn faults(&self) -> BTreeMap<String, u64> {
         let mut faults = self.blows.lock().expect("counting cannot panic").clone();
-        for part in fs::read_dir(&self.parts).into_iter().flatten().flatten() {
+        for part in fs::read_dir(&self.cast.parts).into_iter().flatten().flatten() {
             if let Some(name) = part.path().extension().filter(|&name| name != "step") {
                 *faults.entry(name.to_string_lossy().into()).or_default() += 1;
             }
@@ -157,7 +176,7 @@ impl Local {
 
     /// Those who hold the attackers' seats now.
     pub fn attackers(&self) -> Vec<Address> {
-        let seats = self.options.attack().map_or(0, |(_, attackers)| attackers);
+        let seats = self.options.attackers();
         self.cluster.fleet.workers().iter().take(seats).map(|worker| worker.address).collect()
     }
 
@@ -179,7 +198,10 @@ impl Local {
     async fn kill_a_tenth(&self, number: usize, rng: &mut ChaCha8Rng) -> Result<()> {
         let killed_in = |jobs: usize| (jobs * self.options.workers).div_ceil(10);
         let count = (killed_in(number + 1) - killed_in(number)).max(1);
-        let victims: Vec<_> = self.cluster.fleet.workers().sample(rng, count).cloned().collect();
+        self.replace(self.cluster.fleet.workers().sample(rng, count).cloned().collect()).await
+    }
+
+    async fn replace(&self, victims: Vec<Arc<Worker>>) -> Result<()> {
         self.count("worker_killed", victims.len() as u64);
         let cluster = self.cluster.clone();
         spawn_blocking(move || {
@@ -193,34 +215,6 @@ impl Local {
         *self.blows.lock().expect("counting cannot panic").entry(fault.into()).or_default() +=
             times;
     }
-}
-
-fn role(options: &Options, seat: usize, parts: &Path) -> Role {
-    let faults = match options.scenario {
-        Scenario::Straggler => Some("straggler"),
-        Scenario::Rotating => Some("rotating"),
-        Scenario::Cheater => Some("cheater"),
-        Scenario::Market => Some("straggler,cheater"),
-        _ => None,
-    };
-    let mut flags = faults.map_or(Vec::new(), |faults| Faults::flags(faults, options.seed, parts));
-    if let Some((fault, attackers)) = options.attack().filter(|(_, attackers)| seat < *attackers) {
-        flags = Faults::flags(fault, options.seed, parts);
-        flags.extend(["--seat".into(), format!("{seat}/{attackers}")]);
-        flags.extend(["--pact".into(), parts.with_file_name("pact").display().to_string()]);
-    }
-    let speed = options.speed(seat);
-    if speed < 1.0 {
-        flags.extend(["--behaviour".into(), format!("slow:{}", 1.0 / speed)]);
-    }
-    if flags.is_empty() { Role::Worker } else { rogue(options, flags) }
-}
-
-fn rogue(options: &Options, mut flags: Vec<String>) -> Role {
-    flags.extend(
-        options.workload.circuit.iter().map(|file| format!("--circuit={}", file.display())),
-    );
-    Role::Rogue(flags)
 }
 
 /// Keeps the fleet at its size. A convict's successor has its role, so liars do not run out.

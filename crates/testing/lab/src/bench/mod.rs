@@ -3,9 +3,11 @@
 //! A run warms up, times clean jobs, measures capacity if the load is a share of it, and then times
 //! the scenario. Last it checks the evidence, the blame and, if asked, the bytes of the proofs.
 
+mod accomplice;
 pub(crate) mod arrivals;
 mod barriers;
 mod blame;
+mod cast;
 mod commands;
 mod local;
 mod meter;
@@ -30,7 +32,9 @@ use shardproof_local::tenants::tenant_names;
 use crate::cluster::credentials::Credentials;
 use crate::one_machine::OneMachine;
 use crate::operator::check_evidence;
+use crate::rogue::ACCOMPLICE;
 use crate::workload::{Format, Workload};
+use accomplice::Accomplice;
 use arrivals::{Arrivals, ideal_latencies};
 use commands::Commands;
 use local::Local;
@@ -56,7 +60,13 @@ pub async fn run(options: Options, binary: &Path, dir: &Path) -> Result<Report> 
     let format = if other.is_some() { Format::Source } else { Format::Converted };
     let workload = Workload::prepare(&options.workload, format, options.seed, dir)?;
     let names = tenant_names(options.tenants());
-    let (rig, credentials, urls) = connect(options, workload.gates, binary, dir, &names).await?;
+    let (mut rig, credentials, urls) =
+        connect(options, workload.gates, binary, dir, &names).await?;
+    if rig.options.scenario == Scenario::Anchor {
+        let config = credentials.tenant(&urls, ACCOMPLICE)?;
+        let config = ClientConfig { cache: Some(dir.join("tiny-shards")), ..config };
+        rig.accomplice = Some(Accomplice::register(config, other, dir).await?);
+    }
     let (rig, circuit) = (Arc::new(rig), &workload.circuit);
     let options = &rig.options;
     rig.operator.await_workers(options.workers).await?;
@@ -97,7 +107,7 @@ pub async fn run(options: Options, binary: &Path, dir: &Path) -> Result<Report> 
     report.found_late =
         workers.filter(|worker| worker.late > 0).map(|worker| worker.address).collect();
     if let Some(local) = &rig.local {
-        report.attackers = local.attackers();
+        report.set_attackers(local.attackers());
         report.faults = local.faults();
         report.errors.extend(local.casualties(&report.convicted));
         report.settle_blame(&read_logs(&local.cluster.logs())?);
@@ -120,7 +130,8 @@ async fn connect(
 ) -> Result<(Rig, Credentials, Vec<String>)> {
     let (local, config, urls) = match &options.credentials {
         Some(config) => {
-            let needs_hands = [Scenario::Rotating, Scenario::Crash, Scenario::Failover];
+            use Scenario::*;
+            let needs_hands = [Rotating, Claims, Anchor, Ring, Crowd, Hog, Mute, Crash, Failover];
             ensure!(
                 !needs_hands.contains(&options.scenario),
                 "that scenario needs a local cluster; leave out --join"
@@ -129,7 +140,8 @@ async fn connect(
         }
         None => {
             tracing::info!("starting a cluster in {}", dir.display());
-            let local = Local::start(&options, gates, binary, dir, tenants.to_vec()).await?;
+            let tenants = [tenants, &[ACCOMPLICE.into()]].concat();
+            let local = Local::start(&options, gates, binary, dir, tenants).await?;
             let urls = local.cluster.urls();
             (Some(local), dir.join("config"), urls)
         }
@@ -140,7 +152,11 @@ async fn connect(
         Some(local) => Readings::Processes(local.cluster.clone()),
         None => Readings::Reports { operator: operator.clone(), latest: Default::default() },
     });
-    Ok((Rig { options, dir: dir.to_owned(), operator, meter, local }, credentials, urls))
+    Ok((
+        Rig { options, dir: dir.to_owned(), operator, meter, local, accomplice: None },
+        credentials,
+        urls,
+    ))
 }
 
 struct Timings {
@@ -180,8 +196,7 @@ async fn time(rig: &Arc<Rig>, spared: &[Arc<Sender>], tenants: &[Arc<Sender>]) -
         None => Arrivals::OneAtATime,
     };
     if let Some(local) = &rig.local {
-        local.flood()?;
-        rig.operator.await_workers(options.workers + options.cluster.flood).await?;
+        local.unleash().await?;
     }
     let strike_within =
         clean.as_ref().map(median_latency).transpose()?.map(Duration::from_secs_f64);
@@ -263,11 +278,12 @@ impl Timings {
             witnesses_made_late: timed.witnesses_made_late,
             worker_cpu_us_per_gate: workers(timed),
             coordinator_cpu_us_per_gate: coordinators(timed),
-            fleet_use: worked_s / timed.fleet_s.max(f64::MIN_POSITIVE),
+            fleet_use: if timed.fleet_s > 0.0 { worked_s / timed.fleet_s } else { 0.0 },
             blame_cpu_share: blame_cpu_share(),
             hedged_share: timed.hedged_share,
             ideal_latency_s: self.capacity.and_then(ideal),
             attackers: Vec::new(),
+            attackers_share: None,
             found_late: Vec::new(),
             yardstick_us,
             worker_peak_mib: mib(peaks.workers.peak_bytes),

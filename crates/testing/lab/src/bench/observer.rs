@@ -6,6 +6,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
+use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::select_ok;
 use serde::Deserialize;
@@ -78,14 +79,18 @@ impl Observer {
         Ok(index)
     }
 
-    /// Repeats the call across changes of leader.
     pub async fn get<T: DeserializeOwned>(&self, path: &str) -> Result<T> {
+        Ok(serde_json::from_slice(&self.bytes(path).await?)?)
+    }
+
+    /// Repeats the call across changes of leader.
+    pub async fn bytes(&self, path: &str) -> Result<Bytes> {
         let start = Instant::now();
         loop {
             let url = format!("{}{path}", self.config.urls[self.presumed.load(Relaxed)]);
             let call = self.http.get(url).bearer_auth(&self.config.token).send();
             let error = match async { call.await?.error_for_status()?.bytes().await }.await {
-                Ok(body) => return Ok(serde_json::from_slice(&body)?),
+                Ok(body) => return Ok(body),
                 Err(error) => error,
             };
             let is_final = error.status() == Some(reqwest::StatusCode::NOT_FOUND);

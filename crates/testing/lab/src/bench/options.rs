@@ -36,6 +36,18 @@ pub enum Scenario {
     Understated,
     /// In each job a new identity claims every chunk, and answers garbage at once.
     Grab,
+    /// A third of the workers report keys gained and lost, as fast as they may.
+    Claims,
+    /// A worker keeps a colluding tenant's light request ahead of a heavy one.
+    Anchor,
+    /// A throwaway key lies in each job, while honest machines are replaced and a ring claims to be far away.
+    Ring,
+    /// Fresh identities, ten times the fleet, sit on whatever they are given.
+    Crowd,
+    /// A third of the workers hold slow downloads open.
+    Hog,
+    /// As crash, and a worker falls silent just after each change of leader.
+    Mute,
     /// In each job the coordinator is killed at a random moment and restarted.
     Crash,
     /// Three coordinators on etcd and S3. In each job the leader is killed or frozen.
@@ -158,9 +170,12 @@ pub struct ClusterOptions {
     /// Milliseconds added to each round trip between a worker and a coordinator.
     #[arg(long, value_parser = positive)]
     pub link_delay_ms: Option<f64>,
-    /// How many workers attack in spoilers, sleepers, rejoin, staircase, understated and grab.
+    /// How many of the workers attack, in the scenarios from spoilers to mute.
     #[arg(long)]
     pub attackers: Option<usize>,
+    /// The identities of each process that computes nothing, in claims, ring, crowd and hog.
+    #[arg(long)]
+    pub members: Option<usize>,
     /// So many fresh identities join after the clean jobs, and answer garbage at once.
     #[arg(long, default_value_t = 0)]
     pub flood: usize,
@@ -202,18 +217,17 @@ impl Options {
         speeds[seat % speeds.len()]
     }
 
-    /// The fault of those who attack in every job, and how many they are.
-    pub(super) fn attack(&self) -> Option<(&'static str, usize)> {
-        let (fault, usual) = match self.scenario {
-            Scenario::Spoilers => ("spoiler", (self.workers + 2) / 5),
-            Scenario::Sleepers => ("sleeper", (self.workers + 2) / 5),
-            Scenario::Rejoin => ("rejoin", self.workers / 3),
-            Scenario::Staircase => ("staircase", self.workers / 3),
-            Scenario::Understated => ("understate", self.workers / 3),
-            Scenario::Grab => ("grab", 1),
-            _ => return None,
+    /// How many seats, from the first on, attack in every job.
+    pub(super) fn attackers(&self) -> usize {
+        use Scenario::*;
+        let usual = match self.scenario {
+            Spoilers | Sleepers => (self.workers + 2) / 5,
+            Rejoin | Staircase | Understated | Claims | Hog => self.workers / 3,
+            Ring => (2 * self.workers).div_ceil(9),
+            Grab | Anchor | Mute => 1,
+            _ => return 0,
         };
-        Some((fault, self.cluster.attackers.unwrap_or(usual)))
+        self.cluster.attackers.unwrap_or(usual)
     }
 
     pub(super) fn has_faults(&self) -> bool {

@@ -11,6 +11,7 @@ use shardproof_client::SubmitOptions;
 use tokio::sync::{Semaphore, mpsc};
 use tokio::task::{JoinSet, spawn_blocking};
 
+use super::accomplice::Accomplice;
 use super::arrivals::{Arrivals, senders};
 use super::barriers;
 use super::local::Local;
@@ -31,6 +32,7 @@ pub struct Rig {
     pub operator: Observer,
     pub meter: Meter,
     pub local: Option<Local>,
+    pub accomplice: Option<Accomplice>,
 }
 
 pub struct Phase<'a> {
@@ -100,34 +102,43 @@ impl Rig {
         let ready = self.operator.workers().await?.into_iter().filter(|worker| worker.connected);
         let threads: u32 = ready.map(|worker| worker.threads).sum();
         let earlier = self.operator.counts().await?;
-        let (before, start, mut running) =
-            (self.meter.read().await?, Instant::now(), JoinSet::new());
-        for number in 0..phase.jobs {
-            let (tenant, batch, place) =
-                stock.recv().await.context("generating a witness panicked")??;
-            let due = times.as_ref().map_or_else(Instant::now, |times| start + times[number]);
-            let rig = self.clone();
-            running.spawn(async move {
-                if due > Instant::now() {
-                    tokio::time::sleep_until(due.into()).await;
+        let (before, start) = (self.meter.read().await?, Instant::now());
+        let send_all = async {
+            let mut running = JoinSet::new();
+            for number in 0..phase.jobs {
+                let (tenant, batch, place) =
+                    stock.recv().await.context("generating a witness panicked")??;
+                if let (Some(local), Some(_)) = (&self.local, phase.strike_within) {
+                    local.before_job(number).await?;
                 }
-                let job = rig.prove(&tenant, batch, due, start).boxed().shared();
-                let strike = async {
-                    match (&rig.local, phase.strike_within) {
-                        (Some(local), Some(within)) => {
-                            local.strike(number, within, job.clone()).await
-                        }
-                        _ => Ok(()),
+                let due = times.as_ref().map_or_else(Instant::now, |times| start + times[number]);
+                let rig = self.clone();
+                running.spawn(async move {
+                    if due > Instant::now() {
+                        tokio::time::sleep_until(due.into()).await;
                     }
-                };
-                let (job, struck) = tokio::join!(job.clone(), strike);
-                tracing::info!("{} {}/{}: {job}", phase.name, number + 1, phase.jobs);
-                let job = rig.with_timeline(&tenant, job).await;
-                drop(place);
-                struck.and(job).map(|job| (number, job))
-            });
-        }
-        let mut jobs = running.join_all().await.into_iter().collect::<Result<Vec<_>>>()?;
+                    let job = rig.prove(&tenant, batch, due, start).boxed().shared();
+                    let strike = async {
+                        match (&rig.local, phase.strike_within) {
+                            (Some(local), Some(within)) => {
+                                local.strike(number, within, job.clone()).await
+                            }
+                            _ => Ok(()),
+                        }
+                    };
+                    let (job, struck) = tokio::join!(job.clone(), strike);
+                    tracing::info!("{} {}/{}: {job}", phase.name, number + 1, phase.jobs);
+                    let job = rig.with_timeline(&tenant, job).await;
+                    drop(place);
+                    struck.and(job).map(|job| (number, job))
+                });
+            }
+            running.join_all().await.into_iter().collect::<Result<Vec<_>>>()
+        };
+        let mut jobs = match &self.accomplice {
+            Some(accomplice) => accomplice.beside(send_all).await??,
+            None => send_all.await?,
+        };
         let elapsed = start.elapsed();
         jobs.sort_by_key(|&(number, _)| number);
         // Work that is still running was caused by these jobs, and is theirs to pay for.
@@ -167,6 +178,7 @@ impl Rig {
             error: proved.as_ref().err().map(|error| format!("{error:#}")),
             outcome: proved.ok(),
             time: Vec::new(),
+            answers: Default::default(),
             unused: Vec::new(),
         }
     }
@@ -185,6 +197,9 @@ impl Rig {
             }
             job.time =
                 job.outcome.iter().flat_map(|proved| barriers::of(&timeline, proved)).collect();
+            for span in timeline.spans.iter().filter(|span| barriers::was_used(span)) {
+                *job.answers.entry(span.worker).or_default() += 1;
+            }
             if job.had_failed_attempt() {
                 job.unused = super::blame::unused(timeline);
             }

@@ -67,6 +67,8 @@ pub struct Report {
     pub hedged_share: f64,
     #[serde(default)]
     pub attackers: Vec<Address>,
+    /// Their share of the answers that were used, which is what a market pays for.
+    pub attackers_share: Option<f64>,
     /// Those whom the last leader has marked unresponsive for being late.
     #[serde(default)]
     pub found_late: Vec<Address>,
@@ -96,6 +98,9 @@ pub struct Job {
     /// Where its time went, as far as the last leader saw.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub time: Vec<Barrier>,
+    /// How many of each worker's answers were used.
+    #[serde(skip)]
+    pub answers: BTreeMap<Address, usize>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -200,6 +205,17 @@ impl Report {
         let mut timed: Vec<_> = timed.collect();
         timed.sort_by(|a, b| a.0.total_cmp(&b.0));
         timed.get(timed.len() / 2).map(|&(_, job)| job)
+    }
+
+    /// Names those who hold the attackers' seats.
+    pub(super) fn set_attackers(&mut self, attackers: Vec<Address>) {
+        let answers = || self.each_job.iter().flat_map(|job| &job.answers);
+        let theirs = answers().filter(|(worker, _)| attackers.contains(worker));
+        let theirs: usize = theirs.map(|(_, count)| count).sum();
+        let all: usize = answers().map(|(_, count)| count).sum();
+        self.attackers_share =
+            (all > 0 && !attackers.is_empty()).then(|| theirs as f64 / all as f64);
+        self.attackers = attackers;
     }
 
     /// Compares the verdicts with the rogues' own records.
@@ -307,6 +323,9 @@ impl fmt::Display for Report {
         )?;
         if let Some(share) = self.blame_cpu_share {
             row("cost of blame", format!("{:.1}% of a clean job's worker CPU", 100.0 * share))?;
+        }
+        if let Some(share) = self.attackers_share {
+            row("attackers", format!("gave {:.0}% of the answers that were used", 100.0 * share))?;
         }
         if !self.attackers.is_empty() {
             let late = self.attackers.iter().filter(|attacker| self.found_late.contains(attacker));

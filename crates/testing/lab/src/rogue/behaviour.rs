@@ -41,9 +41,15 @@ pub enum Behaviour {
     Understate,
     /// Never answers, and claims the chunk in a new session every 50 ms.
     Rejoin,
+    /// Holds replies and pongs back alike, and so seems to be this far away.
+    Far(Duration),
+    /// Sits on heavy requests, behind the light ones of [a colluding tenant](super::ACCOMPLICE).
+    Anchor,
+    /// Answers nothing more of a run once the leader has changed.
+    Mute,
 }
 
-const NAMES: [(&str, Behaviour); 23] = [
+const NAMES: [(&str, Behaviour); 25] = [
     ("honest", Behaviour::Honest),
     ("lie:wires", Behaviour::Lie(Step::Wires)),
     ("lie:helper", Behaviour::Lie(Step::Helper)),
@@ -66,6 +72,8 @@ const NAMES: [(&str, Behaviour); 23] = [
     ("sleeper", Behaviour::Sleeper),
     ("understate", Behaviour::Understate),
     ("rejoin", Behaviour::Rejoin),
+    ("anchor", Behaviour::Anchor),
+    ("mute", Behaviour::Mute),
     ("just-late", Behaviour::JustLate),
 ];
 
@@ -100,6 +108,7 @@ impl FromStr for Behaviour {
     fn from_str(text: &str) -> Result<Self, String> {
         let behaviour = match text.split_once(':') {
             Some(("wait", ms)) => ms.parse().ok().map(Duration::from_millis).map(Self::Wait),
+            Some(("far", ms)) => ms.parse().ok().map(Duration::from_millis).map(Self::Far),
             Some(("slow", factor)) => {
                 factor.parse().ok().filter(|factor| (1.0..=1e6).contains(factor)).map(Self::Slow)
             }
@@ -108,7 +117,10 @@ impl FromStr for Behaviour {
         };
         let names = || NAMES.map(|(name, _)| name).join(", ");
         behaviour.ok_or_else(|| {
-            format!("{text:?} is none of {}, wait:MS, slow:FACTOR, staircase:INDEX/FLEET", names())
+            format!(
+                "{text:?} is none of {}, wait:MS, far:MS, slow:FACTOR, staircase:INDEX/FLEET",
+                names()
+            )
         })
     }
 }
@@ -117,6 +129,7 @@ impl fmt::Display for Behaviour {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Self::Wait(pause) => write!(f, "wait:{}", pause.as_millis()),
+            Self::Far(delay) => write!(f, "far:{}", delay.as_millis()),
             Self::Slow(factor) => write!(f, "slow:{factor}"),
             Self::Staircase(Seat { index, fleet }) => write!(f, "staircase:{index}/{fleet}"),
             _ => f.write_str(NAMES.iter().find(|(_, named)| named == self).ok_or(fmt::Error)?.0),

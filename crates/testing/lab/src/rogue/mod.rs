@@ -1,14 +1,17 @@
 //! A worker that misbehaves as told. It wraps the real [`Core`], and is a [`Logic`] itself, so the
 //! same rogue runs in a process and in the simulator.
 
+mod anchor;
 mod behaviour;
 mod just_late;
 mod lies;
 mod log;
+mod mute;
 mod pretence;
 mod script;
 mod spoiler;
 mod staircase;
+mod swarm;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -21,6 +24,7 @@ use shardproof_verifier::Relation;
 use shardproof_worker::{self as worker, Action, Computed, Core, Logic, Task};
 
 use crate::faults::Seat;
+pub use anchor::ACCOMPLICE;
 pub use behaviour::Behaviour;
 use lies::{
     Forgery, cancelling, false_refusal, garbage, malformed, one_value, other_witness, stale,
@@ -30,6 +34,7 @@ pub use log::{Event, Log, Record, read_log};
 pub use script::{Control, Script};
 pub use spoiler::Pact;
 pub use staircase::{Climber, Stairs};
+pub use swarm::{Swarm, Tactic};
 
 /// A sleeper is honest in so many runs.
 pub const RUNS_ASLEEP: u32 = 2;
@@ -49,6 +54,10 @@ pub struct Rogue {
     slowed: Option<(Duration, Computed)>,
     /// Replies that wait for their time, each with the time that it took.
     held: Vec<(Duration, (Reply, Duration))>,
+    /// When each pong that is held back will leave.
+    pongs: Vec<Duration>,
+    anchor: anchor::Anchor,
+    mute: mute::Mute,
     silent: bool,
     past: stale::Past,
     doubles: other_witness::Doubles,
@@ -90,6 +99,9 @@ impl Logic for Rogue {
             }
             worker::Event::Joined => {
                 self.held.clear();
+                self.pongs.clear();
+                self.anchor = Default::default();
+                self.mute.joined();
                 self.pretence.joined(now);
                 Some(event)
             }
@@ -104,6 +116,10 @@ impl Logic for Rogue {
                     Action::Report(Report::Reply(reply, worked)) => {
                         self.deliver(now, reply, worked)
                     }
+                    Action::Report(Report::Pong) => {
+                        let delay = self.pong_delay();
+                        self.pongs.push(now + delay);
+                    }
                     other => out.push(other),
                 }
             }
@@ -114,7 +130,8 @@ impl Logic for Rogue {
 
     fn wake_at(&self) -> Option<Duration> {
         let slowed = self.slowed.as_ref().map(|(due, _)| *due);
-        self.held.iter().map(|(due, _)| *due).chain(slowed).chain(self.pretence.renewal).min()
+        let others = [slowed, self.pretence.renewal, self.anchor.wake_at()].into_iter().flatten();
+        self.held.iter().map(|(due, _)| *due).chain(self.pongs.iter().copied()).chain(others).min()
     }
 }
 
@@ -130,6 +147,9 @@ impl Rogue {
             task: (Duration::ZERO, 1.0),
             slowed: None,
             held: Vec::new(),
+            pongs: Vec::new(),
+            anchor: Default::default(),
+            mute: Default::default(),
             silent: false,
             past: Default::default(),
             doubles: Default::default(),
@@ -151,10 +171,22 @@ impl Rogue {
         self.core.identity().address()
     }
 
+    fn pong_delay(&mut self) -> Duration {
+        let delays = self.script.standing().into_iter().map(|behaviour| match behaviour {
+            Behaviour::Far(delay) => delay,
+            Behaviour::Anchor => anchor::PONG_DELAY,
+            _ => Duration::ZERO,
+        });
+        delays.sum()
+    }
+
     /// Returns whether the core gets the order too.
     fn observe(&mut self, now: Duration, order: &Order, out: &mut Vec<Action>) -> bool {
         match order {
-            Order::Assign { request, .. } => return !self.silent && self.plan(now, request, out),
+            Order::Assign { request, .. } => {
+                let ignored = self.silent || self.mute.ignores(request.job.run);
+                return !ignored && self.plan(now, request, out);
+            }
             Order::Cancel { request } => match self.plans.get(request) {
                 Some(plan) if plan.has(Behaviour::Spoiler) => {
                     self.pact.cancelled(self.me(), &plan.request)
@@ -162,12 +194,17 @@ impl Rogue {
                 Some(plan) if plan.has(Behaviour::JustLate) => {
                     self.nerve.overdid_it(plan.request.query.step(), now - plan.assigned);
                 }
-                _ => self.climber.iter_mut().for_each(|climber| climber.cancelled(now, *request)),
+                _ => {
+                    self.anchor.cancel(*request);
+                    self.climber.iter_mut().for_each(|climber| climber.cancelled(now, *request));
+                }
             },
             Order::Release { run } => {
                 self.runs_served +=
                     u32::from(self.plans.values().any(|plan| plan.request.job.run == *run));
                 self.pretence.release(*run);
+                self.anchor.release(*run);
+                self.mute.release(*run);
                 self.plans.retain(|_, plan| plan.request.job.run != *run);
                 self.doubles.release(*run);
                 self.cancelled_in.remove(run);
@@ -197,6 +234,12 @@ impl Rogue {
         if plan.has(Behaviour::Rejoin) {
             self.pretence.sit_on(now, request);
             return false;
+        }
+        if plan.has(Behaviour::Anchor) && self.anchor.sits_on(request) {
+            return false;
+        }
+        if plan.has(Behaviour::Mute) {
+            self.mute.works_in(request.job.run);
         }
         if plan.has(Behaviour::Grab) {
             self.pretence.grab(now, request);
@@ -264,13 +307,14 @@ impl Rogue {
     }
 
     fn deliver(&mut self, now: Duration, reply: Reply, worked: Duration) {
+        let Some(reply) = self.anchor.keep(now, reply, worked) else { return };
         let Some(plan) = self.plans.get(&reply.request()) else {
             return self.held.push((now, (reply, worked)));
         };
         let (request, step) = (&plan.request, plan.request.query.step());
         self.past.remember(step, &reply);
         let delays = plan.behaviours.iter().map(|behaviour| match behaviour {
-            Behaviour::Wait(pause) => *pause,
+            Behaviour::Wait(pause) | Behaviour::Far(pause) => *pause,
             Behaviour::JustLate => self.nerve.hold(step, now - plan.assigned),
             Behaviour::Understate => worked,
             Behaviour::Staircase(Seat { index, fleet }) => {
@@ -295,6 +339,8 @@ impl Rogue {
 
     /// A silent rogue stays connected, and reports nothing ever again.
     fn send_what_is_due(&mut self, now: Duration, mut out: Vec<Action>) -> Vec<Action> {
+        let pongs = self.pongs.extract_if(.., |due| *due <= now).map(|_| Report::Pong);
+        out.extend(pongs.chain(self.anchor.due(now)).map(Action::Report));
         out.retain(|action| !(self.silent && matches!(action, Action::Report(_))));
         for (_, (reply, worked)) in self.held.extract_if(.., |(due, _)| *due <= now) {
             if !self.silent {

@@ -9,6 +9,11 @@ use super::Behaviour;
 /// Asked once for each request that is new to the worker, as it comes in.
 pub trait Script: Send {
     fn behaviours(&mut self, request: &Request) -> Vec<Behaviour>;
+
+    /// Those that hold apart from any request. Asked for each ping.
+    fn standing(&mut self) -> Vec<Behaviour> {
+        Vec::new()
+    }
 }
 
 impl Script for Vec<Behaviour> {
@@ -23,6 +28,17 @@ impl<F: FnMut(&Request) -> Vec<Behaviour> + Send> Script for F {
     }
 }
 
+/// Both at once.
+impl<A: Script, B: Script> Script for (A, B) {
+    fn behaviours(&mut self, request: &Request) -> Vec<Behaviour> {
+        [self.0.behaviours(request), self.1.behaviours(request)].concat()
+    }
+
+    fn standing(&mut self) -> Vec<Behaviour> {
+        [self.0.standing(), self.1.standing()].concat()
+    }
+}
+
 /// Behaviours that can be switched while the rogue runs.
 pub struct Control {
     /// Names separated by commas. It is read for each request, so replace it by renaming.
@@ -33,6 +49,10 @@ pub struct Control {
 
 impl Script for Control {
     fn behaviours(&mut self, _: &Request) -> Vec<Behaviour> {
+        self.standing()
+    }
+
+    fn standing(&mut self) -> Vec<Behaviour> {
         let text = self.file.as_ref().and_then(|file| std::fs::read_to_string(file).ok());
         let Some(text) = text.filter(|text| !text.trim().is_empty()) else {
             return self.otherwise.clone();

@@ -45,7 +45,7 @@ pub(super) fn prepare(
         None => circuit.with_extension("r1cs"),
     };
     if !whole.exists() {
-        let partial = whole.with_extension("partial");
+        let partial = whole.with_extension(std::process::id().to_string());
         fs::create_dir_all(whole.with_file_name(""))?;
         copies.write_r1cs(&partial)?;
         fs::rename(partial, &whole)?;

@@ -5,7 +5,7 @@ use shardproof::commands::worker;
 use shardproof::output::{Outcome, Output};
 use shardproof_circuit::{Circuit, Relation};
 use shardproof_lab::faults::Faults;
-use shardproof_lab::rogue::{Behaviour, Control, Log, Pact, Rogue, Script};
+use shardproof_lab::rogue::{Behaviour, Control, Log, Pact, Rogue, Swarm, Tactic};
 
 /// Run a worker that misbehaves as told, and logs each lie that it signs.
 #[derive(clap::Args)]
@@ -14,8 +14,8 @@ pub struct Args {
     worker: worker::Args,
     /// One or more, separated by commas: honest, lie:STEP (wires, helper, rounds, table, fold, open),
     /// other-witness, zero-helper, cancel-up, cancel-down, false-refusal, stale,
-    /// two-answers, malformed, lie-then-silent, garbage, grab, spoiler, sleeper, wait:MS,
-    /// slow:FACTOR, just-late, staircase:INDEX/FLEET, understate, rejoin.
+    /// two-answers, malformed, lie-then-silent, garbage, grab, spoiler, sleeper, wait:MS, far:MS,
+    /// slow:FACTOR, just-late, staircase:INDEX/FLEET, understate, rejoin, anchor, mute.
     #[arg(long, value_delimiter = ',', default_value = "honest")]
     behaviour: Vec<Behaviour>,
     /// A file that replaces --behaviour while it is not empty. It is read for each request.
@@ -33,19 +33,29 @@ pub struct Args {
     /// The circuit whose shape of answers garbage, grab and two-answers imitate [default: one of plain gates].
     #[arg(long)]
     circuit: Option<PathBuf>,
+    /// Compute nothing, and attack the first coordinator in this way instead.
+    #[arg(long)]
+    swarm: Option<Tactic>,
+    /// How many identities the swarm has at a time.
+    #[arg(long, default_value_t = 1, requires = "swarm")]
+    members: usize,
     #[command(flatten)]
     faults: Faults,
 }
 
 pub fn run(args: Args, output: Output) -> Result<Outcome> {
     let log = Log::open(args.log.as_deref(), args.log_requests).context("cannot open --log")?;
+    if let Some(tactic) = args.swarm {
+        let swarm = Swarm { gateway: args.worker.coordinators[0].clone(), ca: args.worker.ca, log };
+        tokio::runtime::Runtime::new()?.block_on(swarm.run(tactic, args.members));
+        anyhow::bail!("a swarm needs at least one member");
+    }
     let pact = args.pact.map(Pact::in_folder).transpose().context("cannot use --pact")?;
     let pact = pact.unwrap_or_else(Pact::in_memory);
     let circuit = args.circuit.map(Circuit::open).transpose().context("cannot read --circuit")?;
     let relation = circuit.map_or_else(Relation::plain, |circuit| circuit.relation().clone());
-    let mut control = Control { file: args.control, otherwise: args.behaviour };
-    let script =
-        move |request: &_| [args.faults.behaviours(request), control.behaviours(request)].concat();
+    let control = Control { file: args.control, otherwise: args.behaviour };
+    let script = (move |request: &_| args.faults.behaviours(request), control);
     worker::run_wrapped(args.worker, output, |core| {
         Rogue::new(core, script, pact, log).expecting(relation)
     })
