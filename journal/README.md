@@ -66,6 +66,7 @@ are not kept up to date with the code; [`docs/`](../docs) is.
 | [two-binaries](two-binaries.md) | How does the lab run the real server, and never a stale one? |
 | [rogues](rogues.md) | How does a misbehaving worker lie, so that exact blame can be checked? |
 | [benchmark](benchmark.md) | How are faults made to strike, and how do we know that they did? |
+| [imitated-internet](imitated-internet.md) | How does one machine show what a real network would, and how are commits with different formats compared? |
 | [against-groth16](against-groth16.md) | How do real circom circuits get into the benchmark, and where do we lose to Groth16? |
 | [baseline](baseline.md) | What did the first working service measure? |
 | [scale](scale.md) | What limits a job on hundreds of machines, and does one leader suffice? |
