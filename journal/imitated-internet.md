@@ -40,7 +40,7 @@ commands, and the benchmark reads the leader over plain HTTP, asking only for th
 
 ## The new attacks
 
-Each was run against the service of 7abaf52, on 24 workers over the imitated internet, where T was 4.2 to 4.7 s.
+Each was run against the service of 7abaf52, on 24 workers over the imitated internet, where T was 3.8 to 4.7 s.
 
 | scenario | what it did | what it took to make it hurt |
 |---|---|---|

@@ -74,10 +74,8 @@ impl Cast {
             Role::Rogue(vec![format!("--swarm={tactic}"), format!("--members={members}")])
         };
         let take_over = |role: Role| {
-            let seats = fleet.workers().into_iter().take(options.attackers());
-            seats
-                .map(|worker| fleet.recast(worker.address, Some(role.clone())))
-                .collect::<Result<()>>()
+            let mut seats = fleet.workers().into_iter().take(options.attackers());
+            seats.try_for_each(|worker| fleet.recast(worker.address, Some(role.clone())))
         };
         match options.scenario {
             Scenario::Claims => {
