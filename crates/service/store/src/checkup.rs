@@ -48,6 +48,7 @@ pub async fn check_up(config: &StoreConfig) -> Result<Vec<Finding>, Error> {
         let http = &client(config)?;
         findings.push(("signed URLs".into(), signed_urls(blobs, http, &key("url")).await));
         findings.push(("privacy".into(), privacy(blobs, http, &key("a")).await));
+        findings.push(("known faults".into(), known_faults(blobs, http, &key("a")).await));
         findings.push(("clock".into(), clock(blobs, http, &key("a")).await));
         findings.push(("interrupted writes".into(), interruptions(blobs, &key("cut")).await));
     }
@@ -91,9 +92,22 @@ async fn signed_urls(blobs: &Blobs, http: &reqwest::Client, key: &str) -> Result
 
 async fn privacy(blobs: &Blobs, http: &reqwest::Client, key: &str) -> Result<String, Error> {
     let url = signed(blobs.presign_get(key, URL_LIFE).await)?;
-    let status = send(http.get(url.split('?').next().unwrap_or_default())).await?.status();
+    let status = unsigned(http, &url).await?.status();
     require(!status.is_success(), "anybody can read witnesses; make the bucket private")?;
     Ok(format!("a request with no signature gets {status}"))
+}
+
+/// The faults of a stock Garage are too rare to be provoked, so it is known by its words.
+async fn known_faults(blobs: &Blobs, http: &reqwest::Client, key: &str) -> Result<String, Error> {
+    let url = signed(blobs.presign_get(key, URL_LIFE).await)?;
+    let words = unsigned(http, &url).await?.text().await.map_err(failed)?;
+    let why = "this is a stock Garage, which can lose blobs; build it with deploy/garage.patch";
+    require(!words.contains("Garage") || words.contains("patched for Shardproof"), why)?;
+    Ok("none is known of this store".into())
+}
+
+async fn unsigned(http: &reqwest::Client, url: &str) -> Result<reqwest::Response, Error> {
+    send(http.get(url.split('?').next().unwrap_or_default())).await
 }
 
 async fn clock(blobs: &Blobs, http: &reqwest::Client, key: &str) -> Result<String, Error> {
@@ -108,7 +122,7 @@ async fn clock(blobs: &Blobs, http: &reqwest::Client, key: &str) -> Result<Strin
     Ok(seen)
 }
 
-/// Garage without our patch fails this. The patience hovers about the time that a write takes.
+/// The patience hovers about the time that a write takes.
 async fn interruptions(blobs: &Blobs, folder: &str) -> Result<String, Error> {
     let lane = async |lane: u8| {
         let (mut keys, mut patience) = (Vec::new(), None);
@@ -123,8 +137,7 @@ async fn interruptions(blobs: &Blobs, folder: &str) -> Result<String, Error> {
         sleep(SETTLING).await;
         for (key, round) in keys {
             let read = blobs.get(&key, blake3::hash(&contents(round))).await;
-            let why =
-                "an interrupted PUT destroyed the older blob; for Garage, use deploy/garage.patch";
+            let why = "an interrupted PUT destroyed the older blob";
             require(!read.as_ref().is_err_and(Error::is_loss), why).and(read)?;
         }
         Ok::<_, Error>(())

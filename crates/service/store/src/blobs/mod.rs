@@ -33,6 +33,8 @@ use suspicions::Suspicions;
 
 /// Garage deletes one after the other, and a request should take well under a second.
 const DELETES_AT_ONCE: usize = 32;
+/// The names that S3 gives for one request.
+const PAGE: usize = 1000;
 
 type Objects = Arc<dyn ObjectStore>;
 
@@ -155,17 +157,13 @@ impl Blobs {
 
     /// The full keys of all blobs under `prefix`, at any depth, sorted.
     pub async fn list(&self, prefix: &str) -> Result<Vec<String>, Error> {
-        Ok(self.names(&parse(prefix)?).await?.into_iter().map(String::from).collect())
+        Ok(self.names(&parse(prefix)?, None).await?.into_iter().map(String::from).collect())
     }
 
     /// Those of [`Self::list`] that sort after `start`.
     pub async fn list_after(&self, prefix: &str, start: &str) -> Result<Vec<String>, Error> {
-        let (prefix, start) = (&parse(prefix)?, &parse(start)?);
-        let names = self.gather(|objects| {
-            let blobs = objects.list_with_offset(Some(prefix), start);
-            blobs.map_ok(|blob| blob.location).try_collect().err_into()
-        });
-        Ok(names.await?.into_iter().map(String::from).collect())
+        let names = self.names(&parse(prefix)?, Some(parse(start)?)).await?;
+        Ok(names.into_iter().map(String::from).collect())
     }
 
     /// The bare names of the folders directly under `prefix`, sorted.
@@ -174,7 +172,8 @@ impl Blobs {
         let folders = self.gather(|objects| async move {
             Ok(objects.list_with_delimiter(Some(prefix)).await?.common_prefixes)
         });
-        Ok(folders.await?.iter().filter_map(Key::filename).map(str::to_owned).collect())
+        let folders = BTreeSet::from_iter(folders.await?.into_iter().flatten());
+        Ok(folders.iter().filter_map(Key::filename).map(str::to_owned).collect())
     }
 
     /// Deletes every blob under `prefix`. Some may linger on a node that is behind, or be back
@@ -189,10 +188,12 @@ impl Blobs {
             objects.delete_stream(names).try_collect::<Vec<_>>().map_ok(drop).err_into()
         };
         match &*self.backend {
-            Backend::Memory(objects) => delete(objects.clone(), &self.names(prefix).await?).await,
+            Backend::Memory(objects) => {
+                delete(objects.clone(), &self.names(prefix, None).await?).await
+            }
             Backend::Folder(folder) => folder.remove(prefix).await,
             Backend::S3(s3) => {
-                for batch in self.names(prefix).await?.chunks(DELETES_AT_ONCE) {
+                for batch in self.names(prefix, None).await?.chunks(DELETES_AT_ONCE) {
                     s3.any(0, |node| delete(node, batch)).await?;
                 }
                 Ok(())
@@ -250,24 +251,37 @@ impl Blobs {
         })
     }
 
-    async fn names(&self, prefix: &Key) -> Result<Vec<Key>, Error> {
-        self.gather(|objects| {
-            objects.list(Some(prefix)).map_ok(|blob| blob.location).try_collect().err_into()
-        })
-        .await
+    /// The names that any node knows, sorted. Each page has a time limit of its own, or an archive
+    /// would outgrow it. A folder is not read in order, so it is one page.
+    async fn names(&self, prefix: &Key, mut after: Option<Key>) -> Result<Vec<Key>, Error> {
+        let (page, mut names) = (self.s3().map_or(usize::MAX, |_| PAGE), BTreeSet::new());
+        loop {
+            let views = self.gather(|objects| {
+                let blobs = match &after {
+                    Some(after) => objects.list_with_offset(Some(prefix), after),
+                    None => objects.list(Some(prefix)),
+                };
+                blobs.take(page).map_ok(|blob| blob.location).try_collect().err_into()
+            });
+            let views = views.await?;
+            after = views.iter().filter_map(|view| view.get(page - 1)).min().cloned();
+            names.extend(views.into_iter().flatten());
+            if after.is_none() {
+                return Ok(names.into_iter().collect());
+            }
+        }
     }
 
-    /// The names that any node knows, sorted.
-    async fn gather<F>(&self, ask: impl Fn(Objects) -> F) -> Result<Vec<Key>, Error>
+    /// The answer of each node.
+    async fn gather<F>(&self, ask: impl Fn(Objects) -> F) -> Result<Vec<Vec<Key>>, Error>
     where
         F: Future<Output = Result<Vec<Key>, Error>>,
     {
-        let views = match &*self.backend {
+        Ok(match &*self.backend {
             Backend::Memory(objects) => vec![ask(objects.clone()).await?],
             Backend::Folder(folder) => vec![folder.run(ask).await?],
             Backend::S3(s3) => s3.all(|node| ask(node)).await?,
-        };
-        Ok(BTreeSet::from_iter(views.into_iter().flatten()).into_iter().collect())
+        })
     }
 }
 

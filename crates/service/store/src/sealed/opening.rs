@@ -64,7 +64,7 @@ impl Sealed {
         *sealed.marking.lock().await = found.iter().any(|(mark, _)| *mark == head.next);
         match sealed.mark().await {
             // A full bucket still serves proofs, so it must not keep us from leading.
-            Err(Error::Unavailable(_)) if !is_bare => {}
+            Err(Error::Unavailable(_)) if !is_bare && !sealed.book.lock().await.is_in_doubt => {}
             marked => marked?,
         }
         Ok((sealed, audit.into_records()))

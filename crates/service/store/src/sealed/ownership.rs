@@ -63,15 +63,23 @@ impl Sealed {
     /// Leaves a mark in the bucket that no earlier state of the metadata store knows of.
     pub(super) async fn mark(&self) -> Result<(), Error> {
         let mut is_written = self.marking.lock().await;
-        let marked = self.advance(&mut is_written).await.map_err(|error| match error {
-            Error::Refused(_) | Error::Deposed => error,
-            _ => Error::Unavailable(format!(
-                "the bucket takes no mark, so jobs cannot change until it does: {error}"
-            )),
-        });
+        let mut marked = self.advance(&mut is_written).await;
+        if self.book.lock().await.is_in_doubt {
+            // The term is over, and it is not the bucket's doing.
+            self.lease.send_replace(Lease { until: Instant::now(), failure: Some(Error::Deposed) });
+            return marked.map(drop);
+        }
+        if let Err(error @ (Error::Unavailable(_) | Error::Full(_) | Error::Invalid(_))) = &marked {
+            let why =
+                format!("the bucket takes no mark, so jobs cannot change until it does: {error}");
+            marked = Err(Error::Unavailable(why));
+        }
         match &marked {
             Ok(until) => drop(self.lease.send_replace(Lease { until: *until, failure: None })),
             Err(error) => self.lease.send_modify(|lease| {
+                if matches!(error, Error::Refused(_)) {
+                    lease.until = Instant::now();
+                }
                 if lease.failure.replace(error.clone()).is_none() && *error != Error::Deposed {
                     tracing::error!("{error}");
                 }
@@ -103,8 +111,6 @@ impl Sealed {
     pub(super) async fn set_marks(&self, last: Mark, next: Mark) -> Result<(), Error> {
         let mut book = self.book.lock().await;
         let head = Head { last, next, ..book.head.clone() };
-        let set = self.apply(&mut book, vec![head.put()], head).await;
-        // Whatever the cause, the term is over, and it is not the bucket's doing.
-        set.inspect_err(|error| tracing::warn!("cannot commit: {error}")).or(Err(Error::Deposed))
+        self.apply(&mut book, vec![head.put()], head).await
     }
 }

@@ -3,7 +3,8 @@
 use std::fs;
 use std::time::{Duration, Instant};
 
-use futures::future::join_all;
+use futures::future::{join_all, try_join_all};
+use shardproof_lab::damage::{Lone, Meddler, Meddling};
 use shardproof_store::{Blobs, Error, StoreConfig};
 use tokio::time::timeout;
 
@@ -14,7 +15,8 @@ on_seaweedfs!(
     obeys_the_laws,
     an_interrupted_repeat_never_harms_a_blob,
     urls_are_safe_to_interrupt,
-    urls_grant_one_blob
+    urls_grant_one_blob,
+    a_long_listing_is_whole
 );
 
 async fn an_interrupted_repeat_never_harms_a_blob(config: StoreConfig) {
@@ -52,6 +54,26 @@ async fn laws(blobs: Blobs) {
     absence_is_its_own_error(&blobs).await;
     prefixes_are_folders(&blobs).await;
     writes_survive_deletes_next_door(&blobs).await;
+}
+
+async fn a_long_listing_is_whole(config: StoreConfig) {
+    let blobs = &config.open().await.unwrap().1;
+    let keys: Vec<_> = (0..3100).map(|i| format!("long/{:02}/{i:04}", i / 700)).collect();
+    for keys in keys.chunks(50) {
+        try_join_all(keys.iter().map(|key| blobs.put(key, contents(key, 1)))).await.unwrap();
+    }
+    assert!(blobs.list("long").await.unwrap() == keys);
+    assert!(blobs.list_after("long", &keys[99]).await.unwrap() == keys[100..]);
+}
+
+/// Its four pages together take longer than any one request may.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_listing_may_take_long_if_each_page_comes() {
+    let dir = tempfile::tempdir().unwrap();
+    let garage = Lone::garage(dir.path()).await.unwrap();
+    let slow = Meddler::before(&garage.address).await.unwrap();
+    slow.meddle(|it| it.starts_with("GET").then_some(Meddling::Delay(Duration::from_secs(5))));
+    a_long_listing_is_whole(Lone::config(dir.path(), "unused", &slow.address)).await;
 }
 
 async fn bytes_come_back(blobs: &Blobs) {
