@@ -76,7 +76,7 @@ So a topological sort of the whole R1CS, which would hold every term in memory, 
 | **those that no gate can be solved for, then bits, then the lowest** | 0.47 | 0.14 | 0.62 | 0.29 | 3.2 |
 
 We expected the earlier chunk's variables to be the best guess, and they were not. The first planner was eleven times *worse* than the old rule on the last column:
-an S-box's output had a lower address than its input, so both were given. The losers are switches in LOSER, and were removed in the next commit.
+an S-box's output had a lower address than its input, so both were given. The losers are switches in 651dc1b, and were removed in the next commit.
 
 **What it costs**, in ns of CPU a row, in chunks of 2^14, the least of five runs at a load of 20 to 35 on 32 cores. Runs differed by up to a half. A row takes about 5,000 to prove.
 

@@ -22,6 +22,8 @@ const CIRCUIT: &str = "circuit";
 const SETUP: &str = "setup";
 /// The cut that key generation works in. The keys do not depend on it.
 const KEYGEN_LOG_CHUNK: u8 = 15;
+/// So many narrow rows stay in memory between barriers, in about 400 MiB.
+const LOG_KEPT_ROWS: u8 = 20;
 
 /// A verifying key, its circuit, and as much of the setup as that circuit reads.
 #[derive(Clone, Debug)]
@@ -103,8 +105,8 @@ impl Keys {
     /// Proves in chunks of `2^log_chunk` rows, which `schedule` must fit, and verifies the proof.
     /// `progress` is told of each chunk sliced, and of each chunk's answer at each barrier.
     ///
-    /// Each thread keeps one chunk in memory and works on one more. The others wait in a temporary
-    /// file, and are taken up afresh at each step, as a worker does when it takes over.
+    /// The first chunks stay in memory, at least one for each thread. The others wait in a
+    /// temporary file, and are taken up afresh at each step, as a worker does when it takes over.
     pub fn prove(
         &self,
         witnesses: &[Witness],
@@ -124,18 +126,20 @@ impl Keys {
             Combiner::start(&self.verifying, combining, count, layout, &public, schedule);
 
         let threads = rayon::current_num_threads();
-        let mut kept: Vec<Loaded> = (0..threads).map(|_| Loaded::default()).collect();
+        let keeps = threads.max(1 << narrowed(LOG_KEPT_ROWS, layout) >> log_chunk).min(count);
+        let mut kept: Vec<Loaded> = (0..keeps).map(|_| Loaded::default()).collect();
         let proof = loop {
             let mut answers = Vec::with_capacity(count);
             let ask = |chunk: usize, loaded: &mut Loaded| {
                 let place = Place { log_rows, log_chunk, chunk: chunk as u32 };
                 self.ask(&inputs, place, loaded, combiner.query()).inspect(|_| progress(1))
             };
-            for start in (0..count).step_by(threads) {
-                let wave = (start..count).into_par_iter().zip(&mut kept).map(|(chunk, kept)| {
-                    if start == 0 { ask(chunk, kept) } else { ask(chunk, &mut Loaded::default()) }
-                });
-                answers.extend(wave.collect::<Result<Vec<_>>>()?);
+            let warm = kept.par_iter_mut().enumerate().map(|(chunk, kept)| ask(chunk, kept));
+            answers.extend(warm.collect::<Result<Vec<_>>>()?);
+            for start in (keeps..count).step_by(threads) {
+                let wave = (start..count.min(start + threads)).into_par_iter();
+                let cold = wave.map(|chunk| ask(chunk, &mut Loaded::default()));
+                answers.extend(cold.collect::<Result<Vec<_>>>()?);
             }
             match combiner.absorb(&answers) {
                 Progress::Next(next) => combiner = next,
