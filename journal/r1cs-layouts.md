@@ -36,7 +36,65 @@ and was removed in 4c0f879.
 **The choice.** A plain row took about 8 µs and one of six about 11. A proof with six cells took 126,000 more gas under either setup: 1,553,756 against 1,427,562 with PST at 2^25 rows.
 No price makes gas and CPU comparable for every tenant, so the rule is blunt: a row of six counts as 13, small circuits stay plain, and `shardproof convert` overrides it.
 
-The converter takes no hint of the number of witnesses. With eight, and with the portable kernel, the same layout was fastest on all four circuits tried.
+The converter then took no hint of the number of witnesses. With eight, and with the portable kernel, the same layout was fastest on all four circuits tried.
 
 **Not built.** Bit checks that take no row: a row would then answer for several constraints, and the first that fails could no longer be named from the row alone.
 Partial sums in local cells: a sum that spans rows must be wired. Poseidon under `--O2` still costs 1.7 times what it does under `--O1`, where it was 3.8.
+
+## Columns, bit checks and a price for gas
+
+Once [any cell could be solved for](derivable-values.md#solving-for-every-value), a gate's result no longer had to be in its last cell.
+
+**Choosing columns.** A commitment has one term for each distinct variable of a column, and a helper has none on a row that leaves its three cells unused.
+So each variable now keeps to the column that its products need, and a short gate keeps to the first three cells. Old and new ran at the same time on one core:
+
+| CPU seconds, before → after | plain, one witness | six, one | plain, eight | six, eight |
+|---|---|---|---|---|
+| `payments` | 1.84 → 1.78 | 1.62 → 1.43 | 5.82 → 5.32 | 5.71 → 4.84 |
+| `curve` | 1.02 → 0.98 | 0.69 → 0.66 | 3.09 → 2.92 | 2.11 → 1.84 |
+| `poseidon` | 0.80 → 0.79 | 0.93 → 0.85 | 2.53 → 2.26 | 2.94 → 2.55 |
+| `sha256` | 1.59 → 1.61 | 0.97 → 0.94 | 3.13 → 3.02 | 1.86 → 1.84 |
+| `bigint` | 2.13 → 2.00 | 1.18 → 1.24 | | |
+
+We had counted on 15% for one witness, and got 0 to 12%, with one loss. For eight it is 1 to 15%. Products force most of the repeats: `x·x` has `x` in two columns.
+
+**Bit checks that take no row.** In `bigint`, 141,000 of 228,000 rows only said that a wire is a bit. Those wires are terms of a sum, four to a row. So a third layout has one more selector,
+which checks the four middle cells. A selector for each cell would also catch the odd bits, for three more columns of gas; it was not built.
+A circuit now records a source constraint for each *gate* of a row, so a bad bit is still named by its own constraint.
+
+| at a load of about 20 | rows of six | with bits | one witness: plain | six | bits | eight: plain | six | bits |
+|---|---:|---:|---:|---:|---:|---:|---:|---:|
+| `bigint` | 227,920 | 86,720 | 2.23 | 1.23 | **0.64** | 4.15 | 2.64 | 1.73 |
+| `bigint`, `--O2` | 273,088 | 133,732 | 3.36 | 1.53 | **1.12** | 7.24 | 3.91 | 2.95 |
+| `sha256` | 163,536 | 124,220 | 1.60 | 0.87 | **0.79** | 2.75 | 1.60 | 1.61 |
+| `curve` | 83,583 | 75,575 | 0.95 | **0.57** | 0.59 | 2.78 | 1.69 | 1.82 |
+| `payments` | 258,169 | 244,827 | **1.88** | 1.53 | 1.59 | 4.91 | 5.00 | 5.14 |
+| `payments`, `--O2` | 325,755 | 312,444 | 4.65 | **2.12** | 2.18 | 13.07 | 7.07 | 7.59 |
+| `poseidon` | 132,352 | 132,352 | **0.85** | 0.97 | 1.03 | 2.21 | 2.49 | 2.80 |
+| `poseidon`, `--O2` | 185,850 | 185,850 | 3.11 | **1.55** | 1.65 | 8.08 | 4.32 | 4.66 |
+
+**The price.** In money, gas would always win: 130,000 gas buys hours of CPU. In latency it is free. So the converter multiplies the two, which needs no exchange rate, and the choices above are in bold.
+Its CPU figures are rounded from this table, and know nothing of values: they overstate a circuit of bits, in every layout alike. Its gas is from
+`cargo test --release -p shardproof-conformance every_layout -- --nocapture`, for a few rows, plus 5,300 for each doubling up to 2^25.
+
+| gas, as measured | rows | one witness | eight |
+|---|---:|---:|---:|
+| plain | 2^5 | 423,246 | 627,524 |
+| six | 2^4 | 551,035 | 948,284 |
+| bits | 2^2 | 550,274 | 957,326 |
+
+A further witness costs twice the gas in a wide row, so `--witnesses` moves circuits *towards* the plain layout. We had expected the opposite.
+
+**Partial sums without wiring were not built.** A row sees only its own cells, so a sum that spans rows needs the wiring, or a rotation, which would change the protocol and all three verifiers.
+
+## The regression against b28f2c6
+
+`prove` on one thread had taken 1.2 to 1.56 times the CPU of b28f2c6, though workers took only 1.05 to 1.09. It kept one chunk a thread, and loaded the others again at each barrier,
+so it paid ten times for the slower, interpreted derivation. It now keeps 2^20 rows. CPU seconds, medians of three in turn at a load of 25:
+
+| | `rollup`, 2^19 | `random` | `bits` | `payments` |
+|---|---:|---:|---:|---:|
+| b28f2c6 | 3.02 | 5.61 | 2.17 | 2.35 |
+| now | 2.77 | 5.88 | 1.91 | 1.89 |
+
+That hides the cause and does not remove it: a larger circuit still reloads, and `prove` now also plans each shard's steps, which is a sixth of its time on `random`.

@@ -8,7 +8,7 @@ use shardproof_prover::{Shard, cut_keys};
 
 fuzz_target!(|bytes: &[u8]| {
     let Ok(circuit) = Circuit::open(resealed(bytes)) else { return };
-    let _ = circuit.source_constraint(circuit.gates() - 1);
+    let _ = circuit.source_constraint(circuit.gates() - 1, 0);
     let _ = cut_keys(&honest().setup, &circuit, 3, |_, shard, _| {
         assert!(Shard::from_bytes(shard).is_ok());
         Ok(())

@@ -22,20 +22,26 @@ pub struct Failure {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Constraint {
     Gate {
+        /// Its place among the relation's gates.
+        index: usize,
         name: String,
     },
     /// `entry` is the tag of a table, and then the values that it lacks.
-    Lookup {
-        name: String,
-        entry: Vec<Fr>,
-    },
+    Lookup { name: String, entry: Vec<Fr> },
+}
+
+impl Failure {
+    /// The place of the gate among the relation's, or zero for a lookup.
+    pub fn gate_index(&self) -> usize {
+        if let Constraint::Gate { index, .. } = self.constraint { index } else { 0 }
+    }
 }
 
 impl fmt::Display for Failure {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Self { row, constraint, fixed, cells } = self;
         match constraint {
-            Constraint::Gate { name } => write!(f, "gate `{name}` fails on row {row}")?,
+            Constraint::Gate { name, .. } => write!(f, "gate `{name}` fails on row {row}")?,
             Constraint::Lookup { name, entry } => {
                 let (tag, values) = entry.split_at(1);
                 let (tag, values) = (listed(tag), listed(values));
@@ -81,8 +87,9 @@ impl Circuit {
 
     fn broken(&self, fixed: &[Fr], cells: &[Fr], table: &HashSet<Vec<Fr>>) -> Option<Constraint> {
         let (relation, values) = (self.relation(), self.relation().evaluate(fixed, cells));
-        if let Some(gate) = relation.gates().iter().find(|g| values[g.polynomial] != Fr::ZERO) {
-            return Some(Constraint::Gate { name: gate.name.clone() });
+        if let Some(index) = relation.gates().iter().position(|g| values[g.polynomial] != Fr::ZERO)
+        {
+            return Some(Constraint::Gate { index, name: relation.gates()[index].name.clone() });
         }
         relation.lookups().iter().find_map(|lookup| {
             let entry = selected(&lookup.entry, &values)?;

@@ -9,7 +9,7 @@ use shardproof_relation::Relation;
 
 use crate::{
     BlockFile, BlockWriter, CircuitWriter, Digest, Format, Gate, Result, Rows, Width,
-    circom::{R1CS_MAGIC, R1csLayout, convert},
+    circom::{R1CS_MAGIC, R1csChoice, R1csLayout, convert},
     error::{ensure, malformed},
     row_block::{BLOCK_ROWS, RowBlock},
     unused,
@@ -54,11 +54,16 @@ pub struct Circuit {
 impl Circuit {
     /// Opens one of our own files, or converts a .r1cs file into a temporary one (in `TMPDIR`).
     pub fn open(path: impl AsRef<Path>) -> Result<Self> {
+        Self::open_with(path, R1csChoice::default())
+    }
+
+    /// The same, with a say in the layout of a .r1cs file. One of our own files has its layout already.
+    pub fn open_with(path: impl AsRef<Path>, choice: R1csChoice) -> Result<Self> {
         let file = File::open(path)?;
         let mut magic = Vec::new();
         (&file).take(FORMAT.magic.len() as u64).read_to_end(&mut magic)?;
         if magic.starts_with(R1CS_MAGIC.as_bytes()) {
-            return Self::from_r1cs(map_file(&file)?.as_ref());
+            return convert(map_file(&file)?.as_ref(), choice);
         }
         ensure!(magic == FORMAT.magic, "neither a .r1cs file nor a Shardproof circuit");
         Self::from_blocks(BlockFile::from_file(file, FORMAT)?)
@@ -66,11 +71,17 @@ impl Circuit {
 
     /// Converts the content of a .r1cs file, to the layout that is cheapest for it.
     pub fn from_r1cs(bytes: &[u8]) -> Result<Self> {
-        convert(bytes, None)
+        convert(bytes, R1csChoice::default())
     }
 
+    /// Like [`Self::open_with`], but it refuses one of our own files.
+    pub fn from_r1cs_file(path: impl AsRef<Path>, choice: R1csChoice) -> Result<Self> {
+        convert(map_file(&File::open(path)?)?.as_ref(), choice)
+    }
+
+    /// Converts the content of a .r1cs file to this layout.
     pub fn from_r1cs_in(bytes: &[u8], layout: R1csLayout) -> Result<Self> {
-        convert(bytes, Some(layout))
+        convert(bytes, R1csChoice::Given(layout))
     }
 
     /// The given plain gates in a temporary file, followed by a cell for each public input that has none.
@@ -174,20 +185,28 @@ impl Circuit {
             .unwrap_or(Ok(()))
     }
 
-    /// The number of the R1CS constraint that a gate came from, if it came from one.
-    pub fn source_constraint(&self, gate: u64) -> Result<Option<u32>> {
-        let block = self.block(gate as usize / BLOCK_ROWS)?;
-        Ok(block.sources.get(gate as usize % BLOCK_ROWS).copied())
+    /// The number of the R1CS constraint that one of the relation's gates came from on a row, if it
+    /// came from one.
+    pub fn source_constraint(&self, row: u64, gate: usize) -> Result<Option<u32>> {
+        let block = self.block(row as usize / BLOCK_ROWS)?;
+        Ok(block
+            .sources
+            .get(row as usize % BLOCK_ROWS * self.relation.gates().len() + gate)
+            .copied())
     }
 
-    /// The same for a range of gates. Those that have a source come before those that do not.
+    /// The same for every gate of each row in a range. Rows that have sources come before those that do not.
     pub fn source_constraints(&self, range: Range<u64>) -> Result<Vec<u32>> {
         let (start, end) = (range.start as usize, range.end.min(self.gates()) as usize);
-        let mut sources = Vec::new();
+        let (mut sources, each) = (Vec::new(), self.relation.gates().len());
         for number in start / BLOCK_ROWS..end.div_ceil(BLOCK_ROWS) {
             sources.extend(self.block(number)?.sources);
         }
-        Ok(sources.into_iter().skip(start % BLOCK_ROWS).take(end.saturating_sub(start)).collect())
+        Ok(sources
+            .into_iter()
+            .skip(start % BLOCK_ROWS * each)
+            .take(end.saturating_sub(start) * each)
+            .collect())
     }
 
     /// Writes the circuit in our own format. `path` must not be the file that it was opened from.

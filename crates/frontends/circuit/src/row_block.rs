@@ -29,11 +29,11 @@ struct Packed<'a> {
     fixed: Vec<u32>,
     /// The step to each cell's address, row after row.
     cells: Vec<u64>,
-    /// Empty, or for each row the step from the source constraint of the row before.
+    /// The step to each source constraint from the one before.
     sources: Vec<u32>,
 }
 
-/// Rows, and the R1CS constraints that the first `sources.len()` of them came from.
+/// Rows, and for the first few of them the R1CS constraint that each of their gates came from.
 #[derive(Debug, PartialEq)]
 pub struct RowBlock {
     pub rows: Rows,

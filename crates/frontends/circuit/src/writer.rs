@@ -54,9 +54,10 @@ impl CircuitWriter {
         Ok(())
     }
 
-    /// Rows that come from R1CS constraints must precede all that do not.
-    pub(crate) fn push_from(&mut self, constraint: u32, row: Row) -> Result<()> {
-        self.block.sources.push(constraint);
+    /// Rows that come from R1CS constraints must precede all that do not. `sources` has a
+    /// constraint for each of the relation's gates.
+    pub(crate) fn push_from(&mut self, sources: &[u32], row: Row) -> Result<()> {
+        self.block.sources.extend(sources);
         self.push(row)
     }
 

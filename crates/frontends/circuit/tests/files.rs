@@ -42,7 +42,7 @@ fn any_range_reads_back_what_was_written() {
         let rows = circuit.read(start as u64..end as u64).unwrap();
         assert!(Gate::all_of(&rows).unwrap() == expected, "{start}..{end}");
     }
-    assert!(is_malformed(circuit.source_constraint(1 << 40)));
+    assert!(is_malformed(circuit.source_constraint(1 << 40, 0)));
 }
 
 #[test]

@@ -7,7 +7,7 @@ use ark_ff::{BigInteger, PrimeField};
 use common::failing_gate;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use shardproof_circuit::{Circuit, Copies, Error, R1csLayout, Witness};
+use shardproof_circuit::{Circuit, Copies, Error, R1csChoice, R1csLayout, Witness};
 use shardproof_laws::never_panics;
 use shardproof_laws::proptest::{array::uniform, collection::vec, prelude::*};
 
@@ -52,6 +52,11 @@ impl R1cs {
         R1csLayout::ALL.into_iter().map(|it| Circuit::from_r1cs_in(&self.to_bytes(), it).unwrap())
     }
 
+    /// Those in which a row comes from one constraint.
+    fn in_simple_layouts(&self) -> impl Iterator<Item = Circuit> {
+        self.in_every_layout().filter(|circuit| circuit.relation().gates().len() == 1)
+    }
+
     fn convert(&self) -> Circuit {
         Circuit::from_r1cs(&self.to_bytes()).unwrap()
     }
@@ -67,7 +72,7 @@ impl R1cs {
 fn blamed_constraint(circuit: &Circuit, values: &[i64]) -> Option<u32> {
     let values: Vec<_> = values[1..].iter().map(|&value| Fr::from(value)).collect();
     let gate = failing_gate(circuit, &Witness::from_values(&values))?;
-    Some(circuit.source_constraint(gate).unwrap().expect("a gate that fails has a source"))
+    Some(circuit.source_constraint(gate, 0).unwrap().expect("a gate that fails has a source"))
 }
 
 /// Few wires and small numbers make every coincidence common: empty sides, constants, zero
@@ -91,7 +96,7 @@ fn the_gates_accept_exactly_what_the_constraints_accept() {
             constraints.push([a, b, c]);
         }
         let r1cs = R1cs { wires: 5, public: below(5), constraints };
-        let circuits: Vec<_> = r1cs.in_every_layout().collect();
+        let circuits: Vec<_> = r1cs.in_simple_layouts().collect();
         for digits in 0..81 {
             let [a, b, c, d] = [1, 3, 9, 27].map(|place| digits / place % 3 - 1);
             let expected = r1cs.failing_constraint(&[1, a, b, c, d]);
@@ -119,7 +124,7 @@ fn long_sides_are_split_without_losing_a_term() {
         c.push((0, value(&a) * value(&b) - value(&c)));
         let constraints = vec![[a.clone(), b.clone(), c.clone()], [b, a, c]];
         let r1cs = R1cs { wires: 40, public: 1, constraints };
-        for circuit in r1cs.in_every_layout() {
+        for circuit in r1cs.in_simple_layouts() {
             circuit.check_gates().unwrap();
             assert_eq!(blamed_constraint(&circuit, &values), None);
             let mut changed = values.clone();
@@ -138,7 +143,7 @@ fn rows_that_hold(circuit: &Circuit, values: &[i64], constraints: usize) -> Vec<
         (circuit.relation(), Fr::from(3), vec![true; constraints]);
     let (rows, sources) =
         (circuit.read(0..u64::MAX).unwrap(), circuit.source_constraints(0..u64::MAX).unwrap());
-    for (row, source) in rows.iter().zip(sources) {
+    for (row, sources) in rows.iter().zip(sources.chunks(relation.gates().len())) {
         let mut gates = |values: &[Option<Fr>]| {
             junk = junk * junk + Fr::from(1);
             let cell =
@@ -155,22 +160,26 @@ fn rows_that_hold(circuit: &Circuit, values: &[i64], constraints: usize) -> Vec<
             assert!(p != q && p + r == q + q, "variable {new} is not forced");
             values[new] = Some(p / (p - q));
         }
-        holds[source as usize] &= gates(&values).iter().all(|value| *value == Fr::from(0));
+        for (&source, value) in sources.iter().zip(gates(&values)) {
+            holds[source as usize] &= value == Fr::from(0);
+        }
     }
     holds
 }
 
-/// Sides often come again, negated or with another constant. A few systems are large enough to be
+/// Sides often come again, negated or with another constant. In every other system, most constraints
+/// say that a wire is a bit, or something close to that. A few systems are large enough to be
 /// reordered, and for remembered sums to be forgotten.
 #[test]
 fn each_constraint_holds_exactly_when_its_rows_do_whatever_a_forger_adds() {
     let mut rng = ChaCha8Rng::seed_from_u64(3);
     let mut below = |bound: u32| rng.next_u32() % bound;
     for trial in 0..1500 {
-        let (wires, count) = (
-            [2, 3, 4, 6, 12, 40][trial % 6],
-            if trial % 499 == 5 { 30_000 } else { 1 + below(11) },
-        );
+        let (wires, count) = match trial {
+            5 | 11 => (40, 30_000),
+            23 => (30_000, 30_000),
+            _ => ([2, 3, 4, 6, 12, 40][trial % 6], 1 + below(30)),
+        };
         let mut values: Vec<_> = (0..wires).map(|_| i64::from(below(5)) - 2).collect();
         values[0] = 1;
         let at = |side: &Side, values: &[i64]| {
@@ -178,6 +187,18 @@ fn each_constraint_holds_exactly_when_its_rows_do_whatever_a_forger_adds() {
         };
         let (mut sides, mut constraints) = (vec![Side::new()], Vec::new());
         for _ in 0..count {
+            if trial / 6 % 2 == 1 && below(4) > 0 {
+                let (bit, k, other) = (below(wires), i64::from(below(5)) - 2, below(wires));
+                constraints.push(match below(8) {
+                    0 => [vec![(bit, 1)], vec![(bit, 1), (0, k)], vec![]],
+                    1 => [vec![(bit, 1)], vec![(other, 1), (0, -1)], vec![]],
+                    2 => {
+                        [vec![(bit, k)], vec![(bit, 1)], vec![(bit, k), (0, i64::from(other % 2))]]
+                    }
+                    _ => [vec![(bit, k), (0, -k)], vec![(bit, 3)], vec![]],
+                });
+                continue;
+            }
             let [a, b, mut c] = [(); 3].map(|()| {
                 let earlier =
                     sides[sides.len() - 1 - below(sides.len().min(20) as u32) as usize].clone();
@@ -215,6 +236,18 @@ fn each_constraint_holds_exactly_when_its_rows_do_whatever_a_forger_adds() {
 }
 
 #[test]
+fn the_bits_of_a_range_check_take_no_rows_and_bits_in_no_sum_take_one_for_four() {
+    let bit = |wire| [vec![(wire, 1)], vec![(wire, 1), (0, -1)], vec![]];
+    let sum = [vec![], vec![], (0..32).map(|i| (2 + i, 1 << i)).chain([(1, -1)]).collect()];
+    let rows = |constraints| {
+        let r1cs = R1cs { wires: 34, public: 0, constraints };
+        Vec::from_iter(r1cs.in_every_layout().map(|circuit| circuit.gates()))
+    };
+    assert_eq!(rows((2..34).map(bit).chain([sum]).collect()), [63, 40, 8]);
+    assert_eq!(rows((2..32).map(bit).collect()), [30, 30, 8]);
+}
+
+#[test]
 fn only_a_large_circuit_of_long_sums_gets_wide_rows() {
     let cells = |terms: u32, copies: usize| {
         let constraint =
@@ -225,6 +258,20 @@ fn only_a_large_circuit_of_long_sums_gets_wide_rows() {
     assert_eq!([cells(1, 40_000), cells(4, 1_000), cells(4, 10_000)], [3, 3, 6]);
 }
 
+/// A wider row saves three fifths of these rows, which pays for its gas with one witness and not with 64.
+#[test]
+fn the_usual_number_of_witnesses_can_change_the_layout() {
+    let sum = |terms: u32| [vec![], vec![], (1..=terms).map(|wire| (wire, 1)).collect()];
+    let constraints = (0..20_000).map(|at| sum(4 + at % 2)).collect();
+    let file = tempfile::NamedTempFile::new().unwrap();
+    std::fs::write(&file, R1cs { wires: 9, public: 0, constraints }.to_bytes()).unwrap();
+    let cells = |witnesses| {
+        let circuit = Circuit::open_with(&file, R1csChoice::Cheapest { witnesses }).unwrap();
+        circuit.relation().columns().wired
+    };
+    assert_eq!([1, 64].map(cells), [6, 3]);
+}
+
 #[test]
 fn a_huge_combination_costs_a_gate_for_every_term_or_every_four() {
     let terms = 100_000;
@@ -232,7 +279,7 @@ fn a_huge_combination_costs_a_gate_for_every_term_or_every_four() {
     let square = [sum.clone(), sum, vec![(1, 1)]];
     let nothing = [vec![], vec![], vec![]];
     let r1cs = R1cs { wires: terms + 2, public: 1, constraints: vec![nothing, square] };
-    for (circuit, gates) in r1cs.in_every_layout().zip([terms, terms / 4 + 1]) {
+    for (circuit, gates) in r1cs.in_simple_layouts().zip([terms, terms / 4 + 1]) {
         assert_eq!(circuit.gates(), gates.into());
         let mut values = vec![1; terms as usize + 2];
         assert_eq!(blamed_constraint(&circuit, &values), Some(1));
@@ -246,7 +293,7 @@ fn unused_public_inputs_get_cells_and_an_empty_system_gets_a_gate() {
     for (public, gates) in [(0, 1), (3, 1), (7, 3)] {
         let circuit = R1cs { wires: 9, public, constraints: vec![] }.convert();
         assert_eq!((circuit.public_inputs(), circuit.gates()), (public, gates));
-        assert_eq!(circuit.source_constraint(0).unwrap(), None);
+        assert_eq!(circuit.source_constraint(0, 0).unwrap(), None);
         assert_eq!(blamed_constraint(&circuit, &[1; 9]), None);
     }
 }
@@ -339,7 +386,7 @@ fn each_copy_checks_its_own_witness() {
         let mut places = places.into_iter();
         let whole = copies.write_witness(77, || &pool[places.next().unwrap()], &wtns).unwrap();
         assert_eq!(whole.public(circuit.public_inputs()).unwrap(), [5, 77].map(Fr::from));
-        failing_gate(&circuit, &whole).and_then(|gate| circuit.source_constraint(gate).unwrap())
+        failing_gate(&circuit, &whole).and_then(|gate| circuit.source_constraint(gate, 0).unwrap())
     };
     let blamed = [[0, 1, 2], [3, 1, 2], [0, 3, 2], [0, 1, 3]].map(blamed);
     assert_eq!(blamed, [None, Some(0), Some(1), Some(2)]);

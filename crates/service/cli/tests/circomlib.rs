@@ -70,7 +70,7 @@ fn prove(name: &str, optimization: &str, input: &Value) -> Value {
     assert_eq!(refusal["constraint"], number_after("at constraint ", &checked));
     assert!(!folder.path("none").exists());
 
-    for layout in ["plain", "six"] {
+    for layout in ["plain", "six", "bits"] {
         let made =
             folder.run(0, &format!("convert --circuit {name}.r1cs --layout {layout} --out c"));
         println!("{name} {optimization}: {} gates as {layout}", made["gates"]);

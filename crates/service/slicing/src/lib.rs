@@ -135,7 +135,8 @@ impl Slicer {
 fn flaw(error: SliceError) -> Flaw {
     match error {
         SliceError::Unsatisfied(failure) => {
-            Flaw::Unsatisfied { gate: failure.row, reason: Some(failure.to_string()) }
+            let index = Some(failure.gate_index() as u16).filter(|&index| index > 0);
+            Flaw::Unsatisfied { gate: failure.row, index, reason: Some(failure.to_string()) }
         }
         SliceError::Input(error) => Flaw::Malformed { reason: error.to_string() },
     }

@@ -9,8 +9,8 @@ use crate::derivation::Derivation;
 use crate::{Input, InputKind, Inputs, Place, Scheme, limits, packing};
 
 const MAGIC: [u8; 8] = *b"SPcutky3";
-/// Beside its columns: a row's kind, its point of the basis, its source, and its share of headers.
-const KEY_BYTES_A_ROW: u64 = 76;
+/// Beside its columns: a row's kind, its point of the basis, and its share of headers.
+const KEY_BYTES_A_ROW: u64 = 72;
 /// A relation of this size counts as a header.
 const HEADER_BYTES: u64 = 256;
 
@@ -50,7 +50,9 @@ impl CutKey {
         let repeated = (relation.to_bytes().len() as u64).saturating_sub(HEADER_BYTES);
         let solutions = 2 * relation.gates().len().min(columns.cells());
         let steps = solutions * Derivation::MAX_SOLUTION_BYTES;
-        (KEY_BYTES_A_ROW + (32 * columns.fixed + 12 * columns.cells() + steps) as u64) * rows
+        let sources = 4 * relation.gates().len();
+        (KEY_BYTES_A_ROW + (32 * columns.fixed + 12 * columns.cells() + steps + sources) as u64)
+            * rows
             + repeated * chunks.min(rows)
     }
 

@@ -158,7 +158,7 @@ impl Keys {
         witness: &Witness,
     ) -> std::result::Result<Option<Failure>, SliceError> {
         let (mut carried, mut first) = (Carried::default(), None);
-        if self.circuit.source_constraint(0)?.is_none() {
+        if self.circuit.source_constraint(0, 0)?.is_none() {
             return Ok(None);
         }
         cut(&self.circuit, KEYGEN_LOG_CHUNK, |_, shards| {
@@ -166,7 +166,11 @@ impl Keys {
                 let sources = self
                     .circuit
                     .source_constraints(shard.first_row..shard.number(shard.rows() as u32))?;
-                let source = |row: u32| sources.get(row as usize).copied().unwrap_or(u32::MAX);
+                let source = |failure: &Failure| {
+                    let start =
+                        (failure.row - shard.first_row) as usize * shard.relation.gates().len();
+                    sources.get(start + failure.gate_index()).copied().unwrap_or(u32::MAX)
+                };
                 carried.absorb(&shard, witness)?;
                 let own = foremost_failure(&shard, witness, &carried, source)?;
                 first = first.take().into_iter().chain(own).min_by_key(|(source, _)| *source);

@@ -30,7 +30,8 @@ pub enum SliceError {
 pub fn slice(shard: &Shard, witness: &Witness, carried: &Carried) -> Result<Vec<u8>, SliceError> {
     let values = carried.values(shard, witness, |_| true, &shard.definitions.steps)?;
     if let Some(row) = gates::failures(shard, &values).next() {
-        return Err(SliceError::Unsatisfied(failed_gate(shard, &values, row).into()));
+        let failure = failed_gates(shard, &values, row).next().expect("the row fails");
+        return Err(SliceError::Unsatisfied(failure.into()));
     }
     if let Some(failure) = carried.reads.missing(shard) {
         return Err(SliceError::Unsatisfied(failure.clone().into()));
@@ -41,30 +42,30 @@ pub fn slice(shard: &Shard, witness: &Witness, carried: &Carried) -> Result<Vec<
     Ok(Slice { values: sent, exceptions: run::exceptions(shard, &values) }.to_bytes())
 }
 
-/// Of all the chunk's rows on which a gate fails, the one for which `rank` is least.
+/// Of all the gates that fail on any of the chunk's rows, the one for which `rank` is least.
 pub(crate) fn foremost_failure(
     shard: &Shard,
     witness: &Witness,
     carried: &Carried,
-    rank: impl Fn(u32) -> u32,
+    rank: impl Fn(&Failure) -> u32,
 ) -> Result<Option<(u32, Failure)>, Error> {
     let values = carried.values(shard, witness, |_| true, &shard.definitions.steps)?;
-    let row = gates::failures(shard, &values).min_by_key(|&row| rank(row));
-    Ok(row.map(|row| (rank(row), failed_gate(shard, &values, row))))
+    let all = gates::failures(shard, &values).flat_map(|row| failed_gates(shard, &values, row));
+    Ok(all.map(|failure| (rank(&failure), failure)).min_by_key(|(rank, _)| *rank))
 }
 
-fn failed_gate(shard: &Shard, values: &[Fr], row: u32) -> Failure {
-    let fixed = shard.fixed(row as usize).to_vec();
+fn failed_gates(shard: &Shard, values: &[Fr], row: u32) -> impl Iterator<Item = Failure> {
+    let fixed = shard.fixed(row as usize);
     let cells: Vec<_> = shard.cells(row as usize).iter().map(|&at| values[at as usize]).collect();
-    let (polynomials, mut gates) =
-        (shard.relation.evaluate(&fixed, &cells), shard.relation.gates().iter());
-    let gate = gates.find(|gate| polynomials[gate.polynomial] != Fr::ZERO).expect("the row fails");
-    Failure {
+    let (polynomials, gates) = (shard.relation.evaluate(fixed, &cells), shard.relation.gates());
+    let failed =
+        (0..gates.len()).filter(move |&index| polynomials[gates[index].polynomial] != Fr::ZERO);
+    failed.map(move |index| Failure {
         row: shard.number(row),
-        constraint: Constraint::Gate { name: gate.name.clone() },
-        fixed,
-        cells,
-    }
+        constraint: Constraint::Gate { index, name: gates[index].name.clone() },
+        fixed: fixed.to_vec(),
+        cells: cells.clone(),
+    })
 }
 
 fn out_of_order() -> Error {

@@ -3,6 +3,7 @@
 //! Every gate but a constraint's last defines a new variable from earlier ones, so it holds for
 //! exactly one value of that variable. With those values put in, the last gate is a non-zero
 //! multiple of the constraint. Hence the gates accept exactly the witnesses that the R1CS accepts.
+//! A constraint that a wire is a [bit](super::bits) may instead be checked by some later row.
 
 use std::collections::HashMap;
 
@@ -10,8 +11,9 @@ use ark_bn254::Fr;
 use ark_ff::{AdditiveGroup, Field};
 
 use super::{
-    choice::cheapest,
-    layout::{R1csLayout, WideGate},
+    bits::WaitingBits,
+    choice::{R1csChoice, Survey, choose},
+    layout::{BITS_A_ROW, R1csLayout, WideGate},
     order::for_locality,
     r1cs::{Combination, Located, R1cs, Term},
 };
@@ -20,14 +22,14 @@ use crate::{Circuit, CircuitWriter, Result, error::malformed, gate::MINUS_ONE};
 /// Bounds the memory of remembered sums, and how far back a gate may reach for one.
 const REMEMBERED_TERMS: usize = 1 << 16;
 
-/// With no layout, in the one that is cheapest.
-pub fn convert(bytes: &[u8], layout: Option<R1csLayout>) -> Result<Circuit> {
+pub fn convert(bytes: &[u8], choice: R1csChoice) -> Result<Circuit> {
     let r1cs = R1cs::parse(bytes)?;
     let order = for_locality(&r1cs)?;
-    let layout = layout.map_or_else(|| cheapest(&r1cs, &order), Ok)?;
+    let Survey { layout, mut homes, .. } = choose(&r1cs, &order, choice)?;
     let mut writer = CircuitWriter::new(layout.relation(), r1cs.public, r1cs.wires)?;
-    for_each_gate(&r1cs, &order, layout, |constraint, gate| {
-        writer.push_from(constraint, gate.row())
+    for_each_gate(&r1cs, &order, layout, |constraint, mut gate| {
+        let columns = homes.place(&mut gate);
+        gate.with_row(columns, constraint, |sources, row| writer.push_from(sources, row))
     })?;
     writer.finish()
 }
@@ -46,11 +48,15 @@ pub(super) fn for_each_gate(
         next_variable: r1cs.wires,
         sums: HashMap::new(),
         remembered_terms: 0,
+        waiting: WaitingBits::default(),
+        overdue: Vec::new(),
     };
-    order.iter().try_for_each(|&constraint| {
+    for &constraint in order {
         converter.source = constraint.number;
-        converter.constraint(r1cs.read(constraint)?)
-    })
+        converter.constraint(r1cs.read(constraint)?)?;
+        converter.check_overdue_bits(false)?;
+    }
+    converter.check_overdue_bits(true)
 }
 
 struct Converter<F> {
@@ -61,6 +67,9 @@ struct Converter<F> {
     /// The variables that hold recent factors: an S-box `x^5` has `x` as a factor three times.
     sums: HashMap<Vec<Term>, Term>,
     remembered_terms: usize,
+    waiting: WaitingBits,
+    /// Bits that no sum took, with their constraints, until they fill a row.
+    overdue: Vec<(u32, u32)>,
 }
 
 impl<F: FnMut(u32, WideGate) -> Result<()>> Converter<F> {
@@ -149,7 +158,33 @@ impl<F: FnMut(u32, WideGate) -> Result<()>> Converter<F> {
     }
 
     fn emit(&mut self, mut gate: WideGate, last: Term) -> Result<()> {
-        gate.set_last(last);
+        if last.0 != 0 {
+            gate.push(last);
+        }
+        if self.layout == R1csLayout::Bits {
+            match gate.as_bit_check() {
+                Some(wire) if self.waiting.add(wire, self.source) => return Ok(()),
+                _ if gate.is_product() => {}
+                _ => gate.bits = self.waiting.take_among(gate.variables()),
+            }
+        }
         (self.each)(self.source, gate)
+    }
+
+    /// They get rows that do nothing else. The last such row repeats a bit to fill its cells.
+    fn check_overdue_bits(&mut self, is_over: bool) -> Result<()> {
+        while let Some(bit) = self.waiting.take_overdue(is_over) {
+            self.overdue.push(bit);
+        }
+        let ready = self.overdue.len() - if is_over { 0 } else { self.overdue.len() % BITS_A_ROW };
+        for bits in self.overdue[..ready].chunks(BITS_A_ROW) {
+            let mut gate = WideGate::new(self.layout, Fr::ZERO);
+            let bits: [_; BITS_A_ROW] = std::array::from_fn(|at| bits[at % bits.len()]);
+            bits.iter().for_each(|&(wire, _)| gate.push((wire, Fr::ZERO)));
+            gate.bits = Some(std::array::from_fn(|at| (at, bits[at].1)));
+            (self.each)(bits[0].1, gate)?;
+        }
+        self.overdue.drain(..ready);
+        Ok(())
     }
 }

@@ -1,6 +1,8 @@
 //! circom's binary files, and the conversion of its R1CS to gates.
 
+mod bits;
 mod choice;
+mod columns;
 mod container;
 mod convert;
 mod copies;
@@ -8,6 +10,7 @@ mod layout;
 mod order;
 mod r1cs;
 
+pub use choice::R1csChoice;
 pub use container::{Cursor, field_header, scalar_from_bytes, scalar_to_bytes};
 pub use convert::convert;
 pub use copies::Copies;

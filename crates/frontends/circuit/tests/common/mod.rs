@@ -21,11 +21,10 @@ pub fn failing_gate(circuit: &Circuit, witness: &Witness) -> Option<u64> {
                 |by: &[Fr], cells: &[Fr]| by.iter().zip(cells).map(|(q, w)| q * w).sum::<Fr>();
             dot(linear, &cells) + cells[0] * dot(factor, &cells[1..]) + constant
         };
-        let last = cells.len() - 1;
-        if cells[last] as usize == values.len() {
-            assert_eq!(fixed[last], Fr::from(-1), "gate {number} does not define its new variable");
+        if let Some(new) = cells.iter().position(|&at| at as usize == values.len()) {
+            assert_eq!(fixed[new], Fr::from(-1), "gate {number} does not define its new variable");
             values.push(Fr::from(0));
-            values[cells[last] as usize] = gate(&values);
+            values[cells[new] as usize] = gate(&values);
         }
         if gate(&values) != Fr::from(0) {
             failing.get_or_insert(number as u64);

@@ -2,7 +2,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result};
 use serde_json::json;
-use shardproof_circuit::Circuit;
+use shardproof_circuit::{Circuit, R1csChoice};
 use shardproof_prover::{Keys, Setup};
 
 use crate::output::{Outcome, Output};
@@ -18,6 +18,9 @@ pub struct Args {
     /// A .r1cs file from circom, or a generated circuit.
     #[arg(long)]
     circuit: PathBuf,
+    /// How many witnesses a proof will usually have. It is a hint for the layout of a .r1cs file.
+    #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u8).range(1..=64))]
+    witnesses: u8,
     /// The folder to write. A verifier needs only its verifying.key.
     #[arg(long)]
     out: PathBuf,
@@ -26,7 +29,9 @@ pub struct Args {
 pub fn run(args: Args, output: Output) -> Result<Outcome> {
     let unreadable = |path: &PathBuf| format!("cannot read {}", path.display());
     let setup = Setup::open(&args.srs).with_context(|| unreadable(&args.srs))?;
-    let circuit = Circuit::open(&args.circuit).with_context(|| unreadable(&args.circuit))?;
+    let choice = R1csChoice::Cheapest { witnesses: args.witnesses };
+    let circuit =
+        Circuit::open_with(&args.circuit, choice).with_context(|| unreadable(&args.circuit))?;
     let bar = progress::bar("making the keys", circuit.gates());
     let key = Keys::generate(&setup, &circuit, &args.out, |rows| bar.inc(rows))
         .with_context(|| format!("cannot make keys in {}", args.out.display()))?

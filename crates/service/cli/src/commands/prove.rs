@@ -63,7 +63,8 @@ pub fn run(args: Args, output: Output) -> Result<Outcome> {
             // A malformed value further on does not make this failure less worth telling.
             let first = keys.first_broken_constraint(&witnesses[number]).unwrap_or_default();
             let failure = first.as_ref().unwrap_or(failure);
-            let (gate, constraint) = (failure.row, keys.circuit.source_constraint(failure.row)?);
+            let (gate, constraint) =
+                (failure.row, keys.circuit.source_constraint(failure.row, failure.gate_index())?);
             let source = constraint.map(|number| format!(", which comes from constraint {number}"));
             let which = if witnesses.len() > 1 {
                 format!("witness {number} ({path})")

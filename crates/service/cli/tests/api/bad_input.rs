@@ -128,7 +128,7 @@ async fn malformed_requests_and_circuits_get_a_code() {
     }
     let circuit = std::fs::read(service.folder.path("circuit")).unwrap();
     for (bytes, reason) in
-        [(&circuit[..circuit.len() - 9], "cut off"), (b"text", "neither"), (&r1cs(600), "setup")]
+        [(&circuit[..circuit.len() - 9], "cut off"), (b"text", "neither"), (&r1cs(600, 1), "setup")]
     {
         let refused =
             service.alice.register(&service.file("bad", bytes), None, |_| {}).await.unwrap_err();
@@ -138,8 +138,9 @@ async fn malformed_requests_and_circuits_get_a_code() {
     assert_eq!(service.alice.circuits().await.unwrap().len(), 1);
 }
 
-/// Two constraints: wire 2 is its own square, and the public wire 1 is the sum of `terms` others.
-fn r1cs(terms: u32) -> Vec<u8> {
+/// The public wire 1 is the sum of `terms` others. A constraint before that for each of the first
+/// `bits` of them says that it is its own square.
+fn r1cs(terms: u32, bits: u32) -> Vec<u8> {
     let words =
         |words: &[u32]| words.iter().flat_map(|word| word.to_le_bytes()).collect::<Vec<_>>();
     let sum = |wires: std::ops::Range<u32>| {
@@ -147,8 +148,9 @@ fn r1cs(terms: u32) -> Vec<u8> {
         [words(&[wires.len() as u32]), terms.collect()].concat()
     };
     let header =
-        [words(&[32]), Fr::MODULUS.to_bytes_le(), words(&[terms + 2, 1, 0, terms, 0, 0, 2])];
-    let constraints = [2..3, 2..3, 2..3, 2..terms + 2, 0..1, 1..2].map(sum);
+        [words(&[32]), Fr::MODULUS.to_bytes_le(), words(&[terms + 2, 1, 0, terms, 0, 0, bits + 1])];
+    let squares = (2..bits + 2).flat_map(|wire| vec![wire..wire + 1; 3]);
+    let constraints = Vec::from_iter(squares.chain([2..terms + 2, 0..1, 1..2]).map(sum));
     let section = |kind, body: Vec<u8>| [words(&[kind, body.len() as u32, 0]), body].concat();
     [
         b"r1cs".to_vec(),
@@ -162,7 +164,7 @@ fn r1cs(terms: u32) -> Vec<u8> {
 #[tokio::test]
 async fn an_r1cs_is_proved_across_chunks_and_its_constraint_is_named() {
     let service = Service::start(SMALL).await;
-    let file = service.file("sum.r1cs", &r1cs(200));
+    let file = service.file("sum.r1cs", &r1cs(200, 1));
     let circuit = service.alice.register(&file, Some(16), |_| {}).await.unwrap();
     assert!(circuit.chunks > 10);
     let witness = |total: u64, last: u64| {
@@ -182,6 +184,30 @@ async fn an_r1cs_is_proved_across_chunks_and_its_constraint_is_named() {
         let reason = submit(batch + 1).await.failure.unwrap().reason;
         assert!(reason.contains("constraint 1 "), "{reason}");
         submit(batch).await;
+        assert_eq!(service.settled(batch).await.state, JobState::Published);
+    }
+}
+
+#[tokio::test]
+async fn a_bit_that_the_row_of_a_sum_checks_is_named_by_its_own_constraint() {
+    let service = Service::start(SMALL).await;
+    service.file("bits.r1cs", &r1cs(200, 200));
+    let made = service.folder.run(0, "convert --circuit bits.r1cs --layout bits --out bits");
+    assert_eq!(made["gates"], 51);
+    let circuit = service.alice.register(&service.folder.path("bits"), Some(16), |_| {}).await;
+    let circuit = circuit.unwrap().id;
+    for (batch, slicing) in (0..).zip(Slicing::ALL) {
+        // The sum holds either way.
+        let submit = async |pair: [u64; 2]| {
+            let mut values = [vec![200], vec![1; 200]].concat();
+            values[100 + batch as usize..][..2].copy_from_slice(&pair);
+            let witness = Witness::from_values(&Vec::from_iter(values.into_iter().map(Fr::from)));
+            let file = service.file(&format!("{batch}-{}.wtns", pair[0]), &witness.to_bytes());
+            service.alice.submit(circuit, batch, &file, by(slicing)).await.unwrap()
+        };
+        let reason = submit([2, 0]).await.failure.unwrap().reason;
+        assert!(reason.contains(&format!("constraint {} ", 99 + batch)), "{reason}");
+        submit([1, 1]).await;
         assert_eq!(service.settled(batch).await.state, JobState::Published);
     }
 }

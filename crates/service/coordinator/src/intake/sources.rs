@@ -7,7 +7,8 @@ use shardproof_store::Blobs;
 
 use super::unless_lost;
 
-/// A blob has a little-endian 32-bit number for each of this many gates, and then its [`seal`].
+/// A blob has a little-endian 32-bit number for each of the relation's gates on each of this many
+/// rows, and then its [`seal`].
 const GATES_A_BLOB: u64 = 1 << 18;
 
 fn blob(circuit: Digest, gate: u64) -> String {
@@ -57,11 +58,15 @@ async fn read(blobs: &Blobs, key: &str) -> Result<Bytes, shardproof_store::Error
 }
 
 /// A failure is still worth telling without its constraint, so a lost blob gives none.
+/// The relation has `each` gates, of which number `index` failed on the row `gate`.
 pub async fn constraint(
     blobs: &Blobs,
     circuit: Digest,
     gate: u64,
+    index: usize,
+    each: usize,
 ) -> Result<Option<u32>, ApiError> {
     let numbers = unless_lost(read(blobs, &blob(circuit, gate)).await)?.unwrap_or_default();
-    Ok(numbers.as_chunks().0.get((gate % GATES_A_BLOB) as usize).copied().map(u32::from_le_bytes))
+    let of_row = numbers.as_chunks().0.chunks(each.max(1)).nth((gate % GATES_A_BLOB) as usize);
+    Ok(of_row.and_then(|all| all.get(index)).copied().map(u32::from_le_bytes))
 }

@@ -122,8 +122,11 @@ async fn explain(upload: &Upload, witness: u8, flaw: Flaw) -> Result<FailureReco
     upload.check_witness(witness)?;
     let numbered = (upload.witnesses > 1).then(|| format!("witness {witness}"));
     Ok(match flaw {
-        Flaw::Unsatisfied { gate, reason } => {
-            let constraint = sources::constraint(&upload.blobs, upload.circuit, gate).await?;
+        Flaw::Unsatisfied { gate, index, reason } => {
+            let (each, index) =
+                (upload.key.verifying.relation.gates().len(), index.unwrap_or(0).into());
+            let constraint =
+                sources::constraint(&upload.blobs, upload.circuit, gate, index, each).await?;
             let source = constraint.map(|number| format!(", from constraint {number} of the R1CS"));
             let detail = reason.map(|reason| format!(": {}", printable(&reason)));
             let (source, detail) = (source.unwrap_or_default(), detail.unwrap_or_default());

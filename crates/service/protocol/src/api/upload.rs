@@ -136,6 +136,9 @@ pub enum Flaw {
     /// The lowest row where a gate fails, or else a lookup.
     Unsatisfied {
         gate: u64,
+        /// Which of the relation's gates fails on that row, counted from 0.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        index: Option<u16>,
         /// Its name, and the row's values.
         #[serde(default)]
         reason: Option<String>,

@@ -16,7 +16,7 @@ pub(crate) fn derivation(shard: &Shard) -> Derivation {
     let (mut planner, rows_of) = (Planner::new(shard, |_| false), RowsOf::new(shard));
     let mut queue =
         Queue { rows: (0..shard.rows() as u32).rev().collect(), has: vec![true; shard.rows()] };
-    let (mut divisions, mut givens) = (Vec::new(), order_of_giving(shard, planner.unsolvable()));
+    let (mut divisions, mut givens) = (Vec::new(), order_of_giving(shard, &mut planner.slopes));
     loop {
         if let Some(row) = queue.pop() {
             let division = planner.solve_directly(row);
@@ -53,15 +53,27 @@ pub(crate) fn definitions(
 }
 
 /// First those that must be given anyway. Then bits, which cost least and are nearly always hints.
+/// A bit is known by being alone in a gate, or in a row.
 /// Then by rising address, since compilers number a computation's inputs before its results.
-fn order_of_giving(shard: &Shard, unsolvable: Vec<usize>) -> impl Iterator<Item = usize> {
-    let only_variable = |row| {
-        let mut used = shard.cells(row).iter().filter(|&&at| at != 0);
-        let first = used.next()?;
-        used.all(|at| at == first).then_some(*first as usize)
-    };
-    let bits = (0..shard.rows()).filter_map(only_variable);
-    unsolvable.into_iter().chain(bits).chain(1..shard.variables.len())
+fn order_of_giving(shard: &Shard, slopes: &mut Slopes) -> impl Iterator<Item = usize> + use<> {
+    let count = shard.variables.len();
+    let (mut of_kinds, mut solvable, mut bits) =
+        (vec![None; shard.kind_count()], vec![false; count], Vec::new());
+    for (row, &kind) in shard.kinds.iter().enumerate() {
+        let [solved, lone] =
+            of_kinds[kind as usize].get_or_insert_with(|| slopes.solvable_and_lone_cells(kind));
+        let used = (0..)
+            .zip(shard.cells(row))
+            .filter(|(_, at)| **at != 0)
+            .map(|(cell, &at)| (cell, at as usize));
+        let mut variables = used.clone().map(|(_, at)| at);
+        bits.extend(variables.next().filter(|&first| variables.all(|at| at == first)));
+        for (cell, at) in used {
+            solvable[at] |= solved.has(cell);
+            bits.extend(lone.has(cell).then_some(at));
+        }
+    }
+    (1..count).filter(move |&at| !solvable[at]).chain(bits).chain(1..count)
 }
 
 struct Planner<'a> {
@@ -87,22 +99,6 @@ impl<'a> Planner<'a> {
             methods: HashMap::new(),
             steps: Vec::new(),
         }
-    }
-
-    /// The variables that no gate can be solved for.
-    fn unsolvable(&mut self) -> Vec<usize> {
-        let shard = self.shard;
-        let (mut of_kinds, mut solvable) =
-            (vec![None; shard.kind_count()], vec![false; shard.variables.len()]);
-        for row in 0..shard.rows() {
-            let kind = shard.kinds[row];
-            let cells =
-                of_kinds[kind as usize].get_or_insert_with(|| self.slopes.solvable_cells(kind));
-            for (cell, &at) in (0..).zip(shard.cells(row)) {
-                solvable[at as usize] |= cells.has(cell);
-            }
-        }
-        (1..solvable.len()).filter(|&at| !solvable[at]).collect()
     }
 
     /// Adds a step for all that the row's gates give with no division. Returns a division that the

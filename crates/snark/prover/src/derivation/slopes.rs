@@ -45,17 +45,19 @@ impl<'a> Slopes<'a> {
             .or_insert_with(|| slope(solver, evaluate(shard, kind, evaluated), solution))
     }
 
-    /// The cells that some gate can be solved for.
-    pub fn solvable_cells(&mut self, kind: u32) -> CellSet {
+    /// The cells that some gate can be solved for, and those that some gate reads alone.
+    pub fn solvable_and_lone_cells(&mut self, kind: u32) -> [CellSet; 2] {
         let Self { solver, shard, evaluated, .. } = self;
         let (values, gates) = (evaluate(shard, kind, evaluated), shard.relation.gates());
+        let enabled = (0..).zip(gates).filter(|(_, gate)| values[gate.polynomial].0.is_none());
+        let enabled = enabled.map(|(gate, _)| (gate, solver.read_by(gate)));
         let is_solvable = |&cell: &u16| {
-            let enabled = (0..).zip(gates).filter(|(_, gate)| values[gate.polynomial].0.is_none());
-            let reading = enabled.filter(|&(gate, _)| solver.read_by(gate).has(cell));
+            let reading = enabled.clone().filter(|(_, read)| read.has(cell));
             let mut solutions = reading.map(|(gate, _)| Solution { gate, cell }).take(GATES_TRIED);
             solutions.any(|solution| slope(solver, values, solution) != Slope::Useless)
         };
-        (0..shard.columns.cells() as u16).filter(is_solvable).collect()
+        let lone = enabled.clone().filter_map(|(_, read)| read.only_shared(read));
+        [(0..shard.columns.cells() as u16).filter(is_solvable).collect(), lone.collect()]
     }
 }
 

@@ -2,6 +2,7 @@
 
 mod batch;
 mod chain;
+mod r1cs;
 mod rollup;
 mod solc;
 
