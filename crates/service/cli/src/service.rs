@@ -34,7 +34,10 @@ impl Service {
         let cache = cache.or_else(|| Some(std::env::home_dir()?.join(".cache/shardproof")));
         let patience = Duration::from_secs(patience);
         let config = ClientConfig { ca, cache, patience, ..ClientConfig::new(urls, token) };
-        tokio::runtime::Runtime::new()?.block_on(call(Client::new(config)?))
+        let runtime = tokio::runtime::Runtime::new()?;
+        let answer = runtime.block_on(call(Client::new(config)?));
+        runtime.shutdown_background();
+        answer
     }
 }
 

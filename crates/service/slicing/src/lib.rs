@@ -61,9 +61,13 @@ impl Cutting {
         earlier: oneshot::Receiver<()>,
         turn: oneshot::Sender<()>,
     ) -> Result<Vec<u8>, SliceError> {
+        let left = Carried::left_by(shard, &self.witness);
         let _ = earlier.blocking_recv();
         let mut carried = self.carried.lock().expect("no holder panics");
-        carried.absorb(shard, &self.witness)?;
+        match left {
+            Some(left) => carried.extend(left),
+            None => carried.absorb(shard, &self.witness)?,
+        }
         let own = carried.read_by(shard);
         drop((carried, turn));
         shardproof_prover::slice(shard, &self.witness, &own)

@@ -129,11 +129,25 @@ impl Carried {
         Ok(())
     }
 
+    /// What a chunk leaves for later ones, if that depends on no earlier one, as is usual.
+    /// This can run in parallel, and [`Self::extend`] then takes the place of [`Self::absorb`].
+    pub fn left_by(shard: &Shard, witness: &Witness) -> Option<Self> {
+        let mut own = Self::default();
+        (shard.relation.table().is_none() && own.absorb(shard, witness).is_ok()).then_some(own)
+    }
+
+    /// Adds what was [left by](Self::left_by) one chunk.
+    pub fn extend(&mut self, left: Self) {
+        self.variables.extend(left.variables);
+    }
+
     /// The part that one chunk reads, so that it can be sliced while later ones are absorbed.
     pub fn read_by(&self, shard: &Shard) -> Self {
-        let beyond = shard.variables[shard.first_beyond_witness()..].iter().map(|v| v.address);
-        let variables =
-            beyond.filter_map(|address| Some((address, *self.variables.get(&address)?)));
+        let beyond = shard.first_beyond_witness()..shard.variables.len();
+        let earlier = beyond.filter(|&at| !is_defined_here(shard, at));
+        let variables = earlier
+            .map(|at| shard.variables[at].address)
+            .filter_map(|address| Some((address, *self.variables.get(&address)?)));
         Self {
             variables: variables.collect(),
             reads: self.reads.read_by(shard),

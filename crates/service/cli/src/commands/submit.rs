@@ -31,6 +31,7 @@ pub struct Args {
 }
 
 pub fn run(args: Args, output: Output) -> Result<Outcome> {
+    shardproof_kernels::keep_heaps(std::thread::available_parallelism()?.get() as u32);
     let OneBatch { batch, service } = args.target;
     let deadline = args.deadline.map(Duration::from_secs);
     let options = SubmitOptions { slicing: args.slicing, deadline };
