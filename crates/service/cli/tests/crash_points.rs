@@ -23,9 +23,9 @@ use shardproof_prover::Scheme;
 use tempfile::TempDir;
 use tokio::time::timeout;
 
-/// Slices this small share blobs: one to four, as their timing falls.
+/// Slices share blobs: one to four, as their timing falls.
 const GATES: u64 = 1 << 12;
-const GATES_FOR_A_BLOB_A_SLICE: u64 = 1 << 14;
+const GATES_FOR_LONG_SLICES: u64 = 1 << 14;
 const CHUNKS: u64 = 4;
 const WORKERS: usize = 3;
 /// Only there to end a test that would hang.
@@ -170,20 +170,20 @@ impl Rig {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn no_crash_shows_a_second_challenge_or_redoes_a_chunk() {
-    crash_at_every_write(Scheme::Pst, GATES_FOR_A_BLOB_A_SLICE, CHUNKS).await;
+    crash_at_every_write(Scheme::Pst, GATES_FOR_LONG_SLICES).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn nor_does_one_while_small_slices_share_blobs() {
-    crash_at_every_write(Scheme::Pst, GATES, 1).await;
+    crash_at_every_write(Scheme::Pst, GATES).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn nor_does_one_under_powers_of_tau() {
-    crash_at_every_write(Scheme::Powers, GATES, 1).await;
+    crash_at_every_write(Scheme::Powers, GATES).await;
 }
 
-async fn crash_at_every_write(scheme: Scheme, gates: u64, least_blobs: u64) {
+async fn crash_at_every_write(scheme: Scheme, gates: u64) {
     let rig = Rig::start(scheme, gates, None).await;
     let (mut jobs, mut barriers) = (0, 0);
     let mut check = async |Proved { status, .. }| {
@@ -197,7 +197,7 @@ async fn crash_at_every_write(scheme: Scheme, gates: u64, least_blobs: u64) {
     }
     let at_entries = rig.crash_at_each("entry/", &mut check).await;
     assert_eq!(at_entries, 2 * barriers);
-    assert!(anywhere >= 2 * (barriers + least_blobs + 3), "only {anywhere} crashes");
+    assert!(anywhere >= 2 * (barriers + 4), "only {anywhere} crashes");
     assert_eq!(rig.challenges_shown(), (0..jobs).map(|batch| (batch, 1)).collect());
 
     let mut computed = BTreeSet::new();

@@ -5,53 +5,60 @@
 //! repeated by itself, so a change of leader costs only the calls that were in flight.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
-use std::{convert::Infallible, future::ready, ops::Range, time::Duration};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::{convert::Infallible, future::pending, future::ready, ops::Range, time::Duration};
 
 use bytes::Bytes;
-use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt, future::try_join_all, stream};
-use reqwest::{Body, Method};
+use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt, stream};
+use reqwest::{Method, Response};
 use shardproof_circuit::Digest;
 use shardproof_protocol::Id;
-use shardproof_protocol::api::{SliceName, SlicedSubmission, SlicedWitness};
+use shardproof_protocol::api::{
+    Grant, Pack, SliceHeader, SliceName, SlicedSubmission, SlicedWitness, Turn, Volume,
+};
 use shardproof_prover::CutKey;
-use shardproof_slicing::{Cutting, Slice, Stop};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
+use shardproof_slicing::{Cutting, Slice, Stop, blocking};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, watch};
+use tokio::time::{Instant, timeout_at};
 
 use crate::{Client, Error, Slicing, Submitted, batch::Batch, transport::parse};
 
 const CALLS_AT_ONCE: usize = 16;
-/// A call takes no more slices once it has this many bytes.
-const CALL_BYTES: u64 = 4 << 20;
-/// Slicing pauses while this much is waiting to be sent.
-const BACKLOG_BYTES: u64 = 256 << 20;
-const DIRECT_PUTS_AT_ONCE: usize = 64;
+/// Between calls that are not full. They are answered only once their slices are durable, and
+/// without a pause the first few slices would take every connection.
+const SPACING: Duration = Duration::from_millis(12);
+/// Slicing pauses while this much is on its way or waiting to be sent.
+const BACKLOG_BYTES: u64 = 128 << 20;
 /// A store that takes longer than this, plus a second a megabyte, is gone around.
 const DIRECT_PATIENCE: Duration = Duration::from_secs(2);
 
 pub(crate) struct SlicedUpload<'a> {
     client: &'a Client,
     path: String,
-    leaders_share: u64,
-    /// The length of the slices that have set out, whichever way.
-    sent: AtomicU64,
+    slicing: Slicing,
     /// Cleared when the store turns out to have no URLs, or to be out of reach.
-    direct: AtomicBool,
-    direct_puts: Semaphore,
+    may_go_direct: AtomicBool,
 }
 
-type Waiting = (Slice, OwnedSemaphorePermit);
+/// Slices that wait for a call.
+struct Outbox {
+    queued: mpsc::UnboundedReceiver<(Slice, OwnedSemaphorePermit)>,
+    /// Of those that have left.
+    volume: Volume,
+    next_call: Instant,
+}
+
+/// Slices that travel together.
+#[derive(Default)]
+struct Call {
+    slices: Vec<Slice>,
+    room: Vec<OwnedSemaphorePermit>,
+    is_direct: bool,
+}
 
 impl<'a> SlicedUpload<'a> {
     pub fn new(client: &'a Client, id: Id, slicing: Slicing) -> Self {
-        Self {
-            client,
-            path: format!("/v1/uploads/{id}"),
-            leaders_share: slicing.leaders_share(),
-            sent: 0.into(),
-            direct: true.into(),
-            direct_puts: Semaphore::new(DIRECT_PUTS_AT_ONCE),
-        }
+        Self { client, path: format!("/v1/uploads/{id}"), slicing, may_go_direct: true.into() }
     }
 
     pub async fn send(
@@ -62,9 +69,11 @@ impl<'a> SlicedUpload<'a> {
     ) -> Result<Submitted, Error> {
         let backlog = Arc::new(Semaphore::new(BACKLOG_BYTES as usize));
         let (queue, queued) = mpsc::unbounded_channel();
+        let (held, mut witness_bytes) = (&watch::Sender::new(false), 0);
         let slice = |witnesses: Range<u8>| {
             let cutting = |number| Cutting::new(number, batch.witnesses[number as usize].clone());
-            let chunks = stream::iter(0..key.chunks.len() as u32);
+            let chunks =
+                stream::iter(0..key.chunks.len() as u32).then(|chunk| in_turn(held, chunk));
             let shard =
                 |chunk| self.client.clone().shard(circuit, chunk, key.chunks[chunk as usize].shard);
             self.client
@@ -78,21 +87,29 @@ impl<'a> SlicedUpload<'a> {
             let mut slices = slice(0..batch.witnesses.len() as u8);
             while let Some(slice) = slices.try_next().await? {
                 names.push(slice.name);
+                witness_bytes += slice.name.bytes;
                 let room = backlog
                     .clone()
-                    .acquire_many_owned(slice.name.bytes.min(BACKLOG_BYTES) as u32)
+                    .acquire_many_owned(slice.name.bytes.min(BACKLOG_BYTES / 2) as u32)
                     .await;
                 let _ = queue.send((slice, room.expect("it is never closed")));
             }
             Ok(names)
         };
-        let send_all = stream::unfold(queued, next_call)
+        let outbox =
+            Outbox { queued, volume: Volume::new(key.log_chunk), next_call: Instant::now() };
+        let send_all = stream::unfold(outbox, |outbox| self.next_call(outbox))
+            .then(|call| in_turn(held, call))
             .map(Ok)
             .try_for_each_concurrent(CALLS_AT_ONCE, |call| self.store(call))
             .boxed();
-        let mut sliced = tokio::try_join!(slice_all, send_all.map_err(Stop::Other));
+        let mut sliced = tokio::select! {
+            sliced = async { tokio::try_join!(slice_all, send_all.map_err(Stop::Other)) } => sliced,
+            never = self.follow_turn(held) => match never {},
+        };
         // A plain upload names the first witness that is wrong, and so must this.
         if let Err(Stop::Flawed { witness, .. }) = sliced {
+            held.send_replace(false);
             let earlier = stream::iter(0..witness).flat_map(|number| slice(number..number + 1));
             sliced = earlier.boxed().try_for_each(|_| ready(Ok(()))).await.and(sliced);
         }
@@ -105,72 +122,78 @@ impl<'a> SlicedUpload<'a> {
         };
         let submission = SlicedSubmission { public: batch.public.clone(), witness };
         let job = self.client.transport.post(&format!("{}/submit", self.path), &submission).await?;
-        Ok(Submitted { job, witness_bytes: self.sent.load(Relaxed) })
+        Ok(Submitted { job, witness_bytes })
     }
 
-    async fn store(&self, call: Vec<Waiting>) -> Result<(), Error> {
-        let (slices, _room): (Vec<_>, Vec<_>) = call.into_iter().unzip();
-        let names: Vec<_> = slices.iter().map(|slice| slice.name).collect();
-        let transport = &self.client.transport;
-        let stored: Vec<SliceName> = if self.put_directly(&slices, &names).await? {
-            transport.post(&format!("{}/stored", self.path), &names).await?
+    /// Keeps `held` up to date, so that slicing leaves the cores to an earlier batch.
+    async fn follow_turn(&self, held: &watch::Sender<bool>) -> Infallible {
+        let path = || format!("{}/turn?held={}", self.path, *held.borrow());
+        while let Ok(turn) = self.client.transport.get::<Turn>(&path()).await {
+            held.send_replace(turn.held);
+        }
+        // Whatever is wrong, the calls that carry slices will meet it too.
+        held.send_replace(false);
+        pending().await
+    }
+
+    /// Each direct call is a write to the store, so it waits until its pack is full.
+    async fn next_call(&self, mut outbox: Outbox) -> Option<(Call, Outbox)> {
+        let Outbox { queued, volume, next_call } = &mut outbox;
+        let (mut call, mut bytes, mut next) = (Call::default(), 0, Some(queued.recv().await?));
+        call.is_direct = self.slicing.goes_direct(*volume) && self.may_go_direct.load(Relaxed);
+        while let Some((slice, room)) = next {
+            volume.add(slice.name);
+            bytes += SliceHeader::BYTES + slice.name.bytes;
+            call.slices.push(slice);
+            call.room.push(room);
+            next = match call.is_direct {
+                _ if bytes >= Pack::FULL => None,
+                true => queued.recv().await,
+                false => timeout_at(*next_call, queued.recv()).await.ok().flatten(),
+            };
+        }
+        *next_call = Instant::now() + SPACING;
+        Some((call, outbox))
+    }
+
+    async fn store(&self, Call { slices, room, is_direct }: Call) -> Result<(), Error> {
+        let frame = move || Pack::of(slices.iter().map(|slice| (slice.name, &slice.bytes[..])));
+        let ((pack, blob), transport) = (blocking(frame).await, &self.client.transport);
+        let stored: Vec<SliceName> = if is_direct && self.put_directly(&pack, &blob).await? {
+            transport.post(&format!("{}/stored", self.path), &pack).await?
         } else {
             let path = format!("{}/slices", self.path);
-            let put = || transport.once(Method::PUT, &path, |put| put.body(framed(&slices)));
+            let put = || transport.once(Method::PUT, &path, |put| put.body(blob.clone()));
             parse(&transport.repeat(put).await?)?
         };
-        (stored == names).then_some(()).ok_or_else(|| Error::protocol("other slices were stored"))
+        drop(room);
+        (stored == pack.slices)
+            .then_some(())
+            .ok_or_else(|| Error::protocol("other slices were stored"))
     }
 
-    /// Whether all the slices went straight to the blob store.
-    async fn put_directly(&self, slices: &[Slice], names: &[SliceName]) -> Result<bool, Error> {
-        let earlier = self.sent.fetch_add(names.iter().map(|name| name.bytes).sum(), Relaxed);
-        if earlier < self.leaders_share
-            || !self.direct.load(Relaxed)
-            || names.iter().all(SliceName::is_small)
+    /// Whether the pack went straight to the blob store.
+    async fn put_directly(&self, pack: &Pack, blob: &Bytes) -> Result<bool, Error> {
+        let transport = &self.client.transport;
+        if let Grant { url: Some(url) } =
+            transport.post(&format!("{}/grants", self.path), pack).await?
         {
-            return Ok(false);
-        }
-        let urls: Vec<String> =
-            self.client.transport.post(&format!("{}/grants", self.path), &names).await?;
-        let puts: Vec<_> =
-            urls.iter().zip(slices).map(|(url, slice)| self.put(url, slice)).collect();
-        let done = match try_join_all(puts).await {
-            Ok(puts) => puts.len() == slices.len(),
-            Err(error) => {
-                tracing::warn!(%error, "the blob store failed; sending through the coordinator");
-                false
+            let patience = DIRECT_PATIENCE + Duration::from_micros(pack.bytes());
+            let put = transport.http.put(url).body(blob.clone()).timeout(patience).send().await;
+            match put.and_then(Response::error_for_status).map_err(reqwest::Error::without_url) {
+                Ok(_) => return Ok(true),
+                Err(error) => {
+                    tracing::warn!(%error, "the blob store failed; sending through the coordinator")
+                }
             }
-        };
-        self.direct.fetch_and(done, Relaxed);
-        Ok(done)
-    }
-
-    async fn put(&self, url: &str, slice: &Slice) -> Result<(), Error> {
-        let _turn = self.direct_puts.acquire().await;
-        let put = self.client.transport.http.put(url).body(slice.bytes.clone());
-        let timeout = DIRECT_PATIENCE + Duration::from_micros(slice.name.bytes);
-        put.timeout(timeout).send().await?.error_for_status()?;
-        Ok(())
+        }
+        self.may_go_direct.store(false, Relaxed);
+        Ok(false)
     }
 }
 
-async fn next_call(
-    mut queued: mpsc::UnboundedReceiver<Waiting>,
-) -> Option<(Vec<Waiting>, mpsc::UnboundedReceiver<Waiting>)> {
-    let mut call = vec![queued.recv().await?];
-    while call.iter().map(|(slice, _)| slice.name.bytes).sum::<u64>() < CALL_BYTES
-        && let Ok(next) = queued.try_recv()
-    {
-        call.push(next);
-    }
-    Some((call, queued))
-}
-
-fn framed(slices: &[Slice]) -> Body {
-    let mut pieces = Vec::new();
-    for Slice { name, bytes } in slices {
-        pieces.extend([Bytes::copy_from_slice(&name.header().to_bytes()), bytes.clone()]);
-    }
-    Body::wrap_stream(stream::iter(pieces).map(Ok::<_, Infallible>))
+/// Hands `next` back once no earlier batch holds this one.
+async fn in_turn<T>(held: &watch::Sender<bool>, next: T) -> T {
+    let _ = held.subscribe().wait_for(|held| !held).await;
+    next
 }

@@ -89,11 +89,13 @@ impl Transport {
         // `/readyz` asks who leads, which a forwarded answer would not tell.
         let forwarded = (forwarded || self.forward) && path != READY;
         let request = if forwarded { request.header(FORWARD, "yes") } else { request };
+        let began = Instant::now();
         let result = tokio::select! {
             biased;
             result = async { read(complete(request).send().await?, is_read).await } => result,
             why = self.coordinators.lost(index) => Err(Error::Unreachable(format!("{url}: {why}"))),
         };
+        tracing::debug!(path, took = ?began.elapsed(), ok = result.is_ok(), "called");
         if result.as_ref().is_err_and(is_outage) {
             self.coordinators.doubt(index);
         }

@@ -2,15 +2,15 @@
 
 use std::{fmt, str::FromStr};
 
+use shardproof_protocol::api::Volume;
+
 /// Shards that are fetched in a moment, and so are not worth avoiding.
 const FEW_SHARD_BYTES: u64 = 32 << 20;
-/// Going around the leader takes two more round trips, which only a long upload makes up for.
-const LEADERS_SHARE_BYTES: u64 = 8 << 20;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Slicing {
-    /// `Coordinator` while the missing shards are longer than the witness, and then `Client` for
-    /// the first few megabytes of slices and `Direct` for the rest.
+    /// `Coordinator` while the missing shards are longer than the witness, and then `Client` while
+    /// the slices are light and `Direct` once they are heavy.
     #[default]
     Auto,
     /// Here, with slices sent through the coordinator.
@@ -30,13 +30,9 @@ impl Slicing {
         missing_shard_bytes > witness_bytes.max(FEW_SHARD_BYTES)
     }
 
-    /// How much of an upload's slices goes through the leader before the blob store is tried.
-    pub(crate) fn leaders_share(self) -> u64 {
-        match self {
-            Self::Auto => LEADERS_SHARE_BYTES,
-            Self::Direct => 0,
-            Self::Client | Self::Coordinator => u64::MAX,
-        }
+    /// Whether the slices after these should go straight to the blob store.
+    pub(crate) fn goes_direct(self, sent: Volume) -> bool {
+        self == Self::Direct || self == Self::Auto && !sent.is_light()
     }
 }
 

@@ -77,19 +77,13 @@ pub fn slice(id: Id, number: u32, slice: &SliceRef) -> String {
     }
 }
 
-/// Many small slices in one blob.
+/// Many slices in one blob.
 pub fn pack(id: Id, digest: Digest) -> String {
     format!("{}/pack-{digest}", upload(id))
 }
 
 pub fn parse_pack(key: &str) -> Option<Digest> {
     key.rsplit('/').next()?.strip_prefix("pack-")?.parse().ok()
-}
-
-/// The number and digest of a slice that is not in a pack.
-pub fn parse_slice(key: &str) -> Option<(u32, Digest)> {
-    let (number, digest) = key.rsplit('/').next()?.split_once('-')?;
-    Some((number.parse().ok()?, digest.parse().ok()?))
 }
 
 pub fn journal(run: Id) -> String {

@@ -351,14 +351,22 @@ impl Leader {
         })
     }
 
+    /// Only a refusal waits for the metadata store. A deposed leader does no harm by storing slices.
     pub async fn upload(&self, tenant: &str, id: Id) -> Result<UploadInfo> {
-        self.change_then(tenant, move |l, t| l.touch(t, id), move |l, t, _| l.upload(t, id)).await
+        let name = tenant.to_owned();
+        let touch = move |l: &mut Ledger| l.touch(&name, id).and_then(|_| l.upload(&name, id));
+        match self.peek(|driver| driver.core.ledger(touch)).await? {
+            Ok(upload) => Ok(upload),
+            Err(_) => self.read(tenant, move |l, t| l.upload(t, id)).await,
+        }
     }
 
-    /// A slice is durable. A chunk can be started when all of its own are.
-    pub async fn slice_stored(&self, upload: Id, number: u32, slice: SliceRef) {
-        self.tell(move |driver| driver.core.ledger(|l| l.slice_stored(upload, number, slice)))
-            .await;
+    /// These slices, each with its number, can be read. A chunk can start when all of its own can.
+    pub async fn slices_stored(&self, upload: Id, slices: Vec<(u32, SliceRef)>) {
+        let add = move |l: &mut Ledger| {
+            slices.into_iter().for_each(|(number, slice)| l.slice_stored(upload, number, slice))
+        };
+        self.tell(|driver| driver.core.ledger(add)).await;
     }
 
     /// Acknowledges a job.
@@ -377,20 +385,24 @@ impl Leader {
                 };
             return self.change(tenant, repeated).await;
         };
-        let (digest, witness) = match witness {
-            Witness::Bad { digest, failure } => (digest, Err(failure)),
-            Witness::Slices(slices) => {
-                let manifest = Manifest {
-                    public: format_public(&public),
-                    log_chunk: upload.key.log_chunk,
-                    slices,
-                };
-                let stored = Stored::save(&self.shop.blobs, &keys::upload(id), &manifest).await;
-                let digests: Vec<_> = manifest.slices.iter().map(|slice| slice.digest).collect();
-                (Digest::of(&encode(&digests)), Ok((manifest.slices, stored.map_err(unavailable)?)))
-            }
+        let save = async {
+            Ok(match witness {
+                Witness::Bad { digest, failure } => (digest, Err(failure)),
+                Witness::Slices(slices) => {
+                    let (public, log_chunk) = (format_public(&public), upload.key.log_chunk);
+                    let manifest = Manifest { public, log_chunk, slices };
+                    let stored = Stored::save(&self.shop.blobs, &keys::upload(id), &manifest).await;
+                    let digests: Vec<_> =
+                        manifest.slices.iter().map(|slice| slice.digest).collect();
+                    (
+                        Digest::of(&encode(&digests)),
+                        Ok((manifest.slices, stored.map_err(unavailable)?)),
+                    )
+                }
+            })
         };
-        let prior = self.prior(tenant, upload.batch, Some(upload.statement)).await?;
+        let prior = self.prior(tenant, upload.batch, Some(upload.statement));
+        let ((digest, witness), prior) = futures::try_join!(save, prior)?;
         let submission = FinishedUpload { public, digest, witness };
         self.change(tenant, move |l, t| l.submit(t, id, submission, &prior)).await
     }

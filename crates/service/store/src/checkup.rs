@@ -83,7 +83,7 @@ async fn signed_urls(blobs: &Blobs, http: &reqwest::Client, key: &str) -> Result
     let put = http.put(signed(blobs.presign_put(key, URL_LIFE).await)?).body(contents(1));
     send(put).await?.error_for_status().map_err(failed)?;
     sleep(SETTLING).await;
-    let get = http.get(signed(blobs.presign_get(key, URL_LIFE).await)?);
+    let get = http.get(signed(blobs.presign_get(&crate::part_key(key, 10..20), URL_LIFE).await)?);
     let part = send(get.header("range", "bytes=10-19")).await?.error_for_status();
     let part = part.map_err(failed)?.bytes().await.map_err(failed)?;
     require(part == contents(1)[10..20], "a range of a blob came back wrong")?;

@@ -13,7 +13,7 @@ mod members;
 mod metadata;
 mod sealed;
 
-pub use blobs::{Blobs, part_key};
+pub use blobs::{Blobs, part_key, split_key};
 pub use checkup::{Finding, check_up};
 pub use config::{Secret, StoreConfig};
 pub use error::Error;

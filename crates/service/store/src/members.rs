@@ -176,6 +176,11 @@ impl<C: Clone + Send + Sync + 'static> Members<C> {
         }
     }
 
+    /// A member that seems well. Those take turns.
+    pub(crate) fn best(&self) -> C {
+        self.best_first()[0].client.clone()
+    }
+
     /// The members that seem well come first, and take turns at the head.
     fn best_first(&self) -> Vec<&Member<C>> {
         let mut ranked: Vec<_> = self.members.iter().map(|m| (m.trouble(), &**m)).collect();

@@ -62,12 +62,12 @@ fn a_new_session_repeats_no_work_and_hears_only_what_it_asked_for() {
 }
 
 #[test]
-fn the_slices_of_a_request_are_fetched_together_and_equal_ones_once() {
+fn the_inputs_of_a_request_are_fetched_together_and_equal_ones_once() {
     let alone = |number| Fixture::generated(Kind::Random, 128, number, 4);
     let batch = [0, 1, 2, 3, 4, 0].map(alone).into_iter().reduce(Fixture::followed_by).unwrap();
     let mut worker = Harness::new(core(1, ROOMY), Store::of(&batch));
     worker.assign(&request(&batch, 0, Query::Wires), 0);
-    assert_eq!(worker.fetches.len(), 5);
+    assert_eq!(worker.fetches.len(), 5 + 2, "five slices, a shard and a basis");
     assert!(matches!(worker.settle()[..], [Report::Reply(..)]));
 }
 

@@ -8,7 +8,7 @@ use shardproof_lab::cluster::credentials::{CA, CERTIFICATE, CERTIFICATE_KEY, TOK
 use shardproof_lab::process::{Launch, free_port};
 use shardproof_protocol::api::{ErrorCode, JobState};
 
-use crate::service::{SMALL, Service, Shape, by, code, eventually};
+use crate::service::{SMALL, Service, Shape, by, code, eventually, pack};
 
 #[tokio::test]
 async fn each_operation_admits_only_its_roles() {
@@ -60,6 +60,7 @@ async fn a_tenant_sees_nothing_of_another() {
         .map(String::from);
     let uploads = [
         format!("GET {upload}"),
+        format!("GET {upload}/turn?held=true"),
         format!("PUT {upload}/witness?offset=0"),
         format!("PUT {upload}/slices"),
         format!("POST {upload}/grants"),
@@ -67,8 +68,11 @@ async fn a_tenant_sees_nothing_of_another() {
         format!("PUT /v1/batches/0/witness?circuit={circuit}"),
     ];
     for request in keys.iter().chain(&batches).chain(&uploads) {
-        let body =
-            if request.starts_with("GET") || request.ends_with("cancel") { "" } else { "[]" };
+        let body = match request.rsplit('/').next() {
+            Some("grants" | "stored") => pack(&[]).0,
+            _ if request.starts_with("GET") || request.ends_with("cancel") => "".into(),
+            _ => "[]".into(),
+        };
         assert_eq!(
             service.call("bob", request, body).await.refusal(),
             "404 not_found",

@@ -121,20 +121,23 @@ async fn a_lost_cut_key_is_made_again_with_the_same_cut() {
 }
 
 #[tokio::test]
-async fn the_same_witness_again_mends_a_slice_or_a_pack() {
+async fn the_same_witness_again_mends_a_pack() {
     for harm in HARMS {
         let service = Service::start(Shape { workers: 0, ..MIXED }).await;
         let uploads =
             || fs::read_dir(service.blob(keys::UPLOADS)).unwrap().map(|d| d.unwrap().path());
         let mut lost: Vec<PathBuf> = Vec::new();
-        for (batch, is_pack) in [(0, true), (1, false)] {
-            service.submit(batch, batch).await.unwrap();
+        for (batch, slicing) in [(0, Slicing::Client), (1, Slicing::Coordinator)] {
+            let witness = service.witness(batch);
+            service.alice.submit(service.circuit, batch, &witness, by(slicing)).await.unwrap();
             let upload = uploads().find(|dir| !lost.iter().any(|file| file.starts_with(dir)));
             let mut files = fs::read_dir(upload.unwrap()).unwrap().map(|file| file.unwrap().path());
-            let file = files.find(|file| file.to_string_lossy().contains("/pack-") == is_pack);
+            let file = files.find(|file| file.to_string_lossy().contains("/pack-"));
             lost.push(file.unwrap());
         }
         lost.iter().for_each(|file| harm(file));
+        // The leader that wrote the packs would prove from its memory.
+        service.cluster.coordinators[0].process.restart().unwrap();
         service.cluster.fleet.add(vec![Role::Worker]).unwrap();
         for (file, batch) in lost.iter().zip(0..) {
             let key = file.strip_prefix(service.blob("")).unwrap();

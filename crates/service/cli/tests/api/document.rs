@@ -6,7 +6,7 @@ use std::collections::BTreeSet;
 use serde_json::{Value, json};
 use shardproof_lab::cluster::Role;
 
-use crate::service::{Reply, SMALL, Service, Shape, eventually, names};
+use crate::service::{Reply, SMALL, Service, Shape, eventually, names, pack};
 
 pub struct Document(Value);
 
@@ -107,12 +107,13 @@ async fn every_operation_succeeds_as_documented() {
         .ok();
     service.call("alice", "POST /v1/batches/2/skip", "").await.ok();
     let (upload, slices) = (service.open(3, 3).await, service.slices(&service.witness(3)).await);
-    assert_eq!(service.put_slices(&upload, &slices).await.ok(), names(&slices));
+    assert_eq!(service.get("alice", &format!("{upload}/turn?held=true")).await.ok()["held"], false);
+    // One slice alone makes the very pack that the tenant names below.
+    for part in [&slices[..1], &slices[1..]] {
+        assert_eq!(service.put_slices(&upload, part).await.ok(), names(part));
+    }
     for step in ["grants", "stored"] {
-        service
-            .call("alice", &format!("POST {upload}/{step}"), names(&slices).to_string())
-            .await
-            .ok();
+        service.call("alice", &format!("POST {upload}/{step}"), pack(&slices[..1]).0).await.ok();
     }
     service.submit_slices(&upload, 3, &slices).await.ok();
     service.proved(3, 3).await;

@@ -51,7 +51,7 @@ async fn an_unknown_field_is_refused_at_any_depth() {
     for (call, body) in [
         ("submit", submission(json!({ "slices": names }))),
         ("submit", submission(bad)),
-        ("grants", names),
+        ("grants", json!({ "digest": service.circuit, "slices": names })),
     ] {
         let reply = service.call("alice", &format!("POST {upload}/{call}"), body.to_string()).await;
         assert_eq!(reply.refusal(), "400 bad_request");

@@ -4,7 +4,7 @@ use serde_json::json;
 use shardproof_client::Slicing;
 use tokio::{io::AsyncWriteExt, net::TcpStream};
 
-use crate::service::{MIXED, Service, Shape, by, eventually, names};
+use crate::service::{MIXED, Service, Shape, by, eventually, names, pack};
 
 /// Announces the whole witness, sends `sent` bytes of it, and leaves the connection hanging.
 pub async fn start_sending(
@@ -71,13 +71,10 @@ async fn a_plain_upload_may_come_in_crumbs() {
 async fn uploads_outlive_their_leader() {
     let service = Service::start(Shape { coordinators: 3, ..MIXED }).await;
     let (sliced, slices) = (service.open(0, 0).await, service.slices(&service.witness(0)).await);
-    assert!(slices[0].0.is_small() && !slices[2].0.is_small());
     service.put_slices(&sliced, &slices[..2]).await.ok();
-    let urls = service
-        .call("alice", &format!("POST {sliced}/grants"), names(&slices[2..3]).to_string())
-        .await
-        .ok();
-    let direct = reqwest::Client::new().put(urls[0].as_str().unwrap()).body(slices[2].1.clone());
+    let (named, blob) = pack(&slices[2..3]);
+    let grant = service.call("alice", &format!("POST {sliced}/grants"), named).await.ok();
+    let direct = reqwest::Client::new().put(grant["url"].as_str().unwrap()).body(blob);
     direct.send().await.unwrap().error_for_status().unwrap();
     let (plain, witness) = (service.open(1, 1).await, service.witness_bytes(1));
     let _hanging = start_sending(&service, &plain, &witness, witness.len() / 2 + 1001).await;

@@ -10,7 +10,7 @@ use shardproof_circuit::generate::{Generator, Kind};
 use shardproof_circuit::{Digest, Witness};
 use shardproof_client::{Client, ClientConfig, Error, Slicing, SubmitOptions};
 use shardproof_lab::cluster::{Cluster, ClusterConfig, Role, credentials::TOKENS};
-use shardproof_protocol::api::{ErrorCode, JobState, JobStatus, SliceName, Tokens};
+use shardproof_protocol::api::{ErrorCode, JobState, JobStatus, Pack, SliceName, Tokens};
 use shardproof_prover::{Carried, CutKey, Shard, slice};
 use shardproof_verifier::{Proof, format_public, parse_public, verify};
 
@@ -39,7 +39,7 @@ pub const SMALL: Shape = Shape {
     cuttable: false,
     cuttable_api: false,
 };
-/// Its first slices are small enough to be packed, and the later ones are not.
+/// Its slices grow from a few kilobytes to over 64.
 pub const MIXED: Shape = Shape { log_gates: 13, log_chunk: 11, ..SMALL };
 
 pub struct Service {
@@ -215,6 +215,12 @@ impl Service {
 
 pub fn names(slices: &[(SliceName, Vec<u8>)]) -> Value {
     json!(slices.iter().map(|(name, _)| name).collect::<Vec<_>>())
+}
+
+/// How the API names a pack of these slices, and its blob.
+pub fn pack(slices: &[(SliceName, Vec<u8>)]) -> (String, Vec<u8>) {
+    let (pack, blob) = Pack::of(slices.iter().map(|(name, bytes)| (*name, &bytes[..])));
+    (json!(pack).to_string(), blob.into())
 }
 
 pub fn by(slicing: Slicing) -> SubmitOptions {

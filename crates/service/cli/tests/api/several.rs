@@ -144,7 +144,6 @@ async fn uploads_and_runs_outlive_their_leader() {
     let service = Service::start(Shape { coordinators: 3, workers: 0, ..MIXED }).await;
     service.submit_all(0, &service.witnesses(&[5, 6, 7]), Slicing::Direct).await;
     let (sliced, slices) = (service.open_all(1, &[0, 1]).await, service.all_slices(&[0, 1]).await);
-    assert!(slices[1].0.is_small() && !slices[5].0.is_small());
     let early = [&slices[1..2], &slices[5..6]].concat();
     service.put_slices(&sliced, &early).await.ok();
 
@@ -186,4 +185,21 @@ async fn the_commands_take_several_witnesses_and_write_their_inputs_apart() {
     let public = std::fs::read_to_string(service.folder.path("public")).unwrap();
     assert_eq!(public, json!([service.public(0), service.public(1)]).to_string());
     service.folder.run(0, "verify --key key --proof proof --public public");
+}
+
+#[tokio::test]
+async fn the_slices_of_a_batch_share_one_blob_and_workers_read_their_own_ranges_of_it() {
+    let service = Service::start(Shape { coordinators: 3, workers: 0, ..MIXED }).await;
+    let statements = [0, 1, 2, 3, 4, 5];
+    service.submit_all(0, &service.witnesses(&statements), Slicing::Direct).await;
+    let (_, blobs) = service.cluster.stores.as_ref().unwrap().config().open().await.unwrap();
+    assert_eq!(blobs.list(shardproof_coordinator::keys::UPLOADS).await.unwrap().len(), 1);
+
+    service.cluster.fleet.add(vec![shardproof_lab::cluster::Role::Worker]).unwrap();
+    service.proved_all(0, &statements).await;
+    let log = std::fs::read_to_string(service.cluster.fleet.workers()[0].process.log()).unwrap();
+    // Only a storage node that is behind may send the worker to the leader.
+    let (failed, absent) =
+        (log.matches("cannot read the blob store"), log.matches("404 Not Found"));
+    assert!(failed.clone().count() == absent.count() && failed.count() < 4, "{log}");
 }

@@ -15,7 +15,7 @@ use self::{Shape::*, Slicing::Coordinator, Slicing::Direct};
 pub enum Shape {
     /// Alice's. Its slices are packed; its manifests, proofs and one journal entry are blobs.
     Wide,
-    /// Alice's. Its one slice is a blob of its own.
+    /// Alice's. Its one slice is a pack of its own.
     Dense,
     /// Bob's. It shares no key with the others.
     Tiny,

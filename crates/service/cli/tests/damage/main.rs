@@ -25,7 +25,6 @@ const FOR_EVER: Duration = Duration::from_secs(60);
 const KINDS: &[&str] = &[
     "_journals/*/*",
     "_uploads/*/*",
-    "_uploads/*/*-*",
     "_uploads/*/pack-*",
     "archive/job/*/*",
     "archive/job/*/* (all copies)",

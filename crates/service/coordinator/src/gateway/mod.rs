@@ -4,6 +4,7 @@
 mod budget;
 mod config;
 mod connection;
+mod delivery;
 mod grants;
 mod leadership;
 mod relay;
@@ -67,6 +68,7 @@ struct Shared {
     admission: Admission,
     budget: Arc<Budget>,
     grants: Registry,
+    blobs: Blobs,
     relay: Relay,
     terms: Terms,
 }
@@ -83,7 +85,8 @@ impl Gateway {
             admission: config.admission()?,
             tls: config.acceptor()?,
             budget: Arc::new(Budget::new(config.max_workers)),
-            grants: Registry::new(blobs.clone()),
+            grants: Registry::default(),
+            blobs: blobs.clone(),
             relay: Relay::new(blobs, key_blobs),
             terms,
         });

@@ -10,7 +10,7 @@ use shardproof_protocol::{Address, Order, Report};
 use tokio::sync::mpsc;
 use tonic::{Status, Streaming};
 
-use super::{Shared, Term, toll::Toll};
+use super::{Shared, Term, delivery, toll::Toll};
 use crate::connection_limits::Pass;
 
 /// A worker this far behind with its orders is not reading them, and loses its session.
@@ -98,7 +98,10 @@ impl Session {
                     *last_asked() = Some(request.digest());
                 }
                 toll.ordered(&order);
-                if outbox.send(Ok(grants.apply(order).await.into())).await.is_err() || last {
+                let is_new = grants.apply(&order);
+                if outbox.send(Ok(delivery::message(&shared.blobs, order, &is_new))).await.is_err()
+                    || last
+                {
                     break;
                 }
             }

@@ -6,7 +6,7 @@ use serde::Deserialize;
 use shardproof_circuit::Digest;
 use shardproof_protocol::Id;
 use shardproof_protocol::api::{
-    JobStatus, NewUpload, SliceName, SlicedSubmission, Submission, UploadStatus,
+    Grant, JobStatus, NewUpload, Pack, SliceName, SlicedSubmission, Submission, Turn, UploadStatus,
 };
 use utoipa::IntoParams;
 use utoipa_axum::{router::OpenApiRouter, routes};
@@ -20,10 +20,11 @@ pub fn routes() -> OpenApiRouter<Api> {
         .routes(routes!(submit_witness))
         .routes(routes!(open_upload))
         .routes(routes!(get_upload))
+        .routes(routes!(get_turn))
         .routes(routes!(append_witness))
         .routes(routes!(put_slices))
-        .routes(routes!(grant_slices))
-        .routes(routes!(confirm_slices))
+        .routes(routes!(grant_pack))
+        .routes(routes!(confirm_pack))
         .routes(routes!(submit_slices))
 }
 
@@ -84,6 +85,28 @@ async fn get_upload(
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
+struct Known {
+    /// What the caller believes. The call is kept for up to 20 s while that is true.
+    held: bool,
+}
+
+/// Follow whether an upload waits for an earlier batch's
+///
+/// A client that pauses its slicing meanwhile leaves its cores to the earlier batch.
+#[utoipa::path(get, path = "/v1/uploads/{upload}/turn", tag = "submitting",
+    params(("upload" = String, Path), Known),
+    responses((status = OK, body = Turn, description = "How it stands now")))]
+async fn get_turn(
+    State(api): State<Api>,
+    Tenant(tenant): Tenant,
+    Path(id): Path<Id>,
+    Query(Known { held }): Query<Known>,
+) -> Answer<Json<Turn>> {
+    Ok(Json(Turn { held: api.intake.upload(&tenant, id).await?.is_held(held).await }))
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
 struct Offset {
     /// Where in the file the body starts. If bytes before it are missing, the body is ignored.
     offset: u64,
@@ -124,34 +147,34 @@ async fn put_slices(
     Ok(Json(api.intake.upload(&tenant, id).await?.receive_slices(slices).await?))
 }
 
-/// Ask for URLs to PUT slices straight to the blob store
+/// Ask for a URL to PUT a pack of slices straight to the blob store
 ///
-/// Use each URL once. If a PUT fails, send that slice through the coordinator.
+/// A pack is laid out like the body that stores slices. Add none to it once it has 4 MiB.
+/// If the PUT fails, send the slices through the coordinator.
 #[utoipa::path(post, path = "/v1/uploads/{upload}/grants", tag = "submitting",
-    params(("upload" = String, Path)), request_body = Vec<SliceName>,
-    responses((status = OK, body = Vec<String>,
-        description = "One for each slice, or none if the store has no URLs")))]
-async fn grant_slices(
+    params(("upload" = String, Path)), request_body = Pack,
+    responses((status = OK, body = Grant, description = "Where to put it")))]
+async fn grant_pack(
     State(api): State<Api>,
     Tenant(tenant): Tenant,
     Path(id): Path<Id>,
-    JsonBody(slices, _memory): JsonBody<Vec<SliceName>>,
-) -> Answer<Json<Vec<String>>> {
-    Ok(Json(api.intake.upload(&tenant, id).await?.grant(&slices).await?))
+    JsonBody(pack, _memory): JsonBody<Pack>,
+) -> Answer<Json<Grant>> {
+    Ok(Json(Grant { url: api.intake.upload(&tenant, id).await?.grant(&pack).await? }))
 }
 
-/// Say that slices were PUT to the blob store, so that their chunks can start
+/// Say that a pack was PUT to the blob store, so that its chunks can start
 #[utoipa::path(post, path = "/v1/uploads/{upload}/stored", tag = "submitting",
-    params(("upload" = String, Path)), request_body = Vec<SliceName>,
+    params(("upload" = String, Path)), request_body = Pack,
     responses((status = OK, body = Vec<SliceName>, description = "These are durable")))]
-async fn confirm_slices(
+async fn confirm_pack(
     State(api): State<Api>,
     Tenant(tenant): Tenant,
     Path(id): Path<Id>,
-    JsonBody(slices, _memory): JsonBody<Vec<SliceName>>,
+    JsonBody(pack, _memory): JsonBody<Pack>,
 ) -> Answer<Json<Vec<SliceName>>> {
-    api.intake.upload(&tenant, id).await?.confirm(&slices).await?;
-    Ok(Json(slices))
+    api.intake.upload(&tenant, id).await?.confirm_pack(&pack).await?;
+    Ok(Json(pack.slices))
 }
 
 /// Submit a batch whose slices are stored

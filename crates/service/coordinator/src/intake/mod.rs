@@ -105,7 +105,7 @@ impl Intake {
     }
 
     /// What is known of an upload. A new one may push out the tenant's stalest.
-    fn progress(&self, tenant: &str, id: Id, batch: u64) -> Arc<Progress> {
+    fn progress(&self, tenant: &str, id: Id, batch: u64, log_chunk: u8) -> Arc<Progress> {
         let mut uploads = self.uploads();
         if let Some(known) = uploads.get(&id) {
             return known.clone();
@@ -117,7 +117,7 @@ impl Intake {
             discard(&self.node, stalest.and_then(|id| uploads.remove(&id)));
         }
         let turn = self.allowances.of(tenant).line.join(batch, id);
-        uploads.entry(id).or_insert(Progress::new(tenant, turn)).clone()
+        uploads.entry(id).or_insert(Progress::new(tenant, log_chunk, turn)).clone()
     }
 
     fn forget(&self, id: Id) {

@@ -2,7 +2,8 @@
 //!
 //! Uploads that share a link evenly all end late together, and the first batch is the one that
 //! every other waits for. So an upload is not read while that of an earlier batch is moving. TCP
-//! then holds the later sender back, whatever program it is.
+//! then holds the later sender back, whatever program it is. A sender that slices can also ask
+//! whether it is held, and leave its cores to the earlier batch.
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -25,7 +26,7 @@ const LONGEST_WAIT: Duration = Duration::from_secs(20);
 #[derive(Default)]
 pub struct Line {
     holds: Mutex<BTreeMap<(u64, Id), Instant>>,
-    left: Notify,
+    changed: Notify,
 }
 
 /// One upload in its tenant's line. Dropping it lets the next one go.
@@ -38,7 +39,8 @@ pub struct Turn {
 impl Line {
     pub fn join(self: &Arc<Self>, batch: u64, upload: Id) -> Turn {
         let turn = Turn { line: self.clone(), batch, upload };
-        turn.hold(HOLD, HOLD);
+        self.holds().insert((batch, upload), Instant::now() + HOLD);
+        self.changed.notify_waiters();
         turn
     }
 
@@ -50,23 +52,41 @@ impl Line {
 impl Turn {
     /// Returns when no upload of an earlier batch is moving.
     pub async fn wait(&self) {
+        self.until_not(true).await;
+    }
+
+    /// Says whether an earlier upload is moving, once that is no longer `was_held` or after a while.
+    pub async fn until_not(&self, was_held: bool) -> bool {
         let since = Instant::now();
         loop {
-            let (left, now) = (self.line.left.notified(), Instant::now());
+            let (changed, now) = (self.line.changed.notified(), Instant::now());
             let earlier = ..(self.batch, Id::default());
-            let held = self.line.holds().range(earlier).map(|(_, &until)| until).max();
-            let Some(until) = held.filter(|&until| until > now && now < since + LONGEST_WAIT)
-            else {
-                return;
-            };
-            // Or all that wait would start together.
-            self.hold(HOLD, HOLD);
-            let _ = timeout_at(until.min(now + HOLD / 2), left).await;
+            let until = self.line.holds().range(earlier).map(|(_, &until)| until).max();
+            let until = until.filter(|&until| until > now);
+            if until.is_some() != was_held || now >= since + LONGEST_WAIT {
+                return until.is_some();
+            }
+            if was_held {
+                // Or all that wait would start together.
+                self.hold(HOLD, HOLD);
+            }
+            let _ = timeout_at(until.unwrap_or(now + HOLD).min(now + HOLD / 2), changed).await;
         }
+    }
+
+    /// Lets the next upload go for good.
+    pub fn leave(&self) {
+        self.line.holds().remove(&(self.batch, self.upload));
+        self.line.changed.notify_waiters();
     }
 
     pub fn received(&self, bytes: u64) {
         self.hold(time_for(bytes), HOLD);
+    }
+
+    /// A slice of a few bytes may have taken long to make.
+    pub fn sliced(&self) {
+        self.hold(HOLD / 4, HOLD);
     }
 
     pub fn granted(&self, bytes: u64) {
@@ -75,15 +95,15 @@ impl Turn {
 
     fn hold(&self, more: Duration, at_most: Duration) {
         let (mut holds, now) = (self.line.holds(), Instant::now());
-        let until = holds.entry((self.batch, self.upload)).or_insert(now);
-        *until = (now.max(*until) + more).min(now + at_most).max(*until);
+        if let Some(until) = holds.get_mut(&(self.batch, self.upload)) {
+            *until = (now.max(*until) + more).min(now + at_most).max(*until);
+        }
     }
 }
 
 impl Drop for Turn {
     fn drop(&mut self) {
-        self.line.holds().remove(&(self.batch, self.upload));
-        self.line.left.notify_waiters();
+        self.leave();
     }
 }
 

@@ -1,95 +1,136 @@
-//! Small slices, stored many to a blob.
+//! Slices are stored many to a blob.
 //!
-//! A durable write costs about the same whatever its size, and a rollup's slices are a kilobyte or
-//! two. So an upload writes one pack at a time, with all the slices that arrived during the last
-//! write. A pack is its slices, each after its [`SliceHeader`], so a new leader can read it back.
+//! A durable write costs about the same whatever its size, and a batch may have thousands of
+//! slices. So an upload fills one pack at a time, which leaves when it is full or the store is
+//! ready for it. A pack is its slices, each after its [`SliceHeader`], so a new leader can read it back.
 
-use std::sync::{Arc, Mutex, Weak};
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::{FutureExt, future::BoxFuture, future::Shared};
 use shardproof_circuit::Digest;
-use shardproof_protocol::api::{SliceHeader, SliceName};
+use shardproof_protocol::api::{ApiError, Pack, SliceHeader, SliceName};
 use shardproof_slicing::Slice;
+use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
 use tokio::time::{Instant, sleep_until};
 
+use super::store_error;
 use crate::keys::{Home, SliceRef};
 
-/// A pack takes no more slices once it has this many bytes.
-const PACK_BYTES: usize = 1 << 20;
-const UNSPACED_PACKS: u32 = 8;
-const SPACING: Duration = Duration::from_millis(50);
+/// Writes of packs that are not full. With one, the last slice would wait for two writes.
+const PARTIAL_WRITES: usize = 2;
+/// Slices that trickle in must not take all the writes that a store can do.
+const SPACING: Duration = Duration::from_millis(40);
 
-#[derive(Default)]
+/// Ends when a pack is durable, or its write has failed.
+pub type Written = Shared<BoxFuture<'static, Result<(), ApiError>>>;
+
 pub struct Packer {
-    /// The calls that brought these own them, so a broken call leaves nothing behind.
-    waiting: Mutex<Vec<Weak<Slice>>>,
-    /// Held while a pack is written.
-    pub writing: tokio::sync::Mutex<Pace>,
+    open: Mutex<Option<Open>>,
+    partial_writes: Semaphore,
+    next_partial: Mutex<Instant>,
 }
 
-/// When slices trickle in, each would be a pack of its own, and the upload would take all the
-/// writes that the store can do. So after the first few, packs are spaced out.
+struct Open {
+    contents: Arc<Contents>,
+    bytes: u64,
+    written: Written,
+}
+
 #[derive(Default)]
-pub struct Pace {
-    packs: u32,
-    next: Option<Instant>,
-}
-
-impl Pace {
-    pub async fn wait(&self) {
-        match self.next {
-            Some(next) if self.packs >= UNSPACED_PACKS => sleep_until(next).await,
-            // Slices that came in together are let through first, to join the pack.
-            _ => tokio::task::yield_now().await,
-        }
-    }
-
-    /// A full pack is no trickle, and the next may follow at once.
-    pub fn started(&mut self, pack: &[u8]) {
-        self.packs += 1;
-        self.next = (pack.len() < PACK_BYTES).then(|| Instant::now() + SPACING);
-    }
+struct Contents {
+    /// Each with its share of memory, which lasts until the pack is written.
+    slices: Mutex<Vec<(Slice, OwnedSemaphorePermit)>>,
+    full: Notify,
 }
 
 impl Packer {
-    pub fn offer(&self, slice: &Arc<Slice>) {
-        let mut waiting = self.waiting.lock().expect("no holder panics");
-        waiting.retain(|slice| slice.strong_count() > 0);
-        waiting.push(Arc::downgrade(slice));
+    pub fn new() -> Arc<Self> {
+        let (partial_writes, next_partial) =
+            (Semaphore::new(PARTIAL_WRITES), Instant::now().into());
+        Arc::new(Self { open: Mutex::default(), partial_writes, next_partial })
     }
 
-    /// A pack of `first`, and of other waiting slices that are still `wanted`.
-    pub fn pack(&self, first: &Slice, wanted: impl Fn(SliceName) -> bool) -> Bytes {
-        let waiting = self.waiting.lock().expect("no holder panics").clone();
-        let others: Vec<_> = waiting.iter().filter_map(Weak::upgrade).collect();
-        let others =
-            others.iter().map(Arc::as_ref).filter(|s| s.name != first.name && wanted(s.name));
-        let mut pack = Vec::new();
-        for Slice { name, bytes } in std::iter::once(first).chain(others) {
-            pack.extend(name.header().to_bytes());
-            pack.extend_from_slice(bytes);
-            if pack.len() >= PACK_BYTES {
-                break;
-            }
-        }
-        pack.into()
+    /// Adds a slice to the open pack. If it opens one, `write` is called with all that the pack
+    /// comes to hold, in a task of its own: the calls that brought the slices may be gone by then.
+    pub fn add<F: Future<Output = Result<(), ApiError>> + Send + 'static>(
+        self: &Arc<Self>,
+        slice: Slice,
+        memory: OwnedSemaphorePermit,
+        write: impl FnOnce(Vec<Slice>) -> F + Send + 'static,
+    ) -> Written {
+        let mut open = self.open.lock().expect("no holder panics");
+        let pack = open.get_or_insert_with(|| {
+            let (packer, contents) = (self.clone(), Arc::<Contents>::default());
+            let task = tokio::spawn(packer.write_when_due(contents.clone(), write));
+            let written = task.map(|ended| ended.map_err(store_error).flatten());
+            Open { contents, bytes: 0, written: written.boxed().shared() }
+        });
+        pack.bytes += SliceHeader::BYTES + slice.name.bytes;
+        pack.contents.slices.lock().expect("no holder panics").push((slice, memory));
+        let written = pack.written.clone();
+        open.take_if(|pack| pack.bytes >= Pack::FULL)
+            .inspect(|pack| pack.contents.full.notify_one());
+        written
+    }
+
+    /// No more slices will come, so the open pack is as full as it will get.
+    pub fn finish(&self) {
+        self.open
+            .lock()
+            .expect("no holder panics")
+            .take()
+            .inspect(|pack| pack.contents.full.notify_one());
+    }
+
+    async fn write_when_due<F: Future<Output = Result<(), ApiError>>>(
+        self: Arc<Self>,
+        contents: Arc<Contents>,
+        write: impl FnOnce(Vec<Slice>) -> F,
+    ) -> Result<(), ApiError> {
+        let next_partial = || self.next_partial.lock().expect("no holder panics");
+        let turn = async {
+            let turn = self.partial_writes.acquire().await;
+            let due = *next_partial();
+            sleep_until(due).await;
+            *next_partial() = Instant::now() + SPACING;
+            turn.ok()
+        };
+        let _turn =
+            tokio::select! { biased; () = contents.full.notified() => None, turn = turn => turn };
+        let is_this = |open: &mut Open| Arc::ptr_eq(&open.contents, &contents);
+        self.open.lock().expect("no holder panics").take_if(is_this);
+        let taken = std::mem::take(&mut *contents.slices.lock().expect("no holder panics"));
+        let (slices, _memory): (_, Vec<_>) = taken.into_iter().unzip();
+        write(slices).await
     }
 }
 
-/// Each slice in the pack that is named `digest`, with its chunk and witness.
-pub fn contents(digest: Digest, pack: &[u8]) -> Vec<((u32, u8), SliceRef)> {
-    let (mut slices, mut rest) = (Vec::new(), pack);
-    while let Some((header, after)) = rest.split_first_chunk()
-        && let SliceHeader { witness, chunk, bytes } = SliceHeader::from_bytes(*header)
-        && let Some((slice, after_slice)) = after.split_at_checked(bytes as usize)
+/// A pack of these slices and its bytes. Each chunk's lie together, so one request can read them.
+pub fn build(mut slices: Vec<Slice>) -> (Pack, Bytes) {
+    slices.sort_by_key(|slice| (slice.name.chunk, slice.name.witness));
+    Pack::of(slices.iter().map(|slice| (slice.name, &slice.bytes[..])))
+}
+
+/// The pack with these bytes, up to any frame that is cut off.
+pub fn parse(digest: Digest, mut bytes: &[u8]) -> Pack {
+    let mut slices = Vec::new();
+    while let Some((header, after)) = bytes.split_first_chunk()
+        && let header = SliceHeader::from_bytes(*header)
+        && let Some((slice, rest)) = after.split_at_checked(header.bytes as usize)
     {
-        let home = Home::Pack { digest, offset: (pack.len() - after.len()) as u64 };
-        slices.push((
-            (chunk, witness),
-            SliceRef { digest: Digest::of(slice), bytes: bytes.into(), home },
-        ));
-        rest = after_slice;
+        slices.push(SliceName::of(header.chunk, header.witness, slice));
+        bytes = rest;
     }
-    slices
+    Pack { digest, slices }
+}
+
+/// Where each slice of the pack is.
+pub fn places(pack: &Pack) -> impl Iterator<Item = (SliceName, SliceRef)> {
+    pack.slices.iter().scan(0, |end, &name @ SliceName { digest, bytes, .. }| {
+        let offset = *end + SliceHeader::BYTES;
+        *end = offset + bytes;
+        Some((name, SliceRef { digest, bytes, home: Home::Pack { digest: pack.digest, offset } }))
+    })
 }

@@ -216,9 +216,7 @@ impl Intake {
             .slices(upload.key.clone(), vec![slicing.cutting(&upload.key, spool)?], chunks, shard)
             .boxed()
             .and_then(|slice| async { Ok((self.storing.memory(slice.name.bytes).await, slice)) })
-            .map_ok(|(memory, slice)| {
-                upload.store(slice).inspect(|_| drop(memory)).map_err(Stop::Other)
-            })
+            .map_ok(|(memory, slice)| upload.store(slice, memory).map_err(Stop::Other))
             .try_buffered(STORES_AT_ONCE)
             .boxed()
             .try_for_each(|name| {

@@ -33,7 +33,9 @@ impl Intake {
             Opened::Job(job) => Submission::Job(*job),
             Opened::Upload(id) => {
                 let info = UploadInfo { batch: new.batch, statement, key };
-                Submission::Upload(self.track(leader, tenant, id, info).status())
+                let upload = self.track(leader, tenant, id, info);
+                let _ = upload.progress.recovered.set(());
+                Submission::Upload(upload.status())
             }
         })
     }
@@ -54,17 +56,15 @@ impl Intake {
     pub async fn upload(&self, tenant: &str, id: Id) -> Result<Upload, ApiError> {
         let leader = self.node.leader()?;
         let info = leader.upload(tenant, id).await?;
-        let is_known = self.uploads().contains_key(&id);
         let upload = self.track(leader, tenant, id, info);
-        if !is_known {
-            upload.recover().await?;
-        }
+        // Every call waits, or a slice could be stored again in a pack that rivals its first.
+        upload.progress.recovered.get_or_try_init(|| upload.recover()).await?;
         Ok(upload)
     }
 
     pub(super) fn track(&self, leader: Leader, tenant: &str, id: Id, info: UploadInfo) -> Upload {
         let UploadInfo { batch, statement: Statement { circuit, witnesses, .. }, key } = info;
-        let progress = self.progress(tenant, id, batch);
+        let progress = self.progress(tenant, id, batch, key.log_chunk);
         let (blobs, allowance) = (self.node.blobs().clone(), self.allowances.of(tenant));
         Upload {
             id,

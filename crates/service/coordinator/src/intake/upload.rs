@@ -1,22 +1,25 @@
 //! An open upload, and getting its slices into the blob store.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use shardproof_circuit::Digest;
 use shardproof_protocol::Id;
-use shardproof_protocol::api::{ApiError, ErrorCode, SliceHeader, SliceName, UploadStatus};
+use shardproof_protocol::api::{
+    ApiError, ErrorCode, Pack, SliceHeader, SliceName, UploadStatus, Volume,
+};
 use shardproof_prover::CutKey;
 use shardproof_slicing::Slice;
 use shardproof_store::Blobs;
+use tokio::sync::{OnceCell, OwnedSemaphorePermit};
 use tokio::time::Instant;
 
 use super::order::Turn;
-use super::packs::{self, Packer};
+use super::packs::{self, Packer, Written};
 use super::{Allowance, Incoming, bad_request, plain::PlainFile, store_error, unless_lost};
-use crate::keys::{Home, SliceRef, slice_number, slice_origin};
+use crate::keys::{Home, SliceRef, slice_number};
 use crate::{Leader, keys};
 
 /// Slices of one call that may be waiting to be stored. Their bytes have a bound of their own.
@@ -29,7 +32,10 @@ pub struct Progress {
     pub tenant: String,
     /// Each gets one slice for good, which bounds what an upload can put in the store.
     slots: Mutex<BTreeMap<Slot, SliceState>>,
-    packer: Packer,
+    volume: Mutex<Volume>,
+    packer: Arc<Packer>,
+    /// Set once all that earlier leaders stored is known.
+    pub(super) recovered: OnceCell<()>,
     pub plain: Mutex<Option<Arc<PlainFile>>>,
     pub(super) turn: Arc<Turn>,
     touched: Mutex<Instant>,
@@ -38,18 +44,22 @@ pub struct Progress {
 /// A chunk and a witness.
 type Slot = (u32, u8);
 
-#[derive(Clone, Copy, PartialEq)]
-enum SliceState {
-    Promised(SliceName),
-    Stored(SliceName, SliceRef),
+struct SliceState {
+    name: SliceName,
+    /// The write that has it, so that a slice that is sent twice is stored once.
+    written: Option<Written>,
+    /// Set once it is durable.
+    place: Option<SliceRef>,
 }
 
 impl Progress {
-    pub(super) fn new(tenant: &str, turn: Turn) -> Arc<Self> {
+    pub(super) fn new(tenant: &str, log_chunk: u8, turn: Turn) -> Arc<Self> {
         Arc::new(Self {
             tenant: tenant.into(),
             slots: Mutex::default(),
-            packer: Packer::default(),
+            volume: Volume::new(log_chunk).into(),
+            packer: Packer::new(),
+            recovered: OnceCell::new(),
             plain: Mutex::default(),
             turn: turn.into(),
             touched: Instant::now().into(),
@@ -62,6 +72,7 @@ impl Progress {
 }
 
 /// An upload for the length of one call, which the leader has just said is this tenant's.
+#[derive(Clone)]
 pub struct Upload {
     pub id: Id,
     pub tenant: String,
@@ -91,17 +102,19 @@ impl Upload {
     }
 
     pub(super) fn stored(&self) -> Vec<SliceName> {
-        let stored = |slot: &SliceState| {
-            if let SliceState::Stored(name, _) = slot { Some(*name) } else { None }
-        };
-        self.slots().values().filter_map(stored).collect()
+        self.slots().values().filter_map(|slot| slot.place.map(|_| slot.name)).collect()
+    }
+
+    /// Says whether an earlier batch is being sent, once that is no longer `was_held` or after a while.
+    pub async fn is_held(&self, was_held: bool) -> bool {
+        self.progress.turn.until_not(was_held).await
     }
 
     /// Stores each slice of `body` while the next ones arrive.
     pub async fn receive_slices(&self, body: Incoming) -> Result<Vec<SliceName>, ApiError> {
         let body = body.in_turn(self.progress.turn.clone());
         let arriving = stream::try_unfold((body, 0), |(mut body, count)| async move {
-            let header = body.take(8).await?;
+            let header = body.take(SliceHeader::BYTES as usize).await?;
             if header.is_empty() {
                 return Ok(None);
             }
@@ -121,164 +134,160 @@ impl Upload {
             let name =
                 move || Slice { name: SliceName::of(header.chunk, header.witness, &bytes), bytes };
             let slice = self.leader.shop.compute(name).await.map_err(store_error)?;
-            let stored = self.store(slice).await;
-            drop(memory);
-            stored
+            self.store(slice, memory).await
         });
         stores.try_buffered(STORES_AT_ONCE).try_collect().await
     }
 
     /// Returns once the slice is durable.
-    pub(super) async fn store(&self, slice: Slice) -> Result<SliceName, ApiError> {
+    pub(super) async fn store(
+        &self,
+        slice: Slice,
+        memory: OwnedSemaphorePermit,
+    ) -> Result<SliceName, ApiError> {
         let name = slice.name;
         self.promise(name)?;
-        if name.is_small() {
-            self.store_in_pack(Arc::new(slice)).await?;
-        } else if self.place(name).is_none() {
-            self.blobs.put(&self.own_blob(name), slice.bytes).await.map_err(store_error)?;
-            self.announce(slot(name), alone(name)).await;
-        }
-        Ok(name)
+        let written = {
+            let mut slots = self.slots();
+            let slot = slots.get_mut(&slot(name)).expect("it was promised");
+            if slot.place.is_some() {
+                return Ok(name);
+            }
+            let (upload, packer) = (self.clone(), &self.progress.packer);
+            let pack = || packer.add(slice, memory, |slices| upload.write(slices));
+            let written = slot.written.get_or_insert_with(pack).clone();
+            let is_packed = |slot: &SliceState| slot.written.is_some() || slot.place.is_some();
+            if slots.len() == self.slices() && slots.values().all(is_packed) {
+                packer.finish();
+            }
+            written
+        };
+        written.await.map(|()| name)
     }
 
-    async fn store_in_pack(&self, slice: Arc<Slice>) -> Result<(), ApiError> {
-        let packer = &self.progress.packer;
-        packer.offer(&slice);
-        let mut pace = packer.writing.lock().await;
-        if self.place(slice.name).is_none() {
-            pace.wait().await;
-            let pack = packer.pack(&slice, |name| self.place(name).is_none());
-            pace.started(&pack);
-            let digest = Digest::of(&pack);
-            self.blobs
-                .put(&keys::pack(self.id, digest), pack.clone())
-                .await
-                .map_err(store_error)?;
-            self.announce_pack(digest, &pack).await;
+    /// Workers get light slices from memory, so their chunks start without waiting for the store.
+    async fn write(self, slices: Vec<Slice>) -> Result<(), ApiError> {
+        let names: Vec<_> = slices.iter().map(|slice| slice.name).collect();
+        let write = async {
+            let (pack, bytes) = self.leader.shop.compute(|| packs::build(slices)).await?;
+            let key = keys::pack(self.id, pack.digest);
+            if self.progress.volume.lock().expect("no holder panics").is_light() {
+                self.blobs.hold(&key, bytes.clone());
+                self.tell_leader(packs::places(&pack)).await;
+            }
+            self.blobs.put(&key, bytes).await?;
+            self.note_durable(&pack).await;
+            anyhow::Ok(())
+        };
+        let written = write.await.map_err(store_error);
+        for name in names {
+            self.slots().entry(slot(name)).and_modify(|slot| slot.written = None);
         }
+        written
+    }
+
+    /// A URL at which the tenant can store this pack by itself, if the store has any.
+    pub async fn grant(&self, pack: &Pack) -> Result<Option<String>, ApiError> {
+        self.progress.turn.wait().await;
+        self.promise_pack(pack)?;
+        self.progress.turn.granted(pack.bytes());
+        let key = keys::pack(self.id, pack.digest);
+        Ok(self.blobs.presign_put(&key, GRANT_LIFETIME).await)
+    }
+
+    /// Checks that a pack is durable. It is not read back: workers check each slice by its digest.
+    pub async fn confirm_pack(&self, pack: &Pack) -> Result<(), ApiError> {
+        self.promise_pack(pack)?;
+        let (key, blobs) = (keys::pack(self.id, pack.digest), self.blobs.at_most(pack.bytes()));
+        if unless_lost(blobs.confirm(&key, pack.digest).await)? != Some(pack.bytes()) {
+            return Err(bad_request(format!("the pack {} is not stored", pack.digest)));
+        }
+        self.note_durable(pack).await;
         Ok(())
     }
 
-    /// URLs at which the tenant can store these slices by itself, if the store has any.
-    pub async fn grant(&self, names: &[SliceName]) -> Result<Vec<String>, ApiError> {
-        self.check_count(names.len())?;
-        self.progress.turn.wait().await;
-        let mut urls = Vec::new();
-        for &name in names {
-            self.promise(name)?;
-            match self.blobs.presign_put(&self.own_blob(name), GRANT_LIFETIME).await {
-                Some(url) => urls.push(url),
-                None => return Ok(Vec::new()),
-            }
-            self.progress.turn.granted(name.bytes);
-        }
-        Ok(urls)
-    }
-
-    /// Where these slices are durable, asking the store about any not known to be. Their content
-    /// is not read back: workers check it against the digest.
-    pub async fn confirm(&self, names: &[SliceName]) -> Result<Vec<SliceRef>, ApiError> {
-        self.check_count(names.len())?;
+    /// Where these slices are durable, asking the store if any is not known to be.
+    pub(super) async fn confirm(&self, names: &[SliceName]) -> Result<Vec<SliceRef>, ApiError> {
         names.iter().try_for_each(|&name| self.promise(name))?;
-        let unknown = names.iter().copied().filter(|&name| self.place(name).is_none()).collect();
-        self.look_up(unknown).await?;
-        if names.iter().any(|&name| self.place(name).is_none()) {
+        let place = |name| self.slots().get(&slot(name))?.place;
+        if names.iter().any(|&name| place(name).is_none()) {
             self.recover().await?;
         }
         let missing =
             |name| bad_request(format!("the slice of {} is not stored", self.describe(name)));
-        names.iter().map(|&name| self.place(name).ok_or_else(|| missing(name))).collect()
+        names.iter().map(|&name| place(name).ok_or_else(|| missing(name))).collect()
     }
 
-    /// Learns of the slices that were stored under another leader. One that is damaged is passed
-    /// over, and so sent again.
+    /// Learns of the slices that were stored under another leader. A pack that is damaged is passed
+    /// over, and so its slices are sent again.
     pub(super) async fn recover(&self) -> Result<(), ApiError> {
         let found = self.blobs.list(&keys::upload(self.id)).await.map_err(store_error)?;
+        let most = self.max_pack_bytes();
         let unpack = |digest| async move {
-            let pack = self.blobs.adopt(&keys::pack(self.id, digest), digest).await;
-            if let Some(pack) = unless_lost(pack)? {
-                self.announce_pack(digest, &pack).await;
+            let _memory = self.allowance.memory(most).await;
+            let pack = self.blobs.at_most(most).adopt(&keys::pack(self.id, digest), digest).await;
+            if let Some(bytes) = unless_lost(pack)? {
+                self.note_durable(&packs::parse(digest, &bytes)).await;
             }
-            Ok::<_, ApiError>(())
+            Ok(())
         };
         let packs = found.iter().filter_map(|blob| keys::parse_pack(blob));
         let packs: Vec<_> = packs.filter(|&pack| !self.knows_pack(pack)).collect();
-        stream::iter(packs).map(Ok).try_for_each_concurrent(LOOKUPS_AT_ONCE, unpack).await?;
-
-        // Nothing says how long these should be, so they are read.
-        let most = self.key.max_slice_bytes();
-        let read = |((chunk, witness), digest)| async move {
-            let _memory = self.allowance.memory(most).await;
-            let name = SliceName { chunk, witness, digest, bytes: 0 };
-            let slice = self.blobs.at_most(most).adopt(&self.own_blob(name), digest).await;
-            if let Some(slice) = unless_lost(slice)? {
-                self.announce(slot(name), SliceRef { bytes: slice.len() as u64, ..alone(name) })
-                    .await;
-            }
-            Ok(())
-        };
-        let known: BTreeSet<_> = self.stored().into_iter().map(slot).collect();
-        let slices = found.iter().filter_map(|blob| keys::parse_slice(blob));
-        let slices = slices.map(|(number, digest)| (slice_origin(number, self.witnesses), digest));
-        let slices: Vec<_> = slices.filter(|(slot, _)| !known.contains(slot)).collect();
-        stream::iter(slices).map(Ok).try_for_each_concurrent(LOOKUPS_AT_ONCE, read).await
+        stream::iter(packs).map(Ok).try_for_each_concurrent(LOOKUPS_AT_ONCE, unpack).await
     }
 
-    /// Learns which of these slices, none of them packed, are in the store.
-    async fn look_up(&self, slices: Vec<SliceName>) -> Result<(), ApiError> {
-        let blobs = &self.blobs.at_most(self.key.max_slice_bytes());
-        let look_up = |name: SliceName| async move {
-            if let Some(bytes) =
-                unless_lost(blobs.confirm(&self.own_blob(name), name.digest).await)?
-            {
-                self.announce(slot(name), SliceRef { bytes, ..alone(name) }).await;
-            }
-            Ok(())
-        };
-        stream::iter(slices).map(Ok).try_for_each_concurrent(LOOKUPS_AT_ONCE, look_up).await
+    fn max_pack_bytes(&self) -> u64 {
+        Pack::FULL + SliceHeader::BYTES + self.key.max_slice_bytes()
     }
 
-    /// Gives the slice its slot, unless another has that.
+    fn promise_pack(&self, pack: &Pack) -> Result<(), ApiError> {
+        self.check_count(pack.slices.len())?;
+        pack.slices.iter().try_for_each(|&name| self.promise(name))?;
+        let most = self.max_pack_bytes();
+        let too_large =
+            || ApiError::new(ErrorCode::TooLarge, format!("a pack may have {most} bytes"));
+        (pack.bytes() <= most).then_some(()).ok_or_else(too_large)
+    }
+
+    /// Gives the slice its slot, unless another has that. After the last, the next upload may go.
     fn promise(&self, name: SliceName) -> Result<(), ApiError> {
         self.check_shape(slot(name), name.bytes)?;
-        let (SliceState::Promised(given) | SliceState::Stored(given, _)) =
-            *self.slots().entry(slot(name)).or_insert(SliceState::Promised(name));
-        (given == name).then_some(()).ok_or_else(|| {
+        let mut slots = self.slots();
+        let first = || {
+            self.progress.volume.lock().expect("no holder panics").add(name);
+            self.progress.turn.sliced();
+            SliceState { name, written: None, place: None }
+        };
+        if slots.entry(slot(name)).or_insert_with(first).name != name {
             let message = format!("{} has another slice; open a new upload", self.describe(name));
-            ApiError::new(ErrorCode::Conflict, message)
-        })
-    }
-
-    /// Where a promised slice is, if it is durable.
-    fn place(&self, name: SliceName) -> Option<SliceRef> {
-        match self.slots().get(&slot(name))? {
-            SliceState::Stored(_, place) => Some(*place),
-            SliceState::Promised(_) => None,
+            return Err(ApiError::new(ErrorCode::Conflict, message));
         }
+        if slots.len() == self.slices() {
+            self.progress.turn.leave();
+        }
+        Ok(())
     }
 
     fn knows_pack(&self, pack: Digest) -> bool {
-        self.slots().values().any(|slot| match slot {
-            SliceState::Stored(_, SliceRef { home: Home::Pack { digest, .. }, .. }) => {
-                *digest == pack
-            }
-            _ => false,
-        })
+        let is_in =
+            |place: SliceRef| matches!(place.home, Home::Pack { digest, .. } if digest == pack);
+        self.slots().values().any(|slot| slot.place.is_some_and(is_in))
     }
 
-    async fn announce_pack(&self, digest: Digest, pack: &[u8]) {
-        for (slot, place) in packs::contents(digest, pack) {
-            self.announce(slot, place).await;
-        }
+    /// A slice that is not its slot's is ignored, and one that is durable elsewhere stays there.
+    async fn note_durable(&self, pack: &Pack) {
+        let is_news = |&(name, place): &(SliceName, SliceRef)| {
+            self.promise(name).is_ok()
+                && (self.slots().get_mut(&slot(name)))
+                    .is_some_and(|slot| *slot.place.get_or_insert(place) == place)
+        };
+        self.tell_leader(packs::places(pack).filter(is_news)).await;
     }
 
-    /// Notes a durable slice, and tells the leader. One that is not the slot's is ignored.
-    async fn announce(&self, (chunk, witness): Slot, place: SliceRef) {
-        let name = SliceName { chunk, witness, digest: place.digest, bytes: place.bytes };
-        if self.promise(name).is_ok() && self.place(name).is_none() {
-            self.slots().insert(slot(name), SliceState::Stored(name, place));
-            self.leader.slice_stored(self.id, self.number(name), place).await;
-        }
+    async fn tell_leader(&self, slices: impl Iterator<Item = (SliceName, SliceRef)>) {
+        let number = |name: SliceName| slice_number(name.chunk, name.witness, self.witnesses);
+        let slices = slices.map(|(name, place)| (number(name), place)).collect();
+        self.leader.slices_stored(self.id, slices).await;
     }
 
     pub(super) fn check_witness(&self, witness: u8) -> Result<(), ApiError> {
@@ -316,14 +325,6 @@ impl Upload {
         }
     }
 
-    fn number(&self, name: SliceName) -> u32 {
-        slice_number(name.chunk, name.witness, self.witnesses)
-    }
-
-    fn own_blob(&self, name: SliceName) -> String {
-        keys::slice(self.id, self.number(name), &alone(name))
-    }
-
     fn slots(&self) -> MutexGuard<'_, BTreeMap<Slot, SliceState>> {
         self.progress.slots.lock().expect("no holder panics")
     }
@@ -331,8 +332,4 @@ impl Upload {
 
 fn slot(name: SliceName) -> Slot {
     (name.chunk, name.witness)
-}
-
-fn alone(name: SliceName) -> SliceRef {
-    SliceRef { digest: name.digest, bytes: name.bytes, home: Home::Own }
 }

@@ -133,7 +133,7 @@ impl Ledger {
         })
     }
 
-    /// A slice of an open upload is durable.
+    /// A slice of an open upload can be read. It need not be durable until the upload is submitted.
     pub fn slice_stored(&mut self, upload: Id, number: u32, slice: SliceRef) {
         let Some(open) = self.uploads.get_mut(&upload) else { return };
         open.touched = self.now;

@@ -18,8 +18,8 @@ pub use job::{
 pub use receipt::{Credit, NumberedReceipt, Receipt, ReceiptCursor, ReceiptLine, WorkerReceipt};
 pub use tokens::Tokens;
 pub use upload::{
-    Flaw, NewUpload, SliceHeader, SliceName, SlicedSubmission, SlicedWitness, Submission,
-    UploadStatus,
+    Flaw, Grant, NewUpload, Pack, SliceHeader, SliceName, SlicedSubmission, SlicedWitness,
+    Submission, Turn, UploadStatus, Volume,
 };
 
 /// With this header, a coordinator that does not lead passes the call on to the one that does.

@@ -1,5 +1,6 @@
 //! Sending a batch in several calls: open an upload, store the witnesses, submit.
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use shardproof_circuit::Digest;
 use utoipa::ToSchema;
@@ -71,11 +72,79 @@ impl SliceName {
     pub fn header(&self) -> SliceHeader {
         SliceHeader { witness: self.witness, chunk: self.chunk, bytes: self.bytes as u32 }
     }
+}
 
-    /// Storing a blob this small costs as much as storing many, so such slices are best sent
-    /// through the coordinator, which stores them together.
-    pub fn is_small(&self) -> bool {
-        self.bytes < 64 << 10
+/// Slices that a tenant puts in the blob store as one blob, each after its [`SliceHeader`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Pack {
+    /// The BLAKE3 hash of the blob.
+    #[schema(value_type = String)]
+    pub digest: Digest,
+    pub slices: Vec<SliceName>,
+}
+
+impl Pack {
+    /// A pack takes no more slices once it has this many bytes.
+    pub const FULL: u64 = 4 << 20;
+
+    /// A pack of these slices, and its blob. The body of a call that stores slices is the same.
+    pub fn of<'a>(slices: impl IntoIterator<Item = (SliceName, &'a [u8])>) -> (Self, Bytes) {
+        let (slices, contents): (Vec<_>, Vec<_>) = slices.into_iter().unzip();
+        let headers: Vec<_> = slices.iter().map(|name| name.header().to_bytes()).collect();
+        let frames = headers.iter().zip(contents).flat_map(|(header, slice)| [header, slice]);
+        let blob = frames.collect::<Vec<&[u8]>>().concat();
+        (Self { digest: Digest::of(&blob), slices }, blob.into())
+    }
+
+    /// The length of the blob.
+    pub fn bytes(&self) -> u64 {
+        self.slices.iter().map(|slice| SliceHeader::BYTES + slice.bytes).sum()
+    }
+}
+
+/// Leave to store one [`Pack`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Grant {
+    /// Where to PUT it. Null if the blob store has no URLs.
+    pub url: Option<String>,
+}
+
+/// An upload's place among those of its tenant.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Turn {
+    /// An earlier batch is being sent, and this one waits for it.
+    pub held: bool,
+}
+
+/// How much of an upload's slices there has been so far, which decides how the next ones travel.
+#[derive(Clone, Copy, Debug)]
+pub struct Volume {
+    rows_a_slice: u64,
+    rows: u64,
+    bytes: u64,
+}
+
+impl Volume {
+    /// Going around the leader takes more round trips, which only a long upload makes up for.
+    const FEW_BYTES: u64 = 8 << 20;
+    /// The leader sends each byte twice. At this rate, 1 Gbit/s feeds a fleet that proves 2^25 rows a second.
+    const FEW_BYTES_A_ROW: u64 = 2;
+
+    /// Of no slices, for chunks of this size.
+    pub fn new(log_chunk: u8) -> Self {
+        Self { rows_a_slice: 1 << log_chunk, rows: 0, bytes: 0 }
+    }
+
+    /// Counts one more slice.
+    pub fn add(&mut self, slice: SliceName) {
+        (self.rows, self.bytes) = (self.rows + self.rows_a_slice, self.bytes + slice.bytes);
+    }
+
+    /// Light slices are best sent through the leader, which hands them straight to workers.
+    /// Heavy ones are best put in the blob store, and read from there.
+    pub fn is_light(self) -> bool {
+        self.bytes <= Self::FEW_BYTES.max(Self::FEW_BYTES_A_ROW * self.rows)
     }
 }
 
@@ -89,6 +158,9 @@ pub struct SliceHeader {
 }
 
 impl SliceHeader {
+    /// Its length.
+    pub const BYTES: u64 = 8;
+
     /// The witness in one byte, the chunk in three and the length in four, big-endian.
     pub fn to_bytes(self) -> [u8; 8] {
         let mut all = (u64::from(self.chunk) << 32 | u64::from(self.bytes)).to_be_bytes();

@@ -1,5 +1,6 @@
 //! Sessions as gRPC over TLS.
 
+mod link;
 mod orders;
 mod reports;
 
@@ -8,6 +9,7 @@ use shardproof_circuit::Digest;
 use tonic::Status;
 use tonic::metadata::{MetadataMap, MetadataValue};
 
+pub use self::link::RangeLink;
 use crate::{Binding, Incompatible, Login, VERSION_HEADER, WORKER_PROTOCOL};
 
 /// Generated from `proto/gateway.proto`.

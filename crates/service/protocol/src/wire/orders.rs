@@ -20,6 +20,24 @@ impl pb::ToWorker {
         Ok(welcome.epoch)
     }
 
+    /// Puts inputs inside an assignment: some or none for each of its sources.
+    pub fn enclosing(mut self, inputs: Vec<Option<Vec<u8>>>) -> Self {
+        self.sources().zip(inputs).for_each(|(source, data)| source.data = data);
+        self
+    }
+
+    /// Takes out what [`Self::enclosing`] put in. It has not been checked.
+    pub fn take_enclosed(&mut self) -> Vec<Option<Vec<u8>>> {
+        self.sources().map(|source| source.data.take()).collect()
+    }
+
+    fn sources(&mut self) -> std::slice::IterMut<'_, pb::Source> {
+        match &mut self.kind {
+            Some(Kind::Assign(assign)) => assign.sources.iter_mut(),
+            _ => Default::default(),
+        }
+    }
+
     pub fn into_order(self) -> Result<Order, Status> {
         Ok(match self.kind.ok_or_else(out_of_turn)? {
             Kind::Welcome(_) => return Err(out_of_turn()),
@@ -69,7 +87,7 @@ impl From<Order> for pb::ToWorker {
 
 impl From<Source> for pb::Source {
     fn from(source: Source) -> Self {
-        Self { digest: source.digest.0.into(), url: source.key, bytes: source.bytes }
+        Self { digest: source.digest.0.into(), url: source.key, bytes: source.bytes, data: None }
     }
 }
 

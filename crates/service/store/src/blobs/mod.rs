@@ -26,8 +26,8 @@ use object_store::{ObjectStore, ObjectStoreExt};
 use crate::{Error, StoreConfig};
 use cache::Cache;
 use folder::Folder;
-use parts::Wholes;
-pub use parts::part_key;
+use parts::Held;
+pub use parts::{part_key, split_key};
 use s3::S3;
 use suspicions::Suspicions;
 
@@ -42,7 +42,7 @@ type Objects = Arc<dyn ObjectStore>;
 pub struct Blobs {
     backend: Arc<Backend>,
     cache: Option<Arc<Cache>>,
-    wholes: Arc<Wholes>,
+    held: Arc<Held>,
     suspicions: Arc<Suspicions>,
     watcher: Option<Arc<dyn Fn() + Send + Sync>>,
     longest: u64,
@@ -79,7 +79,7 @@ impl Blobs {
         Self {
             backend: Arc::new(backend),
             cache: None,
-            wholes: Arc::new(Wholes::new()),
+            held: Arc::new(Held::new()),
             suspicions: Arc::new(Suspicions::new()),
             watcher: None,
             longest: u64::MAX,
@@ -201,11 +201,13 @@ impl Blobs {
         }
     }
 
-    /// A URL that reads this one blob without credentials. `None` if the store has no URLs or
-    /// cannot give one now. It names one node of the store, so after a failure ask again.
+    /// A URL that reads this one blob without credentials, if the store has URLs. That of a
+    /// [`part_key`] reads only the part, which must be named in a `Range` header.
+    ///
+    /// The store is not asked. The URL names one node, and fails if that node is behind.
     pub async fn presign_get(&self, key: &str, ttl: Duration) -> Option<String> {
-        let s3 = self.s3().filter(|_| parts::split(key).is_none())?;
-        s3.presign_get(&parse(key).ok()?, ttl).await.ok()
+        let (blob, range) = split_key(key);
+        self.s3()?.presign_get(&parse(blob).ok()?, range, ttl).await.ok()
     }
 
     /// As `presign_get`, for writing the blob with an HTTP PUT.
@@ -215,14 +217,14 @@ impl Blobs {
 
     /// A file on this machine that has the blob unchecked, and where in it the blob starts.
     pub fn local_file(&self, key: &str) -> Option<(File, u64)> {
-        let (path, start) = match (&*self.backend, parts::split(key)) {
-            (Backend::Folder(folder), Some((blob, part))) => {
-                (folder.path(&parse(blob).ok()?), part.start)
+        let (blob, range) = split_key(key);
+        let (path, start) = match &*self.backend {
+            Backend::Folder(folder) => {
+                (folder.path(&parse(blob).ok()?), range.unwrap_or(0..0).start)
             }
-            (Backend::Folder(folder), None) => (folder.path(&parse(key).ok()?), 0),
             _ => (self.cache.as_ref()?.whole_file(key)?, 0),
         };
-        Some((File::open(path).ok()?, start as u64))
+        Some((File::open(path).ok()?, start))
     }
 
     fn s3(&self) -> Option<&S3> {

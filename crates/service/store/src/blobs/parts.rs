@@ -1,51 +1,79 @@
 //! Keys that name a range of a blob, so that many small strings can be stored in one write.
 //!
-//! The parts of a blob tend to be wanted together, so the last few such blobs are kept in memory.
+//! A writer can also hold such a blob in memory, where its parts can be read even before it is stored.
 
-use std::num::NonZero;
 use std::ops::Range;
-use std::sync::{Arc, Mutex};
+use std::sync::Mutex;
 
 use bytes::Bytes;
 use lru::LruCache;
-use tokio::sync::OnceCell;
+use object_store::{GetOptions, ObjectStoreExt};
 
+use super::{Blobs, Key, Objects};
 use crate::Error;
 
-const BLOBS_KEPT: NonZero<usize> = NonZero::new(128).unwrap();
+const HELD_BYTES: usize = 256 << 20;
+/// What the smallest blob counts as.
+const LEAST_BYTES: usize = 64 << 10;
 
-/// The key of a range of a blob of about a megabyte at most. Only `get` takes it.
+/// The key of a range of a blob. It can be read, and not written or listed.
 pub fn part_key(blob: &str, range: Range<u64>) -> String {
     format!("{blob}@{}-{}", range.start, range.end)
 }
 
-pub(super) fn split(key: &str) -> Option<(&str, Range<usize>)> {
-    let (blob, range) = key.rsplit_once('@')?;
-    let (start, end) = range.split_once('-')?;
-    Some((blob, start.parse().ok()?..end.parse().ok()?))
+/// The blob that a key names, and the range if it is a [`part_key`].
+pub fn split_key(key: &str) -> (&str, Option<Range<u64>>) {
+    let split = || {
+        let (blob, range) = key.rsplit_once('@')?;
+        let (start, end) = range.split_once('-')?;
+        Some((blob, Some(start.parse().ok()?..end.parse().ok()?)))
+    };
+    split().unwrap_or((key, None))
 }
 
-pub(super) struct Wholes(Mutex<LruCache<String, Arc<OnceCell<Bytes>>>>);
+/// The blobs, and what they count as together.
+pub(super) struct Held(Mutex<(LruCache<String, Bytes>, usize)>);
 
-impl Wholes {
+impl Held {
     pub(super) fn new() -> Self {
-        Self(Mutex::new(LruCache::new(BLOBS_KEPT)))
+        Self(Mutex::new((LruCache::unbounded(), 0)))
+    }
+}
+
+impl Blobs {
+    /// Serves this blob's parts from memory, until later ones push it out. It does not store it.
+    pub fn hold(&self, blob: &str, bytes: Bytes) {
+        let (blobs, total) = &mut *self.held.0.lock().expect("no holder panics");
+        let weight = |bytes: Bytes| bytes.len().max(LEAST_BYTES);
+        *total += weight(bytes.clone());
+        *total -= blobs.put(blob.into(), bytes).map_or(0, weight);
+        while *total > HELD_BYTES {
+            *total -= blobs.pop_lru().map_or(*total, |(_, bytes)| weight(bytes));
+        }
     }
 
-    /// The blob, from memory if that copy `is_sound`. One that is not is forgotten.
-    pub(super) async fn get_or<F: Future<Output = Result<Bytes, Error>>>(
-        &self,
-        blob: &str,
-        is_sound: impl Fn(&Bytes) -> bool,
-        fetch: impl Fn() -> F,
-    ) -> Result<Bytes, Error> {
-        let kept = || self.0.lock().expect("no holder panics");
-        let cell = kept().get_or_insert_ref(blob, Arc::default).clone();
-        let whole = cell.get_or_try_init(&fetch).await?;
-        if is_sound(whole) {
-            return Ok(whole.clone());
-        }
-        kept().pop(blob);
-        fetch().await
+    /// A part of a blob that is [held](Self::hold).
+    pub fn held(&self, key: &str) -> Option<Bytes> {
+        let ((blob, range), mut held) =
+            (split_key(key), self.held.0.lock().expect("no holder panics"));
+        let (whole, Range { start, end }) = (held.0.get(blob)?, range?);
+        Some(whole.slice_ref(whole.get(start as usize..end as usize)?))
+    }
+}
+
+/// `None` if the blob ends too soon.
+pub(super) async fn read(
+    objects: &Objects,
+    name: &Key,
+    range: Range<u64>,
+) -> Result<Option<Bytes>, Error> {
+    if range.is_empty() {
+        return Ok(Some(Bytes::new()));
+    }
+    match objects.get_opts(name, GetOptions::new().with_range(Some(range.clone()))).await {
+        Ok(found) => Ok(Some(found.bytes().await?)),
+        // Stores do not agree on the error for a range that is out of bounds.
+        Err(_) if objects.head(name).await?.size < range.end => Ok(None),
+        Err(error) => Err(error.into()),
     }
 }

@@ -4,7 +4,7 @@ use blake3::Hash;
 use bytes::Bytes;
 use object_store::ObjectStoreExt;
 
-use super::{Backend, Blobs, Key, Objects, parse, parts};
+use super::{Backend, Blobs, Key, Objects, parse, parts, split_key};
 use crate::Error;
 
 /// What a read is taken to move, since it cannot know beforehand.
@@ -68,13 +68,11 @@ impl Blobs {
     }
 
     async fn get_stored(&self, key: &str, digest: Hash) -> Result<Bytes, Error> {
-        let is_sound = |bytes: &[u8]| blake3::hash(bytes) == digest;
-        let Some((blob, range)) = parts::split(key) else {
-            return self.get_if(key, |bytes| is_sound(bytes)).await;
-        };
-        let has_part = |whole: &Bytes| whole.get(range.clone()).is_some_and(is_sound);
-        let fetch = || self.first_sound(blob, u64::MAX, has_part);
-        Ok(self.wholes.get_or(blob, has_part, fetch).await?.slice(range))
+        let is_sound = |bytes: &Bytes| blake3::hash(bytes) == digest;
+        match self.held(key).filter(is_sound) {
+            Some(part) => Ok(part),
+            None => self.get_if(key, is_sound).await,
+        }
     }
 
     async fn first_sound(
@@ -83,10 +81,15 @@ impl Blobs {
         longest: u64,
         is_sound: impl Fn(&Bytes) -> bool,
     ) -> Result<Bytes, Error> {
-        let is_sound = &is_sound;
+        let (is_sound, (key, ref range)) = (&is_sound, split_key(key));
         let ask = |objects: Objects, name: Key| async move {
-            let found = objects.get(&name).await?;
-            let bytes = if found.meta.size <= longest { Some(found.bytes().await?) } else { None };
+            let bytes = match range {
+                Some(range) => parts::read(&objects, &name, range.clone()).await?,
+                None => match objects.get(&name).await? {
+                    found if found.meta.size <= longest => Some(found.bytes().await?),
+                    _ => None,
+                },
+            };
             bytes.filter(is_sound).ok_or_else(|| {
                 tracing::error!(%name, "a copy of a blob is damaged");
                 Error::Damaged(key.into())

@@ -5,15 +5,16 @@
 //! Garage read from its own disk alone, where a frozen peer cannot hold it up. With one
 //! endpoint, as a managed S3 has, every operation is a single request.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use futures::{FutureExt, TryFutureExt, TryStreamExt};
 use object_store::aws::{AmazonS3, AmazonS3Builder};
-use object_store::signer::Signer;
+use object_store::signer::{SignedUrlOptions, Signer};
 use object_store::{ClientOptions, ObjectStore, ObjectStoreExt, RetryConfig};
-use reqwest::Method;
+use reqwest::{Method, header::RANGE};
 
 use super::Key;
 use crate::members::{Members, Patience};
@@ -149,13 +150,18 @@ impl S3 {
         Ok(self.all(holds).await?.into_iter().filter(|&held| held).count())
     }
 
-    pub(super) async fn presign_get(&self, key: &Key, ttl: Duration) -> Result<String, Error> {
-        self.read(key, 0, |node, name| async move {
-            // Whoever gets the URL cannot look anywhere else.
-            node.head(&name).await?;
-            Ok(node.signed_url(Method::GET, &name, ttl).await?.into())
-        })
-        .await
+    pub(super) async fn presign_get(
+        &self,
+        key: &Key,
+        range: Option<Range<u64>>,
+        ttl: Duration,
+    ) -> Result<String, Error> {
+        let mut options = SignedUrlOptions::new();
+        if let Some(Range { start, end }) = range {
+            let range = format!("bytes={start}-{}", end.saturating_sub(1));
+            options = options.with_signed_header(RANGE, range.parse().map_err(bad)?);
+        }
+        Ok(self.nodes.best().signed_url_opts(Method::GET, key, ttl, &options).await?.into())
     }
 
     pub(super) async fn presign_put(&self, key: &Key, ttl: Duration) -> Result<String, Error> {

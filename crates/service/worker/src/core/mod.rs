@@ -277,8 +277,8 @@ impl Core {
             room = left;
             pinned.insert(*item);
             let absent = !self.shelf.has(*item) && !self.shelf.awaits(*item);
-            // A request's slices go together, or 64 witnesses would take 22 round trips.
-            let joins = fetching_for == Some(request) && matches!(item, Item::Slice(..));
+            // A request's inputs go together, so that they take one round trip.
+            let joins = fetching_for == Some(request);
             if absent && (joins || missing.len() + self.shelf.fetches() < FETCHES_AT_ONCE) {
                 fetching_for = Some(request);
                 missing.push((*item, source.clone()));

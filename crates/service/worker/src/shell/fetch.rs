@@ -1,14 +1,18 @@
-//! Getting inputs: straight from the blob store where it has URLs, else through the coordinator.
+//! Getting inputs: out of their order, straight from the blob store, or else through the coordinator.
 
-use std::sync::{Arc, Mutex, OnceLock};
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock, Weak};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
+use bytes::Bytes;
 use futures::{Stream, TryStreamExt};
+use reqwest::header::RANGE;
 use rustls::pki_types::CertificateDer;
 use shardproof_circuit::Digest;
-use shardproof_protocol::Source;
-use shardproof_protocol::wire::pb;
+use shardproof_protocol::wire::{RangeLink, pb};
+use shardproof_protocol::{Order, Source};
+use tokio::sync::OnceCell;
 use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 
@@ -22,6 +26,10 @@ const STORE_PATIENCE: Duration = Duration::from_secs(3);
 const RELAY_PATIENCE: Duration = Duration::from_secs(60);
 /// A smaller transfer measures the round trip, and not the link.
 const TIMED_BYTES: u64 = 256 << 10;
+/// Of inputs that came inside orders, and whose turn to be fetched has not come.
+const ENCLOSED_BYTES: usize = 64 << 20;
+
+type Download = OnceCell<Option<Bytes>>;
 
 pub(super) struct Fetcher {
     disk: Arc<Disk>,
@@ -29,43 +37,94 @@ pub(super) struct Fetcher {
     /// Built on first use, because it loads the system's certificates.
     http: OnceLock<reqwest::Result<reqwest::Client>>,
     speed: Mutex<Speed>,
+    enclosed: Mutex<VecDeque<(Item, Vec<u8>)>>,
+    /// By URL. The slices of one chunk share theirs.
+    downloads: Mutex<BTreeMap<String, Weak<Download>>>,
 }
 
 impl Fetcher {
     pub fn new(disk: Arc<Disk>, authorities: Vec<CertificateDer<'static>>) -> Self {
-        Self { disk, authorities, http: OnceLock::new(), speed: Mutex::default() }
+        let (http, speed, enclosed, downloads) = Default::default();
+        Self { disk, authorities, http, speed, enclosed, downloads }
     }
 
     pub fn link_bytes_per_s(&self) -> Option<u64> {
-        self.speed().bytes_per_s()
+        lock(&self.speed).bytes_per_s()
+    }
+
+    /// Keeps the inputs that came inside an order until they are fetched, or their run is over.
+    pub fn unwrap(&self, order: &Order, inputs: Vec<Option<Vec<u8>>>) {
+        let mut enclosed = lock(&self.enclosed);
+        match order {
+            Order::Assign { request, .. } => {
+                let items = request.reads().map(|input| Item::of(request.job.run, input));
+                enclosed.extend(items.zip(inputs).filter_map(|(item, data)| Some((item, data?))));
+                while enclosed.iter().map(|(_, data)| data.len()).sum::<usize>() > ENCLOSED_BYTES {
+                    enclosed.pop_front();
+                }
+            }
+            Order::Release { run } => {
+                enclosed.retain(|(item, _)| !matches!(item, Item::Slice(of, _) if of == run))
+            }
+            _ => {}
+        }
     }
 
     pub async fn fetch(&self, item: Item, source: Source, relay: Option<Arc<Relay>>) -> Result<()> {
-        let started = Instant::now();
-        let bytes = match self.read_store(&source).await {
+        let bytes = match self.take_enclosed(item, &source) {
             Some(bytes) => bytes,
-            None => relay.context("there is no session")?.read(&source).await?,
+            None => {
+                let started = Instant::now();
+                let bytes = match self.read_store(&source).await {
+                    Some(bytes) => bytes,
+                    None => relay.context("there is no session")?.read(&source).await?,
+                };
+                lock(&self.speed).record(started, Instant::now(), source.bytes);
+                bytes
+            }
         };
-        self.speed().record(started, Instant::now(), source.bytes);
         let disk = self.disk.clone();
         Ok(tokio::task::spawn_blocking(move || disk.write(item, &bytes)).await??)
     }
 
-    async fn read_store(&self, source: &Source) -> Option<Vec<u8>> {
-        if source.key.is_empty() {
+    fn take_enclosed(&self, item: Item, source: &Source) -> Option<Bytes> {
+        let mut enclosed = lock(&self.enclosed);
+        let position = enclosed.iter().position(|(kept, _)| *kept == item)?;
+        checked(source, enclosed.remove(position)?.1.into()).ok()
+    }
+
+    async fn read_store(&self, source: &Source) -> Option<Bytes> {
+        let link = RangeLink::parse(&source.key);
+        let url = link.as_ref().map_or(source.key.as_str(), |link| link.url);
+        if url.is_empty() {
             return None;
         }
-        let read = async {
-            let request = self.http()?.get(&source.key).send();
-            let response = timeout(STORE_PATIENCE, request).await?;
-            // The URL is a credential, and stays out of the log.
-            let response =
-                response.and_then(|r| r.error_for_status()).map_err(|e| e.without_url())?;
-            gather(source, response.bytes_stream().map_err(|e| e.without_url()), STORE_PATIENCE)
-                .await
+        let download = {
+            let mut downloads = lock(&self.downloads);
+            downloads.retain(|_, download| download.strong_count() > 0);
+            let download = downloads.get(url).and_then(Weak::upgrade).unwrap_or_default();
+            downloads.insert(url.to_owned(), Arc::downgrade(&download));
+            download
         };
         let warn = |error: &anyhow::Error| tracing::warn!("cannot read the blob store: {error:#}");
-        read.await.inspect_err(warn).ok()
+        let get = async || self.get(url, link.as_ref(), source).await.inspect_err(warn).ok();
+        let all = download.get_or_init(get).await.as_ref()?;
+        let own =
+            all.get(link.map_or(0, |link| link.skip) as usize..)?.get(..source.bytes as usize)?;
+        checked(source, all.slice_ref(own)).inspect_err(warn).ok()
+    }
+
+    async fn get(&self, url: &str, link: Option<&RangeLink<'_>>, source: &Source) -> Result<Bytes> {
+        let (request, bytes) = match (self.http()?.get(url), link) {
+            (get, Some(link)) => {
+                (get.header(RANGE, link.header()), link.range.end - link.range.start)
+            }
+            (get, None) => (get, source.bytes),
+        };
+        let response = timeout(STORE_PATIENCE, request.send()).await?;
+        // The URL is a credential, and stays out of the log.
+        let response = response.and_then(|r| r.error_for_status()).map_err(|e| e.without_url())?;
+        gather(bytes, response.bytes_stream().map_err(|e| e.without_url()), STORE_PATIENCE).await
     }
 
     fn http(&self) -> Result<&reqwest::Client> {
@@ -78,10 +137,10 @@ impl Fetcher {
         };
         self.http.get_or_init(build).as_ref().map_err(|error| anyhow::anyhow!("{error}"))
     }
+}
 
-    fn speed(&self) -> std::sync::MutexGuard<'_, Speed> {
-        self.speed.lock().expect("nothing panics while it holds the lock")
-    }
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().expect("nothing panics while it holds the lock")
 }
 
 /// One session's way to fetch through its coordinator. It has a connection of its own, so that
@@ -102,7 +161,7 @@ impl Relay {
         self.closed.cancel();
     }
 
-    async fn read(&self, source: &Source) -> Result<Vec<u8>> {
+    async fn read(&self, source: &Source) -> Result<Bytes> {
         // A connection that lay idle may have died unnoticed, so a fresh one gets a try.
         let twice = async {
             match self.try_read(source).await {
@@ -114,33 +173,36 @@ impl Relay {
         self.closed.run_until_cancelled(twice).await.context("the session ended")?
     }
 
-    async fn try_read(&self, source: &Source) -> Result<Vec<u8>> {
+    async fn try_read(&self, source: &Source) -> Result<Bytes> {
         let Line { mut client, login } = match &mut *self.line.lock().await {
             Some(line) => line.clone(),
             none => none.insert(self.dialer.dial().await?).clone(),
         };
         let call = login.call(pb::Wanted { digest: source.digest.0.into() });
         let pieces = timeout(RELAY_PATIENCE, client.fetch(call)).await??.into_inner();
-        gather(source, pieces.map_ok(|piece| piece.data), RELAY_PATIENCE).await
+        let bytes = gather(source.bytes, pieces.map_ok(|piece| piece.data), RELAY_PATIENCE).await?;
+        checked(source, bytes)
     }
 }
 
-/// Reads no more than was announced, and accepts only the announced digest.
+/// Reads no more than was announced.
 async fn gather<E: Into<anyhow::Error>>(
-    source: &Source,
+    announced: u64,
     pieces: impl Stream<Item = Result<impl AsRef<[u8]>, E>>,
     patience: Duration,
-) -> Result<Vec<u8>> {
+) -> Result<Bytes> {
     let (mut pieces, mut bytes) = (std::pin::pin!(pieces), Vec::new());
-    let mut hasher = blake3::Hasher::new();
-    bytes.try_reserve_exact(source.bytes.try_into()?)?;
+    bytes.try_reserve_exact(announced.try_into()?)?;
     while let Some(piece) = timeout(patience, pieces.try_next()).await?.map_err(Into::into)? {
         let piece = piece.as_ref();
-        ensure!((bytes.len() + piece.len()) as u64 <= source.bytes, "it is longer than announced");
-        hasher.update(piece);
+        ensure!((bytes.len() + piece.len()) as u64 <= announced, "it is longer than announced");
         bytes.extend_from_slice(piece);
     }
-    ensure!(Digest::from(hasher.finalize()) == source.digest, "its bytes have another digest");
+    Ok(bytes.into())
+}
+
+fn checked(source: &Source, bytes: Bytes) -> Result<Bytes> {
+    ensure!(Digest::of(&bytes) == source.digest, "its bytes have another digest");
     Ok(bytes)
 }
 

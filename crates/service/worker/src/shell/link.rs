@@ -37,8 +37,12 @@ impl Session {
         let _ = self.reports.send(message.into());
     }
 
-    pub async fn next_order(&mut self) -> Result<Order, Status> {
-        self.orders.message().await?.ok_or(Status::unavailable("the session ended"))?.into_order()
+    /// With it come the inputs that were enclosed: some or none for each source.
+    pub async fn next_order(&mut self) -> Result<(Order, Vec<Option<Vec<u8>>>), Status> {
+        let mut message =
+            self.orders.message().await?.ok_or(Status::unavailable("the session ended"))?;
+        let enclosed = message.take_enclosed();
+        Ok((message.into_order()?, enclosed))
     }
 
     pub fn end(self, why: Status) {

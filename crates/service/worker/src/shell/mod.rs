@@ -139,11 +139,14 @@ impl<L: Logic> Shell<L> {
                     None
                 }
                 order = or_never(self.session.as_mut().map(Session::next_order)) => match order {
-                    Ok(Order::Dismiss { reason }) => {
+                    Ok((Order::Dismiss { reason }, _)) => {
                         self.end_session(Status::aborted(format!("dismissed: {reason}")));
                         Some(Event::Order(Order::Dismiss { reason }))
                     }
-                    Ok(order) => Some(Event::Order(order)),
+                    Ok((order, enclosed)) => {
+                        self.fetcher.unwrap(&order, enclosed);
+                        Some(Event::Order(order))
+                    }
                     Err(ban) if ban.code() == Code::PermissionDenied => {
                         return Departure::Banned(ban.message().to_owned());
                     }

@@ -10,7 +10,7 @@ use shardproof_coordinator::Leader;
 use shardproof_coordinator::intake::{Incoming, Intake, Pieces};
 use shardproof_protocol::Id;
 use shardproof_protocol::api::{
-    ApiError, ErrorCode, JobState, JobStatus, NewUpload, PublishedProof, SliceName,
+    ApiError, ErrorCode, JobState, JobStatus, NewUpload, Pack, PublishedProof, SliceName,
     SlicedSubmission, SlicedWitness, Submission,
 };
 use shardproof_prover::fixture::Fixture;
@@ -68,7 +68,11 @@ impl Pieces for Body {
 }
 
 impl Batch {
-    pub fn slices(&self, statements: &[Fixture], chunks: Range<u32>) -> Vec<(SliceName, Bytes)> {
+    pub fn pack(&self, statements: &[Fixture], chunks: Range<u32>) -> (Pack, Bytes) {
+        Pack::of(self.slices(statements, chunks).iter().map(|(name, bytes)| (*name, &bytes[..])))
+    }
+
+    fn slices(&self, statements: &[Fixture], chunks: Range<u32>) -> Vec<(SliceName, Bytes)> {
         let statement = self.statement + usize::from(self.witness == Witness::Foreign);
         let source = &statements[statement % statements.len()];
         let witnesses = statements[self.statement].layout().witnesses() as u8;
@@ -113,16 +117,14 @@ impl Batch {
                 }
             }
             Call::Send(id, chunks) => {
-                let mut body = Vec::new();
-                for (name, bytes) in self.slices(&statements, chunks.clone()) {
-                    body.extend(name.header().to_bytes().into_iter().chain(bytes));
-                }
-                let body = Incoming::new(Body(Some(body.into())), None);
+                let body =
+                    Incoming::new(Body(Some(self.pack(&statements, chunks.clone()).1)), None);
                 intake.upload(tenant, id).await?.receive_slices(body).await?;
                 Heard::Upload(id, chunks.end)
             }
             Call::Confirm(id, chunks) => {
-                intake.upload(tenant, id).await?.confirm(&names(chunks.clone())).await?;
+                let (pack, _) = self.pack(&statements, chunks.clone());
+                intake.upload(tenant, id).await?.confirm_pack(&pack).await?;
                 Heard::Upload(id, chunks.end)
             }
             Call::Submit(id) => {

@@ -10,11 +10,8 @@ use bytes::Bytes;
 use object_store::memory::InMemory;
 use shardproof_circuit::Digest;
 use shardproof_coordinator::records::{JobRecord, RunRecord, decode};
-use shardproof_coordinator::{
-    Workshop, evidence,
-    keys::{self, SliceRef},
-};
-use shardproof_protocol::api::SliceName;
+use shardproof_coordinator::{Workshop, evidence, keys};
+use shardproof_protocol::api::Pack;
 use shardproof_protocol::{Evidence, Id, Identity};
 use shardproof_prover::{Outline, Schedule};
 use shardproof_store::{Blobs, Envelope};
@@ -135,14 +132,8 @@ impl World {
         Ok(())
     }
 
-    /// As a tenant does with the URLs that it is granted. `slices` are those of whole chunks.
-    pub(super) fn put_slices(&self, upload: Id, slices: Vec<(SliceName, Bytes)>) -> Result<()> {
-        let witnesses = slices.iter().map(|(name, _)| name.witness + 1).max().unwrap_or(1);
-        for (SliceName { chunk, witness, digest, bytes }, slice) in slices {
-            let number = keys::slice_number(chunk, witness, witnesses);
-            let alone = SliceRef { digest, bytes, home: Default::default() };
-            at_once(self.blobs().put(&keys::slice(upload, number, &alone), slice))?;
-        }
-        Ok(())
+    /// As a tenant does with the URL that it is granted.
+    pub(super) fn put_pack(&self, upload: Id, (pack, blob): (Pack, Bytes)) -> Result<()> {
+        Ok(at_once(self.blobs().put(&keys::pack(upload, pack.digest), blob))?)
     }
 }

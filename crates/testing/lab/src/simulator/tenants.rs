@@ -67,7 +67,7 @@ impl World {
         match &call {
             Call::Register => self.put_keys()?,
             Call::Confirm(upload, chunks) => {
-                self.put_slices(*upload, batch.slices(&self.statements, chunks.clone()))?
+                self.put_pack(*upload, batch.pack(&self.statements, chunks.clone()))?
             }
             _ => {}
         }

@@ -86,3 +86,20 @@ async fn a_worker_reads_s3_itself_and_asks_the_coordinator_when_that_fails() {
     })
     .await;
 }
+
+#[tokio::test]
+async fn a_worker_asks_the_coordinator_when_its_url_names_a_node_that_lacks_the_blob() {
+    patiently(async {
+        let site = Site::new();
+        let stores = Stores::start(&site.dir.path().join("stores")).await.unwrap();
+        let (_, s3) = stores.config().open().await.unwrap();
+        let slice = digests(&wires(0))[2];
+        s3.put(&slice.to_string(), STORE.0[&slice].clone()).await.unwrap();
+
+        let coordinator =
+            Coordinator::on(site.open_admission(), s3, filled(Blobs::in_memory()).await);
+        let (mut joins, _worker) = (coordinator.lead(1), site.worker(&[&coordinator]));
+        joins.recv().await.unwrap().expect_truth(&wires(0)).await;
+    })
+    .await;
+}

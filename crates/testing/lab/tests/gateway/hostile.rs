@@ -5,9 +5,10 @@ use std::time::{Duration, Instant, UNIX_EPOCH};
 use futures::TryStreamExt;
 use shardproof_circuit::Digest;
 use shardproof_coordinator::gateway::GatewayConfig;
+use shardproof_lab::stores::Stores;
 use shardproof_protocol::wire::{MAX_LISTED, MAX_MESSAGE_BYTES, pb};
 use shardproof_protocol::{Hello, Identity, KeyFile, Order, Reply, Report, Source, Ticket};
-use shardproof_store::Blobs;
+use shardproof_store::{Blobs, part_key};
 use shardproof_worker::fixture::{Line, RUN, digests};
 use tokio::io::AsyncReadExt;
 use tokio::net::TcpStream;
@@ -269,6 +270,34 @@ async fn slow_downloads_make_nobody_else_wait() {
         }
         assert!(began.elapsed() < Duration::from_secs(4), "{:?}", began.elapsed());
         assert!(readers.try_join_next().is_none(), "the slow are still being served");
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn an_order_waits_for_no_store_and_brings_its_own_slice_once_and_no_other() {
+    patiently(async {
+        let site = Site::new();
+        let stores = Stores::start(&site.dir.path().join("stores")).await.unwrap();
+        let (_, s3) = stores.config().open().await.unwrap();
+        stores.garage.iter().for_each(|node| node.freeze());
+        let slice = STORE.0[&digests(&wires(0))[2]].to_vec();
+        s3.hold("pack", [b"another's", &slice[..], b"another's"].concat().into());
+        let mut order = STORE.assign(&wires(0), 0);
+        let Order::Assign { sources, .. } = &mut order else { unreachable!() };
+        sources[2].key = part_key("pack", 9..9 + slice.len() as u64);
+
+        let coordinator = Coordinator::on(site.open_admission(), s3.clone(), s3);
+        let mut joins = coordinator.lead(1);
+        let line = site.dial(&coordinator.url, &Identity::generate(), None).await.unwrap();
+        let (mut raw, session) = (join(&line).await.unwrap(), joins.recv().await.unwrap());
+        for expected in [Some(slice), None] {
+            session.orders.send(order.clone()).await.unwrap();
+            let mut message = raw.orders.message().await.unwrap().unwrap();
+            assert_eq!(message.take_enclosed(), [None, None, expected]);
+            let Ok(Order::Assign { sources, .. }) = message.into_order() else { panic!() };
+            assert!(sources[0].key.starts_with("http") && sources[2].key.is_empty());
+        }
     })
     .await;
 }

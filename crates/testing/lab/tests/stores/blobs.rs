@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use futures::future::{join_all, try_join_all};
 use shardproof_lab::damage::{Lone, Meddler, Meddling};
-use shardproof_store::{Blobs, Error, StoreConfig};
+use shardproof_store::{Blobs, Error, StoreConfig, part_key};
 use tokio::time::timeout;
 
 use crate::{cluster, conformance, contents, eventually, on_seaweedfs, raw};
@@ -133,6 +133,12 @@ async fn presigned_urls_open_one_blob_and_spread_over_live_nodes() {
     assert!(http.get(&url).send().await.unwrap().bytes().await.unwrap() == bytes);
     let other = http.get(url.replace("slices/0", "slices/1")).send().await.unwrap();
     assert_eq!(other.status(), 403);
+
+    let url = blobs.presign_get(&part_key("slices/0", 10..20), ttl).await.unwrap();
+    let range = async |range| http.get(&url).header("range", range).send().await.unwrap();
+    assert!(range("bytes=10-19").await.bytes().await.unwrap() == bytes[10..20]);
+    assert_eq!(range("bytes=10-20").await.status(), 403);
+    assert!(http.get(&url).send().await.unwrap().status().is_client_error());
 
     stores.garage[0].freeze();
     eventually("URLs name just the live nodes", async || {

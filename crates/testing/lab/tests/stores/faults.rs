@@ -94,8 +94,6 @@ async fn one_node_that_has_a_blob_outweighs_two_that_lack_it() {
         assert_eq!(raw(&blobs, "a/b/blob").await.as_ref(), Ok(&bytes));
         assert_eq!(blobs.list("a").await.unwrap(), ["a/b/blob"]);
         assert_eq!(blobs.folders("a").await.unwrap(), ["b"]);
-        let url = blobs.presign_get("a/b/blob", Duration::from_secs(60)).await.unwrap();
-        assert!(url.starts_with(&holder.s3[0]));
     }
 }
 

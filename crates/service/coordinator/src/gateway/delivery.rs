@@ -1,0 +1,65 @@
+//! How an order's inputs reach its worker. Nothing here waits for a store.
+//!
+//! A slice that is in this coordinator's memory travels inside the order, and costs no round trip.
+//! Any other input gets a URL of the blob store. With no URL, or one that fails, the worker asks us.
+
+use std::time::Duration;
+
+use futures::FutureExt;
+use shardproof_protocol::api::SliceHeader;
+use shardproof_protocol::wire::{MAX_MESSAGE_BYTES, RangeLink, pb};
+use shardproof_protocol::{Order, Source};
+use shardproof_store::{Blobs, part_key, split_key};
+
+/// A URL cannot be revoked, so it is short-lived.
+const URL_LIFE: Duration = Duration::from_secs(600);
+/// Later orders wait behind these bytes.
+const ENCLOSED_BYTES: u64 = MAX_MESSAGE_BYTES as u64 / 2;
+
+/// The order as the worker may see it. `is_new` says of each source whether this session is told
+/// of it for the first time.
+pub(super) fn message(blobs: &Blobs, mut order: Order, is_new: &[bool]) -> pb::ToWorker {
+    let mut enclosed = Vec::new();
+    if let Order::Assign { sources, .. } | Order::Prefetch { sources } = &mut order {
+        let mut room = ENCLOSED_BYTES;
+        let enclose = |(source, &is_new): (&Source, _)| {
+            let fits = is_new && source.bytes <= room;
+            let data = fits.then(|| blobs.held(&source.key)).flatten();
+            data.inspect(|_| room -= source.bytes).map(|data| data.to_vec())
+        };
+        enclosed = sources.iter().zip(is_new).map(enclose).collect();
+        sources.chunk_by_mut(are_neighbours).for_each(|sources| link(blobs, sources));
+    }
+    pb::ToWorker::from(order).enclosing(enclosed)
+}
+
+/// Whether only a header lies between two slices, so that one request can read both.
+fn are_neighbours(first: &Source, second: &Source) -> bool {
+    match (split_key(&first.key), split_key(&second.key)) {
+        ((blob, Some(first)), (same, Some(second))) => {
+            blob == same && first.end + SliceHeader::BYTES == second.start
+        }
+        _ => false,
+    }
+}
+
+/// Replaces the keys of one blob, or of neighbours, with a URL that reads those bytes and no others.
+fn link(blobs: &Blobs, sources: &mut [Source]) {
+    let (blob, first) = split_key(&sources[0].key);
+    let (_, last) = split_key(&sources[sources.len() - 1].key);
+    let span = first.zip(last).map(|(first, last)| first.start..last.end);
+    let key = span.clone().map_or(blob.to_owned(), |span| part_key(blob, span));
+    // What is held may not be stored yet. Signing waits only while credentials are renewed.
+    let url = match blobs.held(&key) {
+        Some(_) => None,
+        None => blobs.presign_get(&key, URL_LIFE).now_or_never().flatten(),
+    };
+    for source in sources {
+        source.key = match (&url, span.clone().zip(split_key(&source.key).1)) {
+            (Some(url), Some((range, own))) => {
+                RangeLink { url, skip: own.start - range.start, range }.to_string()
+            }
+            _ => url.clone().unwrap_or_default(),
+        };
+    }
+}
