@@ -193,13 +193,14 @@ async fn a_bit_that_the_row_of_a_sum_checks_is_named_by_its_own_constraint() {
     let service = Service::start(SMALL).await;
     service.file("bits.r1cs", &r1cs(200, 200));
     let made = service.folder.run(0, "convert --circuit bits.r1cs --layout bits --out bits");
-    assert_eq!(made["gates"], 51);
+    assert_eq!(made["gates"], 50);
     let circuit = service.alice.register(&service.folder.path("bits"), Some(16), |_| {}).await;
     let circuit = circuit.unwrap().id;
     for (batch, slicing) in (0..).zip(Slicing::ALL) {
-        // The sum holds either way.
+        // The sum holds either way. Each batch has another, or the first one's proof would serve.
         let submit = async |pair: [u64; 2]| {
-            let mut values = [vec![200], vec![1; 200]].concat();
+            let mut values = [vec![200 - batch], vec![1; 200]].concat();
+            values[1..][..batch as usize].fill(0);
             values[100 + batch as usize..][..2].copy_from_slice(&pair);
             let witness = Witness::from_values(&Vec::from_iter(values.into_iter().map(Fr::from)));
             let file = service.file(&format!("{batch}-{}.wtns", pair[0]), &witness.to_bytes());
