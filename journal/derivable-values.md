@@ -91,3 +91,6 @@ An inversion takes 2 µs, and a quarter of `curve`'s rows divide. The planner so
 One long chain of divisions, as in Poseidon under `--O2`, cannot share. Tenants never invert: they know every value, and only test each divisor for zero.
 
 The conversion no longer scales a gate to `qo = −1`, or chooses its last cell, since any cell can be solved for.
+
+**Then counting lookups was the tenant's limit.** It ran in order, at 160 ns a row on two halo2 circuits, which would be 5 s at 2^25 rows. Each chunk now tallies its own reads in parallel, and only the tallies are added in order.
+For a million rows of range checks in chunks of 2^17, 35 of slicing's 302 ns a row are serial. Those two small circuits hardly gained, since a chunk of theirs reads about as many entries as it has lookups.

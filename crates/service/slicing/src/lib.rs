@@ -65,7 +65,7 @@ impl Cutting {
         let _ = earlier.blocking_recv();
         let mut carried = self.carried.lock().expect("no holder panics");
         match left {
-            Some(left) => carried.extend(left),
+            Some(left) => carried.extend(shard, left)?,
             None => carried.absorb(shard, &self.witness)?,
         }
         let own = carried.read_by(shard);

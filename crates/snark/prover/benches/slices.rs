@@ -36,6 +36,18 @@ fn main() -> Result<(), Box<dyn Error>> {
         let decode = || cut.shards.iter().map(|it| Shard::from_bytes(it).unwrap().into()).collect();
         let shards: Vec<Arc<Shard>> = decode();
         let slice = || slice_in_order(&shards, &witness, &mut Carried::default()).unwrap();
+        let left = || Vec::from_iter(shards.iter().map(|it| Carried::left_by(it, &witness)));
+        let mut lefts = Vec::from_iter((0..RUNS).map(|_| left()));
+        let in_order = || {
+            let mut carried = Carried::default();
+            for (shard, left) in shards.iter().zip(lefts.pop().unwrap()) {
+                match left {
+                    Some(left) => carried.extend(shard, left).unwrap(),
+                    None => carried.absorb(shard, &witness).unwrap(),
+                }
+            }
+        };
+        let serial = thread.install(|| least_cpu(in_order)) / rows;
         let load = |(chunk, shard): (u32, &Arc<Shard>)| {
             Chunk::new(cut.key.place(chunk), shard.clone(), &cut.slices_of(chunk))
                 .map(drop)
@@ -48,7 +60,7 @@ fn main() -> Result<(), Box<dyn Error>> {
         let bytes = |inputs: &[Vec<u8>]| inputs.iter().map(Vec::len).sum::<usize>() as f64;
         println!(
             "{rows} rows in chunks of 2^{size}: slices {:.3} bytes a constraint, shards {:.1} a row; \
-             decode {decode:.0}, slice {slice:.0}, load {load:.0}",
+             decode {decode:.0}, slice {slice:.0} (serial {serial:.0}), load {load:.0}",
             bytes(&cut.slices) / constraints,
             bytes(&cut.shards) / rows,
         );

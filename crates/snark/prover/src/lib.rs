@@ -65,4 +65,4 @@ pub use plan::{BarrierPlan, Footprint, Grouping, Outline, Plan, RowSize};
 pub use query::{Query, Step};
 pub use schedule::Schedule;
 pub use shard::Shard;
-pub use slicer::{Carried, SliceError, slice, slice_in_order};
+pub use slicer::{Carried, Left, SliceError, slice, slice_in_order};

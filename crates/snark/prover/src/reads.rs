@@ -35,19 +35,45 @@ struct Read {
     lookup: usize,
 }
 
-impl Reads {
-    /// Takes each chunk once, in order.
-    pub fn absorb(&mut self, shard: &Shard, values: &[Fr]) {
-        let Some(table) = shard.relation.table() else { return };
+/// The reads of one chunk, which need nothing of the others to be counted.
+#[derive(Default)]
+pub(crate) struct Tally(HashMap<Box<[Fr]>, Read>);
+
+impl Tally {
+    pub fn of(shard: &Shard, values: &[Fr]) -> Self {
         let lookups: Vec<_> = shard.relation.lookups().iter().map(|lookup| &lookup.entry).collect();
+        let mut reads = HashMap::<Box<[Fr]>, Read>::new();
         each_tuple(shard, values, &shard.reading, &lookups, |row, lookup, tuple| {
-            if let Some(read) = self.open.get_mut(tuple) {
+            if let Some(read) = reads.get_mut(tuple) {
                 read.count += 1;
-            // With more tuples than the table has, the first that is missing is among them already.
-            } else if self.open.len() <= shard.context.table_rows as usize {
-                self.open.insert(tuple.into(), Read { count: 1, row: shard.number(row), lookup });
+            } else if may_lack_first_missing(shard, &reads) {
+                reads.insert(tuple.into(), Read { count: 1, row: shard.number(row), lookup });
             }
         });
+        Self(reads)
+    }
+}
+
+/// With more tuples than the table has, the first that is missing is among them already.
+fn may_lack_first_missing(shard: &Shard, reads: &HashMap<Box<[Fr]>, Read>) -> bool {
+    reads.len() <= shard.context.table_rows as usize
+}
+
+impl Reads {
+    /// Takes each chunk once, in order.
+    pub fn absorb(&mut self, shard: &Shard, Tally(own): Tally) {
+        let Some(table) = shard.relation.table() else { return };
+        if may_lack_first_missing(shard, &self.open) {
+            for (tuple, read) in own {
+                self.open
+                    .entry(tuple)
+                    .and_modify(|first| first.count += read.count)
+                    .or_insert(read);
+            }
+        }
+        // The table reads no cell.
+        let values =
+            &vec![Fr::ZERO; if shard.listing.is_empty() { 0 } else { shard.variables.len() }];
         let counts = self.counts.entry(shard.first_row).or_default();
         each_tuple(shard, values, &shard.listing, &[table], |_, _, tuple| {
             counts.push(self.open.remove(tuple).map_or(0, |read| read.count));

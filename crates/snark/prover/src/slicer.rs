@@ -12,7 +12,7 @@ use shardproof_verifier::Fr;
 
 use crate::derivation::{Step, run};
 use crate::packing::Slice;
-use crate::reads::Reads;
+use crate::reads::{Reads, Tally};
 use crate::{Shard, gates, words};
 
 /// Why a witness has no slice, or no proof.
@@ -94,16 +94,42 @@ pub struct Carried {
     counted: u64,
 }
 
+/// What one chunk leaves for later ones.
+pub struct Left {
+    variables: Vec<(u32, Fr)>,
+    tally: Tally,
+}
+
 impl Carried {
-    /// Takes the chunks in order; one that comes again changes nothing. It computes only the rows
-    /// that a carried value or a lookup depends on, since this part of slicing cannot run in parallel.
+    /// Takes the chunks in order; one that comes again changes nothing.
     pub fn absorb(&mut self, shard: &Shard, witness: &Witness) -> Result<(), SliceError> {
-        let counts = shard.relation.table().is_some() && shard.first_row >= self.counted;
-        if counts && shard.first_row > self.counted {
-            return Err(out_of_order().into());
+        let left = self.left_after(shard, witness)?;
+        self.extend(shard, left)
+    }
+
+    /// What a chunk leaves for later ones, if that depends on no earlier one, as is usual.
+    /// This can run in parallel, and [`Self::extend`] then takes the place of [`Self::absorb`].
+    pub fn left_by(shard: &Shard, witness: &Witness) -> Option<Left> {
+        Self::default().left_after(shard, witness).ok()
+    }
+
+    /// Adds what was [left by](Self::left_by) the next chunk.
+    pub fn extend(&mut self, shard: &Shard, left: Left) -> Result<(), SliceError> {
+        if shard.relation.table().is_some() && shard.first_row >= self.counted {
+            if shard.first_row > self.counted {
+                return Err(out_of_order().into());
+            }
+            self.reads.absorb(shard, left.tally);
+            self.counted = shard.number(shard.rows() as u32);
         }
-        if !counts && shard.first_beyond_witness() == shard.variables.len() {
-            return Ok(());
+        self.variables.extend(left.variables);
+        Ok(())
+    }
+
+    /// It computes only the rows that a carried value or a lookup depends on.
+    fn left_after(&self, shard: &Shard, witness: &Witness) -> Result<Left, Error> {
+        if shard.reading.is_empty() && shard.first_beyond_witness() == shard.variables.len() {
+            return Ok(Left { variables: Vec::new(), tally: Tally::default() });
         }
         let (leaving, mut needed) = (leaving(shard), vec![false; shard.variables.len()]);
         let need = |needed: &mut [bool], row| {
@@ -120,25 +146,8 @@ impl Carried {
         }
         steps.reverse();
         let values = self.values(shard, witness, |position| needed[position], &steps)?;
-        self.variables
-            .extend(leaving.into_iter().map(|at| (shard.variables[at].address, values[at])));
-        if counts {
-            self.reads.absorb(shard, &values);
-            self.counted = shard.number(shard.rows() as u32);
-        }
-        Ok(())
-    }
-
-    /// What a chunk leaves for later ones, if that depends on no earlier one, as is usual.
-    /// This can run in parallel, and [`Self::extend`] then takes the place of [`Self::absorb`].
-    pub fn left_by(shard: &Shard, witness: &Witness) -> Option<Self> {
-        let mut own = Self::default();
-        (shard.relation.table().is_none() && own.absorb(shard, witness).is_ok()).then_some(own)
-    }
-
-    /// Adds what was [left by](Self::left_by) one chunk.
-    pub fn extend(&mut self, left: Self) {
-        self.variables.extend(left.variables);
+        let variables = leaving.into_iter().map(|at| (shard.variables[at].address, values[at]));
+        Ok(Left { variables: variables.collect(), tally: Tally::of(shard, &values) })
     }
 
     /// The part that one chunk reads, so that it can be sliced while later ones are absorbed.
