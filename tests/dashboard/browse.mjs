@@ -66,7 +66,7 @@ async function showsJobs(page) {
   for (const batch of [0, 1, 2]) {
     if (batch) cue(`submit ${batch}`);
     await page.sees(".job.published", `#${batch}`);
-    await page.sees("#shown", `#${batch}`);
+    await page.sees("#shown", new RegExp(`#${batch}, circuit [0-9a-f]{8}`));
   }
   cue("submit 4");
   await page.sees(".job.held", /#4.*waits for #3/);
@@ -94,7 +94,21 @@ async function showsTrouble(page) {
   await download.saveAs(download.suggestedFilename());
 }
 
-/** The only part on made-up data: a real worker's status, a thousand times. */
+/** On made-up data: batches that have failed at length, before one that is held. */
+async function keepsAHeldBatchInView(page) {
+  await page.route("**/v1/batches?*", async (route) => {
+    const response = await route.fetch();
+    const real = (await response.json()).jobs.at(-1);
+    const failed = (_, batch) => ({ ...real, batch, state: "failed", failure: { reason: "a long reason ".repeat(40) } });
+    await route.fulfill({ response, json: { next_batch: 0, jobs: [...Array.from({ length: 8 }, failed), { ...real, batch: 8 }] } });
+  });
+  await page.sees(".job.held", "#8");
+  const [list, held] = await Promise.all(["#jobs", ".job.held"].map((each) => page.locator(each).boundingBox()));
+  assert(held.y + held.height <= list.y + list.height + 1, "the held batch is out of view");
+  await page.unrouteAll({ behavior: "wait" });
+}
+
+/** On made-up data: a real worker's status, a thousand times. */
 async function fitsAThousandWorkers(page) {
   await page.route("**/v1/workers", async (route) => {
     const response = await route.fetch();
@@ -125,7 +139,7 @@ try {
   await signsIn();
   // Served by the leader, which will be killed, and told of the others by its address.
   const page = await open(`${leader}/dashboard${new URL(address).hash}&also=${coordinators[0]}`);
-  for (const scene of [showsJobs, showsTrouble, fitsAThousandWorkers, followsTheLeader]) await scene(page);
+  for (const scene of [showsJobs, showsTrouble, keepsAHeldBatchInView, fitsAThousandWorkers, followsTheLeader]) await scene(page);
 } finally {
   await browser.close();
   if (complaints.length) console.error(complaints);

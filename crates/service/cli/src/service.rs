@@ -3,8 +3,8 @@
 use std::{fmt::Write, path::PathBuf, pin::pin, time::Duration};
 
 use anyhow::Result;
-use shardproof_client::{Client, ClientConfig};
-use shardproof_protocol::api::{JobState, JobStatus, Waiting};
+use shardproof_client::{Client, ClientConfig, Error};
+use shardproof_protocol::api::{ErrorCode, JobState, JobStatus, Waiting};
 
 use crate::output::{Outcome, Output};
 
@@ -53,20 +53,41 @@ pub struct OneBatch {
 
 /// Waits until the batch is settled, and meanwhile says what it is waiting for.
 pub async fn wait(client: &Client, batch: u64) -> Result<JobStatus> {
-    let (mut settled, mut said) = (pin!(client.wait(batch)), String::new());
+    let (mut settled, mut said) = (pin!(client.wait(batch)), Default::default());
     loop {
         let news = async {
             tokio::time::sleep(Duration::from_secs(2)).await;
-            client.status(batch).await
+            Ok::<_, Error>((describe(&client.status(batch).await?), obstacle(client, batch).await?))
         };
         tokio::select! {
             job = &mut settled => return Ok(job?),
-            job = news => if let Ok(job) = job && describe(&job) != said {
-                said = describe(&job);
-                tracing::info!("{said}");
+            news = news => if let Ok(news) = news && news != said {
+                said = news;
+                tracing::info!("{}", said.0);
+                said.1.iter().for_each(|obstacle| tracing::warn!("{obstacle}"));
             }
         }
     }
+}
+
+/// What keeps the batch from being published until the tenant acts, and what to do about it.
+async fn obstacle(client: &Client, batch: u64) -> Result<Option<String>, Error> {
+    let first = client.jobs(None, 1).await?.next_batch;
+    let (trouble, remedy) = match client.status(first).await {
+        _ if first >= batch => return Ok(None),
+        Ok(JobStatus { failure: Some(failure), .. }) => (
+            format!("has failed: {}", failure.reason),
+            format!("Submit it again, or run `shardproof retry --batch {first}`"),
+        ),
+        Err(error) if error.code() == Some(ErrorCode::NotFound) => {
+            ("has not been submitted".into(), "Submit it".into())
+        }
+        other => return other.map(|_| None),
+    };
+    Ok(Some(format!(
+        "batch {batch} cannot be published, because batch {first} {trouble}. {remedy}, or give it \
+         up with `shardproof skip --batch {first}`"
+    )))
 }
 
 /// A failed job is a "no".

@@ -1,6 +1,6 @@
 // Each tenant's batches, in the order in which they are published.
 
-import { $, count, duration, el, fill, median } from "./display.js";
+import { $, count, duration, el, fill, median, short } from "./display.js";
 
 /** Published batches with a row of their own, over all tenants; and with a bar, for each. */
 const ROWS = 9;
@@ -61,7 +61,8 @@ function gap(first, length) {
 }
 
 function row(job, now, chooser) {
-  return line(stateOf(job), job.batch, chooser(job), progress(job), job.state !== "skipped" && clock(job, now));
+  const title = [job.circuit && `circuit ${job.circuit}`, job.failure?.reason].filter(Boolean).join("\n");
+  return line(stateOf(job), job.batch, { ...chooser(job), title }, progress(job), job.state !== "skipped" && clock(job, now));
 }
 
 function progress(job) {
@@ -78,7 +79,7 @@ function progress(job) {
   }
   if (job.state === "skipped") return note("");
   if (!job.attempts) return note("proved before");
-  return note(job.attempts > 1 ? `${count(job.attempts, "attempt")}, blame ${duration(job.blame_ms)}` : "");
+  return note(job.attempts > 1 ? `${count(job.attempts, "attempt")}, blame ${duration(job.blame_ms)}` : `circuit ${short(job.circuit)}`);
 }
 
 /** How much of its time a job has used. */

@@ -22,7 +22,7 @@ explain(canvas, (event) => {
 });
 
 export function showTimeline(job, spans, now) {
-  $("#shown").textContent = job ? `${job.tenant} #${job.batch}` : "";
+  $("#shown").textContent = job ? `${job.tenant} #${job.batch}${job.circuit ? `, circuit ${short(job.circuit)}` : ""}` : "";
   canvas.hidden = $("#kinds").hidden = !spans.length;
   $("#no-spans").hidden = !canvas.hidden;
   if (!spans.length) {

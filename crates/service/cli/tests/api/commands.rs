@@ -2,8 +2,9 @@
 
 use serde_json::json;
 use shardproof_circuit::Witness;
+use shardproof_lab::process::Launch;
 
-use crate::service::{SMALL, Service};
+use crate::service::{SMALL, Service, eventually};
 
 #[tokio::test]
 async fn a_tenant_gets_from_a_circuit_to_a_verified_proof() {
@@ -52,4 +53,32 @@ async fn a_tenant_gets_from_a_circuit_to_a_verified_proof() {
     assert_eq!(run_as("market", 0, "verdicts"), json!([]));
     assert!(run_as("market", 0, "receipts").is_array());
     service.folder.run(2, "status --url http://127.0.0.1:1 --token any --patience 0");
+}
+
+#[tokio::test]
+async fn waiting_behind_a_missing_or_failed_batch_says_so_and_what_to_do() {
+    let service = Service::start(SMALL).await;
+    let (url, token) = (&service.cluster.urls()[0], service.token("alice"));
+    let circuit = service.circuit.to_string();
+    let waiting = Launch::new(env!("CARGO_BIN_EXE_shardproof"), service.folder.path("log"))
+        .args(["submit", "--wait", "--batch", "1", "--circuit", &circuit])
+        .args(["--url", url, "--token", &token])
+        .flag("--witness", service.witness(1))
+        .flag("--cache", service.folder.path("cache"))
+        .start()
+        .unwrap();
+    let says = async |words: &str| {
+        let has_said = async || std::fs::read_to_string(waiting.log()).unwrap().contains(words);
+        eventually(words, has_said).await
+    };
+    says("because batch 0 has not been submitted").await;
+
+    let mut broken = service.witness_bytes(0);
+    broken[Witness::HEADER_BYTES as usize + 32 * 9] ^= 1;
+    let broken = service.file("broken.wtns", &broken);
+    service.alice.submit(service.circuit, 0, &broken, Default::default()).await.unwrap();
+    says("because batch 0 has failed: the witness does not satisfy").await;
+    says("shardproof skip --batch 0").await;
+    service.alice.skip(0).await.unwrap();
+    says("batch 1: published").await;
 }
