@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use shardproof_circuit::Digest;
 use shardproof_protocol::api::{
-    NumberedReceipt, Overview, ReceiptCursor, VerdictSummary, WorkerStatus,
+    NumberedReceipt, Overview, ReceiptCursor, Revocation, VerdictSummary, WorkerStatus,
 };
 
 use crate::{Client, Error};
@@ -11,6 +11,11 @@ use crate::{Client, Error};
 impl Client {
     pub async fn workers(&self) -> Result<Vec<WorkerStatus>, Error> {
         self.transport.get("/v1/workers").await
+    }
+
+    /// Returns once the revocation is durable.
+    pub async fn revoke(&self, revocation: Revocation) -> Result<(), Error> {
+        self.transport.post::<Revocation>("/v1/revocations", &revocation).await.map(drop)
     }
 
     pub async fn overview(&self) -> Result<Overview, Error> {

@@ -16,8 +16,8 @@ use shardproof_circuit::Digest;
 use shardproof_protocol::{
     Address, Hello, Id, Order, Report, SignedReceipt,
     api::{
-        ApiError, ErrorCode, JobList, JobState, JobStatus, Overview, PublishedProof, Timeline,
-        VerdictSummary, Waiting, WorkerStatus,
+        ApiError, ErrorCode, JobList, JobState, JobStatus, Overview, PublishedProof, Revocation,
+        Timeline, VerdictSummary, Waiting, WorkerStatus,
     },
 };
 use shardproof_prover::CutKey;
@@ -30,7 +30,7 @@ use crate::{
     core::Core,
     driver::{Call, Caller, Driver},
     keys::{self, SliceRef},
-    ledger::{FinishedUpload, Ledger, Prior, UploadInfo, status_of},
+    ledger::{FinishedUpload, Ledger, Prior, Revoked, UploadInfo, status_of},
     proofs::Proved,
     records::{
         Cut, FailureRecord, JobRecord, Lookup, Manifest, ProofRecord, Statement, Stored, decode,
@@ -57,6 +57,7 @@ pub struct Leader {
     places: Arc<Semaphore>,
     /// When the core was last seen to take a call.
     pulse: Arc<Mutex<Instant>>,
+    revoked: watch::Sender<Revoked>,
     pub(crate) shop: Workshop,
     pub(crate) epoch: u64,
 }
@@ -97,7 +98,8 @@ fn statement_of(job: &JobStatus) -> Option<Statement> {
 impl Leader {
     pub(crate) fn new(inbox: mpsc::Sender<Call>, shop: Workshop, epoch: u64) -> Self {
         let places = Arc::new(Semaphore::new(CALLS_AT_ONCE));
-        Self { inbox, places, pulse: Arc::new(Instant::now().into()), shop, epoch }
+        let (pulse, revoked) = (Arc::new(Instant::now().into()), watch::Sender::default());
+        Self { inbox, places, pulse, revoked, shop, epoch }
     }
 
     async fn tell(&self, call: impl FnOnce(&mut Driver) + Send + 'static) {
@@ -210,6 +212,29 @@ impl Leader {
         let session = session.await?;
         self.call(|_| ()).await?;
         session
+    }
+
+    /// Sessions under this ticket end at once.
+    pub async fn revoke(&self, revocation: Revocation) -> Result<()> {
+        self.with_revocations(move |ledger| ledger.revoke(revocation)).await
+    }
+
+    /// The tickets that are revoked, now and for the rest of this term.
+    pub async fn revoked(&self) -> Result<watch::Receiver<Revoked>> {
+        self.with_revocations(|_| ()).await.map(|()| self.revoked.subscribe())
+    }
+
+    /// Sessions are told inside the call, since its caller may hang up.
+    async fn with_revocations(
+        &self,
+        call: impl FnOnce(&mut Ledger) + Send + 'static,
+    ) -> Result<()> {
+        let revoked = self.revoked.clone();
+        let call = move |ledger: &mut Ledger| {
+            call(ledger);
+            revoked.send_replace(ledger.revoked().clone());
+        };
+        self.call(|core| core.ledger(call)).await
     }
 
     /// Whether [`Self::add_circuit`] would be let through, asked before generating keys for nothing.

@@ -51,6 +51,10 @@ pub mod key {
     pub fn time_left(tenant: &str) -> String {
         format!("time-left/{tenant}")
     }
+    /// All that matters is in the key, so that a revocation outlasts its value.
+    pub fn revoked(worker: Address, expires: u64) -> String {
+        format!("revoked/{worker}/{expires:020}")
+    }
     pub fn upload(id: Id) -> String {
         format!("upload/{id}")
     }

@@ -74,6 +74,8 @@ pub enum NotAdmitted {
     BadTicket(Address),
     #[error("the ticket has expired; ask the market for a new one")]
     Expired,
+    #[error("the ticket was revoked; ask the market for one that expires later")]
+    Revoked,
 }
 
 impl Admission {

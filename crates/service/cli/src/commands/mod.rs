@@ -18,6 +18,7 @@ mod prove;
 mod receipts;
 mod register;
 mod restore;
+mod revoke;
 mod setup;
 mod status;
 mod steer;
@@ -53,6 +54,7 @@ pub enum Command {
     Worker(worker::Args),
     Identity(identity::Args),
     Ticket(ticket::Args),
+    Revoke(revoke::Args),
     Register(register::Args),
     Submit(submit::Args),
     Status(status::Args),
@@ -90,6 +92,7 @@ impl Command {
             Self::Worker(args) => worker::run(args, output),
             Self::Identity(args) => identity::run(args, output),
             Self::Ticket(args) => ticket::run(args, output),
+            Self::Revoke(args) => revoke::run(args, output),
             Self::Register(args) => register::run(args, output),
             Self::Submit(args) => submit::run(args, output),
             Self::Status(args) => status::run(args, output),

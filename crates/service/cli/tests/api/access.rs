@@ -18,7 +18,7 @@ async fn each_operation_admits_only_its_roles() {
         let admitted = match path.split(['/', '.']).nth(2) {
             None => continue,
             Some("verdicts" | "evidence") => "alice operator market",
-            Some("workers" | "receipts") => "operator market",
+            Some("workers" | "receipts" | "revocations") => "operator market",
             Some("overview" | "tenants") => "operator",
             Some("batches" | "proofs" | "events") if method == "GET" => "alice operator",
             Some(_) => "alice",

@@ -129,6 +129,9 @@ async fn every_operation_succeeds_as_documented() {
     for path in ["/healthz", "/readyz", "/v1/workers", "/v1/tenants", "/v1/overview"] {
         service.get("operator", path).await.ok();
     }
+    let revocation = json!({ "worker": format!("0x{:040}", 0), "expires": 1 }).to_string();
+    assert_eq!(service.call("alice", "POST /v1/revocations", &*revocation).await.status, 403);
+    service.call("market", "POST /v1/revocations", revocation).await.ok();
     check_feeds(&service).await;
 
     let mut exercised = service.exercised.lock().unwrap().clone();

@@ -29,6 +29,7 @@ mod poison;
 mod races;
 mod restoring;
 mod resuming;
+mod revoking;
 mod schemes;
 mod second_etcd;
 mod service;

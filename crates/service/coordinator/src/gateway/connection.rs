@@ -103,8 +103,12 @@ impl Connection {
         Ok(call)
     }
 
+    fn admitted(&self) -> Admitted {
+        *self.admitted.get().expect("every call passes `admit` first")
+    }
+
     fn worker(&self) -> Address {
-        self.admitted.get().expect("every call passes `admit` first").worker
+        self.admitted().worker
     }
 
     /// Completes when a stranger has had its time, or a worker's ticket has expired.
@@ -136,7 +140,7 @@ impl gateway_server::Gateway for Connection {
             return Err(Status::resource_exhausted("the service has no room for more workers"));
         }
         let (shared, pass, toll) = (self.shared.clone(), self.pass.clone(), self.toll.clone());
-        let orders = session::start(shared, self.worker(), pass, toll, call.into_inner());
+        let orders = session::start(shared, self.admitted(), pass, toll, call.into_inner());
         Ok(Response::new(orders.into()))
     }
 

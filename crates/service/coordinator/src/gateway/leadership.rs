@@ -10,7 +10,7 @@ use shardproof_protocol::{Address, Hello, Order, Report};
 use tokio::sync::{mpsc, watch};
 
 use super::{Gateway, GatewayConfig, Reports, Term};
-use crate::{Leader, Node, Session};
+use crate::{Leader, Node, Session, ledger::Revoked};
 
 const POLL: Duration = Duration::from_millis(10);
 
@@ -33,9 +33,10 @@ pub async fn serve(
 async fn follow(node: &Node, announce: watch::Sender<Option<(u64, Arc<dyn Term>)>>) -> Infallible {
     loop {
         if let Ok(leader) = node.leader()
-            && let Ok(overview) = leader.overview().await
+            && let Ok(revoked) = leader.revoked().await
         {
-            announce.send_replace(Some((overview.epoch, Arc::new(leader.clone()))));
+            let term = Leading { leader: leader.clone(), revoked };
+            announce.send_replace(Some((leader.epoch, Arc::new(term))));
             leader.ended().await;
             announce.send_replace(None);
         }
@@ -43,15 +44,24 @@ async fn follow(node: &Node, announce: watch::Sender<Option<(u64, Arc<dyn Term>)
     }
 }
 
+struct Leading {
+    leader: Leader,
+    revoked: watch::Receiver<Revoked>,
+}
+
 #[async_trait]
-impl Term for Leader {
+impl Term for Leading {
     async fn join(
         &self,
         worker: Address,
         hello: Hello,
         orders: mpsc::Sender<Order>,
     ) -> Result<Box<dyn Reports>, ApiError> {
-        Ok(Box::new(Leader::join(self, worker, hello, orders).await?))
+        Ok(Box::new(self.leader.join(worker, hello, orders).await?))
+    }
+
+    fn revoked(&self) -> watch::Receiver<Revoked> {
+        self.revoked.clone()
     }
 }
 

@@ -31,7 +31,7 @@ pub use leadership::serve;
 use relay::Relay;
 
 use crate::connection_limits::{Limiter, Limits};
-use crate::sockets;
+use crate::{ledger::Revoked, sockets};
 
 /// One for its session and one for fetching, and the two that a reconnection leaves behind.
 const CONNECTIONS_PER_WORKER: usize = 4;
@@ -46,6 +46,9 @@ pub trait Term: Send + Sync {
         hello: Hello,
         orders: mpsc::Sender<Order>,
     ) -> Result<Box<dyn Reports>, ApiError>;
+
+    /// The tickets that are revoked, as that changes.
+    fn revoked(&self) -> watch::Receiver<Revoked>;
 }
 
 /// Where one session's reports go.

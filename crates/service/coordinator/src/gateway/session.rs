@@ -6,12 +6,12 @@ use std::time::Duration;
 
 use shardproof_protocol::api::ErrorCode;
 use shardproof_protocol::wire::pb;
-use shardproof_protocol::{Address, Order, Report};
+use shardproof_protocol::{Address, Admitted, NotAdmitted, Order, Report};
 use tokio::sync::mpsc;
 use tonic::{Status, Streaming};
 
 use super::{Shared, Term, delivery, toll::Toll};
-use crate::connection_limits::Pass;
+use crate::{connection_limits::Pass, ledger::Revoked};
 
 /// A worker this far behind with its orders is not reading them, and loses its session.
 const MAX_UNSENT_ORDERS: usize = 1 << 14;
@@ -25,7 +25,7 @@ type Outgoing = Result<pb::ToWorker, Status>;
 
 pub(super) fn start(
     shared: Arc<Shared>,
-    worker: Address,
+    Admitted { worker, until }: Admitted,
     pass: Arc<Pass<Address>>,
     toll: Arc<Toll>,
     inbound: Streaming<pb::FromWorker>,
@@ -34,7 +34,7 @@ pub(super) fn start(
     tokio::spawn(async move {
         let mut session = Session { shared, worker, pass, toll, inbound, outbox: outbox.clone() };
         tokio::select! {
-            Err(why) = session.run() => {
+            Err(why) = session.run(until) => {
                 tracing::info!(%worker, why = why.message(), "a session ended");
                 drop(session);
                 let _ = outbox.send(Err(why)).await;
@@ -62,12 +62,20 @@ impl Drop for Session {
 }
 
 impl Session {
-    async fn run(&mut self) -> Result<Infallible, Status> {
+    /// `expires` is that of the worker's ticket, if it needs one.
+    async fn run(&mut self, expires: Option<u64>) -> Result<Infallible, Status> {
         let over = || Status::unavailable("this coordinator no longer leads");
         let mut terms = self.shared.terms.clone();
         let term = terms.wait_for(Option::is_some).await.ok().and_then(|term| term.clone());
         let (epoch, term) = term.ok_or_else(over)?;
+        let (worker, mut revoked) = (self.worker, term.revoked());
+        let is_revoked =
+            |all: &Revoked| all.get(&worker).zip(expires).is_some_and(|(&last, own)| own <= last);
         tokio::select! {
+            biased;
+            true = async { revoked.wait_for(is_revoked).await.is_ok() } => {
+                Err(Status::unauthenticated(NotAdmitted::Revoked.to_string()))
+            }
             ended = self.serve(epoch, &*term) => ended,
             _ = terms.changed() => Err(over()),
         }

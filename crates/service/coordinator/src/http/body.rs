@@ -76,10 +76,16 @@ impl<T: DeserializeOwned> FromRequest<Api> for JsonBody<T> {
         let Ok(mut body) = Incoming::from_request(Request::from_parts(parts, body), api).await;
         body.limit(MAX_JSON_BYTES, "a JSON body")?;
         let memory = api.intake.allowances.of(&tenant).memory(bytes * PARSED_GROWTH).await;
-        let json = body.take(MAX_JSON_BYTES as usize + 1).await?;
-        let malformed = |error| refuse(ErrorCode::BadRequest, format!("bad JSON body: {error}"));
-        Ok(Self(parse_strictly(&json).map_err(malformed)?, memory))
+        Ok(Self(strict_json(body, MAX_JSON_BYTES).await?, memory))
     }
+}
+
+/// Reads a JSON body of at most so many bytes.
+pub async fn strict_json<T: DeserializeOwned>(mut body: Incoming, most: u64) -> Answer<T> {
+    body.limit(most, "a JSON body")?;
+    let json = body.take(most as usize + 1).await?;
+    parse_strictly(&json)
+        .map_err(|error| refuse(ErrorCode::BadRequest, format!("bad JSON body: {error}")))
 }
 
 /// Refuses a field that `T` does not have, at any depth.

@@ -3,17 +3,19 @@
 use std::collections::BTreeSet;
 
 use axum::{Json, extract::State};
-use shardproof_protocol::api::{Overview, WorkerStatus};
+use shardproof_protocol::api::{Overview, Revocation, WorkerStatus};
 use utoipa_axum::{router::OpenApiRouter, routes};
 
 use super::auth::{Operator, Overseer};
-use super::{Api, error::Answer};
+use super::{Api, body::strict_json, error::Answer};
+use crate::intake::Incoming;
 
 pub fn routes() -> OpenApiRouter<Api> {
     OpenApiRouter::new()
         .routes(routes!(health))
         .routes(routes!(readiness))
         .routes(routes!(list_workers))
+        .routes(routes!(revoke))
         .routes(routes!(list_tenants))
         .routes(routes!(get_overview))
 }
@@ -38,6 +40,17 @@ async fn readiness(State(api): State<Api>) -> Answer<&'static str> {
     responses((status = OK, body = Vec<WorkerStatus>, description = "The fleet")))]
 async fn list_workers(State(api): State<Api>, _: Overseer) -> Answer<Json<Vec<WorkerStatus>>> {
     Ok(Json(api.node.leader()?.workers().await?))
+}
+
+/// Revoke a worker's ticket (operators and markets)
+///
+/// Its session ends at once. A ticket that expires later lets it in again.
+#[utoipa::path(post, path = "/v1/revocations", tag = "service", request_body = Revocation,
+    responses((status = OK, body = Revocation, description = "It is durable")))]
+async fn revoke(State(api): State<Api>, _: Overseer, body: Incoming) -> Answer<Json<Revocation>> {
+    let revocation = strict_json(body, 1 << 10).await?;
+    api.node.leader()?.revoke(revocation).await?;
+    Ok(Json(revocation))
 }
 
 /// List tenants (operators)

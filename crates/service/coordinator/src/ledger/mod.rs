@@ -1,10 +1,11 @@
 //! Tenants, their circuits and their jobs: what is let in, how it ends, and in which order it is
-//! published. It knows a run only by its id, and nothing of workers.
+//! published. It knows a run only by its id, and of workers only whose tickets are revoked.
 
 mod circuits;
 mod endings;
 mod housekeeping;
 mod quota;
+mod revocations;
 mod submission;
 mod tenant;
 mod twins;
@@ -26,6 +27,7 @@ use shardproof_verifier::Fr;
 
 pub use self::{
     circuits::Circuits,
+    revocations::Revoked,
     submission::{FinishedUpload, Prior, UploadInfo},
     views::status_of,
 };
@@ -95,6 +97,7 @@ pub struct Ledger {
     live: BTreeMap<Id, (String, u64)>,
     /// The runs that have left the queue.
     admitted: BTreeSet<Id>,
+    revoked: Revoked,
     short_of_workers: bool,
     counts: Overview,
     events: VecDeque<Event>,
@@ -106,7 +109,7 @@ impl Ledger {
         now: Time,
         limits: Limits,
         seed: [u8; 32],
-        LedgerRecords { tenants, uploads }: LedgerRecords,
+        LedgerRecords { tenants, uploads, revoked }: LedgerRecords,
         circuits: Circuits,
     ) -> Self {
         let mut ledger = Self {
@@ -118,6 +121,7 @@ impl Ledger {
             uploads: uploads.into_iter().map(|(id, u)| (id, OpenUpload::new(now, u))).collect(),
             live: BTreeMap::new(),
             admitted: BTreeSet::new(),
+            revoked,
             short_of_workers: false,
             counts: Overview::default(),
             events: VecDeque::new(),

@@ -25,6 +25,8 @@ pub struct TenantRecords {
 pub struct LedgerRecords {
     pub tenants: BTreeMap<String, TenantRecords>,
     pub uploads: BTreeMap<Id, UploadRecord>,
+    /// For each worker, the latest expiry of a revoked ticket.
+    pub revoked: BTreeMap<Address, u64>,
 }
 
 #[derive(Debug, Default)]
@@ -120,6 +122,10 @@ impl Records {
             }
             ["floor", tenant] => self.tenant(tenant).floor = decode(value)?,
             ["time-left", tenant] => self.tenant(tenant).time_left = decode(value)?,
+            // Keys come in order, so the latest stays.
+            ["revoked", worker, expires] => {
+                self.ledger.revoked.insert(worker.parse()?, expires.parse()?);
+            }
             ["upload", id] => {
                 self.ledger.uploads.insert(id.parse()?, decode(value)?);
             }

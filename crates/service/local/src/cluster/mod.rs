@@ -226,7 +226,13 @@ impl Coordinator {
         let mut launch =
             Launch::new(binary, plan.dir.join(format!("logs/coordinator-{number}.log")))
                 .args(&plan.coordinator_command)
-                .args(["--allow-insecure-setup", "--open-admission"])
+                .args(["--allow-insecure-setup"])
+                .args(
+                    plan.coordinator_command
+                        .iter()
+                        .all(|flag| flag != "--market")
+                        .then_some("--open-admission"),
+                )
                 .flag("--dir", &disk)
                 .flag("--srs", &plan.setup)
                 .flag("--api", format!("{HOST}:{api_port}"))

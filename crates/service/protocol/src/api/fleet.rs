@@ -109,3 +109,13 @@ impl Latency {
         self.total_ms += ms;
     }
 }
+
+/// Takes back each ticket of a worker that expires no later than this.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Revocation {
+    #[schema(value_type = String)]
+    pub worker: Address,
+    /// Seconds since the Unix epoch, as in the ticket.
+    pub expires: u64,
+}

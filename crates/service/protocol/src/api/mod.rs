@@ -10,7 +10,7 @@ mod upload;
 
 pub use circuit::{CircuitInfo, Registration, max_witnesses};
 pub use error::{ApiError, ErrorCode};
-pub use fleet::{Latency, Overview, VerdictSummary, WorkerState, WorkerStatus};
+pub use fleet::{Latency, Overview, Revocation, VerdictSummary, WorkerState, WorkerStatus};
 pub use job::{
     Failure, FailureCode, JobList, JobState, JobStatus, ProofPage, PublishedProof, Span,
     SpanOutcome, Timeline, Waiting,

@@ -6,6 +6,7 @@ use std::sync::{Arc, LazyLock};
 use async_trait::async_trait;
 use shardproof_circuit::generate::Kind;
 use shardproof_coordinator::gateway::{Gateway, GatewayConfig, Reports, Term};
+use shardproof_coordinator::ledger::Revoked;
 use shardproof_lab::cluster::credentials::{CA, CERTIFICATE, CERTIFICATE_KEY, Credentials};
 use shardproof_protocol::api::{ApiError, ErrorCode};
 use shardproof_protocol::{Address, Hello, Identity, Order, Report, Request};
@@ -161,6 +162,10 @@ impl Term for Puppet {
         let joined = self.joins.send(Joined { worker, hello, orders, reports });
         joined.map_err(|_| ApiError::new(ErrorCode::Forbidden, "banned"))?;
         Ok(Box::new(Inbox(inbox)))
+    }
+
+    fn revoked(&self) -> watch::Receiver<Revoked> {
+        watch::Sender::default().subscribe()
     }
 }
 
