@@ -30,6 +30,9 @@ Options that were weighed and not built:
 
 **A wrong guess:** that a hello of 2,048 keys costs the core about three sessions. At that price the second test kept it 73% busy. It now counts as nine.
 
+**A mistake:** messages from workers were first capped at 256 KiB, on the word of a comment that no answer passed 121 KiB. Wide batches reach 512 KiB.
+The cap is now derived from the limit on columns.
+
 Bytes are counted under TLS, because padding and HTTP/2 frames that mean nothing never become reports.
 
 ## The relay
@@ -41,5 +44,5 @@ The digest is checked during the transfer, so asking and hanging up no longer ma
 ## What is not bounded
 
 - Packets that the kernel drops still fill the link. That needs a filter in front of the coordinator.
-- A connection can hold 256 KiB in its window and 256 KiB in an unfinished message. With every place taken, that is 4 GiB, reached at the lanes' rates.
+- A connection can hold 256 KiB in its window and 513 KiB in an unfinished message. With every place taken, that is 6 GiB, reached at the lanes' rates.
 - An attacker with more addresses than `--max-strangers` can push honest strangers out before their turn.

@@ -29,7 +29,7 @@ const PING_INTERVAL: Duration = Duration::from_secs(5);
 const PING_TIMEOUT: Duration = Duration::from_secs(20);
 const MAX_CALLS: u32 = 8;
 const MAX_HEADER_BYTES: u32 = 4 << 10;
-/// All that a stranger can make us buffer. The largest true reply still goes in one round trip.
+/// All that a stranger can make us buffer. A usual reply still goes in one round trip.
 const WINDOW_BYTES: u32 = 256 << 10;
 /// All that a call to fetch has to say is a digest.
 const MAX_WANTED_BYTES: usize = 64;

@@ -6,12 +6,14 @@ use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 
 use futures::{FutureExt, future::BoxFuture};
-use shardproof_protocol::wire::MAX_REPORT_BYTES;
+use shardproof_protocol::wire::{MAX_LISTED, MAX_REPORT_BYTES};
 use shardproof_protocol::{Hello, Order, Report};
 use tokio::io::{AsyncRead, ReadBuf};
 
 use super::budget::{Budget, Credit};
 
+/// Three lists at their longest.
+const HELLO_BYTES: u64 = 100 * MAX_LISTED as u64;
 /// So many entries in a hello cost the core about as much as the rest of a session.
 const LISTED_A_SESSION: usize = 256;
 /// An input may be gained, push another out, and be lost. Each is a report that lists one key.
@@ -35,7 +37,7 @@ impl Toll {
     /// Waits for a turn to open a session, which covers its hello.
     pub async fn session(&self) {
         self.budget.sessions.draw(1).await;
-        self.bytes.earn(MAX_REPORT_BYTES as u64);
+        self.bytes.earn(HELLO_BYTES);
     }
 
     /// A long hello counts as several sessions. It does not wait, since a failover waits for it.

@@ -20,8 +20,8 @@ pub mod pb {
 
 /// The largest message to a worker.
 pub const MAX_MESSAGE_BYTES: usize = 1 << 20;
-/// The largest message from a worker. The largest true answer has 121 KiB.
-pub const MAX_REPORT_BYTES: usize = 256 << 10;
+/// The largest message from a worker: a signed answer with a point for every column.
+pub const MAX_REPORT_BYTES: usize = 64 * shardproof_relation::limits::MAX_COLUMNS + (1 << 10);
 /// The most keys, and the most chunks, that one message lists. Such a message is within the limit.
 pub const MAX_LISTED: usize = 1 << 11;
 /// The name by which TLS agrees on HTTP/2.

@@ -146,6 +146,23 @@ async fn a_reply_by_another_key_or_of_too_many_bytes_ends_the_session_unheard() 
 }
 
 #[tokio::test]
+async fn the_longest_true_answer_is_heard() {
+    patiently(async {
+        let (site, worker) = (Site::new(), Identity::generate());
+        let coordinator = Coordinator::start(site.open_admission()).await;
+        let mut joins = coordinator.lead(1);
+        let line = site.dial(&coordinator.url, &worker, None).await.unwrap();
+        let (raw, mut session) = (join(&line).await.unwrap(), joins.recv().await.unwrap());
+        // The bound of `docs/chunks.md`, after a status byte.
+        let answer = Reply::sign(&worker, Digest::default(), vec![0; 1 + (512 << 10)].into());
+        let reply = Report::Reply(answer, Duration::from_secs(1));
+        raw.reports.unbounded_send(reply.clone().into()).unwrap();
+        assert!(session.report().await == Some(reply));
+    })
+    .await;
+}
+
+#[tokio::test]
 async fn idle_strangers_cannot_keep_a_worker_out() {
     patiently(async {
         let site = Site::new();
