@@ -114,6 +114,7 @@ pub struct Outcome {
     pub barriers: u32,
     pub reply_bytes_per_chunk: u64,
     /// By the leader's clock, in milliseconds.
+    #[serde(default)]
     pub acknowledged_at: u64,
     pub proof_bytes: usize,
     pub proof: Digest,
