@@ -50,6 +50,7 @@ are not kept up to date with the code; [`docs/`](../docs) is.
 | [unvouched-work](unvouched-work.md) | How is garbage kept from being paid when no proof vouches for it, and how are copies of a batch proved once? |
 | [stores](stores.md) | How are etcd and Garage held to a latency budget, with a member frozen? |
 | [old-disks-and-power-cuts](old-disks-and-power-cuts.md) | In which four ways could the stores lose or deny an acknowledged write? |
+| [slices-to-workers](slices-to-workers.md) | How do slices get from a tenant to the workers in few objects and few round trips? |
 | [gateway-budget](gateway-budget.md) | What can all workers together cost the leader, and how does a newcomer get in during a flood? |
 | [damaged-blobs](damaged-blobs.md) | How is a damaged blob or proof caught and mended, and a job that makes leaders panic set aside? |
 | [sealed-records](sealed-records.md) | How is a damaged or deleted record seen and mended, and how is a metadata store tied to its bucket? |

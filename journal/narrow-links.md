@@ -32,6 +32,8 @@ could not take the link back.
 
 ## Which way
 
+[A later entry](slices-to-workers.md) replaced the rule of 8 MiB, and put direct slices in packs.
+
 | | seconds | through the leader |
 |---|---|---|
 | no shards, 40 Mbit/s, `auto`: the file goes up while shards come down | 1.83 | 8 MiB, and 9 MiB of shards came back meanwhile |
