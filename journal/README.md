@@ -74,6 +74,8 @@ are not kept up to date with the code; [`docs/`](../docs) is.
 | [soak](soak.md) | What grows in half an hour of the market, and what did not level off? |
 | [one-owner](one-owner.md) | How does a bucket get one owner, when is a blob believed lost, and why did the inventory stay? |
 | [two-files](two-files.md) | Why does the embedded store commit to two redb files? |
+| [patched-garage](patched-garage.md) | Why is Garage built with a patch, and what did that replace? |
+| [live-backup](live-backup.md) | How is a backup taken with no outage, and why are tokens followed from a file? |
 | [damage-test](damage-test.md) | What did damaging every kind of record and blob do, before and after they were checked? |
 | [fleet-simulator](fleet-simulator.md) | How is a scheduler tried against 256 workers in seconds, and what is the worst attack that a search finds? |
 | [simulator](simulator.md) | How does the real coordinator run in virtual time, and still replay a seed exactly? |

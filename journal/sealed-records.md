@@ -45,6 +45,8 @@ The copy is in the same store, since one in the bucket could not be written in t
 
 ## Knowing an older etcd
 
+[One owner for a bucket](one-owner.md) has since changed how marks are named and when they are written.
+
 | option | |
 |---|---|
 | An id in both stores | Sees an empty or a wrong store, and not an older one. |
