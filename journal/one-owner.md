@@ -44,6 +44,7 @@ Every reader that expects a blob now looks again for two seconds, and then asks 
 and no job fails. Readers that expect absence say so (`Blobs::hasty`), since a submission should not wait for a statement that was never proved. So a passing 404 there can still cause one proof too many.
 
 At first each reader waited its own two seconds. The damage test then deleted a pack of slices, whose readers take turns, and the job had not failed after a minute. They now share one wait.
+That shared note lapsed after ten seconds, so a reader whose requests each took ten never stopped. Planting a bug in the backup showed it. A reader now also keeps its own start.
 
 ## What was not dropped
 

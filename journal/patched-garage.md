@@ -8,7 +8,7 @@ its HEAD and its PUT could overwrite its successor's blob, and if that PUT was c
 |---|---|
 | Keep the workarounds behind a flag | The race stays, and there are two ways to write a blob. Not built. |
 | Ship another store | SeaweedFS passes the laws of blobs as it is. But our tests of old disks and power cuts know Garage's files, so nothing showed that it would pass those. |
-| **A source patch** | About 30 lines. The libraries and the spare names went, and a put is one request everywhere. |
+| **A source patch** | About 40 lines. The libraries and the spare names went, and a put is one request everywhere. |
 
 Four tests fail on a stock Garage with this client, and pass on the patched one: the power cut, and three that cut PUTs off.
 

@@ -96,6 +96,7 @@ impl Blobs {
             })
         };
         let is_believed = self.is_hasty || matches!(*self.backend, Backend::Memory(_));
+        let mut since = None;
         loop {
             let read = self.read(key, USUAL_BLOB_BYTES, ask).await;
             if read.is_ok() {
@@ -104,7 +105,7 @@ impl Blobs {
             if is_believed || !matches!(read, Err(Error::NotFound(_))) {
                 return read;
             }
-            match (self.suspicions.missed(key), self.s3()) {
+            match (self.suspicions.missed(key, &mut since), self.s3()) {
                 (Some(pause), _) => tokio::time::sleep(pause).await,
                 // However long this lasts, the blob is not lost.
                 (None, Some(s3)) if s3.lists(&parse(key)?).await? => {

@@ -23,10 +23,11 @@ impl Suspicions {
     }
 
     /// Notes a miss. Returns how long to wait before looking again, unless it is now believed.
-    pub(super) fn missed(&self, key: &str) -> Option<Duration> {
+    /// The reader keeps `since` between its looks, so that its wait ends however slow they are.
+    pub(super) fn missed(&self, key: &str, since: &mut Option<Instant>) -> Option<Duration> {
         let (mut all, now) = (self.all(), Instant::now());
         let recent = all.get(key).filter(|(_, latest)| now - *latest < FORGOTTEN_AFTER);
-        let first = recent.map_or(now, |(first, _)| *first);
+        let first = *since.get_or_insert(recent.map_or(now, |(first, _)| *first));
         all.put(key.into(), (first, now));
         Some((now - first).max(FIRST_PAUSE).min(BELIEVED_AFTER.checked_sub(now - first)?))
     }
@@ -37,5 +38,21 @@ impl Suspicions {
 
     fn all(&self) -> MutexGuard<'_, LruCache<String, (Instant, Instant)>> {
         self.0.lock().expect("no holder panics")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_wait_is_shared_for_a_while_and_ends_however_slow_the_looks_are() {
+        let (suspicions, mut since) = (Suspicions::new(), None);
+        assert!(suspicions.missed("key", &mut since).is_some());
+        tokio::time::sleep(FORGOTTEN_AFTER).await;
+        assert_eq!(suspicions.missed("key", &mut since), None);
+        assert_eq!(suspicions.missed("key", &mut None), None);
+        tokio::time::sleep(FORGOTTEN_AFTER).await;
+        assert!(suspicions.missed("key", &mut None).is_some());
     }
 }
