@@ -8,24 +8,26 @@
 //!   if need be an empty one. So no answer is stale, or ahead of the disk.
 //! - [`Core::actions`] is called after each batch of calls, and at [`Core::next_wake`].
 
-use std::{collections::BTreeSet, mem::take};
+use std::{collections::BTreeSet, mem::take, sync::Arc};
 
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha12Rng;
+use shardproof_accountable::Commits;
 use shardproof_protocol::{
-    Address, Hello, Id, Order,
+    Address, Hello, Id, Order, Report,
     api::{ApiError, Overview},
 };
-use shardproof_store::Write;
+use shardproof_scheduler::{Scheduler, Standing, Tuning, Vouched};
+use shardproof_store::{MAX_WRITES, Write};
 
 use crate::{
-    commits::Commits,
+    fleet::{self, Fleet, SessionId},
+    host::Instruments,
     ledger::{self, Circuits, Ledger, Limits},
     panics::{Handling, Panic},
     proving::{self, Next, Proving, Rules, Task},
-    records::{Records, Shelf, Shelved},
-    scheduler::{self, Scheduler, SessionId, Tuning},
-    setback,
+    records::{Records, Shelf, Shelved, key, put},
+    setback::Setback,
     time::{MILLISECOND, Time},
 };
 
@@ -71,8 +73,9 @@ enum Effect {
 
 pub struct Core {
     ledger: Ledger,
-    scheduler: Scheduler,
+    fleet: Fleet,
     proving: Proving,
+    instruments: Option<Arc<dyn Instruments>>,
     moves: Commits<Next>,
     effects: Commits<Effect>,
     actions: Vec<Action>,
@@ -93,11 +96,14 @@ impl Core {
         circuits: Circuits,
     ) -> Self {
         let mut rng = ChaCha12Rng::from_seed(seed);
-        let mut scheduler = Scheduler::new(now, tuning, rng.random(), records.proven);
-        records.proving.convicts.iter().for_each(|&convict| scheduler.ban(convict));
+        let proofs = records.proven.values().copied().fold(records.proving.feed.count, u64::max);
+        let standing = Standing { proven: records.proven, proofs };
+        let mut fleet = Fleet::new(now, Scheduler::new(now, tuning, rng.random(), standing));
+        records.proving.convicts.iter().for_each(|&convict| fleet.ban(convict));
         let mut core = Self {
             ledger: Ledger::recover(now, limits, rng.random(), records.ledger, circuits),
-            scheduler,
+            fleet,
+            instruments: rules.instruments.clone(),
             proving: Proving::recover(now, rules, rng.random(), records.proving),
             moves: Commits::default(),
             effects: Commits::default(),
@@ -112,7 +118,9 @@ impl Core {
         for run in core.ledger.live_runs() {
             let _handling = Handling(run);
             match core.proving.has_struck_out(run) {
-                true => core.ledger.fail(run, setback::internal("leader after leader panicked")),
+                true => core
+                    .ledger
+                    .fail(run, Setback::Bug("leader after leader panicked".into()).failure()),
                 false => core.ledger.hand_over(run),
             }
         }
@@ -124,21 +132,21 @@ impl Core {
     pub fn at(&mut self, now: Time) -> &mut Self {
         self.now = self.now.max(now);
         self.ledger.at(self.now);
-        self.scheduler.at(self.now);
+        self.fleet.at(self.now);
         self.proving.at(self.now);
         self
     }
 
     /// Calls the ledger, and carries out all that follows from that.
     pub fn ledger<T>(&mut self, call: impl FnOnce(&mut Ledger) -> T) -> T {
-        self.ledger.set_short_of_workers(self.scheduler.is_short_of_workers());
+        self.ledger.set_short_of_workers(self.fleet.scheduler.is_short_of_workers());
         let answer = call(&mut self.ledger);
         self.route();
         answer
     }
 
-    pub fn scheduler<T>(&mut self, call: impl FnOnce(&mut Scheduler) -> T) -> T {
-        let answer = call(&mut self.scheduler);
+    pub fn fleet<T>(&mut self, call: impl FnOnce(&mut Fleet) -> T) -> T {
+        let answer = call(&mut self.fleet);
         self.route();
         answer
     }
@@ -150,9 +158,14 @@ impl Core {
     }
 
     pub fn join(&mut self, address: Address, hello: Hello) -> Result<SessionId, ApiError> {
-        let session = self.scheduler.join(address, hello, |run| self.ledger.wants(run));
+        let session = self.fleet.join(address, hello, |run| self.ledger.wants(run));
         self.route();
         session
+    }
+
+    pub fn report(&mut self, session: SessionId, report: Report) {
+        self.fleet.report(session, report, &mut self.proving);
+        self.route();
     }
 
     /// Does whatever is due, and hands over all that is to be done.
@@ -161,15 +174,18 @@ impl Core {
             self.next_tick = self.now + TICK;
             self.ledger(Ledger::tick);
             self.proving(Proving::tick);
-            self.scheduler(Scheduler::tick);
             self.archive();
         }
-        self.scheduler(Scheduler::plan);
+        while self.proving.take_news() | (self.now >= self.fleet.scheduler.next_plan()) {
+            self.fleet.plan(&self.proving);
+            self.route();
+        }
+        self.instruments.iter().for_each(|it| it.observe(self.now, &self.fleet.scheduler));
         take(&mut self.actions)
     }
 
     pub fn next_wake(&self) -> Time {
-        self.scheduler.next_plan().min(self.next_tick)
+        self.fleet.scheduler.next_plan().min(self.next_tick)
     }
 
     /// All commits up to this one are durable.
@@ -222,7 +238,7 @@ impl Core {
     pub fn overview(&self) -> Overview {
         let mut overview =
             Overview { unreadable_records: self.unreadable_records, ..self.ledger.overview() };
-        self.scheduler.count(&mut overview);
+        self.fleet.count(&mut overview);
         self.proving.count(&mut overview);
         overview
     }
@@ -230,19 +246,20 @@ impl Core {
     /// Passes events on until none is left.
     fn route(&mut self) {
         loop {
+            self.fleet.obey(&mut self.proving);
             if let Some(event) = self.ledger.next_event() {
                 self.ledger_said(event);
             } else if let Some(event) = self.proving.next_event() {
                 self.proving_said(event);
-            } else if let Some(event) = self.scheduler.next_event() {
-                self.scheduler_said(event);
+            } else if let Some(event) = self.fleet.next_event() {
+                self.fleet_said(event);
             } else if let Some(next) = self.moves.next_durable() {
                 self.proving.proceed(next);
             } else {
                 match self.effects.next_durable().map(|effect| effect.into_inner()) {
                     Some(Effect::Act(action)) => self.actions.push(action),
                     Some(Effect::Dismiss(worker)) => {
-                        self.scheduler.dismiss(worker, "convicted of a lie, and banned")
+                        self.fleet.dismiss(worker, "convicted of a lie, and banned")
                     }
                     None => return,
                 }
@@ -262,53 +279,48 @@ impl Core {
             Opened(spec, public) => self.proving.start_early(spec, public),
             SliceStored { upload, number, slice } => self.proving.add_slice(upload, number, slice),
             Abandoned(upload) => self.proving.release(upload),
-            Registered { cut, key } => self.scheduler.expect(&proving::chunk_keys(cut, &key)),
+            Registered { cut, key } => self.fleet.scheduler.expect(&proving::chunk_keys(cut, &key)),
             Changed(tenant) => self.actions.push(Action::Changed(tenant)),
         }
     }
 
     fn proving_said(&mut self, event: proving::Event) {
         use proving::Event::*;
-        let scheduler = &mut self.scheduler;
         match event {
             Commit(writes) => self.commit(writes),
             OnceDurable(next) => self.moves.once_durable(next),
             Run(task) => self.actions.push(Action::Run(task)),
             Progress(run, effort) => self.ledger.progress(run, effort),
-            Proved(run, proved) => self.ledger.prove(run, &proved),
+            Proved(run, proved, signers) => {
+                self.ledger.prove(run, &proved);
+                self.vouch_for(signers);
+            }
             Failed(run, failure) => self.ledger.fail(run, failure),
             JournalLost(run) => self.ledger.rerun(run),
-            Begun { workload, acknowledged } => scheduler.add_run(workload, acknowledged),
-            Expected(workers) => scheduler.await_workers(workers),
-            Acknowledged(run) => scheduler.acknowledge(run),
-            Opened(run, opening) => scheduler.open_barrier(run, opening),
-            Ask { run, chunk, request } => scheduler.ask(run, chunk, request),
-            Filled { run, chunk, reply } => scheduler.fill(run, chunk, reply),
-            Withdrawn { run, chunk } => scheduler.withdraw(run, chunk),
-            Closed(run) => scheduler.close_barrier(run),
-            Released(run) => scheduler.remove_run(run),
-            Suspected(worker, is_suspect) => scheduler.suspect(worker, is_suspect),
-            Lied { run, worker, request } => scheduler.lied(run, worker, request),
-            Vouched(workers) => scheduler.vouch_for(workers),
+            Lied { run, worker, request } => self.fleet.timelines.mark_lie(run, worker, request),
             Convicted(verdict) => {
-                scheduler.ban(&verdict);
+                self.fleet.ban((&verdict).into());
                 self.effects.once_durable(Effect::Dismiss(verdict.worker()));
             }
         }
     }
 
-    fn scheduler_said(&mut self, event: scheduler::Event) {
-        use scheduler::Event::*;
+    fn fleet_said(&mut self, event: fleet::Event) {
+        use fleet::Event::*;
         match event {
-            Commit(writes) => self.commit(writes),
             Order(session, order) => self.actions.push(Action::Order(session, order)),
             LaterOrder(session, order) => {
                 self.effects.once_durable(Effect::Act(Action::Order(session, order)))
             }
             Admitted(run) => self.ledger.admitted(run),
-            Gathered(gathered) => self.proving.gathered(gathered),
-            Spare(reply) => self.proving.compare(reply),
         }
+    }
+
+    fn vouch_for(&mut self, workers: BTreeSet<Address>) {
+        let Vouched { added, forgotten } = self.fleet.scheduler.vouch_for(workers);
+        let added = added.into_iter().map(|(worker, since)| put(key::proven(worker), &since));
+        let writes = added.chain(forgotten.into_iter().map(key::proven).map(Write::Delete));
+        writes.collect::<Vec<_>>().chunks(MAX_WRITES).for_each(|some| self.commit(some.to_vec()));
     }
 
     fn commit(&mut self, writes: Vec<Write>) {

@@ -18,12 +18,12 @@ use tokio::{
 use crate::{
     Workshop,
     core::{Action, Core, Policy},
+    fleet::SessionId,
     keys,
     lost_verdicts::LostVerdicts,
     panics::{contain, contain_async},
     proofs::Proved,
     records::{Cut, JobRecord, Records},
-    scheduler::SessionId,
     time::Time,
 };
 
@@ -132,7 +132,7 @@ impl Driver {
 
     pub fn leave(&mut self, session: SessionId) {
         self.sessions.remove(&session);
-        self.core.scheduler(|scheduler| scheduler.leave(session));
+        self.core.fleet(|fleet| fleet.leave(session));
     }
 
     /// Returns the error that ended the term.

@@ -12,10 +12,11 @@ use shardproof_store::Error;
 use crate::{Workshop, keys};
 
 /// Returns the bundle's digest, once it can be assembled from what is durable.
-pub(crate) async fn file(shop: &Workshop, evidence: Evidence) -> anyhow::Result<Digest> {
+pub(crate) async fn file(shop: &Workshop, evidence: Evidence) -> Result<Digest, Error> {
     let whole = evidence.to_bytes();
     drop(evidence);
-    let (digest, mut bundle) = (Digest::of(&whole), Bundle::from_bytes(&whole)?);
+    let (digest, mut bundle) =
+        (Digest::of(&whole), Bundle::from_bytes(&whole).expect("it was just encoded"));
     drop(whole);
     bundle.keys().into_iter().for_each(|(_, key)| *key = Bytes::new());
     shop.blobs.put(&keys::evidence(digest), bundle.to_bytes().into()).await?;

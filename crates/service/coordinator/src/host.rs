@@ -5,6 +5,8 @@
 
 use std::time::{Duration, SystemTime};
 
+use shardproof_scheduler::{Scheduler, Time, Workload};
+
 pub type Work = Box<dyn FnOnce() + Send>;
 
 pub trait Host: Send + Sync {
@@ -14,13 +16,22 @@ pub trait Host: Send + Sync {
     /// Bytes that no worker can guess.
     fn seed(&self) -> [u8; 32];
 
-    /// Starts `work` where it holds up no async task.
-    fn spawn_blocking(&self, work: Work);
+    /// Starts `work` where it holds up no async task. `cost` is a guess at its time on one core.
+    fn spawn_blocking(&self, cost: Duration, work: Work);
 
     /// Waiting commits are made as one, up to this many writes. A crash can fall only between groups.
     fn group_writes(&self) -> usize {
         shardproof_store::MAX_WRITES
     }
+}
+
+/// How the simulator looks into the core.
+pub trait Instruments: std::fmt::Debug + Send + Sync {
+    /// Lets a small circuit stand for a large one.
+    fn rescale(&self, workload: &mut Workload);
+
+    /// Called after each step of the core.
+    fn observe(&self, now: Time, scheduler: &Scheduler);
 }
 
 pub struct OperatingSystem;
@@ -34,7 +45,7 @@ impl Host for OperatingSystem {
         rand::random()
     }
 
-    fn spawn_blocking(&self, work: Work) {
+    fn spawn_blocking(&self, _: Duration, work: Work) {
         tokio::task::spawn_blocking(work);
     }
 }

@@ -29,6 +29,7 @@ use tokio::time::{Instant, timeout};
 use crate::{
     core::Core,
     driver::{Call, Caller, Driver},
+    fleet::SessionId,
     keys::{self, SliceRef},
     ledger::{FinishedUpload, Ledger, Prior, Revoked, UploadInfo, status_of},
     proofs::Proved,
@@ -36,7 +37,6 @@ use crate::{
         Cut, FailureRecord, JobRecord, Lookup, Manifest, ProofRecord, Statement, Stored, decode,
         encode, key,
     },
-    scheduler::SessionId,
     workshop::{Workshop, store_cut_key},
 };
 
@@ -276,7 +276,8 @@ impl Leader {
 
     /// The logarithm of the chunk size that suits the fleet.
     pub async fn chunk_size_for(&self, gates: u64) -> Result<u8> {
-        self.peek(move |driver| driver.core.scheduler(|s| s.log_chunk_for(gates))).await
+        self.peek(move |driver| driver.core.fleet(|fleet| fleet.scheduler.log_chunk_for(gates)))
+            .await
     }
 
     /// A record that is known to have been archived.
@@ -348,7 +349,7 @@ impl Leader {
         let others = self.stored_proofs(tenant, statement).await?;
         self.sound_proof(tenant, statement, &others).await?.ok_or_else(|| {
             let record = key::job(tenant, batch);
-            unavailable(error.context(format!(
+            unavailable(anyhow::Error::from(error).context(format!(
                 "the proof in {record}, or in archive/{record}, cannot be served until the operator \
                  restores it or its statement is proved again as another batch"
             )))
@@ -498,7 +499,7 @@ impl Leader {
 
     pub async fn timeline(&self, tenant: &str, batch: u64) -> Result<Timeline> {
         let tenant = tenant.to_owned();
-        self.call(move |core| core.scheduler(|s| s.timeline(&tenant, batch))).await
+        self.call(move |core| core.fleet(|fleet| fleet.timeline(&tenant, batch))).await
     }
 
     /// Fires when one of the tenant's jobs changes its state, and closes with the term.
@@ -508,7 +509,7 @@ impl Leader {
     }
 
     pub async fn workers(&self) -> Result<Vec<WorkerStatus>> {
-        self.call(|core| core.scheduler(|scheduler| scheduler.workers())).await
+        self.call(|core| core.fleet(|fleet| fleet.workers())).await
     }
 
     pub async fn verdicts(&self, from: u64, limit: usize) -> Result<Vec<VerdictSummary>> {
@@ -563,7 +564,7 @@ impl Session {
     /// Waits if the core is behind.
     pub async fn report(&self, report: Report) {
         let id = self.id;
-        self.leader.tell(move |driver| driver.core.scheduler(|s| s.report(id, report))).await;
+        self.leader.tell(move |driver| driver.core.report(id, report)).await;
     }
 }
 

@@ -1,17 +1,18 @@
 //! The coordinator: it takes batches from tenants, drives workers through the barriers, and blames.
 //!
-//! [`ledger`], [`scheduler`] and [`proving`] make every decision, with no sockets, disk or clock, and
-//! [`core`] passes events among them. A [`Node`] runs the core for as long as it leads, and its
+//! [`ledger`], [`proving`] and [`fleet`] make every decision, with no sockets, disk or clock, and
+//! [`core`] passes events among them. The last two drive the accountable core and the scheduler.
+//! A [`Node`] runs the core for as long as it leads, and its
 //! [`Leader`] is what the servers call.
 
 mod backup;
 pub mod certificate;
 mod collector;
-pub mod commits;
 mod connection_limits;
 pub mod core;
 mod driver;
 pub mod evidence;
+pub mod fleet;
 pub mod gateway;
 pub mod host;
 pub mod http;
@@ -29,14 +30,12 @@ pub mod proving;
 pub mod records;
 mod reloading;
 mod restore;
-pub mod scheduler;
-mod setback;
+pub mod setback;
 mod shard_prefetch;
 mod sockets;
 pub mod spec;
 mod step_down;
 pub mod time;
-pub mod work;
 mod workshop;
 
 pub use self::{

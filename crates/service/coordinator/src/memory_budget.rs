@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use tokio::sync::{AcquireError, Semaphore, SemaphorePermit};
+use tokio::sync::{Semaphore, SemaphorePermit};
 
 /// A chunk that needs more than this is examined alone.
 const BUDGET_KIB: u64 = 640 << 10;
@@ -21,7 +21,8 @@ impl MemoryBudget {
     }
 
     /// Waits for room, first come first served. Hold one at a time.
-    pub async fn take(&self, bytes: u64) -> Result<SemaphorePermit<'_>, AcquireError> {
-        self.budget.acquire_many((bytes >> 10).clamp(self.least_kib, BUDGET_KIB) as u32).await
+    pub async fn take(&self, bytes: u64) -> SemaphorePermit<'_> {
+        let kib = (bytes >> 10).clamp(self.least_kib, BUDGET_KIB) as u32;
+        self.budget.acquire_many(kib).await.expect("it is never closed")
     }
 }

@@ -100,8 +100,6 @@ mod tests {
                 row: Default::default(),
                 schedule: Default::default(),
             },
-            attempt: 1,
-            rewinds: None,
             proved: (run == over).then_some(true),
             strikes: 0,
         };

@@ -9,7 +9,7 @@ use shardproof_verifier::{Fr, Proof, VerifiedProof, format_public, parse_public,
 use crate::{
     Workshop, keys,
     records::{ProofRecord, Statement, Stored},
-    setback,
+    setback::Setback,
     spec::RunSpec,
 };
 
@@ -27,8 +27,8 @@ impl Proved {
         shop: &Workshop,
         RunSpec { circuit, witnesses, .. }: &RunSpec,
         public: &[Fr],
-        proof: VerifiedProof,
-    ) -> anyhow::Result<Self> {
+        proof: &VerifiedProof,
+    ) -> Result<Self, Setback> {
         let record = ProofRecord { public: format_public(public), proof: proof.proof().to_bytes() };
         let stored = Stored::save(&shop.blobs, keys::PROOFS, &record).await?;
         Ok(Self { statement: Statement::new(*circuit, *witnesses, public), stored, record })
@@ -40,7 +40,7 @@ impl Proved {
         key: &Arc<CutKey>,
         statement: Statement,
         stored: &Stored,
-    ) -> anyhow::Result<Self> {
+    ) -> Result<Self, Setback> {
         let (key, stored) = (key.clone(), stored.clone());
         let record: ProofRecord = stored.load(&shop.blobs).await?;
         let check = move || {
@@ -53,7 +53,7 @@ impl Proved {
             verify(&key.verifying, &public, &proof).context("it does not verify")?;
             Ok(Self { statement, stored, record })
         };
-        shop.compute(check).await?
+        shop.compute(check).await?.map_err(Setback::lost)
     }
 
     /// The first of `candidates` that is a proof of the statement.
@@ -62,10 +62,10 @@ impl Proved {
         key: &Arc<CutKey>,
         statement: Statement,
         candidates: &[Stored],
-    ) -> anyhow::Result<Option<Self>> {
+    ) -> Result<Option<Self>, Setback> {
         for stored in candidates {
             match Self::load(shop, key, statement, stored).await {
-                Err(error) if !setback::is_passing(&error) => {
+                Err(error @ (Setback::Lost(_) | Setback::Bug(_))) => {
                     tracing::error!(statement = %statement.digest, "a stored proof is damaged: {error:#}");
                 }
                 proved => return proved.map(Some),

@@ -62,8 +62,8 @@ pub mod key {
     pub fn run(id: Id) -> String {
         format!("{RUNS}{id}")
     }
-    pub fn entry(run: Id, barrier: usize) -> String {
-        format!("entry/{run}/{barrier:03}")
+    pub fn entry(run: Id, number: usize) -> String {
+        format!("entry/{run}/{number:05}")
     }
     /// It names the worker, so that the ban outlasts the value.
     pub fn verdict(number: u64, worker: Address) -> String {

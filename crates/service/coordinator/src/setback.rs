@@ -1,33 +1,62 @@
-//! Whether an error passes by itself, and what a tenant is told of one that does not.
+//! Why work outside the core did not succeed, told apart by what becomes of its job.
 
+use shardproof_accountable::Mistrial;
 use shardproof_store::Error;
-use tokio::sync::oneshot::error::RecvError;
 
 use crate::{
     panics::Panic,
     records::{Cause, FailureRecord},
 };
 
-/// Only a store that is out of reach, or a process that is stopping, is worth another attempt. What
-/// is stored never changes, so any other error would come again.
-pub fn is_passing(error: &anyhow::Error) -> bool {
-    error.downcast_ref::<Error>().is_some_and(|error| !error.is_loss()) || error.is::<RecvError>()
+/// An error of the service's own.
+#[derive(Debug, thiserror::Error)]
+pub enum Setback {
+    /// A store is out of reach, or the process is stopping. It is worth another try.
+    #[error("{0}")]
+    Passing(String),
+    /// Something that was stored is missing or damaged. What is stored never changes, so another
+    /// try would end the same way.
+    #[error("{0}")]
+    Lost(String),
+    /// The code is at fault.
+    #[error("{0}")]
+    Bug(String),
 }
 
-/// The end of a job whose task met an error that is not passing.
-pub fn failure(error: &anyhow::Error) -> FailureRecord {
-    if error.is::<Panic>() {
-        return internal(format_args!("{error:#}"));
+impl Setback {
+    pub(crate) fn lost(error: impl std::fmt::Display) -> Self {
+        Self::Lost(format!("{error:#}"))
     }
-    let reason = format!(
-        "the service has lost data that this job needs: {error:#}; register the circuit again, \
-         and submit the witness again"
-    );
-    Cause::WitnessLost.with(reason)
+
+    /// What the tenant is told of a job that ends for it.
+    pub fn failure(&self) -> FailureRecord {
+        match self {
+            Self::Lost(what) => Cause::WitnessLost.with(format!(
+                "the service has lost data that this job needs: {what}; register the circuit \
+                 again, and submit the witness again"
+            )),
+            Self::Passing(what) | Self::Bug(what) => Cause::Internal.with(format!(
+                "a bug in the service stopped this job ({what}); tell the operator, and retry"
+            )),
+        }
+    }
 }
 
-pub fn internal(what: impl std::fmt::Display) -> FailureRecord {
-    let reason =
-        format!("a bug in the service stopped this job ({what}); tell the operator, and retry");
-    Cause::Internal.with(reason)
+impl From<Error> for Setback {
+    fn from(error: Error) -> Self {
+        if error.is_loss() { Self::lost(error) } else { Self::Passing(error.to_string()) }
+    }
+}
+
+impl From<Panic> for Setback {
+    fn from(panic: Panic) -> Self {
+        Self::Bug(panic.to_string())
+    }
+}
+
+/// Inputs are checked as they are read, and replies as they arrive, so the judge has no cause to refuse.
+impl From<Mistrial> for Setback {
+    fn from(mistrial: Mistrial) -> Self {
+        Self::Bug(mistrial.to_string())
+    }
 }

@@ -93,7 +93,11 @@ async fn stranded(leader: Leader, vitals: &Vitals) -> &'static str {
             return "the blob store is out of reach";
         }
         // A term that never had workers stays, or an empty fleet would keep the leaders turning.
-        if leader.call(|core| core.scheduler(|s| s.is_deserted(PATIENCE.as_micros() as u64))).await
+        if leader
+            .call(|core| {
+                core.fleet(|fleet| fleet.scheduler.is_deserted(PATIENCE.as_micros() as u64))
+            })
+            .await
             == Ok(true)
         {
             return "jobs are waiting, and every worker has fallen silent";

@@ -1,7 +1,3 @@
-//! The state machines have no clock, and are told the time.
+//! The state machines have no clock, and are told the time: microseconds since the Unix epoch.
 
-/// Microseconds since the Unix epoch, or a span of them. It never goes back within one term.
-pub type Time = u64;
-
-pub const MILLISECOND: Time = 1_000;
-pub const SECOND: Time = 1_000_000;
+pub use shardproof_scheduler::{MILLISECOND, SECOND, Time};

@@ -1,6 +1,6 @@
 //! The blob stores, the signing key and the threads, for all that is done outside the core.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use shardproof_circuit::Digest;
@@ -12,6 +12,7 @@ use crate::{
     keys,
     memory_budget::MemoryBudget,
     panics::contain,
+    setback::Setback,
 };
 
 #[derive(Clone)]
@@ -43,15 +44,24 @@ impl Workshop {
     pub(crate) async fn compute<T: Send + 'static>(
         &self,
         work: impl FnOnce() -> T + Send + 'static,
-    ) -> anyhow::Result<T> {
+    ) -> Result<T, Setback> {
+        self.compute_for(Duration::ZERO, work).await
+    }
+
+    /// The same, for work that is expected to take a core so long.
+    pub(crate) async fn compute_for<T: Send + 'static>(
+        &self,
+        cost: Duration,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> Result<T, Setback> {
         let (result, done) = tokio::sync::oneshot::channel();
-        self.host.spawn_blocking(Box::new(|| drop(result.send(contain(work)))));
-        Ok(done.await??)
+        self.host.spawn_blocking(cost, Box::new(|| drop(result.send(contain(work)))));
+        Ok(done.await.map_err(|_| Setback::Passing("the process is stopping".into()))??)
     }
 
     /// A shard or a basis.
-    pub(crate) async fn key(&self, digest: Digest) -> anyhow::Result<Bytes> {
-        Ok(self.key_blobs.get(&keys::key(digest), digest).await?)
+    pub(crate) async fn key(&self, digest: Digest) -> Result<Bytes, Error> {
+        self.key_blobs.get(&keys::key(digest), digest).await
     }
 }
 

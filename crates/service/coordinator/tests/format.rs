@@ -5,6 +5,7 @@ use std::{env, fs};
 
 use serde_json::{Value, json};
 use serde_reflection::{Tracer, TracerConfig};
+use shardproof_accountable::{Finding, Findings, Head};
 use shardproof_coordinator::keys::Home;
 use shardproof_coordinator::records::*;
 use shardproof_protocol::api::{Credit, Receipt};
@@ -26,6 +27,8 @@ macro_rules! shapes {
 fn no_record_changes_its_shape_unless_the_format_changes_its_number() {
     let shapes = shapes![
         Cause,
+        Finding,
+        Head,
         Credit,
         Home,
         Scheme,
@@ -33,7 +36,9 @@ fn no_record_changes_its_shape_unless_the_format_changes_its_number() {
         Step,
         Stored, //
         Cut,
+        EntryRecord,
         FeedHead,
+        Findings,
         JobRecord,
         Manifest,
         ProofRecord,

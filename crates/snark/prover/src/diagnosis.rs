@@ -1,6 +1,8 @@
 //! Which chunks of a failed proof must be replayed. Only replay convicts, and it costs as much as
 //! proving, so each chunk first gets the cheapest test that could clear it.
 
+use shardproof_verifier::{Argument, Fr, Layout, public_reads};
+
 use crate::localize::{Check, check_answers, has_true_wires, layout_of};
 use crate::{Answer, Chunk, CutKey, Footprint, InputKind, Place, Query, Refusal, RowSize};
 
@@ -62,6 +64,26 @@ pub fn diagnose(key: &CutKey, mut history: History) -> Diagnosis {
         .collect();
     first.sort_by_key(|(_, examination)| matches!(examination, Examination::Test(_)));
     Diagnosis { passes: vec![first, sums] }
+}
+
+/// Whether the helper sums that the chunks claim add up to what the public inputs call for. If they
+/// do, and each chunk passes its checks, then every helper column is the true one.
+pub fn helper_sums_cancel(
+    key: &CutKey,
+    layout: Layout,
+    public: &[Fr],
+    query: &Query,
+    answers: &[Answer],
+) -> bool {
+    let &Query::Helper { wiring } = query else { return false };
+    let total = |helper| answers.iter().map(|answer| answer.scalars()[helper]).sum();
+    let sums: Vec<Fr> = (0..layout.helpers().len()).map(total).collect();
+    let reads = public_reads(&wiring, public, key.verifying.public_inputs);
+    // The balance is linear in α, so two values test the wiring and the lookups apart.
+    [0, 1].map(Fr::from).into_iter().all(|alpha| {
+        let argument = Argument { relation: &key.verifying.relation, layout, wiring, alpha };
+        Some(-argument.balance(&sums, Fr::from)) == reads
+    })
 }
 
 impl Test {

@@ -54,7 +54,7 @@ pub use combiner::{Combiner, Progress};
 pub use commitment::{Basis, PstSetup, Scheme, Setup, Share, Stage};
 pub use cut_key::{ChunkKey, CutKey};
 pub use cutter::log_rows;
-pub use diagnosis::{Diagnosis, Examination, History, Test, diagnose};
+pub use diagnosis::{Diagnosis, Examination, History, Test, diagnose, helper_sums_cancel};
 pub use inputs::{Input, InputKind, Inputs};
 pub use keygen::cut_keys;
 pub use limits::{MAX_CHUNK_VALUES, MAX_LOG_TABLE, MAX_WIDTH, narrowed};

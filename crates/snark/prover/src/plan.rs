@@ -85,8 +85,6 @@ pub struct BarrierPlan {
     pub cost: Duration,
     /// Otherwise it is field work only.
     pub has_msm: bool,
-    /// Whether a later query depends on its answers. If not, a lie is repaired without a rerun.
-    pub feeds_challenge: bool,
 }
 
 /// The inputs that some work on one chunk reads, and the memory that it takes.
@@ -161,7 +159,6 @@ impl From<Outline> for Plan {
                 reads: step.reads(),
                 cost: Duration::from_nanos(nanoseconds_a_row << outline.log_chunk),
                 has_msm: step.has_msm(),
-                feeds_challenge: step != Step::Open,
             }
         };
         Self { barriers: outline.schedule.steps(outline.scheme).map(barrier).collect(), outline }

@@ -5,7 +5,6 @@ pub mod campaign;
 pub mod damage;
 pub mod demo;
 pub mod faults;
-pub mod fleet_simulator;
 pub mod fuse;
 pub mod operator;
 pub mod rogue;

@@ -25,6 +25,7 @@ struct Signed {
 }
 
 impl Reply {
+    /// Signs any bytes as the answer to the request with this digest.
     pub fn sign(identity: &Identity, request: Digest, answer: Bytes) -> Self {
         let signature = identity.sign(Domain::Reply, body(request, &answer).as_flattened());
         Self(Arc::new(Signed { worker: identity.address(), request, answer, signature }))
@@ -46,6 +47,7 @@ impl Reply {
         self.signature().is_by(self.worker(), Domain::Reply, body.as_flattened())
     }
 
+    /// Who signed it.
     pub fn worker(&self) -> Address {
         self.0.worker
     }
@@ -55,10 +57,12 @@ impl Reply {
         self.0.request
     }
 
+    /// The bytes that were signed.
     pub fn answer(&self) -> &Bytes {
         &self.0.answer
     }
 
+    /// Covers the worker's address, the request and the answer.
     pub fn signature(&self) -> Signature {
         self.0.signature
     }

@@ -11,24 +11,31 @@ use crate::Id;
 use crate::messages::fields::{read_field, write_field};
 
 /// Names the version of the chunk function too. A judge of another version must not replay it.
-const TAG: [u8; 21] = *b"shardproof/3/request\0";
+const TAG: [u8; 21] = *b"shardproof/4/request\0";
 
 /// One run of one of a tenant's batches.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct JobName {
+    /// Whose batch it is.
     pub tenant: String,
+    /// Its number among the tenant's batches.
     pub batch: u64,
+    /// A batch that is retried gets a new one.
     pub run: Id,
 }
 
 /// One step for one chunk.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Request {
+    /// The run that asks.
     pub job: JobName,
+    /// The commitment scheme.
     pub scheme: Scheme,
+    /// The chunk, and the size of the circuit.
     pub place: Place,
     /// All of the chunk's inputs, whichever this step reads.
     pub inputs: Inputs,
+    /// The step, with every challenge that it depends on.
     pub query: Query,
 }
 
@@ -71,6 +78,7 @@ impl Request {
         self.inputs.among(self.query.reads())
     }
 
+    /// What a reply signs in place of the request.
     pub fn digest(&self) -> Digest {
         Digest::of(&self.to_bytes())
     }

@@ -13,6 +13,7 @@ use crate::messages::fields::{read_field, write_field};
 
 const TAG_1: [u8; 22] = *b"shardproof/1/evidence\0";
 
+/// Encoded [`Evidence`](crate::Evidence), whose keys can be taken out and put back.
 pub struct Bundle {
     /// All that comes before the inputs.
     head: Vec<u8>,
@@ -21,6 +22,7 @@ pub struct Bundle {
 }
 
 impl Bundle {
+    /// Accepts bundles of every version.
     pub fn from_bytes(bytes: &[u8]) -> Result<Self, DecodeError> {
         let from = &mut Reader::new(bytes);
         let (tag, _worker_and_signature) = (from.bytes()?, from.bytes::<{ 20 + 65 }>()?);
@@ -46,6 +48,7 @@ impl Bundle {
         self.inputs.iter_mut().filter_map(|(key, bytes)| Some(((*key)?, bytes))).collect()
     }
 
+    /// With the keys as they are now.
     pub fn to_bytes(&self) -> Vec<u8> {
         let mut out = self.head.clone();
         self.inputs.iter().for_each(|(_, bytes)| write_field(&mut out, bytes));

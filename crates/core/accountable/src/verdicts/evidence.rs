@@ -13,9 +13,13 @@ pub(crate) const TAG: [u8; 22] = *b"shardproof/2/evidence\0";
 /// An accusation. Anybody can write one, and it means nothing until [`Evidence::verify`] says so.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Evidence {
+    /// What was asked.
     pub request: Request,
+    /// Who is accused.
     pub worker: Address,
+    /// What it answered.
     pub answer: Bytes,
+    /// The worker's, over the request and the answer.
     pub signature: Signature,
     /// The bytes of each input that the request [reads](Request::reads).
     pub inputs: Vec<Bytes>,
@@ -24,13 +28,16 @@ pub struct Evidence {
 /// Why an accusation fails.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Acquittal {
+    /// The bundle does not show what the worker signed.
     #[error(transparent)]
     Mistrial(#[from] Mistrial),
+    /// The replay agrees with the worker.
     #[error("the worker signed the true answer")]
     Truthful,
 }
 
 impl Evidence {
+    /// The bundle's one encoding.
     pub fn to_bytes(&self) -> Vec<u8> {
         let mut out = [&TAG[..], &self.worker.0, &self.signature.0].concat();
         write_field(&mut out, &self.request.to_bytes());
@@ -40,6 +47,7 @@ impl Evidence {
         out
     }
 
+    /// Accepts exactly what [`Self::to_bytes`] writes.
     pub fn from_bytes(bytes: &[u8]) -> Result<Self, DecodeError> {
         let mut from = Reader::new(bytes);
         if from.bytes()? != TAG {

@@ -24,12 +24,16 @@ pub struct Judge {
 /// Why nothing can be said about a reply.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Mistrial {
+    /// The judge lacks an input.
     #[error(transparent)]
     WrongInput(#[from] WrongInput),
+    /// The judge was made for another chunk.
     #[error("the request is for another chunk or other inputs")]
     OtherChunk,
+    /// The reply names another request.
     #[error("the reply is to another request")]
     OtherRequest,
+    /// The signature is not valid.
     #[error("the worker did not sign this answer to this request")]
     Unsigned,
 }
@@ -121,22 +125,27 @@ impl Judge {
 }
 
 impl Verdict {
+    /// The liar.
     pub fn worker(&self) -> Address {
         self.worker
     }
 
+    /// The run in which it lied.
     pub fn job(&self) -> &JobName {
         &self.job
     }
 
+    /// The digest of the request that it answered falsely.
     pub fn request(&self) -> Digest {
         self.request
     }
 
+    /// The chunk of that request.
     pub fn chunk(&self) -> u32 {
         self.chunk
     }
 
+    /// The name of its step.
     pub fn step(&self) -> &'static str {
         self.step
     }

@@ -21,8 +21,11 @@ pub struct WrongInput(pub Digest);
 /// requests must key them by those.
 #[derive(Default)]
 pub struct Workbench {
+    /// The chunk's gates and wiring.
     pub shard: Option<Arc<Shard>>,
+    /// The chunk's points of the setup.
     pub basis: Option<Arc<Basis>>,
+    /// The witness, and all that earlier steps derived from it.
     pub chunk: Option<Chunk>,
 }
 

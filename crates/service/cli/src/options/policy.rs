@@ -1,5 +1,9 @@
-use shardproof_coordinator::{Policy, ledger::Limits, proving::Rules, scheduler::Tuning};
+use shardproof_coordinator::{Policy, ledger::Limits, proving::Rules};
 use shardproof_prover::Grouping;
+use shardproof_scheduler::{Acceptable, MILLISECOND, Tuning};
+
+/// In bytes.
+const MBIT: u64 = 125_000;
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "Policy")]
@@ -40,9 +44,16 @@ pub struct PolicyOptions {
     /// How many rounds of the sum-check a message carries.
     #[arg(long, value_enum, default_value_t = Rounds::Several)]
     rounds: Rounds,
-    /// Attempts in which no step is repeated as a check. Two spare a lone cheater's job that cost.
-    #[arg(long, default_value_t = Rules::default().optimistic_attempts)]
-    optimistic_attempts: u32,
+    /// The slowest worker worth waiting for, in multiples of the plan's estimate for one core with AVX-512.
+    /// This and the next two say when a request is overdue, and is copied to idle workers.
+    #[arg(long, default_value_t = Tuning::default().acceptable.slowness as f32)]
+    slowest_worker: f32,
+    /// The slowest link to the blob store worth waiting for.
+    #[arg(long, default_value = "100")]
+    slowest_link_mbit: std::num::NonZeroU32,
+    /// The longest round trip to a worker worth waiting for.
+    #[arg(long, default_value_t = (Tuning::default().acceptable.round_trip / MILLISECOND) as u32)]
+    longest_round_trip_ms: u32,
 }
 
 #[derive(Clone, Copy, clap::ValueEnum)]
@@ -67,10 +78,16 @@ impl From<PolicyOptions> for Policy {
                 key_copies: options.key_copies,
                 hedging: !options.no_hedging,
                 spread: options.spread,
+                acceptable: Acceptable {
+                    slowness: options.slowest_worker.into(),
+                    link_bytes_per_s: u64::from(options.slowest_link_mbit.get()) * MBIT,
+                    round_trip: u64::from(options.longest_round_trip_ms) * MILLISECOND,
+                },
+                placement: None,
             },
             rules: Rules {
                 max_attempts: options.max_attempts,
-                optimistic_attempts: options.optimistic_attempts,
+                instruments: None,
                 grouping: match options.rounds {
                     Rounds::One => Grouping::One,
                     Rounds::Several => Grouping::Several,

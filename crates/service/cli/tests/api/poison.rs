@@ -1,11 +1,13 @@
 //! Records that are well formed and wrong, as a bug would leave them. No checksum can tell.
 
 use serde::{Serialize, de::DeserializeOwned};
+use shardproof_accountable::Head;
 use shardproof_coordinator::records::{
-    JobRecord, Manifest, ProofRecord, RunRecord, Stage, Stored, decode, encode, key,
+    EntryRecord, JobRecord, Manifest, ProofRecord, RunRecord, Stage, Stored, decode, encode, key,
 };
 use shardproof_lab::cluster::Role;
 use shardproof_protocol::api::FailureCode;
+use shardproof_store::Envelope;
 
 use crate::damage::{read, swap};
 use crate::service::{SMALL, Service, Shape};
@@ -98,22 +100,38 @@ async fn a_witness_that_was_sliced_for_another_cut_fails_its_job_and_ends_no_ter
 
 #[tokio::test]
 async fn a_job_that_makes_a_task_panic_fails_and_ends_no_term() {
-    let (code, reason, terms) = poisoned(async |service| {
+    let too_few = |job: &mut _| change_manifest(job, |manifest| manifest.slices.truncate(4));
+    let first = poisoned(async |service| change_job(service, 0, too_few).await).await;
+    let second = poisoned(async |service| {
         let job: JobRecord = decode(&read(service, &key::job("alice", 0)).await).unwrap();
         let overlong = |run: &mut RunRecord| run.outline.schedule.0 = vec![1; 20];
         change(service, key::run(job.run().unwrap()), overlong).await;
     })
     .await;
-    assert!((code, terms) == (FailureCode::Internal, 0) && reason.contains("panicked"), "{reason}");
+    for (code, reason, terms) in [first, second] {
+        assert!(
+            (code, terms) == (FailureCode::Internal, 0) && reason.contains("panicked"),
+            "{reason}"
+        );
+    }
 }
 
 #[tokio::test]
 async fn a_job_that_makes_the_core_panic_ends_two_terms_and_no_other_job() {
-    let in_recovery: fn(&mut JobRecord) = |job| job.witness = None;
-    let in_dispatch = |job: &mut _| change_manifest(job, |manifest| manifest.slices.truncate(4));
-    for poison in [in_recovery, in_dispatch] {
-        let (code, reason, terms) =
-            poisoned(async |service| change_job(service, 0, poison).await).await;
+    let in_recovery =
+        async |service: &Service| change_job(service, 0, |job| job.witness = None).await;
+    // The journal has a barrier with no digests, to which the first reply is compared.
+    let at_a_reply = async |service: &Service| {
+        let job: JobRecord = decode(&read(service, &key::job("alice", 0)).await).unwrap();
+        let (run, stopped) = (job.run().unwrap(), service.stop().await);
+        let stored = stopped.records().await.remove(&key::run(run)).unwrap();
+        let head = Head::Passed { barrier: 0, answers: Vec::new() };
+        let value = encode(&EntryRecord { head, body: Stored::Inline(Default::default()) });
+        let (like, key) = (Envelope::open(&key::run(run), &stored).unwrap(), key::entry(run, 0));
+        stopped.set(&key, Some(Envelope { value: &value, ..like }.seal(&key))).await;
+        stopped.start().await;
+    };
+    for (code, reason, terms) in [poisoned(in_recovery).await, poisoned(at_a_reply).await] {
         assert_eq!((code, terms), (FailureCode::Internal, 2), "{reason}");
     }
 }

@@ -124,9 +124,9 @@ async fn a_straggler_is_marked_late_and_its_stand_in_is_credited() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn the_feed_and_its_export_resume_anywhere_through_the_archive_and_a_crash() {
-    // More than a page, and mostly archived. Every step has replicas, which gives spare answers.
+    // More than a page, and mostly archived.
     const JOBS: u64 = 18;
-    let rig = Rig::start(1, "--recent-batches 2 --optimistic-attempts 0", None).await;
+    let rig = Rig::start(1, "--recent-batches 2", None).await;
     for batch in 0..JOBS {
         rig.submit(batch).await;
     }
@@ -136,8 +136,6 @@ async fn the_feed_and_its_export_resume_anywhere_through_the_archive_and_a_crash
     assert!(all.starts_with(&before) && all.iter().map(|entry| entry.number).eq(0..JOBS));
     let batches: BTreeSet<_> = all.iter().map(|entry| entry.receipt.receipt.batch).collect();
     assert!(batches.into_iter().eq(0..JOBS));
-    let mut every_line = all.iter().flat_map(|entry| lines(&entry.receipt.receipt));
-    assert!(every_line.any(|(_, line)| line.credit == Credit::Spare));
 
     for from in [0, 1, JOBS - 1, JOBS] {
         let rest = &all[from as usize..];

@@ -27,11 +27,12 @@ async fn scrape(State(api): State<Api>, _: Operator) -> String {
 }
 
 fn page(seen: Option<(Overview, Vec<WorkerStatus>)>, certificate: Option<i64>) -> Result<String> {
-    let mut page = single("leader", "Whether this coordinator leads.", seen.is_some().into())?;
+    let mut page = Vec::new();
     if let Some(left) = certificate {
         let help = "Until this coordinator's certificate expires.";
         page.extend(single("certificate_remaining_seconds", help, left as f64)?);
     }
+    page.extend(single("leader", "Whether this coordinator leads.", seen.is_some().into())?);
     if let Some((all, workers)) = seen {
         for (name, help, value) in singles(&all, &workers) {
             page.extend(single(name, help, value)?);

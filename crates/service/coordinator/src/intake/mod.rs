@@ -131,7 +131,7 @@ impl Intake {
 
 /// Deleting a gigabyte takes a while, and nobody need wait for it.
 fn discard(node: &Node, garbage: impl Send + 'static) {
-    node.shop.host.spawn_blocking(Box::new(|| drop(garbage)));
+    node.shop.host.spawn_blocking(Default::default(), Box::new(|| drop(garbage)));
 }
 
 fn bad_request(message: impl ToString) -> ApiError {

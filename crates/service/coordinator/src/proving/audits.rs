@@ -10,7 +10,7 @@ use shardproof_protocol::{Address, Id};
 
 use super::{
     Proving,
-    tasks::{Audit, Audited, Task},
+    tasks::{Audit, Audited, Work},
 };
 use crate::{
     records::Journal,
@@ -41,15 +41,16 @@ fn price(journal: &Journal) -> Time {
     (SECOND << journal.record.outline.log_chunk).div_ceil(REFILL_ROWS_A_SECOND)
 }
 
-fn needs_audit(Journal { record, entries }: &Journal) -> bool {
-    record.rewinds.is_some() || record.proved != Some(true) && !entries.is_empty()
+fn needs_audit(journal: &Journal) -> bool {
+    journal.heads().attempt() > 1 || !journal.record.is_proved() && !journal.entries.is_empty()
 }
 
 impl Proving {
-    /// A run's witness outlives its job, if it may be needed for an audit.
+    /// A run's witness outlives its job, if it may be needed for an audit or a trial.
     pub fn uploads_in_use(&self) -> impl Iterator<Item = Id> {
-        let audited = self.journals.values().filter(|journal| needs_audit(journal));
-        audited.map(|journal| journal.record.inputs.upload)
+        let audited =
+            self.journals.iter().filter(|(run, it)| needs_audit(it) || self.has_tasks(**run));
+        audited.map(|(_, journal)| journal.record.inputs.upload)
     }
 
     /// Whether the run's receipt must wait for an audit.
@@ -68,7 +69,9 @@ impl Proving {
         let Audits { due, is_busy: is_busy @ false, refilled_at, .. } = &mut self.audits else {
             return;
         };
-        let Some(run) = due.pop_front() else { return };
+        // Trials come first, so that no sample is spent on a worker whom they convict.
+        let next = due.iter().position(|run| self.tasks.values().all(|(of, _)| of != run));
+        let Some(run) = next.and_then(|position| due.remove(position)) else { return };
         *is_busy = true;
         let journal = self.journals[&run].clone();
         let refilled_at = refilled_at.entry(journal.record.tenant.clone()).or_default();
@@ -78,7 +81,7 @@ impl Proving {
         *refilled_at += samples * price(&journal);
         let (liars, seed) = (self.convicts.clone(), self.rng.random());
         let audit = Audit { run, journal, liars, samples: samples as usize, seed };
-        self.spawn(Task::Audit(Box::new(audit)));
+        self.spawn(run, Work::Audit(Box::new(audit)));
     }
 
     pub(super) fn audited(&mut self, run: Id, Audited { convictions, passed, unused }: Audited) {

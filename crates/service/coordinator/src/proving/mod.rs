@@ -1,115 +1,89 @@
-//! Runs: barrier after barrier, each journaled before the next is opened; blame when a proof fails;
-//! and a receipt at the end. It does not choose who is asked, and knows nothing of tenants' queues.
+//! Carries out what each [`Run`](shardproof_accountable::Run) asks for: its records become commits,
+//! its computations become tasks, and its verdicts become bans. A run's journal ends as a receipt.
+//!
+//! It has no I/O of its own. `tasks` has that, and is run by the driver.
 
-mod assignment;
 mod audits;
-mod barrier;
-mod blame;
-mod doubts;
-mod entry;
+mod places;
 mod receipts;
-mod repeat;
-mod rewind;
-mod run;
+mod runs;
 mod tasks;
-mod worklog;
+mod verdicts;
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::{
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    sync::Arc,
+};
 
 use rand::SeedableRng;
 use rand_chacha::ChaCha12Rng;
+use shardproof_accountable::{self as accountable, Durable};
 use shardproof_circuit::Digest;
-use shardproof_protocol::{Address, Id, Reply, api::Overview};
+use shardproof_protocol::{Address, Id, api::Overview};
 use shardproof_prover::Grouping;
-use shardproof_store::Write;
+use shardproof_store::{MAX_WRITES, Write};
 
-pub use self::{
-    assignment::chunk_keys,
-    tasks::{Outcome, Task},
-};
 use self::{
     audits::Audits,
     receipts::Feed,
-    run::Run,
-    tasks::{Audited, Repair, Stand},
+    runs::Live,
+    tasks::{Audited, Compute},
+};
+pub use self::{
+    places::chunk_keys,
+    tasks::{Done, Task, Work},
 };
 use crate::{
-    commits::Durable,
-    panics::{Handling, Panic, STRIKES_ALLOWED},
+    host::Instruments,
+    panics::{Handling, STRIKES_ALLOWED},
     proofs::Proved,
     records::{Convict, Effort, FailureRecord, Journal, ProvingRecords, Stored, VerdictRecord},
-    setback,
+    setback::Setback,
     spec::RunSpec,
     time::{MILLISECOND, Time},
-    work::{ChunkRequest, Opening, Workload},
 };
 
 const TASK_RETRY_DELAY: Time = 250 * MILLISECOND;
 
+/// How runs are proved.
 #[derive(Clone, Debug)]
 pub struct Rules {
-    /// A job fails after this many failed proofs.
+    /// A job fails after this many failed proofs. Liars cannot cause more than one for each
+    /// barrier, and one besides.
     pub max_attempts: u32,
-    /// Attempts in which no step has replicas. Two spare a lone cheater's job that cost.
-    /// Blame is frugal for these and one more, and thorough from then on.
-    pub optimistic_attempts: u32,
+    /// How many rounds of the sum-check a message carries.
     pub grouping: Grouping,
+    /// For the simulator.
+    pub instruments: Option<Arc<dyn Instruments>>,
 }
 
 impl Default for Rules {
     fn default() -> Self {
-        Self { max_attempts: 15, optimistic_attempts: 2, grouping: Grouping::Several }
+        Self { max_attempts: 40, grouping: Grouping::Several, instruments: None }
     }
 }
 
+/// What proving passes to the core.
+#[allow(missing_docs, reason = "the fields are named")]
 pub enum Event {
+    /// To be applied atomically, in order.
     Commit(Vec<Write>),
     /// To be handed to [`Proving::proceed`].
     OnceDurable(Next),
     /// Its result is for [`Proving::finished`].
     Run(Task),
-
+    /// For the run's status.
     Progress(Id, Effort),
-    /// This and the next two are answered by [`Proving::end`].
-    Proved(Id, Proved),
+    /// With those whose answers went into it. This and the next two are answered by [`Proving::end`].
+    Proved(Id, Proved, BTreeSet<Address>),
+    /// The run has no proof, for this reason.
     Failed(Id, FailureRecord),
+    /// The run cannot be taken up, though its witness may be whole.
     JournalLost(Id),
-
-    Begun {
-        workload: Workload,
-        acknowledged: bool,
-    },
-    /// An earlier leader left the state of a run with these workers, or with anybody if none is named.
-    Expected(BTreeSet<Address>),
-    Acknowledged(Id),
-    Opened(Id, Opening),
-    Ask {
-        run: Id,
-        chunk: u32,
-        request: ChunkRequest,
-    },
-    /// Of the request that was just asked. It is to be repeated by another worker.
-    Filled {
-        run: Id,
-        chunk: u32,
-        reply: Reply,
-    },
-    Withdrawn {
-        run: Id,
-        chunk: u32,
-    },
-    Closed(Id),
-    Released(Id),
-    /// Whether one of this worker's replies is being replayed.
-    Suspected(Address, bool),
-    Lied {
-        run: Id,
-        worker: Address,
-        request: Digest,
-    },
+    /// For the run's timeline.
+    Lied { run: Id, worker: Address, request: Digest },
+    /// Its record has been committed.
     Convicted(VerdictRecord),
-    /// Their answers went into a verified proof.
-    Vouched(BTreeSet<Address>),
 }
 
 /// A run's next move, which must wait for what has been committed so far.
@@ -117,145 +91,183 @@ pub struct Next(Id, Move);
 
 enum Move {
     /// The run is on record, so it may have a journal.
-    TakeUp(RunSpec, Stored),
-    /// The only way in which new challenges reach a run.
-    Advance(Stand),
-    /// The verdicts that allow this rewind are on record.
-    Repair(Repair),
+    TakeUp(Box<RunSpec>, Stored),
+    Proceed(accountable::Next),
     /// The run is on record as over, so its receipt can be drawn up.
     Account,
 }
 
+/// Every run that is live or waits for its receipt, and the feeds of verdicts and receipts.
 pub struct Proving {
     rules: Rules,
     now: Time,
     rng: ChaCha12Rng,
     journals: BTreeMap<Id, Journal>,
-    runs: BTreeMap<Id, Run>,
+    runs: BTreeMap<Id, Live>,
+    has_news: bool,
     verdicts: Vec<VerdictRecord>,
     verdict_count: u64,
     convicts: BTreeSet<Address>,
-    /// For each run, how many tasks under way may convict a worker of a lie in it.
-    hearings: BTreeMap<Id, u32>,
+    /// Liars whose evidence a task is storing, and the tasks that found the same liars meanwhile.
+    filing: BTreeMap<Address, u64>,
+    behind_filing: Vec<(Task, accountable::Outcome)>,
     audits: Audits,
     feed: Feed,
     failed_attempts: u64,
+    /// Each task that is not over, with its run and the worker whom it probably convicts.
+    tasks: BTreeMap<u64, (Id, Option<Address>)>,
+    tasks_so_far: u64,
+    /// Trials that no run waits for. They run one at a time, and the number is of the one that does.
+    later: (VecDeque<Task>, Option<u64>),
     stalled: VecDeque<(Time, Task)>,
     events: VecDeque<Event>,
 }
 
 impl Proving {
+    /// Goes on from what earlier leaders recorded.
     pub fn recover(now: Time, rules: Rules, seed: [u8; 32], records: ProvingRecords) -> Self {
-        let ProvingRecords { journals, verdicts, convicts, verdict_count, receipts, feed, history } =
-            records;
+        let ProvingRecords {
+            journals,
+            strays,
+            verdicts,
+            convicts,
+            verdict_count,
+            receipts,
+            feed,
+            history,
+        } = records;
         let ended = journals.iter().filter(|(_, journal)| journal.record.proved.is_some());
+        let ended = ended.map(|(&run, _)| Event::OnceDurable(Next(run, Move::Account)));
+        let strays = strays.chunks(MAX_WRITES).map(|keys| keys.iter().cloned().map(Write::Delete));
         Self {
             rules,
             now,
             rng: ChaCha12Rng::from_seed(seed),
-            events: ended.map(|(&run, _)| Event::OnceDurable(Next(run, Move::Account))).collect(),
+            events: strays.map(|deletes| Event::Commit(deletes.collect())).chain(ended).collect(),
             journals,
             runs: BTreeMap::new(),
+            has_news: false,
             convicts: convicts.into_iter().map(Convict::worker).collect(),
+            filing: BTreeMap::new(),
+            behind_filing: Vec::new(),
             verdicts,
             verdict_count,
-            hearings: BTreeMap::new(),
             audits: Audits::default(),
             feed: Feed::new(history, feed, receipts),
             failed_attempts: 0,
+            tasks: BTreeMap::new(),
+            tasks_so_far: 0,
+            later: Default::default(),
             stalled: VecDeque::new(),
         }
     }
 
-    pub fn at(&mut self, now: Time) -> &mut Self {
+    pub(crate) fn at(&mut self, now: Time) {
         self.now = now;
-        self
     }
 
+    /// The oldest event that has not been taken.
     pub fn next_event(&mut self) -> Option<Event> {
         self.events.pop_front()
     }
 
+    /// Whether the scheduler should read the runs again at once.
+    pub(crate) fn take_news(&mut self) -> bool {
+        std::mem::take(&mut self.has_news)
+    }
+
+    /// Makes a move whose wait is over.
     pub fn proceed(&mut self, next: Durable<Next>) {
-        let Next(run, next) = next.into_inner();
-        let _handling = Handling(run);
-        match next {
-            Move::TakeUp(spec, manifest) => self.take_up(spec, manifest),
-            Move::Advance(Stand::Asking(combiner)) => self.open_barrier(run, combiner),
-            Move::Advance(Stand::Rejected) => self.start_blame(run),
-            Move::Advance(Stand::Proved(_)) => unreachable!("a proof ends its run"),
-            Move::Repair(repair) => self.repair(run, repair),
-            Move::Account => self.account(run),
+        let Next(id, _) = *next;
+        let _handling = Handling(id);
+        match next
+            .narrow(|Next(_, next)| if let Move::Proceed(it) = next { Ok(it) } else { Err(next) })
+        {
+            Ok(next) => drop(self.with_run(id, |run| run.proceed(next))),
+            Err(Move::TakeUp(spec, manifest)) => self.take_up(*spec, manifest),
+            Err(_) => self.account(id),
         }
     }
 
-    /// A task that could not reach the blob store is tried again for as long as it matters.
-    pub fn finished(&mut self, task: Task, outcome: anyhow::Result<Outcome>) {
-        let (run, is_hearing) = (task.run_id(), task.may_convict());
-        let _handling = Handling(run);
-        match outcome {
-            Ok(Outcome::Resumed(resumed)) => self.resumed(*resumed),
-            Ok(Outcome::JournalLost) => self.emit(Event::JournalLost(run)),
-            Ok(Outcome::Combined(combined)) => self.combined(run, combined),
-            Ok(Outcome::Blamed(blamed)) => self.blamed(run, blamed),
-            Ok(Outcome::Repeat { barrier }) => self.repeat(run, barrier),
-            Ok(Outcome::Ruled(ruling)) => self.ruled(ruling),
-            Ok(Outcome::Audited(audited)) => self.audited(run, audited),
-            Ok(Outcome::Accounted { receipt, digest }) => self.accounted(run, receipt, digest),
-            Err(error) if !setback::is_passing(&error) && matches!(task, Task::Audit(_)) => {
-                tracing::error!(%run, "its answers cannot be sampled, so none is paid: {error:#}");
-                self.audited(run, Audited::default());
+    /// Takes the result of a task. One that could not reach the blob store is tried again.
+    pub fn finished(&mut self, task: Task, result: Result<Done, Setback>) {
+        let (id, _handling) = (task.run, Handling(task.run));
+        match (result, &task.work) {
+            (Ok(Done::Computed(outcome)), _) => return self.computed(task, *outcome),
+            (Ok(Done::Filed(convictions)), _) => return self.filed(task, convictions),
+            (Ok(Done::Loaded(loaded)), _) => self.loaded(loaded.0, loaded.1),
+            (Ok(Done::Put), _) => drop(self.runs.entry(id).and_modify(|live| live.unsaved -= 1)),
+            (Ok(Done::Proved(it)), _) => {
+                self.runs.entry(id).and_modify(|live| live.proved = Some(it));
             }
+            (Ok(Done::Audited(audited)), _) => self.audited(id, audited),
+            (Ok(Done::Accounted { receipt, digest }), _) => self.accounted(id, receipt, digest),
             // Its journal stays, for a leader whose code is mended.
-            Err(error) if error.is::<Panic>() && matches!(task, Task::Account(_)) => {
-                tracing::error!(%run, "its receipt is left to the next leader: {error:#}");
-                self.feed.put_off(&task);
+            (Err(Setback::Bug(error)), Work::Account(_)) => {
+                tracing::error!(run = %id, "its receipt is left to the next leader: {error}");
+                self.feed.put_off();
             }
-            Err(error) if setback::is_passing(&error) || matches!(task, Task::Account(_)) => {
-                tracing::warn!(%run, "a task will be tried again: {error:#}");
-                self.feed.put_off(&task);
-                self.stalled.push_back((self.now + TASK_RETRY_DELAY, task));
+            (Err(error), Work::Account(_)) | (Err(error @ Setback::Passing(_)), _) => {
+                tracing::warn!(run = %id, "a task will be tried again: {error}");
+                if let Work::Account(_) = task.work {
+                    self.feed.put_off();
+                    self.draw_up_receipt();
+                }
+                return self.stalled.push_back((self.now + TASK_RETRY_DELAY, task));
             }
-            Err(error) => self.emit(Event::Failed(run, setback::failure(&error))),
+            (Err(error), Work::Audit(_)) => {
+                tracing::error!(run = %id, "its answers cannot be sampled, so none is paid: {error}");
+                self.audited(id, Audited::default());
+            }
+            (Err(error), _) if self.later.1 == Some(task.number) => {
+                tracing::error!(run = %id, "a suspect cannot be tried: {error}");
+            }
+            (Err(error), _) => self.emit(Event::Failed(id, error.failure())),
         }
-        if is_hearing {
-            self.hearings.entry(run).and_modify(|open| *open -= 1);
-            self.hearings.retain(|_, open| *open > 0);
-        }
-        self.draw_up_receipt();
+        self.publish_if_saved(id);
+        self.retire(task.number);
     }
 
     /// To be called several times a second.
-    pub fn tick(&mut self) {
-        self.end_overdue_repeats();
+    pub(crate) fn tick(&mut self) {
         while let Some((_, task)) = self.stalled.pop_front_if(|(due, _)| *due <= self.now) {
-            let run = task.run_id();
-            if let Task::Account(_) = task {
-                self.account(run);
-            } else if matches!(task, Task::Audit(_))
-                || self.runs.contains_key(&run)
-                || self.is_live(run)
-            {
-                self.spawn(task);
+            if let Work::Account(_) = task.work {
+                // It takes whatever number is next.
+                self.retire(task.number);
+                self.account(task.run);
+            } else if self.runs.contains_key(&task.run) || self.journals.contains_key(&task.run) {
+                self.emit(Event::Run(task));
+            } else {
+                self.retire(task.number);
             }
         }
     }
 
-    /// Whether too many terms have ended in a panic while this run was live.
-    pub fn has_struck_out(&self, run: Id) -> bool {
+    /// Workers who alone answered for a chunk that failed a check, and await their trials.
+    pub(crate) fn suspects(&self) -> impl Iterator<Item = Address> {
+        self.tasks.values().filter_map(|(_, suspect)| *suspect)
+    }
+
+    /// Whether too many terms have ended in a panic while this run was handled.
+    pub(crate) fn has_struck_out(&self, run: Id) -> bool {
         self.journals.get(&run).is_some_and(|journal| journal.record.strikes > STRIKES_ALLOWED)
     }
 
-    pub fn journals(&self) -> BTreeSet<Id> {
+    pub(crate) fn journals(&self) -> BTreeSet<Id> {
         self.journals.keys().copied().collect()
     }
 
+    /// Fills in its counts.
     pub fn count(&self, overview: &mut Overview) {
         (overview.verdicts, overview.failed_attempts) = (self.verdict_count, self.failed_attempts);
     }
 
     fn is_live(&self, run: Id) -> bool {
         self.journals.get(&run).is_some_and(|journal| journal.record.proved.is_none())
+    }
+
+    fn has_tasks(&self, run: Id) -> bool {
+        self.tasks.values().any(|(of, _)| *of == run)
     }
 
     fn emit(&mut self, event: Event) {
@@ -266,10 +278,47 @@ impl Proving {
         self.emit(Event::OnceDurable(Next(run, next)));
     }
 
-    fn spawn(&mut self, task: Task) {
-        if task.may_convict() {
-            *self.hearings.entry(task.run_id()).or_default() += 1;
-        }
+    fn task(&mut self, run: Id, work: Work) -> Task {
+        let suspect = if let Work::Compute(it) = &work { it.computation.suspect() } else { None };
+        self.tasks_so_far += 1;
+        self.tasks.insert(self.tasks_so_far, (run, suspect));
+        Task { number: self.tasks_so_far, run, work }
+    }
+
+    fn spawn(&mut self, run: Id, work: Work) {
+        let task = self.task(run, work);
         self.emit(Event::Run(task));
+    }
+
+    fn spawn_later(&mut self, run: Id, compute: Compute) {
+        let task = self.task(run, Work::Compute(compute));
+        self.later.0.push_back(task);
+        self.start_later();
+    }
+
+    fn start_later(&mut self) {
+        while self.later.1.is_none()
+            && let Some(task) = self.later.0.pop_front()
+        {
+            if matches!(&task.work, Work::Compute(it) if it.computation.is_needless(&self.convicts))
+            {
+                self.tasks.remove(&task.number);
+            } else {
+                self.later.1 = Some(task.number);
+                self.emit(Event::Run(task));
+            }
+        }
+    }
+
+    fn retire(&mut self, task: u64) {
+        self.tasks.remove(&task).into_iter().for_each(|(run, _)| self.forget_if_over(run));
+        self.filing.retain(|_, filer| *filer != task);
+        for (task, outcome) in std::mem::take(&mut self.behind_filing) {
+            self.computed(task, outcome);
+        }
+        self.later.1.take_if(|running| *running == task);
+        self.start_later();
+        self.start_audit();
+        self.draw_up_receipt();
     }
 }

@@ -4,11 +4,11 @@ use std::collections::{BTreeMap, VecDeque};
 
 use shardproof_circuit::Digest;
 use shardproof_protocol::Id;
-use shardproof_store::Write;
+use shardproof_store::{MAX_WRITES, Write};
 
 use super::{
     Event, Proving,
-    tasks::{Account, Task},
+    tasks::{Account, Work},
 };
 use crate::records::{FeedHead, Lookup, Shelf, Shelved, Stored, encode, key, put};
 
@@ -28,8 +28,8 @@ impl Feed {
     }
 
     /// A receipt that has stalled holds up no other.
-    pub fn put_off(&mut self, task: &Task) {
-        self.drawing_up &= !matches!(task, Task::Account(_));
+    pub fn put_off(&mut self) {
+        self.drawing_up = false;
     }
 }
 
@@ -42,13 +42,13 @@ impl Proving {
         self.draw_up_receipt();
     }
 
-    /// A receipt waits for the hearings of its run, or it might pay a liar.
+    /// A receipt waits for the other tasks of its run, or it might pay a liar.
     pub(super) fn draw_up_receipt(&mut self) {
         let Feed { history, head, recent, due, drawing_up: drawing_up @ false } = &mut self.feed
         else {
             return;
         };
-        let next = due.iter().position(|run| !self.hearings.contains_key(run));
+        let next = due.iter().position(|run| self.tasks.values().all(|(of, _)| of != run));
         let Some(run) = next.and_then(|position| due.remove(position)) else { return };
         *drawing_up = true;
         let account = Account {
@@ -60,10 +60,11 @@ impl Proving {
             head: *head,
             last: recent.values().next_back().cloned(),
         };
-        self.spawn(Task::Account(Box::new(account)));
+        self.spawn(run, Work::Account(Box::new(account)));
     }
 
-    /// The receipt replaces the journal in one commit, so no work is credited twice.
+    /// The receipt replaces the journal in one commit, so no work is credited twice. Entries that
+    /// do not fit in that commit follow it, or are deleted by the next leader.
     pub(super) fn accounted(&mut self, run: Id, receipt: Stored, digest: Digest) {
         let journal = self.journals.remove(&run).expect("a journal stays until its receipt");
         self.audits.passed.remove(&run);
@@ -76,7 +77,7 @@ impl Proving {
         ];
         writes.extend((0..journal.entries.len()).map(|n| Write::Delete(key::entry(run, n))));
         feed.recent.insert(number, receipt);
-        self.emit(Event::Commit(writes));
+        self.events.extend(writes.chunks(MAX_WRITES).map(|writes| Event::Commit(writes.to_vec())));
     }
 
     pub fn feed_head(&self) -> FeedHead {

@@ -7,7 +7,8 @@ use shardproof_circuit::Digest;
 use shardproof_protocol::{Address, Id};
 
 use super::{
-    Convict, Cut, FeedHead, JobRecord, Journal, Stored, UploadRecord, VerdictRecord, decode, key,
+    Convict, Cut, EntryRecord, FeedHead, JobRecord, Journal, Stored, UploadRecord, VerdictRecord,
+    decode,
 };
 use crate::time::Time;
 
@@ -32,6 +33,8 @@ pub struct LedgerRecords {
 #[derive(Debug, Default)]
 pub struct ProvingRecords {
     pub journals: BTreeMap<Id, Journal>,
+    /// The keys of entries whose run has its receipt.
+    pub strays: Vec<String>,
     pub verdicts: Vec<VerdictRecord>,
     /// Of every verdict, whether or not it can be read.
     pub convicts: Vec<Convict>,
@@ -49,7 +52,8 @@ pub struct ProvingRecords {
 pub struct Records {
     pub ledger: LedgerRecords,
     pub proving: ProvingRecords,
-    pub proven: BTreeSet<Address>,
+    /// See [`Standing`](shardproof_scheduler::Standing).
+    pub proven: BTreeMap<Address, u64>,
     /// How many were set aside. They stay in the store, where they can be mended.
     pub unreadable: u64,
     /// Whether one of those may be all that names a witness or a journal.
@@ -63,6 +67,11 @@ impl Records {
             (a.starts_with("entry/"), a).cmp(&(b.starts_with("entry/"), b))
         });
         let mut records = Self::default();
+        let runs: BTreeSet<_> =
+            pairs.iter().filter_map(|(key, _)| key.strip_prefix("run/")).collect();
+        let is_stray = |key: &&String| matches!(key.split('/').collect::<Vec<_>>()[..], ["entry", run, _] if !runs.contains(run));
+        records.proving.strays =
+            pairs.iter().map(|(key, _)| key).filter(is_stray).cloned().collect();
         let has_receipts = pairs.iter().any(|(key, _)| key.starts_with("receipt/"));
         for (key, value) in &pairs {
             let Err(error) = records.add(key, value) else { continue };
@@ -95,8 +104,8 @@ impl Records {
                 self.tenant(tenant).unreadable = Some(key.into())
             }
             // It keeps its place. Going on from a shorter journal would be a rewind with no verdict.
-            ["entry", run, barrier] => {
-                return self.add_entry(run, barrier, Stored::Lost(key.into())).is_ok();
+            ["entry", run, number] => {
+                return self.add_entry(run, number, None).is_ok();
             }
             // Its key keeps its place in the feed, and its worker out.
             ["verdict", ..] => {}
@@ -133,7 +142,7 @@ impl Records {
                 let journal = Journal { record: decode(value)?, entries: Vec::new() };
                 self.proving.journals.insert(id.parse()?, journal);
             }
-            ["entry", run, barrier] => self.add_entry(run, barrier, decode(value)?)?,
+            ["entry", run, number] => self.add_entry(run, number, Some(decode(value)?))?,
             ["verdict", number, worker] => {
                 self.proving.verdict_count = number.parse::<u64>()? + 1;
                 self.proving.convicts.push(Convict(worker.parse()?));
@@ -145,21 +154,25 @@ impl Records {
             ["receipt-count"] => self.proving.feed = decode(value)?,
             ["history"] => self.proving.history = decode(value)?,
             ["proven", worker] => {
-                self.proven.insert(worker.parse()?);
+                self.proven.insert(worker.parse()?, decode(value)?);
             }
             _ => bail!("it is of an unknown kind"),
         }
         Ok(())
     }
 
-    fn add_entry(&mut self, run: &str, barrier: &str, entry: Stored) -> anyhow::Result<()> {
-        let (run, barrier) = (run.parse()?, barrier.parse()?);
+    fn add_entry(
+        &mut self,
+        run: &str,
+        number: &str,
+        entry: Option<EntryRecord>,
+    ) -> anyhow::Result<()> {
+        let (run, number) = (run.parse()?, number.parse()?);
         // If its run was set aside, so is it.
         let Some(Journal { entries, .. }) = self.proving.journals.get_mut(&run) else {
             return Ok(());
         };
-        let gap = entries.len()..barrier;
-        entries.extend(gap.map(|missing| Stored::Lost(key::entry(run, missing))));
+        entries.resize(number, None);
         entries.push(entry);
         Ok(())
     }

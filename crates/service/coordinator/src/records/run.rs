@@ -1,9 +1,12 @@
 //! What proving records.
 
+use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
+use shardproof_accountable::{self as accountable, Body, Head, Record};
 use shardproof_circuit::Digest;
 use shardproof_protocol::{Address, Id, JobName, Verdict, api::VerdictSummary};
 use shardproof_prover::{Outline, Plan};
+use shardproof_store::{Blobs, Error};
 
 use super::Stored;
 use crate::{
@@ -18,9 +21,6 @@ pub struct RunRecord {
     pub batch: u64,
     pub inputs: RunInputs,
     pub outline: Outline,
-    pub attempt: u32,
-    /// A `Rewind` for each attempt that failed.
-    pub rewinds: Option<Stored>,
     /// Once the run is over: whether it gave a proof.
     pub proved: Option<bool>,
     /// For the terms that ended in a panic while it was live.
@@ -43,19 +43,52 @@ impl RunRecord {
         let RunSpec { job: JobName { tenant, batch, .. }, circuit, cut, upload, .. } = spec.clone();
         let (inputs, outline) =
             (RunInputs { circuit, cut, upload, manifest }, plan.outline().clone());
-        Self { tenant, batch, inputs, outline, attempt: 1, rewinds: None, proved: None, strikes: 0 }
+        Self { tenant, batch, inputs, outline, proved: None, strikes: 0 }
     }
 
     pub fn plan(&self) -> Plan {
         self.outline.clone().into()
     }
+
+    pub fn is_proved(&self) -> bool {
+        self.proved == Some(true)
+    }
 }
 
-/// A run's record, and an `Entry` for each barrier that it has passed.
+/// One [`Record`] of a run's journal. A large body may reach the blob store later, or never.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct EntryRecord {
+    pub head: Head,
+    /// An `Option<Body>`.
+    pub body: Stored,
+}
+
+/// A run's record, and its entries in order. One that cannot be read keeps its place.
 #[derive(Clone, Debug)]
 pub struct Journal {
     pub record: RunRecord,
-    pub entries: Vec<Stored>,
+    pub entries: Vec<Option<EntryRecord>>,
+}
+
+impl Journal {
+    /// Without the bodies.
+    pub fn heads(&self) -> accountable::Journal {
+        self.readable().map(|entry| Record { head: entry.head.clone(), body: None }).collect()
+    }
+
+    /// With the bodies that are not lost.
+    pub async fn load(&self, blobs: &Blobs) -> Result<accountable::Journal, Error> {
+        let bodies: Vec<_> =
+            self.readable().map(|it| it.body.salvage::<Option<Body>>(blobs)).collect();
+        let records = self.readable().zip(try_join_all(bodies).await?);
+        Ok(records
+            .map(|(it, body)| Record { head: it.head.clone(), body: body.flatten() })
+            .collect())
+    }
+
+    fn readable(&self) -> impl Iterator<Item = &EntryRecord> {
+        self.entries.iter().map_while(Option::as_ref)
+    }
 }
 
 /// It is made only from the judge's verdict, or read back, and a worker is banned only by one.

@@ -6,7 +6,7 @@ use shardproof_circuit::Digest;
 use shardproof_store::{Blobs, Error};
 
 use super::{decode, encode};
-use crate::keys;
+use crate::{keys, setback::Setback};
 
 /// A value rides in its metadata record up to this size, which saves a trip to the blob store.
 const INLINE_BYTES: usize = 96 << 10;
@@ -29,22 +29,29 @@ fn copy_of(key: &str) -> Option<String> {
 }
 
 impl Stored {
-    /// The value is durable once the record that holds the result is.
-    pub async fn save(blobs: &Blobs, folder: &str, value: &impl Serialize) -> Result<Self, Error> {
+    /// Names a value without storing it. If it is large, its blob is returned too.
+    pub fn name(folder: &str, value: &impl Serialize) -> (Self, Option<(String, Bytes)>) {
         let bytes = Bytes::from(encode(value));
         if bytes.len() <= INLINE_BYTES {
-            return Ok(Self::Inline(bytes));
+            return (Self::Inline(bytes), None);
         }
         let digest = Digest::of(&bytes);
         let key = format!("{folder}/{digest}");
+        (Self::Blob { key: key.clone(), digest }, Some((key, bytes)))
+    }
+
+    /// The value is durable once the record that holds the result is.
+    pub async fn save(blobs: &Blobs, folder: &str, value: &impl Serialize) -> Result<Self, Error> {
+        let (stored, blob) = Self::name(folder, value);
+        let Some((key, bytes)) = blob else { return Ok(stored) };
         let copy = copy_of(&key);
         let puts = copy.iter().chain([&key]).map(|key| blobs.put(key, bytes.clone()));
         futures::future::try_join_all(puts).await?;
-        Ok(Self::Blob { key, digest })
+        Ok(stored)
     }
 
-    pub async fn load<T: DeserializeOwned>(&self, blobs: &Blobs) -> anyhow::Result<T> {
-        decode(&self.bytes(blobs).await?)
+    pub async fn load<T: DeserializeOwned>(&self, blobs: &Blobs) -> Result<T, Setback> {
+        decode(&self.bytes(blobs).await?).map_err(Setback::lost)
     }
 
     pub fn is_lost(&self) -> bool {

@@ -2,10 +2,11 @@
 
 use std::collections::BTreeSet;
 
+use shardproof_accountable::{Commits, Head};
 use shardproof_coordinator::{
-    commits::Commits,
-    proving::{Event, Proving, Task},
-    records::{Journal, ProvingRecords, Stored},
+    proving::{Event, Proving, Task, Work},
+    records::{EntryRecord, Journal, ProvingRecords, Stored},
+    setback::Setback,
 };
 use shardproof_protocol::{Id, api::Credit};
 
@@ -72,8 +73,9 @@ fn a_tenant_that_cancels_again_and_again_uses_up_its_own_allowance() {
     store.follow(&mut core);
     let record = store.records().unwrap().proving.journals[&run].record.clone();
     let journals = (0..).zip(["a"; 20].into_iter().chain(["b"])).map(|(n, tenant)| {
-        let mut journal =
-            Journal { record: record.clone(), entries: vec![Stored::Lost("".into())] };
+        let head = Head::Passed { barrier: 0, answers: Vec::new() };
+        let entries = vec![Some(EntryRecord { head, body: Stored::Lost("".into()) })];
+        let mut journal = Journal { record: record.clone(), entries };
         journal.record.tenant = tenant.into();
         (Id([n; 16]), journal)
     });
@@ -86,9 +88,10 @@ fn a_tenant_that_cancels_again_and_again_uses_up_its_own_allowance() {
                 moves.once_durable(next);
                 proving.proceed(moves.next_durable().unwrap());
             }
-            Event::Run(Task::Audit(audit)) => {
+            Event::Run(task @ Task { work: Work::Audit(_), .. }) => {
+                let Work::Audit(audit) = &task.work else { unreachable!() };
                 allowed.push(audit.samples << record.outline.log_chunk);
-                proving.finished(Task::Audit(audit), Err(anyhow::anyhow!("it took them all")));
+                proving.finished(task, Err(Setback::Bug("it took them all".into())));
             }
             _ => {}
         }

@@ -44,61 +44,22 @@ async fn a_lie_that_changes_no_challenge_costs_only_the_other_chunks_of_its_liar
         let receipt = trial.run(grab(at_the_end)).await;
         let again = trial.asked.iter().filter(|(attempt, ..)| *attempt > 1);
         assert!(again.clone().all(|(.., chunk)| (1..GRABBED).contains(chunk)), "{lifetime}");
-        assert_eq!(again.count(), (GRABBED as usize - 1) * receipt.steps.len());
-        let used = (CHUNKS as usize - 1) * receipt.steps.len();
+        assert_eq!(again.count(), GRABBED as usize - 1);
+        let used = (CHUNKS - GRABBED) as usize * receipt.steps.len() + GRABBED as usize - 1;
         assert_eq!(credits(&receipt, HONEST), [(Credit::Used, used)].into());
     }
 }
 
 #[tokio::test]
-async fn a_liar_that_hides_behind_another_is_found_all_the_same() {
-    for second in [Says::Garbage, Says::OtherWitness] {
-        let mut trial = Trial::new(0..CHUNKS).await;
-        let script = |turn: Turn| match (turn.chunk, second) {
-            (1, Says::Garbage) if turn.barrier > 0 && turn.may_ask(3) => (3, second),
-            (7, Says::OtherWitness) if turn.may_ask(3) => (3, second),
-            _ => grab(|_| Says::Garbage)(turn),
-        };
-        assert!(trial.run(script).await.proved);
-        assert_eq!(trial.convicts, [LIAR, 3].map(address).into(), "{second:?}");
-    }
-}
-
-#[tokio::test]
-async fn liars_that_always_come_back_cannot_spoil_every_attempt() {
+async fn liars_whom_the_run_did_not_wait_for_are_convicted_before_its_receipt() {
     let mut trial = Trial::new(0..CHUNKS).await;
-    let receipt = trial.run(|turn| (turn.attempt as u8, Says::Garbage)).await;
-    assert!(receipt.proved && trial.convicts.len() <= 3 + receipt.steps.len());
-}
-
-/// The liar proves another witness, and `repeater` is drawn to check each chunk while it may be.
-fn checked_by(repeater: u8, says: Says) -> impl Fn(Turn) -> (u8, Says) {
-    move |turn| match turn.is_repeat {
-        true if turn.may_ask(repeater) && turn.chunk < GRABBED => (repeater, says),
-        true => (4, Says::Truth),
-        false => grab(|_| Says::OtherWitness)(turn),
-    }
-}
-
-#[tokio::test]
-async fn the_fleet_finds_a_flawless_run_on_another_witness_and_the_leader_reads_one_chunk() {
-    for lifetime in LIFETIMES {
-        let mut trial = Trial::new([0]).await;
-        trial.lifetime = lifetime;
-        assert!(trial.run(checked_by(3, Says::Truth)).await.proved);
-        assert_eq!(trial.convicts, [address(LIAR)].into());
-    }
-}
-
-#[tokio::test]
-async fn a_repeater_that_colludes_lies_or_is_silent_saves_no_liar_and_frames_nobody() {
-    let cases =
-        [(Says::OtherWitness, &[LIAR][..]), (Says::Nothing, &[LIAR]), (Says::Garbage, &[LIAR, 3])];
-    for (says, convicts) in cases {
-        let mut trial = Trial::new(0..CHUNKS).await;
-        assert!(trial.run(checked_by(3, says)).await.proved);
-        assert_eq!(trial.convicts, convicts.iter().copied().map(address).collect(), "{says:?}");
-    }
+    let script = |turn: Turn| match turn.attempt {
+        1 => (10 + turn.chunk as u8, Says::Garbage),
+        _ => (HONEST, Says::Truth),
+    };
+    let receipt = trial.run(script).await;
+    assert!(receipt.proved && trial.convicts.len() == CHUNKS as usize);
+    assert!((10..18).all(|liar| credits(&receipt, liar).into_keys().eq([Credit::Forfeited])));
 }
 
 #[tokio::test]
@@ -107,4 +68,16 @@ async fn a_convict_whose_verdict_is_lost_forfeits_its_work() {
     (trial.lifetime, trial.loses_verdicts) = (1, true);
     let receipt = trial.run(grab(|_| Says::Garbage)).await;
     assert!(credits(&receipt, LIAR).into_keys().eq([Credit::Forfeited]));
+}
+
+#[tokio::test]
+async fn blame_that_has_begun_is_finished_though_the_job_is_cancelled() {
+    for (seed, says) in (0..8).zip([Says::Garbage, Says::OtherWitness].into_iter().cycle()) {
+        let mut trial = Trial::new(0..CHUNKS).await;
+        (trial.seed, trial.is_cancelled_in_blame) = ([seed; 32], true);
+        // One false chunk in eight, which a sample would seldom meet.
+        let receipt =
+            trial.run(|turn| (LIAR, if turn.chunk == 5 { says } else { Says::Truth })).await;
+        assert!(!receipt.proved && trial.convicts == [address(LIAR)].into(), "{says:?}");
+    }
 }

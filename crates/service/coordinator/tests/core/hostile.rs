@@ -19,8 +19,8 @@ fn heartbeat(link_bytes_per_s: Option<u64>) -> Report {
 fn loses_its_request(link: u64, round_trip: Time) -> bool {
     let (mut core, cut) = core_with_a_circuit();
     let hostile = core.join(Address([1; 20]), Hello::default()).unwrap();
-    core.at(round_trip).scheduler(|s| s.report(hostile, Report::Pong));
-    core.scheduler(|s| s.report(hostile, heartbeat(Some(link))));
+    core.at(round_trip).report(hostile, Report::Pong);
+    core.report(hostile, heartbeat(Some(link)));
     let (upload, bytes) = (open(&mut core, &cut, 0), cut.slices[0].len() as u64);
     core.ledger(|l| {
         l.slice_stored(upload, 0, SliceRef { digest: Digest::default(), bytes, home: Home::Own })
@@ -33,8 +33,8 @@ fn loses_its_request(link: u64, round_trip: Time) -> bool {
     let honest = core.join(Address([2; 20]), Hello::default()).unwrap();
     (10..600).any(|tenth| {
         core.at(round_trip + tenth * 100 * MILLISECOND);
-        core.scheduler(|s| s.report(hostile, heartbeat(Some(link))));
-        core.scheduler(|s| s.report(honest, heartbeat(None)));
+        core.report(hostile, heartbeat(Some(link)));
+        core.report(honest, heartbeat(None));
         asks(&mut core, honest)
     })
 }
@@ -57,7 +57,7 @@ fn identities_that_came_and_went_keep_nobody_out() {
     for number in 0..20_000u32 {
         let address = Address(std::array::from_fn(|i| number.to_le_bytes()[i % 4]));
         let session = core.join(address, Hello::default()).unwrap();
-        core.scheduler(|s| s.leave(session));
+        core.fleet(|fleet| fleet.leave(session));
     }
 }
 

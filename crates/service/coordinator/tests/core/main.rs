@@ -2,7 +2,6 @@
 
 mod alone;
 mod audits;
-mod believing;
 mod blame;
 mod hostile;
 mod planning;

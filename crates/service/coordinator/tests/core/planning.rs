@@ -8,10 +8,10 @@ use shardproof_coordinator::records::Statement;
 use shardproof_coordinator::{
     Policy,
     core::{Action, Core},
+    fleet::SessionId,
     keys::{Home, SliceRef},
     ledger::Prior,
     records::Records,
-    scheduler::SessionId,
     time::{MILLISECOND, SECOND, Time},
 };
 use shardproof_protocol::{Dropped, Hello, Identity, Order, Reply, Report};
@@ -63,7 +63,7 @@ impl Hand {
     fn with_threads(core: &mut Core, seed: u8, threads: u32) -> Self {
         let identity = Identity::from_seed([seed; 32]);
         let session = core.join(identity.address(), Hello { threads, ..Hello::default() }).unwrap();
-        core.scheduler(|s| s.report(session, Report::Pong));
+        core.report(session, Report::Pong);
         Self { identity, session, queue: VecDeque::new(), claim: STEP }
     }
 
@@ -77,7 +77,7 @@ impl Hand {
                 Action::Order(_, Order::Cancel { request }) if self.queue.contains(request) => {
                     self.queue.retain(|queued| queued != request);
                     let dropped = Report::Dropped { request: *request, why: Dropped::Cancelled };
-                    core.scheduler(|s| s.report(self.session, dropped));
+                    core.report(self.session, dropped);
                 }
                 _ => {}
             }
@@ -88,9 +88,7 @@ impl Hand {
         let Some(request) = self.queue.pop_front() else { return };
         let answer = Answer::Wires(vec![Default::default(); 3]).to_bytes().into();
         let reply = Reply::sign(&self.identity, request, answer);
-        core.scheduler(|s| {
-            s.report(self.session, Report::Reply(reply, Duration::from_micros(self.claim)))
-        });
+        core.report(self.session, Report::Reply(reply, Duration::from_micros(self.claim)));
     }
 }
 
@@ -103,7 +101,7 @@ fn ahead_of_a_newcomer(backlog: u64) -> u64 {
     }
     upload(&mut core, &cut, "newcomer");
     Store::default().follow(&mut core);
-    core.at(SECOND).scheduler(|s| s.report(hand.session, Report::Pong));
+    core.at(SECOND).report(hand.session, Report::Pong);
     let end = core.actions().into_iter().find_map(|action| match action {
         Action::Order(_, Order::Assign { request, priority, .. }) => {
             (request.job.tenant == "newcomer").then_some(priority)
@@ -143,35 +141,6 @@ fn a_worker_cannot_hold_one_reply_back_by_sending_others() {
 }
 
 #[test]
-fn a_worker_that_lets_one_job_down_is_tried_by_the_next_and_then_no_more() {
-    let cut = Fixture::generated(Kind::Random, 64 * 8, 0, 6);
-    let mut core = core_with(Policy::default(), &cut);
-    let (mut late, mut other) = (Hand::join(&mut core, 1), Hand::join(&mut core, 2));
-    let mut now = SECOND;
-    let is_asked = [true, false, false, false].map(|answers| {
-        upload(&mut core, &cut, &format!("tenant-{now}"));
-        let (before, mut most) = (late.queue.len(), 0);
-        for _ in 0..40 {
-            now += STEP;
-            for hand in [&mut late, &mut other] {
-                core.at(now).scheduler(|s| s.report(hand.session, Report::Pong));
-            }
-            other.answer(&mut core);
-            if answers {
-                late.answer(&mut core);
-            }
-            let mut actions = core.actions();
-            other.obey(&mut core, &actions);
-            actions.retain(|action| !matches!(action, Action::Order(_, Order::Cancel { .. })));
-            late.obey(&mut core, &actions);
-            most = most.max(late.queue.len());
-        }
-        most > before
-    });
-    assert_eq!(is_asked, [true, true, true, false]);
-}
-
-#[test]
 fn a_tenant_with_nothing_running_is_let_in_whatever_another_has() {
     let (mut core, cut) = core_with_a_circuit();
     let mut hand = Hand::with_threads(&mut core, 1, 256);
@@ -180,7 +149,7 @@ fn a_tenant_with_nothing_running_is_let_in_whatever_another_has() {
     }
     Store::default().follow(&mut core);
     upload(&mut core, &cut, "newcomer");
-    core.at(SECOND).scheduler(|s| s.report(hand.session, Report::Pong));
+    core.at(SECOND).report(hand.session, Report::Pong);
     let actions = core.actions();
     hand.obey(&mut core, &actions);
     assert_eq!(hand.queue.len(), 32 + 1);
@@ -190,7 +159,8 @@ fn a_tenant_with_nothing_running_is_let_in_whatever_another_has() {
 /// request, and says that it took `claim`. Returns how long forty barriers take, and its share.
 fn barriers_beside(steps: Time, claim: Time) -> (Time, usize) {
     let cut = Fixture::generated(Kind::Random, 64 * 16, 0, 6);
-    let proven = (0..4).map(|seed| Identity::from_seed([seed + 1; 32]).address()).collect();
+    let proven =
+        (0..4).map(|seed| Identity::from_seed([seed + 1; 32]).address()).zip([0; 4]).collect();
     let records = Records { proven, ..Records::default() };
     let mut core = Core::recover(0, Policy::default(), [0; 32], records, [].into());
     let mut hands = [1, 2, 3, 4].map(|seed| Hand::with_threads(&mut core, seed, 256));
@@ -202,7 +172,7 @@ fn barriers_beside(steps: Time, claim: Time) -> (Time, usize) {
         while answered.len() < cut.slices.len() {
             now += MILLISECOND;
             for (index, hand) in hands.iter_mut().enumerate() {
-                core.at(now).scheduler(|s| s.report(hand.session, Report::Pong));
+                core.at(now).report(hand.session, Report::Pong);
                 spent[index] = if hand.queue.is_empty() { 0 } else { spent[index] + MILLISECOND };
                 if spent[index] >= if index == 0 { steps * STEP } else { STEP } {
                     share += usize::from(answered.insert(hand.queue[0]) && index == 0);
@@ -245,8 +215,8 @@ fn an_instant_first_answer_does_not_make_the_honest_look_slow_for_long() {
     // From now on the liar only sits on what it has.
     let mut answered = 1;
     for now in (SECOND + STEP..2 * SECOND).step_by(STEP as usize) {
-        core.at(now).scheduler(|s| s.report(liar.session, Report::Pong));
-        core.scheduler(|s| s.report(honest.session, Report::Pong));
+        core.at(now).report(liar.session, Report::Pong);
+        core.report(honest.session, Report::Pong);
         answered += usize::from(!honest.queue.is_empty());
         honest.answer(&mut core);
         let actions = core.actions();

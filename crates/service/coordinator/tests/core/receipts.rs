@@ -4,8 +4,9 @@ use shardproof_coordinator::{
     Workshop,
     core::{Action, Core},
     panics::contain,
-    proving::Task,
+    proving::{Task, Work},
     records::{FeedHead, Lookup, Shelved, Stored, encode, key},
+    setback::Setback,
     time::SECOND,
 };
 use shardproof_protocol::{Identity, SignedReceipt};
@@ -20,7 +21,7 @@ fn shop() -> Workshop {
 /// The one receipt that is being drawn up.
 fn drawing(core: &mut Core) -> Task {
     let mut tasks = core.actions().into_iter().filter_map(|action| match action {
-        Action::Run(task @ Task::Account(_)) => Some(task),
+        Action::Run(task @ Task { work: Work::Account(_), .. }) => Some(task),
         _ => None,
     });
     let (Some(task), None) = (tasks.next(), tasks.next()) else { panic!("there is not one") };
@@ -60,7 +61,7 @@ async fn a_receipt_that_stalls_holds_up_no_other_and_takes_a_later_number() {
     let (store, cut) = two_cancelled_jobs();
     let mut core = store.elect(0, &cut).unwrap();
     let stalled = drawing(&mut core);
-    let Task::Account(account) = &stalled else { unreachable!() };
+    let Work::Account(account) = &stalled.work else { unreachable!() };
     let late = account.journal.record.batch;
     core.proving(|p| p.finished(stalled, Err(Error::Unavailable("a test".into()).into())));
     finish(&mut core).await;
@@ -89,7 +90,7 @@ async fn a_receipt_that_panics_holds_up_no_other_and_is_left_to_the_next_leader(
     let (mut store, cut) = two_cancelled_jobs();
     let mut core = store.elect(0, &cut).unwrap();
     let task = drawing(&mut core);
-    core.proving(|p| p.finished(task, Err(panic())));
+    core.proving(|p| p.finished(task, Err(Setback::Bug("a test".into()))));
     finish(&mut core).await;
     store.follow(&mut core);
     assert!(core.at(60 * SECOND).actions().is_empty());

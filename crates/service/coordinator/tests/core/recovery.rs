@@ -1,12 +1,12 @@
 //! What a new leader makes of the metadata store.
 
+use shardproof_accountable::Head;
 use shardproof_circuit::Digest;
 use shardproof_coordinator::{
     Policy, Workshop,
     core::{Action, Core},
     keys,
-    proving::Task,
-    records::{Cut, FeedHead, Lookup, Stored, encode, key},
+    records::{Cut, EntryRecord, FeedHead, Lookup, Stored, encode, key},
     recover,
     time::{MILLISECOND, SECOND, Time},
 };
@@ -25,8 +25,11 @@ fn busy_store() -> (Store, Fixture, Id, Id) {
     core.ledger(|l| l.skip("other", 0)).unwrap();
     store.follow(&mut core);
     let filler = encode(&Stored::Inline(Default::default()));
-    let fillers = [key::entry(run, 0), key::entry(run, 1), key::receipt(0), key::receipt(1)];
-    store.0.extend(fillers.map(|key| (key, filler.clone())));
+    store.0.extend([0, 1].map(|number| (key::receipt(number), filler.clone())));
+    let head = |barrier| Head::Passed { barrier, answers: Vec::new() };
+    let entry =
+        |n| encode(&EntryRecord { head: head(n), body: Stored::Inline(Default::default()) });
+    store.0.extend([0, 1].map(|number| (key::entry(run, number), entry(number))));
     store.0.insert(key::receipt_count(), encode(&FeedHead { count: 2, last: None }));
     (store, cut, run, upload)
 }
@@ -44,23 +47,13 @@ fn status(core: &mut Core, batch: u64) -> JobStatus {
     status
 }
 
-#[tokio::test]
-async fn an_unreadable_journal_gives_its_job_a_fresh_run_and_costs_no_other() {
+#[test]
+fn an_unreadable_journal_gives_its_job_a_fresh_run_and_costs_no_other() {
     let (store, cut, run, _) = busy_store();
-    let shop = Workshop::new(Blobs::in_memory(), Blobs::in_memory(), Identity::from_seed([1; 32]));
     let runs = |store: &Store| store.0.keys().filter(|key| key.starts_with("run/")).count();
     for key in [key::run(run), key::entry(run, 0), key::entry(run, 1)] {
         let mut after = damaged(&store, &key);
         let mut core = after.elect(0, &cut).unwrap();
-        if key != key::run(run) {
-            for action in core.actions() {
-                let Action::Run(task @ Task::Resume(_)) = action else { continue };
-                if task.run_id() == run {
-                    let outcome = task.run(&shop).await;
-                    core.proving(|p| p.finished(task, outcome));
-                }
-            }
-        }
         after.follow(&mut core);
         assert_eq!(runs(&after), runs(&store) + 1, "{key}");
         for batch in [0, 1] {
@@ -132,6 +125,16 @@ async fn a_damaged_key_is_not_used_even_if_it_decodes() {
         let mut core = recover(records, &shop, Policy::default(), [0; 32], 0).await.unwrap();
         assert_eq!(core.ledger(|l| l.circuit("tenant", CIRCUIT)).is_ok(), is_used);
     }
+}
+
+#[test]
+fn entries_that_outlived_their_receipts_commit_are_deleted() {
+    let (mut store, cut, run, _) = busy_store();
+    let stray = key::entry(Id([9; 16]), 70);
+    store.0.insert(stray.clone(), store.0[&key::entry(run, 0)].clone());
+    let mut core = store.elect(0, &cut).unwrap();
+    store.follow(&mut core);
+    assert!(!store.0.contains_key(&stray) && store.0.contains_key(&key::entry(run, 1)));
 }
 
 #[test]

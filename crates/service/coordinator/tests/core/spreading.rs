@@ -3,9 +3,10 @@
 use std::collections::BTreeSet;
 
 use shardproof_circuit::generate::Kind;
-use shardproof_coordinator::{Policy, core::Action, scheduler::Tuning, time::SECOND};
+use shardproof_coordinator::{Policy, core::Action, time::SECOND};
 use shardproof_protocol::{Address, Hello, Order, Report};
 use shardproof_prover::fixture::Fixture;
+use shardproof_scheduler::Tuning;
 
 use crate::rig::{Store, core_with, submit};
 
@@ -20,10 +21,10 @@ fn asked(spread: bool) -> usize {
     );
     let keys: Vec<_> = cut.key.chunks.iter().flat_map(|chunk| [chunk.shard, chunk.basis]).collect();
     let near = core.join(Address([0; 20]), Hello { keys, ..Hello::default() }).unwrap();
-    core.scheduler(|s| s.report(near, Report::Pong));
+    core.report(near, Report::Pong);
     let far = (1..WORKERS as u8).map(|n| core.join(Address([n; 20]), Hello::default()).unwrap());
     for session in far.collect::<Vec<_>>() {
-        core.at(SECOND).scheduler(|s| s.report(session, Report::Pong));
+        core.at(SECOND).report(session, Report::Pong);
     }
     Store::default().follow(&mut core);
     submit(&mut core, &cut, 0);

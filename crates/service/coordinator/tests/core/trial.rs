@@ -1,24 +1,22 @@
 //! One run of proving by itself, with scripted workers, and a leader that may die at any commit.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use bytes::Bytes;
+use shardproof_accountable::Commits;
 use shardproof_circuit::{Digest, generate::Kind};
 use shardproof_coordinator::{
-    Workshop,
-    commits::Commits,
-    keys,
+    Workshop, keys,
     proving::{Event, Next, Proving, Rules, Task},
     records::{Lookup, Manifest, Stored},
     spec::RunSpec,
-    time::SECOND,
-    work::{ChunkRequest, Gathered, Outlook},
 };
 use shardproof_protocol::{
     Address, Identity, Reply, Request, SignedReceipt, Workbench,
     api::{Credit, Receipt},
 };
 use shardproof_prover::fixture::Fixture;
+use shardproof_scheduler::Answered;
 use shardproof_store::{Blobs, Write};
 use shardproof_verifier::format_public;
 
@@ -34,7 +32,6 @@ pub enum Says {
     Malformed,
     /// Flawless, for another witness.
     OtherWitness,
-    Nothing,
 }
 
 /// A request, as a script sees it.
@@ -43,8 +40,6 @@ pub struct Turn<'a> {
     pub barrier: usize,
     pub is_last: bool,
     pub chunk: u32,
-    /// Whether it is asked for the sake of blame.
-    pub is_repeat: bool,
     banned: &'a BTreeSet<Address>,
 }
 
@@ -68,6 +63,8 @@ pub struct Trial {
     pub lifetime: usize,
     /// The run is cancelled when this barrier opens.
     pub cancelled_at: Option<usize>,
+    /// Or when its first proof has failed.
+    pub is_cancelled_in_blame: bool,
     pub seed: [u8; 32],
     /// Whether each verdict's record is destroyed when its leader dies.
     pub loses_verdicts: bool,
@@ -107,6 +104,7 @@ impl Trial {
             store: Store::default(),
             lifetime: usize::MAX,
             cancelled_at: None,
+            is_cancelled_in_blame: false,
             seed: [0; 32],
             loses_verdicts: false,
             convicts: BTreeSet::new(),
@@ -137,65 +135,50 @@ impl Trial {
     /// Workers answer at once, and tasks end only when nothing else is left to happen.
     async fn term(&mut self, mut proving: Proving, script: impl Fn(Turn) -> (u8, Says)) {
         let (run, mut commits) = (job().run, 0);
-        let (mut opening, mut barriers) = (Default::default(), 0);
-        let mut seats = BTreeMap::<u32, (ChunkRequest, Option<Address>)>::new();
-        let (mut filled, mut now, mut met_silence) = (BTreeMap::new(), 0, false);
-        let (mut moves, mut tasks) = (Commits::<Next>::default(), Vec::<Task>::new());
+        let (mut moves, mut tasks) = (Commits::<Next>::default(), VecDeque::<Task>::new());
         while commits < self.lifetime {
             let mut commit = |writes: Vec<Write>| {
                 commits += 1;
                 self.store.apply(writes);
             };
+            let wanted = proving.demands().pop().and_then(|demand| {
+                let question = demand.question?;
+                let is_last = question.barrier + 1 == demand.workload.steps.len();
+                Some((question.wanted.first()?.chunk, is_last, demand.set_aside.clone()))
+            });
             if let Some(event) = proving.next_event() {
                 match event {
                     Event::Commit(writes) => commit(writes),
                     Event::Proved(..) => commit(proving.end(run)),
                     Event::Failed(_, failure) => panic!("{failure:?}"),
                     Event::OnceDurable(next) => moves.once_durable(next),
-                    Event::Run(task) => tasks.push(task),
-                    Event::Begun { workload, .. } => barriers = workload.barriers.len(),
-                    Event::Opened(_, opened) if Some(opened.barrier) == self.cancelled_at => {
-                        commit(proving.end(run))
-                    }
-                    Event::Opened(_, opened) => opening = opened,
-                    Event::Ask { chunk, request, .. } => drop(seats.insert(chunk, (request, None))),
-                    Event::Withdrawn { chunk, .. } => drop(seats.remove(&chunk)),
-                    Event::Filled { chunk, reply, .. } => drop(filled.insert(chunk, reply)),
-                    Event::Closed(_) | Event::Released(_) => (seats, filled) = Default::default(),
+                    Event::Run(task) => tasks.push_back(task),
                     Event::Convicted(verdict) => drop(self.convicts.insert(verdict.worker())),
                     _ => {}
                 }
-            } else if let Some((&chunk, (asked, seat))) =
-                seats.iter_mut().find(|(chunk, (_, seat))| {
-                    let is_banned = |worker| self.convicts.contains(&worker);
-                    seat.is_none_or(is_banned)
-                        || filled.get(*chunk).is_some_and(|first: &Reply| is_banned(first.worker()))
-                })
-            {
-                let (attempt, barrier, banned) = (opening.attempt, opening.barrier, &self.convicts);
-                let is_last = barrier + 1 == barriers;
-                let is_repeat = filled.contains_key(&chunk);
-                let turn = Turn { attempt, barrier, is_last, chunk, is_repeat, banned };
-                let (worker, says) = script(turn);
-                let answer = self.answer(&asked.request, says);
-                let reply = Reply::sign(&Identity::from_seed([worker; 32]), asked.digest, answer);
-                *seat = Some(reply.worker());
-                self.asked.insert((attempt, barrier, chunk));
-                filled.retain(|&of, first| of != chunk || !banned.contains(&first.worker()));
-                let replies = filled.get(&chunk).cloned().into_iter().chain([reply]).collect();
-                let (late, outlook) = (Vec::new(), Outlook::Complete);
-                met_silence |= says == Says::Nothing;
-                if says != Says::Nothing {
-                    proving.gathered(Gathered { run, chunk, replies, late, outlook });
+            } else if let Some((chunk, is_last, set_aside)) = wanted {
+                let (request, _, attempt, barrier) = proving.request(run, chunk);
+                if Some(barrier) == self.cancelled_at {
+                    commit(proving.end(run));
+                    continue;
                 }
+                let banned = &(&self.convicts | &set_aside);
+                let (worker, says) = script(Turn { attempt, barrier, is_last, chunk, banned });
+                let answer = self.answer(&request, says);
+                let reply =
+                    Reply::sign(&Identity::from_seed([worker; 32]), request.digest(), answer);
+                self.asked.insert((attempt, barrier, chunk));
+                proving.replied(Answered { run, barrier, chunk, late: Vec::new() }, reply);
             } else if let Some(next) = moves.next_durable() {
                 proving.proceed(next);
-            } else if let Some(task) = tasks.pop() {
+            } else if let Some(task) = tasks.pop_front() {
+                let mut overview = Default::default();
+                proving.count(&mut overview);
+                if overview.failed_attempts > 0 && std::mem::take(&mut self.is_cancelled_in_blame) {
+                    commit(proving.end(run));
+                }
                 let outcome = task.run(&self.shop).await;
                 proving.finished(task, outcome);
-            } else if met_silence && !seats.is_empty() && now < 60 * SECOND {
-                now += SECOND;
-                proving.at(now).tick();
             } else {
                 return assert_eq!(proving.feed_head().count, 1, "the run is stuck");
             }
@@ -207,7 +190,7 @@ impl Trial {
             Says::Truth => (&self.cuts[0], request.place.chunk),
             Says::Garbage => (&self.cuts[0], (request.place.chunk + 1) % CHUNKS),
             Says::OtherWitness => (&self.cuts[1], request.place.chunk),
-            Says::Malformed | Says::Nothing => return "malformed".into(),
+            Says::Malformed => return "malformed".into(),
         };
         let inputs = cut.key.inputs(chunk, [Digest::of(&cut.slices[chunk as usize])]);
         let request = Request { place: cut.key.place(chunk), inputs, ..request.clone() };

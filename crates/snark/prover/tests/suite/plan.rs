@@ -29,7 +29,6 @@ fn a_plan_describes_each_barrier_of_an_attempt() {
                 let refused = matches!(cut.chunk(0).answer(query, None), Answer::Refusal(_));
                 assert_eq!(planned.reads.contains(&InputKind::Basis), refused);
                 progress = combiner.absorb(answers);
-                assert_eq!(planned.feeds_challenge, matches!(progress, Progress::Next(_)));
             }
         }
     }

@@ -85,6 +85,8 @@ impl World {
         };
         ensure!(excused, "it failed for no good reason: {:?}", job.failure);
 
+        ensure!(job.attempts <= job.barriers + 2, "it took {} attempts", job.attempts);
+
         let known = self.checker.known.entry((tenant, batch)).or_default();
         let is_news = state == Failed && known.state != Some(Failed);
         self.tally.failures += u64::from(is_news);

@@ -16,6 +16,11 @@ pub struct Weather {
 }
 
 impl Weather {
+    /// No faults, and stores that answer in about ten milliseconds.
+    pub fn calm() -> Self {
+        Self { until: 0, mean_gap: 0, weights: [0; 7], mishaps: 0.0, latency: 4 * MILLISECOND }
+    }
+
     pub fn draw(rng: &mut impl Rng) -> Self {
         let mut weights = [0; 7].map(|_| rng.random_range(0..4u32).pow(2));
         weights[0] += 1;

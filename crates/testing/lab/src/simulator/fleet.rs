@@ -1,6 +1,6 @@
 //! Workers: the real logic inside a rogue, on a virtual disk, processor and connection.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use anyhow::Result;
@@ -9,11 +9,12 @@ use rand::RngExt;
 use rand::seq::IndexedRandom;
 use shardproof_coordinator::Leader;
 use shardproof_protocol::api::ErrorCode;
-use shardproof_protocol::{Address, Hello, Identity, Order, Report, Source};
+use shardproof_protocol::{Address, Hello, Id, Identity, Order, Report, Source};
 use shardproof_worker::{self as worker, Action, Core, Item, Limits, Logic, Task};
 use tokio::sync::mpsc;
 
 use super::blobs::at_once;
+use super::model::Hardware;
 use super::process::{Port, Seat};
 use super::{MILLISECOND, SECOND, Time, World};
 use crate::faults;
@@ -50,9 +51,17 @@ struct Link {
     last_report: Time,
 }
 
+/// How a machine's owner behaves.
+#[derive(Clone, Default)]
+pub struct Role {
+    pub behaviours: Vec<Behaviour>,
+    /// Whether it takes a new key whenever it is restarted or dismissed.
+    pub returns: bool,
+}
+
 struct Machine {
     identity: Identity,
-    behaviours: Vec<Behaviour>,
+    role: Role,
     limits: Limits,
     disk: BTreeMap<Item, Bytes>,
     process: Option<Rogue>,
@@ -63,17 +72,23 @@ struct Machine {
     away_until: Time,
     backlog: Option<Vec<Event>>,
     task_time: Time,
+    /// In a model: what it is, when its link is next free, and the chunks whose state it has.
+    hardware: Option<Hardware>,
+    link_free: Time,
+    warm: BTreeSet<(Id, u32)>,
 }
 
 pub struct Fleet {
     machines: Vec<Machine>,
     pact: Pact,
     pub log: Log,
+    /// The time that all have spent computing.
+    pub busy: Time,
 }
 
 impl Default for Fleet {
     fn default() -> Self {
-        Self { machines: Vec::new(), pact: Pact::in_memory(), log: Log::in_memory() }
+        Self { machines: Vec::new(), pact: Pact::in_memory(), log: Log::in_memory(), busy: 0 }
     }
 }
 
@@ -149,22 +164,91 @@ impl World {
                 cache_bytes: 1 << (scale + self.rng.random_range(13..18)),
                 memory_bytes: 1 << (scale + self.rng.random_range(8..20)),
             };
-            self.fleet.machines.push(Machine {
-                identity: Identity::from_seed(self.rng.random()),
-                behaviours,
-                limits,
-                disk: BTreeMap::new(),
-                process: None,
-                life: 0,
-                connections: 0,
-                link: None,
-                away_until: 0,
-                backlog: None,
-                task_time: self.rng.random_range(MILLISECOND..30 * MILLISECOND),
-            });
-            let start = self.rng.random_range(0..BEAT);
-            self.tell(number, start, Event::Beat);
+            self.add_machine(Role { behaviours, returns: false }, limits, None);
         }
+        // Fresh identities, which cost nothing, sit on what they are given.
+        for _ in 0..self.rng.random_range(0..12u32).saturating_sub(6) {
+            let behaviours =
+                vec![Behaviour::Wait(Duration::from_secs(self.rng.random_range(1..600)))];
+            let limits = Limits { threads: 1, cache_bytes: 1 << 30, memory_bytes: 1 << 30 };
+            self.add_machine(Role { behaviours, returns: true }, limits, None);
+        }
+    }
+
+    /// Adds a machine to a model.
+    pub(super) fn rent(&mut self, hardware: Hardware, role: Role) {
+        let limits = Limits { threads: 2, cache_bytes: 16 << 30, memory_bytes: 1 << 30 };
+        self.add_machine(role, limits, Some(hardware));
+    }
+
+    /// Restarts a machine in another role, with its keys on disk. Returns its address.
+    pub(super) fn recast(&mut self, number: usize, role: Role, takes_new_key: bool) -> Address {
+        self.hang_up(number);
+        let machine = &mut self.fleet.machines[number];
+        (machine.role, machine.process, machine.life) = (role, None, machine.life + 1);
+        machine.disk.retain(|item, _| matches!(item, Item::Key(_)));
+        machine.warm.clear();
+        if takes_new_key {
+            machine.identity = Identity::from_seed(self.rng.random());
+        }
+        machine.identity.address()
+    }
+
+    fn add_machine(&mut self, role: Role, limits: Limits, hardware: Option<Hardware>) {
+        self.fleet.machines.push(Machine {
+            identity: Identity::from_seed(self.rng.random()),
+            role,
+            limits,
+            disk: BTreeMap::new(),
+            process: None,
+            life: 0,
+            connections: 0,
+            link: None,
+            away_until: 0,
+            backlog: None,
+            task_time: self.rng.random_range(MILLISECOND..30 * MILLISECOND),
+            hardware,
+            link_free: 0,
+            warm: BTreeSet::new(),
+        });
+        let start = self.now + self.rng.random_range(0..BEAT);
+        self.tell(self.fleet.len() - 1, start, Event::Beat);
+    }
+
+    /// One way between a worker and a coordinator or the store.
+    fn trip(&mut self, number: usize) -> Time {
+        match self.fleet.machines[number].hardware {
+            Some(Hardware { round_trip, .. }) => {
+                round_trip / 2 + self.rng.random_range(0..round_trip / 10)
+            }
+            None => self.delay(),
+        }
+    }
+
+    fn download(&mut self, number: usize, item: Item) -> Time {
+        let (trip, machine) = (self.trip(number), &mut self.fleet.machines[number]);
+        let Some((model, hardware)) = self.model.zip(machine.hardware) else {
+            return self.now + 2 * trip;
+        };
+        // A slice is not held up behind a key, which is many times its size.
+        let start = if matches!(item, Item::Key(_)) { machine.link_free } else { 0 }
+            .max(self.now + 2 * trip);
+        machine.link_free = machine.link_free.max(start + model.download(hardware, item));
+        start + model.download(hardware, item)
+    }
+
+    fn computing(&mut self, number: usize, task: &Task) -> Time {
+        let (machine, request) = (&mut self.fleet.machines[number], task.request());
+        let took = match self.model.zip(machine.hardware) {
+            Some((model, hardware)) => {
+                let has_state = !machine.warm.insert((request.job.run, request.place.chunk));
+                (model.computing(hardware, request, has_state) as f64
+                    * self.rng.random_range(0.9..1.2)) as Time
+            }
+            None => self.rng.random_range(machine.task_time..2 * machine.task_time),
+        };
+        self.fleet.busy += took;
+        took
     }
 
     fn tell(&mut self, number: usize, at: Time, event: Event) {
@@ -192,7 +276,7 @@ impl World {
     }
 
     fn beat(&mut self, number: usize) {
-        let Fleet { machines, pact, log } = &mut self.fleet;
+        let Fleet { machines, pact, log, .. } = &mut self.fleet;
         let machine = &mut machines[number];
         if self.now < machine.away_until {
             return;
@@ -200,15 +284,15 @@ impl World {
         let process = machine.process.get_or_insert_with(|| {
             let keys = machine.disk.iter().map(|(item, bytes)| (item.digest(), bytes.len() as u64));
             let core = Core::new(machine.identity.clone(), machine.limits, keys.collect());
-            Rogue::new(core, machine.behaviours.clone(), pact.clone(), log.clone())
+            Rogue::new(core, machine.role.behaviours.clone(), pact.clone(), log.clone())
         });
         // It may stay with a deposed leader for a while.
         let seat = self.metadata.leader;
         let stays =
             |link: &Link| !link.reports.is_closed() && (link.seat == seat || self.rng.random());
         if machine.link.as_ref().is_some_and(stays) {
-            let beat =
-                Report::Heartbeat { link_bytes_per_s: None, cpu_us: 0, peak_memory_bytes: 0 };
+            let link_bytes_per_s = machine.hardware.map(|hardware| hardware.link_bytes_per_s);
+            let beat = Report::Heartbeat { link_bytes_per_s, cpu_us: 0, peak_memory_bytes: 0 };
             return self.report(number, beat);
         }
         let Some((coordinator, leader)) = self.coordinators[seat].leading() else { return };
@@ -237,8 +321,14 @@ impl World {
                 if machine.link.as_ref().is_none_or(|link| link.connection != connection) {
                     return;
                 }
-                machine.link.take_if(|_| matches!(order, Order::Dismiss { .. }));
-                worker::Event::Order(order)
+                let is_dismissed =
+                    machine.link.take_if(|_| matches!(order, Order::Dismiss { .. })).is_some();
+                let role = machine.role.clone();
+                self.handle(number, worker::Event::Order(order));
+                if is_dismissed && role.returns {
+                    self.recast(number, role, true);
+                }
+                return;
             }
             Input::Fetch(item, source) => {
                 let bytes =
@@ -258,7 +348,7 @@ impl World {
     fn handle(&mut self, number: usize, event: worker::Event) {
         let machine = &mut self.fleet.machines[number];
         let Some(process) = &mut machine.process else { return };
-        let (before, life, task_time) = (process.wake_at(), machine.life, machine.task_time);
+        let (before, life) = (process.wake_at(), machine.life);
         let actions = process.handle(Duration::from_micros(self.now), event);
         let later = |input| Event::In(life, Box::new(input));
         if let Some(wake) = process.wake_at().filter(|&wake| Some(wake) != before) {
@@ -268,12 +358,12 @@ impl World {
             match action {
                 Action::Report(report) => self.report(number, report),
                 Action::Fetch { item, source } => {
-                    let delay = 2 * self.delay();
-                    self.tell(number, self.now + delay, later(Input::Fetch(item, source)));
+                    let done = self.download(number, item);
+                    self.tell(number, done, later(Input::Fetch(item, source)));
                 }
                 Action::Delete(item) => drop(self.fleet.machines[number].disk.remove(&item)),
                 Action::Compute(task) => {
-                    let took = self.rng.random_range(task_time..2 * task_time);
+                    let took = self.computing(number, &task);
                     self.tell(number, self.now + took, later(Input::Compute(Box::new(task))));
                 }
                 Action::Renew => self.hang_up(number),
@@ -286,7 +376,7 @@ impl World {
         if let Report::Reply(reply, _) = &report {
             self.market.overhear(reply);
         }
-        let due = self.now + self.delay();
+        let due = self.now + self.trip(number);
         let Some(link) = &mut self.fleet.machines[number].link else { return };
         link.last_report = link.last_report.max(due);
         let (at, reports) = (link.last_report, link.reports.clone());
@@ -300,7 +390,7 @@ impl World {
         if let Order::Assign { request, .. } = &order {
             self.check_request(request)?;
         }
-        let (number, due) = (connection.0, self.now + self.delay());
+        let (number, due) = (connection.0, self.now + self.trip(connection.0));
         let machine = &mut self.fleet.machines[number];
         if let Some(link) = machine.link.as_mut().filter(|link| link.connection == connection) {
             link.last_order = link.last_order.max(due);
@@ -331,6 +421,9 @@ impl World {
         self.cut_worker(number, spell);
         let (machine, kept) = (&mut self.fleet.machines[number], self.rng.random_range(0.0..1.0));
         (machine.process, machine.life) = (None, machine.life + 1);
+        if machine.role.returns {
+            machine.identity = Identity::from_seed(self.rng.random());
+        }
         machine.disk.retain(|item, _| matches!(item, Item::Key(_)) && self.rng.random_bool(kept));
     }
 

@@ -2,7 +2,8 @@
 //!
 //! Everything else is drawn from one seed: the fleet, its liars, the tenants' plans, every delay,
 //! and a spell of crashes, freezes, partitions, lost writes and damage. Then the faults stop, and
-//! every job must end. The checks see only what tenants, workers, a market and the stores see.
+//! every job must end. The checks see what tenants, workers, a market and the stores see, and
+//! `watch` reads the scheduler's books. [`time`] runs the same world as a model of a large fleet.
 
 mod blobs;
 mod calls;
@@ -13,10 +14,13 @@ mod faults;
 mod fleet;
 mod market;
 mod metadata;
+mod model;
 mod process;
 mod stage;
 mod stored;
 mod tenants;
+mod timed;
+mod watch;
 
 use std::cell::Cell;
 use std::collections::BTreeMap;
@@ -29,10 +33,11 @@ use object_store::memory::InMemory;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use serde::Serialize;
-use shardproof_coordinator::{Policy, ledger::Limits, proving::Rules, scheduler::Tuning};
+use shardproof_coordinator::{Policy, ledger::Limits, proving::Rules};
 use shardproof_prover::Grouping;
 use shardproof_prover::Scheme;
 use shardproof_prover::{MAX_WIDTH, fixture::Fixture};
+use shardproof_scheduler::Tuning;
 use tempfile::TempDir;
 
 use checker::Checker;
@@ -45,6 +50,7 @@ use metadata::MetadataStore;
 pub use stage::Stage;
 use stored::Written;
 use tenants::Client;
+pub use timed::{Figures, Scenario, Settings, time};
 
 /// Microseconds since the seed began.
 type Time = u64;
@@ -112,6 +118,10 @@ struct World {
     disk: TempDir,
     policy: Policy,
     weather: Weather,
+    /// Without one, delays are drawn at random.
+    model: Option<model::Model>,
+    /// When the leader's cores are next free, in a model.
+    leader_free: Time,
     coordinators: Vec<Coordinator>,
     metadata: MetadataStore,
     objects: Arc<InMemory>,
@@ -132,6 +142,11 @@ thread_local! {
 
 /// Runs one seed. An error is a broken promise, a panic, or a job that did not end.
 pub fn simulate(stage: &Stage, seed: u64) -> Result<Tally> {
+    guarded(|| World::new(stage, seed)?.run()).with_context(|| format!("seed {seed}"))
+}
+
+/// A panic anywhere in the world becomes an error.
+fn guarded<T: Send>(run: impl FnOnce() -> Result<T> + Send) -> Result<T> {
     static HOOK: Once = Once::new();
     HOOK.call_once(|| {
         let report = panic::take_hook();
@@ -140,11 +155,10 @@ pub fn simulate(stage: &Stage, seed: u64) -> Result<Tally> {
             report(panic);
         }));
     });
-    let run = || World::new(stage, seed)?.run();
     // A thread of its own, since a coordinator sizes its work by the threads that it finds.
     let thread = rayon::ThreadPoolBuilder::new().num_threads(1).build()?;
     let outcome = panic::catch_unwind(AssertUnwindSafe(|| thread.install(run)));
-    outcome.unwrap_or_else(|_| Err(anyhow!("it panicked"))).with_context(|| format!("seed {seed}"))
+    outcome.unwrap_or_else(|_| Err(anyhow!("it panicked")))
 }
 
 /// Runs seeds on all cores, and stops at the first that fails.
@@ -182,11 +196,12 @@ impl World {
             recent_batches: rng.random_range(0..3),
             ..Limits::default()
         };
-        let (max_attempts, optimistic_attempts) = (rng.random_range(2..8), rng.random_range(0..3));
-        let tuning = Tuning { key_copies: rng.random_range(0..4), ..Tuning::default() };
+        let (max_attempts, patience) = (rng.random_range(2..8), rng.random_range(0..3));
+        let mut tuning = Tuning { key_copies: rng.random_range(0..4), ..Tuning::default() };
+        tuning.acceptable.round_trip = [20, 100, 300][patience] * MILLISECOND;
         let grouping = if rng.random() { Grouping::One } else { Grouping::Several };
         let policy =
-            Policy { limits, tuning, rules: Rules { max_attempts, optimistic_attempts, grouping } };
+            Policy { limits, tuning, rules: Rules { max_attempts, grouping, instruments: None } };
         Ok(Self {
             now: 0,
             agenda: BTreeMap::new(),
@@ -195,6 +210,8 @@ impl World {
             disk: TempDir::new_in(&stage.folder)?,
             policy,
             weather: Weather::draw(&mut rng),
+            model: None,
+            leader_free: 0,
             coordinators: Vec::new(),
             metadata: MetadataStore::default(),
             objects: Arc::default(),
@@ -219,17 +236,22 @@ impl World {
         self.after(0, Self::market_reads);
         self.after(300 * MILLISECOND, Self::strike);
         self.after(self.weather.until, Self::look_for_the_end);
-        while !self.is_over {
+        self.run_until(|world| world.is_over)?;
+        self.read_lies();
+        Ok(self.tally)
+    }
+
+    fn run_until(&mut self, is_done: impl Fn(&Self) -> bool) -> Result<()> {
+        while !is_done(self) {
             self.run_coordinators();
             ensure!(!PANICKED.get(), "a coordinator panicked");
             let ((at, number), event) = self.agenda.pop_first().expect("heartbeats never end");
             self.now = at;
             self.tally.events += 1;
             self.tally.trace = (self.tally.trace.rotate_left(7) ^ at).wrapping_mul(2 * number + 1);
-            event(&mut self).with_context(|| format!("at {at} µs"))?;
+            event(self).with_context(|| format!("at {at} µs"))?;
         }
-        self.read_lies();
-        Ok(self.tally)
+        Ok(())
     }
 
     fn look_for_the_end(&mut self) -> Result<()> {

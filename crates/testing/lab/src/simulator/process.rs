@@ -19,6 +19,7 @@ use tokio::runtime::{Builder, Runtime};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, advance, sleep_until};
 
+use super::watch::Watch;
 use super::{Event, SECOND, Time, World, blobs, metadata};
 
 /// At each reading, a wall clock is off by up to this much.
@@ -59,9 +60,18 @@ impl Host for Machine {
         MAX_WRITES >> self.rng.lock().expect("no holder panics").random_range(0..8)
     }
 
-    fn spawn_blocking(&self, work: Work) {
-        self.port.post(|world| {
-            world.soon(|_| {
+    fn spawn_blocking(&self, cost: Duration, work: Work) {
+        self.port.post(move |world| {
+            let done = match world.model {
+                Some(model) if cost.is_zero() => world.now + model.leading(0),
+                Some(model) => {
+                    world.leader_free =
+                        world.leader_free.max(world.now) + model.leading(cost.as_micros() as Time);
+                    world.leader_free
+                }
+                None => world.now + world.delay(),
+            };
+            world.at(done, |_| {
                 work();
                 Ok(())
             });
@@ -104,7 +114,9 @@ impl Process {
         };
         let intake = Arc::new(Intake::open(node.clone(), config, world.disk.path().join("spool"))?);
 
-        let (standing, collecting, policy) = (node.clone(), intake.clone(), world.policy.clone());
+        let (standing, collecting, mut policy) =
+            (node.clone(), intake.clone(), world.policy.clone());
+        policy.rules.instruments = Some(Arc::new(Watch::new(world.model)));
         let main = Box::pin(async move { standing.run("", policy, std::future::pending()).await });
         runtime.spawn(async move { collecting.collect().await });
         let origin = (runtime.block_on(async { Instant::now() }), world.now);

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use anyhow::Result;
 use rand::Rng;
 use rand::seq::IndexedRandom;
-use shardproof_circuit::generate::Kind;
+use shardproof_circuit::generate::{Generator, Kind};
 use shardproof_prover::{Scheme, Setup, fixture::Fixture};
 use tempfile::TempDir;
 
@@ -32,14 +32,32 @@ impl Stage {
             let statement = |all: &[u64]| all.iter().map(alone).reduce(Fixture::followed_by);
             (STATEMENTS.into_iter().flat_map(statement).collect(), weight)
         };
-        let stage = Self { circuits: CIRCUITS.map(statements).into(), folder: TempDir::new()? };
-        Setup::insecure(
+        Self::with(scheme, CIRCUITS.map(statements).into(), CIRCUITS[2].0)
+    }
+
+    /// So many statements of one circuit.
+    pub(super) fn of_one_circuit(
+        scheme: Scheme,
+        gates: u64,
+        log_chunk: u8,
+        statements: usize,
+    ) -> Result<Self> {
+        let first = Fixture::generated_under(scheme, Kind::Random, gates, 0, log_chunk);
+        let generator = Generator::new(Kind::Random, gates, 1)?;
+        let folder = TempDir::new()?;
+        let witness =
+            |number: u64| generator.write_witness(number, folder.path().join(number.to_string()));
+        let statement = |number| Ok(first.clone().with_witness(&witness(number)?));
+        Self::with(
             scheme,
-            stage.setup(),
-            CIRCUITS[2].0.next_power_of_two().ilog2() as u8,
-            1,
-            |_| (),
-        )?;
+            vec![((0..statements as u64).map(statement).collect::<Result<_>>()?, 1)],
+            gates,
+        )
+    }
+
+    fn with(scheme: Scheme, circuits: Vec<(Arc<[Fixture]>, u32)>, gates: u64) -> Result<Self> {
+        let stage = Self { circuits, folder: TempDir::new()? };
+        Setup::insecure(scheme, stage.setup(), gates.next_power_of_two().ilog2() as u8, 1, |_| ())?;
         Ok(stage)
     }
 

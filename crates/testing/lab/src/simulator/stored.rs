@@ -8,8 +8,9 @@ use std::sync::Arc;
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use object_store::memory::InMemory;
+use shardproof_accountable::{Head, Pin};
 use shardproof_circuit::Digest;
-use shardproof_coordinator::records::{JobRecord, RunRecord, decode};
+use shardproof_coordinator::records::{EntryRecord, JobRecord, RunRecord, decode};
 use shardproof_coordinator::{Workshop, evidence, keys};
 use shardproof_protocol::api::Pack;
 use shardproof_protocol::{Evidence, Id, Identity};
@@ -24,7 +25,10 @@ use super::blobs::at_once;
 pub struct Journal {
     pub schedule: Schedule,
     pub attempt: u32,
+    /// The most barriers that any attempt has passed.
     pub entries: usize,
+    /// The answers that the latest attempt has recorded, by barrier.
+    answers: Vec<Vec<Pin>>,
 }
 
 /// What the metadata store has ever held.
@@ -63,17 +67,30 @@ impl World {
         let (written, is_new) = (&mut self.written, before.is_none());
         match key.split('/').collect::<Vec<_>>()[..] {
             ["run", id] => {
-                let RunRecord { outline: Outline { schedule, .. }, attempt, .. } = decode(value)?;
+                let RunRecord { outline: Outline { schedule, .. }, .. } = decode(value)?;
                 let journal = written.journals.entry(id.parse()?).or_default();
-                self.tally.rewinds += u64::from(attempt > journal.attempt.max(1));
-                let has_cause = attempt == 1 || !written.verdicts.is_empty();
-                ensure!(has_cause, "{id} was rewound without a verdict");
-                (journal.schedule, journal.attempt) = (schedule, attempt);
+                (journal.schedule, journal.attempt) = (schedule, journal.attempt.max(1));
             }
-            ["entry", id, barrier] => {
+            ["entry", id, _] => {
                 ensure!(is_new, "{key} was overwritten");
                 let journal = written.journals.entry(id.parse()?).or_default();
-                journal.entries = journal.entries.max(barrier.parse::<usize>()? + 1);
+                match decode::<EntryRecord>(value)?.head {
+                    Head::Passed { barrier, answers } => {
+                        let first = journal.answers.get(barrier);
+                        ensure!(
+                            first.is_none_or(|first| *first == answers),
+                            "{key} changes an answer"
+                        );
+                        journal.answers.extend(first.is_none().then_some(answers));
+                        journal.entries = journal.entries.max(barrier + 1);
+                    }
+                    Head::Rewound { barrier, .. } => {
+                        ensure!(!written.verdicts.is_empty(), "{id} was rewound without a verdict");
+                        journal.answers.truncate(barrier);
+                        (journal.attempt, self.tally.rewinds) =
+                            (journal.attempt + 1, self.tally.rewinds + 1);
+                    }
+                }
             }
             ["verdict", ..] => {
                 ensure!(is_new, "{key} was overwritten");

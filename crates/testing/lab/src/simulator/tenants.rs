@@ -22,6 +22,13 @@ pub struct Client {
     turn: u32,
 }
 
+impl Client {
+    /// One that makes no mistakes.
+    pub fn new(batch: Batch, next: Call) -> Self {
+        Self { batch, careless: false, fickle: false, done: false, next, turn: 0 }
+    }
+}
+
 pub fn draw(rng: &mut impl Rng, statements: usize) -> Vec<Client> {
     let mut clients = Vec::new();
     for tenant in ["north", "south"].into_iter().take(rng.random_range(1..=2)) {

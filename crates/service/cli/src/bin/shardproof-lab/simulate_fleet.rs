@@ -1,33 +1,45 @@
 use anyhow::Result;
 use serde_json::json;
 use shardproof::output::{Outcome, Output};
-use shardproof_lab::fleet_simulator::{Scenario, Settings, Table, Tactic, search};
+use shardproof_lab::simulator::{Figures, Scenario, Settings, time};
 
-/// Run the scheduler in virtual time against a modelled fleet, with real step times.
+/// Time large jobs in the simulator, with modelled step times, links and stores.
 #[derive(clap::Args)]
 pub struct Args {
     /// [default: all]
     #[arg(long, value_delimiter = ',')]
     scenario: Vec<Scenario>,
-    /// Instead search, with so many runs, for the worst that attackers can do without a lie.
-    #[arg(long, value_name = "RUNS", conflicts_with = "scenario")]
-    search: Option<usize>,
-    /// Begin the search with this tactic, as JSON. With --search 1 it alone is run.
-    #[arg(long, requires = "search", value_parser = |json: &str| serde_json::from_str::<Tactic>(json))]
-    tactic: Option<Tactic>,
     #[command(flatten)]
     settings: Settings,
 }
 
-pub fn run(args: Args, output: Output) -> Result<Outcome> {
-    let Args { mut scenario, settings, .. } = args;
-    if let Some(runs) = args.search {
-        let worst = search(runs, args.tactic, &settings);
-        return output.yes(json!(worst), worst.to_string());
-    }
+pub fn run(Args { mut scenario, settings }: Args, output: Output) -> Result<Outcome> {
     if scenario.is_empty() {
         scenario = clap::ValueEnum::value_variants().to_vec();
     }
-    let table = Table::of(&scenario, &settings);
-    output.yes(json!(table), table.to_string())
+    let rows = std::thread::scope(|scope| {
+        let run = |&it| {
+            scope.spawn({
+                let settings = &settings;
+                move || time(it, settings).map(|figures| (it, figures))
+            })
+        };
+        let threads: Vec<_> = scenario.iter().map(run).collect();
+        threads
+            .into_iter()
+            .map(|it| it.join().expect("it catches its panics"))
+            .collect::<Result<Vec<_>>>()
+    })?;
+    let line =
+        |(scenario, Figures { clean_latency_s, each_job_s, attempts, work, barriers }): &(_, _)| {
+            format!(
+                "{scenario:?}: T {clean_latency_s} s, jobs {each_job_s:?}, attempts {attempts:?}, work {work:.2}\n  {barriers:?}"
+            )
+        };
+    let json =
+        rows.iter().map(|(scenario, figures)| json!({ "scenario": scenario, "figures": figures }));
+    output.yes(
+        json.collect::<serde_json::Value>(),
+        rows.iter().map(line).collect::<Vec<_>>().join("\n"),
+    )
 }

@@ -2,21 +2,20 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use shardproof_accountable::{Line, Part};
 use shardproof_protocol::{
     Address, Id, SignedReceipt,
     api::{Credit, Receipt, ReceiptLine, WorkerReceipt},
 };
 
-use super::{Outcome, Workshop};
+use super::Done;
 use crate::{
-    keys,
-    proving::{
-        entry::Work,
-        worklog::{Line, Worklog},
-    },
+    Workshop, keys,
     records::{FeedHead, Journal, Stored},
+    setback::Setback,
 };
 
+/// Work that draws up one receipt.
 pub struct Account {
     pub run: Id,
     pub journal: Journal,
@@ -31,19 +30,25 @@ pub struct Account {
 
 impl Account {
     /// It needs only the journal and the verdicts, so any later leader can draw it up as well.
-    pub(super) async fn run(&self, shop: &Workshop) -> anyhow::Result<Outcome> {
-        let (record, log) =
-            (&self.journal.record, Worklog::load(&self.journal, &shop.blobs).await?);
+    pub(super) async fn run(&self, shop: &Workshop) -> Result<Done, Setback> {
+        let (record, journal) = (&self.journal.record, self.journal.load(&shop.blobs).await?);
         let mut lines: BTreeMap<_, Vec<_>> = BTreeMap::new();
-        for Line { work: Work { worker, chunk, barrier, credit, .. }, is_unvouched, .. } in
-            log.lines()
+        for Line { worker, chunk, barrier, part, unvouched, .. } in
+            journal.lines(record.is_proved())
         {
-            let credit = match credit {
+            let credit = match part {
                 _ if self.liars.contains(&worker) => Credit::Forfeited,
-                _ if is_unvouched && !self.audited.contains(&worker) => Credit::Unchecked,
-                credit => credit,
+                _ if unvouched.is_some() && !self.audited.contains(&worker) => Credit::Unchecked,
+                Part::Used => Credit::Used,
+                Part::UsedHedge => Credit::UsedHedge,
+                Part::Redone => Credit::Redone,
+                Part::Late => Credit::Late,
             };
-            lines.entry(worker).or_default().push(ReceiptLine { chunk, barrier, credit });
+            lines.entry(worker).or_default().push(ReceiptLine {
+                chunk,
+                barrier: barrier as u32,
+                credit,
+            });
         }
         let previous = match (self.head.last, &self.last) {
             (None, Some(last)) => {
@@ -58,7 +63,7 @@ impl Account {
             tenant: record.tenant.clone(),
             batch: record.batch,
             run: self.run,
-            proved: record.proved == Some(true),
+            proved: record.is_proved(),
             chunk_rows: (record.outline.witnesses as u64) << record.outline.log_chunk,
             steps: record.plan().barriers().iter().map(|barrier| barrier.name.into()).collect(),
             workers: lines
@@ -68,6 +73,6 @@ impl Account {
         };
         let signed = SignedReceipt::sign(&shop.identity, receipt);
         let receipt = Stored::save(&shop.blobs, keys::RECEIPTS, &signed).await?;
-        Ok(Outcome::Accounted { receipt, digest: signed.digest })
+        Ok(Done::Accounted { receipt, digest: signed.digest })
     }
 }

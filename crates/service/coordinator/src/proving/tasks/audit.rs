@@ -10,13 +10,15 @@ use rand::{
     seq::{IndexedRandom, SliceRandom},
 };
 use rand_chacha::ChaCha12Rng;
+use shardproof_accountable::{Computation, Line};
 use shardproof_protocol::{Address, Id, JobName};
-use shardproof_prover::{CutKey, Query};
+use shardproof_prover::CutKey;
 
-use super::{Conviction, Outcome, Resume, Resumed, Settle, Workshop};
+use super::{Compute, Conviction, Load, file};
 use crate::{
-    proving::worklog::{Line, Worklog},
+    Workshop,
     records::{Journal, RunInputs, RunRecord},
+    setback::Setback,
     spec::RunSpec,
 };
 
@@ -43,32 +45,31 @@ pub struct Audited {
 }
 
 impl Audit {
-    pub(super) async fn run(&self, shop: &Workshop) -> anyhow::Result<Audited> {
+    pub(super) async fn run(&self, shop: &Workshop) -> Result<Audited, Setback> {
         let mut audited = Audited { unused: self.samples, ..Audited::default() };
-        let log = Worklog::load(&self.journal, &shop.blobs).await?;
-        let mut samples = self.draw(log.lines());
+        let (journal, is_proved) =
+            (self.journal.load(&shop.blobs).await?, self.journal.record.is_proved());
+        let mut samples = self.draw(journal.lines(is_proved));
         samples.truncate(self.samples);
         if samples.is_empty() {
             return Ok(audited);
         }
-        let Some(Resumed { assignment, passed, .. }) = self.resume(shop).await? else {
-            return Ok(audited);
-        };
-        if self.journal.record.proved == Some(true) {
+        let (spec, manifest) =
+            (self.spec(shop).await?, self.journal.record.inputs.manifest.clone());
+        let load = Load { spec, manifest, journal: self.journal.clone(), max_attempts: 0 };
+        let (run, places) = load.run(shop).await?;
+        let assignment = run.assignment().clone();
+        if is_proved {
             samples.truncate(assignment.key.chunks.len().div_ceil(CHUNKS_PER_SAMPLE_IF_PROVED));
         }
-        let assignment = Arc::new(assignment);
-        for Line { work, query, .. } in samples {
-            let query = match query {
-                Some(bytes) => Query::from_bytes(bytes)?,
-                None => passed[work.barrier as usize].combiner.query().clone(),
-            };
-            let request = Arc::new(assignment.request(work.chunk, query));
-            let replies = work.reply.into_iter().cloned().collect();
-            let settle = Settle { assignment: assignment.clone(), request, replies };
-            let convictions = settle.run(shop).await?.convictions;
-            audited.passed.extend(convictions.is_empty().then_some(work.worker));
-            audited.convictions.extend(convictions);
+        let queries = shop.compute(move || run.journal().queries(run.assignment())).await?;
+        for line in samples {
+            let Some(request) = line.request(&assignment, &queries) else { continue };
+            let replies = line.unvouched.into_iter().cloned().collect();
+            let computation = Computation::settle(assignment.clone(), request, replies);
+            let lies = Compute::new(computation, &places).run(shop).await?.lies;
+            audited.passed.extend(lies.is_empty().then_some(line.worker));
+            audited.convictions.extend(file(shop, &lies).await?);
             audited.unused -= 1;
         }
         Ok(audited)
@@ -78,27 +79,22 @@ impl Audit {
     fn draw<'a>(&self, lines: Vec<Line<'a>>) -> Vec<Line<'a>> {
         let (mut rng, plan) = (ChaCha12Rng::from_seed(self.seed), self.journal.record.plan());
         let mut own = BTreeMap::<_, Vec<_>>::new();
-        for line in lines.into_iter().filter(|line| line.is_unvouched) {
-            own.entry(line.work.worker).or_default().push(line);
+        for line in lines.into_iter().filter(|line| line.unvouched.is_some()) {
+            own.entry(line.worker).or_default().push(line);
         }
         own.retain(|worker, _| !self.liars.contains(worker));
-        let cost = |line: &Line| 1 + plan.barriers()[line.work.barrier as usize].cost.as_micros();
+        let cost = |line: &Line| 1 + plan.barriers()[line.barrier].cost.as_micros();
         let drawn = own.values().map(|lines| lines.choose_weighted(&mut rng, cost).copied());
         let mut drawn: Vec<_> = drawn.map(|line| line.expect("each has a line")).collect();
         drawn.shuffle(&mut rng);
         drawn
     }
 
-    /// `None` if the journal is damaged.
-    async fn resume(&self, shop: &Workshop) -> anyhow::Result<Option<Resumed>> {
+    async fn spec(&self, shop: &Workshop) -> Result<RunSpec, Setback> {
         let RunRecord { tenant, batch, inputs, outline, .. } = self.journal.record.clone();
-        let RunInputs { circuit, cut, upload, manifest } = inputs;
-        let key = Arc::new(CutKey::from_bytes(&shop.key(cut).await?)?);
+        let RunInputs { circuit, cut, upload, .. } = inputs;
+        let key = Arc::new(CutKey::from_bytes(&shop.key(cut).await?).map_err(Setback::lost)?);
         let (job, witnesses) = (JobName { tenant, batch, run: self.run }, outline.witnesses as u8);
-        let spec = RunSpec { job, circuit, cut, key, witnesses, upload };
-        Ok(match (Resume { spec, journal: self.journal.clone(), manifest }).run(shop).await? {
-            Outcome::Resumed(resumed) => Some(*resumed),
-            _ => None,
-        })
+        Ok(RunSpec { job, circuit, cut, key, witnesses, upload })
     }
 }

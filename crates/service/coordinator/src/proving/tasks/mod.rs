@@ -1,84 +1,159 @@
 //! The work that proving hands off: whatever computes for long, or touches the blob store.
 //!
-//! A task's outcome depends only on the task and on immutable blobs, so it can be run again.
+//! A task's result depends only on the task and on immutable blobs, so it can be run again.
 
 mod account;
 mod audit;
-mod blame;
-mod combine;
-mod court;
-mod inquiry;
-mod settle;
 
+use std::{panic::AssertUnwindSafe, sync::Arc};
+
+use bytes::Bytes;
+use futures::{FutureExt, future::try_join_all};
+use shardproof_accountable::{
+    Assignment, Computation, Computed, Evidence, Outcome, Reads, Run, Verdict,
+};
 use shardproof_circuit::Digest;
-use shardproof_protocol::Id;
+use shardproof_protocol::{Id, Source};
+use shardproof_prover::InputKind;
+use shardproof_verifier::{VerifiedProof, parse_public};
 
 pub use self::{
     account::Account,
     audit::{Audit, Audited},
-    blame::{Blame, Blamed, Depth, Repair},
-    combine::{Combine, Combined, Passed, Resume, Resumed, Stand},
-    court::Conviction,
-    settle::{Ruling, Settle},
 };
-use crate::{Workshop, panics::contain_async, records::Stored};
+use super::{places::Places, verdicts::Conviction};
+use crate::{
+    Workshop, evidence,
+    panics::Panic,
+    proofs::Proved,
+    records::{Journal, Manifest, Stored},
+    setback::Setback,
+    spec::RunSpec,
+};
 
-pub enum Task {
-    Resume(Box<Resume>),
-    Combine(Combine),
-    Blame(Box<Blame>),
-    Settle(Settle),
+/// Work for one run.
+pub struct Task {
+    pub(super) number: u64,
+    /// The run that it is for.
+    pub run: Id,
+    /// What is to be done.
+    pub work: Work,
+}
+
+/// The kinds of task.
+pub enum Work {
+    /// Read a run's journal and the list of its slices.
+    Load(Box<Load>),
+    /// Fetch a chunk's inputs if need be, and compute.
+    Compute(Compute),
+    /// Store the evidence of these lies. The run waits with what it has learnt.
+    File(Vec<(Verdict, Evidence)>, Box<Computed>),
+    /// Store the body of a journal's record.
+    Put(String, Bytes),
+    /// Store a proof.
+    Prove(RunSpec, Arc<Assignment>, Box<VerifiedProof>),
+    /// Sample the answers that no proof vouches for.
     Audit(Box<Audit>),
+    /// Draw up a receipt.
     Account(Box<Account>),
 }
 
-pub enum Outcome {
-    Resumed(Box<Resumed>),
-    /// The run cannot be resumed, though its witness is whole.
-    JournalLost,
-    Combined(Combined),
-    Blamed(Blamed),
-    /// The answers fit each other, so blame wants the fleet to repeat this barrier.
-    Repeat {
-        barrier: usize,
-    },
-    Ruled(Ruling),
+/// The result of each kind of [`Work`].
+#[allow(missing_docs, reason = "each is named after its work")]
+pub enum Done {
+    Loaded(Box<(Run, Places)>),
+    Computed(Box<Outcome>),
+    Filed(Vec<Conviction>),
+    Put,
+    Proved(Proved),
     Audited(Audited),
-    Accounted {
-        receipt: Stored,
-        digest: Digest,
-    },
+    Accounted { receipt: Stored, digest: Digest },
+}
+
+/// What a run is taken up from.
+pub struct Load {
+    pub spec: RunSpec,
+    /// The list of its slices.
+    pub manifest: Stored,
+    pub journal: Journal,
+    pub max_attempts: u32,
+}
+
+/// A computation, with the places of its inputs.
+pub struct Compute {
+    pub(super) computation: Arc<Computation>,
+    sources: Vec<(InputKind, Source)>,
 }
 
 impl Task {
-    pub fn run_id(&self) -> Id {
-        match self {
-            Self::Resume(task) => task.spec.job.run,
-            Self::Combine(Combine { assignment, .. }) | Self::Settle(Settle { assignment, .. }) => {
-                assignment.job.run
-            }
-            Self::Blame(task) => task.assignment.job.run,
-            Self::Audit(task) => task.run,
-            Self::Account(task) => task.run,
-        }
-    }
-
-    pub(super) fn may_convict(&self) -> bool {
-        matches!(self, Self::Blame(_) | Self::Settle(_))
-    }
-
     /// A panic becomes an error.
-    pub async fn run(&self, shop: &Workshop) -> anyhow::Result<Outcome> {
-        contain_async(async {
-            match self {
-                Self::Resume(task) => task.run(shop).await,
-                Self::Combine(task) => task.run(shop).await.map(Outcome::Combined),
-                Self::Blame(task) => task.run(shop).await,
-                Self::Settle(task) => task.run(shop).await.map(Outcome::Ruled),
-                Self::Audit(task) => task.run(shop).await.map(Outcome::Audited),
-                Self::Account(task) => task.run(shop).await,
-            }
-        })
-        .await
+    pub async fn run(&self, shop: &Workshop) -> Result<Done, Setback> {
+        let done = AssertUnwindSafe(self.work.run(shop)).catch_unwind().await;
+        done.unwrap_or_else(|panic| Err(Panic::caught(panic).into()))
     }
+}
+
+impl Work {
+    async fn run(&self, shop: &Workshop) -> Result<Done, Setback> {
+        Ok(match self {
+            Self::Load(load) => Done::Loaded(Box::new(load.run(shop).await?)),
+            Self::Compute(compute) => Done::Computed(Box::new(compute.run(shop).await?)),
+            Self::File(lies, _) => Done::Filed(file(shop, lies).await?),
+            Self::Put(key, bytes) => {
+                shop.blobs.put(key, bytes.clone()).await.map(|()| Done::Put)?
+            }
+            Self::Prove(spec, assignment, proof) => {
+                Done::Proved(Proved::save(shop, spec, &assignment.public, proof).await?)
+            }
+            Self::Audit(audit) => Done::Audited(audit.run(shop).await?),
+            Self::Account(account) => account.run(shop).await?,
+        })
+    }
+}
+
+impl Compute {
+    pub(super) fn new(computation: Computation, places: &Places) -> Self {
+        let sources =
+            computation.reads().map(|Reads { chunk, kinds, .. }| places.sources(chunk, kinds));
+        Self { computation: Arc::new(computation), sources: sources.unwrap_or_default() }
+    }
+
+    async fn run(&self, shop: &Workshop) -> Result<Outcome, Setback> {
+        let bytes = self.sources.iter().map(|(_, source)| source.bytes).sum();
+        let _memory = match self.computation.reads() {
+            Some(reads) => Some(shop.memory.take(reads.footprint.memory_bytes(bytes)).await),
+            None => None,
+        };
+        let inputs = self.sources.iter().map(async |(kind, source)| match kind.is_key() {
+            true => shop.key(source.digest).await,
+            false => shop.blobs.at_most(source.bytes).get(&source.key, source.digest).await,
+        });
+        let (inputs, computation) =
+            (try_join_all(inputs.collect::<Vec<_>>()).await?, self.computation.clone());
+        Ok(shop.compute_for(computation.cost(), move || computation.run(inputs)).await??)
+    }
+}
+
+impl Load {
+    async fn run(&self, shop: &Workshop) -> Result<(Run, Places), Setback> {
+        let Manifest { public, log_chunk, slices } = self.manifest.load(&shop.blobs).await?;
+        if log_chunk != self.spec.key.log_chunk {
+            return Err(Setback::Lost(format!(
+                "the witness was sliced for chunks of 2^{log_chunk}, and the keys of that cut are gone"
+            )));
+        }
+        let public = parse_public(&public).map_err(Setback::lost)?;
+        let places =
+            Places { spec: self.spec.clone(), slices: slices.into_iter().map(Some).collect() };
+        let assignment = places.assignment(public, self.journal.record.plan());
+        Ok((Run::new(assignment, self.journal.load(&shop.blobs).await?, self.max_attempts), places))
+    }
+}
+
+async fn file(shop: &Workshop, lies: &[(Verdict, Evidence)]) -> Result<Vec<Conviction>, Setback> {
+    let mut convictions = Vec::new();
+    for (verdict, evidence) in lies.iter().cloned() {
+        convictions.push(Conviction { verdict, evidence: evidence::file(shop, evidence).await? });
+    }
+    Ok(convictions)
 }

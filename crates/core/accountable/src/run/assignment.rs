@@ -1,0 +1,42 @@
+//! What one run sets out to prove, and the requests that follow from it.
+
+use alloc::{sync::Arc, vec::Vec};
+
+use shardproof_prover::{Combiner, CutKey, Inputs, Plan, Query};
+use shardproof_verifier::Fr;
+
+use crate::{JobName, Request};
+
+/// A statement, the cut of its circuit, and the names of each chunk's inputs.
+#[derive(Clone)]
+pub struct Assignment {
+    /// Goes into every request, so that a reply serves no other run.
+    pub job: JobName,
+    /// The circuit, as it is cut into chunks.
+    pub key: Arc<CutKey>,
+    /// The public inputs of all the witnesses, in order.
+    pub public: Vec<Fr>,
+    /// The barriers of one attempt.
+    pub plan: Plan,
+    /// By chunk. Some are absent while the witness is still arriving.
+    pub inputs: Vec<Option<Inputs>>,
+}
+
+impl Assignment {
+    /// How many chunks hold gates.
+    pub fn chunks(&self) -> u32 {
+        self.key.chunks.len() as u32
+    }
+
+    /// # Panics
+    /// If the chunk's inputs have not arrived.
+    pub fn request(&self, chunk: u32, query: &Query) -> Request {
+        let (job, scheme, place) = (self.job.clone(), self.key.scheme(), self.key.place(chunk));
+        let inputs = self.inputs[chunk as usize].clone().expect("the chunk's inputs have arrived");
+        Request { job, scheme, place, inputs, query: query.clone() }
+    }
+
+    pub(crate) fn combiner(&self) -> Arc<Combiner> {
+        Arc::new(Combiner::new(self.key.clone(), self.public.clone(), &self.plan))
+    }
+}

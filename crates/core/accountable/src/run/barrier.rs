@@ -1,0 +1,271 @@
+//! One step of one run, asked of every chunk.
+//!
+//! The first reply of the right shape is taken unchecked. A reply is *doubted*, and replayed at
+//! once, if it is malformed, is a refusal, or differs from another answer to the same request.
+
+use alloc::{sync::Arc, vec::Vec};
+
+use bytes::Bytes;
+use shardproof_circuit::Digest;
+use shardproof_prover::{Answer, Combiner};
+
+use super::{
+    Answered, Assignment, Output, Pin, Run,
+    computation::{Kind, Passed},
+};
+use crate::{Address, Reply, Request};
+
+pub(crate) struct Barrier {
+    pub combiner: Arc<Combiner>,
+    pub seats: Vec<Seat>,
+    /// If the barrier has been passed, and blame has other workers repeat it.
+    pub is_repeat: bool,
+}
+
+pub(crate) struct Seat {
+    /// Absent until the chunk's inputs have arrived.
+    request: Option<(Arc<Request>, Digest)>,
+    state: State,
+}
+
+enum State {
+    Wanted,
+    /// The coordinator is computing the answer.
+    Doubted,
+    Answered(Answered),
+}
+
+/// A request that has no answer yet.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Want {
+    /// Whose request it is.
+    pub chunk: u32,
+    /// Its digest. [`Run::request`] has the whole.
+    pub request: Digest,
+    /// Who last answered for the chunk, and so holds its state.
+    pub signer: Option<Address>,
+}
+
+/// The barrier that a run is asking.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Question {
+    /// Its place in the plan.
+    pub barrier: usize,
+    /// Whether the answers are known, and are wanted again from anybody but their signers.
+    pub is_repeat: bool,
+    /// In the order of their chunks.
+    pub wanted: Vec<Want>,
+}
+
+impl Seat {
+    fn new(assignment: &Assignment, combiner: &Combiner, chunk: u32, state: State) -> Self {
+        let request = assignment.inputs[chunk as usize].as_ref().map(|_| {
+            let request = assignment.request(chunk, combiner.query());
+            let digest = request.digest();
+            (Arc::new(request), digest)
+        });
+        Self { request, state }
+    }
+
+    fn asks(&self, request: Digest) -> bool {
+        self.request.as_ref().is_some_and(|(_, digest)| *digest == request)
+    }
+
+    fn answered(&self) -> Option<&Answered> {
+        if let State::Answered(answered) = &self.state { Some(answered) } else { None }
+    }
+}
+
+impl Run {
+    /// What is wanted of the workers now. Between barriers nothing is.
+    pub fn question(&self) -> Option<Question> {
+        let Barrier { combiner, seats, is_repeat } = self.barrier.as_ref()?;
+        let want = |(chunk, seat): (u32, &Seat)| match (&seat.state, &seat.request) {
+            (State::Wanted, &Some((_, request))) => {
+                let repeated = self.passed.get(combiner.barrier());
+                let signer = repeated.map(|passed| passed.entry[chunk as usize].signer());
+                Some(Want {
+                    chunk,
+                    request,
+                    signer: signer.unwrap_or(self.signers[chunk as usize]),
+                })
+            }
+            _ => None,
+        };
+        let wanted = (0..).zip(seats).filter_map(want).collect();
+        Some(Question { barrier: combiner.barrier(), is_repeat: *is_repeat, wanted })
+    }
+
+    /// The open barrier, and what it asks of this chunk.
+    pub fn request(&self, chunk: u32) -> Option<(usize, &Arc<Request>)> {
+        let Barrier { combiner, seats, .. } = self.barrier.as_ref()?;
+        Some((combiner.barrier(), &seats.get(chunk as usize)?.request.as_ref()?.0))
+    }
+
+    /// Takes a reply to a request that was made at `barrier`, however long ago. `late` are the
+    /// workers in whose place it comes. Returns whether the request was still wanted.
+    pub fn replied(
+        &mut self,
+        barrier: usize,
+        chunk: u32,
+        reply: Reply,
+        late: Vec<Address>,
+    ) -> bool {
+        let seat = self.barrier.as_ref().map(|open| (open, &open.seats[chunk as usize]));
+        let wants_it =
+            |seat: &Seat| matches!(seat.state, State::Wanted) && seat.asks(reply.request());
+        let Some((open, _)) = seat.filter(|(_, seat)| wants_it(seat)) else {
+            self.compare(barrier, chunk, reply);
+            return false;
+        };
+        let (combiner, barrier) = (&open.combiner, open.combiner.barrier());
+        let earlier = self.passed.get(barrier).map(|passed| &passed.entry[chunk as usize]);
+        let earlier = earlier.and_then(|answered| answered.reply.clone());
+        let (place, pins) = (self.assignment.key.place(chunk), self.journal.passed.get(barrier));
+        let is_plausible =
+            Answer::is_share(place, combiner.layout(), combiner.query(), reply.answer())
+                && pins.is_none_or(|(pins, _)| pins[chunk as usize] == Pin::of(reply.answer()));
+        let is_own_check = earlier.as_ref().is_some_and(|first| first.worker() == reply.worker());
+        if self.set_aside.contains(&reply.worker()) || is_own_check {
+            self.has_news = true;
+        } else if is_plausible {
+            let answered = Answered { reply: Some(reply), computed: None, late };
+            self.fill(chunk, answered);
+        } else if earlier.as_ref().is_some_and(|first| self.is_judged(first)) {
+            // One false reply convicts, and the signer of the first answer is being judged already.
+            self.give_up(chunk);
+        } else {
+            self.doubt(chunk, earlier.into_iter().chain([reply]).collect());
+        }
+        true
+    }
+
+    /// The workers cannot answer this chunk's request, so the run does without them.
+    pub fn give_up(&mut self, chunk: u32) {
+        let Some(open) = &self.barrier else { return };
+        let Seat { request: Some(_), state: State::Wanted } = open.seats[chunk as usize] else {
+            return;
+        };
+        match self.passed.get(open.combiner.barrier()) {
+            Some(repeated) => self.fill(chunk, repeated.entry[chunk as usize].clone()),
+            None => self.doubt(chunk, Vec::new()),
+        }
+    }
+
+    /// The worker has been convicted, in this run or another. What it has answered at the open
+    /// barrier is asked again, rather than spend an attempt on it.
+    pub fn strike(&mut self, convict: Address) {
+        self.set_aside.insert(convict);
+        for seat in self.barrier.iter_mut().flat_map(|open| &mut open.seats) {
+            let is_its_word = |it: &Answered| it.computed.is_none() && it.signer() == Some(convict);
+            if seat.answered().is_some_and(is_its_word) {
+                (seat.state, self.has_news) = (State::Wanted, true);
+            }
+        }
+    }
+
+    pub(super) fn open(&mut self, combiner: Arc<Combiner>, is_repeat: bool) {
+        let mut known = self.journal.known(combiner.barrier(), &combiner.query().to_bytes());
+        // What the coordinator computed needs no repeating.
+        for answered in known.iter_mut().filter(|_| is_repeat) {
+            answered.take_if(|answered| answered.computed.is_none());
+        }
+        known.resize(self.assignment.chunks() as usize, None);
+        let seat = |(chunk, known): (u32, Option<Answered>)| {
+            let state = known.map_or(State::Wanted, State::Answered);
+            Seat::new(&self.assignment, &combiner, chunk, state)
+        };
+        let seats = (0..).zip(known).map(seat).collect();
+        (self.barrier, self.has_news) = (Some(Barrier { combiner, seats, is_repeat }), true);
+        self.close_if_answered();
+    }
+
+    pub(super) fn inputs_arrived(&mut self, chunk: u32) {
+        if let Some(Barrier { combiner, seats, .. }) = &mut self.barrier {
+            seats[chunk as usize] = Seat::new(&self.assignment, combiner, chunk, State::Wanted);
+            self.has_news = true;
+        }
+    }
+
+    /// Takes the true answer to a request that was doubted.
+    pub(super) fn settled(&mut self, request: &Request, replies: Vec<Reply>, truth: Bytes) {
+        let (chunk, digest) = (request.place.chunk, request.digest());
+        replies.iter().for_each(|reply| _ = self.on_trial.remove(&reply.worker()));
+        let (truthful, liars): (Vec<_>, Vec<_>) =
+            replies.into_iter().partition(|reply| *reply.answer() == truth);
+        truthful.iter().for_each(|reply| _ = self.set_aside.remove(&reply.worker()));
+        liars.iter().for_each(|reply| self.strike(reply.worker()));
+        self.has_news = true;
+        // If its barrier has passed with a lie in it, the proof will fail and blame will rewind.
+        let open = self.barrier.as_ref().filter(|open| open.seats[chunk as usize].asks(digest));
+        let Some(barrier) = open.map(|open| open.combiner.barrier()) else { return };
+        let repeated = self.passed.get(barrier).map(|passed| &passed.entry[chunk as usize]);
+        if let Some(first) = repeated.filter(|first| *first.answer() != truth) {
+            let liar = first.signer();
+            self.barrier = None;
+            return self.repeat_ended(liar);
+        }
+        let reply = truthful.into_iter().next();
+        self.fill(chunk, Answered { reply, computed: Some(truth), late: Vec::new() });
+    }
+
+    /// Hands on a barrier that has all its answers.
+    pub(super) fn close_if_answered(&mut self) {
+        let is_answered = |open: &mut Barrier| open.seats.iter().all(|s| s.answered().is_some());
+        let closed = self.barrier.take_if(|open| self.is_acknowledged && is_answered(open));
+        let Some(Barrier { combiner, seats, is_repeat }) = closed else { return };
+        if is_repeat {
+            return self.repeat_ended(None);
+        }
+        let entry: Vec<_> = seats.iter().filter_map(Seat::answered).cloned().collect();
+        for (signer, answered) in self.signers.iter_mut().zip(&entry) {
+            *signer = answered.signer().or(*signer);
+        }
+        self.compute(Kind::Combine(Passed { combiner, entry: Arc::new(entry) }));
+    }
+
+    fn fill(&mut self, chunk: u32, answered: Answered) {
+        let open = self.barrier.as_mut().expect("the chunk's barrier is open");
+        open.seats[chunk as usize].state = State::Answered(answered);
+        self.close_if_answered();
+    }
+
+    fn doubt(&mut self, chunk: u32, replies: Vec<Reply>) {
+        let open = self.barrier.as_mut().expect("the chunk's barrier is open");
+        let seat = &mut open.seats[chunk as usize];
+        seat.state = State::Doubted;
+        let (request, _) = seat.request.clone().expect("it was asked");
+        self.settle(request, replies);
+    }
+
+    /// Checks a reply that came second against the answer that was taken.
+    fn compare(&mut self, barrier: usize, chunk: u32, reply: Reply) {
+        let open = self.barrier.as_ref().filter(|open| open.combiner.barrier() == barrier);
+        let (combiner, taken) = match (self.passed.get(barrier), open) {
+            (Some(passed), _) => (&passed.combiner, Some(&passed.entry[chunk as usize])),
+            (None, Some(open)) => (&open.combiner, open.seats[chunk as usize].answered()),
+            (None, None) => return,
+        };
+        let Some(taken) = taken.filter(|taken| taken.answer() != reply.answer()) else { return };
+        let request = self.assignment.request(chunk, combiner.query());
+        let is_same_request = request.digest() == reply.request();
+        let replies: Vec<_> = taken.reply.iter().cloned().chain([reply]).collect();
+        if is_same_request && !replies.iter().any(|reply| self.is_judged(reply)) {
+            self.settle(Arc::new(request), replies);
+        }
+    }
+
+    /// One false reply convicts, so a worker is judged for one request at a time.
+    fn is_judged(&self, reply: &Reply) -> bool {
+        self.set_aside.contains(&reply.worker()) || self.on_trial.contains(&reply.worker())
+    }
+
+    /// Only the newest reply's signer is set aside, or a liar could unseat whom it contradicts.
+    fn settle(&mut self, request: Arc<Request>, replies: Vec<Reply>) {
+        self.set_aside.extend(replies.last().map(Reply::worker));
+        self.on_trial.extend(replies.iter().map(Reply::worker));
+        self.has_news = true;
+        let computation = self.computation(Kind::Settle(request, replies));
+        self.outputs.push_back(Output::Compute(computation));
+    }
+}

@@ -1,0 +1,252 @@
+//! Why a proof failed. Cheap checks find the chunks, and replay convicts the workers.
+//!
+//! The first failure is handled *frugally*: the run goes on once one liar is convicted, and the
+//! fleet does the suspects' chunks again. Each later one is handled *thoroughly*: the coordinator
+//! finds every false answer at the first wrong barrier and computes it, which settles that barrier
+//! for good. So with `B` barriers there are at most `B + 2` attempts, whoever colludes.
+
+use alloc::{
+    boxed::Box,
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    vec::Vec,
+};
+
+use bytes::Bytes;
+use shardproof_prover::{Diagnosis, Examination, Test, helper_sums_cancel};
+
+use super::{
+    Assignment, Finding,
+    computation::{Kind, Passed, Purpose, Trial},
+};
+use crate::Address;
+
+/// Frugal blame waits for at most this many trials at once. The others follow at leisure.
+const TRIALS_AT_ONCE: usize = 4;
+/// A convict's lie explains a chunk, but may hide the lie of another who had a hand in it. So one
+/// chunk in this many may be replayed for the sake of those others.
+const CHUNKS_PER_SECOND_LOOK: usize = 32;
+/// The barrier that commits to the helper columns.
+const HELPER: usize = 1;
+
+type Tests = Vec<(u32, Box<Test>)>;
+
+pub(crate) struct Blame {
+    is_thorough: bool,
+    /// So many barriers from the first are known to be true.
+    settled: usize,
+    chunks: Vec<Finding>,
+    /// Each with the barrier from which its answers are not believed.
+    liars: BTreeMap<Address, usize>,
+    /// Chunks that failed a check or a test, and have not been replayed.
+    suspects: Vec<u32>,
+    /// The tests that read every chunk: of its wires, and then of its helpers.
+    tests: VecDeque<Tests>,
+    has_asked_the_fleet: bool,
+    /// Computations that have not come back.
+    pending: usize,
+}
+
+/// The failed attempt.
+#[derive(Clone, Copy)]
+pub(crate) struct Attempt<'a> {
+    pub assignment: &'a Assignment,
+    pub passed: &'a [Passed],
+}
+
+/// What blame does next.
+pub(crate) enum Step {
+    Wait,
+    Compute(Vec<Kind>),
+    /// A flawless run on another witness passes every check of its answers alone. Other workers
+    /// repeat this barrier, which shows it up unless they collude.
+    Repeat(usize),
+    Rewind {
+        findings: Vec<Finding>,
+        settled: usize,
+        later: Vec<Kind>,
+    },
+    /// Every answer is true, so the witness is at fault.
+    NobodyLied,
+}
+
+impl Blame {
+    /// It waits for the diagnosis first.
+    pub fn new(is_thorough: bool, settled: usize, chunks: u32) -> Self {
+        Self {
+            is_thorough,
+            settled,
+            chunks: vec![Finding::Consistent; chunks as usize],
+            liars: BTreeMap::new(),
+            suspects: Vec::new(),
+            tests: VecDeque::new(),
+            has_asked_the_fleet: false,
+            pending: 1,
+        }
+    }
+
+    pub fn diagnosed(&mut self, Diagnosis { passes }: Diagnosis) {
+        self.pending -= 1;
+        for pass in passes {
+            let mut tests = Tests::new();
+            for (chunk, examination) in pass {
+                match examination {
+                    Examination::Replay(_) => self.suspects.push(chunk),
+                    Examination::Test(test) => tests.push((chunk, test)),
+                }
+            }
+            self.tests.push_back(tests);
+        }
+        // Once the first barrier is settled, the checks tie every chunk to its true wires.
+        self.tests.drain(..self.settled.min(1));
+    }
+
+    pub fn tested(&mut self, chunk: u32, passes: bool) {
+        self.pending -= 1;
+        match passes {
+            true => self.chunks[chunk as usize] = Finding::Cleared,
+            false => self.suspects.push(chunk),
+        }
+    }
+
+    pub fn tried(
+        &mut self,
+        chunk: u32,
+        liars: Vec<(Address, usize)>,
+        wrong: Option<(usize, Bytes)>,
+    ) {
+        self.pending -= 1;
+        self.chunks[chunk as usize] = match wrong {
+            Some((barrier, truth)) => Finding::Wrong { barrier, truth },
+            None => Finding::Cleared,
+        };
+        for (liar, barrier) in liars {
+            self.liars.entry(liar).and_modify(|at| *at = barrier.min(*at)).or_insert(barrier);
+        }
+    }
+
+    /// A liar that only the fleet could show up has been consistent, so it lied from the start.
+    pub fn repeated(&mut self, liar: Option<Address>) {
+        self.liars.extend(liar.map(|liar| (liar, 0)));
+    }
+
+    pub fn next(&mut self, attempt: Attempt) -> Step {
+        if self.pending > 0 {
+            return Step::Wait;
+        }
+        let step = if self.is_thorough { self.thoroughly(attempt) } else { self.frugally(attempt) };
+        match step {
+            Step::Compute(all) if all.is_empty() => self.next(attempt),
+            Step::Compute(all) => {
+                self.pending = all.len();
+                Step::Compute(all)
+            }
+            step => step,
+        }
+    }
+
+    fn frugally(&mut self, attempt: Attempt) -> Step {
+        if !self.liars.is_empty() {
+            return self.rewind_on_suspicion(attempt);
+        }
+        if !self.suspects.is_empty() {
+            let (mut on_trial, mut trials) = (BTreeSet::new(), 0);
+            let wave = self.suspects.extract_if(.., |&mut chunk| {
+                let signers = attempt.signers(chunk);
+                let is_taken = trials < TRIALS_AT_ONCE && signers.is_disjoint(&on_trial);
+                on_trial.extend(signers.into_iter().filter(|_| is_taken));
+                trials += usize::from(is_taken);
+                is_taken
+            });
+            return Step::Compute(wave.map(|c| attempt.trial(c, 0, Purpose::Repair)).collect());
+        }
+        if let Some((_, test)) = self.tests.front().and_then(|tests| tests.first())
+            && !core::mem::replace(&mut self.has_asked_the_fleet, true)
+        {
+            let asks_it = |passed: &Passed| passed.combiner.query() == test.query();
+            return Step::Repeat(attempt.passed.iter().position(asks_it).expect("it was asked"));
+        }
+        self.next_tests()
+    }
+
+    fn thoroughly(&mut self, attempt: Attempt) -> Step {
+        if !self.suspects.is_empty() {
+            let trial = |chunk| attempt.trial(chunk, self.settled, Purpose::Repair);
+            return Step::Compute(
+                core::mem::take(&mut self.suspects).into_iter().map(trial).collect(),
+            );
+        }
+        let wires_are_tested = self.tests.len() < 2;
+        let wrong = self.chunks.iter().filter_map(Finding::rewinds_to).min();
+        let Some(wrong) = wrong.filter(|_| wires_are_tested) else { return self.next_tests() };
+        // A false helper with a sum to fit passes every check of its chunk, but the sums of all
+        // the chunks then do not cancel.
+        let settles_helpers = (self.settled..=wrong).contains(&HELPER);
+        if settles_helpers && !self.tests.is_empty() && !attempt.sums_cancel(&self.chunks) {
+            return self.next_tests();
+        }
+        Step::Rewind { findings: self.chunks.clone(), settled: wrong + 1, later: Vec::new() }
+    }
+
+    fn next_tests(&mut self) -> Step {
+        let Some(mut tests) = self.tests.pop_front() else { return Step::NobodyLied };
+        tests.retain(|(chunk, _)| self.chunks[*chunk as usize].rewinds_to().is_none());
+        Step::Compute(tests.into_iter().map(|(chunk, test)| Kind::Test(chunk, test)).collect())
+    }
+
+    /// A convict is taken to have lied in all its chunks from the same barrier on, and any other
+    /// suspect from the first. If that is wrong, the next failure is handled thoroughly.
+    fn rewind_on_suspicion(&mut self, attempt: Attempt) -> Step {
+        let (mut later, mut second_looks) = (Vec::new(), Vec::new());
+        let mut judged: BTreeSet<_> = self.liars.keys().copied().collect();
+        for (chunk, finding) in (0..).zip(&mut self.chunks) {
+            let signers = attempt.signers(chunk);
+            let is_doubted = |(barrier, passed): (usize, &Passed)| {
+                let signer = passed.entry[chunk as usize].signer();
+                signer.and_then(|it| self.liars.get(&it)).is_some_and(|&from| barrier >= from)
+            };
+            let from = attempt.passed.iter().enumerate().position(is_doubted);
+            let has_failed = self.suspects.contains(&chunk);
+            if !has_failed && (*finding != Finding::Consistent || from.is_none()) {
+                continue;
+            }
+            *finding = Finding::Suspect { from: from.unwrap_or(0) };
+            if from.is_none() {
+                later.push(attempt.trial(chunk, 0, Purpose::Evidence));
+            } else if !signers.is_subset(&judged) {
+                judged.extend(signers);
+                second_looks.push(chunk);
+            }
+        }
+        second_looks.truncate(self.chunks.len().div_ceil(CHUNKS_PER_SECOND_LOOK));
+        later.extend(second_looks.into_iter().map(|c| attempt.trial(c, 0, Purpose::SecondLook)));
+        Step::Rewind { findings: self.chunks.clone(), settled: 0, later }
+    }
+}
+
+impl Attempt<'_> {
+    /// Everybody whose answer for this chunk went into the attempt.
+    fn signers(self, chunk: u32) -> BTreeSet<Address> {
+        self.passed.iter().filter_map(|passed| passed.entry[chunk as usize].signer()).collect()
+    }
+
+    /// Of the chunk's replies from barrier `first` on.
+    fn trial(self, chunk: u32, first: usize, purpose: Purpose) -> Kind {
+        let replies = self.passed.iter().enumerate().skip(first).filter_map(|(barrier, passed)| {
+            let reply = passed.entry[chunk as usize].reply.clone()?;
+            Some((barrier, self.assignment.request(chunk, passed.combiner.query()), reply))
+        });
+        Kind::Trial(Trial { chunk, replies: replies.collect(), purpose })
+    }
+
+    /// With the true answer wherever replay has found one.
+    fn sums_cancel(self, findings: &[Finding]) -> bool {
+        let (Assignment { key, public, .. }, helper) = (self.assignment, &self.passed[HELPER]);
+        let answers =
+            findings.iter().zip(&*helper.entry).enumerate().map(|(chunk, (finding, it))| {
+                let kept = finding.keep(HELPER, it).expect("no chunk is wrong before this barrier");
+                helper.decode(key, chunk, kept.answer())
+            });
+        let (layout, query) = (helper.combiner.layout(), helper.combiner.query());
+        helper_sums_cancel(key, layout, public, query, &answers.collect::<Vec<_>>())
+    }
+}

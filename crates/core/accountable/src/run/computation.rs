@@ -1,0 +1,272 @@
+//! The computing that a run hands off. An outcome depends only on the computation and on inputs
+//! that are named by digest, so it can be done on any thread, and done again.
+
+use alloc::{boxed::Box, collections::BTreeSet, sync::Arc, vec::Vec};
+
+use core::time::Duration;
+
+use bytes::Bytes;
+use rayon::prelude::*;
+use shardproof_circuit::Digest;
+use shardproof_prover::{
+    Answer, Combiner, CutKey, Diagnosis, Footprint, InputKind, Progress, Refusal, Test, diagnose,
+};
+use shardproof_verifier::{VerifiedProof, verify};
+
+use super::{Assignment, Entry, Pin};
+use crate::{Address, Evidence, Judge, Mistrial, Reply, Request, Verdict, WrongInput};
+
+/// A barrier with all its answers, each of the right shape.
+#[derive(Clone)]
+pub(crate) struct Passed {
+    /// As it stood when the barrier was asked.
+    pub combiner: Arc<Combiner>,
+    pub entry: Arc<Entry>,
+}
+
+impl Passed {
+    pub fn decode(&self, key: &CutKey, chunk: usize, bytes: &[u8]) -> Answer {
+        let (layout, query) = (self.combiner.layout(), self.combiner.query());
+        Answer::from_bytes(key.place(chunk as u32), layout, query, bytes)
+            .expect("a barrier takes only answers of the right shape")
+    }
+
+    pub fn answers(&self, key: &CutKey) -> Vec<Answer> {
+        let chunks = self.entry.par_iter().enumerate().with_min_len(32);
+        chunks.map(|(chunk, answered)| self.decode(key, chunk, answered.answer())).collect()
+    }
+}
+
+/// Work that takes too long for the thread that drives the run.
+pub struct Computation {
+    pub(crate) assignment: Arc<Assignment>,
+    pub(crate) kind: Kind,
+}
+
+pub(crate) enum Kind {
+    /// Add a barrier's answers, and after the last one verify the proof.
+    Combine(Passed),
+    /// Check each chunk's answers against each other.
+    Diagnose(Vec<Passed>),
+    /// Compare one answer with the chunk's inputs.
+    Test(u32, Box<Test>),
+    /// Compute one answer, and judge any replies to its request.
+    Settle(Arc<Request>, Vec<Reply>),
+    /// Replay a chunk's replies in order. Each signer is judged until it is convicted.
+    Trial(Trial),
+}
+
+pub(crate) struct Trial {
+    pub chunk: u32,
+    /// Each with its barrier.
+    pub replies: Vec<(usize, Request, Reply)>,
+    pub purpose: Purpose,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Purpose {
+    /// The run waits for it.
+    Repair,
+    /// The run has gone on. Any convict among the signers explains the chunk.
+    Evidence,
+    /// A convict explains the chunk, but may hide another liar.
+    SecondLook,
+}
+
+/// The inputs that a computation reads.
+pub struct Reads {
+    /// Whose inputs they are.
+    pub chunk: u32,
+    /// Their kinds. They are passed in the order in which the chunk lists them.
+    pub kinds: &'static [InputKind],
+    /// Gives the memory that the computation takes.
+    pub footprint: Footprint,
+}
+
+/// The result of a computation.
+pub struct Outcome {
+    /// One lie of each worker that it convicted. Record them before the run is given the rest.
+    pub lies: Vec<(Verdict, Evidence)>,
+    /// For [`Run::computed`](super::Run::computed).
+    pub computed: Computed,
+}
+
+/// What a run learns from a computation.
+pub struct Computed(pub(crate) Learnt);
+
+pub(crate) enum Learnt {
+    Combined(Passed, Vec<Pin>, Stand),
+    Diagnosed(Diagnosis),
+    Tested {
+        chunk: u32,
+        passes: bool,
+    },
+    Settled {
+        request: Arc<Request>,
+        replies: Vec<Reply>,
+        truth: Bytes,
+    },
+    /// Each liar with the barrier from which it is not believed, and the chunk's first wrong
+    /// barrier with the true answer there.
+    Tried {
+        chunk: u32,
+        liars: Vec<(Address, usize)>,
+        wrong: Option<(usize, Bytes)>,
+    },
+    /// The true answer is a refusal, so the tenant's input is at fault.
+    Refused(u32, Refusal),
+    Nothing,
+}
+
+/// Where a run stands after a barrier.
+pub(crate) enum Stand {
+    Asking(Arc<Combiner>),
+    /// The proof is whole, and does not verify.
+    Rejected,
+    Proved(Box<VerifiedProof>),
+}
+
+impl Computation {
+    /// Judges replies outside any run, as an audit does.
+    pub fn settle(assignment: Arc<Assignment>, request: Request, replies: Vec<Reply>) -> Self {
+        Self { assignment, kind: Kind::Settle(Arc::new(request), replies) }
+    }
+
+    /// What must be fetched first, if anything.
+    pub fn reads(&self) -> Option<Reads> {
+        let replay = self.assignment.plan.replay();
+        let (chunk, kinds, footprint) = match &self.kind {
+            Kind::Combine(_) | Kind::Diagnose(_) => return None,
+            Kind::Test(chunk, test) => (*chunk, test.footprint().reads, test.footprint()),
+            Kind::Settle(request, _) => (request.place.chunk, request.query.reads(), replay),
+            Kind::Trial(trial) => (trial.chunk, replay.reads, replay),
+        };
+        Some(Reads { chunk, kinds, footprint })
+    }
+
+    /// A guess at its time on one core, if it replays a chunk. The rest is quick beside that.
+    pub fn cost(&self) -> Duration {
+        let barriers = self.assignment.plan.barriers();
+        let rebuilding = barriers[0].cost / 4;
+        match &self.kind {
+            Kind::Combine(_) | Kind::Diagnose(_) => Duration::ZERO,
+            Kind::Test(..) => rebuilding,
+            Kind::Settle(request, _) if request.query.has_msm() => rebuilding + barriers[0].cost,
+            Kind::Settle(..) => 2 * rebuilding,
+            Kind::Trial(trial) => trial.replies.iter().map(|(at, ..)| barriers[*at].cost).sum(),
+        }
+    }
+
+    /// A worker that alone answered for a chunk that failed a check. It should get no more work
+    /// until this computation is over.
+    pub fn suspect(&self) -> Option<Address> {
+        let Kind::Trial(trial) = &self.kind else { return None };
+        trial.signers().reduce(|one, other| one.filter(|_| one == other))?
+    }
+
+    /// Whether it can be left out, now that these workers are convicted.
+    pub fn is_needless(&self, convicts: &BTreeSet<Address>) -> bool {
+        matches!(&self.kind, Kind::Trial(trial) if trial.purpose == Purpose::Evidence
+            && trial.signers().flatten().any(|signer| convicts.contains(&signer)))
+    }
+
+    /// `inputs` are those that it [reads](Self::reads). They are checked against their digests.
+    pub fn run(&self, inputs: Vec<Bytes>) -> Result<Outcome, Mistrial> {
+        let (key, mut lies) = (&self.assignment.key, Vec::new());
+        let learnt = match &self.kind {
+            Kind::Combine(passed) => {
+                let pins = passed.entry.iter().map(|chunk| Pin::of(chunk.answer())).collect();
+                Learnt::Combined(passed.clone(), pins, self.combine(passed))
+            }
+            Kind::Diagnose(passed) => {
+                let history = passed.iter().map(|p| (p.combiner.query().clone(), p.answers(key)));
+                Learnt::Diagnosed(diagnose(key, history.collect()))
+            }
+            Kind::Test(chunk, test) => {
+                let inputs = self.named(inputs);
+                if let Some(wrong) = inputs.iter().find(|(_, name, all)| Digest::of(all) != *name) {
+                    return Err(WrongInput(wrong.1).into());
+                }
+                match test.passes(inputs.iter().map(|(kind, _, bytes)| (*kind, &bytes[..]))) {
+                    Ok(passes) => Learnt::Tested { chunk: *chunk, passes },
+                    Err(refusal) => Learnt::Refused(*chunk, refusal),
+                }
+            }
+            Kind::Settle(request, replies) => {
+                let mut judge = self.judge(request, inputs)?;
+                for reply in replies {
+                    lies.extend(judge.convict(request, reply)?);
+                }
+                lies.dedup_by_key(|(verdict, _)| verdict.worker());
+                let (request, replies) = (request.clone(), replies.clone());
+                match judge.truth(&request)? {
+                    Answer::Refusal(refusal) => Learnt::Refused(request.place.chunk, refusal),
+                    truth => Learnt::Settled { request, replies, truth: truth.to_bytes().into() },
+                }
+            }
+            Kind::Trial(trial) => self.try_chunk(trial, inputs, &mut lies)?,
+        };
+        Ok(Outcome { lies, computed: Computed(learnt) })
+    }
+
+    fn combine(&self, passed: &Passed) -> Stand {
+        let Assignment { key, public, .. } = &*self.assignment;
+        match passed.combiner.absorb(&passed.answers(key)) {
+            Progress::Next(combiner) => Stand::Asking(Arc::new(combiner)),
+            Progress::Done(proof) => match verify(&key.verifying, public, &proof) {
+                Ok(proof) => Stand::Proved(Box::new(proof)),
+                Err(_) => Stand::Rejected,
+            },
+        }
+    }
+
+    fn try_chunk(
+        &self,
+        &Trial { chunk, ref replies, purpose }: &Trial,
+        inputs: Vec<Bytes>,
+        lies: &mut Vec<(Verdict, Evidence)>,
+    ) -> Result<Learnt, Mistrial> {
+        let (mut liars, mut truth) = (Vec::<(Address, usize)>::new(), None);
+        if let Some((_, first, _)) = replies.first() {
+            let mut judge = self.judge(first, inputs)?;
+            for (barrier, request, reply) in replies {
+                if liars.iter().all(|(liar, _)| *liar != reply.worker())
+                    && let Some(lie) = judge.convict(request, reply)?
+                {
+                    truth = truth.or(Some((*barrier, judge.truth(request)?)));
+                    // One that has not been seen to tell the truth may have lied from the start.
+                    let was_truthful = replies
+                        .iter()
+                        .any(|(at, _, it)| at < barrier && it.worker() == reply.worker());
+                    liars.push((reply.worker(), if was_truthful { *barrier } else { 0 }));
+                    lies.push(lie);
+                }
+            }
+        }
+        Ok(match truth {
+            _ if purpose != Purpose::Repair => Learnt::Nothing,
+            Some((_, Answer::Refusal(refusal))) => Learnt::Refused(chunk, refusal),
+            truth => Learnt::Tried {
+                chunk,
+                liars,
+                wrong: truth.map(|(at, it)| (at, it.to_bytes().into())),
+            },
+        })
+    }
+
+    fn judge(&self, request: &Request, inputs: Vec<Bytes>) -> Result<Judge, WrongInput> {
+        Judge::new(request, self.named(inputs).into_iter().map(|(_, name, bytes)| (name, bytes)))
+    }
+
+    fn named(&self, inputs: Vec<Bytes>) -> Vec<(InputKind, Digest, Bytes)> {
+        let Reads { chunk, kinds, .. } = self.reads().expect("it reads a chunk");
+        let names = self.assignment.inputs[chunk as usize].iter().flat_map(|all| all.among(kinds));
+        names.zip(inputs).map(|(name, bytes)| (name.kind, name.digest, bytes)).collect()
+    }
+}
+
+impl Trial {
+    fn signers(&self) -> impl Iterator<Item = Option<Address>> {
+        self.replies.iter().map(|(_, _, reply)| Some(reply.worker()))
+    }
+}

@@ -1,0 +1,219 @@
+//! A run's journal: records that are only ever appended.
+//!
+//! Each record has a small head and a large body. The head must be durable before the run goes on.
+//! The body may follow, and may be lost: the run then asks the workers again, and holds them to
+//! the digests in the head.
+
+use alloc::{sync::Arc, vec::Vec};
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use shardproof_circuit::Digest;
+
+use crate::{Address, Reply};
+
+/// One step in the life of a run.
+#[derive(Clone, Debug)]
+pub struct Record {
+    /// What fixes the next challenge.
+    pub head: Head,
+    /// Absent if it was lost.
+    pub body: Option<Body>,
+}
+
+/// The part of a record that must be durable before the run goes on.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Head {
+    /// A barrier has all its answers. It is recorded again if its body was lost.
+    Passed {
+        /// Its place in the plan.
+        barrier: usize,
+        /// By chunk.
+        answers: Vec<Pin>,
+    },
+    /// An attempt has failed, and the next begins.
+    Rewound {
+        /// The first barrier that must be passed again.
+        barrier: usize,
+        /// So many barriers from the first are now known to be true.
+        settled: usize,
+    },
+}
+
+/// The part of a record that serves blame and pay.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Body {
+    /// Goes with [`Head::Passed`].
+    Replies(Arc<Entry>),
+    /// Goes with [`Head::Rewound`].
+    Findings(Arc<Findings>),
+}
+
+/// The first half of an answer's digest.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Pin([u8; 16]);
+
+impl Pin {
+    pub(crate) fn of(answer: &[u8]) -> Self {
+        Self(Digest::of(answer).0.as_chunks().0[0])
+    }
+}
+
+/// One barrier's answers, by chunk.
+pub type Entry = Vec<Answered>;
+
+/// One chunk's answer at one barrier. It has a reply, or was computed, or both.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Answered {
+    /// The signed reply that was used.
+    pub reply: Option<Reply>,
+    /// The answer, if the coordinator computed it.
+    pub computed: Option<Bytes>,
+    /// Workers who were asked first, and were late.
+    pub late: Vec<Address>,
+}
+
+impl Answered {
+    /// The bytes that go into the proof.
+    pub fn answer(&self) -> &Bytes {
+        let signed = self.reply.as_ref().map(Reply::answer);
+        self.computed.as_ref().or(signed).expect("it has a reply, or was computed")
+    }
+
+    /// Who signed the reply that was used.
+    pub fn signer(&self) -> Option<Address> {
+        self.reply.as_ref().map(Reply::worker)
+    }
+}
+
+/// What blame made of a failed attempt.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Findings {
+    /// Each barrier's query, encoded.
+    pub queries: Vec<Bytes>,
+    /// By chunk.
+    pub chunks: Vec<Finding>,
+}
+
+/// What blame knows of one chunk. Stored by position, so a new one goes last.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Finding {
+    /// Its answers fit each other, and were not compared with its inputs.
+    Consistent,
+    /// It was compared with its inputs too.
+    Cleared,
+    /// It failed a check or has a convict's answers, and was not replayed.
+    Suspect {
+        /// The first barrier that is asked again.
+        from: usize,
+    },
+    /// Replay found a lie in it.
+    Wrong {
+        /// That of its first lie.
+        barrier: usize,
+        /// The true answer there.
+        truth: Bytes,
+    },
+}
+
+impl Finding {
+    /// The first barrier at which the chunk's answer cannot stay.
+    pub(crate) fn rewinds_to(&self) -> Option<usize> {
+        match self {
+            Self::Consistent | Self::Cleared => None,
+            Self::Suspect { from: barrier } | Self::Wrong { barrier, .. } => Some(*barrier),
+        }
+    }
+
+    /// What the next attempt may use at this barrier, if the question is the same.
+    pub(crate) fn keep(&self, barrier: usize, answered: &Answered) -> Option<Answered> {
+        match self {
+            Self::Wrong { barrier: wrong, truth } if barrier == *wrong => {
+                Some(Answered { reply: None, computed: Some(truth.clone()), ..answered.clone() })
+            }
+            _ if self.rewinds_to().is_none_or(|first| barrier < first) => Some(answered.clone()),
+            _ => answered.computed.is_some().then(|| answered.clone()),
+        }
+    }
+}
+
+/// A run's records, added up.
+#[derive(Clone, Default)]
+pub struct Journal {
+    /// The barriers that the latest attempt has passed.
+    pub(crate) passed: Vec<(Vec<Pin>, Option<Arc<Entry>>)>,
+    /// The oldest first.
+    pub(crate) failed: Vec<FailedAttempt>,
+    pub(crate) settled: usize,
+}
+
+/// Any part of it may have been lost.
+#[derive(Clone)]
+pub(crate) struct FailedAttempt {
+    pub entries: Vec<Option<Arc<Entry>>>,
+    pub findings: Option<Arc<Findings>>,
+}
+
+impl Journal {
+    /// Adds the next record.
+    pub fn push(&mut self, Record { head, body }: Record) {
+        match head {
+            Head::Passed { barrier, answers } => {
+                let entry = if let Some(Body::Replies(entry)) = body { Some(entry) } else { None };
+                match self.passed.get_mut(barrier) {
+                    Some(again) => *again = (answers, entry),
+                    None => self.passed.push((answers, entry)),
+                }
+            }
+            Head::Rewound { barrier, settled } => {
+                let findings = if let Some(Body::Findings(all)) = body { Some(all) } else { None };
+                self.failed.push(FailedAttempt { entries: self.entries(), findings });
+                self.passed.truncate(barrier);
+                self.settled = settled;
+            }
+        }
+    }
+
+    /// The number of the latest attempt, from 1.
+    pub fn attempt(&self) -> u32 {
+        self.failed.len() as u32 + 1
+    }
+
+    /// How many barriers the latest attempt has passed.
+    pub fn barriers_passed(&self) -> usize {
+        self.passed.len()
+    }
+
+    /// The size of one chunk's answers at those barriers.
+    pub fn reply_bytes(&self) -> u64 {
+        let entries = self.passed.iter().filter_map(|(_, entry)| entry.as_deref());
+        entries.map(|entry| entry[0].answer().len() as u64).sum()
+    }
+
+    pub(crate) fn entries(&self) -> Vec<Option<Arc<Entry>>> {
+        self.passed.iter().map(|(_, entry)| entry.clone()).collect()
+    }
+
+    /// The answers that need not be asked for: an earlier leader has recorded them, or the last
+    /// attempt asked the same question and nothing speaks against them.
+    pub(crate) fn known(&self, barrier: usize, query: &[u8]) -> Vec<Option<Answered>> {
+        if let Some((_, Some(entry))) = self.passed.get(barrier) {
+            return entry.iter().cloned().map(Some).collect();
+        }
+        let kept = self.failed.last().and_then(|FailedAttempt { entries, findings }| {
+            let findings = findings.as_ref()?;
+            findings.queries.get(barrier).filter(|asked| *asked == query)?;
+            let chunks = findings.chunks.iter().zip(entries.get(barrier)?.as_deref()?);
+            Some(chunks.map(|(finding, answered)| finding.keep(barrier, answered)).collect())
+        });
+        kept.unwrap_or_default()
+    }
+}
+
+impl FromIterator<Record> for Journal {
+    fn from_iter<I: IntoIterator<Item = Record>>(records: I) -> Self {
+        let mut journal = Self::default();
+        records.into_iter().for_each(|record| journal.push(record));
+        journal
+    }
+}

@@ -1,0 +1,290 @@
+//! A run: one try at proving one batch, barrier after barrier, with blame when a proof fails.
+//!
+//! Replies and the results of computations go in. [`Output`]s come out, and [`Run::question`] says
+//! what is wanted of the workers. The run does not choose who is asked.
+
+mod assignment;
+mod barrier;
+mod blame;
+mod computation;
+mod durable;
+mod journal;
+mod worklog;
+
+use alloc::{
+    boxed::Box,
+    collections::{BTreeSet, VecDeque},
+    sync::Arc,
+    vec::Vec,
+};
+
+use shardproof_prover::{Combiner, Inputs, Refusal};
+use shardproof_verifier::VerifiedProof;
+
+pub use self::{
+    assignment::Assignment,
+    barrier::{Question, Want},
+    computation::{Computation, Computed, Outcome, Reads},
+    durable::{Commits, Durable},
+    journal::{Answered, Body, Entry, Finding, Findings, Head, Journal, Pin, Record},
+    worklog::{Line, Part},
+};
+use self::{
+    barrier::Barrier,
+    blame::{Attempt, Blame, Step},
+    computation::{Kind, Learnt, Passed, Stand},
+};
+use crate::Address;
+
+/// The state of one run. It alone holds the run's replies.
+pub struct Run {
+    assignment: Arc<Assignment>,
+    max_attempts: u32,
+    /// False while the witness is still arriving. Until then no barrier closes.
+    is_acknowledged: bool,
+    /// With the records that are not durable yet. After a restart it is ahead of `passed`.
+    journal: Journal,
+    passed: Vec<Passed>,
+    barrier: Option<Barrier>,
+    blame: Option<Blame>,
+    /// Who last answered for each chunk.
+    signers: Vec<Option<Address>>,
+    set_aside: BTreeSet<Address>,
+    /// Those with a reply that is being replayed.
+    on_trial: BTreeSet<Address>,
+    has_news: bool,
+    outputs: VecDeque<Output>,
+}
+
+/// What a run needs done.
+pub enum Output {
+    /// Append the records to the journal. Once their heads are durable, call [`Run::proceed`].
+    Save(Vec<Record>, Next),
+    /// Run this, record its verdicts, and then call [`Run::computed`].
+    Compute(Computation),
+    /// The same, but the run does not wait: it only finds evidence against more liars.
+    ComputeLater(Computation),
+    /// The run is over. The record of its last barrier is to be saved with the proof.
+    Proved(Box<VerifiedProof>, Record),
+    /// The run is over, with no proof.
+    Failed(Failure),
+}
+
+/// A run's next move. New challenges reach the workers only through one of these.
+pub struct Next(Option<Arc<Combiner>>);
+
+/// Why a run has no proof. No worker's word is enough for any of these.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Failure {
+    /// The coordinator replayed a chunk, and the true answer is a refusal.
+    #[error("chunk {0}: {1}; submit another witness")]
+    Refused(u32, Refusal),
+    /// Every answer is true, and the proof does not verify.
+    #[error(
+        "every gate holds, but the slices disagree with each other or with the public inputs; \
+         submit another witness"
+    )]
+    Inconsistent,
+    /// The limit on attempts was reached.
+    #[error("liars spoiled {0} attempts; they are banned, so retry")]
+    TooManyAttempts(u32),
+}
+
+impl Run {
+    /// Starts a run, or takes it up from its journal. The same answers give the same challenges.
+    ///
+    /// The first barrier has no challenge, so it is asked of each chunk whose inputs are there.
+    /// Nothing is saved before [`Self::acknowledge`].
+    pub fn new(assignment: Assignment, journal: Journal, max_attempts: u32) -> Self {
+        let combiner = assignment.combiner();
+        let mut run = Self {
+            signers: vec![None; assignment.chunks() as usize],
+            assignment: Arc::new(assignment),
+            max_attempts,
+            is_acknowledged: false,
+            journal,
+            passed: Vec::new(),
+            barrier: None,
+            blame: None,
+            set_aside: BTreeSet::new(),
+            on_trial: BTreeSet::new(),
+            has_news: true,
+            outputs: VecDeque::new(),
+        };
+        run.open(combiner, false);
+        run
+    }
+
+    /// Once for each chunk whose inputs were not in the assignment.
+    pub fn add_inputs(&mut self, chunk: u32, inputs: Inputs) {
+        Arc::make_mut(&mut self.assignment).inputs[chunk as usize] = Some(inputs);
+        self.inputs_arrived(chunk);
+    }
+
+    /// All the inputs have arrived, and the run is on record.
+    pub fn acknowledge(&mut self) {
+        (self.is_acknowledged, self.has_news) = (true, true);
+        self.close_if_answered();
+    }
+
+    /// The oldest thing that is still to be done.
+    pub fn next_output(&mut self) -> Option<Output> {
+        self.outputs.pop_front()
+    }
+
+    /// Whether a request may have become wanted, or a worker been set aside, since the last call.
+    pub fn take_news(&mut self) -> bool {
+        core::mem::take(&mut self.has_news)
+    }
+
+    /// Goes on, now that what was to be saved is durable.
+    pub fn proceed(&mut self, next: Durable<Next>) {
+        match next.into_inner() {
+            Next(Some(combiner)) => self.ask(combiner),
+            Next(None) => self.start_blame(),
+        }
+    }
+
+    /// Takes the result of one of its computations.
+    pub fn computed(&mut self, Computed(learnt): Computed) {
+        match (learnt, &mut self.blame) {
+            (Learnt::Combined(passed, pins, stand), _) => {
+                return self.combined(passed, pins, stand);
+            }
+            (Learnt::Settled { request, replies, truth }, _) => {
+                return self.settled(&request, replies, truth);
+            }
+            (Learnt::Refused(chunk, refusal), _) => {
+                return self.fail(Failure::Refused(chunk, refusal));
+            }
+            (Learnt::Nothing, _) | (_, None) => return,
+            (Learnt::Diagnosed(diagnosis), Some(blame)) => blame.diagnosed(diagnosis),
+            (Learnt::Tested { chunk, passes }, Some(blame)) => blame.tested(chunk, passes),
+            (Learnt::Tried { chunk, liars, wrong }, Some(blame)) => {
+                self.set_aside.extend(liars.iter().map(|(liar, _)| liar));
+                blame.tried(chunk, liars, wrong);
+            }
+        }
+        self.pursue_blame();
+    }
+
+    /// What it sets out to prove.
+    pub fn assignment(&self) -> &Arc<Assignment> {
+        &self.assignment
+    }
+
+    /// All that it has asked to be saved.
+    pub fn journal(&self) -> &Journal {
+        &self.journal
+    }
+
+    /// Whether the witness has arrived, and the run is on record.
+    pub fn is_acknowledged(&self) -> bool {
+        self.is_acknowledged
+    }
+
+    /// Whether a proof has failed, and the next attempt has not begun.
+    pub fn is_blaming(&self) -> bool {
+        self.blame.is_some()
+    }
+
+    /// Workers whose replies it will not take: convicts, and those whose reply is being replayed.
+    pub fn set_aside(&self) -> &BTreeSet<Address> {
+        &self.set_aside
+    }
+
+    fn ask(&mut self, combiner: Arc<Combiner>) {
+        self.blame = None;
+        self.open(combiner, false);
+    }
+
+    fn combined(&mut self, passed: Passed, answers: Vec<Pin>, stand: Stand) {
+        let (barrier, entry) = (self.passed.len(), passed.entry.clone());
+        self.passed.push(passed);
+        let mut records = Vec::new();
+        let is_recorded = match self.journal.passed.get(barrier) {
+            // The coordinator has computed an answer that differs from the recorded one. That was
+            // false, then, and the reply that would convict its signer is lost.
+            Some((recorded, _)) if *recorded != answers => {
+                let settled = self.journal.settled;
+                records.push(Record { head: Head::Rewound { barrier, settled }, body: None });
+                false
+            }
+            Some((_, recorded)) => recorded.as_ref() == Some(&entry),
+            None => false,
+        };
+        let head = Head::Passed { barrier, answers };
+        let record = Record { head, body: Some(Body::Replies(entry)) };
+        let next = match stand {
+            Stand::Asking(combiner) => Next(Some(combiner)),
+            Stand::Rejected => Next(None),
+            Stand::Proved(proof) => {
+                self.journal.push(record.clone());
+                return self.outputs.push_back(Output::Proved(proof, record));
+            }
+        };
+        records.extend((!is_recorded).then_some(record));
+        self.save(records, next);
+    }
+
+    fn start_blame(&mut self) {
+        let attempt = self.journal.attempt();
+        let is_thorough = attempt > 1 || attempt == self.max_attempts;
+        self.blame = Some(Blame::new(is_thorough, self.journal.settled, self.assignment.chunks()));
+        self.compute(Kind::Diagnose(self.passed.clone()));
+    }
+
+    fn repeat_ended(&mut self, liar: Option<Address>) {
+        self.blame.as_mut().expect("only blame repeats a barrier").repeated(liar);
+        self.pursue_blame();
+    }
+
+    fn pursue_blame(&mut self) {
+        let attempt = Attempt { assignment: &self.assignment, passed: &self.passed };
+        match self.blame.as_mut().expect("a proof has failed").next(attempt) {
+            Step::Wait => {}
+            Step::Compute(all) => all.into_iter().for_each(|kind| self.compute(kind)),
+            Step::Repeat(barrier) => self.open(self.passed[barrier].combiner.clone(), true),
+            Step::Rewind { findings, settled, later } => {
+                for kind in later {
+                    self.outputs.push_back(Output::ComputeLater(self.computation(kind)));
+                }
+                self.rewind(findings, settled);
+            }
+            Step::NobodyLied => self.fail(Failure::Inconsistent),
+        }
+    }
+
+    fn rewind(&mut self, chunks: Vec<Finding>, settled: usize) {
+        let barrier = chunks.iter().filter_map(Finding::rewinds_to).min().expect("somebody lied");
+        let attempt = self.journal.attempt();
+        // Settling the last barrier ends the proof, and costs no worker anything.
+        if attempt >= self.max_attempts && settled < self.passed.len() {
+            return self.fail(Failure::TooManyAttempts(attempt));
+        }
+        let queries = self.passed.iter().map(|passed| passed.combiner.query().to_bytes().into());
+        let findings = Arc::new(Findings { queries: queries.collect(), chunks });
+        let next = Next(Some(self.passed[barrier].combiner.clone()));
+        self.passed.truncate(barrier);
+        let head = Head::Rewound { barrier, settled };
+        self.save(vec![Record { head, body: Some(Body::Findings(findings)) }], next);
+    }
+
+    fn save(&mut self, records: Vec<Record>, next: Next) {
+        records.iter().for_each(|record| self.journal.push(record.clone()));
+        self.outputs.push_back(Output::Save(records, next));
+    }
+
+    fn fail(&mut self, failure: Failure) {
+        self.barrier = None;
+        self.outputs.push_back(Output::Failed(failure));
+    }
+
+    fn computation(&self, kind: Kind) -> Computation {
+        Computation { assignment: self.assignment.clone(), kind }
+    }
+
+    fn compute(&mut self, kind: Kind) {
+        self.outputs.push_back(Output::Compute(self.computation(kind)));
+    }
+}

@@ -1,0 +1,118 @@
+//! All the work that a journal records, over all its attempts. Receipts are drawn up from it.
+
+use alloc::{collections::BTreeSet, sync::Arc, vec::Vec};
+
+use bytes::Bytes;
+use shardproof_prover::{Progress, Query};
+
+use super::{Assignment, Entry, Finding, Findings, Journal, computation::Passed};
+use crate::{Address, Reply, Request};
+
+/// One worker's part in one barrier of one chunk.
+#[derive(Clone, Copy)]
+pub struct Line<'a> {
+    /// Who was asked.
+    pub worker: Address,
+    /// For which chunk.
+    pub chunk: u32,
+    /// At which barrier.
+    pub barrier: usize,
+    /// What became of it.
+    pub part: Part,
+    /// The reply, if there is one and nothing shows it to be true.
+    pub unvouched: Option<&'a Reply>,
+    /// Of a failed attempt. The last attempt's queries follow from its answers.
+    findings: Option<&'a Findings>,
+}
+
+/// What became of a request.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Part {
+    /// Its answer went into the last attempt.
+    Used,
+    /// The same, in place of a late worker's.
+    UsedHedge,
+    /// Its answer went only into an attempt that failed.
+    Redone,
+    /// Another worker answered first.
+    Late,
+}
+
+impl Journal {
+    /// A reply that several attempts used has one line, for the last of them. `is_proved` says
+    /// whether the last attempt gave a verified proof.
+    pub fn lines(&self, is_proved: bool) -> Vec<Line<'_>> {
+        let last: Vec<_> = self.passed.iter().map(|(_, entry)| entry).collect();
+        let failed = self.failed.iter().rev();
+        let failed = failed.map(|it| (it.entries.iter().collect(), Some(it.findings.as_deref())));
+        let (mut lines, mut seen) = (Vec::new(), BTreeSet::new());
+        for (entries, failure) in [(last.clone(), None)].into_iter().chain(failed) {
+            let is_vouched = |chunk: usize| match failure.map(|f| f.map(|f| &f.chunks[chunk])) {
+                None => is_proved,
+                Some(Some(Finding::Cleared | Finding::Wrong { .. })) => true,
+                Some(Some(Finding::Suspect { .. }) | None) => false,
+                // Its answers fit its first, which committed to its witness. The proof has that one.
+                Some(Some(Finding::Consistent)) => {
+                    let first = first_answer(&entries, chunk);
+                    is_proved && first.is_some() && first == first_answer(&last, chunk)
+                }
+            };
+            for (barrier, entry) in entries.iter().enumerate() {
+                for (chunk, answered) in entry.iter().flat_map(|entry| entry.iter().enumerate()) {
+                    let part = match failure {
+                        Some(_) => Part::Redone,
+                        None if answered.late.is_empty() => Part::Used,
+                        None => Part::UsedHedge,
+                    };
+                    let signed = answered.reply.iter().map(|it| (it.worker(), part, Some(it)));
+                    let late = answered.late.iter().map(|&worker| (worker, Part::Late, None));
+                    for (worker, part, reply) in signed.chain(late) {
+                        let unvouched = reply.filter(|_| !is_vouched(chunk));
+                        let (chunk, findings) = (chunk as u32, failure.flatten());
+                        if seen.insert((worker, chunk, barrier, reply.map(Reply::request))) {
+                            lines.push(Line { worker, chunk, barrier, part, unvouched, findings });
+                        }
+                    }
+                }
+            }
+        }
+        lines
+    }
+
+    /// Those whose answers went into the last attempt.
+    pub fn signers(&self) -> BTreeSet<Address> {
+        let entries = self.passed.iter().filter_map(|(_, entry)| entry.as_deref());
+        entries.flatten().filter_map(|answered| answered.signer()).collect()
+    }
+
+    /// The queries of the last attempt, as far as its answers are there. It takes a while.
+    pub fn queries(&self, assignment: &Assignment) -> Vec<Query> {
+        let mut combiner = assignment.combiner();
+        let mut queries = vec![combiner.query().clone()];
+        for entry in self.entries().into_iter().map_while(|entry| entry) {
+            let passed = Passed { combiner, entry };
+            let answers = passed.answers(&assignment.key);
+            let Progress::Next(next) = passed.combiner.absorb(&answers) else { break };
+            queries.push(next.query().clone());
+            combiner = Arc::new(next);
+        }
+        queries
+    }
+}
+
+impl Line<'_> {
+    /// The request that its unvouched reply answers, unless what it takes to tell was lost.
+    /// `queries` are the [last attempt's](Journal::queries).
+    pub fn request(&self, assignment: &Assignment, queries: &[Query]) -> Option<Request> {
+        let query = match self.findings {
+            Some(findings) => Query::from_bytes(&findings.queries[self.barrier]).ok()?,
+            None => queries.get(self.barrier)?.clone(),
+        };
+        let request = assignment.request(self.chunk, &query);
+        (request.digest() == self.unvouched?.request()).then_some(request)
+    }
+}
+
+fn first_answer<'a>(entries: &[&'a Option<Arc<Entry>>], chunk: usize) -> Option<&'a Bytes> {
+    Some(entries.first()?.as_ref()?[chunk].answer())
+}

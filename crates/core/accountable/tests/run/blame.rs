@@ -1,0 +1,243 @@
+//! What liars cost the coordinator and the fleet.
+
+use std::collections::BTreeSet;
+
+use shardproof_accountable::{Failure, Part};
+
+use crate::bench::{Bench, CHUNKS, HONEST, Says, Turn, address};
+
+const LIAR: u8 = 1;
+const GRABBED: u32 = 6;
+
+fn convicts(workers: impl IntoIterator<Item = u8>) -> BTreeSet<shardproof_accountable::Address> {
+    workers.into_iter().map(address).collect()
+}
+
+/// The liar takes most chunks for as long as it may.
+fn grab(says: impl Fn(&Turn) -> Says) -> impl Fn(&Turn) -> (u8, Says) {
+    move |turn| if turn.chunk < GRABBED { turn.by(LIAR, says(turn)) } else { (HONEST, Says::Truth) }
+}
+
+#[test]
+fn an_honest_fleet_is_asked_each_request_once_and_the_coordinator_reads_no_chunk() {
+    let mut bench = Bench::new();
+    bench.run(|_| (HONEST, Says::Truth)).unwrap();
+    assert_eq!((bench.asked.len(), bench.read.len()), (bench.barriers() * CHUNKS as usize, 0));
+    let journal = bench.journal();
+    assert!(
+        journal.lines(true).iter().all(|line| line.part == Part::Used && line.unvouched.is_none())
+    );
+    assert!(journal.lines(false).iter().all(|line| line.unvouched.is_some()));
+}
+
+#[test]
+fn one_chunk_of_a_liar_is_replayed_and_only_its_chunks_are_asked_again_at_its_barrier() {
+    for wrong in 0..Bench::new().barriers() {
+        let mut bench = Bench::new();
+        bench
+            .run(grab(|turn| if turn.barrier == wrong { Says::Garbage } else { Says::Truth }))
+            .unwrap();
+        assert_eq!(
+            (&bench.read, &bench.read_later, bench.rewinds()),
+            (&vec![0], &vec![], vec![(wrong, 0)])
+        );
+        let again =
+            bench.asked.iter().filter(|&&(attempt, barrier, _)| attempt == 2 && barrier <= wrong);
+        assert!(again.copied().eq((1..GRABBED).map(|chunk| (2, wrong, chunk))), "{wrong}");
+        assert_eq!(bench.convicts, convicts([LIAR]));
+    }
+}
+
+#[test]
+fn a_liar_that_took_over_one_chunk_half_way_is_not_believed_from_the_start_in_its_others() {
+    let mut bench = Bench::new();
+    let script = |turn: &Turn| match (turn.chunk, turn.barrier) {
+        (0, 2..) | (1, _) => turn.by(LIAR, Says::Garbage),
+        _ => (HONEST, Says::Truth),
+    };
+    bench.run(script).unwrap();
+    assert_eq!((bench.read.clone(), bench.rewinds()), (vec![0], vec![(0, 0)]));
+}
+
+#[test]
+fn the_run_waits_for_four_trials_and_the_other_liars_are_convicted_later() {
+    let mut bench = Bench::new();
+    let script = |turn: &Turn| match turn.attempt {
+        1 => (1 + turn.chunk.min(6) as u8, Says::Garbage),
+        _ => (HONEST, Says::Truth),
+    };
+    bench.run(script).unwrap();
+    assert_eq!((&bench.read, &bench.read_later), (&vec![0, 1, 2, 3], &vec![4, 5, 6]));
+    assert_eq!((bench.convicts.clone(), bench.journal().attempt()), (convicts(1..=7), 2));
+}
+
+#[test]
+fn a_liar_that_hides_behind_another_is_found_all_the_same() {
+    for second in [Says::Garbage, Says::OtherWitness] {
+        let mut bench = Bench::new();
+        let script = |turn: &Turn| match (turn.chunk, second) {
+            (1, Says::Garbage) if turn.barrier > 0 && turn.attempt == 1 => turn.by(3, second),
+            (7, Says::OtherWitness) => turn.by(3, second),
+            _ => grab(|_| Says::Garbage)(turn),
+        };
+        bench.run(script).unwrap();
+        assert_eq!(bench.convicts, convicts([LIAR, 3]), "{second:?}");
+    }
+}
+
+/// In each attempt a new identity lies once, at the first barrier that it is asked.
+#[test]
+fn the_worst_coalition_gets_as_many_attempts_as_there_are_barriers_and_two() {
+    let (mut bench, spoiled) = (Bench::new(), std::cell::Cell::new(0));
+    let script = |turn: &Turn| {
+        // Two chunks at first, so that frugal blame leaves one to the fleet.
+        let lies = spoiled.replace(turn.attempt) < turn.attempt
+            || (turn.attempt, turn.barrier, turn.chunk) == (1, 0, 1);
+        if lies { (turn.attempt as u8, Says::Garbage) } else { (HONEST, Says::Truth) }
+    };
+    bench.run(script).unwrap();
+    let settling = (0..bench.barriers()).map(|barrier| (barrier, barrier + 1));
+    assert!(
+        bench.rewinds().into_iter().eq([(0, 0)].into_iter().chain(settling)),
+        "{:?}",
+        bench.rewinds()
+    );
+    assert_eq!(bench.journal().attempt() as usize, bench.barriers() + 2);
+    let (replays, tests) = (bench.barriers() + 1, CHUNKS as usize - 1);
+    assert_eq!(bench.read.len(), replays + tests, "every chunk is tested once, and no more");
+}
+
+#[test]
+fn no_mix_of_lies_gets_more_attempts_or_convicts_the_honest() {
+    for seed in 0..60u32 {
+        let mut bench = Bench::new();
+        let script = |turn: &Turn| {
+            let draw =
+                |of: u32| (seed + 1).wrapping_mul(2 * of + 1).wrapping_mul(2_654_435_761) >> 24;
+            let liar = 1 + (turn.attempt * CHUNKS + turn.chunk) as u8;
+            match draw(draw(draw(turn.attempt) + turn.chunk) + turn.barrier as u32) % 32 {
+                drawn if turn.is_repeat => {
+                    (201, if drawn < 8 { Says::Nothing } else { Says::Truth })
+                }
+                _ if turn.chunk == seed % CHUNKS && turn.attempt < seed % 4 => {
+                    turn.by(200, Says::OtherWitness)
+                }
+                0..3 => turn.by(liar, Says::Garbage),
+                3 => turn.by(liar, Says::Malformed),
+                4 => turn.by(liar, Says::OtherWitness),
+                _ => (HONEST, Says::Truth),
+            }
+        };
+        bench.run(script).unwrap();
+        assert!(bench.journal().attempt() as usize <= bench.barriers() + 2, "seed {seed}");
+        assert!(bench.convicts.is_disjoint(&convicts([HONEST, 201])), "seed {seed}");
+    }
+}
+
+#[test]
+fn a_hidden_lie_is_found_when_its_barrier_is_settled_though_a_later_one_explains_the_failure() {
+    let mut bench = Bench::new();
+    let script = |turn: &Turn| match (turn.chunk, turn.barrier, turn.attempt) {
+        (7, ..) => turn.by(9, Says::OtherWitness),
+        (0, 3, 1) | (0, 4, 2) => (turn.attempt as u8, Says::Garbage),
+        _ => (HONEST, Says::Truth),
+    };
+    bench.run(script).unwrap();
+    assert_eq!(bench.rewinds(), [(3, 0), (0, 1)]);
+}
+
+/// A false helper with a sum to fit shows only so. Here it is the statement that does not fit.
+#[test]
+fn before_the_helpers_are_settled_they_are_tested_if_and_only_if_their_sums_do_not_cancel() {
+    for (wrong, shift, passes) in [(1, 0, 1), (3, 0, 1), (0, 1, 1), (1, 1, 2), (3, 1, 2)] {
+        let mut bench = Bench { max_attempts: 1, ..Bench::new() };
+        bench.assignment.public[0] += shardproof_verifier::Fr::from(shift);
+        let says = |turn: &Turn| {
+            if (turn.chunk, turn.barrier) == (0, wrong) { Says::Garbage } else { Says::Truth }
+        };
+        assert_eq!(bench.run(|turn| (LIAR, says(turn))), Err(Failure::TooManyAttempts(1)));
+        assert_eq!(bench.read.len(), 1 + passes * (CHUNKS as usize - 1), "{wrong}, {shift}");
+    }
+}
+
+#[test]
+fn the_limit_on_attempts_fails_the_job_unless_only_the_last_barrier_is_wrong() {
+    let last = Bench::new().barriers() - 1;
+    for (wrong, end) in [(0, Err(Failure::TooManyAttempts(1))), (last, Ok(()))] {
+        let mut bench = Bench { max_attempts: 1, ..Bench::new() };
+        assert_eq!(
+            bench.run(grab(|turn| if turn.barrier == wrong { Says::Garbage } else { Says::Truth })),
+            end
+        );
+        assert_eq!(bench.convicts, convicts([LIAR]));
+    }
+}
+
+/// The liar proves another witness, and `repeater` checks its chunks while it may.
+fn checked_by(repeater: u8, says: Says) -> impl Fn(&Turn) -> (u8, Says) {
+    move |turn| match turn.is_repeat {
+        true if turn.chunk < GRABBED => {
+            Some(turn.by(repeater, says)).filter(|it| it.0 != HONEST).unwrap_or((4, Says::Truth))
+        }
+        true => (4, Says::Truth),
+        false => grab(|_| Says::OtherWitness)(turn),
+    }
+}
+
+#[test]
+fn the_fleet_finds_a_flawless_run_on_another_witness_and_the_coordinator_reads_one_chunk() {
+    let mut bench = Bench::new();
+    bench.run(checked_by(3, Says::Truth)).unwrap();
+    assert_eq!(
+        (&bench.convicts, &bench.read, bench.rewinds()),
+        (&convicts([LIAR]), &vec![0], vec![(0, 0)])
+    );
+}
+
+#[test]
+fn a_repeater_that_colludes_lies_or_is_silent_saves_no_liar_and_frames_nobody() {
+    let cases =
+        [(Says::OtherWitness, &[LIAR][..]), (Says::Nothing, &[LIAR]), (Says::Garbage, &[LIAR, 3])];
+    for (says, liars) in cases {
+        let mut bench = Bench::new();
+        bench.run(checked_by(3, says)).unwrap();
+        assert_eq!(
+            (bench.convicts.clone(), bench.journal().attempt()),
+            (convicts(liars.iter().copied()), 2),
+            "{says:?}"
+        );
+    }
+}
+
+#[test]
+fn a_statement_that_the_witness_does_not_fit_fails_and_blames_nobody() {
+    let mut bench = Bench::new();
+    bench.assignment.public[0] += shardproof_verifier::Fr::from(1);
+    let script = |turn: &Turn| (u8::from(turn.is_repeat), Says::Truth);
+    assert_eq!((bench.run(script), bench.convicts.len()), (Err(Failure::Inconsistent), 0));
+}
+
+#[test]
+fn work_that_a_lie_wasted_is_vouched_for_unless_its_chunk_was_a_suspect() {
+    let mut bench = Bench::new();
+    let script = |turn: &Turn| match (turn.chunk, turn.barrier) {
+        (0 | 1, 0) => turn.by(LIAR, Says::Garbage),
+        _ => (10 + turn.chunk as u8, Says::Truth),
+    };
+    bench.run(script).unwrap();
+    let (journal, queries) = (bench.journal(), bench.journal().queries(&bench.assignment));
+    for line in journal.lines(true).iter().filter(|line| line.worker != address(LIAR)) {
+        let is_unvouched = line.part == Part::Redone && line.chunk == 1;
+        assert_eq!(line.request(&bench.assignment, &queries).is_some(), is_unvouched);
+        assert!(line.barrier > 0 || line.part == Part::Used, "a kept answer has one line");
+    }
+    assert!(
+        journal
+            .lines(false)
+            .iter()
+            .all(|it| it.unvouched.is_some() == it.request(&bench.assignment, &queries).is_some())
+    );
+    assert!(
+        !journal.signers().contains(&address(LIAR)) && journal.signers().contains(&address(17))
+    );
+}

@@ -1,0 +1,50 @@
+//! A coordinator that dies after any save, and may lose the body of its last record.
+
+use shardproof_accountable::Part;
+
+use crate::bench::{Bench, CHUNKS, HONEST, Says, Turn, address};
+
+#[test]
+fn a_crash_asks_nothing_again_unless_a_body_is_lost_and_never_changes_a_challenge() {
+    for loses_bodies in [false, true] {
+        let mut bench = Bench { lifetime: 1, loses_bodies, ..Bench::new() };
+        bench.run(|_| (HONEST, Says::Truth)).unwrap();
+        let requests = bench.barriers() * CHUNKS as usize;
+        assert_eq!(bench.asked.len() > requests, loses_bodies);
+        assert!(bench.shown.values().all(|queries| queries.len() == 1) && bench.read.is_empty());
+        let journal = bench.journal();
+        assert_eq!(
+            journal.lines(true).iter().filter(|line| line.part == Part::Used).count(),
+            requests
+        );
+    }
+}
+
+#[test]
+fn a_worker_that_changes_its_answer_after_a_crash_is_convicted_and_sees_no_new_challenge() {
+    let mut bench = Bench { lifetime: 1, loses_bodies: true, ..Bench::new() };
+    let adapts = |turn: &Turn| turn.by(1, if turn.life > 0 { Says::Garbage } else { Says::Truth });
+    bench.run(|turn| if turn.chunk == 5 { adapts(turn) } else { (HONEST, Says::Truth) }).unwrap();
+    assert_eq!((&bench.convicts, bench.journal().attempt()), (&[address(1)].into(), 1));
+    assert!(bench.shown.values().all(|queries| queries.len() == 1));
+}
+
+#[test]
+fn a_lie_that_is_lost_with_its_body_costs_an_attempt_and_frames_nobody() {
+    let mut bench = Bench { lifetime: 1, loses_bodies: true, ..Bench::new() };
+    let script = |turn: &Turn| {
+        if (turn.life, turn.chunk) == (0, 5) { (1, Says::Garbage) } else { (HONEST, Says::Truth) }
+    };
+    bench.run(script).unwrap();
+    assert_eq!((bench.convicts.len(), bench.rewinds(), &bench.read), (0, vec![(0, 0)], &vec![5]));
+}
+
+#[test]
+fn what_blame_has_settled_stays_settled_through_crashes() {
+    let rewinds = [usize::MAX, 1, 2, 3].map(|lifetime| {
+        let mut bench = Bench { lifetime, ..Bench::new() };
+        bench.run(|turn| (turn.attempt as u8, Says::Garbage)).unwrap();
+        bench.rewinds()
+    });
+    assert!(rewinds[0].len() > 6 && rewinds.iter().all(|each| *each == rewinds[0]), "{rewinds:?}");
+}

@@ -1,0 +1,7 @@
+//! A run with scripted workers, and a coordinator that may die after any save.
+
+mod bench;
+mod blame;
+mod crashes;
+mod doubts;
+mod false_helper;

@@ -1,0 +1,152 @@
+//! What each step costs, by the leader's own clock.
+//!
+//! We record each worker's latest time for each step, and take the median. So neither the first
+//! replies nor the last can move the cost, and nor can answering often.
+
+use alloc::{collections::BTreeMap, vec::Vec};
+
+use shardproof_accountable::Address;
+
+use crate::{
+    SECOND, Scheduler, Time,
+    fleet::Fleet,
+    runs::Run,
+    tuning::{REBUILDING, USUAL_LINK},
+    worker::{Owed, Worker},
+};
+
+/// The times of one barrier of one cut.
+#[derive(Default)]
+pub struct Votes {
+    times: BTreeMap<Address, Time>,
+    has_changed: bool,
+    median: Option<Time>,
+}
+
+/// The time that the usual worker needs for a step, with everything at hand.
+#[derive(Clone, Copy)]
+pub struct Cost {
+    pub usual: Time,
+    /// False while `usual` is only the plan's estimate.
+    pub is_timed: bool,
+}
+
+/// In place of a barrier's number: the votes on what rebuilding a chunk costs.
+const REBUILT: usize = usize::MAX;
+
+impl Votes {
+    fn cast(&mut self, worker: Address, time: Time) {
+        self.times.insert(worker, time);
+        self.has_changed = true;
+    }
+
+    fn count(&mut self, fleet: &Fleet) {
+        if !core::mem::take(&mut self.has_changed) {
+            return;
+        }
+        self.times.retain(|worker, _| fleet.workers.contains_key(worker));
+        let is_proven = |(worker, _): &(&Address, &Time)| fleet.is_proven(worker);
+        // Strangers have no bound on their number, so they vote only if they must.
+        let are_enough = self.times.iter().filter(is_proven).nth(2).is_some();
+        let counted = self.times.iter().filter(|vote| !are_enough || is_proven(vote));
+        let mut times: Vec<_> = counted.map(|(_, &time)| time.max(1)).collect();
+        times.sort_unstable();
+        self.median = times.get(times.len().saturating_sub(1) / 2).copied().or(self.median);
+    }
+}
+
+impl Run {
+    /// The computing that one request takes on a worker of this slowness.
+    pub fn work(&self, barrier: usize, rebuilds: bool, slowness: f64) -> Time {
+        let guess = (REBUILDING * self.costs[0].usual as f64) as Time;
+        let rebuilding = if rebuilds { self.rebuilding.unwrap_or(guess) } else { 0 };
+        ((self.costs[barrier].usual + rebuilding) as f64 * slowness) as Time
+    }
+
+    /// What one chunk costs the usual worker from this barrier on.
+    pub fn cost_from(&self, barrier: usize) -> Time {
+        self.costs.iter().skip(barrier).map(|cost| cost.usual).sum()
+    }
+}
+
+impl Scheduler {
+    pub(crate) fn slowness(&self, address: &Address, worker: &Worker) -> f64 {
+        worker.measured.slowness(self.now, self.fleet.is_proven(address))
+    }
+
+    /// No deadline allows for a worse round trip or link than the operator accepts.
+    pub(crate) fn round_trip(&self, worker: &Worker) -> Time {
+        worker.measured.round_trip().unwrap_or(Time::MAX).min(self.tuning.acceptable.round_trip)
+    }
+
+    pub(crate) fn download(&self, worker: &Worker, bytes: u64) -> Time {
+        let link = worker.link_bytes_per_s.unwrap_or(USUAL_LINK);
+        let link = link.max(self.tuning.acceptable.link_bytes_per_s);
+        if bytes == 0 { 0 } else { self.round_trip(worker) + bytes * SECOND / link }
+    }
+
+    /// The worker has just answered, after `took` of computing.
+    pub(crate) fn learn(&mut self, address: Address, owed: &Owed, took: Time) {
+        let Some(run) = self.runs.get(&owed.run) else { return };
+        let cut = self.cuts.get_mut(&run.workload.keys.cut).expect("a run's cut is kept");
+        let (steps, cost) = (&run.workload.steps, run.costs[owed.barrier]);
+        let worker = self.fleet.workers.get_mut(&address).expect("it has just answered");
+        // The first barrier defines the usual worker. Later ones may have other voters, so their
+        // times are scaled to that one.
+        let slowness =
+            if owed.barrier == 0 { 1.0 } else { worker.measured.slowness(self.now, true) };
+        let scaled = (took as f64 / slowness) as Time;
+        if owed.is_typical {
+            let votes = cut.votes.entry((owed.barrier, steps[owed.barrier].estimate)).or_default();
+            votes.cast(address, scaled);
+            if let Some(usual) = votes.median.filter(|_| steps[owed.barrier].is_heavy) {
+                worker.measured.timed(self.now, took as f64 / usual as f64);
+            }
+        } else if owed.rebuilds() && !owed.downloads && !run.is_resumed && cost.is_timed {
+            let votes = cut.votes.entry((REBUILT, steps[0].estimate)).or_default();
+            votes.cast(address, scaled.saturating_sub(cost.usual));
+        }
+    }
+
+    pub(crate) fn count_votes(&mut self) {
+        for run in self.runs.values_mut() {
+            let cut = self.cuts.get_mut(&run.workload.keys.cut).expect("a run's cut is kept");
+            // The first few replies are the quickest, and may be garbage.
+            let is_early = run.is_asking && 2 * (run.slots.len() + run.unready()) > run.homes.len();
+            for (barrier, step) in run.workload.steps.iter().enumerate() {
+                let Some(votes) = cut.votes.get_mut(&(barrier, step.estimate)) else { continue };
+                let is_first_count = barrier == 0 && votes.median.is_none();
+                if !(is_early && barrier == run.barrier) {
+                    votes.count(&self.fleet);
+                }
+                let Some(usual) = votes.median else { continue };
+                run.costs[barrier] = Cost { usual, is_timed: true };
+                // These answered before there was anything to compare them with.
+                for (address, &time) in votes.times.iter().filter(|_| is_first_count) {
+                    let worker = self.fleet.workers.get_mut(address).expect("it has a vote");
+                    worker.measured.timed(self.now, time as f64 / usual as f64);
+                }
+            }
+            if let Some(votes) = cut.votes.get_mut(&(REBUILT, run.workload.steps[0].estimate)) {
+                votes.count(&self.fleet);
+                run.rebuilding = votes.median;
+            }
+        }
+    }
+
+    /// Works out again when each request should be answered.
+    pub(crate) fn forecast(&mut self) {
+        let proven = &self.fleet.standing.proven;
+        for (address, worker) in &mut self.fleet.workers {
+            let slowness = worker.measured.slowness(self.now, proven.contains_key(address));
+            for owed in &mut worker.owed {
+                // Nobody waits for a run that is over, but a worker that sits on it is still late.
+                let run = self.runs.get(&owed.run);
+                owed.work =
+                    run.map_or(owed.work, |it| it.work(owed.barrier, owed.rebuilds(), slowness));
+                owed.is_timed = run.is_none_or(|run| run.costs[owed.barrier].is_timed);
+            }
+            worker.forecast(self.now);
+        }
+    }
+}

@@ -1,0 +1,82 @@
+//! What the scheduler reads of a run: costs, sizes and names, with no algebra.
+
+use alloc::{collections::BTreeSet, sync::Arc, vec::Vec};
+
+use shardproof_accountable::{Address, JobName, Question};
+use shardproof_circuit::Digest;
+
+use crate::Time;
+
+/// An input that serves every run of a circuit, and that workers keep on disk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Key {
+    /// Its name.
+    pub digest: Digest,
+    /// Its size.
+    pub bytes: u64,
+}
+
+/// The keys of one cut of a circuit.
+#[derive(Clone, Debug)]
+pub struct Keys {
+    /// Names the cut.
+    pub cut: Digest,
+    /// For each chunk. Every step reads the first, which no other chunk has. Heavy steps read all.
+    pub chunks: Arc<[Vec<Key>]>,
+}
+
+/// What one barrier asks of each chunk.
+#[derive(Clone, Copy, Debug)]
+pub struct Step {
+    /// A guess at its time on one core.
+    pub estimate: Time,
+    /// Long enough to tell a worker's speed by. Workers do other steps first.
+    pub is_heavy: bool,
+}
+
+/// All that one attempt of a run will ask.
+#[derive(Clone, Debug)]
+pub struct Workload {
+    /// Its tenant, batch and id.
+    pub job: JobName,
+    /// Those of its circuit.
+    pub keys: Keys,
+    /// The rows of one chunk, those of all the witnesses together.
+    pub chunk_rows: u64,
+    /// By barrier.
+    pub steps: Vec<Step>,
+}
+
+/// What one run wants now.
+pub struct Demand<'a> {
+    /// It does not change while the run lasts.
+    pub workload: &'a Workload,
+    /// For each chunk, the size of its part of the witness.
+    pub slice_bytes: &'a [u64],
+    /// False while the witness is still arriving.
+    pub is_acknowledged: bool,
+    /// Whether an earlier leader may have asked for it, so that workers have its state.
+    pub is_resumed: bool,
+    /// From 1.
+    pub attempt: u32,
+    /// Absent between barriers.
+    pub question: Option<Question>,
+    /// Workers whose replies the run would not take.
+    pub set_aside: &'a BTreeSet<Address>,
+}
+
+impl Workload {
+    pub(crate) fn chunks(&self) -> usize {
+        self.keys.chunks.len()
+    }
+
+    pub(crate) fn rows(&self) -> u64 {
+        self.chunks() as u64 * self.chunk_rows
+    }
+
+    /// The keys that a barrier reads.
+    pub(crate) fn reads(&self, barrier: usize, chunk: u32) -> &[Key] {
+        let keys = &self.keys.chunks[chunk as usize];
+        if self.steps[barrier].is_heavy { keys } else { &keys[..1] }
+    }
+}

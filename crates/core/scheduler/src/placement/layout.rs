@@ -1,0 +1,286 @@
+//! A home for each chunk, for the whole run.
+//!
+//! A barrier ends with its last answer, so a run takes `Σ_barriers max_workers (round trip + work)`.
+//! A far worker therefore costs its round trip at every barrier, however little it is given. We try
+//! a few limits on the round trip, share the chunks out by speed within each, and keep the quickest.
+//! Only then are chunks matched to the workers who have their keys.
+
+use alloc::{
+    collections::{BTreeMap, BinaryHeap},
+    vec::Vec,
+};
+use core::cmp::Reverse;
+
+use shardproof_accountable::{Address, Id};
+
+use crate::{SECOND, Scheduler, Time, runs::Run, tuning::JITTER, worker::Worker};
+
+/// One chunk in this many may be a stranger's trial.
+const CHUNKS_PER_TRIAL: usize = 16;
+/// A stranger who has none of the run's keys waits so long for them before it is tried without.
+const TRIAL_PATIENCE: Time = 10 * SECOND;
+/// A run whose upload has stalled for so long no longer counts as load.
+const DORMANT: Time = 2 * SECOND;
+/// For [`Tuning::spread`](crate::Tuning::spread): more than any difference between workers.
+const SPREADING_TOLL: Time = 3600 * SECOND;
+
+/// What the choice of homes expects of the run.
+#[derive(Default)]
+pub struct Layout {
+    /// The longest round trip of a home.
+    pub reach: Time,
+    /// The most work of a home, in chunks on the usual worker.
+    pub height: f64,
+    /// Of one attempt.
+    pub duration: Time,
+    /// Strangers who were given no chunk do the first step of one, which earns them pay and proves them.
+    trials: BTreeMap<u32, Address>,
+}
+
+impl Layout {
+    pub fn trial(&self, chunk: u32, run: &Run) -> Option<Address> {
+        self.trials.get(&chunk).copied().filter(|_| run.barrier == 0 && run.attempt == 1)
+    }
+
+    pub fn tries(&self, chunk: u32, worker: Option<Address>) -> bool {
+        worker.is_some() && self.trials.get(&chunk) == worker.as_ref()
+    }
+}
+
+/// One worker's prospects for one run.
+struct Lane<'a> {
+    address: Address,
+    worker: &'a Worker,
+    round_trip: Time,
+    slowness: f64,
+    /// Other runs' work, and the delay that its record promises.
+    load: Time,
+    /// The chunks whose keys it has.
+    keys: Vec<u32>,
+    quota: usize,
+    given: usize,
+}
+
+/// What is left of a run, for the usual worker.
+struct Job {
+    steps: Vec<Time>,
+    chunk: Time,
+    heavy_steps: Time,
+    toll: Time,
+}
+
+impl Job {
+    /// When a worker would be done with so many chunks, if only the heavy barriers waited for it.
+    fn finish(&self, lane: &Lane, chunks: usize) -> Time {
+        let work = (chunks as f64 * lane.slowness * self.chunk as f64) as Time;
+        lane.load + work + self.heavy_steps * lane.round_trip + self.toll * chunks as Time
+    }
+
+    /// Hands out chunks one at a time, each to whoever within `reach` would finish first.
+    fn quotas(&self, lanes: &[Lane], chunks: usize, reach: Time) -> Vec<usize> {
+        let mut quotas = vec![0; lanes.len()];
+        let near = lanes.iter().enumerate().filter(|(_, lane)| lane.round_trip <= reach);
+        let mut next: BinaryHeap<_> =
+            near.map(|(at, it)| Reverse((self.finish(it, 1), at))).collect();
+        for _ in 0..chunks {
+            let Reverse((_, at)) = next.pop().expect("some worker is within reach");
+            quotas[at] += 1;
+            next.push(Reverse((self.finish(&lanes[at], quotas[at] + 1), at)));
+        }
+        quotas
+    }
+
+    /// Other load is taken to be spread over the barriers as the run's own is.
+    fn duration(&self, lanes: &[Lane], quotas: &[usize]) -> Time {
+        let barrier = |&step: &Time| {
+            let used = lanes.iter().zip(quotas).filter(|(_, quota)| **quota > 0);
+            let ends = used.map(|(lane, &quota)| {
+                let height = quota as f64 * lane.slowness + lane.load as f64 / self.chunk as f64;
+                lane.round_trip + (height * step as f64) as Time
+            });
+            ends.max().unwrap_or(0)
+        };
+        self.steps.iter().map(barrier).sum()
+    }
+}
+
+impl Scheduler {
+    pub(super) fn lay_out(&mut self, id: Id) {
+        self.fleet.review(self.now);
+        let run = &self.runs[&id];
+        let (mut lanes, chunks) = (self.lanes(run), run.homes.len());
+        let steps = &run.workload.steps[run.barrier..];
+        let job = Job {
+            steps: run.costs[run.barrier..].iter().map(|cost| cost.usual).collect(),
+            chunk: run.cost_from(run.barrier),
+            heavy_steps: steps.iter().filter(|step| step.is_heavy).count() as Time,
+            toll: if self.tuning.spread { SPREADING_TOLL } else { 0 },
+        };
+        let mut reaches: Vec<_> = lanes.iter().map(|lane| lane.round_trip).collect();
+        reaches.sort_unstable();
+        let tenths = if self.tuning.spread { 10..=10 } else { 2..=10 };
+        let reaches =
+            tenths.filter_map(|tenth| reaches.get((reaches.len() * tenth).div_ceil(10).max(1) - 1));
+        let plans = reaches.map(|&reach| job.quotas(&lanes, chunks, reach));
+        let plans = plans.map(|quotas| (job.duration(&lanes, &quotas), quotas));
+        let (duration, quotas) = plans.min_by_key(|(duration, _)| *duration).unwrap_or_default();
+
+        let mut layout = Layout { duration, ..Layout::default() };
+        let mut level = 0;
+        for (lane, &quota) in lanes.iter_mut().zip(&quotas).filter(|(_, quota)| **quota > 0) {
+            (lane.quota, level) = (quota, job.finish(lane, quota).max(level));
+            layout.reach = layout.reach.max(lane.round_trip);
+            layout.height = layout.height.max(quota as f64 * lane.slowness);
+        }
+        let far = |lane: &Lane| lane.round_trip.saturating_sub(layout.reach) * steps.len() as Time;
+        // Some slack lets chunks stay where their keys are, although measured speeds waver.
+        for lane in lanes
+            .iter_mut()
+            .filter(|it| !self.tuning.spread && it.round_trip <= layout.reach + JITTER)
+        {
+            lane.quota +=
+                usize::from(job.finish(lane, lane.quota + 1) + far(lane) <= level + level / 16);
+        }
+        let (homes, wishes) = self
+            .match_chunks(run, &mut lanes, |it| job.finish(it, it.given + 1).max(level) + far(it));
+        if !run.is_resumed && self.tuning.placement.is_none() {
+            layout.trials = self.trials(&lanes, chunks);
+        }
+
+        let cut = run.workload.keys.cut;
+        self.fleet
+            .workers
+            .values_mut()
+            .for_each(|it| it.prefetch.wishes.retain(|(of, _)| *of != cut));
+        for (address, chunk) in wishes {
+            self.fleet
+                .workers
+                .entry(address)
+                .and_modify(|it| it.prefetch.wishes.push((cut, chunk)));
+        }
+        let run = self.runs.get_mut(&id).expect("it is live");
+        for (chunk, home) in (0..).zip(&homes).filter(|_| run.is_resumed) {
+            let worker = home.and_then(|home| self.fleet.workers.get_mut(&home));
+            let part = worker.and_then(|worker| worker.parts.get_mut(&id));
+            if let Some(part) = part.filter(|part| part.claims.contains(&chunk)) {
+                part.chunks.insert(chunk);
+            }
+        }
+        (run.homes, run.layout) = (homes, Some(layout));
+    }
+
+    fn lanes(&self, run: &Run) -> Vec<Lane<'_>> {
+        let mut loads = BTreeMap::<Address, Time>::new();
+        for other in
+            self.runs.values().filter(|it| it.layout.is_some() && self.now < it.active_at + DORMANT)
+        {
+            let (open, later) =
+                (other.costs[other.barrier].usual, other.cost_from(other.barrier + 1));
+            for (chunk, home) in (0..).zip(&other.homes) {
+                let is_open = !other.is_acknowledged || other.slots.contains_key(&chunk);
+                home.iter().for_each(|&home| {
+                    *loads.entry(home).or_default() += later + Time::from(is_open) * open
+                });
+            }
+        }
+        let cut = &self.cuts[&run.workload.keys.cut];
+        let lane = |(address, worker): (Address, _)| {
+            let (slowness, load) = (self.slowness(&address, worker), loads.get(&address).copied());
+            let record = worker.lateness + worker.measured.penalty(self.now);
+            let load = (load.unwrap_or(0) as f64 * slowness) as Time + record;
+            let (round_trip, keys) = (self.round_trip(worker), cut.held_by(worker));
+            Lane { address, worker, round_trip, slowness, load, keys, quota: 0, given: 0 }
+        };
+        // A new leader does not know which strangers an earlier one had chosen.
+        let takes_all = self.tuning.spread || run.is_resumed;
+        let pool = self.fleet.pool(if takes_all { usize::MAX } else { run.homes.len() });
+        pool.filter(|(address, _)| !run.set_aside.contains(address)).map(lane).collect()
+    }
+
+    /// Returns each chunk's home, and the keys that would have made for better ones.
+    /// `cost` is that of one more chunk on a lane.
+    fn match_chunks(
+        &self,
+        run: &Run,
+        lanes: &mut [Lane],
+        cost: impl Fn(&Lane) -> Time,
+    ) -> (Vec<Option<Address>>, Vec<(Address, u32)>) {
+        let (id, chunks) = (run.workload.job.run, run.homes.len());
+        let lane_of: BTreeMap<_, _> = lanes.iter().map(|lane| lane.address).zip(0..).collect();
+        let (mut holders, mut claimants) = (vec![Vec::new(); chunks], vec![Vec::new(); chunks]);
+        for (at, lane) in lanes.iter().enumerate() {
+            lane.keys.iter().for_each(|&chunk| holders[chunk as usize].push(at));
+            for &chunk in lane.worker.part(id).iter().flat_map(|part| &part.claims) {
+                claimants.get_mut(chunk as usize).into_iter().for_each(|all| all.push(at));
+            }
+        }
+        let mut homes = vec![None; chunks];
+        let mut give = |lanes: &mut [Lane], chunk: usize, lane: Option<usize>| {
+            lane.inspect(|&at| {
+                (homes[chunk], lanes[at].given) = (Some(lanes[at].address), lanes[at].given + 1)
+            })
+            .is_none()
+        };
+        let mut left: Vec<_> = (0..chunks).collect();
+        left.retain(|&chunk| {
+            give(lanes, chunk, run.homes[chunk].and_then(|it| lane_of.get(&it)).copied())
+        });
+        // A claim is only a worker's word, so it wins at most twice an even share.
+        let most = |lane: &Lane| 2 * lane.quota.max(chunks.div_ceil(lane_of.len()));
+        left.retain(|&chunk| {
+            let claimant =
+                claimants[chunk].iter().copied().find(|&at| lanes[at].given < most(&lanes[at]));
+            give(lanes, chunk, claimant.filter(|_| run.is_resumed))
+        });
+        let last_hands = &self.cuts[&run.workload.keys.cut].last_hands;
+        left.retain(|&chunk| {
+            let last = last_hands[chunk].and_then(|it| lane_of.get(&it)).copied();
+            let last = last.filter(|at| holders[chunk].contains(at));
+            give(lanes, chunk, last.filter(|&at| lanes[at].given < lanes[at].quota))
+        });
+        let has_room = |lanes: &[Lane], at: usize| lanes[at].given < lanes[at].quota;
+        left.sort_by_key(|&chunk| holders[chunk].iter().filter(|&&at| has_room(lanes, at)).count());
+        left.retain(|&chunk| {
+            let holders = holders[chunk].iter().copied().filter(|&at| has_room(lanes, at));
+            give(lanes, chunk, holders.max_by_key(|&at| lanes[at].quota - lanes[at].given))
+        });
+
+        // The rest wait for a download, or crowd a worker that has their keys.
+        let mut wishes = Vec::new();
+        for chunk in left {
+            let bytes = run.workload.keys.chunks[chunk].iter().map(|key| key.bytes).sum();
+            let cold = (0..lanes.len())
+                .map(|at| (cost(&lanes[at]) + self.download(lanes[at].worker, bytes), at));
+            let warm = holders[chunk].iter().map(|&at| (cost(&lanes[at]), at));
+            let best = warm.chain(cold).min().map(|(_, at)| at);
+            give(lanes, chunk, best);
+            let spare = lanes.iter_mut().filter(|lane| lane.given < lane.quota);
+            if let Some(lane) = spare.max_by_key(|lane| lane.quota - lane.given)
+                && best.is_some_and(|best| holders[chunk].contains(&best))
+            {
+                lane.quota -= 1;
+                wishes.push((lane.address, chunk as u32));
+            }
+        }
+        (homes, wishes)
+    }
+
+    fn trials(&self, lanes: &[Lane], chunks: usize) -> BTreeMap<u32, Address> {
+        let mut trials = BTreeMap::new();
+        let is_on_trial =
+            |lane: &Lane| !lane.worker.parts.is_empty() || !lane.worker.owed.is_empty();
+        let strangers =
+            lanes.iter().filter(|it| it.given == 0 && !self.fleet.is_proven(&it.address));
+        for lane in strangers.filter(|lane| !is_on_trial(lane)) {
+            let has_waited = self.now > lane.worker.waiting_since + TRIAL_PATIENCE;
+            let mut choices =
+                lane.keys.iter().copied().chain((0..chunks as u32).filter(|_| has_waited));
+            let chunk = choices.find(|chunk| !trials.contains_key(chunk));
+            trials.extend(chunk.map(|chunk| (chunk, lane.address)));
+            if trials.len() >= chunks.div_ceil(CHUNKS_PER_TRIAL) {
+                break;
+            }
+        }
+        trials
+    }
+}

@@ -1,0 +1,232 @@
+//! Workers joining, reporting and leaving. Each report takes about constant time.
+
+use alloc::vec::Vec;
+
+use shardproof_accountable::{Address, Id};
+use shardproof_circuit::Digest;
+
+use crate::{
+    Command, Scheduler, Time,
+    runs::Slot,
+    tuning::{LOSS, MAX_CLAIMS, MAX_WORKERS, MISS, PING_PERIOD, SILENCE, UNAVAILABLE_LIMIT},
+    worker::{Owed, Worker, short},
+};
+
+/// What a worker says as it joins. It steers placement, and nothing else.
+#[derive(Clone, Debug, Default)]
+pub struct Newcomer {
+    /// How many it proves with.
+    pub threads: u32,
+    /// Its room for keys.
+    pub cache_bytes: u64,
+    /// Those that it has on disk.
+    pub keys: Vec<Digest>,
+    /// Those of live runs whose state it has.
+    pub chunks: Vec<(Id, u32)>,
+}
+
+/// What a worker says that it has used. It is only shown.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Usage {
+    /// The processor time of its process.
+    pub cpu_us: u64,
+    /// The most that it has held.
+    pub peak_memory_bytes: u64,
+}
+
+/// The fleet is full at so many workers.
+#[derive(Clone, Copy, Debug)]
+pub struct Refused(pub usize);
+
+/// Where a reply belongs.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Answered {
+    /// The run that asked.
+    pub run: Id,
+    /// The barrier at which it asked.
+    pub barrier: usize,
+    /// The chunk that it asked about.
+    pub chunk: u32,
+    /// The workers who were asked first, and were late.
+    pub late: Vec<Address>,
+}
+
+/// Why a worker will not answer a request.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum HandedBack {
+    /// It says that it could not get the inputs.
+    InputUnavailable,
+    /// It was told not to, is leaving, or gives no reason.
+    Otherwise,
+}
+
+impl Scheduler {
+    /// Starts a worker's session. It must not have one.
+    pub fn join(&mut self, address: Address, newcomer: Newcomer) -> Result<(), Refused> {
+        if self.fleet.workers.len() >= MAX_WORKERS {
+            return Err(Refused(MAX_WORKERS));
+        }
+        let new = || Worker { waiting_since: self.now, ..Worker::default() };
+        let mut worker = self.fleet.gone.remove(&address).unwrap_or_else(new);
+        (worker.threads, worker.cache_bytes) =
+            (newcomer.threads.clamp(1, 256), newcomer.cache_bytes);
+        (worker.heard, worker.next_ping) = (self.now, self.now);
+        for (run, chunk) in newcomer.chunks.into_iter().take(self.most_claims(&address)) {
+            worker.parts.entry(run).or_default().claims.push(chunk);
+        }
+        self.fleet.workers.insert(address, worker);
+        self.fleet.arrived(self.now);
+        self.cache_changed(address, &newcomer.keys, &[]);
+        self.ping(address);
+        Ok(())
+    }
+
+    /// The worker's session is over. It loses its chunks, and is welcome back with its record.
+    pub fn leave(&mut self, address: Address) {
+        let Some(worker) = self.fleet.workers.get_mut(&address) else { return };
+        for owed in core::mem::take(&mut worker.owed) {
+            self.given_up(address, &owed, true);
+        }
+        let mut worker = self.fleet.workers.remove(&address).expect("it was here");
+        worker.parts.retain(|_, part| part.has_sat);
+        worker.parts.values_mut().for_each(|part| (part.chunks, part.claims) = Default::default());
+        let Worker { heard, waiting_since, parts, measured, threads, usage, .. } = worker;
+        if self.fleet.gone.len() >= MAX_WORKERS {
+            self.fleet.gone.retain(|gone, _| self.fleet.standing.proven.contains_key(gone));
+        }
+        let record =
+            Worker { heard, waiting_since, parts, measured, threads, usage, ..Worker::default() };
+        self.fleet.gone.insert(address, record);
+    }
+
+    /// The worker has sent a reply. `None` if it was not asked for, and is not to be looked at.
+    pub fn answered(&mut self, address: Address, request: Digest) -> Option<Answered> {
+        let (now, stalled_at) = (self.now, self.stalled_at);
+        let worker = self.heard(address)?;
+        let Some(at) = worker.owed.iter().position(|owed| owed.request == request) else {
+            // A second answer may contradict the first. Only one more is looked at.
+            let Owed { run, barrier, chunk, .. } =
+                worker.last_answered.take_if(|last| last.request == request)?;
+            return Some(Answered { run, barrier, chunk, late: Vec::new() });
+        };
+        let owed = worker.owed.remove(at);
+        let (start, lateness) = (worker.clock.max(owed.ready), worker.lateness);
+        // It gains no more time for its other requests than this one was allowed.
+        let took = now.saturating_sub(worker.answered_at.max(owed.ready));
+        (worker.clock, worker.answered_at) = (now.min(start + owed.allowed()), now);
+        worker.measured.answered += 1;
+        worker.parts.entry(owed.run).and_modify(|part| part.has_answered = true);
+        worker.last_answered = Some(owed.clone());
+        if owed.sent > stalled_at {
+            if lateness > MISS {
+                worker.measured.missed(now, owed.sent, lateness);
+            }
+            // A download that was quicker than expected must not pass for instant computing.
+            let least = if owed.downloads { (now - owed.sent).min(owed.work) / 2 } else { 0 };
+            self.learn(address, &owed, took.max(least));
+        }
+        let mut late = Vec::new();
+        if let Some(slot) = self.slot(&owed) {
+            slot.asked.retain(|(asked, _)| *asked != address);
+            late = self.late_with(owed.run, owed.chunk);
+            self.note_hands(address, &owed);
+        }
+        Some(Answered { run: owed.run, barrier: owed.barrier, chunk: owed.chunk, late })
+    }
+
+    /// The worker will not answer a request.
+    pub fn handed_back(&mut self, address: Address, request: Digest, why: HandedBack) {
+        let Some(worker) = self.heard(address) else { return };
+        let Some(at) = worker.owed.iter().position(|owed| owed.request == request) else { return };
+        let (owed, is_draining) = (worker.owed.remove(at), worker.is_draining);
+        if let Some(part) = worker.parts.get_mut(&owed.run).filter(|_| !owed.is_warm) {
+            part.chunks.remove(&owed.chunk);
+        }
+        self.given_up(address, &owed, why == HandedBack::Otherwise && !is_draining);
+        // A replay costs the leader, so strangers alone cannot call for one.
+        let is_believed = self.fleet.is_proven(&address)
+            || !self.fleet.pool(0).any(|(other, _)| self.fleet.is_proven(&other));
+        if let Some(slot) = self.slot(&owed).filter(|_| why == HandedBack::InputUnavailable) {
+            slot.unavailable = (slot.unavailable.0 + 1, slot.unavailable.1 || is_believed);
+            if matches!(slot.unavailable, (UNAVAILABLE_LIMIT.., true)) {
+                self.commands.push_back(Command::GiveUp { run: owed.run, chunk: owed.chunk });
+            }
+        }
+    }
+
+    /// The worker says that it has gained and lost these keys.
+    pub fn cache_changed(&mut self, address: Address, gained: &[Digest], lost: &[Digest]) {
+        let most = self.most_claims(&address);
+        let Some(Worker { keys, .. }) = self.heard(address) else { return };
+        lost.iter().take(most).for_each(|&key| _ = keys.remove(&short(key)));
+        keys.extend(gained.iter().take(most.saturating_sub(keys.len())).map(|&key| short(key)));
+    }
+
+    /// The worker is alive.
+    pub fn heartbeat(&mut self, address: Address, link_bytes_per_s: Option<u64>, usage: Usage) {
+        let Some(worker) = self.heard(address) else { return };
+        (worker.link_bytes_per_s, worker.usage) = (link_bytes_per_s, usage);
+        self.ping(address);
+    }
+
+    /// The worker has answered a [`Command::Ping`].
+    pub fn pong(&mut self, address: Address) {
+        let now = self.now;
+        if let Some(worker) = self.heard(address)
+            && let Some(sent) = worker.pinged.take()
+        {
+            worker.measured.pinged(now - sent);
+        }
+    }
+
+    /// The worker takes no more work, and will leave.
+    pub fn draining(&mut self, address: Address) {
+        self.heard(address).into_iter().for_each(|worker| worker.is_draining = true);
+    }
+
+    pub(crate) fn heard(&mut self, address: Address) -> Option<&mut Worker> {
+        let worker = self.fleet.workers.get_mut(&address)?;
+        worker.heard = self.now;
+        Some(worker)
+    }
+
+    /// The worker kept a run waiting. It is shown as late only if the wait was surely its own.
+    pub(crate) fn let_down(&mut self, address: Address, sent: Time, lateness: Time, is_own: bool) {
+        let (now, worker) = (self.now, self.fleet.workers.get_mut(&address).expect("it was asked"));
+        worker.waiting_since = now;
+        worker.measured.missed(now, sent, lateness);
+        if is_own {
+            worker.measured.late += u64::from(now >= worker.measured.unresponsive_until);
+            worker.measured.unresponsive_until = now + SILENCE;
+        }
+    }
+
+    /// The request's place is free for another worker.
+    fn given_up(&mut self, address: Address, owed: &Owed, is_own: bool) {
+        let now = self.now;
+        let Some(slot) = self.slot(owed) else { return };
+        slot.asked.retain(|(asked, _)| *asked != address);
+        if owed.is_wanted {
+            slot.given_up.retain(|&(_, at)| now < at + LOSS);
+            slot.given_up.push((address, now));
+            self.let_down(address, owed.sent, LOSS.max(now.saturating_sub(owed.ready)), is_own);
+        }
+    }
+
+    fn slot(&mut self, owed: &Owed) -> Option<&mut Slot> {
+        let slot = self.runs.get_mut(&owed.run)?.slots.get_mut(&owed.chunk)?;
+        (slot.request == owed.request).then_some(slot)
+    }
+
+    fn most_claims(&self, address: &Address) -> usize {
+        if self.fleet.is_proven(address) { MAX_CLAIMS } else { MAX_CLAIMS / 4 }
+    }
+
+    fn ping(&mut self, address: Address) {
+        let worker = self.fleet.workers.get_mut(&address).expect("it has just been heard");
+        if worker.pinged.is_none() && self.now >= worker.next_ping {
+            (worker.pinged, worker.next_ping) = (Some(self.now), self.now + PING_PERIOD);
+            self.commands.push_back(Command::Ping(address));
+        }
+    }
+}

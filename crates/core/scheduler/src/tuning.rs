@@ -1,0 +1,142 @@
+//! Every number that steers scheduling, with its reason. Only [`Acceptable`] enters the worst case:
+//! a bad value for any other costs time, up to the backstop's bound.
+
+use alloc::sync::Arc;
+
+use crate::{MILLISECOND, Placement, SECOND, Time};
+
+/// What an operator may change.
+#[derive(Clone, Debug)]
+pub struct Tuning {
+    /// Jobs wait while fewer workers are connected.
+    pub min_workers: usize,
+    /// Circuits are cut for at least this many workers, however few are connected at the time.
+    pub expected_workers: usize,
+    /// How many workers are told to keep each chunk's keys at hand.
+    pub key_copies: usize,
+    /// Without it there is no backstop, and a request moves only when its worker gives it up.
+    pub hedging: bool,
+    /// Ask every worker at each barrier before any is asked twice.
+    pub spread: bool,
+    /// Sets the backstop's allowances.
+    pub acceptable: Acceptable,
+    /// Takes the place of the scheduler's own placement and hedging, and leaves the backstop.
+    pub placement: Option<Arc<dyn Placement>>,
+}
+
+/// The worst worker that the operator is willing to wait for.
+#[derive(Clone, Copy, Debug)]
+pub struct Acceptable {
+    /// Its time for a step, as a multiple of the plan's estimate.
+    pub slowness: f64,
+    /// Its link to the blob store.
+    pub link_bytes_per_s: u64,
+    /// Its round trip to the leader.
+    pub round_trip: Time,
+}
+
+impl Default for Tuning {
+    fn default() -> Self {
+        Self {
+            min_workers: 1,
+            expected_workers: 4,
+            key_copies: 3,
+            hedging: true,
+            spread: false,
+            acceptable: Acceptable {
+                slowness: 2.0,
+                link_bytes_per_s: 12_500_000,
+                round_trip: 300 * MILLISECOND,
+            },
+            placement: None,
+        }
+    }
+}
+
+// What a request costs.
+
+/// Rebuilding a chunk's state, which takes no MSM, as a share of the first step, until it
+/// has been measured.
+pub const REBUILDING: f64 = 0.4;
+/// Slices up to this size travel inside their order, and cost no trip to the store.
+pub const ENCLOSED: u64 = 256 << 10;
+/// Bytes a second, until a worker reports its link.
+pub const USUAL_LINK: u64 = 50_000_000;
+/// A worker is taken to be at most so many times as fast, or as slow, as the usual one.
+pub const WIDEST_SPREAD: f64 = 16.0;
+
+// When a request is late.
+
+/// A request is allowed this times its expected time. Neighbours slow a core by a third.
+pub const STRETCH: f64 = 1.4;
+/// On top of that: timers and scheduling on a busy machine. A hedge must also win by this much.
+pub const JITTER: Time = 20 * MILLISECOND;
+/// A request that is later than this is a miss. Less is common on an honest machine.
+pub const MISS: Time = 100 * MILLISECOND;
+/// A request that is handed back, or lost with its session, counts as at least so late. Nor is its
+/// worker asked for it again so soon, or a store that is down would be asked in a tight loop.
+pub const LOSS: Time = 250 * MILLISECOND;
+/// Half of a miss, or of measured slowness, is forgiven in this time.
+pub const HALF_LIFE: Time = 30 * SECOND;
+/// Placement gives a request to at most so many workers at once. The rest is up to the backstop.
+pub const MOST_PLACED: usize = 3;
+/// When this many workers could not get a chunk's inputs, the coordinator looks for itself.
+pub const UNAVAILABLE_LIMIT: u32 = 3;
+/// Three missed heartbeats.
+pub const SILENCE: Time = 1500 * MILLISECOND;
+pub const PING_PERIOD: Time = 2 * SECOND;
+
+// The leader's own time.
+
+/// How often late requests are looked for, and how much longer for each worker and request.
+pub const LOOK_PERIOD: Time = 8 * MILLISECOND;
+pub const LOOK_PERIOD_FOR_EACH: Time = 10;
+/// A leader that is this late for a plan has stood still, and blames no worker for the wait.
+pub const STALL: Time = 200 * MILLISECOND;
+/// A new leader assigns nothing until workers have stopped arriving for this long.
+pub const QUIET: Time = 300 * MILLISECOND;
+/// For this long from the first arrival, it also waits for those who hold a run's chunks.
+pub const GATHERING: Time = SECOND;
+
+// The queue of runs.
+
+/// A job waits behind at most this many times its own rows from each other tenant.
+pub const PATIENCE: u64 = 8;
+/// Another run is let in when the fleet has less work than this in hand. It covers a round trip.
+pub const LOW_WATER: Time = 150 * MILLISECOND;
+/// No more runs join two once each thread holds the state of so many rows, which is up to 1 GiB.
+pub const ROWS_A_THREAD: u64 = 1 << 21;
+/// Bounds the journals in the coordinator's memory. Beyond it each tenant may have one job.
+pub const MAX_ADMITTED: usize = 32;
+/// A tenant's upload starts early only while it has fewer runs than this, since it may stall.
+pub const EARLY_RUNS: usize = 3;
+
+// Prefetching keys.
+
+pub const PREFETCH_PERIOD: Time = 200 * MILLISECOND;
+/// At a time, so that a thousand workers who join together do not swamp the store.
+pub const DOWNLOADS: usize = 48;
+/// One order is for about this much, so that the shares follow a fleet that is still changing.
+pub const ORDER_BYTES: u64 = 24 << 20;
+/// An order that has not succeeded by then frees its place, and its worker gets another.
+pub const ORDER_TIMEOUT: Time = 5 * SECOND;
+/// Only this many cuts, the most recently used, are prefetched.
+pub const CUTS: usize = 8;
+
+// Bounds on what workers can make the leader remember.
+
+pub const MAX_WORKERS: usize = 16_384;
+/// Of keys and of chunks, for one worker. One without verified work may make a quarter as many.
+pub const MAX_CLAIMS: usize = 4096;
+/// How long a worker that has gone is still listed, with its record.
+pub const RETENTION: Time = 600 * SECOND;
+
+/// Small chunks balance better and are cheaper to hedge; large ones cost less for each gate.
+pub fn log_chunk(gates: u64, workers: u64) -> u8 {
+    // Each chunk also costs the leader, which shows from a few hundred on.
+    let chunks = (workers * 5).div_ceil(2).min(workers + 64).min(512);
+    let whole = gates.max(1).next_power_of_two().ilog2();
+    // Beyond 4,096 chunks the coordinator's share of the work would show.
+    let least = whole.saturating_sub(12).max(13);
+    (gates / chunks).max(1).ilog2().clamp(least, least.max(17)).min(whole) as u8
+}

@@ -1,0 +1,213 @@
+//! One worker: what it owes, when that should arrive, and what has been measured of it.
+
+use alloc::{
+    collections::{BTreeMap, BTreeSet, BinaryHeap, VecDeque},
+    vec::Vec,
+};
+use core::cmp::Reverse;
+
+use shardproof_accountable::Id;
+use shardproof_circuit::Digest;
+
+use crate::{
+    Key, Time, Usage,
+    prefetch::Prefetch,
+    tuning::{HALF_LIFE, JITTER, SILENCE, STRETCH, WIDEST_SPREAD},
+};
+
+#[derive(Default)]
+pub struct Worker {
+    pub heard: Time,
+    pub is_draining: bool,
+    /// Strangers are tried in the order of this, so nobody can push ahead of one who waits.
+    pub waiting_since: Time,
+    pub parts: BTreeMap<Id, Part>,
+    pub owed: Vec<Owed>,
+    /// When it is taken to have finished all that it has answered.
+    pub clock: Time,
+    /// Of its latest request, as of the last forecast.
+    pub lateness: Time,
+    pub answered_at: Time,
+    pub last_answered: Option<Owed>,
+    pub pinged: Option<Time>,
+    pub next_ping: Time,
+    pub prefetch: Prefetch,
+    pub measured: Measured,
+
+    // By its own account.
+    pub threads: u32,
+    pub cache_bytes: u64,
+    pub link_bytes_per_s: Option<u64>,
+    pub keys: BTreeSet<u64>,
+    pub usage: Usage,
+}
+
+/// A worker's part in one run.
+#[derive(Default)]
+pub struct Part {
+    /// Those that it has been asked for in this session, and so has the state of.
+    pub chunks: BTreeSet<u32>,
+    /// Those that it said it held when it joined.
+    pub claims: Vec<u32>,
+    pub has_answered: bool,
+    /// It held a request for a whole allowance. The backstop passes it over.
+    pub has_sat: bool,
+}
+
+/// A request that a worker has been sent, and has neither answered nor handed back.
+#[derive(Clone)]
+pub struct Owed {
+    pub request: Digest,
+    pub run: Id,
+    pub chunk: u32,
+    pub barrier: usize,
+    /// Workers take the lowest first: whether it is heavy, and its priority.
+    pub rank: (bool, u64),
+    pub sent: Time,
+    /// When an answer that took no computing would arrive.
+    pub ready: Time,
+    /// Whether the worker must fetch something from the store, and whether it has the chunk's state.
+    pub downloads: bool,
+    pub is_warm: bool,
+    /// Whether its time says something of the step's cost.
+    pub is_typical: bool,
+    /// Whether another worker had the request when it was sent.
+    pub is_hedge: bool,
+    pub is_wanted: bool,
+    /// Its expected computing, and whether that has been measured. Until then it is never late.
+    pub work: Time,
+    pub is_timed: bool,
+    /// As of the last forecast.
+    pub eta: Time,
+    pub is_started: bool,
+}
+
+/// A key's first bytes. A clash only misleads placement.
+pub fn short(key: Digest) -> u64 {
+    u64::from_le_bytes(key.0.as_chunks().0[0])
+}
+
+impl Owed {
+    pub fn rebuilds(&self) -> bool {
+        !self.is_warm && self.barrier > 0
+    }
+
+    pub fn allowed(&self) -> Time {
+        if self.is_timed { (self.work as f64 * STRETCH) as Time } else { Time::MAX / (1 << 24) }
+    }
+}
+
+impl Worker {
+    pub fn is_heard(&self, now: Time) -> bool {
+        now < self.heard + SILENCE
+    }
+
+    pub fn holds(&self, key: &Key) -> bool {
+        self.keys.contains(&short(key.digest))
+    }
+
+    pub fn part(&self, run: Id) -> Option<&Part> {
+        self.parts.get(&run)
+    }
+
+    pub fn owes(&self, request: Digest) -> Option<&Owed> {
+        self.owed.iter().find(|owed| owed.request == request)
+    }
+
+    /// Plays its queue as an honest worker would: one request at a time, the lowest rank among
+    /// those whose inputs are there. A late worker is expected to take as long again.
+    pub fn forecast(&mut self, now: Time) {
+        self.owed.sort_by_key(|owed| owed.ready);
+        let (mut waiting, mut arrived) = (BinaryHeap::new(), 0);
+        let (mut free, mut due, mut lateness) = (self.clock, self.clock, 0);
+        while arrived < self.owed.len() || !waiting.is_empty() {
+            if waiting.is_empty() {
+                free = free.max(self.owed[arrived].ready);
+            }
+            while let Some(next) = self.owed.get(arrived).filter(|next| next.ready <= free) {
+                waiting.push(Reverse((next.rank, arrived)));
+                arrived += 1;
+            }
+            let Reverse((_, next)) = waiting.pop().expect("one has arrived");
+            let owed = &mut self.owed[next];
+            due = due.max(owed.ready) + owed.allowed();
+            lateness = now.saturating_sub(due + JITTER).max(lateness);
+            owed.is_started = free <= now;
+            free += owed.work;
+            owed.eta = free;
+        }
+        let first = self.owed.iter().map(|owed| owed.eta).min().unwrap_or(now);
+        let delay = now.saturating_sub(first) + lateness;
+        self.owed.iter_mut().for_each(|owed| owed.eta += delay);
+        self.lateness = lateness;
+    }
+
+    /// When it could begin a request of this rank.
+    pub fn free_for(&self, rank: (bool, u64)) -> Time {
+        let ahead = self.owed.iter().filter(|owed| owed.is_started || owed.rank <= rank);
+        ahead.map(|owed| owed.eta).max().unwrap_or(0)
+    }
+}
+
+/// What the leader has seen of a worker, by its own clock. Reconnecting does not clear it.
+#[derive(Default)]
+pub struct Measured {
+    /// Its latest heavy steps, as multiples of the usual time, and their median.
+    steps: VecDeque<f64>,
+    slowness: Option<(f64, Time)>,
+    round_trips: VecDeque<Time>,
+    /// Its penalty as of its last miss, and when that was.
+    miss: (Time, Time),
+    pub unresponsive_until: Time,
+    pub answered: u64,
+    pub late: u64,
+}
+
+fn remember<T>(latest: &mut VecDeque<T>, most: usize, sample: T) {
+    latest.drain(..(latest.len() + 1).saturating_sub(most));
+    latest.push_back(sample);
+}
+
+fn faded(value: f64, age: Time) -> f64 {
+    value / (1u64 << (age / HALF_LIFE).min(63)) as f64
+}
+
+impl Measured {
+    pub fn timed(&mut self, now: Time, slowness: f64) {
+        remember(&mut self.steps, 9, slowness.clamp(1.0 / WIDEST_SPREAD, WIDEST_SPREAD));
+        let mut sorted = Vec::from(self.steps.clone());
+        sorted.sort_unstable_by(f64::total_cmp);
+        self.slowness = Some((sorted[(sorted.len() - 1) / 2], now));
+    }
+
+    /// Instant garbage is fast, so only a worker with verified work is believed to be.
+    pub fn slowness(&self, now: Time, is_proven: bool) -> f64 {
+        match self.slowness {
+            Some((slow, at)) if slow > 1.0 => 1.0 + faded(slow - 1.0, now - at),
+            Some((fast, _)) if is_proven => fast,
+            _ => 1.0,
+        }
+    }
+
+    pub fn pinged(&mut self, took: Time) {
+        remember(&mut self.round_trips, 8, took);
+    }
+
+    /// The least of the recent ones: the rest is queueing.
+    pub fn round_trip(&self) -> Option<Time> {
+        self.round_trips.iter().copied().min()
+    }
+
+    /// Misses add up. But one spell delays all that was sent before it, and counts once.
+    pub fn missed(&mut self, now: Time, sent: Time, lateness: Time) {
+        let before = self.penalty(now);
+        let penalty = if sent >= self.miss.1 { before + lateness } else { before.max(lateness) };
+        self.miss = (penalty.min(HALF_LIFE), now);
+    }
+
+    /// The delay that placement expects of it. It is a price and not a ban, so a fleet that is late
+    /// as a whole is still used as a whole.
+    pub fn penalty(&self, now: Time) -> Time {
+        faded(self.miss.0 as f64, now - self.miss.1) as Time
+    }
+}

@@ -1,0 +1,164 @@
+//! The backstop by itself: placement gives every request to worker 0, or to nobody.
+
+use std::sync::Arc;
+
+use shardproof_accountable::Address;
+use shardproof_scheduler::{Acceptable, Command, MILLISECOND, Placement, SECOND, Time, Tuning};
+
+use crate::rig::{HEAVY, Habit, KEY_BYTES, LIGHT, Rig, STEPS, address};
+
+#[derive(Debug)]
+struct ToFirst;
+
+impl Placement for ToFirst {
+    fn choose(&self, _: usize, _: u32, workers: &[Address]) -> Option<Address> {
+        workers.iter().copied().find(|worker| *worker == address(0))
+    }
+}
+
+/// A round trip, a key, and twice the first step.
+const ALLOWANCE: Time = 300 * MILLISECOND + 500 * MILLISECOND + 2 * HEAVY;
+const LOOK: Time = 30 * MILLISECOND;
+
+fn rigged(chunks: u32, proven: usize, habits: impl IntoIterator<Item = Habit>) -> Rig {
+    let acceptable = Acceptable {
+        slowness: 2.0,
+        link_bytes_per_s: 2 * KEY_BYTES,
+        round_trip: 300 * MILLISECOND,
+    };
+    let tuning = Tuning { placement: Some(Arc::new(ToFirst)), acceptable, ..Tuning::default() };
+    let mut rig = Rig::new(tuning, chunks, proven);
+    habits.into_iter().enumerate().for_each(|(number, habit)| _ = rig.join(number, habit));
+    rig.wait(SECOND);
+    rig.submit("north", 0);
+    rig
+}
+
+#[test]
+fn copies_double_with_each_allowance_and_not_before() {
+    for proven in [0, 40] {
+        let mut rig = rigged(1, proven, [Habit::Sits; 40]);
+        rig.wait(LOOK);
+        for copies in [(1, 3), (3, 7), (7, 15), (15, 31)] {
+            rig.wait(ALLOWANCE - 2 * LOOK);
+            let before = rig.sent.len();
+            rig.wait(2 * LOOK);
+            assert_eq!((before, rig.sent.len()), copies);
+        }
+    }
+}
+
+#[test]
+fn a_later_barrier_allows_for_rebuilding_the_chunk() {
+    let mut rig = rigged(1, 0, [Habit::Answers, Habit::Sits]);
+    rig.wait(HEAVY + 4 * MILLISECOND);
+    rig.hand(0).habit = Habit::Sits;
+    rig.wait(2 * SECOND);
+    let expected = ALLOWANCE - 2 * HEAVY + 2 * (LIGHT + 4 * HEAVY / 10);
+    assert!(
+        (expected..expected + LOOK).contains(&(rig.sent[2].at - rig.sent[1].at)),
+        "{:?}",
+        rig.sent
+    );
+}
+
+#[test]
+fn fresh_identities_cannot_take_the_places_that_are_kept_for_the_proven() {
+    let habits = [Habit::Sits, Habit::Answers].into_iter().chain([Habit::Sits; 300]);
+    let mut rig = rigged(1, 2, habits);
+    assert!(rig.finish() < STEPS.len() as Time * (ALLOWANCE + HEAVY));
+}
+
+#[test]
+fn strangers_get_only_half_of_the_places_while_the_proven_are_busy() {
+    let mut rig = rigged(1, 1, [Habit::Sits; 40]);
+    rig.wait(3 * ALLOWANCE + LOOK);
+    assert_eq!(rig.sent.len(), 1 + 7);
+}
+
+#[test]
+fn a_fleet_with_no_idle_worker_makes_no_copies() {
+    let mut rig = rigged(30, 0, [Habit::Answers]);
+    rig.finish();
+    assert_eq!(rig.sent.len(), 30 * STEPS.len());
+}
+
+#[test]
+fn requests_take_turns_for_the_idle_workers() {
+    let mut rig = rigged(6, 0, [Habit::Sits; 7]);
+    rig.wait(ALLOWANCE + LOOK);
+    assert!((0..6).all(|chunk| rig.sent.iter().filter(|sent| sent.chunk == chunk).count() == 2));
+}
+
+#[test]
+fn a_copy_that_is_lost_or_handed_back_frees_its_place() {
+    let mut rig = rigged(1, 0, [Habit::Sits; 10]);
+    rig.wait(ALLOWANCE + LOOK);
+    let [leaves, hands_back] =
+        [1, 2].map(|at| (0..10).find(|&n| address(n) == rig.sent[at].worker).unwrap());
+    rig.leave(leaves);
+    rig.hand(hands_back).habit = Habit::LacksInputs;
+    rig.wait(LOOK);
+    assert_eq!((rig.sent.len(), rig.shares(|_| true).len()), (5, 5));
+}
+
+#[test]
+fn a_worker_that_sat_for_an_allowance_is_drawn_again_only_if_nobody_else_is_idle() {
+    let habits =
+        [Habit::Sits, Habit::Answers, Habit::Answers].into_iter().chain([Habit::SitsPolitely; 30]);
+    let mut rig = rigged(1, 0, habits);
+    rig.finish();
+    // Those who were asked last at a barrier did not hold the request for long.
+    let end = |barrier| rig.sent.iter().rfind(|sent| sent.barrier == barrier).unwrap().at;
+    let sat: Vec<_> = rig
+        .sent
+        .iter()
+        .filter(|it| it.worker != address(0) && it.at + ALLOWANCE <= end(it.barrier))
+        .collect();
+    assert!(!sat.is_empty());
+    for early in sat {
+        let again =
+            rig.sent.iter().filter(|it| it.worker == early.worker && it.barrier > early.barrier);
+        assert_eq!(again.count(), 0, "{early:?}");
+    }
+    let mut alone = rigged(1, 0, [Habit::Sits, Habit::Answers]);
+    alone.hand(1).slowness = 12;
+    alone.finish();
+}
+
+#[test]
+fn a_request_ages_only_while_it_could_be_asked() {
+    let mut rig = rigged(1, 0, []);
+    rig.wait(5 * ALLOWANCE);
+    (0..9).for_each(|number| _ = rig.join(number, Habit::Sits));
+    rig.wait(ALLOWANCE);
+    assert_eq!(rig.sent.len(), 1);
+}
+
+#[test]
+fn no_copy_goes_to_a_worker_whose_answer_would_not_be_taken() {
+    let mut rig = rigged(1, 0, [Habit::Sits; 5]);
+    let job = rig.submit("north", 0);
+    (job.is_repeat, job.signers[0], job.set_aside) = (true, Some(address(1)), [address(2)].into());
+    rig.suspects.insert(address(3));
+    rig.wait(2 * ALLOWANCE - LOOK);
+    assert!(rig.shares(|_| true).into_keys().eq([0, 4].map(address)));
+    let give_up = Command::GiveUp { run: Rig::run_id(0), chunk: 0 };
+    assert!(!rig.commands.contains(&give_up));
+    rig.wait(2 * LOOK);
+    assert!(rig.commands.contains(&give_up), "a repeat is not waited for any longer");
+}
+
+/// The one honest worker hands each request back at first.
+#[test]
+fn silent_workers_cannot_hold_a_request_for_ever() {
+    for (silent, proven) in (1..=8).flat_map(|silent| [(silent, 0), (silent, silent)]) {
+        let mut rig = Rig::new(Tuning::default(), 16, proven);
+        (0..silent).for_each(|number| _ = rig.join(number, Habit::Sits));
+        rig.join(silent, Habit::LacksInputs);
+        rig.submit("north", 0);
+        rig.wait(10 * SECOND);
+        rig.hand(silent).habit = Habit::Answers;
+        rig.finish();
+    }
+}

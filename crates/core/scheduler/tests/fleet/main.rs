@@ -1,0 +1,7 @@
+//! The scheduler alone, with scripted runs and workers, a millisecond at a time.
+
+mod backstop;
+mod placement;
+mod queue;
+mod rig;
+mod standing;

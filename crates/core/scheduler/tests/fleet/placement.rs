@@ -1,0 +1,178 @@
+//! Honest fleets are quick, and placement soon routes round a worker that fails.
+
+use shardproof_scheduler::{Command, MILLISECOND, SECOND, Time, Tuning};
+
+use crate::rig::{HEAVY, Habit, LIGHT, Rig, STEPS, address};
+
+/// One chunk on one worker, two milliseconds away.
+const ALONE: Time = 2 * HEAVY + 4 * LIGHT + 6 * 3 * MILLISECOND;
+
+#[test]
+fn an_even_fleet_is_asked_each_request_once_and_keeps_its_chunks_from_job_to_job() {
+    let mut rig = Rig::warm(Tuning::default(), 16, 8);
+    assert!([0, 1].map(|batch| rig.prove(batch)).iter().all(|&time| time <= 2 * ALONE));
+    assert_eq!(rig.sent.len(), 2 * 16 * STEPS.len());
+    assert!(rig.sent.iter().all(
+        |sent| sent.worker == rig.sent.iter().find(|it| it.chunk == sent.chunk).unwrap().worker
+    ));
+    let released = |command: &&Command| matches!(command, Command::Release { run, .. } if *run == Rig::run_id(1));
+    assert_eq!(rig.commands.iter().filter(released).count(), 8);
+}
+
+#[test]
+fn chunks_are_shared_by_measured_speed() {
+    let mut rig = Rig::new(Tuning::default(), 23, 8);
+    (0..8).for_each(|number| {
+        rig.join(number, Habit::Answers).slowness = if number < 5 { 1 } else { 3 }
+    });
+    rig.warm_up();
+    rig.prove(0);
+    assert!(rig.shares(|sent| sent.barrier == 1).into_values().eq([4, 4, 4, 4, 4, 1, 1, 1]));
+}
+
+#[test]
+fn a_lone_job_does_without_far_workers_and_a_backlog_uses_them() {
+    let mut rig = Rig::new(Tuning::default(), 20, 10);
+    (0..10).for_each(|number| {
+        rig.join(number, Habit::Answers).round_trip = if number < 8 { 2 } else { 90 } * MILLISECOND
+    });
+    rig.warm_up();
+    rig.prove(0);
+    assert!(rig.shares(|_| true).into_keys().eq((0..8).map(address)));
+    (1..6).for_each(|batch| _ = rig.submit("north", batch));
+    rig.finish();
+    assert_eq!(rig.shares(|_| true).len(), 10);
+}
+
+#[test]
+fn chunks_go_where_their_keys_are_and_the_keys_follow_for_the_next_job() {
+    let mut rig = Rig::new(Tuning { key_copies: 0, ..Tuning::default() }, 4, 4);
+    for (number, keys) in [0..1, 1..2, 2..4, 0..0].into_iter().enumerate() {
+        rig.join_with(number, Habit::Answers, keys, Vec::new()).round_trip = 250 * MILLISECOND;
+    }
+    rig.wait(SECOND);
+    rig.prove(0);
+    let first = rig.sent.iter().take(4).map(|sent| (sent.chunk, sent.worker));
+    assert!(
+        first.eq([(0, 0), (1, 1), (2, 2), (3, 2)].map(|(chunk, worker)| (chunk, address(worker))))
+    );
+    let mut orders = rig.commands.iter().filter_map(|command| match command {
+        Command::Prefetch { worker, keys } => Some((*worker, keys.len())),
+        _ => None,
+    });
+    assert_eq!((orders.next(), orders.next()), (Some((address(3), 1)), None));
+}
+
+#[test]
+fn a_worker_that_stops_is_hedged_long_before_the_backstop_and_left_out_of_the_next_job() {
+    let mut rig = Rig::warm(Tuning::default(), 16, 8);
+    rig.submit("north", 0);
+    rig.wait(2 * HEAVY + 20 * MILLISECOND);
+    rig.hand(3).habit = Habit::Sits;
+    assert!(rig.finish() < 3 * ALONE);
+    assert_eq!(rig.late, [address(3)].into());
+    assert!(
+        rig.prove(1) <= 3 * ALONE && !rig.shares(|sent| sent.batch == 1).contains_key(&address(3))
+    );
+}
+
+#[test]
+fn a_wait_for_a_download_or_for_the_leader_is_no_workers_lateness() {
+    for is_download in [true, false] {
+        let mut rig = Rig::warm(Tuning::default(), 8, 8);
+        rig.submit("north", 0).slice_bytes.fill(300 << 10);
+        rig.wait(if is_download { MILLISECOND } else { HEAVY + 5 * MILLISECOND });
+        rig.hand(3).habit = Habit::Sits;
+        rig.now += if is_download { 0 } else { SECOND };
+        rig.finish();
+        assert!(
+            rig.late.is_empty() && rig.scheduler.workers().all(|it| it.late == 0),
+            "{is_download}"
+        );
+    }
+}
+
+#[test]
+fn a_worker_that_reconnects_does_not_get_its_requests_back_and_is_marked() {
+    let mut rig = Rig::warm(Tuning::default(), 16, 4);
+    rig.submit("north", 0).is_resumed = true;
+    rig.wait(10 * MILLISECOND);
+    rig.leave(0);
+    rig.join_with(0, Habit::Answers, 0..16, (0..16).map(|chunk| (Rig::run_id(0), chunk)).collect());
+    let status = rig.scheduler.workers().next().unwrap();
+    assert!(!status.is_responsive && status.late == 1);
+    rig.wait(3 * HEAVY);
+    assert_eq!((rig.shares(|_| true)[&address(0)], rig.sent.len()), (4, 20));
+}
+
+#[test]
+fn only_a_new_leader_heeds_a_claim_to_every_chunk_and_for_twice_a_share_at_most() {
+    for (is_resumed, share) in [(false, 2), (true, 4)] {
+        let mut rig = Rig::new(Tuning::default(), 16, 0);
+        let claims =
+            |number| (0..16).filter(move |_| number == 7).map(|chunk| (Rig::run_id(0), chunk));
+        (0..8).for_each(|number| {
+            _ = rig.join_with(number, Habit::Answers, 0..16, claims(number).collect())
+        });
+        rig.wait(SECOND);
+        rig.submit("north", 0).is_resumed = is_resumed;
+        rig.wait(MILLISECOND);
+        assert_eq!(rig.shares(|_| true)[&address(7)], share);
+    }
+}
+
+#[test]
+fn a_new_leader_waits_a_second_for_a_worker_that_holds_a_chunk_and_no_longer() {
+    for (barrier, returns) in [(0, true), (0, false), (2, true), (2, false)] {
+        let mut rig = Rig::new(Tuning::default(), 2, 2);
+        let job = rig.submit("north", 0);
+        (job.is_resumed, job.barrier) = (true, barrier);
+        job.signers = [0, 1].map(|number| Some(address(number)).filter(|_| barrier > 0)).into();
+        rig.join(0, Habit::Sits);
+        rig.wait(700 * MILLISECOND);
+        assert!(rig.sent.is_empty());
+        returns.then(|| rig.join_with(1, Habit::Sits, 0..2, vec![(Rig::run_id(0), 1)]));
+        rig.wait(if returns { 20 } else { 320 } * MILLISECOND);
+        assert_eq!((rig.sent.len(), rig.shares(|_| true).len()), (2, 1 + usize::from(returns)));
+    }
+}
+
+#[test]
+fn the_coordinator_looks_for_inputs_itself_once_a_proven_worker_and_two_others_could_not() {
+    for proven_lacks in [true, false] {
+        let mut rig = Rig::new(Tuning::default(), 1, 1);
+        rig.join(0, if proven_lacks { Habit::LacksInputs } else { Habit::Sits });
+        (1..4).for_each(|number| _ = rig.join(number, Habit::LacksInputs));
+        rig.submit("north", 0);
+        rig.wait(3 * SECOND);
+        assert!(rig.sent.len() > 3 && rig.sent.len() < 60, "{} requests", rig.sent.len());
+        assert_eq!(
+            rig.commands.iter().any(|it| matches!(it, Command::GiveUp { .. })),
+            proven_lacks
+        );
+    }
+}
+
+#[test]
+fn a_reply_that_nobody_asked_for_is_not_looked_at_and_a_second_one_is_only_once() {
+    let mut rig = Rig::warm(Tuning::default(), 1, 2);
+    rig.submit("north", 0);
+    rig.wait(MILLISECOND);
+    let (asked, hand) = rig.hands.iter().find(|(_, hand)| !hand.queue.is_empty()).unwrap();
+    let (asked, request) = (*asked, hand.queue[0].0);
+    let other = if asked == address(0) { address(1) } else { address(0) };
+    let looked_at =
+        [other, asked, asked, asked].map(|it| rig.scheduler.answered(it, request).is_some());
+    assert_eq!(looked_at, [false, true, true, false]);
+}
+
+#[test]
+fn without_hedging_a_request_moves_only_when_it_is_given_up() {
+    let mut rig = Rig::warm(Tuning { hedging: false, ..Tuning::default() }, 2, 2);
+    rig.hand(1).habit = Habit::Sits;
+    rig.submit("north", 0);
+    rig.wait(20 * SECOND);
+    assert_eq!(rig.sent.len(), 2);
+    rig.leave(1);
+    rig.finish();
+}

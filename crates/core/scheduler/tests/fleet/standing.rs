@@ -1,0 +1,83 @@
+//! Strangers, juniors and the proven.
+
+use shardproof_scheduler::{MILLISECOND, SECOND, Standing, Tuning, Vouched};
+
+use crate::rig::{Habit, Rig, address};
+
+#[test]
+fn a_crowd_of_strangers_gets_a_bounded_part_of_a_job_and_no_hedge() {
+    let mut rig = Rig::warm(Tuning::default(), 16, 8);
+    let clean = rig.prove(0);
+    (8..200).for_each(|number| _ = rig.join(number, Habit::Sits));
+    rig.wait(100 * MILLISECOND);
+    for batch in 1..4 {
+        assert!(rig.prove(batch) < 3 * clean);
+        let strangers = rig.shares(|sent| sent.batch == batch && sent.worker >= address(8));
+        assert!((1..=4).contains(&strangers.len()), "{strangers:?}");
+    }
+}
+
+#[test]
+fn a_newcomer_is_tried_in_its_turn_however_far_it_is_and_however_many_come_after_it() {
+    let mut rig = Rig::warm(Tuning::default(), 16, 16);
+    (20..23).for_each(|number| _ = rig.join(number, Habit::SitsPolitely));
+    rig.wait(10 * MILLISECOND);
+    rig.join(99, Habit::Answers).round_trip = 200 * MILLISECOND;
+    rig.wait(SECOND);
+    for batch in 0..5 {
+        (0..10).for_each(|number| _ = rig.join(30 + 10 * batch + number, Habit::SitsPolitely));
+        rig.prove(batch as u64);
+    }
+    let tried: Vec<_> = rig.sent.iter().filter(|sent| sent.worker == address(99)).collect();
+    assert!(
+        !tried.is_empty() && tried.iter().all(|sent| sent.barrier == 0),
+        "it slows one barrier only"
+    );
+    assert!(rig.scheduler.workers().any(|it| it.address == address(99) && it.answered > 0));
+}
+
+#[test]
+fn after_a_failed_proof_juniors_are_passed_over_unless_the_seniors_are_too_few() {
+    for (seniors, attempt, asked) in [(6, 1, 8), (6, 2, 6), (1, 2, 8)] {
+        // One is proven, but only just.
+        let since = (0..seniors).map(|number| (address(number), 0)).chain([(address(7), 99)]);
+        let proven = since.take(if seniors > 1 { 9 } else { 1 }).collect();
+        let mut rig = Rig::with(Tuning::default(), 24, Standing { proven, proofs: 100 });
+        (0..8).for_each(|number| _ = rig.join(number, Habit::Answers));
+        rig.wait(SECOND);
+        rig.submit("north", 0).attempt = attempt;
+        rig.finish();
+        assert_eq!(rig.shares(|_| true).len(), asked, "{seniors} seniors, attempt {attempt}");
+    }
+}
+
+#[test]
+fn only_a_proven_worker_is_believed_to_be_fast() {
+    let mut rig = Rig::new(Tuning::default(), 16, 4);
+    (0..5).for_each(|number| {
+        rig.join(number, Habit::Answers).slowness = if number < 3 { 4 } else { 1 }
+    });
+    rig.warm_up();
+    let speeds: Vec<_> = rig.scheduler.workers().map(|worker| worker.speed.round()).collect();
+    assert_eq!(speeds, [1.0, 1.0, 1.0, 4.0, 1.0]);
+}
+
+#[test]
+fn verified_work_is_forgotten_once_its_worker_has_long_been_gone() {
+    const RETENTION: u64 = 600 * SECOND;
+    let [never_returns, stays, leaves] = [0, 1, 2].map(address);
+    let mut rig = Rig::new(Tuning::default(), 1, 1);
+    (1..3).for_each(|number| _ = rig.join(number, Habit::Answers));
+    let vouched = rig.scheduler.vouch_for([stays, leaves].into());
+    assert_eq!(vouched, Vouched { added: vec![(stays, 10), (leaves, 10)], forgotten: Vec::new() });
+    rig.scheduler.at(RETENTION / 2).pong(leaves);
+    rig.leave(2);
+    let mut forgotten_by_a_proof_at = |now| {
+        rig.now = now;
+        rig.wait(MILLISECOND);
+        rig.scheduler.vouch_for([stays].into()).forgotten
+    };
+    assert_eq!(forgotten_by_a_proof_at(RETENTION - SECOND), []);
+    assert_eq!(forgotten_by_a_proof_at(RETENTION + SECOND), [never_returns]);
+    assert_eq!(forgotten_by_a_proof_at(2 * RETENTION), [leaves]);
+}

@@ -1,0 +1,78 @@
+//! From the judge's verdicts to records, evidence and bans.
+
+use shardproof_accountable::{Computed, Outcome, Verdict};
+use shardproof_circuit::Digest;
+use shardproof_protocol::{Id, JobName, api::VerdictSummary};
+
+use super::{
+    Event, Proving,
+    tasks::{Task, Work},
+};
+use crate::records::{VerdictRecord, key, put};
+
+/// A verdict whose evidence is durable.
+pub struct Conviction {
+    pub verdict: Verdict,
+    pub evidence: Digest,
+}
+
+impl Proving {
+    /// The run learns the outcome only once its verdicts are recorded. So no challenge changes, and
+    /// no doubted answer is replaced, before the lie that caused it is on record.
+    pub(super) fn computed(&mut self, task: Task, Outcome { mut lies, computed }: Outcome) {
+        for (verdict, _) in &lies {
+            self.emit(Event::Lied {
+                run: task.run,
+                worker: verdict.worker(),
+                request: verdict.request(),
+            });
+        }
+        // One bundle for each liar is enough.
+        lies.retain(|(verdict, _)| !self.convicts.contains(&verdict.worker()));
+        if lies.iter().any(|(verdict, _)| self.filing.contains_key(&verdict.worker())) {
+            return self.behind_filing.push((task, Outcome { lies, computed }));
+        }
+        self.filing.extend(lies.iter().map(|(verdict, _)| (verdict.worker(), task.number)));
+        match lies.is_empty() {
+            true => self.conclude(task.run, task.number, computed),
+            false => {
+                self.emit(Event::Run(Task { work: Work::File(lies, Box::new(computed)), ..task }))
+            }
+        }
+    }
+
+    pub(super) fn filed(&mut self, Task { number, run, work }: Task, convictions: Vec<Conviction>) {
+        let Work::File(_, computed) = work else { unreachable!("only filing gives convictions") };
+        self.convict(convictions);
+        self.conclude(run, number, *computed);
+    }
+
+    fn conclude(&mut self, id: Id, task: u64, computed: Computed) {
+        self.with_run(id, |run| run.computed(computed));
+        self.retire(task);
+    }
+
+    pub(super) fn convict(&mut self, convictions: Vec<Conviction>) {
+        for Conviction { verdict, evidence } in convictions {
+            let (worker, JobName { tenant, batch, run }) = (verdict.worker(), verdict.job());
+            if !self.convicts.insert(worker) {
+                continue;
+            }
+            tracing::warn!(tenant, batch, %run, %worker, %evidence, "{verdict}");
+            let record = VerdictRecord::new(self.verdict_count, &verdict, evidence, self.now);
+            self.emit(Event::Commit(vec![put(key::verdict(self.verdict_count, worker), &record)]));
+            self.emit(Event::Convicted(record.clone()));
+            self.verdicts.push(record);
+            self.verdict_count += 1;
+            for id in self.runs.keys().copied().collect::<Vec<_>>() {
+                self.with_run(id, |run| run.strike(worker));
+            }
+        }
+    }
+
+    /// At most `limit` entries of the feed, from this number on.
+    pub fn verdicts(&self, from: u64, limit: usize) -> Vec<VerdictSummary> {
+        let first = self.verdicts.partition_point(|verdict| verdict.number() < from);
+        self.verdicts[first..].iter().take(limit).map(Into::into).collect()
+    }
+}

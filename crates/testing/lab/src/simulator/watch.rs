@@ -1,0 +1,55 @@
+//! The backstop's promise, checked after every step of every leader: no request is overdue while a
+//! worker that could be asked for it is idle, beyond the cap on copies.
+
+use std::collections::BTreeMap;
+use std::sync::Mutex;
+
+use shardproof_circuit::Digest;
+use shardproof_coordinator::host::Instruments;
+use shardproof_scheduler::{Books, Overdue, Scheduler, Workload};
+
+use super::model::Model;
+use super::{MILLISECOND, Time};
+
+/// The scheduler looks at its books every few milliseconds, and not at every step.
+const GRACE: Time = 60 * MILLISECOND;
+
+/// One for each life of a coordinator.
+#[derive(Debug)]
+pub struct Watch {
+    model: Option<Model>,
+    /// Since when each request has been neglected at every step.
+    neglected: Mutex<BTreeMap<Digest, Time>>,
+}
+
+impl Watch {
+    pub fn new(model: Option<Model>) -> Self {
+        Self { model, neglected: Mutex::default() }
+    }
+}
+
+/// Half of the cap is open to all. The other half is for proven workers, if there are any.
+fn is_neglected(books: &Books, request: &Overdue) -> bool {
+    let cap = (2usize << request.allowances.min(20)) - 2;
+    let mut idle = books.idle.iter().filter(|(worker, _)| !request.barred.contains(worker));
+    idle.any(|&(_, is_proven)| {
+        request.copies < if is_proven || !books.has_proven { cap } else { cap / 2 }
+    })
+}
+
+impl Instruments for Watch {
+    fn rescale(&self, workload: &mut Workload) {
+        self.model.iter().for_each(|model| model.rescale(workload));
+    }
+
+    fn observe(&self, now: Time, scheduler: &Scheduler) {
+        let (books, mut neglected) =
+            (scheduler.books(), self.neglected.lock().expect("it has not failed yet"));
+        let before = std::mem::take(&mut *neglected);
+        for request in books.overdue.iter().filter(|request| is_neglected(&books, request)) {
+            let since = before.get(&request.request).copied().unwrap_or(now);
+            assert!(now.abs_diff(since) <= GRACE, "{request:?} waits beside {:?}", books.idle);
+            neglected.insert(request.request, since);
+        }
+    }
+}
