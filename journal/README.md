@@ -12,6 +12,7 @@ are not kept up to date with the code; [`docs/`](../docs) is.
 | [verifiers](verifiers.md) | How do we know that three verifiers can say no, and what do they cost in time and gas? |
 | [ceremony](ceremony.md) | How can strangers make a setup for multilinear KZG, and check it? |
 | [public-setup](public-setup.md) | How is a column opened in chunks over public powers of tau, and what does that cost? |
+| [trusting-a-setup](trusting-a-setup.md) | How is a leaked setup replaced, a ceremony recognised, and an import that constrains nothing refused? |
 | [circom-import](circom-import.md) | How does R1CS become few gates that accept exactly the same witnesses? |
 | [r1cs-layouts](r1cs-layouts.md) | How wide should a row of a circom circuit be, what else can it check, and how is gas weighed against CPU? |
 | [halo2-import](halo2-import.md) | How do halo2's rotations, copies and lookups become independent rows, and what does a proof cost then? |

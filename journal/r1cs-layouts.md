@@ -98,3 +98,22 @@ so it paid ten times for the slower, interpreted derivation. It now keeps 2^20 r
 | now | 2.77 | 5.88 | 1.91 | 1.89 |
 
 That hides the cause and does not remove it: a larger circuit still reloads, and `prove` now also plans each shard's steps, which is a sixth of its time on `random`.
+
+Workers are still behind on the generated circuits. µs of worker CPU a gate through the service, in chunks of 2^16, three runs in turn at a load of 20 to 60:
+
+| | `rollup` | `random` | `bits` | `payments` |
+|---|---|---|---|---|
+| b28f2c6 | 3.67, 3.96, 4.45 | 4.22, 4.55, 5.14 | 2.20, 2.55, 2.66 | 3.96, 4.05, 4.14 |
+| b280edb | 4.23, 4.31, 4.38 | 5.10, 5.27, 5.99 | 2.43, 2.61, 2.89 | 3.49, 3.87, 3.92 |
+| ratio of medians; the aim was 1.05 | **1.09** | **1.16** | 1.02 | 0.96 |
+
+Loading a `random` chunk takes about 400 ns a row, and took 72 when independent rows ran a vector at a time. The planner knows which steps are independent, so that is the next thing to try.
+
+## The size of a chunk
+
+| `payments`, one worker, median of three | 2^13 | 2^14 | 2^15 | 2^16 | 2^17 |
+|---|---:|---:|---:|---:|---:|
+| µs of worker CPU a gate | 5.10 | 4.76 | 4.14 | 3.89 | 3.72 |
+
+The default aims at 2.5 chunks a worker, so a full-size circuit already has 2^17, and only small ones pay this. Larger chunks would leave some of their workers idle.
+The default was **not changed**: the machine was too busy to measure what that would cost in latency.
