@@ -3,40 +3,34 @@
 //! A call returns only once all that it saw and did is durable, and the metadata store has
 //! confirmed this term since. So a leader that was frozen or cut off answers nothing.
 
+mod earlier;
+mod jobs;
+mod submitting;
+
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use futures::{
-    StreamExt, TryStreamExt,
-    future::{Either, ready},
-    stream,
-};
-use serde::de::DeserializeOwned;
+use futures::{StreamExt, TryStreamExt, future::ready, stream};
 use shardproof_circuit::Digest;
 use shardproof_protocol::{
-    Address, Hello, Id, Order, Report, SignedReceipt,
+    Address, Hello, Order, Report, SignedReceipt,
     api::{
-        ApiError, ErrorCode, JobList, JobState, JobStatus, Overview, PublishedProof, Revocation,
-        Timeline, VerdictSummary, Waiting, WorkerStatus,
+        ApiError, ErrorCode, JobStatus, Overview, Revocation, Timeline, VerdictSummary,
+        WorkerStatus,
     },
 };
 use shardproof_prover::CutKey;
-use shardproof_store::Error;
-use shardproof_verifier::{Fr, format_public};
 use tokio::sync::{Mutex, Semaphore, mpsc, oneshot, watch};
 use tokio::time::{Instant, timeout};
 
+pub use self::submitting::{Opened, Witness};
 use crate::{
     core::Core,
     driver::{Call, Caller, Driver},
     fleet::SessionId,
-    keys::{self, SliceRef},
-    ledger::{FinishedUpload, Ledger, Prior, Revoked, UploadInfo, status_of},
-    proofs::Proved,
-    records::{
-        Cut, FailureRecord, JobRecord, Lookup, Manifest, ProofRecord, Statement, Stored, decode,
-        encode, key,
-    },
+    keys::{self},
+    ledger::{Ledger, Revoked},
+    records::{Cut, Lookup, Stored, key},
     workshop::{Workshop, store_cut_key},
 };
 
@@ -62,20 +56,6 @@ pub struct Leader {
     pub(crate) epoch: u64,
 }
 
-pub enum Opened {
-    /// The statement is known, so the job is acknowledged and no witness is needed.
-    Job(Box<JobStatus>),
-    Upload(Id),
-}
-
-/// The end of an upload.
-pub enum Witness {
-    /// One for each chunk and witness, all durable.
-    Slices(Vec<SliceRef>),
-    /// It could not be sliced. `digest` is that of what was sent.
-    Bad { digest: Digest, failure: FailureRecord },
-}
-
 /// A worker's connection. Dropping it tells the core that the worker has left.
 pub struct Session {
     leader: Leader,
@@ -89,10 +69,6 @@ fn term_over() -> ApiError {
 
 fn unavailable(error: impl Into<anyhow::Error>) -> ApiError {
     ApiError::new(ErrorCode::Unavailable, format!("{:#}", error.into())).retry_after(500)
-}
-
-fn statement_of(job: &JobStatus) -> Option<Statement> {
-    Some(Statement { circuit: job.circuit?, witnesses: job.witnesses?, digest: job.statement? })
 }
 
 impl Leader {
@@ -278,223 +254,6 @@ impl Leader {
     pub async fn chunk_size_for(&self, gates: u64) -> Result<u8> {
         self.peek(move |driver| driver.core.fleet(|fleet| fleet.scheduler.log_chunk_for(gates)))
             .await
-    }
-
-    /// A record that is known to have been archived.
-    async fn shelved<T: DeserializeOwned>(&self, record: String) -> Result<T> {
-        decode(&self.shop.archive.get(&record).await.map_err(unavailable)?).map_err(unavailable)
-    }
-
-    async fn prior(&self, tenant: &str, batch: u64, statement: Option<Statement>) -> Result<Prior> {
-        let floor = self.peek_ledger(tenant, |ledger, tenant| Ok(ledger.floor(tenant))).await?;
-        let mut prior = Prior { floor, statement, ..Prior::default() };
-        if batch < floor {
-            prior.job = Some(self.shelved(key::job(tenant, batch)).await?);
-        } else if let Some(statement) = statement {
-            prior.searched = self.stored_proofs(tenant, statement).await?;
-            prior.proof = self.sound_proof(tenant, statement, &prior.searched).await?;
-        }
-        Ok(prior)
-    }
-
-    /// All that claims to be the tenant's proof of this statement, the oldest first.
-    async fn stored_proofs(&self, tenant: &str, statement: Statement) -> Result<Vec<Stored>> {
-        let look = move |l: &Ledger, t: &str| Ok((l.floor(t), l.stored_proofs(t, statement)));
-        let (floor, recent) = self.peek_ledger(tenant, look).await?;
-        let archived = match floor {
-            0 => None,
-            _ => self.archived_proof(tenant, statement).await?,
-        };
-        Ok(archived.into_iter().chain(recent).collect())
-    }
-
-    /// One that is lost can be proved again.
-    async fn archived_proof(&self, tenant: &str, statement: Statement) -> Result<Option<Stored>> {
-        match self.shop.archive.get(&key::statement(tenant, statement.digest)).await {
-            Err(error @ Error::Damaged(_)) => {
-                tracing::error!("the statement will be proved again: {error}");
-                Ok(None)
-            }
-            Err(Error::NotFound(_)) => Ok(None),
-            bytes => Ok(decode(&bytes.map_err(unavailable)?).ok()),
-        }
-    }
-
-    async fn sound_proof(
-        &self,
-        tenant: &str,
-        statement: Statement,
-        candidates: &[Stored],
-    ) -> Result<Option<Proved>> {
-        if candidates.is_empty() {
-            return Ok(None);
-        }
-        let key = self.circuit(tenant, statement.circuit).await?;
-        Proved::find(&self.shop, &key, statement, candidates).await.map_err(unavailable)
-    }
-
-    /// The batch's own proof or, if that is damaged, another batch's for the same statement.
-    async fn published(
-        &self,
-        tenant: &str,
-        batch: u64,
-        statement: Statement,
-        own: &Stored,
-    ) -> Result<Proved> {
-        let key = self.peek_ledger(tenant, move |l, t| l.circuit(t, statement.circuit)).await?;
-        let error = match Proved::load(&self.shop, &key, statement, own).await {
-            Ok(proved) => return Ok(proved),
-            Err(error) => error,
-        };
-        let others = self.stored_proofs(tenant, statement).await?;
-        self.sound_proof(tenant, statement, &others).await?.ok_or_else(|| {
-            let record = key::job(tenant, batch);
-            unavailable(anyhow::Error::from(error).context(format!(
-                "the proof in {record}, or in archive/{record}, cannot be served until the operator \
-                 restores it or its statement is proved again as another batch"
-            )))
-        })
-    }
-
-    pub async fn open(
-        &self,
-        tenant: &str,
-        batch: u64,
-        statement: Statement,
-        public: Vec<Fr>,
-        deadline_s: Option<u64>,
-    ) -> Result<Opened> {
-        let prior = self.prior(tenant, batch, Some(statement)).await?;
-        let open =
-            move |l: &mut Ledger, t: &str| l.open(t, batch, statement, public, deadline_s, &prior);
-        let or_job = move |l: &Ledger, t: &str, upload| match upload {
-            Some(upload) => Ok(Either::Left(upload)),
-            None => l.job(t, batch).map(Either::Right),
-        };
-        Ok(match self.change_then(tenant, open, or_job).await? {
-            Either::Left(upload) => Opened::Upload(upload),
-            Either::Right(job) => Opened::Job(Box::new(self.found(tenant, job).await?.0)),
-        })
-    }
-
-    /// Only a refusal waits for the metadata store. A deposed leader does no harm by storing slices.
-    pub async fn upload(&self, tenant: &str, id: Id) -> Result<UploadInfo> {
-        let name = tenant.to_owned();
-        let touch = move |l: &mut Ledger| l.touch(&name, id).and_then(|_| l.upload(&name, id));
-        match self.peek(|driver| driver.core.ledger(touch)).await? {
-            Ok(upload) => Ok(upload),
-            Err(_) => self.read(tenant, move |l, t| l.upload(t, id)).await,
-        }
-    }
-
-    /// These slices, each with its number, can be read. A chunk can start when all of its own can.
-    pub async fn slices_stored(&self, upload: Id, slices: Vec<(u32, SliceRef)>) {
-        let add = move |l: &mut Ledger| {
-            slices.into_iter().for_each(|(number, slice)| l.slice_stored(upload, number, slice))
-        };
-        self.tell(|driver| driver.core.ledger(add)).await;
-    }
-
-    /// Acknowledges a job.
-    pub async fn submit(
-        &self,
-        tenant: &str,
-        id: Id,
-        public: Vec<Fr>,
-        witness: Witness,
-    ) -> Result<JobStatus> {
-        let Ok(upload) = self.peek_ledger(tenant, move |l, t| l.upload(t, id)).await else {
-            let repeated =
-                move |ledger: &mut Ledger, tenant: &str| match ledger.submitted(tenant, id) {
-                    Some(batch) => Ok(batch),
-                    None => ledger.upload(tenant, id).and(Err(term_over())),
-                };
-            return self.change(tenant, repeated).await;
-        };
-        let save = async {
-            Ok(match witness {
-                Witness::Bad { digest, failure } => (digest, Err(failure)),
-                Witness::Slices(slices) => {
-                    let (public, log_chunk) = (format_public(&public), upload.key.log_chunk);
-                    let manifest = Manifest { public, log_chunk, slices };
-                    let stored = Stored::save(&self.shop.blobs, &keys::upload(id), &manifest).await;
-                    let digests: Vec<_> =
-                        manifest.slices.iter().map(|slice| slice.digest).collect();
-                    (
-                        Digest::of(&encode(&digests)),
-                        Ok((manifest.slices, stored.map_err(unavailable)?)),
-                    )
-                }
-            })
-        };
-        let prior = self.prior(tenant, upload.batch, Some(upload.statement));
-        let ((digest, witness), prior) = futures::try_join!(save, prior)?;
-        let submission = FinishedUpload { public, digest, witness };
-        self.change(tenant, move |l, t| l.submit(t, id, submission, &prior)).await
-    }
-
-    async fn shelved_job(&self, tenant: &str, batch: u64) -> Result<Job> {
-        let job: JobRecord = self.shelved(key::job(tenant, batch)).await?;
-        Ok((status_of(tenant, batch, &job, u64::MAX), job.proof().cloned()))
-    }
-
-    async fn found(&self, tenant: &str, job: Lookup<Job>) -> Result<Job> {
-        match job {
-            Lookup::Here(found) => Ok(found),
-            Lookup::Archived(batch) => self.shelved_job(tenant, batch).await,
-        }
-    }
-
-    pub async fn job(&self, tenant: &str, batch: u64) -> Result<JobStatus> {
-        Ok(self.found(tenant, self.read(tenant, move |l, t| l.job(t, batch)).await?).await?.0)
-    }
-
-    pub async fn jobs(&self, tenant: &str, from: Option<u64>, limit: usize) -> Result<JobList> {
-        let list = move |l: &Ledger, t: &str| Ok((l.next_batch(t), l.jobs(t, from, limit)));
-        let (next_batch, jobs) = self.read(tenant, list).await?;
-        let jobs = stream::iter(jobs).map(|job| async move {
-            match job {
-                Lookup::Here(status) => Ok(status),
-                Lookup::Archived(batch) => {
-                    self.shelved_job(tenant, batch).await.map(|(status, _)| status)
-                }
-            }
-        });
-        Ok(JobList { next_batch, jobs: jobs.buffered(16).try_collect().await? })
-    }
-
-    pub async fn proof(&self, tenant: &str, batch: u64) -> Result<PublishedProof> {
-        let job = self.read(tenant, move |ledger, tenant| ledger.job(tenant, batch)).await?;
-        let (status, proof) = self.found(tenant, job).await?;
-        if let (Some(proof), Some(statement)) = (proof, statement_of(&status)) {
-            let ProofRecord { public, proof } =
-                self.published(tenant, batch, statement, &proof).await?.into_record();
-            let Statement { circuit, witnesses, .. } = statement;
-            return Ok(PublishedProof { batch, circuit, witnesses, public, proof });
-        }
-        let (code, why) = match (status.state, status.failure, status.waiting) {
-            (JobState::Skipped, ..) => (ErrorCode::Conflict, "was skipped".into()),
-            (_, Some(failure), _) => (ErrorCode::Conflict, format!("failed: {}", failure.reason)),
-            (.., Some(Waiting::Batch { batch })) => {
-                (ErrorCode::NotPublished, format!("waits for batch {batch}"))
-            }
-            _ => (ErrorCode::NotPublished, "is not proved yet".into()),
-        };
-        Err(ApiError::new(code, format!("batch {batch} {why}")))
-    }
-
-    pub async fn cancel(&self, tenant: &str, batch: u64) -> Result<JobStatus> {
-        self.change(tenant, move |l, t| l.cancel(t, batch).and(Ok(batch))).await
-    }
-
-    pub async fn retry(&self, tenant: &str, batch: u64) -> Result<JobStatus> {
-        let prior =
-            self.prior(tenant, batch, statement_of(&self.job(tenant, batch).await?)).await?;
-        self.change(tenant, move |l, t| l.retry(t, batch, &prior).and(Ok(batch))).await
-    }
-
-    pub async fn skip(&self, tenant: &str, batch: u64) -> Result<JobStatus> {
-        self.change(tenant, move |l, t| l.skip(t, batch).and(Ok(batch))).await
     }
 
     pub async fn timeline(&self, tenant: &str, batch: u64) -> Result<Timeline> {

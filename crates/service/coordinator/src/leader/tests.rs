@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use shardproof_protocol::{Identity, KeyFile};
-use shardproof_store::{Blobs, Term, Write};
+use shardproof_store::{Blobs, Error, Term, Write};
 
 use super::*;
 use crate::Policy;

@@ -1,0 +1,95 @@
+//! Finding archived jobs and earlier proofs. This reads the stores between the ledger's steps, so
+//! the ledger checks what was found before it acts on it.
+
+use serde::de::DeserializeOwned;
+use shardproof_store::Error;
+
+use super::{Leader, Result, unavailable};
+use crate::{
+    ledger::{Ledger, Prior},
+    proofs::Proved,
+    records::{Statement, Stored, decode, key},
+};
+
+impl Leader {
+    /// A record that is known to have been archived.
+    pub(super) async fn shelved<T: DeserializeOwned>(&self, record: String) -> Result<T> {
+        decode(&self.shop.archive.get(&record).await.map_err(unavailable)?).map_err(unavailable)
+    }
+
+    pub(super) async fn prior(
+        &self,
+        tenant: &str,
+        batch: u64,
+        statement: Option<Statement>,
+    ) -> Result<Prior> {
+        let floor = self.peek_ledger(tenant, |ledger, tenant| Ok(ledger.floor(tenant))).await?;
+        let mut prior = Prior { floor, statement, ..Prior::default() };
+        if batch < floor {
+            prior.job = Some(self.shelved(key::job(tenant, batch)).await?);
+        } else if let Some(statement) = statement {
+            prior.searched = self.stored_proofs(tenant, statement).await?;
+            prior.proof = self.sound_proof(tenant, statement, &prior.searched).await?;
+        }
+        Ok(prior)
+    }
+
+    /// All that claims to be the tenant's proof of this statement, the oldest first.
+    async fn stored_proofs(&self, tenant: &str, statement: Statement) -> Result<Vec<Stored>> {
+        let look = move |l: &Ledger, t: &str| Ok((l.floor(t), l.stored_proofs(t, statement)));
+        let (floor, recent) = self.peek_ledger(tenant, look).await?;
+        let archived = match floor {
+            0 => None,
+            _ => self.archived_proof(tenant, statement).await?,
+        };
+        Ok(archived.into_iter().chain(recent).collect())
+    }
+
+    /// One that is lost can be proved again.
+    async fn archived_proof(&self, tenant: &str, statement: Statement) -> Result<Option<Stored>> {
+        match self.shop.archive.get(&key::statement(tenant, statement.digest)).await {
+            Err(error @ Error::Damaged(_)) => {
+                tracing::error!("the statement will be proved again: {error}");
+                Ok(None)
+            }
+            Err(Error::NotFound(_)) => Ok(None),
+            bytes => Ok(decode(&bytes.map_err(unavailable)?).ok()),
+        }
+    }
+
+    async fn sound_proof(
+        &self,
+        tenant: &str,
+        statement: Statement,
+        candidates: &[Stored],
+    ) -> Result<Option<Proved>> {
+        if candidates.is_empty() {
+            return Ok(None);
+        }
+        let key = self.circuit(tenant, statement.circuit).await?;
+        Proved::find(&self.shop, &key, statement, candidates).await.map_err(unavailable)
+    }
+
+    /// The batch's own proof or, if that is damaged, another batch's for the same statement.
+    pub(super) async fn published(
+        &self,
+        tenant: &str,
+        batch: u64,
+        statement: Statement,
+        own: &Stored,
+    ) -> Result<Proved> {
+        let key = self.peek_ledger(tenant, move |l, t| l.circuit(t, statement.circuit)).await?;
+        let error = match Proved::load(&self.shop, &key, statement, own).await {
+            Ok(proved) => return Ok(proved),
+            Err(error) => error,
+        };
+        let others = self.stored_proofs(tenant, statement).await?;
+        self.sound_proof(tenant, statement, &others).await?.ok_or_else(|| {
+            let record = key::job(tenant, batch);
+            unavailable(anyhow::Error::from(error).context(format!(
+                "the proof in {record}, or in archive/{record}, cannot be served until the operator \
+                 restores it or its statement is proved again as another batch"
+            )))
+        })
+    }
+}

@@ -1,0 +1,82 @@
+//! A tenant's calls on batches that it has submitted.
+
+use futures::{StreamExt, TryStreamExt, stream};
+use shardproof_protocol::api::{
+    ApiError, ErrorCode, JobList, JobState, JobStatus, PublishedProof, Waiting,
+};
+
+use super::{Job, Leader, Result};
+use crate::{
+    ledger::{Ledger, status_of},
+    records::{JobRecord, Lookup, ProofRecord, Statement, key},
+};
+
+fn statement_of(job: &JobStatus) -> Option<Statement> {
+    Some(Statement { circuit: job.circuit?, witnesses: job.witnesses?, digest: job.statement? })
+}
+
+impl Leader {
+    async fn shelved_job(&self, tenant: &str, batch: u64) -> Result<Job> {
+        let job: JobRecord = self.shelved(key::job(tenant, batch)).await?;
+        Ok((status_of(tenant, batch, &job, u64::MAX), job.proof().cloned()))
+    }
+
+    pub(super) async fn found(&self, tenant: &str, job: Lookup<Job>) -> Result<Job> {
+        match job {
+            Lookup::Here(found) => Ok(found),
+            Lookup::Archived(batch) => self.shelved_job(tenant, batch).await,
+        }
+    }
+
+    pub async fn job(&self, tenant: &str, batch: u64) -> Result<JobStatus> {
+        Ok(self.found(tenant, self.read(tenant, move |l, t| l.job(t, batch)).await?).await?.0)
+    }
+
+    pub async fn jobs(&self, tenant: &str, from: Option<u64>, limit: usize) -> Result<JobList> {
+        let list = move |l: &Ledger, t: &str| Ok((l.next_batch(t), l.jobs(t, from, limit)));
+        let (next_batch, jobs) = self.read(tenant, list).await?;
+        let jobs = stream::iter(jobs).map(|job| async move {
+            match job {
+                Lookup::Here(status) => Ok(status),
+                Lookup::Archived(batch) => {
+                    self.shelved_job(tenant, batch).await.map(|(status, _)| status)
+                }
+            }
+        });
+        Ok(JobList { next_batch, jobs: jobs.buffered(16).try_collect().await? })
+    }
+
+    pub async fn proof(&self, tenant: &str, batch: u64) -> Result<PublishedProof> {
+        let job = self.read(tenant, move |ledger, tenant| ledger.job(tenant, batch)).await?;
+        let (status, proof) = self.found(tenant, job).await?;
+        if let (Some(proof), Some(statement)) = (proof, statement_of(&status)) {
+            let ProofRecord { public, proof } =
+                self.published(tenant, batch, statement, &proof).await?.into_record();
+            let Statement { circuit, witnesses, .. } = statement;
+            return Ok(PublishedProof { batch, circuit, witnesses, public, proof });
+        }
+        let (code, why) = match (status.state, status.failure, status.waiting) {
+            (JobState::Skipped, ..) => (ErrorCode::Conflict, "was skipped".into()),
+            (_, Some(failure), _) => (ErrorCode::Conflict, format!("failed: {}", failure.reason)),
+            (.., Some(Waiting::Batch { batch })) => {
+                (ErrorCode::NotPublished, format!("waits for batch {batch}"))
+            }
+            _ => (ErrorCode::NotPublished, "is not proved yet".into()),
+        };
+        Err(ApiError::new(code, format!("batch {batch} {why}")))
+    }
+
+    pub async fn cancel(&self, tenant: &str, batch: u64) -> Result<JobStatus> {
+        self.change(tenant, move |l, t| l.cancel(t, batch).and(Ok(batch))).await
+    }
+
+    pub async fn retry(&self, tenant: &str, batch: u64) -> Result<JobStatus> {
+        let prior =
+            self.prior(tenant, batch, statement_of(&self.job(tenant, batch).await?)).await?;
+        self.change(tenant, move |l, t| l.retry(t, batch, &prior).and(Ok(batch))).await
+    }
+
+    pub async fn skip(&self, tenant: &str, batch: u64) -> Result<JobStatus> {
+        self.change(tenant, move |l, t| l.skip(t, batch).and(Ok(batch))).await
+    }
+}

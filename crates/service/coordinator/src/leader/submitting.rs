@@ -1,0 +1,106 @@
+//! The calls of an upload, from its opening to the acknowledgement.
+
+use futures::future::Either;
+use shardproof_circuit::Digest;
+use shardproof_protocol::{Id, api::JobStatus};
+use shardproof_verifier::{Fr, format_public};
+
+use super::{Leader, Result, term_over, unavailable};
+use crate::{
+    keys::{self, SliceRef},
+    ledger::{FinishedUpload, Ledger, UploadInfo},
+    records::{FailureRecord, Manifest, Statement, Stored, encode},
+};
+
+pub enum Opened {
+    /// The statement is known, so the job is acknowledged and no witness is needed.
+    Job(Box<JobStatus>),
+    Upload(Id),
+}
+
+/// The end of an upload.
+pub enum Witness {
+    /// One for each chunk and witness, all durable.
+    Slices(Vec<SliceRef>),
+    /// It could not be sliced. `digest` is that of what was sent.
+    Bad { digest: Digest, failure: FailureRecord },
+}
+
+impl Leader {
+    pub async fn open(
+        &self,
+        tenant: &str,
+        batch: u64,
+        statement: Statement,
+        public: Vec<Fr>,
+        deadline_s: Option<u64>,
+    ) -> Result<Opened> {
+        let prior = self.prior(tenant, batch, Some(statement)).await?;
+        let open =
+            move |l: &mut Ledger, t: &str| l.open(t, batch, statement, public, deadline_s, &prior);
+        let or_job = move |l: &Ledger, t: &str, upload| match upload {
+            Some(upload) => Ok(Either::Left(upload)),
+            None => l.job(t, batch).map(Either::Right),
+        };
+        Ok(match self.change_then(tenant, open, or_job).await? {
+            Either::Left(upload) => Opened::Upload(upload),
+            Either::Right(job) => Opened::Job(Box::new(self.found(tenant, job).await?.0)),
+        })
+    }
+
+    /// Only a refusal waits for the metadata store. A deposed leader does no harm by storing slices.
+    pub async fn upload(&self, tenant: &str, id: Id) -> Result<UploadInfo> {
+        let name = tenant.to_owned();
+        let touch = move |l: &mut Ledger| l.touch(&name, id).and_then(|_| l.upload(&name, id));
+        match self.peek(|driver| driver.core.ledger(touch)).await? {
+            Ok(upload) => Ok(upload),
+            Err(_) => self.read(tenant, move |l, t| l.upload(t, id)).await,
+        }
+    }
+
+    /// These slices, each with its number, can be read. A chunk can start when all of its own can.
+    pub async fn slices_stored(&self, upload: Id, slices: Vec<(u32, SliceRef)>) {
+        let add = move |l: &mut Ledger| {
+            slices.into_iter().for_each(|(number, slice)| l.slice_stored(upload, number, slice))
+        };
+        self.tell(|driver| driver.core.ledger(add)).await;
+    }
+
+    /// Acknowledges a job.
+    pub async fn submit(
+        &self,
+        tenant: &str,
+        id: Id,
+        public: Vec<Fr>,
+        witness: Witness,
+    ) -> Result<JobStatus> {
+        let Ok(upload) = self.peek_ledger(tenant, move |l, t| l.upload(t, id)).await else {
+            let repeated =
+                move |ledger: &mut Ledger, tenant: &str| match ledger.submitted(tenant, id) {
+                    Some(batch) => Ok(batch),
+                    None => ledger.upload(tenant, id).and(Err(term_over())),
+                };
+            return self.change(tenant, repeated).await;
+        };
+        let save = async {
+            Ok(match witness {
+                Witness::Bad { digest, failure } => (digest, Err(failure)),
+                Witness::Slices(slices) => {
+                    let (public, log_chunk) = (format_public(&public), upload.key.log_chunk);
+                    let manifest = Manifest { public, log_chunk, slices };
+                    let stored = Stored::save(&self.shop.blobs, &keys::upload(id), &manifest).await;
+                    let digests: Vec<_> =
+                        manifest.slices.iter().map(|slice| slice.digest).collect();
+                    (
+                        Digest::of(&encode(&digests)),
+                        Ok((manifest.slices, stored.map_err(unavailable)?)),
+                    )
+                }
+            })
+        };
+        let prior = self.prior(tenant, upload.batch, Some(upload.statement));
+        let ((digest, witness), prior) = futures::try_join!(save, prior)?;
+        let submission = FinishedUpload { public, digest, witness };
+        self.change(tenant, move |l, t| l.submit(t, id, submission, &prior)).await
+    }
+}
