@@ -12,3 +12,4 @@ mod rig;
 mod spreading;
 mod trial;
 mod twins;
+mod wiring;
