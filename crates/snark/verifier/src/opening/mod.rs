@@ -99,12 +99,12 @@ impl OpeningKey {
     /// The Solidity that checks this scheme's openings, and the name of its contract.
     pub(crate) fn solidity(&self) -> (String, &'static str) {
         let (own, name) = match self {
-            Self::Pst(_) => (include_str!("../../../../../contracts/Pst.sol"), "Pst"),
-            Self::Powers(_) => (include_str!("../../../../../contracts/Powers.sol"), "Powers"),
+            Self::Pst(_) => (include_str!("../../contracts/Pst.sol"), "Pst"),
+            Self::Powers(_) => (include_str!("../../contracts/Powers.sol"), "Powers"),
         };
         let shared = [
-            include_str!("../../../../../contracts/Curve.sol"),
-            include_str!("../../../../../contracts/Openings.sol"),
+            include_str!("../../contracts/Curve.sol"),
+            include_str!("../../contracts/Openings.sol"),
         ];
         (shared.into_iter().chain([own]).map(crate::solidity::body).collect(), name)
     }

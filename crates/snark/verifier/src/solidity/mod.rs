@@ -7,7 +7,7 @@ use crate::VerifyingKey;
 use crate::encoding::SCALAR_BYTES;
 
 const PREAMBLE: &str = "// SPDX-License-Identifier: MIT OR Apache-2.0\npragma solidity ^0.8.25;\n";
-const VERIFIER: &str = include_str!("../../../../../contracts/ShardproofVerifier.sol");
+const VERIFIER: &str = include_str!("../../contracts/ShardproofVerifier.sol");
 
 /// One Solidity file whose contract `Verifier` accepts the proofs that [`crate::verify`] does.
 pub fn solidity_verifier(key: &VerifyingKey) -> String {
