@@ -11,7 +11,8 @@ Three slow downloads also held all of the relay's memory, so honest workers wait
 | `floods.rs`: idle identities fill every place | a newcomer was still out after 60 s | it proves three batches |
 | `hostile.rs`: eight fetches of 1 MiB beside 12 slow downloads | 34 s | under the test's 4 s |
 
-The attackers send the longest lists that the protocol allows, which were 16,384 keys before and are 2,048 now.
+The attackers send the longest lists that the protocol allows, which were 16,384 keys before and are 2,048 now. Those figures are with the earlier
+scheduler. With the one that keeps few claims for each worker, the core is 1% busy in both floods, and the leader peaks at 51 MiB or less.
 
 ## Credit and lanes
 
@@ -40,6 +41,9 @@ Bytes are counted under TLS, because padding and HTTP/2 frames that mean nothing
 A transfer used to hold its blob in memory for turns of two seconds. A shared cache of blobs would let slow readers push out what
 others are reading. Now a blob is sent from a file: the embedded store's own, the key cache's, or else a temporary one that its readers share.
 The digest is checked during the transfer, so asking and hanging up no longer makes the leader read and hash a whole key.
+
+Files are no slower. On the embedded stores, where every key is relayed, the first job of 24 new workers (`rollup`, 2^22 gates, `--network internet`)
+took 6.7 and 7.2 s, against 7.5 and 6.4 s under 7abaf52, run alternately at a load of 38 to 59.
 
 ## What is not bounded
 

@@ -43,7 +43,7 @@ Six `shardproof submit` processes, started together in reverse order, shared two
 | before | 1.88 | 2.11 | 2.12 | 2.13 | 2.15 | 2.16 |
 | now | **0.44** | 0.67 | 0.91 | 1.16 | 1.44 | 1.67 |
 
-On the narrow link of [narrow-links](narrow-links.md), the first of four heavy batches went from 3.2 to 2.2 s, of 8.4 s for all.
+On the narrow link of [narrow-links](narrow-links.md), the first of four heavy batches went from 3.2 s to 2.2 s in one run and 3.6 s in another, of about 8.5 s for all.
 
 ## What went wrong on the way
 
