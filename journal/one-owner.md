@@ -41,7 +41,7 @@ stores refused each other for ever. A store with no records now leads only once 
 ## Absence
 
 Every reader that expects a blob now looks again for two seconds, and then asks for a listing. While the bucket lists the blob, the error is `Unavailable`, for however long,
-and no job fails. Readers that expect absence say so (`Blobs::hasty`), since a submission should not wait for a statement that was never proved. So a passing 404 there can still cause one proof too many.
+and no job fails. Readers that expect absence say so (`Blobs::hasty`), since a submission should not wait for a statement that was never proved.
 
 At first each reader waited its own two seconds. The damage test then deleted a pack of slices, whose readers take turns, and the job had not failed after a minute. They now share one wait.
 That shared note lapsed after ten seconds, so a reader whose requests each took ten never stopped. Planting a bug in the backup showed it. A reader now also keeps its own start.
@@ -56,9 +56,35 @@ The design suggested dropping three guards, as being against tidy deletions that
 | The empty copies | Nothing else shows that a journal's last entry is gone, and they take about ten lines. |
 | The archive's second copy | The archive is the only home of a published proof, and one flipped bit in the embedded store would lose it. |
 
+## Five faults that were left at first
+
+Each got a test on real processes, in `rollbacks.rs` and `bad_bucket.rs`. All five tests fail on e843aba.
+
+**A late PUT into the archive.** A leader checked its lease and then wrote. A write that was held up across a whole restore could replace the record that the new history had put under that number.
+
+| option | |
+|---|---|
+| A conditional PUT | Garage has none, and we would need it of every S3. |
+| The history in each archived name | Every read would have to learn which history has which number, and the format would change. |
+| **Write the records ahead as one blob, then check the owner, then archive them** | Chosen, and the only one built. |
+
+A restore that comes after the check finds that blob, a *shelf*, and archives its records itself. The late PUT then writes the bytes that are there. It needs no clock, so the check of the lease before each write is gone.
+It costs a PUT, a LIST and a DELETE for up to 32 batches. A shelf can itself land late, where a second restore would find it. So each restore leaves its mark's number, and shelves of earlier terms are void.
+
+**A rollback of the last second.** We had rejected asking the bucket before each acknowledgement, as adding the slower store to every commit. That was wrong: only the *answer* has to wait, and not the commit, the job's start or any barrier.
+An answer that a client keeps now waits for a mark that follows the latest irreplaceable commit. Callers share marks, and one is made at a time. They ask the term's own task for it, since a caller that hung up in the middle of a commit would end the term.
+Reads go on without a mark while the bucket takes none, so that a full bucket still serves proofs.
+
+COST
+
+**A passing 404 on a statement.** The lookup now asks for a listing of each copy's exact name, beside the two reads, and so takes no longer. If either is listed, the reader waits as for any blob that should be there.
+
+**A slice that is missing before the acknowledgement** is `not_found`, on which clients already open the upload again.
+
+**A copy that is restored while production is stopped** cannot be told from a disaster, so this stays open, and [the operator's guide](../docs/operations.md#a-copy-on-productions-bucket) says what it loses. Two parts are closed. Without `restore`, a copy that lacks any answer is now refused.
+And going back to production used to replace its published proof, in silence, with the one that the copy had archived under that number; `restore` now refuses.
+
 ## What is left
 
-- An archived record is compared before it is written, and the lease is checked just before the write. A leader that is frozen between that check and the write, for as long as a restore and the
-  archiving of the same number take, could still replace one record. Only a conditional PUT would close that.
 - If a journal's last entry and its empty copy both vanish, the run asks that barrier again. Other answers would give other challenges, so no false proof can come of it.
-- A slice that is deleted before its job is acknowledged gives `bad_request`. Nothing has been promised by then, and the service cannot tell it from one that was never sent.
+- Two stores that are rolled back together are not refused.

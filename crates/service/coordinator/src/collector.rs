@@ -54,6 +54,8 @@ async fn sweep(
         spared.get_or_insert_with(|| if keep.is_doubtful { dead.clone() } else { [].into() });
     if !dead.is_subset(spared) {
         term.check_owner().await?;
+        // A rollback that went unseen could bring back the job that needs one of these.
+        term.await_mark_if_possible().await?;
     }
     for folder in dead.difference(spared) {
         blobs.delete_prefix(folder).await?;

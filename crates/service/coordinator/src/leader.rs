@@ -2,6 +2,9 @@
 //!
 //! A call returns only once all that it saw and did is durable, and the metadata store has
 //! confirmed this term since. So a leader that was frozen or cut off answers nothing.
+//!
+//! One that acknowledges a change, or shows a job, a verdict or a receipt, also waits for a mark in
+//! the bucket. So a metadata store that is rolled back to before that answer is refused.
 
 mod earlier;
 mod jobs;
@@ -20,6 +23,7 @@ use shardproof_protocol::{
     },
 };
 use shardproof_prover::CutKey;
+use shardproof_store::{Error, Sealed};
 use tokio::sync::{Mutex, Semaphore, mpsc, oneshot, watch};
 use tokio::time::{Instant, timeout};
 
@@ -148,7 +152,34 @@ impl Leader {
         tenant: &str,
         call: impl FnOnce(&mut Ledger, &str) -> Result<u64> + Send + 'static,
     ) -> Result<JobStatus> {
-        Ok(self.found(tenant, self.change_then(tenant, call, Ledger::job).await?).await?.0)
+        self.acknowledge(tenant, self.change_then(tenant, call, Ledger::job).await?).await
+    }
+
+    async fn acknowledge(&self, tenant: &str, job: Lookup<Job>) -> Result<JobStatus> {
+        self.marked(Sealed::await_mark).await?;
+        Ok(self.found(tenant, job).await?.0)
+    }
+
+    /// As `call`, for an answer that a client will keep, so that no rollback may hide it.
+    async fn show<T: Send + 'static>(
+        &self,
+        call: impl FnOnce(&mut Core) -> T + Send + 'static,
+    ) -> Result<T> {
+        let answer = self.call(call).await?;
+        self.marked(Sealed::await_mark_if_possible).await.and(Ok(answer))
+    }
+
+    /// Waits, in one of the term's two ways, for a mark in the bucket that follows all its commits.
+    async fn marked<'a, F: Future<Output = std::result::Result<(), Error>>>(
+        &'a self,
+        wait: impl FnOnce(&'a Sealed) -> F,
+    ) -> Result<()> {
+        let Some(term) = self.shop.archive.term() else { return Ok(()) };
+        tokio::select! {
+            biased;
+            marked = wait(term) => marked.map_err(unavailable),
+            () = self.ended() => Err(term_over()),
+        }
     }
 
     /// Fails if the core does not get to a call in good time.
@@ -192,7 +223,8 @@ impl Leader {
 
     /// Sessions under this ticket end at once.
     pub async fn revoke(&self, revocation: Revocation) -> Result<()> {
-        self.with_revocations(move |ledger| ledger.revoke(revocation)).await
+        self.with_revocations(move |ledger| ledger.revoke(revocation)).await?;
+        self.marked(Sealed::await_mark).await
     }
 
     /// The tickets that are revoked, now and for the rest of this term.
@@ -231,7 +263,8 @@ impl Leader {
         self.shop.blobs.put(&keys::key(stored), bytes.clone()).await.map_err(unavailable)?;
         store_cut_key(&self.shop.blobs, bytes).await.map_err(unavailable)?;
         let add = move |l: &mut Ledger, t: &str| l.add_circuit(t, circuit, stored, key);
-        self.change_then(tenant, add, |_, _, ()| Ok(())).await
+        self.change_then(tenant, add, |_, _, ()| Ok(())).await?;
+        self.marked(Sealed::await_mark).await
     }
 
     /// The circuit's cut if any tenant has registered it, and its key unless that is lost.
@@ -273,7 +306,7 @@ impl Leader {
 
     pub async fn verdicts(&self, from: u64, limit: usize) -> Result<Vec<VerdictSummary>> {
         let page =
-            self.call(move |core| core.proving(|proving| proving.verdicts(from, limit))).await?;
+            self.show(move |core| core.proving(|proving| proving.verdicts(from, limit))).await?;
         self.peek(move |driver| driver.lost_verdicts.cut(from, page)).await?.map_err(unavailable)
     }
 
@@ -291,7 +324,7 @@ impl Leader {
 
     pub async fn receipts(&self, from: u64, limit: usize) -> Result<Vec<(u64, SignedReceipt)>> {
         let receipts =
-            self.call(move |core| core.proving(|proving| proving.receipts(from, limit))).await?;
+            self.show(move |core| core.proving(|proving| proving.receipts(from, limit))).await?;
         let receipts = stream::iter(receipts).map(|(number, receipt)| async move {
             let stored = match receipt {
                 Lookup::Here(stored) => stored,

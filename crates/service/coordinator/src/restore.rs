@@ -6,14 +6,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use serde::Serialize;
 use shardproof_protocol::{Id, SignedReceipt};
 use shardproof_store::{Archive, Blobs, MAX_WRITES, Restoring, Term, Write};
 
 use crate::backup;
 use crate::opening::worth;
-use crate::records::{FeedHead, Records, Stored, decode, key, put};
+use crate::records::{FeedHead, JobRecord, Records, Stage, Stored, decode, key, put};
 
 #[derive(Debug, Serialize)]
 pub struct Restored {
@@ -42,7 +42,7 @@ pub async fn restore(
     if let Some(from) = &from {
         backup::copy_missing(from, &blobs, |_| true).await?;
     }
-    let (term, archive) = (&restoring.term, Archive::of(restoring.term.clone()));
+    let (term, archive) = (&restoring.term, restoring.archive().await?);
     let records = Records::parse(restoring.records.clone().into_iter().collect())?;
 
     let mut floors: BTreeMap<_, _> =
@@ -50,6 +50,11 @@ pub async fn restore(
     for (tenant, batch) in archive.list("job").await?.iter().filter_map(|job| numbered(job)) {
         let floor = floors.entry(tenant.trim_start_matches("job/").into()).or_default();
         *floor = (batch + 1).max(*floor);
+    }
+    for (name, tenant) in &records.ledger.tenants {
+        for (&batch, job) in tenant.jobs.range(..floors[name]) {
+            check_same_end(&archive, &key::job(name, batch), job).await?;
+        }
     }
     let shelved = archive.list("receipt").await?;
     let shelved = shelved.iter().filter_map(|receipt| Some(numbered(receipt)?.1 + 1)).max();
@@ -91,6 +96,26 @@ pub async fn restore(
     restoring.finish().await?;
     let (deployment, given_up) = (term.deployment().to_string(), restoring.given_up.clone());
     Ok(Restored { deployment, history, floors, next_receipt: feed.count, given_up })
+}
+
+/// A final job must not give way to one that another history has archived under its number.
+async fn check_same_end(archive: &Archive, record: &str, job: &JobRecord) -> anyhow::Result<()> {
+    if !matches!(job.stage, Stage::Proved(_) | Stage::Skipped) {
+        return Ok(());
+    }
+    let archived: JobRecord = match archive.get(record).await {
+        Err(error) if error.is_loss() => return Ok(()),
+        bytes => decode(&bytes?)?,
+    };
+    let end = |job: &JobRecord| job.proof().and(job.statement);
+    ensure!(
+        end(job) == end(&archived),
+        "{record} ended otherwise in this metadata store than in the archive, so a restored copy \
+         has served from this bucket. To keep this store's history, move what that copy archived \
+         out of archive/ and archive/copy/; to keep the copy's, use its metadata store. Then run \
+         `shardproof restore` again"
+    );
+    Ok(())
 }
 
 fn numbered(record: &str) -> Option<(&str, u64)> {

@@ -5,12 +5,13 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
+use shardproof_client::Slicing;
 use shardproof_lab::cluster::{Cluster, ClusterConfig, Role};
 use shardproof_lab::damage::{Lone, Meddler, Meddling};
 use shardproof_store::Secret;
 
 use crate::lone::{OnS3, log, readiness, says};
-use crate::service::{SMALL, Shape, eventually};
+use crate::service::{SMALL, Shape, by, eventually};
 
 const NO_WORKERS: Shape = Shape { workers: 0, ..SMALL };
 
@@ -104,4 +105,38 @@ async fn a_wrong_secret_or_bucket_is_named() {
     }
     site.coordinator().process.restart().unwrap();
     site.service.alice.skip(0).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_passing_404_gets_no_archived_statement_proved_again() {
+    let site = OnS3::start(Shape { flags: "--recent-batches 1", ..SMALL }).await;
+    let (service, blobs) = (&site.service, site.config.open().await.unwrap().1);
+    service.submit(0, 0).await.unwrap();
+    let proof = service.proved(0, 0).await;
+    for batch in 1..3 {
+        service.alice.skip(batch).await.unwrap();
+    }
+    // Batches are archived in turn, so batch 0 is then out of the leader's memory.
+    eventually("the archive", async || blobs.list("archive/job").await.unwrap().len() == 2).await;
+    let hidden = hide(&site.bucket, "archive", Duration::from_secs(1));
+    let files = [service.witness(0)];
+    let again = service.alice.submit_all(service.circuit, 3, &files, <_>::default()).await;
+    assert_eq!((again.unwrap().witness_bytes, hidden.load(Relaxed) > 0), (0, true));
+    assert_eq!(service.proved(3, 0).await, proof);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn slices_that_the_bucket_lacks_before_the_acknowledgement_are_sent_again() {
+    let site = OnS3::start(SMALL).await;
+    // The client's first write is answered, and never reaches the store.
+    let dropped = Arc::new(AtomicU32::new(0));
+    let count = dropped.clone();
+    site.bucket.meddle(move |request| {
+        let is_direct = request.starts_with("PUT") && request.contains("X-Amz-Signature");
+        (is_direct && count.fetch_add(1, Relaxed) == 0).then_some(Meddling::Answer(200))
+    });
+    let (service, direct) = (&site.service, by(Slicing::Direct));
+    service.alice.submit(service.circuit, 0, &service.witness(0), direct).await.unwrap();
+    service.proved(0, 0).await;
+    assert!(dropped.load(Relaxed) > 0);
 }

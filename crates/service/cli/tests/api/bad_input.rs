@@ -101,8 +101,8 @@ async fn what_is_not_a_witness_for_the_circuit_makes_no_job() {
     service.put_slices(&upload, &slices[1..]).await.ok();
     let replacement = (SliceName::of(1, 0, b"other"), b"other".to_vec());
     assert_eq!(service.put_slices(&upload, &[replacement]).await.refusal(), "409 conflict");
-    for claimed in [&slices[..], &slices[1..]] {
-        assert_eq!(service.submit_slices(&upload, 0, claimed).await.refusal(), "400 bad_request");
+    for (claimed, refusal) in [(&slices[..], "404 not_found"), (&slices[1..], "400 bad_request")] {
+        assert_eq!(service.submit_slices(&upload, 0, claimed).await.refusal(), refusal);
     }
     assert_eq!(code(service.alice.status(0).await), ErrorCode::NotFound);
 }

@@ -30,6 +30,7 @@ mod races;
 mod restoring;
 mod resuming;
 mod revoking;
+mod rollbacks;
 mod schemes;
 mod second_etcd;
 mod service;

@@ -200,7 +200,7 @@ impl Upload {
         self.promise_pack(pack)?;
         let (key, blobs) = (keys::pack(self.id, pack.digest), self.blobs.at_most(pack.bytes()));
         if unless_lost(blobs.confirm(&key, pack.digest).await)? != Some(pack.bytes()) {
-            return Err(bad_request(format!("the pack {} is not stored", pack.digest)));
+            return Err(not_stored(format!("the pack {}", pack.digest)));
         }
         self.note_durable(pack).await;
         Ok(())
@@ -213,8 +213,7 @@ impl Upload {
         if names.iter().any(|&name| place(name).is_none()) {
             self.recover().await?;
         }
-        let missing =
-            |name| bad_request(format!("the slice of {} is not stored", self.describe(name)));
+        let missing = |name| not_stored(format!("the slice of {}", self.describe(name)));
         names.iter().map(|&name| place(name).ok_or_else(|| missing(name))).collect()
     }
 
@@ -328,6 +327,11 @@ impl Upload {
     fn slots(&self) -> MutexGuard<'_, BTreeMap<Slot, SliceState>> {
         self.progress.slots.lock().expect("no holder panics")
     }
+}
+
+/// The store may have lost it, so the request is not called bad, and clients send it again.
+fn not_stored(what: String) -> ApiError {
+    ApiError::new(ErrorCode::NotFound, format!("{what} is not stored; send it again"))
 }
 
 fn slot(name: SliceName) -> Slot {

@@ -4,6 +4,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use shardproof_protocol::api::{
     ApiError, ErrorCode, JobList, JobState, JobStatus, PublishedProof, Waiting,
 };
+use shardproof_store::Sealed;
 
 use super::{Job, Leader, Result};
 use crate::{
@@ -16,6 +17,15 @@ fn statement_of(job: &JobStatus) -> Option<Statement> {
 }
 
 impl Leader {
+    async fn show_jobs<T: Send + 'static>(
+        &self,
+        tenant: &str,
+        call: impl FnOnce(&Ledger, &str) -> Result<T> + Send + 'static,
+    ) -> Result<T> {
+        let jobs = self.read(tenant, call).await?;
+        self.marked(Sealed::await_mark_if_possible).await.and(Ok(jobs))
+    }
+
     async fn shelved_job(&self, tenant: &str, batch: u64) -> Result<Job> {
         let job: JobRecord = self.shelved(key::job(tenant, batch)).await?;
         Ok((status_of(tenant, batch, &job, u64::MAX), job.proof().cloned()))
@@ -29,12 +39,12 @@ impl Leader {
     }
 
     pub async fn job(&self, tenant: &str, batch: u64) -> Result<JobStatus> {
-        Ok(self.found(tenant, self.read(tenant, move |l, t| l.job(t, batch)).await?).await?.0)
+        Ok(self.found(tenant, self.show_jobs(tenant, move |l, t| l.job(t, batch)).await?).await?.0)
     }
 
     pub async fn jobs(&self, tenant: &str, from: Option<u64>, limit: usize) -> Result<JobList> {
         let list = move |l: &Ledger, t: &str| Ok((l.next_batch(t), l.jobs(t, from, limit)));
-        let (next_batch, jobs) = self.read(tenant, list).await?;
+        let (next_batch, jobs) = self.show_jobs(tenant, list).await?;
         let jobs = stream::iter(jobs).map(|job| async move {
             match job {
                 Lookup::Here(status) => Ok(status),
@@ -47,7 +57,7 @@ impl Leader {
     }
 
     pub async fn proof(&self, tenant: &str, batch: u64) -> Result<PublishedProof> {
-        let job = self.read(tenant, move |ledger, tenant| ledger.job(tenant, batch)).await?;
+        let job = self.show_jobs(tenant, move |ledger, tenant| ledger.job(tenant, batch)).await?;
         let (status, proof) = self.found(tenant, job).await?;
         if let (Some(proof), Some(statement)) = (proof, statement_of(&status)) {
             let ProofRecord { public, proof } =

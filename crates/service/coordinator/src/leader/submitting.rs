@@ -44,7 +44,7 @@ impl Leader {
         };
         Ok(match self.change_then(tenant, open, or_job).await? {
             Either::Left(upload) => Opened::Upload(upload),
-            Either::Right(job) => Opened::Job(Box::new(self.found(tenant, job).await?.0)),
+            Either::Right(job) => Opened::Job(Box::new(self.acknowledge(tenant, job).await?)),
         })
     }
 

@@ -67,6 +67,14 @@ impl Blobs {
         Ok(size)
     }
 
+    /// Whether S3's listing has the blob, whatever a read says. No other store gives a false 404.
+    pub(crate) async fn lists(&self, key: &str) -> Result<bool, Error> {
+        match self.s3() {
+            Some(s3) => s3.lists(&parse(key)?).await,
+            None => Ok(false),
+        }
+    }
+
     async fn get_stored(&self, key: &str, digest: Hash) -> Result<Bytes, Error> {
         let is_sound = |bytes: &Bytes| blake3::hash(bytes) == digest;
         match self.held(key).filter(is_sound) {
@@ -105,15 +113,15 @@ impl Blobs {
             if is_believed || !matches!(read, Err(Error::NotFound(_))) {
                 return read;
             }
-            match (self.suspicions.missed(key, &mut since), self.s3()) {
-                (Some(pause), _) => tokio::time::sleep(pause).await,
+            match self.suspicions.missed(key, &mut since) {
+                Some(pause) => tokio::time::sleep(pause).await,
                 // However long this lasts, the blob is not lost.
-                (None, Some(s3)) if s3.lists(&parse(key)?).await? => {
+                None if self.lists(key).await? => {
                     return Err(Error::Unavailable(format!(
                         "it lists {key}, and does not serve it"
                     )));
                 }
-                (None, _) => return read,
+                None => return read,
             }
         }
     }

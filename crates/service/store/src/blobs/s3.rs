@@ -10,10 +10,11 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
-use futures::{FutureExt, TryFutureExt, TryStreamExt};
+use futures::{FutureExt, TryFutureExt};
 use object_store::aws::{AmazonS3, AmazonS3Builder};
+use object_store::list::{PaginatedListOptions, PaginatedListStore};
 use object_store::signer::{SignedUrlOptions, Signer};
-use object_store::{ClientOptions, ObjectStore, ObjectStoreExt, RetryConfig};
+use object_store::{ClientOptions, ObjectStoreExt, RetryConfig};
 use reqwest::{Method, header::RANGE};
 
 use super::Key;
@@ -126,16 +127,11 @@ impl S3 {
 
     /// Whether any node's listing has the blob.
     pub(super) async fn lists(&self, key: &Key) -> Result<bool, Error> {
-        let (name, folder) = (key.as_ref(), &key.parent());
-        let before = &Key::parse(&name[..name.floor_char_boundary(name.len() - 1)]).map_err(bad)?;
         let lists = |node: Node| async move {
-            let mut blobs = node.list_with_offset(folder.as_ref(), before);
-            while let Some(blob) = blobs.try_next().await? {
-                if blob.location >= *key {
-                    return Ok(blob.location == *key);
-                }
-            }
-            Ok(false)
+            // Of all names that start so, the blob's own comes first.
+            let first = PaginatedListOptions { max_keys: Some(1), ..<_>::default() };
+            let page = node.list_paginated(Some(key.as_ref()), first).await?;
+            Ok(page.result.objects.iter().any(|blob| blob.location == *key))
         };
         Ok(self.all(lists).await?.contains(&true))
     }

@@ -33,37 +33,56 @@ impl Archive {
     ///
     /// A record that is there with other sound bytes stays. That is an error unless it is replaceable.
     pub async fn put(&self, records: &[(String, Vec<u8>)]) -> Result<(), Error> {
-        if let Some(term) = &self.term {
-            // No metadata store that lacks these records will pass for the latest from here on.
-            term.mark().await?;
-        }
+        let term = self.term.as_ref().ok_or(Error::Deposed)?;
+        let shelf = term.shelve(records).await?;
+        // No metadata store that lacks these records will pass for the latest from here on.
+        term.mark().await?;
         for (record, value) in records {
-            match self.get_from(&self.blobs.hasty(), record).await {
-                Ok(found) if found != *value && self.is_replaceable(record) => continue,
-                Ok(found) if found != *value => {
-                    tokio::time::sleep(PAUSE_AFTER_CONFLICT).await;
-                    return Err(Error::Invalid(format!(
-                        "the archive holds another {record}, of a history that was abandoned; \
-                         move both its copies out of the bucket, and ours will be archived"
-                    )));
-                }
-                Err(error) if !error.is_loss() => return Err(error),
-                _ => {}
+            if !self.add(record, value).await? && !self.is_replaceable(record) {
+                tokio::time::sleep(PAUSE_AFTER_CONFLICT).await;
+                return Err(Error::Invalid(format!(
+                    "the archive holds another {record}, of a history that was abandoned; \
+                     move both its copies out of the bucket, and ours will be archived"
+                )));
             }
-            let [first, second] = names(record);
-            futures::try_join!(self.write(&first, value), self.write(&second, value))?;
         }
-        Ok(())
+        self.blobs.delete_prefix(&shelf).await
     }
 
-    /// Reads both copies, and mends either from the other. A replaceable record need not be there.
-    pub async fn get(&self, record: &str) -> Result<Vec<u8>, Error> {
+    /// Writes both copies, and returns true, unless the record is there with other sound bytes.
+    pub(super) async fn add(&self, record: &str, value: &[u8]) -> Result<bool, Error> {
         match self.get_from(&self.blobs.hasty(), record).await {
-            Err(loss) if loss.is_loss() && !self.is_replaceable(record) => {
+            Ok(found) if found != value => return Ok(false),
+            Err(error) if !error.is_loss() => return Err(error),
+            _ => {}
+        }
+        let [first, second] = names(record);
+        futures::try_join!(self.write(&first, value), self.write(&second, value))?;
+        Ok(true)
+    }
+
+    /// Reads both copies, and mends either from the other. A replaceable record need not be there,
+    /// so its absence is believed at once if the bucket's listing agrees.
+    pub async fn get(&self, record: &str) -> Result<Vec<u8>, Error> {
+        let (hasty, [first, second]) = (self.blobs.hasty(), names(record));
+        let is_expected = async {
+            if !self.is_replaceable(record) {
+                return Ok(true);
+            }
+            let listed = futures::try_join!(hasty.lists(&first), hasty.lists(&second));
+            listed.map(|(first, second)| first || second)
+        };
+        match futures::join!(self.get_from(&hasty, record), is_expected) {
+            (Err(loss), is_expected) if loss.is_loss() && is_expected.clone()? => {
                 self.get_from(&self.blobs, record).await
             }
-            read => read,
+            (read, _) => read,
         }
+    }
+
+    /// The term that owns the archive.
+    pub fn term(&self) -> Option<&Sealed> {
+        self.term.as_deref()
     }
 
     fn is_replaceable(&self, record: &str) -> bool {
@@ -108,10 +127,6 @@ impl Archive {
     }
 
     async fn write(&self, name: &str, value: &[u8]) -> Result<(), Error> {
-        if let Some(term) = &self.term {
-            // A leader that was frozen may have lost the bucket meanwhile.
-            term.await_lease().await?;
-        }
         self.blobs.put(name, self.deployment().seal(name, value).into()).await
     }
 

@@ -5,6 +5,8 @@
 //! copy of the store has used the bucket. Two copies that write at once cannot both miss the
 //! other's mark, so this needs no conditional write, and no clock.
 
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
 use bytes::Bytes;
 
 use super::envelope::Deployment;
@@ -32,6 +34,8 @@ pub(super) type Found = (Mark, String);
 pub(super) struct Marks {
     pub(super) blobs: Blobs,
     pub(super) deployment: Deployment,
+    /// The group that was the latest when old ones were last deleted.
+    tidied: AtomicU64,
 }
 
 /// The marks from about number `from` on, in order.
@@ -76,6 +80,10 @@ fn stem(number: u64) -> String {
 }
 
 impl Marks {
+    pub(super) fn new(blobs: Blobs, deployment: Deployment) -> Self {
+        Self { blobs, deployment, tidied: 0.into() }
+    }
+
     pub(super) fn owner(&self) -> String {
         format!("v{FORMAT}-{}", self.deployment)
     }
@@ -85,9 +93,9 @@ impl Marks {
         self.blobs.put(&key, Bytes::new()).await
     }
 
-    /// Deletes the groups of marks that are well before `number`, if that is the first of its own.
+    /// Deletes the groups of marks that are well before `number`, once for each group.
     pub(super) async fn tidy(&self, number: u64) -> Result<(), Error> {
-        if !number.is_multiple_of(GROUP) {
+        if self.tidied.fetch_max(number / GROUP, Relaxed) >= number / GROUP {
             return Ok(());
         }
         for group in self.blobs.folders(MARKS).await? {

@@ -12,14 +12,15 @@ mod marks;
 mod opening;
 mod ownership;
 mod restoring;
+mod shelves;
 mod snapshot;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed, Ordering::SeqCst};
 
 use async_trait::async_trait;
-use tokio::sync::{Mutex, watch};
+use tokio::sync::{Mutex, Notify, watch};
 
 use crate::metadata::{STORE_COMMIT_BYTES, STORE_WRITES};
 use crate::{Error, Term, Write};
@@ -63,6 +64,12 @@ pub struct Sealed {
     /// Whether the head's next mark is in the bucket. Held while a mark is made.
     marking: Mutex<bool>,
     lease: watch::Sender<Lease>,
+    /// The number of the head's next mark when the term began.
+    first_mark: u64,
+    /// Counts the commits of irreplaceable records. What earlier terms left counts as the first.
+    changes: AtomicU64,
+    /// The most `changes` for which somebody awaits a mark, and the call for that mark.
+    awaited: (AtomicU64, Notify),
     mended: AtomicU64,
 }
 
@@ -98,6 +105,7 @@ impl Sealed {
             writes.push(head.put());
         }
         self.apply(&mut book, writes, head).await?;
+        self.changes.fetch_add((!stays.is_empty()).into(), SeqCst);
         for key in toggled {
             if !book.keys.remove(key) {
                 book.keys.insert(key.clone());

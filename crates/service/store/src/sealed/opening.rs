@@ -38,7 +38,7 @@ impl Sealed {
             None => return Err(beyond_mending(&format!("the record {HEAD} is lost"))),
         };
         let (found, heads) = (marks::list(&blobs, 0).await?, [HEAD.into(), copy_of(HEAD)]);
-        let marks = Marks { blobs, deployment };
+        let marks = Marks::new(blobs, deployment);
         let is_bare = stored.keys().all(|key| heads.contains(key));
         if let Err(error) = marks.admit(&found, &head, is_bare).await {
             // If we have been deposed since the scan, it is only our view that is old.
@@ -82,10 +82,23 @@ impl Sealed {
         let keys = audit.values.keys().chain(&audit.lost);
         let keys = keys.filter(|key| worth(key) == Worth::Irreplaceable).cloned().collect();
         let head = Head { inventory: Inventory::default().toggled(&keys), ..*head };
+        let (first_mark, changes) = (head.next.number, 1.into());
         let book = Mutex::new(Book { head, keys, is_in_doubt: false });
-        let lease = watch::Sender::new(Lease { until: Instant::now(), failure: None });
-        let (marking, mended) = <_>::default();
-        Arc::new(Self { term, marks, worth, nonce, book, marking, lease, mended })
+        let lease = watch::Sender::new(Lease { until: Instant::now(), covers: 0, failure: None });
+        let (marking, awaited, mended) = <_>::default();
+        Arc::new(Self {
+            term,
+            marks,
+            worth,
+            nonce,
+            book,
+            marking,
+            lease,
+            first_mark,
+            changes,
+            awaited,
+            mended,
+        })
     }
 
     pub(super) async fn mend(&self, audit: &Audit) -> Result<(), Error> {

@@ -10,7 +10,7 @@ use super::envelope::{Deployment, Envelope};
 use super::head::Head;
 use super::marks::{self, Mark, Marks};
 use super::ownership::LEASE;
-use super::{Pairs, Sealed, Worth, WorthOf, archive};
+use super::{Archive, Pairs, Sealed, Worth, WorthOf, archive, shelves};
 use crate::{Blobs, Error, Term, Write};
 
 /// The series of marks goes on so far ahead that a late one of the former owner is no rival.
@@ -50,7 +50,7 @@ impl Restoring {
             (None, Some(owner)) => marks::deployment_of(owner)?,
             (None, None) => Deployment(nonce.to_be_bytes()),
         };
-        let marks = Marks { blobs, deployment };
+        let marks = Marks::new(blobs, deployment);
         if let Some(other) = of_bucket.filter(|owner| *owner != marks.owner()) {
             return Err(marks.not_ours(&other));
         }
@@ -59,7 +59,8 @@ impl Restoring {
 
         let head = head.map(|(_, head)| head).unwrap_or_default();
         let audit = Audit::of(&stored, deployment, &head.inventory, worth);
-        let number = latest.unwrap_or_default().number.max(head.next.number) + LEAP;
+        let number = latest.unwrap_or_default().number.max(head.next.number);
+        let number = number.max(shelves::last_restore(&marks.blobs).await?) + LEAP;
         // Until the head knows this mark, every metadata store takes it for a rival's.
         let mark = Mark { number, nonce };
         marks.put(mark).await?;
@@ -74,6 +75,16 @@ impl Restoring {
             term.commit(vec![Write::Delete(key.clone())]).await?;
         }
         Ok(Self { term, records: audit.values, given_up, mark })
+    }
+
+    /// The archive, completed by all that the bucket's former owner may still be writing into it.
+    pub async fn archive(&self) -> Result<Archive, Error> {
+        let archive = Archive::of(self.term.clone());
+        for (record, value) in self.term.shelved().await? {
+            archive.add(&record, &value).await?;
+        }
+        self.term.void_shelves(self.mark.number).await?;
+        Ok(archive)
     }
 
     /// From here on coordinators may lead on the metadata store.

@@ -9,7 +9,7 @@ use crate::{Error, STORE_WRITES, Term, Write};
 #[derive(Clone, PartialEq, Message)]
 pub struct Snapshot {
     #[prost(btree_map = "string, bytes", tag = "1")]
-    records: Pairs,
+    pub(super) records: Pairs,
 }
 
 impl Sealed {

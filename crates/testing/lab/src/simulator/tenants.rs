@@ -115,9 +115,10 @@ impl World {
             Err(error) => match error.code {
                 ErrorCode::Unavailable if self.damage.is_named_in(&error.message) => Call::Register,
                 code if code.is_transient() => return Ok(()),
-                ErrorCode::NotFound => Call::Open,
-                // Nothing was promised yet, and a slice is no longer there.
-                ErrorCode::BadRequest if is_damaged => Call::Open,
+                // Only damage may take a slice away.
+                ErrorCode::NotFound if is_damaged || !error.message.contains("is not stored") => {
+                    Call::Open
+                }
                 ErrorCode::Conflict
                     if !matches!(client.next, Call::Send(..) | Call::Confirm(..)) =>
                 {
