@@ -75,7 +75,12 @@ It costs a PUT, a LIST and a DELETE for up to 32 batches. A shelf can itself lan
 An answer that a client keeps now waits for a mark that follows the latest irreplaceable commit. Callers share marks, and one is made at a time. They ask the term's own task for it, since a caller that hung up in the middle of a commit would end the term.
 Reads go on without a mark while the bucket takes none, so that a full bucket still serves proofs.
 
-COST
+That is two marks on the way from a submission to its proof. These are medians of 30 jobs of 2^10 gates on loopback, from two alternating runs at a load of 15 to 21 on 32 cores. We accept the cost, which does not grow with the job.
+
+| submission to proof, ms | before | after |
+|---|---|---|
+| embedded stores | 65.3, 55.2 | 68.3, 63.4 |
+| three each of etcd and Garage | 68.6, 76.8 | 72.0, 93.5 |
 
 **A passing 404 on a statement.** The lookup now asks for a listing of each copy's exact name, beside the two reads, and so takes no longer. If either is listed, the reader waits as for any blob that should be there.
 
