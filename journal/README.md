@@ -38,6 +38,7 @@ are not kept up to date with the code; [`docs/`](../docs) is.
 | [coordinator](coordinator.md) | Why one core with no I/O and one way to recover, and what did the simulator find? |
 | [three-machines](three-machines.md) | How was the coordinator taken apart, and why did it not get shorter? |
 | [scheduler](scheduler.md) | How is a worker kept from gaining time, and which heuristics were worth keeping? |
+| [backstop](backstop.md) | What bounds a wait when placement is not safe, and how did one rule cause a storm of hedges? |
 | [hedging](hedging.md) | When is a request given to a second worker, and how did the first rule feed on noise? |
 | [market-tail](market-tail.md) | Why did jobs queue on a half-idle fleet, and who should wait out a burst? |
 | [leader-cost](leader-cost.md) | Does a leader of a thousand workers need relays? |
@@ -47,6 +48,7 @@ are not kept up to date with the code; [`docs/`](../docs) is.
 | [witness-path](witness-path.md) | Who slices a 1 GiB witness, and where does the time before the acknowledgement go? |
 | [worker-link](worker-link.md) | How does a worker log in, fetch, and find a new leader within seconds? |
 | [blame-at-scale](blame-at-scale.md) | What does blame cost with a thousand chunks, and what bounds its memory? |
+| [settle-for-good](settle-for-good.md) | Why did replicas go, what makes a barrier settled, and what must be durable before a challenge? |
 | [frugal-blame](frugal-blame.md) | How does a liar with most of the chunks cost the leader one replay, and where is the journal rewound to? |
 | [unvouched-work](unvouched-work.md) | How is garbage kept from being paid when no proof vouches for it, and how are copies of a batch proved once? |
 | [stores](stores.md) | How are etcd and Garage held to a latency budget, with a member frozen? |

@@ -46,3 +46,10 @@ shardproof-lab simulate-fleet --search 1 --jobs 8 --tactic '{"barrier_turns":1,"
 
 - A calm phase that passed the deadline left its runs to the next phase, and the model dropped replies for a chunk that was doubted at an earlier barrier. Both were the model's faults.
 - A worker could open a new session only after losing the old one, and the gap hands its chunk to another. The shell now has `Action::Renew`, which only rogues use.
+
+## Its end
+
+This simulator had its own copy of proving, so the targets that were asserted against it said nothing of the real blame or journal. It was removed in e843aba, with its search.
+
+Two ways to keep one simulator were weighed. Making the chunk function a parameter would have needed a modelled combiner, checks and judge, which is a second copy again.
+In the scale model that was built, chunks of 32 rows are really proved, and only their times and sizes are those of large ones. It takes 2 s to simulate a full-size job, where the old one took milliseconds, which is too slow for a search.

@@ -110,7 +110,7 @@ fn ask(run: &mut Run, workers: &[Worker], banned: &BTreeSet<&Address>, blobs: &B
             in_turn.find(|it| !banned.contains(&it.identity.address())).expect("some are honest");
         let (barrier, request) = run.request(chunk).expect("it is wanted");
         let reply = worker.answer(request, blobs);
-        run.replied(barrier, chunk, reply, Vec::new());
+        run.replied(barrier, chunk, reply, Default::default());
     }
 }
 // ANCHOR_END: ask

@@ -127,7 +127,7 @@ impl Scheduler {
         Books {
             overdue: Vec::new(),
             idle: idle.map(|(address, _)| (*address, self.fleet.is_proven(address))).collect(),
-            has_proven: self.fleet.all_usable().any(|(address, _)| self.fleet.is_proven(address)),
+            has_proven: self.fleet.has_proven(),
         }
     }
 

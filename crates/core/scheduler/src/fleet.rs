@@ -95,6 +95,11 @@ impl Fleet {
         self.standing.proven.contains_key(worker)
     }
 
+    /// Whether any worker that may be given requests is proven.
+    pub fn has_proven(&self) -> bool {
+        self.all_usable().any(|(address, _)| self.is_proven(address))
+    }
+
     /// A worker that may be given requests.
     pub fn usable(&self, address: &Address) -> Option<&Worker> {
         self.workers.get(address).filter(|it| !it.is_draining && !self.suspects.contains(address))
@@ -105,6 +110,8 @@ impl Fleet {
     }
 
     pub fn review(&mut self, now: Time) {
+        let busy = self.workers.values_mut().filter(|worker| !worker.owed.is_empty());
+        busy.for_each(|worker| worker.waiting_since = now);
         let mut pool: Vec<_> = self.all_usable().collect();
         if pool.iter().any(|(_, worker)| worker.is_heard(now)) {
             pool.retain(|(_, worker)| worker.is_heard(now));

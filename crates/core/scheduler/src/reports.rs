@@ -2,7 +2,7 @@
 
 use alloc::vec::Vec;
 
-use shardproof_accountable::{Address, Id};
+use shardproof_accountable::{Address, Id, Rivals};
 use shardproof_circuit::Digest;
 
 use crate::{
@@ -47,8 +47,8 @@ pub struct Answered {
     pub barrier: usize,
     /// The chunk that it asked about.
     pub chunk: u32,
-    /// The workers who were asked first, and were late.
-    pub late: Vec<Address>,
+    /// The others who owe the request.
+    pub rivals: Rivals,
 }
 
 /// Why a worker will not answer a request.
@@ -107,7 +107,7 @@ impl Scheduler {
             // A second answer may contradict the first. Only one more is looked at.
             let Owed { run, barrier, chunk, .. } =
                 worker.last_answered.take_if(|last| last.request == request)?;
-            return Some(Answered { run, barrier, chunk, late: Vec::new() });
+            return Some(Answered { run, barrier, chunk, rivals: Rivals::default() });
         };
         let owed = worker.owed.remove(at);
         let (start, lateness) = (worker.clock.max(owed.ready), worker.lateness);
@@ -125,13 +125,13 @@ impl Scheduler {
             let least = if owed.downloads { (now - owed.sent).min(owed.work) / 2 } else { 0 };
             self.learn(address, &owed, took.max(least));
         }
-        let mut late = Vec::new();
+        let mut rivals = Rivals::default();
         if let Some(slot) = self.slot(&owed) {
             slot.asked.retain(|(asked, _)| *asked != address);
-            late = self.late_with(owed.run, owed.chunk);
+            rivals = self.rivals(owed.run, owed.chunk);
             self.note_hands(address, &owed);
         }
-        Some(Answered { run: owed.run, barrier: owed.barrier, chunk: owed.chunk, late })
+        Some(Answered { run: owed.run, barrier: owed.barrier, chunk: owed.chunk, rivals })
     }
 
     /// The worker will not answer a request.
@@ -143,14 +143,19 @@ impl Scheduler {
             part.chunks.remove(&owed.chunk);
         }
         self.given_up(address, &owed, why == HandedBack::Otherwise && !is_draining);
-        // A replay costs the leader, so strangers alone cannot call for one.
-        let is_believed = self.fleet.is_proven(&address)
-            || !self.fleet.pool(0).any(|(other, _)| self.fleet.is_proven(&other));
-        if let Some(slot) = self.slot(&owed).filter(|_| why == HandedBack::InputUnavailable) {
-            slot.unavailable = (slot.unavailable.0 + 1, slot.unavailable.1 || is_believed);
-            if matches!(slot.unavailable, (UNAVAILABLE_LIMIT.., true)) {
-                self.commands.push_back(Command::GiveUp { run: owed.run, chunk: owed.chunk });
-            }
+        let is_proven = self.fleet.is_proven(&address);
+        let Some(slot) = self.slot(&owed).filter(|_| why == HandedBack::InputUnavailable) else {
+            return;
+        };
+        slot.unavailable.0 += 1;
+        slot.unavailable.1.extend(is_proven.then_some(address));
+        let (times, proven) = (slot.unavailable.0, slot.unavailable.1.len());
+        // Computing an answer costs the leader, so a minority cannot call for that.
+        let able =
+            self.fleet.pool(0).filter(|(at, it)| self.fleet.is_proven(at) && it.lateness <= MISS);
+        let able = able.count();
+        if times >= UNAVAILABLE_LIMIT && (2 * proven > able || !self.fleet.has_proven()) {
+            self.commands.push_back(Command::GiveUp { run: owed.run, chunk: owed.chunk });
         }
     }
 
@@ -193,7 +198,6 @@ impl Scheduler {
     /// The worker kept a run waiting. It is shown as late only if the wait was surely its own.
     pub(crate) fn let_down(&mut self, address: Address, sent: Time, lateness: Time, is_own: bool) {
         let (now, worker) = (self.now, self.fleet.workers.get_mut(&address).expect("it was asked"));
-        worker.waiting_since = now;
         worker.measured.missed(now, sent, lateness);
         if is_own {
             worker.measured.late += u64::from(now >= worker.measured.unresponsive_until);

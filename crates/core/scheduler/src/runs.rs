@@ -5,7 +5,7 @@ use alloc::{
     vec::Vec,
 };
 
-use shardproof_accountable::{Address, Id, Question};
+use shardproof_accountable::{Address, Id, Question, Rivals};
 use shardproof_circuit::Digest;
 
 use crate::{
@@ -55,8 +55,8 @@ pub(crate) struct Slot {
     pub asked: Vec<(Address, Reason)>,
     /// Those who lately gave it up, each with the time.
     pub given_up: Vec<(Address, Time)>,
-    /// How many workers could not get its inputs, and whether any of them is believed.
-    pub unavailable: (u32, bool),
+    /// How often its inputs were said to be unavailable, and the proven workers who said so.
+    pub unavailable: (u32, BTreeSet<Address>),
 }
 
 /// Why a worker was asked.
@@ -168,7 +168,7 @@ impl Scheduler {
                     signer: want.signer,
                     asked: Vec::new(),
                     given_up: Vec::new(),
-                    unavailable: (0, false),
+                    unavailable: Default::default(),
                 }
             });
         }
@@ -190,17 +190,21 @@ impl Scheduler {
         }
     }
 
-    /// Those who owe a wanted request, and are late with it through no wait of ours.
-    pub(crate) fn late_with(&self, id: Id, chunk: u32) -> Vec<Address> {
-        let (run, slot) = (&self.runs[&id], &self.runs[&id].slots[&chunk]);
-        let is_late = |address: &Address| {
+    /// Those who owe a wanted request.
+    pub(crate) fn rivals(&self, id: Id, chunk: u32) -> Rivals {
+        let (run, slot, mut rivals) =
+            (&self.runs[&id], &self.runs[&id].slots[&chunk], Rivals::default());
+        for (address, _) in &slot.asked {
             let worker = &self.fleet.workers[address];
-            worker.owes(slot.request).is_some_and(|owed| {
-                let has_sat = self.now - owed.sent >= self.allowance(run, chunk);
-                (worker.lateness > 0 || has_sat) && self.is_own_wait(owed)
-            })
-        };
-        slot.asked.iter().map(|(address, _)| *address).filter(is_late).collect()
+            let Some(owed) = worker.owes(slot.request) else { continue };
+            let has_sat = self.now - owed.sent >= self.allowance(run, chunk);
+            let is_late = worker.lateness > 0 || has_sat;
+            rivals.late.extend((is_late && self.is_own_wait(owed)).then_some(*address));
+            // A request may rightly be queued for long, but only a measured step can show that.
+            let is_on_time = if owed.is_timed { worker.lateness <= MISS } else { !has_sat };
+            rivals.is_one_on_time |= is_on_time && owed.is_wanted && self.fleet.is_proven(address);
+        }
+        rivals
     }
 
     /// Its answer may be waiting for the store, or in the socket of a leader that stood still.
@@ -286,6 +290,7 @@ impl Scheduler {
         let worker = self.fleet.workers.get_mut(&address).expect("it is usable");
         worker.parts.entry(id).or_default().chunks.insert(chunk);
         worker.owed.push(owed);
+        worker.waiting_since = self.now;
         self.commands.push_back(Command::Ask {
             worker: address,
             run: id,

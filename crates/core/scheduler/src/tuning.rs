@@ -80,7 +80,8 @@ pub const LOSS: Time = 250 * MILLISECOND;
 pub const HALF_LIFE: Time = 30 * SECOND;
 /// Placement gives a request to at most so many workers at once. The rest is up to the backstop.
 pub const MOST_PLACED: usize = 3;
-/// When this many workers could not get a chunk's inputs, the coordinator looks for itself.
+/// The coordinator looks for a chunk's inputs itself once workers could not get them so many times,
+/// most of the proven among them.
 pub const UNAVAILABLE_LIMIT: u32 = 3;
 /// Three missed heartbeats.
 pub const SILENCE: Time = 1500 * MILLISECOND;

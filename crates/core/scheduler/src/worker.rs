@@ -19,7 +19,8 @@ use crate::{
 pub struct Worker {
     pub heard: Time,
     pub is_draining: bool,
-    /// Strangers are tried in the order of this, so nobody can push ahead of one who waits.
+    /// Since when it has owed nothing. Strangers are tried in the order of this, so nobody can push
+    /// ahead of one who waits, and one who sits on a request stays at the back.
     pub waiting_since: Time,
     pub parts: BTreeMap<Id, Part>,
     pub owed: Vec<Owed>,

@@ -10,7 +10,7 @@ use shardproof_circuit::Digest;
 use shardproof_prover::{Answer, Combiner};
 
 use super::{
-    Answered, Assignment, Output, Pin, Run,
+    Answered, Assignment, Computation, Output, Pin, Run,
     computation::{Kind, Passed},
 };
 use crate::{Address, Reply, Request};
@@ -44,6 +44,15 @@ pub struct Want {
     pub request: Digest,
     /// Who last answered for the chunk, and so holds its state.
     pub signer: Option<Address>,
+}
+
+/// The other workers who owe a request when one of them replies.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Rivals {
+    /// Those who are late with it. Their receipts say so.
+    pub late: Vec<Address>,
+    /// Whether any can still be expected to answer.
+    pub is_one_on_time: bool,
 }
 
 /// The barrier that a run is asking.
@@ -102,15 +111,9 @@ impl Run {
         Some((combiner.barrier(), &seats.get(chunk as usize)?.request.as_ref()?.0))
     }
 
-    /// Takes a reply to a request that was made at `barrier`, however long ago. `late` are the
-    /// workers in whose place it comes. Returns whether the request was still wanted.
-    pub fn replied(
-        &mut self,
-        barrier: usize,
-        chunk: u32,
-        reply: Reply,
-        late: Vec<Address>,
-    ) -> bool {
+    /// Takes a reply to a request that was made at `barrier`, however long ago. Returns whether
+    /// the request was still wanted.
+    pub fn replied(&mut self, barrier: usize, chunk: u32, reply: Reply, rivals: Rivals) -> bool {
         let seat = self.barrier.as_ref().map(|open| (open, &open.seats[chunk as usize]));
         let wants_it =
             |seat: &Seat| matches!(seat.state, State::Wanted) && seat.asks(reply.request());
@@ -129,11 +132,16 @@ impl Run {
         if self.set_aside.contains(&reply.worker()) || is_own_check {
             self.has_news = true;
         } else if is_plausible {
-            let answered = Answered { reply: Some(reply), computed: None, late };
+            let answered = Answered { reply: Some(reply), computed: None, late: rivals.late };
             self.fill(chunk, answered);
         } else if earlier.as_ref().is_some_and(|first| self.is_judged(first)) {
             // One false reply convicts, and the signer of the first answer is being judged already.
             self.give_up(chunk);
+        } else if rivals.is_one_on_time && earlier.is_none() {
+            // Identities are free, so junk must not take a request from a worker that is on time.
+            let (request, _) = open.seats[chunk as usize].request.clone().expect("it was asked");
+            let computation = self.settle(request, vec![reply]);
+            self.outputs.push_back(Output::ComputeLater(computation));
         } else {
             self.doubt(chunk, earlier.into_iter().chain([reply]).collect());
         }
@@ -156,7 +164,8 @@ impl Run {
     /// barrier is asked again, rather than spend an attempt on it.
     pub fn strike(&mut self, convict: Address) {
         self.set_aside.insert(convict);
-        for seat in self.barrier.iter_mut().flat_map(|open| &mut open.seats) {
+        let is_alone = self.is_alone();
+        for seat in self.barrier.iter_mut().filter(|_| !is_alone).flat_map(|open| &mut open.seats) {
             let is_its_word = |it: &Answered| it.computed.is_none() && it.signer() == Some(convict);
             if seat.answered().is_some_and(is_its_word) {
                 (seat.state, self.has_news) = (State::Wanted, true);
@@ -165,6 +174,7 @@ impl Run {
     }
 
     pub(super) fn open(&mut self, combiner: Arc<Combiner>, is_repeat: bool) {
+        let is_alone = self.is_alone();
         let mut known = self.journal.known(combiner.barrier(), &combiner.query().to_bytes());
         // What the coordinator computed needs no repeating.
         for answered in known.iter_mut().filter(|_| is_repeat) {
@@ -177,6 +187,7 @@ impl Run {
         };
         let seats = (0..).zip(known).map(seat).collect();
         (self.barrier, self.has_news) = (Some(Barrier { combiner, seats, is_repeat }), true);
+        (0..self.assignment.chunks()).filter(|_| is_alone).for_each(|chunk| self.give_up(chunk));
         self.close_if_answered();
     }
 
@@ -205,7 +216,9 @@ impl Run {
             self.barrier = None;
             return self.repeat_ended(liar);
         }
-        let reply = truthful.into_iter().next();
+        // A true reply that came meanwhile keeps its pay.
+        let taken = open.and_then(|open| open.seats[chunk as usize].answered()?.reply.clone());
+        let reply = taken.filter(|it| *it.answer() == truth).or(truthful.into_iter().next());
         self.fill(chunk, Answered { reply, computed: Some(truth), late: Vec::new() });
     }
 
@@ -235,7 +248,8 @@ impl Run {
         let seat = &mut open.seats[chunk as usize];
         seat.state = State::Doubted;
         let (request, _) = seat.request.clone().expect("it was asked");
-        self.settle(request, replies);
+        let computation = self.settle(request, replies);
+        self.outputs.push_back(Output::Compute(computation));
     }
 
     /// Checks a reply that came second against the answer that was taken.
@@ -251,7 +265,8 @@ impl Run {
         let is_same_request = request.digest() == reply.request();
         let replies: Vec<_> = taken.reply.iter().cloned().chain([reply]).collect();
         if is_same_request && !replies.iter().any(|reply| self.is_judged(reply)) {
-            self.settle(Arc::new(request), replies);
+            let computation = self.settle(Arc::new(request), replies);
+            self.outputs.push_back(Output::ComputeLater(computation));
         }
     }
 
@@ -261,11 +276,10 @@ impl Run {
     }
 
     /// Only the newest reply's signer is set aside, or a liar could unseat whom it contradicts.
-    fn settle(&mut self, request: Arc<Request>, replies: Vec<Reply>) {
+    fn settle(&mut self, request: Arc<Request>, replies: Vec<Reply>) -> Computation {
         self.set_aside.extend(replies.last().map(Reply::worker));
         self.on_trial.extend(replies.iter().map(Reply::worker));
         self.has_news = true;
-        let computation = self.computation(Kind::Settle(request, replies));
-        self.outputs.push_back(Output::Compute(computation));
+        self.computation(Kind::Settle(request, replies))
     }
 }

@@ -2,8 +2,11 @@
 //!
 //! The first failure is handled *frugally*: the run goes on once one liar is convicted, and the
 //! fleet does the suspects' chunks again. Each later one is handled *thoroughly*: the coordinator
-//! finds every false answer at the first wrong barrier and computes it, which settles that barrier
-//! for good. So with `B` barriers there are at most `B + 2` attempts, whoever colludes.
+//! replays every chunk that fails a check, and computes the answers at the first wrong barrier.
+//!
+//! That settles the barrier for good, unless colluders knew its challenge beforehand: lies that
+//! cancel in the sum leave the challenge as it was, and can then be made to pass the checks. So the
+//! bound does not rest on the checks. With `B` barriers, attempt `B + 2` asks no worker at all.
 
 use alloc::{
     boxed::Box,
@@ -30,12 +33,21 @@ const HELPER: usize = 1;
 
 type Tests = Vec<(u32, Box<Test>)>;
 
+/// How much of a failed attempt the coordinator examines.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Depth {
+    Frugal,
+    /// It also tests every chunk's wires. Later attempts keep the commitments to those.
+    FirstThorough,
+    Thorough,
+    /// The next attempt must succeed, so it keeps only what replay has shown to be true.
+    Last,
+}
+
 pub(crate) struct Blame {
-    is_thorough: bool,
-    /// So many barriers from the first are known to be true.
-    settled: usize,
+    depth: Depth,
     chunks: Vec<Finding>,
-    /// Each with the barrier from which its answers are not believed.
+    /// Each with the barrier of its earliest known lie.
     liars: BTreeMap<Address, usize>,
     /// Chunks that failed a check or a test, and have not been replayed.
     suspects: Vec<u32>,
@@ -62,7 +74,6 @@ pub(crate) enum Step {
     Repeat(usize),
     Rewind {
         findings: Vec<Finding>,
-        settled: usize,
         later: Vec<Kind>,
     },
     /// Every answer is true, so the witness is at fault.
@@ -71,10 +82,9 @@ pub(crate) enum Step {
 
 impl Blame {
     /// It waits for the diagnosis first.
-    pub fn new(is_thorough: bool, settled: usize, chunks: u32) -> Self {
+    pub fn new(depth: Depth, chunks: u32) -> Self {
         Self {
-            is_thorough,
-            settled,
+            depth,
             chunks: vec![Finding::Consistent; chunks as usize],
             liars: BTreeMap::new(),
             suspects: Vec::new(),
@@ -96,8 +106,6 @@ impl Blame {
             }
             self.tests.push_back(tests);
         }
-        // Once the first barrier is settled, the checks tie every chunk to its true wires.
-        self.tests.drain(..self.settled.min(1));
     }
 
     pub fn tested(&mut self, chunk: u32, passes: bool) {
@@ -133,7 +141,11 @@ impl Blame {
         if self.pending > 0 {
             return Step::Wait;
         }
-        let step = if self.is_thorough { self.thoroughly(attempt) } else { self.frugally(attempt) };
+        let step = if self.depth == Depth::Frugal {
+            self.frugally(attempt)
+        } else {
+            self.thoroughly(attempt)
+        };
         match step {
             Step::Compute(all) if all.is_empty() => self.next(attempt),
             Step::Compute(all) => {
@@ -157,7 +169,7 @@ impl Blame {
                 trials += usize::from(is_taken);
                 is_taken
             });
-            return Step::Compute(wave.map(|c| attempt.trial(c, 0, Purpose::Repair)).collect());
+            return Step::Compute(wave.map(|c| attempt.trial(c, Purpose::Repair)).collect());
         }
         if let Some((_, test)) = self.tests.front().and_then(|tests| tests.first())
             && !core::mem::replace(&mut self.has_asked_the_fleet, true)
@@ -170,21 +182,27 @@ impl Blame {
 
     fn thoroughly(&mut self, attempt: Attempt) -> Step {
         if !self.suspects.is_empty() {
-            let trial = |chunk| attempt.trial(chunk, self.settled, Purpose::Repair);
+            let trial = |chunk| attempt.trial(chunk, Purpose::Repair);
             return Step::Compute(
                 core::mem::take(&mut self.suspects).into_iter().map(trial).collect(),
             );
         }
-        let wires_are_tested = self.tests.len() < 2;
+        let owes_test_of_wires = self.depth == Depth::FirstThorough && self.tests.len() == 2;
         let wrong = self.chunks.iter().filter_map(Finding::rewinds_to).min();
-        let Some(wrong) = wrong.filter(|_| wires_are_tested) else { return self.next_tests() };
+        let Some(wrong) = wrong.filter(|_| !owes_test_of_wires) else { return self.next_tests() };
         // A false helper with a sum to fit passes every check of its chunk, but the sums of all
         // the chunks then do not cancel.
-        let settles_helpers = (self.settled..=wrong).contains(&HELPER);
-        if settles_helpers && !self.tests.is_empty() && !attempt.sums_cancel(&self.chunks) {
+        let sums_cancel = wrong < HELPER || attempt.sums_cancel(&self.chunks);
+        if !sums_cancel && !self.tests.is_empty() && self.depth != Depth::Last {
             return self.next_tests();
         }
-        Step::Rewind { findings: self.chunks.clone(), settled: wrong + 1, later: Vec::new() }
+        // Checks are linear. So if only openings are wrong, the proof verifies once they are put right.
+        let is_sure = sums_cancel && wrong + 1 == attempt.passed.len();
+        if self.depth == Depth::Last && !is_sure {
+            let unsure = self.chunks.iter_mut().filter(|finding| finding.rewinds_to().is_none());
+            unsure.for_each(|finding| *finding = Finding::Suspect { from: 0 });
+        }
+        Step::Rewind { findings: self.chunks.clone(), later: Vec::new() }
     }
 
     fn next_tests(&mut self) -> Step {
@@ -193,16 +211,19 @@ impl Blame {
         Step::Compute(tests.into_iter().map(|(chunk, test)| Kind::Test(chunk, test)).collect())
     }
 
-    /// A convict is taken to have lied in all its chunks from the same barrier on, and any other
-    /// suspect from the first. If that is wrong, the next failure is handled thoroughly.
+    /// The fleet does again all that a convict answered, and every other chunk that failed a check.
+    /// But a convict whose lie was at the last barrier is taken to have lied only there: if that is
+    /// wrong, little is lost in finding out.
     fn rewind_on_suspicion(&mut self, attempt: Attempt) -> Step {
         let (mut later, mut second_looks) = (Vec::new(), Vec::new());
+        let last = attempt.passed.len() - 1;
         let mut judged: BTreeSet<_> = self.liars.keys().copied().collect();
         for (chunk, finding) in (0..).zip(&mut self.chunks) {
             let signers = attempt.signers(chunk);
             let is_doubted = |(barrier, passed): (usize, &Passed)| {
                 let signer = passed.entry[chunk as usize].signer();
-                signer.and_then(|it| self.liars.get(&it)).is_some_and(|&from| barrier >= from)
+                let lie = signer.and_then(|it| self.liars.get(&it));
+                lie.is_some_and(|&lie| lie < last || barrier == last)
             };
             let from = attempt.passed.iter().enumerate().position(is_doubted);
             let has_failed = self.suspects.contains(&chunk);
@@ -211,15 +232,15 @@ impl Blame {
             }
             *finding = Finding::Suspect { from: from.unwrap_or(0) };
             if from.is_none() {
-                later.push(attempt.trial(chunk, 0, Purpose::Evidence));
+                later.push(attempt.trial(chunk, Purpose::Evidence));
             } else if !signers.is_subset(&judged) {
                 judged.extend(signers);
                 second_looks.push(chunk);
             }
         }
         second_looks.truncate(self.chunks.len().div_ceil(CHUNKS_PER_SECOND_LOOK));
-        later.extend(second_looks.into_iter().map(|c| attempt.trial(c, 0, Purpose::SecondLook)));
-        Step::Rewind { findings: self.chunks.clone(), settled: 0, later }
+        later.extend(second_looks.into_iter().map(|c| attempt.trial(c, Purpose::SecondLook)));
+        Step::Rewind { findings: self.chunks.clone(), later }
     }
 }
 
@@ -229,9 +250,8 @@ impl Attempt<'_> {
         self.passed.iter().filter_map(|passed| passed.entry[chunk as usize].signer()).collect()
     }
 
-    /// Of the chunk's replies from barrier `first` on.
-    fn trial(self, chunk: u32, first: usize, purpose: Purpose) -> Kind {
-        let replies = self.passed.iter().enumerate().skip(first).filter_map(|(barrier, passed)| {
+    fn trial(self, chunk: u32, purpose: Purpose) -> Kind {
+        let replies = self.passed.iter().enumerate().filter_map(|(barrier, passed)| {
             let reply = passed.entry[chunk as usize].reply.clone()?;
             Some((barrier, self.assignment.request(chunk, passed.combiner.query()), reply))
         });

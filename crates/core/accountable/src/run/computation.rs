@@ -106,7 +106,7 @@ pub(crate) enum Learnt {
         replies: Vec<Reply>,
         truth: Bytes,
     },
-    /// Each liar with the barrier from which it is not believed, and the chunk's first wrong
+    /// Each liar with the barrier of its first lie, and the chunk's first wrong
     /// barrier with the true answer there.
     Tried {
         chunk: u32,
@@ -162,6 +162,11 @@ impl Computation {
     pub fn suspect(&self) -> Option<Address> {
         let Kind::Trial(trial) = &self.kind else { return None };
         trial.signers().reduce(|one, other| one.filter(|_| one == other))?
+    }
+
+    /// Whether the run can do without its result, if the inputs are lost.
+    pub fn is_only_for_evidence(&self) -> bool {
+        matches!(&self.kind, Kind::Trial(trial) if trial.purpose != Purpose::Repair)
     }
 
     /// Whether it can be left out, now that these workers are convicted.
@@ -234,11 +239,7 @@ impl Computation {
                     && let Some(lie) = judge.convict(request, reply)?
                 {
                     truth = truth.or(Some((*barrier, judge.truth(request)?)));
-                    // One that has not been seen to tell the truth may have lied from the start.
-                    let was_truthful = replies
-                        .iter()
-                        .any(|(at, _, it)| at < barrier && it.worker() == reply.worker());
-                    liars.push((reply.worker(), if was_truthful { *barrier } else { 0 }));
+                    liars.push((reply.worker(), *barrier));
                     lies.push(lie);
                 }
             }

@@ -35,8 +35,6 @@ pub enum Head {
     Rewound {
         /// The first barrier that must be passed again.
         barrier: usize,
-        /// So many barriers from the first are now known to be true.
-        settled: usize,
     },
 }
 
@@ -144,7 +142,6 @@ pub struct Journal {
     pub(crate) passed: Vec<(Vec<Pin>, Option<Arc<Entry>>)>,
     /// The oldest first.
     pub(crate) failed: Vec<FailedAttempt>,
-    pub(crate) settled: usize,
 }
 
 /// Any part of it may have been lost.
@@ -165,11 +162,10 @@ impl Journal {
                     None => self.passed.push((answers, entry)),
                 }
             }
-            Head::Rewound { barrier, settled } => {
+            Head::Rewound { barrier } => {
                 let findings = if let Some(Body::Findings(all)) = body { Some(all) } else { None };
                 self.failed.push(FailedAttempt { entries: self.entries(), findings });
                 self.passed.truncate(barrier);
-                self.settled = settled;
             }
         }
     }

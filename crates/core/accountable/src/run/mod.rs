@@ -23,7 +23,7 @@ use shardproof_verifier::VerifiedProof;
 
 pub use self::{
     assignment::Assignment,
-    barrier::{Question, Want},
+    barrier::{Question, Rivals, Want},
     computation::{Computation, Computed, Outcome, Reads},
     durable::{Commits, Durable},
     journal::{Answered, Body, Entry, Finding, Findings, Head, Journal, Pin, Record},
@@ -31,7 +31,7 @@ pub use self::{
 };
 use self::{
     barrier::Barrier,
-    blame::{Attempt, Blame, Step},
+    blame::{Attempt, Blame, Depth, Step},
     computation::{Kind, Learnt, Passed, Stand},
 };
 use crate::Address;
@@ -62,7 +62,7 @@ pub enum Output {
     Save(Vec<Record>, Next),
     /// Run this, record its verdicts, and then call [`Run::computed`].
     Compute(Computation),
-    /// The same, but the run does not wait: it only finds evidence against more liars.
+    /// The same, but the run does not wait for it. However many liars there are, one at a time will do.
     ComputeLater(Computation),
     /// The run is over. The record of its last barrier is to be saved with the proof.
     Proved(Box<VerifiedProof>, Record),
@@ -193,6 +193,11 @@ impl Run {
         &self.set_aside
     }
 
+    /// In the last attempt that the bound allows, the coordinator computes whatever is wanted.
+    fn is_alone(&self) -> bool {
+        self.journal.attempt() as usize > self.assignment.plan.barriers().len() + 1
+    }
+
     fn ask(&mut self, combiner: Arc<Combiner>) {
         self.blame = None;
         self.open(combiner, false);
@@ -206,8 +211,7 @@ impl Run {
             // The coordinator has computed an answer that differs from the recorded one. That was
             // false, then, and the reply that would convict its signer is lost.
             Some((recorded, _)) if *recorded != answers => {
-                let settled = self.journal.settled;
-                records.push(Record { head: Head::Rewound { barrier, settled }, body: None });
+                records.push(Record { head: Head::Rewound { barrier }, body: None });
                 false
             }
             Some((_, recorded)) => recorded.as_ref() == Some(&entry),
@@ -228,9 +232,13 @@ impl Run {
     }
 
     fn start_blame(&mut self) {
-        let attempt = self.journal.attempt();
-        let is_thorough = attempt > 1 || attempt == self.max_attempts;
-        self.blame = Some(Blame::new(is_thorough, self.journal.settled, self.assignment.chunks()));
+        let depth = match self.journal.attempt() {
+            attempt if attempt as usize > self.passed.len() => Depth::Last,
+            1 if self.max_attempts > 1 => Depth::Frugal,
+            ..=2 => Depth::FirstThorough,
+            _ => Depth::Thorough,
+        };
+        self.blame = Some(Blame::new(depth, self.assignment.chunks()));
         self.compute(Kind::Diagnose(self.passed.clone()));
     }
 
@@ -245,28 +253,29 @@ impl Run {
             Step::Wait => {}
             Step::Compute(all) => all.into_iter().for_each(|kind| self.compute(kind)),
             Step::Repeat(barrier) => self.open(self.passed[barrier].combiner.clone(), true),
-            Step::Rewind { findings, settled, later } => {
+            Step::Rewind { findings, later } => {
                 for kind in later {
                     self.outputs.push_back(Output::ComputeLater(self.computation(kind)));
                 }
-                self.rewind(findings, settled);
+                self.rewind(findings);
             }
             Step::NobodyLied => self.fail(Failure::Inconsistent),
         }
     }
 
-    fn rewind(&mut self, chunks: Vec<Finding>, settled: usize) {
+    fn rewind(&mut self, chunks: Vec<Finding>) {
         let barrier = chunks.iter().filter_map(Finding::rewinds_to).min().expect("somebody lied");
         let attempt = self.journal.attempt();
-        // Settling the last barrier ends the proof, and costs no worker anything.
-        if attempt >= self.max_attempts && settled < self.passed.len() {
+        // At the limit blame is thorough, so a repair of the last barrier ends the proof.
+        let is_repair = attempt == self.max_attempts && barrier + 1 == self.passed.len();
+        if attempt >= self.max_attempts && !is_repair {
             return self.fail(Failure::TooManyAttempts(attempt));
         }
         let queries = self.passed.iter().map(|passed| passed.combiner.query().to_bytes().into());
         let findings = Arc::new(Findings { queries: queries.collect(), chunks });
         let next = Next(Some(self.passed[barrier].combiner.clone()));
         self.passed.truncate(barrier);
-        let head = Head::Rewound { barrier, settled };
+        let head = Head::Rewound { barrier };
         self.save(vec![Record { head, body: Some(Body::Findings(findings)) }], next);
     }
 

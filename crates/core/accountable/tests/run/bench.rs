@@ -115,13 +115,17 @@ impl Bench {
         self.records.iter().cloned().collect()
     }
 
-    /// Each rewind's first barrier, and how many it settled.
-    pub fn rewinds(&self) -> Vec<(usize, usize)> {
+    /// Each rewind's first barrier.
+    pub fn rewinds(&self) -> Vec<usize> {
         let rewind = |record: &Record| match record.head {
-            Head::Rewound { barrier, settled } => Some((barrier, settled)),
+            Head::Rewound { barrier } => Some(barrier),
             Head::Passed { .. } => None,
         };
         self.records.iter().filter_map(rewind).collect()
+    }
+
+    pub fn is_rewind(&self, record: usize) -> bool {
+        matches!(self.records[record].head, Head::Rewound { .. })
     }
 
     pub fn start(&self) -> Run {
@@ -164,6 +168,7 @@ impl Bench {
                 continue;
             }
             let question = run.question().expect("the run is stuck");
+            assert_eq!(run.is_blaming(), question.is_repeat);
             let (chunk, barrier, attempt) =
                 (question.wanted[0].chunk, question.barrier, run.journal().attempt());
             let (is_repeat, request) = (question.is_repeat, run.request(chunk).unwrap().1.clone());
@@ -179,7 +184,12 @@ impl Bench {
             };
             match script(&turn, &request) {
                 Some((worker, answer)) => {
-                    assert!(run.replied(barrier, chunk, sign(worker, &request, answer), Vec::new()))
+                    assert!(run.replied(
+                        barrier,
+                        chunk,
+                        sign(worker, &request, answer),
+                        Default::default()
+                    ))
                 }
                 None => run.give_up(chunk),
             }
@@ -200,6 +210,10 @@ impl Bench {
                 Output::Compute(computation) => {
                     self.read.extend(computation.reads().map(|reads| reads.chunk));
                     self.compute(run, &computation);
+                }
+                Output::ComputeLater(it) if !it.is_only_for_evidence() => {
+                    self.read.extend(it.reads().map(|reads| reads.chunk));
+                    self.compute(run, &it);
                 }
                 Output::ComputeLater(computation) => self.later.push_back(computation),
                 Output::Proved(_, record) => {

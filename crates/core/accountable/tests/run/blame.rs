@@ -31,32 +31,36 @@ fn an_honest_fleet_is_asked_each_request_once_and_the_coordinator_reads_no_chunk
 }
 
 #[test]
-fn one_chunk_of_a_liar_is_replayed_and_only_its_chunks_are_asked_again_at_its_barrier() {
-    for wrong in 0..Bench::new().barriers() {
+fn one_chunk_of_a_liar_is_replayed_and_only_its_chunks_are_asked_again_until_a_challenge_changes() {
+    let last = Bench::new().barriers() - 1;
+    for wrong in 0..=last {
         let mut bench = Bench::new();
         bench
             .run(grab(|turn| if turn.barrier == wrong { Says::Garbage } else { Says::Truth }))
             .unwrap();
+        let first = if wrong == last { last } else { 0 };
         assert_eq!(
             (&bench.read, &bench.read_later, bench.rewinds()),
-            (&vec![0], &vec![], vec![(wrong, 0)])
+            (&vec![0], &vec![], vec![first])
         );
         let again =
             bench.asked.iter().filter(|&&(attempt, barrier, _)| attempt == 2 && barrier <= wrong);
-        assert!(again.copied().eq((1..GRABBED).map(|chunk| (2, wrong, chunk))), "{wrong}");
+        let expected = (first..=wrong).flat_map(|at| (1..GRABBED).map(move |chunk| (2, at, chunk)));
+        assert!(again.copied().eq(expected), "{wrong}");
         assert_eq!(bench.convicts, convicts([LIAR]));
     }
 }
 
 #[test]
-fn a_liar_that_took_over_one_chunk_half_way_is_not_believed_from_the_start_in_its_others() {
+fn a_liar_that_lies_sooner_in_another_chunk_spoils_one_attempt_all_the_same() {
     let mut bench = Bench::new();
     let script = |turn: &Turn| match (turn.chunk, turn.barrier) {
-        (0, 2..) | (1, _) => turn.by(LIAR, Says::Garbage),
+        (0, ..2) => turn.by(LIAR, Says::Truth),
+        (0 | 1, _) => turn.by(LIAR, Says::Garbage),
         _ => (HONEST, Says::Truth),
     };
     bench.run(script).unwrap();
-    assert_eq!((bench.read.clone(), bench.rewinds()), (vec![0], vec![(0, 0)]));
+    assert_eq!((bench.read.clone(), bench.rewinds()), (vec![0], vec![0]));
 }
 
 #[test]
@@ -96,9 +100,9 @@ fn the_worst_coalition_gets_as_many_attempts_as_there_are_barriers_and_two() {
         if lies { (turn.attempt as u8, Says::Garbage) } else { (HONEST, Says::Truth) }
     };
     bench.run(script).unwrap();
-    let settling = (0..bench.barriers()).map(|barrier| (barrier, barrier + 1));
+    let settling = 0..bench.barriers();
     assert!(
-        bench.rewinds().into_iter().eq([(0, 0)].into_iter().chain(settling)),
+        bench.rewinds().into_iter().eq([0].into_iter().chain(settling)),
         "{:?}",
         bench.rewinds()
     );
@@ -143,7 +147,7 @@ fn a_hidden_lie_is_found_when_its_barrier_is_settled_though_a_later_one_explains
         _ => (HONEST, Says::Truth),
     };
     bench.run(script).unwrap();
-    assert_eq!(bench.rewinds(), [(3, 0), (0, 1)]);
+    assert_eq!(bench.rewinds(), [3, 0]);
 }
 
 /// A false helper with a sum to fit shows only so. Here it is the statement that does not fit.
@@ -190,7 +194,7 @@ fn the_fleet_finds_a_flawless_run_on_another_witness_and_the_coordinator_reads_o
     bench.run(checked_by(3, Says::Truth)).unwrap();
     assert_eq!(
         (&bench.convicts, &bench.read, bench.rewinds()),
-        (&convicts([LIAR]), &vec![0], vec![(0, 0)])
+        (&convicts([LIAR]), &vec![0], vec![0])
     );
 }
 

@@ -36,7 +36,7 @@ fn a_lie_that_is_lost_with_its_body_costs_an_attempt_and_frames_nobody() {
         if (turn.life, turn.chunk) == (0, 5) { (1, Says::Garbage) } else { (HONEST, Says::Truth) }
     };
     bench.run(script).unwrap();
-    assert_eq!((bench.convicts.len(), bench.rewinds(), &bench.read), (0, vec![(0, 0)], &vec![5]));
+    assert_eq!((bench.convicts.len(), bench.rewinds(), &bench.read), (0, vec![0], &vec![5]));
 }
 
 #[test]

@@ -1,6 +1,6 @@
 //! Replies that are replayed at once, and what a run asks while a witness arrives.
 
-use shardproof_accountable::{Failure, Journal, Run, Want};
+use shardproof_accountable::{Failure, Journal, Output, Rivals, Run, Want};
 use shardproof_circuit::Digest;
 use shardproof_prover::Refusal;
 
@@ -12,7 +12,7 @@ fn wanted(run: &Run) -> Vec<u32> {
 
 fn reply(run: &mut Run, worker: u8, chunk: u32, says: Says) -> bool {
     let (barrier, request) = run.request(chunk).unwrap();
-    run.replied(barrier, chunk, sign(worker, request, answer(request, says)), Vec::new())
+    run.replied(barrier, chunk, sign(worker, request, answer(request, says)), Default::default())
 }
 
 #[test]
@@ -25,6 +25,15 @@ fn a_malformed_answer_costs_one_replay_and_no_attempt() {
     bench.settle(&mut run);
     assert!(run.take_news() && wanted(&run).into_iter().eq([0].into_iter().chain(2..CHUNKS)));
     assert_eq!((bench.read, bench.convicts), (vec![1], [address(1)].into()));
+}
+
+#[test]
+fn junk_does_not_take_a_request_from_a_worker_that_is_on_time_and_is_judged_at_leisure() {
+    let mut run = Bench::new().start();
+    let junk = sign(1, run.request(0).unwrap().1, "junk".into());
+    run.replied(0, 0, junk, Rivals { late: Vec::new(), is_one_on_time: true });
+    assert!(wanted(&run).contains(&0) && *run.set_aside() == [address(1)].into());
+    assert!(matches!(run.next_output(), Some(Output::ComputeLater(_))));
 }
 
 #[test]
@@ -52,7 +61,7 @@ fn a_late_answer_is_compared_after_its_barrier_has_passed() {
     assert!(
         next.barrier == 1 && next.wanted.iter().all(|it: &Want| it.signer == Some(address(HONEST)))
     );
-    run.replied(0, 3, sign(1, &request, answer(&request, Says::Garbage)), Vec::new());
+    run.replied(0, 3, sign(1, &request, answer(&request, Says::Garbage)), Default::default());
     bench.settle(&mut run);
     assert_eq!((bench.convicts, run.question()), ([address(1)].into(), Some(next)));
 }
@@ -98,5 +107,6 @@ fn chunks_are_asked_as_their_inputs_arrive_and_nothing_is_saved_before_the_ackno
     }
     assert!(run.next_output().is_none() && !run.is_acknowledged());
     run.acknowledge();
-    assert!(run.next_output().is_some());
+    assert!(run.next_output().is_some() && run.is_acknowledged());
+    assert!(run.take_news() && !run.take_news());
 }

@@ -88,5 +88,5 @@ fn a_false_helper_with_a_sum_to_fit_is_convicted_and_repaired_in_one_pass() {
     });
     let liars: Vec<_> =
         (0..9).filter(|barrier| bench.convicts.contains(&address(1 + barrier))).collect();
-    assert_eq!((end, bench.rewinds(), liars), (Ok(()), vec![(1, 0)], vec![1, 2, 3]));
+    assert_eq!((end, bench.rewinds(), liars), (Ok(()), vec![1], vec![1, 2, 3]));
 }

@@ -5,3 +5,4 @@ mod blame;
 mod crashes;
 mod doubts;
 mod false_helper;
+mod known_challenges;

@@ -267,11 +267,9 @@ impl Scheduler {
 
     fn trials(&self, lanes: &[Lane], chunks: usize) -> BTreeMap<u32, Address> {
         let mut trials = BTreeMap::new();
-        let is_on_trial =
-            |lane: &Lane| !lane.worker.parts.is_empty() || !lane.worker.owed.is_empty();
         let strangers =
             lanes.iter().filter(|it| it.given == 0 && !self.fleet.is_proven(&it.address));
-        for lane in strangers.filter(|lane| !is_on_trial(lane)) {
+        for lane in strangers.filter(|lane| lane.worker.owed.is_empty()) {
             let has_waited = self.now > lane.worker.waiting_since + TRIAL_PATIENCE;
             let mut choices =
                 lane.keys.iter().copied().chain((0..chunks as u32).filter(|_| has_waited));

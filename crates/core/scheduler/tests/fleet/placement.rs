@@ -138,7 +138,7 @@ fn a_new_leader_waits_a_second_for_a_worker_that_holds_a_chunk_and_no_longer() {
 }
 
 #[test]
-fn the_coordinator_looks_for_inputs_itself_once_a_proven_worker_and_two_others_could_not() {
+fn the_coordinator_looks_for_inputs_itself_once_most_proven_workers_could_not() {
     for proven_lacks in [true, false] {
         let mut rig = Rig::new(Tuning::default(), 1, 1);
         rig.join(0, if proven_lacks { Habit::LacksInputs } else { Habit::Sits });
@@ -151,6 +151,19 @@ fn the_coordinator_looks_for_inputs_itself_once_a_proven_worker_and_two_others_c
             proven_lacks
         );
     }
+}
+
+#[test]
+fn idle_workers_cannot_send_a_backlog_to_the_coordinator_by_handing_its_copies_back() {
+    let mut rig = Rig::new(Tuning::default(), 32, 2);
+    rig.join(0, Habit::Answers);
+    rig.warm_up();
+    rig.submit("north", 0);
+    rig.wait(MILLISECOND);
+    (1..4).for_each(|number| _ = rig.join(number, Habit::LacksInputs));
+    rig.wait(25 * HEAVY);
+    assert!(rig.shares(|_| true)[&address(1)] > 32);
+    assert!(!rig.commands.iter().any(|it| matches!(it, Command::GiveUp { .. })));
 }
 
 #[test]

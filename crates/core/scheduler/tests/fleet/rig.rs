@@ -242,7 +242,7 @@ impl Rig {
         {
             (hand.free, _) = (now, hand.queue.remove(0));
             let answered = self.scheduler.answered(worker, request).expect("it was asked");
-            self.late.extend(answered.late);
+            self.late.extend(answered.rivals.late);
             let Some(job) = self.jobs.get_mut(&answered.run) else { return };
             if job.request(answered.chunk) == request && job.wanted.remove(&answered.chunk) {
                 job.signers[answered.chunk as usize] = Some(worker);

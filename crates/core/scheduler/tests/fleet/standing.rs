@@ -37,6 +37,18 @@ fn a_newcomer_is_tried_in_its_turn_however_far_it_is_and_however_many_come_after
 }
 
 #[test]
+fn strangers_who_sit_or_claim_chunks_do_not_keep_their_places_in_the_line() {
+    let mut rig = Rig::warm(Tuning::default(), 8, 4);
+    (10..14).for_each(|number| {
+        _ = rig.join_with(number, Habit::Sits, 0..8, vec![(Rig::run_id(77), 0)])
+    });
+    rig.wait(10 * MILLISECOND);
+    rig.join(99, Habit::Answers);
+    (0..6).for_each(|batch| _ = rig.prove(batch));
+    assert!(rig.shares(|_| true).contains_key(&address(99)));
+}
+
+#[test]
 fn after_a_failed_proof_juniors_are_passed_over_unless_the_seniors_are_too_few() {
     for (seniors, attempt, asked) in [(6, 1, 8), (6, 2, 6), (1, 2, 8)] {
         // One is proven, but only just.

@@ -117,7 +117,7 @@ pub struct Proving {
     /// Each task that is not over, with its run and the worker whom it probably convicts.
     tasks: BTreeMap<u64, (Id, Option<Address>)>,
     tasks_so_far: u64,
-    /// Trials that no run waits for. They run one at a time, and the number is of the one that does.
+    /// Replays that no run waits for. They run one at a time, and the number is of the one that does.
     later: (VecDeque<Task>, Option<u64>),
     stalled: VecDeque<(Time, Task)>,
     events: VecDeque<Event>,
@@ -219,7 +219,7 @@ impl Proving {
                 tracing::error!(run = %id, "its answers cannot be sampled, so none is paid: {error}");
                 self.audited(id, Audited::default());
             }
-            (Err(error), _) if self.later.1 == Some(task.number) => {
+            (Err(error), Work::Compute(it)) if it.computation.is_only_for_evidence() => {
                 tracing::error!(run = %id, "a suspect cannot be tried: {error}");
             }
             (Err(error), _) => self.emit(Event::Failed(id, error.failure())),

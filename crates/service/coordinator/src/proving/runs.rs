@@ -147,10 +147,10 @@ impl Proving {
     /// Returns whether it was the first reply to a wanted request.
     pub fn replied(
         &mut self,
-        Answered { run, barrier, chunk, late }: Answered,
+        Answered { run, barrier, chunk, rivals }: Answered,
         reply: Reply,
     ) -> bool {
-        self.with_run(run, |run| run.replied(barrier, chunk, reply, late)).unwrap_or(false)
+        self.with_run(run, |run| run.replied(barrier, chunk, reply, rivals)).unwrap_or(false)
     }
 
     /// The workers cannot answer this chunk's request.

@@ -168,7 +168,8 @@ impl Trial {
                 let reply =
                     Reply::sign(&Identity::from_seed([worker; 32]), request.digest(), answer);
                 self.asked.insert((attempt, barrier, chunk));
-                proving.replied(Answered { run, barrier, chunk, late: Vec::new() }, reply);
+                proving
+                    .replied(Answered { run, barrier, chunk, rivals: Default::default() }, reply);
             } else if let Some(next) = moves.next_durable() {
                 proving.proceed(next);
             } else if let Some(task) = tasks.pop_front() {

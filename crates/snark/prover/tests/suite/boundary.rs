@@ -8,9 +8,15 @@ use shardproof_prover::{Grouping, Plan};
 
 use crate::sample::Sample;
 
-/// The prover, the liars, which of them lies where, and their command's help.
-const MAY_KNOW: [&str; 4] =
-    ["prover", "lab/src/rogue", "lab/src/faults.rs", "cli/src/bin/shardproof-lab/rogue.rs"];
+/// The prover, the liars, which of them lies where, their command's help, and the model of each step's time.
+const MAY_KNOW: [&str; 6] = [
+    "prover",
+    "lab/src/rogue",
+    "lab/src/faults.rs",
+    "lab/src/simulator/timed.rs",
+    "lab/src/simulator/model.rs",
+    "cli/src/bin/shardproof-lab/rogue.rs",
+];
 /// Names of steps that are also everyday words of a web page.
 const EVERYDAY: [&str; 2] = ["table", "open"];
 
