@@ -4,6 +4,7 @@ pragma solidity ^0.8.25;
 /// What `shardproof contract` writes.
 interface IVerifier {
     function verify(bytes calldata proof, uint256[] calldata publicInputs) external view returns (bool);
+    function verifyAll(bytes[] calldata proofs, uint256[][] calldata publicInputs) external view returns (bool);
 }
 
 /// An example: a rollup's state root, moved on by proofs whose public inputs are the old root and the new.
@@ -39,16 +40,35 @@ contract Rollup {
     /// root and each other is the new root before it, so a proof of steps that do not chain is invalid.
     function postSteps(uint256 batch, uint256[] memory newRoots, bytes calldata proof) public {
         if (batch != nextBatch) revert OutOfOrder(nextBatch);
-        uint256[] memory roots = new uint256[](2 * newRoots.length);
+        if (!verifier.verify(proof, advance(newRoots))) revert InvalidProof();
+    }
+
+    /// Batches `first`, `first + 1` and so on, each as in `postSteps`. They share the verifier's pairings.
+    /// Those that are in already are passed over, so that of two posters who race, neither fails.
+    function postAll(uint256 first, uint256[][] calldata newRoots, bytes[] calldata proofs) external {
+        if (first > nextBatch) revert OutOfOrder(nextBatch);
+        if (newRoots.length != proofs.length) revert InvalidProof();
+        uint256 known = nextBatch - first;
+        if (known >= proofs.length) return;
+
+        bytes[] memory fresh = new bytes[](proofs.length - known);
+        uint256[][] memory roots = new uint256[][](fresh.length);
+        for (uint256 i = 0; i < fresh.length; i++) {
+            fresh[i] = proofs[known + i];
+            roots[i] = advance(newRoots[known + i]);
+        }
+        if (!verifier.verifyAll(fresh, roots)) revert InvalidProof();
+    }
+
+    /// Takes a batch, and returns the public inputs that the caller must verify its proof for.
+    function advance(uint256[] memory newRoots) private returns (uint256[] memory roots) {
+        roots = new uint256[](2 * newRoots.length);
         uint256 root = stateRoot;
         for (uint256 step = 0; step < newRoots.length; step++) {
             (roots[2 * step], roots[2 * step + 1]) = (root, newRoots[step]);
             root = newRoots[step];
         }
-        if (!verifier.verify(proof, roots)) revert InvalidProof();
-
         stateRoot = root;
-        nextBatch = batch + 1;
-        emit BatchAccepted(batch, root);
+        emit BatchAccepted(nextBatch++, root);
     }
 }

@@ -44,7 +44,7 @@ fn run(commands: &str) -> String {
 #[test]
 fn the_tutorial_ends_with_its_proofs_on_the_chain() {
     let stdout = run(&commands(include_str!("../../../../docs/tutorial.md"), &["8545"]));
-    let accepted = stdout.lines().filter_map(|line| line.split_once(" accepted for "));
+    let accepted = stdout.lines().filter_map(|line| line.split_once(" accepted as "));
     let batches: Vec<_> = accepted.map(|(batch, _)| batch).collect();
     assert_eq!(batches, ["batch 0", "batch 1", "batch 2"], "{stdout}");
 }

@@ -17,6 +17,7 @@ mod proof;
 mod prove;
 mod receipts;
 mod register;
+mod relay;
 mod restore;
 mod revoke;
 mod setup;
@@ -59,6 +60,7 @@ pub enum Command {
     Submit(submit::Args),
     Status(status::Args),
     Proof(proof::Args),
+    Relay(Box<relay::Args>),
     #[command(flatten)]
     Steer(steer::Args),
     Workers(workers::Args),
@@ -97,6 +99,7 @@ impl Command {
             Self::Submit(args) => submit::run(args, output),
             Self::Status(args) => status::run(args, output),
             Self::Proof(args) => proof::run(args, output),
+            Self::Relay(args) => relay::run(*args, output),
             Self::Steer(args) => steer::run(args, output),
             Self::Workers(args) => workers::run(args, output),
             Self::Verdicts(args) => verdicts::run(args, output),

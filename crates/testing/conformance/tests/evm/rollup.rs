@@ -13,6 +13,7 @@ use crate::{GAS_BUDGET, deploy_verifiers, solc};
 sol! {
     function post(uint256 batch, uint256 newRoot, bytes proof);
     function postSteps(uint256 batch, uint256[] newRoots, bytes proof);
+    function postAll(uint256 first, uint256[][] newRoots, bytes[] proofs);
     function stateRoot() returns (uint256);
     error OutOfOrder(uint256 nextBatch);
     error InvalidProof();
@@ -99,6 +100,37 @@ fn a_batch_of_several_witnesses_is_accepted_only_if_their_roots_chain() {
     assert_eq!(post(0, &chained, 0), invalid, "no steps");
     assert_eq!(post(0, &chained, 3), accepted);
     assert_eq!(post(1, &last, 1), accepted, "from the last step's root");
+}
+
+#[test]
+fn a_backlog_is_taken_whole_or_not_at_all_and_may_overlap_what_is_in() {
+    let next = |state: &Fr| Some(transition(*state).1.public(2).unwrap()[1]);
+    let states = std::iter::successors(Some(Fr::from(1)), next).take(3);
+    let cases: Vec<_> = states.map(|state| steps(&[state])).collect();
+
+    let mut chain = Chain::new();
+    let rollup = deploy(&mut chain, &cases[0]);
+    let mut post = |first: u64, roots: &[usize], proofs: &[usize]| {
+        let call = postAllCall {
+            first: U256::from(first),
+            newRoots: roots.iter().map(|&at| vec![root(&cases[at], 1)]).collect(),
+            proofs: proofs.iter().map(|&at| cases[at].proof.clone().into()).collect(),
+        };
+        let said = chain.send(rollup, call.abi_encode(), PLENTY).into_output().unwrap().to_vec();
+        let state = chain.send(rollup, stateRootCall {}.abi_encode(), PLENTY);
+        (said, stateRootCall::abi_decode_returns(state.output().unwrap()).unwrap())
+    };
+    let refused = |why: Vec<u8>| (why, root(&cases[0], 0));
+    let (invalid, at) = (InvalidProof {}.abi_encode(), |last| (vec![], root(&cases[last], 1)));
+
+    let too_early = OutOfOrder { nextBatch: U256::ZERO }.abi_encode();
+    assert_eq!(post(1, &[1], &[1]), refused(too_early));
+    assert_eq!(post(0, &[0, 2], &[0, 2]), refused(invalid.clone()), "one left out");
+    assert_eq!(post(0, &[0, 1], &[0, 0]), refused(invalid.clone()), "the last is false");
+    assert_eq!(post(0, &[0, 1], &[0]), refused(invalid), "a root with no proof");
+    assert_eq!(post(0, &[0, 1], &[0, 1]), at(1));
+    assert_eq!(post(0, &[2, 2], &[0, 0]), at(1), "what is in already changes nothing");
+    assert_eq!(post(1, &[1, 2], &[1, 2]), at(2));
 }
 
 #[test]

@@ -1,0 +1,196 @@
+//! `shardproof relay` between a real cluster and anvil.
+
+mod rig;
+
+use rig::{Rig, eventually, said};
+use serde_json::json;
+
+const GWEI: u64 = 1_000_000_000;
+
+/// With batch 0 submitted, on a chain that mines only when told to.
+async fn by_hand() -> Rig {
+    let rig = Rig::start().await;
+    rig.anvil.call("evm_setAutomine", json!([false])).await;
+    rig.submit(0, &[0]).await;
+    rig
+}
+
+/// Until the relays have looked at the chain a few more times.
+async fn let_relays_look(rig: &Rig) {
+    let looks = || rig.anvil.logged("eth_getBlockByNumber");
+    let before = looks();
+    eventually("the relay looks again", async || looks() > before + 6).await;
+}
+
+#[tokio::test]
+async fn each_proof_is_posted_once_and_in_order_across_crashes() {
+    let rig = Rig::start().await;
+    let (anvil, relay) = (&rig.anvil, rig.relay("relay", 1, "--confirmations 1"));
+    rig.submit(0, &[0]).await;
+    rig.expect(&[0]).await;
+
+    // Killed with a post sent but not mined, and restarted before it is.
+    anvil.call("evm_setAutomine", json!([false])).await;
+    rig.submit(1, &[1]).await;
+    anvil.await_waiting(1).await;
+    relay.kill();
+    relay.restart().unwrap();
+    let_relays_look(&rig).await;
+    anvil.call("evm_setAutomine", json!([true])).await;
+    anvil.mine(1).await;
+    rig.expect(&[0, 1]).await;
+
+    // Down while batches are published, out of order and around one that is skipped.
+    relay.kill();
+    rig.submit(4, &[3]).await;
+    rig.client.skip(2).await.unwrap();
+    rig.submit(3, &[2]).await;
+    rig.client.wait(4).await.unwrap();
+    relay.restart().unwrap();
+    rig.expect(&[0, 1, 2, 3]).await;
+
+    // The service goes away under it.
+    rig.cluster.coordinators[0].process.restart().unwrap();
+    rig.submit(5, &[4]).await;
+    rig.expect(&[0, 1, 2, 3, 4]).await;
+    // The contract would pass over a second post, but it would still be a transaction.
+    let_relays_look(&rig).await;
+    assert_eq!(anvil.sent(1).await, 4, "batches 3 and 4 share one");
+}
+
+#[tokio::test]
+async fn a_backlog_goes_in_as_few_calls_as_are_allowed() {
+    let rig = Rig::start().await;
+    for (batch, steps) in (0..).zip([&[0][..], &[1, 2], &[3], &[4], &[5], &[6], &[7]]) {
+        rig.submit(batch, steps).await;
+    }
+    rig.client.wait(6).await.unwrap();
+    rig.run(0, "--until 4").await;
+    rig.expect(&[0, 2, 3, 4]).await;
+    assert_eq!(rig.anvil.sent(1).await, 1);
+    let said = rig.run(0, "--until 7 --max-batches 2").await;
+    assert!(said.starts_with("batch 4 accepted"), "{said}");
+    rig.expect(&[0, 2, 3, 4, 5, 6, 7]).await;
+    assert_eq!(rig.anvil.sent(1).await, 3);
+}
+
+#[tokio::test]
+async fn a_dropped_transaction_is_sent_again() {
+    let rig = by_hand().await;
+    let _relay = rig.relay("relay", 1, "--resend-after 1");
+    rig.anvil.await_waiting(1).await;
+    rig.anvil.call("anvil_dropAllTransactions", json!([])).await;
+    rig.anvil.await_waiting(1).await;
+    rig.anvil.mine(1).await;
+    rig.expect(&[0]).await;
+}
+
+#[tokio::test]
+async fn fees_rise_up_to_the_limit_and_a_restarted_relay_outbids_its_old_offer() {
+    let rig = by_hand().await;
+    let anvil = &rig.anvil;
+    let first = rig.relay("first", 1, "--resend-after 0 --max-fee-gwei 5");
+    eventually("the limit is reached", async || anvil.waiting().await == [5 * GWEI]).await;
+    let_relays_look(&rig).await;
+    anvil.call("anvil_setNextBlockBaseFeePerGas", json!([8 * GWEI])).await;
+    anvil.mine(1).await;
+    let_relays_look(&rig).await;
+    assert!(anvil.waiting().await.iter().all(|&fee| fee == 5 * GWEI));
+    assert!(anvil.accepted().await.is_empty() && said(&first).contains("--max-fee-gwei"));
+
+    first.kill();
+    let _second = rig.relay("second", 1, "--resend-after 0");
+    let is_outbid = async || anvil.waiting().await.iter().any(|&fee| fee > 8 * GWEI);
+    eventually("a higher offer", is_outbid).await;
+    anvil.mine(1).await;
+    rig.expect(&[0]).await;
+    assert_eq!(anvil.sent(1).await, 1);
+}
+
+#[tokio::test]
+async fn a_batch_is_accepted_only_with_its_confirmations_and_is_posted_again_if_undone() {
+    let rig = by_hand().await;
+    let (anvil, relay) = (&rig.anvil, rig.relay("relay", 1, "--confirmations 3"));
+    let reports = || said(&relay).matches("batch 0 accepted").count();
+    // First a reorganization within the confirmations, and then one that is deeper.
+    for (blocks, reported) in [(2, 0), (3, 1)] {
+        anvil.await_waiting(1).await;
+        anvil.mine(blocks).await;
+        rig.expect(&[0]).await;
+        let_relays_look(&rig).await;
+        assert_eq!(reports(), reported);
+        anvil.call("anvil_reorg", json!([blocks, []])).await;
+        assert_eq!(anvil.accepted().await, []);
+    }
+    anvil.await_waiting(1).await;
+    anvil.mine(3).await;
+    rig.expect(&[0]).await;
+    eventually("it is reported again", async || reports() == 2).await;
+}
+
+#[tokio::test]
+async fn relays_that_race_post_each_batch_once_whether_or_not_they_share_an_account() {
+    let rig = by_hand().await;
+    let start = |(name, account)| rig.relay(name, account, "--confirmations 1");
+    let relays = [("first", 1), ("twin", 1), ("other", 2)].map(start);
+    for batch in 0..3 {
+        rig.submit(batch, &[batch]).await;
+        rig.anvil.await_waiting(2).await;
+        rig.anvil.mine(1).await;
+        let block = rig.anvil.call("eth_getBlockReceipts", json!(["latest"])).await;
+        assert_eq!([&block[0]["status"], &block[1]["status"]], ["0x1"; 2]);
+    }
+    rig.expect(&[0, 1, 2]).await;
+    for relay in &relays {
+        eventually("each sees it", async || said(relay).contains("batch 2 accepted")).await;
+    }
+    assert_eq!((rig.anvil.sent(1).await, rig.anvil.waiting().await), (3, vec![]));
+}
+
+#[tokio::test]
+async fn a_batch_from_a_wrong_root_is_explained_and_can_be_passed_over() {
+    let rig = Rig::start().await;
+    for (batch, steps) in (0..).zip([&[3][..], &[0], &[4], &[1, 3], &[1]]) {
+        rig.submit(batch, steps).await;
+    }
+    rig.client.wait(4).await.unwrap();
+    for (flags, batch, why) in [
+        ("", 0, "but the contract is at"),
+        ("--pass-over 0", 2, "but batch 1 ends at"),
+        ("--pass-over 0,2", 3, "witness 1 does not start where witness 0 ends"),
+    ] {
+        let said = rig.run(1, flags).await;
+        assert!(said.contains(why) && said.contains(&format!("--pass-over {batch}")), "{said}");
+    }
+    let said = rig.run(0, "--pass-over 0,2,3 --until 2").await;
+    assert!(said.starts_with("batch 4 accepted as the contract's 1"), "{said}");
+    // One that is not told of them stops, and posts nothing.
+    rig.run(1, "").await;
+    rig.expect(&[0, 1]).await;
+    assert_eq!(rig.anvil.sent(1).await, 2);
+}
+
+#[tokio::test]
+async fn a_batch_for_another_key_is_explained_and_costs_no_gas() {
+    let mut rig = Rig::start().await;
+    rig.deploy(rig.register_another_circuit().await).await;
+    for batch in 0..3 {
+        rig.submit(batch, &[batch]).await;
+    }
+    rig.client.wait(2).await.unwrap();
+    let said = rig.run(1, "").await;
+    assert!(said.contains("batch 0: it is for another circuit or key"), "{said}");
+    assert_eq!(rig.anvil.sent(1).await, 0);
+}
+
+#[tokio::test]
+async fn an_account_that_cannot_pay_is_named_and_waited_for() {
+    let rig = Rig::start().await;
+    let account = rig.anvil.call("eth_accounts", json!([])).await[1].take();
+    rig.anvil.call("anvil_setBalance", json!([account, "0x0"])).await;
+    rig.submit(0, &[0]).await;
+    let relay = rig.relay("relay", 1, "");
+    eventually("it says why", async || said(&relay).to_lowercase().contains("funds")).await;
+    rig.anvil.call("anvil_setBalance", json!([account, "0xde0b6b3a7640000"])).await;
+    rig.expect(&[0]).await;
+}

@@ -1,0 +1,228 @@
+//! A real cluster, and the example rollup on anvil.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::time::{Duration, Instant};
+
+use serde_json::{Value, json};
+use shardproof_circuit::Digest;
+use shardproof_circuit::generate::{Generator, Kind};
+use shardproof_client::{Client, SubmitOptions};
+use shardproof_lab::cluster::{Cluster, ClusterConfig, Role};
+use shardproof_lab::one_machine::OneMachine;
+use shardproof_lab::process::{Launch, Process, free_port};
+use shardproof_verifier::encoding::scalar_word;
+use shardproof_verifier::{Fr, solidity_verifier};
+use tempfile::TempDir;
+
+const BINARY: &str = env!("CARGO_BIN_EXE_shardproof");
+const STEPS: u64 = 8;
+const GATES: u64 = 1 << 10;
+const PATIENCE: Duration = Duration::from_secs(120);
+
+fn in_repository(path: &str) -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join("../../..").join(path)
+}
+
+pub async fn eventually(what: &str, happened: impl AsyncFn() -> bool) {
+    let start = Instant::now();
+    while !happened().await {
+        assert!(start.elapsed() < PATIENCE, "it never happened that {what}");
+        tokio::time::sleep(Duration::from_millis(20)).await;
+    }
+}
+
+pub struct Anvil {
+    url: String,
+    process: Process,
+}
+
+impl Anvil {
+    async fn start(dir: &Path) -> Self {
+        let port = free_port().unwrap().to_string();
+        let launch = Launch::new(in_repository("node_modules/.bin/anvil"), dir.join("anvil.log"));
+        let process = launch.flag("--port", &port).start().unwrap();
+        let anvil = Self { url: format!("http://127.0.0.1:{port}"), process };
+        eventually("anvil listens", async || anvil.logged("Listening") > 0).await;
+        anvil
+    }
+
+    /// anvil logs the name of each call.
+    pub fn logged(&self, text: &str) -> usize {
+        said(&self.process).matches(text).count()
+    }
+
+    pub async fn call(&self, method: &str, params: Value) -> Value {
+        let request = json!({ "jsonrpc": "2.0", "id": 0, "method": method, "params": params });
+        let response = reqwest::Client::new().post(&self.url).json(&request).send().await.unwrap();
+        let mut answer = response.json::<Value>().await.unwrap();
+        assert!(answer["error"].is_null(), "{method}: {answer}");
+        answer["result"].take()
+    }
+
+    /// The batch and the root of each `BatchAccepted`.
+    pub async fn accepted(&self) -> Vec<(u64, String)> {
+        let logs = self.call("eth_getLogs", json!([{ "fromBlock": "0x0" }])).await;
+        let digits = |value: &Value| value.as_str().unwrap()[2..].to_owned();
+        let event = |log: &Value| {
+            (u64::from_str_radix(&digits(&log["topics"][1]), 16).unwrap(), digits(&log["data"]))
+        };
+        logs.as_array().unwrap().iter().map(event).collect()
+    }
+
+    pub async fn await_batches(&self, count: usize) {
+        eventually(&format!("{count} batches are in"), async || {
+            self.accepted().await.len() >= count
+        })
+        .await;
+    }
+
+    /// The highest fee of each transaction that waits.
+    pub async fn waiting(&self) -> Vec<u64> {
+        let pool = self.call("txpool_content", json!([])).await;
+        let values = |map: &Value| Vec::from_iter(map.as_object().unwrap().values().cloned());
+        let waiting =
+            values(&pool).into_iter().flat_map(|it| values(&it)).flat_map(|it| values(&it));
+        waiting.map(|transaction| number(&transaction["maxFeePerGas"])).collect()
+    }
+
+    pub async fn await_waiting(&self, count: usize) {
+        eventually("posts are waiting", async || self.waiting().await.len() == count).await;
+    }
+
+    pub async fn mine(&self, blocks: u64) {
+        self.call("anvil_mine", json!([blocks])).await;
+    }
+
+    /// How many transactions of this account are mined.
+    pub async fn sent(&self, account: usize) -> u64 {
+        let address = self.call("eth_accounts", json!([])).await[account].take();
+        number(&self.call("eth_getTransactionCount", json!([address, "latest"])).await)
+    }
+
+    /// anvil logs the key of each of its accounts.
+    fn key(&self, account: usize) -> String {
+        let log = said(&self.process);
+        let keys = log.split_whitespace().filter(|word| word.len() == 66 && word.starts_with("0x"));
+        keys.map(String::from).nth(account).unwrap()
+    }
+}
+
+fn number(value: &Value) -> u64 {
+    u64::from_str_radix(&value.as_str().unwrap()[2..], 16).unwrap()
+}
+
+pub fn said(process: &Process) -> String {
+    fs::read_to_string(process.log()).unwrap()
+}
+
+impl Drop for Anvil {
+    /// The npm wrapper passes SIGTERM on to anvil, which SIGKILL would leave running.
+    fn drop(&mut self) {
+        self.process.terminate();
+        while self.process.is_running() {
+            std::thread::sleep(Duration::from_millis(20));
+        }
+    }
+}
+
+/// Account 0 has deployed the rollup, at the root before step 0.
+pub struct Rig {
+    pub anvil: Anvil,
+    pub cluster: Cluster,
+    pub client: Client,
+    pub circuit: Digest,
+    /// The old and the new root of each step.
+    roots: Vec<Vec<Fr>>,
+    rollup: String,
+    folder: TempDir,
+}
+
+impl Rig {
+    pub async fn start() -> Self {
+        let folder = tempfile::tempdir().unwrap();
+        let (dir, binary) = (folder.path(), Path::new(BINARY));
+        let setup = OneMachine::new(binary, dir).setup(GATES).unwrap();
+        let config = ClusterConfig::new(binary, dir, setup, vec!["tollgate".into()]);
+        let cluster = Cluster::start(config).await.unwrap();
+        cluster.fleet.add(vec![Role::Worker; 2]).unwrap();
+        let client = Client::new(cluster.tenant("tollgate").unwrap()).unwrap();
+
+        let generator = Generator::new(Kind::Rollup, GATES, 1).unwrap();
+        generator.write_circuit(dir.join("circuit")).unwrap();
+        let circuit = client.register(&dir.join("circuit"), None, |_| ()).await.unwrap().id;
+        let witness = |step| generator.write_witness(step, dir.join(format!("{step}.wtns")));
+        let roots = (0..STEPS).map(|step| witness(step).unwrap().public(2).unwrap()).collect();
+        let (anvil, rollup) = (Anvil::start(dir).await, String::new());
+        let mut rig = Self { anvil, cluster, client, circuit, roots, rollup, folder };
+        rig.deploy(circuit).await;
+        rig
+    }
+
+    /// From now on relays post to a new rollup, whose verifier has this circuit's key.
+    pub async fn deploy(&mut self, circuit: Digest) {
+        let (key, file) = (self.client.verifying_key(circuit).await, self.path("Verifier.sol"));
+        fs::write(&file, solidity_verifier(&key.unwrap())).unwrap();
+        let deployed = Command::new("node")
+            .args([in_repository("examples/rollup/deploy.mjs"), file])
+            .arg(self.roots[0][0].to_string())
+            .env("RPC_URL", &self.anvil.url)
+            .output()
+            .unwrap();
+        assert!(deployed.status.success(), "{deployed:?}");
+        self.rollup = String::from_utf8(deployed.stdout).unwrap().trim().into();
+    }
+
+    pub async fn register_another_circuit(&self) -> Digest {
+        let file = self.path("other");
+        Generator::new(Kind::Rollup, GATES / 2, 1).unwrap().write_circuit(&file).unwrap();
+        self.client.register(&file, None, |_| ()).await.unwrap().id
+    }
+
+    fn path(&self, name: &str) -> PathBuf {
+        self.folder.path().join(name)
+    }
+
+    /// A batch with one witness for each of these steps.
+    pub async fn submit(&self, batch: u64, steps: &[u64]) {
+        let files: Vec<_> = steps.iter().map(|step| self.path(&format!("{step}.wtns"))).collect();
+        self.client
+            .submit_all(self.circuit, batch, &files, SubmitOptions::default())
+            .await
+            .unwrap();
+    }
+
+    fn arguments(&self, account: usize, flags: &str) -> Vec<String> {
+        let (service, key) = (self.cluster.tenant("tollgate").unwrap(), self.anvil.key(account));
+        let (urls, token, node) = (service.urls.join(","), service.token, &self.anvil.url);
+        let line = format!(
+            "relay --url {urls} --token={token} --rpc-url {node} --private-key {key} --rollup {} {flags}",
+            self.rollup
+        );
+        line.split_whitespace().map(String::from).collect()
+    }
+
+    /// Starts a relay that pays from this account.
+    pub fn relay(&self, name: &str, account: usize, flags: &str) -> Process {
+        let launch = Launch::new(BINARY, self.path(&format!("{name}.log")));
+        launch.args(self.arguments(account, flags)).start().unwrap()
+    }
+
+    /// Runs a relay to its end, with this exit status. Returns all that it said.
+    pub async fn run(&self, status: i32, flags: &str) -> String {
+        let mut command = tokio::process::Command::new(BINARY);
+        command.args(self.arguments(1, flags)).arg("--confirmations=1").kill_on_drop(true);
+        let output = tokio::time::timeout(PATIENCE, command.output()).await.unwrap().unwrap();
+        let said = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
+        assert_eq!(output.status.code(), Some(status), "{said}");
+        said
+    }
+
+    /// Waits for the contract's batches, which must end at the roots after these steps.
+    pub async fn expect(&self, steps: &[usize]) {
+        self.anvil.await_batches(steps.len()).await;
+        let roots = steps.iter().map(|&step| hex::encode(scalar_word(&self.roots[step][1])));
+        assert_eq!(self.anvil.accepted().await, (0..).zip(roots).collect::<Vec<_>>());
+    }
+}

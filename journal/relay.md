@@ -1,0 +1,26 @@
+# A relay with no state
+
+## The problem
+
+The example follower sent a transaction and waited for its receipt. A dropped transaction hung it in silence, it did not notice a reorganization, and one proved batch from a wrong root stopped it for good.
+
+## Options
+
+Only the chosen ones were built, so there are no figures to compare.
+
+| question | options | |
+|---|---|---|
+| What does it remember? | A file of sent transactions, with their receipts | A second relay and a lost disk would each need their own handling. |
+| | **Nothing: read the contract and the nonce at one block, and send what is missing** | A drop, a reorganization, a crash and a twin become one case. The price: after a restart it must find its old fee by outbidding it, and read every proof again. |
+| How many transactions wait? | One for each batch | A stuck one holds the rest, and each must be raised. |
+| | **One, with the whole backlog** | `postAll` uses `verifyAll`, which shares the pairings. |
+| Two accounts race | The later transaction reverts | It would lose the new batches that it also carries. |
+| | **The contract passes over batches that are in** | Gas must then be estimated on the latest block. On the pending one, a replacement would seem to cost nothing. |
+| A batch that cannot be posted | Pass over it unasked | A rollup would lose a batch in silence. |
+| | Let the contract take the service's numbers, with gaps | The number is not in the proof, so anybody could jump to the last one. |
+| | **Stop, say why, and take `--pass-over`** | The option must be given for ever after. |
+
+Everything is read by the block's hash. With a count from one block and a nonce from the next, a twin would post a batch again under a fresh nonce.
+A refused transaction is told from a waiting one by the pending nonce, since each node words that error differently.
+
+We take alloy's small crates and not `alloy` itself, with no contract bindings, fillers or subscriptions.
