@@ -3,70 +3,59 @@ pragma solidity ^0.8.25;
 
 /// What `shardproof contract` writes.
 interface IVerifier {
-    function verify(bytes calldata proof, uint256[] calldata publicInputs) external view returns (bool);
     function verifyAll(bytes[] calldata proofs, uint256[][] calldata publicInputs) external view returns (bool);
 }
 
-/// An example: a rollup's state root, moved on by proofs whose public inputs are the old root and the new.
+/// An example: a rollup's state root, moved on by proofs of a circuit whose first two public inputs are the
+/// old root and the new. A batch is one proof, of one or more witnesses that each start where the last ended.
 ///
-/// A batch may be several witnesses of the circuit under one proof, each a step from one root to the next.
-///
-/// Anyone may post, so the circuit must check who authorized each change: the generated `rollup` circuit has
-/// no signatures, and with it anyone who knows the state can move any balance. A real rollup would also
-/// publish each batch's data, and bind it to the proof as a further public input.
+/// Anyone may post, so the circuit must check who authorized each change, as `circuits/payments.circom` does.
+/// Its third input is a digest of the payments. This contract does not look at inputs after the roots; a real
+/// rollup would also require that the data with that digest has been published.
 contract Rollup {
     IVerifier public immutable verifier;
+    /// The number of the circuit's public inputs.
+    uint256 public immutable inputsPerWitness;
     uint256 public stateRoot;
     uint256 public nextBatch;
 
     event BatchAccepted(uint256 indexed batch, uint256 stateRoot);
 
     error OutOfOrder(uint256 nextBatch);
+    error WrongRoot(uint256 stateRoot);
     error InvalidProof();
 
-    constructor(IVerifier verifier_, uint256 genesisRoot) {
+    constructor(IVerifier verifier_, uint256 inputsPerWitness_, uint256 genesisRoot) {
+        require(inputsPerWitness_ >= 2, "a witness needs an old and a new root");
         verifier = verifier_;
+        inputsPerWitness = inputsPerWitness_;
         stateRoot = genesisRoot;
     }
 
-    /// A batch of one witness.
-    function post(uint256 batch, uint256 newRoot, bytes calldata proof) external {
-        uint256[] memory newRoots = new uint256[](1);
-        newRoots[0] = newRoot;
-        postSteps(batch, newRoots, proof);
-    }
-
-    /// `newRoots` has the root after each witness. The old roots are not arguments: the first is the present
-    /// root and each other is the new root before it, so a proof of steps that do not chain is invalid.
-    function postSteps(uint256 batch, uint256[] memory newRoots, bytes calldata proof) public {
-        if (batch != nextBatch) revert OutOfOrder(nextBatch);
-        if (!verifier.verify(proof, advance(newRoots))) revert InvalidProof();
-    }
-
-    /// Batches `first`, `first + 1` and so on, each as in `postSteps`. They share the verifier's pairings.
+    /// Takes batches `first`, `first + 1` and so on, all or none. They share the verifier's pairings.
     /// Those that are in already are passed over, so that of two posters who race, neither fails.
-    function postAll(uint256 first, uint256[][] calldata newRoots, bytes[] calldata proofs) external {
+    function post(uint256 first, bytes[] calldata proofs, uint256[][] calldata publicInputs) external {
         if (first > nextBatch) revert OutOfOrder(nextBatch);
-        if (newRoots.length != proofs.length) revert InvalidProof();
+        if (publicInputs.length != proofs.length) revert InvalidProof();
         uint256 known = nextBatch - first;
         if (known >= proofs.length) return;
 
-        bytes[] memory fresh = new bytes[](proofs.length - known);
-        uint256[][] memory roots = new uint256[][](fresh.length);
-        for (uint256 i = 0; i < fresh.length; i++) {
-            fresh[i] = proofs[known + i];
-            roots[i] = advance(newRoots[known + i]);
+        bytes[] memory newProofs = new bytes[](proofs.length - known);
+        uint256[][] memory newInputs = new uint256[][](newProofs.length);
+        for (uint256 i = 0; i < newProofs.length; i++) {
+            (newProofs[i], newInputs[i]) = (proofs[known + i], publicInputs[known + i]);
+            advance(newInputs[i]);
         }
-        if (!verifier.verifyAll(fresh, roots)) revert InvalidProof();
+        if (!verifier.verifyAll(newProofs, newInputs)) revert InvalidProof();
     }
 
-    /// Takes a batch, and returns the public inputs that the caller must verify its proof for.
-    function advance(uint256[] memory newRoots) private returns (uint256[] memory roots) {
-        roots = new uint256[](2 * newRoots.length);
+    /// Follows one batch's witnesses from the present root. The caller must verify its proof.
+    function advance(uint256[] memory inputs) private {
+        if (inputs.length == 0 || inputs.length % inputsPerWitness != 0) revert InvalidProof();
         uint256 root = stateRoot;
-        for (uint256 step = 0; step < newRoots.length; step++) {
-            (roots[2 * step], roots[2 * step + 1]) = (root, newRoots[step]);
-            root = newRoots[step];
+        for (uint256 i = 0; i < inputs.length; i += inputsPerWitness) {
+            if (inputs[i] != root) revert WrongRoot(root);
+            root = inputs[i + 1];
         }
         stateRoot = root;
         emit BatchAccepted(nextBatch++, root);

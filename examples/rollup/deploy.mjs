@@ -1,16 +1,24 @@
-// Deploys a verifier and the example rollup, and prints the rollup's address.
+// Deploys a verifier and the example rollup, and prints the rollup's address. The rollup starts at the old root
+// of a batch, whose inputs `shardproof proof --public` wrote. The account of PRIVATE_KEY on the node at RPC_URL
+// pays, or else the node's own first account, as anvil has.
 
 import { readFileSync } from "node:fs";
-import { ContractFactory } from "ethers";
+import { ContractFactory, JsonRpcProvider, Wallet } from "ethers";
 import solc from "solc";
-import { account } from "./chain.mjs";
 
-const [verifierFile, genesisRoot] = process.argv.slice(2);
-if (genesisRoot === undefined) {
-  console.error("usage: node deploy.mjs Verifier.sol GENESIS_ROOT");
+const [verifierFile, publicFile] = process.argv.slice(2);
+if (publicFile === undefined) {
+  console.error("usage: node deploy.mjs Verifier.sol public.json");
   process.exit(2);
 }
-const deployer = await account();
+// A batch of several witnesses has an array for each.
+const batch = JSON.parse(readFileSync(publicFile, "utf8"));
+const inputs = Array.isArray(batch[0]) ? batch[0] : batch;
+
+const { RPC_URL = "http://127.0.0.1:8545", PRIVATE_KEY } = process.env;
+// With its cache, ethers may give the second transaction the nonce of the first.
+const node = new JsonRpcProvider(RPC_URL, undefined, { cacheTimeout: -1, pollingInterval: 250 });
+const deployer = PRIVATE_KEY ? new Wallet(PRIVATE_KEY, node) : await node.getSigner();
 
 async function deploy(file, name, ...constructorArguments) {
   const input = {
@@ -26,4 +34,5 @@ async function deploy(file, name, ...constructorArguments) {
 }
 
 const verifier = await deploy(verifierFile, "Verifier");
-console.log(await deploy(new URL("../../contracts/Rollup.sol", import.meta.url), "Rollup", verifier, genesisRoot));
+const rollupFile = new URL("../../contracts/Rollup.sol", import.meta.url);
+console.log(await deploy(rollupFile, "Rollup", verifier, inputs.length, inputs[0]));

@@ -19,17 +19,19 @@ fn commands(page: &str, ports: &[&str]) -> String {
 fn run(commands: &str) -> String {
     let repository = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../..");
     let top = tempfile::tempdir().unwrap();
-    for name in ["examples", "node_modules"] {
+    for name in ["circuits", "examples", "node_modules"] {
         symlink(repository.join(name), top.path().join(name)).unwrap();
     }
     fs::create_dir_all(top.path().join("target/release")).unwrap();
     symlink(env!("CARGO_BIN_EXE_shardproof"), top.path().join("target/release/shardproof"))
         .unwrap();
 
-    let script = format!("trap 'jobs -p | xargs -r kill' EXIT\n{commands}");
+    let script = format!(
+        "trap 'jobs -p | xargs -r kill || true; wait' EXIT\nPATH=$PWD/target/release:$PATH\n{commands}"
+    );
     // The waiting loops would otherwise wait for ever on a program that failed to start.
     let output = Command::new("timeout")
-        .args(["300", "bash", "-euxc", &script])
+        .args(["400", "bash", "-euxc", &script])
         .current_dir(&top)
         .env("SHARDPROOF_CACHE", top.path().join("cache"))
         .stdin(Stdio::null())
@@ -41,12 +43,26 @@ fn run(commands: &str) -> String {
     stdout.into()
 }
 
+const TUTORIAL: &str = include_str!("../../../../docs/tutorial.md");
+
 #[test]
-fn the_tutorial_ends_with_its_proofs_on_the_chain() {
-    let stdout = run(&commands(include_str!("../../../../docs/tutorial.md"), &["8545"]));
-    let accepted = stdout.lines().filter_map(|line| line.split_once(" accepted as "));
-    let batches: Vec<_> = accepted.map(|(batch, _)| batch).collect();
-    assert_eq!(batches, ["batch 0", "batch 1", "batch 2"], "{stdout}");
+fn the_tutorial_ends_with_its_proof_on_the_chain() {
+    // A reader waits for a program in the background to start, and a script has to be told to.
+    let script = commands(TUTORIAL, &["8545"])
+        .replace("--workers 4 &", "--workers 4 & until [ -e cluster/tenant.env ]; do sleep 1; done")
+        .replace("anvil.log &", "anvil.log & until grep -qs Listening anvil.log; do sleep 1; done")
+        .replace("\ncd tutorial", "\ncd tutorial; export RPC_URL=http://127.0.0.1:$PORT_8545");
+    let stdout = run(&script);
+    assert!(stdout.ends_with("batch 0 accepted as the contract's 0\n"), "{stdout}");
+}
+
+#[test]
+fn the_tutorial_has_as_few_commands_as_it_says() {
+    let blocks = TUTORIAL.split("```").skip(1).step_by(2);
+    let lines: Vec<_> = blocks.flat_map(|block| block.lines().skip(1)).collect();
+    assert!(!lines.iter().any(|line| line.contains("&&") || line.contains([';', '|'])));
+    let count = lines.iter().filter(|line| !line.ends_with('\\')).count();
+    assert!(count < 15 && TUTORIAL.contains(&format!("In {count} commands")), "{count}");
 }
 
 const FIRST_DAY: &str = r#"
@@ -68,7 +84,7 @@ until [ -s other.txt ]; do sleep 0.1; done
 says "already" shardproof up --dir other
 says "ticket" shardproof worker --coordinators https://localhost:$PORT_7401
 says "check that --ca" shardproof worker --coordinators https://localhost:$PORT_7401 --ca other/config/ca.pem
-says "the gateway's port" shardproof worker --coordinators "$(sed -n 's/.*URL=http\([^ ]*\).*/https\1/p' other.txt)"
+says "the gateway's port" shardproof worker --coordinators "$(sed -n 's/.*URL=http\([^ ]*\).*/https\1/p' other/tenant.env)"
 "#;
 
 #[test]
@@ -76,6 +92,6 @@ fn a_service_started_by_hand_proves_and_mistakes_are_explained() {
     let page = include_str!("../../../../docs/operations.md");
     let section = page.split("\n## ").find(|section| section.starts_with("A coordinator")).unwrap();
     let start = commands(section, &["7400", "7401"]);
-    let stdout = run(&format!("PATH=$PWD/target/release:$PATH\n{start}{FIRST_DAY}"));
+    let stdout = run(&format!("{start}{FIRST_DAY}"));
     assert!(stdout.contains("batch 0: published"), "{stdout}");
 }

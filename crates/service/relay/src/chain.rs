@@ -17,7 +17,8 @@ const CALL_TIMEOUT: Duration = Duration::from_secs(20);
 sol! {
     function nextBatch() view returns (uint64);
     function stateRoot() view returns (uint256);
-    function postAll(uint256 first, uint256[][] newRoots, bytes[] proofs);
+    function post(uint256 first, bytes[] proofs, uint256[][] publicInputs);
+    error WrongRoot(uint256 stateRoot);
     error InvalidProof();
 }
 
@@ -35,7 +36,7 @@ pub(crate) struct State {
 /// A call that is known to succeed.
 pub(crate) struct Post {
     input: Bytes,
-    gas: u64,
+    pub(crate) gas: u64,
 }
 
 pub(crate) struct Chain<'a> {
@@ -77,20 +78,27 @@ impl<'a> Chain<'a> {
 
     /// Tries these batches as the next after `state`. `None` means that a proof is invalid.
     pub(crate) async fn rehearse(&self, state: State, batches: &[&Batch]) -> Result<Option<Post>> {
-        let call = postAllCall {
+        let call = postCall {
             first: U256::from(state.next_batch),
-            newRoots: batches.iter().map(|batch| batch.new_roots.clone()).collect(),
+            publicInputs: batches.iter().map(|batch| batch.inputs.clone()).collect(),
             proofs: batches.iter().map(|batch| batch.proof.clone()).collect(),
         };
         let input = Bytes::from(call.abi_encode());
         // Not on the pending block: after the post that this one replaces, it would cost nothing.
         let estimate = self.node.estimate_gas(self.request(input.clone())).block(state.block).await;
         let reverted = estimate.as_ref().err().and_then(|it| it.as_error_resp()?.as_revert_data());
-        if reverted.is_some_and(|data| InvalidProof::abi_decode(&data).is_ok()) {
+        // The roots are known to chain, unless the contract's circuit has another number of inputs.
+        let refusals = [InvalidProof::SELECTOR, WrongRoot::SELECTOR];
+        if reverted.is_some_and(|data| refusals.iter().any(|it| data.starts_with(it))) {
             return Ok(None);
         }
         let gas = estimate.context("the post would fail")?;
         Ok(Some(Post { input, gas: gas + gas / 10 }))
+    }
+
+    /// The error's text without the node's URL, which for a hosted node is a credential.
+    pub(crate) fn describe(&self, error: &anyhow::Error) -> String {
+        format!("{error:#}").replace(self.config.rpc_url.as_str(), "the node")
     }
 
     pub(crate) async fn send(&self, post: Post, nonce: u64, fees: Fees) -> Result<TxHash> {

@@ -11,9 +11,26 @@ impl Fees {
     /// The market's fees or, if that is more, a quarter above the `earlier` offer; never above `cap`.
     /// Nodes replace a transaction only if both of its fees rise by a tenth.
     pub(crate) fn offer(market: Self, earlier: Option<Self>, cap: u128) -> Self {
+        // At the cap nothing can be replaced, and a tip that went on rising would only be overpaid.
+        if let Some(capped) = earlier.filter(|it| it.max == cap) {
+            return Self { tip: capped.tip.max(market.tip).min(cap), ..capped };
+        }
         let raise = |fee: u128| fee.saturating_add(fee / 4 + 1);
         let least = earlier.map_or(market, |it| Self { max: raise(it.max), tip: raise(it.tip) });
         let max = market.max.max(least.max).min(cap);
         Self { max, tip: market.tip.max(least.tip).min(max) }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_long_wait_at_the_cap_does_not_turn_the_whole_fee_into_a_tip() {
+        let market = Fees { max: 800, tip: 8 };
+        let next = |earlier: &Fees| Some(Fees::offer(market, Some(*earlier), 1_000));
+        let offers: Vec<_> = std::iter::successors(Some(market), next).take(100).collect();
+        assert_eq!([offers[1], offers[99]], [Fees { max: 1_000, tip: 11 }; 2]);
     }
 }

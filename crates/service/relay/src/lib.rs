@@ -10,7 +10,6 @@ mod fees;
 mod queue;
 mod relay;
 
-use std::collections::BTreeSet;
 use std::num::NonZero;
 use std::time::Duration;
 
@@ -36,8 +35,10 @@ pub struct Config {
     pub max_fee: u128,
     /// A transaction that is not mined for so long is sent again, with higher fees.
     pub resend_after: Duration,
-    /// The service's batches that are published, and are not to be posted.
-    pub passed_over: BTreeSet<u64>,
+    /// The first of the service's batches to read. Earlier ones are never posted.
+    pub from: u64,
+    /// The contract's number for the first proof that is read.
+    pub at: u64,
     /// Stop once the contract has accepted so many batches.
     pub until: Option<u64>,
 }

@@ -1,7 +1,7 @@
 //! The service's published proofs, numbered as the contract numbers them.
 //!
-//! The contract counts the batches that it has taken. So its batch n is the n-th published proof
-//! that is not passed over, and the two numbers differ once a batch has been skipped.
+//! The contract counts the batches that it has taken, so its numbers fall behind the service's by
+//! one for each batch that is skipped.
 
 use std::collections::VecDeque;
 
@@ -12,28 +12,30 @@ use shardproof_protocol::api::PublishedProof;
 /// A published batch that the contract will never take.
 #[derive(Clone, Debug, Serialize, thiserror::Error)]
 #[error(
-    "the contract will never take batch {batch}: {reason}. To go on without it, give every relay \
-     `--pass-over {batch}` from now on, and submit what should follow as a later batch"
+    "the contract will never take batch {batch}: {reason}. To go on, submit what follows the \
+     contract's root as a later batch N, and start every relay with `--from N --at {at}`"
 )]
 pub struct Refusal {
     /// The service's number.
     pub batch: u64,
+    /// The number that the contract gives the next batch that it takes.
+    pub at: u64,
     /// Why not.
     pub reason: String,
 }
 
-/// A proof of steps from one root to the next.
+/// A proof of steps from one root to another.
 pub(crate) struct Batch {
     /// The service's number.
     pub(crate) number: u64,
     pub(crate) old_root: U256,
-    /// The root after each witness.
-    pub(crate) new_roots: Vec<U256>,
+    pub(crate) new_root: U256,
+    /// Those of each witness, which begin with its old and its new root.
+    pub(crate) inputs: Vec<U256>,
     pub(crate) proof: Bytes,
 }
 
 /// Batches that each start at the root where the one before ends.
-#[derive(Default)]
 pub(crate) struct Queue {
     /// The contract's number for the first of `batches`.
     start: u64,
@@ -45,6 +47,10 @@ pub(crate) struct Queue {
 }
 
 impl Queue {
+    pub(crate) fn new(start: u64) -> Self {
+        Self { start, batches: VecDeque::new(), last: None, refusal: None }
+    }
+
     pub(crate) fn start(&self) -> u64 {
         self.start
     }
@@ -54,34 +60,30 @@ impl Queue {
     }
 
     pub(crate) fn push(&mut self, published: PublishedProof) {
-        let batch = published.batch;
+        let (batch, at) = (published.batch, self.end());
         if self.refusal.is_none() {
-            self.refusal = self.append(published).err().map(|reason| Refusal { batch, reason });
+            self.refusal = self.append(published).err().map(|reason| Refusal { batch, at, reason });
         }
     }
 
     fn append(&mut self, published: PublishedProof) -> Result<(), String> {
-        let roots = published.public.iter().map(|root| root.parse::<U256>().ok());
-        let roots: Vec<_> = roots.collect::<Option<_>>().unwrap_or_default();
-        let steps = roots.as_chunks::<2>().0;
-        if steps.is_empty() || roots.len() != 2 * usize::from(published.witnesses) {
-            return Err("its public inputs are not an old and a new root for each witness".into());
+        let inputs = published.public.iter().map(|input| input.parse::<U256>().ok());
+        let inputs: Vec<_> = inputs.collect::<Option<_>>().unwrap_or_default();
+        let width = inputs.len().checked_div(published.witnesses.into()).unwrap_or(0);
+        if width < 2 {
+            return Err("its circuit lacks public inputs for an old and a new root".into());
         }
+        let steps: Vec<_> = inputs.chunks_exact(width).collect();
         if let Some(gap) = steps.windows(2).position(|pair| pair[0][1] != pair[1][0]) {
             return Err(format!("witness {} does not start where witness {gap} ends", gap + 1));
         }
-        let (number, old_root) = (published.batch, steps[0][0]);
+        let (old_root, new_root) = (steps[0][0], steps[steps.len() - 1][1]);
         if let Some((last, root)) = self.last.filter(|(_, root)| *root != old_root) {
             return Err(format!("it starts at root {old_root}, but batch {last} ends at {root}"));
         }
-        let new_roots: Vec<_> = steps.iter().map(|[_, new]| *new).collect();
-        self.last = new_roots.last().map(|&root| (number, root));
-        self.batches.push_back(Batch {
-            number,
-            old_root,
-            new_roots,
-            proof: published.proof.into(),
-        });
+        let (number, proof) = (published.batch, published.proof.into());
+        self.last = Some((number, new_root));
+        self.batches.push_back(Batch { number, old_root, new_root, inputs, proof });
         Ok(())
     }
 

@@ -19,7 +19,9 @@ const PERIOD: Duration = Duration::from_millis(500);
 const WARN_EVERY: Duration = Duration::from_secs(30);
 /// Nodes pass on no transaction of more than 128 KiB.
 const MAX_POST_BYTES: usize = 120 << 10;
-/// What a batch adds to a call, beside its proof and its roots: offsets, lengths and padding.
+/// Ethereum takes no transaction with a higher gas limit (EIP-7825).
+const MAX_POST_GAS: u64 = 1 << 24;
+/// What a batch adds to a call, beside its proof and its inputs: offsets, lengths and padding.
 const FRAMING_BYTES: usize = 5 * 32;
 
 /// A batch that is in the contract, with all its confirmations.
@@ -62,7 +64,8 @@ pub async fn relay(
     config: &Config,
     mut report: impl FnMut(Accepted),
 ) -> Result<End> {
-    let (chain, pages, queue) = (Chain::new(config)?, pages(client), Queue::default());
+    let (chain, pages, queue) =
+        (Chain::new(config)?, pages(client, config.from), Queue::new(config.at));
     let mut relay =
         Relay { config, client, chain, pages, queue, offer: None, mined: 0, unreported: None };
     let mut warned: Option<(String, Instant)> = None;
@@ -72,8 +75,7 @@ pub async fn relay(
             Ok(Break(end)) => return Ok(end),
             Ok(Continue(())) => warned = None,
             Err(error) => {
-                // A hosted node's URL is a credential.
-                let text = format!("{error:#}").replace(config.rpc_url.as_str(), "the node");
+                let text = relay.chain.describe(&error);
                 if warned.as_ref().is_none_or(|(it, at)| *it != text || at.elapsed() > WARN_EVERY) {
                     tracing::warn!("trying again: {text}");
                     warned = Some((text, Instant::now()));
@@ -83,8 +85,8 @@ pub async fn relay(
     }
 }
 
-/// Every published proof, from the first.
-fn pages(client: &Client) -> BoxStream<'_, Result<Vec<PublishedProof>, Error>> {
+/// Every published proof, from batch `first` on.
+fn pages(client: &Client, first: u64) -> BoxStream<'_, Result<Vec<PublishedProof>, Error>> {
     let is_passing = |error: &Error| {
         matches!(error, Error::Unreachable(_)) || error.code().is_some_and(|it| it.is_transient())
     };
@@ -97,7 +99,7 @@ fn pages(client: &Client) -> BoxStream<'_, Result<Vec<PublishedProof>, Error>> {
             sleep(PERIOD).await;
         }
     };
-    stream::try_unfold(0, next).boxed()
+    stream::try_unfold(first, next).boxed()
 }
 
 impl Relay<'_> {
@@ -109,8 +111,7 @@ impl Relay<'_> {
             && self.queue.refusal.is_none()
             && let Ok(Some(page)) = timeout_at(end, self.pages.next()).await
         {
-            let kept = page?.into_iter().filter(|it| !self.config.passed_over.contains(&it.batch));
-            kept.for_each(|published| self.queue.push(published));
+            page?.into_iter().for_each(|published| self.queue.push(published));
         }
         sleep_until(end).await;
         Ok(())
@@ -128,7 +129,7 @@ impl Relay<'_> {
         if let Some(refusal) = &self.queue.refusal
             && self.queue.end() <= confirmed.next_batch
         {
-            return Ok(Break(Err(refusal.clone())));
+            return Ok(Break(Err(Refusal { at: confirmed.next_batch, ..refusal.clone() })));
         }
         let (taken, read) = (confirmed.next_batch, self.queue.end());
         ensure!(
@@ -137,7 +138,7 @@ impl Relay<'_> {
         );
         Ok(match self.post(latest, until).await? {
             // A reorganization could still change what the contract takes.
-            Err(refusal) if latest.root == confirmed.root => Break(Err(refusal)),
+            Err(refusal) if latest.next_batch == confirmed.next_batch => Break(Err(refusal)),
             _ => Continue(()),
         })
     }
@@ -149,10 +150,10 @@ impl Relay<'_> {
         // Anybody may post, so only the root shows that the contract's batches are the service's.
         let last = confirmed.next_batch.checked_sub(1).and_then(|it| self.queue.since(it).next());
         let end = match last.zip(confirmed.root) {
-            Some((last, root)) if last.new_roots.last() != Some(&root) => {
+            Some((last, root)) if last.new_root != root => {
                 let reason =
                     format!("it has taken another in its place, which ends at root {root}");
-                return Err(Refusal { batch: last.number, reason });
+                return Err(Refusal { batch: last.number, at: confirmed.next_batch, reason });
             }
             Some(_) => confirmed.next_batch,
             None => *unreported,
@@ -180,9 +181,11 @@ impl Relay<'_> {
             self.offer = None;
         }
         self.mined = latest.next_batch;
-        if confirmed.next_batch < self.queue.start() {
+        let (count, at) = (confirmed.next_batch, self.config.at);
+        ensure!(count >= at, "the contract has {count} confirmed batches, and --at is {at}");
+        if count < self.queue.start() {
             tracing::warn!("accepted batches have lost confirmations; reading the proofs again");
-            (self.pages, self.queue) = (pages(self.client), Queue::default());
+            (self.pages, self.queue) = (pages(self.client, self.config.from), Queue::new(at));
         }
         Ok((latest, confirmed))
     }
@@ -194,7 +197,7 @@ impl Relay<'_> {
         let mut bytes = 0;
         let fits = |batch: &&Batch| {
             let is_first = bytes == 0;
-            bytes += batch.proof.len() + 32 * batch.new_roots.len() + FRAMING_BYTES;
+            bytes += batch.proof.len() + 32 * batch.inputs.len() + FRAMING_BYTES;
             is_first || bytes <= MAX_POST_BYTES
         };
         let mut batches: Vec<_> =
@@ -202,7 +205,7 @@ impl Relay<'_> {
         let Some(&&Batch { number: first, old_root, .. }) = batches.first() else {
             return Ok(Ok(()));
         };
-        let refuse = |reason| Ok(Err(Refusal { batch: first, reason }));
+        let refuse = |reason| Ok(Err(Refusal { batch: first, at: latest.next_batch, reason }));
         if let Some(root) = latest.root.filter(|root| *root != old_root) {
             return refuse(format!("it starts at root {old_root}, but the contract is at {root}"));
         }
@@ -226,8 +229,9 @@ impl Relay<'_> {
                 tracing::info!(first, batches, nonce, max_fee = max, tip, "sent {hash}");
             }
             // Another relay's post has the nonce, or ours from before a crash. It is outbid in time.
-            Err(_) if self.chain.nonce(BlockId::pending()).await? > nonce => {
-                tracing::info!(nonce, "another transaction of this account is waiting");
+            Err(error) if self.chain.nonce(BlockId::pending()).await? > nonce => {
+                let answer = self.chain.describe(&error);
+                tracing::info!(nonce, "another transaction of this account is waiting: {answer}");
             }
             Err(error) => return Err(error).context("the node refuses the post"),
         }
@@ -238,10 +242,11 @@ impl Relay<'_> {
     /// Halves `batches` until they can be posted: one may be invalid, or all may need too much gas.
     async fn rehearse(&self, latest: State, batches: &mut Vec<&Batch>) -> Result<Option<Post>> {
         loop {
-            match self.chain.rehearse(latest, batches).await {
-                Ok(None) | Err(_) if batches.len() > 1 => batches.truncate(batches.len() / 2),
-                post => return post,
+            let post = self.chain.rehearse(latest, batches).await;
+            if batches.len() == 1 || matches!(&post, Ok(Some(post)) if post.gas <= MAX_POST_GAS) {
+                return post;
             }
+            batches.truncate(batches.len() / 2);
         }
     }
 }

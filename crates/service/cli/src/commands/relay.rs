@@ -36,9 +36,12 @@ pub struct Args {
     /// Seconds after which a transaction that is not mined is sent again, with higher fees.
     #[arg(long, default_value_t = 40)]
     resend_after: u64,
-    /// Published batches that are not to be posted, separated by commas. Give them at every start.
-    #[arg(long, env = "SHARDPROOF_PASS_OVER", value_name = "BATCH", value_delimiter = ',')]
-    pass_over: Vec<u64>,
+    /// The first of the service's batches to read. Earlier ones are never posted.
+    #[arg(long, value_name = "BATCH", default_value_t = 0, requires = "at")]
+    from: u64,
+    /// The contract's number for that batch.
+    #[arg(long, value_name = "NUMBER", default_value_t = 0, requires = "from")]
+    at: u64,
     /// Stop once the contract has accepted so many batches.
     #[arg(long, value_name = "COUNT")]
     until: Option<u64>,
@@ -56,7 +59,8 @@ pub fn run(args: Args, output: Output) -> Result<Outcome> {
         max_batches: args.max_batches,
         max_fee: (args.max_fee_gwei * GWEI) as u128,
         resend_after: Duration::from_secs(args.resend_after),
-        passed_over: args.pass_over.into_iter().collect(),
+        from: args.from,
+        at: args.at,
         until: args.until,
     };
     let report = |accepted: Accepted| {

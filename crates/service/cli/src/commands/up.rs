@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
 use serde_json::json;
-use shardproof_local::cluster::credentials::CA;
+use shardproof_local::cluster::credentials::{CA, write_secret};
 use shardproof_local::cluster::{Cluster, ClusterConfig, Role};
 use shardproof_local::one_machine::OneMachine;
 use shardproof_local::ready::await_workers;
@@ -64,6 +64,9 @@ async fn serve(args: Args, output: Output) -> Result<Outcome> {
     let (token, operator) =
         (cluster.tenant(TENANT)?.token, cluster.credentials.operator(&urls)?.token);
     let (dashboard, logs) = (cluster.dashboard()?, cluster.logs());
+    let settings = dir.join("tenant.env");
+    let exports = format!("export SHARDPROOF_URL={} SHARDPROOF_TOKEN={token}\n", urls.join(","));
+    write_secret(&settings, &exports)?;
     let text = format!(
         "{workers} workers are up. Ctrl-C stops the cluster.
 
@@ -72,7 +75,7 @@ Logs       {logs}
 
 Prove a batch as the tenant {TENANT}, in another terminal:
 
-  export SHARDPROOF_URL={urls} SHARDPROOF_TOKEN={token}
+  source {settings}
   {shardproof} generate --kind rollup --gates {gates} --seed 1 --batches 3 --out batches
   CIRCUIT=$({shardproof} register --circuit batches/circuit)
   {shardproof} submit --circuit $CIRCUIT --batch 0 --witness batches/0.wtns --wait
@@ -86,7 +89,7 @@ See the fleet, and add a worker:
         gates = args.gates.min(1 << 16),
         shardproof = binary.display(),
         logs = logs.display(),
-        urls = urls.join(","),
+        settings = settings.display(),
         gateways = gateways.join(","),
         ca = ca.display(),
     );

@@ -4,6 +4,7 @@ mod rig;
 
 use rig::{Rig, eventually, said};
 use serde_json::json;
+use shardproof_lab::process::free_port;
 
 const GWEI: u64 = 1_000_000_000;
 
@@ -147,27 +148,47 @@ async fn relays_that_race_post_each_batch_once_whether_or_not_they_share_an_acco
     assert_eq!((rig.anvil.sent(1).await, rig.anvil.waiting().await), (3, vec![]));
 }
 
+/// Carries out "A batch that the contract will never take" of docs/relay.md, for each cause.
 #[tokio::test]
-async fn a_batch_from_a_wrong_root_is_explained_and_can_be_passed_over() {
+async fn a_batch_from_a_wrong_root_is_explained_and_there_is_a_way_on() {
     let rig = Rig::start().await;
-    for (batch, steps) in (0..).zip([&[3][..], &[0], &[4], &[1, 3], &[1]]) {
+    let mut flags = String::new();
+    for (wrong, why, step) in [
+        (&[3][..], "but the contract is at", 0),
+        (&[4], "but batch 1 ends at", 1),
+        (&[2, 4], "witness 1 does not start where witness 0 ends", 2),
+    ] {
+        let (batch, later) = (2 * step, 2 * step + 1);
+        rig.submit(batch, wrong).await;
+        let said = rig.run(1, &flags).await;
+        assert!(
+            said.contains(&format!("never take batch {batch}")) && said.contains(why),
+            "{said}"
+        );
+
+        rig.submit(later, &[step]).await;
+        flags = said.rsplit('`').nth(1).unwrap().replace('N', &later.to_string());
+        let said = rig.run(0, &format!("{flags} --until {}", step + 1)).await;
+        assert!(said.starts_with(&format!("batch {later} accepted as the contract's {step}")));
+    }
+    // One that is not told, or is told a wrong number, stops and posts nothing.
+    rig.run(1, "").await;
+    rig.run(1, "--from 5 --at 3").await;
+    rig.expect(&[0, 1, 2]).await;
+    assert_eq!(rig.anvil.sent(1).await, 3);
+}
+
+#[tokio::test]
+async fn a_batch_whose_place_a_stranger_took_is_not_called_accepted() {
+    let rig = Rig::start().await;
+    for (batch, steps) in (0..).zip([&[0][..], &[0, 1], &[2]]) {
         rig.submit(batch, steps).await;
     }
-    rig.client.wait(4).await.unwrap();
-    for (flags, batch, why) in [
-        ("", 0, "but the contract is at"),
-        ("--pass-over 0", 2, "but batch 1 ends at"),
-        ("--pass-over 0,2", 3, "witness 1 does not start where witness 0 ends"),
-    ] {
-        let said = rig.run(1, flags).await;
-        assert!(said.contains(why) && said.contains(&format!("--pass-over {batch}")), "{said}");
-    }
-    let said = rig.run(0, "--pass-over 0,2,3 --until 2").await;
-    assert!(said.starts_with("batch 4 accepted as the contract's 1"), "{said}");
-    // One that is not told of them stops, and posts nothing.
-    rig.run(1, "").await;
-    rig.expect(&[0, 1]).await;
-    assert_eq!(rig.anvil.sent(1).await, 2);
+    rig.post_as_a_stranger(1, 0).await;
+    let said = rig.run(1, "").await;
+    assert!(said.contains("batch 0: it has taken another") && said.contains("--at 1"), "{said}");
+    rig.run(0, "--from 2 --at 1 --until 2").await;
+    rig.expect(&[1, 2]).await;
 }
 
 #[tokio::test]
@@ -193,4 +214,33 @@ async fn an_account_that_cannot_pay_is_named_and_waited_for() {
     eventually("it says why", async || said(&relay).to_lowercase().contains("funds")).await;
     rig.anvil.call("anvil_setBalance", json!([account, "0xde0b6b3a7640000"])).await;
     rig.expect(&[0]).await;
+}
+
+#[tokio::test]
+async fn a_backlog_that_exceeds_a_block_is_posted_in_parts() {
+    let rig = Rig::start().await;
+    for batch in 0..4 {
+        rig.submit(batch, &[batch]).await;
+    }
+    rig.client.wait(3).await.unwrap();
+    rig.run(0, "--until 1").await;
+    let receipts = rig.anvil.call("eth_getBlockReceipts", json!(["latest"])).await;
+    let limit = rig::number(&receipts[0]["gasUsed"]) * 5 / 4;
+    rig.anvil.call("evm_setBlockGasLimit", json!([limit])).await;
+    rig.anvil.mine(1).await;
+    rig.run(0, "--until 4").await;
+    rig.expect(&[0, 1, 2, 3]).await;
+    assert!(rig.anvil.sent(1).await > 2);
+}
+
+#[tokio::test]
+async fn a_node_that_is_away_is_waited_for_and_its_url_is_not_logged() {
+    let rig = Rig::start().await;
+    rig.submit(0, &[0]).await;
+    let port = free_port().unwrap();
+    let relay = rig.relay("relay", 1, &format!("--rpc-url http://127.0.0.1:{port}/?key=secret"));
+    eventually("it says so", async || said(&relay).contains("trying again")).await;
+    tokio::spawn(rig.anvil.answer_at(port));
+    rig.expect(&[0]).await;
+    assert!(!said(&relay).contains("secret"), "{}", said(&relay));
 }

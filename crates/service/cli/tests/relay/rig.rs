@@ -13,8 +13,10 @@ use shardproof_lab::cluster::{Cluster, ClusterConfig, Role};
 use shardproof_lab::one_machine::OneMachine;
 use shardproof_lab::process::{Launch, Process, free_port};
 use shardproof_verifier::encoding::scalar_word;
-use shardproof_verifier::{Fr, solidity_verifier};
+use shardproof_verifier::{Fr, format_public, solidity_verifier};
 use tempfile::TempDir;
+use tokio::io::copy_bidirectional;
+use tokio::net::{TcpListener, TcpStream};
 
 const BINARY: &str = env!("CARGO_BIN_EXE_shardproof");
 const STEPS: u64 = 8;
@@ -46,6 +48,18 @@ impl Anvil {
         let anvil = Self { url: format!("http://127.0.0.1:{port}"), process };
         eventually("anvil listens", async || anvil.logged("Listening") > 0).await;
         anvil
+    }
+
+    /// Passes on what arrives at another port.
+    pub fn answer_at(&self, port: u16) -> impl Future<Output = ()> + use<> {
+        let anvil = self.url.replace("http://", "");
+        async move {
+            let listener = TcpListener::bind(("127.0.0.1", port)).await.unwrap();
+            while let Ok((mut caller, _)) = listener.accept().await {
+                let mut node = TcpStream::connect(&anvil).await.unwrap();
+                tokio::spawn(async move { copy_bidirectional(&mut caller, &mut node).await });
+            }
+        }
     }
 
     /// anvil logs the name of each call.
@@ -109,7 +123,7 @@ impl Anvil {
     }
 }
 
-fn number(value: &Value) -> u64 {
+pub fn number(value: &Value) -> u64 {
     u64::from_str_radix(&value.as_str().unwrap()[2..], 16).unwrap()
 }
 
@@ -164,9 +178,10 @@ impl Rig {
     pub async fn deploy(&mut self, circuit: Digest) {
         let (key, file) = (self.client.verifying_key(circuit).await, self.path("Verifier.sol"));
         fs::write(&file, solidity_verifier(&key.unwrap())).unwrap();
+        let public = self.path("public.json");
+        fs::write(&public, json!(format_public(&self.roots[0])).to_string()).unwrap();
         let deployed = Command::new("node")
-            .args([in_repository("examples/rollup/deploy.mjs"), file])
-            .arg(self.roots[0][0].to_string())
+            .args([in_repository("examples/rollup/deploy.mjs"), file, public])
             .env("RPC_URL", &self.anvil.url)
             .output()
             .unwrap();
@@ -176,7 +191,7 @@ impl Rig {
 
     pub async fn register_another_circuit(&self) -> Digest {
         let file = self.path("other");
-        Generator::new(Kind::Rollup, GATES / 2, 1).unwrap().write_circuit(&file).unwrap();
+        Generator::new(Kind::Random, GATES, 1).unwrap().write_circuit(&file).unwrap();
         self.client.register(&file, None, |_| ()).await.unwrap().id
     }
 
@@ -201,6 +216,13 @@ impl Rig {
             self.rollup
         );
         line.split_whitespace().map(String::from).collect()
+    }
+
+    /// Somebody who is not the relay posts a published batch, as the contract's number `at`.
+    pub async fn post_as_a_stranger(&self, batch: u64, at: u64) {
+        let flags = format!("--from {batch} --at {at} --until {} --confirmations 1", at + 1);
+        let _stranger = self.relay("stranger", 3, &flags);
+        self.anvil.await_batches(at as usize + 1).await;
     }
 
     /// Starts a relay that pays from this account.

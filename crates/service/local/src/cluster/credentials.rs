@@ -76,7 +76,7 @@ impl Credentials {
 }
 
 /// For its owner alone, as a temporary file is: the folder may have been there already, open to all.
-pub(super) fn write_secret(path: &Path, secret: &str) -> Result<()> {
+pub fn write_secret(path: &Path, secret: &str) -> Result<()> {
     let mut file = tempfile::NamedTempFile::new_in(path.parent().expect("it is in a folder"))?;
     file.write_all(secret.as_bytes())?;
     Ok(file.persist(path).map(drop)?)
