@@ -60,6 +60,8 @@ are not kept up to date with the code; [`docs/`](../docs) is.
 | [allocator](allocator.md) | Why did the leader's memory creep with nothing leaking? |
 | [operator](operator.md) | What should the dashboard, the metrics and the receipts show? |
 | [receipt-chain](receipt-chain.md) | How does a market miss no payment, and make none twice, after a restore that the service cannot see? |
+| [relay](relay.md) | How do proofs reach a chain through drops, reorganizations and crashes, with no state kept? |
+| [clients](clients.md) | How much of a client can be generated from the OpenAPI document? |
 | [strict-calls](strict-calls.md) | How are unknown parameters, other versions and mistyped key paths refused? |
 
 ## Testing and measuring

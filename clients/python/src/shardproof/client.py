@@ -1,0 +1,110 @@
+"""What a tenant does: register a circuit, submit batches, and read their proofs."""
+
+import os
+from collections.abc import Iterator, Sequence
+from pathlib import Path
+from typing import Any
+
+from .transport import Files, Refused, Transport, Unreachable
+from .types import CircuitInfo, JobStatus, NewUpload, PublishedProof
+from .upload import Upload, public_inputs
+
+POLL_MS = 10_000
+
+
+class NotPublished(Exception):
+    """The batch failed or was skipped. `job` has the reason."""
+
+    def __init__(self, job: JobStatus):
+        failure = job.get("failure")
+        super().__init__(f"batch {job['batch']}: {failure['reason'] if failure else job['state']}")
+        self.job = job
+
+
+class Client:
+    """Every call is repeated for `patience` seconds while the service is unreachable, has no leader or is full.
+
+    `urls`, `token` and `ca` default to SHARDPROOF_URL, SHARDPROOF_TOKEN and SHARDPROOF_CA. `ca` is a PEM file to
+    trust beside the system's. A coordinator that is silent for `timeout` seconds counts as unreachable.
+    """
+
+    def __init__(
+        self,
+        urls: str | Sequence[str] | None = None,
+        token: str | None = None,
+        ca: str | Path | None = None,
+        patience: float = 120,
+        timeout: float = 60,
+    ):
+        urls = urls or os.environ.get("SHARDPROOF_URL", "")
+        token = token or os.environ.get("SHARDPROOF_TOKEN", "")
+        ca = ca or os.environ.get("SHARDPROOF_CA")
+        self._transport = Transport(urls.split(",") if isinstance(urls, str) else urls, token, ca, patience, timeout)
+        self._wait_ms = min(POLL_MS, int(timeout * 500))
+
+    def call(self, method: str, path: str, query: dict[str, Any] | None = None, body: Any = None) -> Any:
+        """Any operation of /openapi.json. Returns the answer's JSON value, or else its bytes."""
+        return self._transport.repeat(lambda: self._transport.once(method, path, query, body))
+
+    def register(self, file: str | Path, chunk_size: int | None = None, scheme: str | None = None) -> CircuitInfo:
+        """Registers a .r1cs file or a generated circuit, and waits for its keys."""
+
+        def attempt() -> Any:
+            query = {"chunk_size": chunk_size, "scheme": scheme}
+            circuit = self._transport.once("POST", "/v1/circuits", query, Files([Path(file)]))
+            while circuit["state"] != "ready":
+                try:
+                    circuit = self._transport.once("GET", f"/v1/circuits/{circuit['id']}", {"wait_ms": self._wait_ms})
+                except Refused as error:
+                    # A new leader does not know the circuit, and needs the file again.
+                    raise Unreachable(str(error)) if error.code == "not_found" else error
+            return circuit
+
+        return self._transport.repeat(attempt)
+
+    def verifying_key(self, circuit: str) -> bytes:
+        """The file that `shardproof verify` and `shardproof contract` read."""
+        return self.call("GET", f"/v1/circuits/{circuit}/verifying-key")
+
+    def submit(self, circuit: str, batch: int, *witnesses: str | Path, deadline_s: int | None = None) -> JobStatus:
+        """Submits one or more .wtns files for one proof. Once this returns, the job survives any crash."""
+        paths = [Path(witness) for witness in witnesses]
+        count = self.call("GET", f"/v1/circuits/{circuit}").get("public_inputs", 0)
+        public = [value for path in paths for value in public_inputs(path, count)]
+        new = NewUpload(batch=batch, circuit=circuit, public=public, witnesses=len(paths), deadline_s=deadline_s)
+        upload = Upload(self._transport, new, paths)
+        while not (job := self._transport.repeat(upload.go_on)):
+            pass
+        return job
+
+    def status(self, batch: int) -> JobStatus:
+        """How the batch stands now."""
+        return self.call("GET", f"/v1/batches/{batch}")
+
+    def proof(self, batch: int) -> PublishedProof:
+        """Waits until the batch is published. Raises `NotPublished` if it fails or is skipped."""
+        while True:
+            job = self.call("GET", f"/v1/batches/{batch}", {"wait_ms": self._wait_ms})
+            if job["state"] == "published":
+                return self.call("GET", f"/v1/batches/{batch}/proof")
+            if job["state"] in ("failed", "skipped"):
+                raise NotPublished(job)
+
+    def proofs(self, start: int = 0) -> Iterator[PublishedProof]:
+        """Every published proof from batch `start` on, in order and once each. It never ends."""
+        while True:
+            page = self.call("GET", "/v1/proofs", {"from": start, "wait_ms": self._wait_ms})
+            yield from page["proofs"]
+            start = page["next"]
+
+    def cancel(self, batch: int) -> JobStatus:
+        """Fails a job that is not proved yet."""
+        return self.call("POST", f"/v1/batches/{batch}/cancel")
+
+    def retry(self, batch: int) -> JobStatus:
+        """Runs a failed job again."""
+        return self.call("POST", f"/v1/batches/{batch}/retry")
+
+    def skip(self, batch: int) -> JobStatus:
+        """Gives a batch up, so that later ones can be published."""
+        return self.call("POST", f"/v1/batches/{batch}/skip")

@@ -1,0 +1,49 @@
+"""Sending a batch's .wtns files, and going on from where a broken connection left them."""
+
+from pathlib import Path
+
+from .transport import Files, Refused, Transport, Unreachable
+from .types import JobStatus, NewUpload
+
+# In a .wtns file, after the header and the constant 1.
+PUBLIC_INPUTS_AT = 76 + 32
+
+
+def public_inputs(path: Path, count: int) -> list[str]:
+    with path.open("rb") as file:
+        start = file.read(PUBLIC_INPUTS_AT + 32 * count)
+    if not start.startswith(b"wtns") or len(start) < PUBLIC_INPUTS_AT + 32 * count:
+        raise ValueError(f"{path} is not a .wtns file for this circuit")
+    return [str(int.from_bytes(start[at : at + 32], "little")) for at in range(PUBLIC_INPUTS_AT, len(start), 32)]
+
+
+class Upload:
+    def __init__(self, transport: Transport, new: NewUpload, paths: list[Path]):
+        self._once, self._new, self._paths = transport.once, new, paths
+        self._route: str | None = None
+        self._furthest = 0
+
+    def go_on(self) -> JobStatus | None:
+        """Returns the job, or None if more has arrived than ever before, which earns fresh patience."""
+        if not self._route:
+            answer = self._once("POST", "/v1/uploads", body=self._new)
+            if "job" in answer:
+                return answer["job"]
+            self._route = f"/v1/uploads/{answer['upload']['id']}"
+        try:
+            offset = self._once("GET", self._route)["offset"]
+            if offset > self._furthest:
+                self._furthest = offset
+                return None
+            answer = self._once("PUT", f"{self._route}/witness", {"offset": offset}, Files(self._paths, offset))
+        except Refused as error:
+            if error.code != "not_found":
+                raise
+            # It has expired, or became a job whose acknowledgement was lost. Opening it again tells which.
+            self._route = None
+            raise Unreachable(str(error)) from error
+        if "job" in answer:
+            return answer["job"]
+        if answer["upload"]["offset"] >= Files(self._paths).length():
+            raise ValueError("the witnesses are too short for this circuit")
+        raise Unreachable("the leader lost the start of the upload")

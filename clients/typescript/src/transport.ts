@@ -1,0 +1,139 @@
+/** One call to a coordinator, and repeating it until the leader answers. */
+
+import { createReadStream, readFileSync, statSync } from "node:fs";
+import http from "node:http";
+import https from "node:https";
+import { buffer } from "node:stream/consumers";
+import { pipeline } from "node:stream/promises";
+import { setTimeout as sleep } from "node:timers/promises";
+import { type TLSSocket, createSecureContext, rootCertificates } from "node:tls";
+import type { ApiError, ErrorCode } from "./types.js";
+
+const PAUSE_MS = 200;
+
+export type Query = Record<string, string | number | boolean | undefined>;
+
+/** The service said no. `code` is stable, and the message is not. */
+export class Refused extends Error {
+  readonly code: ErrorCode;
+  readonly retryAfterMs?: number;
+
+  constructor(error: ApiError) {
+    super(`${error.code}: ${error.message}`);
+    this.code = error.code;
+    this.retryAfterMs = error.retry_after_ms ?? undefined;
+  }
+}
+
+/** No answer came. The call may or may not have taken effect, and is safe to repeat. */
+export class Unreachable extends Error {}
+
+/** A body of files laid end to end, from some offset on. A witness can be a gigabyte, so it is streamed. */
+export class Files {
+  constructor(
+    private readonly paths: string[],
+    private readonly offset = 0,
+  ) {}
+
+  get length(): number {
+    return Math.max(0, this.paths.reduce((sum, path) => sum + statSync(path).size, 0) - this.offset);
+  }
+
+  async *[Symbol.asyncIterator](): AsyncGenerator<Uint8Array> {
+    let skip = this.offset;
+    for (const path of this.paths) {
+      const start = Math.min(skip, statSync(path).size);
+      skip -= start;
+      yield* createReadStream(path, { start, highWaterMark: 1 << 20 });
+    }
+  }
+}
+
+export class Transport {
+  readonly #urls: string[];
+  readonly #token: string;
+  readonly #tls: object;
+  #current = 0;
+
+  constructor(
+    urls: string[],
+    token: string,
+    ca: string | undefined,
+    private readonly patienceMs: number,
+    private readonly timeoutMs: number,
+  ) {
+    if (urls.length === 0 || !urls.every((url) => /^https?:\/\//.test(url))) {
+      throw new Error("give each coordinator's address, such as https://host:7400, or set SHARDPROOF_URL");
+    }
+    if (!token) throw new Error("give a token, or set SHARDPROOF_TOKEN");
+    this.#urls = urls.map((url) => url.replace(/\/$/, ""));
+    this.#token = token;
+    this.#tls = ca ? { secureContext: createSecureContext({ ca: [...rootCertificates, readFileSync(ca)] }) } : {};
+  }
+
+  /** Only the leader answers, so after an outage the next coordinator is tried. */
+  async repeat<T>(attempt: () => Promise<T>): Promise<T> {
+    let giveUp;
+    for (;;) {
+      const tried = this.#current;
+      let pause = PAUSE_MS;
+      try {
+        return await attempt();
+      } catch (error) {
+        const refusal = error instanceof Refused ? error : undefined;
+        if (error instanceof Unreachable || refusal?.code === "not_leader" || refusal?.code === "unavailable") {
+          // Calls that fail together move on by one coordinator, and not by one each.
+          if (this.#current === tried) this.#current = (tried + 1) % this.#urls.length;
+        } else if (refusal?.code === "queue_full") {
+          pause = Math.max(pause, refusal.retryAfterMs ?? 0);
+        } else {
+          throw error;
+        }
+        giveUp ??= performance.now() + this.patienceMs;
+        if (performance.now() + pause > giveUp) throw error;
+      }
+      await sleep(pause);
+    }
+  }
+
+  /** Returns the answer's JSON value, or else its bytes. `body` is `Files` or a JSON value. */
+  async once<T>(method: string, path: string, query: Query = {}, body?: unknown): Promise<T> {
+    const url = new URL(this.#urls[this.#current] + path);
+    for (const [name, value] of Object.entries(query)) {
+      if (value !== undefined) url.searchParams.set(name, String(value));
+    }
+    const json = Buffer.from(body instanceof Files || body === undefined ? "" : JSON.stringify(body));
+    const [type, length] = body instanceof Files ? ["octet-stream", body.length] : ["json", json.length];
+    const described = body === undefined ? {} : { "content-type": `application/${type}`, "content-length": length };
+    const headers = { authorization: `Bearer ${this.#token}`, ...described };
+    // With no agent, each call has its own connection, and so no other client's trust.
+    const options = { method, headers, timeout: this.timeoutMs, agent: false, ...this.#tls };
+    const request = (url.protocol === "https:" ? https : http).request(url, options);
+
+    let response, content;
+    try {
+      response = await new Promise<http.IncomingMessage>((resolve, reject) => {
+        request.on("response", resolve).on("error", reject);
+        request.on("timeout", () => request.destroy(new Error("it is silent")));
+        pipeline(body instanceof Files ? body : [json], request).catch(reject);
+      });
+      content = await buffer(response);
+    } catch (cause) {
+      const reason = `${url.host}: ${(cause as Error).message}`;
+      if ((request.socket as TLSSocket | null)?.authorizationError) {
+        throw new Error(`${reason}; check \`ca\` or SHARDPROOF_CA`, { cause });
+      }
+      throw new Unreachable(reason, { cause });
+    } finally {
+      // A refusal can come before the whole body is sent.
+      request.destroy();
+    }
+
+    const isJson = response.headers["content-type"]?.startsWith("application/json");
+    const answer = isJson ? JSON.parse(content.toString()) : content;
+    if (response.statusCode === 200) return answer;
+    if (answer?.code && answer.message) throw new Refused(answer);
+    if (response.statusCode! >= 500) throw new Unreachable(`${url.host}: a proxy said ${response.statusCode}`);
+    throw new Error(`${url.host} said ${response.statusCode}; is that the address of the API?`);
+  }
+}

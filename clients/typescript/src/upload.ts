@@ -1,0 +1,58 @@
+/** Sending a batch's .wtns files, and going on from where a broken connection left them. */
+
+import { createReadStream } from "node:fs";
+import { buffer } from "node:stream/consumers";
+import { Files, Refused, type Transport, Unreachable } from "./transport.js";
+import type { JobStatus, NewUpload, Submission, UploadStatus } from "./types.js";
+
+/** In a .wtns file, after the header and the constant 1. */
+const PUBLIC_INPUTS_AT = 76 + 32;
+
+export async function publicInputs(path: string, count: number): Promise<string[]> {
+  const length = PUBLIC_INPUTS_AT + 32 * count;
+  const start = await buffer(createReadStream(path, { end: length - 1 }));
+  if (start.toString("latin1", 0, 4) !== "wtns" || start.length < length) {
+    throw new Error(`${path} is not a .wtns file for this circuit`);
+  }
+  return Array.from({ length: count }, (_, index) => {
+    const littleEndian = start.subarray(PUBLIC_INPUTS_AT + 32 * index).subarray(0, 32);
+    return BigInt(`0x${littleEndian.reverse().toString("hex")}`).toString();
+  });
+}
+
+export class Upload {
+  #route?: string;
+  #furthest = 0;
+
+  constructor(
+    private readonly transport: Transport,
+    private readonly statement: NewUpload,
+    private readonly paths: string[],
+  ) {}
+
+  /** Returns the job, or nothing if more has arrived than ever before, which earns fresh patience. */
+  async goOn(): Promise<JobStatus | undefined> {
+    let answer;
+    if (!this.#route) {
+      answer = await this.transport.once<Submission>("POST", "/v1/uploads", {}, this.statement);
+      if ("job" in answer) return answer.job;
+      this.#route = `/v1/uploads/${answer.upload.id}`;
+    }
+    try {
+      const { offset } = await this.transport.once<UploadStatus>("GET", this.#route);
+      if (offset > this.#furthest) {
+        this.#furthest = offset;
+        return;
+      }
+      answer = await this.transport.once<Submission>("PUT", `${this.#route}/witness`, { offset }, new Files(this.paths, offset));
+    } catch (error) {
+      if (!(error instanceof Refused && error.code === "not_found")) throw error;
+      // It has expired, or became a job whose acknowledgement was lost. Opening it again tells which.
+      this.#route = undefined;
+      throw new Unreachable(error.message);
+    }
+    if ("job" in answer) return answer.job;
+    if (answer.upload.offset >= new Files(this.paths).length) throw new Error("the witnesses are too short for this circuit");
+    throw new Unreachable("the leader lost the start of the upload");
+  }
+}

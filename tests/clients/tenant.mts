@@ -1,0 +1,46 @@
+// A tenant's program on the installed package. crates/service/cli/tests/clients.rs runs it, as it does tenant.py.
+
+import assert from "node:assert/strict";
+import { writeFileSync } from "node:fs";
+import { Client, NotPublished, Refused, type Registration, Unreachable } from "shardproof";
+
+const client = new Client();
+const [task, ...rest] = process.argv.slice(2);
+
+async function fails(kind: new (...args: never[]) => Error, text: string, call: Promise<unknown>) {
+  await assert.rejects(call, (error) => error instanceof kind && error.message.includes(text));
+}
+
+if (task === "register") {
+  const { id } = await client.register("circuit", { chunkSize: 1 << 10 });
+  writeFileSync("verifying.key", await client.verifyingKey(id));
+  console.log(id);
+} else if (task === "prove") {
+  const [circuit, batch, ...witnesses] = rest;
+  await client.submit(circuit, Number(batch), witnesses);
+  const published = await client.proof(Number(batch));
+  writeFileSync("proof.bin", Buffer.from(published.proof, "hex"));
+  writeFileSync("public.json", JSON.stringify(witnesses.map((_, at) => published.public.slice(2 * at, 2 * at + 2))));
+} else if (task === "follow") {
+  let left = Number(rest[0]);
+  for await (const published of client.proofs()) {
+    console.log(String(published.batch));
+    if (--left === 0) break;
+  }
+} else {
+  assert.equal(task, "mistakes");
+  const [circuit] = rest;
+  await fails(Refused, "conflict", client.submit(circuit, 0, ["2.wtns"]));
+  await fails(Error, "not a .wtns file", client.submit(circuit, 1, ["circuit"]));
+  await fails(Error, "too short", client.submit(circuit, 1, ["short.wtns"]));
+  await client.submit(circuit, 1, ["spoiled.wtns"]);
+  await fails(NotPublished, "gate", client.proof(1));
+  assert.deepEqual([(await client.skip(1)).state, (await client.status(1)).state], ["skipped", "skipped"]);
+  await fails(Refused, "conflict", client.retry(1));
+  await fails(Refused, "conflict", client.cancel(0));
+  assert.equal((await client.call<Registration>("GET", `/v1/circuits/${circuit}`, { check: true })).state, "ready");
+  await fails(Refused, "unauthenticated", new Client({ token: "wrong" }).register("large"));
+  await fails(Unreachable, "127.0.0.1:1", new Client({ urls: ["https://127.0.0.1:1"], patienceMs: 0 }).status(0));
+  delete process.env.SHARDPROOF_CA;
+  await fails(Error, "SHARDPROOF_CA", new Client().status(0));
+}

@@ -1,0 +1,53 @@
+"""A tenant's program on the installed package. crates/service/cli/tests/clients.rs runs it, as it does tenant.mts."""
+
+import itertools
+import json
+import os
+import sys
+from collections.abc import Callable
+from pathlib import Path
+
+from shardproof import Client, NotPublished, Refused, Unreachable
+
+client = Client()
+
+
+def fails(kind: type[Exception], text: str, call: Callable[[], object]) -> None:
+    try:
+        call()
+    except kind as error:
+        assert text in str(error), error
+    else:
+        raise AssertionError(f"no error with {text}")
+
+
+match sys.argv[1:]:
+    case ["register"]:
+        circuit = client.register("circuit", chunk_size=1 << 10)["id"]
+        Path("verifying.key").write_bytes(client.verifying_key(circuit))
+        print(circuit)
+    case ["prove", circuit, batch, *witnesses]:
+        client.submit(circuit, int(batch), *witnesses)
+        published = client.proof(int(batch))
+        Path("proof.bin").write_bytes(bytes.fromhex(published["proof"]))
+        inputs = published["public"]
+        Path("public.json").write_text(json.dumps([inputs[at : at + 2] for at in range(0, len(inputs), 2)]))
+    case ["follow", count]:
+        for published in itertools.islice(client.proofs(), int(count)):
+            print(published["batch"], flush=True)
+    case ["mistakes", circuit]:
+        fails(Refused, "conflict", lambda: client.submit(circuit, 0, "2.wtns"))
+        fails(ValueError, "not a .wtns file", lambda: client.submit(circuit, 1, "circuit"))
+        fails(ValueError, "too short", lambda: client.submit(circuit, 1, "short.wtns"))
+        client.submit(circuit, 1, "spoiled.wtns")
+        fails(NotPublished, "gate", lambda: client.proof(1))
+        assert client.skip(1)["state"] == client.status(1)["state"] == "skipped"
+        fails(Refused, "conflict", lambda: client.retry(1))
+        fails(Refused, "conflict", lambda: client.cancel(0))
+        assert client.call("GET", f"/v1/circuits/{circuit}", {"check": True})["state"] == "ready"
+        fails(Refused, "unauthenticated", lambda: Client(token="wrong").register("large"))
+        fails(Unreachable, "127.0.0.1:1", lambda: Client("https://127.0.0.1:1", patience=0).status(0))
+        del os.environ["SHARDPROOF_CA"]
+        fails(ValueError, "SHARDPROOF_CA", lambda: Client().status(0))
+    case unknown:
+        sys.exit(f"unknown arguments: {unknown}")
