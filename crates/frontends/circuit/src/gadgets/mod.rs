@@ -3,12 +3,14 @@
 mod bitwise;
 mod poseidon;
 mod range;
+mod sha256;
 
 use ark_bn254::Fr;
 use ark_ff::{BigInteger, Field, PrimeField};
 pub use bitwise::{Bitwise, Operation};
 pub use poseidon::{Poseidon, poseidon_in_plain_gates};
 pub use range::Range;
+pub use sha256::Sha256;
 use shardproof_relation::Expr;
 
 /// How many limbs a gate takes a number apart into. Each is a lookup, and so a helper column.
