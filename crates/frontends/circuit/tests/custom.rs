@@ -205,3 +205,24 @@ fn gadgets_and_plain_gates_share_a_circuit() {
     builder.publish(hash);
     every_variable_is_bound(builder);
 }
+
+#[test]
+fn too_many_wired_cells_are_refused_with_the_gate_that_needs_them() {
+    let refusal = |cells: usize, looks_up: bool| {
+        let mut builder = Builder::new();
+        let wide = builder.custom_gate(Width { fixed: 0, cells }, |_, cells| {
+            vec![Requirement::zero("long sum", cells.iter().cloned().sum())]
+        });
+        let (zero, table) = (builder.constant(0.into()), builder.table(1));
+        builder.enable(wide, &[], &vec![zero; cells]);
+        if looks_up {
+            builder.add_entry(table, &[0.into()]);
+            let lookup = builder.lookup("zero", table);
+            builder.enable(lookup, &[], &[zero]);
+        }
+        builder.finish().err().map(|error| error.to_string())
+    };
+    assert_eq!(refusal(64, false), None);
+    assert!(refusal(70, false).unwrap().contains("64 wired cells, and gate `long sum` needs 70. "));
+    assert!(refusal(64, true).unwrap().contains("needs 64, and beside it lookup `zero` needs 1. "));
+}

@@ -52,11 +52,22 @@ impl Kind {
         Self { requires: Box::new(requires), uses }
     }
 
-    pub fn only_looks_up(&self) -> bool {
+    fn requirements(&self) -> Vec<Requirement> {
         let Width { fixed, cells } = self.uses.width();
         let fixed: Vec<_> = (0..fixed).map(Expr::fixed).collect();
-        let requirements = (self.requires)(&fixed, &(0..cells).map(Expr::cell).collect::<Vec<_>>());
-        requirements.iter().all(|requirement| matches!(requirement, Requirement::InTable { .. }))
+        (self.requires)(&fixed, &(0..cells).map(Expr::cell).collect::<Vec<_>>())
+    }
+
+    /// That of its first requirement.
+    pub fn name(&self) -> String {
+        let name = |(Requirement::Zero { name, .. } | Requirement::InTable { name, .. })| name;
+        self.requirements().into_iter().next().map(name).unwrap_or_default()
+    }
+
+    pub fn only_looks_up(&self) -> bool {
+        self.requirements()
+            .iter()
+            .all(|requirement| matches!(requirement, Requirement::InTable { .. }))
     }
 }
 

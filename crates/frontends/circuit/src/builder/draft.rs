@@ -1,6 +1,6 @@
 //! The gates of a circuit that is being built, and the rows that they become.
 
-use shardproof_relation::Relation;
+use shardproof_relation::{Relation, limits::MAX_WIRED};
 
 use super::{
     custom::{CustomGate, Kind},
@@ -8,7 +8,7 @@ use super::{
     layout::Layout,
     sheet::Sheet,
 };
-use crate::{Circuit, Result, Row, Rows};
+use crate::{Circuit, Result, Row, Rows, error::ensure};
 
 pub(super) const PLAIN: CustomGate = CustomGate(0);
 /// Each lookup of a row costs a helper column, even on rows that leave it idle.
@@ -60,7 +60,9 @@ impl Draft {
             self.lanes(&looks_up, |variable| addresses[variable] <= public_inputs);
         let most = (MAX_LOOKUPS_BESIDE / lookups.gates.len().max(1)).max(1);
         let beside = lookups.uses.div_ceil(gates.uses.max(1)).min(most);
-        let layout = Layout::new([&gates].into_iter().chain(vec![&lookups; beside]), &self.tables);
+        let lanes = [&gates].into_iter().chain(vec![&lookups; beside]);
+        self.check_wired(lanes.clone())?;
+        let layout = Layout::new(lanes, &self.tables);
         let relation = layout.relation(&self.kinds, &self.tables)?;
         let tables = if relation.table().is_some() { &self.tables[..] } else { &[] };
         let mut sheet = sheet(relation)?;
@@ -91,6 +93,21 @@ impl Draft {
             }
         }
         sheet.finish()
+    }
+
+    /// The relation would refuse this too, but cannot tell which gate is at fault.
+    fn check_wired<'a>(&self, lanes: impl Iterator<Item = &'a Lane>) -> Result<()> {
+        let widest = lanes.filter_map(|lane| lane.gates.iter().max_by_key(|gate| gate.wired));
+        let (counts, needs): (Vec<_>, Vec<_>) = widest
+            .map(|it| (it.wired, format!("`{}` needs {}", self.kinds[it.kind].name(), it.wired)))
+            .unzip();
+        ensure!(
+            counts.iter().sum::<usize>() <= MAX_WIRED,
+            "a relation may have at most {MAX_WIRED} wired cells, and gate {}. A cell is wired if its \
+             variable is public or is in another cell too: split the gate, or let it read fewer such cells",
+            needs.join(", and beside it lookup ")
+        );
+        Ok(())
     }
 
     /// The lane of the gates that have a polynomial, and that of those which only look up.

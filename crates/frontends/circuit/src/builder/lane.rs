@@ -15,6 +15,8 @@ pub(super) struct Lane {
 
 pub(super) struct Placed {
     pub kind: usize,
+    /// How many of its cells need wiring.
+    pub wired: usize,
     /// For each cell of the gate, its place among the lane's wired and then local cells.
     pub places: Vec<usize>,
 }
@@ -37,7 +39,7 @@ impl Lane {
             shared.iter().chain(&own).enumerate().for_each(|(place, &cell)| places[cell] = place);
             (fixed, cells) = (fixed.max(width.fixed), cells.max(width.cells));
             wired = wired.max(shared.len());
-            gates.push(Placed { kind, places });
+            gates.push(Placed { kind, wired: shared.len(), places });
         }
         Self { gates, columns: Columns { fixed, wired, local: cells - wired }, uses: all_uses }
     }
