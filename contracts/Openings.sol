@@ -38,7 +38,7 @@ abstract contract Openings is Curve {
     }
 
     /// The verifying key, byte for byte as `shardproof keygen` wrote it.
-    function verifyingKey() public pure virtual returns (bytes memory);
+    function verifyingKey() public view virtual returns (bytes memory);
 
     /// Whether `proof` shows the key's circuit to be satisfiable with these public inputs.
     /// Malformed input gives false. Proofs are malleable: never use one as an identifier.

@@ -3,7 +3,7 @@ pragma solidity ^0.8.25;
 
 import "./Openings.sol";
 /// The verifier of Shardproof's docs/protocol.md, section 7, up to the opening.
-/// `shardproof contract` adds a commitment scheme, a key, and the code of the key's relation.
+/// `shardproof contract` adds a commitment scheme, a key, and the code of the key's relation or `KeyAsData`.
 abstract contract ShardproofVerifier is Openings {
     bytes32 private constant TRANSCRIPT_TAG = "shardproof transcript v2";
 
@@ -46,7 +46,7 @@ abstract contract ShardproofVerifier is Openings {
 
     /// For the witness whose cells start there: each gate, and then the selector and the tuple of
     /// the table and of each lookup. Every tuple is as long as the table's.
-    function evaluate(uint256[] memory row, uint256 firstCell) internal pure virtual returns (uint256[] memory);
+    function evaluate(uint256[] memory row, uint256 firstCell) internal view virtual returns (uint256[] memory);
 
     /// The round at this offset in the calldata, at `r`, and whether its values are all below P.
     function interpolate(uint256 offset, uint256 r) internal pure virtual returns (uint256, bool);
@@ -215,7 +215,7 @@ abstract contract ShardproofVerifier is Openings {
     // Section 6. 2^256 is more than 5·P, so sums of up to five reduced terms do not overflow. If an
     // eval is not reduced the results are worthless, and `mix` says so.
 
-    function constrain(Reading memory c, uint256[] memory row) private pure {
+    function constrain(Reading memory c, uint256[] memory row) private view {
         unchecked {
             Shape memory s = c.shape;
             c.power = 1;

@@ -5,12 +5,13 @@ use std::process::Command;
 
 use ark_ff::{BigInteger, PrimeField};
 use shardproof_circuit::Witness;
-use shardproof_verifier::Fr;
+use shardproof_verifier::{Fr, VerifyingKey};
 use tempfile::TempDir;
 
 const KEYGEN: &str = "keygen --srs srs --circuit circuit --out keys";
 const PROVE: &str = "prove --keys keys --witness 0.wtns --proof proof --public public.json";
 const VERIFY: &str = "verify --key keys/verifying.key --proof proof --public public.json";
+const CONTRACT: &str = "contract --key keys/verifying.key --out Verifier.sol";
 
 struct Folder(TempDir);
 
@@ -158,4 +159,56 @@ fn several_witnesses_have_one_proof_and_a_false_one_is_named() {
     assert!(
         folder.run(&format!("{PROVE}{}", " --witness 0.wtns".repeat(64)), 2).contains("1 to 64")
     );
+}
+
+#[test]
+fn inspect_foretells_the_keys_the_proof_and_the_contract() {
+    for scheme in ["pst", "powers"] {
+        let folder = Folder(tempfile::tempdir().unwrap());
+        let json = |arguments: &str| -> serde_json::Value {
+            serde_json::from_str(&folder.run(&format!("{arguments} --json"), 0)).unwrap()
+        };
+        folder.run("generate --kind random --gates 700 --out .", 0);
+        let told = json(&format!("inspect --circuit circuit --scheme {scheme}"));
+        assert_eq!(told["layout"], "plain");
+        assert_eq!(told["other_layouts"], serde_json::json!([]));
+        let setup = format!("setup --insecure-seed 1 --scheme {scheme} --out srs");
+        folder.run(&format!("{setup} --gates 2^{}", told["ptau_power"]), 0);
+        let (keys, contract) = (json(KEYGEN), json(CONTRACT));
+        folder.run(PROVE, 0);
+        assert_eq!(told["proof_bytes"], folder.read("proof").len());
+        assert_eq!(told["witness_bytes"], folder.read("0.wtns").len());
+        for (later, field) in
+            [(&keys, "gates"), (&keys, "rows"), (&contract, "gas"), (&contract, "contract_bytes")]
+        {
+            assert_eq!(told[field].as_u64().unwrap(), later[field], "{field}");
+        }
+    }
+}
+
+#[test]
+fn inspect_shows_every_layout_of_a_r1cs_file() {
+    let words = |words: &[u32]| Vec::from_iter(words.iter().flat_map(|word| word.to_le_bytes()));
+    let section = |kind, body: Vec<u8>| [words(&[kind, body.len() as u32, 0]), body].concat();
+    let header = [words(&[32]), Fr::MODULUS.to_bytes_le(), words(&[3, 1, 0, 1, 3, 0, 1])].concat();
+    let square = [2, 2, 1].map(|wire| words(&[1, wire, 1, 0, 0, 0, 0, 0, 0, 0])).concat();
+    let r1cs = [b"r1cs".to_vec(), words(&[1, 2]), section(1, header), section(2, square)].concat();
+    let folder = Folder(tempfile::tempdir().unwrap());
+    fs::write(folder.0.path().join("r1cs"), r1cs).unwrap();
+    let table = folder.run("inspect --circuit r1cs", 0);
+    let layouts = Vec::from_iter(table.lines().next().unwrap().split_whitespace());
+    assert_eq!(layouts, ["layout", "plain", "six", "bits"], "{table}");
+}
+
+#[test]
+fn a_contract_is_refused_if_no_transaction_could_verify_a_proof() {
+    let folder = Folder::with_keys(16);
+    let mut key = VerifyingKey::from_bytes(&folder.read("keys/verifying.key")).unwrap();
+    key.public_inputs = 14_000;
+    fs::write(folder.0.path().join("keys/verifying.key"), key.to_bytes()).unwrap();
+    let reason = folder.run(CONTRACT, 2);
+    assert!(
+        reason.contains("no transaction could verify") && reason.contains("14000 public inputs")
+    );
+    assert!(!folder.0.path().join("Verifier.sol").exists());
 }

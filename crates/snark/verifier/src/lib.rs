@@ -33,7 +33,9 @@ pub use proof::Proof;
 pub use public::{format_public, parse_public};
 pub use setup_id::SetupId;
 pub use shardproof_relation::{Argument, Layout, Relation, Wiring};
-pub use solidity::solidity_verifier;
+pub use solidity::{
+    ContractForm, MAX_CONTRACT_BYTES, MAX_TRANSACTION_GAS, solidity_verifier, solidity_verifier_as,
+};
 pub use sum_check::{eq, interpolate, public_reads};
 pub use transcript::{TRANSCRIPT_TAG, Transcript};
 pub use verify::{Rejection, VerifiedProof, verify};

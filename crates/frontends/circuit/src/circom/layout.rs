@@ -49,7 +49,8 @@ impl R1csLayout {
         2 * self.cells() - 1 + usize::from(self == Self::Bits)
     }
 
-    pub(super) fn relation(self) -> Relation {
+    /// The relation of a circuit in this layout.
+    pub fn relation(self) -> Relation {
         if self == Self::Plain {
             return Relation::plain();
         }

@@ -1,9 +1,9 @@
 use std::fs;
 use std::path::PathBuf;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use serde_json::json;
-use shardproof_verifier::solidity_verifier;
+use shardproof_verifier::{ContractForm, MAX_TRANSACTION_GAS, solidity_verifier};
 
 use crate::files::read_key;
 use crate::output::{Outcome, Output};
@@ -22,12 +22,38 @@ pub struct Args {
 
 pub fn run(args: Args, output: Output) -> Result<Outcome> {
     let key = read_key(&args.key)?;
+    let form = ContractForm::of(&key);
+    let (gas, bytes) = (form.gas(&key, key.relation.alone()), form.bytes(&key));
+    ensure!(
+        gas <= MAX_TRANSACTION_GAS,
+        "no transaction could verify a proof for this key: with {} public inputs and {} columns it \
+         would take about {gas} gas, and a transaction may use {MAX_TRANSACTION_GAS}. Publish a hash \
+         of the inputs in their place, or make the rows narrower",
+        key.public_inputs,
+        key.relation.alone().width()
+    );
     let source = Provenance::of_key(&key);
     source.warn();
     let out = args.out.display();
     fs::write(&args.out, solidity_verifier(&key)).with_context(|| format!("cannot write {out}"))?;
     output.yes(
-        source.added_to(json!({ "contract": args.out })),
-        format_args!("wrote {out}, for a key from {source}"),
+        source.added_to(json!({ "contract": args.out, "gas": gas, "contract_bytes": bytes, "parts_to_deploy_first": parts_first(form) })),
+        format_args!("wrote {out}, for a key from {source}\nA proof of one witness takes about {gas} gas. {}", deployment(form)),
     )
+}
+
+/// How many contracts must be deployed before `Verifier`.
+pub fn parts_first(form: ContractForm) -> usize {
+    if let ContractForm::Split { parts } = form { parts } else { 0 }
+}
+
+/// What to do with the file.
+pub fn deployment(form: ContractForm) -> String {
+    match parts_first(form).checked_sub(1) {
+        None => "Compile it with the optimizer, and deploy Verifier.".into(),
+        Some(last) => format!(
+            "Compile it with the optimizer. The key is too long for one transaction, so deploy \
+             KeyPart0 to KeyPart{last}, and then Verifier with their addresses in that order."
+        ),
+    }
 }

@@ -12,6 +12,7 @@ mod doctor;
 mod evidence;
 mod generate;
 mod identity;
+mod inspect;
 mod keygen;
 mod proof;
 mod prove;
@@ -43,6 +44,7 @@ pub enum Command {
     Setup(setup::Args),
     Generate(generate::Args),
     Convert(convert::Args),
+    Inspect(inspect::Args),
     Keygen(keygen::Args),
     Prove(prove::Args),
     Verify(verify::Args),
@@ -82,6 +84,7 @@ impl Command {
             Self::Setup(args) => setup::run(args, output),
             Self::Generate(args) => generate::run(args, output),
             Self::Convert(args) => convert::run(args, output),
+            Self::Inspect(args) => inspect::run(args, output),
             Self::Keygen(args) => keygen::run(args, output),
             Self::Prove(args) => prove::run(args, output),
             Self::Verify(args) => verify::run(args, output),

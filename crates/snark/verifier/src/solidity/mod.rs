@@ -1,36 +1,61 @@
-//! The same verifier for Ethereum: `contracts/ShardproofVerifier.sol`, with a key and the code
-//! of its relation.
+//! The same verifier for Ethereum: `contracts/ShardproofVerifier.sol`, with a key and its
+//! relation, as code or as data.
 
+mod cost;
+mod data;
 mod relation;
+
+pub use cost::{ContractForm, MAX_CONTRACT_BYTES, MAX_TRANSACTION_GAS};
 
 use crate::VerifyingKey;
 use crate::encoding::SCALAR_BYTES;
 
 const PREAMBLE: &str = "// SPDX-License-Identifier: MIT OR Apache-2.0\npragma solidity ^0.8.25;\n";
 const VERIFIER: &str = include_str!("../../contracts/ShardproofVerifier.sol");
+const KEY_AS_DATA: &str = include_str!("../../contracts/KeyAsData.sol");
 
 /// One Solidity file whose contract `Verifier` accepts the proofs that [`crate::verify`] does.
+/// It has the form that [`ContractForm::of`] gives, which says how to deploy it.
 pub fn solidity_verifier(key: &VerifyingKey) -> String {
+    solidity_verifier_as(key, ContractForm::of(key))
+}
+
+/// The same in a given form, which may be too large to deploy.
+pub fn solidity_verifier_as(key: &VerifyingKey, form: ContractForm) -> String {
     let VerifyingKey { log_rows, public_inputs, .. } = key;
     let warning = if key.insecure {
         "\n/// INSECURE: the setup came from a seed, and whoever knows it can forge proofs."
     } else {
         ""
     };
-    let line = |word| format!("\n            hex\"{}\"", hex::encode(word));
-    let words: String = key.to_bytes().chunks(SCALAR_BYTES).map(line).collect();
     let ((openings, scheme), verifier) = (key.opening.solidity(), body(VERIFIER));
-    let relation = relation::functions(key);
-    format!(
-        "{PREAMBLE}{openings}{verifier}
-/// For one circuit of 2^{log_rows} rows and {public_inputs} public inputs a witness.{warning}
-contract Verifier is ShardproofVerifier, {scheme} {{
-    function verifyingKey() public pure override returns (bytes memory) {{
+    let (before, base, members) = if form == ContractForm::Code {
+        let (words, evaluate) = (literal(&key.to_bytes()), relation::evaluate(&key.relation));
+        let members = format!(
+            "    function verifyingKey() public pure override returns (bytes memory) {{
         return{words};
     }}
-{relation}}}
+{evaluate}"
+        );
+        (String::new(), "ShardproofVerifier", members)
+    } else {
+        let (parts, members) = data::parts_and_members(&key.to_bytes(), form);
+        ([body(KEY_AS_DATA), parts].concat(), "KeyAsData", members)
+    };
+    let relation = relation::functions(key);
+    format!(
+        "{PREAMBLE}{openings}{verifier}{before}
+/// For one circuit of 2^{log_rows} rows and {public_inputs} public inputs a witness.{warning}
+contract Verifier is {base}, {scheme} {{
+{members}{relation}}}
 "
     )
+}
+
+/// A Solidity literal, with a word on each line.
+fn literal(bytes: &[u8]) -> String {
+    let line = |word| format!("\n            hex\"{}\"", hex::encode(word));
+    bytes.chunks(SCALAR_BYTES).map(line).collect()
 }
 
 /// A file of `contracts/` without its preamble and imports, to be pasted after those that it imports.

@@ -20,6 +20,7 @@ const HEADER_BYTES: usize = 4 * SCALAR_BYTES;
 const MAX_NESTING: usize = 3;
 const LINE: &str = "\n            ";
 
+/// Those that every form of the contract has.
 pub(super) fn functions(key: &VerifyingKey) -> String {
     let (relation, columns) = (&key.relation, key.relation.columns());
     let tuple = relation.table().map_or(0, |table| table.tuple.len());
@@ -35,7 +36,6 @@ pub(super) fn functions(key: &VerifyingKey) -> String {
     ];
     let shape = shape.map(|(name, value)| format!("{LINE}{name}: {value}")).join(",");
     let (offset, commitments) = (HEADER_BYTES + relation.to_bytes().len(), key.fixed.len());
-    let (count, polynomials) = polynomials(relation, tuple);
     let lagrange = lagrange(relation.alone().nodes());
     format!(
         r#"
@@ -48,15 +48,6 @@ pub(super) fn functions(key: &VerifyingKey) -> String {
         }});
     }}
 
-    function evaluate(uint256[] memory row, uint256 firstCell) internal pure override returns (uint256[] memory values) {{
-        values = new uint256[]({count});
-        assembly ("memory-safe") {{
-            let p := P
-            let cells := add(row, shl(5, firstCell))
-            let shared := mload(0x40){polynomials}
-        }}
-    }}
-
     function interpolate(uint256 offset, uint256 r) internal pure override returns (uint256 sum, bool reduced) {{
         assembly ("memory-safe") {{
             let p := P
@@ -67,6 +58,39 @@ pub(super) fn functions(key: &VerifyingKey) -> String {
     }}
 "#
     )
+}
+
+/// The relation's polynomials as straight-line code.
+pub(super) fn evaluate(relation: &Relation) -> String {
+    let tuple = relation.table().map_or(0, |table| table.tuple.len());
+    let (count, polynomials) = polynomials(relation, tuple);
+    format!(
+        r#"
+    function evaluate(uint256[] memory row, uint256 firstCell) internal pure override returns (uint256[] memory values) {{
+        values = new uint256[]({count});
+        assembly ("memory-safe") {{
+            let p := P
+            let cells := add(row, shl(5, firstCell))
+            let shared := mload(0x40){polynomials}
+        }}
+    }}
+"#
+    )
+}
+
+/// About how many bytes the statements of [`evaluate`] compile to.
+pub(super) fn compiled_bytes(relation: &Relation) -> usize {
+    let tuple = relation.table().map_or(0, |table| table.tuple.len());
+    let (_, code) = polynomials(relation, tuple);
+    let statements = code.lines().filter_map(|line| line.split("//").next());
+    let words = statements.flat_map(|line| line.split(|c: char| !c.is_ascii_alphanumeric()));
+    let bytes = |word: &str| match word.chars().next() {
+        None => 0,
+        // A push, and five bytes for twelve digits.
+        Some('0'..='9') => 1 + (5 * word.len()).div_ceil(12),
+        Some(_) => 1,
+    };
+    words.map(bytes).sum()
 }
 
 /// How many values `evaluate` gives, and the statements that store them.

@@ -6,6 +6,7 @@ use revm::database::InMemoryDB;
 use revm::handler::MainnetContext;
 use revm::primitives::{Address, TxKind};
 use revm::{Context, ExecuteCommitEvm, MainBuilder, MainContext, MainnetEvm};
+use shardproof_verifier::MAX_TRANSACTION_GAS;
 
 pub struct Chain {
     evm: MainnetEvm<MainnetContext<InMemoryDB>>,
@@ -18,7 +19,12 @@ impl Chain {
     }
 
     pub fn deploy(&mut self, code: Vec<u8>) -> Address {
-        self.send(TxKind::Create, code, PLENTY).created_address().expect("the contract deploys")
+        self.try_deploy(code).expect("the contract deploys")
+    }
+
+    pub fn try_deploy(&mut self, code: Vec<u8>) -> Option<Address> {
+        let result = self.send(TxKind::Create, code, MAX_TRANSACTION_GAS as u64);
+        result.created_address().filter(|_| result.is_success())
     }
 
     pub fn send(&mut self, to: impl Into<TxKind>, data: Vec<u8>, gas: u64) -> ExecutionResult {

@@ -2,6 +2,8 @@
 
 mod batch;
 mod chain;
+mod cost;
+mod large;
 mod r1cs;
 mod rollup;
 mod solc;

@@ -7,6 +7,11 @@ use std::process::Command;
 /// Compiles each source, and gives the creation code of its contract called `contract`.
 /// They go to one process, since starting the compiler takes longer than compiling.
 pub fn compile(contract: &str, sources: &[String]) -> Vec<Vec<u8>> {
+    compile_all(sources).into_iter().map(|mut all| all.remove(contract).unwrap()).collect()
+}
+
+/// The creation code of every contract of each source, by name.
+pub fn compile_all(sources: &[String]) -> Vec<BTreeMap<String, Vec<u8>>> {
     let solc = concat!(env!("CARGO_MANIFEST_DIR"), "/../../../node_modules/.bin/solcjs");
     let folder = tempfile::tempdir().unwrap();
     let files: BTreeMap<_, _> = (0..).map(|i| format!("{i}.sol")).zip(sources).collect();
@@ -21,6 +26,14 @@ pub fn compile(contract: &str, sources: &[String]) -> Vec<Vec<u8>> {
         .expect("solcjs is missing: run scripts/install/npm");
     let complaints = String::from_utf8_lossy(&[output.stdout, output.stderr].concat()).into_owned();
     assert!(output.status.success() && complaints.is_empty(), "{complaints}");
-    let code = |i| fs::read(folder.path().join(format!("{i}_sol_{contract}.bin"))).unwrap();
-    (0..sources.len()).map(|i| hex::decode(code(i)).unwrap()).collect()
+    let mut all = vec![BTreeMap::new(); sources.len()];
+    for file in fs::read_dir(&folder).unwrap().map(Result::unwrap) {
+        let name = file.file_name().into_string().unwrap();
+        if let Some((i, contract)) = name.strip_suffix(".bin").and_then(|it| it.split_once("_sol_"))
+        {
+            let code = hex::decode(fs::read(file.path()).unwrap()).unwrap();
+            all[i.parse::<usize>().unwrap()].insert(contract.to_owned(), code);
+        }
+    }
+    all
 }

@@ -1,0 +1,139 @@
+//! Relations whose code does not fit in a contract, and so are interpreted from the key.
+
+use alloy_sol_types::{SolCall, sol};
+use ark_ff::Field;
+use rand::SeedableRng;
+use rand_chacha::ChaCha8Rng;
+use revm::primitives::Address;
+use shardproof_circuit::gadgets::Poseidon;
+use shardproof_circuit::{Builder, Circuit, Requirement, Width, Witness};
+use shardproof_conformance::reference::Instance;
+use shardproof_conformance::{Case, circuits, forged, tampered};
+use shardproof_prover::Scheme;
+use shardproof_prover::fixture::drawn::{Drawn, Rows};
+use shardproof_relation::Expr;
+use shardproof_verifier::{ContractForm, Fr, solidity_verifier, solidity_verifier_as, verify};
+
+use crate::chain::{Chain, PLENTY};
+use crate::{calldata, check, solc, verifyCall};
+
+sol! {
+    function verifyingKey() returns (bytes);
+}
+
+pub fn poseidon(left: u64) -> (Circuit, Witness) {
+    let mut builder = Builder::new();
+    let poseidon = Poseidon::new(&mut builder);
+    let [left, right] = [builder.public_input(left.into()), builder.input(2.into())];
+    let hash = poseidon.hash(&mut builder, left, right);
+    builder.publish(hash);
+    builder.finish().unwrap()
+}
+
+/// Each output is a sum of all the inputs, with constants of full size that differ.
+pub fn dense(inputs: usize, outputs: usize) -> (Circuit, Witness) {
+    let weight = |i: usize, j: usize| Fr::from((2 + i + 1000 * j) as u64).inverse().unwrap();
+    let mut builder = Builder::new();
+    let gate = builder.custom_gate(Width { fixed: 0, cells: inputs + outputs }, move |_, cells| {
+        let sum = |j| (0..inputs).map(|i| Expr::constant(weight(i, j)) * cells[i].clone()).sum();
+        (0..outputs).map(|j| Requirement::zero("sum", cells[inputs + j].clone() - sum(j))).collect()
+    });
+    let input = |i: usize| Fr::from(7 + i as u64);
+    let output = |j| (0..inputs).map(|i| weight(i, j) * input(i)).sum();
+    let values = (0..inputs).map(input).chain((0..outputs).map(output));
+    for _ in 0..3 {
+        let cells: Vec<_> = values.clone().map(|value| builder.input(value)).collect();
+        builder.publish(cells[0]);
+        builder.enable(gate, &[], &cells);
+    }
+    builder.finish().unwrap()
+}
+
+pub fn prove(name: &str, (circuit, witness): (Circuit, Witness)) -> Case {
+    Instance::new(Scheme::Powers, &circuit, &[witness]).prove(name)
+}
+
+/// Proofs for relations drawn at random, with up to three witnesses.
+pub fn drawn(count: u64) -> Vec<Case> {
+    let case = |seed: u64| {
+        let rng = &mut ChaCha8Rng::seed_from_u64(seed);
+        let drawn = Drawn::new(rng, 5, 1 + seed as usize % 3, Rows::Sound);
+        let (circuit, witnesses) = drawn.circuit(rng);
+        Instance::new(Scheme::Powers, &circuit, &witnesses).prove(&format!("drawn {seed}"))
+    };
+    (0..count).map(case).collect()
+}
+
+/// The constructor's argument.
+pub fn with_parts(verifier: &[u8], parts: &[Address]) -> Vec<u8> {
+    verifier.iter().copied().chain(parts.iter().flat_map(|part| part.into_word())).collect()
+}
+
+fn accepts(chain: &mut Chain, verifier: Address, case: &Case) -> bool {
+    let result = chain.send(verifier, calldata(case), PLENTY);
+    assert!(result.is_success(), "{}: {result:?}", case.name);
+    verifyCall::abi_decode_returns(result.output().unwrap()).unwrap()
+}
+
+#[test]
+fn the_poseidon_gadget_deploys_in_one_transaction_and_is_verified() {
+    let (circuit, witnesses) = (poseidon(0).0, [1, 2, 3].map(|left| poseidon(left).1));
+    let cases = [1, 3].map(|count| {
+        Instance::new(Scheme::Powers, &circuit, &witnesses[..count]).prove("poseidon")
+    });
+    assert_eq!(ContractForm::of(&cases[0].key), ContractForm::Data);
+    println!("one witness and three: {:?} gas", check(&cases, true));
+
+    // Each of these is proved as well as it can be, and breaks only gates.
+    let honest = Instance::new(Scheme::Powers, &circuit, &witnesses[..2]);
+    let locals = honest.layout.cells(1).skip(circuit.relation().columns().wired).step_by(9);
+    let broken = locals.map(|column| {
+        let mut table = honest.clone();
+        table.rows[0][column] += Fr::ONE;
+        table.prove("a wrong step")
+    });
+    check(&Vec::from_iter(broken), false);
+}
+
+#[test]
+fn the_interpreter_agrees_with_the_rust_verifier() {
+    let valid = circuits::valid();
+    let mut cases = Vec::from_iter(valid.iter().flat_map(|case| {
+        let changed = if case.name == "powers-lookups" { tampered::fields(case) } else { vec![] };
+        [case.clone()].into_iter().chain(changed)
+    }));
+    cases.extend(forged::all().into_iter().map(|(case, _)| case).chain(drawn(8)));
+    let groups: Vec<_> = cases.chunk_by(|a, b| a.key == b.key).collect();
+    let source = |group: &&[Case]| solidity_verifier_as(&group[0].key, ContractForm::Data);
+    let chain = &mut Chain::new();
+    let codes = solc::compile("Verifier", &Vec::from_iter(groups.iter().map(source)));
+    for (code, group) in codes.into_iter().zip(groups) {
+        let verifier = chain.deploy(code);
+        for case in group {
+            let decoded = case.decode();
+            let holds =
+                decoded.is_ok_and(|(public, proof)| verify(&case.key, &public, &proof).is_ok());
+            assert_eq!(accepts(chain, verifier, case), holds, "{}", case.name);
+        }
+    }
+}
+
+#[test]
+fn a_key_too_long_for_one_transaction_is_deployed_in_parts_and_only_in_the_right_ones() {
+    let case = prove("dense", dense(36, 36));
+    assert_eq!(ContractForm::of(&case.key), ContractForm::Split { parts: 3 });
+    let (chain, codes) =
+        (&mut Chain::new(), &solc::compile_all(&[solidity_verifier(&case.key)])[0]);
+    let [a, b, c] = [0, 1, 2].map(|index| chain.deploy(codes[&format!("KeyPart{index}")].clone()));
+    for wrong in [[b, a, c], [a, b, b], [a, b, Address::ZERO]] {
+        assert_eq!(chain.try_deploy(with_parts(&codes["Verifier"], &wrong)), None);
+    }
+    let verifier = chain.deploy(with_parts(&codes["Verifier"], &[a, b, c]));
+    let key = chain.send(verifier, verifyingKeyCall {}.abi_encode(), PLENTY);
+    let key = verifyingKeyCall::abi_decode_returns(key.output().unwrap()).unwrap();
+    assert_eq!(key, case.key.to_bytes());
+    assert!(accepts(chain, verifier, &case));
+    let mut other = case.clone();
+    other.public[0][31] ^= 1;
+    assert!(!accepts(chain, verifier, &other));
+}
