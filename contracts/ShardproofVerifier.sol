@@ -3,7 +3,7 @@ pragma solidity ^0.8.25;
 
 import "./Openings.sol";
 /// The verifier of Shardproof's docs/protocol.md, section 7, up to the opening.
-/// `shardproof contract` adds a commitment scheme, a key, and the code of the key's relation or `KeyAsData`.
+/// `shardproof contract` adds a commitment scheme, a key, and the code of the key's relation or `InParts`.
 abstract contract ShardproofVerifier is Openings {
     bytes32 private constant TRANSCRIPT_TAG = "shardproof transcript v2";
 

@@ -15,6 +15,9 @@ are not kept up to date with the code; [`docs/`](../docs) is.
 | [trusting-a-setup](trusting-a-setup.md) | How is a leaked setup replaced, a ceremony recognised, and an import that constrains nothing refused? |
 | [circom-import](circom-import.md) | How does R1CS become few gates that accept exactly the same witnesses? |
 | [r1cs-layouts](r1cs-layouts.md) | How wide should a row of a circom circuit be, what else can it check, and how is gas weighed against CPU? |
+| [large-verifiers](large-verifiers.md) | What does a contract do with a relation that is too large for it: interpret it, or split it? |
+| [foretelling-costs](foretelling-costs.md) | How are gas, size, upload and CPU known before there is a key, and how wrong are they? |
+| [another-cut](another-cut.md) | How does a circuit's cut follow the fleet, and how is an R1CS's first broken constraint found in rows that are out of order? |
 | [halo2-import](halo2-import.md) | How do halo2's rotations, copies and lookups become independent rows, and what does a proof cost then? |
 | [generators](generators.md) | How is any batch of 2^25 gates made in seconds, without the ones before? |
 

@@ -16,7 +16,44 @@ pub struct Failure {
     pub constraint: Constraint,
     /// Like `cells`, empty for a lookup that was found to fail only after its row had passed.
     pub fixed: Vec<Fr>,
-    pub cells: Vec<Fr>,
+    pub cells: Vec<Cell>,
+}
+
+/// A cell of a row that fails.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Cell {
+    /// It holds no variable.
+    Unused,
+    /// The witness's value at this address. circom calls that a wire.
+    Wire(u32, Fr),
+    /// A variable beyond the witness, which the conversion of an R1CS made. It may come with
+    /// the address and the value of a wire that is among its terms.
+    PartialSum(Fr, Option<(u32, Fr)>),
+}
+
+impl Cell {
+    /// For a circuit whose witnesses have `witness_len` values.
+    pub fn new(address: u32, value: Fr, witness_len: u32) -> Self {
+        match address {
+            0 => Self::Unused,
+            _ if address < witness_len => Self::Wire(address, value),
+            _ => Self::PartialSum(value, None),
+        }
+    }
+}
+
+/// [`Symbols::name_wires`](crate::Symbols::name_wires) reads this.
+impl fmt::Display for Cell {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match *self {
+            Self::Unused => write!(f, "unused"),
+            Self::Wire(address, value) => write!(f, "wire {address} = {}", signed(value)),
+            Self::PartialSum(value, None) => write!(f, "a partial sum = {}", signed(value)),
+            Self::PartialSum(value, Some((address, term))) => {
+                write!(f, "{} (with {})", Self::PartialSum(value, None), Self::Wire(address, term))
+            }
+        }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -51,14 +88,18 @@ impl fmt::Display for Failure {
         if cells.is_empty() {
             return Ok(());
         }
-        write!(f, "; its cells are [{}] and its fixed values [{}]", listed(cells), listed(fixed))
+        let cells = Vec::from_iter(cells.iter().map(Cell::to_string)).join(", ");
+        write!(f, "; its cells are [{cells}] and its fixed values [{}]", listed(fixed))
     }
 }
 
 fn listed(values: &[Fr]) -> String {
-    let signed =
-        |&value: &Fr| if -value < value { format!("-{}", -value) } else { value.to_string() };
-    values.iter().map(signed).collect::<Vec<_>>().join(", ")
+    values.iter().copied().map(signed).collect::<Vec<_>>().join(", ")
+}
+
+/// In decimal, and negative if that is shorter.
+pub fn signed(value: Fr) -> String {
+    if -value < value { format!("-{}", -value) } else { value.to_string() }
 }
 
 impl Circuit {
@@ -77,6 +118,8 @@ impl Circuit {
                     malformed!("row {number} has a variable that nothing gives or defines")
                 })?;
                 if let Some(constraint) = self.broken(row.fixed, &cells, &table) {
+                    let cell = |(&address, value)| Cell::new(address, value, self.witness_len());
+                    let cells = row.cells.iter().zip(cells).map(cell).collect();
                     let fixed = row.fixed.to_vec();
                     return Ok(Some(Failure { row: number, constraint, fixed, cells }));
                 }

@@ -22,8 +22,8 @@ mod writer;
 
 pub use block_file::{BlockFile, BlockWriter, Format};
 pub use builder::{Builder, CustomGate, Requirement, Table, Variable};
-pub use checker::{Constraint, Failure};
-pub use circom::{Copies, R1csChoice, R1csLayout};
+pub use checker::{Cell, Constraint, Failure, signed};
+pub use circom::{Copies, R1csChoice, R1csLayout, Symbols};
 pub use circuit::{Circuit, MAX_GATES};
 pub use digest::{Digest, NotADigest};
 pub use error::{Error, Result};

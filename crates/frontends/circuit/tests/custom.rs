@@ -55,7 +55,7 @@ fn a_failed_gate_is_named_with_its_row_and_values() {
     builder.enable(cube, &[5.into()], &[y, z]);
     assert_eq!(
         failure(builder).unwrap(),
-        "gate `cube` fails on row 1; its cells are [-8, 7] and its fixed values [5, 1]"
+        "gate `cube` fails on row 1; its cells are [wire 2 = -8, wire 3 = 7] and its fixed values [5, 1]"
     );
 }
 

@@ -30,6 +30,7 @@ pub struct Constraint<L> {
 }
 
 /// A constraint, its rows, and the cells that it depends on in each.
+#[derive(Clone)]
 pub struct Enabled {
     pub constraint: Constraint<Queried>,
     pub rows: Vec<usize>,
@@ -39,9 +40,13 @@ pub struct Enabled {
 impl<L: Copy> Constraint<L> {
     /// Refuses the circuit unless the constraint holds with these values.
     pub fn settle(&self, tables: &[Entries], row: usize, leaf: impl Fn(L) -> Fr) -> Result<()> {
+        let never = || Error::NeverHolds { name: self.name.clone(), row };
+        self.holds(tables, leaf).then_some(()).ok_or_else(never)
+    }
+
+    pub fn holds(&self, tables: &[Entries], leaf: impl Fn(L) -> Fr) -> bool {
         let values: Vec<Fr> = self.polynomials.iter().map(|p| p.evaluate(&leaf)).collect();
-        let holds = self.table.map_or(values == [Fr::ZERO], |at| tables[at].contains(&values));
-        holds.then_some(()).ok_or_else(|| Error::NeverHolds { name: self.name.clone(), row })
+        self.table.map_or(values == [Fr::ZERO], |at| tables[at].contains(&values))
     }
 
     pub fn leaves(&self) -> impl Iterator<Item = L> {

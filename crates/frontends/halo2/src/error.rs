@@ -23,6 +23,12 @@ pub enum Error {
     UnequalConstants(String, String),
     #[error("{cell} is not equal to {tied_to}, which the circuit ties it to")]
     BrokenCopy { cell: String, tied_to: String },
+    #[error(
+        "`{name}` fails on row {row}{}, where {}",
+        region.as_ref().map(|region| format!(", in region `{region}`")).unwrap_or_default(),
+        cells.join(", ")
+    )]
+    Unsatisfied { name: String, region: Option<String>, row: usize, cells: Vec<String> },
     #[error("the circuit assigns advice and enables no gate, {UNCONSTRAINED}")]
     NoGate,
     #[error("no constraint reaches public input {0}, {UNCONSTRAINED}")]

@@ -6,6 +6,7 @@
 
 #![deny(missing_docs)]
 
+mod checker;
 mod constraints;
 mod error;
 mod gates;
@@ -21,10 +22,12 @@ use halo2_axiom::{
     halo2curves::bn256::Fr as Halo2Fr,
     plonk::{self, ConstraintSystem},
 };
-use shardproof_circuit::{Circuit, Witness};
+use shardproof_circuit::{Circuit, Witness, signed};
 use shardproof_relation::Fr;
 
-use crate::{polynomial::Source, rows::Written, synthesis::Synthesis, variables::Variables};
+use crate::{
+    checker::Checker, polynomial::Source, rows::Written, synthesis::Synthesis, variables::Variables,
+};
 
 type Result<T> = std::result::Result<T, Error>;
 
@@ -35,6 +38,7 @@ pub struct Imported {
     variables: Variables,
     /// For each address from 1 on, a cell that has its value.
     sources: Vec<u32>,
+    checker: Checker,
 }
 
 impl Imported {
@@ -71,8 +75,34 @@ impl Imported {
     ) -> Result<(Self, Option<Error>)> {
         let synthesis = Synthesis::of(k, circuit, instance_lengths)?;
         let variables = Variables::of(&synthesis)?;
-        let Written { circuit, sources, laxity } = rows::write(&synthesis, &variables)?;
-        Ok((Self { circuit, k, variables, sources }, laxity))
+        let (enabled, tables) = constraints::enabled(&synthesis)?;
+        let Written { circuit, sources, laxity } =
+            rows::write(&synthesis, &variables, enabled.clone(), &tables)?;
+        let checker = Checker::new(synthesis, enabled, tables);
+        Ok((Self { circuit, k, variables, sources, checker }, laxity))
+    }
+
+    /// Checks a witness's gates and lookups. Where the prover and the service name one of our rows,
+    /// the error names halo2's gate or lookup, its region, its row and its cells.
+    pub fn check(&self, witness: &Witness) -> Result<()> {
+        witness.check_len(self.circuit.witness_len())?;
+        let mut values = Vec::from_iter(
+            (0..self.variables.bound()).map(|name| self.variables.constant(name as u32)),
+        );
+        for (address, &cell) in (1..).zip(&self.sources) {
+            let value = witness.get(address)?;
+            let known = *values[self.variables.of_cell(cell) as usize].get_or_insert(value);
+            if known != value {
+                let cell = format!("value {address} of the witness");
+                return Err(Error::BrokenCopy { cell, tied_to: signed(known) });
+            }
+        }
+        self.checker.check(|source, row| {
+            self.variables
+                .at(source, row)
+                .and_then(|name| values[name as usize])
+                .unwrap_or_default()
+        })
     }
 
     /// The address of the variable in an advice cell, to find a cell of a witness or of a
@@ -91,7 +121,7 @@ impl Imported {
     /// The witness for one assignment of the same circuit.
     ///
     /// An assignment that breaks a copy constraint has none, since a variable has one value. Gates
-    /// and lookups are left to [`Circuit::first_failure`] and to the prover.
+    /// and lookups are left to [`Self::check`] and to the prover.
     ///
     /// # Panics
     /// Where [`MockProver::run`] does, which collects the values: if one is unknown, for example.

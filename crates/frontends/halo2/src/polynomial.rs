@@ -115,3 +115,13 @@ impl<L: Copy> Polynomial<L> {
         stack.pop().expect("an expression has a value")
     }
 }
+
+impl Source {
+    /// The cell of this column on a row, for people to read.
+    pub fn on(self, row: usize) -> String {
+        match self {
+            Self::Advice(column) => format!("row {row} of advice column {column}"),
+            Self::Instance(column) => format!("row {row} of instance column {column}"),
+        }
+    }
+}

@@ -6,7 +6,8 @@ use shardproof_circuit::{Builder, Circuit, CustomGate, Requirement, Variable, Wi
 use shardproof_relation::Fr;
 
 use crate::{
-    Error, Result, constraints,
+    Error, Result,
+    constraints::{Enabled, Entries},
     gates::{Group, groups},
     polynomial::Source,
     synthesis::Synthesis,
@@ -28,10 +29,14 @@ pub struct Written {
     pub laxity: Option<Error>,
 }
 
-pub fn write(synthesis: &Synthesis, variables: &Variables) -> Result<Written> {
-    let (enabled, entries) = constraints::enabled(synthesis)?;
+pub fn write(
+    synthesis: &Synthesis,
+    variables: &Variables,
+    enabled: Vec<Enabled>,
+    entries: &[Entries],
+) -> Result<Written> {
     let (mut builder, mut tables) = (Builder::new(), Vec::new());
-    for entries in &entries {
+    for entries in entries {
         let table = builder.table(entries.first().map_or(0, Vec::len));
         entries.iter().for_each(|entry| builder.add_entry(table, entry));
         tables.push(table);
@@ -40,7 +45,7 @@ pub fn write(synthesis: &Synthesis, variables: &Variables) -> Result<Written> {
     let mut uses = Vec::new();
     for (group, strip) in groups.iter().zip(strips(&groups)) {
         for (nth, &row) in group.rows().iter().enumerate() {
-            let cells = group.variables(nth, synthesis, variables, &entries)?;
+            let cells = group.variables(nth, synthesis, variables, entries)?;
             uses.extend(cells.map(|cells| (strip, Use { group, row, cells })));
         }
     }
@@ -57,7 +62,7 @@ pub fn write(synthesis: &Synthesis, variables: &Variables) -> Result<Written> {
 }
 
 fn laxity(synthesis: &Synthesis, variables: &Variables, uses: &[(usize, Use)]) -> Option<Error> {
-    let has_advice = synthesis.assigned.iter().any(|column| column.contains(&true));
+    let has_advice = synthesis.assigned.iter().any(|column| column.iter().any(Option::is_some));
     if has_advice && uses.iter().all(|(_, it)| it.group.only_looks_up()) {
         return Some(Error::NoGate);
     }

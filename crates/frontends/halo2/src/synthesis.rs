@@ -12,7 +12,7 @@ use shardproof_relation::Fr;
 
 use crate::{
     Error, Halo2Fr, Result,
-    polynomial::{Preset, Query},
+    polynomial::{Preset, Query, Source},
     scalar,
 };
 
@@ -23,8 +23,11 @@ pub struct Synthesis {
     /// The rows after these hold halo2's blinding.
     pub usable_rows: usize,
     pub copies: Vec<[(Column<Any>, usize); 2]>,
-    /// For each advice cell, whether the circuit assigns it.
-    pub assigned: Vec<Vec<bool>>,
+    /// For each advice cell, the region that assigns it, if one does.
+    pub assigned: Vec<Vec<Option<u32>>>,
+    /// Their names. The first stands for what is outside every region.
+    regions: Vec<String>,
+    region: u32,
     fixed: Vec<Vec<Fr>>,
     selectors: Vec<Vec<bool>>,
     /// Some of halo2's calls cannot return an error, so it waits here.
@@ -69,7 +72,9 @@ impl Synthesis {
             rows,
             usable_rows,
             copies: Vec::new(),
-            assigned: vec![vec![false; usable_rows]; system.num_advice_columns()],
+            assigned: vec![vec![None; usable_rows]; system.num_advice_columns()],
+            regions: vec![String::new()],
+            region: 0,
             fixed: vec![vec![Fr::ZERO; rows]; system.num_fixed_columns()],
             selectors: vec![vec![false; rows]; system.num_selectors()],
             refused: None,
@@ -90,6 +95,13 @@ impl Synthesis {
             Preset::Fixed(column) => self.fixed[column][row],
             Preset::Selector(column) => self.selectors[column][row].into(),
         }
+    }
+
+    /// The name of the region that assigns a cell.
+    pub fn region(&self, source: Source, row: usize) -> Option<&str> {
+        let Source::Advice(column) = source else { return None };
+        let region = (*self.assigned[column].get(row)?)?;
+        Some(self.regions[region as usize].as_str()).filter(|name| !name.is_empty())
     }
 
     fn accepts(&mut self, row: usize) -> bool {
@@ -121,7 +133,7 @@ impl Assignment<Halo2Fr> for Synthesis {
         _: Value<Assigned<Halo2Fr>>,
     ) -> Value<&'v Assigned<Halo2Fr>> {
         if self.accepts(row) {
-            self.assigned[column.index()][row] = true;
+            self.assigned[column.index()][row] = Some(self.region);
         }
         Value::unknown()
     }
@@ -165,9 +177,14 @@ impl Assignment<Halo2Fr> for Synthesis {
         unreachable!("a circuit that has one was refused")
     }
 
-    fn enter_region<NR, N>(&mut self, _: N) {}
+    fn enter_region<NR: Into<String>, N: FnOnce() -> NR>(&mut self, name: N) {
+        self.region = self.regions.len() as u32;
+        self.regions.push(name().into());
+    }
 
-    fn exit_region(&mut self) {}
+    fn exit_region(&mut self) {
+        self.region = 0;
+    }
 
     fn annotate_column<A, AR>(&mut self, _: A, _: Column<Any>) {}
 

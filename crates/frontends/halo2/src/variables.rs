@@ -43,7 +43,8 @@ impl Variables {
             names,
         };
 
-        let mut is_blank: Vec<bool> = synthesis.assigned.iter().flatten().map(|is| !is).collect();
+        let mut is_blank: Vec<bool> =
+            synthesis.assigned.iter().flatten().map(Option::is_none).collect();
         let mut numbers = HashMap::from([(Fr::ZERO, first_constant)]);
         let permuted = synthesis.system.permutation().get_columns();
         for copy in &synthesis.copies {
@@ -153,10 +154,7 @@ impl Variables {
         let cells = self.cells().map(|(source, row)| value(source, row));
         let values: Vec<Fr> = cells.chain(self.constants.iter().copied()).collect();
         let describe = |cell: usize| match self.cells().nth(cell) {
-            Some((Source::Advice(column), row)) => format!("row {row} of advice column {column}"),
-            Some((Source::Instance(column), row)) => {
-                format!("row {row} of instance column {column}")
-            }
+            Some((source, row)) => source.on(row),
             None => format!("the constant {}", values[cell]),
         };
         match (0..values.len()).find(|&cell| values[cell] != values[self.names[cell] as usize]) {

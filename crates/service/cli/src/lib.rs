@@ -2,7 +2,9 @@
 
 pub mod commands;
 mod config;
+mod costs;
 mod files;
+mod layout;
 mod logging;
 mod options;
 pub mod output;
@@ -10,6 +12,7 @@ pub mod progress;
 mod provenance;
 mod service;
 pub mod signals;
+mod symbols;
 
 use std::process::ExitCode;
 

@@ -35,8 +35,9 @@ fn read_json(folder: &Folder, name: &str) -> Value {
 fn prove(name: &str, optimization: &str, input: &Value) -> Value {
     let folder = Folder::new();
     let snarkjs = |args: String| npm_tool("snarkjs", &folder, &args);
-    let compile =
-        format!("tests/circom/{name}.circom --r1cs --wasm {optimization} -l node_modules -o @");
+    let compile = format!(
+        "tests/circom/{name}.circom --r1cs --sym --wasm {optimization} -l node_modules -o @"
+    );
     let compiled = npm_tool("circom2", &folder, &compile);
     assert!(compiled.contains("Everything went okay"), "{compiled}");
     fs::write(folder.path("input"), input.to_string()).unwrap();
@@ -69,6 +70,10 @@ fn prove(name: &str, optimization: &str, input: &Value) -> Value {
     let checked = snarkjs(format!("wtns check @{name}.r1cs @bad.wtns"));
     assert_eq!(refusal["constraint"], number_after("at constraint ", &checked));
     assert!(!folder.path("none").exists());
+    let named =
+        folder.run(1, &format!("prove --keys keys --witness bad.wtns --sym {name}.sym {files}"));
+    let reason = named["reason"].as_str().unwrap();
+    assert!(reason.contains("main.") && !reason.contains("wire "), "{reason}");
 
     for layout in ["plain", "six", "bits"] {
         let made =

@@ -169,13 +169,18 @@ fn inspect_foretells_the_keys_the_proof_and_the_contract() {
             serde_json::from_str(&folder.run(&format!("{arguments} --json"), 0)).unwrap()
         };
         folder.run("generate --kind random --gates 700 --out .", 0);
-        let told = json(&format!("inspect --circuit circuit --scheme {scheme}"));
+        let told = json(&format!("inspect --circuit circuit --scheme {scheme} --witness 0.wtns"));
         assert_eq!(told["layout"], "plain");
         assert_eq!(told["other_layouts"], serde_json::json!([]));
         let setup = format!("setup --insecure-seed 1 --scheme {scheme} --out srs");
         folder.run(&format!("{setup} --gates 2^{}", told["ptau_power"]), 0);
         let (keys, contract) = (json(KEYGEN), json(CONTRACT));
-        folder.run(PROVE, 0);
+        assert_eq!(told["upload_bytes"], json(PROVE)["slice_bytes"]);
+        let blind = json("inspect --circuit circuit");
+        assert!(blind["upload_bytes"].as_u64() >= told["upload_bytes"].as_u64());
+        assert!(
+            blind["cpu_s"].as_f64() >= told["cpu_s"].as_f64() && told["cpu_s"].as_f64() > Some(0.0)
+        );
         assert_eq!(told["proof_bytes"], folder.read("proof").len());
         assert_eq!(told["witness_bytes"], folder.read("0.wtns").len());
         for (later, field) in

@@ -19,6 +19,7 @@ const MAX_SENDS: u32 = 5;
 impl Client {
     /// Registers a .r1cs or generated circuit and waits for its keys. A circuit that the tenant has
     /// already is sent again only to mend its keys. Without `chunk_size`, in gates, the service picks one.
+    /// With another than the file was first given, it gets another id and the same verifying key.
     pub async fn register(
         &self,
         file: &Path,
@@ -42,7 +43,7 @@ impl Client {
         ];
         let query = asked.into_iter().flatten().collect::<Vec<_>>().join("&");
         let id = hash_files(&[file.into()]).await?;
-        let status = format!("/v1/circuits/{id}?wait_ms={PROGRESS_MS}&check=true");
+        let status = format!("/v1/circuits/{id}?wait_ms={PROGRESS_MS}&check=true&{query}");
         let mut sends = 0;
         loop {
             let registration = match self.transport.get(&status).await {
@@ -69,6 +70,11 @@ impl Client {
         let (path, tail) =
             (format!("/v1/circuits?{query}"), FileTail::open(&[file.into()], 0).await?);
         parse(&self.transport.once(Method::POST, &path, |request| tail.attach(request)).await?)
+    }
+
+    /// The chunk size that suits the fleet now, in gates.
+    pub async fn best_chunk_size(&self, circuit: Digest) -> Result<u64, Error> {
+        self.transport.get(&format!("/v1/circuits/{circuit}/best-chunk-size")).await
     }
 
     pub async fn circuits(&self) -> Result<Vec<CircuitInfo>, Error> {

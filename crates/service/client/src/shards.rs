@@ -7,7 +7,8 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use futures::{StreamExt, TryStreamExt, stream};
-use shardproof_circuit::Digest;
+use shardproof_circuit::{Digest, Witness};
+use shardproof_protocol::api::Flaw;
 use shardproof_prover::{ChunkKey, CutKey, Shard};
 use shardproof_slicing::{Slicer, blocking};
 use tempfile::{NamedTempFile, TempDir};
@@ -86,6 +87,22 @@ impl Client {
         let key = Arc::new(CutKey::from_bytes(&bytes).map_err(Error::protocol)?);
         known().insert(circuit, key.clone());
         Ok(key)
+    }
+
+    /// See [`Slicer::first_flaw`].
+    pub(crate) async fn first_flaw(
+        &self,
+        circuit: Digest,
+        key: &Arc<CutKey>,
+        witness: Witness,
+        found: Flaw,
+    ) -> Result<Flaw, Error> {
+        let shard = |chunk| self.clone().shard(circuit, chunk, key.chunks[chunk as usize].shard);
+        let sources = |chunk| {
+            let (client, path) = (self.clone(), format!("/v1/circuits/{circuit}/sources/{chunk}"));
+            async move { client.transport.get_bytes(&path).await }
+        };
+        self.keys.slicer.first_flaw(key.clone(), witness, found, shard, sources).await
     }
 
     pub(crate) async fn shard(

@@ -116,6 +116,8 @@ impl<'a> SlicedUpload<'a> {
         let witness = match sliced {
             Ok((names, ())) => SlicedWitness::Slices(names),
             Err(Stop::Flawed { witness, flaw }) => {
+                let wrong = batch.witnesses[usize::from(witness)].clone();
+                let flaw = self.client.first_flaw(circuit, &key, wrong, flaw).await?;
                 SlicedWitness::Bad { digest: batch.digest().await?, witness, flaw }
             }
             Err(Stop::Other(error)) => return Err(error),

@@ -9,10 +9,10 @@ use std::sync::{Arc, Mutex};
 use std::{num::NonZero, panic};
 
 use bytes::Bytes;
-use futures::{FutureExt, Stream, StreamExt, TryStreamExt, stream};
+use futures::{FutureExt, Stream, StreamExt, TryFutureExt, TryStreamExt, future::try_join, stream};
 use shardproof_circuit::{Error, Witness};
 use shardproof_protocol::api::{Flaw, SliceName};
-use shardproof_prover::{Carried, CutKey, Shard, SliceError};
+use shardproof_prover::{Carried, CutKey, Shard, SliceError, first_broken_constraint};
 use shardproof_verifier::Fr;
 use tokio::sync::{Semaphore, oneshot};
 use tokio::task::{JoinHandle, spawn_blocking};
@@ -55,12 +55,12 @@ impl Cutting {
 
     /// `earlier` ends when the chunk before has had its turn at the carried values, and dropping
     /// `turn` ends this chunk's.
-    fn slice(
+    fn carried_to(
         &self,
         shard: &Shard,
         earlier: oneshot::Receiver<()>,
         turn: oneshot::Sender<()>,
-    ) -> Result<Vec<u8>, SliceError> {
+    ) -> Result<Carried, SliceError> {
         let left = Carried::left_by(shard, &self.witness);
         let _ = earlier.blocking_recv();
         let mut carried = self.carried.lock().expect("no holder panics");
@@ -70,9 +70,12 @@ impl Cutting {
         }
         let own = carried.read_by(shard);
         drop((carried, turn));
-        shardproof_prover::slice(shard, &self.witness, &own)
+        Ok(own)
     }
 }
+
+/// What is done with a chunk of one witness, given its shard and whatever else was fetched with that.
+type Work<X, T> = fn(&Shard, &X, &Cutting, &Carried) -> Result<T, SliceError>;
 
 /// A number of threads, shared by all the witnesses that are being sliced.
 pub struct Slicer {
@@ -101,6 +104,68 @@ impl Slicer {
         E: Send + 'static,
         F: Future<Output = Result<Shard, E>> + Send + 'static,
     {
+        let inputs = move |chunk| shard(chunk).map_ok(move |shard| (shard, chunk));
+        self.in_order(key, cuttings, chunks, inputs, |shard, &chunk, cutting, carried| {
+            let bytes = shardproof_prover::slice(shard, &cutting.witness, carried)?;
+            Ok(Slice { name: SliceName::of(chunk, cutting.number, &bytes), bytes: bytes.into() })
+        })
+    }
+
+    /// Slicing stops at the first row that fails, but an R1CS's rows are not in the order of its
+    /// constraints. So this goes through the whole witness for the flaw in the first of those.
+    ///
+    /// `sources` gives a chunk's constraints as the API serves them, which is none for other circuits.
+    pub async fn first_flaw<E, F, G>(
+        &self,
+        key: Arc<CutKey>,
+        witness: Witness,
+        found: Flaw,
+        shard: impl Fn(u32) -> F + Send + Sync,
+        sources: impl Fn(u32) -> G + Send + Sync,
+    ) -> Result<Flaw, E>
+    where
+        E: Send + 'static,
+        F: Future<Output = Result<Shard, E>> + Send + 'static,
+        G: Future<Output = Result<Bytes, E>> + Send + 'static,
+    {
+        let Flaw::Unsatisfied { gate: row, .. } = found else { return Ok(found) };
+        if sources((row >> key.log_chunk) as u32).await?.is_empty() {
+            return Ok(found);
+        }
+        let (cuttings, chunks) = (vec![Cutting::new(0, witness)], 0..key.chunks.len() as u32);
+        let inputs = |chunk| try_join(shard(chunk), sources(chunk));
+        let search: Work<Bytes, _> = |shard, sources, cutting, carried| {
+            let sources = sources.as_chunks().0.iter().copied().map(u32::from_le_bytes);
+            Ok(first_broken_constraint(shard, &cutting.witness, carried, &Vec::from_iter(sources))?)
+        };
+        let mut firsts = self.in_order(key, cuttings, stream::iter(chunks), inputs, search).boxed();
+        let mut first = None;
+        while let Some(own) = firsts.next().await {
+            match own {
+                Ok(own) => first = first.into_iter().chain(own).min_by_key(|(source, _)| *source),
+                // A malformed value further on does not make an earlier failure less worth telling.
+                Err(Stop::Flawed { .. }) => break,
+                Err(Stop::Other(error)) => return Err(error),
+            }
+        }
+        Ok(first.map_or(found, |(_, failure)| flaw(SliceError::Unsatisfied(failure.into()))))
+    }
+
+    /// Does `work` for each chunk and witness, in the order of [`Self::slices`].
+    fn in_order<E, F, X, T>(
+        &self,
+        key: Arc<CutKey>,
+        cuttings: Vec<Arc<Cutting>>,
+        chunks: impl Stream<Item = u32>,
+        inputs: impl Fn(u32) -> F,
+        work: Work<X, T>,
+    ) -> impl Stream<Item = Result<T, Stop<E>>>
+    where
+        E: Send + 'static,
+        F: Future<Output = Result<(Shard, X), E>> + Send + 'static,
+        X: Send + 'static,
+        T: Send + 'static,
+    {
         let (threads, idle) = (self.threads, self.idle.clone());
         let more_slices = (cuttings.len() as u64 - 1) * key.max_slice_bytes();
         // Taken in order, or a chunk could hold the thread that the one before it is waiting for.
@@ -117,14 +182,16 @@ impl Slicer {
                 (cutting.clone(), std::mem::replace(latest, next), turn)
             };
             let turns: Vec<_> = cuttings.iter().zip(&mut latest).map(queue_up).collect();
-            let shard = shard(chunk);
+            let inputs = inputs(chunk);
             let work = async move {
-                let shard = shard.await.map_err(Stop::Other)?;
+                let (shard, more) = inputs.await.map_err(Stop::Other)?;
                 let slice = move |(cutting, earlier, turn): (Arc<Cutting>, _, _)| {
-                    let witness = cutting.number;
-                    let bytes = (cutting.slice(&shard, earlier, turn))
-                        .map_err(|error| Stop::Flawed { witness, flaw: flaw(error) })?;
-                    Ok(Slice { name: SliceName::of(chunk, witness, &bytes), bytes: bytes.into() })
+                    (cutting.carried_to(&shard, earlier, turn))
+                        .and_then(|carried| work(&shard, &more, &cutting, &carried))
+                        .map_err(|error| Stop::Flawed {
+                            witness: cutting.number,
+                            flaw: flaw(error),
+                        })
                 };
                 blocking(|| turns.into_iter().map(slice).collect::<Result<Vec<_>, _>>()).await
             };

@@ -11,7 +11,7 @@ use shardproof_circuit::{Circuit, Error, Failure, Result, Witness};
 use shardproof_verifier::{Fr, Layout, VerifiedProof, VerifyingKey, verify};
 
 use crate::cutter::{cut, log_rows};
-use crate::slicer::foremost_failure;
+use crate::slicer::first_broken_constraint;
 use crate::{
     Answer, Basis, Carried, Chunk, Combiner, Place, Progress, Query, Schedule, Setup, Shard,
     SliceError, cut_keys, limits, narrowed, slice_in_order,
@@ -166,13 +166,8 @@ impl Keys {
                 let sources = self
                     .circuit
                     .source_constraints(shard.first_row..shard.number(shard.rows() as u32))?;
-                let source = |failure: &Failure| {
-                    let start =
-                        (failure.row - shard.first_row) as usize * shard.relation.gates().len();
-                    sources.get(start + failure.gate_index()).copied().unwrap_or(u32::MAX)
-                };
                 carried.absorb(&shard, witness)?;
-                let own = foremost_failure(&shard, witness, &carried, source)?;
+                let own = first_broken_constraint(&shard, witness, &carried, &sources)?;
                 first = first.take().into_iter().chain(own).min_by_key(|(source, _)| *source);
             }
             std::result::Result::<_, SliceError>::Ok(())

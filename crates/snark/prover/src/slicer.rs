@@ -7,7 +7,7 @@ use std::collections::HashMap;
 
 use ark_ff::AdditiveGroup;
 use rayon::prelude::*;
-use shardproof_circuit::{Constraint, Error, Failure, Witness};
+use shardproof_circuit::{Cell, Constraint, Error, Failure, Witness};
 use shardproof_verifier::Fr;
 
 use crate::derivation::{Step, run};
@@ -28,10 +28,10 @@ pub enum SliceError {
 /// The slice of one chunk. `witness` may be partial, if it reaches [`Shard::last_variable`].
 /// `carried` must have absorbed the earlier chunks and, if there are lookups, this one.
 pub fn slice(shard: &Shard, witness: &Witness, carried: &Carried) -> Result<Vec<u8>, SliceError> {
-    let values = carried.values(shard, witness, |_| true, &shard.definitions.steps)?;
+    let values = carried.all_values(shard, witness)?;
     if let Some(row) = gates::failures(shard, &values).next() {
-        let failure = failed_gates(shard, &values, row).next().expect("the row fails");
-        return Err(SliceError::Unsatisfied(failure.into()));
+        let index = failed_gates(shard, &values, row).next().expect("the row fails");
+        return Err(SliceError::Unsatisfied(failure(shard, &values, row, index).into()));
     }
     if let Some(failure) = carried.reads.missing(shard) {
         return Err(SliceError::Unsatisfied(failure.clone().into()));
@@ -42,30 +42,56 @@ pub fn slice(shard: &Shard, witness: &Witness, carried: &Carried) -> Result<Vec<
     Ok(Slice { values: sent, exceptions: run::exceptions(shard, &values) }.to_bytes())
 }
 
-/// Of all the gates that fail on any of the chunk's rows, the one for which `rank` is least.
-pub(crate) fn foremost_failure(
+/// Of all the gates that fail on the chunk's rows, the one that comes from the first constraint of
+/// the R1CS, with that constraint's number. Rows are not in the order of their constraints.
+/// `sources` are the chunk's [`source_constraints`](shardproof_circuit::Circuit::source_constraints).
+pub fn first_broken_constraint(
     shard: &Shard,
     witness: &Witness,
     carried: &Carried,
-    rank: impl Fn(&Failure) -> u32,
+    sources: &[u32],
 ) -> Result<Option<(u32, Failure)>, Error> {
-    let values = carried.values(shard, witness, |_| true, &shard.definitions.steps)?;
-    let all = gates::failures(shard, &values).flat_map(|row| failed_gates(shard, &values, row));
-    Ok(all.map(|failure| (rank(&failure), failure)).min_by_key(|(rank, _)| *rank))
+    let values = carried.all_values(shard, witness)?;
+    let (each, mut first) = (shard.relation.gates().len(), None::<(u32, u32, usize)>);
+    for row in gates::failures(shard, &values) {
+        let Some(sources) = sources.chunks_exact(each).nth(row as usize) else { break };
+        if sources.iter().any(|&source| first.is_none_or(|(least, ..)| source < least)) {
+            let own = failed_gates(shard, &values, row).map(|index| (sources[index], row, index));
+            first = first.into_iter().chain(own).min();
+        }
+    }
+    Ok(first.map(|(source, row, index)| (source, failure(shard, &values, row, index))))
 }
 
-fn failed_gates(shard: &Shard, values: &[Fr], row: u32) -> impl Iterator<Item = Failure> {
-    let fixed = shard.fixed(row as usize);
+/// Their places among the relation's gates.
+fn failed_gates(shard: &Shard, values: &[Fr], row: u32) -> impl Iterator<Item = usize> {
     let cells: Vec<_> = shard.cells(row as usize).iter().map(|&at| values[at as usize]).collect();
-    let (polynomials, gates) = (shard.relation.evaluate(fixed, &cells), shard.relation.gates());
-    let failed =
-        (0..gates.len()).filter(move |&index| polynomials[gates[index].polynomial] != Fr::ZERO);
-    failed.map(move |index| Failure {
+    let polynomials = shard.relation.evaluate(shard.fixed(row as usize), &cells);
+    let gates = shard.relation.gates();
+    (0..gates.len()).filter(move |&index| polynomials[gates[index].polynomial] != Fr::ZERO)
+}
+
+fn failure(shard: &Shard, values: &[Fr], row: u32, index: usize) -> Failure {
+    let beyond = shard.first_beyond_witness();
+    let address_and_value = |at: usize| (shard.variables[at].address, values[at]);
+    // A row may have only partial sums, so each names the last wire of the row that defines it.
+    let term_of = |sum: usize| {
+        let defining = shard.cells.iter().position(|&at| at as usize == sum)?;
+        let cells = shard.cells(defining / shard.columns.cells()).iter().map(|&at| at as usize);
+        cells.filter(|at| (1..beyond).contains(at) && is_defined_here(shard, sum)).max()
+    };
+    let cell = |&at: &u32| match (at as usize, address_and_value(at as usize)) {
+        (at, (_, value)) if at >= beyond => {
+            Cell::PartialSum(value, term_of(at).map(address_and_value))
+        }
+        (_, (address, value)) => Cell::new(address, value, shard.context.witness_len),
+    };
+    Failure {
         row: shard.number(row),
-        constraint: Constraint::Gate { index, name: gates[index].name.clone() },
-        fixed: fixed.to_vec(),
-        cells: cells.clone(),
-    })
+        constraint: Constraint::Gate { index, name: shard.relation.gates()[index].name.clone() },
+        fixed: shard.fixed(row as usize).to_vec(),
+        cells: shard.cells(row as usize).iter().map(cell).collect(),
+    }
 }
 
 fn out_of_order() -> Error {
@@ -162,6 +188,10 @@ impl Carried {
             reads: self.reads.read_by(shard),
             counted: self.counted,
         }
+    }
+
+    pub(crate) fn all_values(&self, shard: &Shard, witness: &Witness) -> Result<Vec<Fr>, Error> {
+        self.values(shard, witness, |_| true, &shard.definitions.steps)
     }
 
     /// The shard's variables: those `wanted` from the witness and the earlier chunks, and those that

@@ -9,6 +9,7 @@ mod copies;
 mod layout;
 mod order;
 mod r1cs;
+mod symbols;
 
 pub use choice::R1csChoice;
 pub use container::{Cursor, field_header, scalar_from_bytes, scalar_to_bytes};
@@ -16,3 +17,4 @@ pub use convert::convert;
 pub use copies::Copies;
 pub use layout::R1csLayout;
 pub use r1cs::MAGIC as R1CS_MAGIC;
+pub use symbols::Symbols;

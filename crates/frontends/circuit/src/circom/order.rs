@@ -10,8 +10,7 @@ use rayon::prelude::*;
 use super::r1cs::{Located, R1cs};
 use crate::Result;
 
-/// So few constraints fill about one chunk, within which the order does not matter. They keep the
-/// file's, so that the first row that fails is also the file's first constraint that does.
+/// So few constraints fill about one chunk, within which the order does not matter. They keep the file's.
 const FEW_CONSTRAINTS: usize = 1 << 12;
 
 pub(super) fn for_locality(r1cs: &R1cs) -> Result<Vec<Located>> {

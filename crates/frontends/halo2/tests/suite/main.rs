@@ -1,4 +1,5 @@
 mod agreement;
+mod chain;
 mod circuits;
 mod drawn;
 mod medley;

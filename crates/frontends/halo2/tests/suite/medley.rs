@@ -151,3 +151,21 @@ fn a_value_in_a_cell_that_the_imported_circuit_never_assigned_is_refused() {
     );
     assert!(imported.witness(&medley, &instances[..1]).is_err());
 }
+
+#[test]
+fn a_failure_names_halo2s_region_gate_and_row() {
+    let ((medley, instances), subject) = (assigned(), Subject::new(5, assigned()));
+    let advice = Medley::configure(&mut ConstraintSystem::default()).advice;
+    let failure = |column: usize, row, value| {
+        let changes = [((advice[column].into(), row), value)];
+        let witness =
+            subject.imported.witness(&crate::mutation::Mutated(&medley, &changes), &instances);
+        subject.imported.check(&witness.unwrap()).unwrap_err().to_string()
+    };
+    assert_eq!(
+        failure(0, 4, -Fr::from(5)),
+        "`step` fails on row 3, in region `all`, where row 2 of advice column 0 is 2, row 3 of \
+         advice column 0 is 3, row 4 of advice column 0 is -5"
+    );
+    assert!(failure(2, 5, Fr::from(63)).starts_with("`square` fails on row 5, in region `all`"));
+}

@@ -98,6 +98,9 @@ impl<C: Circuit<Fr>> Subject<C> {
                 Some(_) => Verdict::Lookup,
             },
         };
+        if let Ok(witness) = self.imported.witness(&circuit, &instances) {
+            assert_eq!(self.imported.check(&witness).is_ok(), ours == Verdict::Satisfied);
+        }
         let failures = MockProver::run(self.k, &circuit, instances).unwrap().verify().err();
         let kind = |failure: &VerifyFailure| match failure {
             VerifyFailure::Permutation { .. } => Verdict::Copy,

@@ -1,4 +1,4 @@
-//! Imported circuits are proved and verified.
+//! Imported circuits are proved and verified, on a chain too.
 
 use halo2_axiom::halo2curves::bn256::Fr;
 use halo2_axiom::plonk::Circuit;
@@ -8,7 +8,7 @@ use shardproof_prover::{ProveError, SliceError};
 use shardproof_verifier::verify;
 
 use crate::circuits::{base, wide};
-use crate::{medley, prover};
+use crate::{chain, medley, prover};
 
 /// Two assignments in one proof, which is the same for two cuts and holds for no other instances.
 fn is_proved<C: Circuit<Fr>>(k: u32, log_chunk: u8, assigned: impl Fn(u64) -> base::Assigned<C>) {
@@ -26,6 +26,7 @@ fn is_proved<C: Circuit<Fr>>(k: u32, log_chunk: u8, assigned: impl Fn(u64) -> ba
         [0, 2].map(|more| prover::prove(&keys, &witnesses, log_chunk + more).unwrap());
     let (proof, mut public) = (proved.verified.proof(), proved.public.concat());
     assert_eq!(proof, recut.verified.proof());
+    chain::verifies(std::thread::current().name().unwrap_or_default(), &keys.verifying, &proved);
     let expected = [1, 2].map(|seed| assigned(seed).1.concat()).concat();
     let limbs = |value: Fr| ark_bn254::Fr::from(ark_ff::BigInt(value.into()));
     assert_eq!(public, Vec::from_iter(expected.into_iter().map(limbs)));
@@ -40,6 +41,7 @@ fn is_proved<C: Circuit<Fr>>(k: u32, log_chunk: u8, assigned: impl Fn(u64) -> ba
     else {
         panic!("the second witness was not refused");
     };
+    assert!(imported.check(&witnesses[0]).is_ok() && imported.check(&witnesses[1]).is_err());
     assert_eq!(
         Some(failure.row),
         imported.circuit().first_failure(&witnesses[1]).unwrap().map(|it| it.row)

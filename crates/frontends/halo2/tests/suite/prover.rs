@@ -5,7 +5,8 @@ use shardproof_prover::{Keys, ProveError, Proved, Schedule, Scheme, Setup, log_r
 
 pub fn keys(circuit: &Circuit) -> Keys {
     let folder = tempfile::tempdir().unwrap();
-    let setup = Setup::insecure(Scheme::Pst, folder.path().join("srs"), log_rows(circuit), 1, drop);
+    let setup =
+        Setup::insecure(Scheme::Powers, folder.path().join("srs"), log_rows(circuit), 1, drop);
     Keys::generate(&setup.unwrap(), circuit, &folder, drop).unwrap()
 }
 

@@ -5,6 +5,7 @@ use anyhow::{Context, Result, ensure};
 use serde_json::json;
 use shardproof_verifier::{ContractForm, MAX_TRANSACTION_GAS, solidity_verifier};
 
+use crate::costs::deployment;
 use crate::files::read_key;
 use crate::output::{Outcome, Output};
 use crate::provenance::Provenance;
@@ -23,6 +24,7 @@ pub struct Args {
 pub fn run(args: Args, output: Output) -> Result<Outcome> {
     let key = read_key(&args.key)?;
     let form = ContractForm::of(&key);
+    let parts = form.parts(&key);
     let (gas, bytes) = (form.gas(&key, key.relation.alone()), form.bytes(&key));
     ensure!(
         gas <= MAX_TRANSACTION_GAS,
@@ -37,23 +39,7 @@ pub fn run(args: Args, output: Output) -> Result<Outcome> {
     let out = args.out.display();
     fs::write(&args.out, solidity_verifier(&key)).with_context(|| format!("cannot write {out}"))?;
     output.yes(
-        source.added_to(json!({ "contract": args.out, "gas": gas, "contract_bytes": bytes, "parts_to_deploy_first": parts_first(form) })),
-        format_args!("wrote {out}, for a key from {source}\nA proof of one witness takes about {gas} gas. {}", deployment(form)),
+        source.added_to(json!({ "contract": args.out, "gas": gas, "contract_bytes": bytes, "parts_to_deploy_first": parts })),
+        format_args!("wrote {out}, for a key from {source}\nA proof of one witness takes about {gas} gas. {}", deployment(parts)),
     )
-}
-
-/// How many contracts must be deployed before `Verifier`.
-pub fn parts_first(form: ContractForm) -> usize {
-    if let ContractForm::Split { parts } = form { parts } else { 0 }
-}
-
-/// What to do with the file.
-pub fn deployment(form: ContractForm) -> String {
-    match parts_first(form).checked_sub(1) {
-        None => "Compile it with the optimizer, and deploy Verifier.".into(),
-        Some(last) => format!(
-            "Compile it with the optimizer. The key is too long for one transaction, so deploy \
-             KeyPart0 to KeyPart{last}, and then Verifier with their addresses in that order."
-        ),
-    }
 }

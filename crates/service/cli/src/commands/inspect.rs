@@ -1,17 +1,19 @@
 use std::fmt::{self, Display};
 use std::path::PathBuf;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use serde::Serialize;
 use shardproof_circuit::{Circuit, R1csChoice, R1csLayout, Witness};
-use shardproof_prover::{Scheme, log_rows};
+use shardproof_prover::{Forecast, Scheme, log_rows, narrowed};
 use shardproof_verifier::opening::{OpeningKey, powers};
 use shardproof_verifier::{
     ContractForm, G1Affine, G2Affine, MAX_TRANSACTION_GAS, Proof, VerifyingKey,
 };
 
-use super::contract::{deployment, parts_first};
+use crate::costs::{deployment, layout_name};
+use crate::layout::LayoutOptions;
 use crate::output::{Outcome, Output};
+use crate::size;
 
 /// Say what a circuit will cost, before any setup or key exists.
 #[derive(clap::Args)]
@@ -19,9 +21,15 @@ pub struct Args {
     /// A .r1cs file from circom, or one of our circuit files.
     #[arg(long)]
     circuit: PathBuf,
-    /// How many witnesses a proof will have.
-    #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u8).range(1..=64))]
-    witnesses: u8,
+    #[command(flatten)]
+    layout: LayoutOptions,
+    /// A .wtns file like those that will be proved. Without one, every value is taken to be of full
+    /// size, which overstates the CPU and the upload of a circuit that has bits.
+    #[arg(long)]
+    witness: Option<PathBuf>,
+    /// Rows a chunk, a power of two. Smaller chunks take somewhat more CPU and upload.
+    #[arg(long, default_value = "2^16", value_parser = size::parse::<u64>)]
+    chunk_size: u64,
     /// The setup's commitment scheme: powers, as from a .ptau file, or pst.
     #[arg(long, default_value_t = Scheme::Powers)]
     scheme: Scheme,
@@ -31,6 +39,8 @@ pub struct Args {
 struct Report {
     scheme: Scheme,
     witnesses: u8,
+    /// Whether CPU and upload are for the values of a real witness.
+    sampled: bool,
     public_inputs: u32,
     /// Of each witness's file.
     witness_bytes: u64,
@@ -49,31 +59,39 @@ struct Costs {
     /// The columns of a proof.
     width: usize,
     ptau_power: u8,
+    /// Of all the workers together, with AVX-512 IFMA.
+    cpu_s: f64,
+    /// The slices of all the witnesses.
+    upload_bytes: u64,
     proof_bytes: usize,
     gas: usize,
     contract_bytes: usize,
     parts_to_deploy_first: usize,
-    #[serde(skip)]
-    form: ContractForm,
 }
 
 pub fn run(args: Args, output: Output) -> Result<Outcome> {
     let unreadable = || format!("cannot read {}", args.circuit.display());
-    let choice = R1csChoice::Cheapest { witnesses: args.witnesses };
-    let circuit = Circuit::open_with(&args.circuit, choice).with_context(unreadable)?;
-    let chosen = Costs::of(&circuit, &args)?;
+    ensure!(args.chunk_size.is_power_of_two(), "--chunk-size must be a power of two");
+    let open = |path: &PathBuf| {
+        Witness::open(path).with_context(|| format!("cannot read {}", path.display()))
+    };
+    let sample = args.witness.as_ref().map(open).transpose()?;
+    let circuit =
+        Circuit::open_with(&args.circuit, args.layout.choice()).with_context(unreadable)?;
+    let chosen = Costs::of(&circuit, sample.as_ref(), &args)?;
     let mut other_layouts = Vec::new();
-    for layout in R1csLayout::ALL.into_iter().filter(|&it| name(Some(it)) != chosen.layout) {
+    for layout in R1csLayout::ALL.into_iter().filter(|it| it.relation() != *circuit.relation()) {
         let choice = R1csChoice::Given(layout);
         let other = Circuit::open_with(&args.circuit, choice).with_context(unreadable)?;
         // One of our own files has only the layout that it was written in.
         if other.relation() != circuit.relation() {
-            other_layouts.push(Costs::of(&other, &args)?);
+            other_layouts.push(Costs::of(&other, sample.as_ref(), &args)?);
         }
     }
     let report = Report {
         scheme: args.scheme,
-        witnesses: args.witnesses,
+        witnesses: args.layout.witnesses,
+        sampled: sample.is_some(),
         public_inputs: circuit.public_inputs(),
         witness_bytes: Witness::file_bytes(circuit.witness_len()),
         chosen,
@@ -82,33 +100,27 @@ pub fn run(args: Args, output: Output) -> Result<Outcome> {
     output.yes(&report, &report)
 }
 
-fn name(layout: Option<R1csLayout>) -> &'static str {
-    match layout {
-        Some(R1csLayout::Plain) => "plain",
-        Some(R1csLayout::Six) => "six",
-        Some(R1csLayout::Bits) => "bits",
-        None => "custom",
-    }
-}
-
 impl Costs {
-    fn of(circuit: &Circuit, args: &Args) -> Result<Self> {
+    fn of(circuit: &Circuit, sample: Option<&Witness>, args: &Args) -> Result<Self> {
         let key = key_without_points(circuit, args.scheme);
-        let columns = key.layout(args.witnesses.into()).with_context(|| {
+        let columns = key.layout(args.layout.witnesses.into()).with_context(|| {
             format!("a proof of this circuit can have at most {} witnesses", key.max_witnesses())
         })?;
+        let log_chunk = narrowed(args.chunk_size.ilog2() as u8, circuit.relation().alone());
+        let forecast = Forecast::of(circuit, columns, log_chunk.min(key.log_rows), sample)?;
         let form = ContractForm::of(&key);
         Ok(Self {
-            layout: name(R1csLayout::ALL.into_iter().find(|it| it.relation() == key.relation)),
+            layout: layout_name(&key.relation),
             gates: circuit.gates(),
             rows: 1 << key.log_rows,
             width: columns.width(),
             ptau_power: key.log_rows.max(1),
+            cpu_s: forecast.cpu.as_secs_f64(),
+            upload_bytes: forecast.slice_bytes,
             proof_bytes: Proof::encoded_len(&key, columns),
             gas: form.gas(&key, columns),
             contract_bytes: form.bytes(&key),
-            parts_to_deploy_first: parts_first(form),
-            form,
+            parts_to_deploy_first: form.parts(&key),
         })
     }
 }
@@ -132,12 +144,14 @@ fn key_without_points(circuit: &Circuit, scheme: Scheme) -> VerifyingKey {
 impl Display for Report {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         type Figure = fn(&Costs) -> String;
-        let lines: [(&str, Figure); 8] = [
+        let lines: [(&str, Figure); 10] = [
             ("layout", |it| it.layout.into()),
             ("rows", |it| it.gates.to_string()),
             ("rows with padding", |it| it.rows.to_string()),
             ("columns", |it| it.width.to_string()),
             ("least .ptau power", |it| it.ptau_power.to_string()),
+            ("CPU seconds, about", |it| format!("{:.2}", it.cpu_s)),
+            ("upload, bytes", |it| it.upload_bytes.to_string()),
             ("proof, bytes", |it| it.proof_bytes.to_string()),
             ("gas, about", |it| it.gas.to_string()),
             ("contract, bytes, about", |it| it.contract_bytes.to_string()),
@@ -155,10 +169,20 @@ impl Display for Report {
             f,
             "A witness has {public_inputs} public inputs, and its file {witness_bytes} bytes."
         )?;
+        writeln!(
+            f,
+            "CPU is that of all the workers, with AVX-512 IFMA. With AVX2 it is 2.2 times that."
+        )?;
+        if !self.sampled {
+            writeln!(
+                f,
+                "CPU and upload take every value to be of full size. For less, give a --witness."
+            )?;
+        }
         if !self.other_layouts.is_empty() {
             writeln!(
                 f,
-                "The first layout is the one that is chosen. `shardproof convert --layout` takes another."
+                "The first layout is the one that is chosen. `--layout` takes another, in `keygen` and `register` too."
             )?;
         }
         if self.chosen.gas > MAX_TRANSACTION_GAS {
@@ -167,7 +191,11 @@ impl Display for Report {
                 "No transaction could verify this proof: one may use {MAX_TRANSACTION_GAS} gas."
             )
         } else {
-            write!(f, "`shardproof contract` writes the verifier. {}", deployment(self.chosen.form))
+            write!(
+                f,
+                "`shardproof contract` writes the verifier. {}",
+                deployment(self.chosen.parts_to_deploy_first)
+            )
         }
     }
 }

@@ -2,9 +2,11 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result};
 use serde_json::json;
-use shardproof_circuit::{Circuit, R1csChoice};
+use shardproof_circuit::Circuit;
 use shardproof_prover::{Keys, Setup};
 
+use crate::costs::describe_gas;
+use crate::layout::LayoutOptions;
 use crate::output::{Outcome, Output};
 use crate::progress;
 use crate::provenance::Provenance;
@@ -18,9 +20,8 @@ pub struct Args {
     /// A .r1cs file from circom, or a generated circuit.
     #[arg(long)]
     circuit: PathBuf,
-    /// How many witnesses a proof will usually have. It is a hint for the layout of a .r1cs file.
-    #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u8).range(1..=64))]
-    witnesses: u8,
+    #[command(flatten)]
+    layout: LayoutOptions,
     /// The folder to write. A verifier needs only its verifying.key.
     #[arg(long)]
     out: PathBuf,
@@ -29,14 +30,14 @@ pub struct Args {
 pub fn run(args: Args, output: Output) -> Result<Outcome> {
     let unreadable = |path: &PathBuf| format!("cannot read {}", path.display());
     let setup = Setup::open(&args.srs).with_context(|| unreadable(&args.srs))?;
-    let choice = R1csChoice::Cheapest { witnesses: args.witnesses };
-    let circuit =
-        Circuit::open_with(&args.circuit, choice).with_context(|| unreadable(&args.circuit))?;
+    let circuit = Circuit::open_with(&args.circuit, args.layout.choice())
+        .with_context(|| unreadable(&args.circuit))?;
     let bar = progress::bar("making the keys", circuit.gates());
     let key = Keys::generate(&setup, &circuit, &args.out, |rows| bar.inc(rows))
         .with_context(|| format!("cannot make keys in {}", args.out.display()))?
         .verifying;
     drop(bar);
+    tracing::info!("{}", describe_gas(&key, args.layout.witnesses));
     let (gates, source) = (circuit.gates(), Provenance::of_key(&key));
     output.yes(
         source.added_to(json!({

@@ -7,6 +7,7 @@ use shardproof_prover::{Keys, ProveError, Proved, Schedule, Scheme, SliceError, 
 use shardproof_verifier::format_public;
 
 use crate::output::{Outcome, Output};
+use crate::symbols::SymbolsOption;
 use crate::{files, progress, size};
 
 /// Small enough for every thread to hold a chunk, and large enough for an MSM to be efficient.
@@ -31,6 +32,8 @@ pub struct Args {
     /// Where to write the public inputs: with several witnesses, an array for each.
     #[arg(long)]
     public: PathBuf,
+    #[command(flatten)]
+    symbols: SymbolsOption,
 }
 
 pub fn run(args: Args, output: Output) -> Result<Outcome> {
@@ -71,7 +74,7 @@ pub fn run(args: Args, output: Output) -> Result<Outcome> {
             } else {
                 "the witness".into()
             };
-            let reason = failure.to_string();
+            let reason = args.symbols.named(failure.to_string());
             return output.no(
                 json!({ "satisfied": false, "witness": number, "gate": gate, "constraint": constraint, "reason": reason }),
                 format_args!("{which} does not satisfy gate {gate}{}: {reason}", source.unwrap_or_default()),

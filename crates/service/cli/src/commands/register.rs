@@ -1,9 +1,13 @@
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
-use anyhow::Result;
+use anyhow::{Context, Result};
+use shardproof_circuit::{Circuit, R1csChoice};
 use shardproof_client::Registration;
 use shardproof_prover::Scheme;
+use tempfile::{NamedTempFile, TempPath};
 
+use crate::costs::describe_gas;
+use crate::layout::LayoutOptions;
 use crate::output::{Outcome, Output};
 use crate::provenance::Provenance;
 use crate::{files, progress, service::Service, size};
@@ -14,12 +18,18 @@ pub struct Args {
     /// A .r1cs file or a generated circuit.
     #[arg(long)]
     circuit: PathBuf,
-    /// Gates a chunk, a power of two [default: what suits the fleet].
+    /// Gates a chunk, a power of two. Each size has its own id, and all have one verifying key
+    /// [default: what suited the fleet when the file was first registered].
     #[arg(long, value_parser = size::parse::<u64>)]
     chunk_size: Option<u64>,
+    /// Take the chunk size that suits the fleet now.
+    #[arg(long, conflicts_with = "chunk_size")]
+    recut: bool,
     /// The commitment scheme: pst or powers [default: that of the service's first setup].
     #[arg(long)]
     scheme: Option<Scheme>,
+    #[command(flatten)]
+    layout: LayoutOptions,
     /// Where to write the verifying key.
     #[arg(long)]
     key: Option<PathBuf>,
@@ -32,7 +42,9 @@ pub struct Args {
 }
 
 pub fn run(args: Args, output: Output) -> Result<Outcome> {
-    let info = args.service.call(async |client| {
+    let converted = converted(&args.circuit, args.layout.choice())?;
+    let file = converted.as_deref().unwrap_or(&args.circuit);
+    let (info, key) = args.service.call(async |client| {
         let bar = progress::bar("registering", 1);
         let show = |registration: &Registration| {
             if let Registration::Generating { chunks_done, chunks, .. } = *registration {
@@ -40,22 +52,43 @@ pub fn run(args: Args, output: Output) -> Result<Outcome> {
                 bar.set_position(chunks_done.into());
             }
         };
-        let info = client.register_under(args.scheme, &args.circuit, args.chunk_size, show).await?;
+        let mut info = client.register_under(args.scheme, file, args.chunk_size, show).await?;
+        let best = client.best_chunk_size(info.id).await?;
+        if best != 1 << info.log_chunk && args.recut {
+            info = client.register_under(args.scheme, file, Some(best), show).await?;
+        } else if best != 1 << info.log_chunk && args.chunk_size.is_none() {
+            tracing::info!("chunks of 2^{} would suit the fleet now: see --recut", best.ilog2());
+        }
+        let key = client.verifying_key(info.id).await?;
         if let Some(path) = &args.key {
-            files::write(path, &client.verifying_key(info.id).await?.to_bytes())?;
+            files::write(path, &key.to_bytes())?;
         }
         if !args.no_shards
             && let Err(error) = client.prepare(info.id).await
         {
             tracing::warn!(%error, "cannot fetch the shards now; the first batches will");
         }
-        Ok(info)
+        Ok((info, key))
     })?;
     let (source, gates, chunks) = (Provenance::of_circuit(&info), info.gates, info.chunks);
     tracing::info!(
         "{gates} gates, in {chunks} chunks of 2^{}, with keys from {source}",
         info.log_chunk
     );
+    tracing::info!("{}", describe_gas(&key, args.layout.witnesses));
     source.warn();
     output.yes(&info, info.id)
+}
+
+/// The service converts a .r1cs file in the default way. Any other choice is made here, so that a
+/// circuit's id still tells its verifying key.
+fn converted(file: &Path, choice: R1csChoice) -> Result<Option<TempPath>> {
+    if choice == R1csChoice::default() {
+        return Ok(None);
+    }
+    let circuit = Circuit::open_with(file, choice)
+        .with_context(|| format!("cannot read {}", file.display()))?;
+    let path = NamedTempFile::new()?.into_temp_path();
+    circuit.write_to(&path).with_context(|| format!("cannot write {}", path.display()))?;
+    Ok(Some(path))
 }

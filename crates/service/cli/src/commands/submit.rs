@@ -6,6 +6,7 @@ use shardproof_client::{Slicing, SubmitOptions};
 
 use crate::output::{Outcome, Output};
 use crate::service::{OneBatch, report, wait};
+use crate::symbols::SymbolsOption;
 
 /// Submit a batch to a service. When this succeeds, the job is durable.
 #[derive(clap::Args)]
@@ -27,6 +28,8 @@ pub struct Args {
     #[arg(long)]
     wait: bool,
     #[command(flatten)]
+    symbols: SymbolsOption,
+    #[command(flatten)]
     target: OneBatch,
 }
 
@@ -43,5 +46,5 @@ pub fn run(args: Args, output: Output) -> Result<Outcome> {
         tracing::info!("batch {batch} is acknowledged");
         wait(&client, batch).await
     })?;
-    report(&job, output)
+    report(&args.symbols.name_failure(job), output)
 }

@@ -6,9 +6,9 @@ use serde_json::json;
 use shardproof_client::{Client, ClientConfig, Error};
 use shardproof_lab::cluster::credentials::{CA, CERTIFICATE, CERTIFICATE_KEY, TOKENS};
 use shardproof_lab::process::{Launch, free_port};
-use shardproof_protocol::api::{ErrorCode, JobState};
+use shardproof_protocol::api::JobState;
 
-use crate::service::{SMALL, Service, Shape, by, code, eventually, pack};
+use crate::service::{SMALL, Service, Shape, by, eventually, pack};
 
 #[tokio::test]
 async fn each_operation_admits_only_its_roles() {
@@ -92,7 +92,7 @@ async fn a_tenant_sees_nothing_of_another() {
 
     // The same file is Bob's once he has sent it, but Alice's proof of a statement is not.
     let file = service.folder.path("circuit");
-    assert_eq!(code(bob.register(&file, Some(8), |_| {}).await), ErrorCode::Conflict);
+    assert_ne!(bob.register(&file, Some(8), |_| {}).await.unwrap().id, circuit);
     assert_eq!(bob.register(&file, None, |_| {}).await.unwrap().id, circuit);
     bob.submit(circuit, 0, &service.witness(0), by(Default::default())).await.unwrap();
     let job = bob.wait(0).await.unwrap();

@@ -141,6 +141,11 @@ async fn malformed_requests_and_circuits_get_a_code() {
 /// The public wire 1 is the sum of `terms` others. A constraint before that for each of the first
 /// `bits` of them says that it is its own square.
 fn r1cs(terms: u32, bits: u32) -> Vec<u8> {
+    r1cs_with_squares(terms, (2..bits + 2).collect())
+}
+
+fn r1cs_with_squares(terms: u32, wires: Vec<u32>) -> Vec<u8> {
+    let bits = wires.len() as u32;
     let words =
         |words: &[u32]| words.iter().flat_map(|word| word.to_le_bytes()).collect::<Vec<_>>();
     let sum = |wires: std::ops::Range<u32>| {
@@ -149,7 +154,7 @@ fn r1cs(terms: u32, bits: u32) -> Vec<u8> {
     };
     let header =
         [words(&[32]), Fr::MODULUS.to_bytes_le(), words(&[terms + 2, 1, 0, terms, 0, 0, bits + 1])];
-    let squares = (2..bits + 2).flat_map(|wire| vec![wire..wire + 1; 3]);
+    let squares = wires.into_iter().flat_map(|wire| vec![wire..wire + 1; 3]);
     let constraints = Vec::from_iter(squares.chain([2..terms + 2, 0..1, 1..2]).map(sum));
     let section = |kind, body: Vec<u8>| [words(&[kind, body.len() as u32, 0]), body].concat();
     [
@@ -210,5 +215,71 @@ async fn a_bit_that_the_row_of_a_sum_checks_is_named_by_its_own_constraint() {
         assert!(reason.contains(&format!("constraint {} ", 99 + batch)), "{reason}");
         submit([1, 1]).await;
         assert_eq!(service.settled(batch).await.state, JobState::Published);
+    }
+}
+
+#[tokio::test]
+async fn the_first_broken_constraint_is_named_though_its_row_is_later_and_so_are_its_signals() {
+    let service = Service::start(Shape { log_gates: 14, workers: 0, ..SMALL }).await;
+    // Rows are in the order of the wires, and these constraints in the opposite one.
+    service.file("sum.r1cs", &r1cs_with_squares(5000, (2..5002).rev().collect()));
+    let lines =
+        (1..5002).map(|wire| format!("{wire},-1,0,gone\n{wire},{wire},0,main.in[{}]\n", wire + 7));
+    service.file("sum.sym", String::from_iter(lines).as_bytes());
+    let mut values = vec![Fr::from(0); 5001];
+    [10, 2000, 2001, 4000].into_iter().for_each(|wire| values[wire - 1] = Fr::from(3));
+    service.file("bad.wtns", &Witness::from_values(&values).to_bytes());
+
+    let at = format!("--url {} --token {}", service.cluster.urls()[0], service.token("alice"));
+    let run = |status, command: &str| {
+        service.folder.run(status, &format!("{command} --cache cache {at}"))
+    };
+    let mut batches = 0..;
+    for layout in ["", "--layout six", "--layout bits"] {
+        let info = run(0, &format!("register --circuit sum.r1cs --chunk-size 256 {layout}"));
+        let submit =
+            format!("submit --circuit {} --witness bad.wtns", info["id"].as_str().unwrap());
+        let batch = batches.next().unwrap();
+        let reasons =
+            ["client --sym sum.sym", "coordinator --sym sum.sym", "client"].map(|slicing| {
+                let job = run(1, &format!("{submit} --batch {batch} --slicing {slicing}"));
+                job["failure"]["reason"].as_str().unwrap().to_owned()
+            });
+        assert!(reasons.iter().all(|reason| reason.contains("constraint 1001 ")), "{reasons:?}");
+        assert!(
+            reasons[0].contains("main.in[4007] = 3") && !reasons[0].contains("wire"),
+            "{reasons:?}"
+        );
+        assert!(reasons[2].contains("wire 4000 = 3"), "{reasons:?}");
+        // The same witness again gives the same job, so each way needs a batch of its own.
+        let plain =
+            run(1, &format!("{submit} --batch {} --slicing coordinator", batches.next().unwrap()));
+        assert_eq!(plain["failure"]["reason"], reasons[2]);
+        let status = run(1, &format!("status --batch {batch} --sym sum.sym"));
+        assert_eq!(status["failure"]["reason"], reasons[0]);
+    }
+}
+
+#[tokio::test]
+async fn register_says_what_its_layout_costs_and_takes_a_hint() {
+    let service = Service::start(Shape { log_gates: 16, log_chunk: 13, workers: 0, ..SMALL }).await;
+    // A sum gains from a wide row. Squares lose, and more so with many witnesses.
+    service.file("mixed.r1cs", &r1cs_with_squares(38_000, vec![2; 16_000]));
+    let said = |flags: &str| {
+        let output = std::process::Command::new(env!("CARGO_BIN_EXE_shardproof"))
+            .args(format!("register --no-shards --circuit {flags}").split(' '))
+            .args(["--url", &service.cluster.urls()[0], "--token", &service.token("alice")])
+            .current_dir(service.folder.path(""))
+            .output();
+        String::from_utf8(output.unwrap().stderr).unwrap()
+    };
+    let chosen = said("mixed.r1cs");
+    assert!(
+        chosen.contains("the layout is `six`") && chosen.contains("`--layout plain` would save"),
+        "{chosen}"
+    );
+    for flags in ["mixed.r1cs --layout plain", "mixed.r1cs --witnesses 64"] {
+        let said = said(flags);
+        assert!(said.contains("the layout is `plain`, and a proof takes about"), "{said}");
     }
 }

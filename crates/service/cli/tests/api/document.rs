@@ -123,6 +123,9 @@ async fn every_operation_succeeds_as_documented() {
     {
         service.get("alice", path).await.ok();
     }
+    for part in ["sources/0", "best-chunk-size"] {
+        service.get("alice", &format!("{circuit}/{part}")).await.ok();
+    }
     for path in ["", "/0", "/0/proof", "/0/timeline"] {
         service.get("alice", &format!("/v1/batches{path}")).await.ok();
     }

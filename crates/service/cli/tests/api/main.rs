@@ -27,6 +27,7 @@ mod narrow_link;
 mod parameters;
 mod poison;
 mod races;
+mod recutting;
 mod restoring;
 mod resuming;
 mod revoking;

@@ -2,7 +2,9 @@
 
 use std::fs;
 
+use shardproof_circuit::Digest;
 use shardproof_client::{Slicing, SubmitOptions};
+use shardproof_coordinator::keys;
 use shardproof_protocol::api::{ErrorCode, JobState};
 use shardproof_verifier::{Proof, parse_public, verify};
 
@@ -44,4 +46,27 @@ async fn replacing_a_setup_retires_its_keys_and_registering_again_makes_new_ones
     }
     // What was published stays, with the key that it verifies against.
     assert_eq!(service.proved(0, 0).await, first);
+}
+
+#[tokio::test]
+async fn a_circuit_whose_key_is_lost_and_whose_setup_is_replaced_is_registered_again() {
+    for (flags, chunk_size) in [("", None), ("--scheme powers", Some(64)), ("", Some(128))] {
+        let service = Service::start(SMALL).await;
+        let Service { alice, folder, .. } = &service;
+        let lost = service.blob(&keys::key(Digest::of(&service.cut_key().await.to_bytes())));
+        let coordinator = &service.cluster.coordinators[0].process;
+        coordinator.kill();
+        fs::remove_file(lost).unwrap();
+        let setup =
+            folder.run(0, &format!("setup --gates 2^9 --insecure-seed 2 {flags} --out srs"));
+        coordinator.restart().unwrap();
+
+        let file = folder.path("circuit");
+        let info = alice.register(&file, chunk_size, |_| {}).await.unwrap();
+        assert_ne!(info.id, service.circuit, "an id never changes its key");
+        assert_eq!(info.setup, setup["setup"]);
+        assert_eq!(alice.register(&file, chunk_size, |_| {}).await.unwrap(), info);
+        alice.submit(info.id, 0, &service.witness(0), SubmitOptions::default()).await.unwrap();
+        assert_eq!(service.settled(0).await.state, JobState::Published);
+    }
 }

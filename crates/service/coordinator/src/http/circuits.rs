@@ -7,31 +7,40 @@ use futures::FutureExt;
 use serde::Deserialize;
 use shardproof_circuit::Digest;
 use shardproof_protocol::api::{CircuitInfo, ErrorCode, Registration};
-use shardproof_prover::Scheme;
+use shardproof_prover::{ChunkKey, CutKey, Scheme, narrowed};
 use utoipa::IntoParams;
 use utoipa_axum::{router::OpenApiRouter, routes};
 
 use super::error::{Answer, refuse};
 use super::{Api, auth::Tenant, body::Binary, poll::Wait};
-use crate::intake::{Incoming, store_error};
+use crate::intake::{Incoming, Wishes, sources, store_error};
 
 pub fn routes() -> OpenApiRouter<Api> {
     OpenApiRouter::new()
         .routes(routes!(register, list_circuits))
         .routes(routes!(get_circuit))
         .routes(routes!(get_verifying_key))
+        .routes(routes!(get_best_chunk_size))
         .routes(routes!(get_cut_key))
         .routes(routes!(get_shard))
+        .routes(routes!(get_sources))
 }
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
 struct Cut {
-    /// Gates a chunk, a power of two. By default it suits the present fleet. It cannot be changed.
+    /// Gates a chunk, a power of two. By default it suits the fleet when the file is first registered.
+    /// Any other size gives another id, with the same verifying key.
     chunk_size: Option<u64>,
     /// The commitment scheme, `pst` or `powers`. By default that of the service's first setup. It cannot be changed.
     #[param(value_type = Option<String>)]
     scheme: Option<Scheme>,
+}
+
+impl From<Cut> for Wishes {
+    fn from(Cut { chunk_size, scheme }: Cut) -> Self {
+        Self { scheme, chunk_size }
+    }
 }
 
 /// Register a circuit
@@ -48,12 +57,7 @@ async fn register(
     Query(cut): Query<Cut>,
     file: Incoming,
 ) -> Answer<Json<Registration>> {
-    Ok(Json(
-        api.intake
-            .registrar
-            .register(&api.node.leader()?, &tenant, cut.scheme, cut.chunk_size, file)
-            .await?,
-    ))
+    Ok(Json(api.intake.registrar.register(&api.node.leader()?, &tenant, cut.into(), file).await?))
 }
 
 /// List the circuits that are ready
@@ -71,7 +75,7 @@ async fn list_circuits(
 #[into_params(parameter_in = Query)]
 struct Check {
     /// Read all the circuit's keys, and give `not_found` if one is lost that only its file can mend.
-    /// If the keys are from a setup that was replaced, answer for the file's new circuit instead.
+    /// Answer for the circuit that sending the file with these parameters would give, whose id may be another.
     #[serde(default)]
     #[param(required = false)]
     check: bool,
@@ -82,7 +86,7 @@ struct Check {
 /// A file that was refused gives `bad_request` with the reason. `not_found` after a registration
 /// means that the leader changed before it was done: send the file again.
 #[utoipa::path(get, path = "/v1/circuits/{circuit}", tag = "circuits",
-    params(("circuit" = String, Path), Wait, Check),
+    params(("circuit" = String, Path), Wait, Check, Cut),
     responses((status = OK, body = Registration, description = "Final when ready")))]
 async fn get_circuit(
     State(api): State<Api>,
@@ -90,10 +94,12 @@ async fn get_circuit(
     Path(circuit): Path<Digest>,
     Query(wait): Query<Wait>,
     Query(Check { check }): Query<Check>,
+    Query(cut): Query<Cut>,
 ) -> Answer<Json<Registration>> {
     let (leader, registrar) = (api.node.leader()?, &api.intake.registrar);
+    let wishes = cut.into();
     let read = || match check {
-        true => registrar.checked_status(&leader, &tenant, circuit).left_future(),
+        true => registrar.checked_status(&leader, &tenant, circuit, wishes).left_future(),
         false => registrar.status(&leader, &tenant, circuit).right_future(),
     };
     let is_final = |read: &_| matches!(read, Ok(Registration::Ready(_)) | Err(_));
@@ -111,6 +117,22 @@ async fn get_verifying_key(
     Path(circuit): Path<Digest>,
 ) -> Answer<Vec<u8>> {
     Ok(api.node.leader()?.circuit(&tenant, circuit).await?.verifying.to_bytes())
+}
+
+/// Ask which chunk size suits the fleet now
+///
+/// To follow the fleet, register the file again with this size, and give later batches the new id.
+#[utoipa::path(get, path = "/v1/circuits/{circuit}/best-chunk-size", tag = "circuits",
+    params(("circuit" = String, Path)),
+    responses((status = OK, body = u64, content_type = "application/json", description = "Gates a chunk")))]
+async fn get_best_chunk_size(
+    State(api): State<Api>,
+    Tenant(tenant): Tenant,
+    Path(circuit): Path<Digest>,
+) -> Answer<Json<u64>> {
+    let leader = api.node.leader()?;
+    let key = leader.circuit(&tenant, circuit).await?;
+    Ok(Json(1 << narrowed(leader.chunk_size_for(key.gates).await?, key.layout(1))))
 }
 
 /// Fetch the list of chunks, for slicing witnesses in the client
@@ -145,8 +167,28 @@ async fn get_shard(
 ) -> Answer<Bytes> {
     let leader = api.node.leader()?;
     let key = leader.circuit(&tenant, circuit).await?;
-    let missing = || refuse(ErrorCode::NotFound, format!("the circuit has no chunk {chunk}"));
-    let chunk = key.chunks.get(chunk as usize).ok_or_else(missing)?;
+    let chunk = chunk_key(&key, chunk)?;
     let shard = async { leader.shop.key(chunk.shard).await.map_err(store_error) };
     Ok(api.intake.allowances.of(&tenant).answer(chunk.shard_bytes, shard).await?)
+}
+
+/// Fetch the R1CS constraints that one chunk's rows come from, to find the first that a witness breaks
+#[utoipa::path(get, path = "/v1/circuits/{circuit}/sources/{chunk}", tag = "circuits",
+    params(("circuit" = String, Path), ("chunk" = u32, Path)),
+    responses((status = OK, body = Binary, content_type = "application/octet-stream",
+        description = "Four little-endian bytes for each gate of each row, or nothing if the circuit is not an R1CS")))]
+async fn get_sources(
+    State(api): State<Api>,
+    Tenant(tenant): Tenant,
+    Path((circuit, chunk)): Path<(Digest, u32)>,
+) -> Answer<Bytes> {
+    let key = api.node.leader()?.circuit(&tenant, circuit).await?;
+    chunk_key(&key, chunk)?;
+    let read = sources::of_chunk(api.node.blobs(), circuit, &key, chunk);
+    Ok(api.intake.allowances.of(&tenant).answer(sources::most_bytes(&key), read).await?)
+}
+
+fn chunk_key(key: &CutKey, chunk: u32) -> Answer<&ChunkKey> {
+    let missing = || refuse(ErrorCode::NotFound, format!("the circuit has no chunk {chunk}"));
+    key.chunks.get(chunk as usize).ok_or_else(missing)
 }

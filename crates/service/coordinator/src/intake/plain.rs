@@ -15,7 +15,7 @@ use tokio::sync::{Mutex, watch};
 
 use super::spool::{Spool, disk_error};
 use super::upload::{STORES_AT_ONCE, Upload};
-use super::{Incoming, Intake, bad_request, discard, store_error};
+use super::{Incoming, Intake, bad_request, discard, sources, store_error};
 use crate::{leader::Opened, ledger::UploadInfo, records::Statement};
 
 pub struct PlainFile {
@@ -61,6 +61,19 @@ fn public_in(key: &CutKey, head: bytes::Bytes) -> Result<Vec<Fr>, ApiError> {
 
 fn public_of(key: &CutKey, spool: &Spool, witness: u8) -> Result<Vec<Fr>, ApiError> {
     public_in(key, spool.read(start_of(key, witness), head_bytes(key)).map_err(disk_error)?)
+}
+
+fn witness_in(key: &CutKey, spool: &Spool, witness: u8) -> Result<Witness, ApiError> {
+    let [start, end] = [0, 1].map(|next| start_of(key, witness + next) as usize);
+    Witness::open_part(spool.path(), start..end).map_err(|error| disk_error(error.into()))
+}
+
+fn shard(upload: &Upload, chunk: u32) -> impl Future<Output = Result<Shard, ApiError>> + use<> {
+    let (shop, shard) = (upload.leader.shop.clone(), upload.key.chunks[chunk as usize].shard);
+    async move {
+        let bytes = shop.key(shard).await.map_err(store_error)?;
+        blocking(move || Shard::from_bytes(&bytes)).await.map_err(store_error)
+    }
 }
 
 impl Intake {
@@ -182,6 +195,13 @@ impl Intake {
         let witness = match slicing.flaw.clone() {
             None => SlicedWitness::Slices(upload.stored()),
             Some(flaw) => {
+                let sources = |chunk| {
+                    let (blobs, circuit, key) = (upload.blobs.clone(), upload.circuit, key.clone());
+                    async move { sources::of_chunk(&blobs, circuit, &key, chunk).await }
+                };
+                let (wrong, shard) =
+                    (witness_in(key, spool, slicing.witness)?, |at| shard(upload, at));
+                let flaw = self.slicer.first_flaw(key.clone(), wrong, flaw, shard, sources).await?;
                 let path = spool.path().to_owned();
                 let digest = blocking(|| Digest::of_file(path)).await.map_err(disk_error)?;
                 SlicedWitness::Bad { digest, witness: slicing.witness, flaw }
@@ -204,13 +224,7 @@ impl Intake {
         let chunks = stream::iter(slicing.next..keys.len() as u32)
             .take_while(|&chunk| has_arrived(end_of(keys[chunk as usize].last_variable)))
             .boxed();
-        let shard = |chunk| {
-            let (shop, shard) = (upload.leader.shop.clone(), keys[chunk as usize].shard);
-            async move {
-                let bytes = shop.key(shard).await.map_err(store_error)?;
-                blocking(move || Shard::from_bytes(&bytes)).await.map_err(store_error)
-            }
-        };
+        let shard = |chunk| shard(upload, chunk);
         let stored = self
             .slicer
             .slices(upload.key.clone(), vec![slicing.cutting(&upload.key, spool)?], chunks, shard)
@@ -239,10 +253,7 @@ impl Slicing {
         }
         // A wrong head is the tenant's fault, and any error after this is the disk's.
         public_of(key, spool, self.witness)?;
-        let [start, end] = [0, 1].map(|next| start_of(key, self.witness + next) as usize);
-        let witness = Witness::open_part(spool.path(), start..end);
-        let cutting =
-            Cutting::new(self.witness, witness.map_err(|error| disk_error(error.into()))?);
+        let cutting = Cutting::new(self.witness, witness_in(key, spool, self.witness)?);
         Ok(self.cutting.insert(cutting).clone())
     }
 }

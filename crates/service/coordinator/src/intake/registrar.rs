@@ -11,12 +11,13 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use bytes::Bytes;
 use shardproof_circuit::{Circuit, Digest, Error, Relation};
 use shardproof_protocol::api::{ApiError, CircuitInfo, ErrorCode, Registration};
-use shardproof_prover::{CutKey, Scheme, Setup, cut_keys, narrowed};
+use shardproof_prover::{CutKey, Setup, cut_keys, narrowed};
 use shardproof_slicing::blocking;
 use tokio::runtime::Handle;
 use tokio::sync::watch;
 
 use super::audit::audit;
+use super::naming::{Wishes, current};
 use super::setups::Setups;
 use super::spool::{Spool, Spools, disk_error};
 use super::{Allowance, Incoming, IntakeConfig, bad_request, discard, sources, store_error};
@@ -50,8 +51,7 @@ pub struct Registrar {
 struct Order {
     tenant: String,
     id: Digest,
-    scheme: Option<Scheme>,
-    chunk_size: Option<u64>,
+    wishes: Wishes,
 }
 
 impl Registrar {
@@ -89,25 +89,16 @@ impl Registrar {
         }
     }
 
-    /// The id under which a file with this hash is registered now. A successor's scheme is settled.
-    async fn current(
-        &self,
-        leader: &Leader,
-        file: Digest,
-    ) -> Result<(Digest, Option<Scheme>), ApiError> {
-        Ok(match leader.known_circuit(file).await? {
-            (_, Some(key)) if self.setups.vouch_for(&key).is_err() => {
-                let (id, scheme) = self.setups.successor(file, &key);
-                (id, Some(scheme))
-            }
-            _ => (file, None),
-        })
-    }
-
     /// As `status`, for the circuit that sending the file would give. It is ready only if all its
     /// keys are sound, and else not found.
-    pub async fn checked_status(&self, leader: &Leader, tenant: &str, file: Digest) -> Standing {
-        let (id, _) = self.current(leader, file).await?;
+    pub async fn checked_status(
+        &self,
+        leader: &Leader,
+        tenant: &str,
+        file: Digest,
+        wishes: Wishes,
+    ) -> Standing {
+        let (id, _) = current(leader, &self.setups, file, wishes).await?;
         let loss = match self.status(leader, tenant, id).await {
             Ok(Registration::Ready(info)) => {
                 let key = leader.circuit(tenant, id).await?;
@@ -159,11 +150,13 @@ impl Registrar {
         self: &Arc<Self>,
         leader: &Leader,
         tenant: &str,
-        scheme: Option<Scheme>,
-        chunk_size: Option<u64>,
+        wishes: Wishes,
         mut file: Incoming,
     ) -> Standing {
-        if chunk_size.is_some_and(|size| !size.is_power_of_two() || size > 1 << MAX_LOG_CHUNK) {
+        if wishes
+            .chunk_size
+            .is_some_and(|size| !size.is_power_of_two() || size > 1 << MAX_LOG_CHUNK)
+        {
             return Err(bad_request(format!(
                 "a chunk size is a power of two, up to 2^{MAX_LOG_CHUNK}"
             )));
@@ -173,14 +166,18 @@ impl Registrar {
         spool.receive(0, file).await?;
         let path = spool.path().to_owned();
         let hash = blocking(|| Digest::of_file(path)).await.map_err(disk_error)?;
-        let (id, settled) = self.current(leader, hash).await?;
-        if let Ok(Registration::Ready(info)) = self.checked_status(leader, tenant, hash).await {
-            return info.check_cut(scheme, chunk_size).map(|()| Registration::Ready(info));
+        let (id, settled) = current(leader, &self.setups, hash, wishes).await?;
+        if let Ok(Registration::Ready(info)) =
+            self.checked_status(leader, tenant, hash, wishes).await
+        {
+            return info
+                .check_cut(wishes.scheme, wishes.chunk_size)
+                .map(|()| Registration::Ready(info));
         }
         if let Some(Ok(under_way)) = self.standing(tenant, id) {
             return Ok(under_way);
         }
-        let order = Order { tenant: tenant.into(), id, scheme: settled.or(scheme), chunk_size };
+        let order = Order { tenant: tenant.into(), id, wishes: settled };
         self.set(&order, Some(Ok(Registration::Queued { id })));
         tokio::spawn(self.clone().see_through(order, spool));
         Ok(Registration::Queued { id })
@@ -213,19 +210,19 @@ impl Registrar {
             )
             .await?;
         // Having sent the same file, this tenant learns no secret from another's keys.
-        let (key, _turn) = match self.sound_key(&leader, order.id).await? {
-            Some(key) => (key, None),
+        let ((id, key), _turn) = match self.sound_key(&leader, order.id).await? {
+            Some(key) => ((order.id, key), None),
             None => {
                 let turn = self.turn.lock().await;
                 match self.sound_key(&leader, order.id).await? {
-                    Some(key) => (key, Some(turn)),
+                    Some(key) => ((order.id, key), Some(turn)),
                     None => (self.generate(&leader, order, spool).await?, Some(turn)),
                 }
             }
         };
         self.setups.vouch_for(&key)?;
-        CircuitInfo::new(order.id, &key).check_cut(order.scheme, order.chunk_size)?;
-        leader.add_circuit(&order.tenant, order.id, key).await
+        CircuitInfo::new(id, &key).check_cut(order.wishes.scheme, order.wishes.chunk_size)?;
+        leader.add_circuit(&order.tenant, id, key).await
     }
 
     async fn sound_key(
@@ -237,12 +234,13 @@ impl Registrar {
         Ok(self.loss(leader, id, &key).await?.is_none().then_some(key))
     }
 
+    /// The keys, and the id that they are for.
     async fn generate(
         self: &Arc<Self>,
         leader: &Leader,
         order: &Order,
         spool: &Spool,
-    ) -> Result<Arc<CutKey>, ApiError> {
+    ) -> Result<(Digest, Arc<CutKey>), ApiError> {
         let path = spool.path().to_owned();
         let circuit = blocking(|| Circuit::open(path)).await.map_err(refusal)?;
         let (public, most) = (circuit.public_inputs(), self.max_public_inputs);
@@ -254,9 +252,11 @@ impl Registrar {
         }
         let layout = circuit.relation().alone();
         // Witnesses are sliced for one cut, so keys that are made again must be the very same.
-        let (earlier, _) = leader.known_circuit(order.id).await?;
-        let setup = self.setups.choose(earlier.map(|cut| cut.scheme).or(order.scheme))?.clone();
-        let log_chunk = match (earlier, order.chunk_size) {
+        let (earlier, known) = leader.known_circuit(order.id).await?;
+        let successor = earlier.map(|cut| self.setups.successor(order.id, cut.scheme));
+        let scheme = successor.map(|(_, scheme)| scheme).or(order.wishes.scheme);
+        let setup = self.setups.choose(scheme)?.clone();
+        let log_chunk = match (earlier, order.wishes.chunk_size) {
             (Some(cut), _) => cut.log_chunk,
             (None, Some(size)) => size.ilog2() as u8,
             (None, None) => narrowed(leader.chunk_size_for(circuit.gates()).await?, layout),
@@ -277,7 +277,7 @@ impl Registrar {
         leader.may_add_circuit(&order.tenant, order.id, key_bytes).await?;
         let (registrar, order, runtime) = (self.clone(), order.clone(), Handle::current());
         let cut = move || {
-            registrar.cut(&order, &setup, &circuit, log_chunk, |blob, bytes| {
+            let put = |blob: &str, bytes: &[u8]| {
                 let (blobs, bytes) = (registrar.node.blobs(), Bytes::copy_from_slice(bytes));
                 registrar.node.leader().map_err(io::Error::other)?;
                 let stored = match earlier {
@@ -285,17 +285,24 @@ impl Registrar {
                     None => runtime.block_on(blobs.put(blob, bytes)),
                 };
                 stored.map_err(io::Error::other)
-            })
+            };
+            let key = registrar.cut(&order, &setup, &circuit, log_chunk, put)?;
+            let id = match earlier.zip(successor) {
+                Some((cut, _)) if cut.key == Digest::of(&key.to_bytes()) => order.id,
+                // The cut key is lost, and was not of this setup.
+                Some((_, (successor, _))) if known.is_none() => successor,
+                Some(_) => return Ok(None),
+                None => order.id,
+            };
+            sources::store(id, &circuit, put).map(|()| Some((id, Arc::new(key))))
         };
         // A pool of its own, or blame in the global one would wait for minutes of this work.
         let pool = rayon::ThreadPoolBuilder::new().build().map_err(store_error)?;
-        let key = blocking(move || pool.install(cut)).await.map_err(refusal)?;
-        if earlier.is_some_and(|cut| cut.key != Digest::of(&key.to_bytes())) {
+        blocking(move || pool.install(cut)).await.map_err(refusal)?.ok_or_else(|| {
             let message = "the circuit's keys are damaged, and were made from another setup: the \
                            operator must restore them, or start the service with that --srs";
-            return Err(ApiError::new(ErrorCode::Conflict, message));
-        }
-        Ok(Arc::new(key))
+            ApiError::new(ErrorCode::Conflict, message)
+        })
     }
 
     fn cut(
@@ -313,13 +320,12 @@ impl Registrar {
         let done = AtomicU32::new(0);
         report(0);
         circuit.check_gates()?;
-        let key = cut_keys(setup, circuit, log_chunk, |_, shard, basis| {
+        cut_keys(setup, circuit, log_chunk, |_, shard, basis| {
             put(&keys::key(Digest::of(shard)), shard)?;
             put(&keys::key(Digest::of(basis)), basis)?;
             report(done.fetch_add(1, Relaxed) + 1);
             Ok(())
-        })?;
-        sources::store(id, circuit, put).map(|()| key)
+        })
     }
 
     fn standing(&self, tenant: &str, id: Digest) -> Option<Standing> {

@@ -51,10 +51,10 @@ impl Setups {
         Err(ApiError::new(ErrorCode::Forbidden, message))
     }
 
-    /// The id that a file has now, and its scheme, given the key of its first registration if that
+    /// The id that a file has now, and its scheme, given the scheme of its first registration if that
     /// is retired. Published proofs keep the old id, and with it the key that they verify against.
-    pub fn successor(&self, file: Digest, retired: &CutKey) -> (Digest, Scheme) {
-        let setup = self.choose(Some(retired.scheme())).unwrap_or(&self.0[0]);
+    pub fn successor(&self, file: Digest, retired: Scheme) -> (Digest, Scheme) {
+        let setup = self.choose(Some(retired)).unwrap_or(&self.0[0]);
         (Digest::of(format!("{file} under {}", setup.id()).as_bytes()), setup.scheme())
     }
 

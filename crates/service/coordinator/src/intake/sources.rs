@@ -3,6 +3,7 @@
 use bytes::Bytes;
 use shardproof_circuit::{Circuit, Digest, Error};
 use shardproof_protocol::api::ApiError;
+use shardproof_prover::CutKey;
 use shardproof_store::Blobs;
 
 use super::unless_lost;
@@ -55,6 +56,29 @@ pub async fn check(
 async fn read(blobs: &Blobs, key: &str) -> Result<Bytes, shardproof_store::Error> {
     let blob = blobs.get_if(key, |blob| unseal(key, blob).is_some()).await?;
     Ok(blob.slice_ref(unseal(key, &blob).expect("it was just checked")))
+}
+
+/// The numbers of a chunk's rows. They end early where rows have none, or where a blob is lost.
+pub async fn of_chunk(
+    blobs: &Blobs,
+    circuit: Digest,
+    key: &CutKey,
+    chunk: u32,
+) -> Result<Bytes, ApiError> {
+    let (rows, row_bytes) = (1u64 << key.log_chunk, 4 * key.verifying.relation.gates().len());
+    let (start, mut all) = (u64::from(chunk) * rows, Vec::new());
+    for first in (start..key.gates.min(start + rows)).step_by(GATES_A_BLOB as usize) {
+        let Some(numbers) = unless_lost(read(blobs, &blob(circuit, first)).await)? else { break };
+        let rest = numbers.get((first % GATES_A_BLOB) as usize * row_bytes..).unwrap_or_default();
+        all.extend(&rest[..rest.len().min(rows as usize * row_bytes)]);
+    }
+    Ok(all.into())
+}
+
+/// The most memory that [`of_chunk`] takes.
+pub fn most_bytes(key: &CutKey) -> u64 {
+    let rows = key.gates.min(GATES_A_BLOB) + (1 << key.log_chunk);
+    4 * key.verifying.relation.gates().len() as u64 * rows
 }
 
 /// A failure is still worth telling without its constraint, so a lost blob gives none.

@@ -20,8 +20,8 @@ use crate::{
     records::{Cause, FailureRecord, Statement},
 };
 
-/// The reason is the tenant's own text, and it is kept with the job.
-const MAX_REASON_CHARS: usize = 300;
+/// The reason is the tenant's own text, and it is kept with the job. Six cells of full size fit.
+const MAX_REASON_CHARS: usize = 700;
 
 impl Intake {
     pub async fn open_upload(&self, tenant: &str, new: NewUpload) -> Result<Submission, ApiError> {
@@ -113,9 +113,14 @@ impl Intake {
     }
 }
 
-/// What is kept of a tenant's own words.
+/// What is kept of a tenant's own words. It is cut between two of them, so never within a number.
 fn printable(reason: &str) -> String {
-    reason.chars().filter(|c| !c.is_control()).take(MAX_REASON_CHARS).collect()
+    let mut chars = reason.chars().filter(|c| !c.is_control());
+    let kept: String = chars.by_ref().take(MAX_REASON_CHARS).collect();
+    match chars.next() {
+        None => kept,
+        Some(_) => format!("{} ...", kept.rsplit_once(' ').unwrap_or_default().0),
+    }
 }
 
 async fn explain(upload: &Upload, witness: u8, flaw: Flaw) -> Result<FailureRecord, ApiError> {
@@ -139,4 +144,19 @@ async fn explain(upload: &Upload, witness: u8, flaw: Flaw) -> Result<FailureReco
             Cause::MalformedWitness.with(which + &printable(&reason))
         }
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_long_reason_is_never_cut_within_a_number() {
+        let number = (-Fr::from(1)).to_string();
+        for indent in 0..number.len() + 2 {
+            let kept = printable(&("x".repeat(indent) + &format!(" {number},").repeat(20)));
+            assert!(kept.ends_with(&format!(" {number}, ...")), "{kept}");
+            assert!(kept.len() < MAX_REASON_CHARS + 4);
+        }
+    }
 }

@@ -1,4 +1,4 @@
-//! Who has registered which circuit. A circuit keeps its first cut.
+//! Who has registered which circuit. An id keeps its first cut: another cut of the same file has another id.
 
 use std::{collections::BTreeMap, sync::Arc};
 
@@ -44,7 +44,10 @@ impl Ledger {
         })?;
         self.known_circuit(circuit).ok_or_else(|| {
             let blob = keys::key(cut.key);
-            let message = format!("the service has lost {blob}; register circuit {circuit} again");
+            let message = format!(
+                "the service has lost {blob}; register circuit {circuit} again, in chunks of 2^{}",
+                cut.log_chunk
+            );
             ApiError::new(ErrorCode::Unavailable, message).retry_after(10_000)
         })
     }

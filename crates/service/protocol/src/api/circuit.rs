@@ -15,7 +15,7 @@ const MAX_CHUNK_ROWS: usize = 1 << 21;
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct CircuitInfo {
     /// The BLAKE3 hash of the file that was registered. If the service had that file under a setup
-    /// that it has since replaced, a hash of that hash and of the new setup.
+    /// that it has since replaced, or with another chunk size, a hash of that hash and of what is new.
     #[schema(value_type = String)]
     pub id: Digest,
     /// Before padding.
@@ -58,7 +58,7 @@ impl CircuitInfo {
         }
     }
 
-    /// A circuit keeps its first scheme and cut, so asking for another is refused rather than ignored.
+    /// An id keeps its scheme and cut, so a wish for another is refused rather than ignored.
     pub fn check_cut(
         &self,
         scheme: Option<Scheme>,

@@ -205,7 +205,7 @@ pub enum SlicedWitness {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum Flaw {
-    /// The lowest row where a gate fails, or else a lookup.
+    /// The lowest row where a gate fails, or else a lookup. For an R1CS, the row of its first constraint that fails.
     Unsatisfied {
         gate: u64,
         /// Which of the relation's gates fails on that row, counted from 0.

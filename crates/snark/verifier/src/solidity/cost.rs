@@ -5,64 +5,53 @@
 
 #![allow(clippy::arithmetic_side_effects, reason = "a key's sizes are bounded, far below 2^64")]
 
+use super::parts::Parts;
 use super::relation::compiled_bytes;
 use crate::encoding::SCALAR_BYTES;
 use crate::opening::OpeningKey;
-use crate::{Layout, Proof, VerifyingKey};
+use crate::{Layout, Proof, Relation, VerifyingKey};
 
 /// The most code that a contract may have (EIP-170). Its creation code may have twice that.
 pub const MAX_CONTRACT_BYTES: usize = 24_576;
 /// The most gas that a transaction may use (EIP-7825).
 pub const MAX_TRANSACTION_GAS: usize = 1 << 24;
 
-/// A part has one byte more.
-pub(super) const KEY_PART_BYTES: usize = MAX_CONTRACT_BYTES - 1;
-/// Generated code is used up to this estimate, which leaves room for its error and for other compilers.
-const MAX_GENERATED_BYTES: usize = 21_000;
-/// The same for creation code that carries the key.
-const MAX_CARRYING_BYTES: usize = 47_000;
+/// One contract is used up to this estimate, which leaves room for its error and for other compilers.
+const MAX_WHOLE_BYTES: usize = 21_000;
 /// A call's selector, and the offsets and lengths of its two arguments.
 const ABI_BYTES: usize = 4 + 4 * SCALAR_BYTES;
 
-/// How a contract holds its key and relation. Each form takes more gas or more steps than the one before.
+/// How a verifier holds its key and the code of its relation.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ContractForm {
-    /// One contract, with code generated for the relation.
-    Code,
-    /// `Verifier` interprets the key, which its constructor puts into contracts of their own.
-    Data,
-    /// The same, but the key is too long for one transaction. `KeyPart0` and the rest are deployed
-    /// first, and the constructor takes their addresses.
-    Split {
-        /// How many there are.
-        parts: usize,
-    },
+    /// In the one contract `Verifier`.
+    Whole,
+    /// In the contracts `Part0`, `Part1` and so on. They are deployed first, and the constructor of
+    /// `Verifier` takes their addresses.
+    Split,
 }
 
 impl ContractForm {
-    /// The first form that can be deployed.
+    /// Whole, if that can be deployed.
     pub fn of(key: &VerifyingKey) -> Self {
-        let key_bytes = key.to_bytes().len();
-        if Self::Code.bytes(key) <= MAX_GENERATED_BYTES {
-            Self::Code
-        } else if Self::Data.bytes(key) + key_bytes <= MAX_CARRYING_BYTES {
-            Self::Data
-        } else {
-            Self::Split { parts: key_bytes.div_ceil(KEY_PART_BYTES) }
-        }
+        if Self::Whole.bytes(key) <= MAX_WHOLE_BYTES { Self::Whole } else { Self::Split }
     }
 
-    /// An estimate of the deployed code of `Verifier`. The key's parts are not counted.
+    /// How many contracts must be deployed before `Verifier`.
+    pub fn parts(self, key: &VerifyingKey) -> usize {
+        if self == Self::Whole { 0 } else { Parts::of(key).count() }
+    }
+
+    /// An estimate of the deployed code of `Verifier`, without its parts.
     pub fn bytes(self, key: &VerifyingKey) -> usize {
         let verifier = match key.opening {
             OpeningKey::Pst(_) => 7_600,
             OpeningKey::Powers(_) => 9_080,
         };
-        let key_bytes = key.to_bytes().len();
         verifier
             + match self {
-                Self::Code => key_bytes + compiled_bytes(&key.relation) * 7 / 8,
-                _ => 870 + 42 * key_bytes.div_ceil(KEY_PART_BYTES),
+                Self::Whole => key.to_bytes().len() + compiled_bytes(&key.relation) * 7 / 8,
+                Self::Split => 180 + 42 * self.parts(key),
             }
     }
 
@@ -79,8 +68,8 @@ impl ContractForm {
 
         let entries = relation.table().map_or(0, |table| (lookups + 1) * (1 + table.tuple.len()));
         let (loading, polynomials) = match self {
-            Self::Code => (0, compiled_bytes(relation) * 7 / 2),
-            _ => (key.to_bytes().len() * 3 / 2, 250 * relation.polynomials().nodes().len()),
+            Self::Whole => (0, compiled_bytes(relation) * 7 / 2),
+            Self::Split => Parts::of(key).gas(relation),
         };
         let witness = polynomials
             + 490 * (relation.gates().len() + entries + lookups)
@@ -92,5 +81,20 @@ impl ContractForm {
         let gas = opening + columns + loading + layout.witnesses() * witness + 16 * calldata;
         // EIP-7623 has a floor for transactions that are mostly data.
         gas.max(21_000 + 40 * calldata)
+    }
+}
+
+impl Parts {
+    /// What they add to a transaction, and to each witness.
+    fn gas(&self, relation: &Relation) -> (usize, usize) {
+        let memory = |words: usize| 3 * words + words * words / 512;
+        let key_words = self.key.iter().map(Vec::len).sum::<usize>() / SCALAR_BYTES;
+        let columns = relation.columns();
+        let frame = self.values + columns.fixed + columns.cells() + self.shared;
+        let calls = self.relation.len() * (300 + 3 * frame + memory(frame));
+        (
+            2_600 * self.count() + 9 * key_words + memory(key_words + frame),
+            calls + 3 * frame + 36 * relation.polynomials().nodes().len(),
+        )
     }
 }

@@ -1,9 +1,11 @@
 //! The same verifier for Ethereum: `contracts/ShardproofVerifier.sol`, with a key and its
-//! relation, as code or as data.
+//! relation, in one contract or in several.
 
+mod bytecode;
 mod cost;
-mod data;
+mod parts;
 mod relation;
+mod statements;
 
 pub use cost::{ContractForm, MAX_CONTRACT_BYTES, MAX_TRANSACTION_GAS};
 
@@ -12,7 +14,7 @@ use crate::encoding::SCALAR_BYTES;
 
 const PREAMBLE: &str = "// SPDX-License-Identifier: MIT OR Apache-2.0\npragma solidity ^0.8.25;\n";
 const VERIFIER: &str = include_str!("../../contracts/ShardproofVerifier.sol");
-const KEY_AS_DATA: &str = include_str!("../../contracts/KeyAsData.sol");
+const IN_PARTS: &str = include_str!("../../contracts/InParts.sol");
 
 /// One Solidity file whose contract `Verifier` accepts the proofs that [`crate::verify`] does.
 /// It has the form that [`ContractForm::of`] gives, which says how to deploy it.
@@ -29,7 +31,7 @@ pub fn solidity_verifier_as(key: &VerifyingKey, form: ContractForm) -> String {
         ""
     };
     let ((openings, scheme), verifier) = (key.opening.solidity(), body(VERIFIER));
-    let (before, base, members) = if form == ContractForm::Code {
+    let (before, base, members) = if form == ContractForm::Whole {
         let (words, evaluate) = (literal(&key.to_bytes()), relation::evaluate(&key.relation));
         let members = format!(
             "    function verifyingKey() public pure override returns (bytes memory) {{
@@ -39,8 +41,8 @@ pub fn solidity_verifier_as(key: &VerifyingKey, form: ContractForm) -> String {
         );
         (String::new(), "ShardproofVerifier", members)
     } else {
-        let (parts, members) = data::parts_and_members(&key.to_bytes(), form);
-        ([body(KEY_AS_DATA), parts].concat(), "KeyAsData", members)
+        let parts = parts::Parts::of(key);
+        ([body(IN_PARTS), parts.contracts()].concat(), "InParts", parts.members())
     };
     let relation = relation::functions(key);
     format!(

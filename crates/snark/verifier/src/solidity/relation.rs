@@ -1,23 +1,14 @@
 //! The functions that `ShardproofVerifier.sol` leaves to a relation, as Solidity.
 
-#![allow(
-    clippy::arithmetic_side_effects,
-    clippy::indexing_slicing,
-    reason = "a relation's sizes are small, and its references in range"
-)]
+#![allow(clippy::arithmetic_side_effects, reason = "a relation's sizes are small")]
 
-use std::fmt::Write;
-
-use shardproof_relation::{Node, NodeId};
-
+use super::statements::{Operation, Slot, Statement, Statements, Term};
 use crate::encoding::SCALAR_BYTES;
 use crate::sum_check::lagrange_weights;
 use crate::{Relation, VerifyingKey};
 
 /// The magic word and the three numbers that come before a key's relation.
 const HEADER_BYTES: usize = 4 * SCALAR_BYTES;
-/// Deeper expressions would put variables beyond the sixteen places of the stack that code can reach.
-const MAX_NESTING: usize = 3;
 const LINE: &str = "\n            ";
 
 /// Those that every form of the contract has.
@@ -62,8 +53,8 @@ pub(super) fn functions(key: &VerifyingKey) -> String {
 
 /// The relation's polynomials as straight-line code.
 pub(super) fn evaluate(relation: &Relation) -> String {
-    let tuple = relation.table().map_or(0, |table| table.tuple.len());
-    let (count, polynomials) = polynomials(relation, tuple);
+    let statements = Statements::of(relation);
+    let (count, polynomials) = (statements.values, yul(&statements));
     format!(
         r#"
     function evaluate(uint256[] memory row, uint256 firstCell) internal pure override returns (uint256[] memory values) {{
@@ -80,8 +71,7 @@ pub(super) fn evaluate(relation: &Relation) -> String {
 
 /// About how many bytes the statements of [`evaluate`] compile to.
 pub(super) fn compiled_bytes(relation: &Relation) -> usize {
-    let tuple = relation.table().map_or(0, |table| table.tuple.len());
-    let (_, code) = polynomials(relation, tuple);
+    let code = yul(&Statements::of(relation));
     let statements = code.lines().filter_map(|line| line.split("//").next());
     let words = statements.flat_map(|line| line.split(|c: char| !c.is_ascii_alphanumeric()));
     let bytes = |word: &str| match word.chars().next() {
@@ -93,59 +83,34 @@ pub(super) fn compiled_bytes(relation: &Relation) -> usize {
     words.map(bytes).sum()
 }
 
-/// How many values `evaluate` gives, and the statements that store them.
-fn polynomials(relation: &Relation, tuple: usize) -> (usize, String) {
-    let gates = relation.gates().iter().map(|gate| (Some(gate.polynomial), gate.name.as_str()));
-    let lookups = relation.lookups().iter().map(|lookup| (&lookup.entry, lookup.name.as_str()));
-    let entries = relation.table().map(|table| (table, "the table")).into_iter().chain(lookups);
-    let outputs: Vec<(Option<NodeId>, &str)> = gates
-        .chain(entries.flat_map(|(entry, name)| {
-            let values = (0..tuple).map(|at| entry.tuple.get(at).copied());
-            [Some(entry.selector)].into_iter().chain(values).map(move |node| (node, name))
-        }))
-        .collect();
+fn yul(statements: &Statements) -> String {
+    let line = |Statement { slot, term, name }: &Statement| {
+        let comment = name.map(|name| format!(" // {name:?}")).unwrap_or_default();
+        format!("{LINE}mstore({}, {}){comment}", address(*slot), expression(term))
+    };
+    statements.list.iter().map(line).collect()
+}
 
-    let nodes = relation.polynomials().nodes();
-    let mut uses = vec![0; nodes.len()];
-    let operands = nodes.iter().flat_map(|node| match *node {
-        Node::Add(a, b) | Node::Sub(a, b) | Node::Mul(a, b) => vec![a, b],
-        _ => Vec::new(),
-    });
-    operands
-        .chain(outputs.iter().filter_map(|output| output.0))
-        .for_each(|id| uses[id.index()] += 1);
+fn expression(term: &Term) -> String {
+    match term {
+        Term::Constant(value) => value.to_string(),
+        Term::Load(slot) => format!("mload({})", address(*slot)),
+        Term::Of(operation, operands) => match (operation, operands.each_ref().map(expression)) {
+            (Operation::Add, [a, b]) => format!("addmod({a}, {b}, p)"),
+            (Operation::Sub, [a, b]) => format!("addmod({a}, sub(p, {b}), p)"),
+            (Operation::Mul, [a, b]) => format!("mulmod({a}, {b}, p)"),
+        },
+    }
+}
 
-    // What is used once is written where it is used, and the rest is kept in free memory.
-    let (mut code, mut terms, mut kept) = (String::new(), Vec::<(String, usize)>::new(), 0);
-    let word = |array: &str, index: usize| format!("add({array}, {})", SCALAR_BYTES * (index + 1));
-    for (node, uses) in nodes.iter().zip(uses) {
-        let nested = |a: NodeId, b: NodeId, write: fn(&str, &str) -> String| {
-            let ((a, a_depth), (b, b_depth)) = (&terms[a.index()], &terms[b.index()]);
-            (write(a, b), 1 + a_depth.max(b_depth))
-        };
-        let (term, depth) = match *node {
-            Node::Constant(value) => (value.to_string(), 1),
-            Node::Fixed(column) => (format!("mload({})", word("row", column.into())), 0),
-            Node::Cell(column) => (format!("mload({})", word("cells", column.into())), 0),
-            Node::Add(a, b) => nested(a, b, |a, b| format!("addmod({a}, {b}, p)")),
-            Node::Sub(a, b) => nested(a, b, |a, b| format!("addmod({a}, sub(p, {b}), p)")),
-            Node::Mul(a, b) => nested(a, b, |a, b| format!("mulmod({a}, {b}, p)")),
-        };
-        terms.push(if depth == MAX_NESTING || (depth > 0 && uses > 1) {
-            let place = word("shared", kept);
-            kept += 1;
-            _ = write!(code, "{LINE}mstore({place}, {term})");
-            (format!("mload({place})"), 0)
-        } else {
-            (term, depth)
-        });
-    }
-    for (index, (node, name)) in outputs.iter().enumerate() {
-        if let Some((term, _)) = node.map(|node| &terms[node.index()]) {
-            _ = write!(code, "{LINE}mstore({}, {term}) // {name:?}", word("values", index));
-        }
-    }
-    (outputs.len(), code)
+fn address(slot: Slot) -> String {
+    let (array, index) = match slot {
+        Slot::Value(index) => ("values", index),
+        Slot::Fixed(index) => ("row", index),
+        Slot::Cell(index) => ("cells", index),
+        Slot::Shared(index) => ("shared", index),
+    };
+    format!("add({array}, {})", SCALAR_BYTES * (index + 1))
 }
 
 /// As [`crate::interpolate`], with its loop unrolled.

@@ -12,7 +12,7 @@ use shardproof_relation::Expr;
 use shardproof_verifier::{ContractForm, Fr, MAX_TRANSACTION_GAS, solidity_verifier};
 
 use crate::chain::Chain;
-use crate::large::{dense, drawn, poseidon, prove, with_parts};
+use crate::large::{dense, deploy_parts, drawn, poseidon, prove, with_parts};
 use crate::{calldata, solc};
 
 /// Public inputs of full size.
@@ -101,9 +101,7 @@ fn every_contract_deploys_and_its_gas_and_size_are_estimated_within_five_percent
     for (case, codes) in cases.iter().zip(codes) {
         let (key, most) = (&case.key, MAX_TRANSACTION_GAS as u64);
         let form = ContractForm::of(key);
-        let parts = if let ContractForm::Split { parts } = form { parts } else { 0 };
-        let parts =
-            Vec::from_iter((0..parts).map(|i| chain.deploy(codes[&format!("KeyPart{i}")].clone())));
+        let parts = deploy_parts(chain, &codes);
         let created = chain.send(TxKind::Create, with_parts(&codes["Verifier"], &parts), most);
         let verified = chain.send(created.created_address().unwrap(), calldata(case), most);
         assert_eq!(verified.output().unwrap().last(), Some(&1), "{}", case.name);

@@ -1,4 +1,6 @@
-//! Relations whose code does not fit in a contract, and so are interpreted from the key.
+//! Relations whose code does not fit in a contract, and so are deployed in parts.
+
+use std::collections::BTreeMap;
 
 use alloy_sol_types::{SolCall, sol};
 use ark_ff::Field;
@@ -64,6 +66,17 @@ pub fn drawn(count: u64) -> Vec<Case> {
     (0..count).map(case).collect()
 }
 
+/// Of the contracts of one source. There are none if its verifier is whole.
+pub fn deploy_parts(chain: &mut Chain, codes: &BTreeMap<String, Vec<u8>>) -> Vec<Address> {
+    let parts = (0..).map_while(|index| codes.get(&format!("Part{index}")));
+    parts.map(|code| chain.deploy(code.clone())).collect()
+}
+
+pub fn deploy(chain: &mut Chain, codes: &BTreeMap<String, Vec<u8>>) -> Address {
+    let parts = deploy_parts(chain, codes);
+    chain.deploy(with_parts(&codes["Verifier"], &parts))
+}
+
 /// The constructor's argument.
 pub fn with_parts(verifier: &[u8], parts: &[Address]) -> Vec<u8> {
     verifier.iter().copied().chain(parts.iter().flat_map(|part| part.into_word())).collect()
@@ -76,12 +89,12 @@ fn accepts(chain: &mut Chain, verifier: Address, case: &Case) -> bool {
 }
 
 #[test]
-fn the_poseidon_gadget_deploys_in_one_transaction_and_is_verified() {
+fn the_poseidon_gadget_is_verified() {
     let (circuit, witnesses) = (poseidon(0).0, [1, 2, 3].map(|left| poseidon(left).1));
     let cases = [1, 3].map(|count| {
         Instance::new(Scheme::Powers, &circuit, &witnesses[..count]).prove("poseidon")
     });
-    assert_eq!(ContractForm::of(&cases[0].key), ContractForm::Data);
+    assert_eq!(ContractForm::of(&cases[0].key), ContractForm::Split);
     println!("one witness and three: {:?} gas", check(&cases, true));
 
     // Each of these is proved as well as it can be, and breaks only gates.
@@ -96,7 +109,7 @@ fn the_poseidon_gadget_deploys_in_one_transaction_and_is_verified() {
 }
 
 #[test]
-fn the_interpreter_agrees_with_the_rust_verifier() {
+fn a_split_verifier_agrees_with_the_rust_verifier() {
     let valid = circuits::valid();
     let mut cases = Vec::from_iter(valid.iter().flat_map(|case| {
         let changed = if case.name == "powers-lookups" { tampered::fields(case) } else { vec![] };
@@ -104,11 +117,11 @@ fn the_interpreter_agrees_with_the_rust_verifier() {
     }));
     cases.extend(forged::all().into_iter().map(|(case, _)| case).chain(drawn(8)));
     let groups: Vec<_> = cases.chunk_by(|a, b| a.key == b.key).collect();
-    let source = |group: &&[Case]| solidity_verifier_as(&group[0].key, ContractForm::Data);
+    let source = |group: &&[Case]| solidity_verifier_as(&group[0].key, ContractForm::Split);
     let chain = &mut Chain::new();
-    let codes = solc::compile("Verifier", &Vec::from_iter(groups.iter().map(source)));
-    for (code, group) in codes.into_iter().zip(groups) {
-        let verifier = chain.deploy(code);
+    let codes = solc::compile_all(&Vec::from_iter(groups.iter().map(source)));
+    for (codes, group) in codes.iter().zip(groups) {
+        let verifier = deploy(chain, codes);
         for case in group {
             let decoded = case.decode();
             let holds =
@@ -119,16 +132,20 @@ fn the_interpreter_agrees_with_the_rust_verifier() {
 }
 
 #[test]
-fn a_key_too_long_for_one_transaction_is_deployed_in_parts_and_only_in_the_right_ones() {
+fn a_verifier_takes_only_its_own_parts_in_their_order() {
     let case = prove("dense", dense(36, 36));
-    assert_eq!(ContractForm::of(&case.key), ContractForm::Split { parts: 3 });
     let (chain, codes) =
         (&mut Chain::new(), &solc::compile_all(&[solidity_verifier(&case.key)])[0]);
-    let [a, b, c] = [0, 1, 2].map(|index| chain.deploy(codes[&format!("KeyPart{index}")].clone()));
-    for wrong in [[b, a, c], [a, b, b], [a, b, Address::ZERO]] {
-        assert_eq!(chain.try_deploy(with_parts(&codes["Verifier"], &wrong)), None);
+    let parts = deploy_parts(chain, codes);
+    assert!(parts.len() >= 5, "both the key and the code take several");
+    for at in 0..parts.len() {
+        for other in [parts[(at + 1) % parts.len()], Address::ZERO] {
+            let mut wrong = parts.clone();
+            wrong[at] = other;
+            assert_eq!(chain.try_deploy(with_parts(&codes["Verifier"], &wrong)), None);
+        }
     }
-    let verifier = chain.deploy(with_parts(&codes["Verifier"], &[a, b, c]));
+    let verifier = chain.deploy(with_parts(&codes["Verifier"], &parts));
     let key = chain.send(verifier, verifyingKeyCall {}.abi_encode(), PLENTY);
     let key = verifyingKeyCall::abi_decode_returns(key.output().unwrap()).unwrap();
     assert_eq!(key, case.key.to_bytes());

@@ -28,7 +28,7 @@ sol! {
 
 fn deploy_verifiers(chain: &mut Chain, keys: &[&VerifyingKey]) -> Vec<Address> {
     let sources: Vec<_> = keys.iter().copied().map(solidity_verifier).collect();
-    solc::compile("Verifier", &sources).into_iter().map(|code| chain.deploy(code)).collect()
+    solc::compile_all(&sources).iter().map(|codes| large::deploy(chain, codes)).collect()
 }
 
 fn calldata(case: &Case) -> Vec<u8> {
@@ -106,11 +106,13 @@ fn malformed_bytes_are_rejected() {
 /// Or a caller could make a valid proof look false, by choosing the gas.
 #[test]
 fn running_out_of_gas_gives_no_answer() {
-    for case in ["transition", "powers-transition"].map(vectors::read) {
+    let split = large::prove("split", large::dense(14, 14));
+    for case in ["transition", "powers-transition"].map(vectors::read).into_iter().chain([split]) {
         let mut chain = Chain::new();
         let verifier = deploy_verifiers(&mut chain, &[&case.key])[0];
         let needed = chain.send(verifier, calldata(&case), PLENTY).tx_gas_used();
-        for gas in (CALLDATA_FLOOR..needed).step_by(1000) {
+        let floor = CALLDATA_FLOOR.max(21_000 + 40 * calldata(&case).len() as u64);
+        for gas in (floor..needed).step_by(1000) {
             assert!(!chain.send(verifier, calldata(&case), gas).is_success(), "{gas}");
         }
     }

@@ -1,0 +1,47 @@
+// Deploys the file that `shardproof contract` wrote, whether it is whole or in parts.
+// As a command it prints the verifier's address, and then the gas of a transaction for each proof.
+
+import { readFileSync, realpathSync } from "node:fs";
+import { fileURLToPath } from "node:url";
+import { ContractFactory } from "ethers";
+import solc from "solc";
+import { account } from "./rollup/chain.mjs";
+
+/** The contracts of a Solidity file, by name. */
+export function compile(file) {
+  const input = {
+    language: "Solidity",
+    sources: { source: { content: readFileSync(file, "utf8") } },
+    settings: { optimizer: { enabled: true }, outputSelection: { "*": { "*": ["abi", "evm.bytecode.object"] } } },
+  };
+  const { contracts, errors = [] } = JSON.parse(solc.compile(JSON.stringify(input)));
+  errors.forEach((error) => console.error(error.formattedMessage));
+  return contracts.source;
+}
+
+export async function deploy(deployer, { abi, evm }, ...constructorArguments) {
+  const contract = await new ContractFactory(abi, evm.bytecode.object, deployer).deploy(...constructorArguments);
+  return contract.waitForDeployment();
+}
+
+export async function deployVerifier(deployer, file) {
+  const [contracts, parts] = [compile(file), []];
+  while (contracts[`Part${parts.length}`]) parts.push((await deploy(deployer, contracts[`Part${parts.length}`])).target);
+  return deploy(deployer, contracts.Verifier, ...(parts.length > 0 ? [parts] : []));
+}
+
+if (realpathSync(process.argv[1]) === fileURLToPath(import.meta.url)) {
+  const [file, ...rest] = process.argv.slice(2);
+  if (file === undefined || rest.length % 2 !== 0) {
+    console.error("usage: node verifier.mjs Verifier.sol [PROOF PUBLIC.json]...");
+    process.exit(2);
+  }
+  const verifier = await deployVerifier(await account(), file);
+  console.log(verifier.target);
+  while (rest.length > 0) {
+    const [proof, inputs] = rest.splice(0, 2).map((path) => readFileSync(path));
+    const call = [proof, JSON.parse(inputs).flat()];
+    const { gasUsed } = await (await verifier.verify.send(...call)).wait();
+    console.log(`${(await verifier.verify(...call)) ? "valid" : "invalid"}, ${gasUsed} gas`);
+  }
+}
