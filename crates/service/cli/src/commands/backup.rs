@@ -2,7 +2,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result};
 use shardproof_coordinator::back_up;
-use shardproof_store::{Blobs, StoreConfig};
+use shardproof_store::Blobs;
 
 use crate::options::StoreOptions;
 use crate::output::{Outcome, Output};
@@ -23,7 +23,7 @@ pub struct Args {
 pub fn run(Args { out, store }: Args, output: Output) -> Result<Outcome> {
     let copied = tokio::runtime::Runtime::new()?.block_on(async {
         let (metadata, blobs) =
-            StoreConfig::from(store).open().await.context("cannot open the stores")?;
+            store.for_maintenance()?.open().await.context("cannot open the stores")?;
         private_folder(&out).with_context(|| format!("cannot make {}", out.display()))?;
         back_up(&*metadata, &blobs, &Blobs::in_folder(out.clone())?).await
     })?;

@@ -35,7 +35,7 @@ struct Check {
 }
 
 pub fn run(Args { coordinator: args }: Args, output: Output) -> Result<Outcome> {
-    let (store, http) = (StoreConfig::from(args.store), HttpConfig::from(args.http));
+    let (store, http) = (args.store.for_maintenance()?, HttpConfig::from(args.http));
     let gateway = GatewayConfig::from(args.gateway);
     let tenants =
         Holders::read(&http.tenants).map(|all| format!("{} tenants", all.tenants().len()));

@@ -3,7 +3,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use shardproof_coordinator::{Restored, restore};
-use shardproof_store::{Blobs, StoreConfig};
+use shardproof_store::Blobs;
 
 use crate::options::StoreOptions;
 use crate::output::{Outcome, Output};
@@ -30,7 +30,7 @@ pub fn run(args: Args, output: Output) -> Result<Outcome> {
     let from = args.from.map(Blobs::in_folder).transpose()?;
     let restored = tokio::runtime::Runtime::new()?.block_on(async {
         let (metadata, blobs) =
-            StoreConfig::from(args.store).open().await.context("cannot open the stores")?;
+            args.store.for_maintenance()?.open().await.context("cannot open the stores")?;
         let term = tokio::time::timeout(ELECTION, metadata.lead("restore")).await;
         let term =
             term.context("a coordinator leads, or etcd has no quorum; stop the coordinators")??;

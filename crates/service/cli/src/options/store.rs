@@ -1,5 +1,7 @@
+use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 
+use anyhow::{Result, ensure};
 use shardproof_store::{Secret, StoreConfig};
 
 #[derive(clap::Args)]
@@ -39,6 +41,25 @@ pub struct StoreOptions {
     /// Its secret; prefer the environment, since other users can read a command line
     #[arg(long, env = "SHARDPROOF_S3_SECRET_KEY", value_name = "SECRET", hide_env_values = true)]
     s3_secret_key: Option<String>,
+}
+
+impl StoreOptions {
+    /// For a command that opens a coordinator's stores. Run by root, it would leave files in the
+    /// embedded ones that the coordinator's own user cannot write, and the service would stop.
+    pub fn for_maintenance(self) -> Result<StoreConfig> {
+        let is_embedded = self.etcd.is_empty() || self.s3.is_empty();
+        // The folder of a container's volume can have another owner than the stores in it.
+        let mut owned = ["blobs", ""].iter().filter_map(|it| self.dir.join(it).metadata().ok());
+        if let Some(owner) = owned.next().map(|found| found.uid()) {
+            ensure!(
+                !is_embedded || owner == 0 || !rustix::process::geteuid().is_root(),
+                "{} belongs to user {owner}, who could not write what root leaves there; run this \
+                 command as that user",
+                self.dir.display()
+            );
+        }
+        Ok(self.into())
+    }
 }
 
 impl From<StoreOptions> for StoreConfig {

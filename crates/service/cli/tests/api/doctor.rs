@@ -84,3 +84,17 @@ async fn it_names_what_a_store_lacks() {
     let no_etcd = Lone::config(&site.config.dir, &site.garage.address, &site.garage.address);
     assert_eq!(failures(&site.service, &no_etcd, TEST_SETUP).await, ["etcd"]);
 }
+
+#[test]
+fn root_leaves_nothing_in_the_folder_of_a_coordinator_that_runs_as_another_user() {
+    let folder = crate::common::Folder::new();
+    std::fs::create_dir(folder.path("data")).unwrap();
+    if std::os::unix::fs::chown(folder.path("data"), Some(65534), None).is_err() {
+        return eprintln!("skipped: only root can make this mistake");
+    }
+    let doctor = "doctor --advertise http://here --tenants absent --srs absent";
+    for command in [doctor, "backup --out backup", "restore"] {
+        folder.run(2, &format!("{command} --dir data"));
+        assert_eq!(folder.path("data").read_dir().unwrap().count(), 0, "{command}");
+    }
+}
