@@ -1,4 +1,4 @@
-# Prometheus rules for one service, scraped as job="shardproof". docs/operations.md says what to do
+# Prometheus rules for one service, scraped as job="shardproof". docs/monitoring.md says what to do
 # about each. Counts move between coordinators with the leadership, so each rule first joins them.
 groups:
   - name: shardproof

@@ -88,7 +88,7 @@ None of this was tried on separate machines. The tests are in `crates/service/cl
 
 It used to stop every election. Skipping it is not safe either: a missing job could be submitted anew over a published proof, a shorter
 journal is a rewind with no verdict, and the collector would delete the witness that the record names. So each kind of record
-[costs the least that is safe](../docs/operations.md#a-damaged-record). A job's record costs its whole tenant, because it may hold the
+[costs the least that is safe](../docs/recovery.md#a-damaged-record). A job's record costs its whole tenant, because it may hold the
 proof that any later batch of the same statement must return. A verdict still costs everybody: only its value names the liar.
 
 ## A deadline across leaders

@@ -86,7 +86,7 @@ That is two marks on the way from a submission to its proof. These are medians o
 
 **A slice that is missing before the acknowledgement** is `not_found`, on which clients already open the upload again.
 
-**A copy that is restored while production is stopped** cannot be told from a disaster, so this stays open, and [the operator's guide](../docs/operations.md#a-copy-on-productions-bucket) says what it loses. Two parts are closed. Without `restore`, a copy that lacks any answer is now refused.
+**A copy that is restored while production is stopped** cannot be told from a disaster, so this stays open, and [the operator's guide](../docs/recovery.md#a-copy-on-productions-bucket) says what it loses. Two parts are closed. Without `restore`, a copy that lacks any answer is now refused.
 And going back to production used to replace its published proof, in silence, with the one that the copy had archived under that number; `restore` now refuses.
 
 ## What is left

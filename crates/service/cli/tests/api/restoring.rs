@@ -1,4 +1,4 @@
-//! `shardproof restore`, as docs/operations.md has an operator use it.
+//! `shardproof restore`, as docs/recovery.md has an operator use it.
 
 use std::collections::BTreeSet;
 use std::fs;

@@ -26,7 +26,7 @@ fn each_alert_fires_when_it_should_and_not_otherwise() {
     promtool("check rules alerts.yml", Stdio::null());
     promtool("test rules alerts.test.yml", Stdio::null());
     let [rules, tests, guide] =
-        ["deploy/alerts.yml", "deploy/alerts.test.yml", "docs/operations.md"]
+        ["deploy/alerts.yml", "deploy/alerts.test.yml", "docs/monitoring.md"]
             .map(|path| fs::read_to_string(in_repository(path)).unwrap());
     for (_, alert) in rules.lines().filter_map(|line| line.split_once("alert: Shardproof")) {
         assert!(tests.contains(alert) && guide.contains(alert), "{alert} lacks a test or advice");

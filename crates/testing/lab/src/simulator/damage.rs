@@ -2,7 +2,7 @@
 //! another of its kind.
 //!
 //! Nothing is struck twice, counting a record's copies as one. Losing every copy costs answers, as
-//! docs/operations.md says, and here every job must end.
+//! docs/recovery.md says, and here every job must end.
 
 use std::collections::{BTreeMap, BTreeSet};
 

@@ -167,7 +167,7 @@ impl Visit<'_> {
         Ok(())
     }
 
-    /// As `docs/operations.md` says. What a job needs comes back when it is submitted again.
+    /// As `docs/recovery.md` says. What a job needs comes back when it is submitted again.
     async fn mend(&mut self) -> Result<()> {
         let mut from_backup = Changes::new();
         for place in std::mem::take(&mut self.judge.named) {
@@ -194,7 +194,7 @@ impl Visit<'_> {
         Ok(())
     }
 
-    /// A known limit: `docs/operations.md` says that a run whose last entry is gone asks that barrier again.
+    /// A known limit: `docs/recovery.md` says that a run whose last entry is gone asks that barrier again.
     fn leaves_no_trace(&self) -> bool {
         let is_last = |place: &Place| {
             let entry = place.subject();
