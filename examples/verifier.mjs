@@ -3,9 +3,16 @@
 
 import { readFileSync, realpathSync } from "node:fs";
 import { fileURLToPath } from "node:url";
-import { ContractFactory } from "ethers";
+import { ContractFactory, JsonRpcProvider, Wallet } from "ethers";
 import solc from "solc";
-import { account } from "./rollup/chain.mjs";
+
+/** The account of PRIVATE_KEY on the node at RPC_URL, or else the node's own first account, as anvil has. */
+export async function account() {
+  const { RPC_URL = "http://127.0.0.1:8545", PRIVATE_KEY } = process.env;
+  // With its cache, ethers may give a transaction the nonce of the one before.
+  const node = new JsonRpcProvider(RPC_URL, undefined, { cacheTimeout: -1, pollingInterval: 250 });
+  return PRIVATE_KEY ? new Wallet(PRIVATE_KEY, node) : node.getSigner();
+}
 
 /** The contracts of a Solidity file, by name. */
 export function compile(file) {
