@@ -35,7 +35,7 @@ export interface components {
             gates: number;
             /**
              * @description The BLAKE3 hash of the file that was registered. If the service had that file under a setup
-             *     that it has since replaced, a hash of that hash and of the new setup.
+             *     that it has since replaced, or with another chunk size, a hash of that hash and of what is new.
              */
             id: string;
             /** @description The setup came from a seed, so whoever knows the seed can forge proofs. */
@@ -74,7 +74,7 @@ export interface components {
         FailureCode: "unsatisfied_witness" | "malformed_witness" | "inconsistent_witness" | "witness_lost" | "too_many_attempts" | "deadline_passed" | "cancelled" | "internal";
         /** @description What slicing found wrong with a witness. */
         Flaw: {
-            /** @description The lowest row where a gate fails, or else a lookup. */
+            /** @description The lowest row where a gate fails, or else a lookup. For an R1CS, the row of its first constraint that fails. */
             unsatisfied: {
                 /** Format: int64 */
                 gate: number;

@@ -28,7 +28,7 @@ class CircuitInfo(TypedDict):
     id: str
     """
     The BLAKE3 hash of the file that was registered. If the service had that file under a setup
-    that it has since replaced, a hash of that hash and of the new setup.
+    that it has since replaced, or with another chunk size, a hash of that hash and of what is new.
     """
     insecure: bool
     """
@@ -68,7 +68,7 @@ FailureCode: TypeAlias = Literal["unsatisfied_witness", "malformed_witness", "in
 
 class Unsatisfied(TypedDict):
     """
-    The lowest row where a gate fails, or else a lookup.
+    The lowest row where a gate fails, or else a lookup. For an R1CS, the row of its first constraint that fails.
     """
 
     gate: int
@@ -84,12 +84,12 @@ class Unsatisfied(TypedDict):
 
 class Flaw1(TypedDict):
     """
-    The lowest row where a gate fails, or else a lookup.
+    The lowest row where a gate fails, or else a lookup. For an R1CS, the row of its first constraint that fails.
     """
 
     unsatisfied: Unsatisfied
     """
-    The lowest row where a gate fails, or else a lookup.
+    The lowest row where a gate fails, or else a lookup. For an R1CS, the row of its first constraint that fails.
     """
 
 

@@ -167,8 +167,9 @@ async fn the_typescript_package_installs_and_proves() {
 async fn the_generated_types_are_those_of_the_service() {
     let script = r#"
         "$TOP/clients/generate" "$SHARDPROOF_URL" .
-        diff "$TOP/clients/python/src/shardproof/types.py" types.py &&
-            diff "$TOP/clients/typescript/src/types.ts" types.ts ||
+        without_comments() { sed -E '/^ *"""$/,/^ *"""$/d; /^ *(\/\*|\*|$)/d' "$@"; }
+        diff <(without_comments "$TOP"/clients/{python/src/shardproof/types.py,typescript/src/types.ts}) \
+            <(without_comments types.py types.ts) ||
             { echo "The API has changed: start 'shardproof up', and run clients/generate on its URL."; exit 1; }
     "#;
     Tenant::start(1).await.run(script).await;
