@@ -13,6 +13,7 @@ mod provenance;
 mod service;
 pub mod signals;
 mod symbols;
+mod trimming;
 
 use std::process::ExitCode;
 

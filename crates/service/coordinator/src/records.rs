@@ -105,8 +105,9 @@ pub enum Shelved {
 }
 
 impl Shelf {
-    /// How many of `held` records may go now, if `keep` are to stay.
+    /// How many of `held` records may go now, if `keep` are to stay. One shelf is archived at a
+    /// time, so shelves are large only when the archive is behind.
     pub fn size(held: u64, keep: u64) -> Option<u64> {
-        Some(keep.clamp(1, 32)).filter(|size| held >= keep + size)
+        Some(held.saturating_sub(keep).min(32)).filter(|&size| size >= keep.clamp(1, 2))
     }
 }

@@ -1,6 +1,5 @@
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::Duration;
 
 use anyhow::{Context, Result};
 use futures::FutureExt;
@@ -16,9 +15,6 @@ use tokio::signal::unix::{SignalKind, signal};
 use crate::options::{ApiOptions, GatewayOptions, PolicyOptions, StoreOptions};
 use crate::output::{Outcome, Output};
 use crate::size;
-
-/// Pages that are given back must be cleared again before their next use, so it is done seldom.
-const TRIMMING_PERIOD: Duration = Duration::from_secs(15);
 
 /// The default key's former name. Markets know the key that is there, so it is still used.
 const OLD_RECEIPT_KEY: &str = "receipt.key";
@@ -57,12 +53,7 @@ pub fn run_wrapped(
     wrap: impl FnOnce(Arc<dyn Metadata>, Blobs) -> (Arc<dyn Metadata>, Blobs),
 ) -> Result<Outcome> {
     shardproof_kernels::share_heaps();
-    std::thread::spawn(|| {
-        loop {
-            std::thread::sleep(TRIMMING_PERIOD);
-            shardproof_kernels::trim_heaps();
-        }
-    });
+    crate::trimming::start();
     let runtime = tokio::runtime::Runtime::new()?;
     let served = runtime.block_on(serve(args, wrap));
     // Whatever is still computing will be done again from the journal.

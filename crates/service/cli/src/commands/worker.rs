@@ -48,6 +48,7 @@ pub fn run_wrapped<L: Logic>(
     let cores = || std::thread::available_parallelism().map_or(1, |cores| cores.get() as u32);
     let threads = threads.map_or_else(cores, NonZeroU32::get);
     shardproof_kernels::keep_heaps(threads);
+    crate::trimming::start();
     let limits = Limits { threads, cache_bytes: cache_size, memory_bytes: memory_size };
     match run_process(Config { dir, coordinators, ca, ticket, limits }, wrap)? {
         Departure::Drained => output.yes(json!({ "banned": false }), "the worker has left"),
