@@ -65,6 +65,22 @@ impl RowSize {
             Step::Open => 1200,
         }
     }
+
+    /// Fitted to real circuits by `benches/costs.rs`. The guess above is for the worst witness.
+    fn usual_nanoseconds(self, scheme: Scheme, step: Step, bound: usize) -> u64 {
+        let [key, wires, helpers, operations] = self.parts();
+        let columns = key + wires + helpers;
+        match step {
+            Step::Wires => 400 * wires,
+            Step::Helper => 750 * helpers + 8 * wires,
+            // Until three variables are bound, each step reads the whole chunk.
+            Step::Rounds => (14 * columns + operations / 16) >> bound.saturating_sub(3),
+            Step::Table => 1,
+            Step::Fold => 8 * columns,
+            Step::Open if scheme == Scheme::Pst => 950 + 12 * columns,
+            Step::Open => 950,
+        }
+    }
 }
 
 /// The barriers of one attempt, in order. The first is asked before any challenge is drawn, so it
@@ -142,6 +158,14 @@ impl Plan {
 
     pub fn barriers(&self) -> &[BarrierPlan] {
         &self.barriers
+    }
+
+    /// What each barrier usually costs a worker for one chunk, in microseconds of one core.
+    /// Receipts weigh credit by it.
+    pub fn usual_costs(&self) -> Vec<u64> {
+        let Outline { scheme, log_chunk, ref schedule, row, .. } = self.outline;
+        let a_row = schedule.steps(scheme).map(|(it, at)| row.usual_nanoseconds(scheme, it, at));
+        a_row.map(|nanoseconds| (nanoseconds << log_chunk).div_ceil(1000).max(1)).collect()
     }
 
     /// What it takes to replay every barrier of one chunk.
