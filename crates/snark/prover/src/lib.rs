@@ -55,13 +55,15 @@ pub use combiner::{Combiner, Progress};
 pub use commitment::{Basis, PstSetup, Scheme, Setup, Share, Stage};
 pub use cut_key::{ChunkKey, CutKey};
 pub use cutter::log_rows;
-pub use diagnosis::{Diagnosis, Examination, History, Test, diagnose, helper_sums_cancel};
+pub use diagnosis::{
+    Diagnosis, Examination, History, Test, diagnose, helper_sums, helper_sums_cancel,
+};
 pub use forecast::Forecast;
 pub use inputs::{Input, InputKind, Inputs};
 pub use keygen::cut_keys;
 pub use limits::{MAX_CHUNK_VALUES, MAX_LOG_TABLE, MAX_WIDTH, narrowed};
 pub use local::{Keys, ProveError, Proved};
-pub use localize::Check;
+pub use localize::{Check, sums_fit};
 pub use place::Place;
 pub use plan::{BarrierPlan, Footprint, Grouping, Outline, Plan, RowSize};
 pub use query::{Query, Step};

@@ -109,12 +109,30 @@ fn claim<'a>(key: &CutKey, layout: Layout, chunk: u32, history: &Own<'a>) -> Opt
     Some(Claim { chunk, point, terms, value, shares })
 }
 
+/// Whether a chunk's sums of its helpers are those from which its next answer starts. The sums are
+/// not in the proof, so a proof that verifies says nothing of them.
+pub fn sums_fit(key: &CutKey, layout: Layout, helper: &Answer, next: (&Query, &Answer)) -> bool {
+    let sums = helper.scalars();
+    match next {
+        (&Query::Rounds { wiring, alpha, ref z, ref r, width }, Answer::Grid(values)) => {
+            let argument = Argument { relation: &key.verifying.relation, layout, wiring, alpha };
+            let round = Grid::new(&argument, values, z, r, width.into()).round();
+            round[0] + round[1] == argument.balance_weight() * argument.balance(sums, Fr::from)
+        }
+        (_, Answer::Table(rows)) => {
+            let sum = |column| rows.chunks(layout.width()).map(|row| row[column]).sum::<Fr>();
+            layout.helpers().map(sum).eq(sums.iter().copied())
+        }
+        _ => false,
+    }
+}
+
 fn sum_check_holds(key: &CutKey, layout: Layout, chunk: u32, history: &Own) -> bool {
     let [
         _,
-        (_, Answer::Helper { sums, .. }),
+        (_, helper @ Answer::Helper { sums, .. }),
         grids @ ..,
-        (Query::Table { wiring, r: point }, Answer::Table(rows)),
+        table @ (Query::Table { wiring, r: point }, Answer::Table(rows)),
     ] = split_opening(history).0
     else {
         return false;
@@ -122,8 +140,7 @@ fn sum_check_holds(key: &CutKey, layout: Layout, chunk: u32, history: &Own) -> b
     let rows = rows.chunks(layout.width());
     let Some((Query::Rounds { alpha, z, .. }, _)) = grids.first() else {
         // With no rounds the table is the chunk itself, which `has_true_wires` compares in full.
-        let sum = |column| rows.clone().map(|row| row[column]).sum::<Fr>();
-        return layout.helpers().map(sum).eq(sums.iter().copied());
+        return sums_fit(key, layout, helper, *table);
     };
     let argument =
         Argument { relation: &key.verifying.relation, layout, wiring: *wiring, alpha: *alpha };

@@ -10,7 +10,7 @@ use shardproof_circuit::Digest;
 use shardproof_prover::{Answer, Combiner};
 
 use super::{
-    Answered, Assignment, Computation, Output, Pin, Run,
+    Answered, Assignment, Computation, HELPER, Output, Pin, Run,
     computation::{Kind, Passed},
 };
 use crate::{Address, Reply, Request};
@@ -234,7 +234,9 @@ impl Run {
         for (signer, answered) in self.signers.iter_mut().zip(&entry) {
             *signer = answered.signer().or(*signer);
         }
-        self.compute(Kind::Combine(Passed { combiner, entry: Arc::new(entry) }));
+        let is_last = combiner.barrier() + 1 == self.assignment.plan.barriers().len();
+        let summed = is_last.then(|| [HELPER, HELPER + 1].map(|at| self.passed[at].clone()).into());
+        self.compute(Kind::Combine(Passed { combiner, entry: Arc::new(entry) }, summed));
     }
 
     fn fill(&mut self, chunk: u32, answered: Answered) {

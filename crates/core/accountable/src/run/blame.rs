@@ -18,7 +18,7 @@ use bytes::Bytes;
 use shardproof_prover::{Diagnosis, Examination, Test, helper_sums_cancel};
 
 use super::{
-    Assignment, Finding,
+    Assignment, Finding, HELPER,
     computation::{Kind, Passed, Purpose, Trial},
 };
 use crate::Address;
@@ -28,8 +28,6 @@ const TRIALS_AT_ONCE: usize = 4;
 /// A convict's lie explains a chunk, but may hide the lie of another who had a hand in it. So one
 /// chunk in this many may be replayed for the sake of those others.
 const CHUNKS_PER_SECOND_LOOK: usize = 32;
-/// The barrier that commits to the helper columns.
-const HELPER: usize = 1;
 
 type Tests = Vec<(u32, Box<Test>)>;
 

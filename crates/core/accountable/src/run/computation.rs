@@ -9,7 +9,8 @@ use bytes::Bytes;
 use rayon::prelude::*;
 use shardproof_circuit::Digest;
 use shardproof_prover::{
-    Answer, Combiner, CutKey, Diagnosis, Footprint, InputKind, Progress, Refusal, Test, diagnose,
+    Answer, Combiner, CutKey, Diagnosis, Footprint, InputKind, Progress, Query, Refusal, Test,
+    diagnose, helper_sums, sums_fit,
 };
 use shardproof_verifier::{VerifiedProof, verify};
 
@@ -44,8 +45,11 @@ pub struct Computation {
 }
 
 pub(crate) enum Kind {
-    /// Add a barrier's answers, and after the last one verify the proof.
-    Combine(Passed),
+    /// Add a barrier's answers, and after the last one verify the proof. With the last come the
+    /// barrier of the helpers and the one after it, since no proof vouches for the helpers' sums.
+    Combine(Passed, Option<Box<[Passed; 2]>>),
+    /// Compute a chunk's sums of its helpers.
+    Sums(u32, Query),
     /// Check each chunk's answers against each other.
     Diagnose(Vec<Passed>),
     /// Compare one answer with the chunk's inputs.
@@ -96,6 +100,7 @@ pub struct Computed(pub(crate) Learnt);
 
 pub(crate) enum Learnt {
     Combined(Passed, Vec<Pin>, Stand),
+    Summed(Answer),
     Diagnosed(Diagnosis),
     Tested {
         chunk: u32,
@@ -121,7 +126,7 @@ pub(crate) enum Learnt {
 /// Where a run stands after a barrier.
 pub(crate) enum Stand {
     Asking(Arc<Combiner>),
-    /// The proof is whole, and does not verify.
+    /// The proof is whole, and does not verify, or a chunk's sums are false.
     Rejected,
     Proved(Box<VerifiedProof>),
 }
@@ -136,7 +141,8 @@ impl Computation {
     pub fn reads(&self) -> Option<Reads> {
         let replay = self.assignment.plan.replay();
         let (chunk, kinds, footprint) = match &self.kind {
-            Kind::Combine(_) | Kind::Diagnose(_) => return None,
+            Kind::Combine(..) | Kind::Diagnose(_) => return None,
+            Kind::Sums(chunk, _) => (*chunk, InputKind::OF_CHUNK, replay),
             Kind::Test(chunk, test) => (*chunk, test.footprint().reads, test.footprint()),
             Kind::Settle(request, _) => (request.place.chunk, request.query.reads(), replay),
             Kind::Trial(trial) => (trial.chunk, replay.reads, replay),
@@ -149,8 +155,8 @@ impl Computation {
         let barriers = self.assignment.plan.barriers();
         let rebuilding = barriers[0].cost / 4;
         match &self.kind {
-            Kind::Combine(_) | Kind::Diagnose(_) => Duration::ZERO,
-            Kind::Test(..) => rebuilding,
+            Kind::Combine(..) | Kind::Diagnose(_) => Duration::ZERO,
+            Kind::Test(..) | Kind::Sums(..) => rebuilding,
             Kind::Settle(request, _) if request.query.has_msm() => rebuilding + barriers[0].cost,
             Kind::Settle(..) => 2 * rebuilding,
             Kind::Trial(trial) => trial.replies.iter().map(|(at, ..)| barriers[*at].cost).sum(),
@@ -179,19 +185,24 @@ impl Computation {
     pub fn run(&self, inputs: Vec<Bytes>) -> Result<Outcome, Mistrial> {
         let (key, mut lies) = (&self.assignment.key, Vec::new());
         let learnt = match &self.kind {
-            Kind::Combine(passed) => {
+            Kind::Combine(passed, summed) => {
                 let pins = passed.entry.iter().map(|chunk| Pin::of(chunk.answer())).collect();
-                Learnt::Combined(passed.clone(), pins, self.combine(passed))
+                let do_fit = || summed.as_deref().is_none_or(|summed| self.sums_fit(summed));
+                let (stand, do_fit) = rayon::join(|| self.combine(passed), do_fit);
+                Learnt::Combined(passed.clone(), pins, if do_fit { stand } else { Stand::Rejected })
+            }
+            Kind::Sums(chunk, query) => {
+                let inputs = self.checked(inputs)?;
+                let inputs = inputs.iter().map(|(kind, _, bytes)| (*kind, &bytes[..]));
+                helper_sums(key.place(*chunk), query, inputs)
+                    .map_or_else(|refusal| Learnt::Refused(*chunk, refusal), Learnt::Summed)
             }
             Kind::Diagnose(passed) => {
                 let history = passed.iter().map(|p| (p.combiner.query().clone(), p.answers(key)));
                 Learnt::Diagnosed(diagnose(key, history.collect()))
             }
             Kind::Test(chunk, test) => {
-                let inputs = self.named(inputs);
-                if let Some(wrong) = inputs.iter().find(|(_, name, all)| Digest::of(all) != *name) {
-                    return Err(WrongInput(wrong.1).into());
-                }
+                let inputs = self.checked(inputs)?;
                 match test.passes(inputs.iter().map(|(kind, _, bytes)| (*kind, &bytes[..]))) {
                     Ok(passes) => Learnt::Tested { chunk: *chunk, passes },
                     Err(refusal) => Learnt::Refused(*chunk, refusal),
@@ -223,6 +234,12 @@ impl Computation {
                 Err(_) => Stand::Rejected,
             },
         }
+    }
+
+    fn sums_fit(&self, [helper, next]: &[Passed; 2]) -> bool {
+        let (key, asked) = (&self.assignment.key, &next.combiner);
+        let answers = helper.answers(key).into_par_iter().zip(next.answers(key));
+        answers.all(|(sums, next)| sums_fit(key, asked.layout(), &sums, (asked.query(), &next)))
     }
 
     fn try_chunk(
@@ -257,6 +274,12 @@ impl Computation {
 
     fn judge(&self, request: &Request, inputs: Vec<Bytes>) -> Result<Judge, WrongInput> {
         Judge::new(request, self.named(inputs).into_iter().map(|(_, name, bytes)| (name, bytes)))
+    }
+
+    fn checked(&self, inputs: Vec<Bytes>) -> Result<Vec<(InputKind, Digest, Bytes)>, WrongInput> {
+        let inputs = self.named(inputs);
+        let wrong = inputs.iter().find(|(_, name, all)| Digest::of(all) != *name);
+        wrong.map_or(Ok(()), |(_, name, _)| Err(WrongInput(*name))).and(Ok(inputs))
     }
 
     fn named(&self, inputs: Vec<Bytes>) -> Vec<(InputKind, Digest, Bytes)> {

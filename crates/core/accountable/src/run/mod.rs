@@ -4,6 +4,7 @@
 //! what is wanted of the workers. The run does not choose who is asked.
 
 mod assignment;
+mod balance;
 mod barrier;
 mod blame;
 mod computation;
@@ -23,6 +24,7 @@ use shardproof_verifier::VerifiedProof;
 
 pub use self::{
     assignment::Assignment,
+    balance::Balance,
     barrier::{Question, Rivals, Want},
     computation::{Computation, Computed, Outcome, Reads},
     durable::{Commits, Durable},
@@ -35,6 +37,9 @@ use self::{
     computation::{Kind, Learnt, Passed, Stand},
 };
 use crate::Address;
+
+/// The barrier that commits to the helper columns.
+const HELPER: usize = 1;
 
 /// The state of one run. It alone holds the run's replies.
 pub struct Run {
@@ -157,7 +162,7 @@ impl Run {
             (Learnt::Refused(chunk, refusal), _) => {
                 return self.fail(Failure::Refused(chunk, refusal));
             }
-            (Learnt::Nothing, _) | (_, None) => return,
+            (Learnt::Nothing | Learnt::Summed(_), _) | (_, None) => return,
             (Learnt::Diagnosed(diagnosis), Some(blame)) => blame.diagnosed(diagnosis),
             (Learnt::Tested { chunk, passes }, Some(blame)) => blame.tested(chunk, passes),
             (Learnt::Tried { chunk, liars, wrong }, Some(blame)) => {

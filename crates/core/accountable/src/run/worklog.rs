@@ -5,7 +5,9 @@ use alloc::{collections::BTreeSet, sync::Arc, vec::Vec};
 use bytes::Bytes;
 use shardproof_prover::{Progress, Query};
 
-use super::{Assignment, Entry, Finding, Findings, Journal, computation::Passed};
+use super::{
+    Assignment, Finding, Findings, HELPER, Journal, computation::Passed, journal::FailedAttempt,
+};
 use crate::{Address, Reply, Request};
 
 /// One worker's part in one barrier of one chunk.
@@ -21,6 +23,8 @@ pub struct Line<'a> {
     pub part: Part,
     /// The reply, if there is one and nothing shows it to be true.
     pub unvouched: Option<&'a Reply>,
+    /// The failed attempt, from 0, whose [`Balance`](super::Balance) would show it to be true.
+    pub rests_on: Option<usize>,
     /// Of a failed attempt. The last attempt's queries follow from its answers.
     findings: Option<&'a Findings>,
 }
@@ -43,20 +47,11 @@ impl Journal {
     /// whether the last attempt gave a verified proof.
     pub fn lines(&self, is_proved: bool) -> Vec<Line<'_>> {
         let last: Vec<_> = self.passed.iter().map(|(_, entry)| entry).collect();
-        let failed = self.failed.iter().rev();
-        let failed = failed.map(|it| (it.entries.iter().collect(), Some(it.findings.as_deref())));
+        let failed = self.failed.iter().enumerate().rev();
+        let failed = failed.map(|(attempt, it)| (it.entries.iter().collect(), Some((attempt, it))));
         let (mut lines, mut seen) = (Vec::new(), BTreeSet::new());
-        for (entries, failure) in [(last.clone(), None)].into_iter().chain(failed) {
-            let is_vouched = |chunk: usize| match failure.map(|f| f.map(|f| &f.chunks[chunk])) {
-                None => is_proved,
-                Some(Some(Finding::Cleared | Finding::Wrong { .. })) => true,
-                Some(Some(Finding::Suspect { .. }) | None) => false,
-                // Its answers fit its first, which committed to its witness. The proof has that one.
-                Some(Some(Finding::Consistent)) => {
-                    let first = first_answer(&entries, chunk);
-                    is_proved && first.is_some() && first == first_answer(&last, chunk)
-                }
-            };
+        for (entries, failure) in [(last, None)].into_iter().chain(failed) {
+            let findings = failure.and_then(|(_, it)| it.findings.as_deref());
             for (barrier, entry) in entries.iter().enumerate() {
                 for (chunk, answered) in entry.iter().flat_map(|entry| entry.iter().enumerate()) {
                     let part = match failure {
@@ -64,13 +59,28 @@ impl Journal {
                         None if answered.late.is_empty() => Part::Used,
                         None => Part::UsedHedge,
                     };
+                    let known = match failure {
+                        Some((_, failed)) => failed.known(chunk, is_proved.then_some(self)),
+                        None if is_proved => Known::All,
+                        None => Known::Nothing,
+                    };
+                    let is_vouched = known == Known::All || known == Known::Wires && barrier == 0;
                     let signed = answered.reply.iter().map(|it| (it.worker(), part, Some(it)));
                     let late = answered.late.iter().map(|&worker| (worker, Part::Late, None));
                     for (worker, part, reply) in signed.chain(late) {
-                        let unvouched = reply.filter(|_| !is_vouched(chunk));
-                        let (chunk, findings) = (chunk as u32, failure.flatten());
+                        let (chunk, unvouched) = (chunk as u32, reply.filter(|_| !is_vouched));
+                        let could_be = unvouched.is_some() && known == Known::Wires;
+                        let rests_on = failure.filter(|_| could_be).map(|(attempt, _)| attempt);
                         if seen.insert((worker, chunk, barrier, reply.map(Reply::request))) {
-                            lines.push(Line { worker, chunk, barrier, part, unvouched, findings });
+                            lines.push(Line {
+                                worker,
+                                chunk,
+                                barrier,
+                                part,
+                                unvouched,
+                                rests_on,
+                                findings,
+                            });
                         }
                     }
                 }
@@ -113,6 +123,32 @@ impl Line<'_> {
     }
 }
 
-fn first_answer<'a>(entries: &[&'a Option<Arc<Entry>>], chunk: usize) -> Option<&'a Bytes> {
-    Some(entries.first()?.as_ref()?[chunk].answer())
+/// Which of one chunk's answers in one attempt are known to be true.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Known {
+    Nothing,
+    /// The first. The others fit each other, so they are true if its helpers are.
+    Wires,
+    All,
+}
+
+impl FailedAttempt {
+    /// `proved` is the whole journal, if its last attempt gave a verified proof.
+    pub(super) fn known(&self, chunk: usize, proved: Option<&Journal>) -> Known {
+        let is_proved = |barrier: usize| {
+            let last = proved.and_then(|journal| journal.passed.get(barrier)?.1.as_ref());
+            last.is_some_and(|last| self.answer(barrier, chunk) == Some(last[chunk].answer()))
+        };
+        match self.findings.as_ref().map(|findings| &findings.chunks[chunk]) {
+            Some(Finding::Wrong { .. }) => Known::All,
+            Some(Finding::Suspect { .. }) | None => Known::Nothing,
+            Some(Finding::Consistent) if !is_proved(0) => Known::Nothing,
+            Some(_) if is_proved(HELPER) => Known::All,
+            Some(_) => Known::Wires,
+        }
+    }
+
+    pub(super) fn answer(&self, barrier: usize, chunk: usize) -> Option<&Bytes> {
+        Some(self.entries.get(barrier)?.as_ref()?[chunk].answer())
+    }
 }

@@ -6,7 +6,7 @@ use std::sync::LazyLock;
 use bytes::Bytes;
 use shardproof_accountable::{
     Address, Assignment, Commits, Computation, Failure, Head, Id, Identity, JobName, Journal,
-    Output, Record, Reply, Request, Run,
+    Outcome, Output, Record, Reply, Request, Run,
 };
 use shardproof_circuit::generate::Kind;
 use shardproof_prover::{Chunk, Grouping, Plan, fixture::Fixture};
@@ -226,7 +226,7 @@ impl Bench {
         None
     }
 
-    fn compute(&mut self, run: &mut Run, computation: &Computation) {
+    pub fn outcome(&self, computation: &Computation) -> Outcome {
         let reads = computation.reads().into_iter();
         let inputs = reads.flat_map(|reads| {
             self.cut
@@ -234,9 +234,11 @@ impl Bench {
                 .into_iter()
                 .filter(move |(kind, _)| reads.kinds.contains(kind))
         });
-        let outcome = computation
-            .run(inputs.map(|(_, bytes)| Bytes::copy_from_slice(bytes)).collect())
-            .unwrap();
+        computation.run(inputs.map(|(_, bytes)| Bytes::copy_from_slice(bytes)).collect()).unwrap()
+    }
+
+    fn compute(&mut self, run: &mut Run, computation: &Computation) {
+        let outcome = self.outcome(computation);
         for (_, evidence) in outcome.lies {
             let liar = evidence.verify().unwrap().worker();
             self.convicts.insert(liar);

@@ -3,23 +3,25 @@
 //! A chunk's sum of `h` is not in the transcript. So whoever can foresee `α` and `z`, by holding or
 //! knowing every chunk, can commit to a false helper and then claim the sum that its rounds will have.
 
-use ark_ec::{AffineRepr, CurveGroup};
+use ark_ec::CurveGroup;
 use shardproof_circuit::generate::Kind;
 use shardproof_prover::{Answer, Chunk, Plan, Progress, Query, Schedule, fixture::Fixture};
-use shardproof_verifier::{Argument, Fr, G1Affine, eq};
+use shardproof_verifier::{Argument, Fr, eq};
 
 use crate::bench::{Bench, HONEST, address};
 
 const COLUMNS: usize = 15;
 const HELPER: usize = COLUMNS - 1;
 
-/// The true answer of a lone chunk whose helper is one too large on every row. The quotients of an
+/// The true answer of chunk 0, of at most two, whose helper is one too large on every row. The quotients of an
 /// opening do not see a constant, and the helper's sum is left to the caller.
 fn shifted(fixture: &Fixture, chunk: &mut Chunk, query: &Query) -> Answer {
     let one = Fr::from(1);
     match (query, chunk.answer(query, Some(&fixture.basis(0)))) {
         (_, Answer::Helper { commitments, sums }) => Answer::Helper {
-            commitments: vec![(commitments[0] + G1Affine::generator()).into_affine()],
+            commitments: vec![
+                (commitments[0] + fixture.basis(0).rows().msm(&[one; 4])).into_affine(),
+            ],
             sums,
         },
         (_, Answer::Table(mut rows)) => {
@@ -39,7 +41,8 @@ fn shifted(fixture: &Fixture, chunk: &mut Chunk, query: &Query) -> Answer {
                 let table = Query::Table { wiring, r: vec![x] };
                 let Answer::Table(rows) = shifted(fixture, chunk, &table) else { unreachable!() };
                 let h: Fr = rows.chunks(COLUMNS).map(|row| row[HELPER]).sum();
-                let term = |(row, y)| argument.summand(row, eq(&z[1..], &[Fr::from(y)]));
+                let place = |y| [y, 0].map(Fr::from)[..z.len() - 1].to_vec();
+                let term = |(row, y)| argument.summand(row, eq(&z[1..], &place(y)));
                 constraints
                     .push(rows.chunks(COLUMNS).zip(0..).map(term).sum::<Fr>() - alpha * alpha * h);
                 helper.push(h);
@@ -89,4 +92,74 @@ fn a_false_helper_with_a_sum_to_fit_is_convicted_and_repaired_in_one_pass() {
     let liars: Vec<_> =
         (0..9).filter(|barrier| bench.convicts.contains(&address(1 + barrier))).collect();
     assert_eq!((end, bench.rewinds(), liars), (Ok(()), vec![1], vec![1, 2, 3]));
+}
+
+/// Worker 2 commits to false wires in chunk 1, so the next attempt has other challenges, and nothing
+/// of the first but its wires is asked again. Meanwhile worker 1 may have shifted its helper.
+fn behind_false_wires(is_shifted: bool) -> Bench {
+    let (fixture, schedule) = (Fixture::generated(Kind::Random, 8, 0, 2), Schedule(vec![1]));
+    let plan = Plan::with_schedule(&fixture.key, 1, schedule.clone());
+    let mut bench = Bench::of(fixture.clone(), plan);
+    let truth = |chunk, query: &_| fixture.chunk(chunk).answer(query, Some(&fixture.basis(chunk)));
+    let first = |query: &Query| match (is_shifted, query) {
+        (true, Query::Wires) => [truth(0, query), truth(0, query)],
+        (true, _) => [shifted(&fixture, &mut fixture.chunk(0), query), truth(1, query)],
+        (false, _) => [truth(0, query), truth((*query != Query::Wires).into(), query)],
+    };
+    let (mut combiner, mut answers) = (fixture.combiner(schedule), Vec::new());
+    loop {
+        answers.push(first(combiner.query()));
+        let last = answers.last_mut().unwrap();
+        let Progress::Next(next) = combiner.absorb(last) else { break };
+        if let (true, Answer::Helper { sums, .. }) = (is_shifted, &mut last[0]) {
+            sums[0] = fitting_sum(&fixture, next.query());
+        }
+        combiner = next;
+    }
+    let end = bench.drive(|turn, request| match turn.attempt {
+        1 => {
+            let answer = &answers[turn.barrier][turn.chunk as usize];
+            Some((1 + turn.chunk as u8, answer.to_bytes().into()))
+        }
+        _ => Some((HONEST, truth(turn.chunk, &request.query).to_bytes().into())),
+    });
+    assert_eq!((end, &bench.convicts), (Ok(()), &[address(2)].into()));
+    bench
+}
+
+#[test]
+fn a_false_helper_in_an_attempt_that_another_spoiled_is_not_vouched_for() {
+    for is_shifted in [true, false] {
+        let bench = behind_false_wires(is_shifted);
+        let journal = bench.journal();
+        let lines = journal.lines(true);
+        let own = lines.iter().filter(|line| line.worker == address(1));
+        let standing = own.map(|line| (line.unvouched.is_some(), line.rests_on));
+        assert!(standing.eq([(false, None)].into_iter().chain([(true, Some(0)); 4])));
+
+        let balance = journal.balances(&bench.assignment.clone().into(), true).remove(0);
+        let results: Vec<_> =
+            balance.computations().iter().map(|it| bench.outcome(it).computed).collect();
+        assert_eq!((results.len(), balance.holds(results)), (1, !is_shifted));
+    }
+}
+
+#[test]
+fn a_false_sum_convicts_though_the_proof_would_verify() {
+    for schedule in [vec![], vec![1], vec![2]] {
+        let fixture = Fixture::generated(Kind::Random, 16, 0, 2);
+        let plan = Plan::with_schedule(&fixture.key, 1, Schedule(schedule));
+        let mut bench = Bench::of(fixture.clone(), plan);
+        let end = bench.drive(|turn, request| {
+            let (mut chunk, basis) = (fixture.chunk(turn.chunk), fixture.basis(turn.chunk));
+            let mut answer = chunk.answer(&request.query, Some(&basis));
+            let lies = turn.attempt == 1 && turn.chunk < 2;
+            // The two errors cancel, so adding up the sums would not show them.
+            if let (true, Answer::Helper { sums, .. }) = (lies, &mut answer) {
+                sums[0] += Fr::from([1, -1][turn.chunk as usize]);
+            }
+            Some((u8::from(lies), answer.to_bytes().into()))
+        });
+        assert_eq!((end, bench.convicts), (Ok(()), [address(1)].into()));
+    }
 }

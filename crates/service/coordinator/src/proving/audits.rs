@@ -3,14 +3,14 @@
 //! Whoever ends a run decides that it needs an audit. So audits run one at a time, and each tenant's
 //! draw on an allowance that only time refills. What is not sampled is not paid.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 
 use rand::RngExt;
-use shardproof_protocol::{Address, Id};
+use shardproof_protocol::Id;
 
 use super::{
     Proving,
-    tasks::{Audit, Audited, Work},
+    tasks::{Audit, Audited, Passed, Work},
 };
 use crate::{
     records::Journal,
@@ -32,8 +32,8 @@ pub struct Audits {
     is_busy: bool,
     /// For each tenant, when its allowance will be whole again.
     refilled_at: BTreeMap<String, Time>,
-    /// For each run that waits for its receipt, the workers whose sample was true.
-    pub passed: BTreeMap<Id, BTreeSet<Address>>,
+    /// For each run that waits for its receipt, what its audit found.
+    pub passed: BTreeMap<Id, Passed>,
 }
 
 /// How long it takes to earn one sample of this run.

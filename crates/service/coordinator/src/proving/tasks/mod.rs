@@ -19,7 +19,7 @@ use shardproof_verifier::{VerifiedProof, parse_public};
 
 pub use self::{
     account::Account,
-    audit::{Audit, Audited},
+    audit::{Audit, Audited, Passed},
 };
 use super::{places::Places, verdicts::Conviction};
 use crate::{
