@@ -86,18 +86,6 @@ pub fn helper_sums_cancel(
     })
 }
 
-/// A chunk's true answer to a query for its helpers, but for the commitments. It takes no MSM.
-pub fn helper_sums<'a>(
-    place: Place,
-    query: &Query,
-    inputs: impl IntoIterator<Item = (InputKind, &'a [u8])>,
-) -> Result<Answer, Refusal> {
-    let Query::Helper { wiring } = query else { return Err(Refusal::MalformedQuery) };
-    let columns = Chunk::from_inputs(place, inputs)?.helpers(wiring)?;
-    let sums = columns.iter().map(|column| column.iter().sum()).collect();
-    Ok(Answer::Helper { commitments: Vec::new(), sums })
-}
-
 impl Test {
     /// Whoever answers this again, and agrees, has done the test.
     pub fn query(&self) -> &Query {

@@ -55,9 +55,7 @@ pub use combiner::{Combiner, Progress};
 pub use commitment::{Basis, PstSetup, Scheme, Setup, Share, Stage};
 pub use cut_key::{ChunkKey, CutKey};
 pub use cutter::log_rows;
-pub use diagnosis::{
-    Diagnosis, Examination, History, Test, diagnose, helper_sums, helper_sums_cancel,
-};
+pub use diagnosis::{Diagnosis, Examination, History, Test, diagnose, helper_sums_cancel};
 pub use forecast::Forecast;
 pub use inputs::{Input, InputKind, Inputs};
 pub use keygen::cut_keys;

@@ -9,8 +9,8 @@ use bytes::Bytes;
 use rayon::prelude::*;
 use shardproof_circuit::Digest;
 use shardproof_prover::{
-    Answer, Combiner, CutKey, Diagnosis, Footprint, InputKind, Progress, Query, Refusal, Test,
-    diagnose, helper_sums, sums_fit,
+    Answer, Combiner, CutKey, Diagnosis, Footprint, InputKind, Progress, Refusal, Test, diagnose,
+    sums_fit,
 };
 use shardproof_verifier::{VerifiedProof, verify};
 
@@ -48,8 +48,6 @@ pub(crate) enum Kind {
     /// Add a barrier's answers, and after the last one verify the proof. With the last come the
     /// barrier of the helpers and the one after it, since no proof vouches for the helpers' sums.
     Combine(Passed, Option<Box<[Passed; 2]>>),
-    /// Compute a chunk's sums of its helpers.
-    Sums(u32, Query),
     /// Check each chunk's answers against each other.
     Diagnose(Vec<Passed>),
     /// Compare one answer with the chunk's inputs.
@@ -100,7 +98,6 @@ pub struct Computed(pub(crate) Learnt);
 
 pub(crate) enum Learnt {
     Combined(Passed, Vec<Pin>, Stand),
-    Summed(Answer),
     Diagnosed(Diagnosis),
     Tested {
         chunk: u32,
@@ -142,7 +139,6 @@ impl Computation {
         let replay = self.assignment.plan.replay();
         let (chunk, kinds, footprint) = match &self.kind {
             Kind::Combine(..) | Kind::Diagnose(_) => return None,
-            Kind::Sums(chunk, _) => (*chunk, InputKind::OF_CHUNK, replay),
             Kind::Test(chunk, test) => (*chunk, test.footprint().reads, test.footprint()),
             Kind::Settle(request, _) => (request.place.chunk, request.query.reads(), replay),
             Kind::Trial(trial) => (trial.chunk, replay.reads, replay),
@@ -156,7 +152,7 @@ impl Computation {
         let rebuilding = barriers[0].cost / 4;
         match &self.kind {
             Kind::Combine(..) | Kind::Diagnose(_) => Duration::ZERO,
-            Kind::Test(..) | Kind::Sums(..) => rebuilding,
+            Kind::Test(..) => rebuilding,
             Kind::Settle(request, _) if request.query.has_msm() => rebuilding + barriers[0].cost,
             Kind::Settle(..) => 2 * rebuilding,
             Kind::Trial(trial) => trial.replies.iter().map(|(at, ..)| barriers[*at].cost).sum(),
@@ -191,18 +187,15 @@ impl Computation {
                 let (stand, do_fit) = rayon::join(|| self.combine(passed), do_fit);
                 Learnt::Combined(passed.clone(), pins, if do_fit { stand } else { Stand::Rejected })
             }
-            Kind::Sums(chunk, query) => {
-                let inputs = self.checked(inputs)?;
-                let inputs = inputs.iter().map(|(kind, _, bytes)| (*kind, &bytes[..]));
-                helper_sums(key.place(*chunk), query, inputs)
-                    .map_or_else(|refusal| Learnt::Refused(*chunk, refusal), Learnt::Summed)
-            }
             Kind::Diagnose(passed) => {
                 let history = passed.iter().map(|p| (p.combiner.query().clone(), p.answers(key)));
                 Learnt::Diagnosed(diagnose(key, history.collect()))
             }
             Kind::Test(chunk, test) => {
-                let inputs = self.checked(inputs)?;
+                let inputs = self.named(inputs);
+                if let Some(wrong) = inputs.iter().find(|(_, name, all)| Digest::of(all) != *name) {
+                    return Err(WrongInput(wrong.1).into());
+                }
                 match test.passes(inputs.iter().map(|(kind, _, bytes)| (*kind, &bytes[..]))) {
                     Ok(passes) => Learnt::Tested { chunk: *chunk, passes },
                     Err(refusal) => Learnt::Refused(*chunk, refusal),
@@ -274,12 +267,6 @@ impl Computation {
 
     fn judge(&self, request: &Request, inputs: Vec<Bytes>) -> Result<Judge, WrongInput> {
         Judge::new(request, self.named(inputs).into_iter().map(|(_, name, bytes)| (name, bytes)))
-    }
-
-    fn checked(&self, inputs: Vec<Bytes>) -> Result<Vec<(InputKind, Digest, Bytes)>, WrongInput> {
-        let inputs = self.named(inputs);
-        let wrong = inputs.iter().find(|(_, name, all)| Digest::of(all) != *name);
-        wrong.map_or(Ok(()), |(_, name, _)| Err(WrongInput(*name))).and(Ok(inputs))
     }
 
     fn named(&self, inputs: Vec<Bytes>) -> Vec<(InputKind, Digest, Bytes)> {

@@ -4,7 +4,6 @@
 //! what is wanted of the workers. The run does not choose who is asked.
 
 mod assignment;
-mod balance;
 mod barrier;
 mod blame;
 mod computation;
@@ -24,7 +23,6 @@ use shardproof_verifier::VerifiedProof;
 
 pub use self::{
     assignment::Assignment,
-    balance::Balance,
     barrier::{Question, Rivals, Want},
     computation::{Computation, Computed, Outcome, Reads},
     durable::{Commits, Durable},
@@ -162,7 +160,7 @@ impl Run {
             (Learnt::Refused(chunk, refusal), _) => {
                 return self.fail(Failure::Refused(chunk, refusal));
             }
-            (Learnt::Nothing | Learnt::Summed(_), _) | (_, None) => return,
+            (Learnt::Nothing, _) | (_, None) => return,
             (Learnt::Diagnosed(diagnosis), Some(blame)) => blame.diagnosed(diagnosis),
             (Learnt::Tested { chunk, passes }, Some(blame)) => blame.tested(chunk, passes),
             (Learnt::Tried { chunk, liars, wrong }, Some(blame)) => {

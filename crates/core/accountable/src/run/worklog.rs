@@ -23,8 +23,9 @@ pub struct Line<'a> {
     pub part: Part,
     /// The reply, if there is one and nothing shows it to be true.
     pub unvouched: Option<&'a Reply>,
-    /// The failed attempt, from 0, whose [`Balance`](super::Balance) would show it to be true.
-    pub rests_on: Option<usize>,
+    /// Whether its chunk passed every check on the true wires, though nothing vouches for its helpers.
+    /// Only somebody who foresaw the challenges can have lied in it.
+    pub is_consistent: bool,
     /// Of a failed attempt. The last attempt's queries follow from its answers.
     findings: Option<&'a Findings>,
 }
@@ -47,11 +48,11 @@ impl Journal {
     /// whether the last attempt gave a verified proof.
     pub fn lines(&self, is_proved: bool) -> Vec<Line<'_>> {
         let last: Vec<_> = self.passed.iter().map(|(_, entry)| entry).collect();
-        let failed = self.failed.iter().enumerate().rev();
-        let failed = failed.map(|(attempt, it)| (it.entries.iter().collect(), Some((attempt, it))));
+        let failed = self.failed.iter().rev();
+        let failed = failed.map(|it| (it.entries.iter().collect(), Some(it)));
         let (mut lines, mut seen) = (Vec::new(), BTreeSet::new());
         for (entries, failure) in [(last, None)].into_iter().chain(failed) {
-            let findings = failure.and_then(|(_, it)| it.findings.as_deref());
+            let findings = failure.and_then(|it| it.findings.as_deref());
             for (barrier, entry) in entries.iter().enumerate() {
                 for (chunk, answered) in entry.iter().flat_map(|entry| entry.iter().enumerate()) {
                     let part = match failure {
@@ -60,7 +61,7 @@ impl Journal {
                         None => Part::UsedHedge,
                     };
                     let known = match failure {
-                        Some((_, failed)) => failed.known(chunk, is_proved.then_some(self)),
+                        Some(failed) => failed.known(chunk, is_proved.then_some(self)),
                         None if is_proved => Known::All,
                         None => Known::Nothing,
                     };
@@ -69,8 +70,7 @@ impl Journal {
                     let late = answered.late.iter().map(|&worker| (worker, Part::Late, None));
                     for (worker, part, reply) in signed.chain(late) {
                         let (chunk, unvouched) = (chunk as u32, reply.filter(|_| !is_vouched));
-                        let could_be = unvouched.is_some() && known == Known::Wires;
-                        let rests_on = failure.filter(|_| could_be).map(|(attempt, _)| attempt);
+                        let is_consistent = known == Known::Wires;
                         if seen.insert((worker, chunk, barrier, reply.map(Reply::request))) {
                             lines.push(Line {
                                 worker,
@@ -78,7 +78,7 @@ impl Journal {
                                 barrier,
                                 part,
                                 unvouched,
-                                rests_on,
+                                is_consistent,
                                 findings,
                             });
                         }
@@ -125,7 +125,7 @@ impl Line<'_> {
 
 /// Which of one chunk's answers in one attempt are known to be true.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Known {
+enum Known {
     Nothing,
     /// The first. The others fit each other, so they are true if its helpers are.
     Wires,
@@ -134,7 +134,7 @@ pub(super) enum Known {
 
 impl FailedAttempt {
     /// `proved` is the whole journal, if its last attempt gave a verified proof.
-    pub(super) fn known(&self, chunk: usize, proved: Option<&Journal>) -> Known {
+    fn known(&self, chunk: usize, proved: Option<&Journal>) -> Known {
         let is_proved = |barrier: usize| {
             let last = proved.and_then(|journal| journal.passed.get(barrier)?.1.as_ref());
             last.is_some_and(|last| self.answer(barrier, chunk) == Some(last[chunk].answer()))
@@ -148,7 +148,7 @@ impl FailedAttempt {
         }
     }
 
-    pub(super) fn answer(&self, barrier: usize, chunk: usize) -> Option<&Bytes> {
+    fn answer(&self, barrier: usize, chunk: usize) -> Option<&Bytes> {
         Some(self.entries.get(barrier)?.as_ref()?[chunk].answer())
     }
 }

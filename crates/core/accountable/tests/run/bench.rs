@@ -6,7 +6,7 @@ use std::sync::LazyLock;
 use bytes::Bytes;
 use shardproof_accountable::{
     Address, Assignment, Commits, Computation, Failure, Head, Id, Identity, JobName, Journal,
-    Outcome, Output, Record, Reply, Request, Run,
+    Output, Record, Reply, Request, Run,
 };
 use shardproof_circuit::generate::Kind;
 use shardproof_prover::{Chunk, Grouping, Plan, fixture::Fixture};
@@ -226,7 +226,7 @@ impl Bench {
         None
     }
 
-    pub fn outcome(&self, computation: &Computation) -> Outcome {
+    fn compute(&mut self, run: &mut Run, computation: &Computation) {
         let reads = computation.reads().into_iter();
         let inputs = reads.flat_map(|reads| {
             self.cut
@@ -234,11 +234,9 @@ impl Bench {
                 .into_iter()
                 .filter(move |(kind, _)| reads.kinds.contains(kind))
         });
-        computation.run(inputs.map(|(_, bytes)| Bytes::copy_from_slice(bytes)).collect()).unwrap()
-    }
-
-    fn compute(&mut self, run: &mut Run, computation: &Computation) {
-        let outcome = self.outcome(computation);
+        let outcome = computation
+            .run(inputs.map(|(_, bytes)| Bytes::copy_from_slice(bytes)).collect())
+            .unwrap();
         for (_, evidence) in outcome.lies {
             let liar = evidence.verify().unwrap().worker();
             self.convicts.insert(liar);

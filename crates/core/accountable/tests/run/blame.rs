@@ -232,16 +232,11 @@ fn work_that_a_lie_wasted_is_vouched_for_unless_its_chunk_was_a_suspect() {
     let (journal, queries) = (bench.journal(), bench.journal().queries(&bench.assignment));
     for line in journal.lines(true).iter().filter(|line| line.worker != address(LIAR)) {
         let is_unvouched = line.part == Part::Redone && line.chunk == 1;
-        let needs_sample = line.rests_on.is_none();
-        assert_eq!(
-            line.request(&bench.assignment, &queries).is_some() && needs_sample,
-            is_unvouched
-        );
+        let needs_sample =
+            !line.is_consistent && line.request(&bench.assignment, &queries).is_some();
+        assert_eq!(needs_sample, is_unvouched);
         assert!(line.barrier > 0 || line.part == Part::Used, "a kept answer has one line");
     }
-    let balance = journal.balances(&bench.assignment.clone().into(), true).remove(0);
-    let results = balance.computations().iter().map(|it| bench.outcome(it).computed).collect();
-    assert!(balance.holds(results));
     assert!(
         journal
             .lines(false)

@@ -3,7 +3,10 @@
 //! A chunk's sum of `h` is not in the transcript. So whoever can foresee `α` and `z`, by holding or
 //! knowing every chunk, can commit to a false helper and then claim the sum that its rounds will have.
 
+use std::sync::Arc;
+
 use ark_ec::CurveGroup;
+use shardproof_accountable::{Computation, Part};
 use shardproof_circuit::generate::Kind;
 use shardproof_prover::{Answer, Chunk, Plan, Progress, Query, Schedule, fixture::Fixture};
 use shardproof_verifier::{Argument, Fr, eq};
@@ -95,23 +98,22 @@ fn a_false_helper_with_a_sum_to_fit_is_convicted_and_repaired_in_one_pass() {
 }
 
 /// Worker 2 commits to false wires in chunk 1, so the next attempt has other challenges, and nothing
-/// of the first but its wires is asked again. Meanwhile worker 1 may have shifted its helper.
-fn behind_false_wires(is_shifted: bool) -> Bench {
+/// of the first but its wires is asked again. Meanwhile worker 1 shifts its helper.
+fn behind_false_wires() -> Bench {
     let (fixture, schedule) = (Fixture::generated(Kind::Random, 8, 0, 2), Schedule(vec![1]));
     let plan = Plan::with_schedule(&fixture.key, 1, schedule.clone());
     let mut bench = Bench::of(fixture.clone(), plan);
     let truth = |chunk, query: &_| fixture.chunk(chunk).answer(query, Some(&fixture.basis(chunk)));
-    let first = |query: &Query| match (is_shifted, query) {
-        (true, Query::Wires) => [truth(0, query), truth(0, query)],
-        (true, _) => [shifted(&fixture, &mut fixture.chunk(0), query), truth(1, query)],
-        (false, _) => [truth(0, query), truth((*query != Query::Wires).into(), query)],
+    let first = |query: &Query| match query {
+        Query::Wires => [truth(0, query), truth(0, query)],
+        _ => [shifted(&fixture, &mut fixture.chunk(0), query), truth(1, query)],
     };
     let (mut combiner, mut answers) = (fixture.combiner(schedule), Vec::new());
     loop {
         answers.push(first(combiner.query()));
         let last = answers.last_mut().unwrap();
         let Progress::Next(next) = combiner.absorb(last) else { break };
-        if let (true, Answer::Helper { sums, .. }) = (is_shifted, &mut last[0]) {
+        if let Answer::Helper { sums, .. } = &mut last[0] {
             sums[0] = fitting_sum(&fixture, next.query());
         }
         combiner = next;
@@ -128,20 +130,17 @@ fn behind_false_wires(is_shifted: bool) -> Bench {
 }
 
 #[test]
-fn a_false_helper_in_an_attempt_that_another_spoiled_is_not_vouched_for() {
-    for is_shifted in [true, false] {
-        let bench = behind_false_wires(is_shifted);
-        let journal = bench.journal();
-        let lines = journal.lines(true);
-        let own = lines.iter().filter(|line| line.worker == address(1));
-        let standing = own.map(|line| (line.unvouched.is_some(), line.rests_on));
-        assert!(standing.eq([(false, None)].into_iter().chain([(true, Some(0)); 4])));
+fn a_false_helper_in_an_attempt_that_another_spoiled_is_left_to_the_audit() {
+    let bench = behind_false_wires();
+    let (journal, assignment) = (bench.journal(), Arc::new(bench.assignment.clone()));
+    let mut lines = journal.lines(true);
+    lines.retain(|line| line.worker == address(1) && line.part == Part::Redone);
+    assert!(lines.len() == 4 && lines.iter().all(|it| it.is_consistent && it.unvouched.is_some()));
 
-        let balance = journal.balances(&bench.assignment.clone().into(), true).remove(0);
-        let results: Vec<_> =
-            balance.computations().iter().map(|it| bench.outcome(it).computed).collect();
-        assert_eq!((results.len(), balance.holds(results)), (1, !is_shifted));
-    }
+    let (request, reply) = (lines[0].request(&assignment, &[]), lines[0].unvouched.cloned());
+    let sample = Computation::settle(assignment, request.unwrap(), vec![reply.unwrap()]);
+    let inputs = bench.cut.inputs(0).into_iter().map(|(_, bytes)| bytes.to_vec().into());
+    assert_eq!(sample.run(inputs.collect()).unwrap().lies[0].0.worker(), address(1));
 }
 
 #[test]

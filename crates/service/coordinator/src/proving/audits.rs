@@ -3,14 +3,14 @@
 //! Whoever ends a run decides that it needs an audit. So audits run one at a time, and each tenant's
 //! draw on an allowance that only time refills. What is not sampled is not paid.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use rand::RngExt;
-use shardproof_protocol::Id;
+use shardproof_protocol::{Address, Id};
 
 use super::{
     Proving,
-    tasks::{Audit, Audited, Passed, Work},
+    tasks::{Audit, Audited, Work},
 };
 use crate::{
     records::Journal,
@@ -32,8 +32,8 @@ pub struct Audits {
     is_busy: bool,
     /// For each tenant, when its allowance will be whole again.
     refilled_at: BTreeMap<String, Time>,
-    /// For each run that waits for its receipt, what its audit found.
-    pub passed: BTreeMap<Id, Passed>,
+    /// For each run that waits for its receipt, the workers whose sample was true.
+    pub passed: BTreeMap<Id, BTreeSet<Address>>,
 }
 
 /// How long it takes to earn one sample of this run.

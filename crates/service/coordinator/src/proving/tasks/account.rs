@@ -8,7 +8,7 @@ use shardproof_protocol::{
     api::{Credit, Receipt, ReceiptLine, WorkerReceipt},
 };
 
-use super::{Done, Passed};
+use super::Done;
 use crate::{
     Workshop, keys,
     records::{FeedHead, Journal, Stored},
@@ -20,7 +20,8 @@ pub struct Account {
     pub run: Id,
     pub journal: Journal,
     pub liars: BTreeSet<Address>,
-    pub audited: Passed,
+    /// Those who passed the run's audit.
+    pub audited: BTreeSet<Address>,
     pub history: Id,
     pub head: FeedHead,
     /// The last receipt, which gives its digest if the head's record was lost.
@@ -32,10 +33,13 @@ impl Account {
     pub(super) async fn run(&self, shop: &Workshop) -> Result<Done, Setback> {
         let (record, journal) = (&self.journal.record, self.journal.load(&shop.blobs).await?);
         let mut lines: BTreeMap<_, Vec<_>> = BTreeMap::new();
-        for line @ Line { worker, chunk, barrier, part, .. } in journal.lines(record.is_proved()) {
+        for Line { worker, chunk, barrier, part, unvouched, is_consistent, .. } in
+            journal.lines(record.is_proved())
+        {
+            let needs_sample = unvouched.is_some() && !is_consistent;
             let credit = match part {
                 _ if self.liars.contains(&worker) => Credit::Forfeited,
-                _ if !self.audited.covers(&line) => Credit::Unchecked,
+                _ if needs_sample && !self.audited.contains(&worker) => Credit::Unchecked,
                 Part::Used => Credit::Used,
                 Part::UsedHedge => Credit::UsedHedge,
                 Part::Redone => Credit::Redone,

@@ -1,5 +1,4 @@
-//! Testing the helpers of failed attempts, and replaying a random one of each worker's answers that
-//! are still unvouched.
+//! Replaying a random one of each worker's unvouched answers.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -26,9 +25,6 @@ use crate::{
 /// Blame is paid for too. So a run that was proved gets at most one sample for this many chunks.
 const CHUNKS_PER_SAMPLE_IF_PROVED: usize = 8;
 
-/// The sums of a chunk's helpers take no MSM, so they cost less than a sample.
-const SUMS_PER_SAMPLE: usize = 2;
-
 pub struct Audit {
     pub run: Id,
     pub journal: Journal,
@@ -42,27 +38,10 @@ pub struct Audit {
 #[derive(Default)]
 pub struct Audited {
     pub convictions: Vec<Conviction>,
-    pub passed: Passed,
+    /// Those whose sample was replayed.
+    pub passed: BTreeSet<Address>,
     /// Of the samples that it might have taken.
     pub unused: usize,
-}
-
-/// What an audit found to be in order.
-#[derive(Clone, Default)]
-pub struct Passed {
-    /// Those whose sample was true.
-    workers: BTreeSet<Address>,
-    /// Failed attempts whose balance holds.
-    attempts: BTreeSet<usize>,
-}
-
-impl Passed {
-    /// Whether the line may keep its credit.
-    pub fn covers(&self, line: &Line) -> bool {
-        line.unvouched.is_none()
-            || line.rests_on.is_some_and(|attempt| self.attempts.contains(&attempt))
-            || self.workers.contains(&line.worker)
-    }
 }
 
 impl Audit {
@@ -70,9 +49,9 @@ impl Audit {
         let mut audited = Audited { unused: self.samples, ..Audited::default() };
         let (journal, is_proved) =
             (self.journal.load(&shop.blobs).await?, self.journal.record.is_proved());
-        let mut lines = journal.lines(is_proved);
-        lines.retain(|line| line.unvouched.is_some() && !self.liars.contains(&line.worker));
-        if lines.is_empty() || self.samples == 0 {
+        let mut samples = self.draw(journal.lines(is_proved));
+        samples.truncate(self.samples);
+        if samples.is_empty() {
             return Ok(audited);
         }
         let (spec, manifest) =
@@ -80,20 +59,6 @@ impl Audit {
         let load = Load { spec, manifest, journal: self.journal.clone(), max_attempts: 0 };
         let (run, places) = load.run(shop).await?;
         let assignment = run.assignment().clone();
-        for balance in journal.balances(&assignment, is_proved) {
-            let (attempt, computations) = (balance.attempt, balance.computations());
-            let price = computations.len().div_ceil(SUMS_PER_SAMPLE);
-            let Some(unused) = audited.unused.checked_sub(price) else { continue };
-            let mut sums = Vec::new();
-            for computation in computations {
-                sums.push(Compute::new(computation, &places).run(shop).await?.computed);
-            }
-            audited.unused = unused;
-            audited.passed.attempts.extend(balance.holds(sums).then_some(attempt));
-        }
-        lines.retain(|line| !audited.passed.covers(line));
-        let mut samples = self.draw(lines);
-        samples.truncate(audited.unused);
         if is_proved {
             samples.truncate(assignment.key.chunks.len().div_ceil(CHUNKS_PER_SAMPLE_IF_PROVED));
         }
@@ -103,24 +68,31 @@ impl Audit {
             let replies = line.unvouched.into_iter().cloned().collect();
             let computation = Computation::settle(assignment.clone(), request, replies);
             let lies = Compute::new(computation, &places).run(shop).await?.lies;
-            audited.passed.workers.extend(lies.is_empty().then_some(line.worker));
+            audited.passed.extend(lies.is_empty().then_some(line.worker));
             audited.convictions.extend(file(shop, &lies).await?);
             audited.unused -= 1;
         }
         Ok(audited)
     }
 
-    /// One line of each worker, in a random order. A step is drawn as often as it is dear.
+    /// One line of each worker, in a random order, but first those whose pay depends on it. A step
+    /// is drawn as often as it is dear.
     fn draw<'a>(&self, lines: Vec<Line<'a>>) -> Vec<Line<'a>> {
-        let (mut rng, plan) = (ChaCha12Rng::from_seed(self.seed), self.journal.record.plan());
+        let (mut rng, costs) =
+            (ChaCha12Rng::from_seed(self.seed), self.journal.record.plan().usual_costs());
         let mut own = BTreeMap::<_, Vec<_>>::new();
-        for line in lines {
+        for line in lines.into_iter().filter(|line| line.unvouched.is_some()) {
             own.entry(line.worker).or_default().push(line);
         }
-        let cost = |line: &Line| 1 + plan.barriers()[line.barrier].cost.as_micros();
+        own.retain(|worker, _| !self.liars.contains(worker));
+        for lines in own.values_mut().filter(|lines| !lines.iter().all(|it| it.is_consistent)) {
+            lines.retain(|line| !line.is_consistent);
+        }
+        let cost = |line: &Line| costs[line.barrier];
         let drawn = own.values().map(|lines| lines.choose_weighted(&mut rng, cost).copied());
         let mut drawn: Vec<_> = drawn.map(|line| line.expect("each has a line")).collect();
         drawn.shuffle(&mut rng);
+        drawn.sort_by_key(|line| line.is_consistent);
         drawn
     }
 

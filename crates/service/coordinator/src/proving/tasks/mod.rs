@@ -19,7 +19,7 @@ use shardproof_verifier::{VerifiedProof, parse_public};
 
 pub use self::{
     account::Account,
-    audit::{Audit, Audited, Passed},
+    audit::{Audit, Audited},
 };
 use super::{places::Places, verdicts::Conviction};
 use crate::{
