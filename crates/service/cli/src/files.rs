@@ -1,11 +1,11 @@
-//! The small files that commands exchange: verifying keys, proofs, public inputs and receipts.
+//! The small files that commands exchange: verifying keys, proofs, public inputs, receipts and claims.
 
 use std::fs::File;
 use std::io::Read;
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
-use shardproof_protocol::api::NumberedReceipt;
+use shardproof_protocol::{SignedNote, api::NumberedReceipt};
 use shardproof_verifier::{Fr, Proof, VerifyingKey, parse_public};
 
 /// Far above any of these files, and far below a witness or a setup given by mistake.
@@ -33,6 +33,11 @@ pub fn read_public(path: &Path) -> Result<Vec<Vec<Fr>>> {
 pub fn read_receipts(path: &Path) -> Result<Vec<NumberedReceipt>> {
     let read = || anyhow::Ok(serde_json::from_slice(&std::fs::read(path)?)?);
     read().with_context(|| format!("cannot read {}", path.display()))
+}
+
+/// As `earnings --claim` writes it.
+pub fn read_claim(path: &Path) -> Result<Vec<SignedNote>> {
+    read(path, |bytes| Ok(serde_json::from_slice(bytes)?))
 }
 
 pub fn write(path: &Path, bytes: &[u8]) -> Result<()> {

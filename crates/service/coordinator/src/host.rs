@@ -5,6 +5,7 @@
 
 use std::time::{Duration, SystemTime};
 
+use shardproof_protocol::api::Receipt;
 use shardproof_scheduler::{Scheduler, Time, Workload};
 
 pub type Work = Box<dyn FnOnce() + Send>;
@@ -25,13 +26,16 @@ pub trait Host: Send + Sync {
     }
 }
 
-/// How the simulator looks into the core.
+/// How the lab looks into the core.
 pub trait Instruments: std::fmt::Debug + Send + Sync {
     /// Lets a small circuit stand for a large one.
-    fn rescale(&self, workload: &mut Workload);
+    fn rescale(&self, _workload: &mut Workload) {}
 
     /// Called after each step of the core.
-    fn observe(&self, now: Time, scheduler: &Scheduler);
+    fn observe(&self, _now: Time, _scheduler: &Scheduler) {}
+
+    /// Called before a receipt is signed.
+    fn amend(&self, _receipt: &mut Receipt) {}
 }
 
 pub struct OperatingSystem;

@@ -34,7 +34,7 @@ use crate::{
     fleet::SessionId,
     keys::{self},
     ledger::{Ledger, Revoked},
-    records::{Cut, Lookup, Stored, key},
+    records::{Cut, Lookup, ReceiptRecord, Stored, key},
     workshop::{Workshop, store_cut_key},
 };
 
@@ -88,7 +88,7 @@ impl Leader {
     }
 
     /// Runs `call` and returns at once. The result may be stale, and is for our own use only.
-    async fn peek<T: Send + 'static>(
+    pub(crate) async fn peek<T: Send + 'static>(
         &self,
         call: impl FnOnce(&mut Driver) -> T + Send + 'static,
     ) -> Result<T> {
@@ -161,7 +161,7 @@ impl Leader {
     }
 
     /// As `call`, for an answer that a client will keep, so that no rollback may hide it.
-    async fn show<T: Send + 'static>(
+    pub(crate) async fn show<T: Send + 'static>(
         &self,
         call: impl FnOnce(&mut Core) -> T + Send + 'static,
     ) -> Result<T> {
@@ -330,7 +330,8 @@ impl Leader {
                 Lookup::Here(stored) => stored,
                 Lookup::Archived(number) => self.shelved(key::receipt(number)).await?,
             };
-            Ok((number, stored.load(&self.shop.blobs).await.map_err(unavailable)?))
+            let record: ReceiptRecord = stored.load(&self.shop.blobs).await.map_err(unavailable)?;
+            Ok((number, record.into()))
         });
         // A page ends before a receipt that cannot be read, so that those before it can be had.
         let mut page = Vec::new();

@@ -25,6 +25,7 @@ mod memory_budget;
 mod node;
 mod opening;
 pub mod panics;
+pub mod payroll;
 pub mod proofs;
 pub mod proving;
 pub mod records;

@@ -2,6 +2,7 @@
 
 mod job;
 mod reading;
+mod receipt;
 mod run;
 mod stored;
 
@@ -9,7 +10,7 @@ use anyhow::bail;
 use serde::{Serialize, de::DeserializeOwned};
 use shardproof_store::{FORMAT, Write};
 
-pub use self::{job::*, reading::*, run::*, stored::Stored};
+pub use self::{job::*, reading::*, receipt::ReceiptRecord, run::*, stored::Stored};
 
 /// Every value is led by [`FORMAT`], the one number that the stores are checked for.
 pub fn encode(value: &impl Serialize) -> Vec<u8> {

@@ -13,7 +13,9 @@ use shardproof_store::{Archive, Blobs, MAX_WRITES, Restoring, Term, Write};
 
 use crate::backup;
 use crate::opening::worth;
-use crate::records::{FeedHead, JobRecord, Records, Stage, Stored, decode, key, put};
+use crate::records::{
+    FeedHead, JobRecord, ReceiptRecord, Records, Stage, Stored, decode, key, put,
+};
 
 #[derive(Debug, Serialize)]
 pub struct Restored {
@@ -133,5 +135,5 @@ async fn archived_receipt(
         Err(error) if error.is_loss() => Stored::Lost(record),
         bytes => decode(&bytes?)?,
     };
-    Ok(stored.salvage(blobs).await?)
+    Ok(stored.salvage::<ReceiptRecord>(blobs).await?.map(Into::into))
 }

@@ -8,7 +8,7 @@ use serde_reflection::{Tracer, TracerConfig};
 use shardproof_accountable::{Finding, Findings, Head};
 use shardproof_coordinator::keys::Home;
 use shardproof_coordinator::records::*;
-use shardproof_protocol::api::{Credit, Receipt};
+use shardproof_protocol::api::Credit;
 use shardproof_prover::{Scheme, Step};
 use shardproof_store::FORMAT;
 
@@ -43,7 +43,7 @@ fn no_record_changes_its_shape_unless_the_format_changes_its_number() {
         Manifest,
         ProofRecord,
         RunRecord,
-        Receipt,
+        ReceiptRecord,
         UploadRecord,
         VerdictRecord,
     ];

@@ -3,8 +3,16 @@
 use std::path::{Path, PathBuf};
 
 pub const LAB: &str = "shardproof-lab";
-pub const LAB_COMMANDS: [&str; 7] =
-    ["demo", "bench", "bench-blame", "rogue", "simulate", "campaign", "fused-coordinator"];
+pub const LAB_COMMANDS: [&str; 8] = [
+    "demo",
+    "bench",
+    "bench-blame",
+    "rogue",
+    "simulate",
+    "campaign",
+    "fused-coordinator",
+    "underpayer",
+];
 
 /// `shardproof` itself, or the lab's binary beside it. Early commits had only the first.
 pub(crate) fn with_command(shardproof: &Path, command: &str) -> PathBuf {

@@ -2,7 +2,9 @@
 
 mod admission;
 pub mod api;
+mod claim;
 mod key_file;
+mod note;
 mod receipt;
 mod session;
 mod tally;
@@ -11,7 +13,9 @@ mod version;
 pub mod wire;
 
 pub use admission::{Admission, Admitted, Binding, Login, NotAdmitted, Ticket};
+pub use claim::{Promised, Shortfall};
 pub use key_file::{KeyError, KeyFile};
+pub use note::{Accepted, Note, Payslip, Says, SignedNote};
 pub use receipt::SignedReceipt;
 pub use session::{Dropped, Hello, Order, Report, Source};
 pub use shardproof_accountable::{

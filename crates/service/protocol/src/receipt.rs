@@ -37,8 +37,8 @@ impl SignedReceipt {
 }
 
 /// A form that any language can rebuild from the feed.
-fn canonical(receipt: &Receipt) -> Vec<u8> {
-    let mut value = serde_json::json!(receipt);
+pub(crate) fn canonical(value: &impl Serialize) -> Vec<u8> {
+    let mut value = serde_json::json!(value);
     value.sort_all_objects();
     value.to_string().into_bytes()
 }

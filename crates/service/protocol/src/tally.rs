@@ -8,17 +8,21 @@ use shardproof_circuit::Digest;
 use crate::api::{Credit, NumberedReceipt, Receipt};
 use crate::{Address, Id};
 
-/// For each worker and kind of credit, the rows of its lines.
-type Rows = BTreeMap<Address, BTreeMap<Credit, u64>>;
+/// For each worker and kind of credit, a sum over its lines.
+type Sums = BTreeMap<Address, BTreeMap<Credit, u64>>;
 
 /// First give it the receipts that were paid before, if any, and then the new ones.
 #[derive(Clone, Debug, Default, Serialize)]
 pub struct Tally {
     signer: Address,
-    /// In runs that ended in a verified proof.
-    pub proved: Rows,
-    /// In the other runs, where nothing shows that an answer was true.
-    pub unproved: Rows,
+    /// The cost of the lines in runs that ended in a verified proof, in microseconds of one core.
+    pub proved_cost: Sums,
+    /// The same in the other runs, where nothing shows that an answer was true.
+    pub unproved_cost: Sums,
+    /// The rows of the lines in proved runs, whatever their step.
+    pub proved: Sums,
+    /// The same in the other runs.
+    pub unproved: Sums,
     /// The runs that were counted.
     pub runs: BTreeSet<Id>,
     /// Runs that came again, as after a restore. They were not counted again.
@@ -103,11 +107,19 @@ impl Tally {
             return Ok(());
         }
         self.runs.insert(receipt.run);
-        let rows = if receipt.proved { &mut self.proved } else { &mut self.unproved };
+        let (rows, costs) = match receipt.proved {
+            true => (&mut self.proved, &mut self.proved_cost),
+            false => (&mut self.unproved, &mut self.unproved_cost),
+        };
         for account in &receipt.workers {
             for line in &account.lines {
-                let sum = rows.entry(account.worker).or_default().entry(line.credit).or_default();
-                *sum = sum.saturating_add(receipt.chunk_rows);
+                let add = |sums: &mut Sums, amount| {
+                    let sum =
+                        sums.entry(account.worker).or_default().entry(line.credit).or_default();
+                    *sum = sum.saturating_add(amount);
+                };
+                add(rows, receipt.chunk_rows);
+                add(costs, receipt.cost(line.barrier));
             }
         }
         Ok(())

@@ -1,4 +1,5 @@
-//! A worker: it answers requests for chunks, signs its answers, and holds nothing but caches.
+//! A worker: it answers requests for chunks, signs its answers, and holds nothing but caches and a
+//! record of its pay.
 //!
 //! [`Core`] decides what to fetch, compute and report, with no sockets, disk or clock, so that a
 //! simulator can drive it. [`run`] drives it in a real process. Both go through [`Logic`], which
@@ -8,10 +9,12 @@ mod core;
 #[cfg(feature = "fixture")]
 pub mod fixture;
 mod logic;
+mod record;
 mod shell;
 mod task;
 
 pub use crate::core::{Core, Limits};
 pub use logic::{Action, Event, Item, Logic};
+pub use record::{Entry, RECORD_FILE, read_record};
 pub use shell::{Config, Departure, IDENTITY_FILE, run, run_process};
 pub use task::{Computed, Task, Work};

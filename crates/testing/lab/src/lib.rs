@@ -10,6 +10,7 @@ pub mod operator;
 pub mod rogue;
 pub mod simulator;
 pub mod tenant;
+pub mod underpayer;
 pub mod workload;
 
 pub use shardproof_local::{cluster, one_machine, process, stores};

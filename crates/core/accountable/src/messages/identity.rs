@@ -25,6 +25,8 @@ pub enum Domain {
     Ticket,
     /// A coordinator's account of a run.
     Receipt,
+    /// A coordinator's word to one worker about its pay.
+    Note,
 }
 
 impl Domain {
@@ -35,6 +37,7 @@ impl Domain {
             Self::Login => "shardproof/1/login\0",
             Self::Ticket => "shardproof/1/ticket\0",
             Self::Receipt => "shardproof/1/receipt\0",
+            Self::Note => "shardproof/1/note\0",
         };
         let hash = Keccak256::new().chain_update(tag).chain_update(signer.0).chain_update(body);
         Message::from_digest(hash.finalize().into())
@@ -115,7 +118,7 @@ mod tests {
     #[test]
     fn a_signature_serves_one_purpose_and_every_byte_of_it_counts() {
         let identity = Identity::from_seed([1; 32]);
-        let domains = [Domain::Reply, Domain::Login, Domain::Ticket, Domain::Receipt];
+        let domains = [Domain::Reply, Domain::Login, Domain::Ticket, Domain::Receipt, Domain::Note];
         for (i, made_for) in domains.into_iter().enumerate() {
             let signature = identity.sign(made_for, b"body");
             for (j, used_for) in domains.into_iter().enumerate() {

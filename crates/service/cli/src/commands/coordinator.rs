@@ -6,7 +6,7 @@ use futures::FutureExt;
 use serde_json::json;
 use shardproof_coordinator::gateway::{self, GatewayConfig};
 use shardproof_coordinator::http;
-use shardproof_coordinator::{Node, Workshop};
+use shardproof_coordinator::{Node, Policy, Workshop, host::Instruments};
 use shardproof_local::cluster::credentials::RECEIPT_KEY;
 use shardproof_protocol::{Identity, KeyFile};
 use shardproof_store::{Blobs, Metadata, StoreConfig};
@@ -41,6 +41,9 @@ pub struct Args {
     pub(super) http: ApiOptions,
     #[command(flatten)]
     policy: PolicyOptions,
+    /// Only the lab has any.
+    #[arg(skip)]
+    pub instruments: Option<Arc<dyn Instruments>>,
 }
 
 pub fn run(args: Args, output: Output) -> Result<Outcome> {
@@ -95,10 +98,12 @@ async fn serve(
     let shutdown = shutdown.shared();
     let GatewayConfig { tls_cert, tls_key, .. } = &gateway;
     let tls = tls_cert.as_deref().zip(tls_key.as_deref());
+    let mut policy = Policy::from(args.policy);
+    policy.rules.instruments = args.instruments;
     futures::try_join!(
         http::serve(node.clone(), args.http.into(), dir, tls, shutdown.clone()),
         gateway::serve(node.clone(), gateway.clone(), shutdown.clone()),
-        node.run(&args.advertise, args.policy.into(), shutdown.clone()).map(anyhow::Ok),
+        node.run(&args.advertise, policy, shutdown.clone()).map(anyhow::Ok),
     )?;
     Ok(())
 }

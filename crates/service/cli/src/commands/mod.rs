@@ -3,12 +3,14 @@
 mod backup;
 mod ceremony;
 mod certify;
+mod claim;
 mod completions;
 mod configure;
 mod contract;
 mod convert;
 pub mod coordinator;
 mod doctor;
+mod earnings;
 mod evidence;
 mod generate;
 mod identity;
@@ -55,6 +57,7 @@ pub enum Command {
     Backup(Box<backup::Args>),
     Restore(Box<restore::Args>),
     Worker(worker::Args),
+    Earnings(earnings::Args),
     Identity(identity::Args),
     Ticket(ticket::Args),
     Revoke(revoke::Args),
@@ -70,6 +73,7 @@ pub enum Command {
     Verdicts(Feed),
     Receipts(receipts::Args),
     Tally(tally::Args),
+    Claim(claim::Args),
     Evidence(evidence::Args),
     Up(up::Args),
     Configure(configure::Args),
@@ -95,6 +99,7 @@ impl Command {
             Self::Backup(args) => backup::run(*args, output),
             Self::Restore(args) => restore::run(*args, output),
             Self::Worker(args) => worker::run(args, output),
+            Self::Earnings(args) => earnings::run(args, output),
             Self::Identity(args) => identity::run(args, output),
             Self::Ticket(args) => ticket::run(args, output),
             Self::Revoke(args) => revoke::run(args, output),
@@ -108,6 +113,7 @@ impl Command {
             Self::Verdicts(args) => verdicts::run(args, output),
             Self::Receipts(args) => receipts::run(args, output),
             Self::Tally(args) => tally::run(args, output),
+            Self::Claim(args) => claim::run(args, output),
             Self::Evidence(args) => evidence::run(args, output),
             Self::Up(args) => up::run(args, output),
             Self::Configure(args) => configure::run(args, output),

@@ -10,7 +10,7 @@ use crate::output::{Outcome, Output};
 
 type Add = fn(&mut Tally, &NumberedReceipt) -> Result<(), BadReceipt>;
 
-/// Verify receipts offline, and add up the rows that each worker is credited with.
+/// Verify receipts offline, and add up the cost of the work that each worker is credited with.
 #[derive(clap::Args)]
 pub struct Args {
     /// Files as `receipts --json` prints them, in order.
@@ -58,12 +58,12 @@ pub fn run(args: Args, output: Output) -> Result<Outcome> {
     for run in &tally.repeated {
         text += &format!("\nrun {run} came again, and is not counted again");
     }
-    for (runs, workers) in [("proved", &tally.proved), ("unproved", &tally.unproved)] {
+    for (runs, workers) in [("proved", &tally.proved_cost), ("unproved", &tally.unproved_cost)] {
         if !workers.is_empty() {
-            text += &format!("\n\nrows in {runs} runs:");
+            text += &format!("\n\ncore-microseconds in {runs} runs:");
         }
-        for (worker, rows) in workers {
-            text += &format!("\n{worker} {}", json!(rows));
+        for (worker, costs) in workers {
+            text += &format!("\n{worker} {}", json!(costs));
         }
     }
     output.yes(&tally, text)

@@ -5,6 +5,7 @@ mod common;
 mod credentials;
 mod dashboard;
 mod draining;
+mod earnings;
 mod metrics;
 mod receipts;
 mod restore;

@@ -30,11 +30,16 @@ pub struct Rig {
 impl Rig {
     /// `cues` are as for `rogue --faults`. A cheater lies at the helper step.
     pub async fn start(coordinators: usize, flags: &str, cues: Option<&str>) -> Self {
+        Self::of("coordinator", coordinators, flags, cues).await
+    }
+
+    /// With another command in place of `coordinator`.
+    pub async fn of(command: &str, coordinators: usize, flags: &str, cues: Option<&str>) -> Self {
         let (binary, folder) = (Path::new(env!("CARGO_BIN_EXE_shardproof")), Folder::new());
         let dir = folder.path("");
         let setup = OneMachine::new(binary, &dir).setup(GATES).unwrap();
         let mut plan = ClusterConfig::new(binary, &dir, setup, vec![TENANT.into()]);
-        plan.coordinators = coordinators;
+        (plan.coordinators, plan.coordinator_command) = (coordinators, vec![command.into()]);
         let flags = flags.split_whitespace().chain(["--log-format", "json"]);
         plan.coordinator_command.extend(flags.map(String::from));
         plan.worker_flags = ["--threads", "1"].map(String::from).into();

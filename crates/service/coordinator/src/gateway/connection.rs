@@ -5,6 +5,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, UNIX_EPOCH};
 
+use futures::{StreamExt, stream::BoxStream};
 use hyper::server::conn::http2;
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
@@ -31,7 +32,7 @@ const MAX_CALLS: u32 = 8;
 const MAX_HEADER_BYTES: u32 = 4 << 10;
 /// All that a stranger can make us buffer. A usual reply still goes in one round trip.
 const WINDOW_BYTES: u32 = 256 << 10;
-/// All that a call to fetch has to say is a digest.
+/// All that any other call has to say is a digest or a number.
 const MAX_WANTED_BYTES: usize = 64;
 /// What a call may have ready for a worker that does not read.
 const UNSENT_BYTES: usize = 128 << 10;
@@ -41,6 +42,8 @@ struct Connection {
     pass: Arc<Pass<Address>>,
     toll: Arc<Toll>,
     has_session: AtomicBool,
+    /// Set by the session, and cleared by the one call for notes that it allows.
+    may_have_notes: AtomicBool,
     binding: Binding,
     admitted: OnceLock<Admitted>,
 }
@@ -63,6 +66,7 @@ pub(super) async fn converse(
         pass: pass.into(),
         toll,
         has_session: false.into(),
+        may_have_notes: false.into(),
         binding,
         admitted: OnceLock::new(),
     });
@@ -125,6 +129,7 @@ impl Connection {
 impl gateway_server::Gateway for Connection {
     type SessionStream = ReceiverStream<Result<pb::ToWorker, Status>>;
     type FetchStream = ReceiverStream<Result<pb::Piece, Status>>;
+    type NotesStream = BoxStream<'static, Result<pb::Mail, Status>>;
 
     async fn session(
         &self,
@@ -139,9 +144,23 @@ impl gateway_server::Gateway for Connection {
         if !self.pass.log_in(&self.worker()) {
             return Err(Status::resource_exhausted("the service has no room for more workers"));
         }
+        self.may_have_notes.store(true, Relaxed);
         let (shared, pass, toll) = (self.shared.clone(), self.pass.clone(), self.toll.clone());
         let orders = session::start(shared, self.admitted(), pass, toll, call.into_inner());
         Ok(Response::new(orders.into()))
+    }
+
+    async fn notes(
+        &self,
+        call: Request<pb::Cursor>,
+    ) -> Result<Response<Self::NotesStream>, Status> {
+        let term = self.shared.terms.borrow().clone();
+        let Some((_, term)) = term.filter(|_| self.may_have_notes.swap(false, Relaxed)) else {
+            self.toll.items(1).await;
+            return Err(Status::failed_precondition("ask for notes once, after a welcome"));
+        };
+        let mail = term.notes(self.worker(), call.into_inner().next_receipt);
+        Ok(Response::new(ReceiverStream::new(mail).map(Ok).boxed()))
     }
 
     async fn fetch(

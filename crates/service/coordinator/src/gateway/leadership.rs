@@ -6,11 +6,12 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use shardproof_protocol::api::ApiError;
+use shardproof_protocol::wire::pb::Mail;
 use shardproof_protocol::{Address, Hello, Order, Report};
 use tokio::sync::{mpsc, watch};
 
 use super::{Gateway, GatewayConfig, Reports, Term};
-use crate::{Leader, Node, Session, ledger::Revoked};
+use crate::{Leader, Node, Session, ledger::Revoked, payroll::Payroll};
 
 const POLL: Duration = Duration::from_millis(10);
 
@@ -34,10 +35,11 @@ async fn follow(node: &Node, announce: watch::Sender<Option<(u64, Arc<dyn Term>)
     loop {
         if let Ok(leader) = node.leader()
             && let Ok(revoked) = leader.revoked().await
+            && let Ok(payroll) = Payroll::new(leader.clone()).await.map(Arc::new)
         {
-            let term = Leading { leader: leader.clone(), revoked };
+            let term = Leading { leader: leader.clone(), revoked, payroll: payroll.clone() };
             announce.send_replace(Some((leader.epoch, Arc::new(term))));
-            leader.ended().await;
+            tokio::select! { () = leader.ended() => {}, never = payroll.run() => match never {} }
             announce.send_replace(None);
         }
         tokio::time::sleep(POLL).await;
@@ -47,6 +49,7 @@ async fn follow(node: &Node, announce: watch::Sender<Option<(u64, Arc<dyn Term>)
 struct Leading {
     leader: Leader,
     revoked: watch::Receiver<Revoked>,
+    payroll: Arc<Payroll>,
 }
 
 #[async_trait]
@@ -58,6 +61,10 @@ impl Term for Leading {
         orders: mpsc::Sender<Order>,
     ) -> Result<Box<dyn Reports>, ApiError> {
         Ok(Box::new(self.leader.join(worker, hello, orders).await?))
+    }
+
+    fn notes(&self, worker: Address, from: Option<u64>) -> mpsc::Receiver<Mail> {
+        self.payroll.clone().open(worker, from)
     }
 
     fn revoked(&self) -> watch::Receiver<Revoked> {

@@ -17,6 +17,7 @@ use std::sync::Arc;
 use anyhow::Context;
 use async_trait::async_trait;
 use shardproof_protocol::api::ApiError;
+use shardproof_protocol::wire::pb::Mail;
 use shardproof_protocol::{Address, Admission, Hello, Order, Report};
 use shardproof_store::Blobs;
 use tokio::net::TcpListener;
@@ -46,6 +47,9 @@ pub trait Term: Send + Sync {
         hello: Hello,
         orders: mpsc::Sender<Order>,
     ) -> Result<Box<dyn Reports>, ApiError>;
+
+    /// A worker's notes about its pay, with its payslips from receipt `from` on.
+    fn notes(&self, worker: Address, from: Option<u64>) -> mpsc::Receiver<Mail>;
 
     /// The tickets that are revoked, as that changes.
     fn revoked(&self) -> watch::Receiver<Revoked>;

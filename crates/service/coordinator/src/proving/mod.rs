@@ -3,6 +3,7 @@
 //!
 //! It has no I/O of its own. `tasks` has that, and is run by the driver.
 
+mod acceptance;
 mod audits;
 mod places;
 mod receipts;
@@ -23,15 +24,16 @@ use shardproof_protocol::{Address, Id, api::Overview};
 use shardproof_prover::Grouping;
 use shardproof_store::{MAX_WRITES, Write};
 
+pub use self::{
+    acceptance::Acceptance,
+    places::chunk_keys,
+    tasks::{Done, Task, Work},
+};
 use self::{
     audits::Audits,
     receipts::Feed,
     runs::Live,
     tasks::{Audited, Compute},
-};
-pub use self::{
-    places::chunk_keys,
-    tasks::{Done, Task, Work},
 };
 use crate::{
     host::Instruments,
@@ -53,7 +55,7 @@ pub struct Rules {
     pub max_attempts: u32,
     /// How many rounds of the sum-check a message carries.
     pub grouping: Grouping,
-    /// For the simulator.
+    /// For the lab.
     pub instruments: Option<Arc<dyn Instruments>>,
 }
 
@@ -111,6 +113,7 @@ pub struct Proving {
     /// Liars whose evidence a task is storing, and the tasks that found the same liars meanwhile.
     filing: BTreeMap<Address, u64>,
     behind_filing: Vec<(Task, accountable::Outcome)>,
+    acceptances: VecDeque<(Time, Acceptance)>,
     audits: Audits,
     feed: Feed,
     failed_attempts: u64,
@@ -152,6 +155,7 @@ impl Proving {
             behind_filing: Vec::new(),
             verdicts,
             verdict_count,
+            acceptances: VecDeque::new(),
             audits: Audits::default(),
             feed: Feed::new(history, feed, receipts),
             failed_attempts: 0,
@@ -196,7 +200,10 @@ impl Proving {
             (Ok(Done::Computed(outcome)), _) => return self.computed(task, *outcome),
             (Ok(Done::Filed(convictions)), _) => return self.filed(task, convictions),
             (Ok(Done::Loaded(loaded)), _) => self.loaded(loaded.0, loaded.1),
-            (Ok(Done::Put), _) => drop(self.runs.entry(id).and_modify(|live| live.unsaved -= 1)),
+            (Ok(Done::Put), _) => {
+                self.runs.entry(id).and_modify(|live| live.unsaved -= 1);
+                self.accept_if_saved(id);
+            }
             (Ok(Done::Proved(it)), _) => {
                 self.runs.entry(id).and_modify(|live| live.proved = Some(it));
             }

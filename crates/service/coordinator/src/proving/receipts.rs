@@ -59,6 +59,7 @@ impl Proving {
             history: *history,
             head: *head,
             last: recent.values().next_back().cloned(),
+            instruments: self.rules.instruments.clone(),
         };
         self.spawn(run, Work::Account(Box::new(account)));
     }

@@ -10,7 +10,7 @@ use shardproof_store::Write;
 use shardproof_verifier::Fr;
 
 use super::{
-    Event, Move, Proving,
+    Acceptance, Event, Move, Proving,
     places::Places,
     tasks::{Compute, Load, Work},
 };
@@ -35,8 +35,10 @@ pub struct Live {
     is_resumed: bool,
     /// Bodies of its records that are on their way to the blob store.
     pub unsaved: usize,
+    /// Of the records that wait for those.
+    pub unaccepted: Vec<Acceptance>,
     /// Its last record, once it has a proof.
-    last: Option<EntryRecord>,
+    last: Option<(EntryRecord, Option<Acceptance>)>,
     pub proved: Option<Proved>,
     /// Whether its job has moved on, and only blame is left.
     is_over: bool,
@@ -94,7 +96,8 @@ impl Proving {
             return Vec::new();
         };
         let is_proved = *record.proved.get_or_insert(false);
-        let last = last.filter(|_| is_proved);
+        let (last, acceptance) = last.filter(|_| is_proved).unzip();
+        self.acceptances.extend(acceptance.flatten().map(|it| (self.now, it)));
         let mut writes: Vec<_> =
             last.iter().map(|it| put(key::entry(id, entries.len()), it)).collect();
         entries.extend(last.map(Some));
@@ -208,6 +211,7 @@ impl Proving {
             workload,
             is_resumed: false,
             unsaved: 0,
+            unaccepted: Vec::new(),
             last: None,
             proved: None,
             is_over: false,
@@ -268,11 +272,18 @@ impl Proving {
     }
 
     fn append(&mut self, id: Id, record: Record) {
-        let entry = self.save_body(id, record);
+        let (entry, acceptance) = self.save_body(id, record);
+        self.runs.entry(id).and_modify(|live| live.unaccepted.extend(acceptance));
+        self.accept_if_saved(id);
         let entries = &mut self.journals.get_mut(&id).expect("only a run on record saves").entries;
         // A body that was lost, and has come back the same from the workers, needs only its blob.
-        let is_passed = |it: &&EntryRecord| matches!(it.head, Head::Passed { .. });
-        if entries.iter().rev().flatten().take_while(is_passed).any(|earlier| *earlier == entry) {
+        // Only a barrier's latest record counts.
+        let barrier = |it: &EntryRecord| match it.head {
+            Head::Passed { barrier, .. } => Some(barrier),
+            Head::Rewound { .. } => None,
+        };
+        let mut attempt = entries.iter().rev().flatten().take_while(|it| barrier(it).is_some());
+        if attempt.find(|earlier| barrier(earlier) == barrier(&entry)) == Some(&entry) {
             return;
         }
         let write = put(key::entry(id, entries.len()), &entry);
@@ -281,12 +292,13 @@ impl Proving {
     }
 
     /// A large body goes to the blob store while the run goes on.
-    fn save_body(&mut self, id: Id, Record { head, body }: Record) -> EntryRecord {
-        let (body, blob) = Stored::name(&keys::journal(id), &body);
+    fn save_body(&mut self, id: Id, record: Record) -> (EntryRecord, Option<Acceptance>) {
+        let (body, blob) = Stored::name(&keys::journal(id), &record.body);
         let live = self.runs.get_mut(&id).expect("it has just spoken");
+        let acceptance = Acceptance::of(&live.workload.job, &record);
         (live.is_resumed, live.unsaved) = (false, live.unsaved + usize::from(blob.is_some()));
         blob.into_iter().for_each(|(key, bytes)| self.spawn(id, Work::Put(key, bytes)));
-        EntryRecord { head, body }
+        (EntryRecord { head: record.head, body }, acceptance)
     }
 
     fn report_progress(&mut self, id: Id) {

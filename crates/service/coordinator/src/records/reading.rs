@@ -40,7 +40,7 @@ pub struct ProvingRecords {
     pub convicts: Vec<Convict>,
     /// One past the last verdict, whether or not that can be read.
     pub verdict_count: u64,
-    /// Those not yet archived. Each holds a `SignedReceipt`.
+    /// Those not yet archived. Each holds a `ReceiptRecord`.
     pub receipts: BTreeMap<u64, Stored>,
     pub feed: FeedHead,
     /// What new receipts name as their `history`.

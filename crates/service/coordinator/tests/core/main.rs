@@ -1,5 +1,6 @@
 //! The core in virtual time.
 
+mod acceptance;
 mod alone;
 mod audits;
 mod blame;

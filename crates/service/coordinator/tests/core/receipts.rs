@@ -1,5 +1,6 @@
 //! The chain of receipts, when one cannot be drawn up or its head is lost.
 
+use shardproof_coordinator::records::ReceiptRecord;
 use shardproof_coordinator::{
     Workshop,
     core::{Action, Core},
@@ -39,7 +40,8 @@ async fn batches(core: &mut Core) -> Vec<u64> {
     let (mut batches, mut previous) = (Vec::new(), None);
     for (number, found) in core.proving(|p| p.receipts(0, 9)) {
         let Lookup::Here(stored) = found else { panic!("{number} is archived") };
-        let SignedReceipt { receipt, digest, .. } = stored.load(&shop().blobs).await.unwrap();
+        let SignedReceipt { receipt, digest, .. } =
+            stored.load::<ReceiptRecord>(&shop().blobs).await.unwrap().into();
         assert_eq!((receipt.number, receipt.previous), (number, previous.replace(digest)));
         batches.push(receipt.batch);
     }

@@ -6,13 +6,13 @@ use bytes::Bytes;
 use shardproof_accountable::Commits;
 use shardproof_circuit::{Digest, generate::Kind};
 use shardproof_coordinator::{
-    Workshop, keys,
+    Workshop, keys, payroll,
     proving::{Event, Next, Proving, Rules, Task},
-    records::{Lookup, Manifest, Stored},
+    records::{Lookup, Manifest, ReceiptRecord, Stored},
     spec::RunSpec,
 };
 use shardproof_protocol::{
-    Address, Identity, Reply, Request, SignedReceipt, Workbench,
+    Address, Identity, Note, Reply, Request, SignedReceipt, Workbench,
     api::{Credit, Receipt},
 };
 use shardproof_prover::fixture::Fixture;
@@ -71,6 +71,8 @@ pub struct Trial {
     pub convicts: BTreeSet<Address>,
     /// The attempt, barrier and chunk of each request that went to a worker.
     pub asked: BTreeSet<(u32, usize, u32)>,
+    /// If set, each leader's last act is to tell workers what it has accepted.
+    pub notes: Option<Vec<Note>>,
 }
 
 impl Trial {
@@ -109,6 +111,7 @@ impl Trial {
             loses_verdicts: false,
             convicts: BTreeSet::new(),
             asked: BTreeSet::new(),
+            notes: None,
         }
     }
 
@@ -123,7 +126,8 @@ impl Trial {
             let is_live = records.proving.journals.values().any(|j| j.record.proved.is_none());
             let mut proving = Proving::recover(0, Rules::default(), self.seed, records.proving);
             if let Some((_, Lookup::Here(receipt))) = proving.receipts(0, 1).pop() {
-                return receipt.load::<SignedReceipt>(&self.shop.blobs).await.unwrap().receipt;
+                let record: ReceiptRecord = receipt.load(&self.shop.blobs).await.unwrap();
+                return SignedReceipt::from(record).receipt;
             }
             if is_live {
                 proving.take_over(self.spec.clone(), self.manifest.clone());
@@ -181,7 +185,16 @@ impl Trial {
                 let outcome = task.run(&self.shop).await;
                 proving.finished(task, outcome);
             } else {
-                return assert_eq!(proving.feed_head().count, 1, "the run is stuck");
+                assert_eq!(proving.feed_head().count, 1, "the run is stuck");
+                break;
+            }
+        }
+        if let Some(notes) = &mut self.notes {
+            notes.extend(payroll::accepted(proving.take_acceptances()));
+            while let Some(event) = proving.next_event() {
+                if let Event::Commit(writes) = event {
+                    self.store.apply(writes);
+                }
             }
         }
     }

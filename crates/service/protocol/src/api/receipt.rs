@@ -72,7 +72,18 @@ pub struct Receipt {
     pub chunk_rows: u64,
     /// The step of each barrier.
     pub steps: Vec<String>,
+    /// What each barrier usually costs for one chunk, in microseconds of one core. Receipts of
+    /// earlier versions have none.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub costs: Vec<u64>,
     pub workers: Vec<WorkerReceipt>,
+}
+
+impl Receipt {
+    /// The weight of one line. Without `costs`, every step counts as a microsecond a row.
+    pub fn cost(&self, barrier: u32) -> u64 {
+        self.costs.get(barrier as usize).copied().unwrap_or(self.chunk_rows)
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -106,4 +117,11 @@ pub enum Credit {
     Forfeited,
     /// No verified proof vouches for it, and none of its worker's such answers was sampled.
     Unchecked,
+}
+
+impl Credit {
+    /// Whether it is of a kind that a market should pay for.
+    pub fn is_earned(self) -> bool {
+        matches!(self, Self::Used | Self::UsedHedge | Self::Spare | Self::Redone)
+    }
 }

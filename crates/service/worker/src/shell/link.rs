@@ -10,20 +10,26 @@ use shardproof_protocol::Order;
 use shardproof_protocol::wire::pb;
 use tokio::sync::{mpsc, oneshot};
 use tokio_stream::wrappers::UnboundedReceiverStream;
+use tokio_util::task::AbortOnDropHandle;
 use tonic::{Code, Status, Streaming};
 
-use super::dial::Dialer;
+use super::dial::{Dialer, Line};
 use super::fetch::Relay;
 
 /// Random, so that a fleet does not knock all at once.
 const REDIAL_MS: std::ops::Range<u64> = 50..150;
 /// After two refusals in a row, which another try is unlikely to change.
 const REFUSED_PAUSE: Duration = Duration::from_secs(2);
+/// One worker may have every line of several receipts.
+const MAX_MAIL_BYTES: usize = 32 << 20;
 
 /// A session that a leader has offered. Dropping it ends it.
 pub(super) struct Session {
     pub epoch: u64,
     pub relay: Arc<Relay>,
+    line: Line,
+    /// Lasts as long as the session.
+    notes: Option<AbortOnDropHandle<()>>,
     /// Never long: a coordinator that stops reading stops giving orders, or misses a ping.
     reports: mpsc::UnboundedSender<pb::FromWorker>,
     orders: Streaming<pb::ToWorker>,
@@ -43,6 +49,21 @@ impl Session {
             self.orders.message().await?.ok_or(Status::unavailable("the session ended"))?;
         let enclosed = message.take_enclosed();
         Ok((message.into_order()?, enclosed))
+    }
+
+    /// Passes on the worker's notes about its pay. A coordinator of an earlier build has none.
+    pub fn ask_for_notes(&mut self, next_receipt: Option<u64>, to: mpsc::Sender<pb::Mail>) {
+        let Line { client, login } = self.line.clone();
+        let mut client = client.max_decoding_message_size(MAX_MAIL_BYTES);
+        self.notes = Some(AbortOnDropHandle::new(tokio::spawn(async move {
+            let Ok(mail) = client.notes(login.call(pb::Cursor { next_receipt })).await else {
+                return tracing::info!("this coordinator sends no notes about pay");
+            };
+            let mut mail = mail.into_inner();
+            while let Ok(Some(mail)) = mail.message().await
+                && to.send(mail).await.is_ok()
+            {}
+        })));
     }
 
     pub fn end(self, why: Status) {
@@ -100,7 +121,7 @@ async fn link(
     last_trouble.clear();
     let (ended, why) = oneshot::channel();
     let relay = Arc::new(Relay::new(dialer.clone()));
-    let session = Session { epoch, relay, reports, orders, ended: Some(ended) };
+    let session = Session { epoch, relay, line, notes: None, reports, orders, ended: Some(ended) };
     offers.send(session).await.ok().context("stopping")?;
     Err(why.await?.into())
 }

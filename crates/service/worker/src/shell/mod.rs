@@ -12,6 +12,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use shardproof_protocol::wire::pb::Mail;
 use shardproof_protocol::{Identity, KeyFile, Order, Report, Request};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::mpsc;
@@ -19,7 +20,7 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, MissedTickBehavior};
 use tonic::{Code, Status};
 
-use crate::{Action, Core, Event, Limits, Logic};
+use crate::{Action, Core, Event, Limits, Logic, record::Record};
 use dial::Dialer;
 use disk::Disk;
 use fetch::Fetcher;
@@ -29,12 +30,14 @@ use link::Session;
 pub const IDENTITY_FILE: &str = "identity";
 
 const HEARTBEAT: Duration = Duration::from_millis(500);
+/// Its own count of answers is recorded this often, even if no note ever comes.
+const COUNTING: Duration = Duration::from_secs(10);
 /// How long a leaving worker waits for its last reports to be read.
 const FLUSH_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Debug)]
 pub struct Config {
-    /// For the identity and the cache.
+    /// For the identity, the cache and the record of pay.
     pub dir: PathBuf,
     /// The gateway of each coordinator, as `https://HOST:PORT`.
     pub coordinators: Vec<String>,
@@ -91,6 +94,7 @@ pub async fn run<L: Logic>(
     let keys = disk.keys_within(limits.cache_bytes)?;
     tracing::info!(address = %identity.address(), limits.threads, keys = keys.len(), "worker started");
     let (finish, finished) = mpsc::unbounded_channel();
+    let (post, mail) = mpsc::channel(1);
     let shell = Shell {
         logic: wrap(Core::new(identity, limits, keys)),
         pool: rayon::ThreadPoolBuilder::new().num_threads(limits.threads as usize).build()?,
@@ -98,9 +102,11 @@ pub async fn run<L: Logic>(
         disk,
         session: None,
         finish,
+        record: Record::open(&dir),
+        post,
         started: Instant::now(),
     };
-    Ok(shell.run(offers, finished, drain).await)
+    Ok(shell.run(offers, finished, mail, drain).await)
 }
 
 struct Shell<L> {
@@ -111,6 +117,8 @@ struct Shell<L> {
     session: Option<Session>,
     /// Carries the ends of fetches and tasks, of which the core starts a few at most.
     finish: mpsc::UnboundedSender<Event>,
+    record: Record,
+    post: mpsc::Sender<Mail>,
     started: Instant,
 }
 
@@ -119,11 +127,13 @@ impl<L: Logic> Shell<L> {
         mut self,
         mut offers: mpsc::Receiver<Session>,
         mut finished: mpsc::UnboundedReceiver<Event>,
+        mut mail: mpsc::Receiver<Mail>,
         drain: impl Future<Output = ()>,
     ) -> Departure {
         let mut drain = std::pin::pin!(futures::FutureExt::fuse(drain));
         let mut heartbeat = tokio::time::interval(HEARTBEAT);
         heartbeat.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        let mut counting = tokio::time::interval(COUNTING);
         loop {
             let wake = self.logic.wake_at().map(|at| tokio::time::sleep_until(self.started + at));
             // Orders before results: a request that is cancelled or outranked should not start.
@@ -155,10 +165,22 @@ impl<L: Logic> Shell<L> {
                         None
                     }
                 },
-                event = finished.recv() => event,
+                event = finished.recv() => {
+                    self.record.computed += u64::from(matches!(event, Some(Event::Computed(_))));
+                    event
+                }
                 () = or_never(wake) => Some(Event::Tick),
+                Some(mail) = mail.recv() => {
+                    self.record.add(mail);
+                    None
+                }
+                _ = counting.tick() => {
+                    self.record.add(Mail::default());
+                    None
+                }
             };
             if event.is_some_and(|event| self.handle(event).is_break()) {
+                self.record.add(Mail::default());
                 if let Some(session) = self.session {
                     let _ = tokio::time::timeout(FLUSH_TIMEOUT, session.flush()).await;
                 }
@@ -168,7 +190,7 @@ impl<L: Logic> Shell<L> {
     }
 
     /// A leader that was frozen may wake up and offer a session from a term that is over.
-    fn consider(&mut self, offer: Session) -> Option<Event> {
+    fn consider(&mut self, mut offer: Session) -> Option<Event> {
         if self.session.as_ref().is_some_and(|current| !current.yields_to(&offer)) {
             offer.end(Status::aborted("another coordinator leads in a later term"));
             return None;
@@ -176,6 +198,7 @@ impl<L: Logic> Shell<L> {
         self.end_session(Status::unavailable("another coordinator has taken over"));
         tracing::info!(coordinator = %offer.relay.dialer.url, offer.epoch, "joining");
         offer.send(self.logic.hello());
+        offer.ask_for_notes(self.record.next_receipt, self.post.clone());
         self.session = Some(offer);
         Some(Event::Joined)
     }

@@ -164,6 +164,14 @@ impl Term for Puppet {
         Ok(Box::new(Inbox(inbox)))
     }
 
+    fn notes(
+        &self,
+        _: Address,
+        _: Option<u64>,
+    ) -> mpsc::Receiver<shardproof_protocol::wire::pb::Mail> {
+        mpsc::channel(1).1
+    }
+
     fn revoked(&self) -> watch::Receiver<Revoked> {
         watch::Sender::default().subscribe()
     }

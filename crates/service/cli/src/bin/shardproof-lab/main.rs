@@ -10,6 +10,7 @@ mod rogue;
 mod sibling;
 mod simulate;
 mod simulate_fleet;
+mod underpayer;
 
 use std::process::ExitCode;
 
@@ -26,6 +27,8 @@ enum Command {
     Campaign(campaign::Args),
     #[command(hide = true)]
     FusedCoordinator(fused_coordinator::Args),
+    #[command(hide = true)]
+    Underpayer(underpayer::Args),
 }
 
 fn main() -> ExitCode {
@@ -39,5 +42,6 @@ fn main() -> ExitCode {
         Command::SimulateFleet(args) => simulate_fleet::run(args, output),
         Command::Campaign(args) => campaign::run(args, output),
         Command::FusedCoordinator(args) => fused_coordinator::run(args, output),
+        Command::Underpayer(args) => underpayer::run(args, output),
     })
 }

@@ -1,6 +1,9 @@
 //! What is left to do once a run is over: its receipt.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use shardproof_accountable::{Line, Part};
 use shardproof_protocol::{
@@ -10,8 +13,10 @@ use shardproof_protocol::{
 
 use super::Done;
 use crate::{
-    Workshop, keys,
-    records::{FeedHead, Journal, Stored},
+    Workshop,
+    host::Instruments,
+    keys,
+    records::{FeedHead, Journal, ReceiptRecord, Stored},
     setback::Setback,
 };
 
@@ -26,6 +31,7 @@ pub struct Account {
     pub head: FeedHead,
     /// The last receipt, which gives its digest if the head's record was lost.
     pub last: Option<Stored>,
+    pub instruments: Option<Arc<dyn Instruments>>,
 }
 
 impl Account {
@@ -53,11 +59,12 @@ impl Account {
         }
         let previous = match (self.head.last, &self.last) {
             (None, Some(last)) => {
-                last.salvage::<SignedReceipt>(&shop.blobs).await?.map(|last| last.digest)
+                let last = last.salvage::<ReceiptRecord>(&shop.blobs).await?;
+                last.map(|last| SignedReceipt::from(last).digest)
             }
             (digest, _) => digest,
         };
-        let receipt = Receipt {
+        let mut receipt = Receipt {
             number: self.head.count,
             previous,
             history: self.history,
@@ -67,13 +74,16 @@ impl Account {
             proved: record.is_proved(),
             chunk_rows: (record.outline.witnesses as u64) << record.outline.log_chunk,
             steps: record.plan().barriers().iter().map(|barrier| barrier.name.into()).collect(),
+            costs: record.plan().usual_costs(),
             workers: lines
                 .into_iter()
                 .map(|(worker, lines)| WorkerReceipt { worker, lines })
                 .collect(),
         };
+        self.instruments.iter().for_each(|instruments| instruments.amend(&mut receipt));
         let signed = SignedReceipt::sign(&shop.identity, receipt);
-        let receipt = Stored::save(&shop.blobs, keys::RECEIPTS, &signed).await?;
-        Ok(Done::Accounted { receipt, digest: signed.digest })
+        let (digest, record) = (signed.digest, ReceiptRecord::from(signed));
+        let receipt = Stored::save(&shop.blobs, keys::RECEIPTS, &record).await?;
+        Ok(Done::Accounted { receipt, digest })
     }
 }

@@ -1,0 +1,79 @@
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::PathBuf;
+
+use anyhow::Result;
+use serde::Serialize;
+use serde_json::json;
+use shardproof_protocol::{Address, JobName, Payslip, Promised, Shortfall};
+
+use crate::files::{read_claim, read_receipts};
+use crate::output::{Outcome, Output};
+
+/// Check offline a worker's claim that it was underpaid. Exits with 0 if it stands.
+#[derive(clap::Args)]
+pub struct Args {
+    /// As `earnings --claim` wrote it.
+    claim: PathBuf,
+    /// The address of the coordinators' --receipt-key, as their operator gave it to you.
+    #[arg(long)]
+    signer: Address,
+    /// Your own files of receipts, oldest first. A run is judged by its first receipt, as it is paid.
+    #[arg(long, value_name = "FILE", num_args = 1.., required = true)]
+    receipts: Vec<PathBuf>,
+}
+
+#[derive(Serialize)]
+struct Owed {
+    worker: Address,
+    #[serde(flatten)]
+    job: JobName,
+    #[serde(flatten)]
+    shortfall: Shortfall,
+}
+
+pub fn run(Args { claim, signer, receipts }: Args, output: Output) -> Result<Outcome> {
+    let notes = read_claim(&claim)?;
+    if let Some(number) = notes.iter().position(|note| !note.is_by(signer)) {
+        let reason = format!("note {number} of the claim is not signed by {signer}");
+        return output.no(json!({ "stands": false, "reason": reason }), &reason);
+    }
+    let promises = Promised::gather(notes.iter().map(|signed| &signed.note));
+    let (runs, mut paid): (BTreeSet<_>, _) =
+        (promises.keys().map(|it| it.1).collect(), BTreeMap::new());
+    for file in &receipts {
+        let mut entries = read_receipts(file)?;
+        entries.retain(|entry| runs.contains(&entry.receipt.receipt.run));
+        for entry in entries {
+            let is_sound = entry.receipt.signer == signer && entry.verify();
+            anyhow::ensure!(
+                is_sound,
+                "receipt {} in {} is not signed by {signer}",
+                entry.number,
+                file.display()
+            );
+            paid.entry(entry.receipt.receipt.run).or_insert(entry.receipt.receipt);
+        }
+    }
+    let (mut owed, mut without_receipt) = (Vec::new(), Vec::new());
+    for ((worker, run), promised) in promises {
+        match paid.get(&run).map(|receipt| promised.shortfall(&Payslip::of(receipt, worker))) {
+            Some(Some(shortfall)) => owed.push(Owed { worker, job: promised.job, shortfall }),
+            Some(None) => {}
+            None => without_receipt.push(promised.job),
+        }
+    }
+    let mut text =
+        format!("the claim {}", if owed.is_empty() { "does not stand" } else { "stands" });
+    for Owed { worker, job, shortfall: Shortfall { receipt, cost, .. } } in &owed {
+        text += &format!(
+            "\n{worker} is owed {cost} core-microseconds for run {}, receipt {receipt}",
+            job.run
+        );
+    }
+    for JobName { tenant, batch, run } in &without_receipt {
+        text += &format!("\nrun {run}, of {tenant}'s batch {batch}, has no receipt in these files");
+    }
+    let json =
+        json!({ "stands": !owed.is_empty(), "owed": owed, "without_receipt": without_receipt });
+    if owed.is_empty() { output.no(json, text) } else { output.yes(json, text) }
+}

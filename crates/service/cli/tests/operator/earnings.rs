@@ -1,0 +1,152 @@
+//! What a machine's owner can see and show, by the commands of docs/workers.md and docs/market.md.
+
+use std::fs;
+
+use serde_json::{Value, json};
+use shardproof_client::NumberedReceipt;
+use shardproof_lab::cluster::credentials::RECEIPT_KEY;
+use shardproof_lab::operator::await_workers;
+use shardproof_protocol::{Address, Identity, KeyFile, Payslip, Says, SignedReceipt};
+use shardproof_worker::{Entry, RECORD_FILE, read_record};
+
+use crate::rig::{Rig, WORKERS, until};
+
+impl Rig {
+    fn receipt_key(&self) -> Identity {
+        Identity::load(self.cluster.credentials.file(RECEIPT_KEY)).unwrap()
+    }
+
+    fn save(&self, name: &str, value: impl serde::Serialize) {
+        fs::write(self.folder.path(name), json!(value).to_string()).unwrap();
+    }
+
+    /// Once each worker has all its payslips: the seats and addresses of those that have any.
+    async fn paid(&self, feed: &[NumberedReceipt]) -> Vec<(usize, Address)> {
+        self.save("feed.json", feed);
+        let mut paid = Vec::new();
+        for (seat, worker) in self.cluster.fleet.workers().iter().enumerate() {
+            let payslips = feed.iter().map(|it| Payslip::of(&it.receipt.receipt, worker.address));
+            let due: Vec<_> =
+                payslips.filter(|it| !it.lines.is_empty()).map(Says::Payslip).collect();
+            let path = self.folder.path(&format!("workers/{seat}/{RECORD_FILE}"));
+            until("every payslip", async || {
+                let record = read_record(&path, u64::MAX).unwrap_or_default();
+                let says =
+                    |due: &Says, entry: &_| matches!(entry, Entry::Note(it) if it.note.says == *due);
+                due.iter().all(|due: &Says| record.iter().any(|entry| says(due, entry)))
+            })
+            .await;
+            paid.extend((!due.is_empty()).then_some((seat, worker.address)));
+        }
+        assert!(!paid.is_empty());
+        paid
+    }
+
+    #[track_caller]
+    fn earnings(&self, status: i32, seat: usize, flags: &str) -> Value {
+        let signer = self.receipt_key().address();
+        let flags = format!("--dir workers/{seat} --signer {signer} --claim claim.json {flags}");
+        self.folder.run(status, &format!("earnings {flags}"))
+    }
+
+    #[track_caller]
+    fn claim(&self, status: i32, receipts: &str) -> Value {
+        let signer = self.receipt_key().address();
+        self.folder
+            .run(status, &format!("claim claim.json --signer {signer} --receipts {receipts}"))
+    }
+
+    fn tally(&self) -> Value {
+        let signer = self.receipt_key().address();
+        self.folder.run(0, &format!("tally --signer {signer} feed.json --from 0"))
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn through_crashes_each_worker_sees_what_the_market_pays_and_has_no_claim() {
+    const JOBS: u64 = 24;
+    let rig = Rig::start(3, "--recent-batches 2", None).await;
+    let workers = rig.cluster.fleet.workers();
+    let mut accepted = 0;
+    for batch in 0..JOBS {
+        rig.submit(batch).await;
+        match batch % 6 {
+            1 => workers[batch as usize / 6].process.kill(),
+            2 | 5 => {
+                // Rounds of notes come every second, so some of these fall within a job.
+                tokio::time::sleep(std::time::Duration::from_millis(7 * batch)).await;
+                rig.cluster.leader().await.unwrap().process.restart().unwrap();
+            }
+            3 => {
+                rig.receipts(batch as usize + 1).await;
+                workers[batch as usize / 6].process.restart().unwrap();
+                await_workers(&rig.operator, WORKERS).await.unwrap();
+            }
+            _ => {}
+        }
+    }
+    let paid = rig.paid(&rig.receipts(JOBS as usize).await).await;
+    let tally = rig.tally();
+    for (seat, worker) in paid {
+        let earnings = rig.earnings(0, seat, "--all");
+        assert_eq!(earnings["proved_cost"], tally["proved_cost"][worker.to_string()]);
+        assert_eq!((&earnings["awaited"], &earnings["worthless_notes"]), (&json!([]), &json!(0)));
+        assert_eq!(
+            rig.claim(1, "feed.json"),
+            json!({"stands": false, "owed": [], "without_receipt": []})
+        );
+        accepted += earnings["accepted"].as_u64().unwrap();
+    }
+    assert!(accepted > 0);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_coordinator_that_credits_accepted_work_to_another_is_shown_up() {
+    let accomplice = Address([9; 20]);
+    let rig =
+        Rig::of("underpayer", 1, &format!("--accomplice {accomplice} --no-hedging"), None).await;
+    rig.prove().await;
+    let feed = rig.receipts(1).await;
+    let (paid, mut owed) = (rig.paid(&feed).await, 0);
+    for (seat, worker) in paid {
+        let earnings = rig.earnings(1, seat, "");
+        let claim = &rig.claim(0, "feed.json")["owed"][0];
+        let own = &earnings["underpaid"][feed[0].receipt.receipt.run.to_string()];
+        assert_eq!((&claim["worker"], &claim["missing"]), (&json!(worker), &own["missing"]));
+        owed += claim["cost"].as_u64().unwrap();
+    }
+    assert_eq!(rig.tally()["proved_cost"][accomplice.to_string()]["used"], owed);
+
+    // One that never issues the receipt can only be asked for it.
+    rig.save("none.json", json!([]));
+    assert_eq!(rig.claim(1, "none.json")["without_receipt"][0]["batch"], 0);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_worker_cannot_add_to_its_notes_nor_a_coordinator_tell_the_market_less() {
+    let rig = Rig::start(1, "", None).await;
+    rig.prove().await;
+    let feed = rig.receipts(1).await;
+    let (seat, worker) = rig.paid(&feed).await[0];
+    rig.earnings(0, seat, "--all");
+
+    let mut cheaper = feed[0].receipt.receipt.clone();
+    cheaper.costs[0] -= 1;
+    rig.save(
+        "cheaper.json",
+        [NumberedReceipt::from(SignedReceipt::sign(&rig.receipt_key(), cheaper))],
+    );
+    assert_eq!(rig.claim(0, "cheaper.json")["owed"][0]["worker"], json!(worker));
+
+    let honest = fs::read_to_string(rig.folder.path("claim.json")).unwrap();
+    let notes: Vec<Value> = serde_json::from_str(&honest).unwrap();
+    rig.save("claim.json", [notes.clone(), notes].concat());
+    assert_eq!(rig.claim(1, "feed.json")["owed"], json!([]));
+    let stranger = Address([9; 20]).to_string();
+    for (from, to) in
+        [("\"accepted\":[", "\"accepted\":[[0,0,1],"), (&worker.to_string(), &stranger)]
+    {
+        fs::write(rig.folder.path("claim.json"), honest.replace(from, to)).unwrap();
+        assert!(rig.claim(1, "feed.json")["reason"].as_str().unwrap().contains("not signed"));
+    }
+}

@@ -1,0 +1,221 @@
+//! Telling each worker which of its answers are accepted, and its own lines of each receipt.
+//!
+//! It is a caller of the leader like any other, and looks once a second. So no barrier waits for it,
+//! and nothing that it signs is ahead of the stores.
+
+use std::{
+    collections::BTreeMap,
+    convert::Infallible,
+    sync::{Arc, Mutex, MutexGuard},
+    time::Duration,
+};
+
+use shardproof_protocol::{
+    Accepted, Address, Identity, JobName, Note, Payslip, Says, SignedNote,
+    api::{ApiError, Receipt},
+    wire::pb::Mail,
+};
+use tokio::{sync::mpsc, time::sleep};
+
+use crate::{Leader, proving::Acceptance};
+
+const PERIOD: Duration = Duration::from_secs(1);
+/// A worker that leaves so many rounds unread gets no more in this session.
+const UNREAD: usize = 64;
+/// A worker with no notes is told its place in the feed after so many receipts.
+const IDLE_RECEIPTS: u64 = 16;
+/// A worker that was away gets its payslips from so many receipts after it left, and from as many
+/// before it came back. Those are kept in memory for the others.
+const CATCHING_UP: u64 = 64;
+/// Between the reads for all such workers together.
+const READING_PAUSE: Duration = Duration::from_millis(25);
+/// Then a receipt is taken to be lost, so that it holds up no later one.
+const TRIES: u32 = 30;
+
+/// One term's notes to workers.
+pub struct Payroll {
+    leader: Leader,
+    post: Mutex<Post>,
+    /// Whoever holds this may read a receipt that is not in it.
+    latest: tokio::sync::Mutex<BTreeMap<u64, Option<Arc<Receipt>>>>,
+}
+
+struct Post {
+    /// The first receipt whose payslips have not gone out.
+    next_receipt: u64,
+    boxes: BTreeMap<Address, Mailbox>,
+}
+
+struct Mailbox {
+    to: mpsc::Sender<Mail>,
+    /// The place in the feed that it was last told. There is none while it catches up.
+    told: Option<u64>,
+}
+
+/// Signed notes, as JSON.
+type Letters = BTreeMap<Address, Vec<String>>;
+
+impl Payroll {
+    /// Nothing is sent until [`Self::run`].
+    pub async fn new(leader: Leader) -> Result<Self, ApiError> {
+        let head = leader.peek(|driver| driver.core.proving(|proving| proving.feed_head())).await?;
+        let post = Post { next_receipt: head.count, boxes: BTreeMap::new() };
+        Ok(Self { leader, post: post.into(), latest: Default::default() })
+    }
+
+    /// Makes a round every second.
+    pub async fn run(&self) -> Infallible {
+        let mut tries = 0;
+        loop {
+            sleep(PERIOD).await;
+            if let Err(error) = self.round(&mut tries).await {
+                tracing::debug!("workers' notes must wait: {error}");
+            }
+        }
+    }
+
+    /// A worker's notes from now on, and its payslips from receipt `from`. An older mailbox closes.
+    pub fn open(self: Arc<Self>, worker: Address, from: Option<u64>) -> mpsc::Receiver<Mail> {
+        let (to, mail) = mpsc::channel(UNREAD);
+        let end = {
+            let mut post = self.post();
+            post.boxes.insert(worker, Mailbox { to: to.clone(), told: None });
+            post.next_receipt
+        };
+        tokio::spawn(async move {
+            tokio::select! {
+                Some(()) = self.catch_up(worker, from.unwrap_or(end), end, &to) => {}
+                () = to.closed() => {}
+                () = self.leader.ended() => {}
+            }
+        });
+        mail
+    }
+
+    async fn round(&self, tries: &mut u32) -> Result<(), ApiError> {
+        let news = self.leader.peek(|driver| {
+            driver.core.proving(|proving| (proving.has_acceptances(), proving.feed_head().count))
+        });
+        let ((has_acceptances, head), mut next) = (news.await?, self.post().next_receipt);
+        if has_acceptances {
+            let all = self.leader.show(|core| core.proving(|it| it.take_acceptances())).await?;
+            self.send(move || accepted(all), next).await;
+        }
+        while next < head {
+            let page = self.leader.receipts(next, CATCHING_UP as usize).await;
+            *tries = if page.is_ok() { 0 } else { *tries + 1 };
+            let page = if *tries < TRIES { page? } else { Vec::new() };
+            (next, *tries) = (next + page.len().max(1) as u64, 0);
+            let payslips = move || {
+                let sound = page.iter().filter(|(_, signed)| signed.verify());
+                sound.flat_map(|(_, signed)| payslips(&signed.receipt, None)).collect()
+            };
+            self.send(payslips, next).await;
+        }
+        Ok(())
+    }
+
+    async fn send(&self, notes: impl FnOnce() -> Vec<Note> + Send + 'static, next: u64) {
+        let identity = self.leader.shop.identity.clone();
+        let letters = self.leader.shop.compute(move || sign(&identity, notes())).await;
+        let (mut letters, mut post) = (letters.unwrap_or_default(), self.post());
+        post.next_receipt = next;
+        post.boxes.retain(|worker, Mailbox { to, told }| {
+            let notes = letters.remove(worker).unwrap_or_default();
+            if notes.is_empty() && told.is_none_or(|told| next < told + IDLE_RECEIPTS) {
+                return !to.is_closed();
+            }
+            *told = told.and(Some(next));
+            to.try_send(Mail { notes, next_receipt: *told }).is_ok()
+        });
+    }
+
+    async fn catch_up(
+        &self,
+        worker: Address,
+        from: u64,
+        end: u64,
+        to: &mpsc::Sender<Mail>,
+    ) -> Option<()> {
+        let early = from.saturating_add(CATCHING_UP).min(end);
+        for number in (from..early).chain(end.saturating_sub(CATCHING_UP).max(early)..end) {
+            let receipt = self.receipt(number).await;
+            let own = receipt.map(|receipt| payslips(&receipt, Some(worker))).unwrap_or_default();
+            if let Some(notes) = sign(&self.leader.shop.identity, own).remove(&worker) {
+                to.send(Mail { notes, next_receipt: Some(number + 1) }).await.ok()?;
+            }
+        }
+        to.send(Mail { notes: Vec::new(), next_receipt: Some(end) }).await.ok()?;
+        let mut post = self.post();
+        post.boxes.get_mut(&worker).filter(|own| own.to.same_channel(to))?.told = Some(end);
+        Some(())
+    }
+
+    /// `None` if it is lost.
+    async fn receipt(&self, number: u64) -> Option<Arc<Receipt>> {
+        for _ in 0..TRIES {
+            let mut latest = self.latest.lock().await;
+            if let Some(receipt) = latest.get(&number) {
+                return receipt.clone();
+            }
+            sleep(READING_PAUSE).await;
+            if let Ok(mut page) = self.leader.receipts(number, 1).await {
+                let sound = page.pop().filter(|(_, signed)| signed.verify());
+                let receipt = sound.map(|(_, signed)| Arc::new(signed.receipt));
+                latest.insert(number, receipt.clone());
+                if latest.len() as u64 > CATCHING_UP {
+                    latest.pop_first();
+                }
+                return receipt;
+            }
+            drop(latest);
+            sleep(PERIOD).await;
+        }
+        None
+    }
+
+    fn post(&self) -> MutexGuard<'_, Post> {
+        self.post.lock().expect("no holder panics")
+    }
+}
+
+/// One note for each worker and run.
+pub fn accepted(acceptances: Vec<Acceptance>) -> Vec<Note> {
+    let mut own = BTreeMap::new();
+    for Acceptance { job, barrier, entry } in &acceptances {
+        for (chunk, reply) in
+            (0..).zip(entry.iter()).filter_map(|(n, it)| Some((n, it.reply.as_ref()?)))
+        {
+            let (_, answers) = own.entry((reply.worker(), job.run)).or_insert((job, Vec::new()));
+            answers.push(Accepted::new(chunk, *barrier as u32, reply.request()));
+        }
+    }
+    let note = |((worker, _), (job, answers)): (_, (&JobName, _))| Note {
+        worker,
+        job: job.clone(),
+        says: Says::Accepted(answers),
+    };
+    own.into_iter().map(note).collect()
+}
+
+/// For every worker that the receipt names, or only for one.
+fn payslips(receipt: &Receipt, only: Option<Address>) -> Vec<Note> {
+    let job = JobName { tenant: receipt.tenant.clone(), batch: receipt.batch, run: receipt.run };
+    let note = |worker| Note {
+        worker,
+        job: job.clone(),
+        says: Says::Payslip(Payslip::of(receipt, worker)),
+    };
+    let workers = receipt.workers.iter().map(|account| account.worker);
+    workers.filter(|&worker| only.is_none_or(|only| only == worker)).map(note).collect()
+}
+
+fn sign(identity: &Identity, notes: Vec<Note>) -> Letters {
+    let mut letters = Letters::new();
+    for note in notes {
+        let (worker, signed) = (note.worker, SignedNote::sign(identity, note));
+        let json = serde_json::to_string(&signed).expect("a note is plain data");
+        letters.entry(worker).or_default().push(json);
+    }
+    letters
+}

@@ -1,0 +1,56 @@
+//! Answers that their workers may be told are accepted.
+//!
+//! A receipt is drawn from the journal by whoever leads then. So an answer may be called accepted
+//! only once every later leader will find it: this leader has stored its record's body, and *after
+//! that* the metadata store has confirmed the term. A deposed leader's body may arrive after its
+//! successor has looked for it, and asked other workers.
+
+use std::sync::Arc;
+
+use shardproof_accountable::{Body, Entry, Head, Record};
+use shardproof_protocol::{Id, JobName};
+
+use super::Proving;
+use crate::time::{SECOND, Time};
+
+/// They are taken every second, unless the coordinator has no gateway.
+const KEPT_FOR: Time = 60 * SECOND;
+
+/// One barrier's answers, in a record whose body this leader has stored.
+pub struct Acceptance {
+    /// The run.
+    pub job: JobName,
+    /// Its place in the plan.
+    pub barrier: usize,
+    /// By chunk.
+    pub entry: Arc<Entry>,
+}
+
+impl Acceptance {
+    pub(super) fn of(job: &JobName, Record { head, body }: &Record) -> Option<Self> {
+        let (&Head::Passed { barrier, .. }, Some(Body::Replies(entry))) = (head, body) else {
+            return None;
+        };
+        Some(Self { job: job.clone(), barrier, entry: entry.clone() })
+    }
+}
+
+impl Proving {
+    /// Nobody may be told of them until a commit that is issued after this call has succeeded.
+    pub fn take_acceptances(&mut self) -> Vec<Acceptance> {
+        self.acceptances.drain(..).map(|(_, acceptance)| acceptance).collect()
+    }
+
+    pub(crate) fn has_acceptances(&self) -> bool {
+        !self.acceptances.is_empty()
+    }
+
+    /// To be called when one of the run's records is committed, and when a body is stored.
+    pub(super) fn accept_if_saved(&mut self, id: Id) {
+        let now = self.now;
+        while self.acceptances.pop_front_if(|(at, _)| *at + KEPT_FOR < now).is_some() {}
+        if let Some(live) = self.runs.get_mut(&id).filter(|live| live.unsaved == 0) {
+            self.acceptances.extend(live.unaccepted.drain(..).map(|it| (now, it)));
+        }
+    }
+}

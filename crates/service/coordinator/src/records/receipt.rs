@@ -1,0 +1,50 @@
+//! A receipt as it is stored.
+
+use serde::{Deserialize, Deserializer, Serialize};
+use shardproof_circuit::Digest;
+use shardproof_protocol::{
+    Address, Id, Signature, SignedReceipt,
+    api::{Receipt, WorkerReceipt},
+};
+
+/// The fields of a [`SignedReceipt`]. The first receipts in this format ended at the signature, and
+/// receipts are kept for good, so later fields come after it.
+#[derive(Serialize, Deserialize)]
+pub struct ReceiptRecord {
+    number: u64,
+    previous: Option<Digest>,
+    history: Id,
+    tenant: String,
+    batch: u64,
+    run: Id,
+    proved: bool,
+    chunk_rows: u64,
+    steps: Vec<String>,
+    workers: Vec<WorkerReceipt>,
+    digest: Digest,
+    signer: Address,
+    signature: Signature,
+    #[serde(deserialize_with = "none_at_the_end")]
+    costs: Vec<u64>,
+}
+
+fn none_at_the_end<'de, D: Deserializer<'de>>(rest: D) -> Result<Vec<u64>, D::Error> {
+    Ok(Vec::deserialize(rest).unwrap_or_default())
+}
+
+impl From<SignedReceipt> for ReceiptRecord {
+    #[rustfmt::skip]
+    fn from(SignedReceipt { receipt, digest, signer, signature }: SignedReceipt) -> Self {
+        let Receipt { number, previous, history, tenant, batch, run, proved, chunk_rows, steps, costs, workers } = receipt;
+        Self { number, previous, history, tenant, batch, run, proved, chunk_rows, steps, workers, digest, signer, signature, costs }
+    }
+}
+
+impl From<ReceiptRecord> for SignedReceipt {
+    #[rustfmt::skip]
+    fn from(record: ReceiptRecord) -> Self {
+        let ReceiptRecord { number, previous, history, tenant, batch, run, proved, chunk_rows, steps, workers, digest, signer, signature, costs } = record;
+        let receipt = Receipt { number, previous, history, tenant, batch, run, proved, chunk_rows, steps, costs, workers };
+        Self { receipt, digest, signer, signature }
+    }
+}

@@ -1,0 +1,104 @@
+//! What a coordinator tells one worker about its pay, under the key that signs receipts.
+
+use serde::{Deserialize, Serialize};
+use shardproof_accountable::Domain;
+use shardproof_circuit::Digest;
+
+use crate::api::{Credit, Receipt};
+use crate::receipt::canonical;
+use crate::{Address, Identity, JobName, Signature};
+
+/// A statement about one worker's part in one run.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Note {
+    /// Whose work it is.
+    pub worker: Address,
+    /// The run.
+    pub job: JobName,
+    /// What is stated.
+    pub says: Says,
+}
+
+/// The kinds of note.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Says {
+    /// These answers are durably in the run's journal, so its receipt will have a line for each.
+    Accepted(Vec<Accepted>),
+    /// The run has its receipt.
+    Payslip(Payslip),
+}
+
+/// A chunk, a barrier, and the first four bytes of the request's digest. Those tell apart the
+/// requests of different attempts, each of which has a line of its own.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Accepted(pub u32, pub u32, pub u32);
+
+impl Accepted {
+    /// The answer to this request.
+    pub fn new(chunk: u32, barrier: u32, Digest([a, b, c, d, ..]): Digest) -> Self {
+        Self(chunk, barrier, u32::from_be_bytes([a, b, c, d]))
+    }
+}
+
+/// One worker's part of a receipt.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Payslip {
+    /// The receipt's place in the feed.
+    pub receipt: u64,
+    /// Whether the run gave a proof.
+    pub proved: bool,
+    /// The [cost](Receipt::cost) of each barrier.
+    pub costs: Vec<u64>,
+    /// Each with its chunk and its barrier.
+    pub lines: Vec<(u32, u32, Credit)>,
+}
+
+impl Payslip {
+    /// It has no lines if the receipt does not name the worker.
+    pub fn of(receipt: &Receipt, worker: Address) -> Self {
+        let own = receipt.workers.iter().filter(|account| account.worker == worker);
+        let lines = own.flat_map(|account| &account.lines);
+        Self {
+            receipt: receipt.number,
+            proved: receipt.proved,
+            costs: (0..receipt.steps.len() as u32).map(|barrier| receipt.cost(barrier)).collect(),
+            lines: lines.map(|line| (line.chunk, line.barrier, line.credit)).collect(),
+        }
+    }
+
+    /// The cost of one line at each of these barriers.
+    pub fn cost(&self, barriers: impl IntoIterator<Item = u32>) -> u64 {
+        let costs = barriers.into_iter().filter_map(|barrier| self.costs.get(barrier as usize));
+        costs.fold(0, |sum, &cost| sum.saturating_add(cost))
+    }
+
+    /// The cost of the lines that a market should pay for.
+    pub fn earned(&self) -> u64 {
+        self.cost(self.lines.iter().filter(|line| line.2.is_earned()).map(|line| line.1))
+    }
+}
+
+/// A note that a market can check without the service.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SignedNote {
+    /// What is signed.
+    pub note: Note,
+    /// The address that signs the service's receipts.
+    pub signer: Address,
+    /// Over the note as JSON, with sorted keys and no spaces.
+    pub signature: Signature,
+}
+
+impl SignedNote {
+    /// `identity` is the key that signs receipts.
+    pub fn sign(identity: &Identity, note: Note) -> Self {
+        let signature = identity.sign(Domain::Note, &canonical(&note));
+        Self { note, signer: identity.address(), signature }
+    }
+
+    /// Whether `signer` signed it.
+    pub fn is_by(&self, signer: Address) -> bool {
+        self.signature.is_by(signer, Domain::Note, &canonical(&self.note))
+    }
+}
