@@ -8,7 +8,8 @@ use serde_reflection::{Tracer, TracerConfig};
 use shardproof_accountable::{Finding, Findings, Head};
 use shardproof_coordinator::keys::Home;
 use shardproof_coordinator::records::*;
-use shardproof_protocol::api::Credit;
+use shardproof_protocol::api::{Credit, Receipt, ReceiptLine, WorkerReceipt};
+use shardproof_protocol::{Address, Id, Identity, SignedReceipt};
 use shardproof_prover::{Scheme, Step};
 use shardproof_store::FORMAT;
 
@@ -43,7 +44,7 @@ fn no_record_changes_its_shape_unless_the_format_changes_its_number() {
         Manifest,
         ProofRecord,
         RunRecord,
-        ReceiptRecord,
+        WorkerReceipt,
         UploadRecord,
         VerdictRecord,
     ];
@@ -59,4 +60,32 @@ fn no_record_changes_its_shape_unless_the_format_changes_its_number() {
     }
     let changed = now.keys().chain(pinned.keys()).find(|name| now.get(*name) != pinned.get(*name));
     assert_eq!(changed, None, "add one to FORMAT, and then run this test with UPDATE_FORMAT=1");
+}
+
+/// A signature cannot be traced, so a receipt is pinned by its bytes.
+#[test]
+fn a_receipt_is_stored_as_it_was_before_it_had_costs_and_then_those() {
+    let lines = vec![ReceiptLine { chunk: 3, barrier: 1, credit: Credit::Redone }];
+    let without = Receipt {
+        number: 7,
+        previous: Some(shardproof_circuit::Digest([1; 32])),
+        history: Id([2; 16]),
+        tenant: "north".into(),
+        batch: 5,
+        run: Id([3; 16]),
+        proved: true,
+        chunk_rows: 4096,
+        steps: vec!["wires".into(), "helper".into()],
+        costs: Vec::new(),
+        workers: vec![WorkerReceipt { worker: Address([4; 20]), lines }],
+    };
+    let sign = |receipt| SignedReceipt::sign(&Identity::from_seed([1; 32]), receipt);
+    let read = |bytes: &[u8]| SignedReceipt::from(decode::<ReceiptRecord>(bytes).unwrap());
+    let earlier = include_bytes!("receipt-86b3402.bin");
+    assert_eq!(read(earlier), sign(without.clone()));
+    assert_eq!(encode(&ReceiptRecord::from(read(earlier))), [&earlier[..], &[0]].concat());
+
+    let with = sign(Receipt { costs: vec![9, 8], ..without });
+    let bytes = encode(&ReceiptRecord::from(with.clone()));
+    assert!(bytes.ends_with(&[2, 9, 8]) && read(&bytes) == with);
 }

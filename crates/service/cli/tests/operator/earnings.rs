@@ -25,9 +25,10 @@ impl Rig {
         self.save("feed.json", feed);
         let mut paid = Vec::new();
         for (seat, worker) in self.cluster.fleet.workers().iter().enumerate() {
-            let payslips = feed.iter().map(|it| Payslip::of(&it.receipt.receipt, worker.address));
+            let receipts = feed.iter().map(|entry| &entry.receipt.receipt);
+            let own = receipts.filter(|it| it.workers.iter().any(|w| w.worker == worker.address));
             let due: Vec<_> =
-                payslips.filter(|it| !it.lines.is_empty()).map(Says::Payslip).collect();
+                own.map(|it| Says::Payslip(Payslip::of(it, worker.address))).collect();
             let path = self.folder.path(&format!("workers/{seat}/{RECORD_FILE}"));
             until("every payslip", async || {
                 let record = read_record(&path, u64::MAX).unwrap_or_default();

@@ -29,7 +29,8 @@ async fn no_crash_gives_a_worker_a_claim() {
                 accepted += promised.accepted.len();
             }
             let lines: usize = receipt.workers.iter().map(|account| account.lines.len()).sum();
-            assert!(accepted > 0 && (accepted == lines || lifetime < usize::MAX), "{accepted}");
+            let is_whole = lifetime == usize::MAX && cancelled_at.is_none();
+            assert!(accepted > 0 && (accepted == lines || !is_whole), "{accepted} of {lines}");
         }
     }
 }
