@@ -12,8 +12,8 @@ use shardproof_fuzz::{BINDING, LIE, SEPARATOR, honest, quiet, worker};
 use shardproof_protocol::api::{Credit, Receipt, ReceiptLine, WorkerReceipt};
 use shardproof_protocol::wire::pb;
 use shardproof_protocol::{
-    Dropped, Evidence, Hello, Id, JobName, Login, Order, Reply, Report, Request, SignedReceipt,
-    Source, Ticket,
+    Accepted, Dropped, Evidence, Hello, Id, Identity, JobName, Login, Note, Order, Payslip, Reply,
+    Report, Request, Says, SignedNote, SignedReceipt, Source, Ticket,
 };
 use shardproof_prover::PstSetup;
 use shardproof_verifier::format_public;
@@ -146,6 +146,12 @@ fn json() {
         workers: vec![WorkerReceipt { worker: address, lines }],
         ..Receipt::default()
     };
+    let job = JobName { tenant: receipt.tenant.clone(), batch: receipt.batch, run: RUN };
+    let said =
+        [Says::Accepted(vec![Accepted(0, 0, 1)]), Says::Payslip(Payslip::of(&receipt, address))];
+    let note = |says| Note { worker: address, job: job.clone(), says };
+    let claim = said.map(|says| SignedNote::sign(&Identity::from_seed([77; 32]), note(says)));
+    seed("json", serde_json::to_vec(&claim).unwrap());
     seed("json", serde_json::to_vec(&login).unwrap());
     seed("json", serde_json::to_vec(&SignedReceipt::sign(worker(), receipt)).unwrap());
     seed("json", serde_json::to_vec(&format_public(&honest().cut.public)).unwrap());

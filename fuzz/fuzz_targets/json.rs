@@ -1,9 +1,9 @@
-//! JSON from outside: a login with its ticket, a signed receipt, or public inputs.
+//! JSON from outside: a login with its ticket, a signed receipt, a claim, or public inputs.
 #![no_main]
 
 use libfuzzer_sys::fuzz_target;
 use shardproof_fuzz::{BINDING, worker};
-use shardproof_protocol::{Admission, Login, SignedReceipt, Tally};
+use shardproof_protocol::{Admission, Login, Promised, SignedNote, SignedReceipt, Tally};
 use shardproof_verifier::{format_public, parse_public};
 
 fuzz_target!(|bytes: &[u8]| {
@@ -17,6 +17,12 @@ fuzz_target!(|bytes: &[u8]| {
     if let Ok(signed) = serde_json::from_slice::<SignedReceipt>(bytes) {
         signed.verify();
         let _ = Tally::new(address).add(&SignedReceipt::sign(worker(), signed.receipt).into());
+    }
+    if let Ok(notes) = serde_json::from_slice::<Vec<SignedNote>>(bytes) {
+        assert!(!notes.iter().any(|note| note.is_by(address)));
+        for promised in Promised::gather(notes.iter().map(|signed| &signed.note)).values() {
+            promised.payslips.iter().for_each(|payslip| drop(promised.shortfall(payslip)));
+        }
     }
     if let Ok(strings) = serde_json::from_slice::<Vec<String>>(bytes)
         && let Ok(public) = parse_public(&strings)

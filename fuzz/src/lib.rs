@@ -30,7 +30,8 @@ pub fn honest() -> &'static Honest {
     static HONEST: LazyLock<Honest> = LazyLock::new(|| {
         let folder = tempfile::tempdir().unwrap();
         let generator = Generator::new(Kind::Random, 32, 1).unwrap();
-        let setup = Setup::insecure(Scheme::Pst, folder.path().join("setup"), 6, 1, |_| ()).unwrap();
+        let setup =
+            Setup::insecure(Scheme::Pst, folder.path().join("setup"), 6, 1, |_| ()).unwrap();
         let circuit = generator.write_circuit(folder.path().join("circuit")).unwrap();
         let witness = generator.write_witness(0, folder.path().join("wtns")).unwrap();
         let cut = Fixture::new(&circuit, &witness, 4);

@@ -282,6 +282,11 @@ export interface components {
              * @description The rows of one chunk, those of all the batch's witnesses together.
              */
             chunk_rows: number;
+            /**
+             * @description What each barrier usually costs for one chunk, in microseconds of one core. Receipts of
+             *     earlier versions have none.
+             */
+            costs?: number[];
             /** @description Names the deployment, and changes whenever its operator acknowledges a restore. */
             history: string;
             /**

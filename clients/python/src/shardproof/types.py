@@ -533,6 +533,11 @@ class Receipt(TypedDict):
     """
     The rows of one chunk, those of all the batch's witnesses together.
     """
+    costs: NotRequired[list[int]]
+    """
+    What each barrier usually costs for one chunk, in microseconds of one core. Receipts of
+    earlier versions have none.
+    """
     history: str
     """
     Names the deployment, and changes whenever its operator acknowledges a restore.
