@@ -183,9 +183,9 @@ impl Computation {
         let learnt = match &self.kind {
             Kind::Combine(passed, summed) => {
                 let pins = passed.entry.iter().map(|chunk| Pin::of(chunk.answer())).collect();
-                let do_fit = || summed.as_deref().is_none_or(|summed| self.sums_fit(summed));
-                let (stand, do_fit) = rayon::join(|| self.combine(passed), do_fit);
-                Learnt::Combined(passed.clone(), pins, if do_fit { stand } else { Stand::Rejected })
+                let do_fit = summed.as_deref().is_none_or(|summed| self.sums_fit(summed));
+                let stand = if do_fit { self.combine(passed) } else { Stand::Rejected };
+                Learnt::Combined(passed.clone(), pins, stand)
             }
             Kind::Diagnose(passed) => {
                 let history = passed.iter().map(|p| (p.combiner.query().clone(), p.answers(key)));
@@ -231,7 +231,7 @@ impl Computation {
 
     fn sums_fit(&self, [helper, next]: &[Passed; 2]) -> bool {
         let (key, asked) = (&self.assignment.key, &next.combiner);
-        let answers = helper.answers(key).into_par_iter().zip(next.answers(key));
+        let answers = helper.answers(key).into_par_iter().zip(next.answers(key)).with_min_len(32);
         answers.all(|(sums, next)| sums_fit(key, asked.layout(), &sums, (asked.query(), &next)))
     }
 
