@@ -64,6 +64,8 @@ pub struct Sealed {
     /// Whether the head's next mark is in the bucket. Held while a mark is made.
     marking: Mutex<bool>,
     lease: watch::Sender<Lease>,
+    /// Wakes those who await a mark, in order. A `watch` wakes them at random, and no seed replays.
+    marked: Notify,
     /// The number of the head's next mark when the term began.
     first_mark: u64,
     /// Counts the commits of irreplaceable records. What earlier terms left counts as the first.

@@ -85,7 +85,7 @@ impl Sealed {
         let (first_mark, changes) = (head.next.number, 1.into());
         let book = Mutex::new(Book { head, keys, is_in_doubt: false });
         let lease = watch::Sender::new(Lease { until: Instant::now(), covers: 0, failure: None });
-        let (marking, awaited, mended) = <_>::default();
+        let (marking, marked, awaited, mended) = <_>::default();
         Arc::new(Self {
             term,
             marks,
@@ -94,6 +94,7 @@ impl Sealed {
             book,
             marking,
             lease,
+            marked,
             first_mark,
             changes,
             awaited,

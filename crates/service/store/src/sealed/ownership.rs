@@ -60,15 +60,18 @@ impl Sealed {
     /// Returns once no metadata store that lacks an irreplaceable commit made so far can pass for
     /// the latest. Callers share marks. It fails if the next mark does.
     pub async fn await_mark(&self) -> Result<(), Error> {
-        let (needed, mut lease) = (self.changes.load(SeqCst), self.lease.subscribe());
+        let needed = self.changes.load(SeqCst);
         self.awaited.0.fetch_max(needed, SeqCst);
-        while lease.borrow_and_update().covers < needed {
+        loop {
+            let marked = self.marked.notified();
+            if self.lease.borrow().covers >= needed {
+                return Ok(());
+            }
             self.awaited.1.notify_one();
-            lease.changed().await.expect("we hold the sender");
-            let Lease { covers, failure, .. } = lease.borrow().clone();
+            marked.await;
+            let Lease { covers, failure, .. } = self.lease.borrow().clone();
             failure.filter(|_| covers < needed).map_or(Ok(()), Err)?;
         }
-        Ok(())
     }
 
     /// The same, unless the bucket takes no marks. A full one must still serve, and be collected.
@@ -120,6 +123,7 @@ impl Sealed {
             // The term is over, and it is not the bucket's doing.
             self.lease
                 .send_modify(|it| (it.until, it.failure) = (Instant::now(), Some(Error::Deposed)));
+            self.marked.notify_waiters();
             return marked.map(drop);
         }
         if let Err(error @ (Error::Unavailable(_) | Error::Full(_) | Error::Invalid(_))) = &marked {
@@ -138,6 +142,7 @@ impl Sealed {
                 }
             }),
         }
+        self.marked.notify_waiters();
         marked.map(drop)
     }
 
