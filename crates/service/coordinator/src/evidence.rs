@@ -100,27 +100,6 @@ mod tests {
     }
 
     #[tokio::test]
-    async fn a_bundle_that_version_1_filed_still_comes_back_whole() {
-        let (shop, new) = lie(Query::Wires).await;
-        let [shard, basis, slice] = &new.inputs[..] else { unreachable!() };
-        let field = |bytes: &[u8]| [&(bytes.len() as u64).to_be_bytes(), bytes].concat();
-        let digests = [shard, basis, slice].map(|input| Digest::of(input).0).concat();
-        let job = [field(b"north"), vec![0; 24]].concat();
-        let request = [b"shardproof/1/request\0", &job[..], &[8, 8, 0, 0, 0, 0], &digests, &[0]];
-        let head = [b"shardproof/1/evidence\0", &new.worker.0[..], &new.signature.0].concat();
-        let head = [head, field(&request.concat()), field(&new.answer)].concat();
-        let bundle = |inputs: &[&[u8]]| {
-            inputs.iter().fold(head.clone(), |bundle, input| [bundle, field(input)].concat())
-        };
-        for count in [2, 3] {
-            let whole = bundle(&[&shard[..], slice, basis][..count]);
-            let (digest, filed) = (Digest::of(&whole), bundle(&[&[][..], slice, &[]][..count]));
-            shop.blobs.put(&keys::evidence(digest), filed.into()).await.unwrap();
-            assert_eq!(assemble(&shop, digest).await.unwrap(), whole);
-        }
-    }
-
-    #[tokio::test]
     async fn a_bundle_that_was_stored_whole_is_served_and_a_damaged_one_is_not() {
         let (shop, whole) = lie(Query::Wires).await;
         let damaged = Evidence { answer: "rubbish".into(), ..whole.clone() };

@@ -21,21 +21,14 @@ pub const CUTS: &str = "cuts";
 pub const PROOFS: &str = "proofs";
 pub const RECEIPTS: &str = "receipts";
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// A slice, and where it lies in its upload.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SliceRef {
     pub digest: Digest,
     pub bytes: u64,
-    pub home: Home,
-}
-
-/// Which blob of its upload a slice is in.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Home {
-    /// One of its own.
-    #[default]
-    Own,
-    /// One that it shares with other small slices.
-    Pack { digest: Digest, offset: u64 },
+    /// The digest of the blob that holds it, and where in that blob it begins.
+    pub pack: Digest,
+    pub offset: u64,
 }
 
 /// A shard, a basis or a circuit's `CutKey`.
@@ -69,12 +62,8 @@ pub fn slice_origin(number: u32, witnesses: u8) -> (u32, u8) {
     (number / u32::from(witnesses), (number % u32::from(witnesses)) as u8)
 }
 
-pub fn slice(id: Id, number: u32, slice: &SliceRef) -> String {
-    let SliceRef { digest, bytes, home } = *slice;
-    match home {
-        Home::Own => format!("{}/{number}-{digest}", upload(id)),
-        Home::Pack { digest, offset } => part_key(&pack(id, digest), offset..offset + bytes),
-    }
+pub fn slice(id: Id, slice: &SliceRef) -> String {
+    part_key(&pack(id, slice.pack), slice.offset..slice.offset + slice.bytes)
 }
 
 /// Many slices in one blob.

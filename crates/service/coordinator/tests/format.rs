@@ -6,7 +6,6 @@ use std::{env, fs};
 use serde_json::{Value, json};
 use serde_reflection::{Tracer, TracerConfig};
 use shardproof_accountable::{Finding, Findings, Head};
-use shardproof_coordinator::keys::Home;
 use shardproof_coordinator::records::*;
 use shardproof_protocol::api::{Credit, Receipt, ReceiptLine, WorkerReceipt};
 use shardproof_protocol::{Address, Id, Identity, SignedReceipt};
@@ -31,7 +30,6 @@ fn no_record_changes_its_shape_unless_the_format_changes_its_number() {
         Finding,
         Head,
         Credit,
-        Home,
         Scheme,
         Stage,
         Step,

@@ -1,5 +1,4 @@
-//! A bundle of evidence as bytes, with its keys apart. An archive needs no more than that, so it
-//! can hold bundles of every version, even those that this judge refuses.
+//! A bundle of evidence as bytes, with its keys apart. An archive stores each key once.
 
 use alloc::vec::Vec;
 use bytes::Bytes;
@@ -11,8 +10,6 @@ use super::evidence::TAG;
 use crate::Request;
 use crate::messages::fields::{read_field, write_field};
 
-const TAG_1: [u8; 22] = *b"shardproof/1/evidence\0";
-
 /// Encoded [`Evidence`](crate::Evidence), whose keys can be taken out and put back.
 pub struct Bundle {
     /// All that comes before the inputs.
@@ -22,16 +19,15 @@ pub struct Bundle {
 }
 
 impl Bundle {
-    /// Accepts bundles of every version.
+    /// Reads the layout, and judges nothing.
     pub fn from_bytes(bytes: &[u8]) -> Result<Self, DecodeError> {
         let from = &mut Reader::new(bytes);
         let (tag, _worker_and_signature) = (from.bytes()?, from.bytes::<{ 20 + 65 }>()?);
         let (request, _answer) = (read_field(from)?, read_field(from)?);
-        let keys = match tag {
-            TAG => keys(&Request::from_bytes(request)?),
-            TAG_1 => keys_of_version_1(request)?,
-            _ => return Err(DecodeError::Header("format or version")),
-        };
+        if tag != TAG {
+            return Err(DecodeError::Header("format or version"));
+        }
+        let keys = keys(&Request::from_bytes(request)?);
         let mut rest = from.rest();
         let (head, mut inputs) = (bytes[..bytes.len() - rest.len()].to_vec(), Vec::new());
         while !rest.is_empty() {
@@ -58,13 +54,4 @@ impl Bundle {
 
 fn keys(request: &Request) -> Vec<Option<Digest>> {
     request.reads().map(|input| input.kind.is_key().then_some(input.digest)).collect()
-}
-
-/// Its bundles hold the shard, the slice and perhaps the basis.
-fn keys_of_version_1(request: &[u8]) -> Result<Vec<Option<Digest>>, DecodeError> {
-    let from = &mut Reader::new(request);
-    let (_tag, _tenant) = (from.bytes::<21>()?, read_field(from)?);
-    let _batch_run_and_place = from.bytes::<{ 8 + 16 + 6 }>()?;
-    let [shard, basis] = from.array(|from| from.bytes().map(Digest))?;
-    Ok(vec![Some(shard), None, Some(basis)])
 }

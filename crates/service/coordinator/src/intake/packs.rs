@@ -16,7 +16,7 @@ use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
 use tokio::time::{Instant, sleep_until};
 
 use super::store_error;
-use crate::keys::{Home, SliceRef};
+use crate::keys::SliceRef;
 
 /// Writes of packs that are not full. With one, the last slice would wait for two writes.
 const PARTIAL_WRITES: usize = 2;
@@ -131,6 +131,6 @@ pub fn places(pack: &Pack) -> impl Iterator<Item = (SliceName, SliceRef)> {
     pack.slices.iter().scan(0, |end, &name @ SliceName { digest, bytes, .. }| {
         let offset = *end + SliceHeader::BYTES;
         *end = offset + bytes;
-        Some((name, SliceRef { digest, bytes, home: Home::Pack { digest: pack.digest, offset } }))
+        Some((name, SliceRef { digest, bytes, pack: pack.digest, offset }))
     })
 }

@@ -19,7 +19,7 @@ use tokio::time::Instant;
 use super::order::Turn;
 use super::packs::{self, Packer, Written};
 use super::{Allowance, Incoming, bad_request, plain::PlainFile, store_error, unless_lost};
-use crate::keys::{Home, SliceRef, slice_number};
+use crate::keys::{SliceRef, slice_number};
 use crate::{Leader, keys};
 
 /// Slices of one call that may be waiting to be stored. Their bytes have a bound of their own.
@@ -268,8 +268,7 @@ impl Upload {
     }
 
     fn knows_pack(&self, pack: Digest) -> bool {
-        let is_in =
-            |place: SliceRef| matches!(place.home, Home::Pack { digest, .. } if digest == pack);
+        let is_in = |place: SliceRef| place.pack == pack;
         self.slots().values().any(|slot| slot.place.is_some_and(is_in))
     }
 

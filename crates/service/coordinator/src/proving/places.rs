@@ -52,20 +52,20 @@ impl Places {
     /// `None` until all the chunk's slices are stored.
     pub fn inputs(&self, chunk: u32) -> Option<Inputs> {
         let slices = self.of_chunk(chunk)?;
-        Some(self.spec.key.inputs(chunk, slices.into_iter().map(|(_, slice)| slice.digest)))
+        Some(self.spec.key.inputs(chunk, slices.into_iter().map(|slice| slice.digest)))
     }
 
     /// Zero until all the chunk's slices are stored.
     pub fn slice_bytes(&self, chunk: u32) -> u64 {
-        self.of_chunk(chunk).map_or(0, |all| all.iter().map(|(_, it)| it.bytes).sum::<u64>().max(1))
+        self.of_chunk(chunk).map_or(0, |all| all.iter().map(|it| it.bytes).sum::<u64>().max(1))
     }
 
     /// A chunk's inputs of these kinds, in order.
     pub fn sources(&self, chunk: u32, kinds: &[InputKind]) -> Vec<(InputKind, Source)> {
         let slices =
             self.of_chunk(chunk).expect("a chunk is asked only once its slices are stored");
-        let slices = slices.into_iter().map(|(number, stored @ SliceRef { digest, bytes, .. })| {
-            let key = keys::slice(self.spec.upload, number, &stored);
+        let slices = slices.into_iter().map(|stored @ SliceRef { digest, bytes, .. }| {
+            let key = keys::slice(self.spec.upload, &stored);
             (InputKind::Slice, Source { digest, key, bytes })
         });
         let keys =
@@ -73,9 +73,9 @@ impl Places {
         keys.chain(slices).filter(|(kind, _)| kinds.contains(kind)).collect()
     }
 
-    fn of_chunk(&self, chunk: u32) -> Option<Vec<(u32, SliceRef)>> {
+    fn of_chunk(&self, chunk: u32) -> Option<Vec<SliceRef>> {
         let witnesses = self.spec.witnesses;
         let numbers = (0..witnesses).map(|witness| keys::slice_number(chunk, witness, witnesses));
-        numbers.map(|number| Some((number, self.slices[number as usize]?))).collect()
+        numbers.map(|number| self.slices[number as usize]).collect()
     }
 }

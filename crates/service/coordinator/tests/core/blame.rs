@@ -51,6 +51,27 @@ async fn a_lie_that_changes_no_challenge_costs_only_the_other_chunks_of_its_liar
 }
 
 #[tokio::test]
+async fn the_fleet_finds_a_flawless_run_on_another_witness_and_the_leader_reads_one_chunk() {
+    for lifetime in LIFETIMES {
+        let mut trial = Trial::new([0]).await;
+        trial.lifetime = lifetime;
+        let script = |turn: Turn| match turn.is_repeat {
+            true => (if turn.may_ask(3) { 3 } else { 4 }, Says::Truth),
+            false => grab(|_| Says::OtherWitness)(turn),
+        };
+        assert!(trial.run(script).await.proved);
+        assert_eq!(trial.convicts, [address(LIAR)].into(), "{lifetime}");
+    }
+}
+
+#[tokio::test]
+async fn liars_that_always_come_back_cannot_spoil_every_attempt() {
+    let mut trial = Trial::new(0..CHUNKS).await;
+    let receipt = trial.run(|turn| (turn.attempt as u8, Says::Garbage)).await;
+    assert!(receipt.proved && trial.convicts.len() <= 1 + receipt.steps.len());
+}
+
+#[tokio::test]
 async fn liars_whom_the_run_did_not_wait_for_are_convicted_before_its_receipt() {
     let mut trial = Trial::new(0..CHUNKS).await;
     let script = |turn: Turn| match turn.attempt {

@@ -1,9 +1,8 @@
 //! What a hostile worker's claims and a hostile tenant's calls can do to the core, in virtual time.
 
-use shardproof_circuit::Digest;
 use shardproof_coordinator::{
     core::{Action, Core},
-    keys::{Home, SliceRef},
+    keys::SliceRef,
     time::{MILLISECOND, SECOND, Time},
 };
 use shardproof_protocol::{Address, Hello, Order, Report};
@@ -22,9 +21,7 @@ fn loses_its_request(link: u64, round_trip: Time) -> bool {
     core.at(round_trip).report(hostile, Report::Pong);
     core.report(hostile, heartbeat(Some(link)));
     let (upload, bytes) = (open(&mut core, &cut, 0), cut.slices[0].len() as u64);
-    core.ledger(|l| {
-        l.slice_stored(upload, 0, SliceRef { digest: Digest::default(), bytes, home: Home::Own })
-    });
+    core.ledger(|l| l.slice_stored(upload, 0, SliceRef { bytes, ..SliceRef::default() }));
     let asks = |core: &mut Core, worker| {
         let asks = |action: &Action| matches!(action, Action::Order(to, Order::Assign { .. }) if *to == worker);
         core.actions().iter().any(asks)

@@ -9,7 +9,7 @@ use shardproof_coordinator::{
     Policy,
     core::{Action, Core},
     fleet::SessionId,
-    keys::{Home, SliceRef},
+    keys::SliceRef,
     ledger::Prior,
     records::Records,
     time::{MILLISECOND, SECOND, Time},
@@ -36,13 +36,7 @@ fn upload(core: &mut Core, cut: &Fixture, tenant: &str) {
     });
     let Ok(Some(id)) = opened else { panic!("it was not opened") };
     for chunk in 0..cut.slices.len() as u32 {
-        core.ledger(|l| {
-            l.slice_stored(
-                id,
-                chunk,
-                SliceRef { digest: Digest::default(), bytes: 1, home: Home::Own },
-            )
-        });
+        core.ledger(|l| l.slice_stored(id, chunk, SliceRef { bytes: 1, ..SliceRef::default() }));
     }
 }
 

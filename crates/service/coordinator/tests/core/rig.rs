@@ -8,7 +8,7 @@ use shardproof_coordinator::records::Statement;
 use shardproof_coordinator::{
     Policy,
     core::{Action, Core},
-    keys::{Home, SliceRef},
+    keys::SliceRef,
     ledger::{FinishedUpload, Prior},
     records::{Records, Stored},
     time::Time,
@@ -24,11 +24,13 @@ pub fn job() -> JobName {
     JobName { tenant: "tenant".into(), batch: 0, run: Id::default() }
 }
 
+/// Each in a pack of its own.
 pub fn slices(cut: &Fixture) -> Vec<SliceRef> {
     let name = |slice: &Vec<u8>| SliceRef {
         digest: Digest::of(slice),
         bytes: slice.len() as u64,
-        home: Home::Own,
+        pack: Digest::of(slice),
+        offset: 0,
     };
     cut.slices.iter().map(name).collect()
 }
@@ -78,7 +80,7 @@ pub fn submit(core: &mut Core, cut: &Fixture, batch: u64) -> Id {
 pub fn submit_statement(core: &mut Core, cut: &Fixture, batch: u64, statement: u64) -> Id {
     let (public, digest) = (public(cut, statement), Digest::default());
     let id = open_with(core, batch, public.clone()).unwrap();
-    let slices = vec![SliceRef { digest, bytes: 1, home: Home::Own }; cut.slices.len()];
+    let slices = vec![SliceRef { bytes: 1, ..SliceRef::default() }; cut.slices.len()];
     let witness = Ok((slices, Stored::Inline(Default::default())));
     let submission = FinishedUpload { public, digest, witness };
     core.ledger(|l| l.submit("tenant", id, submission, &Prior::default())).unwrap();

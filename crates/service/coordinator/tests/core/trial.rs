@@ -39,6 +39,7 @@ pub struct Turn<'a> {
     pub attempt: u32,
     pub barrier: usize,
     pub is_last: bool,
+    pub is_repeat: bool,
     pub chunk: u32,
     banned: &'a BTreeSet<Address>,
 }
@@ -85,7 +86,7 @@ impl Trial {
             blobs.put(&keys::key(Digest::of(key)), key.clone().into()).await.unwrap();
         }
         for chunk in readable {
-            let key = keys::slice(run, chunk, &slices(cut)[chunk as usize]);
+            let key = keys::pack(run, slices(cut)[chunk as usize].pack);
             blobs.put(&key, cut.slices[chunk as usize].clone().into()).await.unwrap();
         }
         let (public, log_chunk) = (format_public(&cut.public), cut.key.log_chunk);
@@ -148,7 +149,8 @@ impl Trial {
             let wanted = proving.demands().pop().and_then(|demand| {
                 let question = demand.question?;
                 let is_last = question.barrier + 1 == demand.workload.steps.len();
-                Some((question.wanted.first()?.chunk, is_last, demand.set_aside.clone()))
+                let chunk = question.wanted.first()?.chunk;
+                Some((chunk, is_last, question.is_repeat, demand.set_aside.clone()))
             });
             if let Some(event) = proving.next_event() {
                 match event {
@@ -160,14 +162,15 @@ impl Trial {
                     Event::Convicted(verdict) => drop(self.convicts.insert(verdict.worker())),
                     _ => {}
                 }
-            } else if let Some((chunk, is_last, set_aside)) = wanted {
+            } else if let Some((chunk, is_last, is_repeat, set_aside)) = wanted {
                 let (request, _, attempt, barrier) = proving.request(run, chunk);
                 if Some(barrier) == self.cancelled_at {
                     commit(proving.end(run));
                     continue;
                 }
                 let banned = &(&self.convicts | &set_aside);
-                let (worker, says) = script(Turn { attempt, barrier, is_last, chunk, banned });
+                let (worker, says) =
+                    script(Turn { attempt, barrier, is_last, is_repeat, chunk, banned });
                 let answer = self.answer(&request, says);
                 let reply =
                     Reply::sign(&Identity::from_seed([worker; 32]), request.digest(), answer);

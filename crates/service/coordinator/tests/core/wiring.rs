@@ -19,7 +19,7 @@ use shardproof_protocol::{
     api::{SpanOutcome, WorkerState},
 };
 use shardproof_prover::fixture::Fixture;
-use shardproof_store::Blobs;
+use shardproof_store::{Blobs, Write};
 use shardproof_verifier::format_public;
 
 use crate::{
@@ -42,6 +42,8 @@ struct Service {
     /// Tasks for which this is true wait.
     holds: fn(&Task) -> bool,
     tasks: VecDeque<Task>,
+    /// While this is set, commits wait in it.
+    stalled: Option<Vec<(u64, Vec<Write>)>>,
     /// The worker, barrier's name and chunk of each request.
     asked: Vec<(u8, &'static str, u32)>,
     /// The chunks that each worker has state for.
@@ -68,6 +70,7 @@ impl Service {
             sessions: BTreeMap::new(),
             holds: |_| false,
             tasks: VecDeque::new(),
+            stalled: None,
             asked: Vec::new(),
             held: BTreeSet::new(),
             told: Vec::new(),
@@ -91,12 +94,8 @@ impl Service {
         let opened =
             self.core.ledger(|l| l.open("tenant", 0, statement, public.clone(), None, &prior));
         let id = opened.unwrap().unwrap();
-        for (number, (slice, bytes)) in (0..).zip(slices.iter().zip(&self.cut.slices)) {
-            self.shop
-                .blobs
-                .put(&keys::slice(id, number, slice), bytes.clone().into())
-                .await
-                .unwrap();
+        for (slice, bytes) in slices.iter().zip(&self.cut.slices) {
+            self.shop.blobs.put(&keys::pack(id, slice.pack), bytes.clone().into()).await.unwrap();
         }
         let manifest =
             Manifest { public: format_public(&public), log_chunk: 5, slices: slices.clone() };
@@ -112,10 +111,10 @@ impl Service {
             self.sessions.keys().for_each(|&session| self.core.report(session, Report::Pong));
             for action in self.core.actions() {
                 match action {
-                    Action::Commit { number, writes } => {
-                        self.store.apply(writes);
-                        self.core.committed(number);
-                    }
+                    Action::Commit { number, writes } => match &mut self.stalled {
+                        Some(stalled) => stalled.push((number, writes)),
+                        None => self.commit(number, writes),
+                    },
                     Action::Order(session, order) => self.obey(session, order, script),
                     Action::Run(task) => self.tasks.push_back(task),
                     Action::Archive(_) | Action::Changed(_) => {}
@@ -130,6 +129,11 @@ impl Service {
                 }
             }
         }
+    }
+
+    fn commit(&mut self, number: u64, writes: Vec<Write>) {
+        self.store.apply(writes);
+        self.core.committed(number);
     }
 
     fn obey(&mut self, session: SessionId, order: Order, script: Script) {
@@ -246,4 +250,18 @@ async fn a_new_leader_waits_for_those_who_hold_the_chunks_and_asks_them_for_the_
     assert!(
         service.is_proved() && service.asked.iter().take(table.len()).all(|it| table.contains(it))
     );
+}
+
+#[tokio::test]
+async fn no_barrier_is_asked_until_the_last_one_is_durable() {
+    let mut service = Service::start(4).await;
+    service.stalled = Some(Vec::new());
+    while !service.is_proved() {
+        service.run(SECOND, truth).await;
+        let entries = service.store.0.keys().filter(|key| key.starts_with("entry/")).count();
+        assert_eq!(service.asked.len(), (entries + 1) * CHUNKS as usize);
+        for (number, writes) in service.stalled.replace(Vec::new()).unwrap() {
+            service.commit(number, writes);
+        }
+    }
 }
