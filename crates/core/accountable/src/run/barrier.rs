@@ -134,7 +134,7 @@ impl Run {
         } else if is_plausible {
             let answered = Answered { reply: Some(reply), computed: None, late: rivals.late };
             self.fill(chunk, answered);
-        } else if earlier.as_ref().is_some_and(|first| self.is_judged(first)) {
+        } else if earlier.as_ref().is_some_and(|first| self.on_trial.contains(&first.worker())) {
             // One false reply convicts, and the signer of the first answer is being judged already.
             self.give_up(chunk);
         } else if rivals.is_one_on_time && earlier.is_none() {

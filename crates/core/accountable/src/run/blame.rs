@@ -210,18 +210,23 @@ impl Blame {
     }
 
     /// The fleet does again all that a convict answered, and every other chunk that failed a check.
-    /// But a convict whose lie was at the last barrier is taken to have lied only there: if that is
-    /// wrong, little is lost in finding out.
+    /// But a convict whom replay found true before the last barrier is taken to have lied only
+    /// there: if that is wrong, little is lost in finding out.
     fn rewind_on_suspicion(&mut self, attempt: Attempt) -> Step {
         let (mut later, mut second_looks) = (Vec::new(), Vec::new());
         let last = attempt.passed.len() - 1;
+        let mut late_liars = BTreeSet::new();
+        for (chunk, _) in (0..).zip(&self.chunks).filter(|(_, it)| it.rewinds_to() == Some(last)) {
+            let signers = attempt.passed[..last].iter().filter_map(|it| it.entry[chunk].signer());
+            late_liars.extend(signers.filter(|signer| self.liars.get(signer) == Some(&last)));
+        }
         let mut judged: BTreeSet<_> = self.liars.keys().copied().collect();
         for (chunk, finding) in (0..).zip(&mut self.chunks) {
             let signers = attempt.signers(chunk);
             let is_doubted = |(barrier, passed): (usize, &Passed)| {
                 let signer = passed.entry[chunk as usize].signer();
-                let lie = signer.and_then(|it| self.liars.get(&it));
-                lie.is_some_and(|&lie| lie < last || barrier == last)
+                let convict = signer.filter(|it| self.liars.contains_key(it));
+                convict.is_some_and(|it| barrier == last || !late_liars.contains(&it))
             };
             let from = attempt.passed.iter().enumerate().position(is_doubted);
             let has_failed = self.suspects.contains(&chunk);

@@ -60,6 +60,8 @@ pub struct Bench {
     pub lifetime: usize,
     /// Whether the bodies of its records die with it.
     pub loses_bodies: bool,
+    /// Whether trials that the run did not wait for end during its next blame, and not after the run.
+    pub trials_end_in_blame: bool,
     pub records: Vec<Record>,
     pub convicts: BTreeSet<Address>,
     /// The attempt, barrier and chunk of each request, but for repeats.
@@ -96,6 +98,7 @@ impl Bench {
             max_attempts: u32::MAX,
             lifetime: usize::MAX,
             loses_bodies: false,
+            trials_end_in_blame: false,
             records: Vec::new(),
             convicts: BTreeSet::new(),
             asked: Vec::new(),
@@ -130,8 +133,8 @@ impl Bench {
 
     pub fn start(&self) -> Run {
         let mut run = Run::new(self.assignment.clone(), self.journal(), self.max_attempts);
-        self.convicts.iter().for_each(|&convict| run.strike(convict));
         run.acknowledge();
+        self.convicts.iter().for_each(|&convict| run.strike(convict));
         run
     }
 
@@ -150,12 +153,7 @@ impl Bench {
         let (mut run, mut born) = (self.start(), self.records.len());
         for _ in 0..5000 {
             if let Some(end) = self.settle(&mut run) {
-                while let Some(computation) = self.later.pop_front() {
-                    if !computation.is_needless(&self.convicts) {
-                        self.read_later.extend(computation.reads().map(|reads| reads.chunk));
-                        self.compute(&mut run, &computation);
-                    }
-                }
+                self.catch_up(&mut run);
                 return end;
             }
             if self.records.len() - born >= self.lifetime {
@@ -208,6 +206,9 @@ impl Bench {
                     run.proceed(commits.next_durable().unwrap());
                 }
                 Output::Compute(computation) => {
+                    if self.trials_end_in_blame && run.is_blaming() {
+                        self.catch_up(run);
+                    }
                     self.read.extend(computation.reads().map(|reads| reads.chunk));
                     self.compute(run, &computation);
                 }
@@ -226,7 +227,16 @@ impl Bench {
         None
     }
 
-    fn compute(&mut self, run: &mut Run, computation: &Computation) {
+    fn catch_up(&mut self, run: &mut Run) {
+        while let Some(computation) = self.later.pop_front() {
+            if !computation.is_needless(&self.convicts) {
+                self.read_later.extend(computation.reads().map(|reads| reads.chunk));
+                self.compute(run, &computation);
+            }
+        }
+    }
+
+    pub fn compute(&mut self, run: &mut Run, computation: &Computation) {
         let reads = computation.reads().into_iter();
         let inputs = reads.flat_map(|reads| {
             self.cut
@@ -238,7 +248,10 @@ impl Bench {
             .run(inputs.map(|(_, bytes)| Bytes::copy_from_slice(bytes)).collect())
             .unwrap();
         for (_, evidence) in outcome.lies {
-            let liar = evidence.verify().unwrap().worker();
+            let (verdict, request) = (evidence.verify().unwrap(), &evidence.request);
+            let (liar, chunk, step) = (verdict.worker(), request.place.chunk, request.query.name());
+            assert_eq!((verdict.request(), verdict.chunk()), (request.digest(), chunk));
+            assert!(verdict.to_string().ends_with(&format!("chunk {chunk}, step {step}")));
             self.convicts.insert(liar);
             run.strike(liar);
         }

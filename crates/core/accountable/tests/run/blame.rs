@@ -28,6 +28,9 @@ fn an_honest_fleet_is_asked_each_request_once_and_the_coordinator_reads_no_chunk
         journal.lines(true).iter().all(|line| line.part == Part::Used && line.unvouched.is_none())
     );
     assert!(journal.lines(false).iter().all(|line| line.unvouched.is_some()));
+    let first_chunk = journal.lines(false).into_iter().filter(|line| line.chunk == 0);
+    let bytes = first_chunk.map(|line| line.unvouched.unwrap().answer().len() as u64).sum();
+    assert_eq!((journal.barriers_passed(), journal.reply_bytes()), (bench.barriers(), bytes));
 }
 
 #[test]
@@ -63,6 +66,19 @@ fn a_liar_that_lies_sooner_in_another_chunk_spoils_one_attempt_all_the_same() {
     assert_eq!((bench.read.clone(), bench.rewinds()), (vec![0], vec![0]));
 }
 
+/// Garbage is quick, so it wins hedges. The chunk that is replayed may show nothing else of its signer.
+#[test]
+fn a_liar_that_is_convicted_of_an_opening_alone_is_not_believed_at_earlier_barriers() {
+    let (mut bench, last) = (Bench::new(), Bench::new().barriers() - 1);
+    let script = |turn: &Turn| match (turn.chunk, turn.barrier) {
+        (1, 0) => turn.by(LIAR, Says::Garbage),
+        (0 | 1, barrier) if barrier == last => turn.by(LIAR, Says::Garbage),
+        _ => (HONEST, Says::Truth),
+    };
+    bench.run(script).unwrap();
+    assert_eq!((bench.read.clone(), bench.rewinds()), (vec![0], vec![0]));
+}
+
 #[test]
 fn the_run_waits_for_four_trials_and_the_other_liars_are_convicted_later() {
     let mut bench = Bench::new();
@@ -73,6 +89,21 @@ fn the_run_waits_for_four_trials_and_the_other_liars_are_convicted_later() {
     bench.run(script).unwrap();
     assert_eq!((&bench.read, &bench.read_later), (&vec![0, 1, 2, 3], &vec![4, 5, 6]));
     assert_eq!((bench.convicts.clone(), bench.journal().attempt()), (convicts(1..=7), 2));
+}
+
+#[test]
+fn trials_that_the_run_did_not_wait_for_do_not_disturb_its_next_blame() {
+    let [late, early] = [false, true].map(|trials_end_in_blame| {
+        let mut bench = Bench { trials_end_in_blame, ..Bench::new() };
+        let script = |turn: &Turn| match (turn.attempt, turn.chunk, turn.barrier) {
+            (1, ..) => (1 + turn.chunk as u8, Says::Garbage),
+            (2, 0, 3) => (9, Says::Garbage),
+            _ => (HONEST, Says::Truth),
+        };
+        bench.run(script).unwrap();
+        (bench.rewinds(), bench.read, bench.convicts)
+    });
+    assert_eq!(late, early);
 }
 
 #[test]
@@ -190,12 +221,30 @@ fn checked_by(repeater: u8, says: Says) -> impl Fn(&Turn) -> (u8, Says) {
 
 #[test]
 fn the_fleet_finds_a_flawless_run_on_another_witness_and_the_coordinator_reads_one_chunk() {
+    for lifetime in [usize::MAX, 1, 2] {
+        let mut bench = Bench { lifetime, ..Bench::new() };
+        let table = bench.barriers() - 2;
+        let script = |turn: &Turn| {
+            assert!(!turn.is_repeat || turn.barrier == table, "only the table is repeated");
+            checked_by(3, Says::Truth)(turn)
+        };
+        bench.run(script).unwrap();
+        assert_eq!(
+            (&bench.convicts, &bench.read, bench.rewinds()),
+            (&convicts([LIAR]), &vec![0], vec![0])
+        );
+    }
+}
+
+/// It was convicted in another run.
+#[test]
+fn the_coordinator_reads_one_chunk_also_if_that_liar_is_a_convict_by_then() {
     let mut bench = Bench::new();
     bench.run(checked_by(3, Says::Truth)).unwrap();
-    assert_eq!(
-        (&bench.convicts, &bench.read, bench.rewinds()),
-        (&convicts([LIAR]), &vec![0], vec![0])
-    );
+    bench.records.truncate(bench.barriers());
+    bench.read.clear();
+    bench.run(checked_by(3, Says::Truth)).unwrap();
+    assert_eq!((&bench.read, bench.rewinds()), (&vec![0], vec![0]));
 }
 
 #[test]

@@ -1,6 +1,6 @@
 //! Replies that are replayed at once, and what a run asks while a witness arrives.
 
-use shardproof_accountable::{Failure, Journal, Output, Rivals, Run, Want};
+use shardproof_accountable::{Failure, Journal, Output, Part, Rivals, Run, Want};
 use shardproof_circuit::Digest;
 use shardproof_prover::Refusal;
 
@@ -34,6 +34,54 @@ fn junk_does_not_take_a_request_from_a_worker_that_is_on_time_and_is_judged_at_l
     run.replied(0, 0, junk, Rivals { late: Vec::new(), is_one_on_time: true });
     assert!(wanted(&run).contains(&0) && *run.set_aside() == [address(1)].into());
     assert!(matches!(run.next_output(), Some(Output::ComputeLater(_))));
+}
+
+#[test]
+fn a_true_reply_that_comes_while_junk_is_judged_keeps_its_pay() {
+    let (mut bench, mut run) = (Bench::new(), Bench::new().start());
+    let junk = sign(1, run.request(0).unwrap().1, "junk".into());
+    run.replied(0, 0, junk, Rivals { late: Vec::new(), is_one_on_time: true });
+    reply(&mut run, 2, 0, Says::Truth);
+    bench.settle(&mut run);
+    (1..CHUNKS).for_each(|chunk| _ = reply(&mut run, HONEST, chunk, Says::Truth));
+    bench.settle(&mut run);
+    assert_eq!(bench.journal().signers(), [HONEST, 2].map(address).into());
+}
+
+#[test]
+fn a_conviction_takes_back_the_open_answers_of_the_convict_and_no_others() {
+    let mut run = Bench::new().start();
+    (0..3).for_each(|chunk| _ = reply(&mut run, chunk as u8, chunk, Says::Truth));
+    run.strike(address(1));
+    assert!(wanted(&run).into_iter().eq([1].into_iter().chain(3..CHUNKS)));
+}
+
+#[test]
+fn an_answer_in_place_of_a_late_one_gives_a_line_to_each_worker() {
+    let (mut bench, mut run) = (Bench::new(), Bench::new().start());
+    let request = run.request(0).unwrap().1;
+    let hedge = sign(2, request, answer(request, Says::Truth));
+    run.replied(0, 0, hedge, Rivals { late: vec![address(1)], is_one_on_time: false });
+    (1..CHUNKS).for_each(|chunk| _ = reply(&mut run, HONEST, chunk, Says::Truth));
+    bench.settle(&mut run);
+    let journal = bench.journal();
+    let lines = journal.lines(true).into_iter().take(3).map(|line| (line.worker, line.part));
+    let expected = [(2, Part::UsedHedge), (1, Part::Late), (HONEST, Part::Used)];
+    assert!(lines.eq(expected.map(|(worker, part)| (address(worker), part))));
+}
+
+#[test]
+fn a_replay_is_expected_to_cost_a_rebuilt_chunk_and_its_step() {
+    let (mut bench, mut run) = (Bench::new(), Bench::new().start());
+    let first = bench.assignment.plan.barriers()[0].cost;
+    for expected in [first / 4 + first, first / 4 + first, first / 4 * 2] {
+        run.give_up(0);
+        let Some(Output::Compute(replay)) = run.next_output() else { panic!("no replay") };
+        assert_eq!(replay.cost(), expected);
+        bench.compute(&mut run, &replay);
+        (1..CHUNKS).for_each(|chunk| _ = reply(&mut run, HONEST, chunk, Says::Truth));
+        bench.settle(&mut run);
+    }
 }
 
 #[test]
@@ -75,7 +123,7 @@ fn the_coordinator_answers_what_the_workers_cannot() {
 
 #[test]
 fn a_true_refusal_fails_the_run_and_a_false_answer_in_its_place_convicts() {
-    for says in [Says::Nothing, Says::Truth] {
+    for says in [Says::Nothing, Says::Truth, Says::Garbage] {
         let mut bench = Bench::new();
         bench.cut.slices[4].push(0);
         bench.assignment.inputs[4] =
@@ -89,7 +137,8 @@ fn a_true_refusal_fails_the_run_and_a_false_answer_in_its_place_convicts() {
             }
         });
         assert_eq!(end, Err(Failure::Refused(4, Refusal::MalformedSlice)));
-        assert_eq!(bench.convicts.len(), 0);
+        // Only a trial convicts, and an answer that passes the checks has none.
+        assert_eq!(bench.convicts.len(), usize::from(says == Says::Garbage));
     }
 }
 
