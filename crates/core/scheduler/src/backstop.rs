@@ -37,7 +37,7 @@ pub struct Overdue {
     pub request: Digest,
     /// How many whole allowances it has waited.
     pub allowances: u64,
-    /// How many workers owe it.
+    /// How many workers owe it, apart from those whom placement chose.
     pub copies: usize,
     /// Those whose answer would not be taken, and those who have just handed it back.
     pub barred: Vec<Address>,
@@ -137,7 +137,8 @@ impl Scheduler {
             let resting = slot.given_up.iter().filter(|(_, at)| self.now < at + LOSS);
             let barred = resting.map(|(worker, _)| *worker).chain(run.set_aside.iter().copied());
             let barred = barred.chain(slot.signer.filter(|_| run.is_repeat)).collect();
-            Overdue { request: slot.request, allowances, copies: slot.asked.len(), barred }
+            let copies = slot.asked.iter().filter(|(_, reason)| *reason != Reason::Placed).count();
+            Overdue { request: slot.request, allowances, copies, barred }
         });
         let overdue: Vec<_> = overdue.collect();
         if overdue.is_empty() { Books::default() } else { Books { overdue, ..self.idle() } }

@@ -3,7 +3,9 @@
 use std::sync::Arc;
 
 use shardproof_accountable::Address;
-use shardproof_scheduler::{Acceptable, Command, MILLISECOND, Placement, SECOND, Time, Tuning};
+use shardproof_scheduler::{
+    Acceptable, Books, Command, HandedBack, MILLISECOND, Overdue, Placement, SECOND, Time, Tuning,
+};
 
 use crate::rig::{HEAVY, Habit, KEY_BYTES, LIGHT, Rig, STEPS, address};
 
@@ -46,6 +48,36 @@ fn copies_double_with_each_allowance_and_not_before() {
             assert_eq!((before, rig.sent.len()), copies);
         }
     }
+}
+
+#[test]
+fn the_bytes_of_a_slice_lengthen_the_allowance() {
+    let mut rig = rigged(1, 0, [Habit::Sits; 3]);
+    rig.submit("north", 0).slice_bytes.fill(KEY_BYTES);
+    rig.wait(2 * SECOND);
+    let expected = ALLOWANCE + 500 * MILLISECOND;
+    assert!((expected..expected + LOOK).contains(&(rig.sent[1].at - rig.sent[0].at)));
+}
+
+/// The simulator's check of the backstop rests on these.
+#[test]
+fn the_books_list_what_is_overdue_its_copies_and_who_is_idle_or_barred() {
+    let mut rig = rigged(1, 1, [Habit::Sits; 5]);
+    rig.wait(ALLOWANCE - LOOK);
+    assert!(rig.scheduler.books().overdue.is_empty());
+    rig.wait(2 * LOOK);
+    let drawn = rig.sent[1].worker;
+    let request = rig.hands[&drawn].queue[0].0;
+    rig.scheduler.handed_back(drawn, request, HandedBack::Otherwise);
+    assert_eq!(rig.scheduler.books().overdue[0].barred, [drawn]);
+    rig.wait(200 * MILLISECOND);
+    let Books { overdue, idle, has_proven } = rig.scheduler.books();
+    let [Overdue { allowances: 1, copies: 1, barred, .. }] = &overdue[..] else {
+        panic!("{overdue:?}")
+    };
+    assert!(*barred == [drawn] && has_proven && idle.len() == 3 && idle.contains(&(drawn, false)));
+    rig.wait(50 * MILLISECOND);
+    assert_eq!(rig.scheduler.books().overdue[0].barred, []);
 }
 
 #[test]

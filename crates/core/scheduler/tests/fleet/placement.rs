@@ -76,6 +76,29 @@ fn a_worker_that_stops_is_hedged_long_before_the_backstop_and_left_out_of_the_ne
     );
 }
 
+/// Most honest workers are late now and then. To bar them would move warm chunks to cold workers.
+#[test]
+fn a_worker_that_was_late_once_gets_a_second_chance() {
+    let mut rig = Rig::warm(Tuning::default(), 16, 8);
+    let fair = 2 * STEPS.len();
+    let share = |rig: &Rig, batch| rig.shares(|sent| sent.batch == batch).get(&address(3)).copied();
+    rig.submit("north", 0);
+    rig.wait(HEAVY + 50 * MILLISECOND);
+    rig.hand(3).habit = Habit::SitsPolitely;
+    while rig.late.is_empty() {
+        rig.wait(MILLISECOND);
+    }
+    rig.hand(3).habit = Habit::Answers;
+    rig.finish();
+    assert_eq!(rig.late, [address(3)].into());
+    assert!(share(&rig, 0) >= Some(STEPS.len()), "it keeps the chunk that it was not late with");
+    rig.prove(1);
+    assert!(share(&rig, 1).is_some(), "the next job tries it");
+    rig.wait(120 * SECOND);
+    rig.prove(2);
+    assert_eq!(share(&rig, 2), Some(fair), "in time it is forgiven");
+}
+
 #[test]
 fn a_wait_for_a_download_or_for_the_leader_is_no_workers_lateness() {
     for is_download in [true, false] {
