@@ -2,8 +2,8 @@
 
 use std::process::Command;
 
-use shardproof_lab::campaign::check::{Promise, Record};
-use shardproof_lab::campaign::history::{Answer, Ask, Call, Damage, Entry};
+use shardproof_lab::checker::history::{Answer, Ask, Call, Damage, Entry};
+use shardproof_lab::checker::{Promise, Record};
 use shardproof_lab::damage::Place;
 use shardproof_lab::rogue::Event;
 use shardproof_protocol::Id;

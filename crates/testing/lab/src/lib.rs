@@ -2,6 +2,7 @@
 
 pub mod bench;
 pub mod campaign;
+pub mod checker;
 pub mod damage;
 pub mod demo;
 pub mod faults;

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use std::sync::LazyLock;
 use std::time::Duration;
 
-use shardproof_circuit::generate::Kind;
+use shardproof_circuit::{Digest, generate::Kind};
 use shardproof_lab::rogue::{Behaviour, Control, Event, Log, Pact, Rogue, Script, read_log};
 use shardproof_protocol::{Order, Reply};
 use shardproof_prover::fixture::Fixture;
@@ -205,15 +205,15 @@ fn a_control_file_turns_an_honest_worker_and_the_log_shows_it() {
     let script = Control { file: Some(control.clone()), otherwise: Vec::new() };
     let mut member =
         rogue(&CUT, 0, script, &Pact::in_memory(), &Log::open(Some(&log), true).unwrap());
-    member.ask(&request(&CUT, 0, Query::Wires));
+    let mut ask = |chunk| {
+        let replies = member.ask(&request(&CUT, chunk, Query::Wires));
+        Signed(Digest::of(replies[0].answer()))
+    };
+    let truth = ask(0);
     std::fs::write(control, "slow:2, lie:wires\n").unwrap();
-    for chunk in [0, 1] {
-        member.ask(&request(&CUT, chunk, Query::Wires));
-    }
+    let [again, lie] = [0, 1].map(ask);
     let told: Vec<_> = read_log(log).unwrap().iter().map(|line| (line.chunk, line.event)).collect();
-    use Event::{Cached, Computed, Lie, Seen};
-    assert_eq!(
-        told,
-        [(0, Seen), (0, Computed), (0, Seen), (0, Cached), (1, Seen), (1, Computed), (1, Lie)]
-    );
+    use Event::{Cached, Computed, Lie, Seen, Signed};
+    let first = [Seen, Computed, truth, Seen, Cached, again].map(|event| (0, event));
+    assert_eq!(told, [&first[..], &[Seen, Computed, Lie, lie].map(|event| (1, event))].concat());
 }

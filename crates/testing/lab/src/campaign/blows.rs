@@ -10,8 +10,8 @@ use rand::seq::{IndexedRandom, SliceRandom};
 use rand_chacha::ChaCha8Rng;
 use tokio::time::sleep;
 
-use super::history::{Damage, Entry, Fault, History};
 use super::vandal;
+use crate::checker::history::{Damage, Entry, Fault, History};
 use crate::cluster::{Cluster, Coordinator, Cut, Link};
 use crate::damage::RawStores;
 use crate::process::Process;

@@ -14,9 +14,9 @@ use shardproof_prover::Scheme;
 use tokio::time::sleep;
 
 use super::blows::{Blow, Striker};
-use super::check::{Record, Report};
-use super::history::History;
 use super::record::{Load, Recorder};
+use crate::checker::history::History;
+use crate::checker::{Record, Report};
 use crate::cluster::{Cluster, ClusterConfig, Role};
 use crate::one_machine::OneMachine;
 use crate::operator::await_workers;

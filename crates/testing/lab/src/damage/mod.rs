@@ -7,6 +7,7 @@ mod raw;
 use std::collections::BTreeMap;
 use std::fmt;
 
+use rand::{Rng, RngExt};
 use serde::{Deserialize, Serialize};
 
 pub use lone::Lone;
@@ -68,7 +69,11 @@ pub enum Harm {
     FlipFirst,
     /// Where what is left most likely still decodes.
     FlipMiddle,
+    /// One bit, counted from the start.
+    Flip(usize),
+    /// To half its length.
     Cut,
+    CutTo(usize),
     Delete,
     Swap,
 }
@@ -77,19 +82,27 @@ impl Harm {
     pub const ALL: [Self; 5] =
         [Self::FlipFirst, Self::FlipMiddle, Self::Cut, Self::Delete, Self::Swap];
 
+    /// Any harm to so many bytes, anywhere in them.
+    pub fn draw(rng: &mut impl Rng, bytes: usize) -> Self {
+        let bit = rng.random_range(0..8 * bytes.max(1));
+        [Self::Flip(bit), Self::CutTo(bit / 8), Self::Swap, Self::Delete][rng.random_range(0..4)]
+    }
+
     /// Only a swap touches `other`.
     pub fn done_to(self, victim: (&Place, &[u8]), other: (&Place, &[u8])) -> Changes {
         let (place, bytes) = victim;
-        let flipped = |at: usize| {
+        let flipped = |bit: usize| {
             let mut bytes = bytes.to_vec();
             bytes.resize(bytes.len().max(1), 0);
-            bytes[at] ^= 1;
+            bytes[bit / 8] ^= 1 << (bit % 8);
             bytes
         };
         let left = match self {
             Self::FlipFirst => Some(flipped(0)),
-            Self::FlipMiddle => Some(flipped(bytes.len() / 2)),
+            Self::FlipMiddle => Some(flipped(bytes.len() / 2 * 8)),
+            Self::Flip(bit) => Some(flipped(bit)),
             Self::Cut => Some(bytes[..bytes.len() / 2].to_vec()),
+            Self::CutTo(length) => Some(bytes[..length].to_vec()),
             Self::Delete => None,
             Self::Swap => Some(other.1.to_vec()),
         };

@@ -23,6 +23,8 @@ pub enum Event {
     Cached,
     /// It started to compute the request.
     Computed,
+    /// It signed an answer with this digest, true or false.
+    Signed(Digest),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -334,6 +334,9 @@ impl Rogue {
             let position = usize::from(!two_answers::lies_first(request));
             replies.insert(position, self.sign_lie(request, twin));
         }
+        for reply in &replies {
+            self.log.write(Event::Signed(Digest::of(reply.answer())), self.me(), request);
+        }
         self.held.extend(replies.into_iter().map(|reply| (due, (reply, worked))));
     }
 

@@ -10,22 +10,15 @@ use shardproof_coordinator::Leader;
 use shardproof_coordinator::intake::{Incoming, Intake, Pieces};
 use shardproof_protocol::Id;
 use shardproof_protocol::api::{
-    ApiError, ErrorCode, JobState, JobStatus, NewUpload, Pack, PublishedProof, SliceName,
-    SlicedSubmission, SlicedWitness, Submission,
+    ApiError, JobState, JobStatus, NewUpload, Pack, PublishedProof, SliceName, SlicedSubmission,
+    SlicedWitness, Submission,
 };
 use shardproof_prover::fixture::Fixture;
 use shardproof_verifier::format_public;
 
-const CIRCUIT: Digest = Digest([1; 32]);
+use crate::checker::history::Witness;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Witness {
-    Good,
-    /// One slice is cut short.
-    Malformed,
-    /// The slices are those of another statement.
-    Foreign,
-}
+pub const CIRCUIT: Digest = Digest([1; 32]);
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Call {
@@ -46,7 +39,8 @@ pub enum Heard {
     Registered,
     /// The upload, and its first chunk that has no slice yet.
     Upload(Id, u32),
-    Status(Box<JobStatus>, Option<PublishedProof>),
+    /// If a poll finds the job proved, it also asks for the proof.
+    Status(Box<JobStatus>, Option<Result<PublishedProof, ApiError>>),
 }
 
 /// One batch of one tenant, and what is sent for it.
@@ -140,16 +134,7 @@ impl Batch {
                 if !matches!(job.state, JobState::Proved | JobState::Published) {
                     return Ok(status(job));
                 }
-                let proof = match leader.proof(tenant, batch).await {
-                    Err(error)
-                        if error.code == ErrorCode::NotPublished
-                            && job.state == JobState::Proved =>
-                    {
-                        None
-                    }
-                    proof => Some(proof?),
-                };
-                Heard::Status(Box::new(job), proof)
+                Heard::Status(Box::new(job), Some(leader.proof(tenant, batch).await))
             }
         })
     }

@@ -15,8 +15,8 @@ use rand::seq::{IndexedRandom, IteratorRandom};
 
 use super::World;
 use super::blobs::at_once;
-use super::coordinators::Store;
 use super::stored::{kind, subject};
+use crate::damage::{Harm, Place};
 
 #[derive(Default)]
 pub struct Damage {
@@ -59,58 +59,51 @@ impl World {
     }
 
     fn damage_storage(&mut self) -> Result<()> {
-        let store = if self.rng.random() { Store::Metadata } else { Store::Blobs };
-        let mut keys = self.keys(store)?;
-        keys.retain(|key| !self.damage.struck(key));
+        let mut places: Vec<_> = if self.rng.random() {
+            self.metadata.records.keys().cloned().map(Place::Record).collect()
+        } else {
+            let blobs = self.objects.list(None).map_ok(|blob| Place::Blob(blob.location.into()));
+            at_once(blobs.try_collect())?
+        };
+        places.retain(|place| !self.damage.struck(place.key()));
         // By kind first, so that rare kinds get their share.
-        let kinds: BTreeSet<_> = keys.iter().map(|key| kind(key)).collect();
+        let kinds: BTreeSet<_> = places.iter().map(|place| kind(place.key())).collect();
         let Some(chosen) = kinds.into_iter().choose(&mut self.rng) else { return Ok(()) };
-        keys.retain(|key| kind(key) == chosen);
-        let key = keys.choose(&mut self.rng).expect("a kind has a key");
-        let other = keys.iter().filter(|other| subject(other) != subject(key));
+        places.retain(|place| kind(place.key()) == chosen);
+        let victim = places.choose(&mut self.rng).expect("a kind has a key");
+        let others = places.iter().filter(|other| subject(other.key()) != subject(victim.key()));
+        let other = others.choose(&mut self.rng).unwrap_or(victim);
 
-        let (other, mut bytes) = (other.choose(&mut self.rng), self.take(store, key)?);
-        let byte = (0..bytes.len()).choose(&mut self.rng);
-        match (self.rng.random_range(0..4), byte, other) {
-            (0, Some(byte), _) => bytes[byte] ^= 1 << self.rng.random_range(0..8),
-            (1, Some(byte), _) => bytes.truncate(byte),
-            (2, _, Some(other)) => {
-                let swapped = self.take(store, other)?;
-                self.put_back(store, other, std::mem::replace(&mut bytes, swapped))?;
-            }
-            _ => return Ok(()),
-        }
-        self.put_back(store, key, bytes)
+        let (bytes, others) = (self.read(victim)?, self.read(other)?);
+        let harm = Harm::draw(&mut self.rng, bytes.len());
+        let harm = if harm == Harm::Swap && other == victim { Harm::Delete } else { harm };
+        let changes = harm.done_to((victim, &bytes), (other, &others));
+        changes.into_iter().try_for_each(|(place, left)| self.replace(place, left))
     }
 
-    fn keys(&self, store: Store) -> Result<Vec<String>> {
-        Ok(match store {
-            Store::Metadata => self.metadata.records.keys().cloned().collect(),
-            Store::Blobs => {
-                at_once(self.objects.list(None).map_ok(|blob| blob.location.into()).try_collect())?
+    fn read(&self, place: &Place) -> Result<Vec<u8>> {
+        Ok(match place {
+            Place::Record(key) => self.metadata.records[key].clone(),
+            Place::Blob(key) => {
+                at_once(at_once(self.objects.get(&key[..].into()))?.bytes())?.into()
             }
         })
     }
 
-    fn take(&mut self, store: Store, key: &str) -> Result<Vec<u8>> {
+    fn replace(&mut self, place: Place, left: Option<Vec<u8>>) -> Result<()> {
+        tracing::info!(%place, "the simulator damages it");
         self.tally.damaged += 1;
-        self.damage.subjects.insert(subject(key));
-        tracing::info!(key, "the simulator damages it");
-        Ok(match store {
-            Store::Metadata => self.metadata.records.remove(key).expect("it was listed"),
-            Store::Blobs => {
-                let bytes = at_once(at_once(self.objects.get(&key.into()))?.bytes())?;
-                at_once(self.objects.delete(&key.into()))?;
-                self.damage.blobs.insert(key.into(), bytes.to_vec());
-                bytes.into()
+        self.damage.subjects.insert(subject(place.key()));
+        self.history.damaged(place.clone(), self.now);
+        let before = self.read(&place)?;
+        match (place, left) {
+            (Place::Record(key), Some(bytes)) => drop(self.metadata.records.insert(key, bytes)),
+            (Place::Record(key), None) => drop(self.metadata.records.remove(&key)),
+            (Place::Blob(key), left) => {
+                at_once(self.objects.delete(&key[..].into()))?;
+                left.into_iter().try_for_each(|bytes| put(&self.objects, &key, bytes))?;
+                self.damage.blobs.insert(key, before);
             }
-        })
-    }
-
-    fn put_back(&mut self, store: Store, key: &str, bytes: Vec<u8>) -> Result<()> {
-        match store {
-            Store::Metadata => drop(self.metadata.records.insert(key.into(), bytes)),
-            Store::Blobs => put(&self.objects, key, bytes)?,
         }
         Ok(())
     }

@@ -110,7 +110,11 @@ async fn serve(
     let session = match leader.join(address, hello, orders).await {
         Ok(session) => session,
         Err(error) if error.code == ErrorCode::Forbidden => {
-            return port.post(move |world| world.check_ban(address));
+            return port.post(move |world| {
+                world.turned_away(address);
+                world.come_back(connection.0, address);
+                Ok(())
+            });
         }
         Err(_) => return,
     };
@@ -144,6 +148,10 @@ impl World {
         let colluding = self.rng.random_bool(0.3);
         let rogues =
             if colluding { self.rng.random_range(2..7) } else { self.rng.random_range(0..4) };
+        // These colluders come back under new keys, and choose who is asked. So only the bound on
+        // attempts ends their jobs. Under a lower limit they could make every retry fail.
+        let is_rigged = colluding && self.low_limit().is_none();
+        self.policy.tuning.placement = is_rigged.then(|| self.rigging.clone() as _);
         let mut lies = Behaviour::lies_under(self.statements[0].key.scheme());
         lies.extend([Behaviour::CancelUp, Behaviour::CancelDown]);
         for number in 0..rogues + self.rng.random_range(1..5) {
@@ -164,7 +172,11 @@ impl World {
                 cache_bytes: 1 << (scale + self.rng.random_range(13..18)),
                 memory_bytes: 1 << (scale + self.rng.random_range(8..20)),
             };
-            self.add_machine(Role { behaviours, returns: false }, limits, None);
+            let returns = is_rigged && number < rogues;
+            self.add_machine(Role { behaviours, returns }, limits, None);
+            if returns {
+                self.rigging.add(self.fleet.machines[number].identity.address());
+            }
         }
         // Fresh identities, which cost nothing, sit on what they are given.
         for _ in 0..self.rng.random_range(0..12u32).saturating_sub(6) {
@@ -181,17 +193,26 @@ impl World {
         self.add_machine(role, limits, Some(hardware));
     }
 
-    /// Restarts a machine in another role, with its keys on disk. Returns its address.
-    pub(super) fn recast(&mut self, number: usize, role: Role, takes_new_key: bool) -> Address {
+    /// Restarts a machine in another role, with its keys on disk. It counts as an attacker.
+    pub(super) fn recast(&mut self, number: usize, role: Role, takes_new_key: bool) {
         self.hang_up(number);
         let machine = &mut self.fleet.machines[number];
         (machine.role, machine.process, machine.life) = (role, None, machine.life + 1);
         machine.disk.retain(|item, _| matches!(item, Item::Key(_)));
         machine.warm.clear();
         if takes_new_key {
+            self.tally.new_keys += 1;
             machine.identity = Identity::from_seed(self.rng.random());
         }
-        machine.identity.address()
+        self.rigging.add(machine.identity.address());
+    }
+
+    /// The machine has been dismissed or turned away under this key.
+    fn come_back(&mut self, number: usize, address: Address) {
+        let Machine { identity, role, .. } = &self.fleet.machines[number];
+        if role.returns && identity.address() == address {
+            self.recast(number, role.clone(), true);
+        }
     }
 
     fn add_machine(&mut self, role: Role, limits: Limits, hardware: Option<Hardware>) {
@@ -323,10 +344,10 @@ impl World {
                 }
                 let is_dismissed =
                     machine.link.take_if(|_| matches!(order, Order::Dismiss { .. })).is_some();
-                let role = machine.role.clone();
+                let address = machine.identity.address();
                 self.handle(number, worker::Event::Order(order));
-                if is_dismissed && role.returns {
-                    self.recast(number, role, true);
+                if is_dismissed {
+                    self.come_back(number, address);
                 }
                 return;
             }
@@ -373,9 +394,6 @@ impl World {
     }
 
     fn report(&mut self, number: usize, report: Report) {
-        if let Report::Reply(reply, _) = &report {
-            self.market.overhear(reply);
-        }
         let due = self.now + self.trip(number);
         let Some(link) = &mut self.fleet.machines[number].link else { return };
         link.last_report = link.last_report.max(due);
@@ -419,10 +437,13 @@ impl World {
     /// It comes back with some of its keys, or none.
     pub(super) fn crash_worker(&mut self, number: usize, spell: Time) {
         self.cut_worker(number, spell);
+        self.tally.churn += 1;
         let (machine, kept) = (&mut self.fleet.machines[number], self.rng.random_range(0.0..1.0));
         (machine.process, machine.life) = (None, machine.life + 1);
         if machine.role.returns {
+            self.tally.new_keys += 1;
             machine.identity = Identity::from_seed(self.rng.random());
+            self.rigging.add(machine.identity.address());
         }
         machine.disk.retain(|item, _| matches!(item, Item::Key(_)) && self.rng.random_bool(kept));
     }

@@ -2,20 +2,21 @@
 //!
 //! Everything else is drawn from one seed: the fleet, its liars, the tenants' plans, every delay,
 //! and a spell of crashes, freezes, partitions, lost writes and damage. Then the faults stop, and
-//! every job must end. The checks see what tenants, workers, a market and the stores see, and
-//! `watch` reads the scheduler's books. [`time`] runs the same world as a model of a large fleet.
+//! every job must end. What tenants, workers and a market saw goes to the [checker](crate::checker).
+//! `stored` and `watch` check what no call can show: what is durable when, and the scheduler's books.
+//! [`time`] runs the same world as a model of a large fleet.
 
 mod blobs;
 mod calls;
-mod checker;
 mod coordinators;
 mod damage;
 mod faults;
 mod fleet;
-mod market;
+mod history;
 mod metadata;
 mod model;
 mod process;
+mod rigging;
 mod stage;
 mod stored;
 mod tenants;
@@ -26,9 +27,10 @@ use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::panic::{self, AssertUnwindSafe};
 use std::path::PathBuf;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Once};
 
-use anyhow::{Context, Result, anyhow, bail, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use object_store::memory::InMemory;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -40,25 +42,21 @@ use shardproof_prover::{MAX_WIDTH, fixture::Fixture};
 use shardproof_scheduler::Tuning;
 use tempfile::TempDir;
 
-use checker::Checker;
 use coordinators::Coordinator;
 use damage::Damage;
 use faults::Weather;
 use fleet::Fleet;
-use market::Market;
+use history::History;
 use metadata::MetadataStore;
 pub use stage::Stage;
 use stored::Written;
 use tenants::Client;
-pub use timed::{Figures, Scenario, Settings, time};
+pub use timed::{Figures, Settings, time};
 
 /// Microseconds since the seed began.
 type Time = u64;
 const MILLISECOND: Time = 1000;
 const SECOND: Time = 1000 * MILLISECOND;
-
-/// How long the service may take to finish and clean up once the faults have stopped.
-const PATIENCE: Time = 300 * SECOND;
 
 /// What happened, to show that the faults bite.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
@@ -77,6 +75,15 @@ pub struct Tally {
     /// Records and blobs that were damaged, and the jobs that failed for it.
     pub damaged: u64,
     pub lost: u64,
+    /// Jobs that took two attempts more than they have barriers.
+    pub at_the_bound: u64,
+    /// Crashes of workers, and how often one came back under a new key.
+    pub churn: u64,
+    pub new_keys: u64,
+    /// Steps of a leader at which some request was overdue.
+    pub overdue: u64,
+    /// Seeds with two tenants, churn, new keys, a change of leader and an overdue request.
+    pub stormy_seeds: u64,
     /// Grids of one round, of two, and so on, in runs that reached their last barrier.
     pub grids: [u64; MAX_WIDTH as usize],
     /// A hash of when every event happened. Equal seeds give equal traces.
@@ -100,6 +107,11 @@ impl std::ops::Add for Tally {
             archived: self.archived + other.archived,
             damaged: self.damaged + other.damaged,
             lost: self.lost + other.lost,
+            at_the_bound: self.at_the_bound + other.at_the_bound,
+            churn: self.churn + other.churn,
+            new_keys: self.new_keys + other.new_keys,
+            overdue: self.overdue + other.overdue,
+            stormy_seeds: self.stormy_seeds + other.stormy_seeds,
             grids: std::array::from_fn(|width| self.grids[width] + other.grids[width]),
             trace: self.trace ^ other.trace,
         }
@@ -127,12 +139,14 @@ struct World {
     objects: Arc<InMemory>,
     damage: Damage,
     fleet: Fleet,
+    /// It places requests only if the policy names it.
+    rigging: Arc<rigging::Rigging>,
     clients: Vec<Client>,
-    market: Market,
-    checker: Checker,
+    history: History,
     written: Written,
     tally: Tally,
-    is_over: bool,
+    /// Counted by every coordinator's watch.
+    overdue: Arc<AtomicU64>,
 }
 
 thread_local! {
@@ -196,7 +210,9 @@ impl World {
             recent_batches: rng.random_range(0..3),
             ..Limits::default()
         };
-        let (max_attempts, patience) = (rng.random_range(2..8), rng.random_range(0..3));
+        let (max_attempts, patience) = (rng.random_range(2..11), rng.random_range(0..3));
+        let max_attempts =
+            if max_attempts < 8 { max_attempts } else { Rules::default().max_attempts };
         let mut tuning = Tuning { key_copies: rng.random_range(0..4), ..Tuning::default() };
         tuning.acceptable.round_trip = [20, 100, 300][patience] * MILLISECOND;
         let grouping = if rng.random() { Grouping::One } else { Grouping::Several };
@@ -217,28 +233,35 @@ impl World {
             objects: Arc::default(),
             damage: Damage::default(),
             fleet: Fleet::default(),
+            rigging: Arc::default(),
             clients: tenants::draw(&mut rng, statements.len()),
-            market: Market::default(),
-            checker: Checker::default(),
+            history: History::default(),
             written: Written::default(),
             tally: Tally::default(),
-            is_over: false,
+            overdue: Arc::default(),
             statements,
             rng,
         })
     }
 
     fn run(mut self) -> Result<Tally> {
+        self.start_fleet();
         self.start_coordinators()?;
         self.start_tenants();
-        self.start_fleet();
         self.plan_damage();
         self.after(0, Self::market_reads);
         self.after(300 * MILLISECOND, Self::strike);
-        self.after(self.weather.until, Self::look_for_the_end);
-        self.run_until(|world| world.is_over)?;
-        self.read_lies();
-        Ok(self.tally)
+        self.finish()?;
+        self.tally.overdue = self.overdue.load(Relaxed);
+        let Tally { overdue, terms, churn, new_keys, .. } = self.tally;
+        let has_two_tenants = self.clients.iter().any(|client| client.batch.tenant == "south");
+        let met_it_all = has_two_tenants && terms > 1 && overdue.min(churn).min(new_keys) > 0;
+        Ok(Tally { stormy_seeds: met_it_all.into(), ..self.tally })
+    }
+
+    /// The limit on attempts, if liars can reach it.
+    fn low_limit(&self) -> Option<u32> {
+        Some(self.policy.rules.max_attempts).filter(|&most| most < Rules::default().max_attempts)
     }
 
     fn run_until(&mut self, is_done: impl Fn(&Self) -> bool) -> Result<()> {
@@ -250,17 +273,6 @@ impl World {
             self.tally.events += 1;
             self.tally.trace = (self.tally.trace.rotate_left(7) ^ at).wrapping_mul(2 * number + 1);
             event(self).with_context(|| format!("at {at} µs"))?;
-        }
-        Ok(())
-    }
-
-    fn look_for_the_end(&mut self) -> Result<()> {
-        match self.unfinished()? {
-            None => self.is_over = true,
-            Some(what) if self.now > self.weather.until + PATIENCE => {
-                bail!("no end in sight: {what}")
-            }
-            Some(_) => self.after(250 * MILLISECOND, Self::look_for_the_end),
         }
         Ok(())
     }
@@ -311,6 +323,7 @@ mod tests {
                 .all(|&n| n > 0),
             "{tally:?}"
         );
+        assert!(tally.at_the_bound > 0 && tally.stormy_seeds > seeds / 20, "{tally:?}");
     }
 
     #[test]

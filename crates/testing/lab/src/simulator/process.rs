@@ -116,7 +116,7 @@ impl Process {
 
         let (standing, collecting, mut policy) =
             (node.clone(), intake.clone(), world.policy.clone());
-        policy.rules.instruments = Some(Arc::new(Watch::new(world.model)));
+        policy.rules.instruments = Some(Arc::new(Watch::new(world.model, world.overdue.clone())));
         let main = Box::pin(async move { standing.run("", policy, std::future::pending()).await });
         runtime.spawn(async move { collecting.collect().await });
         let origin = (runtime.block_on(async { Instant::now() }), world.now);

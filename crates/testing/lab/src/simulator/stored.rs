@@ -13,7 +13,7 @@ use shardproof_circuit::Digest;
 use shardproof_coordinator::records::{EntryRecord, JobRecord, RunRecord, decode};
 use shardproof_coordinator::{Workshop, evidence, keys};
 use shardproof_protocol::api::Pack;
-use shardproof_protocol::{Evidence, Id, Identity};
+use shardproof_protocol::{Id, Identity, Request};
 use shardproof_prover::{Outline, Schedule};
 use shardproof_store::{Blobs, Envelope};
 
@@ -23,10 +23,12 @@ use super::blobs::at_once;
 /// What the metadata store has ever held of a run.
 #[derive(Default)]
 pub struct Journal {
-    pub schedule: Schedule,
-    pub attempt: u32,
-    /// The most barriers that any attempt has passed.
-    pub entries: usize,
+    schedule: Schedule,
+    pub is_on_record: bool,
+    /// For each barrier, how many attempts have recorded answers to it.
+    passes: BTreeMap<usize, usize>,
+    /// For each barrier, the different challenges that it was asked with.
+    asked: BTreeMap<usize, BTreeSet<Digest>>,
     /// The answers that the latest attempt has recorded, by barrier.
     answers: Vec<Vec<Pin>>,
 }
@@ -69,7 +71,7 @@ impl World {
             ["run", id] => {
                 let RunRecord { outline: Outline { schedule, .. }, .. } = decode(value)?;
                 let journal = written.journals.entry(id.parse()?).or_default();
-                (journal.schedule, journal.attempt) = (schedule, journal.attempt.max(1));
+                (journal.schedule, journal.is_on_record) = (schedule, true);
             }
             ["entry", id, _] => {
                 ensure!(is_new, "{key} was overwritten");
@@ -81,14 +83,15 @@ impl World {
                             first.is_none_or(|first| *first == answers),
                             "{key} changes an answer"
                         );
-                        journal.answers.extend(first.is_none().then_some(answers));
-                        journal.entries = journal.entries.max(barrier + 1);
+                        if first.is_none() {
+                            journal.answers.push(answers);
+                            *journal.passes.entry(barrier).or_default() += 1;
+                        }
                     }
                     Head::Rewound { barrier, .. } => {
                         ensure!(!written.verdicts.is_empty(), "{id} was rewound without a verdict");
                         journal.answers.truncate(barrier);
-                        (journal.attempt, self.tally.rewinds) =
-                            (journal.attempt + 1, self.tally.rewinds + 1);
+                        self.tally.rewinds += 1;
                     }
                 }
             }
@@ -117,12 +120,33 @@ impl World {
         Ok(())
     }
 
+    /// A request is leaving a coordinator, which may have been deposed. Each challenge needs
+    /// durable answers of its own to the barrier before.
+    pub(super) fn check_request(&mut self, request: &Request) -> Result<()> {
+        let run = request.job.run;
+        let Journal { schedule, passes, asked, .. } = self.written.journals.entry(run).or_default();
+        let barrier = (schedule.barrier_of(request.scheme, &request.query))
+            .with_context(|| format!("{run} was asked a step that is not in its recorded plan"))?;
+        let asked = asked.entry(barrier).or_default();
+        if asked.is_empty() && barrier + 1 == schedule.barriers(request.scheme) {
+            schedule.0.iter().for_each(|&width| self.tally.grids[width as usize - 1] += 1);
+        }
+        asked.insert(Digest::of(&request.query.to_bytes()));
+        let durable = barrier.checked_sub(1).map_or(1, |last| *passes.entry(last).or_default());
+        ensure!(
+            asked.len() <= durable,
+            "barrier {barrier} of {run} has challenge {}, after {durable} durable sets of answers",
+            asked.len()
+        );
+        Ok(())
+    }
+
     /// A verdict's evidence, from what was durable before the verdict was.
-    pub(super) fn evidence(&self, verdict: usize, digest: Digest) -> Result<Evidence> {
+    pub(super) fn evidence(&self, verdict: usize, digest: Digest) -> Result<Vec<u8>> {
         let then = self.written.verdicts.get(verdict).context("a verdict is not durable")?;
         let blobs = Blobs::simulated(then.clone());
         let shop = Workshop::new(blobs.clone(), blobs, Identity::from_seed([1; 32]));
-        Ok(Evidence::from_bytes(&at_once(evidence::assemble(&shop, digest))?)?)
+        Ok(at_once(evidence::assemble(&shop, digest))?.to_vec())
     }
 
     pub(super) fn is_damaged(&self, upload: Id) -> bool {

@@ -1,20 +1,20 @@
 //! Tenants. Each batch has a client of its own, which calls any coordinator that thinks it leads,
 //! repeats itself without waiting for an answer, and mends what fails.
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Result, bail};
 use rand::{Rng, RngExt};
 use shardproof_protocol::Id;
 use shardproof_protocol::api::{ApiError, ErrorCode, FailureCode, JobState};
 
-use super::calls::{Batch, Call, Heard, Witness};
+use super::calls::{Batch, Call, Heard};
 use super::{MILLISECOND, World};
+use crate::checker::history::Witness;
 
 #[derive(Debug)]
 pub struct Client {
     pub batch: Batch,
-    /// Whether it ever sends a bad witness, or ever cancels.
-    pub careless: bool,
-    pub fickle: bool,
+    /// Whether it ever cancels.
+    fickle: bool,
     /// It has its proof, or has skipped, and still asks again now and then.
     pub done: bool,
     next: Call,
@@ -25,7 +25,7 @@ pub struct Client {
 impl Client {
     /// One that makes no mistakes.
     pub fn new(batch: Batch, next: Call) -> Self {
-        Self { batch, careless: false, fickle: false, done: false, next, turn: 0 }
+        Self { batch, fickle: false, done: false, next, turn: 0 }
     }
 }
 
@@ -38,7 +38,6 @@ pub fn draw(rng: &mut impl Rng, statements: usize) -> Vec<Client> {
                 (rng.random_range(0..statements), bad.unwrap_or(Witness::Good));
             clients.push(Client {
                 batch: Batch { tenant, number, statement, witness },
-                careless: bad.is_some(),
                 fickle: rng.random_bool(0.1),
                 done: false,
                 next: if rng.random_bool(0.05) { Call::Skip } else { Call::Register },
@@ -78,22 +77,7 @@ impl World {
             }
             _ => {}
         }
-        let (made, statements, known) =
-            (call.clone(), self.statements.clone(), self.checker.known(&batch));
-        self.call_any_leader(
-            |process, leader| batch.call(made, statements, process.intake.clone(), leader),
-            move |world, heard| {
-                let checked = match &heard {
-                    Ok(Heard::Status(job, proof)) => {
-                        world.check_status(client, known, job, proof.as_ref())
-                    }
-                    Ok(_) => Ok(()),
-                    Err(error) => world.check_refusal(&call, error),
-                };
-                let context = || format!("{call:?} of {batch:?}");
-                checked.and_then(|()| world.tenant_hears(client, turn, heard)).with_context(context)
-            },
-        );
+        self.call(batch, call, move |world, heard| world.tenant_hears(client, turn, heard));
         Ok(())
     }
 
@@ -124,13 +108,14 @@ impl World {
                 {
                     Call::Poll
                 }
-                _ => bail!("it was refused: {error}"),
+                _ => bail!("{client:?} was refused: {error}"),
             },
             Ok(Heard::Registered) => Call::Open,
             Ok(Heard::Upload(id, chunk)) => self.carry_on(id, chunk),
             Ok(Heard::Status(job, proof)) => match job.failure.map(|failure| failure.code) {
                 None => {
-                    client.done = proof.is_some() || job.state == JobState::Skipped;
+                    client.done =
+                        proof.is_some_and(|proof| proof.is_ok()) || job.state == JobState::Skipped;
                     Call::Poll
                 }
                 Some(_) if self.rng.random_bool(0.2) => Call::Skip,

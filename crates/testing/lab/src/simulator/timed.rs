@@ -3,22 +3,25 @@
 //! It is the same world as that of the seeded faults, with the same rogues and the same checks.
 
 use std::collections::BTreeSet;
-use std::sync::{Arc, Mutex};
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Result, bail, ensure};
+use clap::ValueEnum;
 use serde::Serialize;
-use shardproof_protocol::Address;
-use shardproof_protocol::api::{JobState, JobStatus, Span, Timeline};
+use shardproof_protocol::Id;
+use shardproof_protocol::api::{Span, Timeline};
 use shardproof_prover::{Grouping, Scheme};
-use shardproof_scheduler::Placement;
 
-use super::calls::{Batch, Call, Heard, Witness};
+use super::calls::{Batch, Call, Heard};
 use super::fleet::Role;
 use super::model::{Hardware, LOG_CHUNK, Model};
 use super::tenants::Client;
 use super::{MILLISECOND, SECOND, Stage, Time, Weather, World, guarded};
-use crate::faults::Seat;
+use crate::bench::Scenario;
+use crate::checker::history::Witness;
+use crate::faults::{PAUSE, Seat};
 use crate::rogue::Behaviour;
 
 /// Jobs that fetch the keys, and give the fleet verified work, before any is timed.
@@ -27,37 +30,8 @@ const WARMUPS: usize = 4;
 const PARTS: u32 = 8;
 const NEVER: Duration = Duration::from_secs(100_000);
 
-/// What is wrong with the fleet.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, clap::ValueEnum)]
-#[serde(rename_all = "snake_case")]
-pub enum Scenario {
-    /// Nothing.
-    Clean,
-    /// All the jobs are sent at once.
-    Backlog,
-    /// One worker holds each reply back for two seconds.
-    Straggler,
-    /// One worker lies at the first barrier, and comes back under a new key.
-    Cheater,
-    /// One worker lies at the last barrier, and comes back under a new key.
-    FalseOpening,
-    /// A fifth collude, one lie an attempt, and come back under new keys.
-    Spoilers,
-    /// A third collude once they have verified work.
-    Sleepers,
-    /// A third answer later and later.
-    Staircase,
-    /// A third take twice as long as they need, and say that they took no time.
-    Understated,
-    /// One worker claims every chunk, answers garbage at once, and comes back under a new key.
-    Grab,
-    /// A third never answer, and keep reconnecting.
-    Rejoin,
-    /// Fresh identities, eight times the fleet, sit on whatever they are given.
-    Crowd,
-    /// The same crowd, and a third with verified work fall silent. Placement is theirs.
-    Rigged,
-}
+const POLL: Time = 10 * MILLISECOND;
+const TENANT: &str = "north";
 
 /// The fleet and its jobs.
 #[derive(Clone, Debug, clap::Args)]
@@ -77,6 +51,15 @@ pub struct Settings {
     /// How long a witness takes to arrive.
     #[arg(long, default_value_t = 500)]
     pub upload_ms: u64,
+    /// What the cheater does.
+    #[arg(long, default_value = "lie:wires")]
+    pub lie: Behaviour,
+    /// Kill the leader in each job, whatever the scenario.
+    #[arg(long)]
+    pub failover: bool,
+    /// A third with verified work fall silent too, and placement is theirs.
+    #[arg(long)]
+    pub rigged: bool,
     /// Fixes every delay.
     #[arg(long, default_value_t = 0)]
     pub seed: u64,
@@ -91,38 +74,64 @@ pub struct Figures {
     pub each_job_s: Vec<f64>,
     /// Of each job.
     pub attempts: Vec<u32>,
+    /// How many identities were convicted.
+    pub verdicts: u64,
+    /// How often the leader changed.
+    pub failovers: u64,
     /// The workers' time for each job, as a multiple of that of the clean one.
     pub work: f64,
     /// For each barrier of the last job: its milliseconds, its requests, and how many workers had them.
     pub barriers: Vec<(u64, usize, usize)>,
 }
 
-/// Gives every request to an attacker, for as long as there is one.
-#[derive(Debug, Default)]
-struct Rigging(Mutex<BTreeSet<Address>>);
+/// Which workers take another role, once the clean jobs are over.
+enum Cast {
+    Nobody,
+    One(Behaviour),
+    /// One in so many, from each site and of each speed.
+    Every(usize, Behaviour),
+}
 
-impl Placement for Rigging {
-    fn choose(&self, barrier: usize, chunk: u32, workers: &[Address]) -> Option<Address> {
-        let attackers = self.0.lock().expect("no holder panics");
-        let own: Vec<_> =
-            workers.iter().filter(|it| attackers.is_empty() || attackers.contains(it)).collect();
-        let turn = chunk as usize + if attackers.is_empty() { 0 } else { barrier };
-        own.get(turn % own.len().max(1)).copied().copied()
+/// The model has no gateway and one tenant, so it lacks some of the benchmark's scenarios.
+fn cast(scenario: Scenario, settings: &Settings) -> Option<Cast> {
+    use Scenario::*;
+    Some(match scenario {
+        Clean | Burst | Crowd | Failover => Cast::Nobody,
+        Straggler => Cast::One(Behaviour::Wait(PAUSE)),
+        Cheater => Cast::One(settings.lie),
+        Grab => Cast::One(Behaviour::Grab),
+        Mute => Cast::One(Behaviour::Mute),
+        Spoilers => Cast::Every(5, Behaviour::Spoiler),
+        Sleepers => Cast::Every(3, Behaviour::Spoiler),
+        Staircase => Cast::Every(3, Behaviour::Staircase(Seat { index: 0, fleet: 1 })),
+        Understated => Cast::Every(3, Behaviour::Understate),
+        Rejoin => Cast::Every(3, Behaviour::Rejoin),
+        _ => return None,
+    })
+}
+
+impl Settings {
+    /// Those that the model can play.
+    pub fn scenarios(&self) -> Vec<Scenario> {
+        let all = Scenario::value_variants().iter().copied();
+        all.filter(|&scenario| cast(scenario, self).is_some()).collect()
     }
 }
 
 /// Runs one scenario. An error is a broken promise, or a job that took ten minutes.
 pub fn time(scenario: Scenario, settings: &Settings) -> Result<Figures> {
     let &Settings { chunks, log_chunk, jobs, seed, .. } = settings;
+    let Some(cast) = cast(scenario, settings) else {
+        bail!("the model cannot play {scenario:?}; use the benchmark")
+    };
     let stage =
         Stage::of_one_circuit(Scheme::Powers, chunks << LOG_CHUNK, LOG_CHUNK, WARMUPS + jobs)?;
     guarded(|| {
-        let (mut world, rigging) = (World::new(&stage, seed)?, Arc::new(Rigging::default()));
+        let mut world = World::new(&stage, seed)?;
         (world.model, world.weather) = (Some(Model { log_chunk, chunks }), Weather::calm());
         (world.policy, world.clients) = Default::default();
         world.policy.rules.grouping = Grouping::One;
-        world.policy.tuning.placement =
-            (scenario == Scenario::Rigged).then(|| rigging.clone() as _);
+        world.policy.tuning.placement = settings.rigged.then(|| world.rigging.clone() as _);
         world.start_coordinators()?;
         (0..settings.workers).for_each(|number| world.rent(Hardware::of(number), Role::default()));
         world.after(0, World::market_reads);
@@ -132,23 +141,31 @@ pub fn time(scenario: Scenario, settings: &Settings) -> Result<Figures> {
         let (mut figures, mut clean_work) = (Figures::default(), 0);
         for _ in 0..WARMUPS {
             let before = world.fleet.busy;
-            figures.clean_latency_s = world.prove(1, settings)?[0].0;
+            figures.clean_latency_s = world.prove(1, None, settings)?[0].0;
             clean_work = world.fleet.busy - before;
             let pause = world.now + 3 * SECOND;
             world.run_until(|world| world.now > pause)?;
         }
-        *rigging.0.lock().expect("no holder panics") = world.corrupt(scenario, settings.workers);
+        world.corrupt(scenario, cast, settings);
         let (pause, before) = (world.now + SECOND, world.fleet.busy);
         world.run_until(|world| world.now > pause)?;
+        let has_failover =
+            settings.failover || matches!(scenario, Scenario::Failover | Scenario::Mute);
+        // From its acknowledgement, the moments of the kill are spread over most of a clean job.
+        let rest = 0.9 * (figures.clean_latency_s - settings.upload_ms as f64 / 1e3);
         while figures.each_job_s.len() < jobs {
-            let at_once = if scenario == Scenario::Backlog { jobs } else { 1 };
-            for (seconds, status, timeline) in world.prove(at_once, settings)? {
-                figures.barriers = barriers(&timeline);
+            let at_once = if scenario == Scenario::Burst { jobs } else { 1 };
+            let kill = rest * (figures.each_job_s.len() as f64 + 0.5) / jobs as f64;
+            let kill = has_failover.then_some((kill * SECOND as f64) as Time);
+            for (seconds, attempts) in world.prove(at_once, kill, settings)? {
                 figures.each_job_s.push(seconds);
-                figures.attempts.push(status.attempts);
+                figures.attempts.push(attempts);
             }
         }
         figures.work = (world.fleet.busy - before) as f64 / jobs as f64 / clean_work as f64;
+        world.finish()?;
+        (figures.verdicts, figures.failovers) = (world.tally.verdicts, world.tally.terms - 1);
+        figures.barriers = barriers(&world.last_timeline()?);
         Ok(figures)
     })
 }
@@ -166,122 +183,153 @@ fn barriers(timeline: &Timeline) -> Vec<(u64, usize, usize)> {
         .collect()
 }
 
+/// One batch on its way.
+#[derive(Clone)]
+struct Job {
+    batch: Batch,
+    chunks: u32,
+    upload: Time,
+    /// How long after the acknowledgement the leader is killed.
+    kill: Option<Time>,
+    /// Gets the time of its proof, and its attempts.
+    proved: mpsc::Sender<(Time, u32)>,
+}
+
 impl World {
-    /// Returns the attackers.
-    fn corrupt(&mut self, scenario: Scenario, workers: usize) -> BTreeSet<Address> {
-        use shardproof_prover::Step::{Open, Wires};
-        let sits = Behaviour::Wait(NEVER);
-        let (every, behaviour, returns) = match scenario {
-            Scenario::Clean | Scenario::Backlog | Scenario::Crowd => {
-                (usize::MAX, Behaviour::Honest, false)
-            }
-            Scenario::Straggler => (workers, Behaviour::Wait(Duration::from_secs(2)), false),
-            Scenario::Cheater => (workers, Behaviour::Lie(Wires), true),
-            Scenario::FalseOpening => (workers, Behaviour::Lie(Open), true),
-            Scenario::Spoilers => (5, Behaviour::Spoiler, true),
-            Scenario::Sleepers => (3, Behaviour::Spoiler, false),
-            Scenario::Staircase => (3, Behaviour::Honest, false),
-            Scenario::Understated => (3, Behaviour::Understate, false),
-            Scenario::Grab => (workers, Behaviour::Grab, true),
-            Scenario::Rejoin => (3, Behaviour::Rejoin, false),
-            Scenario::Rigged => (3, sits, false),
+    fn corrupt(&mut self, scenario: Scenario, cast: Cast, settings: &Settings) {
+        let (workers, sits) = (settings.workers, Behaviour::Wait(NEVER));
+        let (every, count, behaviour) = match cast {
+            _ if settings.rigged => (3, workers.div_ceil(3), sits),
+            Cast::Nobody => (1, 0, Behaviour::Honest),
+            Cast::One(behaviour) => (1, 1, behaviour),
+            Cast::Every(every, behaviour) => (every, workers.div_ceil(every), behaviour),
         };
-        // Every third, or fifth, from each site and of each speed.
-        let numbers =
-            (0..workers).filter(|number| (number + number / 10) % every == 0 && every <= workers);
-        let numbers: Vec<_> = numbers.take(workers.div_ceil(every)).collect();
-        let mut attackers = BTreeSet::new();
+        let numbers = (0..workers).filter(|number| (number + number / 10) % every == 0);
+        let numbers: Vec<_> = numbers.take(count).collect();
+        // Convicts come back under new keys, but for sleepers, whose point is their verified work.
+        let (returns, starts_afresh) =
+            (scenario != Scenario::Sleepers, scenario == Scenario::Spoilers);
         for (index, &number) in (0..).zip(&numbers) {
-            let stairs = Behaviour::Staircase(Seat { index, fleet: numbers.len() as _ });
-            let behaviours = vec![if scenario == Scenario::Staircase { stairs } else { behaviour }];
-            attackers.insert(self.recast(
-                number,
-                Role { behaviours, returns },
-                scenario == Scenario::Spoilers,
-            ));
+            let behaviours = vec![match behaviour {
+                Behaviour::Staircase(_) => {
+                    Behaviour::Staircase(Seat { index, fleet: numbers.len() as _ })
+                }
+                other => other,
+            }];
+            self.recast(number, Role { behaviours, returns }, starts_afresh);
         }
-        if matches!(scenario, Scenario::Crowd | Scenario::Rigged) {
+        if scenario == Scenario::Crowd {
             for _ in 0..8 * workers {
                 self.rent(Hardware::of(0), Role { behaviours: vec![sits], returns: false });
             }
         }
-        attackers
     }
 
-    /// Sends so many batches at once, and waits for them. Returns each one's seconds.
+    /// Sends so many batches at once, and waits for them. Returns each one's seconds and attempts.
+    /// The leader is killed only once the last is acknowledged.
     fn prove(
         &mut self,
         batches: usize,
+        kill: Option<Time>,
         settings: &Settings,
-    ) -> Result<Vec<(f64, JobStatus, Timeline)>> {
-        let (first, start, done) = (self.clients.len(), self.now, Arc::new(Mutex::new(Vec::new())));
-        for number in first..first + batches {
+    ) -> Result<Vec<(f64, u32)>> {
+        let (start, (proved, proofs)) = (self.now, mpsc::channel());
+        let (chunks, upload) = (settings.chunks as u32, settings.upload_ms * MILLISECOND);
+        for turn in 0..batches as u64 {
+            let number = self.clients.len();
             let batch = Batch {
-                tenant: "north",
+                tenant: TENANT,
                 number: number as u64,
                 statement: number,
                 witness: Witness::Good,
             };
             self.clients.push(Client::new(batch, Call::Register));
-            let (statements, done, upload) =
-                (self.statements.clone(), done.clone(), settings.upload_ms);
-            let (chunks, wait) = (settings.chunks as u32, (number - first) as u64 * upload);
-            self.call_any_leader(
-                |process, leader| {
-                    let (intake, keeper) = (process.intake.clone(), leader.clone());
-                    let call = move |call| {
-                        batch.call(call, statements.clone(), intake.clone(), leader.clone())
-                    };
-                    async move {
-                        let pause = |ms| tokio::time::sleep(Duration::from_millis(ms));
-                        // A tenant's uploads share its link, and finish in order.
-                        pause(wait).await;
-                        call(Call::Register).await?;
-                        let Heard::Upload(id, _) = call(Call::Open).await? else {
-                            bail!("it needs no witness")
-                        };
-                        let parts = (0..PARTS).map(|part| {
-                            let send = call(Call::Send(
-                                id,
-                                chunks * part / PARTS..chunks * (part + 1) / PARTS,
-                            ));
-                            async move {
-                                pause(upload * u64::from(part + 1) / u64::from(PARTS)).await;
-                                send.await
-                            }
-                        });
-                        futures::future::try_join_all(parts.collect::<Vec<_>>()).await?;
-                        call(Call::Submit(id)).await?;
-                        loop {
-                            match call(Call::Poll).await? {
-                                Heard::Status(job, Some(proof)) => {
-                                    return Ok((
-                                        job,
-                                        proof,
-                                        keeper.timeline(batch.tenant, batch.number).await?,
-                                    ));
-                                }
-                                Heard::Status(job, _) if job.state == JobState::Failed => {
-                                    bail!("{job:?}")
-                                }
-                                _ => pause(10).await,
-                            }
-                        }
-                    }
-                },
-                move |world, proved: Result<_>| {
-                    let (job, proof, timeline) = proved.context("a job failed")?;
-                    world.check_status(number, Default::default(), &job, Some(&proof))?;
-                    let seconds = ((world.now - start) / MILLISECOND) as f64 / 1e3;
-                    done.lock().expect("no holder panics").push((seconds, *job, timeline));
-                    Ok(())
-                },
-            );
+            let kill = kill.filter(|_| turn + 1 == batches as u64);
+            let job = Job { batch, chunks, upload, kill, proved: proved.clone() };
+            // A tenant's uploads share its link, and finish in order.
+            self.after(turn * upload, |world| world.open(job));
         }
-        let (limit, count): (Time, _) =
-            (start + 600 * SECOND, || done.lock().expect("no holder panics").len());
-        self.run_until(|world| count() == batches || world.now > limit)?;
-        ensure!(count() == batches, "a job took ten minutes");
-        Ok(std::mem::take(&mut done.lock().expect("no holder panics")))
+        let limit = start + 600 * SECOND;
+        self.run_until(|world| world.clients.iter().all(|it| it.done) || world.now > limit)?;
+        ensure!(self.now <= limit, "a job took ten minutes");
+        let seconds = |at: Time| ((at - start) / MILLISECOND) as f64 / 1e3;
+        Ok(proofs.try_iter().map(|(at, attempts)| (seconds(at), attempts)).collect())
+    }
+
+    fn open(&mut self, job: Job) -> Result<()> {
+        self.call(job.batch, Call::Register, |world, registered| {
+            registered?;
+            world.call(job.batch, Call::Open, |world, opened| {
+                let Heard::Upload(id, _) = opened? else { bail!("it needs no witness") };
+                world.send(job, id);
+                Ok(())
+            });
+            Ok(())
+        });
+        Ok(())
+    }
+
+    fn send(&mut self, job: Job, upload: Id) {
+        let unstored = Arc::new(AtomicU32::new(PARTS));
+        for part in 0..PARTS {
+            let (job, unstored) = (job.clone(), unstored.clone());
+            let chunks = job.chunks * part / PARTS..job.chunks * (part + 1) / PARTS;
+            self.after(job.upload * u64::from(part + 1) / u64::from(PARTS), move |world| {
+                world.call(job.batch, Call::Send(upload, chunks), move |world, stored| {
+                    stored?;
+                    if unstored.fetch_sub(1, Relaxed) == 1 {
+                        world.submit(job, upload);
+                    }
+                    Ok(())
+                });
+                Ok(())
+            });
+        }
+    }
+
+    fn submit(&mut self, job: Job, upload: Id) {
+        self.call(job.batch, Call::Submit(upload), |world, acknowledged| {
+            acknowledged?;
+            if let Some(kill) = job.kill {
+                let client = job.batch.statement;
+                world.after(kill, move |world| {
+                    if !world.clients[client].done {
+                        world.crash_coordinator(world.metadata.leader);
+                    }
+                    Ok(())
+                });
+            }
+            world.poll(job)
+        });
+    }
+
+    /// It waits for no answer, since a leader that is killed gives none.
+    fn poll(&mut self, job: Job) -> Result<()> {
+        let (batch, proved) = (job.batch, job.proved.clone());
+        if self.clients[batch.statement].done {
+            return Ok(());
+        }
+        self.after(POLL, |world| world.poll(job));
+        self.call(batch, Call::Poll, move |world, heard| {
+            let Ok(Heard::Status(status, proof)) = heard else { return Ok(()) };
+            ensure!(status.failure.is_none(), "a job failed: {status:?}");
+            let done = &mut world.clients[batch.statement].done;
+            if matches!(proof, Some(Ok(_))) && !std::mem::replace(done, true) {
+                proved.send((world.now, status.attempts))?;
+            }
+            Ok(())
+        });
+        Ok(())
+    }
+
+    fn last_timeline(&mut self) -> Result<Timeline> {
+        let (batch, (heard, timeline)) = (self.clients.len() as u64 - 1, mpsc::channel());
+        self.call_any_leader(
+            |_, leader| async move { leader.timeline(TENANT, batch).await },
+            move |_, timeline| Ok(heard.send(timeline?)?),
+        );
+        let limit = self.now + SECOND;
+        self.run_until(|world| world.now > limit)?;
+        Ok(timeline.try_recv()?)
     }
 }

@@ -2,7 +2,8 @@
 //! worker that could be asked for it is idle, beyond the cap on copies.
 
 use std::collections::BTreeMap;
-use std::sync::Mutex;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, Mutex};
 
 use shardproof_circuit::Digest;
 use shardproof_coordinator::host::Instruments;
@@ -20,11 +21,13 @@ pub struct Watch {
     model: Option<Model>,
     /// Since when each request has been neglected at every step.
     neglected: Mutex<BTreeMap<Digest, Time>>,
+    /// The steps at which there was anything to check.
+    overdue: Arc<AtomicU64>,
 }
 
 impl Watch {
-    pub fn new(model: Option<Model>) -> Self {
-        Self { model, neglected: Mutex::default() }
+    pub fn new(model: Option<Model>, overdue: Arc<AtomicU64>) -> Self {
+        Self { model, neglected: Mutex::default(), overdue }
     }
 }
 
@@ -45,6 +48,7 @@ impl Instruments for Watch {
     fn observe(&self, now: Time, scheduler: &Scheduler) {
         let (books, mut neglected) =
             (scheduler.books(), self.neglected.lock().expect("it has not failed yet"));
+        self.overdue.fetch_add((!books.overdue.is_empty()).into(), Relaxed);
         let before = std::mem::take(&mut *neglected);
         for request in books.overdue.iter().filter(|request| is_neglected(&books, request)) {
             let since = before.get(&request.request).copied().unwrap_or(now);

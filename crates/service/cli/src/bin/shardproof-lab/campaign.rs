@@ -4,10 +4,10 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use shardproof::output::{Outcome, Output};
 use shardproof::signals::until_stopped;
-use shardproof_lab::campaign::check::{Record, Report};
-use shardproof_lab::campaign::history::History;
 use shardproof_lab::campaign::local;
 use shardproof_lab::campaign::record::{Load, Recorder};
+use shardproof_lab::checker::history::History;
+use shardproof_lab::checker::{Record, Report};
 use shardproof_lab::cluster::credentials::Credentials;
 use tokio::time::sleep;
 

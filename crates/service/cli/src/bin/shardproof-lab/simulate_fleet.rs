@@ -1,12 +1,13 @@
 use anyhow::Result;
 use serde_json::json;
 use shardproof::output::{Outcome, Output};
-use shardproof_lab::simulator::{Figures, Scenario, Settings, time};
+use shardproof_lab::bench::Scenario;
+use shardproof_lab::simulator::{Figures, Settings, time};
 
 /// Time large jobs in the simulator, with modelled step times, links and stores.
 #[derive(clap::Args)]
 pub struct Args {
-    /// [default: all]
+    /// [default: all that the model can play]
     #[arg(long, value_delimiter = ',')]
     scenario: Vec<Scenario>,
     #[command(flatten)]
@@ -15,7 +16,7 @@ pub struct Args {
 
 pub fn run(Args { mut scenario, settings }: Args, output: Output) -> Result<Outcome> {
     if scenario.is_empty() {
-        scenario = clap::ValueEnum::value_variants().to_vec();
+        scenario = settings.scenarios();
     }
     let rows = std::thread::scope(|scope| {
         let run = |&it| {
@@ -30,12 +31,14 @@ pub fn run(Args { mut scenario, settings }: Args, output: Output) -> Result<Outc
             .map(|it| it.join().expect("it catches its panics"))
             .collect::<Result<Vec<_>>>()
     })?;
-    let line =
-        |(scenario, Figures { clean_latency_s, each_job_s, attempts, work, barriers }): &(_, _)| {
-            format!(
-                "{scenario:?}: T {clean_latency_s} s, jobs {each_job_s:?}, attempts {attempts:?}, work {work:.2}\n  {barriers:?}"
-            )
-        };
+    let line = |(
+        scenario,
+        Figures { clean_latency_s, each_job_s, attempts, work, barriers, .. },
+    ): &(_, _)| {
+        format!(
+            "{scenario:?}: T {clean_latency_s} s, jobs {each_job_s:?}, attempts {attempts:?}, work {work:.2}\n  {barriers:?}"
+        )
+    };
     let json =
         rows.iter().map(|(scenario, figures)| json!({ "scenario": scenario, "figures": figures }));
     output.yes(

@@ -6,7 +6,7 @@ use anyhow::Result;
 use shardproof_client::{Client, ClientConfig, Error};
 use shardproof_protocol::api::ErrorCode;
 
-use crate::campaign::history::{Answer, Ask, Call, Entry, History};
+use crate::checker::history::{Answer, Ask, Call, Entry, History};
 
 /// Longer than a leader is frozen, so that what it says on waking is heard.
 const GIVE_UP: Duration = Duration::from_secs(12);

@@ -17,7 +17,7 @@ use shardproof_circuit::generate::{Generator, Kind};
 use shardproof_client::ClientConfig;
 use tokio::time::sleep;
 
-use super::history::{Answer, Ask, Enrolment, Entry, History, evidence_file};
+use crate::checker::history::{Answer, Ask, Enrolment, Entry, History, evidence_file};
 use crate::cluster::credentials::Credentials;
 use crate::tenant::Tenant;
 use caller::{Caller, Route};

@@ -16,7 +16,7 @@ use tokio::time::sleep;
 
 use super::Seat;
 use super::caller::Route;
-use crate::campaign::history::{Answer, Ask};
+use crate::checker::history::{Answer, Ask, Witness};
 use crate::tenant::Batch;
 
 const PAUSE: Duration = Duration::from_millis(100);
@@ -26,7 +26,7 @@ const WITNESSES: [u8; 5] = [1, 1, 3, 1, 2];
 /// One submission that can be sent any number of times.
 struct Offer {
     batch: Batch,
-    sound: bool,
+    witness: Witness,
     deadline_s: Option<u64>,
 }
 
@@ -132,7 +132,7 @@ impl<'a> Story<'a> {
 
     /// Until the service has taken it or turned it down for good.
     async fn submit(&mut self, offer: &Offer) {
-        let Offer { batch: Batch { public, witnesses, .. }, sound, deadline_s } = offer;
+        let Offer { batch: Batch { public, witnesses, .. }, witness, deadline_s } = offer;
         let (seat, batch) = (self.seat, self.batch);
         loop {
             let slicing = *Slicing::ALL.choose(&mut self.rng).expect("there are three");
@@ -140,7 +140,7 @@ impl<'a> Story<'a> {
             let ask = Ask::Submit {
                 batch,
                 public: format_public(public),
-                sound: *sound,
+                witness: *witness,
                 deadline_s: *deadline_s,
                 slicing: slicing.to_string(),
             };
@@ -181,7 +181,7 @@ impl<'a> Story<'a> {
         let dir = self.seat.caller.history.dir().to_owned();
         let witnesses = WITNESSES[statement as usize % WITNESSES.len()];
         let batch = tokio::task::spawn_blocking(move || tenant.batch(statement, witnesses, &dir));
-        async { Ok(Offer { batch: batch.await??, sound: true, deadline_s: None }) }
+        async { Ok(Offer { batch: batch.await??, witness: Witness::Good, deadline_s: None }) }
     }
 
     /// With one bit of the last value flipped, which breaks the last gate.
@@ -192,6 +192,6 @@ impl<'a> Story<'a> {
         let last_value = bytes.len() - 32;
         bytes[last_value] ^= 1;
         fs::write(file, bytes)?;
-        Ok(Offer { sound: false, ..offer })
+        Ok(Offer { witness: Witness::Unsatisfied, ..offer })
     }
 }

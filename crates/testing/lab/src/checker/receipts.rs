@@ -5,9 +5,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use shardproof_protocol::api::{Credit, ErrorCode, JobState, NumberedReceipt, Receipt};
 use shardproof_protocol::{Address, Id};
 
+use super::history::{Answer, Ask};
 use super::report::{Promise, Report, hold};
 use super::view::{Known, Line, Name, Seen, View};
-use crate::campaign::history::{Answer, Ask};
+use crate::rogue::Event;
 
 /// Every page, read from some number on, is part of the feed as it is at the end.
 pub fn check_feed<T: PartialEq>(
@@ -62,6 +63,7 @@ pub fn check(view: &View, convicts: &BTreeSet<(Address, Id)>, report: &mut Repor
         of_batch.entry(name).or_default().push(receipt);
     }
     forfeits_once_convicted(view, feed, report);
+    pays_nobody_for_garbage(view, feed, report);
     // Batches with one statement race, and all take the first proof. So it is a statement that
     // is proved exactly once.
     let mut proofs = BTreeMap::new();
@@ -129,6 +131,33 @@ fn forfeits_once_convicted(view: &View, feed: &[NumberedReceipt], report: &mut R
     }
 }
 
+/// Where no proof vouches for its answers, a worker is paid only if one of them was true.
+fn pays_nobody_for_garbage(view: &View, feed: &[NumberedReceipt], report: &mut Report) {
+    let lies = view.record.logs.iter().filter(|each| each.event == Event::Lie);
+    let lies: BTreeSet<_> = lies.map(|lie| (lie.worker, lie.request)).collect();
+    let (mut answers, mut has_a_truth) = (BTreeMap::new(), BTreeMap::new());
+    for each in &view.record.logs {
+        let Event::Signed(answer) = each.event else { continue };
+        let asked = (each.worker, each.request);
+        // Of two different answers to one request, a rogue makes one true.
+        let is_second = *answers.entry(asked).or_insert(answer) != answer;
+        *has_a_truth.entry((each.worker, each.run)).or_insert(false) |=
+            is_second || !lies.contains(&asked);
+    }
+    for NumberedReceipt { number, receipt: signed } in feed {
+        let Receipt { run, proved, workers, .. } = &signed.receipt;
+        let needs_a_truth = |credit| match credit {
+            Credit::Used | Credit::UsedHedge | Credit::Spare => !proved,
+            Credit::Redone => true,
+            Credit::Late | Credit::Forfeited | Credit::Unchecked => false,
+        };
+        for earner in workers.iter().filter(|it| it.lines.iter().any(|l| needs_a_truth(l.credit))) {
+            let Some(&earned) = has_a_truth.get(&(earner.worker, *run)) else { continue };
+            hold!(report, Receipts, earned, "receipt {number} pays {} for lies", earner.worker);
+        }
+    }
+}
+
 fn pays_fairly(
     view: &View,
     convicts: &BTreeSet<(Address, Id)>,
@@ -151,7 +180,7 @@ fn pays_fairly(
             }
             let fair = match line.credit {
                 Credit::Forfeited => verdicts().next().is_some(),
-                Credit::Late => true,
+                Credit::Late => !convicts.contains(&(worker, receipt.run)),
                 _ => !lied_here,
             };
             hold!(report, Receipts, fair, "receipt {number} gives {worker} {:?}", line.credit);

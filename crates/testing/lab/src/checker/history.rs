@@ -2,6 +2,7 @@
 //!
 //! Times are microseconds since the Unix epoch, from one clock that cannot jump.
 
+use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::Write;
 use std::path::{Path, PathBuf};
@@ -67,7 +68,7 @@ pub enum Ask {
     Submit {
         batch: u64,
         public: Vec<String>,
-        sound: bool,
+        witness: Witness,
         deadline_s: Option<u64>,
         slicing: String,
     },
@@ -102,6 +103,19 @@ pub enum Ask {
     Receipts {
         from: u64,
     },
+}
+
+/// What a tenant knows of the witness that it sends.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Witness {
+    Good,
+    /// It breaks a gate.
+    Unsatisfied,
+    /// One slice is cut short.
+    Malformed,
+    /// The slices are those of another statement.
+    Foreign,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -182,6 +196,13 @@ pub fn read(dir: &Path) -> Result<Vec<Entry>> {
         anyhow::Ok(text.lines().map(serde_json::from_str).collect::<Result<_, _>>()?)
     };
     read().with_context(|| format!("cannot read {}", path.display()))
+}
+
+pub fn read_evidence(dir: &Path) -> Result<BTreeMap<Digest, Vec<u8>>> {
+    let bundle = |file: fs::DirEntry| {
+        Ok((file.file_name().to_string_lossy().parse()?, fs::read(file.path())?))
+    };
+    fs::read_dir(dir.join("evidence"))?.map(|file| bundle(file?)).collect()
 }
 
 pub fn evidence_file(dir: &Path, digest: Digest) -> PathBuf {

@@ -1,7 +1,10 @@
 //! Checks a record against each promise. It calls nobody, and believes only what clients saw.
+//!
+//! The fault campaign and the simulator both keep such a record.
 
 mod blame;
 mod damage;
+pub mod history;
 mod jobs;
 mod order;
 mod proofs;
@@ -10,29 +13,35 @@ mod receipts;
 mod report;
 mod view;
 
+use std::collections::BTreeMap;
 use std::fs;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
+use shardproof_circuit::Digest;
 
-use super::history::{self, Entry};
 use crate::cluster::ROGUE_LOG_SUFFIX;
 use crate::rogue::{self, read_log};
+use history::Entry;
 use view::View;
 
 pub use report::{Promise, Report};
 
 /// All that is checked.
-#[derive(Clone)]
+#[derive(Clone, Default)]
 pub struct Record {
+    /// Calls, faults and damage.
     pub entries: Vec<Entry>,
     /// What the workers logged. A worker that logged no lie counts as honest.
     pub logs: Vec<rogue::Record>,
-    /// Where the evidence is.
-    pub dir: PathBuf,
+    /// Each bundle that could be fetched, by the digest that its verdict gives.
+    pub evidence: BTreeMap<Digest, Vec<u8>>,
+    /// The service's limit on attempts, if it is so low that liars can make a job fail.
+    pub max_attempts: Option<u32>,
 }
 
 impl Record {
+    /// Reads what a campaign left in `dir`, and the logs of all its rogues.
     pub fn read(dir: &Path, log_folders: &[PathBuf]) -> Result<Self> {
         let mut logs = Vec::new();
         for folder in log_folders {
@@ -44,9 +53,11 @@ impl Record {
                 }
             }
         }
-        Ok(Self { entries: history::read(dir)?, logs, dir: dir.to_owned() })
+        let (entries, evidence) = (history::read(dir)?, history::read_evidence(dir)?);
+        Ok(Self { entries, logs, evidence, max_attempts: None })
     }
 
+    /// An error is a record that cannot be judged.
     pub fn check(&self) -> Result<Report> {
         let view = View::of(self)?;
         let mut report = Report::about(&view);

@@ -4,11 +4,9 @@ use std::collections::BTreeMap;
 
 use shardproof_protocol::api::{ErrorCode, FailureCode, JobState, JobStatus};
 
+use super::history::{Answer, Ask, Witness};
 use super::report::{Report, hold};
 use super::view::{Batch, Known, Line, Name, Seen, View};
-use crate::campaign::history::{Answer, Ask};
-
-const MOST_ATTEMPTS: u32 = 15;
 
 pub fn check(view: &View, report: &mut Report) {
     for line in &view.calls {
@@ -118,23 +116,28 @@ fn has_causes(
 ) {
     let any = |test: fn(&Ask) -> bool| batch.may_have_acted(line.end).any(|deed| test(&deed.ask));
     let cancelled = any(|ask| matches!(ask, Ask::Cancel { .. }));
-    let broken = any(|ask| matches!(ask, Ask::Submit { sound: false, .. }));
+    let sent = |kind| {
+        let is_it = |ask: &Ask| matches!(ask, Ask::Submit { witness, .. } if *witness == kind);
+        batch.may_have_acted(line.end).any(|deed| is_it(&deed.ask))
+    };
+    let broken = [Witness::Unsatisfied, Witness::Malformed, Witness::Foreign].into_iter().any(sent);
     let hurried = any(|ask| matches!(ask, Ask::Submit { deadline_s: Some(_), .. }));
     let exposed = view.damaged_inputs(batch, line.end).next().is_some();
     if job.state == JobState::Failed {
         let reason = job.failure.as_ref().filter(|failure| !failure.reason.is_empty());
         let earned = reason.is_some_and(|failure| match failure.code {
             FailureCode::Cancelled => cancelled,
-            FailureCode::UnsatisfiedWitness => broken,
+            FailureCode::UnsatisfiedWitness => sent(Witness::Unsatisfied),
+            FailureCode::MalformedWitness => sent(Witness::Malformed),
+            FailureCode::InconsistentWitness => sent(Witness::Foreign),
             FailureCode::DeadlinePassed => hurried && job.finished_at >= Some(job.deadline),
-            FailureCode::TooManyAttempts => job.attempts >= MOST_ATTEMPTS,
+            FailureCode::TooManyAttempts => {
+                view.record.max_attempts.is_some_and(|most| job.attempts >= most)
+            }
             FailureCode::WitnessLost => {
                 view.damaged_inputs(batch, line.end).any(|place| place.is_named_in(&failure.reason))
             }
-            // The load sends no such witness.
-            FailureCode::MalformedWitness
-            | FailureCode::InconsistentWitness
-            | FailureCode::Internal => false,
+            FailureCode::Internal => false,
         });
         hold!(report, Survival, earned, "{name} failed for no cause on {line}: {:?}", job.failure);
     }
@@ -164,8 +167,8 @@ fn tries_allowed(batch: &Batch, time: u64) -> u32 {
     for deed in batch.may_have_acted(time) {
         match deed.ask() {
             Ask::Retry { .. } => retries += 1,
-            Ask::Submit { public, sound, .. } => {
-                offers.push((public, sound));
+            Ask::Submit { public, witness, .. } => {
+                offers.push((public, witness));
                 unanswered += u32::from(deed.answer.is_unknown());
             }
             _ => {}

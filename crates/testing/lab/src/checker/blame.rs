@@ -1,17 +1,16 @@
 //! Only liars are convicted, on evidence that holds, and only a conviction changes a challenge.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::fs;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use shardproof_circuit::Digest;
 use shardproof_protocol::api::{VerdictSummary, WorkerState};
 use shardproof_protocol::{Address, Evidence, Id, Request};
 
+use super::history::{Answer, Ask};
 use super::receipts::check_feed;
 use super::report::{Promise, Report, hold};
 use super::view::{Known, View};
-use crate::campaign::history::{Answer, Ask, evidence_file};
 use crate::rogue::{self, Event};
 
 /// Returns each convict, with the run that its evidence is from.
@@ -73,6 +72,10 @@ pub fn check(view: &View, report: &mut Report) -> BTreeSet<(Address, Id)> {
     let punished: Vec<_> =
         lies.iter().filter(|lie| first_verdicts.contains_key(&lie.worker)).collect();
     for (name, batch) in &view.batches {
+        for (line, job) in batch.statuses() {
+            let bounded = job.attempts <= job.barriers + 2;
+            hold!(report, Blame, bounded, "{name} has taken {} attempts on {line}", job.attempts);
+        }
         let failed_proofs = batch.statuses().map(|(_, job)| job.attempts.saturating_sub(1)).max();
         if let Some(failed @ 1..) = failed_proofs {
             let here = punished
@@ -110,9 +113,9 @@ pub fn check(view: &View, report: &mut Report) -> BTreeSet<(Address, Id)> {
 
 /// The request to which the evidence shows a false answer.
 fn replay(view: &View, verdict: &VerdictSummary) -> Result<Request> {
-    let bundle = fs::read(evidence_file(&view.record.dir, verdict.evidence))?;
-    ensure!(Digest::of(&bundle) == verdict.evidence, "the evidence has another digest");
-    let evidence = Evidence::from_bytes(&bundle)?;
+    let bundle = view.record.evidence.get(&verdict.evidence).context("it has no evidence")?;
+    ensure!(Digest::of(bundle) == verdict.evidence, "the evidence has another digest");
+    let evidence = Evidence::from_bytes(bundle)?;
     crate::operator::check_names(&evidence.verify()?, verdict)?;
     Ok(evidence.request)
 }

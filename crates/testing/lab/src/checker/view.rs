@@ -10,7 +10,7 @@ use shardproof_protocol::api::{
 };
 
 use super::Record;
-use crate::campaign::history::{Answer, Ask, Call, Damage, Enrolment, Entry, Fault};
+use super::history::{Answer, Ask, Call, Damage, Enrolment, Entry, Fault};
 use crate::damage::Place;
 
 /// A call, and where a reader finds it.

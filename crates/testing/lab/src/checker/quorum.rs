@@ -5,9 +5,9 @@
 
 use std::collections::BTreeMap;
 
+use super::history::Entry;
 use super::report::{Report, hold};
 use super::view::View;
-use crate::campaign::history::Entry;
 use crate::rogue::Event;
 
 pub fn check(view: &View, report: &mut Report) {

@@ -6,9 +6,9 @@ use anyhow::Result;
 use shardproof_protocol::api::{JobState, PublishedProof};
 use shardproof_verifier::{Proof, VerifyingKey, parse_public, verify};
 
+use super::history::{Answer, Ask};
 use super::report::{Report, hold};
 use super::view::{Known, Seen, View};
-use crate::campaign::history::{Answer, Ask};
 
 pub fn check(view: &View, report: &mut Report) -> Result<()> {
     // A status names its statement by a digest. Acknowledgements show which digest means what.

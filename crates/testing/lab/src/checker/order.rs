@@ -2,9 +2,9 @@
 
 use shardproof_protocol::api::{JobState, Waiting};
 
+use super::history::Answer;
 use super::report::{Report, hold};
 use super::view::{Known, Line, Seen, View};
-use crate::campaign::history::Answer;
 
 pub fn check(view: &View, report: &mut Report) {
     for (&tenant, enrolment) in &view.tenants {

@@ -4,9 +4,9 @@
 
 use shardproof_protocol::api::FailureCode;
 
+use super::history::Answer;
 use super::report::{Report, hold};
 use super::view::View;
-use crate::campaign::history::Answer;
 
 pub fn check(view: &View, report: &mut Report) {
     for (name, batch) in &view.batches {

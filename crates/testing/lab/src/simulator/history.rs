@@ -1,0 +1,266 @@
+//! Every call that tenants and a market make, written down for the [checker](crate::checker).
+
+use std::collections::BTreeMap;
+
+use anyhow::{Result, bail, ensure};
+use rand::RngExt;
+use shardproof_coordinator::Leader;
+use shardproof_protocol::Address;
+use shardproof_protocol::api::{ApiError, ErrorCode, NumberedReceipt, WorkerState};
+use shardproof_verifier::format_public;
+
+use super::calls::{Batch, CIRCUIT, Call, Heard};
+use super::tenants::Client;
+use super::{MILLISECOND, SECOND, Time, World};
+use crate::checker::Record;
+use crate::checker::history::{self, Answer, Ask, Damage, Enrolment, Entry};
+use crate::damage::Place;
+
+/// How long the service may take to finish and clean up once the faults have stopped.
+const PATIENCE: Time = 300 * SECOND;
+const PAGE: usize = 1000;
+const OPERATOR: &str = "";
+
+#[derive(Default)]
+pub struct History {
+    record: Record,
+    /// Tenants' calls that have had no answer, and so may still act.
+    unanswered: BTreeMap<u64, history::Call>,
+    calls: u64,
+    /// How far the market has read each feed.
+    verdicts: u64,
+    receipts: u64,
+    is_closed: bool,
+}
+
+impl History {
+    fn note(&mut self, tenant: &str, (start, end): (Time, Time), ask: Ask, answer: Answer) {
+        self.record.entries.push(Entry::Call(call(tenant, (start, end), ask, answer).into()));
+    }
+
+    /// Nothing mends it, unless the service or a tenant does.
+    pub fn damaged(&mut self, place: Place, start: Time) {
+        let damage = Damage { places: vec![place], start, end: Time::MAX };
+        self.record.entries.push(Entry::Damage(damage));
+    }
+}
+
+fn call(tenant: &str, (start, end): (Time, Time), ask: Ask, answer: Answer) -> history::Call {
+    history::Call { tenant: tenant.into(), aimed_at: None, forward: false, start, end, ask, answer }
+}
+
+/// The simulator's tenants ask only for what they know to exist.
+fn refusal(error: &ApiError) -> Answer {
+    match error.code {
+        ErrorCode::Conflict | ErrorCode::NotPublished | ErrorCode::QueueFull => {
+            Answer::Refused(error.code)
+        }
+        code if code.is_transient() => Answer::Unknown(error.to_string()),
+        _ => Answer::Nonsense(error.to_string()),
+    }
+}
+
+async fn read(leader: &Leader, tenant: &str, ask: &Ask) -> Answer {
+    let answer = match *ask {
+        Ask::Status { batch } => leader.job(tenant, batch).await.map(Answer::Job),
+        Ask::Proof { batch } => leader.proof(tenant, batch).await.map(Answer::Proof),
+        Ask::Verdicts { from } => leader.verdicts(from, PAGE).await.map(Answer::Verdicts),
+        Ask::Receipts { from } => leader.receipts(from, PAGE).await.map(|page| {
+            let numbered = |(number, receipt)| NumberedReceipt { number, receipt };
+            Answer::Receipts(page.into_iter().map(numbered).collect())
+        }),
+        Ask::Workers => leader.workers().await.map(|all| {
+            Answer::Workers(all.into_iter().map(|each| (each.address, each.state)).collect())
+        }),
+        _ => unreachable!("the simulator makes no such read"),
+    };
+    answer.unwrap_or_else(|error| refusal(&error))
+}
+
+impl World {
+    /// Makes a tenant's call on any coordinator that thinks it leads. No answer need ever come.
+    pub(super) fn call(
+        &mut self,
+        batch: Batch,
+        made: Call,
+        hear: impl FnOnce(&mut Self, Result<Heard, ApiError>) -> Result<()> + Send + 'static,
+    ) {
+        let (Batch { tenant, number, witness, .. }, statements) = (batch, self.statements.clone());
+        let ask = match made {
+            Call::Cancel => Ask::Cancel { batch: number },
+            Call::Retry => Ask::Retry { batch: number },
+            Call::Skip => Ask::Skip { batch: number },
+            Call::Poll => Ask::Status { batch: number },
+            _ => {
+                let public = format_public(&statements[batch.statement].public);
+                let slicing = "client".into();
+                Ask::Submit { batch: number, public, witness, deadline_s: None, slicing }
+            }
+        };
+        let names_upload = matches!(made, Call::Send(..) | Call::Confirm(..) | Call::Submit(_));
+        let may_act = !matches!(made, Call::Register | Call::Send(..) | Call::Confirm(..));
+        let (id, start) = (self.history.calls, self.now);
+        self.history.calls += 1;
+        if may_act {
+            let silence = Answer::Unknown("no answer".into());
+            let unanswered = call(tenant, (start, Time::MAX), ask.clone(), silence);
+            self.history.unanswered.insert(id, unanswered);
+        }
+        self.call_any_leader(
+            |process, leader| batch.call(made, statements, process.intake.clone(), leader),
+            move |world, heard| {
+                let (history, span) = (&mut world.history, (start, world.now));
+                history.unanswered.remove(&id);
+                match &heard {
+                    Ok(Heard::Status(job, proof)) => {
+                        history.note(tenant, span, ask, Answer::Job(*job.clone()));
+                        if let Some(proof) = proof.clone() {
+                            let proof = proof.map_or_else(|error| refusal(&error), Answer::Proof);
+                            history.note(tenant, span, Ask::Proof { batch: number }, proof);
+                        }
+                    }
+                    // An upload is no promise, and may be abandoned.
+                    Ok(_) => {}
+                    Err(error) if names_upload && error.code == ErrorCode::NotFound => {}
+                    Err(error) if may_act => history.note(tenant, span, ask, refusal(error)),
+                    Err(_) => {}
+                }
+                hear(world, heard)
+            },
+        );
+    }
+
+    /// It starts from anywhere that it has reached, to see that the feeds never change.
+    pub(super) fn market_reads(&mut self) -> Result<()> {
+        let pause = self.rng.random_range(0..2 * SECOND);
+        self.after(pause, Self::market_reads);
+        let verdicts = Ask::Verdicts { from: self.rng.random_range(0..=self.history.verdicts) };
+        let receipts = Ask::Receipts { from: self.rng.random_range(0..=self.history.receipts) };
+        for ask in [verdicts, receipts, Ask::Workers] {
+            let start = self.now;
+            self.call_any_leader(
+                |_, leader| async move { (read(&leader, OPERATOR, &ask).await, ask) },
+                move |Self { history, now, .. }, (answer, ask)| {
+                    match (&ask, &answer) {
+                        (Ask::Verdicts { from }, Answer::Verdicts(page)) => {
+                            history.verdicts = from + page.len() as u64
+                        }
+                        (Ask::Receipts { from }, Answer::Receipts(page)) => {
+                            history.receipts = from + page.len() as u64
+                        }
+                        _ => {}
+                    }
+                    history.note(OPERATOR, (start, *now), ask, answer);
+                    Ok(())
+                },
+            );
+        }
+        Ok(())
+    }
+
+    /// A worker was refused a session, which says as much as a list that shows it faulty.
+    pub(super) fn turned_away(&mut self, worker: Address) {
+        let listed = Answer::Workers(vec![(worker, WorkerState::Faulty)]);
+        self.history.note(OPERATOR, (self.now, self.now), Ask::Workers, listed);
+    }
+
+    /// Runs until the faults are over and the service owes nothing, and has the record checked.
+    pub(super) fn finish(&mut self) -> Result<()> {
+        let limit = self.weather.until.max(self.now) + PATIENCE;
+        self.at(self.weather.until, move |world| world.look_for_the_end(limit));
+        self.run_until(|world| world.history.is_closed)?;
+
+        let verifying_key = self.statements[0].key.verifying.to_bytes();
+        let enrol = |client: &Client| {
+            let (name, verifying_key) = (client.batch.tenant.into(), verifying_key.clone());
+            Entry::Tenant(Enrolment { name, first_batch: 0, circuit: CIRCUIT, verifying_key })
+        };
+        let mut record = std::mem::take(&mut self.history.record);
+        record.entries.extend(self.clients.iter().map(enrol));
+        (record.logs, record.max_attempts) = (self.fleet.log.take(), self.low_limit());
+        let report = record.check()?;
+        if !report.broken().is_empty() {
+            for (line, entry) in (1..).zip(&record.entries) {
+                tracing::info!(line, "{}", serde_json::json!(entry));
+            }
+            bail!("{report}");
+        }
+        let seen = |what: &str| {
+            let counts = report.seen.iter().filter(|(name, _)| name.starts_with(what));
+            counts.map(|(_, &count)| count as u64).sum()
+        };
+        (self.tally.proofs, self.tally.lies) = (seen("batches published"), seen("lies"));
+        self.tally.failures = seen("jobs once failed");
+        self.tally.lost = seen("jobs once failed as WitnessLost");
+        self.tally.at_the_bound = seen("jobs with the most attempts");
+        Ok(())
+    }
+
+    fn look_for_the_end(&mut self, limit: Time) -> Result<()> {
+        let waiting: Vec<_> = self.clients.iter().filter(|client| !client.done).collect();
+        let litter = self.litter()?;
+        ensure!(
+            self.now <= limit,
+            "no end in sight. Waiting: {waiting:?}. Not collected: {litter:?}. \
+             If there is neither, a last read is refused, or a feed lacks what was recorded"
+        );
+        if waiting.is_empty() && litter.is_empty() {
+            self.read_everything();
+        }
+        self.after(250 * MILLISECOND, move |world| world.look_for_the_end(limit));
+        Ok(())
+    }
+
+    /// Closes the record, if every read is answered and the feeds hold all that was ever written.
+    fn read_everything(&mut self) {
+        let of_batch = |&Client { batch: Batch { tenant, number: batch, .. }, .. }| {
+            [(tenant, Ask::Status { batch }), (tenant, Ask::Proof { batch })]
+        };
+        let feeds = [Ask::Receipts { from: 0 }, Ask::Verdicts { from: 0 }].map(|it| (OPERATOR, it));
+        let asks: Vec<_> = self.clients.iter().flat_map(of_batch).chain(feeds).collect();
+        let start = self.now;
+        self.call_any_leader(
+            |_, leader| async move {
+                let read = async |(tenant, ask)| (tenant, read(&leader, tenant, &ask).await, ask);
+                futures::future::join_all(asks.into_iter().map(read)).await
+            },
+            move |world, reads| {
+                // A proof is served only once it is verified again, which needs its circuit's key.
+                for (client, (_, answer, _)) in reads.iter().skip(1).step_by(2).enumerate() {
+                    if matches!(answer, Answer::Unknown(why) if world.damage.is_named_in(why))
+                        && let Some(&Client { batch, .. }) = world.clients.get(client)
+                    {
+                        world.call(batch, Call::Register, |_, _| Ok(()));
+                    }
+                }
+                let [.., (_, Answer::Receipts(receipts), _), (_, Answer::Verdicts(verdicts), _)] =
+                    &reads[..]
+                else {
+                    return Ok(());
+                };
+                let journals = &world.written.journals;
+                let has_receipt = |run| receipts.iter().any(|it| it.receipt.receipt.run == run);
+                if reads.iter().any(|(_, answer, _)| matches!(answer, Answer::Unknown(_)))
+                    || journals.iter().any(|(&run, it)| it.is_on_record && !has_receipt(run))
+                    || receipts.len() < world.written.receipts.len()
+                    || verdicts.len() < world.written.verdicts.len()
+                {
+                    return Ok(());
+                }
+                for (number, verdict) in verdicts.iter().enumerate() {
+                    let bundle = world.evidence(number, verdict.evidence)?;
+                    world.history.record.evidence.insert(verdict.evidence, bundle);
+                }
+                let History { record, unanswered, .. } = &mut world.history;
+                let unanswered = std::mem::take(unanswered).into_values();
+                record.entries.extend(unanswered.map(|call| Entry::Call(call.into())));
+                record.entries.push(Entry::Closing { at: start });
+                for (tenant, answer, ask) in reads {
+                    world.history.note(tenant, (start, world.now), ask, answer);
+                }
+                world.history.is_closed = true;
+                Ok(())
+            },
+        );
+    }
+}
