@@ -38,7 +38,11 @@ impl Metadata for Embedded {
             }
             polls += 1;
             if polls == 20 {
-                tracing::warn!("waiting for another coordinator to leave {}", self.dir.display());
+                // `backup` comes here too, while it waits for that coordinator's snapshot.
+                tracing::info!(
+                    "a coordinator is running on {}; waiting for it",
+                    self.dir.display()
+                );
             }
             tokio::time::sleep(LOCK_POLL).await;
         };
