@@ -144,7 +144,10 @@ fn cancelling_errors_leave_a_valid_proof() {
 #[test]
 fn spoilers_spend_one_colluder_an_attempt() {
     let folder = tempfile::tempdir().unwrap();
-    for pact in [Pact::in_memory(), Pact::in_folder(folder.path().into()).unwrap()] {
+    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let hosted = Pact::hosted_at(listener.local_addr().unwrap().to_string());
+    std::thread::spawn(|| Pact::host(listener));
+    for pact in [Pact::in_memory(), Pact::in_folder(folder.path().into()).unwrap(), hosted] {
         let mut gang = Gang::new(&CUT, [Behaviour::Spoiler; 4], &pact);
         for (turn, step) in
             [Step::Wires, Step::Helper, Step::Rounds, Step::Rounds].into_iter().enumerate()

@@ -245,7 +245,7 @@ impl Rogue {
             self.pretence.grab(now, request);
         }
         if plan.has(Behaviour::Spoiler) {
-            self.pact.received(self.me(), request);
+            self.pact.received(request);
         }
         if plan.has(Behaviour::Stale) {
             let old = self.past.at(request.query.step()).cloned();

@@ -4,15 +4,15 @@
 //! - One lie an attempt, as early as possible: every later step is then asked anew, and offers the
 //!   next lie. An attempt has ended when a new query is for a barrier that was reached before.
 //! - Whoever is given a request that a colluder has answered gives the same answer.
-//! - A liar that is dismissed before the opening was caught by a replica. From then on a lie needs
-//!   one more colluder to hold the same request, except at the opening, their last chance.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
-use std::io::{self, Read};
+use std::io::{self, Read, Write};
+use std::net::{Shutdown, TcpListener, TcpStream};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use shardproof_circuit::Digest;
@@ -30,22 +30,22 @@ pub struct Pact(Den);
 enum Den {
     Memory(Arc<Mutex<BTreeMap<Id, Plot>>>),
     Folder(PathBuf),
+    /// The address of [`Pact::host`].
+    Host(String),
 }
 
 /// What the colluders know about one run.
 #[derive(Default, Serialize, Deserialize)]
 struct Plot {
     queries: BTreeSet<Digest>,
-    /// Of the newest query.
+    /// The barrier of the newest query, and its challenges.
     barrier: Option<(Step, usize)>,
-    /// Who holds each request of that barrier.
-    holders: BTreeMap<Digest, BTreeSet<Address>>,
+    query: Option<Digest>,
     /// The requests of that barrier that one of them has answered truthfully.
     truths: BTreeSet<Digest>,
     lies: BTreeSet<Digest>,
     /// Whose lie is spoiling this attempt.
     liar: Option<Address>,
-    caught_by_replicas: usize,
 }
 
 impl Pact {
@@ -58,11 +58,32 @@ impl Pact {
         Ok(Self(Den::Folder(folder)))
     }
 
-    pub(super) fn received(&self, me: Address, request: &Request) {
-        self.confer(request.job.run, |plot| plot.received(me, request));
+    /// For colluders on separate machines. Each request costs them a few round trips to the host.
+    pub fn hosted_at(address: String) -> Self {
+        Self(Den::Host(address))
     }
 
-    /// The choice is made after computing, when the other holders have had time to speak up.
+    /// Lends each run's plot to one colluder at a time, for ever.
+    pub fn host(listener: TcpListener) {
+        let mut plots = BTreeMap::<[u8; 32], Vec<u8>>::new();
+        let mut lend = |mut colluder: TcpStream| {
+            colluder.set_read_timeout(Some(Duration::from_secs(1)))?;
+            let (mut run, mut changed) = ([0; 32], Vec::new());
+            colluder.read_exact(&mut run)?;
+            colluder.write_all(plots.entry(run).or_default())?;
+            colluder.shutdown(Shutdown::Write)?;
+            colluder.read_to_end(&mut changed)?;
+            plots.extend((!changed.is_empty()).then_some((run, changed)));
+            io::Result::Ok(())
+        };
+        // A colluder may be killed at any moment.
+        listener.incoming().for_each(|colluder| drop(colluder.and_then(&mut lend)));
+    }
+
+    pub(super) fn received(&self, request: &Request) {
+        self.confer(request.job.run, |plot| plot.received(request));
+    }
+
     pub(super) fn forge(&self, me: Address) -> Forgery {
         let pact = self.clone();
         from_truth(move |work, truth| {
@@ -80,12 +101,7 @@ impl Pact {
     }
 
     pub(super) fn dismissed(&self, me: Address, run: Id) {
-        self.confer(run, |plot| {
-            let early = plot.barrier.is_some_and(|(step, _)| step < Step::Open);
-            if plot.liar.take_if(|liar| *liar == me).is_some() && early {
-                plot.caught_by_replicas += 1;
-            }
-        });
+        self.confer(run, |plot| plot.liar.take_if(|liar| *liar == me));
     }
 
     fn confer<T>(&self, run: Id, talk: impl FnOnce(&mut Plot) -> T) -> T {
@@ -95,6 +111,9 @@ impl Pact {
             ),
             Den::Folder(folder) => confer_in_file(&folder.join(run.to_string()), talk)
                 .expect("the folder of the pact must be writable"),
+            Den::Host(address) => {
+                confer_with_host(address, run, talk).expect("the host of the pact must be up")
+            }
         }
     }
 }
@@ -114,28 +133,33 @@ fn confer_in_file<T>(path: &Path, talk: impl FnOnce(&mut Plot) -> T) -> io::Resu
     Ok(result)
 }
 
+fn confer_with_host<T>(address: &str, run: Id, talk: impl FnOnce(&mut Plot) -> T) -> io::Result<T> {
+    let (mut host, mut json) = (TcpStream::connect(address)?, Vec::new());
+    host.write_all(&Digest::of(run.to_string().as_bytes()).0)?;
+    host.read_to_end(&mut json)?;
+    let mut plot = serde_json::from_slice(&json).unwrap_or_default();
+    let result = talk(&mut plot);
+    host.write_all(&serde_json::to_vec(&plot)?)?;
+    Ok(result)
+}
+
 impl Plot {
-    fn received(&mut self, me: Address, request: &Request) {
+    fn received(&mut self, request: &Request) {
         let barrier = (request.query.step(), bound(&request.query));
 
         if self.queries.insert(challenges(&request.query)) {
             if self.barrier.replace(barrier).is_some_and(|last| barrier <= last) {
                 self.liar = None;
             }
-            self.holders.clear();
+            self.query = Some(challenges(&request.query));
             self.truths.clear();
         }
-        self.holders.entry(request.digest()).or_default().insert(me);
     }
 
     fn should_lie(&mut self, me: Address, request: &Request) -> bool {
         let digest = request.digest();
-        let holders = self.holders.get(&digest).map_or(0, BTreeSet::len);
-        let promising = match request.query.step() {
-            Step::Open => holders > 0,
-            _ => holders > self.caught_by_replicas,
-        };
-        let fresh = self.liar.is_none() && promising && !self.truths.contains(&digest);
+        let is_current = self.query == Some(challenges(&request.query));
+        let fresh = self.liar.is_none() && is_current && !self.truths.contains(&digest);
         let lie = fresh || self.lies.contains(&digest);
         if lie {
             self.liar.get_or_insert(me);

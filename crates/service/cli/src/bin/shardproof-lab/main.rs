@@ -6,6 +6,7 @@ mod campaign;
 mod demo;
 mod folder;
 mod fused_coordinator;
+mod pact;
 mod rogue;
 mod sibling;
 mod simulate;
@@ -22,6 +23,7 @@ enum Command {
     Bench(bench::Args),
     BenchBlame(bench_blame::Args),
     Rogue(Box<rogue::Args>),
+    Pact(pact::Args),
     Simulate(simulate::Args),
     SimulateFleet(simulate_fleet::Args),
     Campaign(campaign::Args),
@@ -38,6 +40,7 @@ fn main() -> ExitCode {
         Command::Bench(args) => bench::run(args, output),
         Command::BenchBlame(args) => bench_blame::run(args, output),
         Command::Rogue(args) => rogue::run(*args, output),
+        Command::Pact(args) => pact::run(args),
         Command::Simulate(args) => simulate::run(args, output),
         Command::SimulateFleet(args) => simulate_fleet::run(args, output),
         Command::Campaign(args) => campaign::run(args, output),

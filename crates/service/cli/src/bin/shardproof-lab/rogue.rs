@@ -30,6 +30,9 @@ pub struct Args {
     /// The folder through which spoilers collude. Without it a spoiler acts alone.
     #[arg(long)]
     pact: Option<PathBuf>,
+    /// For spoilers on separate machines: the HOST:PORT of `shardproof-lab pact`.
+    #[arg(long, conflicts_with = "pact")]
+    pact_host: Option<String>,
     /// The circuit whose shape of answers garbage, grab and two-answers imitate [default: one of plain gates].
     #[arg(long)]
     circuit: Option<PathBuf>,
@@ -51,7 +54,7 @@ pub fn run(args: Args, output: Output) -> Result<Outcome> {
         anyhow::bail!("a swarm needs at least one member");
     }
     let pact = args.pact.map(Pact::in_folder).transpose().context("cannot use --pact")?;
-    let pact = pact.unwrap_or_else(Pact::in_memory);
+    let pact = pact.or(args.pact_host.map(Pact::hosted_at)).unwrap_or_else(Pact::in_memory);
     let circuit = args.circuit.map(Circuit::open).transpose().context("cannot read --circuit")?;
     let relation = circuit.map_or_else(Relation::plain, |circuit| circuit.relation().clone());
     let control = Control { file: args.control, otherwise: args.behaviour };
