@@ -163,7 +163,7 @@ impl Slicer {
     where
         E: Send + 'static,
         F: Future<Output = Result<(Shard, X), E>> + Send + 'static,
-        X: Send + 'static,
+        X: Send + Sync + 'static,
         T: Send + 'static,
     {
         let (threads, idle) = (self.threads, self.idle.clone());
@@ -182,7 +182,8 @@ impl Slicer {
                 (cutting.clone(), std::mem::replace(latest, next), turn)
             };
             let turns: Vec<_> = cuttings.iter().zip(&mut latest).map(queue_up).collect();
-            let inputs = inputs(chunk);
+            let (inputs, permit) = (inputs(chunk), permit.expect("it is never closed"));
+            let threads = permit.num_permits();
             let work = async move {
                 let (shard, more) = inputs.await.map_err(Stop::Other)?;
                 let slice = move |(cutting, earlier, turn): (Arc<Cutting>, _, _)| {
@@ -193,7 +194,8 @@ impl Slicer {
                             flaw: flaw(error),
                         })
                 };
-                blocking(|| turns.into_iter().map(slice).collect::<Result<Vec<_>, _>>()).await
+                blocking(move || on_threads(threads, turns, slice).collect::<Result<Vec<_>, _>>())
+                    .await
             };
             // The permit lasts until the slice is handed over, which bounds finished slices too.
             joined(tokio::spawn(work.map(|slices| (slices, permit))))
@@ -201,6 +203,28 @@ impl Slicer {
         let chunks = started.buffered(threads as usize).map(|(slices, _permit)| slices);
         chunks.map_ok(|slices| stream::iter(slices).map(Ok)).try_flatten()
     }
+}
+
+/// Maps `items` in order. A chunk of many witnesses counts as several threads, and so may use them.
+fn on_threads<T: Send, U: Send, F: Fn(T) -> U + Sync>(
+    threads: usize,
+    mut items: Vec<T>,
+    map: F,
+) -> impl Iterator<Item = U> + use<T, U, F> {
+    let share = items.len().div_ceil(threads);
+    let map_all = |items: Vec<T>| items.into_iter().map(&map).collect::<Vec<_>>();
+    let parts = std::thread::scope(|scope| {
+        let mut others = Vec::new();
+        while items.len() > share {
+            let part = items.drain(..share).collect();
+            others.push(scope.spawn(|| map_all(part)));
+        }
+        let last = map_all(items);
+        let ended =
+            others.into_iter().map(|it| it.join().unwrap_or_else(|e| panic::resume_unwind(e)));
+        ended.chain([last]).collect::<Vec<_>>()
+    });
+    parts.into_iter().flatten()
 }
 
 fn flaw(error: SliceError) -> Flaw {
