@@ -64,7 +64,7 @@ pub(crate) struct Attempt<'a> {
 }
 
 /// What blame does next.
-pub(crate) enum Step {
+pub(crate) enum Move {
     Wait,
     Compute(Vec<Kind>),
     /// A flawless run on another witness passes every check of its answers alone. Other workers
@@ -135,9 +135,9 @@ impl Blame {
         self.liars.extend(liar.map(|liar| (liar, 0)));
     }
 
-    pub fn next(&mut self, attempt: Attempt) -> Step {
+    pub fn next(&mut self, attempt: Attempt) -> Move {
         if self.pending > 0 {
-            return Step::Wait;
+            return Move::Wait;
         }
         let step = if self.depth == Depth::Frugal {
             self.frugally(attempt)
@@ -145,16 +145,16 @@ impl Blame {
             self.thoroughly(attempt)
         };
         match step {
-            Step::Compute(all) if all.is_empty() => self.next(attempt),
-            Step::Compute(all) => {
+            Move::Compute(all) if all.is_empty() => self.next(attempt),
+            Move::Compute(all) => {
                 self.pending = all.len();
-                Step::Compute(all)
+                Move::Compute(all)
             }
             step => step,
         }
     }
 
-    fn frugally(&mut self, attempt: Attempt) -> Step {
+    fn frugally(&mut self, attempt: Attempt) -> Move {
         if !self.liars.is_empty() {
             return self.rewind_on_suspicion(attempt);
         }
@@ -167,21 +167,21 @@ impl Blame {
                 trials += usize::from(is_taken);
                 is_taken
             });
-            return Step::Compute(wave.map(|c| attempt.trial(c, Purpose::Repair)).collect());
+            return Move::Compute(wave.map(|c| attempt.trial(c, Purpose::Repair)).collect());
         }
         if let Some((_, test)) = self.tests.front().and_then(|tests| tests.first())
             && !core::mem::replace(&mut self.has_asked_the_fleet, true)
         {
             let asks_it = |passed: &Passed| passed.combiner.query() == test.query();
-            return Step::Repeat(attempt.passed.iter().position(asks_it).expect("it was asked"));
+            return Move::Repeat(attempt.passed.iter().position(asks_it).expect("it was asked"));
         }
         self.next_tests()
     }
 
-    fn thoroughly(&mut self, attempt: Attempt) -> Step {
+    fn thoroughly(&mut self, attempt: Attempt) -> Move {
         if !self.suspects.is_empty() {
             let trial = |chunk| attempt.trial(chunk, Purpose::Repair);
-            return Step::Compute(
+            return Move::Compute(
                 core::mem::take(&mut self.suspects).into_iter().map(trial).collect(),
             );
         }
@@ -200,19 +200,19 @@ impl Blame {
             let unsure = self.chunks.iter_mut().filter(|finding| finding.rewinds_to().is_none());
             unsure.for_each(|finding| *finding = Finding::Suspect { from: 0 });
         }
-        Step::Rewind { findings: self.chunks.clone(), later: Vec::new() }
+        Move::Rewind { findings: self.chunks.clone(), later: Vec::new() }
     }
 
-    fn next_tests(&mut self) -> Step {
-        let Some(mut tests) = self.tests.pop_front() else { return Step::NobodyLied };
+    fn next_tests(&mut self) -> Move {
+        let Some(mut tests) = self.tests.pop_front() else { return Move::NobodyLied };
         tests.retain(|(chunk, _)| self.chunks[*chunk as usize].rewinds_to().is_none());
-        Step::Compute(tests.into_iter().map(|(chunk, test)| Kind::Test(chunk, test)).collect())
+        Move::Compute(tests.into_iter().map(|(chunk, test)| Kind::Test(chunk, test)).collect())
     }
 
     /// The fleet does again all that a convict answered, and every other chunk that failed a check.
     /// But a convict whom replay found true before the last barrier is taken to have lied only
     /// there: if that is wrong, little is lost in finding out.
-    fn rewind_on_suspicion(&mut self, attempt: Attempt) -> Step {
+    fn rewind_on_suspicion(&mut self, attempt: Attempt) -> Move {
         let (mut later, mut second_looks) = (Vec::new(), Vec::new());
         let last = attempt.passed.len() - 1;
         let mut late_liars = BTreeSet::new();
@@ -243,7 +243,7 @@ impl Blame {
         }
         second_looks.truncate(self.chunks.len().div_ceil(CHUNKS_PER_SECOND_LOOK));
         later.extend(second_looks.into_iter().map(|c| attempt.trial(c, Purpose::SecondLook)));
-        Step::Rewind { findings: self.chunks.clone(), later }
+        Move::Rewind { findings: self.chunks.clone(), later }
     }
 }
 

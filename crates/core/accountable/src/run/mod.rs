@@ -31,7 +31,7 @@ pub use self::{
 };
 use self::{
     barrier::Barrier,
-    blame::{Attempt, Blame, Depth, Step},
+    blame::{Attempt, Blame, Depth, Move},
     computation::{Kind, Learnt, Passed, Stand},
 };
 use crate::Address;
@@ -253,16 +253,16 @@ impl Run {
     fn pursue_blame(&mut self) {
         let attempt = Attempt { assignment: &self.assignment, passed: &self.passed };
         match self.blame.as_mut().expect("a proof has failed").next(attempt) {
-            Step::Wait => {}
-            Step::Compute(all) => all.into_iter().for_each(|kind| self.compute(kind)),
-            Step::Repeat(barrier) => self.open(self.passed[barrier].combiner.clone(), true),
-            Step::Rewind { findings, later } => {
+            Move::Wait => {}
+            Move::Compute(all) => all.into_iter().for_each(|kind| self.compute(kind)),
+            Move::Repeat(barrier) => self.open(self.passed[barrier].combiner.clone(), true),
+            Move::Rewind { findings, later } => {
                 for kind in later {
                     self.outputs.push_back(Output::ComputeLater(self.computation(kind)));
                 }
                 self.rewind(findings);
             }
-            Step::NobodyLied => self.fail(Failure::Inconsistent),
+            Move::NobodyLied => self.fail(Failure::Inconsistent),
         }
     }
 

@@ -9,8 +9,9 @@ use shardproof_prover::{Grouping, Plan};
 use crate::sample::Sample;
 
 /// The prover, the liars, which of them lies where, their command's help, and the model of each step's time.
-const MAY_KNOW: [&str; 6] = [
+const MAY_KNOW: [&str; 7] = [
     "prover",
+    "accountable/examples/one_liar.rs",
     "lab/src/rogue",
     "lab/src/faults.rs",
     "lab/src/simulator/timed.rs",
