@@ -1,6 +1,7 @@
 //! Workers: the real logic inside a rogue, on a virtual disk, processor and connection.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use anyhow::Result;
@@ -9,11 +10,12 @@ use rand::RngExt;
 use rand::seq::IndexedRandom;
 use shardproof_coordinator::Leader;
 use shardproof_protocol::api::ErrorCode;
-use shardproof_protocol::{Address, Hello, Id, Identity, Order, Report, Source};
+use shardproof_protocol::{Address, Hello, Id, Identity, Order, Report, Request, Source};
 use shardproof_worker::{self as worker, Action, Core, Item, Limits, Logic, Task};
 use tokio::sync::mpsc;
 
 use super::blobs::at_once;
+use super::calls::Batch;
 use super::model::Hardware;
 use super::process::{Port, Seat};
 use super::{MILLISECOND, SECOND, Time, World};
@@ -76,7 +78,12 @@ struct Machine {
     hardware: Option<Hardware>,
     link_free: Time,
     warm: BTreeSet<(Id, u32)>,
+    /// Lies for single jobs, beside its role.
+    cues: Cues,
 }
+
+/// By tenant and batch.
+type Cues = Arc<Mutex<BTreeMap<(String, u64), Behaviour>>>;
 
 pub struct Fleet {
     machines: Vec<Machine>,
@@ -84,11 +91,22 @@ pub struct Fleet {
     pub log: Log,
     /// The time that all have spent computing.
     pub busy: Time,
+    /// In a model: how many keys have been downloaded, and when the store is next free.
+    pub downloads: u64,
+    store_free: Time,
 }
 
 impl Default for Fleet {
     fn default() -> Self {
-        Self { machines: Vec::new(), pact: Pact::in_memory(), log: Log::in_memory(), busy: 0 }
+        let (machines, busy, downloads, store_free) = Default::default();
+        Self {
+            machines,
+            pact: Pact::in_memory(),
+            log: Log::in_memory(),
+            busy,
+            downloads,
+            store_free,
+        }
     }
 }
 
@@ -207,6 +225,20 @@ impl World {
         self.rigging.add(machine.identity.address());
     }
 
+    /// The machine will tell this lie in one job.
+    pub(super) fn cue(&mut self, number: usize, batch: Batch, lie: Behaviour) {
+        let mut cues = self.fleet.machines[number].cues.lock().expect("no holder panics");
+        cues.insert((batch.tenant.into(), batch.number), lie);
+    }
+
+    /// The machine is killed, and one like it starts with a new key and an empty disk.
+    pub(super) fn replace_machine(&mut self, number: usize) {
+        let machine = &mut self.fleet.machines[number];
+        (machine.link, machine.link_free) = (None, 0);
+        machine.disk.clear();
+        self.recast(number, self.fleet.machines[number].role.clone(), true);
+    }
+
     /// The machine has been dismissed or turned away under this key.
     fn come_back(&mut self, number: usize, address: Address) {
         let Machine { identity, role, .. } = &self.fleet.machines[number];
@@ -231,6 +263,7 @@ impl World {
             hardware,
             link_free: 0,
             warm: BTreeSet::new(),
+            cues: Cues::default(),
         });
         let start = self.now + self.rng.random_range(0..BEAT);
         self.tell(self.fleet.len() - 1, start, Event::Beat);
@@ -255,6 +288,11 @@ impl World {
         let start = if matches!(item, Item::Key(_)) { machine.link_free } else { 0 }
             .max(self.now + 2 * trip);
         machine.link_free = machine.link_free.max(start + model.download(hardware, item));
+        if matches!(item, Item::Key(_)) {
+            self.fleet.downloads += 1;
+            self.fleet.store_free = self.fleet.store_free.max(self.now) + model.serving_a_key();
+            return self.fleet.store_free.max(machine.link_free);
+        }
         start + model.download(hardware, item)
     }
 
@@ -305,7 +343,12 @@ impl World {
         let process = machine.process.get_or_insert_with(|| {
             let keys = machine.disk.iter().map(|(item, bytes)| (item.digest(), bytes.len() as u64));
             let core = Core::new(machine.identity.clone(), machine.limits, keys.collect());
-            Rogue::new(core, machine.role.behaviours.clone(), pact.clone(), log.clone())
+            let cues = machine.cues.clone();
+            let cued = move |Request { job, .. }: &Request| {
+                let cues = cues.lock().expect("no holder panics");
+                Vec::from_iter(cues.get(&(job.tenant.clone(), job.batch)).copied())
+            };
+            Rogue::new(core, (cued, machine.role.behaviours.clone()), pact.clone(), log.clone())
         });
         // It may stay with a deposed leader for a while.
         let seat = self.metadata.leader;

@@ -11,10 +11,13 @@ use super::{MILLISECOND, SECOND, Time};
 /// With one round a message, this gives as many barriers as a large chunk has.
 pub const LOG_CHUNK: u8 = 5;
 /// Of a two-core worker with AVX-512, over all the steps of one row.
-const NANOSECONDS_A_ROW: f64 = 3200.0;
+const NANOSECONDS_A_ROW: f64 = 2300.0;
 /// What a worker that lacks a chunk's state spends on it, as a share of all the steps.
 const REBUILDING: f64 = 0.12;
-const KEY_BYTES_A_ROW: u64 = 56;
+/// Of each of a chunk's two keys.
+const KEY_BYTES_A_ROW: u64 = 46;
+/// Of the blob store, for each chunk of a job: 900 MB/s at full size.
+const STORE_BYTES_PER_S: u64 = 3_570_000;
 const SLICE_BYTES_A_ROW: u64 = 1;
 const LEADER_CORES: u64 = 4;
 /// Decoding and adding one chunk's answer, on the leader.
@@ -40,6 +43,8 @@ impl Hardware {
     /// 30% are 80 ms away on 100 Mbit/s, and 20% are 180 ms away.
     pub fn of(number: usize) -> Self {
         let speed = [1.0, 0.6, 0.3][[10, 17].partition_point(|&end| end <= number * 7 % 20)];
+        // Rented machines of one kind differ too, and a few by much.
+        let speed = speed / [1.0, 0.9, 1.1, 1.0, 1.25, 0.95, 1.0, 1.1, 0.9, 1.0, 1.7][number % 11];
         let site = [5, 8].partition_point(|&end| end <= (number + number / 20) % 10);
         let (round_trip_ms, mbit) = [(20, 500), (80, 100), (180, 500)][site];
         Self { speed, round_trip: round_trip_ms * MILLISECOND, link_bytes_per_s: mbit * 125_000 }
@@ -61,11 +66,13 @@ impl Model {
 
     pub fn computing(self, on: Hardware, request: &Request, has_state: bool) -> Time {
         let share = match (&request.query, request.query.step()) {
-            (Query::Rounds { r, .. }, _) => 0.1 / f64::from(1 << r.len()),
-            (_, Step::Wires) => 0.32,
-            (_, Step::Helper) => 0.23,
-            (_, Step::Open) => 0.23,
-            (_, Step::Fold) => 0.02,
+            (Query::Rounds { r, .. }, _) => {
+                [0.06, 0.07, 0.1, 0.02].get(r.len()).map_or(0.005, |it| *it)
+            }
+            (_, Step::Wires) => 0.3,
+            (_, Step::Helper) => 0.19,
+            (_, Step::Open) => 0.2,
+            (_, Step::Fold) => 0.05,
             _ => 0.005,
         };
         let rebuilding = if has_state || request.query == Query::Wires { 0.0 } else { REBUILDING };
@@ -79,6 +86,11 @@ impl Model {
         let bytes_a_row =
             if matches!(item, Item::Key(_)) { KEY_BYTES_A_ROW } else { SLICE_BYTES_A_ROW };
         (bytes_a_row << self.log_chunk) * SECOND / on.link_bytes_per_s
+    }
+
+    /// The time for which a key fills the store's link.
+    pub fn serving_a_key(self) -> Time {
+        (KEY_BYTES_A_ROW << self.log_chunk) * SECOND / (STORE_BYTES_PER_S * self.chunks)
     }
 
     /// `cost` is the plan's guess for a small chunk, on one core.

@@ -9,6 +9,8 @@ use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
 use clap::ValueEnum;
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
 use serde::Serialize;
 use shardproof_protocol::Id;
 use shardproof_protocol::api::{Span, Timeline};
@@ -21,7 +23,7 @@ use super::tenants::Client;
 use super::{MILLISECOND, SECOND, Stage, Time, Weather, World, guarded};
 use crate::bench::Scenario;
 use crate::checker::history::Witness;
-use crate::faults::{PAUSE, Seat};
+use crate::faults::{JOBS_FOR_EACH_LIE, PAUSE, Seat};
 use crate::rogue::Behaviour;
 
 /// Jobs that fetch the keys, and give the fleet verified work, before any is timed.
@@ -31,7 +33,7 @@ const PARTS: u32 = 8;
 const NEVER: Duration = Duration::from_secs(100_000);
 
 const POLL: Time = 10 * MILLISECOND;
-const TENANT: &str = "north";
+const TENANTS: [&str; 8] = ["north", "south", "east", "west", "up", "down", "near", "far"];
 
 /// The fleet and its jobs.
 #[derive(Clone, Debug, clap::Args)]
@@ -51,6 +53,9 @@ pub struct Settings {
     /// How long a witness takes to arrive.
     #[arg(long, default_value_t = 500)]
     pub upload_ms: u64,
+    /// In `market`, the mean time between two jobs.
+    #[arg(long, default_value_t = 3000)]
+    pub gap_ms: u64,
     /// What the cheater does.
     #[arg(long, default_value = "lie:wires")]
     pub lie: Behaviour,
@@ -80,6 +85,8 @@ pub struct Figures {
     pub failovers: u64,
     /// The workers' time for each job, as a multiple of that of the clean one.
     pub work: f64,
+    /// How many keys the workers fetched for each job.
+    pub downloads: u64,
     /// For each barrier of the last job: its milliseconds, its requests, and how many workers had them.
     pub barriers: Vec<(u64, usize, usize)>,
 }
@@ -92,11 +99,11 @@ enum Cast {
     Every(usize, Behaviour),
 }
 
-/// The model has no gateway and one tenant, so it lacks some of the benchmark's scenarios.
+/// The model has no gateway, so it lacks some of the benchmark's scenarios.
 fn cast(scenario: Scenario, settings: &Settings) -> Option<Cast> {
     use Scenario::*;
     Some(match scenario {
-        Clean | Burst | Crowd | Failover => Cast::Nobody,
+        Clean | Burst | Crowd | Failover | Market => Cast::Nobody,
         Straggler => Cast::One(Behaviour::Wait(PAUSE)),
         Cheater => Cast::One(settings.lie),
         Grab => Cast::One(Behaviour::Grab),
@@ -149,6 +156,10 @@ pub fn time(scenario: Scenario, settings: &Settings) -> Result<Figures> {
         world.corrupt(scenario, cast, settings);
         let (pause, before) = (world.now + SECOND, world.fleet.busy);
         world.run_until(|world| world.now > pause)?;
+        let downloads = world.fleet.downloads;
+        if scenario == Scenario::Market {
+            (figures.each_job_s, figures.attempts) = world.trade(settings)?.into_iter().unzip();
+        }
         let has_failover =
             settings.failover || matches!(scenario, Scenario::Failover | Scenario::Mute);
         // From its acknowledgement, the moments of the kill are spread over most of a clean job.
@@ -163,6 +174,7 @@ pub fn time(scenario: Scenario, settings: &Settings) -> Result<Figures> {
             }
         }
         figures.work = (world.fleet.busy - before) as f64 / jobs as f64 / clean_work as f64;
+        figures.downloads = (world.fleet.downloads - downloads) / jobs as u64;
         world.finish()?;
         (figures.verdicts, figures.failovers) = (world.tally.verdicts, world.tally.terms - 1);
         figures.barriers = barriers(&world.last_timeline()?);
@@ -187,11 +199,12 @@ fn barriers(timeline: &Timeline) -> Vec<(u64, usize, usize)> {
 #[derive(Clone)]
 struct Job {
     batch: Batch,
+    due: Time,
     chunks: u32,
     upload: Time,
     /// How long after the acknowledgement the leader is killed.
     kill: Option<Time>,
-    /// Gets the time of its proof, and its attempts.
+    /// Gets the time that it took, and its attempts.
     proved: mpsc::Sender<(Time, u32)>,
 }
 
@@ -233,27 +246,70 @@ impl World {
         kill: Option<Time>,
         settings: &Settings,
     ) -> Result<Vec<(f64, u32)>> {
-        let (start, (proved, proofs)) = (self.now, mpsc::channel());
-        let (chunks, upload) = (settings.chunks as u32, settings.upload_ms * MILLISECOND);
+        let (proved, proofs) = mpsc::channel();
         for turn in 0..batches as u64 {
-            let number = self.clients.len();
-            let batch = Batch {
-                tenant: TENANT,
-                number: number as u64,
-                statement: number,
-                witness: Witness::Good,
-            };
-            self.clients.push(Client::new(batch, Call::Register));
             let kill = kill.filter(|_| turn + 1 == batches as u64);
-            let job = Job { batch, chunks, upload, kill, proved: proved.clone() };
+            let job = self.job(TENANTS[0], self.now, kill, settings, &proved);
             // A tenant's uploads share its link, and finish in order.
-            self.after(turn * upload, |world| world.open(job));
+            self.after(turn * job.upload, |world| world.open(job));
         }
-        let limit = start + 600 * SECOND;
+        self.await_proofs(self.now, proofs)
+    }
+
+    /// Jobs arrive at random, half of them from one tenant. During each a tenth of the fleet is
+    /// replaced and one worker stands still, and in one of five a worker lies.
+    fn trade(&mut self, settings: &Settings) -> Result<Vec<(f64, u32)>> {
+        let (mut due, (proved, proofs)) = (self.now, mpsc::channel());
+        // The same traffic, whatever the scheduler does.
+        let mut lots = ChaCha8Rng::seed_from_u64(settings.seed);
+        for number in 0..settings.jobs {
+            due += (-lots.random::<f64>().ln() * (settings.gap_ms * MILLISECOND) as f64) as Time;
+            let tenant = TENANTS[if number % 2 == 0 { 0 } else { 1 + number / 2 % 7 }];
+            let job = self.job(tenant, due, None, settings, &proved);
+            if number % JOBS_FOR_EACH_LIE as usize == 0 {
+                self.cue(lots.random_range(0..settings.workers), job.batch, settings.lie);
+            }
+            self.at(due, |world| world.open(job));
+            for blow in 0..=settings.workers / 10 {
+                let worker = lots.random_range(0..settings.workers);
+                self.at(due + lots.random_range(0..4 * SECOND), move |world| {
+                    match blow {
+                        0 => world.freeze_worker(worker, PAUSE.as_micros() as Time),
+                        _ => world.replace_machine(worker),
+                    }
+                    Ok(())
+                });
+            }
+        }
+        self.await_proofs(due, proofs)
+    }
+
+    /// The tenant's next batch.
+    fn job(
+        &mut self,
+        tenant: &'static str,
+        due: Time,
+        kill: Option<Time>,
+        settings: &Settings,
+        proved: &mpsc::Sender<(Time, u32)>,
+    ) -> Job {
+        let number = self.clients.iter().filter(|it| it.batch.tenant == tenant).count() as u64;
+        let batch = Batch { tenant, number, statement: self.clients.len(), witness: Witness::Good };
+        self.clients.push(Client::new(batch, Call::Register));
+        let (chunks, upload) = (settings.chunks as u32, settings.upload_ms * MILLISECOND);
+        Job { batch, due, chunks, upload, kill, proved: proved.clone() }
+    }
+
+    fn await_proofs(
+        &mut self,
+        last_due: Time,
+        proofs: mpsc::Receiver<(Time, u32)>,
+    ) -> Result<Vec<(f64, u32)>> {
+        let limit = last_due + 600 * SECOND;
         self.run_until(|world| world.clients.iter().all(|it| it.done) || world.now > limit)?;
         ensure!(self.now <= limit, "a job took ten minutes");
-        let seconds = |at: Time| ((at - start) / MILLISECOND) as f64 / 1e3;
-        Ok(proofs.try_iter().map(|(at, attempts)| (seconds(at), attempts)).collect())
+        let seconds = |took: Time| (took / MILLISECOND) as f64 / 1e3;
+        Ok(proofs.try_iter().map(|(took, attempts)| (seconds(took), attempts)).collect())
     }
 
     fn open(&mut self, job: Job) -> Result<()> {
@@ -305,7 +361,7 @@ impl World {
 
     /// It waits for no answer, since a leader that is killed gives none.
     fn poll(&mut self, job: Job) -> Result<()> {
-        let (batch, proved) = (job.batch, job.proved.clone());
+        let (batch, due, proved) = (job.batch, job.due, job.proved.clone());
         if self.clients[batch.statement].done {
             return Ok(());
         }
@@ -315,7 +371,7 @@ impl World {
             ensure!(status.failure.is_none(), "a job failed: {status:?}");
             let done = &mut world.clients[batch.statement].done;
             if matches!(proof, Some(Ok(_))) && !std::mem::replace(done, true) {
-                proved.send((world.now, status.attempts))?;
+                proved.send((world.now - due, status.attempts))?;
             }
             Ok(())
         });
@@ -323,9 +379,10 @@ impl World {
     }
 
     fn last_timeline(&mut self) -> Result<Timeline> {
-        let (batch, (heard, timeline)) = (self.clients.len() as u64 - 1, mpsc::channel());
+        let (batch, (heard, timeline)) =
+            (self.clients.last().expect("one was sent").batch, mpsc::channel());
         self.call_any_leader(
-            |_, leader| async move { leader.timeline(TENANT, batch).await },
+            |_, leader| async move { leader.timeline(batch.tenant, batch.number).await },
             move |_, timeline| Ok(heard.send(timeline?)?),
         );
         let limit = self.now + SECOND;
