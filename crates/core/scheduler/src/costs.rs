@@ -86,7 +86,7 @@ impl Scheduler {
     }
 
     /// The worker has just answered, after `took` of computing.
-    pub(crate) fn learn(&mut self, address: Address, owed: &Owed, took: Time) {
+    pub(crate) fn learn(&mut self, address: Address, owed: &Owed, took: Time, claimed: Time) {
         let Some(run) = self.runs.get(&owed.run) else { return };
         let cut = self.cuts.get_mut(&run.workload.keys.cut).expect("a run's cut is kept");
         let (steps, cost) = (&run.workload.steps, run.costs[owed.barrier]);
@@ -96,6 +96,10 @@ impl Scheduler {
         let slowness =
             if owed.barrier == 0 { 1.0 } else { worker.measured.slowness(self.now, true) };
         let scaled = (took as f64 / slowness) as Time;
+        if crate::trial(2) > 0 && !owed.is_typical && owed.is_heavy && cost.is_timed {
+            let usual = run.work(owed.barrier, owed.rebuilds(), 1.0);
+            worker.measured.timed(self.now, (claimed as f64 / usual as f64).max(1.0));
+        }
         if owed.is_typical {
             let votes = cut.votes.entry((owed.barrier, steps[owed.barrier].estimate)).or_default();
             votes.cast(address, scaled);

@@ -51,6 +51,14 @@ use self::{
     tuning::{LOOK_PERIOD, LOOK_PERIOD_FOR_EACH, STALL},
 };
 
+/// Switches for trials of placement, set from `SHARDPROOF_TRIAL`. They are temporary.
+pub static TRIAL: [core::sync::atomic::AtomicU64; 32] =
+    [const { core::sync::atomic::AtomicU64::new(0) }; 32];
+
+fn trial(number: usize) -> u64 {
+    TRIAL[number].load(core::sync::atomic::Ordering::Relaxed)
+}
+
 /// Microseconds since any fixed moment, or a span of them. It never goes back.
 pub type Time = u64;
 /// In units of [`Time`].

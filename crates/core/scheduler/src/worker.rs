@@ -63,7 +63,8 @@ pub struct Owed {
     pub chunk: u32,
     pub barrier: usize,
     /// Workers take the lowest first: whether it is heavy, and its priority.
-    pub rank: (bool, u64),
+    pub rank: (u64, u64),
+    pub is_heavy: bool,
     pub sent: Time,
     /// When an answer that took no computing would arrive.
     pub ready: Time,
@@ -144,7 +145,7 @@ impl Worker {
     }
 
     /// When it could begin a request of this rank.
-    pub fn free_for(&self, rank: (bool, u64)) -> Time {
+    pub fn free_for(&self, rank: (u64, u64)) -> Time {
         let ahead = self.owed.iter().filter(|owed| owed.is_started || owed.rank <= rank);
         ahead.map(|owed| owed.eta).max().unwrap_or(0)
     }
@@ -184,10 +185,16 @@ impl Measured {
     /// Instant garbage is fast, so only a worker with verified work is believed to be.
     pub fn slowness(&self, now: Time, is_proven: bool) -> f64 {
         match self.slowness {
-            Some((slow, at)) if slow > 1.0 => 1.0 + faded(slow - 1.0, now - at),
+            Some((slow, at)) if slow > 1.0 => {
+                1.0 + faded(slow - 1.0, (now - at) / crate::trial(9).max(1))
+            }
             Some((fast, _)) if is_proven => fast,
             _ => 1.0,
         }
+    }
+
+    pub fn is_timed(&self) -> bool {
+        self.slowness.is_some()
     }
 
     pub fn pinged(&mut self, took: Time) {

@@ -118,7 +118,13 @@ impl Scheduler {
         };
         let mut reaches: Vec<_> = lanes.iter().map(|lane| lane.round_trip).collect();
         reaches.sort_unstable();
-        let tenths = if self.tuning.spread { 10..=10 } else { 2..=10 };
+        let is_queue =
+            self.runs.values().filter(|it| !it.is_admitted && it.is_acknowledged).count() as u64;
+        let tenths = if self.tuning.spread || crate::trial(10) > 0 && is_queue >= crate::trial(10) {
+            10..=10
+        } else {
+            2..=10
+        };
         let reaches =
             tenths.filter_map(|tenth| reaches.get((reaches.len() * tenth).div_ceil(10).max(1) - 1));
         let plans = reaches.map(|&reach| job.quotas(&lanes, chunks, reach));
@@ -186,9 +192,18 @@ impl Scheduler {
         let cut = &self.cuts[&run.workload.keys.cut];
         let lane = |(address, worker): (Address, _)| {
             let (slowness, load) = (self.slowness(&address, worker), loads.get(&address).copied());
+            let slowness = match crate::trial(1) {
+                tenths @ 1.. if !worker.measured.is_timed() && run.costs[0].is_timed => {
+                    tenths as f64 / 10.0
+                }
+                _ => slowness,
+            };
+            let blocked = load
+                .map_or(0.0, |_| slowness * (run.costs[0].usual * crate::trial(3)) as f64 / 10.0);
             let record = worker.lateness + worker.measured.penalty(self.now);
             let load = (load.unwrap_or(0) as f64 * slowness) as Time + record;
-            let (round_trip, keys) = (self.round_trip(worker), cut.held_by(worker));
+            let (round_trip, keys) =
+                (self.round_trip(worker) + blocked as Time, cut.held_by(worker));
             Lane { address, worker, round_trip, slowness, load, keys, quota: 0, given: 0 }
         };
         // A new leader does not know which strangers an earlier one had chosen.
@@ -245,21 +260,77 @@ impl Scheduler {
             give(lanes, chunk, holders.max_by_key(|&at| lanes[at].quota - lanes[at].given))
         });
 
+        if crate::trial(14) > 0 {
+            let _ = give;
+            let pinned: Vec<_> = run.homes.iter().map(Option::is_some).collect();
+            let mut own = vec![Vec::new(); lanes.len()];
+            for (chunk, home) in
+                homes.iter().enumerate().filter(|(chunk, _)| !pinned[*chunk] && !run.is_resumed)
+            {
+                home.iter().for_each(|home| own[lane_of[home]].push(chunk));
+            }
+            let mut seen = vec![None; lanes.len()];
+            left.retain(|&first| {
+                let mut queue = alloc::collections::VecDeque::from([(first, None)]);
+                let mut end = None;
+                'search: while let Some((chunk, from)) = queue.pop_front() {
+                    for &at in &holders[chunk] {
+                        if seen[at].is_none() {
+                            seen[at] = Some((chunk, from));
+                            if lanes[at].given < lanes[at].quota {
+                                end = Some(at);
+                                break 'search;
+                            }
+                            queue.extend(own[at].iter().map(|&next| (next, Some(at))));
+                        }
+                    }
+                }
+                let Some(last) = end else { return true };
+                lanes[last].given += 1;
+                while let Some(at) = end {
+                    let (chunk, from): (usize, Option<usize>) =
+                        seen[at].expect("it is on the path");
+                    homes[chunk] = Some(lanes[at].address);
+                    own[at].push(chunk);
+                    from.iter().for_each(|&from| own[from].retain(|&it| it != chunk));
+                    end = from;
+                }
+                seen.fill(None);
+                false
+            });
+        }
+        let mut give = |lanes: &mut [Lane], chunk: usize, lane: Option<usize>| {
+            lane.inspect(|&at| {
+                (homes[chunk], lanes[at].given) = (Some(lanes[at].address), lanes[at].given + 1)
+            })
+            .is_none()
+        };
         // The rest wait for a download, or crowd a worker that has their keys.
-        let mut wishes = Vec::new();
+        let (mut wishes, mut fetching) = (Vec::new(), vec![0; lanes.len()]);
         for chunk in left {
-            let bytes = run.workload.keys.chunks[chunk].iter().map(|key| key.bytes).sum();
-            let cold = (0..lanes.len())
-                .map(|at| (cost(&lanes[at]) + self.download(lanes[at].worker, bytes), at));
+            let bytes: u64 = run.workload.keys.chunks[chunk].iter().map(|key| key.bytes).sum();
+            let cold = (0..lanes.len()).map(|at| {
+                (
+                    cost(&lanes[at])
+                        + self.download(lanes[at].worker, bytes + fetching[at])
+                            * crate::trial(5).max(1)
+                        + bytes * crate::trial(13) * 1000 / self.tuning.acceptable.link_bytes_per_s,
+                    at,
+                )
+            });
             let warm = holders[chunk].iter().map(|&at| (cost(&lanes[at]), at));
             let best = warm.chain(cold).min().map(|(_, at)| at);
             give(lanes, chunk, best);
+            if let Some(at) = best.filter(|at| crate::trial(5) > 0 && !holders[chunk].contains(at))
+            {
+                fetching[at] += bytes;
+            }
             let spare = lanes.iter_mut().filter(|lane| lane.given < lane.quota);
             if let Some(lane) = spare.max_by_key(|lane| lane.quota - lane.given)
                 && best.is_some_and(|best| holders[chunk].contains(&best))
             {
                 lane.quota -= 1;
-                wishes.push((lane.address, chunk as u32));
+                wishes.extend((crate::trial(6) == 0).then_some((lane.address, chunk as u32)));
             }
         }
         (homes, wishes)
