@@ -51,7 +51,6 @@ impl Scheduler {
         let work = (steps[run.barrier].estimate as f64 + rebuilding) * slowness;
         let bytes = run.slice_bytes[chunk as usize] + keys.iter().map(|key| key.bytes).sum::<u64>();
         (round_trip + bytes * SECOND / link_bytes_per_s + work as Time).max(1)
-            * crate::trial(22).max(1)
     }
 
     pub(crate) fn backstop(&mut self) {
@@ -79,18 +78,6 @@ impl Scheduler {
         let mut anybody: Vec<_> = idle.into_iter().map(|(at, _)| at).collect();
         // Requests take turns, one copy at a time, and the one with the fewest goes first.
         overdue.sort_unstable();
-        if crate::trial(21) > 0 {
-            for &(_, _, id, chunk, allowances, _) in &overdue {
-                let places = (1usize << allowances.min(20)) - 1;
-                let keys = self.runs[&id].workload.reads(self.runs[&id].barrier, chunk);
-                let mut warm: Vec<_> = anybody
-                    .iter()
-                    .copied()
-                    .filter(|at| keys.iter().all(|key| self.fleet.workers[at].holds(key)))
-                    .collect();
-                self.draw(id, chunk, Reason::Drawn, places, &mut warm);
-            }
-        }
         while !overdue.is_empty() {
             overdue.retain(|&(_, _, id, chunk, allowances, _)| {
                 let places = (1usize << allowances.min(20)) - 1;

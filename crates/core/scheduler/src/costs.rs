@@ -71,7 +71,7 @@ impl Run {
 
 impl Scheduler {
     pub(crate) fn slowness(&self, address: &Address, worker: &Worker) -> f64 {
-        worker.measured.slowness(self.now, self.fleet.is_proven(address))
+        worker.measured.slowness(self.busy, self.fleet.is_proven(address))
     }
 
     /// No deadline allows for a worse round trip or link than the operator accepts.
@@ -85,8 +85,16 @@ impl Scheduler {
         if bytes == 0 { 0 } else { self.round_trip(worker) + bytes * SECOND / link }
     }
 
+    /// The charge for giving a chunk to a worker who lacks its keys, on top of the wait. The store is
+    /// shared, so a download slows all others, and those that are slow then cause more downloads.
+    pub(crate) fn toll(&self, run: &Run, chunk: u32, worker: &Worker) -> Time {
+        let lacking =
+            run.workload.keys.chunks[chunk as usize].iter().filter(|it| !worker.holds(it));
+        lacking.map(|key| key.bytes).sum::<u64>() * SECOND / self.tuning.acceptable.link_bytes_per_s
+    }
+
     /// The worker has just answered, after `took` of computing.
-    pub(crate) fn learn(&mut self, address: Address, owed: &Owed, took: Time, claimed: Time) {
+    pub(crate) fn learn(&mut self, address: Address, owed: &Owed, took: Time) {
         let Some(run) = self.runs.get(&owed.run) else { return };
         let cut = self.cuts.get_mut(&run.workload.keys.cut).expect("a run's cut is kept");
         let (steps, cost) = (&run.workload.steps, run.costs[owed.barrier]);
@@ -94,17 +102,13 @@ impl Scheduler {
         // The first barrier defines the usual worker. Later ones may have other voters, so their
         // times are scaled to that one.
         let slowness =
-            if owed.barrier == 0 { 1.0 } else { worker.measured.slowness(self.now, true) };
+            if owed.barrier == 0 { 1.0 } else { worker.measured.slowness(self.busy, true) };
         let scaled = (took as f64 / slowness) as Time;
-        if crate::trial(2) > 0 && !owed.is_typical && owed.is_heavy && cost.is_timed {
-            let usual = run.work(owed.barrier, owed.rebuilds(), 1.0);
-            worker.measured.timed(self.now, (claimed as f64 / usual as f64).max(1.0));
-        }
         if owed.is_typical {
             let votes = cut.votes.entry((owed.barrier, steps[owed.barrier].estimate)).or_default();
             votes.cast(address, scaled);
             if let Some(usual) = votes.median.filter(|_| steps[owed.barrier].is_heavy) {
-                worker.measured.timed(self.now, took as f64 / usual as f64);
+                worker.measured.timed(self.busy, took as f64 / usual as f64);
             }
         } else if owed.rebuilds() && !owed.downloads && !run.is_resumed && cost.is_timed {
             let votes = cut.votes.entry((REBUILT, steps[0].estimate)).or_default();
@@ -128,7 +132,7 @@ impl Scheduler {
                 // These answered before there was anything to compare them with.
                 for (address, &time) in votes.times.iter().filter(|_| is_first_count) {
                     let worker = self.fleet.workers.get_mut(address).expect("it has a vote");
-                    worker.measured.timed(self.now, time as f64 / usual as f64);
+                    worker.measured.timed(self.busy, time as f64 / usual as f64);
                 }
             }
             if let Some(votes) = cut.votes.get_mut(&(REBUILT, run.workload.steps[0].estimate)) {
@@ -142,7 +146,7 @@ impl Scheduler {
     pub(crate) fn forecast(&mut self) {
         let proven = &self.fleet.standing.proven;
         for (address, worker) in &mut self.fleet.workers {
-            let slowness = worker.measured.slowness(self.now, proven.contains_key(address));
+            let slowness = worker.measured.slowness(self.busy, proven.contains_key(address));
             for owed in &mut worker.owed {
                 // Nobody waits for a run that is over, but a worker that sits on it is still late.
                 let run = self.runs.get(&owed.run);

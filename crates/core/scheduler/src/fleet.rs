@@ -191,7 +191,7 @@ impl Scheduler {
                 is_responsive: is_connected && self.is_responsive(worker),
                 is_draining: worker.is_draining,
                 is_proven,
-                speed: 1.0 / measured.slowness(self.now, is_proven),
+                speed: 1.0 / measured.slowness(self.busy, is_proven),
                 threads: worker.threads,
                 cached_keys: worker.keys.len(),
                 usage: worker.usage,

@@ -51,14 +51,6 @@ use self::{
     tuning::{LOOK_PERIOD, LOOK_PERIOD_FOR_EACH, STALL},
 };
 
-/// Switches for trials of placement, set from `SHARDPROOF_TRIAL`. They are temporary.
-pub static TRIAL: [core::sync::atomic::AtomicU64; 32] =
-    [const { core::sync::atomic::AtomicU64::new(0) }; 32];
-
-fn trial(number: usize) -> u64 {
-    TRIAL[number].load(core::sync::atomic::Ordering::Relaxed)
-}
-
 /// Microseconds since any fixed moment, or a span of them. It never goes back.
 pub type Time = u64;
 /// In units of [`Time`].
@@ -92,6 +84,8 @@ pub enum Command {
 pub struct Scheduler {
     tuning: Tuning,
     now: Time,
+    /// For how long there have been runs.
+    busy: Time,
     rng: ChaCha12Rng,
     fleet: Fleet,
     cuts: BTreeMap<Digest, Cut>,
@@ -113,6 +107,7 @@ impl Scheduler {
         Self {
             tuning,
             now,
+            busy: 0,
             rng: ChaCha12Rng::from_seed(seed),
             fleet: Fleet::new(standing),
             cuts: BTreeMap::new(),
@@ -132,6 +127,7 @@ impl Scheduler {
         if now > self.next_plan.max(self.now) + STALL {
             self.stalled_at = now;
         }
+        self.busy += if self.runs.is_empty() { 0 } else { now - self.now };
         self.now = now;
         self
     }

@@ -1,7 +1,7 @@
 //! Keys reach workers ahead of need.
 //!
 //! Each chunk of a circuit in use is kept on a few workers, so that a hedge seldom waits for a
-//! download. Only a few download at a time, so that a thousand who join do not swamp the store.
+//! download. Workers who are near and fast keep more than others. Only a few download at a time, so that a thousand who join do not swamp the store.
 
 use alloc::{collections::BTreeMap, vec::Vec};
 use core::cmp::Reverse;
@@ -13,7 +13,7 @@ use shardproof_circuit::Digest;
 use crate::{
     Command, Keys, Scheduler, Time,
     costs::Votes,
-    tuning::{CUTS, DOWNLOADS, ORDER_BYTES, ORDER_TIMEOUT, PREFETCH_PERIOD},
+    tuning::{CUTS, DOWNLOADS, HALVING_TRIP, ORDER_BYTES, ORDER_TIMEOUT, PREFETCH_PERIOD},
     worker::{Owed, Worker, short},
 };
 
@@ -35,8 +35,6 @@ pub struct Prefetch {
     /// The cut and chunks of its last order, and when that is given up.
     order: Option<(Digest, Vec<u32>, Time)>,
     is_downloading: bool,
-    /// Chunks that placement would have given it, had it had their keys.
-    pub wishes: Vec<(Digest, u32)>,
 }
 
 impl Cut {
@@ -75,7 +73,7 @@ impl Scheduler {
 
     pub(crate) fn note_hands(&mut self, address: Address, owed: &Owed) {
         let workload = &self.runs[&owed.run].workload;
-        if let Some(cut) = self.cuts.get_mut(&workload.keys.cut).filter(|_| owed.is_heavy) {
+        if let Some(cut) = self.cuts.get_mut(&workload.keys.cut).filter(|_| owed.rank.0) {
             cut.last_hands[owed.chunk as usize] = Some(address);
         }
     }
@@ -102,49 +100,25 @@ impl Scheduler {
 
     fn prefetch_cut(&mut self, id: Digest, cuts: u64) {
         let (cut, chunks) = (&self.cuts[&id], self.cuts[&id].keys.chunks.len());
-        let (mut copies, mut wanting, mut free) = (
-            vec![0; chunks],
-            Vec::new(),
-            if crate::trial(17) > 0 { crate::trial(17) as usize } else { DOWNLOADS },
-        );
+        let (mut copies, mut wanting, mut free) = (vec![0; chunks], Vec::new(), DOWNLOADS);
         let pool: Vec<_> = self.fleet.pool(chunks).collect();
         let chunk_bytes = cut.keys.chunks[0].iter().map(|key| key.bytes).sum::<u64>().max(1);
-        let fair = ((self.tuning.key_copies + crate::trial(4) as usize) * chunks)
-            .div_ceil(pool.len().max(1))
-            .min(chunks);
-        let weight = |address: &Address, worker: &Worker| {
-            let trip = worker.measured.round_trip().unwrap_or(0) as f64;
-            1.0 / self.slowness(address, worker) / (1.0 + trip / (crate::trial(11) as f64 * 1000.0))
+        let worth = |address: &Address, worker: &Worker| {
+            let distance = 1.0 + self.round_trip(worker) as f64 / HALVING_TRIP as f64;
+            (1e6 / self.slowness(address, worker) / distance) as usize + 1
         };
-        let mean_weight =
-            pool.iter().map(|(at, it)| weight(at, it)).sum::<f64>() / pool.len() as f64;
+        let all: usize = pool.iter().map(|(address, worker)| worth(address, worker)).sum();
         for (address, worker) in pool {
-            let (held, Prefetch { order, is_downloading, wishes }) =
+            let (held, Prefetch { order, is_downloading }) =
                 (cut.held_by(worker), &worker.prefetch);
             let ordered = order.iter().filter(|(of, ..)| *of == id).flat_map(|(_, all, _)| all);
-            held.iter().chain(ordered).for_each(|&chunk| {
-                copies[chunk as usize] += if crate::trial(19) > 0 {
-                    (4.0 * weight(&address, worker) / mean_weight) as usize + 1
-                } else {
-                    1
-                }
-            });
+            held.iter().chain(ordered).for_each(|&chunk| copies[chunk as usize] += 1);
             free = free.saturating_sub(usize::from(*is_downloading));
-            let fair = match crate::trial(11) {
-                0 => fair,
-                _ => (fair as f64 * weight(&address, worker) / mean_weight + 0.5) as usize,
-            };
             let room = (worker.cache_bytes / 2 / cuts / chunk_bytes) as usize;
-            let wished =
-                wishes.iter().filter(|&&(of, chunk)| of == id && !cut.is_held(worker, chunk));
-            let lacking =
-                fair.max(held.len() + wished.count()).min(room).saturating_sub(held.len());
+            let share = (self.tuning.key_copies * chunks * worth(&address, worker)).div_ceil(all);
+            let lacking = share.min(chunks).min(room).saturating_sub(held.len());
             wanting.extend((order.is_none() && lacking > 0).then_some((
-                if crate::trial(20) > 0 {
-                    ((held.len() + 2) as f64 * 100.0 / weight(&address, worker)) as usize
-                } else {
-                    held.len()
-                },
+                held.len(),
                 address,
                 lacking,
             )));
@@ -156,17 +130,11 @@ impl Scheduler {
             let worker = self.fleet.workers.get_mut(&address).expect("it is in the pool");
             let mut order: Vec<_> =
                 (0..chunks as u32).filter(|&c| !cut.is_held(worker, c)).collect();
-            let is_wished = |chunk| worker.prefetch.wishes.contains(&(id, chunk));
-            order.sort_by_key(|&c| {
-                (!is_wished(c), copies[c as usize], (c + 1).wrapping_mul(shuffle))
-            });
+            order.sort_by_key(|&c| (copies[c as usize], (c + 1).wrapping_mul(shuffle)));
             order.truncate(lacking.min(ORDER_BYTES.div_ceil(chunk_bytes) as usize).min(64));
-            order.iter().for_each(|&chunk| {
-                copies[chunk as usize] += if crate::trial(19) > 0 { 5 } else { 1 }
-            });
+            order.iter().for_each(|&chunk| copies[chunk as usize] += 1);
             let keys = order.iter().flat_map(|&chunk| &cut.keys.chunks[chunk as usize]).copied();
             self.commands.push_back(Command::Prefetch { worker: address, keys: keys.collect() });
-            crate::TRIAL[30].fetch_add(order.len() as u64, core::sync::atomic::Ordering::Relaxed);
             worker.prefetch.order = Some((id, order, self.now + ORDER_TIMEOUT));
             worker.prefetch.is_downloading = true;
         }

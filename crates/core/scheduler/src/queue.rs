@@ -110,12 +110,7 @@ impl Scheduler {
             let rows: u64 =
                 ahead().filter(|it| it.is_acknowledged).map(|it| it.workload.rows()).sum();
             let has_memory = rows < ROWS_A_THREAD * threads || ahead().count() < 2;
-            let room = !is_full
-                && has_memory
-                && work as f64
-                    <= (if crate::trial(15) > 0 { crate::trial(15) * 1000 } else { LOW_WATER })
-                        as f64
-                        * speed;
+            let room = !is_full && has_memory && work as f64 <= LOW_WATER as f64 * speed;
             let job = &run.workload.job;
             let own = admitted().filter(|other| other.workload.job.tenant == job.tenant);
             let mut lower = own.clone().filter(|other| other.workload.job.batch < job.batch);

@@ -100,12 +100,7 @@ impl Scheduler {
     }
 
     /// The worker has sent a reply. `None` if it was not asked for, and is not to be looked at.
-    pub fn answered(
-        &mut self,
-        address: Address,
-        request: Digest,
-        claimed: Time,
-    ) -> Option<Answered> {
+    pub fn answered(&mut self, address: Address, request: Digest) -> Option<Answered> {
         let (now, stalled_at) = (self.now, self.stalled_at);
         let worker = self.heard(address)?;
         let Some(at) = worker.owed.iter().position(|owed| owed.request == request) else {
@@ -128,7 +123,7 @@ impl Scheduler {
             }
             // A download that was quicker than expected must not pass for instant computing.
             let least = if owed.downloads { (now - owed.sent).min(owed.work) / 2 } else { 0 };
-            self.learn(address, &owed, took.max(least), claimed);
+            self.learn(address, &owed, took.max(least));
         }
         let mut rivals = Rivals::default();
         if let Some(slot) = self.slot(&owed) {

@@ -30,6 +30,7 @@ pub(crate) struct Run {
     /// Until a barrier opens that no earlier leader can have asked.
     pub is_resumed: bool,
     pub attempt: u32,
+    /// After a failed proof, unless juniors hold too many chunks to do without.
     pub shuns_juniors: bool,
     pub set_aside: BTreeSet<Address>,
     /// The latest barrier, and whether it is still open.
@@ -94,8 +95,7 @@ impl Scheduler {
             }
             if demand.attempt != run.attempt {
                 let juniors = run.homes.iter().flatten().filter(|it| self.fleet.is_junior(it));
-                run.shuns_juniors =
-                    100 * juniors.count() < crate::trial(18) as usize * run.homes.len();
+                run.shuns_juniors = demand.attempt > 2 || 3 * juniors.count() < run.homes.len();
             }
             run.set_aside.clone_from(demand.set_aside);
             (run.attempt, run.is_resumed) = (demand.attempt, demand.is_resumed);
@@ -263,26 +263,16 @@ impl Scheduler {
         let key_bytes: u64 = keys.filter(|key| !worker.holds(key)).map(|key| key.bytes).sum();
         let slices = Some(run.slice_bytes[chunk as usize]).filter(|&n| !is_warm && n > ENCLOSED);
         let bytes = key_bytes + slices.unwrap_or(0);
-        let mut ready = self.now + self.round_trip(worker) + self.download(worker, bytes);
-        if crate::trial(8) > 0 && bytes > 0 {
-            let earlier = worker.owed.iter().filter(|it| it.downloads && it.is_wanted);
-            let free = earlier.map(|it| it.ready).max().unwrap_or(0);
-            ready = ready.max(free + self.download(worker, bytes) - self.round_trip(worker));
-        }
+        let ready = self.now + self.round_trip(worker) + self.download(worker, bytes);
         let rebuilds = !is_warm && barrier > 0;
         let work = run.work(barrier, rebuilds, self.slowness(&address, worker));
-        let is_heavy = run.workload.steps[barrier].is_heavy;
-        let rank = match crate::trial(0) {
-            0 => (is_heavy.into(), run.turn.end),
-            _ => (run.turn.end, is_heavy.into()),
-        };
+        let rank = (run.workload.steps[barrier].is_heavy, run.turn.end);
         Owed {
             request: run.slots[&chunk].request,
             run: id,
             chunk,
             barrier,
             rank,
-            is_heavy,
             sent: self.now,
             ready,
             downloads: bytes > 0,
@@ -303,19 +293,6 @@ impl Scheduler {
         let run = self.runs.get_mut(&id).expect("it is live");
         let slot = run.slots.get_mut(&chunk).expect("it is wanted");
         let (request, priority, is_hedge) = (slot.request, run.turn.end, !slot.asked.is_empty());
-        if owed.downloads {
-            let kind = match reason {
-                Reason::Placed if is_hedge => 28,
-                Reason::Placed
-                    if run.homes[chunk as usize] == Some(address) && run.barrier == 0 =>
-                {
-                    26
-                }
-                Reason::Placed => 27,
-                _ => 29,
-            };
-            crate::TRIAL[kind].fetch_add(1, core::sync::atomic::Ordering::Relaxed);
-        }
         slot.asked.push((address, reason));
         let worker = self.fleet.workers.get_mut(&address).expect("it is usable");
         worker.parts.entry(id).or_default().chunks.insert(chunk);

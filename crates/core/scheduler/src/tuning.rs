@@ -40,7 +40,7 @@ impl Default for Tuning {
         Self {
             min_workers: 1,
             expected_workers: 4,
-            key_copies: 3,
+            key_copies: 4,
             hedging: true,
             spread: false,
             acceptable: Acceptable {
@@ -76,7 +76,7 @@ pub const MISS: Time = 100 * MILLISECOND;
 /// A request that is handed back, or lost with its session, counts as at least so late. Nor is its
 /// worker asked for it again so soon, or a store that is down would be asked in a tight loop.
 pub const LOSS: Time = 250 * MILLISECOND;
-/// Half of a miss, or of measured slowness, is forgiven in this time.
+/// Half of a miss is forgiven in this time, and half of measured slowness in so much time of proving.
 pub const HALF_LIFE: Time = 30 * SECOND;
 /// Placement gives a request to at most so many workers at once. The rest is up to the backstop.
 pub const MOST_PLACED: usize = 3;
@@ -121,6 +121,8 @@ pub const DOWNLOADS: usize = 48;
 pub const ORDER_BYTES: u64 = 24 << 20;
 /// An order that has not succeeded by then frees its place, and its worker gets another.
 pub const ORDER_TIMEOUT: Time = 5 * SECOND;
+/// A worker so far away keeps half as many keys as one next door, since it is given fewer chunks.
+pub const HALVING_TRIP: Time = 100 * MILLISECOND;
 /// Only this many cuts, the most recently used, are prefetched.
 pub const CUTS: usize = 8;
 

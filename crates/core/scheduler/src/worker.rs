@@ -63,8 +63,7 @@ pub struct Owed {
     pub chunk: u32,
     pub barrier: usize,
     /// Workers take the lowest first: whether it is heavy, and its priority.
-    pub rank: (u64, u64),
-    pub is_heavy: bool,
+    pub rank: (bool, u64),
     pub sent: Time,
     /// When an answer that took no computing would arrive.
     pub ready: Time,
@@ -145,7 +144,7 @@ impl Worker {
     }
 
     /// When it could begin a request of this rank.
-    pub fn free_for(&self, rank: (u64, u64)) -> Time {
+    pub fn free_for(&self, rank: (bool, u64)) -> Time {
         let ahead = self.owed.iter().filter(|owed| owed.is_started || owed.rank <= rank);
         ahead.map(|owed| owed.eta).max().unwrap_or(0)
     }
@@ -175,26 +174,21 @@ fn faded(value: f64, age: Time) -> f64 {
 }
 
 impl Measured {
-    pub fn timed(&mut self, now: Time, slowness: f64) {
+    /// Slowness is forgiven by the clock of `busy`, so that a pause between jobs forgives none.
+    pub fn timed(&mut self, busy: Time, slowness: f64) {
         remember(&mut self.steps, 9, slowness.clamp(1.0 / WIDEST_SPREAD, WIDEST_SPREAD));
         let mut sorted = Vec::from(self.steps.clone());
         sorted.sort_unstable_by(f64::total_cmp);
-        self.slowness = Some((sorted[(sorted.len() - 1) / 2], now));
+        self.slowness = Some((sorted[(sorted.len() - 1) / 2], busy));
     }
 
     /// Instant garbage is fast, so only a worker with verified work is believed to be.
-    pub fn slowness(&self, now: Time, is_proven: bool) -> f64 {
+    pub fn slowness(&self, busy: Time, is_proven: bool) -> f64 {
         match self.slowness {
-            Some((slow, at)) if slow > 1.0 => {
-                1.0 + faded(slow - 1.0, (now - at) / crate::trial(9).max(1))
-            }
+            Some((slow, at)) if slow > 1.0 => 1.0 + faded(slow - 1.0, busy - at),
             Some((fast, _)) if is_proven => fast,
             _ => 1.0,
         }
-    }
-
-    pub fn is_timed(&self) -> bool {
-        self.slowness.is_some()
     }
 
     pub fn pinged(&mut self, took: Time) {

@@ -56,22 +56,12 @@ pub fn main<C: Subcommand>(
     about: &'static str,
     run: impl FnOnce(C, Output) -> Result<Outcome>,
 ) -> ExitCode {
-    for switch in std::env::var("SHARDPROOF_TRIAL").unwrap_or_default().split(',') {
-        if let Some((Ok(at), Ok(value))) =
-            switch.split_once('=').map(|(a, v)| (a.parse::<usize>(), v.parse()))
-        {
-            shardproof_scheduler::TRIAL[at].store(value, std::sync::atomic::Ordering::Relaxed);
-        }
-    }
     let outcome = config::expand(std::env::args_os().collect()).and_then(|args| {
         let matches = Cli::<C>::command().name(name).about(about).try_get_matches_from(args);
         let cli = matches.and_then(|matches| Cli::from_arg_matches(&matches)).or_else(bad_usage)?;
         logging::start(cli.log_format);
         run(cli.command, Output::new(cli.json))
     });
-    if std::env::var("SHARDPROOF_TRIAL").is_ok() {
-        eprintln!("{:?}", &shardproof_scheduler::TRIAL[26..31]);
-    }
     match outcome {
         Ok(Outcome::Yes) => ExitCode::SUCCESS,
         Ok(Outcome::No) => ExitCode::from(1),

@@ -66,14 +66,14 @@ struct Job {
     steps: Vec<Time>,
     chunk: Time,
     heavy_steps: Time,
-    toll: Time,
+    spreading: Time,
 }
 
 impl Job {
     /// When a worker would be done with so many chunks, if only the heavy barriers waited for it.
     fn finish(&self, lane: &Lane, chunks: usize) -> Time {
         let work = (chunks as f64 * lane.slowness * self.chunk as f64) as Time;
-        lane.load + work + self.heavy_steps * lane.round_trip + self.toll * chunks as Time
+        lane.load + work + self.heavy_steps * lane.round_trip + self.spreading * chunks as Time
     }
 
     /// Hands out chunks one at a time, each to whoever within `reach` would finish first.
@@ -114,17 +114,13 @@ impl Scheduler {
             steps: run.costs[run.barrier..].iter().map(|cost| cost.usual).collect(),
             chunk: run.cost_from(run.barrier),
             heavy_steps: steps.iter().filter(|step| step.is_heavy).count() as Time,
-            toll: if self.tuning.spread { SPREADING_TOLL } else { 0 },
+            spreading: if self.tuning.spread { SPREADING_TOLL } else { 0 },
         };
         let mut reaches: Vec<_> = lanes.iter().map(|lane| lane.round_trip).collect();
         reaches.sort_unstable();
-        let is_queue =
-            self.runs.values().filter(|it| !it.is_admitted && it.is_acknowledged).count() as u64;
-        let tenths = if self.tuning.spread || crate::trial(10) > 0 && is_queue >= crate::trial(10) {
-            10..=10
-        } else {
-            2..=10
-        };
+        // While jobs queue, the fleet's output counts for more than the time of this one.
+        let is_queue = self.runs.values().any(|it| it.is_acknowledged && !it.is_admitted);
+        let tenths = if self.tuning.spread || is_queue { 10..=10 } else { 2..=10 };
         let reaches =
             tenths.filter_map(|tenth| reaches.get((reaches.len() * tenth).div_ceil(10).max(1) - 1));
         let plans = reaches.map(|&reach| job.quotas(&lanes, chunks, reach));
@@ -147,23 +143,12 @@ impl Scheduler {
             lane.quota +=
                 usize::from(job.finish(lane, lane.quota + 1) + far(lane) <= level + level / 16);
         }
-        let (homes, wishes) = self
+        let homes = self
             .match_chunks(run, &mut lanes, |it| job.finish(it, it.given + 1).max(level) + far(it));
         if !run.is_resumed && self.tuning.placement.is_none() {
             layout.trials = self.trials(&lanes, chunks);
         }
 
-        let cut = run.workload.keys.cut;
-        self.fleet
-            .workers
-            .values_mut()
-            .for_each(|it| it.prefetch.wishes.retain(|(of, _)| *of != cut));
-        for (address, chunk) in wishes {
-            self.fleet
-                .workers
-                .entry(address)
-                .and_modify(|it| it.prefetch.wishes.push((cut, chunk)));
-        }
         let run = self.runs.get_mut(&id).expect("it is live");
         for (chunk, home) in (0..).zip(&homes).filter(|_| run.is_resumed) {
             let worker = home.and_then(|home| self.fleet.workers.get_mut(&home));
@@ -192,18 +177,9 @@ impl Scheduler {
         let cut = &self.cuts[&run.workload.keys.cut];
         let lane = |(address, worker): (Address, _)| {
             let (slowness, load) = (self.slowness(&address, worker), loads.get(&address).copied());
-            let slowness = match crate::trial(1) {
-                tenths @ 1.. if !worker.measured.is_timed() && run.costs[0].is_timed => {
-                    tenths as f64 / 10.0
-                }
-                _ => slowness,
-            };
-            let blocked = load
-                .map_or(0.0, |_| slowness * (run.costs[0].usual * crate::trial(3)) as f64 / 10.0);
             let record = worker.lateness + worker.measured.penalty(self.now);
             let load = (load.unwrap_or(0) as f64 * slowness) as Time + record;
-            let (round_trip, keys) =
-                (self.round_trip(worker) + blocked as Time, cut.held_by(worker));
+            let (round_trip, keys) = (self.round_trip(worker), cut.held_by(worker));
             Lane { address, worker, round_trip, slowness, load, keys, quota: 0, given: 0 }
         };
         // A new leader does not know which strangers an earlier one had chosen.
@@ -212,14 +188,13 @@ impl Scheduler {
         pool.filter(|(address, _)| !run.set_aside.contains(address)).map(lane).collect()
     }
 
-    /// Returns each chunk's home, and the keys that would have made for better ones.
-    /// `cost` is that of one more chunk on a lane.
+    /// Returns each chunk's home. `cost` is that of one more chunk on a lane.
     fn match_chunks(
         &self,
         run: &Run,
         lanes: &mut [Lane],
         cost: impl Fn(&Lane) -> Time,
-    ) -> (Vec<Option<Address>>, Vec<(Address, u32)>) {
+    ) -> Vec<Option<Address>> {
         let (id, chunks) = (run.workload.job.run, run.homes.len());
         let lane_of: BTreeMap<_, _> = lanes.iter().map(|lane| lane.address).zip(0..).collect();
         let (mut holders, mut claimants) = (vec![Vec::new(); chunks], vec![Vec::new(); chunks]);
@@ -260,80 +235,21 @@ impl Scheduler {
             give(lanes, chunk, holders.max_by_key(|&at| lanes[at].quota - lanes[at].given))
         });
 
-        if crate::trial(14) > 0 {
-            let _ = give;
-            let pinned: Vec<_> = run.homes.iter().map(Option::is_some).collect();
-            let mut own = vec![Vec::new(); lanes.len()];
-            for (chunk, home) in
-                homes.iter().enumerate().filter(|(chunk, _)| !pinned[*chunk] && !run.is_resumed)
-            {
-                home.iter().for_each(|home| own[lane_of[home]].push(chunk));
-            }
-            let mut seen = vec![None; lanes.len()];
-            left.retain(|&first| {
-                let mut queue = alloc::collections::VecDeque::from([(first, None)]);
-                let mut end = None;
-                'search: while let Some((chunk, from)) = queue.pop_front() {
-                    for &at in &holders[chunk] {
-                        if seen[at].is_none() {
-                            seen[at] = Some((chunk, from));
-                            if lanes[at].given < lanes[at].quota {
-                                end = Some(at);
-                                break 'search;
-                            }
-                            queue.extend(own[at].iter().map(|&next| (next, Some(at))));
-                        }
-                    }
-                }
-                let Some(last) = end else { return true };
-                lanes[last].given += 1;
-                while let Some(at) = end {
-                    let (chunk, from): (usize, Option<usize>) =
-                        seen[at].expect("it is on the path");
-                    homes[chunk] = Some(lanes[at].address);
-                    own[at].push(chunk);
-                    from.iter().for_each(|&from| own[from].retain(|&it| it != chunk));
-                    end = from;
-                }
-                seen.fill(None);
-                false
-            });
-        }
-        let mut give = |lanes: &mut [Lane], chunk: usize, lane: Option<usize>| {
-            lane.inspect(|&at| {
-                (homes[chunk], lanes[at].given) = (Some(lanes[at].address), lanes[at].given + 1)
-            })
-            .is_none()
-        };
         // The rest wait for a download, or crowd a worker that has their keys.
-        let (mut wishes, mut fetching) = (Vec::new(), vec![0; lanes.len()]);
+        let mut fetching = vec![0; lanes.len()];
         for chunk in left {
             let bytes: u64 = run.workload.keys.chunks[chunk].iter().map(|key| key.bytes).sum();
-            let cold = (0..lanes.len()).map(|at| {
-                (
-                    cost(&lanes[at])
-                        + self.download(lanes[at].worker, bytes + fetching[at])
-                            * crate::trial(5).max(1)
-                        + bytes * crate::trial(13) * 1000 / self.tuning.acceptable.link_bytes_per_s,
-                    at,
-                )
-            });
-            let warm = holders[chunk].iter().map(|&at| (cost(&lanes[at]), at));
-            let best = warm.chain(cold).min().map(|(_, at)| at);
-            give(lanes, chunk, best);
-            if let Some(at) = best.filter(|at| crate::trial(5) > 0 && !holders[chunk].contains(at))
-            {
-                fetching[at] += bytes;
-            }
-            let spare = lanes.iter_mut().filter(|lane| lane.given < lane.quota);
-            if let Some(lane) = spare.max_by_key(|lane| lane.quota - lane.given)
-                && best.is_some_and(|best| holders[chunk].contains(&best))
-            {
-                lane.quota -= 1;
-                wishes.extend((crate::trial(6) == 0).then_some((lane.address, chunk as u32)));
+            let offer = |(at, lane): (usize, &Lane)| {
+                let toll = self.toll(run, chunk as u32, lane.worker);
+                let fetched = if toll == 0 { 0 } else { fetching[at] + bytes };
+                (cost(lane) + toll + self.download(lane.worker, fetched), at, fetched)
+            };
+            if let Some((_, at, fetched)) = lanes.iter().enumerate().map(offer).min() {
+                fetching[at] = fetching[at].max(fetched);
+                give(lanes, chunk, Some(at));
             }
         }
-        (homes, wishes)
+        homes
     }
 
     fn trials(&self, lanes: &[Lane], chunks: usize) -> BTreeMap<u32, Address> {

@@ -30,8 +30,8 @@ pub trait Placement: fmt::Debug + Send + Sync {
 #[derive(Clone, Copy)]
 struct Offer {
     worker: Address,
-    /// When it would answer, with its record of lateness, and with a charge for the work that
-    /// asking it would add.
+    /// When it would answer, with its record of lateness, and with a charge for the work and the
+    /// downloads that asking it would add.
     answer: Time,
     /// How much later the run would end, if the chunk stayed there.
     afterwards: Time,
@@ -112,13 +112,8 @@ impl Scheduler {
             let run = &self.runs[&id];
             let offer = self.best_offer(run, chunk, &held, takes_it);
             has_idle &= is_late || offer.is_some();
-            let gains = |it: &Offer| {
-                it.answer
-                    + JITTER
-                    + crate::trial(16) * 1000
-                    + if is_late { 0 } else { it.afterwards }
-                    < eta
-            };
+            let gains =
+                |it: &Offer| it.answer + JITTER + if is_late { 0 } else { it.afterwards } < eta;
             let Some(Offer { worker, .. }) = offer.filter(gains) else { continue };
             let request = run.slots[&chunk].request;
             let is_queued = |worker: &Worker| worker.owes(request).is_some_and(|it| !it.is_started);
@@ -166,14 +161,7 @@ impl Scheduler {
     /// After a failed proof, a junior worker is expected to cost the run another attempt.
     fn risk(&self, run: &Run, worker: &Address) -> Time {
         let attempt = run.layout.as_ref().map_or(0, |layout| layout.duration);
-        if run.attempt > 1
-            && (run.shuns_juniors || crate::trial(18) == 0)
-            && self.fleet.is_junior(worker)
-        {
-            attempt
-        } else {
-            0
-        }
+        if run.shuns_juniors && self.fleet.is_junior(worker) { attempt } else { 0 }
     }
 
     /// A stranger is considered only if it has answered in this run, or if nobody else is left.
@@ -193,9 +181,7 @@ impl Scheduler {
             |(at, it)| {
                 let has_answered =
                     it.part(run.workload.job.run).is_some_and(|part| part.has_answered);
-                let is_unknown = !self.fleet.is_proven(&at)
-                    && !has_answered
-                    && (crate::trial(12) == 0 || it.measured.answered == 0);
+                let is_unknown = !self.fleet.is_proven(&at) && !has_answered;
                 has_known |= !is_unknown;
                 let owed = is_considered(it).then(|| self.terms(run, chunk, at, it))?;
                 let stays = run.homes[chunk as usize] == Some(at);
@@ -210,15 +196,8 @@ impl Scheduler {
                     + (crowding * cost_later as f64) as Time
                     + self.download(it, basis.map(|key| key.bytes).sum());
                 let afterwards = if run.is_repeat { 0 } else { afterwards + self.risk(run, &at) };
-                let toll = run.workload.keys.chunks[chunk as usize]
-                    .iter()
-                    .filter(|key| !it.holds(key))
-                    .map(|key| key.bytes)
-                    .sum::<u64>()
-                    * crate::trial(7)
-                    * 1000
-                    / self.tuning.acceptable.link_bytes_per_s;
-                let answer = toll + owed.eta + it.measured.penalty(self.now) + owed.work / 2;
+                let charge = owed.work / 2 + self.toll(run, chunk, it);
+                let answer = owed.eta + it.measured.penalty(self.now) + charge;
                 Some((is_unknown, Offer { worker: at, answer, afterwards }))
             },
         );

@@ -135,11 +135,9 @@ impl Fleet {
         }
         match report {
             // What a worker says of its own time is not used.
-            Report::Reply(reply, took) => {
-                let (request, answered) = (
-                    reply.request(),
-                    scheduler.answered(worker, reply.request(), took.as_micros() as u64),
-                );
+            Report::Reply(reply, _) => {
+                let (request, answered) =
+                    (reply.request(), scheduler.answered(worker, reply.request()));
                 let answered = answered.filter(|_| !self.banned.contains(&worker));
                 let outcome = match answered.is_some_and(|it| proving.replied(it, reply)) {
                     true => SpanOutcome::Answered,

@@ -33,12 +33,8 @@ impl Accepted {
     }
 
     /// Field work is quick and a whole barrier waits for it, so it goes before any MSM.
-    pub fn rank(&self) -> (u64, u64) {
-        static BY_JOB: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| {
-            std::env::var("SHARDPROOF_TRIAL").is_ok_and(|all| all.split(',').any(|it| it == "0=1"))
-        });
-        let is_heavy = self.request.query.has_msm().into();
-        if *BY_JOB { (self.priority, is_heavy) } else { (is_heavy, self.priority) }
+    pub fn rank(&self) -> (bool, u64) {
+        (self.request.query.has_msm(), self.priority)
     }
 
     pub fn items(&self) -> impl Iterator<Item = Item> {
