@@ -44,6 +44,12 @@ The first rerun now keeps juniors if they hold a third of the chunks. The model,
 **Slowness was forgiven by the wall clock.** It halved every 30 s. A rollup sends a job every 90 s, so each job would have found its slowest workers almost forgiven. No benchmark showed it, since their jobs follow each other at once.
 We found it by reading. It now halves in 30 s of proving.
 
+## The backstop needs the store
+
+With a limit on the model's store, the backstop's own test failed. Placement was the attackers', 1,024 strangers fetched keys for what they were given, and the first job took 109 s against a limit of 60.
+We guessed that honest workers were fetching keys anew at each barrier, and gave each copy first to the chunk's last worker (e3cde9c). The job took 107 s, so that was taken out again.
+A worker can fetch a signed URL as often as it likes, so no rule of the scheduler can protect the store. [The bound](../docs/scheduling.md#the-bound-on-waiting) now says so, and the test keeps the store that it had before, without a limit.
+
 ## Wrong guesses
 
 - That a backlog's first proof is late because workers put later jobs' light steps before its heavy ones. Changing the order gained 0.2 s. What it waits for is an MSM that has already begun on a slow worker, at each of ten barriers.

@@ -2,8 +2,8 @@
 //!
 //! A request's *allowance* is what a cold worker needs for it on the worst machine and link that the
 //! operator accepts. For each allowance that passes unanswered it may have more copies: 2, then 4
-//! more, then 8. They go to *idle* workers, who owe no answer by the leader's own books: first to
-//! the one who last answered for the chunk, and then at random. Every second place is kept for proven workers, while there are any.
+//! more, then 8. They go to *idle* workers, who owe no answer by the leader's own books, drawn at
+//! random. Every second place is kept for proven workers, while there are any.
 //!
 //! Nothing that a worker has said, and no measured time, is read here.
 
@@ -43,11 +43,6 @@ pub struct Overdue {
     pub barred: Vec<Address>,
 }
 
-/// Of each kind.
-fn places(allowances: u64) -> usize {
-    (1 << allowances.min(20)) - 1
-}
-
 impl Scheduler {
     pub(crate) fn allowance(&self, run: &Run, chunk: u32) -> Time {
         let Acceptable { slowness, link_bytes_per_s, round_trip } = self.tuning.acceptable;
@@ -83,21 +78,9 @@ impl Scheduler {
         let mut anybody: Vec<_> = idle.into_iter().map(|(at, _)| at).collect();
         // Requests take turns, one copy at a time, and the one with the fewest goes first.
         overdue.sort_unstable();
-        // A chunk stays with whoever answered for it, or each barrier would fetch its keys anew.
-        for &(_, _, id, chunk, allowances, _) in &overdue {
-            let is_willing = |at: &Address| {
-                self.fleet.usable(at).is_some_and(|it| !it.part(id).is_some_and(|it| it.has_sat))
-            };
-            let Some(last) = self.runs[&id].slots[&chunk].signer.filter(is_willing) else {
-                continue;
-            };
-            let kind =
-                if self.fleet.is_proven(&last) { Reason::DrawnFromProven } else { Reason::Drawn };
-            self.draw(id, chunk, kind, places(allowances), &mut vec![last]);
-        }
         while !overdue.is_empty() {
             overdue.retain(|&(_, _, id, chunk, allowances, _)| {
-                let places = places(allowances);
+                let places = (1usize << allowances.min(20)) - 1;
                 let kept = if has_proven { &mut proven } else { &mut anybody };
                 self.draw(id, chunk, Reason::DrawnFromProven, places, kept)
                     || self.draw(id, chunk, Reason::Drawn, places, &mut anybody)

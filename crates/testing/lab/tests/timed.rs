@@ -162,7 +162,16 @@ fn a_worker_that_falls_silent_under_a_new_leader_costs_at_most_a_job_and_two_sec
     }
 }
 
+/// The bound assumes that attackers cannot exhaust the store: see `docs/scheduling.md`.
 #[test]
 fn the_backstop_alone_ends_a_full_size_job_within_a_minute() {
-    hold((Scenario::Crowd, 0.0, 60.0), &format!("{FULL} --rigged"));
+    hold((Scenario::Crowd, 0.0, 60.0), &format!("{FULL} --rigged --unlimited-store"));
+}
+
+#[test]
+fn churn_does_not_make_the_store_the_bottleneck() {
+    let flags = "--workers 60 --chunks 120 --jobs 20 --gap-ms 3000";
+    // Each job replaces six workers, whose share of four copies of 240 keys is 96.
+    let figures = hold((Scenario::Market, 5.0, 0.0), flags);
+    assert!(figures.downloads <= 130, "{figures:?}");
 }

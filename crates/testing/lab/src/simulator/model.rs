@@ -28,6 +28,7 @@ pub struct Model {
     /// Of the chunks that the small ones stand for.
     pub log_chunk: u8,
     pub chunks: u64,
+    pub has_unlimited_store: bool,
 }
 
 /// A rented machine, and its way to the coordinators and the store.
@@ -90,7 +91,8 @@ impl Model {
 
     /// The time for which a key fills the store's link.
     pub fn serving_a_key(self) -> Time {
-        (KEY_BYTES_A_ROW << self.log_chunk) * SECOND / (STORE_BYTES_PER_S * self.chunks)
+        let bytes = if self.has_unlimited_store { 0 } else { KEY_BYTES_A_ROW << self.log_chunk };
+        bytes * SECOND / (STORE_BYTES_PER_S * self.chunks)
     }
 
     /// `cost` is the plan's guess for a small chunk, on one core.

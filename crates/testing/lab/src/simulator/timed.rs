@@ -65,6 +65,9 @@ pub struct Settings {
     /// A third with verified work fall silent too, and placement is theirs.
     #[arg(long)]
     pub rigged: bool,
+    /// The store serves every worker at the speed of its link, however many download at once.
+    #[arg(long)]
+    pub unlimited_store: bool,
     /// Fixes every delay.
     #[arg(long, default_value_t = 0)]
     pub seed: u64,
@@ -134,8 +137,10 @@ pub fn time(scenario: Scenario, settings: &Settings) -> Result<Figures> {
     let stage =
         Stage::of_one_circuit(Scheme::Powers, chunks << LOG_CHUNK, LOG_CHUNK, WARMUPS + jobs)?;
     guarded(|| {
-        let mut world = World::new(&stage, seed)?;
-        (world.model, world.weather) = (Some(Model { log_chunk, chunks }), Weather::calm());
+        let (mut world, has_unlimited_store) =
+            (World::new(&stage, seed)?, settings.unlimited_store);
+        (world.model, world.weather) =
+            (Some(Model { log_chunk, chunks, has_unlimited_store }), Weather::calm());
         (world.policy, world.clients) = Default::default();
         world.policy.rules.grouping = Grouping::One;
         world.policy.tuning.placement = settings.rigged.then(|| world.rigging.clone() as _);
