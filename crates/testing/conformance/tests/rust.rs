@@ -2,7 +2,8 @@
 
 use shardproof_circuit::{Builder, Circuit, Gate, Variable, Witness};
 use shardproof_conformance::{Case, circuits, forged, tampered, vectors};
-use shardproof_verifier::{DecodeError, Fr, Rejection, verify};
+use shardproof_verifier::opening::{Opening, pst};
+use shardproof_verifier::{DecodeError, Fr, G1Affine, G2Affine, Rejection, verify};
 
 fn verdict(case: &Case) -> Result<(), Rejection> {
     match case.decode() {
@@ -59,4 +60,32 @@ fn a_forger_may_fill_an_unused_cell_so_the_builder_refuses_gates_that_read_one()
         builder.constrain(selectors, cells);
         assert!(builder.finish().map(drop).unwrap_err().to_string().contains("unused cell"));
     }
+}
+
+/// No bytes decode to these, but a caller of the library can build them.
+#[test]
+fn a_proof_with_a_part_of_the_wrong_length_has_no_layout() {
+    let valid = circuits::valid();
+    let proofs = valid.iter().map(|case| (&case.key, case.decode().unwrap().1));
+    for (key, proof) in proofs.filter(|(_, proof)| !proof.rounds.is_empty()) {
+        assert!(
+            proof.layout(key).unwrap().witnesses() <= key.max_witnesses()
+                && key.max_witnesses() > 1
+        );
+        let mut changed = [(); 3].map(|()| proof.clone());
+        changed[0].rounds.pop();
+        changed[1].rounds[0].pop();
+        changed[2].opening = Opening::Pst(Vec::new());
+        assert!(changed.iter().all(|proof| proof.layout(key).is_none()));
+    }
+}
+
+#[test]
+fn an_opening_with_too_few_quotients_or_secrets_is_refused() {
+    let (zero, one) = (G1Affine::identity(), Fr::from(1));
+    let opens = |secrets: &[_], quotients: &[_]| {
+        pst::opens(secrets, zero, Fr::from(0), zero, &[one], quotients)
+    };
+    let tau = [G2Affine::identity()];
+    assert_eq!([opens(&tau, &[zero]), opens(&tau, &[]), opens(&[], &[zero])], [true, false, false]);
 }

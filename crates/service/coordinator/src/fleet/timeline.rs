@@ -82,3 +82,51 @@ impl Timelines {
         self.runs.iter_mut().rev().find(|(job, _)| job.run == run).map(|(_, spans)| spans)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use SpanOutcome::{Answered, Lost, Overtaken, Pending};
+
+    use super::*;
+
+    const WORKER: Address = Address([1; 20]);
+
+    fn open(timelines: &mut Timelines, batch: u8, request: u8) {
+        let job = JobName { tenant: "north".into(), batch: batch.into(), run: Id([batch; 16]) };
+        let span = Span {
+            worker: WORKER,
+            chunk: 0,
+            attempt: 1,
+            barrier: 0,
+            step: String::new(),
+            hedge: false,
+            sent_at: 0,
+            ended_at: None,
+            outcome: Pending,
+        };
+        timelines.open(&job, Digest([request; 32]), span);
+    }
+
+    #[test]
+    fn a_span_keeps_its_first_end_unless_its_answer_is_taken_after_all() {
+        let mut timelines = Timelines::default();
+        (0..3).for_each(|request| open(&mut timelines, 0, request));
+        [0, 1]
+            .into_iter()
+            .for_each(|it| timelines.cancel(WORKER, Digest([it; 32]), 2 * MILLISECOND));
+        timelines.close(WORKER, Digest([1; 32]), 3 * MILLISECOND, Answered);
+        timelines.close_all(WORKER, 4 * MILLISECOND);
+        let ends = timelines.of("north", 0).spans.into_iter().map(|it| (it.outcome, it.ended_at));
+        assert!(ends.eq([(Overtaken, Some(2)), (Answered, Some(3)), (Lost, Some(4))]));
+    }
+
+    #[test]
+    fn only_so_many_runs_and_spans_are_kept() {
+        let mut timelines = Timelines::default();
+        (0..=TIMELINES as u8).for_each(|batch| open(&mut timelines, batch, 0));
+        (0..SPANS).for_each(|_| open(&mut timelines, 2, 0));
+        let batches = [("north", 0), ("north", 1), ("north", 2), ("south", 1)];
+        let kept = batches.map(|(tenant, batch)| timelines.of(tenant, batch).spans.len());
+        assert_eq!(kept, [0, 1, SPANS, 0]);
+    }
+}

@@ -119,3 +119,25 @@ fn records_whose_archiving_panics_are_not_tried_again_and_hold_up_no_others() {
     }
     assert_eq!(tried, [false, true]);
 }
+
+#[test]
+fn old_receipts_leave_the_metadata_store_once_archiving_succeeds() {
+    let ((mut core, cut), mut store) = (core_with_a_circuit(), Store::default());
+    store.follow(&mut core);
+    let filler = encode(&Stored::Inline(Default::default()));
+    store.0.extend((3..40).map(|number| (key::receipt(number), filler.clone())));
+    store.0.insert(key::receipt_count(), encode(&FeedHead { count: 40, last: None }));
+    let mut core = store.elect(0, &cut).unwrap();
+    for (second, outcome) in [(0, Err(anyhow::anyhow!("no answer"))), (1, Ok(()))] {
+        let shelf =
+            core.at(second * SECOND).actions().into_iter().find_map(|action| match action {
+                Action::Archive(shelf) => Some(shelf),
+                _ => None,
+            });
+        let shelf = shelf.expect("it is tried until it succeeds");
+        assert_eq!((&shelf.shelved, shelf.records.len()), (&Shelved::Receipts { end: 8 }, 5));
+        core.archived(shelf.shelved, outcome);
+    }
+    store.follow(&mut core);
+    assert!((0..40).filter(|&number| store.0.contains_key(&key::receipt(number))).eq(8..40));
+}

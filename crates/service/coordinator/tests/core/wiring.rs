@@ -1,166 +1,19 @@
-//! The whole core, with workers that obey its orders: each route between its parts matters.
+//! Each route between the parts of the core matters.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::BTreeSet;
 
-use bytes::Bytes;
-use shardproof_circuit::{Digest, generate::Kind};
 use shardproof_coordinator::{
-    Policy, Workshop,
-    core::{Action, Core},
-    fleet::SessionId,
-    keys,
-    ledger::{FinishedUpload, Prior},
-    proving::{Task, Work},
-    records::{Manifest, Statement, Stored, key},
-    time::{MILLISECOND, SECOND, Time},
+    proving::Work,
+    records::key,
+    setback::Setback,
+    time::{MILLISECOND, SECOND},
 };
-use shardproof_protocol::{
-    Hello, Id, Identity, Order, Reply, Report, Request,
-    api::{SpanOutcome, WorkerState},
-};
-use shardproof_prover::fixture::Fixture;
-use shardproof_store::{Blobs, Write};
-use shardproof_verifier::format_public;
+use shardproof_protocol::{Id, Order, Report, Request, api::SpanOutcome};
 
 use crate::{
-    rig::{CIRCUIT, Store, core_with, slices},
+    service::{CHUNKS, Service, truth},
     trial::address,
 };
-
-const CHUNKS: u32 = 8;
-
-/// What a worker sends for a request: the true answers of these chunks.
-type Script = fn(u8, &Request) -> Vec<u32>;
-
-struct Service {
-    core: Core,
-    cut: Fixture,
-    store: Store,
-    shop: Workshop,
-    now: Time,
-    sessions: BTreeMap<SessionId, u8>,
-    /// Tasks for which this is true wait.
-    holds: fn(&Task) -> bool,
-    tasks: VecDeque<Task>,
-    /// While this is set, commits wait in it.
-    stalled: Option<Vec<(u64, Vec<Write>)>>,
-    /// The worker, barrier's name and chunk of each request.
-    asked: Vec<(u8, &'static str, u32)>,
-    /// The chunks that each worker has state for.
-    held: BTreeSet<(u8, Id, u32)>,
-    told: Vec<(u8, Order)>,
-}
-
-fn truth(_: u8, request: &Request) -> Vec<u32> {
-    vec![request.place.chunk]
-}
-
-impl Service {
-    async fn start(workers: u8) -> Self {
-        let (cut, blobs) = (Fixture::generated(Kind::Random, 256, 0, 5), Blobs::in_memory());
-        for key in cut.shards.iter().chain(&cut.bases) {
-            blobs.put(&keys::key(Digest::of(key)), key.clone().into()).await.unwrap();
-        }
-        let mut service = Self {
-            core: core_with(Policy::default(), &cut),
-            cut,
-            store: Store::default(),
-            shop: Workshop::new(blobs.clone(), blobs, Identity::from_seed([99; 32])),
-            now: 0,
-            sessions: BTreeMap::new(),
-            holds: |_| false,
-            tasks: VecDeque::new(),
-            stalled: None,
-            asked: Vec::new(),
-            held: BTreeSet::new(),
-            told: Vec::new(),
-        };
-        (0..workers).for_each(|worker| service.join(worker));
-        service.run(SECOND, truth).await;
-        service.submit().await;
-        service
-    }
-
-    fn join(&mut self, worker: u8) {
-        let chunks = self.held.iter().filter(|held| held.0 == worker).map(|held| (held.1, held.2));
-        let hello = Hello { chunks: chunks.collect(), ..Hello::default() };
-        self.sessions.insert(self.core.join(address(worker), hello).unwrap(), worker);
-    }
-
-    async fn submit(&mut self) {
-        let (public, prior, slices) =
-            (self.cut.public.clone(), Prior::default(), slices(&self.cut));
-        let statement = Statement::new(CIRCUIT, 1, &public);
-        let opened =
-            self.core.ledger(|l| l.open("tenant", 0, statement, public.clone(), None, &prior));
-        let id = opened.unwrap().unwrap();
-        for (slice, bytes) in slices.iter().zip(&self.cut.slices) {
-            self.shop.blobs.put(&keys::pack(id, slice.pack), bytes.clone().into()).await.unwrap();
-        }
-        let manifest =
-            Manifest { public: format_public(&public), log_chunk: 5, slices: slices.clone() };
-        let witness = Ok((slices, Stored::name("", &manifest).0));
-        let upload = FinishedUpload { public, digest: Digest::default(), witness };
-        self.core.ledger(|l| l.submit("tenant", id, upload, &prior)).unwrap();
-    }
-
-    async fn run(&mut self, time: Time, script: Script) {
-        for _ in 0..time / (10 * MILLISECOND) {
-            self.now += 10 * MILLISECOND;
-            self.core.at(self.now);
-            self.sessions.keys().for_each(|&session| self.core.report(session, Report::Pong));
-            for action in self.core.actions() {
-                match action {
-                    Action::Commit { number, writes } => match &mut self.stalled {
-                        Some(stalled) => stalled.push((number, writes)),
-                        None => self.commit(number, writes),
-                    },
-                    Action::Order(session, order) => self.obey(session, order, script),
-                    Action::Run(task) => self.tasks.push_back(task),
-                    Action::Archive(_) | Action::Changed(_) => {}
-                }
-            }
-            for task in std::mem::take(&mut self.tasks) {
-                if (self.holds)(&task) {
-                    self.tasks.push_back(task);
-                } else {
-                    let done = task.run(&self.shop).await;
-                    self.core.proving(|proving| proving.finished(task, done));
-                }
-            }
-        }
-    }
-
-    fn commit(&mut self, number: u64, writes: Vec<Write>) {
-        self.store.apply(writes);
-        self.core.committed(number);
-    }
-
-    fn obey(&mut self, session: SessionId, order: Order, script: Script) {
-        let worker = self.sessions[&session];
-        let Order::Assign { request, .. } = order else { return self.told.push((worker, order)) };
-        self.asked.push((worker, request.query.name(), request.place.chunk));
-        self.held.insert((worker, request.job.run, request.place.chunk));
-        for chunk in script(worker, &request) {
-            let answer = self.cut.chunk(chunk).answer(&request.query, Some(&self.cut.basis(chunk)));
-            let answer = Bytes::from(answer.to_bytes());
-            let reply = Reply::sign(&Identity::from_seed([worker; 32]), request.digest(), answer);
-            self.core.report(session, Report::Reply(reply, Default::default()));
-        }
-    }
-
-    fn is_proved(&self) -> bool {
-        self.core.overview().proofs == 1
-    }
-
-    fn faulty(&mut self) -> usize {
-        self.core
-            .fleet(|fleet| fleet.workers())
-            .iter()
-            .filter(|it| it.state == WorkerState::Faulty)
-            .count()
-    }
-}
 
 #[tokio::test]
 async fn a_proof_makes_its_workers_proven_for_later_leaders_and_releases_them() {
@@ -198,20 +51,17 @@ async fn a_second_answer_to_one_request_convicts_with_no_attempt_and_shows_in_th
 #[tokio::test]
 async fn suspects_get_no_work_while_the_job_goes_on_without_the_evidence_against_them() {
     let mut service = Service::start(CHUNKS as u8).await;
-    let liars = |worker, request: &Request| {
-        vec![if worker < 7 { 7 - u32::from(request.place.chunk == 7) } else { request.place.chunk }]
-    };
     while service.faulty() == 0 {
-        service.run(10 * MILLISECOND, liars).await;
+        service.run(10 * MILLISECOND, seven_liars).await;
     }
     // Evidence comes slowly from here on.
     service.holds = |task| matches!(task.work, Work::File(..));
     service.asked.clear();
-    service.run(SECOND, liars).await;
+    service.run(SECOND, seven_liars).await;
     assert!(service.is_proved() && service.asked.iter().all(|(worker, ..)| *worker == 7));
     assert_eq!((service.faulty(), service.core.proving(|it| it.feed_head().count)), (4, 0));
     service.holds = |_| false;
-    service.run(SECOND, liars).await;
+    service.run(SECOND, seven_liars).await;
     assert_eq!(service.faulty(), 7);
 }
 
@@ -264,4 +114,73 @@ async fn no_barrier_is_asked_until_the_last_one_is_durable() {
             service.commit(number, writes);
         }
     }
+}
+
+#[tokio::test]
+async fn the_next_barrier_waits_for_no_timer() {
+    let mut service = Service::start(4).await;
+    service.run(10 * MILLISECOND, truth).await;
+    for _ in 0..100 {
+        service.step(truth).await;
+    }
+    assert!(service.is_proved() && service.core.next_wake() > service.now);
+}
+
+#[tokio::test]
+async fn a_worker_that_joins_is_told_to_forget_only_the_runs_that_are_over() {
+    let mut service = Service::start(4).await;
+    service.run(50 * MILLISECOND, truth).await;
+    let (old, over) = (*service.sessions.iter().find(|(_, it)| **it == 0).unwrap().0, Id([9; 16]));
+    assert!(service.held.iter().any(|held| held.0 == 0) && service.core.keep().journals.len() == 1);
+    service.held.insert((0, over, 0));
+    service.join(0);
+    // Its earlier session is over, and can do nothing to the new one.
+    service.core.report(old, Report::Draining);
+    service.core.fleet(|fleet| fleet.leave(old));
+    service.step(truth).await;
+    let released = service.told.iter().filter_map(|(_, order)| match order {
+        Order::Release { run } => Some(*run),
+        _ => None,
+    });
+    assert!(
+        released.eq([over])
+            && service.core.keep().journals.contains(&service.held.last().unwrap().1)
+    );
+    assert!(service.core.fleet(|fleet| fleet.workers()).iter().all(|worker| worker.connected));
+}
+
+#[tokio::test]
+async fn a_task_that_cannot_reach_the_store_is_tried_again_a_moment_later() {
+    let mut service = Service::start(4).await;
+    service.holds = |task| matches!(task.work, Work::Compute(_));
+    service.run(SECOND, truth).await;
+    let task = service.tasks.pop_front().unwrap();
+    service.core.proving(|it| it.finished(task, Err(Setback::Passing("a test".into()))));
+    service.run(200 * MILLISECOND, truth).await;
+    assert!(service.tasks.is_empty());
+    service.run(200 * MILLISECOND, truth).await;
+    assert_eq!(service.tasks.len(), 1);
+}
+
+#[tokio::test]
+async fn trials_that_no_run_waits_for_go_one_at_a_time_and_fail_no_job() {
+    let mut service = Service::start(CHUNKS as u8).await;
+    service.holds =
+        |task| matches!(&task.work, Work::Compute(it) if it.computation.is_only_for_evidence());
+    while service.tasks.is_empty() || service.faulty() < 4 {
+        service.run(10 * MILLISECOND, seven_liars).await;
+    }
+    for _suspect in 0..3 {
+        service.run(20 * MILLISECOND, seven_liars).await;
+        let later = service.tasks.iter().filter(|task| (service.holds)(task)).count();
+        let at = service.tasks.iter().position(service.holds).filter(|_| later == 1).unwrap();
+        let task = service.tasks.remove(at).unwrap();
+        service.core.proving(|it| it.finished(task, Err(Setback::Lost("a slice".into()))));
+    }
+    service.run(5 * SECOND, truth).await;
+    assert!(service.is_proved());
+}
+
+fn seven_liars(worker: u8, request: &Request) -> Vec<u32> {
+    vec![if worker < 7 { 7 - u32::from(request.place.chunk == 7) } else { request.place.chunk }]
 }

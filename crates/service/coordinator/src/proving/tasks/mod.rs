@@ -81,7 +81,7 @@ pub struct Load {
 
 /// A computation, with the places of its inputs.
 pub struct Compute {
-    pub(super) computation: Arc<Computation>,
+    pub computation: Arc<Computation>,
     sources: Vec<(InputKind, Source)>,
 }
 

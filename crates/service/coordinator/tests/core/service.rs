@@ -1,0 +1,165 @@
+//! The whole core, with one job, and workers that obey its orders.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use bytes::Bytes;
+use shardproof_circuit::{Digest, generate::Kind};
+use shardproof_coordinator::{
+    Policy, Workshop,
+    core::{Action, Core},
+    fleet::SessionId,
+    keys,
+    ledger::{FinishedUpload, Prior},
+    proving::Task,
+    records::{Manifest, Statement, Stored},
+    time::{MILLISECOND, SECOND, Time},
+};
+use shardproof_protocol::{Hello, Id, Identity, Order, Reply, Report, Request, api::WorkerState};
+use shardproof_prover::fixture::Fixture;
+use shardproof_store::{Blobs, Write};
+use shardproof_verifier::format_public;
+
+use crate::{
+    rig::{CIRCUIT, Store, core_with, slices},
+    trial::address,
+};
+
+pub const CHUNKS: u32 = 8;
+
+/// What a worker sends for a request: the true answers of these chunks.
+pub type Script = fn(u8, &Request) -> Vec<u32>;
+
+pub struct Service {
+    pub core: Core,
+    pub cut: Fixture,
+    pub store: Store,
+    pub shop: Workshop,
+    pub now: Time,
+    pub sessions: BTreeMap<SessionId, u8>,
+    /// Tasks for which this is true wait.
+    pub holds: fn(&Task) -> bool,
+    pub tasks: VecDeque<Task>,
+    /// While this is set, commits wait in it.
+    pub stalled: Option<Vec<(u64, Vec<Write>)>>,
+    /// The worker, barrier's name and chunk of each request.
+    pub asked: Vec<(u8, &'static str, u32)>,
+    /// The chunks that each worker has state for.
+    pub held: BTreeSet<(u8, Id, u32)>,
+    pub told: Vec<(u8, Order)>,
+}
+
+pub fn truth(_: u8, request: &Request) -> Vec<u32> {
+    vec![request.place.chunk]
+}
+
+impl Service {
+    pub async fn start(workers: u8) -> Self {
+        let (cut, blobs) = (Fixture::generated(Kind::Random, 256, 0, 5), Blobs::in_memory());
+        for key in cut.shards.iter().chain(&cut.bases) {
+            blobs.put(&keys::key(Digest::of(key)), key.clone().into()).await.unwrap();
+        }
+        let mut service = Self {
+            core: core_with(Policy::default(), &cut),
+            cut,
+            store: Store::default(),
+            shop: Workshop::new(blobs.clone(), blobs, Identity::from_seed([99; 32])),
+            now: 0,
+            sessions: BTreeMap::new(),
+            holds: |_| false,
+            tasks: VecDeque::new(),
+            stalled: None,
+            asked: Vec::new(),
+            held: BTreeSet::new(),
+            told: Vec::new(),
+        };
+        (0..workers).for_each(|worker| service.join(worker));
+        service.run(SECOND, truth).await;
+        service.submit().await;
+        service
+    }
+
+    pub fn join(&mut self, worker: u8) {
+        let chunks = self.held.iter().filter(|held| held.0 == worker).map(|held| (held.1, held.2));
+        let hello = Hello { chunks: chunks.collect(), ..Hello::default() };
+        self.sessions.insert(self.core.join(address(worker), hello).unwrap(), worker);
+    }
+
+    async fn submit(&mut self) {
+        let (public, prior, slices) =
+            (self.cut.public.clone(), Prior::default(), slices(&self.cut));
+        let statement = Statement::new(CIRCUIT, 1, &public);
+        let opened =
+            self.core.ledger(|l| l.open("tenant", 0, statement, public.clone(), None, &prior));
+        let id = opened.unwrap().unwrap();
+        for (slice, bytes) in slices.iter().zip(&self.cut.slices) {
+            self.shop.blobs.put(&keys::pack(id, slice.pack), bytes.clone().into()).await.unwrap();
+        }
+        let manifest =
+            Manifest { public: format_public(&public), log_chunk: 5, slices: slices.clone() };
+        let witness = Ok((slices, Stored::name("", &manifest).0));
+        let upload = FinishedUpload { public, digest: Digest::default(), witness };
+        self.core.ledger(|l| l.submit("tenant", id, upload, &prior)).unwrap();
+    }
+
+    pub async fn run(&mut self, time: Time, script: Script) {
+        for _ in 0..time / (10 * MILLISECOND) {
+            self.now += 10 * MILLISECOND;
+            self.step(script).await;
+        }
+    }
+
+    /// One round of the core's actions, in which no time passes.
+    pub async fn step(&mut self, script: Script) {
+        self.core.at(self.now);
+        self.sessions.keys().for_each(|&session| self.core.report(session, Report::Pong));
+        for action in self.core.actions() {
+            match action {
+                Action::Commit { number, writes } => match &mut self.stalled {
+                    Some(stalled) => stalled.push((number, writes)),
+                    None => self.commit(number, writes),
+                },
+                Action::Order(session, order) => self.obey(session, order, script),
+                Action::Run(task) => self.tasks.push_back(task),
+                Action::Archive(_) | Action::Changed(_) => {}
+            }
+        }
+        for task in std::mem::take(&mut self.tasks) {
+            if (self.holds)(&task) {
+                self.tasks.push_back(task);
+            } else {
+                let done = task.run(&self.shop).await;
+                self.core.proving(|proving| proving.finished(task, done));
+            }
+        }
+    }
+
+    pub fn commit(&mut self, number: u64, writes: Vec<Write>) {
+        self.store.apply(writes);
+        self.core.committed(number);
+    }
+
+    fn obey(&mut self, session: SessionId, order: Order, script: Script) {
+        let worker = self.sessions[&session];
+        let Order::Assign { request, .. } = order else { return self.told.push((worker, order)) };
+        self.asked.push((worker, request.query.name(), request.place.chunk));
+        self.held.insert((worker, request.job.run, request.place.chunk));
+        for chunk in script(worker, &request) {
+            let answer = self.cut.chunk(chunk).answer(&request.query, Some(&self.cut.basis(chunk)));
+            let answer = Bytes::from(answer.to_bytes());
+            let reply = Reply::sign(&Identity::from_seed([worker; 32]), request.digest(), answer);
+            self.core.report(session, Report::Reply(reply, Default::default()));
+        }
+    }
+
+    pub fn is_proved(&self) -> bool {
+        self.core.overview().proofs == 1
+    }
+
+    pub fn faulty(&mut self) -> usize {
+        self.core
+            .fleet(|fleet| fleet.workers())
+            .iter()
+            .filter(|it| it.state == WorkerState::Faulty)
+            .count()
+    }
+}
