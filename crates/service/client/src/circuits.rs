@@ -77,10 +77,12 @@ impl Client {
         self.transport.get(&format!("/v1/circuits/{circuit}/best-chunk-size")).await
     }
 
+    /// Those that the tenant has registered.
     pub async fn circuits(&self) -> Result<Vec<CircuitInfo>, Error> {
         self.transport.get("/v1/circuits").await
     }
 
+    /// The key against which a circuit's proofs are verified.
     pub async fn verifying_key(&self, circuit: Digest) -> Result<VerifyingKey, Error> {
         let path = format!("/v1/circuits/{circuit}/verifying-key");
         VerifyingKey::from_bytes(&self.transport.get_bytes(&path).await?).map_err(Error::protocol)

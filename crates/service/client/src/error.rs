@@ -4,6 +4,7 @@ use std::{fmt::Display, path::Path};
 
 use shardproof_protocol::api::{ApiError, ErrorCode};
 
+/// Why a call did not succeed.
 #[derive(Clone, Debug, thiserror::Error)]
 pub enum Error {
     /// The service answered, and refused.
@@ -15,11 +16,13 @@ pub enum Error {
     /// A file or setting on this machine is at fault.
     #[error("{0}")]
     Input(String),
+    /// The answer is not one of the API.
     #[error("the service's answer makes no sense: {0}")]
     Protocol(String),
 }
 
 impl Error {
+    /// The service's own code, if it was the service that refused.
     pub fn code(&self) -> Option<ErrorCode> {
         match self {
             Self::Api(error) => Some(error.code),

@@ -9,6 +9,7 @@ use shardproof_protocol::api::{
 use crate::{Client, Error};
 
 impl Client {
+    /// Those who are connected, those who have lately gone, and every convict.
     pub async fn workers(&self) -> Result<Vec<WorkerStatus>, Error> {
         self.transport.get("/v1/workers").await
     }
@@ -18,6 +19,7 @@ impl Client {
         self.transport.post::<Revocation>("/v1/revocations", &revocation).await.map(drop)
     }
 
+    /// The service's counts of jobs, workers and verdicts.
     pub async fn overview(&self) -> Result<Overview, Error> {
         self.transport.get("/v1/overview").await
     }
@@ -37,6 +39,7 @@ impl Client {
         feed(from.into(), |cursor| self.receipt_page(cursor), NumberedReceipt::cursor).await
     }
 
+    /// One page of the feed of receipts, from this place on.
     pub async fn receipt_page(&self, from: ReceiptCursor) -> Result<Vec<NumberedReceipt>, Error> {
         self.transport.get(&format!("/v1/receipts?{}", query(from))).await
     }

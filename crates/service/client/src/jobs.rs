@@ -8,6 +8,7 @@ use crate::{Client, Error};
 pub(crate) const POLL_MS: u64 = 20_000;
 
 impl Client {
+    /// Where a batch stands now.
     pub async fn status(&self, batch: u64) -> Result<JobStatus, Error> {
         self.transport.get(&format!("/v1/batches/{batch}")).await
     }
@@ -45,6 +46,7 @@ impl Client {
         self.transport.get(&format!("/v1/batches?limit={limit}{from}")).await
     }
 
+    /// Who worked on the batch's latest run, and when.
     pub async fn timeline(&self, batch: u64) -> Result<Timeline, Error> {
         self.transport.get(&format!("/v1/batches/{batch}/timeline")).await
     }

@@ -15,6 +15,8 @@
 //! # Ok(()) }
 //! ```
 
+#![deny(missing_docs)]
+
 mod batch;
 mod circuits;
 mod coordinators;
@@ -37,10 +39,12 @@ pub use way::Slicing;
 
 use crate::{shards::KeyCache, transport::Transport};
 
+/// Where the service is, and how to speak to it.
 #[derive(Clone)]
 pub struct ClientConfig {
     /// Every coordinator's address, such as `https://prover-1:7400`.
     pub urls: Vec<String>,
+    /// A tenant's or the operator's.
     pub token: String,
     /// PEM certificates to trust, beside the system's.
     pub ca: Option<PathBuf>,
@@ -53,6 +57,7 @@ pub struct ClientConfig {
 }
 
 impl ClientConfig {
+    /// With defaults for all else.
     pub fn new(urls: Vec<String>, token: impl Into<String>) -> Self {
         let patience = Duration::from_secs(60);
         Self { urls, token: token.into(), ca: None, cache: None, patience, forward: false }
@@ -67,6 +72,7 @@ pub struct Client {
 }
 
 impl Client {
+    /// It connects only when it is first used.
     pub fn new(config: ClientConfig) -> Result<Self, Error> {
         let transport = Arc::new(Transport::new(&config)?);
         Ok(Self { transport, keys: Arc::new(KeyCache::new(config.cache)) })

@@ -13,15 +13,19 @@ use crate::{Client, Error, Slicing};
 /// An upload is gone if it expired, or if it was acknowledged and that answer was lost.
 const MAX_OPENINGS: u32 = 4;
 
+/// How a batch is sent.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct SubmitOptions {
+    /// Who cuts the witness into slices.
     pub slicing: Slicing,
     /// The job fails if it is not proved this long after it is acknowledged.
     pub deadline: Option<Duration>,
 }
 
+/// A batch that the service has acknowledged.
 #[derive(Clone, Debug)]
 pub struct Submitted {
+    /// Where it stood then.
     pub job: JobStatus,
     /// The length of the slices or files that were sent, each counted once. It is zero if the
     /// service knew the statement.

@@ -7,6 +7,7 @@ use shardproof_protocol::api::Volume;
 /// Shards that are fetched in a moment, and so are not worth avoiding.
 const FEW_SHARD_BYTES: u64 = 32 << 20;
 
+/// Who cuts a witness into slices, and how they reach the blob store.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Slicing {
     /// `Coordinator` while the missing shards are longer than the witness, and then `Client` while

@@ -26,7 +26,9 @@ const LOOK_EVERY: Duration = Duration::from_millis(200);
 /// What a backup holds.
 #[derive(Debug, Serialize)]
 pub struct BackedUp {
+    /// How many were copied.
     pub blobs: u64,
+    /// Their size in all.
     pub bytes: u64,
 }
 

@@ -36,17 +36,24 @@ const TICK: Time = 100 * MILLISECOND;
 /// The choices that an operator may change.
 #[derive(Clone, Debug, Default)]
 pub struct Policy {
+    /// On tenants.
     pub limits: Limits,
+    /// Of the scheduler.
     pub tuning: Tuning,
+    /// Of proving.
     pub rules: Rules,
 }
 
+/// What the driver must do.
 pub enum Action {
     /// Apply these atomically, after all earlier commits, and only if still the leader.
     Commit {
+        /// For [`Core::committed`].
         number: u64,
+        /// All or none of them are applied.
         writes: Vec<Write>,
     },
+    /// Send this to a worker.
     Order(SessionId, Order),
     /// Run this, and pass the result to [`Proving::finished`].
     Run(Task),
@@ -59,7 +66,9 @@ pub enum Action {
 /// The folders of the blob store that are in use. An id that is missing here, but had a folder
 /// before this was asked for, will never be in use again.
 pub struct Keep {
+    /// Those that hold a witness.
     pub uploads: BTreeSet<Id>,
+    /// Those that hold a run's replies.
     pub journals: BTreeSet<Id>,
     /// A record that could not be read may name any other folder that the term began with.
     pub is_doubtful: bool,
@@ -71,6 +80,7 @@ enum Effect {
     Dismiss(Address),
 }
 
+/// All that one leader knows.
 pub struct Core {
     ledger: Ledger,
     fleet: Fleet,
@@ -88,6 +98,7 @@ pub struct Core {
 }
 
 impl Core {
+    /// Goes on from what earlier leaders recorded.
     pub fn recover(
         now: Time,
         Policy { limits, tuning, rules }: Policy,
@@ -145,24 +156,28 @@ impl Core {
         answer
     }
 
+    /// Calls the fleet, likewise.
     pub fn fleet<T>(&mut self, call: impl FnOnce(&mut Fleet) -> T) -> T {
         let answer = call(&mut self.fleet);
         self.route();
         answer
     }
 
+    /// Calls proving, likewise.
     pub fn proving<T>(&mut self, call: impl FnOnce(&mut Proving) -> T) -> T {
         let answer = call(&mut self.proving);
         self.route();
         answer
     }
 
+    /// Starts a worker's session, in place of any that it has.
     pub fn join(&mut self, address: Address, hello: Hello) -> Result<SessionId, ApiError> {
         let session = self.fleet.join(address, hello, |run| self.ledger.wants(run));
         self.route();
         session
     }
 
+    /// Takes what a worker says. That of a session which is over is ignored.
     pub fn report(&mut self, session: SessionId, report: Report) {
         self.fleet.report(session, report, &mut self.proving);
         self.route();
@@ -184,6 +199,7 @@ impl Core {
         take(&mut self.actions)
     }
 
+    /// When [`Self::actions`] is next due, if no call comes first.
     pub fn next_wake(&self) -> Time {
         self.fleet.scheduler.next_plan().min(self.next_tick)
     }
@@ -227,6 +243,7 @@ impl Core {
         }
     }
 
+    /// What the collector must spare.
     pub fn keep(&self) -> Keep {
         Keep {
             uploads: self.proving.uploads_in_use().chain(self.ledger.uploads_in_use()).collect(),
@@ -235,6 +252,7 @@ impl Core {
         }
     }
 
+    /// The counts that an operator is shown.
     pub fn overview(&self) -> Overview {
         let mut overview =
             Overview { unreadable_records: self.unreadable_records, ..self.ledger.overview() };

@@ -8,8 +8,10 @@ use std::time::{Duration, SystemTime};
 use shardproof_protocol::api::Receipt;
 use shardproof_scheduler::{Scheduler, Time, Workload};
 
+/// A computation that must not hold up the runtime.
 pub type Work = Box<dyn FnOnce() + Send>;
 
+/// The clock, the randomness and the threads. The simulator has its own.
 pub trait Host: Send + Sync {
     /// The time since 1970. It may jump.
     fn wall_clock(&self) -> Duration;
@@ -38,6 +40,7 @@ pub trait Instruments: std::fmt::Debug + Send + Sync {
     fn amend(&self, _receipt: &mut Receipt) {}
 }
 
+/// The real [`Host`].
 pub struct OperatingSystem;
 
 impl Host for OperatingSystem {

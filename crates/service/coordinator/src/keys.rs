@@ -18,16 +18,21 @@ pub const UPLOADS: &str = "_uploads";
 pub const JOURNALS: &str = "_journals";
 /// Holds a mark for each `CutKey`, by which followers learn of circuits.
 pub const CUTS: &str = "cuts";
+/// Holds the proofs that are too large for a record.
 pub const PROOFS: &str = "proofs";
+/// Holds the receipts that are too large for a record.
 pub const RECEIPTS: &str = "receipts";
 
 /// A slice, and where it lies in its upload.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SliceRef {
+    /// Of the slice itself.
     pub digest: Digest,
+    /// Its length.
     pub bytes: u64,
-    /// The digest of the blob that holds it, and where in that blob it begins.
+    /// The digest of the blob that holds it.
     pub pack: Digest,
+    /// Where in that blob it begins.
     pub offset: u64,
 }
 
@@ -36,18 +41,22 @@ pub fn key(digest: Digest) -> String {
     format!("keys/{digest}")
 }
 
+/// Where a worker finds a key of this size.
 pub fn key_source((Input { digest, .. }, bytes): (Input, u64)) -> Source {
     Source { digest, key: key(digest), bytes }
 }
 
+/// The mark of a `CutKey`.
 pub fn cut(stored: Digest) -> String {
     format!("{CUTS}/{stored}")
 }
 
+/// The inverse of [`cut`].
 pub fn parse_cut(key: &str) -> Option<Digest> {
     key.rsplit('/').next()?.parse().ok()
 }
 
+/// The folder of one upload.
 pub fn upload(id: Id) -> String {
     format!("{UPLOADS}/{id}")
 }
@@ -62,6 +71,7 @@ pub fn slice_origin(number: u32, witnesses: u8) -> (u32, u8) {
     (number / u32::from(witnesses), (number % u32::from(witnesses)) as u8)
 }
 
+/// Names the part of its pack that holds the slice.
 pub fn slice(id: Id, slice: &SliceRef) -> String {
     part_key(&pack(id, slice.pack), slice.offset..slice.offset + slice.bytes)
 }
@@ -71,14 +81,17 @@ pub fn pack(id: Id, digest: Digest) -> String {
     format!("{}/pack-{digest}", upload(id))
 }
 
+/// The digest in a key that [`pack`] made.
 pub fn parse_pack(key: &str) -> Option<Digest> {
     key.rsplit('/').next()?.strip_prefix("pack-")?.parse().ok()
 }
 
+/// The folder of one run.
 pub fn journal(run: Id) -> String {
     format!("{JOURNALS}/{run}")
 }
 
+/// A bundle, without its keys.
 pub fn evidence(digest: Digest) -> String {
     format!("evidence/{digest}")
 }

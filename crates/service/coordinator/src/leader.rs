@@ -203,6 +203,7 @@ impl Leader {
         self.inbox.closed().await;
     }
 
+    /// Starts a worker's session. Its orders are sent to `orders`.
     pub async fn join(
         &self,
         address: Address,
@@ -275,10 +276,12 @@ impl Leader {
         self.call(move |core| core.ledger(|l| (l.cut(circuit), l.known_circuit(circuit)))).await
     }
 
+    /// The key of a circuit that the tenant has registered.
     pub async fn circuit(&self, tenant: &str, circuit: Digest) -> Result<Arc<CutKey>> {
         self.read(tenant, move |l, t| l.circuit(t, circuit)).await
     }
 
+    /// All that the tenant has registered.
     pub async fn circuits(&self, tenant: &str) -> Result<Vec<(Digest, Arc<CutKey>)>> {
         self.read(tenant, |l, t| Ok(l.circuits(t))).await
     }
@@ -289,6 +292,7 @@ impl Leader {
             .await
     }
 
+    /// Who worked on the batch's latest run, as this leader saw it.
     pub async fn timeline(&self, tenant: &str, batch: u64) -> Result<Timeline> {
         let tenant = tenant.to_owned();
         self.call(move |core| core.fleet(|fleet| fleet.timeline(&tenant, batch))).await
@@ -300,10 +304,12 @@ impl Leader {
         self.peek(move |driver| driver.changes.entry(tenant).or_default().subscribe()).await
     }
 
+    /// Those who are connected, those who have lately gone, and every convict.
     pub async fn workers(&self) -> Result<Vec<WorkerStatus>> {
         self.call(|core| core.fleet(|fleet| fleet.workers())).await
     }
 
+    /// At most `limit` entries of the feed, from this number on.
     pub async fn verdicts(&self, from: u64, limit: usize) -> Result<Vec<VerdictSummary>> {
         let page =
             self.show(move |core| core.proving(|proving| proving.verdicts(from, limit))).await?;
@@ -322,6 +328,7 @@ impl Leader {
         Ok(found)
     }
 
+    /// At most `limit` entries of the feed, from this number on, each with its number.
     pub async fn receipts(&self, from: u64, limit: usize) -> Result<Vec<(u64, SignedReceipt)>> {
         let receipts =
             self.show(move |core| core.proving(|proving| proving.receipts(from, limit))).await?;
@@ -345,6 +352,7 @@ impl Leader {
         }
     }
 
+    /// The counts that an operator is shown.
     pub async fn overview(&self) -> Result<Overview> {
         let core_busy_us = self.peek(|driver| driver.busy.as_micros() as u64).await?;
         let overview = self.call(|core| core.overview()).await?;

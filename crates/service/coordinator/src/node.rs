@@ -20,6 +20,7 @@ const PAUSE: Duration = Duration::from_millis(200);
 /// Long enough for a standby to win the election.
 const MAKING_WAY: Duration = Duration::from_secs(3);
 
+/// One coordinator, whether it leads or stands by. Clones share it.
 #[derive(Clone)]
 pub struct Node {
     pub(crate) metadata: Arc<dyn Metadata>,
@@ -29,6 +30,7 @@ pub struct Node {
 }
 
 impl Node {
+    /// It stands for election only once it is run.
     pub fn new(metadata: Arc<dyn Metadata>, shop: Workshop) -> Self {
         Self {
             metadata,
@@ -38,6 +40,7 @@ impl Node {
         }
     }
 
+    /// The way to its core, or a refusal if it does not lead.
     pub fn leader(&self) -> Result<Leader, ApiError> {
         self.leader.borrow().clone()
     }
@@ -53,6 +56,7 @@ impl Node {
         drop(self.leader.subscribe().wait_for(|now| !now.as_ref().is_err_and(is_followed)).await);
     }
 
+    /// The blob store.
     pub fn blobs(&self) -> &Blobs {
         &self.shop.blobs
     }

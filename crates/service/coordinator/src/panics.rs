@@ -30,6 +30,7 @@ impl Drop for Handling {
     }
 }
 
+/// A panic that was caught.
 #[derive(Debug, thiserror::Error)]
 #[error("the coordinator panicked: {message}")]
 pub struct Panic {

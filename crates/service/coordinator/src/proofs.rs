@@ -74,14 +74,17 @@ impl Proved {
         Ok(None)
     }
 
+    /// What it proves.
     pub fn statement(&self) -> Statement {
         self.statement
     }
 
+    /// What a job's record holds of it.
     pub fn stored(&self) -> &Stored {
         &self.stored
     }
 
+    /// The proof and its public inputs.
     pub fn into_record(self) -> ProofRecord {
         self.record
     }

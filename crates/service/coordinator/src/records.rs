@@ -17,6 +17,7 @@ pub fn encode(value: &impl Serialize) -> Vec<u8> {
     postcard::to_extend(value, vec![FORMAT]).expect("records hold only plain data")
 }
 
+/// The inverse of [`encode`]. It refuses any other format.
 pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> anyhow::Result<T> {
     match bytes.split_first() {
         Some((&FORMAT, value)) => Ok(postcard::from_bytes(value)?),
@@ -25,6 +26,7 @@ pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> anyhow::Result<T> {
     }
 }
 
+/// The write that stores this value.
 pub fn put(key: String, value: &impl Serialize) -> Write {
     Write::Put(key, encode(value))
 }
@@ -34,9 +36,11 @@ pub mod key {
     use shardproof_circuit::Digest;
     use shardproof_protocol::{Address, Id};
 
+    /// A tenant's registration of a circuit.
     pub fn circuit(tenant: &str, circuit: Digest) -> String {
         format!("circuit/{tenant}/{circuit}")
     }
+    /// A batch that is not archived.
     pub fn job(tenant: &str, batch: u64) -> String {
         format!("job/{tenant}/{batch:020}")
     }
@@ -56,13 +60,17 @@ pub mod key {
     pub fn revoked(worker: Address, expires: u64) -> String {
         format!("revoked/{worker}/{expires:020}")
     }
+    /// An upload that is open.
     pub fn upload(id: Id) -> String {
         format!("upload/{id}")
     }
+    /// What the keys of all runs begin with.
     pub const RUNS: &str = "run/";
+    /// A run that has no receipt yet.
     pub fn run(id: Id) -> String {
         format!("{RUNS}{id}")
     }
+    /// One record of a run's journal.
     pub fn entry(run: Id, number: usize) -> String {
         format!("entry/{run}/{number:05}")
     }
@@ -70,6 +78,7 @@ pub mod key {
     pub fn verdict(number: u64, worker: Address) -> String {
         format!("verdict/{number:020}/{worker}")
     }
+    /// One entry of the feed.
     pub fn receipt(number: u64) -> String {
         format!("receipt/{number:020}")
     }
@@ -81,6 +90,7 @@ pub mod key {
     pub fn history() -> String {
         "history".into()
     }
+    /// A worker with verified work.
     pub fn proven(worker: Address) -> String {
         format!("proven/{worker}")
     }
@@ -88,20 +98,28 @@ pub mod key {
 
 /// A record that is in the metadata store, or else in the archive.
 pub enum Lookup<T> {
+    /// It is in the metadata store.
     Here(T),
+    /// It is in the archive, under this number.
     Archived(u64),
 }
 
 /// Final records that move to the archive together.
 pub struct Shelf {
+    /// Which they are.
     pub shelved: Shelved,
+    /// Each key with its value.
     pub records: Vec<(String, Vec<u8>)>,
 }
 
 /// Those numbered below `end`.
 #[derive(Debug, PartialEq, Eq)]
 pub enum Shelved {
+    /// A tenant's batches below `end`.
+    #[allow(missing_docs, reason = "the fields are named")]
     Batches { tenant: String, end: u64 },
+    /// The receipts below `end`.
+    #[allow(missing_docs, reason = "the fields are named")]
     Receipts { end: u64 },
 }
 

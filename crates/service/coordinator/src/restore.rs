@@ -17,13 +17,16 @@ use crate::records::{
     FeedHead, JobRecord, ReceiptRecord, Records, Stage, Stored, decode, key, put,
 };
 
+/// What a restore came to.
 #[derive(Debug, Serialize)]
 pub struct Restored {
+    /// The id of the deployment.
     pub deployment: String,
     /// What receipts carry from now on.
     pub history: Id,
     /// For each tenant, its first batch that is not archived.
     pub floors: BTreeMap<String, u64>,
+    /// The number that the next receipt will have.
     pub next_receipt: u64,
     /// Records of which no copy was sound.
     pub given_up: Vec<String>,

@@ -9,11 +9,16 @@ use shardproof_prover::CutKey;
 /// The circuit and the witnesses of one run.
 #[derive(Clone)]
 pub struct RunSpec {
+    /// Its tenant, batch and id.
     pub job: JobName,
+    /// The id under which the circuit was registered.
     pub circuit: Digest,
     /// The digest of `key`.
     pub cut: Digest,
+    /// The circuit, as it is cut into chunks.
     pub key: Arc<CutKey>,
+    /// How many are proved together.
     pub witnesses: u8,
+    /// Whose folder holds the slices.
     pub upload: Id,
 }

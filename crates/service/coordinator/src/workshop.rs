@@ -15,8 +15,10 @@ use crate::{
     setback::Setback,
 };
 
+/// What a coordinator's tasks work with. Clones share it.
 #[derive(Clone)]
 pub struct Workshop {
+    /// The blob store.
     pub blobs: Blobs,
     /// The same store, through a cache on the local disk.
     pub key_blobs: Blobs,
@@ -24,11 +26,13 @@ pub struct Workshop {
     pub archive: Archive,
     /// Signs receipts.
     pub identity: Identity,
+    /// The clock, the randomness and the threads.
     pub host: Arc<dyn Host>,
     pub(crate) memory: MemoryBudget,
 }
 
 impl Workshop {
+    /// `key_blobs` is the same store through a cache, and `identity` signs receipts.
     pub fn new(blobs: Blobs, key_blobs: Blobs, identity: Identity) -> Self {
         Self {
             archive: Archive::unowned(blobs.clone()),

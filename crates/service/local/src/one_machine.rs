@@ -10,12 +10,14 @@ use shardproof_prover::Scheme;
 /// Every cluster of the lab has the setup of this seed, so its proofs can be made again anywhere.
 const INSECURE_SEED: &str = "1";
 
+/// Runs the commands that make setups, keys and proofs with no service.
 pub struct OneMachine {
     binary: PathBuf,
     dir: PathBuf,
 }
 
 impl OneMachine {
+    /// Its files go in `dir`.
     pub fn new(binary: &Path, dir: &Path) -> Self {
         Self { binary: binary.to_owned(), dir: dir.to_owned() }
     }
@@ -41,12 +43,14 @@ impl OneMachine {
         Ok(path)
     }
 
+    /// Makes a setup from public powers of tau, and returns its path.
     pub fn setup_from_ptau(&self, ptau: &Path, gates: u64) -> Result<PathBuf> {
         let (path, mut setup) = (self.dir.join("public.srs"), self.command("setup"));
         setup.args(["--gates", &gates.to_string(), "--ptau"]).arg(std::path::absolute(ptau)?);
         run(setup.arg("--out").arg(&path)).map(|()| path)
     }
 
+    /// Makes a circuit's keys, in place of any earlier ones.
     pub fn keygen(&self, setup: &Path, circuit: &Path) -> Result<()> {
         let mut keygen = self.command("keygen");
         run(keygen.arg("--srs").arg(setup).arg("--circuit").arg(circuit).args(["--out", "keys"]))

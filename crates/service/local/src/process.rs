@@ -39,20 +39,24 @@ impl Launch {
         Self { program: program.into(), args: Vec::new(), env: Vec::new(), log: log.into() }
     }
 
+    /// Adds arguments.
     pub fn args(mut self, args: impl IntoIterator<Item = impl AsRef<OsStr>>) -> Self {
         self.args.extend(args.into_iter().map(|arg| arg.as_ref().to_owned()));
         self
     }
 
+    /// Adds an option and its value.
     pub fn flag(self, name: &str, value: impl AsRef<OsStr>) -> Self {
         self.args([name.as_ref(), value.as_ref()])
     }
 
+    /// Sets a variable of its environment.
     pub fn env(mut self, name: &str, value: impl Into<String>) -> Self {
         self.env.push((name.to_owned(), value.into()));
         self
     }
 
+    /// Starts the process.
     pub fn start(self) -> Result<Process> {
         let life = Life { child: Some(self.spawn()?), past: Usage::default() };
         Ok(Process { launch: self, life: Mutex::new(life) })
@@ -78,6 +82,7 @@ impl Launch {
 /// zero elsewhere.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Usage {
+    /// Its processor time.
     pub cpu_us: u64,
     /// The most memory not backed by a file, at the moments when anyone looked.
     pub peak_bytes: u64,
@@ -151,10 +156,12 @@ impl Process {
         Ok(())
     }
 
+    /// Stops it, and leaves its sockets open.
     pub fn freeze(&self) {
         self.signal(Signal::STOP);
     }
 
+    /// Lets it go on after a freeze.
     pub fn thaw(&self) {
         self.signal(Signal::CONT);
     }
@@ -171,6 +178,7 @@ impl Process {
         self.life().child.as_ref().is_some_and(runs)
     }
 
+    /// Over all its lives.
     pub fn usage(&self) -> Usage {
         let mut life = self.life();
         let now = life.child.as_ref().and_then(Usage::of).unwrap_or_default();
@@ -178,10 +186,12 @@ impl Process {
         life.past.merge(now)
     }
 
+    /// The operating system's, unless it was stopped.
     pub fn id(&self) -> Option<u32> {
         self.life().child.as_ref().map(Child::id)
     }
 
+    /// The file that its output goes to.
     pub fn log(&self) -> &Path {
         &self.launch.log
     }

@@ -22,15 +22,20 @@ const START_WITHIN: Duration = Duration::from_secs(120);
 
 /// Dropping it kills every member.
 pub struct Stores {
+    /// The members of the metadata store.
     pub etcd: Vec<Member>,
+    /// The nodes of the blob store.
     pub garage: Vec<Member>,
     config: StoreConfig,
 }
 
 /// PEM files for etcd. The certificate must serve 127.0.0.1, and be good for clients too.
 pub struct EtcdTls {
+    /// The authority that both sides trust.
     pub ca: PathBuf,
+    /// A certificate that it has signed.
     pub cert: PathBuf,
+    /// The private key of that certificate.
     pub key: PathBuf,
 }
 
@@ -40,6 +45,7 @@ impl Stores {
         Self::start_with(dir, None).await
     }
 
+    /// Starts them, with TLS for etcd if that is given.
     pub async fn start_with(dir: &Path, tls: Option<EtcdTls>) -> Result<Self> {
         fs::create_dir_all(dir)?;
         let dir = &dir.canonicalize()?;
@@ -199,14 +205,17 @@ impl Member {
         &self.seat.disk
     }
 
+    /// Ends its process at once.
     pub fn kill(&self) {
         self.process().kill();
     }
 
+    /// Stops its process, and leaves its sockets open.
     pub fn freeze(&self) {
         self.process().freeze();
     }
 
+    /// Lets it go on after a freeze.
     pub fn thaw(&self) {
         self.process().thaw();
     }

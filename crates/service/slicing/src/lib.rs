@@ -3,6 +3,7 @@
 //! The client and the coordinator both slice with this, so a witness has the same slices, or the
 //! same flaw, whichever way it is sent.
 
+#![deny(missing_docs)]
 #![forbid(unsafe_code)]
 
 use std::sync::{Arc, Mutex};
@@ -20,8 +21,11 @@ use tokio::task::{JoinHandle, spawn_blocking};
 /// A larger shard counts as several, so that the number of threads bounds memory too.
 const SHARD_BYTES_A_THREAD: u64 = 32 << 20;
 
+/// One chunk's part of one witness.
 pub struct Slice {
+    /// Its chunk, witness and digest.
     pub name: SliceName,
+    /// As a worker reads it.
     pub bytes: Bytes,
 }
 
@@ -29,6 +33,7 @@ pub struct Slice {
 #[derive(Debug)]
 pub enum Stop<E> {
     /// The first flaw in that witness. An earlier witness may still have one in a later chunk.
+    #[allow(missing_docs, reason = "the fields are named")]
     Flawed { witness: u8, flaw: Flaw },
     /// The caller's own error, from fetching a shard or from handling a slice.
     Other(E),
@@ -49,6 +54,7 @@ pub struct Cutting {
 }
 
 impl Cutting {
+    /// `number` is the witness's place in its batch.
     pub fn new(number: u8, witness: Witness) -> Arc<Self> {
         Arc::new(Self { number, witness, carried: Mutex::default() })
     }

@@ -7,20 +7,32 @@ use std::sync::Arc;
 use crate::metadata::{Embedded, Etcd};
 use crate::{Blobs, Error, Metadata};
 
+/// Where the stores are.
 #[derive(Clone, Debug)]
 pub struct StoreConfig {
+    /// For the embedded stores, and for what a coordinator keeps on its own disk.
     pub dir: PathBuf,
 
+    /// The URLs of etcd's members. With none, the metadata store is embedded.
     pub etcd: Vec<String>,
+    /// The authority that signed etcd's certificates.
     pub etcd_ca: Option<PathBuf>,
+    /// Our certificate, if etcd asks for one.
     pub etcd_cert: Option<PathBuf>,
+    /// The private key of that certificate.
     pub etcd_key: Option<PathBuf>,
 
+    /// The URLs of S3's nodes. With none, blobs are in a folder.
     pub s3: Vec<String>,
+    /// It belongs to one deployment.
     pub s3_bucket: String,
+    /// As it goes into signatures.
     pub s3_region: String,
+    /// The authority that signed S3's certificates.
     pub s3_ca: Option<PathBuf>,
+    /// The name of our key for S3.
     pub s3_access_key: Option<String>,
+    /// Its secret.
     pub s3_secret_key: Option<Secret>,
 }
 
@@ -35,9 +47,12 @@ impl fmt::Debug for Secret {
 }
 
 impl StoreConfig {
+    /// Unless the operator names another.
     pub const DEFAULT_BUCKET: &str = "shardproof";
+    /// Unless the operator names another.
     pub const DEFAULT_REGION: &str = "us-east-1";
 
+    /// Both stores in one folder, with no server.
     pub fn embedded(dir: impl Into<PathBuf>) -> Self {
         Self {
             dir: dir.into(),

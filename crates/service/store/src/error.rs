@@ -2,6 +2,7 @@
 
 use std::{io, iter};
 
+/// Why a call to a store did not succeed.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 pub enum Error {
     /// The store answered, and has no such blob.
@@ -10,8 +11,10 @@ pub enum Error {
     /// The store answered, and no copy of the blob is what the reader expects.
     #[error("the stored blob {0} is damaged")]
     Damaged(String),
+    /// The term is over.
     #[error("this coordinator no longer leads")]
     Deposed,
+    /// The store has no room.
     #[error("the store is full; free some space: {0}")]
     Full(String),
     /// Worth trying again. A write that ends so may or may not have happened.

@@ -2,6 +2,7 @@
 
 use tempfile::NamedTempFile;
 
+/// A temporary file with these contents.
 pub fn file_of(bytes: &[u8]) -> NamedTempFile {
     let file = NamedTempFile::new().expect("there is a temporary folder");
     std::fs::write(&file, bytes).expect("it has room");

@@ -15,12 +15,14 @@ use crate::for_all;
 type Encode<'a, T> = Box<dyn Fn(&T) -> Vec<u8> + 'a>;
 type Decode<'a, T> = Box<dyn Fn(&T, &[u8]) -> Option<T> + 'a>;
 
+/// An encoder and its decoder, to be held to the laws.
 pub struct Codec<'a, T> {
     encode: Encode<'a, T>,
     decode: Decode<'a, T>,
 }
 
 impl<'a, T: Debug + PartialEq> Codec<'a, T> {
+    /// For a decoder that needs only the bytes.
     pub fn new(
         encode: impl Fn(&T) -> Vec<u8> + 'a,
         decode: impl Fn(&[u8]) -> Option<T> + 'a,

@@ -21,6 +21,7 @@ pub fn element<F: PrimeField>() -> impl Strategy<Value = F> + Clone {
         .prop_map(|(value, factor, negated)| if negated { -value * factor } else { value * factor })
 }
 
+/// Any element of the field.
 pub fn scalar() -> impl Strategy<Value = Fr> + Clone {
     element()
 }

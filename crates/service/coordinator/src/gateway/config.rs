@@ -11,14 +11,22 @@ use tokio_rustls::TlsAcceptor;
 
 use crate::certificate::Certificate;
 
+/// How workers reach a coordinator, and which are let in.
 #[derive(Clone, Debug)]
 pub struct GatewayConfig {
+    /// Where it listens.
     pub gateway: SocketAddr,
+    /// The certificate that workers are shown.
     pub tls_cert: Option<PathBuf>,
+    /// The private key of that certificate.
     pub tls_key: Option<PathBuf>,
+    /// Whose tickets admit a worker.
     pub market: Option<Address>,
+    /// Whether a worker needs no ticket.
     pub open_admission: bool,
+    /// The most sessions at once.
     pub max_workers: usize,
+    /// The most connections that have not yet logged in.
     pub max_strangers: usize,
 }
 

@@ -58,12 +58,14 @@ pub trait Term: Send + Sync {
 /// Where one session's reports go.
 #[async_trait]
 pub trait Reports: Send + Sync {
+    /// Passes on what the worker has said.
     async fn report(&self, report: Report);
 }
 
 /// This coordinator's epoch and term, while it leads. Any change ends all sessions.
 pub type Terms = watch::Receiver<Option<(u64, Arc<dyn Term>)>>;
 
+/// The server that workers dial.
 pub struct Gateway {
     listener: TcpListener,
     limiter: Limiter<Address>,
@@ -107,6 +109,7 @@ impl Gateway {
         Ok(Self { listener, limiter, shared })
     }
 
+    /// Where it listens.
     pub fn address(&self) -> std::io::Result<SocketAddr> {
         self.listener.local_addr()
     }

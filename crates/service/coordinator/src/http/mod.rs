@@ -33,12 +33,18 @@ pub use crate::intake::IntakeConfig;
 pub use auth::Holders;
 use forward::Forwarder;
 
+/// How tenants and the operator reach a coordinator.
 #[derive(Clone, Debug)]
 pub struct HttpConfig {
+    /// Where it listens.
     pub api: SocketAddr,
+    /// Whether it serves TLS, with the gateway's certificate.
     pub api_tls: bool,
+    /// The authority that it trusts when it forwards a call to the leader.
     pub api_ca: Option<PathBuf>,
+    /// The file of tokens.
     pub tenants: PathBuf,
+    /// For registration and uploads.
     pub intake: IntakeConfig,
 }
 

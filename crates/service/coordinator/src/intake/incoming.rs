@@ -15,6 +15,7 @@ pub trait Pieces: Send {
     async fn next(&mut self) -> Result<Option<Bytes>, ApiError>;
 }
 
+/// The body of a call, as it arrives.
 pub struct Incoming {
     pieces: Box<dyn Pieces>,
     /// Received, and not yet handed on.
@@ -26,6 +27,7 @@ pub struct Incoming {
 }
 
 impl Incoming {
+    /// `announced` is its length, if the caller gave one.
     pub fn new(pieces: impl Pieces + 'static, announced: Option<u64>) -> Self {
         let limit = (u64::MAX, "a body");
         Self {
@@ -63,6 +65,7 @@ impl Incoming {
         (bytes <= limit).then_some(()).ok_or_else(too_large)
     }
 
+    /// `None` at its end.
     pub async fn next(&mut self) -> Result<Option<Bytes>, ApiError> {
         if let Some(piece) = self.held.pop() {
             return Ok(Some(piece));
@@ -87,6 +90,7 @@ impl Incoming {
         Ok(taken.freeze())
     }
 
+    /// These bytes are read again next.
     pub fn put_back(&mut self, bytes: Bytes) {
         self.held.extend((!bytes.is_empty()).then_some(bytes));
     }

@@ -42,18 +42,28 @@ use upload::Progress;
 /// More than a full queue has open, so the ones forgotten are those that the leader has abandoned.
 const UPLOADS_A_TENANT: usize = 256;
 
+/// What may be registered and uploaded.
 #[derive(Clone, Debug)]
 pub struct IntakeConfig {
+    /// The setups from which keys are made.
     pub srs: Vec<PathBuf>,
+    /// Whether a setup whose secret is known may be among them.
     pub allow_insecure_setup: bool,
+    /// The largest circuit file.
     pub max_circuit_mib: u32,
+    /// The most public inputs of one circuit.
     pub max_public_inputs: u32,
+    /// For witnesses that the coordinator slices.
     pub slicing_threads: NonZero<u16>,
+    /// Seconds until a file whose upload has stalled is deleted.
     pub spool_expiry: u64,
 }
 
+/// Takes circuits and witnesses in, outside the core.
 pub struct Intake {
+    /// Makes circuits' keys.
     pub registrar: Arc<Registrar>,
+    /// Bounds what each tenant may have under way.
     pub allowances: Allowances,
     node: Node,
     expiry: Duration,
@@ -65,6 +75,7 @@ pub struct Intake {
 }
 
 impl Intake {
+    /// Files that are still arriving go in the folder `spool`.
     pub fn open(node: Node, config: IntakeConfig, spool: PathBuf) -> anyhow::Result<Self> {
         let setups = Setups::open(&config.srs, config.allow_insecure_setup)?;
         let spools = Spools::open(spool.clone())

@@ -15,6 +15,7 @@ use crate::Leader;
 /// What a tenant asks of a circuit's keys.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Wishes {
+    /// The commitment scheme, if the tenant chose one.
     pub scheme: Option<Scheme>,
     /// In rows.
     pub chunk_size: Option<u64>,

@@ -12,9 +12,11 @@ use shardproof_prover::{CutKey, Scheme, Setup};
 
 use super::bad_request;
 
+/// Those that this coordinator makes keys from.
 pub struct Setups(Vec<Setup>);
 
 impl Setups {
+    /// Refuses one whose secret is known, unless that is allowed.
     pub fn open(paths: &[PathBuf], allow_insecure: bool) -> anyhow::Result<Self> {
         let mut setups: Vec<Setup> = Vec::new();
         for path in paths {

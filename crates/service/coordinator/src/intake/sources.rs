@@ -42,6 +42,7 @@ pub fn store(
     Ok(())
 }
 
+/// Fails unless every stored blob of the circuit can be read.
 pub async fn check(
     blobs: &Blobs,
     circuit: Digest,

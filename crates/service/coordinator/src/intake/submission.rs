@@ -24,6 +24,7 @@ use crate::{
 const MAX_REASON_CHARS: usize = 700;
 
 impl Intake {
+    /// Gives an upload, or the job if it needs no witness.
     pub async fn open_upload(&self, tenant: &str, new: NewUpload) -> Result<Submission, ApiError> {
         let (leader, public) =
             (self.node.leader()?, parse_public(&new.public).map_err(bad_request)?);
@@ -79,6 +80,7 @@ impl Intake {
         }
     }
 
+    /// Ends an upload whose slices have all been sent. The answer is the acknowledgement.
     pub async fn submit_sliced(
         &self,
         upload: &Upload,

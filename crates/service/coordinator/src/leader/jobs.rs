@@ -38,10 +38,12 @@ impl Leader {
         }
     }
 
+    /// Where a batch stands, archived or not.
     pub async fn job(&self, tenant: &str, batch: u64) -> Result<JobStatus> {
         Ok(self.found(tenant, self.show_jobs(tenant, move |l, t| l.job(t, batch)).await?).await?.0)
     }
 
+    /// Jobs from batch `from` on, or else the unpublished ones and the latest before them.
     pub async fn jobs(&self, tenant: &str, from: Option<u64>, limit: usize) -> Result<JobList> {
         let list = move |l: &Ledger, t: &str| Ok((l.next_batch(t), l.jobs(t, from, limit)));
         let (next_batch, jobs) = self.show_jobs(tenant, list).await?;
@@ -56,6 +58,7 @@ impl Leader {
         Ok(JobList { next_batch, jobs: jobs.buffered(16).try_collect().await? })
     }
 
+    /// A published proof, verified again.
     pub async fn proof(&self, tenant: &str, batch: u64) -> Result<PublishedProof> {
         let job = self.show_jobs(tenant, move |ledger, tenant| ledger.job(tenant, batch)).await?;
         let (status, proof) = self.found(tenant, job).await?;
@@ -76,16 +79,19 @@ impl Leader {
         Err(ApiError::new(code, format!("batch {batch} {why}")))
     }
 
+    /// Fails a live job.
     pub async fn cancel(&self, tenant: &str, batch: u64) -> Result<JobStatus> {
         self.change(tenant, move |l, t| l.cancel(t, batch).and(Ok(batch))).await
     }
 
+    /// Starts a failed job again, on the witness that it has.
     pub async fn retry(&self, tenant: &str, batch: u64) -> Result<JobStatus> {
         let prior =
             self.prior(tenant, batch, statement_of(&self.job(tenant, batch).await?)).await?;
         self.change(tenant, move |l, t| l.retry(t, batch, &prior).and(Ok(batch))).await
     }
 
+    /// Lets later batches be published without this one. That is final.
     pub async fn skip(&self, tenant: &str, batch: u64) -> Result<JobStatus> {
         self.change(tenant, move |l, t| l.skip(t, batch).and(Ok(batch))).await
     }

@@ -23,10 +23,12 @@ pub enum Witness {
     /// One for each chunk and witness, all durable.
     Slices(Vec<SliceRef>),
     /// It could not be sliced. `digest` is that of what was sent.
+    #[allow(missing_docs, reason = "the fields are named")]
     Bad { digest: Digest, failure: FailureRecord },
 }
 
 impl Leader {
+    /// Opens an upload, unless the batch needs no witness.
     pub async fn open(
         &self,
         tenant: &str,

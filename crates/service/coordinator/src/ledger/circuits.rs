@@ -37,6 +37,7 @@ impl Ledger {
         Ok(())
     }
 
+    /// The key of a circuit that the tenant has registered.
     pub fn circuit(&self, tenant: &str, circuit: Digest) -> Result<Arc<CutKey>, ApiError> {
         let cut = self.tenants.get(tenant).and_then(|tenant| tenant.circuits.get(&circuit));
         let cut = cut.ok_or_else(|| {
@@ -57,10 +58,12 @@ impl Ledger {
         self.tenants.values().find_map(|tenant| tenant.circuits.get(&circuit).copied())
     }
 
+    /// The key of a circuit that any tenant has registered.
     pub fn known_circuit(&self, circuit: Digest) -> Option<Arc<CutKey>> {
         self.circuits.get(&circuit).map(|(_, key)| key.clone())
     }
 
+    /// Those of the tenant's whose keys are not lost.
     pub fn circuits(&self, tenant: &str) -> Vec<(Digest, Arc<CutKey>)> {
         let owned = self.tenants.get(tenant).into_iter().flat_map(|t| t.circuits.keys());
         owned.filter_map(|&id| Some((id, self.known_circuit(id)?))).collect()

@@ -12,6 +12,7 @@ use crate::{
 };
 
 impl Ledger {
+    /// Fails a live job.
     pub fn cancel(&mut self, tenant: &str, batch: u64) -> Result<(), ApiError> {
         match self.unarchived(tenant, batch)?.stage {
             Stage::Live { run } => {
@@ -44,6 +45,7 @@ impl Ledger {
         self.start(JobName { tenant: tenant.into(), batch, run }, job, Vec::new())
     }
 
+    /// Makes a failed or missing batch final, with no proof.
     pub fn skip(&mut self, tenant: &str, batch: u64) -> Result<(), ApiError> {
         self.check_window(tenant, batch)?;
         if batch < self.floor(tenant) {
@@ -74,6 +76,7 @@ impl Ledger {
         self.tenant(&tenant).jobs.entry(batch).and_modify(|job| job.effort = effort);
     }
 
+    /// Ends a run with no proof.
     pub fn fail(&mut self, run: Id, failure: FailureRecord) {
         // Early work is only dropped. If its upload is submitted, the run will meet the same end.
         let Some((tenant, batch, job)) = self.job_of(run) else { return self.drop_early(run) };
@@ -81,6 +84,7 @@ impl Ledger {
         self.conclude(&tenant, batch, job, Stage::Failed(failure), Vec::new());
     }
 
+    /// Ends a run with its proof, which the job's twins take too.
     pub fn prove(&mut self, run: Id, proved: &Proved) {
         let Some((tenant, batch, job)) = self.job_of(run) else { return };
         let ms = self.now.saturating_sub(job.acknowledged_at) / MILLISECOND;

@@ -55,6 +55,7 @@ impl Ledger {
         }
     }
 
+    /// Those that are open, and those whose witness a job may still need.
     pub fn uploads_in_use(&self) -> BTreeSet<Id> {
         let jobs = self.tenants.values().flat_map(|tenant| tenant.jobs.values());
         let witnesses = jobs.filter(|job| job.has_witness()).flat_map(|job| &job.witness);
@@ -77,6 +78,7 @@ impl Ledger {
         })
     }
 
+    /// The tenant's batches below `end` are in the archive.
     pub fn archived(&mut self, name: &str, end: u64) {
         let tenant = self.tenant(name);
         let batches = std::mem::replace(&mut tenant.floor, end)..end;

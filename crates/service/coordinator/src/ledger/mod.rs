@@ -39,6 +39,7 @@ use crate::{
     time::Time,
 };
 
+/// The operator's bounds on each tenant.
 #[derive(Clone, Debug)]
 pub struct Limits {
     /// Seconds from acknowledgement until an unfinished job fails, unless it asks for fewer.
@@ -47,6 +48,7 @@ pub struct Limits {
     pub upload_expiry: u64,
     /// Most unfinished batches of one tenant.
     pub queue_limit: usize,
+    /// The most that one tenant's keys and witnesses may take.
     pub storage_quota_mib: u32,
     /// Published batches of one tenant, and receipts, that stay out of the archive.
     pub recent_batches: u64,
@@ -63,29 +65,40 @@ impl Default for Limits {
 pub enum Event {
     /// The end of one run and the start of another must be recorded in the same commit.
     Commit {
+        /// The ledger's own records.
         writes: Vec<Write>,
+        /// The run that is over.
         ends: Option<Id>,
+        /// The run that begins.
         starts: Option<(RunSpec, Stored)>,
     },
     /// An earlier leader started this run.
     Recovered(RunSpec, Stored),
     /// An upload of a witness with these public inputs has begun. Work on it may start early.
     Opened(RunSpec, Vec<Fr>),
+    /// A slice of an open upload can be read.
     SliceStored {
+        /// Whose it is.
         upload: Id,
+        /// Its place in the batch.
         number: u32,
+        /// Where it lies.
         slice: SliceRef,
     },
     /// Early work on this upload would be neither used nor paid.
     Abandoned(Id),
+    /// A circuit's keys are in the blob store.
     Registered {
+        /// The digest of `key`.
         cut: Digest,
+        /// Names them all.
         key: Arc<CutKey>,
     },
     /// One of this tenant's jobs changed its state.
     Changed(String),
 }
 
+/// Every tenant's circuits, uploads and jobs.
 pub struct Ledger {
     limits: Limits,
     now: Time,
@@ -105,6 +118,7 @@ pub struct Ledger {
 }
 
 impl Ledger {
+    /// Goes on from what earlier leaders recorded.
     pub fn recover(
         now: Time,
         limits: Limits,
@@ -133,15 +147,18 @@ impl Ledger {
         ledger
     }
 
+    /// Sets the time of the calls that follow.
     pub fn at(&mut self, now: Time) -> &mut Self {
         self.now = now;
         self
     }
 
+    /// The oldest event that has not been taken.
     pub fn next_event(&mut self) -> Option<Event> {
         self.events.pop_front()
     }
 
+    /// As the operator set them.
     pub fn limits(&self) -> &Limits {
         &self.limits
     }
@@ -151,6 +168,7 @@ impl Ledger {
         self.short_of_workers = is_short;
     }
 
+    /// The run of each live job.
     pub fn live_runs(&self) -> Vec<Id> {
         self.live.keys().copied().collect()
     }

@@ -23,6 +23,7 @@ const UPLOADS_PER_BATCH: usize = 3;
 const LEFTOVER_UPLOADS: usize = 32;
 
 impl Ledger {
+    /// Whether the tenant has room for a circuit whose keys may take so many bytes.
     pub fn may_add_circuit(
         &self,
         tenant: &str,

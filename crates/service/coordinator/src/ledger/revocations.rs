@@ -36,6 +36,7 @@ impl Ledger {
         tracing::info!(%worker, expires, "a ticket is revoked");
     }
 
+    /// All that are still kept.
     pub fn revoked(&self) -> &Revoked {
         &self.revoked
     }

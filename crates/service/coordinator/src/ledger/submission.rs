@@ -36,10 +36,14 @@ impl OpenUpload {
     }
 }
 
+/// What an open upload is for.
 #[derive(Clone)]
 pub struct UploadInfo {
+    /// The number that its job will have.
     pub batch: u64,
+    /// What its witness must prove.
     pub statement: Statement,
+    /// That of its circuit.
     pub key: Arc<CutKey>,
 }
 
@@ -49,15 +53,19 @@ pub struct UploadInfo {
 pub struct Prior {
     /// The tenant's [`Ledger::floor`] before the archive was read.
     pub floor: u64,
+    /// The batch's record, if it is archived.
     pub job: Option<JobRecord>,
     /// The statement whose proof was looked for.
     pub statement: Option<Statement>,
     /// The stored proofs of the statement that were searched, and the first that verifies.
     pub searched: Vec<Stored>,
+    /// That first proof.
     pub proof: Option<Proved>,
 }
 
+/// An upload that is ready to become a job.
 pub struct FinishedUpload {
+    /// The public inputs of all its witnesses.
     pub public: Vec<Fr>,
     /// Tells one witness from another.
     pub digest: Digest,
@@ -115,6 +123,7 @@ impl Ledger {
         Ok(Some(id))
     }
 
+    /// One of the tenant's that is still open.
     pub fn upload(&self, tenant: &str, id: Id) -> Result<UploadInfo, ApiError> {
         let UploadRecord { batch, statement, .. } = self.open_upload(tenant, id)?.record;
         Ok(UploadInfo { batch, statement, key: self.circuit(tenant, statement.circuit)? })

@@ -52,6 +52,7 @@ impl Ledger {
         self.tenants.get(tenant).map_or(0, |tenant| tenant.floor)
     }
 
+    /// The tenant's first batch that is neither published nor skipped.
     pub fn next_batch(&self, tenant: &str) -> u64 {
         self.tenants.get(tenant).map_or(0, |tenant| tenant.next_batch)
     }
@@ -111,6 +112,7 @@ impl Ledger {
         jobs.filter(|job| job.states(statement)).filter_map(JobRecord::proof).cloned().collect()
     }
 
+    /// Its part of the counts that an operator is shown.
     pub fn overview(&self) -> Overview {
         let mut overview = Overview { now: self.now / MILLISECOND, ..self.counts.clone() };
         for (_, job) in self.tenants.values().flat_map(|tenant| tenant.unpublished()) {

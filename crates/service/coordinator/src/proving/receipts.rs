@@ -81,10 +81,12 @@ impl Proving {
         self.events.extend(writes.chunks(MAX_WRITES).map(|writes| Event::Commit(writes.to_vec())));
     }
 
+    /// Where the feed of receipts ends.
     pub fn feed_head(&self) -> FeedHead {
         self.feed.head
     }
 
+    /// At most `limit` entries of the feed, from this number on, each with its number.
     pub fn receipts(&self, from: u64, limit: usize) -> Vec<(u64, Lookup<Stored>)> {
         let find = |n| self.feed.recent.get(&n).cloned().map_or(Lookup::Archived(n), Lookup::Here);
         (from..self.feed.head.count).take(limit).map(|number| (number, find(number))).collect()
@@ -100,6 +102,7 @@ impl Proving {
         Some(Shelf { shelved: Shelved::Receipts { end }, records })
     }
 
+    /// The receipts below `end` are in the archive.
     pub fn archived(&mut self, end: u64) {
         let archived = self.feed.recent.extract_if(..end, |_, receipt| !receipt.is_lost());
         let deletes = archived.map(|(number, _)| Write::Delete(key::receipt(number))).collect();

@@ -18,15 +18,20 @@ use crate::{keys::SliceRef, time::Time};
 pub struct Cut {
     /// The digest of its `CutKey`.
     pub key: Digest,
+    /// The commitment scheme of its keys.
     pub scheme: Scheme,
+    /// The logarithm of a chunk's rows.
     pub log_chunk: u8,
 }
 
 /// A circuit, and the public inputs of each of a batch's witnesses, in order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Statement {
+    /// The id under which it was registered.
     pub circuit: Digest,
+    /// How many are proved together.
     pub witnesses: u8,
+    /// Of the circuit and all the public inputs.
     pub digest: Digest,
 }
 
@@ -49,6 +54,7 @@ impl Statement {
 /// What a run needs beside the circuit.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Manifest {
+    /// The public inputs, in decimal.
     pub public: Vec<String>,
     /// The cut that the slices were made for.
     pub log_chunk: u8,
@@ -56,61 +62,87 @@ pub struct Manifest {
     pub slices: Vec<SliceRef>,
 }
 
+/// A proof as it is stored.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ProofRecord {
+    /// The public inputs, in decimal.
     pub public: Vec<String>,
+    /// Encoded.
     pub proof: Vec<u8>,
 }
 
+/// An upload that is open.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct UploadRecord {
+    /// Whose it is.
     pub tenant: String,
+    /// The number that its job will have.
     pub batch: u64,
+    /// What its witness must prove.
     pub statement: Statement,
     /// How long the job may take once acknowledged.
     pub allowance: Time,
 }
 
+/// The witness that a job was given.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct WitnessRecord {
+    /// Tells one witness from another.
     pub digest: Digest,
+    /// Whose folder holds its slices.
     pub upload: Id,
     /// A [`Manifest`]. Absent if the witness could not be sliced, and once it is of no more use.
     pub manifest: Option<Stored>,
 }
 
+/// Where a job stands.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Stage {
+    /// Acknowledged, and not ended.
     Live {
+        /// The id of its present run.
         run: Id,
     },
     /// Final. Holds a [`ProofRecord`].
     Proved(Stored),
+    /// It may be retried, skipped or submitted again.
     Failed(FailureRecord),
     /// Final.
     Skipped,
 }
 
+/// Why a job failed.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct FailureRecord {
+    /// For programs.
     pub cause: Cause,
+    /// For people.
     pub reason: String,
 }
 
 /// Stored by position, so a new one goes last.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Cause {
+    /// The witness breaks a gate.
     UnsatisfiedWitness,
+    /// The witness cannot be read.
     MalformedWitness,
+    /// Its slices disagree with each other, or with the public inputs.
     InconsistentWitness,
+    /// The service has lost a slice or a key.
     WitnessLost,
+    /// Liars spoiled as many attempts as the operator allows.
     TooManyAttempts,
+    /// The job's time ran out.
     DeadlinePassed,
+    /// By the tenant.
     Cancelled,
+    /// A bug in the service.
     Internal,
 }
 
 impl Cause {
+    /// A failure for this cause.
     pub fn with(self, reason: impl Into<String>) -> FailureRecord {
         FailureRecord { cause: self, reason: reason.into() }
     }
@@ -135,25 +167,40 @@ impl From<&FailureRecord> for Failure {
 /// What the latest run cost.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Effort {
+    /// The number of its latest attempt.
     pub attempts: u32,
+    /// In that attempt.
     pub barriers_passed: u32,
+    /// In its plan.
     pub barriers: u32,
+    /// At the barriers that were passed.
     pub reply_bytes_per_chunk: u64,
+    /// The longest time from a failed proof to the next attempt.
     pub blame: Time,
 }
 
+/// All that is durable of one batch.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct JobRecord {
+    /// Where it stands.
     pub stage: Stage,
     /// While it is live: whether its run has not begun, because another batch has its statement.
     pub follows: bool,
+    /// Absent if it was skipped without ever being submitted.
     pub statement: Option<Statement>,
+    /// Absent if it needed none.
     pub witness: Option<WitnessRecord>,
+    /// How often it was started.
     pub runs: u32,
+    /// Of its latest run.
     pub effort: Effort,
+    /// By the clock of the leader that took it.
     pub acknowledged_at: Time,
+    /// The time that each run is given.
     pub allowance: Time,
+    /// When the present run fails. A new leader works it out again.
     pub deadline: Time,
+    /// When its latest run ended.
     pub finished_at: Option<Time>,
 }
 
@@ -179,18 +226,22 @@ impl JobRecord {
         self.witness.as_ref().is_some_and(|witness| witness.manifest.is_some())
     }
 
+    /// Whether it is proved or skipped.
     pub fn is_final(&self) -> bool {
         matches!(self.stage, Stage::Proved(_) | Stage::Skipped)
     }
 
+    /// Its run, if it is live.
     pub fn run(&self) -> Option<Id> {
         if let Stage::Live { run } = self.stage { Some(run) } else { None }
     }
 
+    /// Its proof, if it has one.
     pub fn proof(&self) -> Option<&Stored> {
         if let Stage::Proved(proof) = &self.stage { Some(proof) } else { None }
     }
 
+    /// Whether this is its statement.
     pub fn states(&self, statement: Statement) -> bool {
         self.statement == Some(statement)
     }

@@ -12,29 +12,40 @@ use super::{
 };
 use crate::time::Time;
 
+/// All that is stored of one tenant.
 #[derive(Debug, Default)]
 pub struct TenantRecords {
+    /// Those that it has registered.
     pub circuits: BTreeMap<Digest, Cut>,
+    /// By batch, from `floor` on.
     pub jobs: BTreeMap<u64, JobRecord>,
+    /// Its first batch that is not archived.
     pub floor: u64,
+    /// For live runs, as last noted.
     pub time_left: BTreeMap<Id, Time>,
     /// A key of this tenant's that cannot be read. Any batch might then be anything, so `jobs` is empty.
     pub unreadable: Option<String>,
 }
 
+/// The ledger's part of the records.
 #[derive(Debug, Default)]
 pub struct LedgerRecords {
+    /// By name.
     pub tenants: BTreeMap<String, TenantRecords>,
+    /// Those that are open.
     pub uploads: BTreeMap<Id, UploadRecord>,
     /// For each worker, the latest expiry of a revoked ticket.
     pub revoked: BTreeMap<Address, u64>,
 }
 
+/// Proving's part of the records.
 #[derive(Debug, Default)]
 pub struct ProvingRecords {
+    /// Of each run that has no receipt yet.
     pub journals: BTreeMap<Id, Journal>,
     /// The keys of entries whose run has its receipt.
     pub strays: Vec<String>,
+    /// Those that can be read, in order.
     pub verdicts: Vec<VerdictRecord>,
     /// Of every verdict, whether or not it can be read.
     pub convicts: Vec<Convict>,
@@ -42,6 +53,7 @@ pub struct ProvingRecords {
     pub verdict_count: u64,
     /// Those not yet archived. Each holds a `ReceiptRecord`.
     pub receipts: BTreeMap<u64, Stored>,
+    /// Where the feed of receipts ends.
     pub feed: FeedHead,
     /// What new receipts name as their `history`.
     pub history: Id,
@@ -50,7 +62,9 @@ pub struct ProvingRecords {
 /// The whole metadata store, as a new leader finds it.
 #[derive(Debug, Default)]
 pub struct Records {
+    /// Tenants, jobs and uploads.
     pub ledger: LedgerRecords,
+    /// Journals, verdicts and receipts.
     pub proving: ProvingRecords,
     /// See [`Standing`](shardproof_scheduler::Standing).
     pub proven: BTreeMap<Address, u64>,
@@ -61,6 +75,7 @@ pub struct Records {
 }
 
 impl Records {
+    /// From every key and value of the metadata store. A key of an unknown kind is an error.
     pub fn parse(mut pairs: Vec<(String, Vec<u8>)>) -> anyhow::Result<Self> {
         // A run's record must come before its entries.
         pairs.sort_by(|(a, _), (b, _)| {

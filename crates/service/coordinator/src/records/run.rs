@@ -17,9 +17,13 @@ use crate::{
 /// One run of a job. It outlives the run until its receipt is written.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct RunRecord {
+    /// Whose run it is.
     pub tenant: String,
+    /// The number of its job.
     pub batch: u64,
+    /// What it reads.
     pub inputs: RunInputs,
+    /// What its plan follows from.
     pub outline: Outline,
     /// Once the run is over: whether it gave a proof.
     pub proved: Option<bool>,
@@ -30,15 +34,18 @@ pub struct RunRecord {
 /// Enough to replay a run's requests once its job has moved on.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct RunInputs {
+    /// The id under which it was registered.
     pub circuit: Digest,
     /// The digest of its `CutKey`.
     pub cut: Digest,
+    /// Whose folder holds the slices.
     pub upload: Id,
     /// A `Manifest`.
     pub manifest: Stored,
 }
 
 impl RunRecord {
+    /// Of a run that is about to begin.
     pub fn new(spec: &RunSpec, manifest: Stored, plan: &Plan) -> Self {
         let RunSpec { job: JobName { tenant, batch, .. }, circuit, cut, upload, .. } = spec.clone();
         let (inputs, outline) =
@@ -46,10 +53,12 @@ impl RunRecord {
         Self { tenant, batch, inputs, outline, proved: None, strikes: 0 }
     }
 
+    /// The barriers of each attempt.
     pub fn plan(&self) -> Plan {
         self.outline.clone().into()
     }
 
+    /// Whether it has ended in a proof.
     pub fn is_proved(&self) -> bool {
         self.proved == Some(true)
     }
@@ -58,6 +67,7 @@ impl RunRecord {
 /// One [`Record`] of a run's journal. A large body may reach the blob store later, or never.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct EntryRecord {
+    /// What fixes the next challenge.
     pub head: Head,
     /// An `Option<Body>`.
     pub body: Stored,
@@ -66,7 +76,9 @@ pub struct EntryRecord {
 /// A run's record, and its entries in order. One that cannot be read keeps its place.
 #[derive(Clone, Debug)]
 pub struct Journal {
+    /// What the run is about.
     pub record: RunRecord,
+    /// In order. `None` stands for one that cannot be read.
     pub entries: Vec<Option<EntryRecord>>,
 }
 
@@ -104,15 +116,18 @@ pub struct VerdictRecord {
 }
 
 impl VerdictRecord {
+    /// Only the judge's verdict makes one.
     pub fn new(number: u64, verdict: &Verdict, evidence: Digest, at: Time) -> Self {
         let (worker, job, chunk) = (verdict.worker(), verdict.job().clone(), verdict.chunk());
         Self { number, worker, job, chunk, step: verdict.step().to_string(), evidence, at }
     }
 
+    /// Its place in the feed.
     pub fn number(&self) -> u64 {
         self.number
     }
 
+    /// The convict.
     pub fn worker(&self) -> Address {
         self.worker
     }
@@ -123,6 +138,7 @@ impl VerdictRecord {
 pub struct Convict(pub(super) Address);
 
 impl Convict {
+    /// Its identity.
     pub fn worker(self) -> Address {
         self.0
     }
@@ -145,6 +161,7 @@ impl From<&VerdictRecord> for VerdictSummary {
 /// The end of the chain of receipts.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct FeedHead {
+    /// How many receipts there have been.
     pub count: u64,
     /// The last receipt's digest, kept apart so that damage to that receipt stops no later one.
     pub last: Option<Digest>,

@@ -14,9 +14,13 @@ const INLINE_BYTES: usize = 96 << 10;
 /// A value of any size, as a record holds it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Stored {
+    /// It is small, and lies in the record.
     Inline(Bytes),
+    /// It lies in the blob store.
     Blob {
+        /// Where.
         key: String,
+        /// What its bytes must hash to.
         digest: Digest,
     },
     /// Stands for the record under this key, which cannot be read.
@@ -50,10 +54,12 @@ impl Stored {
         Ok(stored)
     }
 
+    /// Reads it, and checks a blob against its digest.
     pub async fn load<T: DeserializeOwned>(&self, blobs: &Blobs) -> Result<T, Setback> {
         decode(&self.bytes(blobs).await?).map_err(Setback::lost)
     }
 
+    /// Whether the record that held it could not be read.
     pub fn is_lost(&self) -> bool {
         matches!(self, Self::Lost(_))
     }

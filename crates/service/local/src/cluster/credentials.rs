@@ -18,6 +18,7 @@ pub const CA: &str = "ca.pem";
 pub const CA_KEY: &str = "ca.key";
 /// The certificate of every coordinator, and its key.
 pub const CERTIFICATE: &str = "coordinator.pem";
+/// The file of the coordinators' private key for TLS.
 pub const CERTIFICATE_KEY: &str = "coordinator.key";
 /// The key with which every coordinator signs receipts.
 pub const RECEIPT_KEY: &str = "receipts.key";
@@ -26,6 +27,7 @@ pub const TOKENS: &str = "tenants.toml";
 /// Their hashes, which are all that a coordinator needs.
 pub const HASHED_TOKENS: &str = "tenants.hashed.toml";
 
+/// A folder with a cluster's certificates and tokens.
 pub struct Credentials {
     dir: PathBuf,
     tokens: Tokens,
@@ -48,6 +50,7 @@ impl Credentials {
         Ok(Self { dir: dir.to_owned(), tokens })
     }
 
+    /// Reads a folder that exists already.
     pub fn open(dir: &Path) -> Result<Self> {
         let path = dir.join(TOKENS);
         let read = || anyhow::Ok(toml::from_str(&fs::read_to_string(&path)?)?);
@@ -55,15 +58,18 @@ impl Credentials {
         Ok(Self { dir: dir.to_owned(), tokens })
     }
 
+    /// The path of one of its files.
     pub fn file(&self, name: &str) -> PathBuf {
         self.dir.join(name)
     }
 
+    /// For calling these coordinators as the operator.
     pub fn operator(&self, urls: &[String]) -> Result<ClientConfig> {
         let token = self.tokens.operators.first();
         Ok(self.config(urls, token.context("the credentials have no operator")?))
     }
 
+    /// For calling these coordinators as a tenant.
     pub fn tenant(&self, urls: &[String], name: &str) -> Result<ClientConfig> {
         let token = self.tokens.tenants.get(name).and_then(|tokens| tokens.first());
         Ok(self.config(urls, token.with_context(|| format!("{TOKENS} has no tenant {name}"))?))

@@ -19,13 +19,17 @@ pub const ROGUE_LOG_SUFFIX: &str = ".rogue.jsonl";
 /// What a worker is started as. It keeps this when it is replaced.
 #[derive(Clone, Debug)]
 pub enum Role {
+    /// The real, honest worker.
     Worker,
     /// With these flags of `shardproof-lab rogue`.
     Rogue(Vec<String>),
 }
 
+/// One member of a fleet.
 pub struct Worker {
+    /// Its identity.
     pub address: Address,
+    /// What runs it.
     pub process: Process,
     role: Role,
     _links: Vec<Link>,
@@ -37,6 +41,7 @@ pub(super) enum Gateways {
     Across(Arc<Network>, Vec<Endpoint>),
 }
 
+/// The workers of a cluster.
 pub struct Fleet {
     binary: PathBuf,
     dir: PathBuf,
@@ -109,6 +114,7 @@ impl Fleet {
         Ok(())
     }
 
+    /// As they are now.
     pub fn workers(&self) -> Vec<Arc<Worker>> {
         self.members().workers.clone()
     }

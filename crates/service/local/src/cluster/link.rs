@@ -23,10 +23,12 @@ const JITTER: f64 = 0.1;
 /// What a link holds back until it is mended, as TCP does across a partition.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub enum Cut {
+    /// The link is whole.
     #[default]
     Nothing,
     /// All that the target sends.
     Replies,
+    /// Each direction.
     Both,
 }
 
@@ -125,6 +127,7 @@ pub struct Link {
 }
 
 impl Link {
+    /// Listens on a free port, and passes each connection on to the target.
     pub fn to(target_port: u16, round_trip: Duration) -> io::Result<Self> {
         Self::routing(move |_| Ok(Route { port: target_port, round_trip, ends: None }))
     }
@@ -143,6 +146,7 @@ impl Link {
         Ok(Self { port, open: Some(open), gate })
     }
 
+    /// Holds this back from now on, and lets the rest through.
     pub fn cut(&self, cut: Cut) {
         *self.gate.cut.lock().expect("no holder panics") = cut;
         self.gate.changed.notify_all();
@@ -158,6 +162,7 @@ impl Link {
         self.gate.lanes.each_ref().map(|lane| lock(lane).carried)
     }
 
+    /// Where it listens.
     pub fn port(&self) -> u16 {
         self.port
     }

@@ -28,15 +28,21 @@ pub use network::{Access, Topology};
 
 const HOST: &str = "127.0.0.1";
 
+/// What a cluster is to be made of.
 pub struct ClusterConfig {
     /// The `shardproof` binary. Commands of the lab are run with `shardproof-lab` beside it.
     pub binary: PathBuf,
+    /// Where its disks, credentials and logs go.
     pub dir: PathBuf,
+    /// The file from which keys are made.
     pub setup: PathBuf,
+    /// The names for which tokens are made.
     pub tenants: Vec<String>,
+    /// How many. Several need etcd and S3, which are then started too.
     pub coordinators: usize,
     /// The subcommand that runs a coordinator, and flags of its own.
     pub coordinator_command: Vec<String>,
+    /// Given to every worker.
     pub worker_flags: Vec<String>,
     /// Added to every round trip between a worker and a coordinator.
     pub link_delay: Duration,
@@ -49,6 +55,7 @@ pub struct ClusterConfig {
 }
 
 impl ClusterConfig {
+    /// One coordinator on its embedded stores, with no delays.
     pub fn new(binary: &Path, dir: &Path, setup: PathBuf, tenants: Vec<String>) -> Self {
         Self {
             binary: binary.to_owned(),
@@ -66,17 +73,25 @@ impl ClusterConfig {
     }
 }
 
+/// One coordinator, and the links by which it can be cut off.
 pub struct Coordinator {
+    /// What runs it.
     pub process: Process,
+    /// The URL of its HTTP API.
     pub api: String,
     /// Where workers dial.
     pub gateway: String,
+    /// Its own folder.
     pub disk: PathBuf,
+    /// In front of its gateway.
     pub from_workers: Option<Link>,
+    /// In front of its API, for clients.
     pub from_clients: Option<Link>,
+    /// In front of its API, for the calls that other coordinators forward.
     pub from_standbys: Option<Link>,
     /// One for each member, if the plan is cuttable.
     pub to_etcd: Vec<Link>,
+    /// One for each storage node, likewise.
     pub to_storage: Vec<Link>,
     /// Under a topology: where workers' links end, and its own way to other servers.
     on_network: Option<(Endpoint, Link)>,
@@ -84,9 +99,13 @@ pub struct Coordinator {
 
 /// Dropping it kills every process. Each has a log in [`Cluster::logs`].
 pub struct Cluster {
+    /// Its workers.
     pub fleet: Fleet,
+    /// The leader and the standbys.
     pub coordinators: Vec<Coordinator>,
+    /// Absent if the one coordinator has its own.
     pub stores: Option<Stores>,
+    /// Its certificates and tokens.
     pub credentials: Credentials,
     dir: PathBuf,
     _to_storage: Vec<Link>,
@@ -143,10 +162,12 @@ impl Cluster {
         Ok(Self { fleet, coordinators, stores, credentials, dir: plan.dir, _to_storage })
     }
 
+    /// Of each coordinator's API.
     pub fn urls(&self) -> Vec<String> {
         self.coordinators.iter().map(|coordinator| coordinator.api.clone()).collect()
     }
 
+    /// Where workers dial each coordinator.
     pub fn gateways(&self) -> Vec<String> {
         self.coordinators.iter().map(|coordinator| coordinator.gateway.clone()).collect()
     }
@@ -158,10 +179,12 @@ impl Cluster {
         Ok(format!("{}/dashboard#token={token}{others}", urls[0]))
     }
 
+    /// A client with the operator's token.
     pub fn operator(&self) -> Result<Client> {
         Ok(Client::new(self.credentials.operator(&self.urls())?)?)
     }
 
+    /// What a client needs to act as this tenant.
     pub fn tenant(&self, name: &str) -> Result<ClientConfig> {
         self.credentials.tenant(&self.urls(), name)
     }
@@ -187,6 +210,7 @@ impl Cluster {
         }
     }
 
+    /// Of all the coordinators together.
     pub fn coordinator_usage(&self) -> Usage {
         self.coordinators
             .iter()
@@ -194,6 +218,7 @@ impl Cluster {
             .fold(Usage::default(), Usage::merge)
     }
 
+    /// The folder of every process's log.
     pub fn logs(&self) -> PathBuf {
         self.dir.join("logs")
     }

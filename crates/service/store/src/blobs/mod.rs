@@ -38,6 +38,7 @@ const PAGE: usize = 1000;
 
 type Objects = Arc<dyn ObjectStore>;
 
+/// The blob store: a folder, S3 or memory. Clones share it.
 #[derive(Clone)]
 pub struct Blobs {
     backend: Arc<Backend>,

@@ -19,13 +19,17 @@ pub const STORE_WRITES: usize = 127;
 /// The most [`Write::bytes`] in one commit. etcd allows 1.5 MiB, with framing and key prefixes.
 pub const STORE_COMMIT_BYTES: usize = 1 << 20;
 
+/// One change in a commit.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub enum Write {
+    /// Sets a key's value.
     Put(String, Vec<u8>),
+    /// Removes a key, if it is there.
     Delete(String),
 }
 
 impl Write {
+    /// The key that it changes.
     pub fn key(&self) -> &str {
         let (Self::Put(key, _) | Self::Delete(key)) = self;
         key
@@ -40,6 +44,7 @@ impl Write {
     }
 }
 
+/// A metadata store. It is read and written only by whoever leads.
 #[async_trait]
 pub trait Metadata: Send + Sync {
     /// Waits until elected. `advertise` is what [`Metadata::leader`] then tells the others.

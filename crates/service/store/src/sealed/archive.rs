@@ -12,6 +12,7 @@ const FOLDER: &str = "archive";
 /// The caller will try again, and a conflict does not pass.
 const PAUSE_AFTER_CONFLICT: Duration = Duration::from_secs(5);
 
+/// Records that never change again, kept in the blob store.
 #[derive(Clone)]
 pub struct Archive {
     blobs: Blobs,
@@ -24,6 +25,7 @@ impl Archive {
         Self { blobs, term: None }
     }
 
+    /// That of this term's deployment.
     pub fn of(term: Arc<Sealed>) -> Self {
         Self { blobs: term.marks.blobs.clone(), term: Some(term) }
     }

@@ -16,12 +16,16 @@ pub struct Deployment(pub [u8; 16]);
 
 /// An envelope whose checksum is right for its key.
 pub struct Envelope<'a> {
+    /// The format in which it was written.
     pub version: u8,
+    /// Whose record it is.
     pub deployment: Deployment,
+    /// The record itself.
     pub value: &'a [u8],
 }
 
 impl<'a> Envelope<'a> {
+    /// `None` unless the bytes are whole, and were sealed for this key.
     pub fn open(key: &str, bytes: &'a [u8]) -> Option<Self> {
         let (body, sum) = bytes.split_last_chunk()?;
         let (&version, rest) = body.split_first()?;
@@ -30,6 +34,7 @@ impl<'a> Envelope<'a> {
         (checksum(key, body) == *sum).then_some(Self { version, deployment, value })
     }
 
+    /// The bytes to store under this key.
     pub fn seal(&self, key: &str) -> Vec<u8> {
         let mut bytes = [&[self.version], &self.deployment.0[..], self.value].concat();
         bytes.extend(checksum(key, &bytes));

@@ -42,6 +42,7 @@ pub const MAX_COMMIT_BYTES: usize = STORE_COMMIT_BYTES / 2 - (16 << 10);
 
 const COPIES: &str = "copy/";
 
+/// Whether a record could be made again if it were lost.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Worth {
     /// Its copy holds its value, and the inventory its key.
@@ -53,6 +54,7 @@ pub enum Worth {
 pub type WorthOf = fn(&str) -> Worth;
 type Pairs = BTreeMap<String, Vec<u8>>;
 
+/// A term whose records are checked and copied, and whose bucket has no other owner.
 pub struct Sealed {
     term: Arc<dyn Term>,
     marks: Marks,
@@ -88,6 +90,7 @@ fn copy_of(key: &str) -> String {
 }
 
 impl Sealed {
+    /// The one that the stores belong to.
     pub fn deployment(&self) -> Deployment {
         self.marks.deployment
     }
@@ -143,6 +146,7 @@ impl Sealed {
         }
     }
 
+    /// Logs and counts a record that was put right from its copy.
     pub fn count_mended(&self, key: &str) {
         tracing::warn!("the record {key} was damaged or missing, and is mended");
         self.mended.fetch_add(1, Relaxed);

@@ -20,7 +20,9 @@ const LOOK_EVERY: Duration = Duration::from_millis(500);
 /// A term on a metadata store that has lost some of its past, or its bucket. No coordinator leads
 /// on that store until [`Restoring::finish`], and none ever again on the bucket's former owner.
 pub struct Restoring {
+    /// For writing what was lost.
     pub term: Arc<Sealed>,
+    /// What the metadata store still holds.
     pub records: Pairs,
     /// Those that no copy gave, and that are now deleted.
     pub given_up: Vec<String>,

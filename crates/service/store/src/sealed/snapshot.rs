@@ -25,6 +25,7 @@ impl Snapshot {
         self.encode_to_vec()
     }
 
+    /// `None` unless the bytes are a whole snapshot.
     pub fn from_bytes(bytes: &[u8]) -> Option<Self> {
         Self::decode(bytes).ok().filter(|snapshot| !snapshot.records.is_empty())
     }
