@@ -39,9 +39,20 @@ fn main() -> Result<(), Box<dyn Error>> {
         let (rows, mark) =
             (circuit.gates(), if circuit.digest() == chosen { ", chosen" } else { "" });
         println!(
-            "{layout:?}: {rows} rows, {:.2?}, {slice_bytes} bytes of slices{mark}",
+            "{layout:?}: {rows} rows, {} links, {:.2?}, {slice_bytes} bytes of slices{mark}",
+            links(&circuit)?,
             times[RUNS / 2]
         );
     }
     Ok(())
+}
+
+/// The partial sums that only the next row reads. They would need no wiring if a gate could read two rows.
+fn links(circuit: &Circuit) -> Result<usize, Box<dyn Error>> {
+    let mut rows_of = vec![Vec::new(); circuit.variables() as usize];
+    for (number, row) in circuit.read(0..circuit.gates())?.iter().enumerate() {
+        row.cells.iter().for_each(|&at| rows_of[at as usize].push(number));
+    }
+    let sums = rows_of[circuit.witness_len() as usize..].iter();
+    Ok(sums.filter(|rows| rows.last() == rows.first().map(|first| first + 1).as_ref()).count())
 }

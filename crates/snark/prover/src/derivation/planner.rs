@@ -11,6 +11,9 @@ use super::solver::CellSet;
 use super::{Derivation, Method, Solution, Step};
 use crate::Shard;
 
+/// Steps are reordered among so many rows, which stay in cache meanwhile.
+const WINDOW_ROWS: u32 = 1 << 11;
+
 /// Steps that leave few variables to be given.
 pub(crate) fn derivation(shard: &Shard) -> Derivation {
     let (mut planner, rows_of) = (Planner::new(shard, |_| false), RowsOf::new(shard));
@@ -26,6 +29,7 @@ pub(crate) fn derivation(shard: &Shard) -> Derivation {
         } else if let Some(position) = givens.find(|&at| planner.depths[at].is_none()) {
             planner.learn(position, 0);
         } else {
+            planner.level();
             return planner.finish();
         }
         for position in planner.learnt.drain(..) {
@@ -151,6 +155,28 @@ impl<'a> Planner<'a> {
     fn learn(&mut self, position: usize, depth: u32) {
         self.depths[position] = Some(depth);
         self.learnt.push(position);
+    }
+
+    /// Orders the steps by the longest chain that leads to each, so that independent ones are side by side.
+    /// That is done for one window of rows after another. A step that needs a later window joins it.
+    fn level(&mut self) {
+        let mut methods = Vec::from_iter(&self.methods);
+        methods.sort_by_key(|&(_, number)| number);
+        let mut levels = vec![(0, 0u32); self.shard.variables.len()];
+        let level = |&(phase, step): &(u32, Step)| {
+            let cells = self.shard.cells(step.row as usize);
+            let own = (step.row / WINDOW_ROWS, 0);
+            let (window, chain) = cells.iter().map(|&at| levels[at as usize]).fold(own, Ord::max);
+            let level = (window, chain + 1);
+            for solution in methods[step.method as usize].0.solutions() {
+                levels[cells[usize::from(solution.cell)] as usize] = level;
+            }
+            (level, step.method, step.row, phase)
+        };
+        let mut steps = Vec::from_iter(self.steps.iter().map(level));
+        steps.sort_unstable();
+        let step = |(_, method, row, phase)| (phase, Step { row, method });
+        self.steps = steps.into_iter().map(step).collect();
     }
 
     /// Sorting by phase puts divisions that do not depend on each other side by side. Any steps may

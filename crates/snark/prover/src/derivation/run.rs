@@ -1,7 +1,8 @@
-//! Running steps over one witness's values. A step reads what the one before it wrote, as often as
-//! not, so this is scalar code. Only divisions that follow each other are done together.
+//! Running steps over one witness's values. A step often reads what the one before it wrote, and is
+//! then scalar code. Steps that follow each other and are independent run a vector at a time, and
+//! divisions share an inversion. The values are always those of running one step after another.
 
-use std::ops::{Add, Mul, Sub};
+use std::ops::{Add, Mul, RangeInclusive, Sub};
 
 use ark_ff::{AdditiveGroup, Field, MontFp};
 use shardproof_verifier::Fr;
@@ -10,11 +11,14 @@ use super::solver::Solver;
 use super::{Derivation, Method, Step};
 use crate::Shard;
 use crate::helper::quotients;
-use crate::program::Machine;
+use crate::program::{Machine, Program};
+use crate::rows::{WitnessRows, map};
 
 const MINUS_ONE: Fr = MontFp!("-1");
 /// How many methods have their programs at once. A hostile shard may have one for each step.
 const KEPT_PROGRAMS: usize = 64;
+/// How many independent steps are worth the setting up of vectors, and how many stay in cache.
+const GROUP: RangeInclusive<usize> = 32..=1024;
 
 /// Runs `steps` in order. `None` unless they take exactly these exceptions.
 pub(crate) fn derive(
@@ -25,27 +29,61 @@ pub(crate) fn derive(
     mut exceptions: &[Fr],
 ) -> Option<()> {
     let (mut programs, mut waiting) = (Programs::new(shard, derivation), Divisions::new(values));
-    for &step in steps {
-        let (mut outputs, cells) =
-            (derivation.outputs(shard, step), shard.cells(step.row as usize));
-        if !waiting.positions.is_empty() && cells.iter().any(|&at| waiting.has[at as usize]) {
-            waiting.finish(values);
-        }
-        let result = programs.run(step, values);
-        if let Method::Direct(_) = derivation.method(step) {
-            outputs.enumerate().for_each(|(index, position)| values[position] = result(index));
+    for group in groups(shard, derivation, steps) {
+        if GROUP.contains(&group.len()) {
+            let rows = Vec::from_iter(group.iter().map(|step| step.row));
+            rows.iter().for_each(|&row| waiting.finish_if_in(shard.cells(row as usize), values));
+            let results = map(&WitnessRows { shard, values, rows: &rows }, programs.of(group[0]));
+            let outputs = group.iter().flat_map(|&step| derivation.outputs(shard, step));
+            outputs.zip(results).for_each(|(position, result)| values[position] = result);
             continue;
         }
-        let position = outputs.next()?;
-        match (result(0), result(1)) {
-            (_, slope) if slope == Fr::ZERO => values[position] = *exceptions.split_off_first()?,
-            (numerator, slope) if slope == Fr::ONE => values[position] = numerator,
-            (numerator, slope) if slope == MINUS_ONE => values[position] = -numerator,
-            (numerator, slope) => waiting.push(position, numerator, slope),
+        for &step in group {
+            waiting.finish_if_in(shard.cells(step.row as usize), values);
+            let (mut outputs, result) =
+                (derivation.outputs(shard, step), programs.run(step, values));
+            if let Method::Direct(_) = derivation.method(step) {
+                outputs.enumerate().for_each(|(index, position)| values[position] = result(index));
+                continue;
+            }
+            let position = outputs.next()?;
+            match (result(0), result(1)) {
+                (_, slope) if slope == Fr::ZERO => {
+                    values[position] = *exceptions.split_off_first()?
+                }
+                (numerator, slope) if slope == Fr::ONE => values[position] = numerator,
+                (numerator, slope) if slope == MINUS_ONE => values[position] = -numerator,
+                (numerator, slope) => waiting.push(position, numerator, slope),
+            }
         }
     }
     waiting.finish(values);
     exceptions.is_empty().then_some(())
+}
+
+/// The steps in order. Those of a group have one direct method, and none has a cell that an earlier
+/// one of the group writes.
+fn groups<'a>(
+    shard: &'a Shard,
+    derivation: &'a Derivation,
+    mut steps: &'a [Step],
+) -> impl Iterator<Item = &'a [Step]> {
+    let (mut written_by, mut number) = (vec![0u32; shard.variables.len()], 0);
+    std::iter::from_fn(move || {
+        let first = *steps.first()?;
+        let has_outputs =
+            matches!(derivation.method(first), Method::Direct(all) if !all.is_empty());
+        number += 1;
+        let joins = |&&step: &&Step| {
+            let cells = shard.cells(step.row as usize);
+            let joins = step.method == first.method
+                && cells.iter().all(|&at| written_by[at as usize] != number);
+            derivation.outputs(shard, step).for_each(|position| written_by[position] = number);
+            joins
+        };
+        let most = if has_outputs { *GROUP.end() } else { 1 };
+        steps.split_off(..steps.iter().take(most).take_while(joins).count())
+    })
 }
 
 /// What the shard's derivation cannot work out of these true values, since a slope is zero.
@@ -82,6 +120,13 @@ impl Divisions {
         self.has[position] = true;
     }
 
+    #[inline(always)]
+    fn finish_if_in(&mut self, cells: &[u32], values: &mut [Fr]) {
+        if !self.positions.is_empty() && cells.iter().any(|&at| self.has[at as usize]) {
+            self.finish(values);
+        }
+    }
+
     fn finish(&mut self, values: &mut [Fr]) {
         let quotients = quotients(&self.fractions).expect("no denominator is zero");
         for (position, quotient) in self.positions.drain(..).zip(quotients) {
@@ -96,7 +141,7 @@ struct Programs<'a> {
     shard: &'a Shard,
     derivation: &'a Derivation,
     solver: Solver<'a>,
-    kept: Vec<Option<(u32, Machine<Mostly>)>>,
+    kept: Vec<Option<(u32, Program, Machine<Mostly>)>>,
     inputs: Vec<Mostly>,
 }
 
@@ -111,15 +156,29 @@ impl<'a> Programs<'a> {
         }
     }
 
-    /// The outputs of the step's [program](Solver::program).
+    /// The step's [program](Solver::program).
+    fn of(&mut self, step: Step) -> &Program {
+        let place = self.keep(step);
+        &self.kept[place].as_ref().expect("it is kept").1
+    }
+
+    #[inline(always)]
+    fn keep(&mut self, step: Step) -> usize {
+        let place = step.method as usize % KEPT_PROGRAMS;
+        if self.kept[place].as_ref().is_none_or(|(known, ..)| *known != step.method) {
+            let program = self.solver.program(self.derivation.method(step));
+            let machine = Machine::new(&program, Mostly);
+            self.kept[place] = Some((step.method, program, machine));
+        }
+        place
+    }
+
+    /// The outputs of the step's program.
     #[inline(always)]
     fn run(&mut self, step: Step, values: &[Fr]) -> impl Fn(usize) -> Fr + use<'_> {
-        let Self { shard, derivation, solver, kept, inputs } = self;
-        let slot = &mut kept[step.method as usize % KEPT_PROGRAMS];
-        slot.take_if(|(known, _)| *known != step.method);
-        let (_, machine) = slot.get_or_insert_with(|| {
-            (step.method, Machine::new(&solver.program(derivation.method(step)), Mostly))
-        });
+        let place = self.keep(step);
+        let Self { shard, kept, inputs, .. } = self;
+        let (.., machine) = kept[place].as_mut().expect("it is kept");
         let (row, (fixed, cells)) = (step.row as usize, inputs.split_at_mut(shard.columns.fixed));
         fixed.iter_mut().zip(shard.fixed(row)).for_each(|(input, value)| input.0 = *value);
         cells
@@ -175,5 +234,42 @@ impl Mul for Mostly {
         self.times_unit(other)
             .or_else(|| other.times_unit(self))
             .unwrap_or_else(|| Self(self.0 * other.0))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use shardproof_circuit::generate::{Generator, Kind};
+
+    use super::*;
+    use crate::cutter::cut;
+
+    /// A hostile shard may have its steps in any order, and write a variable twice.
+    #[test]
+    fn groups_give_what_one_step_after_another_gives() {
+        let folder = tempfile::tempdir().unwrap();
+        let circuit = Generator::new(Kind::Random, 1 << 11, 1).unwrap();
+        let (circuit, mut shards) =
+            (circuit.write_circuit(folder.path().join("c")).unwrap(), vec![]);
+        cut(&circuit, 11, |_, own| {
+            shards.extend(own);
+            Ok::<_, shardproof_circuit::Error>(())
+        })
+        .unwrap();
+        let (shard, derivation) = (&shards[0], &shards[0].derivation);
+        let mut planned = derivation.steps.clone();
+        planned.retain(|&step| matches!(derivation.method(step), Method::Direct(_)));
+        let reversed = Vec::from_iter(planned.iter().rev().copied());
+        let scrambled = Vec::from_iter((0..4000).map(|at| planned[at * at * 7 % planned.len()]));
+        for steps in [planned, reversed, scrambled] {
+            assert!(groups(shard, derivation, &steps).any(|group| GROUP.contains(&group.len())));
+            let mut together = Vec::from_iter((0..shard.variables.len() as u64).map(Fr::from));
+            let mut singly = together.clone();
+            derive(shard, derivation, &steps, &mut together, &[]).unwrap();
+            for step in steps {
+                derive(shard, derivation, &[step], &mut singly, &[]).unwrap();
+            }
+            assert!(together == singly);
+        }
     }
 }
