@@ -15,10 +15,11 @@ use crate::{Carried, Shard, SliceError, packing, slice_in_order};
 
 // Nanoseconds with IFMA, in chunks of 2^16 rows.
 /// A term of an MSM whose scalar is of full size.
-const TERM: f64 = 700.0;
-/// Everything but MSMs, for each column of a row and for each node of each witness's relation.
-const COLUMN: f64 = 30.0;
-const NODE: f64 = 20.0;
+const TERM: f64 = 880.0;
+/// Everything but MSMs, for each column of a row and for each node of each witness's relation at
+/// each point of a round.
+const COLUMN: f64 = 33.0;
+const NODE: f64 = 6.6;
 
 /// An estimate for one proof.
 #[derive(Clone, Copy, Debug, Default)]
@@ -78,7 +79,7 @@ fn chunk_nanoseconds(shard: &Shard, layout: Layout, values: Option<&[Fr]>) -> f6
     // A lookup's helper has a term for each distinct entry that it reads.
     let entries = shard.reading.len().min(shard.context.table_rows as usize);
     let lookups = (entries * shard.relation.lookups().len()) as f64;
-    let nodes = shard.relation.polynomials().nodes().len() as f64;
+    let nodes = (shard.relation.polynomials().nodes().len() * (layout.degree() + 1)) as f64;
     let opening = rows;
     TERM * (witnesses * (wires + lookups) + helpers + opening)
         + rows * (COLUMN * layout.width() as f64 + NODE * witnesses * nodes)

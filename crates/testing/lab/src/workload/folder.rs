@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, PoisonError};
 
 use anyhow::{Context, Result, ensure};
-use shardproof_circuit::{Circuit, Witness};
+use shardproof_circuit::{Circuit, R1csChoice, R1csLayout, Witness};
 
 use super::{Format, Witnesses, Workload};
 
@@ -21,7 +21,13 @@ pub(super) fn prepare(
     format: Format,
     circuit: PathBuf,
 ) -> Result<Workload> {
-    let opened = Circuit::open(file).with_context(|| format!("cannot read {}", file.display()))?;
+    // Another commit may have only the plain layout, and the setup must serve that.
+    let choice = match format {
+        Format::Converted => R1csChoice::default(),
+        Format::Source => R1csChoice::Given(R1csLayout::Plain),
+    };
+    let opened = Circuit::open_with(file, choice)
+        .with_context(|| format!("cannot read {}", file.display()))?;
     let files = witness_files(witness_dir)?;
     match format {
         Format::Converted => opened.write_to(&circuit)?,
