@@ -20,6 +20,8 @@ use crate::document::Document;
 /// Only there to end a test that would hang.
 const FOR_EVER: Duration = Duration::from_secs(120);
 
+pub const OURS: &str = env!("CARGO_BIN_EXE_shardproof");
+
 pub struct Shape {
     pub log_gates: u8,
     pub log_chunk: u8,
@@ -53,21 +55,35 @@ pub struct Service {
     pub folder: Folder,
 }
 
+/// Clients are upgraded last, so an earlier service is called by its own.
+fn register_with(binary: &Path, tenant: ClientConfig, circuit: &Path, chunk_size: u64) -> Digest {
+    let flags = format!(
+        "--url {} --token {} --chunk-size {chunk_size}",
+        tenant.urls.join(","),
+        tenant.token
+    );
+    let mut command = std::process::Command::new(binary);
+    let output =
+        command.arg("register").args(flags.split(' ')).arg("--circuit").arg(circuit).output();
+    let output = output.unwrap();
+    String::from_utf8_lossy(&output.stdout).trim().parse().unwrap_or_else(|_| panic!("{output:?}"))
+}
+
 impl Service {
     /// Alice and Bob are tenants, and Alice has registered a `random` circuit.
     pub async fn start(shape: Shape) -> Self {
+        Self::of(Path::new(OURS), shape).await
+    }
+
+    /// With another binary for the coordinators and the workers.
+    pub async fn of(binary: &Path, shape: Shape) -> Self {
         let folder = Folder::new();
         folder.run(0, &format!("setup --gates 2^{} --insecure-seed 1 --out srs", shape.log_gates));
         let generator = Generator::new(Kind::Random, 1 << shape.log_gates, 1).unwrap();
         generator.write_circuit(folder.path("circuit")).unwrap();
-        let (binary, tenants) =
-            (env!("CARGO_BIN_EXE_shardproof"), ["alice", "bob"].map(String::from));
-        let mut plan = ClusterConfig::new(
-            Path::new(binary),
-            &folder.path("cluster"),
-            folder.path("srs"),
-            tenants.into(),
-        );
+        let tenants = ["alice", "bob"].map(String::from);
+        let mut plan =
+            ClusterConfig::new(binary, &folder.path("cluster"), folder.path("srs"), tenants.into());
         plan.coordinators = shape.coordinators;
         plan.cuttable = shape.cuttable;
         plan.cuttable_api = shape.cuttable_api;
@@ -76,11 +92,12 @@ impl Service {
         let cluster = Cluster::start(plan).await.unwrap();
         cluster.fleet.add(vec![Role::Worker; shape.workers]).unwrap();
         let alice = Client::new(cluster.tenant("alice").unwrap()).unwrap();
-        let circuit = alice
-            .register(&folder.path("circuit"), Some(1 << shape.log_chunk), |_| {})
-            .await
-            .unwrap()
-            .id;
+        let (file, size) = (folder.path("circuit"), 1 << shape.log_chunk);
+        let circuit =
+            match binary.canonicalize().unwrap() == Path::new(OURS).canonicalize().unwrap() {
+                true => alice.register(&file, Some(size), |_| {}).await.unwrap().id,
+                false => register_with(binary, cluster.tenant("alice").unwrap(), &file, size),
+            };
         let document = Document::fetch(&cluster.urls()[0]).await;
         Self { cluster, alice, circuit, document, exercised: Mutex::default(), generator, folder }
     }

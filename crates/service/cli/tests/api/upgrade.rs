@@ -1,19 +1,32 @@
 //! The rolling upgrade of docs/operations.md, while a tenant keeps submitting.
+//!
+//! It starts from the binary in `SHARDPROOF_EARLIER`, as `scripts/upgrade-from` sets it, or else from this one.
 
 use std::cell::Cell;
+use std::collections::BTreeSet;
+use std::os::unix::fs::symlink;
+use std::{env, fs};
 
 use futures::future::join_all;
 use shardproof_client::Slicing;
+use shardproof_lab::cluster::credentials::RECEIPT_KEY;
 use shardproof_lab::operator::{await_workers, is_ready};
 use shardproof_lab::process::Process;
+use shardproof_protocol::{Identity, KeyFile, Tally};
 
-use crate::service::{MIXED, Service, Shape, by, eventually};
+use crate::common::Folder;
+use crate::service::{MIXED, OURS, Service, Shape, by, eventually};
 
 const WORKERS: usize = 3;
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_rolling_upgrade_fails_no_job_and_blames_nobody() {
-    let service = Service::start(Shape { coordinators: 3, workers: WORKERS, ..MIXED }).await;
+    let programs = Folder::new();
+    let installed = programs.path("shardproof");
+    symlink(env::var("SHARDPROOF_EARLIER").unwrap_or(OURS.into()), &installed).unwrap();
+    // So that the new build also reads what the earlier one archived.
+    let shape = Shape { coordinators: 3, workers: WORKERS, flags: "--recent-batches 2", ..MIXED };
+    let service = Service::of(&installed, shape).await;
     let (cluster, operator) = (&service.cluster, service.cluster.operator().unwrap());
     await_workers(&operator, WORKERS).await.unwrap();
     let (next, proved, stop) = (Cell::new(0), Cell::new(0), Cell::new(false));
@@ -37,6 +50,8 @@ async fn a_rolling_upgrade_fails_no_job_and_blames_nobody() {
         let leader = &cluster.leader().await.unwrap().api;
         let mut coordinators: Vec<_> = cluster.coordinators.iter().collect();
         coordinators.sort_by_key(|each| each.api == *leader);
+        progress().await;
+        fs::remove_file(&installed).and_then(|()| symlink(OURS, &installed)).unwrap();
         for coordinator in coordinators {
             progress().await;
             stop_and_start(&coordinator.process).await;
@@ -59,6 +74,22 @@ async fn a_rolling_upgrade_fails_no_job_and_blames_nobody() {
     assert_eq!(operator.verdicts(0).await.unwrap(), []);
     let workers = operator.workers().await.unwrap();
     assert!(workers.len() == WORKERS && workers.iter().all(is_ready), "{workers:?}");
+
+    let signer = Identity::load(cluster.credentials.file(RECEIPT_KEY)).unwrap().address();
+    let receipts = async || operator.receipts(0).await.unwrap();
+    eventually("each batch has a receipt", async || receipts().await.len() >= proved.get()).await;
+    let (mut tally, feed) = (Tally::new(signer).starting(Some(0), None), receipts().await);
+    feed.iter().for_each(|entry| tally.add(entry).unwrap());
+    let batches: BTreeSet<_> = feed.iter().map(|entry| entry.receipt.receipt.batch).collect();
+    assert!(batches.into_iter().eq(0..next.get()) && feed.len() == proved.get());
+    let payslips = |seat| {
+        let command = format!("earnings --dir cluster/workers/{seat} --signer {signer}");
+        service.folder.run(0, &command)["payslips"].as_u64().unwrap()
+    };
+    let is_written =
+        |seat| service.folder.path(&format!("cluster/workers/{seat}/earnings.jsonl")).exists();
+    let is_paid = |seat| is_written(seat) && payslips(seat) > 0;
+    eventually("upgraded workers have payslips", async || (0..WORKERS).any(is_paid)).await;
 }
 
 async fn stop_and_start(process: &Process) {

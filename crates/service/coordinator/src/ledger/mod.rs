@@ -57,7 +57,7 @@ pub struct Limits {
 impl Default for Limits {
     fn default() -> Self {
         let (deadline, upload_expiry, storage_quota_mib) = (6 * 3600, 900, 256 << 10);
-        Self { deadline, upload_expiry, queue_limit: 64, storage_quota_mib, recent_batches: 32 }
+        Self { deadline, upload_expiry, queue_limit: 64, storage_quota_mib, recent_batches: 16 }
     }
 }
 
