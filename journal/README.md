@@ -62,6 +62,7 @@ are not kept up to date with the code; [`docs/`](../docs) is.
 | [sealed-records](sealed-records.md) | How is a damaged or deleted record seen and mended, and how is a metadata store tied to its bucket? |
 | [allocator](allocator.md) | Why did the leader's memory creep with nothing leaking? |
 | [operator](operator.md) | What should the dashboard, the metrics and the receipts show? |
+| [workers-pay](workers-pay.md) | What must a coordinator sign so that a worker can show that it was underpaid, and what does each step cost? |
 | [receipt-chain](receipt-chain.md) | How does a market miss no payment, and make none twice, after a restore that the service cannot see? |
 | [relay](relay.md) | How do proofs reach a chain through drops, reorganizations and crashes, with no state kept? |
 | [clients](clients.md) | How much of a client can be generated from the OpenAPI document? |

@@ -17,7 +17,7 @@ It is counted in rows, since the state machine has no clock for CPU. A replay of
 
 We first meant to sample every worker's `redone` answers. By count, with 24 workers and 64 chunks, that is about a tenth of a proof for each spoiled job, and most of what blame may cost.
 It is not needed. A chunk that passed its opening and its sum-check did the whole work on the wires that it committed to, and if the final proof has the same
-commitments, those were the true ones. Only the other chunks are sampled.
+commitments, those were the true ones. Only the other chunks are sampled. That [overlooked a false helper](workers-pay.md#the-two-findings).
 
 A run's record now names its key and its witness, and the witness is kept until the receipt. So a new leader can audit a run whose batch has since been skipped.
 At first that was a way round the storage quota, as a test of the quota showed. Now only a run that needs an audit keeps its witness, and at most eight of a tenant wait.
