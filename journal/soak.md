@@ -9,7 +9,29 @@ No benchmark had run for more than a few minutes, so "everything has a bound" ha
 | soak, as recorded in c872289 | e61db40 and the first three fixes below | 2,880 of 2^16, 32 min | right | the leader's memory |
 | soak-larger, as recorded in c872289 | the same | 960 of 2^18, 32 min | right | the leader's, etcd's and Garage's memory; etcd's other keys |
 | [soak](../results/soak.json) | 44cb50c | 2,880 of 2^16, 32 min | right | nothing |
-| [soak-larger](../results/soak-larger.json) | 44cb50c | 960 of 2^18, 32 min | right | a long-lived worker's memory and disk; Garage's memory and deleted blocks; etcd's other keys |
+| soak-larger, as recorded until 86b3402 | 44cb50c | 960 of 2^18, 32 min | right | a long-lived worker's memory and disk; Garage's memory and deleted blocks; etcd's other keys |
+
+## The five that grew in the larger run
+
+None was a leak. These runs had 8 of 32 cores, shared with other work. The script had also stopped working: it copied a worker's flags by their position.
+
+| quantity | cause | change | second quarter → last, before and after |
+|---|---|---|---|
+| a worker's memory | Its heap was never trimmed, so it stayed at its highest peak. No sample was below the one before. | It trims every 15 s. | 93 → 104 MiB; 133 → 130 |
+| a worker's disk | The cache was filling with the circuit's 66 MiB of keys, in steps of one chunk's. | None. Under the new scheduler it has them all within three minutes. | 52 → 60 MiB; 71 → 72 |
+| Garage's deleted blocks | One worker deletes them, and rests two thirds of the time. | Four, with no rest. | 5.3 → 6.2 GiB; 4.3 → 4.3 |
+| Garage's memory | Most of it was freed buffers, kept by glibc. | Four heaps, and large buffers are mapped. | 117 → 125 MiB; 33 → 32 |
+| etcd's other keys | A tenant kept 32 to 64 batches there, and the small tenants took the whole run to get them. | Batches are archived two at a time, and 16 are kept. | 344 → 559; see below |
+
+The changes were made together, and the scheduler changed too, so no run isolates one. The worker's memory and disk are level, but higher than they were.
+
+| run | stores on | result |
+|---|---|---|
+| 14def78 | the shared disk | After 18 minutes the machine stalled Garage for some seconds, and the service fell behind for good. We stopped it at 24. |
+| the same with notes of pay, still keeping 32 batches | memory | All 960 proofs verified. **Failed** on etcd's other keys, 636 → 674, and on Garage's open files, 73 → 77, which rise and fall with the leader's connections. |
+| keeping 16 | memory | Other work took the load to 240, and it fell behind in the same way. We stopped it at 14 minutes. |
+
+**Falling behind is not fixed.** Jobs arrive at a fixed rate, writes time out at Garage's 5 s, and clients send the same bytes again through the leader, which grew to 1.2 GiB. Nothing slows uploads down when the bucket is slow.
 
 ## What was fixed
 
@@ -40,12 +62,6 @@ every 15 s. The rule cannot see a leak below about 4 KiB a job, or 25 in the lar
 
 - **The collector's own listings still walk over the tombstones:** 27 ms after the default run, about 40 after the larger. That
   should stop growing after a day, at a cost that suits a job every 90 s and not one a second. Names that sort by time would end it.
-- **A long-lived worker in the larger run.** Its memory rose in steps to the end, from 93 to 104 MiB, and its disk from 52 to 60. In the earlier
-  larger run both were level, and higher: 121 and 69 MiB. That fits caches that fill as the worker meets more chunks, but we did not establish it.
-- **Garage in the larger run.** Its memory rose by 7% in both. In the last its deleted blocks peaked at 6.6 GiB after 22 minutes and then fell
-  to 6.0, where the earlier run held 4.4.
-- **etcd's other keys in the larger run.** A tenant keeps 32 to 64 recent jobs, so the small tenants first archive at about job
-  900, and that run had 960. The default run peaks at the same 550 keys, and stays there. In the last larger run they fell to 340 just before the end.
 - **Latency,** as the median of each sixth. In the earlier larger run it was 0.70, 0.79, 1.00, 1.06, 1.01, 1.06 s, with a step at ten minutes, when Garage
   starts to delete blocks on the disk that everything shares. The last, on another VM, was slower throughout and had no step: 1.18, 1.24, 1.30, 1.21, 1.05, 1.10.
   The default run went from 0.29 to 0.34 s at first. On 44cb50c it stayed between 0.33 and 0.37, and then took 0.43 in its last sixth. We isolated no cause.
