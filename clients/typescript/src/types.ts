@@ -7,12 +7,18 @@ export type paths = Record<string, never>;
 export type webhooks = Record<string, never>;
 export interface components {
     schemas: {
+        /** @description A refusal. */
         ApiError: {
+            /** @description For programs. */
             code: components["schemas"]["ErrorCode"];
             /** @description Where the leader is thought to be. */
             leader?: string | null;
+            /** @description For people: what was wrong, and what to do next. */
             message: string;
-            /** Format: int64 */
+            /**
+             * Format: int64
+             * @description How long to wait before calling again.
+             */
             retry_after_ms?: number | null;
         };
         /**
@@ -20,6 +26,7 @@ export interface components {
          * @description Bytes in a format of their own, for the OpenAPI document.
          */
         Binary: string;
+        /** @description A registered circuit. */
         CircuitInfo: {
             /** @description The public ceremony that made that secret, if it is a known one. */
             ceremony?: string | null;
@@ -40,9 +47,15 @@ export interface components {
             id: string;
             /** @description The setup came from a seed, so whoever knows the seed can forge proofs. */
             insecure: boolean;
-            /** Format: int32 */
+            /**
+             * Format: int32
+             * @description The logarithm of one chunk's rows.
+             */
             log_chunk: number;
-            /** Format: int32 */
+            /**
+             * Format: int32
+             * @description The logarithm of its rows, after padding.
+             */
             log_rows: number;
             /**
              * Format: int32
@@ -59,24 +72,36 @@ export interface components {
             /** @description Names the secret of the setup that the keys were made from, as `shardproof setup` prints it. */
             setup: string;
         };
-        /** @enum {string} */
+        /**
+         * @description What became of a request, for the purpose of pay.
+         * @enum {string}
+         */
         Credit: "used" | "used_hedge" | "spare" | "redone" | "late" | "forfeited" | "unchecked";
         /**
          * @description Stable codes. [`ErrorCode::is_transient`] separates "try again" from bad input.
          * @enum {string}
          */
         ErrorCode: "bad_request" | "incompatible_version" | "unauthenticated" | "forbidden" | "not_found" | "too_large" | "conflict" | "forked" | "not_published" | "not_leader" | "queue_full" | "unavailable";
+        /** @description Why a job failed, and what to do about it. */
         Failure: {
+            /** @description For programs. */
             code: components["schemas"]["FailureCode"];
+            /** @description For people. */
             reason: string;
         };
-        /** @enum {string} */
+        /**
+         * @description Why a job failed.
+         * @enum {string}
+         */
         FailureCode: "unsatisfied_witness" | "malformed_witness" | "inconsistent_witness" | "witness_lost" | "too_many_attempts" | "deadline_passed" | "cancelled" | "internal";
         /** @description What slicing found wrong with a witness. */
         Flaw: {
             /** @description The lowest row where a gate fails, or else a lookup. For an R1CS, the row of its first constraint that fails. */
             unsatisfied: {
-                /** Format: int64 */
+                /**
+                 * Format: int64
+                 * @description The row, counted from 0.
+                 */
                 gate: number;
                 /**
                  * Format: int32
@@ -87,7 +112,9 @@ export interface components {
                 reason?: string | null;
             };
         } | {
+            /** @description It cannot be read as a witness of this circuit. */
             malformed: {
+                /** @description What is wrong. */
                 reason: string;
             };
         };
@@ -96,7 +123,9 @@ export interface components {
             /** @description Where to PUT it. Null if the blob store has no URLs. */
             url?: string | null;
         };
+        /** @description Some of a tenant's jobs. */
         JobList: {
+            /** @description In the order of their batches. */
             jobs: components["schemas"]["JobStatus"][];
             /**
              * Format: int64
@@ -104,21 +133,37 @@ export interface components {
              */
             next_batch: number;
         };
-        /** @enum {string} */
+        /**
+         * @description Where a job stands.
+         * @enum {string}
+         */
         JobState: "queued" | "proving" | "proved" | "published" | "failed" | "skipped";
+        /** @description One batch of one tenant. Moments are in milliseconds since the Unix epoch. */
         JobStatus: {
-            /** Format: int64 */
+            /**
+             * Format: int64
+             * @description When the service took it.
+             */
             acknowledged_at: number;
             /**
              * Format: int32
              * @description Attempts in the latest run. Each failed proof costs one. Zero if no work was needed.
              */
             attempts: number;
-            /** Format: int32 */
+            /**
+             * Format: int32
+             * @description In each attempt.
+             */
             barriers: number;
-            /** Format: int32 */
+            /**
+             * Format: int32
+             * @description In the latest attempt.
+             */
             barriers_passed: number;
-            /** Format: int64 */
+            /**
+             * Format: int64
+             * @description Its number.
+             */
             batch: number;
             /**
              * Format: int64
@@ -127,15 +172,27 @@ export interface components {
             blame_ms: number;
             /** @description Absent, like `statement`, only if the batch was skipped without ever being submitted. */
             circuit?: string | null;
-            /** Format: int64 */
+            /**
+             * Format: int64
+             * @description When it fails, unless it is proved first.
+             */
             deadline: number;
             failure?: components["schemas"]["Failure"] | null;
-            /** Format: int64 */
+            /**
+             * Format: int64
+             * @description When its latest run ended.
+             */
             finished_at?: number | null;
-            /** Format: int64 */
+            /**
+             * Format: int64
+             * @description The size of one chunk's answers at the barriers that were passed.
+             */
             reply_bytes_per_chunk: number;
+            /** @description Where it stands. */
             state: components["schemas"]["JobState"];
+            /** @description A hash of the circuit and the public inputs. */
             statement?: string | null;
+            /** @description Whose it is. */
             tenant: string;
             /**
              * Format: int32
@@ -151,16 +208,27 @@ export interface components {
         };
         /** @description A histogram of durations. */
         Latency: {
-            /** Format: int64 */
+            /**
+             * Format: int64
+             * @description How many there were.
+             */
             count: number;
-            /** Format: int64 */
+            /**
+             * Format: int64
+             * @description Their sum.
+             */
             total_ms: number;
             /** @description How many took at most 0.25, 0.5, 1, 2, 4, 6, 8, 10, 15, 20, 30, 45, 60, 120, 300, 900 and 3600 s. */
             within: number[];
         };
+        /** @description What a tenant says before it sends a witness. */
         NewUpload: {
-            /** Format: int64 */
+            /**
+             * Format: int64
+             * @description The number that the job will have.
+             */
             batch: number;
+            /** @description The id of a registered circuit. */
             circuit: string;
             /**
              * Format: int64
@@ -182,6 +250,7 @@ export interface components {
              * @description Consecutive from zero.
              */
             number: number;
+            /** @description With the service's signature. */
             receipt: components["schemas"]["SignedReceipt"];
         };
         /** @description Counts for metrics. Those that only grow start from zero with each term of leadership. */
@@ -191,13 +260,25 @@ export interface components {
              * @description Time spent in the coordinator's core, which runs on one thread.
              */
             core_busy_us: number;
-            /** Format: int64 */
+            /**
+             * Format: int64
+             * @description The number of this term.
+             */
             epoch: number;
-            /** Format: int64 */
+            /**
+             * Format: int64
+             * @description Proofs that did not verify.
+             */
             failed_attempts: number;
-            /** Format: int64 */
+            /**
+             * Format: int64
+             * @description Times that a job failed.
+             */
             failures: number;
-            /** Format: int64 */
+            /**
+             * Format: int64
+             * @description Requests that another worker had too.
+             */
             hedges: number;
             /**
              * Format: int64
@@ -209,9 +290,15 @@ export interface components {
              * @description Proved, but behind a batch that is not.
              */
             jobs_held: number;
-            /** Format: int64 */
+            /**
+             * Format: int64
+             * @description Started, and not ended.
+             */
             jobs_proving: number;
-            /** Format: int64 */
+            /**
+             * Format: int64
+             * @description Acknowledged, and not yet started.
+             */
             jobs_queued: number;
             /** @description From acknowledgement to proof. */
             latency: components["schemas"]["Latency"];
@@ -235,22 +322,32 @@ export interface components {
              * @description Since the oldest unfinished job was acknowledged.
              */
             oldest_job_ms: number;
-            /** Format: int64 */
+            /**
+             * Format: int64
+             * @description Runs that ended in a proof.
+             */
             proofs: number;
-            /** Format: int64 */
+            /**
+             * Format: int64
+             * @description Sent to workers.
+             */
             requests: number;
             /**
              * Format: int64
              * @description Records of the metadata store that this leader could not read. Its log names them.
              */
             unreadable_records: number;
-            /** Format: int64 */
+            /**
+             * Format: int64
+             * @description Of all terms together.
+             */
             verdicts: number;
         };
         /** @description Slices that a tenant puts in the blob store as one blob, each after its [`SliceHeader`]. */
         Pack: {
             /** @description The BLAKE3 hash of the blob. */
             digest: string;
+            /** @description In the order in which they lie there. */
             slices: components["schemas"]["SliceName"][];
         };
         /** @description Consecutive published proofs. A batch that is left out was skipped. */
@@ -260,22 +357,34 @@ export interface components {
              * @description Where the next page starts.
              */
             next: number;
+            /** @description In the order of their batches. */
             proofs: components["schemas"]["PublishedProof"][];
         };
+        /** @description A proof, with all that is needed to verify it but the circuit's key. */
         PublishedProof: {
-            /** Format: int64 */
+            /**
+             * Format: int64
+             * @description The number of its job.
+             */
             batch: number;
+            /** @description The id of its circuit. */
             circuit: string;
             /** @description Hexadecimal. */
             proof: string;
             /** @description Decimal strings, as snarkjs writes them: each witness's, one after another. */
             public: string[];
-            /** Format: int32 */
+            /**
+             * Format: int32
+             * @description How many witnesses it is about.
+             */
             witnesses?: number;
         };
         /** @description Who did what in one run of a job. A run has one receipt, however often coordinators crash. */
         Receipt: {
-            /** Format: int64 */
+            /**
+             * Format: int64
+             * @description The number of that job.
+             */
             batch: number;
             /**
              * Format: int64
@@ -296,30 +405,50 @@ export interface components {
             number: number;
             /** @description The digest of the receipt before it. The first has none. */
             previous?: string | null;
+            /** @description Whether the run ended in a verified proof. */
             proved: boolean;
+            /** @description The id of the run. */
             run: string;
             /** @description The step of each barrier. */
             steps: string[];
+            /** @description Whose job it was. */
             tenant: string;
+            /** @description Each that had a part in it. */
             workers: components["schemas"]["WorkerReceipt"][];
         };
+        /** @description One request to one worker. */
         ReceiptLine: {
-            /** Format: int32 */
+            /**
+             * Format: int32
+             * @description At which barrier, from 0.
+             */
             barrier: number;
-            /** Format: int32 */
+            /**
+             * Format: int32
+             * @description For which chunk.
+             */
             chunk: number;
+            /** @description What became of it. */
             credit: components["schemas"]["Credit"];
         };
         /** @description How far a circuit is from taking batches. */
         Registration: {
+            /** @description The id that it will have. */
             id: string;
             /** @enum {string} */
             state: "queued";
         } | {
-            /** Format: int32 */
+            /**
+             * Format: int32
+             * @description In all.
+             */
             chunks: number;
-            /** Format: int32 */
+            /**
+             * Format: int32
+             * @description Those whose keys are made.
+             */
             chunks_done: number;
+            /** @description The id that it will have. */
             id: string;
             /** @enum {string} */
             state: "generating";
@@ -334,20 +463,31 @@ export interface components {
              * @description Seconds since the Unix epoch, as in the ticket.
              */
             expires: number;
+            /** @description Whose tickets they are. */
             worker: string;
         };
+        /** @description A receipt, with the service's signature. */
         SignedReceipt: {
             /** @description The BLAKE3 hash of the text that is signed. The next receipt has it as `previous`. */
             digest: string;
+            /** @description What is signed. */
             receipt: components["schemas"]["Receipt"];
             /** @description `r ‖ s ‖ v` in hexadecimal, over the receipt as JSON with sorted keys and no spaces. */
             signature: string;
+            /** @description The service's identity. */
             signer: string;
         };
+        /** @description One chunk's part of one witness. */
         SliceName: {
-            /** Format: int64 */
+            /**
+             * Format: int64
+             * @description Its length.
+             */
             bytes: number;
-            /** Format: int32 */
+            /**
+             * Format: int32
+             * @description Counted from 0.
+             */
             chunk: number;
             /** @description The BLAKE3 hash of the slice. */
             digest: string;
@@ -361,8 +501,10 @@ export interface components {
         SlicedSubmission: {
             /** @description The same as when the upload was opened. */
             public: string[];
+            /** @description What the slicing came to. */
             witness: components["schemas"]["SlicedWitness"];
         };
+        /** @description All the slices, or why there are none. */
         SlicedWitness: {
             /** @description One for each chunk and witness, all stored: the first chunk's first, in the order of the witnesses. */
             slices: components["schemas"]["SliceName"][];
@@ -371,6 +513,7 @@ export interface components {
             bad: {
                 /** @description The BLAKE3 hash of the .wtns files, laid end to end. */
                 digest: string;
+                /** @description What is wrong with it. */
                 flaw: components["schemas"]["Flaw"];
                 /**
                  * Format: int32
@@ -381,23 +524,44 @@ export interface components {
         };
         /** @description One request to one worker. */
         Span: {
-            /** Format: int32 */
+            /**
+             * Format: int32
+             * @description From 1.
+             */
             attempt: number;
-            /** Format: int32 */
+            /**
+             * Format: int32
+             * @description From 0.
+             */
             barrier: number;
-            /** Format: int32 */
+            /**
+             * Format: int32
+             * @description For which chunk.
+             */
             chunk: number;
-            /** Format: int64 */
+            /**
+             * Format: int64
+             * @description Absent while it is pending.
+             */
             ended_at?: number | null;
             /** @description Sent because another worker was late. */
             hedge: boolean;
+            /** @description How it ended. */
             outcome: components["schemas"]["SpanOutcome"];
-            /** Format: int64 */
+            /**
+             * Format: int64
+             * @description In milliseconds since the Unix epoch.
+             */
             sent_at: number;
+            /** @description The name of that barrier's step. */
             step: string;
+            /** @description Who was asked. */
             worker: string;
         };
-        /** @enum {string} */
+        /**
+         * @description What became of a request.
+         * @enum {string}
+         */
         SpanOutcome: "pending" | "answered" | "overtaken" | "lost" | "lie";
         /** @description Where a submission stands. */
         Submission: {
@@ -409,6 +573,7 @@ export interface components {
         };
         /** @description Who worked on a job when, as the present leader saw it. Kept for recent jobs only. */
         Timeline: {
+            /** @description In the order in which they were sent. */
             spans: components["schemas"]["Span"][];
         };
         /** @description An upload's place among those of its tenant. */
@@ -416,7 +581,9 @@ export interface components {
             /** @description An earlier batch is being sent, and this one waits for it. */
             held: boolean;
         };
+        /** @description How far an upload has come. */
         UploadStatus: {
+            /** @description Names it in later calls. */
             id: string;
             /**
              * Format: int64
@@ -428,11 +595,20 @@ export interface components {
         };
         /** @description One entry of the feed of verdicts. */
         VerdictSummary: {
-            /** Format: int64 */
+            /**
+             * Format: int64
+             * @description In milliseconds since the Unix epoch.
+             */
             at: number;
-            /** Format: int64 */
+            /**
+             * Format: int64
+             * @description The number of that job.
+             */
             batch: number;
-            /** Format: int32 */
+            /**
+             * Format: int32
+             * @description The chunk of the false answer.
+             */
             chunk: number;
             /** @description The name under which the bundle can be fetched. */
             evidence: string;
@@ -441,8 +617,11 @@ export interface components {
              * @description Consecutive from zero.
              */
             number: number;
+            /** @description The step of the false answer. */
             step: string;
+            /** @description In whose job it lied. */
             tenant: string;
+            /** @description The convict. */
             worker: string;
         };
         /** @description Why a job is not moving. */
@@ -453,42 +632,69 @@ export interface components {
             /** @enum {string} */
             for: "turn";
         } | {
-            /** Format: int64 */
+            /**
+             * Format: int64
+             * @description Its number.
+             */
             batch: number;
             /** @enum {string} */
             for: "batch";
         } | {
-            /** Format: int64 */
+            /**
+             * Format: int64
+             * @description Its number.
+             */
             batch: number;
             /** @enum {string} */
             for: "twin";
         };
+        /** @description One worker's part in a run. */
         WorkerReceipt: {
+            /** @description One for each request. */
             lines: components["schemas"]["ReceiptLine"][];
+            /** @description Its identity. */
             worker: string;
         };
-        /** @enum {string} */
+        /**
+         * @description How the leader regards a worker.
+         * @enum {string}
+         */
         WorkerState: "ready" | "draining" | "unresponsive" | "faulty";
+        /** @description One worker, as the leader sees it. */
         WorkerStatus: {
+            /** @description Its identity. */
             address: string;
-            /** Format: int64 */
+            /**
+             * Format: int64
+             * @description Requests that it has answered.
+             */
             answered: number;
             /**
              * Format: int32
              * @description Shards and bases in its cache.
              */
             cached_keys: number;
+            /** @description Whether it has a session. */
             connected: boolean;
             /**
              * Format: int64
              * @description The processor time of its process, by its own account.
              */
             cpu_us: number;
-            /** Format: int64 */
+            /**
+             * Format: int64
+             * @description Spells in which it was late.
+             */
             late: number;
-            /** Format: int32 */
+            /**
+             * Format: int32
+             * @description Requests that it owes.
+             */
             outstanding: number;
-            /** Format: int64 */
+            /**
+             * Format: int64
+             * @description By its own account.
+             */
             peak_memory_bytes: number;
             /** @description Whether its work has gone into a verified proof. */
             proven: boolean;
@@ -497,8 +703,12 @@ export interface components {
              * @description Relative to the fleet's median.
              */
             speed: number;
+            /** @description How it is regarded. */
             state: components["schemas"]["WorkerState"];
-            /** Format: int32 */
+            /**
+             * Format: int32
+             * @description By its own account.
+             */
             threads: number;
         };
     };

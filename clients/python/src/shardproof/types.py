@@ -13,6 +13,10 @@ Bytes in a format of their own, for the OpenAPI document.
 
 
 class CircuitInfo(TypedDict):
+    """
+    A registered circuit.
+    """
+
     ceremony: NotRequired[str | None]
     """
     The public ceremony that made that secret, if it is a known one.
@@ -35,7 +39,13 @@ class CircuitInfo(TypedDict):
     The setup came from a seed, so whoever knows the seed can forge proofs.
     """
     log_chunk: int
+    """
+    The logarithm of one chunk's rows.
+    """
     log_rows: int
+    """
+    The logarithm of its rows, after padding.
+    """
     max_witnesses: NotRequired[int]
     """
     The most that one batch may have.
@@ -55,6 +65,9 @@ class CircuitInfo(TypedDict):
 
 
 Credit: TypeAlias = Literal["used", "used_hedge", "spare", "redone", "late", "forfeited", "unchecked"]
+"""
+What became of a request, for the purpose of pay.
+"""
 
 
 ErrorCode: TypeAlias = Literal["bad_request", "incompatible_version", "unauthenticated", "forbidden", "not_found", "too_large", "conflict", "forked", "not_published", "not_leader", "queue_full", "unavailable"]
@@ -64,6 +77,9 @@ Stable codes. [`ErrorCode::is_transient`] separates "try again" from bad input.
 
 
 FailureCode: TypeAlias = Literal["unsatisfied_witness", "malformed_witness", "inconsistent_witness", "witness_lost", "too_many_attempts", "deadline_passed", "cancelled", "internal"]
+"""
+Why a job failed.
+"""
 
 
 class Unsatisfied(TypedDict):
@@ -72,6 +88,9 @@ class Unsatisfied(TypedDict):
     """
 
     gate: int
+    """
+    The row, counted from 0.
+    """
     index: NotRequired[int | None]
     """
     Which of the relation's gates fails on that row, counted from 0.
@@ -94,15 +113,25 @@ class Flaw1(TypedDict):
 
 
 class Malformed(TypedDict):
+    """
+    It cannot be read as a witness of this circuit.
+    """
+
     reason: str
+    """
+    What is wrong.
+    """
 
 
 class Flaw2(TypedDict):
     """
-    What slicing found wrong with a witness.
+    It cannot be read as a witness of this circuit.
     """
 
     malformed: Malformed
+    """
+    It cannot be read as a witness of this circuit.
+    """
 
 
 Flaw: TypeAlias = Flaw1 | Flaw2
@@ -123,6 +152,9 @@ class Grant(TypedDict):
 
 
 JobState: TypeAlias = Literal["queued", "proving", "proved", "published", "failed", "skipped"]
+"""
+Where a job stands.
+"""
 
 
 class Latency(TypedDict):
@@ -131,7 +163,13 @@ class Latency(TypedDict):
     """
 
     count: int
+    """
+    How many there were.
+    """
     total_ms: int
+    """
+    Their sum.
+    """
     within: list[int]
     """
     How many took at most 0.25, 0.5, 1, 2, 4, 6, 8, 10, 15, 20, 30, 45, 60, 120, 300, 900 and 3600 s.
@@ -139,8 +177,18 @@ class Latency(TypedDict):
 
 
 class NewUpload(TypedDict, closed=True):
+    """
+    What a tenant says before it sends a witness.
+    """
+
     batch: int
+    """
+    The number that the job will have.
+    """
     circuit: str
+    """
+    The id of a registered circuit.
+    """
     deadline_s: NotRequired[int | None]
     """
     The job fails if it is not proved this long after it is acknowledged.
@@ -165,9 +213,21 @@ class Overview(TypedDict):
     Time spent in the coordinator's core, which runs on one thread.
     """
     epoch: int
+    """
+    The number of this term.
+    """
     failed_attempts: int
+    """
+    Proofs that did not verify.
+    """
     failures: int
+    """
+    Times that a job failed.
+    """
     hedges: int
+    """
+    Requests that another worker had too.
+    """
     jobs_blocking: int
     """
     Failed, and so holding later batches.
@@ -177,7 +237,13 @@ class Overview(TypedDict):
     Proved, but behind a batch that is not.
     """
     jobs_proving: int
+    """
+    Started, and not ended.
+    """
     jobs_queued: int
+    """
+    Acknowledged, and not yet started.
+    """
     latency: Latency
     """
     From acknowledgement to proof.
@@ -199,17 +265,36 @@ class Overview(TypedDict):
     Since the oldest unfinished job was acknowledged.
     """
     proofs: int
+    """
+    Runs that ended in a proof.
+    """
     requests: int
+    """
+    Sent to workers.
+    """
     unreadable_records: int
     """
     Records of the metadata store that this leader could not read. Its log names them.
     """
     verdicts: int
+    """
+    Of all terms together.
+    """
 
 
 class PublishedProof(TypedDict):
+    """
+    A proof, with all that is needed to verify it but the circuit's key.
+    """
+
     batch: int
+    """
+    The number of its job.
+    """
     circuit: str
+    """
+    The id of its circuit.
+    """
     proof: str
     """
     Hexadecimal.
@@ -219,12 +304,28 @@ class PublishedProof(TypedDict):
     Decimal strings, as snarkjs writes them: each witness's, one after another.
     """
     witnesses: NotRequired[int]
+    """
+    How many witnesses it is about.
+    """
 
 
 class ReceiptLine(TypedDict):
+    """
+    One request to one worker.
+    """
+
     barrier: int
+    """
+    At which barrier, from 0.
+    """
     chunk: int
+    """
+    For which chunk.
+    """
     credit: Credit
+    """
+    What became of it.
+    """
 
 
 class Registration1(TypedDict):
@@ -233,6 +334,9 @@ class Registration1(TypedDict):
     """
 
     id: str
+    """
+    The id that it will have.
+    """
     state: Literal["queued"]
 
 
@@ -242,14 +346,23 @@ class Registration2(TypedDict):
     """
 
     chunks: int
+    """
+    In all.
+    """
     chunks_done: int
+    """
+    Those whose keys are made.
+    """
     id: str
+    """
+    The id that it will have.
+    """
     state: Literal["generating"]
 
 
 class Registration3(CircuitInfo):
     """
-    How far a circuit is from taking batches.
+    It takes batches.
     """
 
     state: Literal["ready"]
@@ -271,11 +384,24 @@ class Revocation(TypedDict, closed=True):
     Seconds since the Unix epoch, as in the ticket.
     """
     worker: str
+    """
+    Whose tickets they are.
+    """
 
 
 class SliceName(TypedDict):
+    """
+    One chunk's part of one witness.
+    """
+
     bytes: int
+    """
+    Its length.
+    """
     chunk: int
+    """
+    Counted from 0.
+    """
     digest: str
     """
     The BLAKE3 hash of the slice.
@@ -307,6 +433,9 @@ class Bad(TypedDict):
     The BLAKE3 hash of the .wtns files, laid end to end.
     """
     flaw: Flaw
+    """
+    What is wrong with it.
+    """
     witness: NotRequired[int]
     """
     The first witness that is wrong, counted from 0.
@@ -325,9 +454,15 @@ class SlicedWitness2(TypedDict):
 
 
 SlicedWitness: TypeAlias = SlicedWitness1 | SlicedWitness2
+"""
+All the slices, or why there are none.
+"""
 
 
 SpanOutcome: TypeAlias = Literal["pending", "answered", "overtaken", "lost", "lie"]
+"""
+What became of a request.
+"""
 
 
 class Turn(TypedDict):
@@ -342,7 +477,14 @@ class Turn(TypedDict):
 
 
 class UploadStatus(TypedDict):
+    """
+    How far an upload has come.
+    """
+
     id: str
+    """
+    Names it in later calls.
+    """
     offset: int
     """
     Where the plain .wtns files, laid end to end, continue.
@@ -359,8 +501,17 @@ class VerdictSummary(TypedDict):
     """
 
     at: int
+    """
+    In milliseconds since the Unix epoch.
+    """
     batch: int
+    """
+    The number of that job.
+    """
     chunk: int
+    """
+    The chunk of the false answer.
+    """
     evidence: str
     """
     The name under which the bundle can be fetched.
@@ -370,8 +521,17 @@ class VerdictSummary(TypedDict):
     Consecutive from zero.
     """
     step: str
+    """
+    The step of the false answer.
+    """
     tenant: str
+    """
+    In whose job it lied.
+    """
     worker: str
+    """
+    The convict.
+    """
 
 
 Waiting1 = TypedDict(
@@ -415,28 +575,63 @@ Why a job is not moving.
 
 
 class WorkerReceipt(TypedDict):
+    """
+    One worker's part in a run.
+    """
+
     lines: list[ReceiptLine]
+    """
+    One for each request.
+    """
     worker: str
+    """
+    Its identity.
+    """
 
 
 WorkerState: TypeAlias = Literal["ready", "draining", "unresponsive", "faulty"]
+"""
+How the leader regards a worker.
+"""
 
 
 class WorkerStatus(TypedDict):
+    """
+    One worker, as the leader sees it.
+    """
+
     address: str
+    """
+    Its identity.
+    """
     answered: int
+    """
+    Requests that it has answered.
+    """
     cached_keys: int
     """
     Shards and bases in its cache.
     """
     connected: bool
+    """
+    Whether it has a session.
+    """
     cpu_us: int
     """
     The processor time of its process, by its own account.
     """
     late: int
+    """
+    Spells in which it was late.
+    """
     outstanding: int
+    """
+    Requests that it owes.
+    """
     peak_memory_bytes: int
+    """
+    By its own account.
+    """
     proven: bool
     """
     Whether its work has gone into a verified proof.
@@ -446,33 +641,78 @@ class WorkerStatus(TypedDict):
     Relative to the fleet's median.
     """
     state: WorkerState
+    """
+    How it is regarded.
+    """
     threads: int
+    """
+    By its own account.
+    """
 
 
 class ApiError(TypedDict):
+    """
+    A refusal.
+    """
+
     code: ErrorCode
+    """
+    For programs.
+    """
     leader: NotRequired[str | None]
     """
     Where the leader is thought to be.
     """
     message: str
+    """
+    For people: what was wrong, and what to do next.
+    """
     retry_after_ms: NotRequired[int | None]
+    """
+    How long to wait before calling again.
+    """
 
 
 class Failure(TypedDict):
+    """
+    Why a job failed, and what to do about it.
+    """
+
     code: FailureCode
+    """
+    For programs.
+    """
     reason: str
+    """
+    For people.
+    """
 
 
 class JobStatus(TypedDict):
+    """
+    One batch of one tenant. Moments are in milliseconds since the Unix epoch.
+    """
+
     acknowledged_at: int
+    """
+    When the service took it.
+    """
     attempts: int
     """
     Attempts in the latest run. Each failed proof costs one. Zero if no work was needed.
     """
     barriers: int
+    """
+    In each attempt.
+    """
     barriers_passed: int
+    """
+    In the latest attempt.
+    """
     batch: int
+    """
+    Its number.
+    """
     blame_ms: int
     """
     The longest time from a failed proof until its evidence was durable.
@@ -482,12 +722,30 @@ class JobStatus(TypedDict):
     Absent, like `statement`, only if the batch was skipped without ever being submitted.
     """
     deadline: int
+    """
+    When it fails, unless it is proved first.
+    """
     failure: NotRequired[Failure | None]
     finished_at: NotRequired[int | None]
+    """
+    When its latest run ended.
+    """
     reply_bytes_per_chunk: int
+    """
+    The size of one chunk's answers at the barriers that were passed.
+    """
     state: JobState
+    """
+    Where it stands.
+    """
     statement: NotRequired[str | None]
+    """
+    A hash of the circuit and the public inputs.
+    """
     tenant: str
+    """
+    Whose it is.
+    """
     tries: int
     """
     How often the job was started: once, and again for each retry or new witness.
@@ -509,6 +767,9 @@ class Pack(TypedDict, closed=True):
     The BLAKE3 hash of the blob.
     """
     slices: list[SliceName]
+    """
+    In the order in which they lie there.
+    """
 
 
 class ProofPage(TypedDict):
@@ -521,6 +782,9 @@ class ProofPage(TypedDict):
     Where the next page starts.
     """
     proofs: list[PublishedProof]
+    """
+    In the order of their batches.
+    """
 
 
 class Receipt(TypedDict):
@@ -529,6 +793,9 @@ class Receipt(TypedDict):
     """
 
     batch: int
+    """
+    The number of that job.
+    """
     chunk_rows: int
     """
     The rows of one chunk, those of all the batch's witnesses together.
@@ -551,26 +818,48 @@ class Receipt(TypedDict):
     The digest of the receipt before it. The first has none.
     """
     proved: bool
+    """
+    Whether the run ended in a verified proof.
+    """
     run: str
+    """
+    The id of the run.
+    """
     steps: list[str]
     """
     The step of each barrier.
     """
     tenant: str
+    """
+    Whose job it was.
+    """
     workers: list[WorkerReceipt]
+    """
+    Each that had a part in it.
+    """
 
 
 class SignedReceipt(TypedDict):
+    """
+    A receipt, with the service's signature.
+    """
+
     digest: str
     """
     The BLAKE3 hash of the text that is signed. The next receipt has it as `previous`.
     """
     receipt: Receipt
+    """
+    What is signed.
+    """
     signature: str
     """
     `r ‖ s ‖ v` in hexadecimal, over the receipt as JSON with sorted keys and no spaces.
     """
     signer: str
+    """
+    The service's identity.
+    """
 
 
 class SlicedSubmission(TypedDict, closed=True):
@@ -583,6 +872,9 @@ class SlicedSubmission(TypedDict, closed=True):
     The same as when the upload was opened.
     """
     witness: SlicedWitness
+    """
+    What the slicing came to.
+    """
 
 
 class Span(TypedDict):
@@ -591,17 +883,41 @@ class Span(TypedDict):
     """
 
     attempt: int
+    """
+    From 1.
+    """
     barrier: int
+    """
+    From 0.
+    """
     chunk: int
+    """
+    For which chunk.
+    """
     ended_at: NotRequired[int | None]
+    """
+    Absent while it is pending.
+    """
     hedge: bool
     """
     Sent because another worker was late.
     """
     outcome: SpanOutcome
+    """
+    How it ended.
+    """
     sent_at: int
+    """
+    In milliseconds since the Unix epoch.
+    """
     step: str
+    """
+    The name of that barrier's step.
+    """
     worker: str
+    """
+    Who was asked.
+    """
 
 
 class Submission1(TypedDict):
@@ -638,10 +954,20 @@ class Timeline(TypedDict):
     """
 
     spans: list[Span]
+    """
+    In the order in which they were sent.
+    """
 
 
 class JobList(TypedDict):
+    """
+    Some of a tenant's jobs.
+    """
+
     jobs: list[JobStatus]
+    """
+    In the order of their batches.
+    """
     next_batch: int
     """
     The first batch that is neither published nor skipped.
@@ -658,3 +984,6 @@ class NumberedReceipt(TypedDict):
     Consecutive from zero.
     """
     receipt: SignedReceipt
+    """
+    With the service's signature.
+    """

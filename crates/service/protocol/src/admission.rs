@@ -15,14 +15,18 @@ pub struct Binding(pub [u8; 32]);
 /// worker's key, so it need not be kept secret.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Ticket {
+    /// Who issued it.
     pub market: Address,
+    /// Whom it admits.
     pub worker: Address,
     /// Seconds since the Unix epoch.
     pub expires: u64,
+    /// The market's, over the rest.
     pub signature: Signature,
 }
 
 impl Ticket {
+    /// `expires` is in seconds since the Unix epoch.
     pub fn issue(market: &Identity, worker: Address, expires: u64) -> Self {
         let signature = market.sign(Domain::Ticket, &Self::body(worker, expires));
         Self { market: market.address(), worker, expires, signature }
@@ -42,6 +46,7 @@ pub struct Login {
 }
 
 impl Login {
+    /// Proves the identity on the one connection that `binding` names.
     pub fn sign(identity: &Identity, binding: Binding, ticket: Option<Ticket>) -> Self {
         let signature = identity.sign(Domain::Login, &binding.0);
         Self { worker: identity.address(), signature, ticket }
@@ -51,6 +56,7 @@ impl Login {
 /// A coordinator's rule for letting workers in.
 #[derive(Clone, Copy, Debug)]
 pub enum Admission {
+    /// Any worker.
     Open,
     /// Only with a ticket from this market.
     Market(Address),
@@ -59,21 +65,28 @@ pub enum Admission {
 /// A worker that was let in.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Admitted {
+    /// Its identity.
     pub worker: Address,
     /// When its ticket expires.
     pub until: Option<u64>,
 }
 
+/// Why a worker was not let in.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum NotAdmitted {
+    /// Its signature is not for this connection.
     #[error("the login was not signed for this connection; is a proxy terminating TLS?")]
     BadLogin,
+    /// It has no ticket from this market.
     #[error("this service needs a ticket from the market {0}; pass it with --ticket")]
     NoTicket(Address),
+    /// Its ticket is another's, or not from this market.
     #[error("the ticket was not issued to this worker by the market {0}")]
     BadTicket(Address),
+    /// Its ticket has run out.
     #[error("the ticket has expired; ask the market for a new one")]
     Expired,
+    /// The market has taken its ticket back.
     #[error("the ticket was revoked; ask the market for one that expires later")]
     Revoked,
 }

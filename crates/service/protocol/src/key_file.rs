@@ -12,9 +12,12 @@ pub enum KeyError {
     #[error(
         "there is no key at {0}; check the path, or make one with `shardproof identity --create`"
     )]
+    /// There is no such file.
     Missing(PathBuf),
+    /// The file holds no key.
     #[error("{0} is not a secp256k1 key in 64 hexadecimal digits")]
     Malformed(PathBuf),
+    /// The file cannot be read or written.
     #[error("cannot use the key {0}")]
     Unusable(PathBuf, #[source] io::Error),
 }

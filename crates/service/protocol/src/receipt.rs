@@ -8,12 +8,15 @@ use shardproof_accountable::Domain;
 
 use crate::{Address, Identity, Signature};
 
+/// A receipt, with the service's signature.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
 pub struct SignedReceipt {
+    /// What is signed.
     pub receipt: Receipt,
     /// The BLAKE3 hash of the text that is signed. The next receipt has it as `previous`.
     #[schema(value_type = String)]
     pub digest: Digest,
+    /// The service's identity.
     #[schema(value_type = String)]
     pub signer: Address,
     /// `r ‖ s ‖ v` in hexadecimal, over the receipt as JSON with sorted keys and no spaces.
@@ -22,6 +25,7 @@ pub struct SignedReceipt {
 }
 
 impl SignedReceipt {
+    /// Signs its digest.
     pub fn sign(identity: &Identity, receipt: Receipt) -> Self {
         let text = canonical(&receipt);
         let signature = identity.sign(Domain::Receipt, &text);

@@ -10,10 +10,12 @@ use crate::{Id, Reply, Request};
 /// Where an input can be had.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Source {
+    /// What its bytes must hash to.
     pub digest: Digest,
     /// Its key in the blob store. The gateway replaces that with what the worker may use: a URL
     /// that reads this one blob, or nothing if it must be fetched through the coordinator.
     pub key: String,
+    /// Its length.
     pub bytes: u64,
 }
 
@@ -23,14 +25,19 @@ pub enum Order {
     /// Steps that are field work only run before those with an MSM, then the lowest `priority`,
     /// then the first to arrive. There is a source for each input that the request
     /// [reads](Request::reads), in order.
+    #[allow(missing_docs, reason = "the fields are named")]
     Assign { request: Arc<Request>, priority: u64, sources: Vec<Source> },
     /// A request that has not started is dropped. One that has is finished, and answered.
+    #[allow(missing_docs, reason = "the fields are named")]
     Cancel { request: Digest },
     /// Shards and bases to fetch behind assigned inputs, and to decode if memory allows.
+    #[allow(missing_docs, reason = "the fields are named")]
     Prefetch { sources: Vec<Source> },
     /// The run is over: its slices, state and replies are forgotten, and its requests dropped.
+    #[allow(missing_docs, reason = "the fields are named")]
     Release { run: Id },
     /// The worker is banned, or has a newer session. This one ends.
+    #[allow(missing_docs, reason = "the fields are named")]
     Dismiss { reason: String },
     /// Measures the round trip: it is answered at once, whatever is being computed.
     Ping,
@@ -39,7 +46,9 @@ pub enum Order {
 /// What a worker brings to a new session.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Hello {
+    /// How many it proves with.
     pub threads: u32,
+    /// Its room for keys.
     pub cache_bytes: u64,
     /// The shards and bases in its cache.
     pub keys: Vec<Digest>,
@@ -55,31 +64,44 @@ pub enum Report {
     /// The gateway has checked that the session's own key signed it. With it comes the time
     /// that the worker says it spent computing, which is zero for a reply from its cache.
     Reply(Reply, std::time::Duration),
+    /// It will not answer a request.
     Dropped {
+        /// Which.
         request: Digest,
+        /// Why not.
         why: Dropped,
     },
     /// Changes to the shards and bases in its cache.
     Cached {
+        /// Those that it now has.
         gained: Vec<Digest>,
+        /// Those that it no longer has.
         lost: Vec<Digest>,
     },
     /// Answers one [`Order::Prefetch`], even if it failed.
     Prefetched,
+    /// It is alive.
     Heartbeat {
+        /// The speed of its downloads, once it has measured that.
         link_bytes_per_s: Option<u64>,
+        /// The processor time of its process.
         cpu_us: u64,
+        /// The most that it has held.
         peak_memory_bytes: u64,
     },
     /// It takes no more work, and will leave.
     Draining,
+    /// Answers an [`Order::Ping`].
     Pong,
 }
 
 /// Why a request will not be answered. None of these is signed, so none is a fault.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Dropped {
+    /// It was told not to.
     Cancelled,
+    /// It could not get an input.
     InputUnavailable,
+    /// It is leaving.
     Draining,
 }

@@ -47,23 +47,32 @@ pub struct Tally {
     histories: BTreeMap<Id, Id>,
 }
 
+/// Why a receipt must not be paid.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum BadReceipt {
+    /// This key signed it, and not the expected one.
     #[error("it is signed by {0}, which is not the expected signer")]
     OtherSigner(Address),
+    /// It was changed after it was signed.
     #[error("its signature does not match what it says")]
     Altered,
+    /// The receipt with this number was due.
     #[error("receipt {0} should come here, so some are missing, repeated or out of order")]
     OutOfPlace(u64),
     #[error(
         "it follows another receipt than the one before it, so the history forked; \
          `receipts --resume` finds where"
     )]
+    /// It does not follow the one before.
     Forked,
+    /// This run has another receipt.
     #[error("its run, {0}, has been counted already")]
     Repeated(Id),
+    /// One answer has two credits.
     #[error("it credits chunk {chunk} twice at barrier {barrier}")]
+    #[allow(missing_docs, reason = "the fields are named")]
     CreditedTwice { chunk: u32, barrier: u32 },
+    /// This worker both forfeits and earns.
     #[error("it both forfeits and credits {0}")]
     CreditsLiar(Address),
 }

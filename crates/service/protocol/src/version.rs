@@ -12,12 +12,15 @@ pub const VERSION_HEADER: &str = "shardproof-version";
 /// What was spoken before versions were sent.
 const UNNUMBERED: u32 = 1;
 
+/// Something that two programs must agree on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Protocol {
     name: &'static str,
+    /// The one that this build speaks.
     pub version: u32,
 }
 
+/// The other side speaks another version.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("{0}")]
 pub struct Incompatible(String);

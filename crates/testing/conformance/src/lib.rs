@@ -1,6 +1,8 @@
 //! One suite that every verifier must pass: proofs to accept, and tampered, malformed and forged
 //! ones to reject. This crate's tests put the Rust, Solidity and Python verifiers through it.
 
+#![deny(missing_docs)]
+
 pub mod circuits;
 pub mod forged;
 pub mod opening;
@@ -14,14 +16,18 @@ use shardproof_verifier::{DecodeError, Fr, Layout, Proof, VerifyingKey};
 /// What a verifier is given. The proof and the inputs are bytes, so that they can be malformed.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Case {
+    /// For messages, and for the folder of a vector.
     pub name: String,
+    /// Of the circuit.
     pub key: VerifyingKey,
     /// The witnesses' inputs, one after another.
     pub public: Vec<Word>,
+    /// Encoded.
     pub proof: Vec<u8>,
 }
 
 impl Case {
+    /// Encodes the inputs and the proof.
     pub fn new(name: &str, key: &VerifyingKey, public: &[Fr], proof: &Proof) -> Self {
         let public = public.iter().map(scalar_word).collect();
         Self { name: name.to_owned(), key: key.clone(), public, proof: proof.to_bytes() }
@@ -42,6 +48,7 @@ impl Case {
         }
     }
 
+    /// As the Rust verifier reads them.
     pub fn decode(&self) -> Result<(Vec<Fr>, Proof), DecodeError> {
         let public =
             Reader::new(self.public.as_flattened()).list(self.public.len(), Reader::scalar);

@@ -17,15 +17,21 @@ use shardproof_verifier::{
 use crate::Case;
 use crate::opening::Secrets;
 
+/// One value for each column.
 pub type Row = Vec<Fr>;
 
 /// A statement, and the table that is claimed to satisfy it.
 #[derive(Clone)]
 pub struct Instance {
+    /// Of the circuit.
     pub key: VerifyingKey,
+    /// The columns of a row.
     pub layout: Layout,
+    /// The witnesses' inputs, one after another.
     pub public: Vec<Fr>,
+    /// The whole table.
     pub rows: Vec<Row>,
+    /// With which it commits and opens.
     pub secrets: Secrets,
 }
 
@@ -133,6 +139,7 @@ impl Instance {
         self.commit_wires().commit_helper().sum_check(|_, _| ()).open(name)
     }
 
+    /// Sends the first message, and fills in the helper columns.
     pub fn commit_wires(mut self) -> Wired {
         let wires = self.commit(self.layout.wires());
         let mut transcript = Transcript::new(&self.key, self.layout.witnesses(), &self.public);
@@ -148,18 +155,23 @@ impl Instance {
 /// The wires are committed, and the helper columns are filled in.
 #[derive(Clone)]
 pub struct Wired {
+    /// With its helper columns.
     pub instance: Instance,
+    /// As it stands after the wires.
     pub transcript: Transcript,
+    /// The challenges that followed them.
     pub wiring: Wiring,
     wires: Vec<G1Affine>,
 }
 
 impl Wired {
+    /// The public inputs' part in the sum of the wiring.
     pub fn reads(&self) -> Fr {
         public_reads(&self.wiring, &self.instance.public, self.instance.key.public_inputs)
             .expect("no denominator is zero")
     }
 
+    /// Sends the second message.
     pub fn commit_helper(mut self) -> Helped {
         let helpers = self.instance.commit(self.instance.layout.helpers());
         let (alpha, z) = self.transcript.helpers(&helpers);
@@ -170,6 +182,7 @@ impl Wired {
 /// Every column is committed.
 #[derive(Clone)]
 pub struct Helped {
+    /// The phase before.
     pub wired: Wired,
     helpers: Vec<G1Affine>,
     alpha: Fr,
@@ -187,6 +200,7 @@ impl Helped {
         bound.iter().enumerate().map(term).sum()
     }
 
+    /// The sum-check's polynomial at `point`, given the columns' values there.
     pub fn summand(&self, row: &Row, point: &[Fr]) -> Fr {
         self.argument().summand(row, eq(&self.z, point))
     }
@@ -220,10 +234,13 @@ impl Helped {
 
 /// The sum-check is over, and `evals` is about to be sent.
 pub struct Summed {
+    /// The phase before.
     pub helped: Helped,
+    /// The challenges of the rounds.
     pub point: Vec<Fr>,
     /// The verifier's last claim.
     pub claim: Fr,
+    /// Every column at that point.
     pub evals: Row,
     rounds: Vec<Vec<Fr>>,
 }

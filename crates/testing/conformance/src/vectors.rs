@@ -9,6 +9,7 @@ use shardproof_verifier::{Fr, Proof, Transcript, VerifyingKey, format_public, pa
 
 use crate::Case;
 
+/// Where the vectors are kept.
 pub fn folder() -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("../../../tests/vectors")
 }
@@ -22,6 +23,7 @@ pub fn all() -> Vec<Case> {
     names.iter().map(|name| read(name)).collect()
 }
 
+/// The stored vector of this name.
 pub fn read(name: &str) -> Case {
     let file = |file| fs::read(folder().join(name).join(file)).unwrap();
     let key = VerifyingKey::from_bytes(&file("verifying.key")).unwrap();
@@ -32,6 +34,7 @@ pub fn read(name: &str) -> Case {
     Case::new(name, &key, &parse_public(&public).unwrap(), &proof)
 }
 
+/// Stores a vector under its name.
 pub fn write(case: &Case) {
     let folder = folder().join(&case.name);
     let pretty = |value: Value| format!("{value:#}\n").into_bytes();

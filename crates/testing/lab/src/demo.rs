@@ -29,16 +29,21 @@ const WITH_LIAR: u64 = 2;
 const WITH_STRAGGLER: u64 = 3;
 const WITH_CRASH: u64 = 4;
 
+/// A small service on this machine, with one liar.
 pub struct Demo {
     cluster: Cluster,
     operator: Client,
     start: Instant,
 }
 
+/// What the demo showed.
 #[derive(Serialize)]
 pub struct Summary {
+    /// How many proofs.
     pub verified: u64,
+    /// The liars who were named.
     pub convicted: Vec<Address>,
+    /// How long it took.
     pub seconds: f64,
 }
 
@@ -67,6 +72,7 @@ impl Demo {
         Ok(demo)
     }
 
+    /// Runs it in this folder.
     pub async fn play(&self, dir: &Path) -> Result<Summary> {
         let (generator, circuit) = (Generator::new(Kind::Rollup, GATES, 1)?, dir.join("circuit"));
         generator.write_circuit(&circuit)?;

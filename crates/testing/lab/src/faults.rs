@@ -21,7 +21,9 @@ use crate::rogue::Behaviour;
 pub(crate) const PAUSE: Duration = Duration::from_secs(2);
 pub(crate) const JOBS_FOR_EACH_LIE: u64 = 5;
 
+/// A rogue's part in the [scenario](crate::bench::Scenario) of like name.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
+#[allow(missing_docs, reason = "the scenarios say what each does")]
 pub enum Fault {
     Straggler,
     Cheater,
@@ -56,7 +58,9 @@ impl FromStr for Cue {
 /// A rogue's seat in a fleet: `3/256`.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Seat {
+    /// From 0.
     pub index: u64,
+    /// How many seats there are.
     pub fleet: u64,
 }
 
@@ -73,6 +77,7 @@ impl FromStr for Seat {
     }
 }
 
+/// The parts that one rogue may play.
 #[derive(Clone, Debug, clap::Args)]
 #[command(next_help_heading = "Seeded faults")]
 pub struct Faults {

@@ -13,6 +13,7 @@ use shardproof_store::{Blobs, Error, Metadata, Term, Write};
 
 use crate::process::kill_self;
 
+/// Wraps the stores, so that the process dies at the write which `file` names.
 pub fn attach(
     file: PathBuf,
     metadata: Arc<dyn Metadata>,

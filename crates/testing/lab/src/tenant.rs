@@ -14,10 +14,15 @@ use tempfile::{NamedTempFile, TempPath};
 
 use crate::workload::Witnesses;
 
+/// A tenant with one registered circuit.
 pub struct Tenant {
+    /// As the service knows it.
     pub name: String,
+    /// It has the tenant's token.
     pub client: Client,
+    /// What the service made of the circuit.
     pub circuit: CircuitInfo,
+    /// Makes its witnesses.
     pub batches: Batches,
     key: Arc<VerifyingKey>,
 }
@@ -34,19 +39,26 @@ pub struct Batches {
 
 /// A batch that is ready to be sent. Its witnesses are deleted with it.
 pub struct Batch {
+    /// Its place among the tenant's batches.
     pub number: u64,
+    /// The witnesses' inputs, one after another.
     pub public: Vec<Fr>,
+    /// The .wtns files.
     pub witnesses: Vec<TempPath>,
 }
 
 /// A proof that this side has verified against its own public inputs.
 #[derive(Clone)]
 pub struct Proved {
+    /// Of its job, once that was published.
     pub status: JobStatus,
+    /// Encoded.
     pub proof: Vec<u8>,
+    /// What was sent for it.
     pub witness_bytes: u64,
     /// Since the batch was due to be sent.
     pub acknowledged_after: Duration,
+    /// Likewise.
     pub fetched_after: Duration,
 }
 
@@ -108,6 +120,7 @@ impl Tenant {
         self.batches.numbered(number, witnesses, dir)
     }
 
+    /// Sends a batch that was `due` then, waits for its proof, and verifies that.
     pub async fn prove(
         &self,
         batch: &Batch,

@@ -12,6 +12,7 @@ const MAX_SLICES: usize = 1 << 15;
 /// The rows of all the witnesses in one chunk, which one worker holds, and the leader in a replay.
 const MAX_CHUNK_ROWS: usize = 1 << 21;
 
+/// A registered circuit.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct CircuitInfo {
     /// The BLAKE3 hash of the file that was registered. If the service had that file under a setup
@@ -20,7 +21,9 @@ pub struct CircuitInfo {
     pub id: Digest,
     /// Before padding.
     pub gates: u64,
+    /// The logarithm of its rows, after padding.
     pub log_rows: u8,
+    /// The logarithm of one chunk's rows.
     pub log_chunk: u8,
     /// Chunks that hold gates. A witness has one slice for each.
     pub chunks: u32,
@@ -41,6 +44,7 @@ pub struct CircuitInfo {
 }
 
 impl CircuitInfo {
+    /// Of the circuit with this id and key.
     pub fn new(id: Digest, key: &CutKey) -> Self {
         let setup = key.verifying.opening.setup();
         Self {
@@ -89,15 +93,20 @@ pub fn max_witnesses(key: &CutKey) -> u8 {
 pub enum Registration {
     /// Received, and waiting for its turn or being read.
     Queued {
+        /// The id that it will have.
         #[schema(value_type = String)]
         id: Digest,
     },
     /// Its keys are being generated.
     Generating {
+        /// The id that it will have.
         #[schema(value_type = String)]
         id: Digest,
+        /// Those whose keys are made.
         chunks_done: u32,
+        /// In all.
         chunks: u32,
     },
+    /// It takes batches.
     Ready(CircuitInfo),
 }

@@ -7,12 +7,17 @@ use utoipa::ToSchema;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum ErrorCode {
+    /// The call is malformed, and will never succeed.
     BadRequest,
     /// The caller speaks another version of the API.
     IncompatibleVersion,
+    /// It has no valid token.
     Unauthenticated,
+    /// The caller may not do this.
     Forbidden,
+    /// What it names does not exist.
     NotFound,
+    /// Its body is beyond a limit.
     TooLarge,
     /// The batch is in a state that rules the call out, or belongs to another statement.
     Conflict,
@@ -20,7 +25,9 @@ pub enum ErrorCode {
     Forked,
     /// The proof is not visible yet.
     NotPublished,
+    /// Another coordinator leads, or none does.
     NotLeader,
+    /// The tenant has too much under way.
     QueueFull,
     /// The stores have no quorum, or no room.
     Unavailable,
@@ -33,21 +40,27 @@ impl ErrorCode {
     }
 }
 
+/// A refusal.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema, thiserror::Error)]
 #[error("{message}")]
 pub struct ApiError {
+    /// For programs.
     pub code: ErrorCode,
+    /// For people: what was wrong, and what to do next.
     pub message: String,
+    /// How long to wait before calling again.
     pub retry_after_ms: Option<u64>,
     /// Where the leader is thought to be.
     pub leader: Option<String>,
 }
 
 impl ApiError {
+    /// With no hints.
     pub fn new(code: ErrorCode, message: impl Into<String>) -> Self {
         Self { code, message: message.into(), retry_after_ms: None, leader: None }
     }
 
+    /// Adds how long to wait.
     pub fn retry_after(self, ms: u64) -> Self {
         Self { retry_after_ms: Some(ms), ..self }
     }

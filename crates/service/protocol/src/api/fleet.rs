@@ -6,10 +6,13 @@ use utoipa::ToSchema;
 
 use crate::Address;
 
+/// How the leader regards a worker.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum WorkerState {
+    /// It can be given requests.
     Ready,
+    /// It takes no more work, and will leave.
     Draining,
     /// Slow, dead or cut off. It is welcome back.
     Unresponsive,
@@ -17,24 +20,33 @@ pub enum WorkerState {
     Faulty,
 }
 
+/// One worker, as the leader sees it.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct WorkerStatus {
+    /// Its identity.
     #[schema(value_type = String)]
     pub address: Address,
+    /// How it is regarded.
     pub state: WorkerState,
+    /// Whether it has a session.
     pub connected: bool,
+    /// By its own account.
     pub threads: u32,
     /// Whether its work has gone into a verified proof.
     pub proven: bool,
     /// Relative to the fleet's median.
     pub speed: f64,
+    /// Requests that it owes.
     pub outstanding: u32,
     /// Shards and bases in its cache.
     pub cached_keys: u32,
+    /// Requests that it has answered.
     pub answered: u64,
+    /// Spells in which it was late.
     pub late: u64,
     /// The processor time of its process, by its own account.
     pub cpu_us: u64,
+    /// By its own account.
     pub peak_memory_bytes: u64,
 }
 
@@ -43,25 +55,34 @@ pub struct WorkerStatus {
 pub struct VerdictSummary {
     /// Consecutive from zero.
     pub number: u64,
+    /// The convict.
     #[schema(value_type = String)]
     pub worker: Address,
+    /// In whose job it lied.
     pub tenant: String,
+    /// The number of that job.
     pub batch: u64,
+    /// The chunk of the false answer.
     pub chunk: u32,
+    /// The step of the false answer.
     pub step: String,
     /// The name under which the bundle can be fetched.
     #[schema(value_type = String)]
     pub evidence: Digest,
+    /// In milliseconds since the Unix epoch.
     pub at: u64,
 }
 
 /// Counts for metrics. Those that only grow start from zero with each term of leadership.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Overview {
+    /// The number of this term.
     pub epoch: u64,
     /// The leader's clock, by which deadlines pass.
     pub now: u64,
+    /// Acknowledged, and not yet started.
     pub jobs_queued: u64,
+    /// Started, and not ended.
     pub jobs_proving: u64,
     /// Proved, but behind a batch that is not.
     pub jobs_held: u64,
@@ -71,13 +92,19 @@ pub struct Overview {
     pub oldest_job_ms: u64,
     /// The earliest of any unfinished job.
     pub next_deadline: Option<u64>,
+    /// Runs that ended in a proof.
     pub proofs: u64,
     /// From acknowledgement to proof.
     pub latency: Latency,
+    /// Times that a job failed.
     pub failures: u64,
+    /// Proofs that did not verify.
     pub failed_attempts: u64,
+    /// Sent to workers.
     pub requests: u64,
+    /// Requests that another worker had too.
     pub hedges: u64,
+    /// Of all terms together.
     pub verdicts: u64,
     /// Records of the metadata store that this leader could not read. Its log names them.
     pub unreadable_records: u64,
@@ -93,14 +120,18 @@ pub struct Overview {
 pub struct Latency {
     /// How many took at most 0.25, 0.5, 1, 2, 4, 6, 8, 10, 15, 20, 30, 45, 60, 120, 300, 900 and 3600 s.
     pub within: [u64; 17],
+    /// How many there were.
     pub count: u64,
+    /// Their sum.
     pub total_ms: u64,
 }
 
 impl Latency {
+    /// The bounds of [`Self::within`], in seconds.
     pub const BOUNDS_S: [f64; 17] =
         [0.25, 0.5, 1., 2., 4., 6., 8., 10., 15., 20., 30., 45., 60., 120., 300., 900., 3600.];
 
+    /// Counts one more.
     pub fn add(&mut self, ms: u64) {
         for (within, bound) in self.within.iter_mut().zip(Self::BOUNDS_S) {
             *within += u64::from(ms as f64 <= bound * 1e3);
@@ -114,6 +145,7 @@ impl Latency {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Revocation {
+    /// Whose tickets they are.
     #[schema(value_type = String)]
     pub worker: Address,
     /// Seconds since the Unix epoch, as in the ticket.

@@ -6,16 +6,21 @@ use utoipa::ToSchema;
 
 use crate::Address;
 
+/// Where a job stands.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum JobState {
     /// Acknowledged, and not yet started.
     Queued,
+    /// Workers are being asked.
     Proving,
     /// Proved, but held until all earlier batches are published or skipped.
     Proved,
+    /// Its proof can be fetched. That is final.
     Published,
+    /// It holds later batches until it is retried, submitted again or skipped.
     Failed,
+    /// It has no proof. That is final.
     Skipped,
 }
 
@@ -30,80 +35,112 @@ impl JobState {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case", tag = "for")]
 pub enum Waiting {
+    /// Too few workers are responsive.
     Workers,
+    /// Other jobs are ahead of it in the queue.
     Turn,
     /// An earlier batch that is missing, failed or unfinished.
     Batch {
+        /// Its number.
         batch: u64,
     },
     /// A batch with the same statement, whose proof this one will take.
     Twin {
+        /// Its number.
         batch: u64,
     },
 }
 
+/// Why a job failed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum FailureCode {
+    /// The witness breaks a gate or a lookup.
     UnsatisfiedWitness,
+    /// The witness cannot be read.
     MalformedWitness,
     /// Every gate holds, but the slices disagree with each other or with the public inputs.
     InconsistentWitness,
     /// The service's own fault: a slice, a key or a journal is not in the store as it was put there.
     WitnessLost,
+    /// Liars spoiled as many attempts as the operator allows.
     TooManyAttempts,
+    /// The job's time ran out.
     DeadlinePassed,
+    /// By the tenant.
     Cancelled,
     /// A bug in the service stopped the job.
     Internal,
 }
 
+/// Why a job failed, and what to do about it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Failure {
+    /// For programs.
     pub code: FailureCode,
+    /// For people.
     pub reason: String,
 }
 
+/// One batch of one tenant. Moments are in milliseconds since the Unix epoch.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct JobStatus {
+    /// Whose it is.
     pub tenant: String,
+    /// Its number.
     pub batch: u64,
+    /// Where it stands.
     pub state: JobState,
     /// Absent, like `statement`, only if the batch was skipped without ever being submitted.
     #[schema(value_type = Option<String>)]
     pub circuit: Option<Digest>,
+    /// A hash of the circuit and the public inputs.
     #[schema(value_type = Option<String>)]
     pub statement: Option<Digest>,
     /// How many witnesses the statement has.
     pub witnesses: Option<u8>,
+    /// Why it is not moving, if it is not.
     pub waiting: Option<Waiting>,
+    /// Present if it has failed.
     pub failure: Option<Failure>,
     /// How often the job was started: once, and again for each retry or new witness.
     pub tries: u32,
     /// Attempts in the latest run. Each failed proof costs one. Zero if no work was needed.
     pub attempts: u32,
+    /// In the latest attempt.
     pub barriers_passed: u32,
+    /// In each attempt.
     pub barriers: u32,
+    /// The size of one chunk's answers at the barriers that were passed.
     pub reply_bytes_per_chunk: u64,
     /// The longest time from a failed proof until its evidence was durable.
     pub blame_ms: u64,
+    /// When the service took it.
     pub acknowledged_at: u64,
+    /// When it fails, unless it is proved first.
     pub deadline: u64,
+    /// When its latest run ended.
     pub finished_at: Option<u64>,
 }
 
+/// Some of a tenant's jobs.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct JobList {
     /// The first batch that is neither published nor skipped.
     pub next_batch: u64,
+    /// In the order of their batches.
     pub jobs: Vec<JobStatus>,
 }
 
+/// A proof, with all that is needed to verify it but the circuit's key.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct PublishedProof {
+    /// The number of its job.
     pub batch: u64,
+    /// The id of its circuit.
     #[schema(value_type = String)]
     pub circuit: Digest,
+    /// How many witnesses it is about.
     #[serde(default = "super::upload::one")]
     pub witnesses: u8,
     /// Decimal strings, as snarkjs writes them: each witness's, one after another.
@@ -125,6 +162,7 @@ impl PublishedProof {
 /// Consecutive published proofs. A batch that is left out was skipped.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct ProofPage {
+    /// In the order of their batches.
     pub proofs: Vec<PublishedProof>,
     /// Where the next page starts.
     pub next: u64,
@@ -133,33 +171,46 @@ pub struct ProofPage {
 /// Who worked on a job when, as the present leader saw it. Kept for recent jobs only.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Timeline {
+    /// In the order in which they were sent.
     pub spans: Vec<Span>,
 }
 
 /// One request to one worker.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Span {
+    /// Who was asked.
     #[schema(value_type = String)]
     pub worker: Address,
+    /// For which chunk.
     pub chunk: u32,
+    /// From 1.
     pub attempt: u32,
+    /// From 0.
     pub barrier: u32,
+    /// The name of that barrier's step.
     pub step: String,
     /// Sent because another worker was late.
     pub hedge: bool,
+    /// In milliseconds since the Unix epoch.
     pub sent_at: u64,
+    /// Absent while it is pending.
     pub ended_at: Option<u64>,
+    /// How it ended.
     pub outcome: SpanOutcome,
 }
 
+/// What became of a request.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum SpanOutcome {
+    /// Nothing yet.
     Pending,
+    /// Its answer was the first.
     Answered,
     /// Another worker answered first.
     Overtaken,
     /// The worker left, or gave the request back.
     Lost,
+    /// Its answer was shown to be false.
     Lie,
 }

@@ -11,6 +11,7 @@ use crate::{Address, Id, SignedReceipt};
 pub struct NumberedReceipt {
     /// Consecutive from zero.
     pub number: u64,
+    /// With the service's signature.
     pub receipt: SignedReceipt,
 }
 
@@ -63,10 +64,14 @@ pub struct Receipt {
     /// Names the deployment, and changes whenever its operator acknowledges a restore.
     #[schema(value_type = String)]
     pub history: Id,
+    /// Whose job it was.
     pub tenant: String,
+    /// The number of that job.
     pub batch: u64,
+    /// The id of the run.
     #[schema(value_type = String)]
     pub run: Id,
+    /// Whether the run ended in a verified proof.
     pub proved: bool,
     /// The rows of one chunk, those of all the batch's witnesses together.
     pub chunk_rows: u64,
@@ -76,6 +81,7 @@ pub struct Receipt {
     /// earlier versions have none.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub costs: Vec<u64>,
+    /// Each that had a part in it.
     pub workers: Vec<WorkerReceipt>,
 }
 
@@ -86,20 +92,28 @@ impl Receipt {
     }
 }
 
+/// One worker's part in a run.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct WorkerReceipt {
+    /// Its identity.
     #[schema(value_type = String)]
     pub worker: Address,
+    /// One for each request.
     pub lines: Vec<ReceiptLine>,
 }
 
+/// One request to one worker.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct ReceiptLine {
+    /// For which chunk.
     pub chunk: u32,
+    /// At which barrier, from 0.
     pub barrier: u32,
+    /// What became of it.
     pub credit: Credit,
 }
 
+/// What became of a request, for the purpose of pay.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum Credit {

@@ -8,10 +8,13 @@ use utoipa::ToSchema;
 use super::JobStatus;
 use crate::Id;
 
+/// What a tenant says before it sends a witness.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct NewUpload {
+    /// The number that the job will have.
     pub batch: u64,
+    /// The id of a registered circuit.
     #[schema(value_type = String)]
     pub circuit: Digest,
     /// How many witnesses the batch has. One by default.
@@ -42,8 +45,10 @@ pub enum Submission {
     Job(JobStatus),
 }
 
+/// How far an upload has come.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct UploadStatus {
+    /// Names it in later calls.
     #[schema(value_type = String)]
     pub id: Id,
     /// Where the plain .wtns files, laid end to end, continue.
@@ -52,8 +57,10 @@ pub struct UploadStatus {
     pub slices: Vec<SliceName>,
 }
 
+/// One chunk's part of one witness.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct SliceName {
+    /// Counted from 0.
     pub chunk: u32,
     /// Which of the batch's witnesses it is cut from, counted from 0.
     #[serde(default, skip_serializing_if = "is::<0>")]
@@ -61,14 +68,17 @@ pub struct SliceName {
     /// The BLAKE3 hash of the slice.
     #[schema(value_type = String)]
     pub digest: Digest,
+    /// Its length.
     pub bytes: u64,
 }
 
 impl SliceName {
+    /// The name of these bytes.
     pub fn of(chunk: u32, witness: u8, slice: &[u8]) -> Self {
         Self { chunk, witness, digest: Digest::of(slice), bytes: slice.len() as u64 }
     }
 
+    /// What comes before the slice in a body.
     pub fn header(&self) -> SliceHeader {
         SliceHeader { witness: self.witness, chunk: self.chunk, bytes: self.bytes as u32 }
     }
@@ -81,6 +91,7 @@ pub struct Pack {
     /// The BLAKE3 hash of the blob.
     #[schema(value_type = String)]
     pub digest: Digest,
+    /// In the order in which they lie there.
     pub slices: Vec<SliceName>,
 }
 
@@ -151,9 +162,11 @@ impl Volume {
 /// Comes before each slice in a body that carries several.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct SliceHeader {
+    /// Its place in the batch.
     pub witness: u8,
     /// Below 2^24.
     pub chunk: u32,
+    /// The length of the slice.
     pub bytes: u32,
 }
 
@@ -168,6 +181,7 @@ impl SliceHeader {
         all
     }
 
+    /// The inverse of [`Self::to_bytes`].
     pub fn from_bytes(mut all: [u8; 8]) -> Self {
         let witness = std::mem::take(&mut all[0]);
         let both = u64::from_be_bytes(all);
@@ -181,9 +195,11 @@ impl SliceHeader {
 pub struct SlicedSubmission {
     /// The same as when the upload was opened.
     pub public: Vec<String>,
+    /// What the slicing came to.
     pub witness: SlicedWitness,
 }
 
+/// All the slices, or why there are none.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum SlicedWitness {
@@ -197,6 +213,7 @@ pub enum SlicedWitness {
         /// The first witness that is wrong, counted from 0.
         #[serde(default, skip_serializing_if = "is::<0>")]
         witness: u8,
+        /// What is wrong with it.
         flaw: Flaw,
     },
 }
@@ -207,6 +224,7 @@ pub enum SlicedWitness {
 pub enum Flaw {
     /// The lowest row where a gate fails, or else a lookup. For an R1CS, the row of its first constraint that fails.
     Unsatisfied {
+        /// The row, counted from 0.
         gate: u64,
         /// Which of the relation's gates fails on that row, counted from 0.
         #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -215,7 +233,9 @@ pub enum Flaw {
         #[serde(default)]
         reason: Option<String>,
     },
+    /// It cannot be read as a witness of this circuit.
     Malformed {
+        /// What is wrong.
         reason: String,
     },
 }

@@ -6,7 +6,9 @@ use std::ops::Range;
 /// Written as `URL#START-END+SKIP`. The URL is good only with this very range in a `Range` header.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct RangeLink<'a> {
+    /// A signed URL of a blob.
     pub url: &'a str,
+    /// The bytes of that blob which it may read.
     pub range: Range<u64>,
     /// The input starts so many bytes into the range.
     pub skip: u64,

@@ -13,6 +13,7 @@ pub use self::link::RangeLink;
 use crate::{Binding, Incompatible, Login, VERSION_HEADER, WORKER_PROTOCOL};
 
 /// Generated from `proto/gateway.proto`.
+#[allow(missing_docs, reason = "that file documents it")]
 #[allow(clippy::large_enum_variant, reason = "the large variant is the usual one")]
 pub mod pb {
     tonic::include_proto!("shardproof.v1");
@@ -47,6 +48,7 @@ impl Login {
         call
     }
 
+    /// `None` if there is no login, or it cannot be read.
     pub fn from_headers(headers: &MetadataMap) -> Option<Self> {
         serde_json::from_slice(&headers.get_bin(LOGIN_HEADER)?.to_bytes().ok()?).ok()
     }
@@ -66,6 +68,7 @@ impl From<Incompatible> for Status {
 }
 
 impl pb::Wanted {
+    /// Refuses any other length.
     pub fn into_digest(self) -> Result<Digest, Status> {
         digest(self.digest)
     }

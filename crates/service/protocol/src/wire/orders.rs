@@ -7,6 +7,7 @@ use super::{array, digest, out_of_turn};
 use crate::{Id, Order, Request, Source, WORKER_PROTOCOL};
 
 impl pb::ToWorker {
+    /// The first message of a session.
     pub fn welcome(epoch: u64) -> Self {
         let version = Some(WORKER_PROTOCOL.version.to_string());
         Self { kind: Some(Kind::Welcome(pb::Welcome { epoch, version })) }
@@ -38,6 +39,7 @@ impl pb::ToWorker {
         }
     }
 
+    /// Refuses a message that is malformed, or a second welcome.
     pub fn into_order(self) -> Result<Order, Status> {
         Ok(match self.kind.ok_or_else(out_of_turn)? {
             Kind::Welcome(_) => return Err(out_of_turn()),

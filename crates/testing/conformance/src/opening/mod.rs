@@ -14,11 +14,14 @@ use shardproof_verifier::{Fr, G1Affine, G2Affine, Transcript};
 /// The secrets of the insecure setup of seed 1, for columns of one size.
 #[derive(Clone)]
 pub enum Secrets {
+    /// One for each variable.
     Pst(Vec<Fr>),
+    /// Tau, and how it is used.
     Powers(powers::Prover),
 }
 
 impl Secrets {
+    /// For columns of `2^log_rows` rows.
     pub fn new(scheme: Scheme, log_rows: u8) -> Self {
         match scheme {
             Scheme::Pst => Self::Pst(PstSetup::insecure_secrets(log_rows, 1)),
@@ -26,6 +29,7 @@ impl Secrets {
         }
     }
 
+    /// What a verifier is given of them.
     pub fn key(&self) -> OpeningKey {
         match self {
             Self::Pst(tau) => OpeningKey::Pst(tau.iter().copied().map(in_g2).collect()),
@@ -33,6 +37,7 @@ impl Secrets {
         }
     }
 
+    /// By evaluating the column at the secrets.
     pub fn commit(&self, column: &[Fr]) -> G1Affine {
         match self {
             Self::Pst(tau) => in_g1(evaluate(column, tau)),
@@ -122,6 +127,7 @@ pub fn evaluate(column: &[Fr], point: &[Fr]) -> Fr {
     point.iter().fold(column.to_vec(), bind)[0]
 }
 
+/// That multiple of the generator.
 pub fn in_g1(scalar: Fr) -> G1Affine {
     (G1Affine::generator() * scalar).into_affine()
 }

@@ -30,6 +30,7 @@ pub enum Cheat {
     OmegaIsNu,
     /// One coefficient of `F` balances the two inner products, if `κ` were 1.
     KappaIsOne,
+    /// The same, if `κ` were `ξ`.
     KappaIsXi,
     /// `g` is too long, and `D` is what it would be otherwise. For a verifier that believed `D(ζ)`.
     LongRemainder,
@@ -55,15 +56,21 @@ impl Cheat {
     ];
 }
 
+/// Opens columns over powers of tau, knowing tau.
 #[derive(Clone, Copy)]
 pub struct Prover {
+    /// The secret.
     pub tau: Fr,
+    /// The logarithm of a column's rows.
     pub log_rows: u8,
+    /// As in its key.
     pub stride: u8,
+    /// Without one it is honest.
     pub cheat: Option<Cheat>,
 }
 
 impl Prover {
+    /// With the secret of the insecure setup.
     pub fn new(log_rows: u8, cheat: Option<Cheat>) -> Self {
         Self { tau: PowersSetup::insecure_secret(1), log_rows, stride: stride(log_rows), cheat }
     }
@@ -72,6 +79,7 @@ impl Prover {
         1 << (self.log_rows - self.stride)
     }
 
+    /// What a verifier is given.
     pub fn key(&self) -> Key {
         let tau_b = self.tau.pow([self.blocks() as u64]);
         Key { stride: self.stride, tau: in_g2(self.tau), tau_b: in_g2(tau_b) }
@@ -82,6 +90,7 @@ impl Prover {
         (0..column.len()).map(|e| column[e / b + ((e % b) << self.stride)]).collect()
     }
 
+    /// By evaluating the column at tau.
     pub fn commit(&self, column: &[Fr]) -> G1Affine {
         self.point(&self.polynomial(column))
     }

@@ -11,6 +11,7 @@ use shardproof_prover::Scheme;
 use super::network::{self, Network};
 use crate::workload;
 
+/// What is wrong with the fleet, or special about the load.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Scenario {
@@ -58,6 +59,7 @@ pub enum Scenario {
     Burst,
 }
 
+/// One run of the benchmark.
 #[derive(Clone, Debug, clap::Args)]
 pub struct Options {
     /// How many to start, each with one proving thread. With --join, how many to wait for.
@@ -69,6 +71,7 @@ pub struct Options {
     /// Of the circuit, the arrivals and the faults.
     #[arg(long, default_value_t = 1)]
     pub seed: u64,
+    /// What goes wrong.
     #[arg(long, default_value = "clean")]
     pub scenario: Scenario,
     /// A folder with the `shardproof` of any commit, and its `shardproof-lab` if it has one. They
@@ -106,10 +109,13 @@ pub struct Options {
     #[arg(long)]
     pub dir: Option<PathBuf>,
     #[command(flatten)]
+    #[allow(missing_docs, reason = "its options are documented")]
     pub workload: workload::Options,
     #[command(flatten)]
+    #[allow(missing_docs, reason = "its options are documented")]
     pub load: LoadOptions,
     #[command(flatten)]
+    #[allow(missing_docs, reason = "its options are documented")]
     pub cluster: ClusterOptions,
     /// Use the running cluster with these API addresses. Its rogues bring their own faults.
     #[arg(

@@ -17,7 +17,9 @@ use crate::tenant::Proved;
 /// With fewer, the 99th percentile would rest on one or two jobs.
 const JOBS_FOR_P99: usize = 300;
 
+/// What one run measured.
 #[derive(Serialize, Deserialize)]
+#[allow(missing_docs, reason = "docs/benchmark.md defines each figure")]
 pub struct Report {
     pub scenario: Scenario,
     pub network: Network,

@@ -31,6 +31,7 @@ const PROBATION: Duration = Duration::from_secs(2);
 /// A lie that does no harm, or is never asked for, makes way for the next kind.
 const TURN: Duration = Duration::from_secs(6);
 
+/// One campaign on this machine.
 #[derive(clap::Args)]
 pub struct Options {
     #[command(flatten)]

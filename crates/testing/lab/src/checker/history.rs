@@ -22,31 +22,42 @@ use crate::damage::Place;
 
 const HISTORY: &str = "history.jsonl";
 
+/// One line of the record.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Entry {
+    /// A tenant joins the load.
     Tenant(Enrolment),
+    /// A call has ended.
     Call(Box<Call>),
+    /// A fault has ended.
     Fault(Fault),
+    /// Something stored was harmed.
     Damage(Damage),
     /// A fault was undone and the stores serve. Then a coordinator led, or none did for a minute.
     Recovery(Result<(), String>),
     /// The faults are over and the service has had its time. What is read from now on is final.
     Closing {
+        /// When the last reads began.
         at: u64,
     },
 }
 
+/// What is needed to check one tenant's proofs.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Enrolment {
+    /// The tenant's.
     pub name: String,
     /// Earlier batches are not of this record.
     pub first_batch: u64,
+    /// The id of its one circuit.
     pub circuit: Digest,
+    /// Encoded.
     #[serde(with = "hex")]
     pub verifying_key: Vec<u8>,
 }
 
+/// One call, and what came back.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Call {
     /// Empty for the operator.
@@ -56,14 +67,20 @@ pub struct Call {
     /// It was asked to forward the call, unless it led.
     #[serde(default)]
     pub forward: bool,
+    /// Before it was sent.
     pub start: u64,
+    /// After its answer, or after the caller gave up.
     pub end: u64,
+    /// What was asked.
     pub ask: Ask,
+    /// What came back.
     pub answer: Answer,
 }
 
+/// The calls of the API.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
+#[allow(missing_docs, reason = "docs/api.md describes each")]
 pub enum Ask {
     Submit {
         batch: u64,
@@ -109,6 +126,7 @@ pub enum Ask {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Witness {
+    /// It satisfies the circuit.
     Good,
     /// It breaks a gate.
     Unsatisfied,
@@ -118,8 +136,10 @@ pub enum Witness {
     Foreign,
 }
 
+/// What came back. The first seven are the API's own values.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
+#[allow(missing_docs, reason = "docs/api.md describes each")]
 pub enum Answer {
     Job(JobStatus),
     Proof(PublishedProof),
@@ -137,28 +157,37 @@ pub enum Answer {
 }
 
 impl Answer {
+    /// Whether it says nothing of the service's state.
     pub fn is_unknown(&self) -> bool {
         matches!(self, Self::Unknown(_) | Self::Nonsense(_))
     }
 }
 
+/// One spell in which something was broken.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Fault {
+    /// What was done.
     pub name: String,
     /// It was in full force from `start` to `end`.
     pub start: u64,
+    /// Before it was undone.
     pub end: u64,
+    /// Whether it left the metadata store with no quorum.
     pub no_metadata_quorum: bool,
 }
 
 /// These were harmed no sooner than `start`, and mended by `end`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Damage {
+    /// The records and blobs.
     pub places: Vec<Place>,
+    /// Before the first was harmed.
     pub start: u64,
+    /// After the last was mended.
     pub end: u64,
 }
 
+/// A record that is being written.
 pub struct History {
     dir: PathBuf,
     file: Mutex<File>,
@@ -166,6 +195,7 @@ pub struct History {
 }
 
 impl History {
+    /// Refuses a folder that has one already.
     pub fn create(dir: &Path) -> Result<Self> {
         fs::create_dir_all(dir.join("evidence"))?;
         let file = File::create_new(dir.join(HISTORY))
@@ -174,14 +204,17 @@ impl History {
         Ok(Self { dir: dir.to_owned(), file: Mutex::new(file), opened })
     }
 
+    /// Its folder.
     pub fn dir(&self) -> &Path {
         &self.dir
     }
 
+    /// By the record's one clock.
     pub fn now(&self) -> u64 {
         self.opened.0 + self.opened.1.elapsed().as_micros() as u64
     }
 
+    /// Appends one line.
     pub fn write(&self, entry: &Entry) {
         let line = format!("{}\n", serde_json::json!(entry));
         let mut file = self.file.lock().expect("no holder panics");
@@ -189,6 +222,7 @@ impl History {
     }
 }
 
+/// Every entry of the record in `dir`.
 pub fn read(dir: &Path) -> Result<Vec<Entry>> {
     let path = dir.join(HISTORY);
     let read = || {
@@ -198,6 +232,7 @@ pub fn read(dir: &Path) -> Result<Vec<Entry>> {
     read().with_context(|| format!("cannot read {}", path.display()))
 }
 
+/// Every bundle beside the record in `dir`.
 pub fn read_evidence(dir: &Path) -> Result<BTreeMap<Digest, Vec<u8>>> {
     let bundle = |file: fs::DirEntry| {
         Ok((file.file_name().to_string_lossy().parse()?, fs::read(file.path())?))
@@ -205,6 +240,7 @@ pub fn read_evidence(dir: &Path) -> Result<BTreeMap<Digest, Vec<u8>>> {
     fs::read_dir(dir.join("evidence"))?.map(|file| bundle(file?)).collect()
 }
 
+/// Where a bundle is kept.
 pub fn evidence_file(dir: &Path, digest: Digest) -> PathBuf {
     dir.join(format!("evidence/{digest}"))
 }

@@ -15,15 +15,25 @@ const EXAMPLES: usize = 5;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Promise {
+    /// A proof verifies, for the statement that was submitted.
     Verified,
+    /// A worker is faulty only on evidence.
     Blame,
+    /// An acknowledged job ends, in a proof or a failure with a cause.
     Survival,
+    /// The same statement gives the same result.
     SameResult,
+    /// Proofs are published in batch order.
     Order,
+    /// No answer is stale.
     Freshness,
+    /// A challenge follows durable answers, and changes only after a verdict.
     Challenges,
+    /// With no quorum nothing is answered, and afterwards the service resumes.
     Quorum,
+    /// Work is paid once, and lies never.
     Receipts,
+    /// Damage is reported as the service's own fault.
     Damage,
 }
 
@@ -34,11 +44,14 @@ pub struct Tally {
     pub examples: Vec<String>,
 }
 
+/// What a record came to.
 #[derive(Serialize)]
 pub struct Report {
     /// How much happened. A record in which nothing did keeps every promise.
     pub seen: BTreeMap<String, usize>,
+    /// How often each was dealt.
     pub faults: BTreeMap<String, usize>,
+    /// Each that was checked at all.
     pub promises: BTreeMap<Promise, Tally>,
 }
 
@@ -92,6 +105,7 @@ impl Report {
         }
     }
 
+    /// Those that did not hold.
     pub fn broken(&self) -> Vec<Promise> {
         let broken = self.promises.iter().filter(|(_, tally)| tally.violations > 0);
         broken.map(|(promise, _)| *promise).collect()

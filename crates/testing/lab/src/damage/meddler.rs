@@ -11,6 +11,7 @@ use tokio::task::JoinSet;
 
 /// What becomes of one request.
 pub enum Meddling {
+    /// It reaches the store so much later.
     Delay(Duration),
     /// With this status and a date of 1970, without reaching the store.
     Answer(u16),

@@ -18,7 +18,9 @@ pub use raw::RawStores;
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Place {
+    /// A key of the metadata store.
     Record(String),
+    /// A key of the blob store.
     Blob(String),
 }
 
@@ -37,6 +39,7 @@ impl Place {
         self.key().trim_end_matches(".copy").replacen("copy/", "", 1)
     }
 
+    /// Whether a message names it, or what it is a copy of.
     pub fn is_named_in(&self, words: &str) -> bool {
         words.contains(self.key()) || words.contains(&self.subject())
     }
@@ -63,6 +66,7 @@ impl fmt::Display for Place {
     }
 }
 
+/// What is done to some stored bytes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Harm {
     /// Where a version would be.
@@ -73,12 +77,16 @@ pub enum Harm {
     Flip(usize),
     /// To half its length.
     Cut,
+    /// To this length.
     CutTo(usize),
+    /// They are gone.
     Delete,
+    /// They change places with others.
     Swap,
 }
 
 impl Harm {
+    /// One of each sort, for a test of every case.
     pub const ALL: [Self; 5] =
         [Self::FlipFirst, Self::FlipMiddle, Self::Cut, Self::Delete, Self::Swap];
 

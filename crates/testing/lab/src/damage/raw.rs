@@ -25,6 +25,7 @@ pub struct RawStores {
 }
 
 impl RawStores {
+    /// It needs no coordinator.
     pub fn open(config: StoreConfig) -> Result<Self> {
         let blobs: Box<dyn ObjectStore> = match config.s3.first() {
             None => {
@@ -46,6 +47,7 @@ impl RawStores {
         Ok(Self { config, blobs, http: reqwest::Client::new() })
     }
 
+    /// All of them, as they are stored.
     pub async fn records(&self) -> Result<BTreeMap<Place, Vec<u8>>> {
         let pairs = if self.config.etcd.is_empty() {
             self.embedded(async |term| term.scan("").await).await?
@@ -62,11 +64,13 @@ impl RawStores {
         Ok(pairs.into_iter().map(|(key, value)| (Place::Record(key), value)).collect())
     }
 
+    /// The names of all of them.
     pub async fn blobs(&self) -> Result<Vec<Place>> {
         let places = self.blobs.list(None).map_ok(|blob| Place::Blob(blob.location.into()));
         Ok(places.try_collect().await?)
     }
 
+    /// `None` if nothing is there.
     pub async fn get(&self, place: &Place) -> Result<Option<Vec<u8>>> {
         let Place::Blob(name) = place else { return Ok(self.records().await?.remove(place)) };
         match self.blobs.get(&Path::parse(name)?).await {
@@ -75,6 +79,7 @@ impl RawStores {
         }
     }
 
+    /// Makes each place hold what it is given.
     pub async fn apply(&self, changes: Changes) -> Result<()> {
         let mut writes = Vec::new();
         for change in changes {

@@ -11,22 +11,33 @@ use crate::faults::Seat;
 /// How a rogue treats a request. Of several lies the first counts, and delays add up.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Behaviour {
+    /// Like the real worker.
     Honest,
     /// One wrong value, at this step.
     Lie(Step),
+    /// A flawless run on another witness.
     OtherWitness,
+    /// Helper columns of zeros, and later answers to fit.
     ZeroHelper,
     /// With [`Self::CancelDown`] on another worker, two wrong openings whose sum is right.
     CancelUp,
+    /// The other half of [`Self::CancelUp`].
     CancelDown,
+    /// Says that the chunk cannot be proved.
     FalseRefusal,
+    /// An earlier answer, signed anew.
     Stale,
+    /// A true answer and a false one.
     TwoAnswers,
+    /// Bytes that are no answer.
     Malformed,
+    /// One lie, and then nothing at all.
     LieThenSilent,
+    /// An answer of the right shape, at once.
     Garbage,
     /// Garbage, from one who claims every chunk of the run.
     Grab,
+    /// Colludes to spoil each attempt with one lie.
     Spoiler,
     /// A spoiler that is honest until it has worked in two runs.
     Sleeper,
@@ -34,6 +45,7 @@ pub enum Behaviour {
     Wait(Duration),
     /// Each request occupies the worker this many times as long.
     Slow(f64),
+    /// Answers as late as it can without losing the work.
     JustLate,
     /// As one of these colluders, it is late by [the stairs](super::Stairs).
     Staircase(Seat),

@@ -12,6 +12,7 @@ use shardproof_circuit::Digest;
 use shardproof_protocol::{Address, Id, Request};
 use shardproof_prover::{Query, Step};
 
+/// What a rogue did with a request.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Event {
@@ -27,17 +28,26 @@ pub enum Event {
     Signed(Digest),
 }
 
+/// One line of a log.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Record {
+    /// What happened.
     pub event: Event,
+    /// Whose log it is.
     pub worker: Address,
+    /// Whose job the request is from.
     pub tenant: String,
+    /// The number of that job.
     pub batch: u64,
+    /// The id of its run.
     pub run: Id,
+    /// The chunk that was asked about.
     pub chunk: u32,
+    /// The step that was asked for.
     pub step: Step,
     /// How many variables the sum-check has bound. With the step, it names the barrier.
     pub bound: usize,
+    /// Its digest.
     pub request: Digest,
     /// Of the query, which holds every challenge.
     pub challenges: Digest,

@@ -41,6 +41,7 @@ pub const RUNS_ASLEEP: u32 = 2;
 /// The share of its time that one who understates admits to.
 pub const UNDERSTATEMENT: f64 = 0.01;
 
+/// The real worker, with a script of misbehaviour around it.
 pub struct Rogue {
     core: Core,
     script: Box<dyn Script>,
@@ -136,6 +137,7 @@ impl Logic for Rogue {
 }
 
 impl Rogue {
+    /// Those who share a `pact` can collude.
     pub fn new(core: Core, script: impl Script + 'static, pact: Pact, log: Log) -> Self {
         Self {
             core,

@@ -8,6 +8,7 @@ use super::Behaviour;
 
 /// Asked once for each request that is new to the worker, as it comes in.
 pub trait Script: Send {
+    /// How to treat a request that has just come in.
     fn behaviours(&mut self, request: &Request) -> Vec<Behaviour>;
 
     /// Those that hold apart from any request. Asked for each ping.

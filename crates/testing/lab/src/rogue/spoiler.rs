@@ -49,10 +49,12 @@ struct Plot {
 }
 
 impl Pact {
+    /// For colluders in one process.
     pub fn in_memory() -> Self {
         Self(Den::Memory(Arc::default()))
     }
 
+    /// For colluders on one machine.
     pub fn in_folder(folder: PathBuf) -> io::Result<Self> {
         fs::create_dir_all(&folder)?;
         Ok(Self(Den::Folder(folder)))

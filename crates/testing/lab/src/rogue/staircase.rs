@@ -16,6 +16,7 @@ pub struct Stairs {
     pub group: usize,
     /// The first group is late by this many times its work, and by `first_ms`.
     pub first_steps: f64,
+    /// See `first_steps`.
     pub first_ms: f64,
     /// Each group is this many times as late as the one before.
     pub ratio: f64,
@@ -81,6 +82,7 @@ impl<B: Ord> Climber<B> {
         nerve.due.saturating_sub(now)
     }
 
+    /// It was too late with this request.
     pub fn cancelled(&mut self, now: Duration, request: Digest) {
         for nerve in self.barriers.values_mut() {
             if let Some((_, ready)) = nerve.replies.iter().find(|(held, _)| *held == request) {

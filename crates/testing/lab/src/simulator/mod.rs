@@ -61,24 +61,35 @@ const SECOND: Time = 1000 * MILLISECOND;
 /// What happened, to show that the faults bite.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
 pub struct Tally {
+    /// Of the world's agenda.
     pub events: u64,
+    /// Crashes, freezes and partitions.
     pub faults: u64,
+    /// Elections.
     pub terms: u64,
     /// Commits of a deposed leader that the store refused.
     pub fenced: u64,
+    /// Batches that were published.
     pub proofs: u64,
+    /// Jobs that failed, once for each cause.
     pub failures: u64,
+    /// False answers that were signed.
     pub lies: u64,
+    /// Those that were recorded.
     pub verdicts: u64,
+    /// Attempts that were taken back.
     pub rewinds: u64,
+    /// Times that batches went to the archive.
     pub archived: u64,
-    /// Records and blobs that were damaged, and the jobs that failed for it.
+    /// Records and blobs that were damaged.
     pub damaged: u64,
+    /// The jobs that failed for damage.
     pub lost: u64,
     /// Jobs that took two attempts more than they have barriers.
     pub at_the_bound: u64,
-    /// Crashes of workers, and how often one came back under a new key.
+    /// Crashes of workers.
     pub churn: u64,
+    /// Times that a worker came back under a new key.
     pub new_keys: u64,
     /// Steps of a leader at which some request was overdue.
     pub overdue: u64,

@@ -18,12 +18,14 @@ const STATEMENTS: [&[u64]; 5] = [&[0], &[1], &[2], &[3, 0], &[4, 1, 4]];
 /// grid of two rounds and 2^9 for one of three, and those cost more.
 const CIRCUITS: [(u64, u8, u32); 3] = [(22, 3, 17), (150, 7, 2), (530, 9, 1)];
 
+/// What every seed draws its circuit from.
 pub struct Stage {
     circuits: Vec<(Arc<[Fixture]>, u32)>,
     pub(super) folder: TempDir,
 }
 
 impl Stage {
+    /// Makes the setup, the keys and the witnesses.
     pub fn new(scheme: Scheme) -> Result<Self> {
         let statements = |(gates, log_chunk, weight)| {
             let alone = |number: &u64| {

@@ -11,6 +11,7 @@ use anyhow::Result;
 use shardproof_circuit::generate::{self, Generator};
 use shardproof_circuit::{Witness, size};
 
+/// Which circuit is proved.
 #[derive(Clone, Debug, clap::Args)]
 #[group(id = "workload")]
 #[command(next_help_heading = "The circuit")]
@@ -66,6 +67,7 @@ impl FromStr for Kind {
 
 /// Witnesses of one circuit. Each number has a statement of its own, and always the same one.
 pub trait Witnesses: Send + Sync + 'static {
+    /// Writes this number's witness to a .wtns file.
     fn write(&self, number: u64, path: &Path) -> Result<Witness>;
 }
 
@@ -90,12 +92,17 @@ pub enum Format {
     Source,
 }
 
+/// A circuit, and a way to make its witnesses.
 pub struct Workload {
+    /// Its name in a report.
     pub kind: String,
     /// It may be deleted if it is in the run's folder.
     pub circuit: PathBuf,
+    /// Before padding.
     pub gates: u64,
+    /// Of its R1CS, if it has one.
     pub constraints: Option<u64>,
+    /// As many as are wanted.
     pub witnesses: Arc<dyn Witnesses>,
 }
 

@@ -29,6 +29,7 @@ const GLANCE: Duration = Duration::from_millis(10);
 /// A receipt is written after its job has ended.
 const RECEIPTS_DUE: Duration = Duration::from_secs(3);
 
+/// What the tenants send.
 #[derive(Clone, clap::Args)]
 pub struct Load {
     /// Decides what tenants do and, in a local run, the faults.
@@ -61,6 +62,7 @@ impl Seat<'_> {
     }
 }
 
+/// Acts as the tenants and the operator, and writes each call down.
 pub struct Recorder<'a> {
     load: Load,
     seats: Vec<Seat<'a>>,
