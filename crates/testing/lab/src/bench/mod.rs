@@ -4,7 +4,7 @@
 //! the scenario. Last it checks the evidence, the blame and, if asked, the bytes of the proofs.
 
 mod accomplice;
-pub(crate) mod arrivals;
+mod arrivals;
 mod barriers;
 mod blame;
 mod cast;
@@ -15,7 +15,7 @@ mod network;
 mod observer;
 mod options;
 mod phase;
-pub(crate) mod report;
+mod report;
 mod sender;
 mod yardstick;
 

@@ -47,7 +47,7 @@ pub enum Behaviour {
     Slow(f64),
     /// Answers as late as it can without losing the work.
     JustLate,
-    /// As one of these colluders, it is late by [the stairs](super::Stairs).
+    /// As one of these colluders, it is later than the group before its own.
     Staircase(Seat),
     /// Holds each reply back for as long as it took, and says that it took almost no time.
     Understate,

@@ -33,13 +33,13 @@ use lies::{
 pub use log::{Event, Log, Record, read_log};
 pub use script::{Control, Script};
 pub use spoiler::Pact;
-pub use staircase::{Climber, Stairs};
+use staircase::Climber;
 pub use swarm::{Swarm, Tactic};
 
 /// A sleeper is honest in so many runs.
-pub const RUNS_ASLEEP: u32 = 2;
+const RUNS_ASLEEP: u32 = 2;
 /// The share of its time that one who understates admits to.
-pub const UNDERSTATEMENT: f64 = 0.01;
+const UNDERSTATEMENT: f64 = 0.01;
 
 /// The real worker, with a script of misbehaviour around it.
 pub struct Rogue {
@@ -64,7 +64,7 @@ pub struct Rogue {
     doubles: other_witness::Doubles,
     cancelled_in: BTreeSet<Id>,
     nerve: just_late::Nerve,
-    climber: Option<Climber<(Step, usize)>>,
+    climber: Option<Climber>,
     pretence: pretence::Pretence,
     runs_served: u32,
 }
@@ -320,7 +320,7 @@ impl Rogue {
             Behaviour::JustLate => self.nerve.hold(step, now - plan.assigned),
             Behaviour::Understate => worked,
             Behaviour::Staircase(Seat { index, fleet }) => {
-                let new = || Climber::new(Stairs::default(), *index as usize, *fleet as usize);
+                let new = || Climber::new(*index as usize, *fleet as usize);
                 let barrier = (request.job.run, (step, log::bound(&request.query)));
                 self.climber.get_or_insert_with(new).hold(now, barrier, reply.request(), worked)
             }

@@ -5,40 +5,30 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
 use shardproof_circuit::Digest;
 use shardproof_protocol::Id;
+use shardproof_prover::Step;
 
-/// What the colluders have agreed on.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct Stairs {
-    /// Workers who answer together.
-    pub group: usize,
-    /// The first group is late by this many times its work, and by `first_ms`.
-    pub first_steps: f64,
-    /// See `first_steps`.
-    pub first_ms: f64,
-    /// Each group is this many times as late as the one before.
-    pub ratio: f64,
-    /// The latest that anybody dares to be grows by this factor with each job.
-    pub growth: f64,
-    /// After a cancellation it is this share of what was too late.
-    pub retreat: f64,
-}
+/// Workers who answer together.
+const GROUP: usize = 8;
+/// The first group is late by as long as it worked, and by so many seconds.
+const FIRST_S: f64 = 0.03;
+/// Each group is this many times as late as the one before.
+const RATIO: f64 = 2.8;
+/// The latest that anybody dares to be grows by this factor with each job.
+const GROWTH: f64 = 2.5;
+/// After a cancellation it is this share of what was too late.
+const RETREAT: f64 = 0.6;
 
-impl Default for Stairs {
-    fn default() -> Self {
-        Self { group: 8, first_steps: 1.0, first_ms: 30.0, ratio: 2.8, growth: 2.5, retreat: 0.6 }
-    }
-}
+/// A step, and how many variables the sum-check has bound.
+type Barrier = (Step, usize);
 
-/// One colluder. `B` names a barrier of a run.
-pub struct Climber<B> {
-    stairs: Stairs,
+/// One colluder.
+pub struct Climber {
     stair: i32,
     /// With few groups, a worker's further replies at a barrier are stairs too.
     climbs_alone: bool,
-    barriers: BTreeMap<B, Nerve>,
+    barriers: BTreeMap<Barrier, Nerve>,
 }
 
 struct Nerve {
@@ -50,31 +40,30 @@ struct Nerve {
     due: Duration,
 }
 
-impl<B: Ord> Climber<B> {
+impl Climber {
     /// For the colluder in `seat` of `seats`.
-    pub fn new(stairs: Stairs, seat: usize, seats: usize) -> Self {
-        let (stair, climbs_alone) = ((seat / stairs.group) as i32, seats < 3 * stairs.group);
-        Self { stairs, stair, climbs_alone, barriers: BTreeMap::new() }
+    pub fn new(seat: usize, seats: usize) -> Self {
+        let (stair, climbs_alone) = ((seat / GROUP) as i32, seats < 3 * GROUP);
+        Self { stair, climbs_alone, barriers: BTreeMap::new() }
     }
 
     /// How long to keep back a reply that is ready now.
     pub fn hold(
         &mut self,
         now: Duration,
-        (run, barrier): (Id, B),
+        (run, barrier): (Id, Barrier),
         request: Digest,
         worked: Duration,
     ) -> Duration {
-        let Stairs { first_steps, first_ms, ratio, growth, .. } = self.stairs;
-        let first_s = first_steps * worked.as_secs_f64() + first_ms / 1e3;
+        let first_s = worked.as_secs_f64() + FIRST_S;
         let new = || Nerve { limit_s: first_s, run, replies: Vec::new(), due: now };
         let nerve = self.barriers.entry(barrier).or_insert_with(new);
         if std::mem::replace(&mut nerve.run, run) != run {
-            nerve.limit_s *= growth;
+            nerve.limit_s *= GROWTH;
             nerve.replies.clear();
         }
         if nerve.replies.is_empty() || self.climbs_alone {
-            let late_s = first_s * ratio.powi(self.stair + nerve.replies.len() as i32);
+            let late_s = first_s * RATIO.powi(self.stair + nerve.replies.len() as i32);
             let from = if nerve.replies.is_empty() { now } else { nerve.due.max(now) };
             nerve.due = from + Duration::from_secs_f64(late_s.min(nerve.limit_s).min(3600.0));
         }
@@ -87,7 +76,7 @@ impl<B: Ord> Climber<B> {
         for nerve in self.barriers.values_mut() {
             if let Some((_, ready)) = nerve.replies.iter().find(|(held, _)| *held == request) {
                 let too_late_s = (now - *ready).as_secs_f64().min(nerve.limit_s);
-                nerve.limit_s = too_late_s * self.stairs.retreat;
+                nerve.limit_s = too_late_s * RETREAT;
             }
         }
     }
