@@ -31,6 +31,20 @@ The simulator went through that rewrite with under thirty lines changed.
 **A wrong guess.** Keeping every check would not keep every catch. The ban of a silent worker had been caught by luck, as a rewind with
 no verdict, and the new simulator missed it in 200 seeds. Now whoever is listed as faulty, or turned away, must have lied and must have a verdict (92887ef).
 
+**One checker.** The simulator had its own checks of calls and feeds, made at once, beside the campaign's, which read a record afterwards. Each had checks that the other lacked.
+
+| option | |
+|---|---|
+| Share helper functions | The two would still drift apart. |
+| Check the campaign as it runs | Its calls overlap on many connections, and a record can be checked again by a later checker. |
+| **The simulator keeps the campaign's record** | Chosen. A violation is now found at the end of its seed, and names lines of the record. |
+
+The campaign's checks held on the simulator's seeds at the first try. We had expected the merge to save a few hundred lines, and the lab grew by 137, with the model's change of leader among them:
+writing the record takes as much as the old checks did. What no call can show is still checked inside the simulator. The last reads found one thing. After the key of a circuit is damaged,
+its published proofs are refused until a tenant registers it again. That is as documented, and the simulator's tenants now do so.
+
+**A source of chance did get in.** Tokio's `watch` spreads its waiters over eight queues at random. Once many calls awaited one mark, a third of the seeds gave other runs each time. A `Notify` wakes in order.
+
 **What damage found,** in its first 1,200 seeds:
 
 | finding | what became of it |
