@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use shardproof_accountable::{Failure, Part};
+use shardproof_accountable::{Failure, Line, Part};
 
 use crate::bench::{Bench, CHUNKS, HONEST, Says, Turn, address};
 
@@ -50,6 +50,10 @@ fn one_chunk_of_a_liar_is_replayed_and_only_its_chunks_are_asked_again_until_a_c
             bench.asked.iter().filter(|&&(attempt, barrier, _)| attempt == 2 && barrier <= wrong);
         let expected = (first..=wrong).flat_map(|at| (1..GRABBED).map(move |chunk| (2, at, chunk)));
         assert!(again.copied().eq(expected), "{wrong}");
+        // The proof vouches for an honest chunk's wasted answers, if its helpers are the same.
+        let journal = bench.journal();
+        let is_unvouched = |it: &Line| it.worker == address(HONEST) && it.unvouched.is_some();
+        assert_eq!(journal.lines(true).iter().any(is_unvouched), wrong == 0);
         assert_eq!(bench.convicts, convicts([LIAR]));
     }
 }
@@ -179,6 +183,9 @@ fn a_hidden_lie_is_found_when_its_barrier_is_settled_though_a_later_one_explains
     };
     bench.run(script).unwrap();
     assert_eq!(bench.rewinds(), [3, 0]);
+    // Its answers fitted each other in the first attempt, but the proof has other wires.
+    let is_believed = |it: &Line| it.worker == address(9) && it.is_consistent;
+    assert!(!bench.journal().lines(true).iter().any(is_believed));
 }
 
 /// A false helper with a sum to fit shows only so. Here it is the statement that does not fit.

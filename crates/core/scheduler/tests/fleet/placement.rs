@@ -1,6 +1,6 @@
 //! Honest fleets are quick, and placement soon routes round a worker that fails.
 
-use shardproof_scheduler::{Command, MILLISECOND, SECOND, Time, Tuning};
+use shardproof_scheduler::{Command, MILLISECOND, SECOND, Time, Tuning, Usage};
 
 use crate::rig::{HEAVY, Habit, LIGHT, Rig, STEPS, address};
 
@@ -97,6 +97,18 @@ fn a_worker_that_was_late_once_gets_a_second_chance() {
     rig.wait(120 * SECOND);
     rig.prove(2);
     assert_eq!(share(&rig, 2), Some(fair), "in time it is forgiven");
+}
+
+#[test]
+fn a_worker_that_claims_a_slow_link_is_hedged_before_the_backstop_all_the_same() {
+    let mut rig = Rig::warm(Tuning::default(), 1, 2);
+    rig.hands.values_mut().for_each(|hand| hand.habit = Habit::Sits);
+    (0..2).for_each(|it| rig.scheduler.heartbeat(address(it), Some(1), Usage::default()));
+    // A resumed run moves a request only if it is late.
+    let job = rig.submit("north", 0);
+    (job.is_resumed, job.slice_bytes) = (true, vec![300 << 10]);
+    rig.wait(5 * HEAVY);
+    assert_eq!(rig.sent.len(), 2);
 }
 
 #[test]

@@ -4,11 +4,13 @@ use std::collections::BTreeSet;
 
 use shardproof_accountable::{Commits, Head};
 use shardproof_coordinator::{
+    Workshop,
     proving::{Event, Proving, Task, Work},
     records::{EntryRecord, Journal, ProvingRecords, Stored},
     setback::Setback,
 };
-use shardproof_protocol::{Id, api::Credit};
+use shardproof_protocol::{Id, Identity, api::Credit};
+use shardproof_store::Blobs;
 
 use crate::{
     rig::{Store, core_with_a_circuit, submit},
@@ -65,8 +67,35 @@ async fn garbage_that_hides_behind_a_convict_is_not_paid_as_redone() {
     assert_eq!(of_hidden.collect::<BTreeSet<_>>(), [Credit::Forfeited, Credit::Unchecked].into());
 }
 
-#[test]
-fn a_tenant_that_cancels_again_and_again_uses_up_its_own_allowance() {
+#[tokio::test]
+async fn honest_work_in_a_suspects_chunk_is_sampled_and_paid_though_the_run_is_proved() {
+    let mut trial = Trial::new(0..CHUNKS).await;
+    let script = |turn: Turn| match (turn.attempt, turn.barrier, turn.chunk) {
+        (1, 0, 0 | 1) => (1, Says::Garbage),
+        (.., chunk) => (2 + u8::from(chunk == 1), Says::Truth),
+    };
+    let receipt = trial.run(script).await;
+    assert!(credits(&receipt, 3).into_keys().eq([Credit::Used, Credit::Redone]));
+    assert_eq!(receipt.chunk_rows, 32);
+}
+
+#[tokio::test]
+async fn a_tenant_that_cancels_again_and_again_uses_up_its_own_allowance() {
+    let allowed = allowances(true).await;
+    let [first, ref rest @ .., other] = allowed[..] else { panic!("{allowed:?}") };
+    assert!(first == other && (1 << 23..=1 << 24).contains(&first), "{allowed:?}");
+    assert_eq!(rest, [0; 8], "no more wait for an audit, or hold their witness for one");
+}
+
+#[tokio::test]
+async fn an_audit_hands_back_the_allowance_that_it_did_not_use() {
+    let allowed = allowances(false).await;
+    assert!(allowed.iter().all(|&rows| rows == allowed[0]), "{allowed:?}");
+}
+
+/// The rows that each audit may replay, of twenty runs of one tenant and then one of another.
+async fn allowances(uses_all: bool) -> Vec<usize> {
+    let shop = Workshop::new(Blobs::in_memory(), Blobs::in_memory(), Identity::from_seed([1; 32]));
     let ((mut core, cut), mut store) = (core_with_a_circuit(), Store::default());
     let run = submit(&mut core, &cut, 0);
     core.ledger(|l| l.cancel("tenant", 0)).unwrap();
@@ -91,12 +120,14 @@ fn a_tenant_that_cancels_again_and_again_uses_up_its_own_allowance() {
             Event::Run(task @ Task { work: Work::Audit(_), .. }) => {
                 let Work::Audit(audit) = &task.work else { unreachable!() };
                 allowed.push(audit.samples << record.outline.log_chunk);
-                proving.finished(task, Err(Setback::Bug("it took them all".into())));
+                let done = match uses_all {
+                    true => Err(Setback::Bug("it took them all".into())),
+                    false => task.run(&shop).await,
+                };
+                proving.finished(task, done);
             }
             _ => {}
         }
     }
-    let [first, ref rest @ .., other] = allowed[..] else { panic!("{allowed:?}") };
-    assert!(first == other && (1..=1 << 24).contains(&first), "{allowed:?}");
-    assert_eq!(rest, [0; 8], "no more wait for an audit, or hold their witness for one");
+    allowed
 }

@@ -267,8 +267,10 @@ fn a_twin_that_takes_over_is_handed_to_the_next_leader_as_a_run() {
     for batch in [0, 1] {
         let upload = desk.open(batch, 0);
         desk.finish(upload, 0, 1);
+        assert_eq!(desk.ledger.wants(upload), batch == 0, "a follower keeps no early work");
     }
     desk.ledger.cancel(TENANT, 0).unwrap();
+    assert_eq!(desk.status(1).waiting, Some(Waiting::Turn));
     desk.ledger.tick();
     desk.events();
     desk.ledger.hand_over(desk.ledger.live_runs()[0]);

@@ -3,14 +3,20 @@
 use std::collections::BTreeSet;
 
 use shardproof_coordinator::{
+    ledger::Prior,
+    proofs::Proved,
     proving::Work,
-    records::key,
+    records::{Lookup, Statement, key},
     setback::Setback,
     time::{MILLISECOND, SECOND},
 };
-use shardproof_protocol::{Id, Order, Report, Request, api::SpanOutcome};
+use shardproof_protocol::{
+    Id, Order, Report, Request,
+    api::{ErrorCode, SpanOutcome},
+};
 
 use crate::{
+    rig::CIRCUIT,
     service::{CHUNKS, Service, truth},
     trial::address,
 };
@@ -179,6 +185,55 @@ async fn trials_that_no_run_waits_for_go_one_at_a_time_and_fail_no_job() {
     }
     service.run(5 * SECOND, truth).await;
     assert!(service.is_proved());
+}
+
+#[tokio::test]
+async fn the_scheduler_is_told_the_size_of_each_slice() {
+    let mut service = Service::start(0).await;
+    service.step(truth).await;
+    let told = service.core.proving(|proving| proving.demands()[0].slice_bytes.to_vec());
+    assert!(told.into_iter().eq(service.cut.slices.iter().map(|slice| slice.len() as u64)));
+}
+
+#[tokio::test]
+async fn a_run_that_is_cancelled_while_a_new_leader_loads_it_is_not_taken_up() {
+    let mut service = Service::start(0).await;
+    service.step(truth).await;
+    service.core = service.store.elect(service.now, &service.cut).unwrap();
+    service.holds = |_| true;
+    service.step(truth).await;
+    service.core.ledger(|l| l.cancel("tenant", 0)).unwrap();
+    service.holds = |task| !matches!(task.work, Work::Load(_));
+    service.step(truth).await;
+    assert!(service.core.proving(|proving| proving.demands().is_empty()));
+}
+
+#[tokio::test]
+async fn an_earlier_proof_serves_its_own_statement_and_only_a_search_that_saw_it_may_miss_it() {
+    let mut service = Service::start(4).await;
+    service.run(SECOND, truth).await;
+    let Ok(Lookup::Here((job, Some(stored)))) = service.core.ledger(|l| l.job("tenant", 0)) else {
+        panic!("it is not published")
+    };
+    let (key, public) = (service.cut.key.clone(), service.cut.public.clone());
+    let statement = Statement::new(CIRCUIT, 1, &public);
+    let proof = Some(Proved::load(&service.shop, &key, statement, &stored).await.unwrap());
+    let mut needs_a_witness = |batch, public: Vec<_>, prior: &Prior| {
+        let statement = Statement::new(CIRCUIT, 1, &public);
+        let opened =
+            service.core.ledger(|l| l.open("tenant", batch, statement, public, None, prior));
+        opened.map(|upload| upload.is_some()).map_err(|error| error.code)
+    };
+    let missed = Prior { searched: vec![stored], ..Prior::default() };
+    let found = Prior { proof, ..missed.clone() };
+    let other = public.iter().map(|input| *input + *input + shardproof_verifier::Fr::from(1));
+    assert_eq!(needs_a_witness(2, public.clone(), &Prior::default()), Err(ErrorCode::Unavailable));
+    assert_eq!(needs_a_witness(2, other.collect(), &found), Err(ErrorCode::Unavailable));
+    assert_eq!(needs_a_witness(2, public.clone(), &missed), Ok(true));
+    assert_eq!(needs_a_witness(2, public, &found), Ok(false));
+    let all = service.core.overview();
+    let took = job.finished_at.unwrap() - job.acknowledged_at;
+    assert_eq!((all.jobs_held, all.latency.total_ms), (1, took));
 }
 
 fn seven_liars(worker: u8, request: &Request) -> Vec<u32> {
