@@ -125,8 +125,9 @@ fn old_receipts_leave_the_metadata_store_once_archiving_succeeds() {
     let ((mut core, cut), mut store) = (core_with_a_circuit(), Store::default());
     store.follow(&mut core);
     let filler = encode(&Stored::Inline(Default::default()));
-    store.0.extend((3..40).map(|number| (key::receipt(number), filler.clone())));
-    store.0.insert(key::receipt_count(), encode(&FeedHead { count: 40, last: None }));
+    let count = 8 + core.ledger(|l| l.limits().recent_batches);
+    store.0.extend((3..count).map(|number| (key::receipt(number), filler.clone())));
+    store.0.insert(key::receipt_count(), encode(&FeedHead { count, last: None }));
     let mut core = store.elect(0, &cut).unwrap();
     for (second, outcome) in [(0, Err(anyhow::anyhow!("no answer"))), (1, Ok(()))] {
         let shelf =
@@ -139,5 +140,5 @@ fn old_receipts_leave_the_metadata_store_once_archiving_succeeds() {
         core.archived(shelf.shelved, outcome);
     }
     store.follow(&mut core);
-    assert!((0..40).filter(|&number| store.0.contains_key(&key::receipt(number))).eq(8..40));
+    assert!((0..count).filter(|&number| store.0.contains_key(&key::receipt(number))).eq(8..count));
 }
