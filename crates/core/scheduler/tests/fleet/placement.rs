@@ -45,7 +45,7 @@ fn a_lone_job_does_without_far_workers_and_a_backlog_uses_them() {
 }
 
 #[test]
-fn chunks_go_where_their_keys_are_and_the_keys_follow_for_the_next_job() {
+fn chunks_go_where_their_keys_are() {
     let mut rig = Rig::new(Tuning { key_copies: 0, ..Tuning::default() }, 4, 4);
     for (number, keys) in [0..1, 1..2, 2..4, 0..0].into_iter().enumerate() {
         rig.join_with(number, Habit::Answers, keys, Vec::new()).round_trip = 250 * MILLISECOND;
@@ -56,11 +56,34 @@ fn chunks_go_where_their_keys_are_and_the_keys_follow_for_the_next_job() {
     assert!(
         first.eq([(0, 0), (1, 1), (2, 2), (3, 2)].map(|(chunk, worker)| (chunk, address(worker))))
     );
-    let mut orders = rig.commands.iter().filter_map(|command| match command {
+}
+
+#[test]
+fn a_worker_who_is_near_is_told_to_keep_more_keys_than_one_who_is_far() {
+    let mut rig = Rig::new(Tuning { key_copies: 1, ..Tuning::default() }, 8, 2);
+    for (number, round_trip) in [2, 200].into_iter().enumerate() {
+        rig.join_with(number, Habit::Answers, 0..0, Vec::new()).round_trip =
+            round_trip * MILLISECOND;
+    }
+    rig.wait(SECOND);
+    rig.submit("north", 0);
+    rig.wait(300 * MILLISECOND);
+    let orders = rig.commands.iter().filter_map(|command| match command {
         Command::Prefetch { worker, keys } => Some((*worker, keys.len())),
         _ => None,
     });
-    assert_eq!((orders.next(), orders.next()), (Some((address(3), 1)), None));
+    assert_eq!(Vec::from_iter(orders), [(address(0), 6), (address(1), 3)]);
+}
+
+#[test]
+fn a_pause_between_jobs_forgives_no_slowness() {
+    let mut rig = Rig::new(Tuning::default(), 8, 4);
+    (0..4).for_each(|number| {
+        rig.join(number, Habit::Answers).slowness = if number < 3 { 1 } else { 3 }
+    });
+    rig.warm_up();
+    rig.wait(90 * SECOND);
+    assert!(rig.scheduler.workers().last().unwrap().speed < 0.4);
 }
 
 #[test]

@@ -64,6 +64,23 @@ fn after_a_failed_proof_juniors_are_passed_over_unless_the_seniors_are_too_few()
 }
 
 #[test]
+fn juniors_who_hold_a_third_of_the_chunks_get_one_rerun() {
+    for (attempt, asked) in [(2, 9), (3, 5)] {
+        let proven = (0..9).map(|number| (address(number), if number < 5 { 0 } else { 99 }));
+        let standing = Standing { proven: proven.collect(), proofs: 100 };
+        let mut rig = Rig::with(Tuning::default(), 18, standing);
+        (0..9).for_each(|number| _ = rig.join(number, Habit::Answers));
+        rig.wait(SECOND);
+        rig.submit("north", 0);
+        rig.wait(MILLISECOND);
+        rig.jobs.values_mut().for_each(|job| job.attempt = attempt);
+        rig.sent.clear();
+        rig.finish();
+        assert_eq!(rig.shares(|sent| sent.barrier == 1).len(), asked, "attempt {attempt}");
+    }
+}
+
+#[test]
 fn only_a_proven_worker_is_believed_to_be_fast() {
     let mut rig = Rig::new(Tuning::default(), 16, 4);
     (0..5).for_each(|number| {
