@@ -125,8 +125,10 @@ impl Logic for Rogue {
                 }
             }
         }
+        // Replies leave first, or they would be lost with the session.
+        let mut out = self.send_what_is_due(now, out);
         out.extend(self.pretence.renewal.take_if(|due| *due <= now).map(|_| Action::Renew));
-        self.send_what_is_due(now, out)
+        out
     }
 
     fn wake_at(&self) -> Option<Duration> {

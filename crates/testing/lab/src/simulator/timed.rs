@@ -13,7 +13,7 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use serde::Serialize;
 use shardproof_protocol::Id;
-use shardproof_protocol::api::{Span, Timeline};
+use shardproof_protocol::api::{ApiError, Span, Timeline};
 use shardproof_prover::{Grouping, Scheme};
 
 use super::calls::{Batch, Call, Heard};
@@ -200,6 +200,11 @@ fn barriers(timeline: &Timeline) -> Vec<(u64, usize, usize)> {
         .collect()
 }
 
+/// A client calls again after these, as when an earlier batch is archived during the call.
+fn is_transient(heard: &Result<Heard, ApiError>) -> bool {
+    heard.as_ref().is_err_and(|error| error.code.is_transient())
+}
+
 /// One batch on its way.
 #[derive(Clone)]
 struct Job {
@@ -321,6 +326,9 @@ impl World {
         self.call(job.batch, Call::Register, |world, registered| {
             registered?;
             world.call(job.batch, Call::Open, |world, opened| {
+                if is_transient(&opened) {
+                    return world.open(job);
+                }
                 let Heard::Upload(id, _) = opened? else { bail!("it needs no witness") };
                 world.send(job, id);
                 Ok(())
@@ -349,7 +357,11 @@ impl World {
     }
 
     fn submit(&mut self, job: Job, upload: Id) {
-        self.call(job.batch, Call::Submit(upload), |world, acknowledged| {
+        self.call(job.batch, Call::Submit(upload), move |world, acknowledged| {
+            if is_transient(&acknowledged) {
+                world.submit(job, upload);
+                return Ok(());
+            }
             acknowledged?;
             if let Some(kill) = job.kill {
                 let client = job.batch.statement;
