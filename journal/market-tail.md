@@ -4,7 +4,7 @@
 6 T + 2 s. Every fault alone met its target. Here they come together: about once a second a worker starts to straggle
 and a tenth of the fleet is replaced, so a worker lives for seven seconds.
 
-[performance.md](../docs/performance.md#the-market) has the final figures. Those below are single runs of 60 to 150 jobs on a shared
+[performance.md](earlier-figures.md#the-market) has the final figures. Those below are single runs of 60 to 150 jobs on a shared
 machine, whose speed drifted by a fifth between runs (8.2 to 11.3 µs a gate). So we went by counts from the timelines
 and from the leader's view of each worker, and trust only the large differences in seconds.
 

@@ -1,4 +1,6 @@
-# Performance
+# Earlier figures
+
+This was the page on performance, up to 86b3402. Each figure names its commit, and none is from the present code: [those are here](../docs/performance.md).
 
 ## Against Groth16
 
@@ -33,11 +35,11 @@ The rows of one witness are medians of three alternating runs at b280edb, at a l
 | no AVX-512, eight witnesses: at most 1 | met |
 
 With one witness and no AVX-512, Groth16 is cheaper on `sha256`, and level on `payments`.
-Groth16's proofs are also zero-knowledge, and much cheaper to verify. [journal/against-groth16.md](../journal/against-groth16.md) has the method's limits.
+Groth16's proofs are also zero-knowledge, and much cheaper to verify. [journal/against-groth16.md](against-groth16.md) has the method's limits.
 
 ## Under attack
 
-The [scenarios](benchmark.md#scenarios) on 24 real workers, before and after the [scheduler](scheduling.md) and blame were rewritten (new: 12dd2d4; its later fixes were not timed on real workers).
+The [scenarios](../docs/benchmark.md#scenarios) on 24 real workers, before and after the [scheduler](../docs/scheduling.md) and blame were rewritten (new: 12dd2d4; its later fixes were not timed on real workers).
 Each cell is **one run**, on an idle 32-core machine with the portable kernel, where T is 2.4 to 2.8 s.
 **They are smaller than the targets ask:** 2^20 gates and 2 to 12 jobs, where the targets are for 2^22 and 20.
 
@@ -65,7 +67,7 @@ SHARDPROOF_KERNEL=portable scripts/figures NAME --seed 1 -- --gates 2^20 --warmu
 - **Hedging's 3% of a clean job's CPU is not shown.** 3.5% of a clean run's requests were hedges, against 1.2% before. Their CPU was not measured apart; the whole job's was 5% lower.
 - **`market` was not measured** on real workers with the new scheduler. [results/attacks.jsonl](../results/attacks.jsonl) has every run.
 
-In the [fleet simulator](benchmark.md#the-fleet-simulator), with 256 workers, 2^25 gates and 20 jobs, T is 2.1 s. **These are a model's figures**, and
+In the [fleet simulator](../docs/benchmark.md#the-simulator-as-a-model), with 256 workers, 2^25 gates and 20 jobs, T is 2.1 s. **These are a model's figures**, and
 it gives both schedulers the new blame. [results/fleet-simulator.jsonl](../results/fleet-simulator.jsonl) has every scenario, on 24 workers too.
 
 | scenario | old: median, slowest | new: median, slowest | |
@@ -78,13 +80,13 @@ it gives both schedulers the new blame. [results/fleet-simulator.jsonl](../resul
 | `sleepers` | 11.3 s, 14.5 s | 4.9 s, 15.0 s | met |
 | `market`, 300 jobs: p99 over the ideal queue's | 1.88 | 1.84 | **missed**: the target is 1.5 |
 | the same on 24 workers, on three seeds | 1.79, 1.92, 2.52 | 1.59, 1.73, 1.86 | **missed** |
-| [the worst tactic found](../journal/fleet-simulator.md#the-search), by a third that never lies | no proof in 40 s | slowest 11.0 s, by claiming a slow link and falling silent; 5.4 s in a new search at bb02e59, which mends that | met, after the fix |
+| [the worst tactic found](fleet-simulator.md#the-search), by a third that never lies | no proof in 40 s | slowest 11.0 s, by claiming a slow link and falling silent; 5.4 s in a new search at bb02e59, which mends that | met, after the fix |
 
 ## On one machine
 
 `scripts/figures NAME` runs each row, and `--list` shows its `bench` command. Each is **one run** on a 32-core AMD EPYC (Zen 5) with
 AVX-512 IFMA, whose speed drifts by a fifth with its host's other guests. The 2^22 rows are of 44cb50c, and the rest of 56b307f, before the
-[planner was rewritten](../journal/market-tail.md). Other work ran beside the rows marked *busy*, and a little beside the rest.
+[planner was rewritten](market-tail.md). Other work ran beside the rows marked *busy*, and a little beside the rest.
 [results/one-machine.jsonl](../results/one-machine.jsonl) has these runs and the earlier and worse ones, with their seeds.
 Every proof verified, blame was exact, and nobody was convicted where nobody lied.
 
@@ -141,7 +143,7 @@ Times are in seconds. [The results](../results/one-machine.jsonl) have each tena
 share of that, so the later rows also carry more jobs. The cause of the miss is queueing. Every job brings a straggler and the loss of a
 tenth of the fleet, so a burst of jobs is a burst of faults, and the fleet then finishes 12 to 24% fewer jobs than its capacity. At that rate seed 11's longest
 burst alone makes a queue of 4 to 6 s in any order, and a job that shares the fleet takes about 3 s more. The old and new planners were not run alternately, and one seed differs by
-2.6 s between the last two commits; we cannot tell how much of that is the machine. Small tenants now share the wait, [by design](../journal/market-tail.md#who-waits-out-a-burst).
+2.6 s between the last two commits; we cannot tell how much of that is the machine. Small tenants now share the wait, [by design](market-tail.md#who-waits-out-a-burst).
 
 ## Where a gate's time goes
 
@@ -169,20 +171,20 @@ opening have full-size scalars whatever the witness, and they set the floor.
 | decoding a shard and a basis, once for each worker | 70 | 115 | 95 |
 | slicing, in the client or the coordinator | 29 | 99 | 29 |
 | taking over at the last grid, from the slice alone | 193 | 356 | 190 |
-| localization's three checks on one chunk alone (8 ms of pairings, which blame [shares among chunks](../journal/blame-at-scale.md)) | 136 | 172 | 162 |
+| localization's three checks on one chunk alone (8 ms of pairings, which blame [shares among chunks](blame-at-scale.md)) | 136 | 172 | 162 |
 | bytes a gate in the shard | 24 | 194 | 24 |
 | bytes a gate in the slice | 0.031 | 38 | 0.005 |
 
 A chunk of 2^17 replies with 30,665 bytes over 9 barriers. Combining takes 1.5 ms a proof for 8 chunks,
 12 ms for 256 and 44 ms for 1,024, on one thread. A worker process that proves one `random` chunk of 2^17
 peaks at 91 MiB (`shardproof-lab bench --gates 2^17 --chunk-size 2^17 --workers 1`). One that has been given
-other chunks as well keeps their decoded keys only [if they keep coming back](../journal/lean-workers.md), up to its `--memory-size`.
+other chunks as well keeps their decoded keys only [if they keep coming back](lean-workers.md), up to its `--memory-size`.
 
-[journal/fast-chunks.md](../journal/fast-chunks.md) has the way here, and [kernels.md](kernels.md) the arithmetic.
+[journal/fast-chunks.md](fast-chunks.md) has the way here, and [kernels.md](../docs/kernels.md) the arithmetic.
 
 ## Against the baseline
 
-The tag `baseline` (0eb5191) is the first commit at which the service ran from end to end, with arkworks'
+The baseline, 0eb5191, is the first commit at which the service ran from end to end, with arkworks'
 MSM and plain field code. **It already had hedging and several rounds a message**, so this comparison
 does not show what those two are worth.
 
@@ -293,9 +295,9 @@ cuts were made of one or two gates fewer. A job is timed from the witness's
 first byte until the client has the proof, which it then verifies. The client slices, so a 1 GiB witness travels as about 1 MB.
 **That is this circuit's luck**: the slices of `random` are 38 bytes a gate, and were not tried here.
 Numbers name the records in [results/separate-machines](../results/separate-machines), which have every job, the
-commit and the flags. Each is one run. [benchmark.md](benchmark.md#on-separate-machines) says how to repeat them.
+commit and the flags. Each is one run. [benchmark.md](../docs/benchmark.md#on-separate-machines) says how to repeat them.
 
-There were two clusters. The first ran the old planner, and the second the [new one](../journal/leader-cost.md) on slower machines.
+There were two clusters. The first ran the old planner, and the second the [new one](leader-cost.md) on slower machines.
 **Compare times only within a cluster.**
 
 ### The first cluster, up to 56b307f
@@ -352,7 +354,7 @@ The most anonymous memory sampled in a coordinator was 548 MiB.
 - The new planner made no clean job measurably faster, and the median job of a backlog was slower with it.
 - One coordinator's machine was slow: a fixed task took it 2.8 s, and the others 1.1 and 0.7 s. It led runs 24, 25, 28 and 29, and 27 after the kill,
   when the median went from 3.5 to 4.4 s. Runs 34 and 35 had the same leader. Runs 37 to 39 had two coordinators.
-- In runs 38 and 39 many writes to the stores took half a second. [The cause is not certain](../journal/scale.md#a-second-cluster-and-a-control).
+- In runs 38 and 39 many writes to the stores took half a second. [The cause is not certain](scale.md#a-second-cluster-and-a-control).
 - The 64 workers and the 8 paced tenants were not run again.
 
 ![Every timed job of every run](latencies.svg)
@@ -388,7 +390,7 @@ On the same machines the new planner **halves the core's time**. With the defaul
 **that is not shown**: workers that share machines make the job longer, which flatters the 16%, and the 30% sets a slower leader against a faster cluster's job.
 The control's 30% is close to the first cluster's 28%, which suggests that 16% is the nearer figure. The leader's CPU on all threads hardly fell.
 
-**Relays are not built**: the core's time went to planning, [which they would not take away](../journal/leader-cost.md).
+**Relays are not built**: the core's time went to planning, [which they would not take away](leader-cost.md).
 On the first cluster one leader carried 8 tenants many times over, but from about 500 workers on a 2^25-gate job got no faster.
 
 ### A sizing model
