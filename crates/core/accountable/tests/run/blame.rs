@@ -148,7 +148,7 @@ fn the_worst_coalition_gets_as_many_attempts_as_there_are_barriers_and_two() {
 
 #[test]
 fn no_mix_of_lies_gets_more_attempts_or_convicts_the_honest() {
-    for seed in 0..60u32 {
+    let mix = |seed: u32| {
         let mut bench = Bench::new();
         let script = |turn: &Turn| {
             let draw =
@@ -170,7 +170,11 @@ fn no_mix_of_lies_gets_more_attempts_or_convicts_the_honest() {
         bench.run(script).unwrap();
         assert!(bench.journal().attempt() as usize <= bench.barriers() + 2, "seed {seed}");
         assert!(bench.convicts.is_disjoint(&convicts([HONEST, 201])), "seed {seed}");
-    }
+    };
+    // It is most of this crate's tests, so it should not keep to one core.
+    std::thread::scope(|scope| {
+        (0..4).for_each(|first| _ = scope.spawn(move || (first..60).step_by(4).for_each(mix)));
+    });
 }
 
 #[test]
