@@ -63,10 +63,22 @@ impl OpeningKey {
 
 #[cfg(test)]
 mod tests {
+    use super::*;
+
     #[test]
     fn every_known_point_is_in_the_group() {
-        for (name, tau) in super::CEREMONIES {
+        for (name, tau) in CEREMONIES {
             assert!(tau.is_on_curve() && tau.is_in_correct_subgroup_assuming_on_curve(), "{name}");
         }
+    }
+
+    #[test]
+    fn only_a_known_ceremony_has_a_name_and_each_setup_is_shown_differently() {
+        let [(_, tau)] = CEREMONIES;
+        let setups =
+            [SetupId::Powers(tau), SetupId::Pst(tau), SetupId::Powers(G2Affine::identity())];
+        assert_eq!(setups.map(SetupId::ceremony), [Some("Hermez"), None, None]);
+        let [known, pst, other] = setups.map(|setup| setup.to_string());
+        assert!(known.len() == 32 && known != pst && known != other);
     }
 }

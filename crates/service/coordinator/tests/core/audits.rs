@@ -110,6 +110,7 @@ async fn allowances(uses_all: bool) -> Vec<usize> {
     });
     let records = ProvingRecords { journals: journals.collect(), ..Default::default() };
     let mut proving = Proving::recover(0, Default::default(), [0; 32], records);
+    assert_eq!(proving.uploads_in_use().count(), 21, "each keeps its witness for its audit");
     let (mut moves, mut allowed) = (Commits::default(), Vec::new());
     while let Some(event) = proving.next_event() {
         match event {

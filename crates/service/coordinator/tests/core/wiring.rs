@@ -236,6 +236,24 @@ async fn an_earlier_proof_serves_its_own_statement_and_only_a_search_that_saw_it
     assert_eq!((all.jobs_held, all.latency.total_ms), (1, took));
 }
 
+#[tokio::test]
+async fn a_run_that_is_skipped_in_blame_records_no_more_and_keeps_its_witness_for_the_audit() {
+    let mut service = Service::start(CHUNKS as u8).await;
+    service.holds = |task| matches!(task.work, Work::File(..));
+    service.run(SECOND, seven_liars).await;
+    service.core.ledger(|l| l.cancel("tenant", 0).and(l.skip("tenant", 0))).unwrap();
+    let entries = |it: &Service| it.store.0.keys().filter(|key| key.starts_with("entry/")).count();
+    let before = entries(&service);
+    service.holds = |task| matches!(task.work, Work::Audit(_));
+    service.run(SECOND, truth).await;
+    assert_eq!((entries(&service), service.faulty()), (before, 7));
+
+    let audit = service.tasks.pop_front().unwrap();
+    service.core.proving(|it| it.finished(audit, Err(Setback::Passing("a test".into()))));
+    service.run(SECOND, truth).await;
+    assert_eq!((service.tasks.len(), service.core.keep().uploads.len()), (1, 1));
+}
+
 fn seven_liars(worker: u8, request: &Request) -> Vec<u32> {
     vec![if worker < 7 { 7 - u32::from(request.place.chunk == 7) } else { request.place.chunk }]
 }
