@@ -89,4 +89,5 @@ are not kept up to date with the code; [`docs/`](../docs) is.
 | [damage-test](damage-test.md) | What did damaging every kind of record and blob do, before and after they were checked? |
 | [fleet-simulator](fleet-simulator.md) | How is a scheduler tried against 256 workers in seconds, and what is the worst attack that a search finds? |
 | [simulator](simulator.md) | How does the real coordinator run in virtual time, and still replay a seed exactly? |
+| [mutants](mutants.md) | Which changes to the core, the ledger and the verifier does no test notice? |
 | [fault-campaign](fault-campaign.md) | What did checking every promise against a record of calls find? |
