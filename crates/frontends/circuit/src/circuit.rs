@@ -60,13 +60,15 @@ impl Circuit {
     /// The same, with a say in the layout of a .r1cs file. One of our own files has its layout already.
     pub fn open_with(path: impl AsRef<Path>, choice: R1csChoice) -> Result<Self> {
         let file = File::open(path)?;
-        let mut magic = Vec::new();
-        (&file).take(FORMAT.magic.len() as u64).read_to_end(&mut magic)?;
-        if magic.starts_with(R1CS_MAGIC.as_bytes()) {
+        if is_r1cs(&file)? {
             return convert(map_file(&file)?.as_ref(), choice);
         }
-        ensure!(magic == FORMAT.magic, "neither a .r1cs file nor a Shardproof circuit");
         Self::from_blocks(BlockFile::from_file(file, FORMAT)?)
+    }
+
+    /// Refuses a file that does not start as either kind does. It reads only that start.
+    pub fn check_kind(path: impl AsRef<Path>) -> Result<()> {
+        is_r1cs(&File::open(path)?).map(drop)
     }
 
     /// Converts the content of a .r1cs file, to the layout that is cheapest for it.
@@ -227,4 +229,13 @@ impl Circuit {
             .filter(|block| block.rows.cells().iter().all(|&cell| cell < self.variables()))
             .ok_or_else(|| malformed!("block {number} of the circuit does not match its header"))
     }
+}
+
+/// Otherwise it is one of our own files, or an error.
+fn is_r1cs(file: &File) -> Result<bool> {
+    let mut magic = Vec::new();
+    file.take(FORMAT.magic.len() as u64).read_to_end(&mut magic)?;
+    let is_r1cs = magic.starts_with(R1CS_MAGIC.as_bytes());
+    ensure!(is_r1cs || magic == FORMAT.magic, "neither a .r1cs file nor a Shardproof circuit");
+    Ok(is_r1cs)
 }

@@ -2,9 +2,9 @@
 
 use shardproof_client::Slicing;
 use shardproof_lab::cluster::Role;
-use shardproof_protocol::api::JobState;
+use shardproof_protocol::api::{ErrorCode, JobState};
 
-use crate::service::{SMALL, Service, Shape, by};
+use crate::service::{SMALL, Service, Shape, by, code};
 
 #[tokio::test]
 async fn another_chunk_size_gives_another_id_with_the_same_key_and_the_same_proofs() {
@@ -43,4 +43,20 @@ async fn another_chunk_size_gives_another_id_with_the_same_key_and_the_same_proo
         assert_eq!(alice.proof(batch).await.unwrap().proof, proof);
         assert_eq!(alice.verifying_key(id).await.unwrap(), key);
     }
+}
+
+/// A recut's id is the hash of a short text, and a file's id is its hash.
+#[tokio::test]
+async fn the_text_that_names_a_recut_does_not_pass_for_its_file() {
+    let service = Service::start(Shape { workers: 0, ..SMALL }).await;
+    let file = service.folder.path("circuit");
+    let recut = service.alice.register(&file, Some(16), |_| ()).await.unwrap().id;
+
+    let text = service.file("text", format!("{} in chunks of 16", service.circuit).as_bytes());
+    let bob = service.impatient("bob");
+    let registered = bob.register(&text, None, |_| ()).await;
+    let shard = service.get("bob", &format!("/v1/circuits/{recut}/shards/0")).await;
+    assert_ne!(shard.status, 200, "Bob has read {} bytes of Alice's circuit", shard.body.len());
+    assert_eq!(code(registered), ErrorCode::BadRequest);
+    assert_eq!(bob.circuits().await.unwrap(), []);
 }

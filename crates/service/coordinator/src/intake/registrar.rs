@@ -209,6 +209,9 @@ impl Registrar {
                 CutKey::max_key_bytes(&Relation::plain(), 1, 1),
             )
             .await?;
+        // The id of a recut or a successor is the hash of a text, which must not pass for their file.
+        let path = spool.path().to_owned();
+        blocking(|| Circuit::check_kind(path)).await.map_err(refusal)?;
         // Having sent the same file, this tenant learns no secret from another's keys.
         let ((id, key), _turn) = match self.sound_key(&leader, order.id).await? {
             Some(key) => ((order.id, key), None),
