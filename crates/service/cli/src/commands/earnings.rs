@@ -3,8 +3,8 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result};
 use serde::Serialize;
-use shardproof_protocol::{Address, Id, Promised, Shortfall, api::Credit};
-use shardproof_worker::{Entry, RECORD_FILE, read_record};
+use shardproof_protocol::{Address, Id, Identity, KeyFile, Promised, Shortfall, api::Credit};
+use shardproof_worker::{Entry, IDENTITY_FILE, RECORD_FILE, read_record};
 
 use crate::files;
 use crate::output::{Outcome, Output};
@@ -31,7 +31,7 @@ pub struct Args {
 #[derive(Default, Serialize)]
 struct Earnings {
     signers: BTreeSet<Address>,
-    /// Notes with a bad signature, or by another than `--signer`.
+    /// Notes with a bad signature, by another than `--signer`, or about another worker.
     worthless_notes: usize,
     /// By the worker's own count.
     computed: u64,
@@ -50,9 +50,11 @@ pub fn run(Args { dir, signer, claim, all }: Args, output: Output) -> Result<Out
     let path = dir.join(RECORD_FILE);
     let record = read_record(&path, u64::MAX);
     let record = record.with_context(|| format!("cannot read {}; check --dir", path.display()))?;
+    let worker = Identity::load(dir.join(IDENTITY_FILE))?.address();
     let (mut earnings, mut notes) = (Earnings::default(), Vec::new());
     for entry in record {
         match entry {
+            Entry::Note(signed) if signed.note.worker != worker => earnings.worthless_notes += 1,
             Entry::Note(note) if note.is_by(signer.unwrap_or(note.signer)) => notes.push(note),
             Entry::Note(_) => earnings.worthless_notes += 1,
             Entry::Computed(answers) => earnings.computed += answers,
@@ -108,7 +110,7 @@ impl Earnings {
         lines.extend(self.signers.iter().map(|signer| format!("notes are signed by {signer}")));
         if self.worthless_notes > 0 {
             lines.push(format!(
-                "{} notes have a wrong signature, and are left out",
+                "{} notes have a wrong signature or are another worker's, and are left out",
                 self.worthless_notes
             ));
         }

@@ -6,7 +6,10 @@ use serde_json::{Value, json};
 use shardproof_client::NumberedReceipt;
 use shardproof_lab::cluster::credentials::RECEIPT_KEY;
 use shardproof_lab::operator::await_workers;
-use shardproof_protocol::{Address, Identity, KeyFile, Payslip, Says, SignedReceipt};
+use shardproof_protocol::api::{Credit, Receipt};
+use shardproof_protocol::{
+    Address, Id, Identity, KeyFile, Note, Payslip, Says, SignedNote, SignedReceipt,
+};
 use shardproof_worker::{Entry, RECORD_FILE, read_record};
 
 use crate::rig::{Rig, WORKERS, until};
@@ -149,5 +152,56 @@ async fn a_worker_cannot_add_to_its_notes_nor_a_coordinator_tell_the_market_less
     {
         fs::write(rig.folder.path("claim.json"), honest.replace(from, to)).unwrap();
         assert!(rig.claim(1, "feed.json")["reason"].as_str().unwrap().contains("not signed"));
+    }
+}
+
+/// The coordinator credits a worker's answers to an address of its own, and sends the worker the
+/// notes of that address. They add up, and no claim could be made of them.
+#[tokio::test(flavor = "multi_thread")]
+async fn notes_about_another_worker_are_no_earnings() {
+    let rig = Rig::start(1, "", None).await;
+    rig.prove().await;
+    let (seat, _) = rig.paid(&rig.receipts(1).await).await[0];
+    let path = rig.folder.path(&format!("workers/{seat}/{RECORD_FILE}"));
+    let readdress = |entry| {
+        let Entry::Note(signed) = entry else { return None };
+        let note = Note { worker: Address([9; 20]), ..signed.note };
+        let entry = Entry::Note(SignedNote::sign(&rig.receipt_key(), note).into());
+        Some(format!("{}\n", json!(entry)))
+    };
+    rig.cluster.fleet.workers()[seat].process.kill();
+    let notes = read_record(&path, u64::MAX).unwrap().into_iter().filter_map(readdress);
+    let notes = Vec::from_iter(notes);
+    fs::write(&path, notes.concat()).unwrap();
+
+    let earnings = rig.earnings(0, seat, "");
+    assert_eq!((&earnings["earned"], &earnings["accepted"]), (&json!(0), &json!(0)), "{earnings}");
+    assert_eq!(earnings["worthless_notes"], notes.len());
+}
+
+/// What docs/market.md admits: the market's receipt contradicts the payslip, and no claim stands.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_claim_compares_only_the_cost_that_is_earned() {
+    let rig = Rig::start(1, "", None).await;
+    rig.prove().await;
+    let feed = rig.receipts(1).await;
+    let (seat, _) = rig.paid(&feed).await[0];
+    rig.earnings(0, seat, "--all");
+    let changes: [fn(&mut Receipt); 4] = [
+        |receipt| receipt.proved = false,
+        |receipt| receipt.chunk_rows = 0,
+        |receipt| receipt.run = Id::default(),
+        |receipt| {
+            let lines = receipt.workers.iter_mut().flat_map(|account| &mut account.lines);
+            lines.filter(|it| it.credit.is_earned()).for_each(|it| it.credit = Credit::Redone);
+        },
+    ];
+    for change in changes {
+        let mut receipt = feed[0].receipt.receipt.clone();
+        change(&mut receipt);
+        let signed = SignedReceipt::sign(&rig.receipt_key(), receipt);
+        rig.save("feed.json", [NumberedReceipt::from(signed)]);
+        rig.tally();
+        assert_eq!(rig.claim(1, "feed.json")["owed"], json!([]));
     }
 }
