@@ -8,17 +8,18 @@ use prost::Message;
 use shardproof_ceremony::Ceremony;
 use shardproof_circuit::generate::{Generator, Kind};
 use shardproof_circuit::{Circuit, Digest};
-use shardproof_fuzz::{BINDING, LIE, SEPARATOR, honest, quiet, worker};
-use shardproof_protocol::api::{Credit, Receipt, ReceiptLine, WorkerReceipt};
+use shardproof_fuzz::{BINDING, LIE, RUN, SEPARATOR, honest, quiet, receipt, worker};
+use shardproof_protocol::api::PublishedProof;
 use shardproof_protocol::wire::pb;
 use shardproof_protocol::{
-    Accepted, Dropped, Evidence, Hello, Id, Identity, JobName, Login, Note, Order, Payslip, Reply,
+    Accepted, Dropped, Evidence, Hello, Identity, JobName, Login, Note, Order, Payslip, Reply,
     Report, Request, Says, SignedNote, SignedReceipt, Source, Ticket,
 };
 use shardproof_prover::PstSetup;
 use shardproof_verifier::format_public;
 
-const RUN: Id = Id([1; 16]);
+#[path = "../../crates/service/coordinator/src/records/receipt.rs"]
+mod stored;
 
 fn seed(target: &str, bytes: Vec<u8>) {
     let folder = format!("{}/corpus/{target}", env!("CARGO_MANIFEST_DIR"));
@@ -37,6 +38,13 @@ fn main() {
     session();
     files();
     json();
+    seed(
+        "sym",
+        [&b"1,1,0,main.out\n2,-1,0,main.x[0]\n"[..], b"wire 1 = 5, wire 2 = 0"].join(SEPARATOR),
+    );
+    let stored = stored::ReceiptRecord::from(SignedReceipt::sign(worker(), receipt()));
+    seed("receipt", postcard::to_stdvec(&stored).unwrap());
+    relay();
 }
 
 /// Every step of the last chunk, answered truly and falsely.
@@ -135,24 +143,36 @@ fn files() {
 fn json() {
     let address = worker().address();
     let login = Login::sign(worker(), BINDING, Some(Ticket::issue(worker(), address, 1)));
-    let lines = vec![ReceiptLine { chunk: 0, barrier: 0, credit: Credit::Used }];
-    let receipt = Receipt {
-        tenant: "tollgate".into(),
-        batch: 7,
-        run: RUN,
-        proved: true,
-        chunk_rows: 16,
-        steps: vec!["wires".into()],
-        workers: vec![WorkerReceipt { worker: address, lines }],
-        ..Receipt::default()
-    };
+    let receipt = receipt();
     let job = JobName { tenant: receipt.tenant.clone(), batch: receipt.batch, run: RUN };
     let said =
         [Says::Accepted(vec![Accepted(0, 0, 1)]), Says::Payslip(Payslip::of(&receipt, address))];
     let note = |says| Note { worker: address, job: job.clone(), says };
     let claim = said.map(|says| SignedNote::sign(&Identity::from_seed([77; 32]), note(says)));
     seed("json", serde_json::to_vec(&claim).unwrap());
+    notes(&claim);
     seed("json", serde_json::to_vec(&login).unwrap());
     seed("json", serde_json::to_vec(&SignedReceipt::sign(worker(), receipt)).unwrap());
     seed("json", serde_json::to_vec(&format_public(&honest().cut.public)).unwrap());
+}
+
+/// A record that ends in half a line, and what comes next.
+fn notes(notes: &[SignedNote; 2]) {
+    let [accepted, payslip] = notes.each_ref().map(|note| serde_json::to_string(note).unwrap());
+    let record =
+        format!("{{\"note\":{payslip}}}\n{{\"computed\":1}}\n{{\"next_receipt\":1}}\n{{\"no");
+    let mail = pb::Mail { notes: vec![accepted], next_receipt: Some(2) }.encode_to_vec();
+    seed("notes", [record.as_bytes(), &mail, payslip.as_bytes()].join(SEPARATOR));
+}
+
+fn relay() {
+    let published = |(batch, witnesses, public): (u64, u8, &str)| PublishedProof {
+        batch,
+        circuit: Digest::of(b""),
+        witnesses,
+        public: public.split(' ').map(String::from).collect(),
+        proof: vec![1, 2],
+    };
+    let page = [(0, 1, "1 2 9"), (2, 2, "2 3 9 3 4 9")].map(published);
+    seed("relay", serde_json::to_vec(&page).unwrap());
 }

@@ -4,7 +4,8 @@ use std::sync::LazyLock;
 
 use shardproof_circuit::generate::{Generator, Kind};
 use shardproof_circuit::{Circuit, Witness};
-use shardproof_protocol::{Binding, Identity};
+use shardproof_protocol::api::{Credit, Receipt, ReceiptLine, WorkerReceipt};
+use shardproof_protocol::{Binding, Id, Identity};
 use shardproof_prover::fixture::Fixture;
 use shardproof_prover::{History, Schedule, Scheme, Setup};
 use shardproof_verifier::Proof;
@@ -13,6 +14,7 @@ pub use shardproof_laws::resealed;
 
 /// The only false answer that [`worker`] ever signs.
 pub const LIE: &[u8] = b"a lie";
+pub const RUN: Id = Id([1; 16]);
 pub const BINDING: Binding = Binding([7; 32]);
 /// Parts are separated, and not counted, so that a mutation may change the length of one.
 pub const SEPARATOR: &[u8] = b"\n-part-\n";
@@ -44,6 +46,22 @@ pub fn honest() -> &'static Honest {
 pub fn worker() -> &'static Identity {
     static WORKER: LazyLock<Identity> = LazyLock::new(|| Identity::from_seed([1; 32]));
     &WORKER
+}
+
+/// The only receipt that the seeds have under the key of [`worker`].
+pub fn receipt() -> Receipt {
+    let lines = vec![ReceiptLine { chunk: 0, barrier: 0, credit: Credit::Used }];
+    Receipt {
+        tenant: "tollgate".into(),
+        batch: 7,
+        run: RUN,
+        proved: true,
+        chunk_rows: 16,
+        steps: vec!["wires".into()],
+        costs: vec![40],
+        workers: vec![WorkerReceipt { worker: worker().address(), lines }],
+        ..Receipt::default()
+    }
 }
 
 pub fn quiet(_: &str, _: u64) -> Box<dyn Fn(u64) + Sync> {
