@@ -10,6 +10,7 @@ interface IVerifier {
 /// old root and the new. A batch is one proof, of one or more witnesses that each start where the last ended.
 ///
 /// Anyone may post, so the circuit must check who authorized each change, as `circuits/payments.circom` does.
+/// It must also never return to a root, or an old proof could be posted again.
 /// Its third input is a digest of the payments. This contract does not look at inputs after the roots; a real
 /// rollup would also require that the data with that digest has been published.
 contract Rollup {

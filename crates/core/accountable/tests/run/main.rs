@@ -4,5 +4,6 @@ mod bench;
 mod blame;
 mod crashes;
 mod doubts;
+mod drawn_lies;
 mod false_helper;
 mod known_challenges;

@@ -191,6 +191,21 @@ async fn a_batch_whose_place_a_stranger_took_is_not_called_accepted() {
     rig.expect(&[1, 2]).await;
 }
 
+/// It takes no witness: the proof is in the chain's calldata. docs/relay.md warns of such circuits.
+#[tokio::test]
+async fn anybody_can_post_again_a_batch_that_leaves_the_root_and_that_stops_the_relay() {
+    let mut rig = Rig::start().await;
+    rig.allow_idle_steps().await;
+    rig.submit(0, &[0]).await;
+    rig.run(0, "--until 1").await;
+    rig.post_as_a_stranger(0, 1).await;
+    rig.submit(1, &[1]).await;
+    let said = rig.run(1, "").await;
+    assert!(said.contains("batch 1: it has taken another"), "{said}");
+    rig.run(0, "--from 1 --at 2 --until 3").await;
+    rig.expect(&[0, 0, 1]).await;
+}
+
 #[tokio::test]
 async fn a_batch_for_another_key_is_explained_and_costs_no_gas() {
     let mut rig = Rig::start().await;

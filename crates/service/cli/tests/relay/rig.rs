@@ -6,8 +6,8 @@ use std::process::Command;
 use std::time::{Duration, Instant};
 
 use serde_json::{Value, json};
-use shardproof_circuit::Digest;
 use shardproof_circuit::generate::{Generator, Kind};
+use shardproof_circuit::{Builder, Digest};
 use shardproof_client::{Client, SubmitOptions};
 use shardproof_lab::cluster::{Cluster, ClusterConfig, Role};
 use shardproof_lab::one_machine::OneMachine;
@@ -193,6 +193,21 @@ impl Rig {
         let file = self.path("other");
         Generator::new(Kind::Random, GATES, 1).unwrap().write_circuit(&file).unwrap();
         self.client.register(&file, None, |_| ()).await.unwrap().id
+    }
+
+    /// From now on the circuit allows any step. Step 0 leaves the root as it is, and step 1 moves it.
+    pub async fn allow_idle_steps(&mut self) {
+        for step in 0..2 {
+            let (mut builder, old) = (Builder::new(), self.roots[0][0]);
+            self.roots[step] = vec![old, old + Fr::from(step as u64)];
+            let [old, new] = [0, 1].map(|at| builder.public_input(self.roots[step][at]));
+            builder.add(old, new);
+            let (circuit, witness) = builder.finish().unwrap();
+            circuit.write_to(self.path("idle")).unwrap();
+            witness.write_to(self.path(&format!("{step}.wtns"))).unwrap();
+        }
+        self.circuit = self.client.register(&self.path("idle"), None, |_| ()).await.unwrap().id;
+        self.deploy(self.circuit).await;
     }
 
     fn path(&self, name: &str) -> PathBuf {

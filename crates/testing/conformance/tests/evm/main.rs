@@ -3,6 +3,7 @@
 mod batch;
 mod chain;
 mod cost;
+mod drawn;
 mod large;
 mod r1cs;
 mod rollup;
