@@ -31,9 +31,24 @@ pub struct SliceRef {
     /// Its length.
     pub bytes: u64,
     /// The digest of the blob that holds it.
+    #[serde(with = "tagged")]
     pub pack: Digest,
     /// Where in that blob it begins.
     pub offset: u64,
+}
+
+/// Format 6 has a byte before the pack's digest, from when a slice could have a blob of its own.
+mod tagged {
+    use serde::{Deserialize, Deserializer, Serializer};
+    use shardproof_circuit::Digest;
+
+    pub fn serialize<S: Serializer>(pack: &Digest, to: S) -> Result<S::Ok, S::Error> {
+        to.serialize_some(pack)
+    }
+
+    pub fn deserialize<'a, D: Deserializer<'a>>(from: D) -> Result<Digest, D::Error> {
+        Option::deserialize(from).map(Option::unwrap_or_default)
+    }
 }
 
 /// A shard, a basis or a circuit's `CutKey`.
@@ -99,6 +114,15 @@ pub fn evidence(digest: Digest) -> String {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_slice_is_stored_as_it_was_when_format_6_began() {
+        let slice =
+            SliceRef { digest: Digest([7; 32]), bytes: 2, pack: Digest([8; 32]), offset: 3 };
+        let stored = [&[7; 32][..], &[2, 1], &[8; 32], &[3]].concat();
+        assert_eq!(postcard::to_stdvec(&slice).unwrap(), stored);
+        assert_eq!(postcard::from_bytes(&stored), Ok(slice));
+    }
 
     #[test]
     fn what_is_collected_sorts_before_all_that_is_kept() {
