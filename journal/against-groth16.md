@@ -75,3 +75,53 @@ So the gap compared two sizes of chunk: the smaller costs a tenth more in the ch
 We expected to find the rest in the worker's shell, and did not. In a profile of the timed jobs its network thread has 1.7%, and the operating system 1.9% of all threads.
 Hedging is lost in the noise. What remains is the same arithmetic running slower, partly because a mean is compared with a best. Whether taking turns among four chunks also
 costs cache misses is not known, as this machine has no counters. Nothing in the worker was changed. The cut is the lever, and it is still fixed when a circuit is registered.
+
+## Every aim, at 778be38
+
+`scripts/against-groth16 --witnesses 1 --witnesses 8 --earlier DIR`, with the five circuits running side by side. Medians of three runs in turn, all in
+[results/against-groth16.jsonl](../results/against-groth16.jsonl). b28f2c6 now goes through the service too, and each side has its better flag and its default chunks.
+
+With IFMA, on Zen 5 at a load of 50 to 190 on 32 cores. One side's runs differ by up to 27%.
+
+| µs of CPU a constraint | ark-groth16 | one witness | of Groth16 | of b28f2c6 | the worker alone | each of eight | of Groth16 | our cost with the other flag |
+|---|---:|---:|---:|---:|---:|---:|---:|---:|
+| `payments` | 20.1 (`--O2`) | 9.0 (`--O1`) | 0.45 | 1.04 | 0.98 | 3.4 | 0.17 | 1.28 |
+| `curve` | 42.4 (`--O2`) | 10.9 (`--O2`) | 0.26 | 0.76 | 0.71 | 5.0 | 0.12 | 1.07 |
+| `sha256` | 11.3 (`--O2`) | 8.0 (`--O2`) | 0.71 | 0.63 | 0.56 | 2.6 | 0.23 | 1.05 |
+| `bigint` | 20.9 (`--O1`) | 5.9 (`--O1`) | 0.28 | 0.43 | 0.38 | 2.5 | 0.12 | 1.70 |
+| `poseidon` | 23.7 (`--O2`) | 8.8 (`--O1`) | 0.37 | 0.99 | 0.95 | 4.0 | 0.17 | 1.38 |
+
+On Zen 3, which has no AVX-512, and which ran nothing else. b28f2c6 has its portable kernel there.
+
+| µs of CPU a constraint | ark-groth16 | one witness | of Groth16 | of b28f2c6 | the worker alone | each of eight | of Groth16 | our cost with the other flag |
+|---|---:|---:|---:|---:|---:|---:|---:|---:|
+| `payments` | 19.7 (`--O2`) | 28.3 (`--O1`) | 1.44 | 0.62 | 0.61 | 11.8 | 0.60 | 1.14 |
+| `curve` | 41.1 (`--O2`) | 33.1 (`--O1`) | 0.81 | 0.47 | 0.45 | 14.1 | 0.34 | 1.02 |
+| `sha256` | 12.0 (`--O2`) | 22.7 (`--O1`) | 1.90 | 0.36 | 0.34 | 7.0 | 0.59 | 1.09 |
+| `bigint` | 19.1 (`--O1`) | 18.6 (`--O1`) | 0.97 | 0.25 | 0.23 | 6.1 | 0.32 | 1.51 |
+| `poseidon` | 23.8 (`--O2`) | 26.0 (`--O1`) | 1.09 | 0.67 | 0.65 | 12.1 | 0.51 | 1.55 |
+
+| aim | |
+|---|---|
+| IFMA, one witness: at most 0.7 of Groth16 | **Missed on `sha256`, at 0.71.** It was 0.63 at b280edb, so this is within the noise. |
+| IFMA, one witness: at most 1.05 of b28f2c6 | Met, on `payments` by less than the noise. |
+| IFMA, eight witnesses: at most 0.4 | Met, at 0.23 or less. |
+| no AVX-512, eight witnesses: at most 1 | Met, at 0.60 or less. |
+| no AVX-512, one witness: at most 0.75 of b28f2c6 | Met, at 0.67 or less. |
+| a gate through the service: at most 1.15 of the chunk function | Met by the medians below, and **not by every run**. |
+| 20 million constraints: at most 750,000 gas | Met: 672,993. |
+
+**AVX2 does worse on a real machine without AVX-512** than it did with AVX-512 turned off on Zen 5. With one witness it costs 0.8 to 1.9 of Groth16, where we had published 0.5 to 1.5.
+Groth16 takes about as long on both machines, and we take 3.5 times as long as with IFMA, not 2.2.
+
+These circuits are so small that the default cuts most of them into chunks of 2^13. In chunks of 2^16 the worker takes 0.61 s for `sha256`, against 0.80 to 0.86, though at a lower load.
+
+| µs a `random` gate, 2^20 gates | chunk function, best of five | eight workers, mean | ratio of medians |
+|---|---:|---:|---:|
+| IFMA, chunks of 2^15, at a load of 50 | 6.73, 5.20, 6.06 | 6.76, 6.73, 6.13 | 1.11 |
+| IFMA, 2^17 | 4.39, 5.65, 5.35 | 5.99, 5.32, 5.72 | 1.07 |
+| Zen 3, 2^15, at bcddb46 | 18.8, 19.4, 19.4 | 18.9, 23.7, 21.6 | 1.11 |
+| Zen 3, 2^17, at bcddb46 | 16.7, 17.2, 17.0 | 16.4, 18.8, 18.4 | 1.08 |
+
+The gas is of one transaction on anvil, for a proof that the service made of 158 copies of `sha256`: 20,110,398 constraints, in the widest layout, padded to 2^25 rows, with three public inputs.
+The setup was powers of tau from a seed, which has the same verifier as the public ones. `contract` had foretold 674,980.

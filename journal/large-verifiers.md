@@ -21,7 +21,7 @@ Gas of a whole transaction, under powers of tau, from `cargo test --release -p s
 | 1,770 products and no constants | 2,700,315 | 1,342,526 | 0.50 |
 
 An interpreted node takes about 250 gas, and a compiled one 36. Deployment is simpler as data, but it happens once, and verification happens for every batch.
-The interpreter is in the commit "Interpret a relation that is too large for a contract", and the next one removes it.
+The interpreter is in 631d385, and was removed in bcddb46.
 
 **The parts are our own bytecode,** of ten opcodes. Had solc compiled them, their hashes would depend on its version and settings, and the constructor could not
 check that it was given the right contracts. A wrong part could accept any proof. Their sizes are exact too, so each is filled to the limit.

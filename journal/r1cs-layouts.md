@@ -117,3 +117,48 @@ Loading a `random` chunk takes about 400 ns a row, and took 72 when independent 
 
 The default aims at 2.5 chunks a worker, so a full-size circuit already has 2^17, and only small ones pay this. Larger chunks would leave some of their workers idle.
 The default was **not changed**: the machine was too busy to measure what that would cost in latency.
+
+Since then a tenant can [cut a circuit again](another-cut.md).
+
+## Deriving a vector at a time
+
+Loading was a tenth of a `random` job. Steps that follow each other and are independent now run as vectors. Nanoseconds a row to load a chunk of 2^16, the least of 120 runs:
+
+| | `random` | `sha256` | `bigint` | `payments` | `curve` | `poseidon` | `rollup` | `bits` |
+|---|---:|---:|---:|---:|---:|---:|---:|---:|
+| one step after another | 457 | 299 | 344 | 142 | 311 | 128 | 148 | 125 |
+| vectors, in the planner's old order | 437 | 338 | 229 | 156 | 280 | 140 | 160 | 150 |
+| vectors, with steps sorted by depth within 2^11 rows (**kept**) | 108 | 185 | 205 | 152 | 318 | 145 | 171 | 139 |
+
+Vectors alone gained little, because the planner follows each chain to its end. Sorting a whole chunk by depth did no better on `random` than sorting windows of it.
+Circuits that are one long chain lose up to 25 ns a row, which is half a percent of a job.
+
+| µs of worker CPU a gate, IFMA, chunks of 2^16 | b28f2c6 | ours | ratio of medians |
+|---|---|---|---:|
+| `random`, before, at a load of 20 to 55 | 5.05, 4.94, 4.23 | 5.91, 5.80, 5.30 | 1.17 |
+| `random`, after, at a load of 70 to 190 | 5.52, 5.66, 5.53 | 6.35, 5.75, 6.03 | **1.09** |
+| `rollup`, before | 4.23, 4.31, 4.22 | 4.59, 4.65, 4.80 | 1.10 |
+| `rollup`, after | 4.79, 4.76, 4.36 | 5.19, 5.16, 5.19 | **1.09** |
+
+So half of `random`'s loss is won back, and none of `rollup`'s. We had blamed loading for all of it, but on `rollup` loading is only 4% of a job.
+We suspect the sum-check, which interprets the relation where b28f2c6 had the plain gate written out, and did not show it. The five circom circuits [are within the aim](against-groth16.md#every-aim-at-778be38).
+
+## What partial sums without wiring could save
+
+They were not built, so here is a bound. Call a partial sum a *link* if only the next row reads it. If a gate could read two rows, links could sit in one local column,
+and each would free two wired cells. With perfect packing, the rows would shrink by that share of their cells. A link's value must be committed either way.
+`cargo bench -p shardproof-prover --bench layouts` counts them.
+
+| in the chosen layout | rows | links | rows saved, at most |
+|---|---:|---:|---:|
+| `curve` | 83,583 | 2,111 | 1% |
+| `poseidon`, plain | 152,576 | 20,224 | 9% |
+| `sha256` | 124,220 | 36,255 | 10% |
+| `payments`, plain | 409,456 | 150,415 | 24% |
+| `bigint` | 86,720 | 77,476 | 30% |
+| `payments`, `--O2` | 325,755 | 173,323 | 18% |
+| `poseidon`, `--O2` | 185,850 | 110,333 | 20% |
+
+Against that, every row gets one more column, and the proof must open it at a second point. An opening was measured at 0.8 to 0.9 µs a row, which is a fifth of a plain row
+and a sixth of a wide one. If the second cost as much, `curve`, `poseidon` and `sha256` would lose, the `--O2` circuits would be level, `payments` would gain under a tenth, and `bigint` under a fifth.
+`bigint` is already our cheapest against Groth16, and `sha256` our dearest. Rows would also stop being independent, which is what lets a chunk end anywhere.

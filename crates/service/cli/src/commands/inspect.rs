@@ -171,7 +171,7 @@ impl Display for Report {
         )?;
         writeln!(
             f,
-            "CPU is that of all the workers, with AVX-512 IFMA. With AVX2 it is 2.2 times that."
+            "CPU is that of all the workers, with AVX-512 IFMA. With AVX2 it is 2 to 3.5 times that."
         )?;
         if !self.sampled {
             writeln!(
