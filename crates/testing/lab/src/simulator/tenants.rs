@@ -112,6 +112,13 @@ impl World {
             },
             Ok(Heard::Registered) => Call::Open,
             Ok(Heard::Upload(id, chunk)) => self.carry_on(id, chunk),
+            // A proof is served only once it is verified again, which needs its circuit's key.
+            Ok(Heard::Status(_, Some(Err(error))))
+                if error.code == ErrorCode::Unavailable
+                    && self.damage.is_named_in(&error.message) =>
+            {
+                Call::Register
+            }
             Ok(Heard::Status(job, proof)) => match job.failure.map(|failure| failure.code) {
                 None => {
                     client.done =
