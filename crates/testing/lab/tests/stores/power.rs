@@ -2,12 +2,13 @@
 
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::time::Duration;
 
 use futures::future::join_all;
-use shardproof_lab::stores::Member;
+use shardproof_lab::stores::{Member, Stores};
+use shardproof_store::{Blobs, Error};
 use tokio::time::sleep;
 
 use crate::{cluster, contents};
@@ -23,31 +24,56 @@ async fn a_put_that_returned_survives_a_power_cut_everywhere() {
     // With two nodes, each must keep the blob. Background work may happen to sync it in time,
     // hence the rounds. Garage keeps a small blob in its database, and a larger one in a file.
     stores.garage.iter().for_each(Member::kill);
-    let (pair, blobs) = (&stores.garage[..2], stores.config().open().await.unwrap().1);
-    for (round, length) in [100, 10_000].repeat(3).into_iter().enumerate() {
-        let key = &format!("blob{round}");
-        pair.iter().for_each(|node| node.resume(Some(&disk)).unwrap());
-        blobs.put(&format!("warm-up{round}"), contents(key, length)).await.unwrap();
-        pair.iter().for_each(|node| fs::write(slow(node), "").unwrap());
-        // Some commit while another's sync is under way, which must not count for them.
-        let keys: Vec<_> = (0..=round as u64).map(|turn| (turn, format!("{key}-{turn}"))).collect();
-        let put = async |(turn, key): &(u64, String)| {
-            sleep(Duration::from_millis(70 * turn)).await;
-            blobs.put(key, contents(key, length)).await.unwrap();
-        };
-        join_all(keys.iter().map(put)).await;
-        pair.iter().for_each(Member::freeze);
-        pair.iter().for_each(lose_power);
-
-        for (index, node) in pair.iter().enumerate() {
-            node.resume(None).unwrap();
-            let alone = stores.config_through(index).open().await.unwrap().1;
-            for (_, key) in &keys {
-                assert_eq!(crate::raw(&alone, key).await, Ok(contents(key, length)));
+    let blobs = stores.config().open().await.unwrap().1;
+    for (turns, length) in (1..).zip([100, 10_000].repeat(3)) {
+        // On a busy machine the slowed disks can outlast Garage's timeout. A put that is refused
+        // promises nothing, so such a round does not count. Its keys are not used again, since
+        // what it left behind could stand in for a later put that was not synced.
+        let mut names = (0..3).map(|again| format!("blob{turns}-{again}"));
+        loop {
+            let name = names.next().expect("in three rounds running, the store refused a put");
+            if round(&stores, &blobs, &disk, &name, turns, length).await == turns as usize {
+                break;
             }
-            node.kill();
         }
     }
+}
+
+/// Cuts the power after so many puts, and finds each one that returned. Says how many did.
+async fn round(
+    stores: &Stores,
+    blobs: &Blobs,
+    disk: &Path,
+    name: &str,
+    turns: u64,
+    length: usize,
+) -> usize {
+    let pair = &stores.garage[..2];
+    pair.iter().for_each(|node| node.resume(Some(disk)).unwrap());
+    blobs.put(&format!("warm-up-{name}"), contents(name, length)).await.unwrap();
+    pair.iter().for_each(|node| fs::write(slow(node), "").unwrap());
+    // Some commit while another's sync is under way, which must not count for them.
+    let put = async |turn| {
+        let key = format!("{name}-{turn}");
+        sleep(Duration::from_millis(70 * turn)).await;
+        match blobs.put(&key, contents(&key, length)).await {
+            Err(Error::Unavailable(_)) => None,
+            done => Some(done.map(|()| key).unwrap()),
+        }
+    };
+    let kept: Vec<_> = join_all((0..turns).map(put)).await.into_iter().flatten().collect();
+    pair.iter().for_each(Member::freeze);
+    pair.iter().for_each(lose_power);
+
+    for (index, node) in pair.iter().enumerate() {
+        node.resume(None).unwrap();
+        let alone = stores.config_through(index).open().await.unwrap().1;
+        for key in &kept {
+            assert_eq!(crate::raw(&alone, key).await, Ok(contents(key, length)));
+        }
+        node.kill();
+    }
+    kept.len()
 }
 
 fn slow(node: &Member) -> PathBuf {
