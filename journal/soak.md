@@ -21,15 +21,20 @@ None was a leak. These runs had 8 of 32 cores, shared with other work. The scrip
 | a worker's disk | The cache was filling with the circuit's 66 MiB of keys, in steps of one chunk's. | None. Under the new scheduler it has them all within three minutes. | 52 → 60 MiB; 71 → 72 |
 | Garage's deleted blocks | One worker deletes them, and rests two thirds of the time. | Four, with no rest. | 5.3 → 6.2 GiB; 4.3 → 4.3 |
 | Garage's memory | Most of it was freed buffers, kept by glibc. | Four heaps, and large buffers are mapped. | 117 → 125 MiB; 33 → 32 |
-| etcd's other keys | A tenant kept 32 to 64 batches there, and the small tenants took the whole run to get them. | Batches are archived two at a time, and 16 are kept. | 344 → 559; see below |
+| etcd's other keys | A tenant kept 32 to 64 batches there, and the small tenants took the whole run to get them. | Batches are archived two at a time, and 16 are kept. | 344 → 559; 393 → 391 |
 
 The changes were made together, and the scheduler changed too, so no run isolates one. The worker's memory and disk are level, but higher than they were.
 
 | run | stores on | result |
 |---|---|---|
 | 14def78 | the shared disk | After 18 minutes the machine stalled Garage for some seconds, and the service fell behind for good. We stopped it at 24. |
-| the same with notes of pay, still keeping 32 batches | memory | All 960 proofs verified. **Failed** on etcd's other keys, 636 → 674, and on Garage's open files, 73 → 77, which rise and fall with the leader's connections. |
+| the same with notes of pay, still keeping 32 batches (recorded in cb86885) | memory | All 960 proofs verified. **Failed** on etcd's other keys, 636 → 674, and on Garage's open files, 73 → 77, which rise and fall with the leader's connections. |
 | keeping 16 | memory | Other work took the load to 240, and it fell behind in the same way. We stopped it at 14 minutes. |
+| [the same build](../results/soak-larger.json), at a higher priority | memory | All 960 proofs verified. **Failed** on three quantities that were level in the second run: etcd's memory by 5.2%, a worker's memory by 5.4%, and the keys of proven workers by 6.2%. |
+
+**So the larger soak has not passed.** The figures in the first table are from the second run, but for etcd's keys. In the last, etcd's memory is its sawtooth, whose peaks went from 147 to 150 MiB.
+The worker's memory moved between 115 and 150 MiB and ended at 121. The proven keys drifted from 640 to 690 and ended at 678; they count the workers of the last ten minutes, and we did not establish why they drift.
+A run on a machine of its own is still owed.
 
 **Falling behind is not fixed.** Jobs arrive at a fixed rate, writes time out at Garage's 5 s, and clients send the same bytes again through the leader, which grew to 1.2 GiB. Nothing slows uploads down when the bucket is slow.
 
