@@ -1,6 +1,6 @@
 # The baseline
 
-The tag `baseline` (0eb5191) is the first commit at which the service ran from end to end, with
+The baseline, 0eb5191, is the first commit at which the service ran from end to end, with
 arkworks' MSM and plain field code. Later versions are measured against it.
 
 ```

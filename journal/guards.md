@@ -38,7 +38,7 @@ colluders' jobs a few percent. Probes won by about a tenth where they applied, w
 sixth step in the chunk function, the judge and the core. They were removed.
 
 Removing them changed the requests in two tests that pin a digest of hostile answers. The new digests were
-computed again by the first prover (the `baseline` commit), not by the code under test.
+computed again by the first prover (0eb5191), not by the code under test.
 
 **A flood** of 144 identities that answer garbage at once, replaced whenever convicted, beside 16 honest
 workers: 4 attempts, 1,352 convictions and 8.5 s at worst against T = 2.7 s. Drawn seats go to identities with

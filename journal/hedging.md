@@ -14,7 +14,7 @@ nearly late shows as slowness or stall, which placement then charges for.
 
 ## What went wrong: it fed on noise
 
-The first version (the `baseline` commit has it) expected each step's median time. On a machine at load
+The first version (0eb5191 has it) expected each step's median time. On a machine at load
 70 to 95 (`random`, 2^22 gates, 64 chunks, 24 workers, no faults) the timelines showed a collapse. Any worker
 that lost the processor for a moment was late, its chunks moved, the receivers fell behind and were late in turn,
 and by the table step one worker held 16 of the 64 chunks.

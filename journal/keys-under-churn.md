@@ -34,7 +34,8 @@ Runs near collapse are chaotic, and differences under a second mean nothing. Eac
 The charge matters most. In an earlier and harsher round, leaving it out of hedges alone took the median from 9.5 to 22.5 s. Fewer prefetches at a time, and a backstop four times as patient, both made things worse.
 Using far workers whenever jobs queue took the last of ten jobs from 14.0 to 13.4 s, and is kept.
 
-On the real machines, with 45 jobs at 0.33 a second and one run each, the median went from 10.3 to 7.8 s and the slowest from 29.8 to 16.8 s. [The results](../docs/results.md) have the last code.
+On the real machines, with 45 jobs at 0.33 a second and one run each, the median went from 10.3 to 7.8 s and the slowest from 29.8 to 16.8 s. Then 300 jobs at 0.25 a second had a median of 6.9 s, and 99% took at most 18.0 s, where the aim is 10.
+Their clean jobs took 4.1 to 4.3 s, against 3.7 to 3.9 s before the change. b28f2c6 slowed down too, from 6.6 s to 7.2 to 9.9 s, so we blame the machines; old and new placement were not run in turn on clean jobs.
 
 ## Two more faults that the timelines showed
 
@@ -49,6 +50,10 @@ We found it by reading. It now halves in 30 s of proving.
 With a limit on the model's store, the backstop's own test failed. Placement was the attackers', 1,024 strangers fetched keys for what they were given, and the first job took 109 s against a limit of 60.
 We guessed that honest workers were fetching keys anew at each barrier, and gave each copy first to the chunk's last worker (e3cde9c). The job took 107 s, so that was taken out again.
 A worker can fetch a signed URL as often as it likes, so no rule of the scheduler can protect the store. [The bound](../docs/scheduling.md#the-bound-on-waiting) now says so, and the test keeps the store that it had before, without a limit.
+
+## Slicing 2^28 gates
+
+Eight witnesses of 2^25 gates took 15 s to slice, where one takes 0.8 s. To bound memory, a chunk of eight witnesses counts as three threads, but it used only one. It now uses them all, and the upload takes 7.5 to 9.1 s.
 
 ## Wrong guesses
 
