@@ -135,6 +135,9 @@ fn forfeits_once_convicted(view: &View, feed: &[NumberedReceipt], report: &mut R
 fn pays_nobody_for_garbage(view: &View, feed: &[NumberedReceipt], report: &mut Report) {
     let lies = view.record.logs.iter().filter(|each| each.event == Event::Lie);
     let lies: BTreeSet<_> = lies.map(|lie| (lie.worker, lie.request)).collect();
+    // These log every request and answer, so their silence shows that they signed nothing.
+    let seen = view.record.logs.iter().filter(|each| each.event == Event::Seen);
+    let keep_logs: BTreeSet<_> = seen.map(|each| each.worker).collect();
     let (mut answers, mut has_a_truth) = (BTreeMap::new(), BTreeMap::new());
     for each in &view.record.logs {
         let Event::Signed(answer) = each.event else { continue };
@@ -152,7 +155,8 @@ fn pays_nobody_for_garbage(view: &View, feed: &[NumberedReceipt], report: &mut R
             Credit::Late | Credit::Forfeited | Credit::Unchecked => false,
         };
         for earner in workers.iter().filter(|it| it.lines.iter().any(|l| needs_a_truth(l.credit))) {
-            let Some(&earned) = has_a_truth.get(&(earner.worker, *run)) else { continue };
+            let signed = has_a_truth.get(&(earner.worker, *run));
+            let earned = signed.copied().unwrap_or(!keep_logs.contains(&earner.worker));
             hold!(report, Receipts, earned, "receipt {number} pays {} for lies", earner.worker);
         }
     }
