@@ -219,6 +219,16 @@ fn a_retry_starts_a_failed_job_that_has_a_witness_and_no_other() {
 }
 
 #[test]
+fn a_run_whose_journal_is_lost_makes_way_for_another_in_the_same_try() {
+    let mut desk = desk();
+    let lost = desk.submit(0);
+    desk.ledger.rerun(lost);
+    assert!(
+        matches!(desk.ledger.live_runs()[..], [run] if run != lost) && desk.status(0).tries == 1
+    );
+}
+
+#[test]
 fn a_search_for_an_earlier_proof_counts_only_for_its_statement_and_its_archive() {
     let mut desk = desk();
     let (public, other) = (desk.public(0), Statement::new(CIRCUIT, 1, &desk.public(1)));
