@@ -30,14 +30,28 @@ cargo-mutants 27.1 listed them. How to run them was the question.
 
 A mutant that cannot be put behind a switch was given to cargo-mutants. Nearly all of those do not compile. A test that hangs counts as a catch.
 
-| | mutants that compile | left by the first pass | left now |
+| | mutants behind a switch | left by the first pass | left now |
 |---|---:|---:|---:|
 | `accountable`: the run, blame and the judge | 281 | 23 | 1 |
 | the backstop | 55 | 7 | 0 |
-| the coordinator's `core`, `proving` and `fleet` | 276 | 65 | 16 |
+| the coordinator's `core`, `proving` and `fleet` | 276 | 65 | 13 |
 | the ledger | 273 | 106 | 3 |
+| the verifier | 431 | 46 of 230 | 61 |
 
-The first pass had the tests that need no processes, and up to 100 seeds of the simulator.
+The first pass had the tests that need no processes, and up to 100 seeds of the simulator. The code grew meanwhile: the verifier gained its split contracts and its estimates of gas.
+Later passes added tests of real processes and of the contracts, for up to a minute a mutant. Fifteen mutants of constants and iterators, 14 of them in the verifier, fit no switch and were not run.
+
+| left | why |
+|---:|---|
+| 2 | A field that is deleted became its default, which is the value that it has anyway. That is the switch's doing. |
+| 2 | `batch <= next_batch` for a proved batch, which is never the next. |
+| 2 | Sessions and tasks are numbered downwards. The numbers are still unique, and a debug build panics. |
+| 2 | A run that is over stays in memory until its tasks end; a liar's evidence may be stored twice. Nothing shows either. |
+| 2 | An audit hands back the samples that it did use. **No test** follows the allowance through an audit that replays. |
+| 7 | When accepted answers are announced, and when those that nobody took are dropped. **No test** that was run sees it, nor two more in that constant. |
+| 46 | Estimates of a contract's gas and size, and where its code is split. Each stays within the 5% that the test allows, or was not reached in its minute. |
+| 14 | Which terms of the Solidity are written inline, and the words of a comment. The values are the same. |
+| 1 | **The depth of the stack under a right operand,** in the code for a relation that is too large for a contract (`bytecode.rs`). No test has such an operand that is itself an operation. |
 
 **What the survivors showed.** The simulator is good at safety and blind to much else. It passed with `retry` doing nothing, since its tenants skip a failed batch sooner or later.
 It passed with no queue limit, no archiving of batches, and no timelines. Those now have small tests of their own, which run in a second. No survivor was a bug in the code.

@@ -39,7 +39,7 @@ no verdict, and the new simulator missed it in 200 seeds. Now whoever is listed 
 | Check the campaign as it runs | Its calls overlap on many connections, and a record can be checked again by a later checker. |
 | **The simulator keeps the campaign's record** | Chosen. A violation is now found at the end of its seed, and names lines of the record. |
 
-The campaign's checks held on the simulator's seeds at the first try. We had expected the merge to save a few hundred lines, and the lab grew by 137, with the model's change of leader among them:
+The campaign's checks held on the simulator's seeds at the first try, and afterwards on 6,000 more, in which 52 jobs reached the bound on attempts. We had expected the merge to save a few hundred lines, and the lab grew by 137, with the model's change of leader among them:
 writing the record takes as much as the old checks did. What no call can show is still checked inside the simulator. The last reads found one thing. After the key of a circuit is damaged,
 its published proofs are refused until a tenant registers it again. That is as documented, and the simulator's tenants now do so.
 
