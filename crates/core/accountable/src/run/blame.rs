@@ -234,7 +234,7 @@ impl Blame {
                 continue;
             }
             *finding = Finding::Suspect { from: from.unwrap_or(0) };
-            if from.is_none() {
+            if signers.iter().all(|it| !self.liars.contains_key(it)) {
                 later.push(attempt.trial(chunk, Purpose::Evidence));
             } else if !signers.is_subset(&judged) {
                 judged.extend(signers);

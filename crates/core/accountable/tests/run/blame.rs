@@ -124,6 +124,20 @@ fn a_liar_that_hides_behind_another_is_found_all_the_same() {
     }
 }
 
+#[test]
+fn so_is_one_that_took_over_a_chunk_from_a_liar_at_the_opening() {
+    let mut bench = Bench::new();
+    let last = bench.barriers() - 1;
+    let script = |turn: &Turn| match (turn.attempt, turn.chunk, last - turn.barrier) {
+        (1, 0, 0) => turn.by(LIAR, Says::Garbage),
+        (1, 2, 1) => turn.by(3, Says::Garbage),
+        (1, 0, _) | (1, 2, 2..) => turn.by(LIAR, Says::Truth),
+        _ => (HONEST, Says::Truth),
+    };
+    bench.run(script).unwrap();
+    assert_eq!(bench.convicts, convicts([LIAR, 3]));
+}
+
 /// In each attempt a new identity lies once, at the first barrier that it is asked.
 #[test]
 fn the_worst_coalition_gets_as_many_attempts_as_there_are_barriers_and_two() {
