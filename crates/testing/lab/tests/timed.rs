@@ -169,6 +169,12 @@ fn the_backstop_alone_ends_a_full_size_job_within_a_minute() {
 }
 
 #[test]
+#[ignore = "it fails: the attackers' downloads exhaust the store, and the first job takes 109 s"]
+fn the_backstop_alone_does_so_with_a_store_of_limited_speed() {
+    hold((Scenario::Crowd, 0.0, 60.0), &format!("{FULL} --rigged"));
+}
+
+#[test]
 fn churn_does_not_make_the_store_the_bottleneck() {
     let flags = "--workers 60 --chunks 120 --jobs 20 --gap-ms 3000";
     // Each job replaces six workers, whose share of four copies of 240 keys is 96.
