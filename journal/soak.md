@@ -21,7 +21,7 @@ None was a leak. These runs had 8 of 32 cores, shared with other work. The scrip
 | a worker's disk | The cache was filling with the circuit's 66 MiB of keys, in steps of one chunk's. | None. Under the new scheduler it has them all within three minutes. | 52 → 60 MiB; 71 → 72 |
 | Garage's deleted blocks | One worker deletes them, and rests two thirds of the time. | Four, with no rest. | 5.3 → 6.2 GiB; 4.3 → 4.3 |
 | Garage's memory | Most of it was freed buffers, kept by glibc. | Four heaps, and large buffers are mapped. | 117 → 125 MiB; 33 → 32 |
-| etcd's other keys | A tenant kept 32 to 64 batches there, and the small tenants took the whole run to get them. | Batches are archived two at a time, and 16 are kept. | 344 → 559; 393 → 391 |
+| etcd's other keys | A tenant kept 32 to 64 batches there, and the small tenants took the whole run to get them. | Batches are archived as they fall due (two at a time when this was measured), and 16 are kept. | 344 → 559; 393 → 391 |
 
 The changes were made together, and the scheduler changed too, so no run isolates one. The worker's memory and disk are level, but higher than they were.
 

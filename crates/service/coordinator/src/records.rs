@@ -127,8 +127,6 @@ impl Shelf {
     /// How many of `held` records may go now, if `keep` are to stay. One shelf is archived at a
     /// time, so shelves are large only when the archive is behind.
     pub fn size(held: u64, keep: u64) -> Option<u64> {
-        // In pairs, so that where the archive ends does not depend on how far behind it was.
-        let (spare, unit) = (held.saturating_sub(keep).min(32), keep.clamp(1, 2));
-        Some(spare - spare % unit).filter(|&size| size > 0)
+        Some(held.saturating_sub(keep).min(32)).filter(|&size| size > 0)
     }
 }
