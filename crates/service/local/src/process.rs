@@ -2,11 +2,11 @@
 
 use std::ffi::{OsStr, OsString};
 use std::fs::{self, File};
-use std::net::TcpListener;
+use std::net::{TcpListener, UdpSocket};
+use std::ops::Range;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
-use std::sync::atomic::{AtomicU16, Ordering};
 use std::sync::{LazyLock, Mutex, MutexGuard};
 
 use anyhow::{Context, Result, anyhow};
@@ -200,7 +200,10 @@ impl Process {
     pub fn last_words(&self) -> String {
         let log = fs::read_to_string(self.log()).unwrap_or_default();
         let lines: Vec<_> = log.lines().collect();
-        lines[lines.len().saturating_sub(10)..].join("\n")
+        let last = lines.len().saturating_sub(10);
+        // A panic's message comes before a long backtrace.
+        let panic = lines[..last].iter().rposition(|line| line.contains("panicked at"));
+        [panic.map_or(&[][..], |at| &lines[at..at + 2]), &lines[last..]].concat().join("\n")
     }
 
     fn signal(&self, signal: Signal) {
@@ -226,18 +229,32 @@ pub fn kill_self() -> ! {
     std::process::abort()
 }
 
-/// A port that nobody listens on. It lies below the range that the kernel gives to outgoing
-/// connections, so none of those takes it while its server restarts.
+/// A port that nobody listens on, and that no other caller on this machine gets while this process
+/// lives. It lies below the range that the kernel gives to outgoing connections, so none of those
+/// takes it while its server restarts.
 pub fn free_port() -> Result<u16> {
+    /// Holding a block's first port for UDP claims the block. Beside it are the ports not yet given.
+    static CLAIMS: Mutex<Vec<(UdpSocket, Range<u16>)>> = Mutex::new(Vec::new());
+    let mut claims = CLAIMS.lock().unwrap_or_else(|poisoned| poisoned.into_inner());
+    let is_free = |port: &u16| TcpListener::bind(("127.0.0.1", *port)).is_ok();
+    loop {
+        match claims.last_mut().and_then(|(_, left)| left.find(is_free)) {
+            Some(port) => return Ok(port),
+            None => claims.push(claim_block().context("no free port")?),
+        }
+    }
+}
+
+fn claim_block() -> Option<(UdpSocket, Range<u16>)> {
     const FIRST: u16 = 10_000;
     const END: u16 = 32_000;
-    static NEXT: LazyLock<AtomicU16> = LazyLock::new(|| rand::random::<u16>().into());
+    const BLOCK: u16 = 40;
     let outgoing = first_outgoing_port().filter(|port| (FIRST + 1000..END).contains(port));
-    let count = outgoing.unwrap_or(END) - FIRST;
-    (0..count)
-        .map(|_| FIRST + NEXT.fetch_add(1, Ordering::Relaxed) % count)
-        .find(|&port| TcpListener::bind(("127.0.0.1", port)).is_ok())
-        .context("no free port")
+    let blocks = (outgoing.unwrap_or(END) - FIRST) / BLOCK;
+    let start = rand::random::<u16>() % blocks;
+    (0..blocks)
+        .map(|block| FIRST + (start + block) % blocks * BLOCK)
+        .find_map(|first| Some((UdpSocket::bind(("127.0.0.1", first)).ok()?, first..first + BLOCK)))
 }
 
 fn first_outgoing_port() -> Option<u16> {

@@ -2,7 +2,6 @@
 //!
 //! Members run under the scripts in `deploy/`, so what is tested here is what an operator runs.
 
-use std::net::UdpSocket;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
@@ -129,32 +128,27 @@ fn cluster(
     script: &'static str,
     env: &[(&'static str, String)],
 ) -> Result<Vec<Member>> {
-    let (mut verb, mut claims) = ("start", Vec::new());
+    let mut verb = "start";
     let addresses = remembered(dir, &format!("{name}.addresses"), || {
         verb = "found";
-        claims = (0..MEMBERS).map(|_| claim_ports()).collect::<Result<_>>()?;
-        let addresses = claims.iter().map(|[first, _]| Ok(first.local_addr()?.to_string()));
+        let addresses = (0..MEMBERS).map(|_| Ok(format!("127.0.0.1:{}", first_of_two_ports()?)));
         Ok(addresses.collect::<Result<Vec<_>>>()?.join(","))
     })?;
     let member = |index| {
         let disk = dir.join(format!("{name}{index}"));
         let (addresses, env) = (addresses.clone(), env.to_vec());
-        let seat = Seat { script, disk, index, addresses, env, _claim: claims.pop() };
+        let seat = Seat { script, disk, index, addresses, env };
         Ok(Member { process: Mutex::new(seat.launch(verb, None, None)?), seat })
     };
     (0..MEMBERS).map(member).collect()
 }
 
-/// Two free ports in a row. Holding them for UDP keeps other labs' stores from taking them while
-/// a member is down.
-fn claim_ports() -> Result<[UdpSocket; 2]> {
+/// A member also listens on the port after its own.
+fn first_of_two_ports() -> Result<u16> {
     loop {
-        let (first, second) = (free_port()?, free_port()?);
-        let claim = |port| UdpSocket::bind(("127.0.0.1", port));
-        if second == first + 1
-            && let (Ok(first), Ok(second)) = (claim(first), claim(second))
-        {
-            return Ok([first, second]);
+        let first = free_port()?;
+        if free_port()? == first + 1 {
+            return Ok(first);
         }
     }
 }
@@ -171,7 +165,6 @@ struct Seat {
     index: usize,
     addresses: String,
     env: Vec<(&'static str, String)>,
-    _claim: Option<[UdpSocket; 2]>,
 }
 
 impl Seat {
