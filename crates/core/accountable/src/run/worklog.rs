@@ -3,6 +3,7 @@
 use alloc::{collections::BTreeSet, sync::Arc, vec::Vec};
 
 use bytes::Bytes;
+use shardproof_circuit::Digest;
 use shardproof_prover::{Progress, Query};
 
 use super::{
@@ -26,6 +27,9 @@ pub struct Line<'a> {
     /// Whether its chunk passed every check on the true wires, though nothing vouches for its helpers.
     /// Only somebody who foresaw the challenges can have lied in it.
     pub is_consistent: bool,
+    /// Whether it is unvouched, and the attempt before or after took another answer to its request.
+    /// One of the two is a lie that changed the challenges.
+    pub is_disputed: bool,
     /// Of a failed attempt. The last attempt's queries follow from its answers.
     findings: Option<&'a Findings>,
 }
@@ -50,7 +54,7 @@ impl Journal {
         let last: Vec<_> = self.passed.iter().map(|(_, entry)| entry).collect();
         let failed = self.failed.iter().rev();
         let failed = failed.map(|it| (it.entries.iter().collect(), Some(it)));
-        let (mut lines, mut seen) = (Vec::new(), BTreeSet::new());
+        let (mut lines, mut seen, disputed) = (Vec::new(), BTreeSet::new(), self.disputed());
         for (entries, failure) in [(last, None)].into_iter().chain(failed) {
             let findings = failure.and_then(|it| it.findings.as_deref());
             for (barrier, entry) in entries.iter().enumerate() {
@@ -71,6 +75,8 @@ impl Journal {
                     for (worker, part, reply) in signed.chain(late) {
                         let (chunk, unvouched) = (chunk as u32, reply.filter(|_| !is_vouched));
                         let is_consistent = known == Known::Wires;
+                        let is_disputed =
+                            unvouched.is_some_and(|it| disputed.contains(&(worker, it.request())));
                         if seen.insert((worker, chunk, barrier, reply.map(Reply::request))) {
                             lines.push(Line {
                                 worker,
@@ -79,6 +85,7 @@ impl Journal {
                                 part,
                                 unvouched,
                                 is_consistent,
+                                is_disputed,
                                 findings,
                             });
                         }
@@ -87,6 +94,24 @@ impl Journal {
             }
         }
         lines
+    }
+
+    /// Up to the first barrier at which two attempts differ, they asked the same. These are the
+    /// replies that differ there, each by its signer and its request.
+    fn disputed(&self) -> BTreeSet<(Address, Digest)> {
+        let last = self.entries();
+        let attempts: Vec<_> = self.failed.iter().map(|it| &it.entries).chain([&last]).collect();
+        let mut disputed = BTreeSet::new();
+        for (before, after) in attempts.iter().zip(&attempts[1..]) {
+            let mut both = before.iter().zip(*after).map_while(|(a, b)| a.as_ref().zip(b.as_ref()));
+            let first = both.find_map(|(before, after)| {
+                let differ = before.iter().zip(&**after).filter(|(a, b)| a.answer() != b.answer());
+                Some(differ.collect::<Vec<_>>()).filter(|all| !all.is_empty())
+            });
+            let replies = first.into_iter().flatten().flat_map(|(a, b)| [&a.reply, &b.reply]);
+            disputed.extend(replies.flatten().map(|it| (it.worker(), it.request())));
+        }
+        disputed
     }
 
     /// Those whose answers went into the last attempt.

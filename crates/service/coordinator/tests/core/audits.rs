@@ -68,6 +68,19 @@ async fn garbage_that_hides_behind_a_convict_is_not_paid_as_redone() {
 }
 
 #[tokio::test]
+async fn every_liar_whose_answer_a_later_attempt_replaces_is_convicted() {
+    let mut trial = Trial::new(0..CHUNKS).await;
+    // Each liar does the first step of one chunk. Worker 10 spoils the rest, and so hides them.
+    let script = |turn: Turn| match (turn.attempt, turn.barrier) {
+        (1, 0) => (turn.chunk as u8, Says::Garbage),
+        (1, _) => (10, Says::Garbage),
+        _ => (11, Says::Truth),
+    };
+    assert!(trial.run(script).await.proved);
+    assert_eq!(trial.convicts, (0..CHUNKS as u8).chain([10]).map(address).collect());
+}
+
+#[tokio::test]
 async fn honest_work_in_a_suspects_chunk_is_sampled_and_paid_though_the_run_is_proved() {
     let mut trial = Trial::new(0..CHUNKS).await;
     let script = |turn: Turn| match (turn.attempt, turn.barrier, turn.chunk) {

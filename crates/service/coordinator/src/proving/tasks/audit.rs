@@ -1,4 +1,5 @@
-//! Replaying a random one of each worker's unvouched answers.
+//! Replaying the answers that another attempt disputes, and a random one of each worker's other
+//! unvouched answers.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -49,9 +50,11 @@ impl Audit {
         let mut audited = Audited { unused: self.samples, ..Audited::default() };
         let (journal, is_proved) =
             (self.journal.load(&shop.blobs).await?, self.journal.record.is_proved());
-        let mut samples = self.draw(journal.lines(is_proved));
-        samples.truncate(self.samples);
-        if samples.is_empty() {
+        let mut lines = journal.lines(is_proved);
+        lines.retain(|line| line.unvouched.is_some() && !self.liars.contains(&line.worker));
+        let disputed: Vec<_> = lines.iter().filter(|line| line.is_disputed).copied().collect();
+        let mut samples = self.draw(lines);
+        if samples.is_empty() || self.samples == 0 {
             return Ok(audited);
         }
         let (spec, manifest) =
@@ -63,12 +66,19 @@ impl Audit {
             samples.truncate(assignment.key.chunks.len().div_ceil(CHUNKS_PER_SAMPLE_IF_PROVED));
         }
         let queries = shop.compute(move || run.journal().queries(run.assignment())).await?;
-        for line in samples {
+        let mut convicts = BTreeSet::new();
+        // A worker can choose which of its answers is disputed, so a true one is no sample.
+        let disputed = disputed.into_iter().map(|line| (line, false));
+        for (line, is_sample) in disputed.chain(samples.into_iter().map(|line| (line, true))) {
+            if audited.unused == 0 || convicts.contains(&line.worker) {
+                continue;
+            }
             let Some(request) = line.request(&assignment, &queries) else { continue };
             let replies = line.unvouched.into_iter().cloned().collect();
             let computation = Computation::settle(assignment.clone(), request, replies);
             let lies = Compute::new(computation, &places).run(shop).await?.lies;
-            audited.passed.extend(lies.is_empty().then_some(line.worker));
+            audited.passed.extend((is_sample && lies.is_empty()).then_some(line.worker));
+            convicts.extend(lies.iter().map(|(verdict, _)| verdict.worker()));
             audited.convictions.extend(file(shop, &lies).await?);
             audited.unused -= 1;
         }
@@ -81,10 +91,9 @@ impl Audit {
         let (mut rng, costs) =
             (ChaCha12Rng::from_seed(self.seed), self.journal.record.plan().usual_costs());
         let mut own = BTreeMap::<_, Vec<_>>::new();
-        for line in lines.into_iter().filter(|line| line.unvouched.is_some()) {
+        for line in lines {
             own.entry(line.worker).or_default().push(line);
         }
-        own.retain(|worker, _| !self.liars.contains(worker));
         for lines in own.values_mut().filter(|lines| !lines.iter().all(|it| it.is_consistent)) {
             lines.retain(|line| !line.is_consistent);
         }
