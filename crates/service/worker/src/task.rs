@@ -38,6 +38,7 @@ impl Work<'_> {
 pub struct Computed(pub(crate) Box<Outcome>);
 
 pub(crate) struct Outcome {
+    pub request: Digest,
     pub bench: Workbench,
     pub reply: Result<Reply, WrongInput>,
 }
@@ -69,6 +70,6 @@ impl Task {
         };
         let answer = encode(&mut Work { request: &request, bench: &mut bench, read });
         let reply = answer.map(|bytes| Reply::sign(&identity, request.digest(), bytes));
-        Computed(Box::new(Outcome { bench: *bench, reply }))
+        Computed(Box::new(Outcome { request: request.digest(), bench: *bench, reply }))
     }
 }

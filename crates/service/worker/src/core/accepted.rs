@@ -33,8 +33,9 @@ impl Accepted {
     }
 
     /// Field work is quick and a whole barrier waits for it, so it goes before any MSM.
-    pub fn rank(&self) -> (bool, u64) {
-        (self.request.query.has_msm(), self.priority)
+    pub fn rank(&self) -> (u64, u64) {
+        let is_heavy = self.request.query.has_msm().into();
+        if crate::trial(2) == 1 { (self.priority, is_heavy) } else { (is_heavy, self.priority) }
     }
 
     pub fn items(&self) -> impl Iterator<Item = Item> {

@@ -47,7 +47,8 @@ pub struct Core {
     replies: Weighed<Digest, ((Id, u32), Reply)>,
     /// In the order in which they should run.
     queue: Vec<Accepted>,
-    running: Option<Running>,
+    /// Each outranks those before it.
+    running: Vec<Running>,
     /// Keys to prefetch. `None` marks the end of an order.
     wishes: VecDeque<Option<Source>>,
     draining: bool,
@@ -94,7 +95,7 @@ impl Logic for Core {
         }
         if self.draining {
             self.drop_queued(|_| true, Dropped::Draining, out);
-            out.extend(self.running.is_none().then_some(Action::Exit));
+            out.extend(self.running.is_empty().then_some(Action::Exit));
         } else {
             self.start_computing(now, out);
             let pinned = self.fetch_for_queue(out);
@@ -114,7 +115,7 @@ impl Core {
             memory: Memory::new(limits.memory_bytes),
             replies: Weighed::new(),
             queue: Vec::new(),
-            running: None,
+            running: Vec::new(),
             wishes: VecDeque::new(),
             draining: false,
         }
@@ -130,12 +131,12 @@ impl Core {
         self.replies.contains(&request) || in_hand.any(|held| held.digest == request)
     }
 
-    fn running_request(&self) -> Option<&Accepted> {
-        self.running.as_ref().map(|running| &running.accepted)
+    fn running_request(&self) -> impl Iterator<Item = &Accepted> + Clone {
+        self.running.iter().map(|running| &running.accepted)
     }
 
     fn in_hand(&mut self) -> impl Iterator<Item = &mut Accepted> {
-        let running = self.running.as_mut().map(|running| &mut running.accepted);
+        let running = self.running.iter_mut().map(|running| &mut running.accepted);
         self.queue.iter_mut().chain(running)
     }
 
@@ -183,7 +184,7 @@ impl Core {
         self.replies.remove_if(|_, ((of, _), _)| *of == run);
         self.memory.release(run);
         self.shelf.release(run, out);
-        if let Some(Running { accepted, released, .. }) = &mut self.running {
+        for Running { accepted, released, .. } in &mut self.running {
             *released |= accepted.request.job.run == run;
         }
     }
@@ -214,11 +215,12 @@ impl Core {
     fn computed(
         &mut self,
         now: Duration,
-        Outcome { bench, reply }: Outcome,
+        Outcome { request, bench, reply }: Outcome,
         out: &mut Vec<Action>,
     ) {
+        let at = self.running.iter().position(|it| it.accepted.digest == request);
         let Running { mut accepted, started, released } =
-            self.running.take().expect("only a task that started can end");
+            self.running.remove(at.expect("only a task that started can end"));
         let request = accepted.request.clone();
         self.memory.take_back(&request, bench);
         match reply {
@@ -249,15 +251,23 @@ impl Core {
 
     fn start_computing(&mut self, now: Duration, out: &mut Vec<Action>) {
         let ready = |queued: &Accepted| queued.items().all(|item| self.shelf.has(item));
-        if self.running.is_none()
+        let outranks = |new: &Accepted| {
+            self.running_request().all(|old| {
+                new.rank() < old.rank() && (new.request.job.run != old.request.job.run)
+                    && (crate::trial(3) == 0 || !new.request.query.has_msm() && old.request.query.has_msm())
+                    && (crate::trial(4) == 0 || new.priority < old.priority)
+            })
+        };
+        if self.running.len() <= crate::trial(0) as usize
             && let Some(first) = self.queue.iter().position(ready)
+            && outranks(&self.queue[first])
         {
             let accepted = self.queue.remove(first);
             accepted.items().for_each(|item| self.shelf.touch(item));
             let request = accepted.request.clone();
             let bench = self.memory.lend(&request);
             out.push(Action::Compute(Task::new(self.identity.clone(), request, bench)));
-            self.running = Some(Running { accepted, started: now, released: false });
+            self.running.push(Running { accepted, started: now, released: false });
         }
     }
 
@@ -266,7 +276,7 @@ impl Core {
     fn fetch_for_queue(&mut self, out: &mut Vec<Action>) -> BTreeSet<Item> {
         let (mut pinned, mut room, mut missing) =
             (BTreeSet::new(), self.limits.cache_bytes, vec![]);
-        let in_hand = self.running_request().into_iter().chain(&self.queue);
+        let in_hand = self.running_request().chain(&self.queue);
         let needs = in_hand.flat_map(|held| held.needs.iter().map(|need| (held.digest, need)));
         let mut fetching_for = None;
         for (request, (item, source)) in needs {

@@ -74,6 +74,7 @@ struct Machine {
     away_until: Time,
     backlog: Option<Vec<Event>>,
     task_time: Time,
+    ends: Vec<(shardproof_circuit::Digest, Time)>,
     /// In a model: what it is, when its link is next free, and the chunks whose state it has.
     hardware: Option<Hardware>,
     link_free: Time,
@@ -261,6 +262,7 @@ impl World {
             backlog: None,
             task_time: self.rng.random_range(MILLISECOND..30 * MILLISECOND),
             hardware,
+            ends: Vec::new(),
             link_free: 0,
             warm: BTreeSet::new(),
             cues: Cues::default(),
@@ -402,6 +404,13 @@ impl World {
                 worker::Event::Fetched { item, stored }
             }
             Input::Compute(task) => {
+                let digest = task.request().digest();
+                let at = machine.ends.iter().position(|it| it.0 == digest).expect("it began");
+                if machine.ends[at].1 > self.now {
+                    let (end, life) = (machine.ends[at].1, machine.life);
+                    return self.tell(number, end, Event::In(life, Box::new(Input::Compute(task))));
+                }
+                machine.ends.remove(at);
                 worker::Event::Computed(task.run(&|item| machine.disk.get(&item).cloned()))
             }
             Input::Tick => worker::Event::Tick,
@@ -427,7 +436,17 @@ impl World {
                 }
                 Action::Delete(item) => drop(self.fleet.machines[number].disk.remove(&item)),
                 Action::Compute(task) => {
-                    let took = self.computing(number, &task);
+                    let mut took = self.computing(number, &task);
+                    let (own, ends) = (took, &mut self.fleet.machines[number].ends);
+                    for (_, end) in ends.iter_mut() {
+                        let both = own.min(end.saturating_sub(self.now));
+                        if worker::trial(1) == 1 {
+                            (took, *end) = (took + both, *end + both);
+                        } else {
+                            *end += own;
+                        }
+                    }
+                    ends.push((task.request().digest(), self.now + took));
                     self.tell(number, self.now + took, later(Input::Compute(Box::new(task))));
                 }
                 Action::Renew => self.hang_up(number),
@@ -483,6 +502,7 @@ impl World {
         self.tally.churn += 1;
         let (machine, kept) = (&mut self.fleet.machines[number], self.rng.random_range(0.0..1.0));
         (machine.process, machine.life) = (None, machine.life + 1);
+        machine.ends.clear();
         if machine.role.returns {
             self.tally.new_keys += 1;
             machine.identity = Identity::from_seed(self.rng.random());
