@@ -73,7 +73,7 @@ pub struct Harness<L> {
     pub store: Store,
     pub disk: BTreeMap<Item, Bytes>,
     pub fetches: VecDeque<(Item, Source)>,
-    pub task: Option<Task>,
+    pub tasks: VecDeque<Task>,
     pub reports: Vec<Report>,
     /// The digests of the requests that were computed, in order.
     pub computed: Vec<Digest>,
@@ -86,8 +86,8 @@ impl<L: Logic> Harness<L> {
     pub const TASK: Duration = Duration::from_millis(10);
 
     pub fn new(logic: L, store: Store) -> Self {
-        let (disk, fetches, task, reports, computed, now, exited) = Default::default();
-        Self { logic, store, disk, fetches, task, reports, computed, now, exited }
+        let (disk, fetches, tasks, reports, computed, now, exited) = Default::default();
+        Self { logic, store, disk, fetches, tasks, reports, computed, now, exited }
     }
 
     pub fn send(&mut self, event: Event) {
@@ -96,7 +96,14 @@ impl<L: Logic> Harness<L> {
                 Action::Report(report) => self.reports.push(report),
                 Action::Fetch { item, source } => self.fetches.push_back((item, source)),
                 Action::Delete(item) => drop(self.disk.remove(&item)),
-                Action::Compute(task) => assert!(self.task.replace(task).is_none(), "two tasks"),
+                Action::Compute(task) => {
+                    let is_heavy = |it: &Task| it.request().query.has_msm();
+                    assert!(
+                        self.tasks.iter().all(|it| is_heavy(it) && !is_heavy(&task)),
+                        "no lane"
+                    );
+                    self.tasks.push_back(task);
+                }
                 Action::Renew => self.send(Event::Joined),
                 Action::Exit => self.exited = true,
             }
@@ -120,10 +127,10 @@ impl<L: Logic> Harness<L> {
         }
     }
 
-    /// Ends the task in hand, or else waits for the next timer. False if there is neither.
+    /// Ends the oldest task in hand, or else waits for the next timer. False if there is neither.
     pub fn step(&mut self) -> bool {
         self.finish_fetches();
-        if let Some(task) = self.task.take() {
+        if let Some(task) = self.tasks.pop_front() {
             self.computed.push(task.request().digest());
             let computed = task.run(&|item| self.disk.get(&item).cloned());
             self.now += Self::TASK;

@@ -18,19 +18,3 @@ pub use logic::{Action, Event, Item, Logic};
 pub use record::{Entry, RECORD_FILE, read_record};
 pub use shell::{Config, Departure, IDENTITY_FILE, run, run_process};
 pub use task::{Computed, Task, Work};
-
-/// Temporary switches for trials, set from `SHARDPROOF_TRIAL`.
-pub fn trial(number: usize) -> u64 {
-    static ALL: std::sync::LazyLock<[u64; 16]> = std::sync::LazyLock::new(|| {
-        let mut all = [0; 16];
-        for switch in std::env::var("SHARDPROOF_TRIAL").unwrap_or_default().split(',') {
-            if let Some((Ok(at), Ok(value))) =
-                switch.split_once('=').map(|(a, v)| (a.parse::<usize>(), v.parse()))
-            {
-                all[at] = value;
-            }
-        }
-        all
-    });
-    ALL[number]
-}

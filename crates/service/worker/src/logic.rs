@@ -54,7 +54,7 @@ pub enum Action {
         source: Source,
     },
     Delete(Item),
-    /// Run on all proving threads. There is one at a time.
+    /// Run on all cores. There is at most one with an MSM at a time, and one without.
     Compute(Task),
     /// Open a new session, to say hello again. The current one lasts until then.
     Renew,

@@ -37,6 +37,13 @@ impl Work<'_> {
 /// The result of a [`Task`], for the core that made it.
 pub struct Computed(pub(crate) Box<Outcome>);
 
+impl Computed {
+    /// The digest of its request.
+    pub fn request(&self) -> Digest {
+        self.0.request
+    }
+}
+
 pub(crate) struct Outcome {
     pub request: Digest,
     pub bench: Workbench,

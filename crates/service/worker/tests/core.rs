@@ -49,6 +49,14 @@ fn field_work_goes_first_then_priority_then_arrival() {
 }
 
 #[test]
+fn field_work_runs_beside_an_msm_unless_that_has_its_chunk() {
+    let [heavy, own, other, next] = [wires(0), table(0), table(1), table(2)];
+    let worker = busy(&heavy, &[(&own, 0), (&other, 1), (&next, 1), (&wires(3), 0)]);
+    let running: Vec<_> = worker.tasks.iter().map(|task| task.request().digest()).collect();
+    assert_eq!(running, [heavy.digest(), other.digest()]);
+}
+
+#[test]
 fn a_new_session_repeats_no_work_and_hears_only_what_it_asked_for() {
     let [running, queued, forgotten] = [0, 1, 2].map(wires);
     let mut worker = busy(&running, &[(&queued, 0), (&forgotten, 0)]);

@@ -33,9 +33,14 @@ impl Accepted {
     }
 
     /// Field work is quick and a whole barrier waits for it, so it goes before any MSM.
-    pub fn rank(&self) -> (u64, u64) {
-        let is_heavy = self.request.query.has_msm().into();
-        if crate::trial(2) == 1 { (self.priority, is_heavy) } else { (is_heavy, self.priority) }
+    pub fn rank(&self) -> (bool, u64) {
+        (self.request.query.has_msm(), self.priority)
+    }
+
+    /// Nor does field work wait for an MSM that has begun, unless that has its chunk's state.
+    pub fn may_run_beside(&self, running: &Self) -> bool {
+        let chunk = |it: &Self| (it.request.job.run, it.request.place.chunk);
+        !self.rank().0 && running.rank().0 && chunk(self) != chunk(running)
     }
 
     pub fn items(&self) -> impl Iterator<Item = Item> {

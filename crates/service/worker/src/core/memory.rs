@@ -49,16 +49,18 @@ impl Memory {
         Self { parts: Weighed::new(), limit, runs: VecDeque::new() }
     }
 
-    /// Takes out whatever is decoded already for `request`.
+    /// Whatever is decoded already for `request`. Keys are shared, since another job's step on the
+    /// same chunk may run meanwhile.
     pub fn lend(&mut self, request: &Request) -> Workbench {
         let mut bench = Workbench::default();
-        for name in [shard_of(request), basis_of(request), chunk_of(request)] {
-            match self.parts.remove(&name) {
-                Some(Part::Shard(shard)) => bench.shard = Some(shard),
-                Some(Part::Basis(basis)) => bench.basis = Some(basis),
-                Some(Part::Chunk(chunk, _)) => bench.chunk = Some(*chunk),
-                None => {}
-            }
+        if let Some(Part::Chunk(chunk, _)) = self.parts.remove(&chunk_of(request)) {
+            bench.chunk = Some(*chunk);
+        }
+        if let Some(Part::Shard(shard)) = self.parts.get(&shard_of(request)) {
+            bench.shard = Some(shard.clone());
+        }
+        if let Some(Part::Basis(basis)) = self.parts.get(&basis_of(request)) {
+            bench.basis = Some(basis.clone());
         }
         self.recall(request);
         if (bench.chunk.is_none() && bench.shard.is_none())

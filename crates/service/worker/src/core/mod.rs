@@ -47,7 +47,7 @@ pub struct Core {
     replies: Weighed<Digest, ((Id, u32), Reply)>,
     /// In the order in which they should run.
     queue: Vec<Accepted>,
-    /// Each outranks those before it.
+    /// One, or an MSM and then field work.
     running: Vec<Running>,
     /// Keys to prefetch. `None` marks the end of an order.
     wishes: VecDeque<Option<Source>>,
@@ -62,7 +62,7 @@ struct Running {
 
 impl Logic for Core {
     fn hello(&self) -> Hello {
-        let in_hand = self.queue.iter().chain(self.running_request());
+        let in_hand = self.queue.iter().chain(self.running_requests());
         let answered = self.replies.iter().rev().map(|(digest, _)| digest);
         let requests = in_hand.clone().map(|held| held.digest).chain(answered).collect();
         let chunks: BTreeSet<_> = (in_hand
@@ -127,11 +127,11 @@ impl Core {
 
     /// Whether this request would be answered with no new work: from the cache, or by joining.
     pub fn knows(&self, request: Digest) -> bool {
-        let mut in_hand = self.queue.iter().chain(self.running_request());
+        let mut in_hand = self.queue.iter().chain(self.running_requests());
         self.replies.contains(&request) || in_hand.any(|held| held.digest == request)
     }
 
-    fn running_request(&self) -> impl Iterator<Item = &Accepted> + Clone {
+    fn running_requests(&self) -> impl Iterator<Item = &Accepted> + Clone {
         self.running.iter().map(|running| &running.accepted)
     }
 
@@ -251,17 +251,8 @@ impl Core {
 
     fn start_computing(&mut self, now: Duration, out: &mut Vec<Action>) {
         let ready = |queued: &Accepted| queued.items().all(|item| self.shelf.has(item));
-        let outranks = |new: &Accepted| {
-            self.running_request().all(|old| {
-                new.rank() < old.rank() && (new.request.job.run != old.request.job.run)
-                    && (crate::trial(3) == 0 || !new.request.query.has_msm() && old.request.query.has_msm())
-                    && (crate::trial(4) == 0 || new.priority < old.priority)
-            })
-        };
-        if self.running.len() <= crate::trial(0) as usize
-            && let Some(first) = self.queue.iter().position(ready)
-            && outranks(&self.queue[first])
-        {
+        let has_lane = |new: &Accepted| self.running_requests().all(|old| new.may_run_beside(old));
+        if let Some(first) = self.queue.iter().position(|it| ready(it) && has_lane(it)) {
             let accepted = self.queue.remove(first);
             accepted.items().for_each(|item| self.shelf.touch(item));
             let request = accepted.request.clone();
@@ -276,7 +267,7 @@ impl Core {
     fn fetch_for_queue(&mut self, out: &mut Vec<Action>) -> BTreeSet<Item> {
         let (mut pinned, mut room, mut missing) =
             (BTreeSet::new(), self.limits.cache_bytes, vec![]);
-        let in_hand = self.running_request().chain(&self.queue);
+        let in_hand = self.running_requests().chain(&self.queue);
         let needs = in_hand.flat_map(|held| held.needs.iter().map(|need| (held.digest, need)));
         let mut fetching_for = None;
         for (request, (item, source)) in needs {

@@ -12,6 +12,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use shardproof_circuit::Digest;
 use shardproof_protocol::wire::pb::Mail;
 use shardproof_protocol::{Identity, KeyFile, Order, Report, Request};
 use tokio::signal::unix::{SignalKind, signal};
@@ -95,9 +96,11 @@ pub async fn run<L: Logic>(
     tracing::info!(address = %identity.address(), limits.threads, keys = keys.len(), "worker started");
     let (finish, finished) = mpsc::unbounded_channel();
     let (post, mail) = mpsc::channel(1);
+    let lane = || rayon::ThreadPoolBuilder::new().num_threads(limits.threads as usize).build();
     let shell = Shell {
         logic: wrap(Core::new(identity, limits, keys)),
-        pool: rayon::ThreadPoolBuilder::new().num_threads(limits.threads as usize).build()?,
+        lanes: [lane()?, lane()?],
+        in_first_lane: None,
         fetcher: Arc::new(Fetcher::new(disk.clone(), authorities)),
         disk,
         session: None,
@@ -111,7 +114,10 @@ pub async fn run<L: Logic>(
 
 struct Shell<L> {
     logic: L,
-    pool: rayon::ThreadPool,
+    /// Threads for a step that runs alone, and for field work beside an MSM.
+    lanes: [rayon::ThreadPool; 2],
+    /// The request that is on the first.
+    in_first_lane: Option<Digest>,
     fetcher: Arc<Fetcher>,
     disk: Arc<Disk>,
     session: Option<Session>,
@@ -166,7 +172,10 @@ impl<L: Logic> Shell<L> {
                     }
                 },
                 event = finished.recv() => {
-                    self.record.computed += u64::from(matches!(event, Some(Event::Computed(_))));
+                    if let Some(Event::Computed(done)) = &event {
+                        self.record.computed += 1;
+                        self.in_first_lane.take_if(|request| *request == done.request());
+                    }
                     event
                 }
                 () = or_never(wake) => Some(Event::Tick),
@@ -245,7 +254,9 @@ impl<L: Logic> Shell<L> {
                     let (tenant, batch, chunk) = (&job.tenant, job.batch, place.chunk);
                     tracing::debug!(tenant, batch, run = %job.run, chunk, step = query.name(), "computing");
                     let disk = self.disk.clone();
-                    self.pool.spawn(move || {
+                    let lane = usize::from(self.in_first_lane.is_some());
+                    self.in_first_lane.get_or_insert_with(|| task.request().digest());
+                    self.lanes[lane].spawn(move || {
                         let _ = finish.send(Event::Computed(task.run(&|item| disk.read(item))));
                     });
                 }

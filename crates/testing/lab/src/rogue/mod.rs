@@ -50,9 +50,10 @@ pub struct Rogue {
     relation: Relation,
     /// By request, until its run is released.
     plans: BTreeMap<Digest, Intent>,
-    /// When the task in hand started, and by what factor it is slowed.
-    task: (Duration, f64),
-    slowed: Option<(Duration, Computed)>,
+    /// When each task in hand started, and by what factor it is slowed.
+    tasks: BTreeMap<Digest, (Duration, f64)>,
+    /// Those that are done, each with the time at which a slow machine would be.
+    slowed: Vec<(Duration, Computed)>,
     /// Replies that wait for their time, each with the time that it took.
     held: Vec<(Duration, (Reply, Duration))>,
     /// When each pong that is held back will leave.
@@ -94,8 +95,14 @@ impl Logic for Rogue {
                 self.observe(now, &order, &mut out).then_some(worker::Event::Order(order))
             }
             worker::Event::Computed(computed) => {
-                let (started, factor) = self.task;
-                self.slowed = Some((now + (now - started).mul_f64(factor - 1.0), computed));
+                let (started, factor) = self.tasks.remove(&computed.request()).expect("it began");
+                let mut took = (now - started).mul_f64(factor);
+                // A slow machine would still be at work on the other, and the two would share it.
+                if let Some((other, _)) = self.slowed.first_mut() {
+                    let shared = took.min(other.saturating_sub(started));
+                    (*other, took) = (*other + shared, took + shared);
+                }
+                self.slowed.push((started + took, computed));
                 None
             }
             worker::Event::Joined => {
@@ -108,8 +115,10 @@ impl Logic for Rogue {
             }
             _ => Some(event),
         };
-        let done = self.slowed.take_if(|(due, _)| *due <= now);
-        for event in for_core.into_iter().chain(done.map(|(_, done)| worker::Event::Computed(done)))
+        let done: Vec<_> = self.slowed.extract_if(.., |(due, _)| *due <= now).collect();
+        for event in for_core
+            .into_iter()
+            .chain(done.into_iter().map(|(_, done)| worker::Event::Computed(done)))
         {
             for action in self.core.handle(now, event) {
                 match action {
@@ -132,7 +141,7 @@ impl Logic for Rogue {
     }
 
     fn wake_at(&self) -> Option<Duration> {
-        let slowed = self.slowed.as_ref().map(|(due, _)| *due);
+        let slowed = self.slowed.iter().map(|(due, _)| *due).min();
         let others = [slowed, self.pretence.renewal, self.anchor.wake_at()].into_iter().flatten();
         self.held.iter().map(|(due, _)| *due).chain(self.pongs.iter().copied()).chain(others).min()
     }
@@ -148,8 +157,8 @@ impl Rogue {
             log,
             relation: Relation::plain(),
             plans: BTreeMap::new(),
-            task: (Duration::ZERO, 1.0),
-            slowed: None,
+            tasks: BTreeMap::new(),
+            slowed: Vec::new(),
             held: Vec::new(),
             pongs: Vec::new(),
             anchor: Default::default(),
@@ -270,15 +279,16 @@ impl Rogue {
     }
 
     fn rig(&mut self, now: Duration, mut task: Task) -> Task {
-        self.task = (now, 1.0);
-        let plan = self.plans.get(&task.request().digest());
+        let digest = task.request().digest();
+        let (_, slowness) = self.tasks.entry(digest).insert_entry((now, 1.0)).into_mut();
+        let plan = self.plans.get(&digest);
         let Some(Intent { request, behaviours, .. }) = plan.cloned() else { return task };
-        self.log.write(Event::Computed, self.me(), &request);
         for behaviour in &behaviours {
             if let Behaviour::Slow(factor) = behaviour {
-                self.task.1 *= factor;
+                *slowness *= factor;
             }
         }
+        self.log.write(Event::Computed, self.me(), &request);
         if let Some(forgery) = behaviours.iter().find_map(|&each| self.forgery(each, &request)) {
             let (log, me) = (self.log.clone(), self.me());
             task.sign_instead(move |work| {

@@ -8,6 +8,7 @@ use anyhow::Result;
 use bytes::Bytes;
 use rand::RngExt;
 use rand::seq::IndexedRandom;
+use shardproof_circuit::Digest;
 use shardproof_coordinator::Leader;
 use shardproof_protocol::api::ErrorCode;
 use shardproof_protocol::{Address, Hello, Id, Identity, Order, Report, Request, Source};
@@ -74,7 +75,8 @@ struct Machine {
     away_until: Time,
     backlog: Option<Vec<Event>>,
     task_time: Time,
-    ends: Vec<(shardproof_circuit::Digest, Time)>,
+    /// When each task in hand will be done. Two share the machine, and delay each other.
+    ends: BTreeMap<Digest, Time>,
     /// In a model: what it is, when its link is next free, and the chunks whose state it has.
     hardware: Option<Hardware>,
     link_free: Time,
@@ -262,7 +264,7 @@ impl World {
             backlog: None,
             task_time: self.rng.random_range(MILLISECOND..30 * MILLISECOND),
             hardware,
-            ends: Vec::new(),
+            ends: BTreeMap::new(),
             link_free: 0,
             warm: BTreeSet::new(),
             cues: Cues::default(),
@@ -308,8 +310,15 @@ impl World {
             }
             None => self.rng.random_range(machine.task_time..2 * machine.task_time),
         };
+        let shared = machine.ends.values_mut().map(|end| {
+            let shared = took.min(end.saturating_sub(self.now));
+            *end += shared;
+            shared
+        });
+        let lasts = took + shared.sum::<Time>();
+        machine.ends.insert(request.digest(), self.now + lasts);
         self.fleet.busy += took;
-        took
+        lasts
     }
 
     fn tell(&mut self, number: usize, at: Time, event: Event) {
@@ -343,6 +352,7 @@ impl World {
             return;
         }
         let process = machine.process.get_or_insert_with(|| {
+            machine.ends.clear();
             let keys = machine.disk.iter().map(|(item, bytes)| (item.digest(), bytes.len() as u64));
             let core = Core::new(machine.identity.clone(), machine.limits, keys.collect());
             let cues = machine.cues.clone();
@@ -405,12 +415,11 @@ impl World {
             }
             Input::Compute(task) => {
                 let digest = task.request().digest();
-                let at = machine.ends.iter().position(|it| it.0 == digest).expect("it began");
-                if machine.ends[at].1 > self.now {
-                    let (end, life) = (machine.ends[at].1, machine.life);
+                if machine.ends[&digest] > self.now {
+                    let (end, life) = (machine.ends[&digest], machine.life);
                     return self.tell(number, end, Event::In(life, Box::new(Input::Compute(task))));
                 }
-                machine.ends.remove(at);
+                machine.ends.remove(&digest);
                 worker::Event::Computed(task.run(&|item| machine.disk.get(&item).cloned()))
             }
             Input::Tick => worker::Event::Tick,
@@ -436,17 +445,7 @@ impl World {
                 }
                 Action::Delete(item) => drop(self.fleet.machines[number].disk.remove(&item)),
                 Action::Compute(task) => {
-                    let mut took = self.computing(number, &task);
-                    let (own, ends) = (took, &mut self.fleet.machines[number].ends);
-                    for (_, end) in ends.iter_mut() {
-                        let both = own.min(end.saturating_sub(self.now));
-                        if worker::trial(1) == 1 {
-                            (took, *end) = (took + both, *end + both);
-                        } else {
-                            *end += own;
-                        }
-                    }
-                    ends.push((task.request().digest(), self.now + took));
+                    let took = self.computing(number, &task);
                     self.tell(number, self.now + took, later(Input::Compute(Box::new(task))));
                 }
                 Action::Renew => self.hang_up(number),
@@ -502,7 +501,6 @@ impl World {
         self.tally.churn += 1;
         let (machine, kept) = (&mut self.fleet.machines[number], self.rng.random_range(0.0..1.0));
         (machine.process, machine.life) = (None, machine.life + 1);
-        machine.ends.clear();
         if machine.role.returns {
             self.tally.new_keys += 1;
             machine.identity = Identity::from_seed(self.rng.random());
