@@ -109,11 +109,7 @@ impl Scheduler {
                 worker.last_answered.take_if(|last| last.request == request)?;
             return Some(Answered { run, barrier, chunk, rivals: Rivals::default() });
         };
-        let owed = worker.owed.remove(at);
-        let (start, lateness) = (worker.clock.max(owed.ready), worker.lateness);
-        // It gains no more time for its other requests than this one was allowed.
-        let took = now.saturating_sub(worker.answered_at.max(owed.ready));
-        (worker.clock, worker.answered_at) = (now.min(start + owed.allowed()), now);
+        let ((owed, took), lateness) = (worker.answered(at, now), worker.lateness);
         worker.measured.answered += 1;
         worker.parts.entry(owed.run).and_modify(|part| part.has_answered = true);
         worker.last_answered = Some(owed.clone());

@@ -24,11 +24,10 @@ pub struct Worker {
     pub waiting_since: Time,
     pub parts: BTreeMap<Id, Part>,
     pub owed: Vec<Owed>,
-    /// When it is taken to have finished all that it has answered.
-    pub clock: Time,
+    /// For field work, and for steps with an MSM.
+    pub lanes: [Lane; 2],
     /// Of its latest request, as of the last forecast.
     pub lateness: Time,
-    pub answered_at: Time,
     pub last_answered: Option<Owed>,
     pub pinged: Option<Time>,
     pub next_ping: Time,
@@ -41,6 +40,14 @@ pub struct Worker {
     pub link_bytes_per_s: Option<u64>,
     pub keys: BTreeSet<u64>,
     pub usage: Usage,
+}
+
+/// A worker has one request of each kind in hand at a time.
+#[derive(Default)]
+pub struct Lane {
+    /// When it is taken to have finished all that it has answered.
+    clock: Time,
+    answered_at: Time,
 }
 
 /// A worker's part in one run.
@@ -115,38 +122,72 @@ impl Worker {
         self.owed.iter().find(|owed| owed.request == request)
     }
 
-    /// Plays its queue as an honest worker would: one request at a time, the lowest rank among
-    /// those whose inputs are there. A late worker is expected to take as long again.
-    pub fn forecast(&mut self, now: Time) {
-        self.owed.sort_by_key(|owed| owed.ready);
-        let (mut waiting, mut arrived) = (BinaryHeap::new(), 0);
-        let (mut free, mut due, mut lateness) = (self.clock, self.clock, 0);
-        while arrived < self.owed.len() || !waiting.is_empty() {
-            if waiting.is_empty() {
-                free = free.max(self.owed[arrived].ready);
-            }
-            while let Some(next) = self.owed.get(arrived).filter(|next| next.ready <= free) {
-                waiting.push(Reverse((next.rank, arrived)));
-                arrived += 1;
-            }
-            let Reverse((_, next)) = waiting.pop().expect("one has arrived");
-            let owed = &mut self.owed[next];
-            due = due.max(owed.ready) + owed.allowed();
-            lateness = now.saturating_sub(due + JITTER).max(lateness);
-            owed.is_started = free <= now;
-            free += owed.work;
-            owed.eta = free;
+    /// Takes a request that has just been answered off its queue. Returns it, and how long the
+    /// worker was at work on it.
+    pub fn answered(&mut self, at: usize, now: Time) -> (Owed, Time) {
+        let mut owed = self.owed.remove(at);
+        let own = &mut self.lanes[usize::from(owed.rank.0)];
+        let took = now.saturating_sub(own.answered_at.max(owed.ready));
+        let heavy = self.owed.iter().filter(|it| it.rank.0 && !owed.rank.0 && it.ready < now);
+        let beside = heavy.map(|it| it.ready).min();
+        // It gains no more time for its other requests than this one was allowed.
+        let allowed = owed.allowed() << u8::from(beside.is_some());
+        (own.clock, own.answered_at) = (now.min(own.clock.max(owed.ready) + allowed), now);
+        if let Some(ready) = beside {
+            let Lane { clock, answered_at } = &mut self.lanes[1];
+            *clock = now.min(ready.max(*clock) + owed.allowed());
+            *answered_at = now.min(ready.max(*answered_at) + owed.work);
+            owed.is_typical = false;
         }
-        let first = self.owed.iter().map(|owed| owed.eta).min().unwrap_or(now);
-        let delay = now.saturating_sub(first) + lateness;
-        self.owed.iter_mut().for_each(|owed| owed.eta += delay);
-        self.lateness = lateness;
+        (owed, took)
+    }
+
+    /// Plays its queue as an honest worker would. Field work takes twice as long beside an MSM, and
+    /// delays that by its own time.
+    pub fn forecast(&mut self, now: Time) {
+        self.owed.sort_by_key(|owed| (owed.rank.0, owed.ready));
+        let first_heavy = self.owed.partition_point(|owed| !owed.rank.0);
+        let (light, heavy) = self.owed.split_at_mut(first_heavy);
+        let delay = light.iter().fold((0, 0), |sum, it| (sum.0 + it.work, sum.1 + it.allowed()));
+        let late = self.lanes[0].play(light, now, 1 + Time::from(!heavy.is_empty()), (0, 0));
+        self.lateness = late.max(self.lanes[1].play(heavy, now, 1, delay));
     }
 
     /// When it could begin a request of this rank.
     pub fn free_for(&self, rank: (bool, u64)) -> Time {
-        let ahead = self.owed.iter().filter(|owed| owed.is_started || owed.rank <= rank);
-        ahead.map(|owed| owed.eta).max().unwrap_or(0)
+        let is_ahead = |it: &&Owed| it.rank <= rank || it.is_started && it.rank.0 == rank.0;
+        self.owed.iter().filter(is_ahead).map(|owed| owed.eta).max().unwrap_or(0)
+    }
+}
+
+impl Lane {
+    /// One request at a time, the lowest rank among those whose inputs are there, each `slowed` by
+    /// a factor. The first is delayed by some work, and by what that is allowed. A late worker is
+    /// expected to take as long again. Returns how late it is.
+    fn play(&self, all: &mut [Owed], now: Time, slowed: Time, delay: (Time, Time)) -> Time {
+        let start = all.first().map_or(0, |first| first.ready.max(self.clock));
+        let (mut waiting, mut arrived) = (BinaryHeap::new(), 0);
+        let (mut free, mut due, mut lateness) = (start + delay.0, start + delay.1, 0);
+        while arrived < all.len() || !waiting.is_empty() {
+            if waiting.is_empty() {
+                free = free.max(all[arrived].ready);
+            }
+            while let Some(next) = all.get(arrived).filter(|next| next.ready <= free) {
+                waiting.push(Reverse((next.rank, arrived)));
+                arrived += 1;
+            }
+            let Reverse((_, next)) = waiting.pop().expect("one has arrived");
+            let owed = &mut all[next];
+            due = due.max(owed.ready) + owed.allowed() * slowed;
+            lateness = now.saturating_sub(due + JITTER).max(lateness);
+            owed.is_started = free <= now + delay.0;
+            free += owed.work * slowed;
+            owed.eta = free;
+        }
+        let first = all.iter().map(|owed| owed.eta).min().unwrap_or(now);
+        let delay = now.saturating_sub(first) + lateness;
+        all.iter_mut().for_each(|owed| owed.eta += delay);
+        lateness
     }
 }
 
