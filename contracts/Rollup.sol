@@ -3,6 +3,7 @@ pragma solidity ^0.8.25;
 
 /// What `shardproof contract` writes.
 interface IVerifier {
+    function verifyingKey() external view returns (bytes memory);
     function verifyAll(bytes[] calldata proofs, uint256[][] calldata publicInputs) external view returns (bool);
 }
 
@@ -26,10 +27,12 @@ contract Rollup {
     error WrongRoot(uint256 stateRoot);
     error InvalidProof();
 
-    constructor(IVerifier verifier_, uint256 inputsPerWitness_, uint256 genesisRoot) {
-        require(inputsPerWitness_ >= 2, "a witness needs an old and a new root");
+    constructor(IVerifier verifier_, uint256 genesisRoot) {
+        // A key starts with a tag, the logarithm of its rows, and this number.
+        (,, uint256 inputs) = abi.decode(verifier_.verifyingKey(), (bytes32, uint256, uint256));
+        require(inputs >= 2, "a witness needs an old and a new root");
         verifier = verifier_;
-        inputsPerWitness = inputsPerWitness_;
+        inputsPerWitness = inputs;
         stateRoot = genesisRoot;
     }
 

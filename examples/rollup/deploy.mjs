@@ -17,4 +17,4 @@ const inputs = Array.isArray(batch[0]) ? batch[0] : batch;
 const deployer = await account();
 const verifier = await deployVerifier(deployer, verifierFile);
 const { Rollup } = compile(new URL("../../contracts/Rollup.sol", import.meta.url));
-console.log((await deploy(deployer, Rollup, verifier.target, inputs.length, inputs[0])).target);
+console.log((await deploy(deployer, Rollup, verifier.target, inputs[0])).target);

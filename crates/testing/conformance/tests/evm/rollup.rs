@@ -45,7 +45,7 @@ impl Rollup {
         let verifier = deploy_verifiers(&mut chain, &[&first.key])[0];
         let source = include_str!("../../../../../contracts/Rollup.sol").to_owned();
         let code = solc::compile("Rollup", &[source]).concat();
-        let arguments = (verifier, U256::from(2), inputs(first)[0]).abi_encode_params();
+        let arguments = (verifier, inputs(first)[0]).abi_encode_params();
         let address = chain.deploy([code, arguments].concat());
         Self { chain, address }
     }
