@@ -6,7 +6,9 @@ use anyhow::{Result, bail, ensure};
 use rand::RngExt;
 use shardproof_coordinator::Leader;
 use shardproof_protocol::Address;
-use shardproof_protocol::api::{ApiError, ErrorCode, NumberedReceipt, WorkerState};
+use shardproof_protocol::api::{
+    ApiError, ErrorCode, JobState, NumberedReceipt, PublishedProof, WorkerState,
+};
 use shardproof_verifier::format_public;
 
 use super::calls::{Batch, CIRCUIT, Call, Heard};
@@ -65,16 +67,36 @@ async fn read(leader: &Leader, tenant: &str, ask: &Ask) -> Answer {
         Ask::Status { batch } => leader.job(tenant, batch).await.map(Answer::Job),
         Ask::Proof { batch } => leader.proof(tenant, batch).await.map(Answer::Proof),
         Ask::Verdicts { from } => leader.verdicts(from, PAGE).await.map(Answer::Verdicts),
-        Ask::Receipts { from } => leader.receipts(from, PAGE).await.map(|page| {
-            let numbered = |(number, receipt)| NumberedReceipt { number, receipt };
-            Answer::Receipts(page.into_iter().map(numbered).collect())
-        }),
+        Ask::Receipts { from } => receipts(leader, from).await.map(Answer::Receipts),
         Ask::Workers => leader.workers().await.map(|all| {
             Answer::Workers(all.into_iter().map(|each| (each.address, each.state)).collect())
         }),
         _ => unreachable!("the simulator makes no such read"),
     };
     answer.unwrap_or_else(|error| refusal(&error))
+}
+
+/// A page ends before a receipt that cannot be read just then. Only an empty one ends the feed.
+async fn receipts(leader: &Leader, from: u64) -> Result<Vec<NumberedReceipt>, ApiError> {
+    let mut all = Vec::new();
+    loop {
+        let page = leader.receipts(from + all.len() as u64, PAGE).await?;
+        if page.is_empty() {
+            return Ok(all);
+        }
+        all.extend(page.into_iter().map(|(number, receipt)| NumberedReceipt { number, receipt }));
+    }
+}
+
+/// A poll asks for the proof after it has the status. The record gives both calls the poll's
+/// times, so the checker cannot tell which came first.
+fn proof_after(state: JobState, proof: Result<PublishedProof, ApiError>) -> Answer {
+    match proof.map_or_else(|error| refusal(&error), Answer::Proof) {
+        Answer::Refused(code) if state == JobState::Published => {
+            Answer::Nonsense(format!("{code:?} for the proof of a batch just shown published"))
+        }
+        answer => answer,
+    }
 }
 
 impl World {
@@ -115,7 +137,7 @@ impl World {
                     Ok(Heard::Status(job, proof)) => {
                         history.note(tenant, span, ask, Answer::Job(*job.clone()));
                         if let Some(proof) = proof.clone() {
-                            let proof = proof.map_or_else(|error| refusal(&error), Answer::Proof);
+                            let proof = proof_after(job.state, proof);
                             history.note(tenant, span, Ask::Proof { batch: number }, proof);
                         }
                     }
@@ -262,5 +284,17 @@ impl World {
                 Ok(())
             },
         );
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_proof_may_be_refused_only_until_a_poll_shows_it_published() {
+        let refused = |state| proof_after(state, Err(ApiError::new(ErrorCode::NotPublished, "")));
+        assert!(matches!(refused(JobState::Proved), Answer::Refused(_)));
+        assert!(matches!(refused(JobState::Published), Answer::Nonsense(_)));
     }
 }

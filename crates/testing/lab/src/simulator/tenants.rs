@@ -77,7 +77,14 @@ impl World {
             }
             _ => {}
         }
-        self.call(batch, call, move |world, heard| world.tenant_hears(client, turn, heard));
+        let is_submit = matches!(call, Call::Submit(_));
+        self.call(batch, call, move |world, heard| {
+            // A repeat may find the upload gone before the first call is acknowledged. A tenant that
+            // always passed over that acknowledgement would never learn how its job ended.
+            let is_heeded = is_submit && heard.is_ok() && world.is_calm();
+            let turn = if is_heeded { world.clients[client].turn } else { turn };
+            world.tenant_hears(client, turn, heard)
+        });
         Ok(())
     }
 
