@@ -34,7 +34,7 @@ A mutant that cannot be put behind a switch was given to cargo-mutants. Nearly a
 |---|---:|---:|---:|
 | `accountable`: the run, blame and the judge | 281 | 23 | 1 |
 | the backstop | 55 | 7 | 0 |
-| the coordinator's `core`, `proving` and `fleet` | 276 | 65 | 13 |
+| the coordinator's `core`, `proving` and `fleet` | 276 | 65 | 4 |
 | the ledger | 273 | 106 | 3 |
 | the verifier | 431 | 46 of 230 | 61 |
 
@@ -47,11 +47,12 @@ Later passes added tests of real processes and of the contracts, for up to a min
 | 2 | `batch <= next_batch` for a proved batch, which is never the next. |
 | 2 | Sessions and tasks are numbered downwards. The numbers are still unique, and a debug build panics. |
 | 2 | A run that is over stays in memory until its tasks end; a liar's evidence may be stored twice. Nothing shows either. |
-| 2 | An audit hands back the samples that it did use. **No test** follows the allowance through an audit that replays. |
-| 7 | When accepted answers are announced, and when those that nobody took are dropped. **No test** that was run sees it, nor two more in that constant. |
 | 46 | Estimates of a contract's gas and size, and where its code is split. Each stays within the 5% that the test allows, or was not reached in its minute. |
 | 14 | Which terms of the Solidity are written inline, and the words of a comment. The values are the same. |
-| 1 | **The depth of the stack under a right operand,** in the code for a relation that is too large for a contract (`bytecode.rs`). No test has such an operand that is itself an operation. |
+| 1 | The depth of the stack under a right operand is one too few (`bytecode.rs`). That finds another copy of the modulus, as long as operations nest at most three deep. With four, a test fails. |
+
+Nine more were left by gaps in the tests: an audit that hands back the samples that it used, and when accepted answers are on offer. Each gap now has a test.
+So has the bytecode. Its first test passed with broken code, since its gates were linear: those are zero at the verifier's point too, just like a gate that was skipped.
 
 **What the survivors showed.** The simulator is good at safety and blind to much else. It passed with `retry` doing nothing, since its tenants skip a failed batch sooner or later.
 It passed with no queue limit, no archiving of batches, and no timelines. Those now have small tests of their own, which run in a second. No survivor was a bug in the code.

@@ -41,7 +41,8 @@ impl Proving {
         self.acceptances.drain(..).map(|(_, acceptance)| acceptance).collect()
     }
 
-    pub(crate) fn has_acceptances(&self) -> bool {
+    /// Whether there are any to take.
+    pub fn has_acceptances(&self) -> bool {
         !self.acceptances.is_empty()
     }
 

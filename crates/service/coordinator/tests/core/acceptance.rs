@@ -2,9 +2,13 @@
 
 use std::cell::Cell;
 
+use shardproof_coordinator::time::{MILLISECOND, SECOND};
 use shardproof_protocol::{Payslip, Promised};
 
-use crate::trial::{CHUNKS, Says, Trial, Turn};
+use crate::{
+    service::{Service, truth},
+    trial::{CHUNKS, Says, Trial, Turn},
+};
 
 const LIAR: u8 = 0;
 
@@ -32,5 +36,27 @@ async fn no_crash_gives_a_worker_a_claim() {
             let is_whole = lifetime == usize::MAX && cancelled_at.is_none();
             assert!(accepted > 0 && (accepted == lines || !is_whole), "{accepted} of {lines}");
         }
+    }
+}
+
+#[tokio::test]
+async fn accepted_answers_are_on_offer_for_a_minute() {
+    for (wait, is_kept) in [(0, true), (60 * SECOND, true), (60 * SECOND + 1, false)] {
+        let mut service = Service::start(4).await;
+        let on_offer = |service: &mut Service| service.core.proving(|it| it.has_acceptances());
+        assert!(!on_offer(&mut service));
+        for _ in 0..100 {
+            if !on_offer(&mut service) {
+                service.run(10 * MILLISECOND, truth).await;
+            }
+        }
+        assert!(on_offer(&mut service), "the first barrier has passed");
+        service.now += wait;
+        for _ in 0..100 {
+            service.step(truth).await;
+        }
+        let taken = service.core.proving(|it| it.take_acceptances());
+        assert_eq!(taken[0].barrier == 0, is_kept, "after {wait} µs");
+        assert!(service.is_proved() && taken.len() > 1 && !on_offer(&mut service));
     }
 }

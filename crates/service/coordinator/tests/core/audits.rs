@@ -5,15 +5,17 @@ use std::collections::BTreeSet;
 use shardproof_accountable::{Commits, Head};
 use shardproof_coordinator::{
     Workshop,
-    proving::{Event, Proving, Task, Work},
+    proving::{Done, Event, Proving, Task, Work},
     records::{EntryRecord, Journal, ProvingRecords, Stored},
     setback::Setback,
+    time::SECOND,
 };
-use shardproof_protocol::{Id, Identity, api::Credit};
+use shardproof_protocol::{Id, Identity, Request, api::Credit};
 use shardproof_store::Blobs;
 
 use crate::{
     rig::{Store, core_with_a_circuit, submit},
+    service::{Service, truth},
     trial::{CHUNKS, Says, Trial, Turn, address, credits},
 };
 
@@ -104,6 +106,25 @@ async fn a_tenant_that_cancels_again_and_again_uses_up_its_own_allowance() {
 async fn an_audit_hands_back_the_allowance_that_it_did_not_use() {
     let allowed = allowances(false).await;
     assert!(allowed.iter().all(|&rows| rows == allowed[0]), "{allowed:?}");
+}
+
+#[tokio::test]
+async fn an_audit_keeps_one_sample_of_its_allowance_for_each_replay() {
+    let mut service = Service::start(4).await;
+    service.holds = |task| matches!(task.work, Work::Audit(_));
+    let only_wires = |worker, request: &_| match request {
+        Request { query, .. } if query.name() == "wires" => truth(worker, request),
+        _ => Vec::new(),
+    };
+    service.run(SECOND, only_wires).await;
+    service.core.ledger(|l| l.cancel("tenant", 0)).unwrap();
+    service.run(SECOND, only_wires).await;
+    let task = service.tasks.pop_front().expect("the run is audited");
+    let (Work::Audit(audit), Ok(Done::Audited(done))) = (&task.work, task.run(&service.shop).await)
+    else {
+        panic!("the audit failed")
+    };
+    assert_eq!((done.passed.len(), done.unused), (4, audit.samples - 4));
 }
 
 /// The rows that each audit may replay, of twenty runs of one tenant and then one of another.

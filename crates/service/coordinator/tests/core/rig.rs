@@ -42,8 +42,12 @@ pub fn core_with_a_circuit() -> (Core, Fixture) {
 
 pub fn core_with(policy: Policy, cut: &Fixture) -> Core {
     let mut core = Core::recover(0, policy, [0; 32], Records::default(), [].into());
-    core.ledger(|l| l.add_circuit("tenant", CIRCUIT, CIRCUIT, cut.key.clone())).unwrap();
+    core.ledger(|l| l.add_circuit("tenant", CIRCUIT, name(cut), cut.key.clone())).unwrap();
     core
+}
+
+fn name(cut: &Fixture) -> Digest {
+    Digest::of(&cut.key.to_bytes())
 }
 
 fn public(cut: &Fixture, statement: u64) -> Vec<Fr> {
@@ -114,7 +118,7 @@ impl Store {
 
     pub fn elect(&self, now: Time, cut: &Fixture) -> anyhow::Result<Core> {
         let records = self.records()?;
-        let keys = [(CIRCUIT, (CIRCUIT, cut.key.clone()))].into();
+        let keys = [(CIRCUIT, (name(cut), cut.key.clone()))].into();
         Ok(Core::recover(now, Policy::default(), [1; 32], records, keys))
     }
 }

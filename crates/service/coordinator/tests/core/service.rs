@@ -55,7 +55,7 @@ pub fn truth(_: u8, request: &Request) -> Vec<u32> {
 impl Service {
     pub async fn start(workers: u8) -> Self {
         let (cut, blobs) = (Fixture::generated(Kind::Random, 256, 0, 5), Blobs::in_memory());
-        for key in cut.shards.iter().chain(&cut.bases) {
+        for key in cut.shards.iter().chain(&cut.bases).chain([&cut.key.to_bytes()]) {
             blobs.put(&keys::key(Digest::of(key)), key.clone().into()).await.unwrap();
         }
         let mut service = Self {

@@ -1,6 +1,7 @@
 //! Relations whose code does not fit in a contract, and so are deployed in parts.
 
 use std::collections::BTreeMap;
+use std::ops::{Mul, Sub};
 
 use alloy_sol_types::{SolCall, sol};
 use ark_ff::Field;
@@ -153,4 +154,36 @@ fn a_verifier_takes_only_its_own_parts_in_their_order() {
     let mut other = case.clone();
     other.public[0][31] ^= 1;
     assert!(!accepts(chain, verifier, &other));
+}
+
+/// Where the modulus lies on the stack depends on the side that each operation hangs on.
+#[test]
+fn an_operation_may_be_either_operand_of_another_at_any_depth() {
+    const DEPTH: usize = 4;
+    const GATES: usize = 1 << DEPTH;
+    /// The gate's number gives the sides, and its own input keeps it from sharing any operation.
+    /// A linear gate would be zero at the verifier's point too, and so would pass if it were skipped.
+    fn nest<T: Clone + Sub<Output = T> + Mul<Output = T>>(gate: usize, inputs: &[T]) -> T {
+        let step = |inner: T, level: usize| match gate >> level & 1 {
+            0 => inner - inputs[level].clone(),
+            _ => inputs[level].clone() - inner,
+        };
+        (0..DEPTH).fold(inputs[DEPTH + 1 + gate].clone() * inputs[DEPTH].clone(), step)
+    }
+    let inputs =
+        Vec::from_iter((0..=DEPTH + GATES).map(|i| Fr::from(2 + i as u64).inverse().unwrap()));
+    let (mut builder, outputs) = (Builder::new(), inputs.len());
+    let gate = builder.custom_gate(Width { fixed: 0, cells: outputs + GATES }, move |_, cells| {
+        let difference = |j| nest(j, cells) - cells[outputs + j].clone();
+        (0..GATES).map(|j| Requirement::zero("nested", difference(j))).collect()
+    });
+    let values = inputs.iter().copied().chain((0..GATES).map(|j| nest(j, &inputs)));
+    let cells: Vec<_> = values.map(|value| builder.input(value)).collect();
+    builder.publish(cells[0]);
+    builder.enable(gate, &[], &cells);
+    let (case, chain) = (prove("nested", builder.finish().unwrap()), &mut Chain::new());
+    let codes = solc::compile_all(&[solidity_verifier_as(&case.key, ContractForm::Split)]);
+    let verifier = deploy(chain, &codes[0]);
+    let result = chain.send(verifier, calldata(&case), PLENTY);
+    assert_eq!(verifyCall::abi_decode_returns(result.output().unwrap()), Ok(true));
 }
