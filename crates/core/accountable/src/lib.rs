@@ -4,7 +4,6 @@
 //! The crate is `no_std`, so the compiler keeps sockets, files and clocks out of it.
 
 #![cfg_attr(not(test), no_std)]
-#![deny(missing_docs)]
 
 #[macro_use]
 extern crate alloc;

@@ -8,7 +8,6 @@
 //! the compiler keeps sockets, files and clocks out of it.
 
 #![cfg_attr(not(test), no_std)]
-#![deny(missing_docs)]
 
 #[macro_use]
 extern crate alloc;

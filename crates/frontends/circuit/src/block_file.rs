@@ -35,7 +35,9 @@ const MAX_PIECE_BYTES: u64 = 256 << 20;
 pub struct Format {
     /// What error messages call it, such as "setup".
     pub name: &'static str,
+    /// The first bytes of every such file.
     pub magic: [u8; 8],
+    /// A file of any other version is refused.
     pub version: u32,
 }
 
@@ -76,6 +78,7 @@ pub struct BlockWriter {
 }
 
 impl BlockWriter {
+    /// Replaces any file that is there.
     pub fn create(path: impl AsRef<Path>, format: Format) -> io::Result<Self> {
         let file = File::options().read(true).write(true).create(true).truncate(true).open(path)?;
         Self::new(file, format)
@@ -91,6 +94,7 @@ impl BlockWriter {
         Ok(Self { file, format, entries: Vec::new() })
     }
 
+    /// Appends the next block.
     pub fn push(&mut self, block: &[u8]) -> io::Result<()> {
         self.entries.push(Entry::of(block)?);
         self.file.write_all(block)
@@ -144,10 +148,12 @@ pub struct BlockFile {
 }
 
 impl BlockFile {
+    /// Checks the header and the index. Blocks are checked as they are read.
     pub fn open(path: impl AsRef<Path>, format: Format) -> Result<Self> {
         Self::from_file(File::open(path)?, format)
     }
 
+    /// As [`Self::open`], for a file that is open already.
     pub fn from_file(file: File, format: Format) -> Result<Self> {
         let (name, size) = (format.name, file.metadata()?.len());
         let prefix = read_range(&file, 0..PREFIX_BYTES.min(size))?;
@@ -209,6 +215,7 @@ impl BlockFile {
         digest_of_all(self.blocks.iter().map(|(_, digest)| *digest))
     }
 
+    /// How many there are.
     pub fn blocks(&self) -> usize {
         self.blocks.len()
     }
@@ -218,6 +225,7 @@ impl BlockFile {
         self.blocks.iter().map(|(range, _)| range.end - range.start)
     }
 
+    /// One block, checked against its digest.
     pub fn read(&self, number: usize) -> Result<Vec<u8>> {
         let name = self.name;
         let missing = || malformed!("the {name} file has no block {number}");

@@ -12,10 +12,13 @@ use crate::{Circuit, Result, Row, Witness, error::malformed};
 /// A row that a witness does not satisfy.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Failure {
+    /// Counted from 0.
     pub row: u64,
+    /// The first that fails there.
     pub constraint: Constraint,
     /// Like `cells`, empty for a lookup that was found to fail only after its row had passed.
     pub fixed: Vec<Fr>,
+    /// What the witness puts in the row.
     pub cells: Vec<Cell>,
 }
 
@@ -56,14 +59,18 @@ impl fmt::Display for Cell {
     }
 }
 
+/// What a row fails.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Constraint {
+    /// A polynomial that is not zero.
     Gate {
         /// Its place among the relation's gates.
         index: usize,
+        /// As the relation names it.
         name: String,
     },
     /// `entry` is the tag of a table, and then the values that it lacks.
+    #[allow(missing_docs, reason = "the fields are named")]
     Lookup { name: String, entry: Vec<Fr> },
 }
 

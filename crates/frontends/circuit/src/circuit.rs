@@ -134,6 +134,7 @@ impl Circuit {
         self.shape.gates
     }
 
+    /// How many each witness has.
     pub fn public_inputs(&self) -> u32 {
         self.shape.public_inputs
     }

@@ -33,10 +33,12 @@ macro_rules! ordered_by_bytes {
 ordered_by_bytes!(Digest);
 
 impl Digest {
+    /// The BLAKE3 hash.
     pub fn of(bytes: &[u8]) -> Self {
         blake3::hash(bytes).into()
     }
 
+    /// The same as [`Self::of`] its bytes, without holding them in memory.
     pub fn of_file(path: impl AsRef<Path>) -> io::Result<Self> {
         Self::of_files([path])
     }

@@ -7,6 +7,7 @@ use shardproof_relation::InvalidRelation;
 /// Messages do not name the file: the caller knows what the user calls it.
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
+    /// A file could not be read or written.
     #[error(transparent)]
     Io(#[from] io::Error),
     /// The input is at fault, and trying again will not help.
@@ -14,6 +15,7 @@ pub enum Error {
     Malformed(String),
 }
 
+/// With this crate's [`Error`].
 pub type Result<T> = std::result::Result<T, Error>;
 
 impl From<InvalidRelation> for Error {

@@ -29,6 +29,7 @@ impl Gate {
         (ql + qm * b) * a + qr * b + qc
     }
 
+    /// As a row of the plain relation.
     pub fn row(&self) -> Row<'_> {
         Row { fixed: &self.selectors, cells: &self.cells }
     }
@@ -41,6 +42,7 @@ impl Gate {
         rows.iter().map(gate).collect()
     }
 
+    /// Whether it is satisfied when its cells have these values.
     pub fn holds(&self, [a, b, c]: [Fr; 3]) -> bool {
         self.output(a, b) + self.selectors[2] * c == Fr::ZERO
     }

@@ -116,6 +116,7 @@ impl Witness {
         self.values.as_chunks().0
     }
 
+    /// The value at this address. It is an error if there is none.
     pub fn get(&self, address: u32) -> Result<Fr> {
         let missing = || malformed!("the witness has no value {address}");
         let unreduced = || malformed!("value {address} of the witness is not below the modulus");
@@ -133,6 +134,7 @@ impl Witness {
         [&header(self.declared_len)[..], &self.values].concat()
     }
 
+    /// Writes it as a .wtns file.
     pub fn write_to(&self, path: impl AsRef<Path>) -> Result<()> {
         Ok(std::fs::write(path, self.to_bytes())?)
     }

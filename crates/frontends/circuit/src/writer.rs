@@ -23,6 +23,7 @@ pub struct CircuitWriter {
 }
 
 impl CircuitWriter {
+    /// For witnesses of `witness_len` values. It has no rows yet.
     pub fn new(relation: Relation, public_inputs: u32, witness_len: u32) -> Result<Self> {
         Ok(Self {
             writer: BlockWriter::temporary(FORMAT)?,

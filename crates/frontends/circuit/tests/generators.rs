@@ -1,3 +1,5 @@
+//! The generated circuits and their witnesses.
+
 mod common;
 
 use std::collections::HashSet;

@@ -4,8 +4,6 @@
 //! enabled becomes one use of a custom gate, whose cells are the variables that it queries, so no
 //! rotation is left. `docs/halo2.md` has an example, the layout and what is refused.
 
-#![deny(missing_docs)]
-
 mod checker;
 mod constraints;
 mod error;

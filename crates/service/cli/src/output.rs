@@ -22,6 +22,7 @@ pub struct Output {
 }
 
 impl Output {
+    /// For programs if `json` is set, and otherwise for people.
     pub fn new(json: bool) -> Self {
         Self { json }
     }

@@ -15,8 +15,6 @@
 //! # Ok(()) }
 //! ```
 
-#![deny(missing_docs)]
-
 mod batch;
 mod circuits;
 mod coordinators;

@@ -5,8 +5,6 @@
 //! A [`Node`] runs the core for as long as it leads, and its
 //! [`Leader`] is what the servers call.
 
-#![deny(missing_docs)]
-
 mod backup;
 pub mod certificate;
 mod collector;

@@ -1,7 +1,5 @@
 //! A service of real processes on this machine, for `shardproof up` and for the lab.
 
-#![deny(missing_docs)]
-
 pub mod binaries;
 pub mod cluster;
 pub mod one_machine;

@@ -1,7 +1,5 @@
 //! What travels between tenants, coordinators and workers: messages, signatures and evidence.
 
-#![deny(missing_docs)]
-
 mod admission;
 pub mod api;
 mod claim;

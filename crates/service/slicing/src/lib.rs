@@ -3,7 +3,6 @@
 //! The client and the coordinator both slice with this, so a witness has the same slices, or the
 //! same flaw, whichever way it is sent.
 
-#![deny(missing_docs)]
 #![forbid(unsafe_code)]
 
 use std::sync::{Arc, Mutex};

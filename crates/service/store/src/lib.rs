@@ -5,8 +5,6 @@
 //! embedded in a folder, or on etcd and S3. A [`Sealed`] term checks every record that it reads,
 //! and ties the two stores to each other.
 
-#![deny(missing_docs)]
-
 mod blobs;
 mod checkup;
 mod config;

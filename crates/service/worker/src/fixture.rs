@@ -13,13 +13,17 @@ use shardproof_prover::fixture::Fixture;
 pub use crate::shell::dial::{Dialer, Line, read_authorities};
 use crate::{Action, Core, Event, Item, Limits, Logic, Task};
 
+/// Limits that no test's inputs reach.
 pub const ROOMY: Limits = Limits { threads: 1, cache_bytes: 1 << 30, memory_bytes: 1 << 30 };
+/// The run of every [`request`].
 pub const RUN: Id = Id([1; 16]);
 
+/// With an empty disk, and the identity of this seed.
 pub fn core(seed: u8, limits: Limits) -> Core {
     Core::new(Identity::from_seed([seed; 32]), limits, Vec::new())
 }
 
+/// One that names the chunk's true inputs.
 pub fn request(cut: &Fixture, chunk: u32, query: Query) -> Request {
     let inputs = cut.named_inputs(chunk);
     let job = JobName { tenant: "tollgate".into(), batch: 7, run: RUN };
@@ -36,6 +40,7 @@ pub fn digests(request: &Request) -> [Digest; 3] {
 pub struct Store(pub BTreeMap<Digest, Bytes>);
 
 impl Store {
+    /// With every input of every chunk.
     pub fn of(cut: &Fixture) -> Self {
         let inputs = cut
             .shards
@@ -46,21 +51,25 @@ impl Store {
         Self(inputs.map(|bytes| (Digest::of(bytes), bytes.clone().into())).collect())
     }
 
+    /// Returns the name of these bytes.
     pub fn add(&mut self, bytes: Vec<u8>) -> Digest {
         let digest = Digest::of(&bytes);
         self.0.insert(digest, bytes.into());
         digest
     }
 
+    /// Where a coordinator would say that this input is.
     pub fn source(&self, digest: Digest) -> Source {
         Source { digest, key: digest.to_string(), bytes: self.0[&digest].len() as u64 }
     }
 
+    /// The order to answer a request, with a source for each input that it reads.
     pub fn assign(&self, request: &Request, priority: u64) -> Order {
         let sources = request.reads().map(|input| self.source(input.digest)).collect();
         Order::Assign { request: Arc::new(request.clone()), priority, sources }
     }
 
+    /// One that holds the request's inputs.
     pub fn judge(&self, request: &Request) -> Judge {
         let held = request.inputs.iter().map(|input| (input.digest, self.0[&input.digest].clone()));
         Judge::new(request, held).unwrap()
@@ -69,15 +78,23 @@ impl Store {
 
 /// Fetches and tasks wait until the test lets them end.
 pub struct Harness<L> {
+    /// What is under test.
     pub logic: L,
+    /// What fetches read.
     pub store: Store,
+    /// What has been fetched and not deleted.
     pub disk: BTreeMap<Item, Bytes>,
+    /// Those that have begun, oldest first.
     pub fetches: VecDeque<(Item, Source)>,
+    /// The one that has begun.
     pub task: Option<Task>,
+    /// All that it has reported.
     pub reports: Vec<Report>,
     /// The digests of the requests that were computed, in order.
     pub computed: Vec<Digest>,
+    /// The time that the next event is given.
     pub now: Duration,
+    /// Whether it has asked to exit.
     pub exited: bool,
 }
 
@@ -85,11 +102,13 @@ impl<L: Logic> Harness<L> {
     /// How long each task takes.
     pub const TASK: Duration = Duration::from_millis(10);
 
+    /// With an empty disk, at time zero.
     pub fn new(logic: L, store: Store) -> Self {
         let (disk, fetches, task, reports, computed, now, exited) = Default::default();
         Self { logic, store, disk, fetches, task, reports, computed, now, exited }
     }
 
+    /// Hands over an event, and notes the actions that follow.
     pub fn send(&mut self, event: Event) {
         for action in self.logic.handle(self.now, event) {
             match action {
@@ -103,10 +122,12 @@ impl<L: Logic> Harness<L> {
         }
     }
 
+    /// Sends an order from the coordinator.
     pub fn order(&mut self, order: Order) {
         self.send(Event::Order(order));
     }
 
+    /// Sends the order to answer a request.
     pub fn assign(&mut self, request: &Request, priority: u64) {
         self.order(self.store.assign(request, priority));
     }

@@ -18,23 +18,29 @@ pub enum Item {
 }
 
 impl Item {
+    /// A run's input, under the name that it has on disk.
     pub fn of(run: Id, Input { kind, digest }: Input) -> Self {
         if kind.is_key() { Self::Key(digest) } else { Self::Slice(run, digest) }
     }
 
+    /// That of its bytes.
     pub fn digest(self) -> Digest {
         let (Self::Key(digest) | Self::Slice(_, digest)) = self;
         digest
     }
 }
 
+/// What happens to a worker.
 pub enum Event {
     /// A new session starts, and nothing is owed to the old one. It opens with [`Logic::hello`].
     Joined,
+    /// From the current session.
     Order(Order),
     /// The end of an [`Action::Fetch`].
     Fetched {
+        /// What was wanted.
         item: Item,
+        /// Whether it is now on disk.
         stored: bool,
     },
     /// The end of an [`Action::Compute`].
@@ -45,23 +51,30 @@ pub enum Event {
     Tick,
 }
 
+/// What a worker's logic asks its shell to do.
 pub enum Action {
     /// To the current session. Without one it is discarded.
     Report(Report),
     /// Put an input on disk.
     Fetch {
+        /// The name that it gets there.
         item: Item,
+        /// Where it comes from.
         source: Source,
     },
+    /// Remove an input from the disk.
     Delete(Item),
     /// Run on all proving threads. There is one at a time.
     Compute(Task),
     /// Open a new session, to say hello again. The current one lasts until then.
     Renew,
+    /// End the process, once its reports are sent.
     Exit,
 }
 
+/// A worker's decisions: the honest [`Core`](crate::Core), or something wrapped around it.
 pub trait Logic {
+    /// What it tells a coordinator as a session opens.
     fn hello(&self) -> Hello;
 
     /// `now` counts from any fixed moment.

@@ -22,13 +22,16 @@ type Encode = Box<dyn FnOnce(&mut Work) -> Result<Bytes, WrongInput> + Send>;
 
 /// A request on the proving threads.
 pub struct Work<'a> {
+    /// What is asked.
     pub request: &'a Request,
+    /// The chunk's state, which the answer moves on.
     pub bench: &'a mut Workbench,
     /// The bytes of the request's inputs, unchecked.
     pub read: &'a dyn Fn(Digest) -> Option<Bytes>,
 }
 
 impl Work<'_> {
+    /// The honest answer, unless an input is not what the request names.
     pub fn truth(&mut self) -> Result<Answer, WrongInput> {
         self.bench.answer(self.request, self.read)
     }
@@ -48,6 +51,7 @@ impl Task {
         Self { identity, request, bench: Box::new(bench), encode }
     }
 
+    /// What it will answer.
     pub fn request(&self) -> &Request {
         &self.request
     }

@@ -25,6 +25,7 @@ pub(crate) struct Header {
 /// What a participant publishes, and looks for in the final chain.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 pub struct Contribution {
+    /// What the contributor called themselves. Nothing vouches for it.
     pub name: String,
     /// Covers this contribution and all before it.
     pub hash: Digest,
@@ -158,10 +159,12 @@ impl Ceremony {
         if self.records.is_empty() { Err(Rejection::NoContribution.into()) } else { Ok(()) }
     }
 
+    /// Its setup serves circuits of up to `2^log_rows` rows.
     pub fn log_rows(&self) -> u8 {
         self.table.log_rows
     }
 
+    /// Oldest first.
     pub fn contributions(&self) -> &[Contribution] {
         &self.contributions
     }

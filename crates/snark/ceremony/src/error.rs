@@ -2,15 +2,18 @@
 
 use shardproof_circuit::Digest;
 
+/// Why a step of a ceremony failed.
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
     /// A file could not be read or written, or the request makes no sense.
     #[error(transparent)]
     Input(#[from] shardproof_circuit::Error),
+    /// The files must not be trusted.
     #[error(transparent)]
     Rejected(#[from] Rejection),
 }
 
+/// With this crate's [`Error`].
 pub type Result<T> = std::result::Result<T, Error>;
 
 impl From<std::io::Error> for Error {
@@ -25,6 +28,7 @@ pub(crate) fn malformed(reason: impl ToString) -> shardproof_circuit::Error {
 
 /// The files could be read, and must not be trusted.
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "each message is the documentation")]
 pub enum Rejection {
     /// Contributions count from 1. The name is only what the file says: the hash identifies it.
     #[error("contribution {number} (by {name:?}, hash {hash}) is rejected: {flaw}")]
@@ -43,7 +47,9 @@ pub enum Rejection {
     NoContribution,
 }
 
+/// What is wrong with one contribution or file.
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "each message is the documentation")]
 pub enum Flaw {
     #[error("its record is malformed")]
     Record,

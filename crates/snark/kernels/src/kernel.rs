@@ -38,8 +38,10 @@ use crate::field::{avx2, ifma};
 /// assert_eq!(Kernel::current().run(InnerProduct(&values, &values)), Fr::from(14));
 /// ```
 pub trait Pass<F: Field = Fr> {
+    /// What the work gives.
     type Output;
 
+    /// Does the work on vectors of type `P`.
     fn run<P: Packed<F>>(self) -> Self::Output;
 }
 
@@ -57,6 +59,7 @@ enum Instructions {
 }
 
 impl Kernel {
+    /// The kernel that runs on any processor.
     pub const PORTABLE: Self = Self(Instructions::Portable);
 
     /// The fastest kernel, unless `SHARDPROOF_KERNEL` [names](Self::named) another that is available.

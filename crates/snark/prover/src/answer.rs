@@ -13,7 +13,9 @@ pub enum Answer {
     Wires(Vec<G1Affine>),
     /// The commitment to each helper column, and its sum over the chunk.
     Helper {
+        /// By column.
         commitments: Vec<G1Affine>,
+        /// By column.
         sums: Vec<Fr>,
     },
     /// `(degree + 1)^width` sums of the constraints, then `2^width` sums of the balance.
@@ -22,11 +24,13 @@ pub enum Answer {
     Table(Vec<Fr>),
     /// What one stage of the opening asks for.
     Opening(Share),
+    /// The request cannot be answered.
     Refusal(Refusal),
 }
 
 /// Why a request has no other answer. A refusal is as exact as any answer, and a false one is a lie.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "each message is the documentation")]
 pub enum Refusal {
     /// The first witness that fails, counted from 0, and its lowest failing row in the whole array.
     #[error("witness {witness} does not satisfy gate {row}")]

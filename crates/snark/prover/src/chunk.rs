@@ -116,10 +116,12 @@ impl Chunk {
         Self::new(place, Arc::new(shard), &all(InputKind::Slice).collect::<Vec<_>>())
     }
 
+    /// The columns of its rows, for as many witnesses as it has.
     pub fn layout(&self) -> Layout {
         self.layout
     }
 
+    /// Which rows of the circuit it holds.
     pub fn place(&self) -> Place {
         self.place
     }

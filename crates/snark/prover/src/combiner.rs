@@ -51,6 +51,7 @@ struct Cut {
 #[derive(Clone)]
 #[allow(clippy::large_enum_variant, reason = "both hold a proof")]
 pub enum Progress {
+    /// There is another barrier.
     Next(Combiner),
     /// Not verified yet: any answer may have been a lie.
     Done(Proof),

@@ -19,6 +19,7 @@ const HEADER_BYTES: u64 = 256;
 pub struct CutKey {
     /// The same for every cut.
     pub verifying: VerifyingKey,
+    /// A chunk has `2^log_chunk` rows.
     pub log_chunk: u8,
     /// Before padding.
     pub gates: u64,
@@ -26,15 +27,20 @@ pub struct CutKey {
     pub witness_len: u32,
     /// The chunks that hold gates. The others answer zero to everything, and are never asked.
     pub chunks: Vec<ChunkKey>,
+    /// For joining the chunks' shares of an opening.
     pub combining: CombiningKey,
 }
 
 /// The names of one chunk's inputs, and its share of the verifying key.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct ChunkKey {
+    /// Names the chunk's rows of the circuit.
     pub shard: Digest,
+    /// Names the chunk's part of the setup.
     pub basis: Digest,
+    /// The shard's length.
     pub shard_bytes: u64,
+    /// The basis's length.
     pub basis_bytes: u64,
     /// The shard's [`last_variable`](crate::Shard::last_variable).
     pub last_variable: u32,
@@ -77,6 +83,7 @@ impl CutKey {
             .expect("a batch's witnesses are counted when it is accepted")
     }
 
+    /// That of the setup that it was made from.
     pub fn scheme(&self) -> Scheme {
         self.combining.scheme()
     }
@@ -88,6 +95,7 @@ impl CutKey {
         Inputs::new(keys.chain(slices).collect()).expect("a chunk has its keys and 1 to 64 slices")
     }
 
+    /// Which rows that chunk holds.
     pub fn place(&self, chunk: u32) -> Place {
         Place { log_rows: self.verifying.log_rows, log_chunk: self.log_chunk, chunk }
     }
@@ -102,6 +110,7 @@ impl CutKey {
         self.chunks.len() as u64 * self.max_slice_bytes()
     }
 
+    /// The form in which it is stored.
     pub fn to_bytes(&self) -> Vec<u8> {
         let mut out = [&MAGIC[..], &[self.verifying.log_rows, self.log_chunk]].concat();
         out.extend(self.gates.to_be_bytes());
@@ -119,6 +128,7 @@ impl CutKey {
         out
     }
 
+    /// Accepts what [`Self::to_bytes`] writes.
     pub fn from_bytes(bytes: &[u8]) -> Result<Self, DecodeError> {
         let mut reader = Reader::new(bytes);
         if reader.bytes() != Ok(MAGIC) {

@@ -92,6 +92,7 @@ impl Test {
         &self.query
     }
 
+    /// What it reads and the memory that it takes.
     pub fn footprint(&self) -> Footprint {
         match self.scope {
             Scope::Wires => Footprint::evaluation(self.place.log_chunk, self.row),

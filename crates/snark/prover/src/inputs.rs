@@ -33,9 +33,12 @@ impl InputKind {
     }
 }
 
+/// One of a chunk's inputs, by name.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Input {
+    /// What it is to the chunk.
     pub kind: InputKind,
+    /// That of its bytes.
     pub digest: Digest,
 }
 
@@ -56,10 +59,12 @@ impl Inputs {
         self.among(&[kind]).next().expect("a chunk has inputs of every kind").digest
     }
 
+    /// Those that are of these kinds.
     pub fn among(&self, kinds: &[InputKind]) -> impl Iterator<Item = Input> {
         self.iter().copied().filter(|input| kinds.contains(&input.kind))
     }
 
+    /// Those that depend on no witness.
     pub fn keys(&self) -> impl Iterator<Item = Digest> {
         self.iter().filter(|input| input.kind.is_key()).map(|input| input.digest)
     }

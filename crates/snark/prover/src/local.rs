@@ -28,13 +28,16 @@ const LOG_KEPT_ROWS: u8 = 20;
 /// A verifying key, its circuit, and as much of the setup as that circuit reads.
 #[derive(Clone, Debug)]
 pub struct Keys {
+    /// All that a verifier needs.
     pub verifying: VerifyingKey,
+    /// What witnesses are sliced against.
     pub circuit: Circuit,
     setup: Setup,
 }
 
 /// Why there is no proof.
 #[derive(Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "each message is the documentation")]
 pub enum ProveError {
     /// Witnesses are counted from 0.
     #[error("witness {number}: {error}")]
@@ -45,9 +48,11 @@ pub enum ProveError {
 
 /// A proof, its statement, and how much a tenant would have sent for it.
 pub struct Proved {
+    /// The proof, which has been checked.
     pub verified: VerifiedProof,
     /// The inputs of each witness.
     pub public: Vec<Vec<Fr>>,
+    /// The length of all the slices.
     pub slice_bytes: u64,
 }
 
@@ -79,6 +84,7 @@ impl Keys {
         Self::open(folder)
     }
 
+    /// Reads a folder of keys, and checks that they belong together.
     pub fn open(folder: impl AsRef<Path>) -> Result<Self> {
         let folder = folder.as_ref();
         let verifying = VerifyingKey::from_bytes(&fs::read(folder.join(VERIFYING_KEY))?)

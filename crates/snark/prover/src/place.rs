@@ -6,8 +6,11 @@ use shardproof_verifier::MAX_LOG_ROWS;
 /// Chunk number `chunk` of an array of `2^log_rows` rows that is cut into chunks of `2^log_chunk`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Place {
+    /// The padded circuit has `2^log_rows` rows.
     pub log_rows: u8,
+    /// A chunk has `2^log_chunk` rows.
     pub log_chunk: u8,
+    /// Counted from 0.
     pub chunk: u32,
 }
 

@@ -12,16 +12,22 @@ use crate::{CutKey, InputKind, Schedule, Scheme, Step};
 pub enum Grouping {
     /// The least work, and the most barriers.
     One,
+    /// More work, and fewer barriers.
     Several,
 }
 
 /// All that a [`Plan`] follows from. Store this, and rebuild the plan without the key.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Outline {
+    /// It decides the barriers of the opening.
     pub scheme: Scheme,
+    /// A chunk has `2^log_chunk` rows.
     pub log_chunk: u8,
+    /// How the rounds of the sum-check are grouped.
     pub schedule: Schedule,
+    /// How many are proved together.
     pub witnesses: usize,
+    /// It decides what each barrier costs.
     pub row: RowSize,
 }
 
@@ -36,6 +42,7 @@ pub struct RowSize {
 }
 
 impl RowSize {
+    /// For a row with this layout.
     pub fn new(relation: &Relation, layout: Layout) -> Self {
         let [key, wires, helpers] =
             [layout.key(), layout.wires(), layout.helpers()].map(|all| all.len() as u16);
@@ -96,6 +103,7 @@ pub struct Plan {
 pub struct BarrierPlan {
     /// The name of its step, for people to read. Several barriers may share one.
     pub name: &'static str,
+    /// The inputs that a worker needs for it.
     pub reads: &'static [InputKind],
     /// A guess at the time for one chunk on one core, with the chunk's state in hand.
     pub cost: Duration,
@@ -106,6 +114,7 @@ pub struct BarrierPlan {
 /// The inputs that some work on one chunk reads, and the memory that it takes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Footprint {
+    /// The inputs that must be at hand.
     pub reads: &'static [InputKind],
     /// An input is held as bytes, decoded, and in a replay once more as evidence.
     copies: u64,
@@ -152,10 +161,12 @@ impl Plan {
         Outline { scheme: key.scheme(), log_chunk: key.log_chunk, schedule, witnesses, row }.into()
     }
 
+    /// What it was built from.
     pub fn outline(&self) -> &Outline {
         &self.outline
     }
 
+    /// In order.
     pub fn barriers(&self) -> &[BarrierPlan] {
         &self.barriers
     }

@@ -12,6 +12,7 @@ use crate::{InputKind, Place, Refusal, Stage};
 
 /// One step's question. `r` is the sum-check's point so far, lowest variable first.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
+#[allow(missing_docs, reason = "the fields are the challenges of docs/protocol.md")]
 pub enum Query {
     /// Commit to the witnesses' cells, and to the counts of their lookups.
     Wires,
@@ -28,6 +29,7 @@ pub enum Query {
 /// The kind of a query.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
+#[allow(missing_docs, reason = "each is named after its query or stage")]
 pub enum Step {
     Wires,
     Helper,
@@ -65,6 +67,7 @@ impl fmt::Display for Step {
 }
 
 impl Query {
+    /// Its kind.
     pub fn step(&self) -> Step {
         match self {
             Self::Wires => Step::Wires,

@@ -45,6 +45,7 @@ impl Schedule {
         Self(widths)
     }
 
+    /// How many an attempt passes, those of the opening included.
     pub fn barriers(&self, scheme: Scheme) -> usize {
         self.steps(scheme).count()
     }

@@ -149,6 +149,7 @@ impl Shard {
         (!derived[0] && (1..count).all(|at| is_wired[at] || has_cell[at])).then_some(self)
     }
 
+    /// Accepts what [`Self::to_bytes`] writes.
     pub fn from_bytes(bytes: &[u8]) -> Result<Self, Refusal> {
         Self::decode(bytes).ok_or(Refusal::MalformedShard)
     }
@@ -193,6 +194,7 @@ impl Shard {
         well_formed.then_some(shard)?.completed()
     }
 
+    /// The form that its digest names.
     pub fn to_bytes(&self) -> Vec<u8> {
         let mut out = [*MAGIC, self.first_row.to_le_bytes()].concat();
         let Context { witness_len, table_rows, rows_after } = self.context;
@@ -214,6 +216,7 @@ impl Shard {
         out
     }
 
+    /// What its rows must satisfy.
     pub fn relation(&self) -> &Relation {
         &self.relation
     }

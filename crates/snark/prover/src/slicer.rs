@@ -21,6 +21,7 @@ pub enum SliceError {
     /// The lowest row where a gate fails among those sliced, or else the lowest where a lookup does.
     #[error("the witness does not satisfy gate {}: {}", .0.row, .0)]
     Unsatisfied(Box<Failure>),
+    /// The circuit or the witness could not be read.
     #[error(transparent)]
     Input(#[from] Error),
 }

@@ -15,8 +15,6 @@
 //! ```
 
 #![forbid(unsafe_code)]
-#![deny(missing_docs)]
-
 mod argument;
 mod codec;
 mod definition;

@@ -1,3 +1,5 @@
+//! Defining, encoding and refusing relations.
+
 use shardproof_relation::{Columns, Definition, Expr, Fr, InvalidRelation, Relation};
 
 fn with_lookup() -> Definition {

@@ -4,7 +4,6 @@
 
 #![forbid(unsafe_code)]
 #![deny(
-    missing_docs,
     clippy::arithmetic_side_effects,
     clippy::as_conversions,
     clippy::expect_used,

@@ -1,8 +1,6 @@
 //! One suite that every verifier must pass: proofs to accept, and tampered, malformed and forged
 //! ones to reject. This crate's tests put the Rust, Solidity and Python verifiers through it.
 
-#![deny(missing_docs)]
-
 pub mod circuits;
 pub mod forged;
 pub mod opening;

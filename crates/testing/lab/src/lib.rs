@@ -1,7 +1,5 @@
 //! Everything that puts the service under strain: rogue workers, the benchmark and fault tests.
 
-#![deny(missing_docs)]
-
 pub mod bench;
 pub mod campaign;
 pub mod checker;

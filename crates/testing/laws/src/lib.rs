@@ -3,8 +3,6 @@
 //!
 //! Each run draws new cases, and a failure prints the smallest one. `PROPTEST_CASES` sets how many.
 
-#![deny(missing_docs)]
-
 mod block_file;
 mod codec;
 mod damage;

@@ -15,12 +15,14 @@ pub struct Table(pub(super) usize);
 
 /// One thing that a custom gate requires. A failure is reported by its name.
 #[derive(Clone, Debug)]
+#[allow(missing_docs, reason = "the constructor of each describes it")]
 pub enum Requirement {
     Zero { name: String, polynomial: Expr },
     InTable { name: String, table: Table, values: Vec<Expr> },
 }
 
 impl Requirement {
+    /// The polynomial must be zero on every row of the gate. A failure shows the name.
     pub fn zero(name: impl Into<String>, polynomial: Expr) -> Self {
         Self::Zero { name: name.into(), polynomial }
     }

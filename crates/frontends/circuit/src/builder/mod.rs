@@ -16,6 +16,7 @@ use crate::{Circuit, Gate, Result, Row, Witness, gate::MINUS_ONE};
 const ZERO: Fr = Fr::ZERO;
 const ONE: Fr = Fr::ONE;
 
+/// A value of the witness, which gates refer to.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Variable(u32);
 
@@ -53,6 +54,7 @@ impl Default for Builder {
 }
 
 impl Builder {
+    /// One that keeps both the gates and the values.
     pub fn new() -> Self {
         Self { keeps_gates: true, ..Self::values_only() }
     }
@@ -87,6 +89,7 @@ impl Builder {
         }
     }
 
+    /// What the witness has for it.
     pub fn value(&self, variable: Variable) -> Fr {
         self.values[variable.0 as usize]
     }
@@ -107,22 +110,27 @@ impl Builder {
         c
     }
 
+    /// A variable that a gate fixes to this value.
     pub fn constant(&mut self, value: Fr) -> Variable {
         self.define([ZERO, ZERO, ZERO, value], Variable::UNUSED, Variable::UNUSED)
     }
 
+    /// `a + b`, in one gate.
     pub fn add(&mut self, a: Variable, b: Variable) -> Variable {
         self.define([ONE, ONE, ZERO, ZERO], a, b)
     }
 
+    /// `a − b`, in one gate.
     pub fn sub(&mut self, a: Variable, b: Variable) -> Variable {
         self.define([ONE, MINUS_ONE, ZERO, ZERO], a, b)
     }
 
+    /// `a · b`, in one gate.
     pub fn mul(&mut self, a: Variable, b: Variable) -> Variable {
         self.define([ZERO, ZERO, ONE, ZERO], a, b)
     }
 
+    /// Requires `a = b`, in one gate.
     pub fn assert_equal(&mut self, a: Variable, b: Variable) {
         self.constrain([ONE, MINUS_ONE, ZERO, ZERO, ZERO], [a, b, Variable::UNUSED]);
     }

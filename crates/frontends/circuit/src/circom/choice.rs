@@ -19,6 +19,7 @@ const HELPER_TERM: u64 = 900;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum R1csChoice {
     /// Whichever costs least in CPU and gas, if a proof usually has so many witnesses.
+    #[allow(missing_docs, reason = "the fields are named")]
     Cheapest { witnesses: u8 },
     /// This one.
     Given(R1csLayout),

@@ -20,6 +20,7 @@ use super::{
 };
 use crate::{Result, Witness, error::ensure, witness};
 
+/// Copies of one R1CS, side by side, as one larger R1CS.
 pub struct Copies {
     copies: u32,
     /// Of one copy, like the next two.
@@ -67,6 +68,7 @@ impl Copies {
         if is_before_serial { wire } else { 1 + copy * (self.wires - 1) + wire }
     }
 
+    /// Writes all the copies as one .r1cs file.
     pub fn write_r1cs(&self, path: impl AsRef<Path>) -> Result<()> {
         let words = |words: &[u32]| words.iter().flat_map(|word| word.to_le_bytes()).collect();
         let [outputs, private_inputs] = [0; 2];

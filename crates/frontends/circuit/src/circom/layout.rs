@@ -34,6 +34,7 @@ pub(super) const MAX_CELLS: usize = 6;
 pub(super) const BITS_A_ROW: usize = MAX_CELLS - 2;
 
 impl R1csLayout {
+    /// Every layout, for trying each.
     pub const ALL: [Self; 3] = [Self::Plain, Self::Six, Self::Bits];
 
     pub(super) fn cells(self) -> usize {

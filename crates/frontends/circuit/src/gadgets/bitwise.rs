@@ -8,7 +8,9 @@ use ark_bn254::Fr;
 use super::{LIMBS, joined, limbs};
 use crate::{Builder, CustomGate, Requirement, Table, Variable, Width};
 
+/// Which operation is applied to each pair of bits.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[allow(missing_docs, reason = "each is what its name says")]
 pub enum Operation {
     And,
     Or,
@@ -16,6 +18,7 @@ pub enum Operation {
 }
 
 impl Operation {
+    /// Its result on two words.
     pub fn of(self, a: u64, b: u64) -> u64 {
         match self {
             Self::And => a & b,
@@ -25,6 +28,7 @@ impl Operation {
     }
 }
 
+/// The gate and its table, in one builder.
 pub struct Bitwise {
     gate: CustomGate,
     table: Table,

@@ -19,6 +19,7 @@ static PARAMETERS: LazyLock<PoseidonParameters<Fr>> =
 pub struct Poseidon(CustomGate);
 
 impl Poseidon {
+    /// Adds the gate to the builder's relation.
     pub fn new(builder: &mut Builder) -> Self {
         let width = Width { fixed: 0, cells: 2 + powers_and_hash(Fr::ZERO, Fr::ZERO).len() };
         Self(builder.custom_gate(width, |_, cells| {
@@ -37,6 +38,7 @@ impl Poseidon {
         }))
     }
 
+    /// A new variable that is the hash of the two.
     pub fn hash(&self, builder: &mut Builder, left: Variable, right: Variable) -> Variable {
         let values = powers_and_hash(builder.value(left), builder.value(right));
         let made = values.into_iter().map(|value| builder.input(value));

@@ -10,6 +10,7 @@ use ark_ff::PrimeField;
 use super::{LIMBS, joined, limbs};
 use crate::{Builder, CustomGate, Requirement, Table, Variable, Width};
 
+/// The gate and its table, in one builder.
 pub struct Range {
     gate: CustomGate,
     table: Table,

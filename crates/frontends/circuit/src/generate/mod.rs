@@ -30,6 +30,7 @@ use crate::{
     witness,
 };
 
+/// A family of circuits that can be made in any size.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Kind {
@@ -42,6 +43,7 @@ pub enum Kind {
 }
 
 impl Kind {
+    /// Every kind, for trying each.
     pub const ALL: [Self; 3] = [Self::Rollup, Self::Random, Self::Bits];
 }
 
@@ -83,10 +85,12 @@ impl Generator {
         }))
     }
 
+    /// How many its circuit has.
     pub fn gates(&self) -> u64 {
         self.0.shape().gates
     }
 
+    /// Writes the circuit, and opens it.
     pub fn write_circuit(&self, path: impl AsRef<Path>) -> Result<Circuit> {
         let (shape, relation) = (self.0.shape(), Relation::plain());
         let mut writer = BlockWriter::create(path, FORMAT)?;

@@ -1,3 +1,5 @@
+//! Importing halo2 circuits.
+
 mod agreement;
 mod chain;
 mod circuits;

@@ -1,3 +1,5 @@
+//! `shardproof coordinator`.
+
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -46,10 +48,12 @@ pub struct Args {
     pub instruments: Option<Arc<dyn Instruments>>,
 }
 
+/// Runs until it is told to stop.
 pub fn run(args: Args, output: Output) -> Result<Outcome> {
     run_wrapped(args, output, |metadata, blobs| (metadata, blobs))
 }
 
+/// The same, on whatever stores `wrap` makes of the real ones. The lab injects faults there.
 pub fn run_wrapped(
     args: Args,
     output: Output,

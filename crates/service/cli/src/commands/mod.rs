@@ -41,7 +41,9 @@ use anyhow::Result;
 use crate::output::{Outcome, Output};
 use crate::service::Feed;
 
+/// Each command's help is the comment on its `Args`.
 #[derive(clap::Subcommand)]
+#[allow(missing_docs, reason = "a comment here would replace that help")]
 pub enum Command {
     Setup(setup::Args),
     Generate(generate::Args),
@@ -83,6 +85,7 @@ pub enum Command {
 }
 
 impl Command {
+    /// Runs the command to its end.
     pub fn run(self, output: Output) -> Result<Outcome> {
         match self {
             Self::Setup(args) => setup::run(args, output),

@@ -1,3 +1,5 @@
+//! `shardproof worker`.
+
 use std::num::NonZeroU32;
 use std::path::PathBuf;
 
@@ -35,10 +37,12 @@ pub struct Args {
     memory_size: u64,
 }
 
+/// Runs until the worker has drained or is banned.
 pub fn run(args: Args, output: Output) -> Result<Outcome> {
     run_wrapped(args, output, |core| core)
 }
 
+/// The same, with the worker's core inside other logic. The lab makes its rogues so.
 pub fn run_wrapped<L: Logic>(
     args: Args,
     output: Output,

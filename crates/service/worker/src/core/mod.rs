@@ -29,8 +29,10 @@ const REPLY_CACHE_BYTES: u64 = 64 << 20;
 /// What a cached reply holds apart from its answer, roughly.
 const REPLY_OVERHEAD: u64 = 256;
 
+/// How much of its machine a worker may use.
 #[derive(Clone, Copy, Debug)]
 pub struct Limits {
+    /// For proving.
     pub threads: u32,
     /// For inputs on disk.
     pub cache_bytes: u64,
@@ -38,6 +40,7 @@ pub struct Limits {
     pub memory_bytes: u64,
 }
 
+/// An honest worker's decisions: its queue of requests, and what it keeps on disk and in memory.
 pub struct Core {
     identity: Identity,
     limits: Limits,
@@ -120,6 +123,7 @@ impl Core {
         }
     }
 
+    /// That which signs its replies.
     pub fn identity(&self) -> &Identity {
         &self.identity
     }

@@ -27,6 +27,7 @@ const WINDOW_BYTES: u32 = 16 << 20;
 
 /// How to reach one coordinator.
 pub struct Dialer {
+    /// That of its gateway.
     pub url: Uri,
     tls: TlsConnector,
     identity: Identity,
@@ -37,10 +38,13 @@ pub struct Dialer {
 /// One TLS connection. It never reconnects, since its login is good for no other.
 #[derive(Clone)]
 pub struct Line {
+    /// Makes calls on this connection.
     pub client: GatewayClient<Channel>,
+    /// Proves the worker's identity on it.
     pub login: Login,
 }
 
+/// The certificates of a PEM file, which must have at least one.
 pub fn read_authorities(path: &Path) -> Result<Vec<CertificateDer<'static>>> {
     let certificates = CertificateDer::pem_file_iter(path)?.collect::<Result<Vec<_>, _>>()?;
     ensure!(!certificates.is_empty(), "it holds no PEM certificate");
@@ -60,6 +64,7 @@ fn advise(error: std::io::Error) -> anyhow::Error {
 }
 
 impl Dialer {
+    /// It connects to nothing yet.
     pub fn new(
         url: &str,
         authorities: &[CertificateDer<'static>],
@@ -91,6 +96,7 @@ impl Dialer {
         Self { stream_window, ..self }
     }
 
+    /// Connects, and signs a login for that connection.
     pub async fn dial(&self) -> Result<Line> {
         let host = self.url.host().unwrap_or_default().trim_matches(['[', ']']);
         let connect = TcpStream::connect((host, self.url.port_u16().unwrap_or(443)));

@@ -35,6 +35,7 @@ const COUNTING: Duration = Duration::from_secs(10);
 /// How long a leaving worker waits for its last reports to be read.
 const FLUSH_TIMEOUT: Duration = Duration::from_secs(2);
 
+/// What a worker's process is started with.
 #[derive(Clone, Debug)]
 pub struct Config {
     /// For the identity, the cache and the record of pay.
@@ -43,14 +44,18 @@ pub struct Config {
     pub coordinators: Vec<String>,
     /// The certificates, in PEM, that a coordinator's must be signed by.
     pub ca: PathBuf,
+    /// The file of its ticket, if the service wants one.
     pub ticket: Option<PathBuf>,
+    /// How much of the machine it may use.
     pub limits: Limits,
 }
 
 /// Why a worker stopped. It outlasts every other trouble.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Departure {
+    /// It was told to stop, and has handed back its work.
     Drained,
+    /// The service refuses it for good, for this reason.
     Banned(String),
 }
 

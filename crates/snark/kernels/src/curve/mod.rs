@@ -33,6 +33,7 @@ pub struct Bases {
 }
 
 impl Bases {
+    /// Converts the points once, for the kernel that is current.
     pub fn new(points: &[G1Affine]) -> Self {
         Self { kernel: Kernel::current(), points: points.iter().map(Point::from).collect() }
     }
@@ -53,14 +54,17 @@ impl Bases {
         encoding::encode(self.kernel, &self.points)
     }
 
+    /// The number of points.
     pub fn len(&self) -> usize {
         self.points.len()
     }
 
+    /// Whether there are no points.
     pub fn is_empty(&self) -> bool {
         self.points.is_empty()
     }
 
+    /// The points, in arkworks' form.
     pub fn to_affine(&self) -> Vec<G1Affine> {
         self.points.iter().map(|point| point.to_affine()).collect()
     }

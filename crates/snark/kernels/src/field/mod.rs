@@ -103,6 +103,7 @@ pub trait Packed<F: Field = ark_bn254::Fr>:
     /// Lane `i` is the integer `value(i)`. Costs about one multiplication.
     fn from_integers(value: impl Fn(usize) -> i64) -> Self;
 
+    /// Of each lane.
     fn square(self) -> Self;
 
     /// Bit `i` is set if lane `i` is zero.
@@ -117,16 +118,19 @@ pub trait Packed<F: Field = ark_bn254::Fr>:
         Self::read(|lane| element(lane).words())
     }
 
+    /// The same value in every lane.
     #[inline(always)]
     fn splat(value: F) -> Self {
         Self::gather(|_| &value)
     }
 
+    /// Zero in every lane.
     #[inline(always)]
     fn zero() -> Self {
         Self::splat(F::ZERO)
     }
 
+    /// One in every lane.
     #[inline(always)]
     fn one() -> Self {
         Self::splat(F::ONE)
@@ -174,6 +178,7 @@ pub trait Packed<F: Field = ark_bn254::Fr>:
         }
     }
 
+    /// Of each lane.
     #[inline(always)]
     fn double(self) -> Self {
         self + self

@@ -20,10 +20,13 @@ const SPLIT: usize = 8;
 
 /// What one chunk says that its mixed column is at its own coordinates of the point.
 pub struct Claim<'a> {
+    /// The chunk whose share it is.
     pub chunk: u32,
+    /// Where the chunk's polynomial is opened.
     pub point: &'a [Fr],
     /// The chunk's commitments, each with its weight in the mixed column.
     pub terms: Vec<(G1Affine, Fr)>,
+    /// What it is said to be there.
     pub value: Fr,
     /// One for each barrier of the opening, in the shape that its stage asks for.
     pub shares: Vec<(&'a Stage, &'a Share)>,

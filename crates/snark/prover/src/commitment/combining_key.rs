@@ -21,10 +21,12 @@ pub struct CombiningKey {
 }
 
 impl CombiningKey {
+    /// That of the setup that it came from.
     pub fn scheme(&self) -> Scheme {
         Scheme::of(&self.opening)
     }
 
+    /// It serves chunks of `2^log_chunk` rows.
     pub fn log_chunk(&self) -> u8 {
         self.log_chunk
     }

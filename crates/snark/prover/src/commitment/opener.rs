@@ -20,7 +20,9 @@ enum State {
 
 /// What follows a barrier of an opening.
 pub enum Opened {
+    /// There is another barrier.
     Next(Opener),
+    /// That was the last.
     Done(Opening),
 }
 

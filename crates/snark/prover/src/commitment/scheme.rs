@@ -20,8 +20,10 @@ pub enum Scheme {
 }
 
 impl Scheme {
+    /// Both, for trying each.
     pub const ALL: [Self; 2] = [Self::Pst, Self::Powers];
 
+    /// The scheme whose openings this key checks.
     pub fn of(key: &OpeningKey) -> Self {
         match key {
             OpeningKey::Pst(_) => Self::Pst,
@@ -37,6 +39,7 @@ impl Scheme {
         }
     }
 
+    /// The inverse of `as u8`.
     pub fn from_byte(byte: u8) -> Result<Self, DecodeError> {
         let scheme = Self::ALL.into_iter().find(|scheme| *scheme as u8 == byte);
         scheme.ok_or(DecodeError::Header("commitment scheme"))

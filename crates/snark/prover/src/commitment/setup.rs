@@ -18,11 +18,14 @@ use crate::Place;
 /// No method may be asked about more rows than it serves.
 #[derive(Clone, Debug)]
 pub enum Setup {
+    /// From a ceremony of our own, or a seed.
     Pst(PstSetup),
+    /// From public powers of tau, or a seed.
     Powers(PowersSetup),
 }
 
 impl Setup {
+    /// The file's first bytes say which scheme it is for.
     pub fn open(path: impl AsRef<Path>) -> Result<Self> {
         let mut magic = Vec::new();
         File::open(&path)?.take(8).read_to_end(&mut magic)?;
@@ -55,6 +58,7 @@ impl Setup {
         }
     }
 
+    /// The scheme that it is for.
     pub fn scheme(&self) -> Scheme {
         match self {
             Self::Pst(_) => Scheme::Pst,
@@ -89,6 +93,7 @@ impl Setup {
         (own.setup(), self.is_insecure()) == (key.opening.setup(), key.insecure)
     }
 
+    /// That of its file.
     pub fn digest(&self) -> Digest {
         match self {
             Self::Pst(setup) => setup.digest(),
@@ -96,6 +101,7 @@ impl Setup {
         }
     }
 
+    /// What the verifier needs of it, for a circuit of `2^log_rows` rows.
     pub fn opening_key(&self, log_rows: u8) -> OpeningKey {
         match self {
             Self::Pst(setup) => OpeningKey::Pst(setup.tau(log_rows).to_vec()),
@@ -103,6 +109,7 @@ impl Setup {
         }
     }
 
+    /// What the coordinator needs of it, for that circuit in chunks of `2^log_chunk` rows.
     pub fn combining_key(&self, log_rows: u8, log_chunk: u8) -> Result<CombiningKey> {
         let points = match self {
             Self::Pst(setup) => {
@@ -127,6 +134,7 @@ impl Setup {
         }
     }
 
+    /// What a worker needs of it, for one chunk.
     pub fn basis(&self, place: Place) -> Result<Basis> {
         self.decode_basis(place, &self.basis_bytes(place)?)
     }

@@ -18,13 +18,16 @@ pub enum Stage {
     /// Powers of tau: bind the variables that number the chunk's blocks.
     Fold,
     /// Powers of tau: divide each block by `Y − ξ`.
+    #[allow(missing_docs, reason = "the fields are named")]
     Divide { xi: Fr },
 }
 
 /// A chunk's part of one barrier of an opening.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Share {
+    /// Commitments, as many as the stage asks for.
     pub points: Vec<G1Affine>,
+    /// Values, as many as the stage asks for.
     pub scalars: Vec<Fr>,
 }
 
@@ -37,6 +40,7 @@ impl Share {
 }
 
 impl Stage {
+    /// The step that it counts as, in plans and receipts.
     pub fn step(&self) -> Step {
         match self {
             Self::Fold => Step::Fold,

@@ -49,6 +49,7 @@ fn block_points(log_rows: u8) -> usize {
 }
 
 impl PowersWriter {
+    /// Starts the file of a setup for up to `2^log_rows` rows.
     pub fn create(path: impl AsRef<Path>, log_rows: u8) -> Result<Self> {
         if log_rows > MAX_LOG_ROWS {
             return Err(Error::Malformed(format!("a setup has at most 2^{MAX_LOG_ROWS} rows")));
@@ -79,6 +80,7 @@ impl PowersWriter {
 impl PowersSetup {
     pub(crate) const FORMAT: Format = Format { name: "setup", magic: *b"SHPFtau\0", version: 1 };
 
+    /// Reads the header. Points are read as they are needed.
     pub fn open(path: impl AsRef<Path>) -> Result<Self> {
         Self::from_blocks(BlockFile::open(path, Self::FORMAT)?)
     }
@@ -140,14 +142,17 @@ impl PowersSetup {
         Ok(Self { file, insecure, log_rows, squares })
     }
 
+    /// It serves circuits of up to `2^log_rows` rows.
     pub fn log_rows(&self) -> u8 {
         self.log_rows
     }
 
+    /// Whether it came from a seed, with which proofs can be forged.
     pub fn is_insecure(&self) -> bool {
         self.insecure
     }
 
+    /// That of its file.
     pub fn digest(&self) -> Digest {
         self.file.digest()
     }

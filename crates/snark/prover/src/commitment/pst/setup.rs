@@ -44,6 +44,7 @@ pub struct PstSetup {
 }
 
 impl PstSetup {
+    /// Reads the header. Points are read as they are needed.
     pub fn open(path: impl AsRef<Path>) -> Result<Self> {
         Self::from_blocks(BlockFile::open(path, FORMAT)?)
     }
@@ -136,6 +137,7 @@ impl PstSetup {
         self.insecure
     }
 
+    /// That of its file.
     pub fn digest(&self) -> Digest {
         self.file.digest()
     }
