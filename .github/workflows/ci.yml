@@ -29,6 +29,8 @@ jobs:
     timeout-minutes: 240
     steps:
       - uses: actions/checkout@v4
+        with:
+          fetch-depth: 0 # the test of upgrades builds an earlier commit
       - uses: actions/setup-node@v4
         with:
           node-version: 20

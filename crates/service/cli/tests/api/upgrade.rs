@@ -1,6 +1,6 @@
 //! The rolling upgrade of docs/operations.md, while a tenant keeps submitting.
 //!
-//! It starts from the binary in `SHARDPROOF_EARLIER`, as `scripts/upgrade-from` sets it, or else from this one.
+//! It starts from the binary in `SHARDPROOF_EARLIER`, as `scripts/test` sets it, or else from this one.
 
 use std::cell::Cell;
 use std::collections::BTreeSet;
@@ -23,7 +23,8 @@ const WORKERS: usize = 3;
 async fn a_rolling_upgrade_fails_no_job_and_blames_nobody() {
     let programs = Folder::new();
     let installed = programs.path("shardproof");
-    symlink(env::var("SHARDPROOF_EARLIER").unwrap_or(OURS.into()), &installed).unwrap();
+    let earlier = env::var("SHARDPROOF_EARLIER").ok().filter(|path| !path.is_empty());
+    symlink(earlier.unwrap_or(OURS.into()), &installed).unwrap();
     // So that the new build also reads what the earlier one archived.
     let shape = Shape { coordinators: 3, workers: WORKERS, flags: "--recent-batches 2", ..MIXED };
     let service = Service::of(&installed, shape).await;
