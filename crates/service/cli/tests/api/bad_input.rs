@@ -140,7 +140,7 @@ async fn malformed_requests_and_circuits_get_a_code() {
 
 /// The public wire 1 is the sum of `terms` others. A constraint before that for each of the first
 /// `bits` of them says that it is its own square.
-fn r1cs(terms: u32, bits: u32) -> Vec<u8> {
+pub fn r1cs(terms: u32, bits: u32) -> Vec<u8> {
     r1cs_with_squares(terms, (2..bits + 2).collect())
 }
 

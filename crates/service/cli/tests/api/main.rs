@@ -11,6 +11,7 @@ mod common;
 mod cut_off;
 mod damage;
 mod damaged_blobs;
+mod damaged_spools;
 mod doctor;
 mod document;
 mod exhaustion;

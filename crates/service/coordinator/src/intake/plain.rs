@@ -161,8 +161,34 @@ impl Intake {
         body: Incoming,
     ) -> Result<Submission, ApiError> {
         let mut slicing = file.slicing.lock().await;
-        let body = body.in_turn(upload.progress.turn.clone());
-        let (key, spool) = (&upload.key, &file.spool);
+        let sliced = match self.slice_part(upload, &file.spool, &mut slicing, offset, body).await {
+            Ok(None) => return Ok(Submission::Upload(upload.status())),
+            Ok(Some(whole)) => Ok(whole),
+            Err(error) if error.code == ErrorCode::BadRequest => Err(error),
+            Err(error) => return Err(error),
+        };
+        if let Err(error) = file.spool.check().await {
+            // Its slices may be of the changed file, and an upload keeps its slices for good.
+            upload.leader.abandon(upload.id).await?;
+            self.forget(upload.id);
+            return Err(error);
+        }
+        let (public, witness) = sliced?;
+        let job = self.submit(upload, public, witness).await?;
+        upload.progress.plain.lock().expect("no holder panics").take();
+        Ok(Submission::Job(job))
+    }
+
+    /// Gives the public inputs and the slices, once the whole file has come.
+    async fn slice_part(
+        &self,
+        upload: &Upload,
+        spool: &Arc<Spool>,
+        slicing: &mut Slicing,
+        offset: u64,
+        body: Incoming,
+    ) -> Result<Option<(Vec<Fr>, SlicedWitness)>, ApiError> {
+        let (key, body) = (&upload.key, body.in_turn(upload.progress.turn.clone()));
         let received = spool.receive(offset, body).boxed().shared();
         let has_arrived = |bytes| {
             let received = received.clone();
@@ -177,7 +203,7 @@ impl Intake {
                 if !has_arrived(start + head_bytes(key)).await {
                     break;
                 }
-                self.slice(upload, spool, &mut slicing, |bytes| has_arrived(start + bytes)).await?;
+                self.slice(upload, spool, slicing, |bytes| has_arrived(start + bytes)).await?;
                 if (slicing.next as usize) < key.chunks.len() {
                     break;
                 }
@@ -188,7 +214,7 @@ impl Intake {
         tokio::try_join!(received.clone(), slice)?;
 
         if spool.filled() < all_bytes(upload) {
-            return Ok(Submission::Upload(upload.status()));
+            return Ok(None);
         }
         let public = (0..upload.witnesses).map(|witness| public_of(key, spool, witness));
         let public = public.collect::<Result<Vec<_>, _>>()?.concat();
@@ -202,14 +228,10 @@ impl Intake {
                 let (wrong, shard) =
                     (witness_in(key, spool, slicing.witness)?, |at| shard(upload, at));
                 let flaw = self.slicer.first_flaw(key.clone(), wrong, flaw, shard, sources).await?;
-                let path = spool.path().to_owned();
-                let digest = blocking(|| Digest::of_file(path)).await.map_err(disk_error)?;
-                SlicedWitness::Bad { digest, witness: slicing.witness, flaw }
+                SlicedWitness::Bad { digest: spool.digest(), witness: slicing.witness, flaw }
             }
         };
-        let job = self.submit(upload, public, witness).await?;
-        upload.progress.plain.lock().expect("no holder panics").take();
-        Ok(Submission::Job(job))
+        Ok(Some((public, witness)))
     }
 
     /// Slices and stores each further chunk of one witness whose values arrive, up to the first flaw.

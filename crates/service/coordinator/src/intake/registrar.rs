@@ -19,7 +19,7 @@ use tokio::sync::watch;
 use super::audit::audit;
 use super::naming::{Wishes, current};
 use super::setups::Setups;
-use super::spool::{Spool, Spools, disk_error};
+use super::spool::{Spool, Spools};
 use super::{Allowance, Incoming, IntakeConfig, bad_request, discard, sources, store_error};
 use crate::workshop::restore;
 use crate::{Leader, Node, keys};
@@ -164,8 +164,7 @@ impl Registrar {
         file.limit(self.max_bytes, "a circuit")?;
         let spool = self.spools.create(tenant, 0)?;
         spool.receive(0, file).await?;
-        let path = spool.path().to_owned();
-        let hash = blocking(|| Digest::of_file(path)).await.map_err(disk_error)?;
+        let hash = spool.digest();
         let (id, settled) = current(leader, &self.setups, hash, wishes).await?;
         if let Ok(Registration::Ready(info)) =
             self.checked_status(leader, tenant, hash, wishes).await
@@ -185,7 +184,13 @@ impl Registrar {
 
     async fn see_through(self: Arc<Self>, order: Order, spool: Arc<Spool>) {
         let Order { tenant, id: circuit, .. } = &order;
-        let failure = self.add(&order, &spool).await.err();
+        let failure = match self.add(&order, &spool).await.err() {
+            // The file may have been sound when it came.
+            Some(error) if error.code == ErrorCode::BadRequest => {
+                spool.check().await.err().or(Some(error))
+            }
+            failure => failure,
+        };
         match &failure {
             None => tracing::info!(tenant, %circuit, "registered a circuit"),
             Some(error) => tracing::warn!(tenant, %circuit, %error, "did not register a circuit"),
@@ -199,7 +204,7 @@ impl Registrar {
         discard(&self.node, spool);
     }
 
-    async fn add(self: &Arc<Self>, order: &Order, spool: &Spool) -> Result<(), ApiError> {
+    async fn add(self: &Arc<Self>, order: &Order, spool: &Arc<Spool>) -> Result<(), ApiError> {
         let leader = self.node.leader()?;
         // Its size is not known until its turn, but even the least may be too much.
         leader
@@ -242,10 +247,12 @@ impl Registrar {
         self: &Arc<Self>,
         leader: &Leader,
         order: &Order,
-        spool: &Spool,
+        spool: &Arc<Spool>,
     ) -> Result<(Digest, Arc<CutKey>), ApiError> {
         let path = spool.path().to_owned();
         let circuit = blocking(|| Circuit::open(path)).await.map_err(refusal)?;
+        // From here on `circuit` checks each block that it reads, against digests in memory.
+        spool.check().await?;
         let (public, most) = (circuit.public_inputs(), self.max_public_inputs);
         if public > most {
             return Err(bad_request(format!(

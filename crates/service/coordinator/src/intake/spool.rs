@@ -1,17 +1,20 @@
 //! Files on the local disk that hold an upload while it is being used.
 //!
 //! They are never synced, and nothing is promised on their strength. So those of an earlier
-//! process cannot be trusted, and are deleted.
+//! process cannot be trusted, and are deleted. Their bytes are hashed on the way in, and nothing
+//! that was read from one is acted on until [`Spool::check`] has found them unchanged.
 
 use std::collections::HashMap;
+use std::io::Read;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::{fs, io};
 
 use bytes::Bytes;
 use rustix::fs::{FallocateFlags, fallocate};
 use rustix::io::Errno;
+use shardproof_circuit::Digest;
 use shardproof_protocol::api::{ApiError, ErrorCode};
 use shardproof_slicing::blocking;
 use tempfile::NamedTempFile;
@@ -66,7 +69,12 @@ impl Spools {
         drop(quotas);
         let file = NamedTempFile::new_in(&self.dir).map_err(disk_error)?;
         file.as_file().set_len(length).map_err(disk_error)?;
-        Ok(Arc::new(Spool { file, filled: watch::Sender::new(0), failed: false.into(), _quota }))
+        Ok(Arc::new(Spool {
+            file,
+            filled: watch::Sender::new(0),
+            writer: Mutex::default(),
+            _quota,
+        }))
     }
 }
 
@@ -78,9 +86,15 @@ pub fn disk_error(error: io::Error) -> ApiError {
 pub struct Spool {
     file: NamedTempFile,
     filled: watch::Sender<u64>,
-    /// Held while writing.
-    failed: Mutex<bool>,
+    writer: Mutex<Writer>,
     _quota: OwnedSemaphorePermit,
+}
+
+#[derive(Default)]
+struct Writer {
+    /// Of what is filled, as it arrived.
+    hasher: blake3::Hasher,
+    has_failed: bool,
 }
 
 impl Spool {
@@ -94,7 +108,24 @@ impl Spool {
 
     /// Whether a write has failed, most likely on a full disk.
     pub fn has_failed(&self) -> bool {
-        *self.failed.lock().expect("no holder panics")
+        self.writer().has_failed
+    }
+
+    /// That of the bytes that arrived, whatever the disk has made of them.
+    pub fn digest(&self) -> Digest {
+        self.writer().hasher.finalize().into()
+    }
+
+    /// Fails unless the disk still has the bytes that arrived. It vouches for reads before it.
+    pub async fn check(self: &Arc<Self>) -> Result<(), ApiError> {
+        let spool = self.clone();
+        let check = move || {
+            let (arrived, mut found) = (spool.writer().hasher.clone(), blake3::Hasher::new());
+            found.update_reader(fs::File::open(spool.path())?.take(arrived.count()))?;
+            let changed = || io::Error::other("a file has changed there since it arrived");
+            (found.finalize() == arrived.finalize()).then_some(()).ok_or_else(changed)
+        };
+        blocking(check).await.map_err(disk_error)
     }
 
     pub async fn filled_to(&self, bytes: u64) {
@@ -135,12 +166,20 @@ impl Spool {
 
     /// The writer of a broken call may still be at work when that of the next one starts.
     fn write(&self, offset: u64, piece: &[u8]) -> io::Result<()> {
-        let mut failed = self.failed.lock().expect("no holder panics");
+        let mut writer = self.writer();
         let filled = self.filled();
         if let Some(new) = piece.get((filled - offset) as usize..) {
-            self.file.as_file().write_all_at(new, filled).inspect_err(|_| *failed = true)?;
+            self.file
+                .as_file()
+                .write_all_at(new, filled)
+                .inspect_err(|_| writer.has_failed = true)?;
+            writer.hasher.update(new);
             self.filled.send_replace(filled + new.len() as u64);
         }
         Ok(())
+    }
+
+    fn writer(&self) -> MutexGuard<'_, Writer> {
+        self.writer.lock().expect("no holder panics")
     }
 }

@@ -68,6 +68,11 @@ impl Leader {
         self.tell(|driver| driver.core.ledger(add)).await;
     }
 
+    /// Ends an upload with no job, so that its tenant opens another.
+    pub async fn abandon(&self, upload: Id) -> Result<()> {
+        self.call(move |core| core.ledger(|l| l.abandon(upload))).await
+    }
+
     /// Acknowledges a job.
     pub async fn submit(
         &self,

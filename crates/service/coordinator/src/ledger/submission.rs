@@ -276,10 +276,12 @@ impl Ledger {
         uploads.filter(|(_, upload)| upload.batch == batch).map(|(id, _)| id).collect()
     }
 
-    pub(super) fn abandon(&mut self, upload: Id) {
-        self.uploads.remove(&upload);
-        self.drop_early(upload);
-        self.commit(vec![Write::Delete(key::upload(upload))]);
+    /// Ends an upload with no job. One that has ended already is left as it is.
+    pub fn abandon(&mut self, upload: Id) {
+        if self.uploads.remove(&upload).is_some() {
+            self.drop_early(upload);
+            self.commit(vec![Write::Delete(key::upload(upload))]);
+        }
     }
 
     pub(super) fn drop_early(&mut self, upload: Id) {

@@ -1,0 +1,82 @@
+//! A file that changes on the leader's disk between its arrival and its use.
+
+use std::fs;
+use std::os::unix::fs::FileExt;
+
+use shardproof_circuit::{Digest, Witness};
+use shardproof_client::Slicing;
+use shardproof_protocol::api::{ErrorCode, JobState};
+use shardproof_verifier::Fr;
+
+use crate::bad_input::r1cs;
+use crate::resuming::start_sending;
+use crate::service::{MIXED, SMALL, Service, by, code};
+
+/// Writes one byte of each spool that has this length.
+fn overwrite(service: &Service, length: usize, at: usize, byte: u8) {
+    for entry in fs::read_dir(service.disk("spool")).unwrap() {
+        let Ok(file) = fs::File::options().write(true).open(entry.unwrap().path()) else {
+            continue;
+        };
+        if file.metadata().unwrap().len() == length as u64 {
+            file.write_all_at(&[byte], at as u64).unwrap();
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_circuit_that_is_damaged_while_it_waits_for_its_turn_gets_no_keys() {
+    let service = Service::start(SMALL).await;
+    let Service { alice, folder, .. } = &service;
+    // The last coefficient is that of the public sum. With 3 for 1 the file is still a circuit,
+    // and with another first byte it is none.
+    for (batch, terms, is_circuit) in [(0, 3, true), (1, 6, false)] {
+        let bytes = r1cs(terms, 0);
+        let slow = format!("POST /v1/circuits?chunk_size={}", 1 + batch);
+        service.call("bob", &slow, fs::read(folder.path("circuit")).unwrap()).await.ok();
+        let id = Digest::of(&bytes);
+        let queued = service.call("alice", "POST /v1/circuits", bytes.clone()).await.ok();
+        assert_eq!(queued["id"], id.to_string());
+        overwrite(&service, bytes.len(), if is_circuit { bytes.len() - 32 } else { 0 }, 3);
+
+        let path = format!("/v1/circuits/{id}?wait_ms=60000");
+        let ended = service.get("alice", &path).await;
+        assert!(ended.status == 200 || ended.refusal() == "404 not_found", "{}", ended.text());
+        let file = service.file("sum.r1cs", &bytes);
+        assert_eq!(alice.register(&file, None, |_| {}).await.unwrap().id, id);
+        for (sum, state) in [(terms / 3, JobState::Failed), (terms, JobState::Published)] {
+            let values: Vec<_> =
+                [sum].into_iter().chain(vec![1; terms as usize]).map(Fr::from).collect();
+            let witness = service.file("sum.wtns", &Witness::from_values(&values).to_bytes());
+            alice.submit(id, batch, &witness, by(Slicing::Client)).await.unwrap();
+            assert_eq!(service.settled(batch).await.state, state, "{terms} ones make {sum}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_witness_that_is_damaged_before_it_is_sliced_is_asked_for_again() {
+    let service = Service::start(MIXED).await;
+    // In the header, in a public input, and in the last value that has arrived.
+    for batch in 0..3 {
+        let (upload, witness) = (service.open(batch, batch).await, service.witness_bytes(batch));
+        let sent = witness.len() / 2;
+        let at = [0, Witness::file_bytes(1) as usize, sent - 20][batch as usize];
+        let _hanging = start_sending(&service, &upload, &witness, sent).await;
+        overwrite(&service, witness.len(), at, witness[at] ^ 1);
+
+        let rest = format!("PUT {upload}/witness?offset={sent}");
+        let reply = service.call("alice", &rest, &witness[sent..]).await;
+        assert_eq!(reply.status, 503, "{}", reply.text());
+        // Its slices may be wrong, so nothing can go on with it.
+        assert_eq!(service.get("alice", &upload).await.refusal(), "404 not_found");
+        assert_eq!(code(service.alice.status(batch).await), ErrorCode::NotFound);
+        let file = service.witness(batch);
+        service
+            .alice
+            .submit(service.circuit, batch, &file, by(Slicing::Coordinator))
+            .await
+            .unwrap();
+        service.proved(batch, batch).await;
+    }
+}
