@@ -2,6 +2,8 @@
 
 mod common;
 
+use std::collections::BTreeMap;
+
 use ark_bn254::Fr;
 use ark_ff::{BigInteger, PrimeField};
 use common::failing_gate;
@@ -31,7 +33,18 @@ fn section(kind: u32, content: &[u8]) -> Vec<u8> {
 }
 
 impl R1cs {
+    /// The terms of one wire are added up, as circom does.
     fn to_bytes(&self) -> Vec<u8> {
+        let merged = |side: &Side| {
+            let mut sums = BTreeMap::new();
+            side.iter().for_each(|&(wire, k)| *sums.entry(wire).or_default() += k);
+            Side::from_iter(sums.into_iter().rev())
+        };
+        let constraints = self.constraints.iter().map(|it| it.each_ref().map(merged)).collect();
+        Self { constraints, ..*self }.term_by_term()
+    }
+
+    fn term_by_term(&self) -> Vec<u8> {
         let counts = [self.wires, self.public, 0, 0, self.wires, 0, self.constraints.len() as u32];
         let (size, counts) = (32u32.to_le_bytes(), counts.map(u32::to_le_bytes));
         let header = [&size[..], &Fr::MODULUS.to_bytes_le(), counts.as_flattened()].concat();
@@ -307,6 +320,18 @@ fn refusal(bytes: &[u8]) -> String {
     match Circuit::from_r1cs(bytes) {
         Err(Error::Malformed(reason)) => reason,
         other => panic!("not refused as malformed: {other:?}"),
+    }
+}
+
+/// snarkjs shows the second constraint as `w₂·w₂ = w₁`. With the terms added up, it says nothing.
+#[test]
+fn a_wire_that_is_twice_in_one_side_is_refused() {
+    let hidden = [vec![(2, -1), (2, 1)], vec![(2, 1)], vec![(1, -1), (1, 1)]];
+    let constant = [vec![], vec![], vec![(0, -1), (1, 1), (0, 1)]];
+    for (constraint, wire) in [(hidden, 2), (constant, 0)] {
+        let r1cs = R1cs { wires: 3, public: 1, constraints: vec![<_>::default(), constraint] };
+        let reason = refusal(&r1cs.term_by_term());
+        assert!(reason.contains(&format!("constraint 1 has wire {wire} twice")), "{reason}");
     }
 }
 

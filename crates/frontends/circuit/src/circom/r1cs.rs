@@ -128,7 +128,15 @@ impl<'a> R1cs<'a> {
                 terms.push((wire, scalar_from_bytes(coefficient).ok_or_else(unreduced)?));
                 Ok(())
             })?;
-            Ok(Combination::of(terms))
+            // Some readers add such terms and some keep the last, so a reviewer of the file could
+            // be shown a constraint that we would not prove.
+            terms.sort_by_key(|&(wire, _)| wire);
+            match terms.array_windows().find(|[a, b]| a.0 == b.0) {
+                Some([(wire, _), _]) => Err(malformed!(
+                    "constraint {number} has wire {wire} twice in one side: add up its coefficients"
+                )),
+                None => Ok(Combination::of(terms)),
+            }
         };
         Ok([side()?, side()?, side()?])
     }
