@@ -86,7 +86,7 @@ pub struct Harness<L> {
     pub disk: BTreeMap<Item, Bytes>,
     /// Those that have begun, oldest first.
     pub fetches: VecDeque<(Item, Source)>,
-    /// The one that has begun.
+    /// Those that have begun, the oldest first.
     pub tasks: VecDeque<Task>,
     /// All that it has reported.
     pub reports: Vec<Report>,

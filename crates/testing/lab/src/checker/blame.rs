@@ -100,7 +100,12 @@ pub fn check(view: &View, report: &mut Report) -> BTreeSet<(Address, Id)> {
     for ((tenant, batch, run, step, bound), shown) in challenges {
         let earlier =
             |lie: &&&&rogue::Record| lie.run == run && (lie.step, lie.bound) < (step, bound);
-        let (shown, rewinds) = (shown.len(), punished.iter().filter(earlier).count());
+        // Evidence holds the chunk's inputs, so a lie about a chunk that has lost them may go unpunished.
+        let own = view.batches.iter().find(|(it, _)| (it.tenant, it.batch) == (tenant, batch));
+        let lacks_inputs =
+            own.is_some_and(|(_, it)| view.damaged_inputs(it, u64::MAX).next().is_some());
+        let taken_back = if lacks_inputs { &lies } else { &punished };
+        let (shown, rewinds) = (shown.len(), taken_back.iter().filter(earlier).count());
         hold!(
             report,
             Challenges,
