@@ -35,6 +35,8 @@ export interface components {
              * @description Chunks that hold gates. A witness has one slice for each.
              */
             chunks: number;
+            /** @description The BLAKE3 hash of its cut key, for a client that keeps that. */
+            cut_key?: string | null;
             /**
              * Format: int64
              * @description Before padding.
@@ -583,6 +585,8 @@ export interface components {
         };
         /** @description How far an upload has come. */
         UploadStatus: {
+            /** @description Whether an earlier batch of the tenant is being sent just now. */
+            held?: boolean;
             /** @description Names it in later calls. */
             id: string;
             /**

@@ -25,6 +25,10 @@ class CircuitInfo(TypedDict):
     """
     Chunks that hold gates. A witness has one slice for each.
     """
+    cut_key: NotRequired[str | None]
+    """
+    The BLAKE3 hash of its cut key, for a client that keeps that.
+    """
     gates: int
     """
     Before padding.
@@ -481,6 +485,10 @@ class UploadStatus(TypedDict):
     How far an upload has come.
     """
 
+    held: NotRequired[bool]
+    """
+    Whether an earlier batch of the tenant is being sent just now.
+    """
     id: str
     """
     Names it in later calls.

@@ -115,12 +115,9 @@ impl Scheduler {
             let own = admitted().filter(|other| other.workload.job.tenant == job.tenant);
             let mut lower = own.clone().filter(|other| other.workload.job.batch < job.batch);
             // Batches that arrive from the highest down must not all get in that way.
-            let is_lowest =
-                own.clone().count() < MAX_ADMITTED && !lower.any(|it| it.is_acknowledged);
-            match run.is_acknowledged {
-                true => room || is_lowest,
-                false => own.clone().next().is_none() || room && own.count() < EARLY_RUNS,
-            }
+            let is_lowest = own.clone().count() < MAX_ADMITTED
+                && !lower.any(|it| it.is_acknowledged || !run.is_acknowledged);
+            is_lowest || room && (run.is_acknowledged || own.count() < EARLY_RUNS)
         };
         let next = waiting.filter(|(_, run)| may_start(run));
         next.min_by_key(|(_, run)| (!run.is_acknowledged, run.turn)).map(|(&id, _)| id)

@@ -12,9 +12,9 @@ use bytes::Bytes;
 use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt, stream};
 use reqwest::{Method, Response};
 use shardproof_circuit::Digest;
-use shardproof_protocol::Id;
 use shardproof_protocol::api::{
-    Grant, Pack, SliceHeader, SliceName, SlicedSubmission, SlicedWitness, Turn, Volume,
+    Grant, Pack, SliceHeader, SliceName, SlicedSubmission, SlicedWitness, Turn, UploadStatus,
+    Volume,
 };
 use shardproof_prover::CutKey;
 use shardproof_slicing::{Cutting, Slice, Stop, blocking};
@@ -36,6 +36,8 @@ pub(crate) struct SlicedUpload<'a> {
     client: &'a Client,
     path: String,
     slicing: Slicing,
+    /// Whether an earlier batch is being sent.
+    held: watch::Sender<bool>,
     /// Cleared when the store turns out to have no URLs, or to be out of reach.
     may_go_direct: AtomicBool,
 }
@@ -57,8 +59,9 @@ struct Call {
 }
 
 impl<'a> SlicedUpload<'a> {
-    pub fn new(client: &'a Client, id: Id, slicing: Slicing) -> Self {
-        Self { client, path: format!("/v1/uploads/{id}"), slicing, may_go_direct: true.into() }
+    pub fn new(client: &'a Client, upload: &UploadStatus, slicing: Slicing) -> Self {
+        let (path, held) = (format!("/v1/uploads/{}", upload.id), watch::Sender::new(upload.held));
+        Self { client, path, slicing, held, may_go_direct: true.into() }
     }
 
     pub async fn send(
@@ -69,7 +72,7 @@ impl<'a> SlicedUpload<'a> {
     ) -> Result<Submitted, Error> {
         let backlog = Arc::new(Semaphore::new(BACKLOG_BYTES as usize));
         let (queue, queued) = mpsc::unbounded_channel();
-        let (held, mut witness_bytes) = (&watch::Sender::new(false), 0);
+        let (held, mut witness_bytes) = (&self.held, 0);
         let slice = |witnesses: Range<u8>| {
             let cutting = |number| Cutting::new(number, batch.witnesses[number as usize].clone());
             let chunks =
@@ -105,7 +108,7 @@ impl<'a> SlicedUpload<'a> {
             .boxed();
         let mut sliced = tokio::select! {
             sliced = async { tokio::try_join!(slice_all, send_all.map_err(Stop::Other)) } => sliced,
-            never = self.follow_turn(held) => match never {},
+            never = self.follow_turn() => match never {},
         };
         // A plain upload names the first witness that is wrong, and so must this.
         if let Err(Stop::Flawed { witness, .. }) = sliced {
@@ -128,7 +131,8 @@ impl<'a> SlicedUpload<'a> {
     }
 
     /// Keeps `held` up to date, so that slicing leaves the cores to an earlier batch.
-    async fn follow_turn(&self, held: &watch::Sender<bool>) -> Infallible {
+    async fn follow_turn(&self) -> Infallible {
+        let held = &self.held;
         let path = || format!("{}/turn?held={}", self.path, *held.borrow());
         while let Ok(turn) = self.client.transport.get::<Turn>(&path()).await {
             held.send_replace(turn.held);

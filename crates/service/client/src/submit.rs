@@ -67,17 +67,19 @@ impl Client {
         let mut openings = 0;
         loop {
             openings += 1;
-            let id = match self.transport.post("/v1/uploads", &new).await? {
+            let upload = match self.transport.post("/v1/uploads", &new).await? {
                 Submission::Job(job) => return Ok(Submitted { job, witness_bytes: 0 }),
-                Submission::Upload(upload) => upload.id,
+                Submission::Upload(upload) => upload,
             };
             let sent = match self.choose(options.slicing, circuit, &key, &batch).await? {
                 Slicing::Coordinator => {
-                    let sent = self.send_plain(id, &batch.files).await;
+                    let sent = self.send_plain(upload.id, &batch.files).await;
                     sent.map(|job| Submitted { job, witness_bytes: batch.bytes() })
                 }
                 slicing => {
-                    SlicedUpload::new(self, id, slicing).send(circuit, key.clone(), &batch).await
+                    SlicedUpload::new(self, &upload, slicing)
+                        .send(circuit, key.clone(), &batch)
+                        .await
                 }
             };
             match sent {

@@ -162,9 +162,9 @@ impl Scheduler {
 
     fn lanes(&self, run: &Run) -> Vec<Lane<'_>> {
         let mut loads = BTreeMap::<Address, Time>::new();
-        for other in
-            self.runs.values().filter(|it| it.layout.is_some() && self.now < it.active_at + DORMANT)
-        {
+        // Workers serve this run before those with a later turn.
+        let ahead = self.runs.values().filter(|it| it.turn.end <= run.turn.end);
+        for other in ahead.filter(|it| it.layout.is_some() && self.now < it.active_at + DORMANT) {
             let (open, later) =
                 (other.costs[other.barrier].usual, other.cost_from(other.barrier + 1));
             for (chunk, home) in (0..).zip(&other.homes) {

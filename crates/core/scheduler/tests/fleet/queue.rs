@@ -20,6 +20,16 @@ fn a_batch_that_comes_just_after_its_successors_is_proved_first() {
 }
 
 #[test]
+fn a_first_batch_starts_during_its_upload_though_its_successors_fill_the_fleet() {
+    let mut rig = Rig::warm(Tuning::default(), 16, 8);
+    (1..4).for_each(|batch| rig.submit("north", batch).is_acknowledged = false);
+    rig.wait(MILLISECOND);
+    rig.submit("north", 0).is_acknowledged = false;
+    rig.wait(MILLISECOND);
+    assert!(rig.sent.iter().any(|sent| sent.batch == 0));
+}
+
+#[test]
 fn a_backlog_keeps_the_fleet_full_with_few_runs_at_a_time() {
     let mut rig = Rig::warm(Tuning::default(), 16, 8);
     let alone = rig.prove(99);

@@ -60,9 +60,7 @@ impl Turn {
         let since = Instant::now();
         loop {
             let (changed, now) = (self.line.changed.notified(), Instant::now());
-            let earlier = ..(self.batch, Id::default());
-            let until = self.line.holds().range(earlier).map(|(_, &until)| until).max();
-            let until = until.filter(|&until| until > now);
+            let until = self.held_until();
             if until.is_some() != was_held || now >= since + LONGEST_WAIT {
                 return until.is_some();
             }
@@ -72,6 +70,13 @@ impl Turn {
             }
             let _ = timeout_at(until.unwrap_or(now + HOLD).min(now + HOLD / 2), changed).await;
         }
+    }
+
+    /// How long earlier uploads hold this one if they fall silent now.
+    pub fn held_until(&self) -> Option<Instant> {
+        let earlier = ..(self.batch, Id::default());
+        let until = self.line.holds().range(earlier).map(|(_, &until)| until).max();
+        until.filter(|&until| until > Instant::now())
     }
 
     /// Lets the next upload go for good.

@@ -98,6 +98,7 @@ impl Upload {
             id: self.id,
             offset: plain.map_or(0, |file| file.spool.filled()),
             slices: self.stored(),
+            held: self.progress.turn.held_until().is_some(),
         }
     }
 

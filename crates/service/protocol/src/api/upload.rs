@@ -55,6 +55,9 @@ pub struct UploadStatus {
     pub offset: u64,
     /// Slices that are durable, and need not be sent again.
     pub slices: Vec<SliceName>,
+    /// Whether an earlier batch of the tenant is being sent just now.
+    #[serde(default)]
+    pub held: bool,
 }
 
 /// One chunk's part of one witness.

@@ -70,7 +70,7 @@ pub fn check(view: &View, report: &mut Report) -> BTreeSet<(Address, Id)> {
     }
 
     let punished: Vec<_> =
-        lies.iter().filter(|lie| first_verdicts.contains_key(&lie.worker)).collect();
+        lies.iter().copied().filter(|lie| first_verdicts.contains_key(&lie.worker)).collect();
     for (name, batch) in &view.batches {
         for (line, job) in batch.statuses() {
             let bounded = job.attempts <= job.barriers + 2;
@@ -99,7 +99,7 @@ pub fn check(view: &View, report: &mut Report) -> BTreeSet<(Address, Id)> {
     }
     for ((tenant, batch, run, step, bound), shown) in challenges {
         let earlier =
-            |lie: &&&&rogue::Record| lie.run == run && (lie.step, lie.bound) < (step, bound);
+            |lie: &&&rogue::Record| lie.run == run && (lie.step, lie.bound) < (step, bound);
         // Evidence holds the chunk's inputs, so a lie about a chunk that has lost them may go unpunished.
         let own = view.batches.iter().find(|(it, _)| (it.tenant, it.batch) == (tenant, batch));
         let lacks_inputs =
