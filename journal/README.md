@@ -42,6 +42,7 @@ are not kept up to date with the code; [`docs/`](../docs) is.
 | [three-machines](three-machines.md) | How was the coordinator taken apart, and why did it not get shorter? |
 | [scheduler](scheduler.md) | How is a worker kept from gaining time, and which heuristics were worth keeping? |
 | [keys-under-churn](keys-under-churn.md) | Why did churn make the store the bottleneck, and which of twenty changes mended it? |
+| [two-lanes](two-lanes.md) | Why was a backlog's first proof late, and may a worker run two steps at once? |
 | [earlier-figures](earlier-figures.md) | What did earlier commits measure, on one machine and on up to 866? |
 | [backstop](backstop.md) | What bounds a wait when placement is not safe, and how did one rule cause a storm of hedges? |
 | [hedging](hedging.md) | When is a request given to a second worker, and how did the first rule feed on noise? |

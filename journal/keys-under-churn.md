@@ -57,9 +57,5 @@ Eight witnesses of 2^25 gates took 15 s to slice, where one takes 0.8 s. To boun
 
 ## Wrong guesses
 
-- That a backlog's first proof is late because workers put later jobs' light steps before its heavy ones. Changing the order gained 0.2 s. What it waits for is an MSM that has already begun on a slow worker, at each of ten barriers.
+- That a backlog's first proof is late because workers put later jobs' light steps before its heavy ones. Changing the order gained 0.2 s. What it waits for is an MSM that has already begun on a slow worker, at each of ten barriers. [A second lane](two-lanes.md) mended that.
 - That liars were the market's main cost. They were in the first version of the model, whose liar spoiled every job in flight. The benchmark's liar spoils one.
-
-## What is left
-
-A worker cannot interrupt a step. A second lane for urgent steps would help a backlog's first proof and every job that overlaps another. It was not built: the worker, the rogues' slowness, the model and the scheduler's forecast all assume one step at a time.

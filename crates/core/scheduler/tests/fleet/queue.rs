@@ -1,6 +1,6 @@
 //! The order of jobs.
 
-use shardproof_scheduler::{MILLISECOND, Tuning};
+use shardproof_scheduler::{MILLISECOND, SECOND, Tuning};
 
 use crate::rig::Rig;
 
@@ -20,10 +20,10 @@ fn a_batch_that_comes_just_after_its_successors_is_proved_first() {
 }
 
 #[test]
-fn a_first_batch_starts_during_its_upload_though_its_successors_fill_the_fleet() {
+fn a_first_batch_starts_during_its_upload_though_its_successors_began_before() {
     let mut rig = Rig::warm(Tuning::default(), 16, 8);
-    (1..4).for_each(|batch| rig.submit("north", batch).is_acknowledged = false);
-    rig.wait(MILLISECOND);
+    (1..9).for_each(|batch| rig.submit("north", batch).is_acknowledged = false);
+    rig.wait(10 * SECOND);
     rig.submit("north", 0).is_acknowledged = false;
     rig.wait(MILLISECOND);
     assert!(rig.sent.iter().any(|sent| sent.batch == 0));
