@@ -73,7 +73,7 @@ fn steps() {
             seed("evidence", evidence.to_bytes());
             seed(
                 "session",
-                pb::FromWorker::from(Report::Reply(reply, Default::default())).encode_to_vec(),
+                pb::FromWorker::from(Report::Reply(reply)).encode_to_vec(),
             );
         }
         let sources = read.into_iter().map(source).collect();
@@ -89,7 +89,7 @@ fn source(bytes: &[u8]) -> Source {
 fn session() {
     let request = Digest::of(b"");
     let (keys, chunks) = (vec![request], vec![(RUN, 1)]);
-    let hello = Hello { threads: 1, cache_bytes: 1 << 30, requests: keys.clone(), keys, chunks };
+    let hello = Hello { threads: 1, cache_bytes: 1 << 30, keys, chunks };
     seed("session", pb::FromWorker::from(hello).encode_to_vec());
     for report in [
         Report::Dropped { request, why: Dropped::Draining },

@@ -54,16 +54,13 @@ pub struct Hello {
     pub keys: Vec<Digest>,
     /// Each run and chunk for which it has state, work in hand or replies.
     pub chunks: Vec<(Id, u32)>,
-    /// The requests that it has in hand, then those that it has answered, the latest first.
-    pub requests: Vec<Digest>,
 }
 
 /// From a worker to the coordinator.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Report {
-    /// The gateway has checked that the session's own key signed it. With it comes the time
-    /// that the worker says it spent computing, which is zero for a reply from its cache.
-    Reply(Reply, std::time::Duration),
+    /// The gateway has checked that the session's own key signed it.
+    Reply(Reply),
     /// It will not answer a request.
     Dropped {
         /// Which.

@@ -1,7 +1,6 @@
 //! The laws of a codec, for requests, evidence, the messages of a session and the names in them.
 
 use std::fmt::Debug;
-use std::time::Duration;
 
 use bytes::Bytes;
 use prost::Message;
@@ -130,16 +129,14 @@ fn orders() {
 
 #[test]
 fn hellos() {
-    let lists = (vec(digest(), 0..3), vec((id(), any::<u32>()), 0..3), vec(digest(), 0..3));
-    let hellos = (any::<(u32, u64)>(), lists).prop_map(
-        |((threads, cache_bytes), (keys, chunks, requests))| Hello {
+    let lists = (vec(digest(), 0..3), vec((id(), any::<u32>()), 0..3));
+    let hellos =
+        (any::<(u32, u64)>(), lists).prop_map(|((threads, cache_bytes), (keys, chunks))| Hello {
             threads,
             cache_bytes,
             keys,
             chunks,
-            requests,
-        },
-    );
+        });
     on_the_wire(pb::FromWorker::into_hello).round_trips(hellos);
 }
 
@@ -151,8 +148,7 @@ fn reports() {
         .prop_map(move |(request, answer)| Reply::sign(&worker(), request, answer));
     let why = select(vec![Dropped::Cancelled, Dropped::InputUnavailable, Dropped::Draining]);
     on_the_wire(|message: pb::FromWorker| message.into_report(address)).round_trips(prop_oneof![
-        (reply, any::<u64>())
-            .prop_map(|(reply, us)| Report::Reply(reply, Duration::from_micros(us))),
+        reply.prop_map(Report::Reply),
         (digest(), why).prop_map(|(request, why)| Report::Dropped { request, why }),
         (vec(digest(), 0..3), vec(digest(), 0..3))
             .prop_map(|(gained, lost)| Report::Cached { gained, lost }),

@@ -167,7 +167,7 @@ impl<L: Logic> Harness<L> {
     /// Everything that it signs when it is given `request`.
     pub fn ask(&mut self, request: &Request) -> Vec<Reply> {
         self.assign(request, 0);
-        let reply = |report| if let Report::Reply(reply, _) = report { Some(reply) } else { None };
+        let reply = |report| if let Report::Reply(reply) = report { Some(reply) } else { None };
         self.settle().into_iter().filter_map(reply).collect()
     }
 }

@@ -68,7 +68,7 @@ fn the_inputs_of_a_request_are_fetched_together_and_equal_ones_once() {
     let mut worker = Harness::new(core(1, ROOMY), Store::of(&batch));
     worker.assign(&request(&batch, 0, Query::Wires), 0);
     assert_eq!(worker.fetches.len(), 5 + 2, "five slices, a shard and a basis");
-    assert!(matches!(worker.settle()[..], [Report::Reply(..)]));
+    assert!(matches!(worker.settle()[..], [Report::Reply(_)]));
 }
 
 #[test]
@@ -80,7 +80,7 @@ fn a_fetch_that_fails_with_the_old_session_is_tried_again() {
     for (item, _) in std::mem::take(&mut worker.fetches) {
         worker.send(Event::Fetched { item, stored: false });
     }
-    assert!(matches!(worker.settle()[..], [Report::Reply(..)]));
+    assert!(matches!(worker.settle()[..], [Report::Reply(_)]));
 }
 
 #[test]
@@ -92,9 +92,7 @@ fn cancelling_spares_only_the_request_in_hand() {
     }
     let reports = worker.settle();
     assert_eq!(reports[0], dropped(&queued, Dropped::Cancelled));
-    assert!(
-        matches!(&reports[1..], [Report::Reply(reply, _)] if reply.request() == running.digest())
-    );
+    assert!(matches!(&reports[1..], [Report::Reply(reply)] if reply.request() == running.digest()));
 }
 
 #[test]
@@ -118,7 +116,7 @@ fn draining_finishes_one_request_and_hands_back_the_rest() {
     let reports = worker.settle();
     let handed_back = [&queued, &new].map(|request| dropped(request, Dropped::Draining));
     assert_eq!((&reports[0], &reports[1..3]), (&Report::Draining, &handed_back[..]));
-    assert!(matches!(reports[3..], [Report::Reply(..)]) && worker.exited);
+    assert!(matches!(reports[3..], [Report::Reply(_)]) && worker.exited);
 }
 
 #[test]
@@ -174,5 +172,5 @@ fn prefetching_yields_to_assignments_and_is_answered_even_if_it_fails() {
     // Only the slice is left to fetch.
     worker.assign(&wires(1), 0);
     assert_eq!(worker.fetches.len(), 1);
-    assert!(matches!(worker.settle()[..], [Report::Reply(..)]));
+    assert!(matches!(worker.settle()[..], [Report::Reply(_)]));
 }

@@ -134,8 +134,7 @@ impl Fleet {
             return;
         }
         match report {
-            // What a worker says of its own time is not used.
-            Report::Reply(reply, _) => {
+            Report::Reply(reply) => {
                 let (request, answered) =
                     (reply.request(), scheduler.answered(worker, reply.request()));
                 let answered = answered.filter(|_| !self.banned.contains(&worker));

@@ -119,7 +119,7 @@ impl Session {
             loop {
                 let report = inbound.message().await?.ok_or_else(left)?.into_report(*worker)?;
                 toll.report(&report).await;
-                if let Report::Reply(reply, _) = &report
+                if let Report::Reply(reply) = &report
                     && last_asked().take_if(|asked| *asked == reply.request()).is_some()
                 {
                     pass.protect(TENURE);

@@ -42,7 +42,7 @@ impl Toll {
 
     /// A long hello counts as several sessions. It does not wait, since a failover waits for it.
     pub fn hello(&self, hello: &Hello) {
-        let listed = hello.keys.len() + hello.chunks.len() + hello.requests.len();
+        let listed = hello.keys.len() + hello.chunks.len();
         self.budget.sessions.charge((listed / LISTED_A_SESSION) as u64);
     }
 

@@ -1,7 +1,6 @@
 //! Whose turn it is, and who loses a request.
 
-use std::collections::{BTreeSet, VecDeque};
-use std::time::Duration;
+use std::collections::VecDeque;
 
 use shardproof_circuit::{Digest, generate::Kind};
 use shardproof_coordinator::records::Statement;
@@ -11,7 +10,6 @@ use shardproof_coordinator::{
     fleet::SessionId,
     keys::SliceRef,
     ledger::Prior,
-    records::Records,
     time::{MILLISECOND, SECOND, Time},
 };
 use shardproof_protocol::{Dropped, Hello, Identity, Order, Reply, Report};
@@ -45,8 +43,6 @@ struct Hand {
     identity: Identity,
     session: SessionId,
     queue: VecDeque<Digest>,
-    /// How long it says that each took.
-    claim: Time,
 }
 
 impl Hand {
@@ -58,7 +54,7 @@ impl Hand {
         let identity = Identity::from_seed([seed; 32]);
         let session = core.join(identity.address(), Hello { threads, ..Hello::default() }).unwrap();
         core.report(session, Report::Pong);
-        Self { identity, session, queue: VecDeque::new(), claim: STEP }
+        Self { identity, session, queue: VecDeque::new() }
     }
 
     fn obey(&mut self, core: &mut Core, actions: &[Action]) {
@@ -82,7 +78,7 @@ impl Hand {
         let Some(request) = self.queue.pop_front() else { return };
         let answer = Answer::Wires(vec![Default::default(); 3]).to_bytes().into();
         let reply = Reply::sign(&self.identity, request, answer);
-        core.report(self.session, Report::Reply(reply, Duration::from_micros(self.claim)));
+        core.report(self.session, Report::Reply(reply));
     }
 }
 
@@ -149,57 +145,11 @@ fn a_tenant_with_nothing_running_is_let_in_whatever_another_has() {
     assert_eq!(hand.queue.len(), 32 + 1);
 }
 
-/// Four workers with verified work share barriers of sixteen chunks. One takes `steps` for each
-/// request, and says that it took `claim`. Returns how long forty barriers take, and its share.
-fn barriers_beside(steps: Time, claim: Time) -> (Time, usize) {
-    let cut = Fixture::generated(Kind::Random, 64 * 16, 0, 6);
-    let proven =
-        (0..4).map(|seed| Identity::from_seed([seed + 1; 32]).address()).zip([0; 4]).collect();
-    let records = Records { proven, ..Records::default() };
-    let mut core = Core::recover(0, Policy::default(), [0; 32], records, [].into());
-    let mut hands = [1, 2, 3, 4].map(|seed| Hand::with_threads(&mut core, seed, 256));
-    hands[0].claim = claim;
-    let (mut now, mut spent, mut share) = (SECOND, [0; 4], 0);
-    for tenant in (0..40).map(|tenant| format!("tenant-{tenant}")) {
-        upload(core.at(now), &cut, &tenant);
-        let mut answered = BTreeSet::new();
-        while answered.len() < cut.slices.len() {
-            now += MILLISECOND;
-            for (index, hand) in hands.iter_mut().enumerate() {
-                core.at(now).report(hand.session, Report::Pong);
-                spent[index] = if hand.queue.is_empty() { 0 } else { spent[index] + MILLISECOND };
-                if spent[index] >= if index == 0 { steps * STEP } else { STEP } {
-                    share += usize::from(answered.insert(hand.queue[0]) && index == 0);
-                    spent[index] = 0;
-                    hand.answer(&mut core);
-                }
-            }
-            let actions = core.actions();
-            hands.iter_mut().for_each(|hand| hand.obey(&mut core, &actions));
-        }
-        core.ledger(|l| l.skip(&tenant, 0)).unwrap();
-    }
-    (now - SECOND, share)
-}
-
-#[test]
-fn a_false_account_of_its_time_gains_a_worker_little() {
-    for steps in [1, 3] {
-        let truthful @ (time, share) = barriers_beside(steps, steps * STEP);
-        assert_eq!(barriers_beside(steps, 0), truthful);
-        for claim in [1, STEP / 2, 100 * STEP] {
-            let gained = barriers_beside(steps, claim);
-            assert!(gained.0 < 2 * time && gained.1 < 2 * share, "{steps}, {claim}: {gained:?}");
-        }
-    }
-}
-
 #[test]
 fn an_instant_first_answer_does_not_make_the_honest_look_slow_for_long() {
     let cut = Fixture::generated(Kind::Random, 64 * 8, 0, 6);
     let mut core = core_with(Policy::default(), &cut);
     let mut hands = [1, 2].map(|seed| Hand::join(&mut core, seed));
-    hands[0].claim = 0;
     upload(core.at(SECOND), &cut, "first");
     let actions = core.actions();
     hands.iter_mut().for_each(|hand| hand.obey(&mut core, &actions));

@@ -147,7 +147,7 @@ impl Service {
             let answer = self.cut.chunk(chunk).answer(&request.query, Some(&self.cut.basis(chunk)));
             let answer = Bytes::from(answer.to_bytes());
             let reply = Reply::sign(&Identity::from_seed([worker; 32]), request.digest(), answer);
-            self.core.report(session, Report::Reply(reply, Default::default()));
+            self.core.report(session, Report::Reply(reply));
         }
     }
 

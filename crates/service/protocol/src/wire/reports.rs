@@ -1,7 +1,5 @@
 //! From a worker to the coordinator. These bytes may be hostile.
 
-use std::time::Duration;
-
 use shardproof_circuit::Digest;
 use tonic::Status;
 
@@ -20,7 +18,6 @@ impl pb::FromWorker {
             cache_bytes: hello.cache_bytes,
             keys: read_digests(hello.keys)?,
             chunks: chunks.collect::<Result<_, Status>>()?,
-            requests: read_digests(hello.requests)?,
         })
     }
 
@@ -28,9 +25,9 @@ impl pb::FromWorker {
     pub fn into_report(self, worker: Address) -> Result<Report, Status> {
         Ok(match self.kind.ok_or_else(out_of_turn)? {
             Kind::Hello(_) => return Err(out_of_turn()),
-            Kind::Reply(pb::Reply { request, answer, signature, worked_us }) => {
+            Kind::Reply(pb::Reply { request, answer, signature }) => {
                 Reply::check(worker, digest(request)?, answer.into(), Signature(array(signature)?))
-                    .map(|reply| Report::Reply(reply, Duration::from_micros(worked_us)))
+                    .map(Report::Reply)
                     .ok_or_else(|| Status::invalid_argument("a reply has a bad signature"))?
             }
             Kind::Dropped(dropped) => Report::Dropped {
@@ -62,7 +59,6 @@ impl From<Hello> for pb::FromWorker {
             threads: hello.threads,
             cache_bytes: hello.cache_bytes,
             keys: write_digests(hello.keys),
-            requests: write_digests(hello.requests),
             chunks: chunks
                 .map(|(run, chunk)| pb::hello::Chunk { run: run.0.into(), chunk })
                 .collect(),
@@ -74,11 +70,10 @@ impl From<Hello> for pb::FromWorker {
 impl From<Report> for pb::FromWorker {
     fn from(report: Report) -> Self {
         let kind = match report {
-            Report::Reply(reply, worked) => Kind::Reply(pb::Reply {
+            Report::Reply(reply) => Kind::Reply(pb::Reply {
                 request: reply.request().0.into(),
                 answer: reply.answer().to_vec(),
                 signature: reply.signature().0.into(),
-                worked_us: worked.as_micros() as u64,
             }),
             Report::Dropped { request, why } => {
                 let why = match why {

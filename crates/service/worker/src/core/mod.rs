@@ -58,15 +58,12 @@ pub struct Core {
 
 struct Running {
     accepted: Accepted,
-    started: Duration,
     released: bool,
 }
 
 impl Logic for Core {
     fn hello(&self) -> Hello {
         let in_hand = self.queue.iter().chain(self.running_request());
-        let answered = self.replies.iter().rev().map(|(digest, _)| digest);
-        let requests = in_hand.clone().map(|held| held.digest).chain(answered).collect();
         let chunks: BTreeSet<_> = (in_hand
             .map(|held| (held.request.job.run, held.request.place.chunk)))
         .chain(self.memory.chunks())
@@ -77,18 +74,17 @@ impl Logic for Core {
             cache_bytes: self.limits.cache_bytes,
             keys: self.shelf.keys(),
             chunks: chunks.into_iter().collect(),
-            requests,
         }
     }
 
-    fn handle(&mut self, now: Duration, event: Event) -> Vec<Action> {
+    fn handle(&mut self, _now: Duration, event: Event) -> Vec<Action> {
         let mut actions = Vec::new();
         let out = &mut actions;
         match event {
             Event::Joined => self.joined(out),
             Event::Order(order) => self.obey(order, out),
             Event::Fetched { item, stored } => self.fetched(item, stored, out),
-            Event::Computed(computed) => self.computed(now, *computed.0, out),
+            Event::Computed(computed) => self.computed(*computed.0, out),
             Event::Drain => {
                 self.draining = true;
                 out.push(Action::Report(Report::Draining));
@@ -99,7 +95,7 @@ impl Logic for Core {
             self.drop_queued(|_| true, Dropped::Draining, out);
             out.extend(self.running.is_none().then_some(Action::Exit));
         } else {
-            self.start_computing(now, out);
+            self.start_computing(out);
             let pinned = self.fetch_for_queue(out);
             self.prefetch(&pinned, out);
         }
@@ -170,7 +166,7 @@ impl Core {
 
     fn assign(&mut self, new: Accepted, out: &mut Vec<Action>) {
         if let Some((_, reply)) = self.replies.get(&new.digest) {
-            return new.settle(&Report::Reply(reply.clone(), Duration::ZERO), out);
+            return new.settle(&Report::Reply(reply.clone()), out);
         }
         let fits = new.input_bytes() <= self.limits.cache_bytes && self.queue.len() < MAX_QUEUE;
         let same = self.in_hand().find(|held| held.digest == new.digest);
@@ -215,19 +211,14 @@ impl Core {
         }
     }
 
-    fn computed(
-        &mut self,
-        now: Duration,
-        Outcome { bench, reply }: Outcome,
-        out: &mut Vec<Action>,
-    ) {
-        let Running { mut accepted, started, released } =
+    fn computed(&mut self, Outcome { bench, reply }: Outcome, out: &mut Vec<Action>) {
+        let Running { mut accepted, released } =
             self.running.take().expect("only a task that started can end");
         let request = accepted.request.clone();
         self.memory.take_back(&request, bench);
         match reply {
             Ok(reply) => {
-                accepted.settle(&Report::Reply(reply.clone(), now.saturating_sub(started)), out);
+                accepted.settle(&Report::Reply(reply.clone()), out);
                 let bytes = reply.answer().len() as u64 + REPLY_OVERHEAD;
                 let chunk = (request.job.run, request.place.chunk);
                 self.replies.insert(accepted.digest, bytes, (chunk, reply));
@@ -251,7 +242,7 @@ impl Core {
         }
     }
 
-    fn start_computing(&mut self, now: Duration, out: &mut Vec<Action>) {
+    fn start_computing(&mut self, out: &mut Vec<Action>) {
         let ready = |queued: &Accepted| queued.items().all(|item| self.shelf.has(item));
         if self.running.is_none()
             && let Some(first) = self.queue.iter().position(ready)
@@ -261,7 +252,7 @@ impl Core {
             let request = accepted.request.clone();
             let bench = self.memory.lend(&request);
             out.push(Action::Compute(Task::new(self.identity.clone(), request, bench)));
-            self.running = Some(Running { accepted, started: now, released: false });
+            self.running = Some(Running { accepted, released: false });
         }
     }
 

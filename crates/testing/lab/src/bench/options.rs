@@ -33,7 +33,7 @@ pub enum Scenario {
     Rejoin,
     /// A third of the workers answer truly, in groups that are each as late as they can be.
     Staircase,
-    /// A third of the workers hold each reply back, and say that it took almost no time.
+    /// A third of the workers hold each reply back for as long as it took.
     Understated,
     /// In each job a new identity claims every chunk, and answers garbage at once.
     Grab,

@@ -46,11 +46,11 @@ impl Anchor {
     }
 
     /// Keeps the reply back if it is the anchor's, and otherwise returns it.
-    pub fn keep(&mut self, now: Duration, reply: Reply, worked: Duration) -> Option<Reply> {
+    pub fn keep(&mut self, now: Duration, reply: Reply) -> Option<Reply> {
         if self.light != Some(reply.request()) {
             return Some(reply);
         }
-        self.ready = Some((now, Report::Reply(reply, worked)));
+        self.ready = Some((now, Report::Reply(reply)));
         None
     }
 

@@ -49,7 +49,8 @@ pub enum Behaviour {
     JustLate,
     /// As one of these colluders, it is later than the group before its own.
     Staircase(Seat),
-    /// Holds each reply back for as long as it took, and says that it took almost no time.
+    /// Holds each reply back for as long as it took. It gains nothing by saying otherwise, since
+    /// the protocol no longer asks a worker for its time.
     Understate,
     /// Never answers, and claims the chunk in a new session every 50 ms.
     Rejoin,

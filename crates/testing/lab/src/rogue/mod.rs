@@ -38,8 +38,6 @@ pub use swarm::{Swarm, Tactic};
 
 /// A sleeper is honest in so many runs.
 const RUNS_ASLEEP: u32 = 2;
-/// The share of its time that one who understates admits to.
-const UNDERSTATEMENT: f64 = 0.01;
 
 /// The real worker, with a script of misbehaviour around it.
 pub struct Rogue {
@@ -53,8 +51,8 @@ pub struct Rogue {
     /// When the task in hand started, and by what factor it is slowed.
     task: (Duration, f64),
     slowed: Option<(Duration, Computed)>,
-    /// Replies that wait for their time, each with the time that it took.
-    held: Vec<(Duration, (Reply, Duration))>,
+    /// Replies that wait for their time.
+    held: Vec<(Duration, Reply)>,
     /// When each pong that is held back will leave.
     pongs: Vec<Duration>,
     anchor: anchor::Anchor,
@@ -111,12 +109,12 @@ impl Logic for Rogue {
         let done = self.slowed.take_if(|(due, _)| *due <= now);
         for event in for_core.into_iter().chain(done.map(|(_, done)| worker::Event::Computed(done)))
         {
+            let is_computed = matches!(event, worker::Event::Computed(_));
+            let worked = if is_computed { now - self.task.0 } else { Duration::ZERO };
             for action in self.core.handle(now, event) {
                 match action {
                     Action::Compute(task) => out.push(Action::Compute(self.rig(now, task))),
-                    Action::Report(Report::Reply(reply, worked)) => {
-                        self.deliver(now, reply, worked)
-                    }
+                    Action::Report(Report::Reply(reply)) => self.deliver(now, reply, worked),
                     Action::Report(Report::Pong) => {
                         let delay = self.pong_delay();
                         self.pongs.push(now + delay);
@@ -253,7 +251,7 @@ impl Rogue {
         }
         if plan.has(Behaviour::Stale) {
             let old = self.past.at(request.query.step()).cloned();
-            out.extend(old.map(|old| Action::Report(Report::Reply(old, Duration::ZERO))));
+            out.extend(old.map(|old| Action::Report(Report::Reply(old))));
         }
         let invents = plan.has(Behaviour::Garbage) || plan.has(Behaviour::Grab);
         let invented = invents.then(|| garbage::invent(&self.relation, request)).flatten();
@@ -311,9 +309,9 @@ impl Rogue {
     }
 
     fn deliver(&mut self, now: Duration, reply: Reply, worked: Duration) {
-        let Some(reply) = self.anchor.keep(now, reply, worked) else { return };
+        let Some(reply) = self.anchor.keep(now, reply) else { return };
         let Some(plan) = self.plans.get(&reply.request()) else {
-            return self.held.push((now, (reply, worked)));
+            return self.held.push((now, reply));
         };
         let (request, step) = (&plan.request, plan.request.query.step());
         self.past.remember(step, &reply);
@@ -329,8 +327,6 @@ impl Rogue {
             _ => Duration::ZERO,
         });
         let due = now + delays.sum::<Duration>();
-        let worked =
-            worked.mul_f64(if plan.has(Behaviour::Understate) { UNDERSTATEMENT } else { 1.0 });
         let mut replies = vec![reply];
         if plan.has(Behaviour::TwoAnswers)
             && let Some(twin) = two_answers::twin(&self.relation, request, replies[0].answer())
@@ -341,7 +337,7 @@ impl Rogue {
         for reply in &replies {
             self.log.write(Event::Signed(Digest::of(reply.answer())), self.me(), request);
         }
-        self.held.extend(replies.into_iter().map(|reply| (due, (reply, worked))));
+        self.held.extend(replies.into_iter().map(|reply| (due, reply)));
     }
 
     /// A silent rogue stays connected, and reports nothing ever again.
@@ -349,11 +345,11 @@ impl Rogue {
         let pongs = self.pongs.extract_if(.., |due| *due <= now).map(|_| Report::Pong);
         out.extend(pongs.chain(self.anchor.due(now)).map(Action::Report));
         out.retain(|action| !(self.silent && matches!(action, Action::Report(_))));
-        for (_, (reply, worked)) in self.held.extract_if(.., |(due, _)| *due <= now) {
+        for (_, reply) in self.held.extract_if(.., |(due, _)| *due <= now) {
             if !self.silent {
                 let plan = self.plans.get(&reply.request());
                 self.silent = plan.is_some_and(|plan| plan.has(Behaviour::LieThenSilent));
-                out.push(Action::Report(Report::Reply(reply, worked)));
+                out.push(Action::Report(Report::Reply(reply)));
             }
         }
         out

@@ -6,7 +6,6 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use shardproof_circuit::Digest;
 use shardproof_protocol::{Hello, Id, Request};
 
 const REJOIN_PERIOD: Duration = Duration::from_millis(50);
@@ -14,8 +13,8 @@ const REJOIN_PERIOD: Duration = Duration::from_millis(50);
 #[derive(Default)]
 pub(super) struct Pretence {
     chunks: BTreeSet<(Id, u32)>,
-    /// Those that it will never answer.
-    requests: BTreeSet<(Id, Digest)>,
+    /// The runs in which it sits on a request.
+    sat_in: BTreeSet<Id>,
     /// When it wants its next session.
     pub renewal: Option<Duration>,
 }
@@ -23,7 +22,7 @@ pub(super) struct Pretence {
 impl Pretence {
     pub fn sit_on(&mut self, now: Duration, request: &Request) {
         self.chunks.insert((request.job.run, request.place.chunk));
-        self.requests.insert((request.job.run, request.digest()));
+        self.sat_in.insert(request.job.run);
         self.renewal.get_or_insert(now + REJOIN_PERIOD);
     }
 
@@ -36,17 +35,16 @@ impl Pretence {
     }
 
     pub fn joined(&mut self, now: Duration) {
-        self.renewal = (!self.requests.is_empty()).then_some(now + REJOIN_PERIOD);
+        self.renewal = (!self.sat_in.is_empty()).then_some(now + REJOIN_PERIOD);
     }
 
     pub fn release(&mut self, run: Id) {
         self.chunks.retain(|(of, _)| *of != run);
-        self.requests.retain(|(of, _)| *of != run);
+        self.sat_in.remove(&run);
     }
 
     pub fn pad(&self, mut hello: Hello) -> Hello {
         hello.chunks.extend(&self.chunks);
-        hello.requests.extend(self.requests.iter().map(|(_, request)| request));
         hello
     }
 }

@@ -127,16 +127,12 @@ async fn a_reply_by_another_key_or_of_too_many_bytes_ends_the_session_unheard() 
         let (site, worker) = (Site::new(), Identity::generate());
         let coordinator = Coordinator::start(site.open_admission()).await;
         let mut joins = coordinator.lead(1);
-        let reply = |by, bytes| {
-            Report::Reply(Reply::sign(by, Digest::default(), vec![0; bytes].into()), Duration::ZERO)
-        };
+        let reply =
+            |by, bytes| Report::Reply(Reply::sign(by, Digest::default(), vec![0; bytes].into()));
         for bad in [reply(&Identity::generate(), 1), reply(&worker, MAX_MESSAGE_BYTES)] {
             let line = site.dial(&coordinator.url, &worker, None).await.unwrap();
             let (raw, mut session) = (join(&line).await.unwrap(), joins.recv().await.unwrap());
-            let good = Report::Reply(
-                Reply::sign(&worker, Digest::default(), "any bytes".into()),
-                Duration::ZERO,
-            );
+            let good = Report::Reply(Reply::sign(&worker, Digest::default(), "any bytes".into()));
             raw.reports.unbounded_send(good.clone().into()).unwrap();
             raw.reports.unbounded_send(bad.into()).unwrap();
             assert_eq!((session.report().await, session.report().await), (Some(good), None));
@@ -155,7 +151,7 @@ async fn the_longest_true_answer_is_heard() {
         let (raw, mut session) = (join(&line).await.unwrap(), joins.recv().await.unwrap());
         // The bound of `docs/chunks.md`, after a status byte.
         let answer = Reply::sign(&worker, Digest::default(), vec![0; 1 + (512 << 10)].into());
-        let reply = Report::Reply(answer, Duration::from_secs(1));
+        let reply = Report::Reply(answer);
         raw.reports.unbounded_send(reply.clone().into()).unwrap();
         assert!(session.report().await == Some(reply));
     })

@@ -138,7 +138,7 @@ impl Joined {
 
     pub async fn expect_truth(&mut self, request: &Request) {
         self.assign(request).await;
-        let Some(Report::Reply(reply, _)) = self.report().await else { panic!("no reply") };
+        let Some(Report::Reply(reply)) = self.report().await else { panic!("no reply") };
         assert_eq!(reply.worker(), self.worker);
         assert_eq!(STORE.judge(request).convict(request, &reply), Ok(None));
     }

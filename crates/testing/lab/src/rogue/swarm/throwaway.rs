@@ -3,7 +3,6 @@
 
 use std::collections::BTreeSet;
 use std::sync::Mutex;
-use std::time::Duration;
 
 use anyhow::Result;
 use shardproof_circuit::Digest;
@@ -32,7 +31,7 @@ pub(super) async fn run(swarm: &Swarm, known: &KnownKeys) -> Result<()> {
         if !std::mem::replace(&mut has_lied, true) {
             swarm.log.write(Event::Lie, identity.address(), &request);
             let reply = Reply::sign(&identity, request.digest(), vec![0xff].into());
-            session.send(Report::Reply(reply, Duration::ZERO));
+            session.send(Report::Reply(reply));
         }
     }
 }
