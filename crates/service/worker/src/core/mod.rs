@@ -59,15 +59,12 @@ pub struct Core {
 
 struct Running {
     accepted: Accepted,
-    started: Duration,
     released: bool,
 }
 
 impl Logic for Core {
     fn hello(&self) -> Hello {
         let in_hand = self.queue.iter().chain(self.running_requests());
-        let answered = self.replies.iter().rev().map(|(digest, _)| digest);
-        let requests = in_hand.clone().map(|held| held.digest).chain(answered).collect();
         let chunks: BTreeSet<_> = (in_hand
             .map(|held| (held.request.job.run, held.request.place.chunk)))
         .chain(self.memory.chunks())
@@ -78,18 +75,17 @@ impl Logic for Core {
             cache_bytes: self.limits.cache_bytes,
             keys: self.shelf.keys(),
             chunks: chunks.into_iter().collect(),
-            requests,
         }
     }
 
-    fn handle(&mut self, now: Duration, event: Event) -> Vec<Action> {
+    fn handle(&mut self, _now: Duration, event: Event) -> Vec<Action> {
         let mut actions = Vec::new();
         let out = &mut actions;
         match event {
             Event::Joined => self.joined(out),
             Event::Order(order) => self.obey(order, out),
             Event::Fetched { item, stored } => self.fetched(item, stored, out),
-            Event::Computed(computed) => self.computed(now, *computed.0, out),
+            Event::Computed(computed) => self.computed(*computed.0, out),
             Event::Drain => {
                 self.draining = true;
                 out.push(Action::Report(Report::Draining));
@@ -100,7 +96,7 @@ impl Logic for Core {
             self.drop_queued(|_| true, Dropped::Draining, out);
             out.extend(self.running.is_empty().then_some(Action::Exit));
         } else {
-            self.start_computing(now, out);
+            self.start_computing(out);
             let pinned = self.fetch_for_queue(out);
             self.prefetch(&pinned, out);
         }
@@ -171,7 +167,7 @@ impl Core {
 
     fn assign(&mut self, new: Accepted, out: &mut Vec<Action>) {
         if let Some((_, reply)) = self.replies.get(&new.digest) {
-            return new.settle(&Report::Reply(reply.clone(), Duration::ZERO), out);
+            return new.settle(&Report::Reply(reply.clone()), out);
         }
         let fits = new.input_bytes() <= self.limits.cache_bytes && self.queue.len() < MAX_QUEUE;
         let same = self.in_hand().find(|held| held.digest == new.digest);
@@ -216,20 +212,15 @@ impl Core {
         }
     }
 
-    fn computed(
-        &mut self,
-        now: Duration,
-        Outcome { request, bench, reply }: Outcome,
-        out: &mut Vec<Action>,
-    ) {
+    fn computed(&mut self, Outcome { request, bench, reply }: Outcome, out: &mut Vec<Action>) {
         let at = self.running.iter().position(|it| it.accepted.digest == request);
-        let Running { mut accepted, started, released } =
+        let Running { mut accepted, released } =
             self.running.remove(at.expect("only a task that started can end"));
         let request = accepted.request.clone();
         self.memory.take_back(&request, bench);
         match reply {
             Ok(reply) => {
-                accepted.settle(&Report::Reply(reply.clone(), now.saturating_sub(started)), out);
+                accepted.settle(&Report::Reply(reply.clone()), out);
                 let bytes = reply.answer().len() as u64 + REPLY_OVERHEAD;
                 let chunk = (request.job.run, request.place.chunk);
                 self.replies.insert(accepted.digest, bytes, (chunk, reply));
@@ -253,7 +244,7 @@ impl Core {
         }
     }
 
-    fn start_computing(&mut self, now: Duration, out: &mut Vec<Action>) {
+    fn start_computing(&mut self, out: &mut Vec<Action>) {
         let ready = |queued: &Accepted| queued.items().all(|item| self.shelf.has(item));
         let has_lane = |new: &Accepted| self.running_requests().all(|old| new.may_run_beside(old));
         if let Some(first) = self.queue.iter().position(|it| ready(it) && has_lane(it)) {
@@ -262,7 +253,7 @@ impl Core {
             let request = accepted.request.clone();
             let bench = self.memory.lend(&request);
             out.push(Action::Compute(Task::new(self.identity.clone(), request, bench)));
-            self.running.push(Running { accepted, started: now, released: false });
+            self.running.push(Running { accepted, released: false });
         }
     }
 

@@ -38,8 +38,6 @@ pub use swarm::{Swarm, Tactic};
 
 /// A sleeper is honest in so many runs.
 const RUNS_ASLEEP: u32 = 2;
-/// The share of its time that one who understates admits to.
-const UNDERSTATEMENT: f64 = 0.01;
 
 /// The real worker, with a script of misbehaviour around it.
 pub struct Rogue {
@@ -52,10 +50,10 @@ pub struct Rogue {
     plans: BTreeMap<Digest, Intent>,
     /// When each task in hand started, and by what factor it is slowed.
     tasks: BTreeMap<Digest, (Duration, f64)>,
-    /// Those that are done, each with the time at which a slow machine would be.
-    slowed: Vec<(Duration, Computed)>,
-    /// Replies that wait for their time, each with the time that it took.
-    held: Vec<(Duration, (Reply, Duration))>,
+    /// Those that are done, each with when a slow machine would be, and when it started.
+    slowed: Vec<(Duration, Duration, Computed)>,
+    /// Replies that wait for their time.
+    held: Vec<(Duration, Reply)>,
     /// When each pong that is held back will leave.
     pongs: Vec<Duration>,
     anchor: anchor::Anchor,
@@ -98,11 +96,11 @@ impl Logic for Rogue {
                 let (started, factor) = self.tasks.remove(&computed.request()).expect("it began");
                 let mut took = (now - started).mul_f64(factor);
                 // A slow machine would still be at work on the other, and the two would share it.
-                if let Some((other, _)) = self.slowed.first_mut() {
+                if let Some((other, ..)) = self.slowed.first_mut() {
                     let shared = took.min(other.saturating_sub(started));
                     (*other, took) = (*other + shared, took + shared);
                 }
-                self.slowed.push((started + took, computed));
+                self.slowed.push((started + took, started, computed));
                 None
             }
             worker::Event::Joined => {
@@ -115,17 +113,14 @@ impl Logic for Rogue {
             }
             _ => Some(event),
         };
-        let done: Vec<_> = self.slowed.extract_if(.., |(due, _)| *due <= now).collect();
-        for event in for_core
-            .into_iter()
-            .chain(done.into_iter().map(|(_, done)| worker::Event::Computed(done)))
-        {
+        let mut events = Vec::from_iter(for_core.map(|event| (event, Duration::ZERO)));
+        let done = self.slowed.extract_if(.., |(due, ..)| *due <= now);
+        events.extend(done.map(|(_, started, it)| (worker::Event::Computed(it), now - started)));
+        for (event, worked) in events {
             for action in self.core.handle(now, event) {
                 match action {
                     Action::Compute(task) => out.push(Action::Compute(self.rig(now, task))),
-                    Action::Report(Report::Reply(reply, worked)) => {
-                        self.deliver(now, reply, worked)
-                    }
+                    Action::Report(Report::Reply(reply)) => self.deliver(now, reply, worked),
                     Action::Report(Report::Pong) => {
                         let delay = self.pong_delay();
                         self.pongs.push(now + delay);
@@ -141,7 +136,7 @@ impl Logic for Rogue {
     }
 
     fn wake_at(&self) -> Option<Duration> {
-        let slowed = self.slowed.iter().map(|(due, _)| *due).min();
+        let slowed = self.slowed.iter().map(|(due, ..)| *due).min();
         let others = [slowed, self.pretence.renewal, self.anchor.wake_at()].into_iter().flatten();
         self.held.iter().map(|(due, _)| *due).chain(self.pongs.iter().copied()).chain(others).min()
     }
@@ -262,7 +257,7 @@ impl Rogue {
         }
         if plan.has(Behaviour::Stale) {
             let old = self.past.at(request.query.step()).cloned();
-            out.extend(old.map(|old| Action::Report(Report::Reply(old, Duration::ZERO))));
+            out.extend(old.map(|old| Action::Report(Report::Reply(old))));
         }
         let invents = plan.has(Behaviour::Garbage) || plan.has(Behaviour::Grab);
         let invented = invents.then(|| garbage::invent(&self.relation, request)).flatten();
@@ -321,9 +316,9 @@ impl Rogue {
     }
 
     fn deliver(&mut self, now: Duration, reply: Reply, worked: Duration) {
-        let Some(reply) = self.anchor.keep(now, reply, worked) else { return };
+        let Some(reply) = self.anchor.keep(now, reply) else { return };
         let Some(plan) = self.plans.get(&reply.request()) else {
-            return self.held.push((now, (reply, worked)));
+            return self.held.push((now, reply));
         };
         let (request, step) = (&plan.request, plan.request.query.step());
         self.past.remember(step, &reply);
@@ -339,8 +334,6 @@ impl Rogue {
             _ => Duration::ZERO,
         });
         let due = now + delays.sum::<Duration>();
-        let worked =
-            worked.mul_f64(if plan.has(Behaviour::Understate) { UNDERSTATEMENT } else { 1.0 });
         let mut replies = vec![reply];
         if plan.has(Behaviour::TwoAnswers)
             && let Some(twin) = two_answers::twin(&self.relation, request, replies[0].answer())
@@ -351,7 +344,7 @@ impl Rogue {
         for reply in &replies {
             self.log.write(Event::Signed(Digest::of(reply.answer())), self.me(), request);
         }
-        self.held.extend(replies.into_iter().map(|reply| (due, (reply, worked))));
+        self.held.extend(replies.into_iter().map(|reply| (due, reply)));
     }
 
     /// A silent rogue stays connected, and reports nothing ever again.
@@ -359,11 +352,11 @@ impl Rogue {
         let pongs = self.pongs.extract_if(.., |due| *due <= now).map(|_| Report::Pong);
         out.extend(pongs.chain(self.anchor.due(now)).map(Action::Report));
         out.retain(|action| !(self.silent && matches!(action, Action::Report(_))));
-        for (_, (reply, worked)) in self.held.extract_if(.., |(due, _)| *due <= now) {
+        for (_, reply) in self.held.extract_if(.., |(due, _)| *due <= now) {
             if !self.silent {
                 let plan = self.plans.get(&reply.request());
                 self.silent = plan.is_some_and(|plan| plan.has(Behaviour::LieThenSilent));
-                out.push(Action::Report(Report::Reply(reply, worked)));
+                out.push(Action::Report(Report::Reply(reply)));
             }
         }
         out
