@@ -9,7 +9,7 @@ use shardproof_accountable::Address;
 
 use crate::{
     Scheduler, Time, Usage,
-    tuning::{GATHERING, MAX_WORKERS, QUIET, RETENTION},
+    tuning::{GATHERING, MAX_WORKERS, QUIET, RETENTION, SILENCE},
     worker::Worker,
 };
 
@@ -220,6 +220,8 @@ impl Scheduler {
     }
 
     fn is_responsive(&self, worker: &Worker) -> bool {
-        worker.is_heard(self.now) && self.now >= worker.measured.unresponsive_until
+        // A cancelled request is handed back at once, or finished if it has begun.
+        let sits = worker.lateness > SILENCE && worker.owed.iter().any(|owed| !owed.is_wanted);
+        worker.is_heard(self.now) && self.now >= worker.measured.unresponsive_until && !sits
     }
 }

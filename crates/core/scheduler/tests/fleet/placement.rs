@@ -151,6 +151,18 @@ fn a_wait_for_a_download_or_for_the_leader_is_no_workers_lateness() {
 }
 
 #[test]
+fn a_worker_is_shown_as_unresponsive_for_as_long_as_it_sits_on_a_cancelled_request() {
+    for habit in [Habit::Sits, Habit::SitsPolitely] {
+        let mut rig = Rig::warm(Tuning::default(), 8, 8);
+        rig.hand(3).habit = habit;
+        rig.prove(0);
+        rig.wait(10 * SECOND);
+        let shown = rig.scheduler.workers().find(|it| it.address == address(3)).unwrap();
+        assert_eq!(shown.is_responsive, habit == Habit::SitsPolitely);
+    }
+}
+
+#[test]
 fn a_worker_that_reconnects_does_not_get_its_requests_back_and_is_marked() {
     let mut rig = Rig::warm(Tuning::default(), 16, 4);
     rig.submit("north", 0).is_resumed = true;
