@@ -233,6 +233,11 @@ impl Core {
     pub fn archived(&mut self, shelved: Shelved, outcome: anyhow::Result<()>) {
         self.archiving = false;
         match (shelved, outcome) {
+            (Shelved::Circuits { tenant, ids }, Ok(())) => {
+                self.ledger(|l| l.circuits_archived(&tenant, &ids));
+                // Each term begins with these, and even a short one should get further.
+                self.archive();
+            }
             (Shelved::Batches { tenant, end }, Ok(())) => self.ledger(|l| l.archived(&tenant, end)),
             (Shelved::Receipts { end }, Ok(())) => self.proving(|proving| proving.archived(end)),
             (shelved, Err(error)) if error.is::<Panic>() => {

@@ -19,11 +19,11 @@ use crate::{
     Workshop,
     core::{Action, Core, Policy},
     fleet::SessionId,
-    keys,
     lost_verdicts::LostVerdicts,
     panics::{contain, contain_async},
     proofs::Proved,
-    records::{Cut, JobRecord, Records},
+    records::{Cut, JobRecord, Records, Shelf, Shelved},
+    registrations,
     time::Time,
 };
 
@@ -75,10 +75,7 @@ pub async fn recover(
         if circuits.contains_key(&circuit) {
             continue;
         }
-        let key = match shop.key_blobs.get(&keys::key(stored), stored).await {
-            Err(error) if error.is_loss() => None,
-            bytes => Some(bytes?),
-        };
+        let key = registrations::read_cut_key(shop, stored).await?;
         match key.and_then(|bytes| CutKey::from_bytes(&bytes).ok()) {
             Some(key) => drop(circuits.insert(circuit, (stored, Arc::new(key)))),
             // One lost key must not keep the service down for everybody.
@@ -102,6 +99,13 @@ pub async fn recover(
         unshared.iter().for_each(|(tenant, proved)| core.ledger(|l| l.share_proof(tenant, proved)));
         core
     })?)
+}
+
+async fn archive(shop: &Workshop, Shelf { shelved, records }: &Shelf) -> anyhow::Result<()> {
+    match shelved {
+        Shelved::Circuits { tenant, .. } => registrations::archive(shop, tenant, records).await,
+        Shelved::Batches { .. } | Shelved::Receipts { .. } => Ok(shop.archive.put(records).await?),
+    }
 }
 
 impl Driver {
@@ -216,10 +220,9 @@ impl Driver {
                     });
                 }
                 Action::Archive(shelf) => {
-                    let archive = self.shop.archive.clone();
+                    let shop = self.shop.clone();
                     self.tasks.spawn(async move {
-                        let put =
-                            contain_async(async { Ok(archive.put(&shelf.records).await?) }).await;
+                        let put = contain_async(archive(&shop, &shelf)).await;
                         Box::new(|driver: &mut Self| driver.core.archived(shelf.shelved, put))
                             as Call
                     });

@@ -56,6 +56,11 @@ pub fn key(digest: Digest) -> String {
     format!("keys/{digest}")
 }
 
+/// The second copy of a `CutKey`, without which no proof of its circuit could be served.
+pub fn cut_key_copy(digest: Digest) -> String {
+    format!("keys/{digest}.copy")
+}
+
 /// Where a worker finds a key of this size.
 pub fn key_source((Input { digest, .. }, bytes): (Input, u64)) -> Source {
     Source { digest, key: key(digest), bytes }

@@ -35,7 +35,8 @@ use crate::{
     keys::{self},
     ledger::{Ledger, Revoked},
     records::{Cut, Lookup, ReceiptRecord, Stored, key},
-    workshop::{Workshop, store_cut_key},
+    registrations::store_cut_key,
+    workshop::Workshop,
 };
 
 type Result<T> = std::result::Result<T, ApiError>;

@@ -29,6 +29,7 @@ pub mod payroll;
 pub mod proofs;
 pub mod proving;
 pub mod records;
+mod registrations;
 mod reloading;
 mod restore;
 pub mod setback;

@@ -8,6 +8,7 @@ mod stored;
 
 use anyhow::bail;
 use serde::{Serialize, de::DeserializeOwned};
+use shardproof_circuit::Digest;
 use shardproof_store::{FORMAT, Write};
 
 pub use self::{job::*, reading::*, receipt::ReceiptRecord, run::*, stored::Stored};
@@ -36,9 +37,15 @@ pub mod key {
     use shardproof_circuit::Digest;
     use shardproof_protocol::{Address, Id};
 
-    /// A tenant's registration of a circuit.
+    /// The folder of all registrations.
+    pub const CIRCUITS: &str = "circuit";
+    /// That of one tenant's.
+    pub fn circuits(tenant: &str) -> String {
+        format!("{CIRCUITS}/{tenant}")
+    }
+    /// A tenant's registration of a circuit. It is in the archive too.
     pub fn circuit(tenant: &str, circuit: Digest) -> String {
-        format!("circuit/{tenant}/{circuit}")
+        format!("{}/{circuit}", circuits(tenant))
     }
     /// A batch that is not archived.
     pub fn job(tenant: &str, batch: u64) -> String {
@@ -112,9 +119,12 @@ pub struct Shelf {
     pub records: Vec<(String, Vec<u8>)>,
 }
 
-/// Those numbered below `end`.
+/// Which records a shelf has.
 #[derive(Debug, PartialEq, Eq)]
 pub enum Shelved {
+    /// A tenant's registrations of these circuits. They stay in the metadata store as well.
+    #[allow(missing_docs, reason = "the fields are named")]
+    Circuits { tenant: String, ids: Vec<Digest> },
     /// A tenant's batches below `end`.
     #[allow(missing_docs, reason = "the fields are named")]
     Batches { tenant: String, end: u64 },

@@ -11,11 +11,11 @@ use serde::Serialize;
 use shardproof_protocol::{Id, SignedReceipt};
 use shardproof_store::{Archive, Blobs, MAX_WRITES, Restoring, Term, Write};
 
-use crate::backup;
 use crate::opening::worth;
 use crate::records::{
     FeedHead, JobRecord, ReceiptRecord, Records, Stage, Stored, decode, key, put,
 };
+use crate::{backup, registrations};
 
 /// What a restore came to.
 #[derive(Debug, Serialize)]
@@ -49,6 +49,8 @@ pub async fn restore(
     }
     let (term, archive) = (&restoring.term, restoring.archive().await?);
     let records = Records::parse(restoring.records.clone().into_iter().collect())?;
+    let mut given_up = restoring.given_up.clone();
+    let circuits = registrations::bring_back(&archive, &records.ledger, &mut given_up).await?;
 
     let mut floors: BTreeMap<_, _> =
         records.ledger.tenants.iter().map(|(name, tenant)| (name.clone(), tenant.floor)).collect();
@@ -92,6 +94,7 @@ pub async fn restore(
     let superseded = restoring.records.keys().filter(is_superseded).cloned().map(Write::Delete);
     // The feed moves last, so that a second try still finds which runs the archive has paid.
     let writes: Vec<_> = superseded
+        .chain(circuits)
         .chain(floors.iter().map(|(tenant, floor)| put(key::floor(tenant), floor)))
         .chain([put(key::history(), &history), put(key::receipt_count(), &feed)])
         .collect();
@@ -99,7 +102,7 @@ pub async fn restore(
         term.commit(writes.to_vec()).await?;
     }
     restoring.finish().await?;
-    let (deployment, given_up) = (term.deployment().to_string(), restoring.given_up.clone());
+    let deployment = term.deployment().to_string();
     Ok(Restored { deployment, history, floors, next_receipt: feed.count, given_up })
 }
 

@@ -69,13 +69,6 @@ impl Workshop {
     }
 }
 
-/// Stores a `CutKey`, and the mark by which followers learn of it.
-pub async fn store_cut_key(blobs: &Blobs, key: Bytes) -> Result<(), Error> {
-    let digest = Digest::of(&key);
-    restore(blobs, &keys::key(digest), key).await?;
-    restore(blobs, &keys::cut(digest), "key".into()).await
-}
-
 /// Like `put`, but a sound copy is left alone: on S3 each put would keep one more.
 pub async fn restore(blobs: &Blobs, key: &str, bytes: Bytes) -> Result<(), Error> {
     let digest = Digest::of(&bytes);

@@ -107,9 +107,11 @@ async fn a_live_job_whose_key_is_lost_fails_and_is_retried_once_the_key_is_made_
 #[tokio::test]
 async fn a_lost_cut_key_is_made_again_with_the_same_cut() {
     let service = Service::start(Shape { workers: 0, ..SMALL }).await;
-    let key = keys::key(Digest::of(&service.cut_key().await.to_bytes()));
+    let stored = Digest::of(&service.cut_key().await.to_bytes());
+    let key = keys::key(stored);
     service.submit(0, 0).await.unwrap();
-    delete(&service.blob(&key));
+    service.cluster.coordinators[0].process.kill();
+    [&key, &keys::cut_key_copy(stored)].iter().for_each(|key| delete(&service.blob(key)));
     service.cluster.coordinators[0].process.restart().unwrap();
     service.cluster.fleet.add(vec![Role::Worker]).unwrap();
     service.settled(0).await;

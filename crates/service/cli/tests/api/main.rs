@@ -29,6 +29,7 @@ mod parameters;
 mod poison;
 mod races;
 mod recutting;
+mod registrations;
 mod restoring;
 mod resuming;
 mod revoking;

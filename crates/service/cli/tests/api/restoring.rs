@@ -19,7 +19,7 @@ use crate::wrong_stores::refused;
 const ARCHIVING: Shape = Shape { workers: 0, flags: "--recent-batches 2", ..SMALL };
 const ARCHIVED: u64 = 4;
 
-async fn restore(service: &Service, stopped: Stopped<'_>) -> Value {
+pub async fn restore(service: &Service, stopped: Stopped<'_>) -> Value {
     stopped.release().await;
     let mut command = Command::new(env!("CARGO_BIN_EXE_shardproof"));
     command.args(["restore", "--json", "--dir"]).arg(service.disk(""));

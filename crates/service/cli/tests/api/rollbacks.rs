@@ -11,6 +11,7 @@ use shardproof_protocol::api::{ErrorCode, JobState};
 use shardproof_store::Write;
 
 use crate::lone::{OnS3, run_on};
+use crate::registrations::await_archive;
 use crate::service::{SMALL, Service, Shape, code, eventually};
 use crate::wrong_stores::refused;
 
@@ -46,6 +47,10 @@ async fn a_write_to_the_archive_that_lands_after_a_restore_changes_no_answer() {
     let (service, sent) = (&site.service, Arc::new(OnceLock::new()));
     let (is_old, first) = (Arc::new(AtomicBool::new(true)), sent.clone());
     let is_held = is_old.clone();
+    // So that the first write to be held up is of a batch.
+    let (blobs, circuit) =
+        (site.config.open().await.unwrap().1, key::circuit("alice", service.circuit));
+    await_archive(&blobs, &circuit).await;
     site.bucket.meddle(move |request| {
         let is_late = request.starts_with("PUT /shardproof/archive/") && is_held.load(Relaxed);
         is_late.then(|| first.get_or_init(Instant::now)).map(|_| Meddling::Delay(LATE))

@@ -53,10 +53,12 @@ async fn a_circuit_whose_key_is_lost_and_whose_setup_is_replaced_is_registered_a
     for (flags, chunk_size) in [("", None), ("--scheme powers", Some(64)), ("", Some(128))] {
         let service = Service::start(SMALL).await;
         let Service { alice, folder, .. } = &service;
-        let lost = service.blob(&keys::key(Digest::of(&service.cut_key().await.to_bytes())));
+        let lost = Digest::of(&service.cut_key().await.to_bytes());
         let coordinator = &service.cluster.coordinators[0].process;
         coordinator.kill();
-        fs::remove_file(lost).unwrap();
+        for copy in [keys::key(lost), keys::cut_key_copy(lost)] {
+            fs::remove_file(service.blob(&copy)).unwrap();
+        }
         let setup =
             folder.run(0, &format!("setup --gates 2^9 --insecure-seed 2 {flags} --out srs"));
         coordinator.restart().unwrap();

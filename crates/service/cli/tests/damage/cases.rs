@@ -116,7 +116,7 @@ fn likest<'a>(original: &'a Original, victim: Stored, kind: &[Stored]) -> Stored
 }
 
 fn key_role(original: &Original, place: &Place) -> Option<(Shape, &'static str)> {
-    original.role_of(place.key().rsplit('/').next()?.parse().ok()?)
+    original.role_of(place.subject().rsplit('/').next()?.parse().ok()?)
 }
 
 /// What sets a place apart within its kind: its batch, upload or circuit, or else being the first.

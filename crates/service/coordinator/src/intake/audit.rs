@@ -7,7 +7,7 @@ use shardproof_prover::CutKey;
 use shardproof_store::Error;
 
 use super::{Allowance, sources};
-use crate::{Workshop, keys::key_source, workshop::store_cut_key};
+use crate::{Workshop, keys::key_source, registrations::store_cut_key};
 
 const READS_AT_ONCE: usize = 8;
 

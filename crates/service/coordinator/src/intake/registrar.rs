@@ -299,20 +299,18 @@ impl Registrar {
             let key = registrar.cut(&order, &setup, &circuit, log_chunk, put)?;
             let id = match earlier.zip(successor) {
                 Some((cut, _)) if cut.key == Digest::of(&key.to_bytes()) => order.id,
-                // The cut key is lost, and was not of this setup.
-                Some((_, (successor, _))) if known.is_none() => successor,
-                Some(_) => return Ok(None),
+                Some((_, (successor, _))) => match &known {
+                    // The cut key is lost, and was of another setup or an earlier version.
+                    None => successor,
+                    Some(known) => return Ok(Err(beyond_mending(known, &key))),
+                },
                 None => order.id,
             };
-            sources::store(id, &circuit, put).map(|()| Some((id, Arc::new(key))))
+            sources::store(id, &circuit, put).map(|()| Ok((id, Arc::new(key))))
         };
         // A pool of its own, or blame in the global one would wait for minutes of this work.
         let pool = rayon::ThreadPoolBuilder::new().build().map_err(store_error)?;
-        blocking(move || pool.install(cut)).await.map_err(refusal)?.ok_or_else(|| {
-            let message = "the circuit's keys are damaged, and were made from another setup: the \
-                           operator must restore them, or start the service with that --srs";
-            ApiError::new(ErrorCode::Conflict, message)
-        })
+        blocking(move || pool.install(cut)).await.map_err(refusal)?
     }
 
     fn cut(
@@ -360,6 +358,24 @@ impl Registrar {
     fn standings(&self) -> MutexGuard<'_, HashMap<String, Vec<(Digest, Standing)>>> {
         self.standings.lock().expect("no holder panics")
     }
+}
+
+/// Why `made`, of the same file, did not come out as the `known` key did.
+fn beyond_mending(known: &CutKey, made: &CutKey) -> ApiError {
+    let why = match known.verifying == made.verifying {
+        true => {
+            "by a version that cut it otherwise: the operator must restore them from a backup. Or \
+             register it with another chunk size, which gives a new id and the same verifying key"
+        }
+        false => {
+            "from another setup, or by a version that laid it out otherwise: the operator must \
+             restore them from a backup"
+        }
+    };
+    ApiError::new(
+        ErrorCode::Conflict,
+        format!("the circuit's keys are damaged, and were made {why}"),
+    )
 }
 
 fn refusal(error: Error) -> ApiError {

@@ -32,6 +32,7 @@ impl Ledger {
         let (cut, key) = self.circuits.entry(circuit).or_insert((cut, key)).clone();
         let record = Cut { key: cut, scheme: key.scheme(), log_chunk: key.log_chunk };
         self.tenant(tenant).circuits.insert(circuit, record);
+        self.tenant(tenant).unarchived_circuits.insert(circuit);
         self.commit(vec![put(key::circuit(tenant, circuit), &record)]);
         self.events.push_back(Event::Registered { cut, key });
         Ok(())

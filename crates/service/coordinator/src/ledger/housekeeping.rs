@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use shardproof_circuit::Digest;
 use shardproof_protocol::Id;
 use shardproof_store::Write;
 
@@ -62,9 +63,19 @@ impl Ledger {
         self.uploads.keys().copied().chain(witnesses.map(|witness| witness.upload)).collect()
     }
 
-    /// The oldest published batches of each tenant that has enough of them.
+    /// For each tenant, its circuits that are not archived, or else its oldest published batches if
+    /// it has enough of them. So no proof is archived before the record of its key.
     pub fn shelves(&self) -> impl Iterator<Item = Shelf> {
         self.tenants.iter().filter_map(|(name, tenant)| {
+            if !tenant.unarchived_circuits.is_empty() {
+                let ids = Vec::from_iter(tenant.unarchived_circuits.iter().copied());
+                let record = |&id| (key::circuit(name, id), encode(&tenant.circuits[&id]));
+                let records = ids.iter().map(record).collect();
+                return Some(Shelf {
+                    shelved: Shelved::Circuits { tenant: name.clone(), ids },
+                    records,
+                });
+            }
             let published = tenant.next_batch - tenant.floor;
             let end = tenant.floor + Shelf::size(published, self.limits.recent_batches)?;
             let mut records = Vec::new();
@@ -76,6 +87,11 @@ impl Ledger {
             }
             Some(Shelf { shelved: Shelved::Batches { tenant: name.clone(), end }, records })
         })
+    }
+
+    /// The tenant's registrations of these circuits are in the archive.
+    pub fn circuits_archived(&mut self, name: &str, ids: &[Digest]) {
+        self.tenant(name).unarchived_circuits.retain(|id| !ids.contains(id));
     }
 
     /// The tenant's batches below `end` are in the archive.

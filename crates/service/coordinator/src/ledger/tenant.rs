@@ -3,7 +3,7 @@
 //! Publication writes nothing. Proofs and skips are final, so the published batches are simply
 //! the unbroken run of final ones from zero.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use shardproof_circuit::Digest;
 use shardproof_protocol::{
@@ -19,6 +19,8 @@ use crate::{
 #[derive(Clone, Default)]
 pub struct Tenant {
     pub circuits: BTreeMap<Digest, Cut>,
+    /// Those that this term has yet to find in the archive, or to put there.
+    pub unarchived_circuits: BTreeSet<Digest>,
     pub jobs: BTreeMap<u64, JobRecord>,
     /// The first batch that is not archived.
     pub floor: u64,
@@ -35,7 +37,9 @@ impl Tenant {
             // Our clock may be hours from the last leader's, so only spans of time carry over.
             job.deadline = now + time_left.get(&run).unwrap_or(&job.allowance);
         }
-        let mut tenant = Self { circuits, jobs, floor, next_batch: floor, unreadable };
+        let unarchived_circuits = circuits.keys().copied().collect();
+        let mut tenant =
+            Self { circuits, unarchived_circuits, jobs, floor, next_batch: floor, unreadable };
         tenant.publish();
         tenant
     }

@@ -319,6 +319,9 @@ fn old_batches_move_to_the_archive_and_are_still_listed() {
     assert_eq!(desk.ledger.limits().recent_batches, 2);
     (0..5).for_each(|batch| desk.ledger.skip(TENANT, batch).unwrap());
     desk.events();
+    // No proof is archived before the record of its key.
+    assert_eq!(desk.ledger.shelves().next().unwrap().records[0].0, key::circuit(TENANT, CIRCUIT));
+    desk.ledger.circuits_archived(TENANT, &[CIRCUIT]);
     assert_eq!(desk.ledger.shelves().next().unwrap().records.len(), 3);
     desk.ledger.archived(TENANT, 3);
     let deleted = (0..3).map(|batch| (key::job(TENANT, batch), false));

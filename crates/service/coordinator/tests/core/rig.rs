@@ -116,9 +116,12 @@ impl Store {
         Records::parse(self.0.clone().into_iter().collect())
     }
 
+    /// Its circuit is in the archive already.
     pub fn elect(&self, now: Time, cut: &Fixture) -> anyhow::Result<Core> {
         let records = self.records()?;
         let keys = [(CIRCUIT, (name(cut), cut.key.clone()))].into();
-        Ok(Core::recover(now, Policy::default(), [1; 32], records, keys))
+        let mut core = Core::recover(now, Policy::default(), [1; 32], records, keys);
+        core.ledger(|ledger| ledger.circuits_archived("tenant", &[CIRCUIT]));
+        Ok(core)
     }
 }

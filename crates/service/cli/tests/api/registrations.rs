@@ -1,0 +1,148 @@
+//! A circuit's id keeps its key, and its published proofs, whatever is lost.
+
+use std::fs;
+
+use shardproof_circuit::Digest;
+use shardproof_client::SubmitOptions;
+use shardproof_coordinator::{keys, records::key};
+use shardproof_protocol::api::{CircuitInfo, JobState};
+use shardproof_store::Blobs;
+
+use crate::lone::run_on;
+use crate::restoring::restore;
+use crate::service::{SMALL, Service, Shape, eventually};
+use crate::stopped::Contents;
+
+const ARCHIVING: Shape = Shape { flags: "--recent-batches 1", ..SMALL };
+
+impl Service {
+    async fn replace_setup(&self, flags: &str) {
+        let stopped = self.stop().await;
+        self.folder.run(0, &format!("setup --gates 2^9 {flags} --out srs"));
+        stopped.start().await;
+    }
+
+    async fn register(&self, chunk_size: Option<u64>) -> CircuitInfo {
+        self.alice.register(&self.folder.path("circuit"), chunk_size, |_| {}).await.unwrap()
+    }
+
+    async fn publish(&self, circuit: Digest, batch: u64) -> Vec<u8> {
+        let witness = self.witness(0);
+        self.alice.submit(circuit, batch, &witness, SubmitOptions::default()).await.unwrap();
+        assert_eq!(self.settled(batch).await.state, JobState::Published);
+        self.alice.proof(batch).await.unwrap().proof
+    }
+
+    async fn await_archive(&self, record: &str) {
+        await_archive(&self.stores().open().await.unwrap().1, record).await;
+    }
+}
+
+pub async fn await_archive(blobs: &Blobs, record: &str) {
+    for name in [format!("archive/{record}"), format!("archive/copy/{record}")] {
+        eventually(&name, async || blobs.size(&name).await.is_ok()).await;
+    }
+}
+
+/// One file has a first id, a recut, and a successor under another scheme, each with a proof.
+async fn every_id_outlasts(shape: Shape, harm: fn(Contents) -> Contents) {
+    let service = Service::start(shape).await;
+    let recut = service.register(Some(16)).await.id;
+    let mut proofs =
+        vec![service.publish(service.circuit, 0).await, service.publish(recut, 1).await];
+    service.replace_setup("--insecure-seed 2 --scheme powers").await;
+    let successor = service.register(None).await;
+    proofs.push(service.publish(successor.id, 2).await);
+    service.alice.skip(3).await.unwrap();
+    service.await_archive(&key::job("alice", 2)).await;
+    let circuits = service.alice.circuits().await.unwrap();
+
+    let stopped = service.stop().await;
+    stopped.set_all(&harm(stopped.records().await)).await;
+    assert_eq!(restore(&service, stopped).await["given_up"], serde_json::json!([]));
+    assert_eq!(service.alice.circuits().await.unwrap(), circuits);
+    assert_eq!(service.register(None).await, successor);
+    for (proof, batch) in proofs.iter().zip(0..) {
+        assert!(service.alice.proof(batch).await.unwrap().proof == *proof, "batch {batch}");
+    }
+    assert_eq!(service.impatient("bob").circuits().await.unwrap(), []);
+    service.alice.skip(3).await.unwrap();
+    assert!(service.publish(successor.id, 4).await == proofs[2]);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn every_id_outlasts_the_loss_of_etcd() {
+    every_id_outlasts(Shape { coordinators: 2, ..ARCHIVING }, |_| Contents::new()).await;
+}
+
+#[tokio::test]
+async fn every_id_outlasts_damage_to_both_copies_of_its_record() {
+    every_id_outlasts(ARCHIVING, |mut records| {
+        let circuits = records.iter_mut().filter(|(key, _)| key.contains("circuit/"));
+        circuits.for_each(|(_, value)| value.truncate(9));
+        records
+    })
+    .await;
+}
+
+/// As one is that an earlier version registered.
+#[tokio::test]
+async fn a_circuit_that_the_bucket_has_only_once_is_made_safe_by_the_next_leader() {
+    let service = Service::start(SMALL).await;
+    let (record, stored) = (key::circuit("alice", service.circuit), service.cut_key().await);
+    let copy = service.blob(&keys::cut_key_copy(Digest::of(&stored.to_bytes())));
+    service.await_archive(&record).await;
+    let stopped = service.stop().await;
+    fs::remove_dir_all(service.blob("archive")).unwrap();
+    fs::remove_file(&copy).unwrap();
+    stopped.start().await;
+    service.await_archive(&record).await;
+    assert!(fs::read(copy).unwrap() == stored.to_bytes());
+}
+
+#[tokio::test]
+async fn a_restore_does_not_give_an_id_the_key_of_another_history() {
+    let service = Service::start(SMALL).await;
+    service.await_archive(&key::circuit("alice", service.circuit)).await;
+    let stopped = service.stop().await;
+    let ours = stopped.records().await;
+    stopped.set_all(&Contents::new()).await;
+    for folder in ["archive", "_shelves"] {
+        stopped.blobs.delete_prefix(folder).await.unwrap();
+    }
+    restore(&service, stopped).await;
+    let (bob, file) = (service.cluster.tenant("bob").unwrap(), service.folder.path("circuit"));
+    let bob = shardproof_client::Client::new(bob).unwrap();
+    assert_eq!(bob.register(&file, Some(16), |_| {}).await.unwrap().id, service.circuit);
+    let theirs = key::circuit("bob", service.circuit);
+    service.await_archive(&theirs).await;
+
+    let stopped = service.stop().await;
+    stopped.set_all(&ours).await;
+    stopped.release().await;
+    let output = run_on(&service.stores(), &["restore"]).await;
+    let said = String::from_utf8_lossy(&output.stderr);
+    assert!(!output.status.success() && said.contains(&theirs), "{said}");
+    for folder in ["archive", "archive/copy"] {
+        fs::remove_file(service.blob(folder).join(&theirs)).unwrap();
+    }
+    restore(&service, service.stop().await).await;
+    assert_eq!(service.register(None).await.log_chunk, SMALL.log_chunk);
+}
+
+/// With its setup replaced, as with shards that an earlier version made, nothing can make it again.
+#[tokio::test]
+async fn a_damaged_cut_key_that_cannot_be_made_again_is_mended_from_its_copy() {
+    let service = Service::start(SMALL).await;
+    let proof = service.publish(service.circuit, 0).await;
+    let sound = service.cut_key().await.to_bytes();
+    service.replace_setup("--insecure-seed 2").await;
+    for name in [keys::key, keys::cut_key_copy].map(|name| name(Digest::of(&sound))) {
+        let stopped = service.stop().await;
+        fs::write(service.blob(&name), "damaged").unwrap();
+        stopped.start().await;
+        service.cluster.leader().await.unwrap();
+        assert!(service.impatient("alice").proof(0).await.unwrap().proof == proof);
+        eventually(&name, async || fs::read(service.blob(&name)).unwrap() == sound).await;
+    }
+}

@@ -1,0 +1,102 @@
+//! Keeping in the bucket all that says what a circuit's id means.
+//!
+//! An id stands for whichever key its first registration made, and an archived proof is served only
+//! under that key. So each `circuit/` record is archived before its tenant's next batch is, a
+//! restore brings it back, and the cut key that it names is stored twice.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use anyhow::{Result, ensure};
+use bytes::Bytes;
+use shardproof_circuit::Digest;
+use shardproof_store::{Archive, Blobs, Error, Write};
+
+use crate::records::{Cut, LedgerRecords, decode, key};
+use crate::workshop::restore;
+use crate::{Workshop, keys};
+
+/// Stores both copies of a `CutKey`, and the mark by which followers learn of it.
+pub async fn store_cut_key(blobs: &Blobs, key: Bytes) -> Result<(), Error> {
+    let digest = Digest::of(&key);
+    restore(blobs, &keys::key(digest), key.clone()).await?;
+    restore(blobs, &keys::cut_key_copy(digest), key).await?;
+    restore(blobs, &keys::cut(digest), "key".into()).await
+}
+
+/// A `CutKey`'s bytes, unless both copies are lost. It mends the first, which is all that others read.
+pub async fn read_cut_key(shop: &Workshop, digest: Digest) -> Result<Option<Bytes>, Error> {
+    let loss = match shop.key(digest).await {
+        Err(loss) if loss.is_loss() => loss,
+        read => return read.map(Some),
+    };
+    let bytes = match shop.blobs.get(&keys::cut_key_copy(digest), digest).await {
+        Err(loss) if loss.is_loss() => return Ok(None),
+        read => read?,
+    };
+    match shop.blobs.put(&keys::key(digest), bytes.clone()).await {
+        Ok(()) => tracing::warn!("{loss}; it is mended from its copy"),
+        Err(error) => tracing::warn!("{loss}, and is not mended yet: {error}"),
+    }
+    Ok(Some(bytes))
+}
+
+/// Archives one tenant's `circuit/` records. Each term does so for all of them, which mends what is
+/// damaged. What is sound is left alone: on S3 each put would keep one more copy.
+pub async fn archive(shop: &Workshop, tenant: &str, records: &[(String, Vec<u8>)]) -> Result<()> {
+    let (listed, mut missing) = (shop.archive.list(&key::circuits(tenant)).await?, Vec::new());
+    for (record, value) in records {
+        if let Some(key) = read_cut_key(shop, decode::<Cut>(value)?.key).await? {
+            store_cut_key(&shop.blobs, key).await?;
+        }
+        if !listed.contains(record) || sound(&shop.archive, record).await?.as_ref() != Some(value) {
+            missing.push((record.clone(), value.clone()));
+        }
+    }
+    if !missing.is_empty() {
+        shop.archive.put(&missing).await?;
+    }
+    Ok(())
+}
+
+/// The writes that give a metadata store the archived registrations that it lacks. `given_up` loses
+/// those, and gains any of which neither has a sound copy.
+pub async fn bring_back(
+    archive: &Archive,
+    LedgerRecords { tenants, .. }: &LedgerRecords,
+    given_up: &mut Vec<String>,
+) -> Result<Vec<Write>> {
+    let (mut cuts, mut held, mut writes) = (BTreeMap::new(), BTreeSet::new(), Vec::new());
+    for (name, tenant) in tenants {
+        cuts.extend(tenant.circuits.clone());
+        held.extend(tenant.circuits.keys().map(|&circuit| key::circuit(name, circuit)));
+    }
+    for record in archive.list(key::CIRCUITS).await? {
+        let Some(circuit) = record.rsplit('/').next().and_then(|id| id.parse().ok()) else {
+            continue;
+        };
+        let Some(value) = sound(archive, &record).await? else {
+            given_up.extend((!held.contains(&record)).then(|| format!("archive/{record}")));
+            continue;
+        };
+        let cut: Cut = decode(&value)?;
+        ensure!(
+            *cuts.entry(circuit).or_insert(cut) == cut,
+            "archive/{record} gives that circuit another key than this metadata store does, so a \
+             restored copy has served from this bucket. To keep this store's history, move what \
+             that copy archived out of archive/ and archive/copy/; to keep the copy's, use its \
+             metadata store. Then run `shardproof restore` again"
+        );
+        if !held.contains(&record) {
+            given_up.retain(|lost| *lost != record);
+            writes.push(Write::Put(record, value));
+        }
+    }
+    Ok(writes)
+}
+
+async fn sound(archive: &Archive, record: &str) -> Result<Option<Vec<u8>>, Error> {
+    match archive.get(record).await {
+        Err(error) if error.is_loss() => Ok(None),
+        read => read.map(Some),
+    }
+}
