@@ -4,7 +4,7 @@ use serde_json::json;
 use shardproof_circuit::Digest;
 use shardproof_protocol::api::JobState;
 
-use crate::service::{SMALL, Service};
+use crate::service::{SMALL, Service, Shape};
 
 const RACES: u64 = 24;
 
@@ -40,4 +40,18 @@ async fn a_retry_that_races_another_statement_takes_no_foreign_proof_and_ends_no
         assert_eq!(job.state == JobState::Failed, job.statement != statement, "{job:?}");
     }
     assert_eq!(operator.overview().await.unwrap().epoch, epoch);
+}
+
+#[tokio::test]
+async fn a_call_is_not_refused_because_other_batches_were_archived_meanwhile() {
+    let service = Service::start(Shape { workers: 0, flags: "--recent-batches 1", ..SMALL }).await;
+    let skip = async {
+        for batch in 0..200 {
+            service.alice.skip(batch).await.unwrap();
+        }
+    };
+    let submit = async |batch| loop {
+        assert_eq!(fail(&service, &service.open(batch, 0).await, 0).await, 200);
+    };
+    tokio::select! { () = skip => {}, _ = futures::future::join_all((200..208).map(submit)) => {} }
 }

@@ -6,10 +6,24 @@ use shardproof_store::Error;
 
 use super::{Leader, Result, unavailable};
 use crate::{
-    ledger::{Ledger, Prior},
+    ledger::{Ledger, Prior, moved_on},
     proofs::Proved,
     records::{Statement, Stored, decode, key},
 };
+
+/// A search goes out of date whenever one of the tenant's batches is archived meanwhile.
+const SEARCHES: usize = 8;
+
+/// Makes a call that begins with [`Leader::prior`], and again if the ledger finds that out of date.
+pub(super) async fn searching<T, F: Future<Output = Result<T>>>(call: impl Fn() -> F) -> Result<T> {
+    for _ in 1..SEARCHES {
+        match call().await {
+            Err(error) if error == moved_on() => {}
+            answer => return answer,
+        }
+    }
+    call().await
+}
 
 impl Leader {
     /// A record that is known to have been archived.

@@ -6,7 +6,7 @@ use shardproof_protocol::api::{
 };
 use shardproof_store::Sealed;
 
-use super::{Job, Leader, Result};
+use super::{Job, Leader, Result, earlier::searching};
 use crate::{
     ledger::{Ledger, status_of},
     records::{JobRecord, Lookup, ProofRecord, Statement, key},
@@ -86,9 +86,12 @@ impl Leader {
 
     /// Starts a failed job again, on the witness that it has.
     pub async fn retry(&self, tenant: &str, batch: u64) -> Result<JobStatus> {
-        let prior =
-            self.prior(tenant, batch, statement_of(&self.job(tenant, batch).await?)).await?;
-        self.change(tenant, move |l, t| l.retry(t, batch, &prior).and(Ok(batch))).await
+        let retry = || async {
+            let prior =
+                self.prior(tenant, batch, statement_of(&self.job(tenant, batch).await?)).await?;
+            self.change(tenant, move |l, t| l.retry(t, batch, &prior).and(Ok(batch))).await
+        };
+        searching(retry).await
     }
 
     /// Lets later batches be published without this one. That is final.

@@ -5,7 +5,7 @@ use shardproof_circuit::Digest;
 use shardproof_protocol::{Id, api::JobStatus};
 use shardproof_verifier::{Fr, format_public};
 
-use super::{Leader, Result, term_over, unavailable};
+use super::{Leader, Result, earlier::searching, term_over, unavailable};
 use crate::{
     keys::{self, SliceRef},
     ledger::{FinishedUpload, Ledger, UploadInfo},
@@ -19,6 +19,7 @@ pub enum Opened {
 }
 
 /// The end of an upload.
+#[derive(Clone)]
 pub enum Witness {
     /// One for each chunk and witness, all durable.
     Slices(Vec<SliceRef>),
@@ -37,14 +38,19 @@ impl Leader {
         public: Vec<Fr>,
         deadline_s: Option<u64>,
     ) -> Result<Opened> {
-        let prior = self.prior(tenant, batch, Some(statement)).await?;
-        let open =
-            move |l: &mut Ledger, t: &str| l.open(t, batch, statement, public, deadline_s, &prior);
         let or_job = move |l: &Ledger, t: &str, upload| match upload {
             Some(upload) => Ok(Either::Left(upload)),
             None => l.job(t, batch).map(Either::Right),
         };
-        Ok(match self.change_then(tenant, open, or_job).await? {
+        let opened = searching(|| async {
+            let (prior, public) =
+                (self.prior(tenant, batch, Some(statement)).await?, public.clone());
+            let open = move |l: &mut Ledger, t: &str| {
+                l.open(t, batch, statement, public, deadline_s, &prior)
+            };
+            self.change_then(tenant, open, or_job).await
+        });
+        Ok(match opened.await? {
             Either::Left(upload) => Opened::Upload(upload),
             Either::Right(job) => Opened::Job(Box::new(self.acknowledge(tenant, job).await?)),
         })
@@ -75,6 +81,16 @@ impl Leader {
 
     /// Acknowledges a job.
     pub async fn submit(
+        &self,
+        tenant: &str,
+        id: Id,
+        public: Vec<Fr>,
+        witness: Witness,
+    ) -> Result<JobStatus> {
+        searching(|| self.submit_once(tenant, id, public.clone(), witness.clone())).await
+    }
+
+    async fn submit_once(
         &self,
         tenant: &str,
         id: Id,

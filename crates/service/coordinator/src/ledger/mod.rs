@@ -28,7 +28,7 @@ use shardproof_verifier::Fr;
 pub use self::{
     circuits::Circuits,
     revocations::Revoked,
-    submission::{FinishedUpload, Prior, UploadInfo},
+    submission::{FinishedUpload, Prior, UploadInfo, moved_on},
     views::status_of,
 };
 use self::{submission::OpenUpload, tenant::Tenant};

@@ -90,7 +90,8 @@ fn check_shape(key: &CutKey, witnesses: u8, inputs: usize) -> Result<(), ApiErro
     })
 }
 
-fn moved_on() -> ApiError {
+/// The refusal of a call whose [`Prior`] is out of date.
+pub fn moved_on() -> ApiError {
     ApiError::new(ErrorCode::Unavailable, "a batch changed during the call; call again")
         .retry_after(0)
 }
