@@ -84,7 +84,7 @@ it gives both schedulers the new blame. [results/fleet-simulator.jsonl](../resul
 
 ## On one machine
 
-`scripts/figures NAME` runs each row, and `--list` shows its `bench` command. Each is **one run** on a 32-core AMD EPYC (Zen 5) with
+`scripts/figures NAME` (last in adb0a20; `scripts/compare` has replaced it) runs each row, and `--list` shows its `bench` command. Each is **one run** on a 32-core AMD EPYC (Zen 5) with
 AVX-512 IFMA, whose speed drifts by a fifth with its host's other guests. The 2^22 rows are of 44cb50c, and the rest of 56b307f, before the
 [planner was rewritten](market-tail.md). Other work ran beside the rows marked *busy*, and a little beside the rest.
 [results/one-machine.jsonl](../results/one-machine.jsonl) has these runs and the earlier and worse ones, with their seeds.

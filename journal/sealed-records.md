@@ -23,7 +23,7 @@ A checksum over the key, the deployment and the value sees a flip, a cut and a s
 | a second copy | unless both go | yes | yes |
 | an empty second copy | unless both go | yes | no |
 
-`examples/commit_cost.rs` times 300 commits of one new record in each way, taking turns. These are medians in ms, from one run on a very busy machine
+`examples/commit_cost.rs` (last in adb0a20) times 300 commits of one new record in each way, taking turns. These are medians in ms, from one run on a very busy machine
 (a load of 120 on 32 cores). Differences under 0.3 ms are noise: some of them are negative.
 
 | | plain | inventory alone | empty copy | copy and inventory |

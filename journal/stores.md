@@ -3,7 +3,7 @@
 A job writes a blob and a commit at each of ten barriers, so every millisecond of a store is paid ten
 times, and a stall of one member is paid by every job. Figures are from
 
-    cargo run --release -p shardproof-lab --example store_latency
+    cargo run --release -p shardproof-lab --example store_latency   # last in adb0a20
 
 on a 32-core EPYC with all six members on **one disk**, while other builds ran (load 8 to 40 unless
 noted). Runs differ by tens of percent, and at load 100 puts took three times as long.

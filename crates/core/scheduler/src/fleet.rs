@@ -215,8 +215,7 @@ impl Scheduler {
     }
 
     pub(crate) fn has_enough_workers(&self) -> bool {
-        let last_needed = self.tuning.min_workers.saturating_sub(1);
-        self.fleet.has_gathered(self.now) && self.fleet.all_usable().nth(last_needed).is_some()
+        self.fleet.has_gathered(self.now) && self.fleet.all_usable().next().is_some()
     }
 
     fn is_responsive(&self, worker: &Worker) -> bool {

@@ -8,8 +8,6 @@ use crate::{MILLISECOND, Placement, SECOND, Time};
 /// What an operator may change.
 #[derive(Clone, Debug)]
 pub struct Tuning {
-    /// Jobs wait while fewer workers are connected.
-    pub min_workers: usize,
     /// Circuits are cut for at least this many workers, however few are connected at the time.
     pub expected_workers: usize,
     /// How many workers are told to keep each chunk's keys at hand.
@@ -38,7 +36,6 @@ pub struct Acceptable {
 impl Default for Tuning {
     fn default() -> Self {
         Self {
-            min_workers: 1,
             expected_workers: 4,
             key_copies: 4,
             hedging: true,

@@ -8,13 +8,13 @@ use std::time::{Duration, Instant};
 
 use shardproof_circuit::generate::{Generator, Kind};
 use shardproof_client::SubmitOptions;
-use shardproof_lab::bench::read_logs;
 use shardproof_lab::cluster::credentials::RECEIPT_KEY;
 use shardproof_lab::cluster::{Cluster, ClusterConfig, Role};
 use shardproof_lab::faults::Faults;
 use shardproof_lab::one_machine::OneMachine;
 use shardproof_lab::operator::{await_workers, check_evidence};
 use shardproof_lab::process::Process;
+use shardproof_lab::rogue::read_logs;
 use shardproof_lab::rogue::{Event, Record};
 use shardproof_lab::tenant::{Proved, Tenant};
 use shardproof_protocol::api::{Credit, ErrorCode, Receipt, WorkerReceipt};
@@ -84,7 +84,7 @@ impl Rig {
 
     /// Returns once the batch's last write, its receipt, is durable, and says if the fuse blew.
     async fn prove_with_fuse(&self, fuse: &str) -> (Proved, bool) {
-        let batch = self.tenant.next_batch(1, self.dir.path()).unwrap();
+        let batch = self.tenant.batches.next(1, self.dir.path()).unwrap();
         fs::write(&self.fuse, fuse).unwrap();
         let options =
             SubmitOptions { deadline: Some(Duration::from_secs(120)), ..SubmitOptions::default() };

@@ -5,12 +5,14 @@ use std::path::{Path, PathBuf};
 /// The name of the lab's binary.
 pub const LAB: &str = "shardproof-lab";
 /// The subcommands that are run with it, and not with `shardproof`.
-pub const LAB_COMMANDS: [&str; 8] = [
+pub const LAB_COMMANDS: [&str; 10] = [
     "demo",
     "bench",
     "bench-blame",
     "rogue",
+    "pact",
     "simulate",
+    "simulate-fleet",
     "campaign",
     "fused-coordinator",
     "underpayer",

@@ -59,9 +59,6 @@ enum Instructions {
 }
 
 impl Kernel {
-    /// The kernel that runs on any processor.
-    pub const PORTABLE: Self = Self(Instructions::Portable);
-
     /// The fastest kernel, unless `SHARDPROOF_KERNEL` [names](Self::named) another that is available.
     pub fn current() -> Self {
         static CURRENT: LazyLock<Kernel> = LazyLock::new(|| {

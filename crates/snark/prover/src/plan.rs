@@ -103,8 +103,6 @@ pub struct Plan {
 pub struct BarrierPlan {
     /// The name of its step, for people to read. Several barriers may share one.
     pub name: &'static str,
-    /// The inputs that a worker needs for it.
-    pub reads: &'static [InputKind],
     /// A guess at the time for one chunk on one core, with the chunk's state in hand.
     pub cost: Duration,
     /// Otherwise it is field work only.
@@ -191,7 +189,6 @@ impl From<Outline> for Plan {
             let nanoseconds_a_row = outline.row.nanoseconds(step, bound);
             BarrierPlan {
                 name: step.name(),
-                reads: step.reads(),
                 cost: Duration::from_nanos(nanoseconds_a_row << outline.log_chunk),
                 has_msm: step.has_msm(),
             }

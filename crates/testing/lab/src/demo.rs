@@ -14,11 +14,11 @@ use shardproof_protocol::api::{JobState, WorkerState};
 use shardproof_prover::Scheme;
 use shardproof_verifier::Fr;
 
-use crate::bench::read_logs;
 use crate::cluster::{Cluster, ClusterConfig, Role};
 use crate::faults::Faults;
 use crate::one_machine::OneMachine;
 use crate::operator::{await_workers, check_evidence};
+use crate::rogue::read_logs;
 use crate::tenant::{Batch, Proved, Tenant};
 
 const TENANT: &str = "tollgate";
@@ -86,7 +86,7 @@ impl Demo {
 
         let (mut root, mut convicted) = (None, Vec::new());
         for _ in 0..BATCHES {
-            let batch = tenant.next_batch(1, dir)?;
+            let batch = tenant.batches.next(1, dir)?;
             let &[old, new] = &batch.public[..] else {
                 unreachable!("a rollup batch has two roots")
             };

@@ -16,8 +16,6 @@ use crate::workload::Witnesses;
 
 /// A tenant with one registered circuit.
 pub struct Tenant {
-    /// As the service knows it.
-    pub name: String,
     /// It has the tenant's token.
     pub client: Client,
     /// What the service made of the circuit.
@@ -107,17 +105,7 @@ impl Tenant {
         let unfinished = client.jobs(Some(known), 1).await?.jobs;
         ensure!(unfinished.is_empty(), "batch {known} of {name} is unfinished; wait, or skip it");
         let batches = Batches::new(name, witnesses, circuit.public_inputs, known);
-        Ok(Self { name: name.to_owned(), client, circuit, batches, key })
-    }
-
-    /// As [`Batches::next`].
-    pub fn next_batch(&self, witnesses: u8, dir: &Path) -> Result<Batch> {
-        self.batches.next(witnesses, dir)
-    }
-
-    /// As [`Batches::numbered`].
-    pub fn batch(&self, number: u64, witnesses: u8, dir: &Path) -> Result<Batch> {
-        self.batches.numbered(number, witnesses, dir)
+        Ok(Self { client, circuit, batches, key })
     }
 
     /// Sends a batch that was `due` then, waits for its proof, and verifies that.

@@ -85,11 +85,6 @@ impl Generator {
         }))
     }
 
-    /// How many its circuit has.
-    pub fn gates(&self) -> u64 {
-        self.0.shape().gates
-    }
-
     /// Writes the circuit, and opens it.
     pub fn write_circuit(&self, path: impl AsRef<Path>) -> Result<Circuit> {
         let (shape, relation) = (self.0.shape(), Relation::plain());

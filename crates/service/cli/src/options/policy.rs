@@ -1,5 +1,4 @@
 use shardproof_coordinator::{Policy, ledger::Limits, proving::Rules};
-use shardproof_prover::Grouping;
 use shardproof_scheduler::{Acceptable, MILLISECOND, Tuning};
 
 /// In bytes.
@@ -26,9 +25,6 @@ pub struct PolicyOptions {
     /// A job fails after this many failed proofs.
     #[arg(long, default_value_t = Rules::default().max_attempts)]
     max_attempts: u32,
-    /// Jobs wait while fewer workers are connected.
-    #[arg(long, default_value_t = Tuning::default().min_workers)]
-    min_workers: usize,
     /// Circuits are cut for at least this many workers, however few are connected at the time.
     #[arg(long, default_value_t = Tuning::default().expected_workers)]
     expected_workers: usize,
@@ -41,9 +37,6 @@ pub struct PolicyOptions {
     /// Ask every worker at each barrier before any is asked twice, even where fewer would be quicker.
     #[arg(long)]
     spread: bool,
-    /// How many rounds of the sum-check a message carries.
-    #[arg(long, value_enum, default_value_t = Rounds::Several)]
-    rounds: Rounds,
     /// The slowest worker worth waiting for, in multiples of the plan's estimate for one core with AVX-512.
     /// This and the next two say when a request is overdue, and is copied to idle workers.
     #[arg(long, default_value_t = Tuning::default().acceptable.slowness as f32)]
@@ -54,12 +47,6 @@ pub struct PolicyOptions {
     /// The longest round trip to a worker worth waiting for.
     #[arg(long, default_value_t = (Tuning::default().acceptable.round_trip / MILLISECOND) as u32)]
     longest_round_trip_ms: u32,
-}
-
-#[derive(Clone, Copy, clap::ValueEnum)]
-enum Rounds {
-    One,
-    Several,
 }
 
 impl From<PolicyOptions> for Policy {
@@ -73,7 +60,6 @@ impl From<PolicyOptions> for Policy {
                 recent_batches: options.recent_batches,
             },
             tuning: Tuning {
-                min_workers: options.min_workers,
                 expected_workers: options.expected_workers,
                 key_copies: options.key_copies,
                 hedging: !options.no_hedging,
@@ -85,14 +71,7 @@ impl From<PolicyOptions> for Policy {
                 },
                 placement: None,
             },
-            rules: Rules {
-                max_attempts: options.max_attempts,
-                instruments: None,
-                grouping: match options.rounds {
-                    Rounds::One => Grouping::One,
-                    Rounds::Several => Grouping::Several,
-                },
-            },
+            rules: Rules { max_attempts: options.max_attempts, ..Rules::default() },
         }
     }
 }

@@ -61,13 +61,13 @@ impl Rig {
     }
 
     pub async fn prove(&self) -> Proved {
-        let batch = self.tenant.next_batch(1, &self.folder.path("")).unwrap();
+        let batch = self.tenant.batches.next(1, &self.folder.path("")).unwrap();
         self.tenant.prove(&batch, SubmitOptions::default(), Instant::now()).await.unwrap()
     }
 
     /// Returns at the acknowledgement.
     pub async fn submit(&self, number: u64) {
-        let batch = self.tenant.batch(number, 1, &self.folder.path("")).unwrap();
+        let batch = self.tenant.batches.numbered(number, 1, &self.folder.path("")).unwrap();
         let (client, circuit) = (&self.tenant.client, self.tenant.circuit.id);
         client
             .submit(circuit, number, &batch.witnesses[0], SubmitOptions::default())

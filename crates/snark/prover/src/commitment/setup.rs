@@ -5,7 +5,7 @@ use std::io::Read;
 use std::ops::Range;
 use std::path::Path;
 
-use shardproof_circuit::{Digest, Error, Result};
+use shardproof_circuit::{Error, Result};
 use shardproof_kernels::{Bases, Kernel};
 use shardproof_verifier::encoding::G1_BYTES;
 use shardproof_verifier::opening::OpeningKey;
@@ -91,14 +91,6 @@ impl Setup {
     pub fn is_source_of(&self, key: &VerifyingKey) -> bool {
         let own = self.opening_key(key.log_rows.min(self.log_rows()));
         (own.setup(), self.is_insecure()) == (key.opening.setup(), key.insecure)
-    }
-
-    /// That of its file.
-    pub fn digest(&self) -> Digest {
-        match self {
-            Self::Pst(setup) => setup.digest(),
-            Self::Powers(setup) => setup.digest(),
-        }
     }
 
     /// What the verifier needs of it, for a circuit of `2^log_rows` rows.

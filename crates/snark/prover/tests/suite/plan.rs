@@ -22,12 +22,9 @@ fn a_plan_describes_each_barrier_of_an_attempt() {
                     (combiner.barrier(), schedule.barrier_of(outline.scheme, query)),
                     (number, Some(number))
                 );
-                assert_eq!(
-                    (planned.name, planned.reads, planned.has_msm),
-                    (query.name(), query.reads(), query.has_msm())
-                );
+                assert_eq!((planned.name, planned.has_msm), (query.name(), query.has_msm()));
                 let refused = matches!(cut.chunk(0).answer(query, None), Answer::Refusal(_));
-                assert_eq!(planned.reads.contains(&InputKind::Basis), refused);
+                assert_eq!(query.reads().contains(&InputKind::Basis), refused);
                 progress = combiner.absorb(answers);
             }
         }

@@ -1,18 +1,14 @@
 //! Whether the verdicts match what the rogues themselves wrote down.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::fs;
-use std::path::Path;
 
-use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 use shardproof_protocol::Address;
 use shardproof_protocol::api::Timeline;
 
 use super::barriers::was_used;
 use super::report::Job;
-use crate::cluster::ROGUE_LOG_SUFFIX;
-use crate::rogue::{Event, Record, read_log};
+use crate::rogue::{Event, Record};
 
 /// A worker's part in one step of one chunk.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -27,20 +23,6 @@ pub(super) fn unused(timeline: Timeline) -> Vec<Turn> {
     let spans = timeline.spans.into_iter();
     let unused = spans.filter(|span| !was_used(span));
     unused.map(|span| Turn { worker: span.worker, chunk: span.chunk, step: span.step }).collect()
-}
-
-/// Every record in the rogues' logs under `path`, at any depth.
-pub fn read_logs(path: &Path) -> Result<Vec<Record>> {
-    let mut records = Vec::new();
-    for entry in fs::read_dir(path).with_context(|| format!("cannot list {}", path.display()))? {
-        let path = entry?.path();
-        if path.is_dir() {
-            records.extend(read_logs(&path)?);
-        } else if path.to_string_lossy().ends_with(ROGUE_LOG_SUFFIX) {
-            records.extend(read_log(&path)?);
-        }
-    }
-    Ok(records)
 }
 
 #[derive(Debug)]

@@ -33,6 +33,7 @@ use crate::cluster::credentials::Credentials;
 use crate::one_machine::OneMachine;
 use crate::operator::check_evidence;
 use crate::rogue::ACCOMPLICE;
+use crate::rogue::read_logs;
 use crate::workload::{Format, Workload};
 use accomplice::Accomplice;
 use arrivals::{Arrivals, ideal_latencies};
@@ -44,7 +45,6 @@ use phase::{Measured, Phase, Rig};
 use report::Sample;
 use sender::Sender;
 
-pub use blame::read_logs;
 pub use network::Network;
 pub use options::{Options, Scenario};
 pub use report::Report;

@@ -14,14 +14,12 @@ mod report;
 mod view;
 
 use std::collections::BTreeMap;
-use std::fs;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use shardproof_circuit::Digest;
 
-use crate::cluster::ROGUE_LOG_SUFFIX;
-use crate::rogue::{self, read_log};
+use crate::rogue::{self, read_logs};
 use history::Entry;
 use view::View;
 
@@ -45,13 +43,7 @@ impl Record {
     pub fn read(dir: &Path, log_folders: &[PathBuf]) -> Result<Self> {
         let mut logs = Vec::new();
         for folder in log_folders {
-            let files = fs::read_dir(folder);
-            for file in files.with_context(|| format!("cannot list {}", folder.display()))? {
-                let path = file?.path();
-                if path.to_string_lossy().ends_with(ROGUE_LOG_SUFFIX) {
-                    logs.extend(read_log(path)?);
-                }
-            }
+            logs.extend(read_logs(folder)?);
         }
         let (entries, evidence) = (history::read(dir)?, history::read_evidence(dir)?);
         Ok(Self { entries, logs, evidence, max_attempts: None })

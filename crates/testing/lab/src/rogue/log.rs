@@ -6,11 +6,13 @@ use std::path::Path;
 use std::sync::{Arc, Mutex};
 use std::time::UNIX_EPOCH;
 
-use anyhow::Context;
+use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 use shardproof_circuit::Digest;
 use shardproof_protocol::{Address, Id, Request};
 use shardproof_prover::{Query, Step};
+
+use crate::cluster::ROGUE_LOG_SUFFIX;
 
 /// What a rogue did with a request.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -119,13 +121,27 @@ impl Log {
 }
 
 /// The whole lines of a log, which may still be growing.
-pub fn read_log(path: impl AsRef<Path>) -> anyhow::Result<Vec<Record>> {
+pub fn read_log(path: impl AsRef<Path>) -> Result<Vec<Record>> {
     let read = || {
         let text = fs::read_to_string(&path)?;
         let whole = text.split_inclusive('\n').filter(|line| line.ends_with('\n'));
         anyhow::Ok(whole.map(serde_json::from_str).collect::<Result<_, _>>()?)
     };
     read().with_context(|| format!("cannot read {}", path.as_ref().display()))
+}
+
+/// Every record in the rogues' logs under `path`, at any depth.
+pub fn read_logs(path: &Path) -> Result<Vec<Record>> {
+    let mut records = Vec::new();
+    for entry in fs::read_dir(path).with_context(|| format!("cannot list {}", path.display()))? {
+        let path = entry?.path();
+        if path.is_dir() {
+            records.extend(read_logs(&path)?);
+        } else if path.to_string_lossy().ends_with(ROGUE_LOG_SUFFIX) {
+            records.extend(read_log(&path)?);
+        }
+    }
+    Ok(records)
 }
 
 pub(super) fn bound(query: &Query) -> usize {

@@ -30,7 +30,7 @@ use lies::{
     Forgery, cancelling, false_refusal, garbage, malformed, one_value, other_witness, stale,
     two_answers, zero_helper,
 };
-pub use log::{Event, Log, Record, read_log};
+pub use log::{Event, Log, Record, read_log, read_logs};
 pub use script::{Control, Script};
 pub use spoiler::Pact;
 use staircase::Climber;

@@ -3,7 +3,8 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result};
 use shardproof::output::{Outcome, Output};
-use shardproof_lab::bench::{Report, read_logs};
+use shardproof_lab::bench::Report;
+use shardproof_lab::rogue::read_logs;
 
 /// Complete the report of a benchmark on separate machines: compare its verdicts with the rogues'
 /// own logs.

@@ -7,7 +7,7 @@ use ark_ec::{AffineRepr, CurveGroup};
 use ark_ff::{Field, PrimeField};
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
-use shardproof_circuit::{BlockFile, BlockWriter, Digest, Error, Format, Result};
+use shardproof_circuit::{BlockFile, BlockWriter, Error, Format, Result};
 use shardproof_kernels::{FixedBase, Kernel};
 use shardproof_verifier::encoding::{G1_BYTES, Reader, write_g2};
 use shardproof_verifier::opening::powers::{Key, squares};
@@ -150,11 +150,6 @@ impl PowersSetup {
     /// Whether it came from a seed, with which proofs can be forged.
     pub fn is_insecure(&self) -> bool {
         self.insecure
-    }
-
-    /// That of its file.
-    pub fn digest(&self) -> Digest {
-        self.file.digest()
     }
 
     /// `τ^(2^k)·G2`, from `k = 0` up.

@@ -180,7 +180,9 @@ impl<'a> Story<'a> {
         let tenant = Arc::clone(&self.seat.tenant);
         let dir = self.seat.caller.history.dir().to_owned();
         let witnesses = WITNESSES[statement as usize % WITNESSES.len()];
-        let batch = tokio::task::spawn_blocking(move || tenant.batch(statement, witnesses, &dir));
+        let batch = tokio::task::spawn_blocking(move || {
+            tenant.batches.numbered(statement, witnesses, &dir)
+        });
         async { Ok(Offer { batch: batch.await??, witness: Witness::Good, deadline_s: None }) }
     }
 
