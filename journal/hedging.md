@@ -65,4 +65,4 @@ counts a third at that step, and T fell from 2.08 s to 1.28 s (`scripts/figures 
 | 80 ms, 8 workers, busy | 3.40 s | 2.34 s |
 
 Worker CPU differed by 4% at most. At 1 ms each won once, and at 80 ms several rounds win by a third, so they are the
-default everywhere. `--rounds one` stays, since the simulator gets more barriers from it.
+default everywhere. The option is gone. The simulator still uses one round a message, which gives it more barriers.

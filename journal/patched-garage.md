@@ -12,7 +12,7 @@ its HEAD and its PUT could overwrite its successor's blob, and if that PUT was c
 
 Four tests fail on a stock Garage with this client, and pass on the patched one: the power cut, and three that cut PUTs off.
 
-Medians in ms from `examples/store_latency.rs`, in turn, at a load of 23 to 27. The client is the new one in both columns, so the HEAD that it saves is not in these figures.
+Medians in ms from `examples/store_latency.rs` (last in adb0a20), in turn, at a load of 23 to 27. The client is the new one in both columns, so the HEAD that it saves is not in these figures.
 
 | put | preloaded libraries | patched |
 |---|---|---|

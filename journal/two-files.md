@@ -9,7 +9,7 @@ A file whose making was interrupted could also never be opened again.
 | one file (7abaf52) | 60 | 8 | 0.78, 0.75 ms |
 | **two files, committed and synced at the same time** | 0 | 0 | 0.93, 1.12 ms |
 
-The times are from `examples/commit_cost.rs`, old and new in turn, twice, at a load of about 18. At 96 KiB they were 2.59 and 1.95 ms before, and 2.39 and 2.25 after.
+The times are from `examples/commit_cost.rs` (last in adb0a20), old and new in turn, twice, at a load of about 18. At 96 KiB they were 2.59 and 1.95 ms before, and 2.39 and 2.25 after.
 On etcd nothing in a commit changed: 2.27 and 2.07 ms before, 2.31 and 2.71 after, while a plain commit in the same runs took 2.19, 1.91, 2.20 and 2.61.
 
 At opening, every page of both files is checked, and the one with more commits replaces the other. That one rule also covers a file that is cut short, deleted, half made or put back from a backup.
