@@ -3,7 +3,7 @@
 //! It is the same world as that of the seeded faults, with the same rogues and the same checks.
 
 use std::collections::BTreeSet;
-use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
@@ -212,8 +212,9 @@ struct Job {
     due: Time,
     chunks: u32,
     upload: Time,
-    /// How long after the acknowledgement the leader is killed.
+    /// How long after the acknowledgement the leader is killed, unless it has a proof to show sooner.
     kill: Option<Time>,
+    owes_kill: Arc<AtomicBool>,
     /// Gets the time that it took, and its attempts.
     proved: mpsc::Sender<(Time, u32)>,
 }
@@ -307,7 +308,8 @@ impl World {
         let batch = Batch { tenant, number, statement: self.clients.len(), witness: Witness::Good };
         self.clients.push(Client::new(batch, Call::Register));
         let (chunks, upload) = (settings.chunks as u32, settings.upload_ms * MILLISECOND);
-        Job { batch, due, chunks, upload, kill, proved: proved.clone() }
+        let owes_kill = Arc::new(AtomicBool::new(kill.is_some()));
+        Job { batch, due, chunks, upload, kill, owes_kill, proved: proved.clone() }
     }
 
     fn await_proofs(
@@ -364,9 +366,9 @@ impl World {
             }
             acknowledged?;
             if let Some(kill) = job.kill {
-                let client = job.batch.statement;
+                let owes_kill = job.owes_kill.clone();
                 world.after(kill, move |world| {
-                    if !world.clients[client].done {
+                    if owes_kill.swap(false, Relaxed) {
                         world.crash_coordinator(world.metadata.leader);
                     }
                     Ok(())
@@ -382,12 +384,19 @@ impl World {
         if self.clients[batch.statement].done {
             return Ok(());
         }
+        let (owes_kill, is_after_kill) = (job.owes_kill.clone(), !job.owes_kill.load(Relaxed));
         self.after(POLL, |world| world.poll(job));
         self.call(batch, Call::Poll, move |world, heard| {
             let Ok(Heard::Status(status, proof)) = heard else { return Ok(()) };
             ensure!(status.failure.is_none(), "a job failed: {status:?}");
+            if !matches!(proof, Some(Ok(_))) {
+                return Ok(());
+            }
+            if owes_kill.swap(false, Relaxed) {
+                world.crash_coordinator(world.metadata.leader);
+            }
             let done = &mut world.clients[batch.statement].done;
-            if matches!(proof, Some(Ok(_))) && !std::mem::replace(done, true) {
+            if is_after_kill && !std::mem::replace(done, true) {
                 proved.send((world.now - due, status.attempts))?;
             }
             Ok(())
