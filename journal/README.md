@@ -1,7 +1,7 @@
 # The journal
 
 Why things are as they are: each problem, the options with their numbers, and what failed. The entries
-are not kept up to date with the code; [`docs/`](../docs) is.
+are not kept up to date with the code; [`docs/`](../docs) is. Several cite `scripts/figures`, which was last in adb0a20.
 
 ## The proof
 
@@ -61,6 +61,7 @@ are not kept up to date with the code; [`docs/`](../docs) is.
 | [slices-to-workers](slices-to-workers.md) | How do slices get from a tenant to the workers in few objects and few round trips? |
 | [gateway-budget](gateway-budget.md) | What can all workers together cost the leader, and how does a newcomer get in during a flood? |
 | [damaged-blobs](damaged-blobs.md) | How is a damaged blob or proof caught and mended, and a job that makes leaders panic set aside? |
+| [registrations](registrations.md) | How does a circuit's id keep its verifying key when the metadata store, or a blob, is lost? |
 | [sealed-records](sealed-records.md) | How is a damaged or deleted record seen and mended, and how is a metadata store tied to its bucket? |
 | [allocator](allocator.md) | Why did the leader's memory creep with nothing leaking? |
 | [operator](operator.md) | What should the dashboard, the metrics and the receipts show? |

@@ -33,7 +33,7 @@ impl Service {
         self.alice.proof(batch).await.unwrap().proof
     }
 
-    async fn await_archive(&self, record: &str) {
+    pub async fn await_archive(&self, record: &str) {
         await_archive(&self.stores().open().await.unwrap().1, record).await;
     }
 }

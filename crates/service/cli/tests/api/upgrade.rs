@@ -1,30 +1,31 @@
-//! The rolling upgrade of docs/operations.md, while a tenant keeps submitting.
+//! The rolling upgrade of docs/operations.md, and what becomes of the keys that were made before it.
 //!
-//! It starts from the binary in `SHARDPROOF_EARLIER`, as `scripts/test` sets it, or else from this one.
+//! Each test starts from the binary in `SHARDPROOF_EARLIER`, as `scripts/test` sets it, or else from this one.
 
 use std::cell::Cell;
 use std::collections::BTreeSet;
 use std::os::unix::fs::symlink;
+use std::path::{Path, PathBuf};
 use std::{env, fs};
 
 use futures::future::join_all;
-use shardproof_client::Slicing;
+use shardproof_circuit::Digest;
+use shardproof_client::{Slicing, SubmitOptions};
+use shardproof_coordinator::{keys, records::key};
 use shardproof_lab::cluster::credentials::RECEIPT_KEY;
 use shardproof_lab::operator::{await_workers, is_ready};
 use shardproof_lab::process::Process;
 use shardproof_protocol::{Identity, KeyFile, Tally};
 
 use crate::common::Folder;
-use crate::service::{MIXED, OURS, Service, Shape, by, eventually};
+use crate::service::{MIXED, OURS, SMALL, Service, Shape, by, eventually};
 
 const WORKERS: usize = 3;
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_rolling_upgrade_fails_no_job_and_blames_nobody() {
     let programs = Folder::new();
-    let installed = programs.path("shardproof");
-    let earlier = env::var("SHARDPROOF_EARLIER").ok().filter(|path| !path.is_empty());
-    symlink(earlier.unwrap_or(OURS.into()), &installed).unwrap();
+    let installed = install_earlier(&programs);
     // So that the new build also reads what the earlier one archived.
     let shape = Shape { coordinators: 3, workers: WORKERS, flags: "--recent-batches 2", ..MIXED };
     let service = Service::of(&installed, shape).await;
@@ -52,7 +53,7 @@ async fn a_rolling_upgrade_fails_no_job_and_blames_nobody() {
         let mut coordinators: Vec<_> = cluster.coordinators.iter().collect();
         coordinators.sort_by_key(|each| each.api == *leader);
         progress().await;
-        fs::remove_file(&installed).and_then(|()| symlink(OURS, &installed)).unwrap();
+        install_ours(&installed);
         for coordinator in coordinators {
             progress().await;
             stop_and_start(&coordinator.process).await;
@@ -91,6 +92,52 @@ async fn a_rolling_upgrade_fails_no_job_and_blames_nobody() {
         |seat| service.folder.path(&format!("cluster/workers/{seat}/earnings.jsonl")).exists();
     let is_paid = |seat| is_written(seat) && payslips(seat) > 0;
     eventually("upgraded workers have payslips", async || (0..WORKERS).any(is_paid)).await;
+}
+
+/// The earlier build may have cut the circuit otherwise, so that nothing can make its keys again.
+#[tokio::test]
+async fn damage_to_the_keys_of_an_earlier_build_costs_no_proof_and_no_verifying_key() {
+    let programs = Folder::new();
+    let installed = install_earlier(&programs);
+    let service = Service::of(&installed, SMALL).await;
+    let (alice, coordinator) = (&service.alice, &service.cluster.coordinators[0].process);
+    service.submit(0, 0).await.unwrap();
+    let (proof, cut) = (service.proved(0, 0).await, service.cut_key().await);
+    install_ours(&installed);
+    stop_and_start(coordinator).await;
+    service.await_archive(&key::circuit("alice", service.circuit)).await;
+
+    coordinator.kill();
+    let shards = cut.chunks.iter().map(|chunk| chunk.shard);
+    for digest in shards.chain([Digest::of(&cut.to_bytes())]) {
+        fs::write(service.blob(&keys::key(digest)), "damaged").unwrap();
+    }
+    coordinator.restart().unwrap();
+    service.cluster.leader().await.unwrap();
+    assert!(service.impatient("alice").proof(0).await.unwrap().proof == proof);
+
+    let file = service.folder.path("circuit");
+    let circuit = match alice.register(&file, None, |_| {}).await {
+        Ok(mended) => mended.id,
+        Err(refusal) => {
+            assert!(refusal.to_string().contains("another chunk size"), "{refusal}");
+            alice.register(&file, Some(2 << SMALL.log_chunk), |_| {}).await.unwrap().id
+        }
+    };
+    alice.submit(circuit, 1, &service.witness(1), SubmitOptions::default()).await.unwrap();
+    // This verifies it under the key of the first id.
+    service.proved(1, 1).await;
+}
+
+fn install_earlier(programs: &Folder) -> PathBuf {
+    let installed = programs.path("shardproof");
+    let earlier = env::var("SHARDPROOF_EARLIER").ok().filter(|path| !path.is_empty());
+    symlink(earlier.unwrap_or(OURS.into()), &installed).unwrap();
+    installed
+}
+
+fn install_ours(installed: &Path) {
+    fs::remove_file(installed).and_then(|()| symlink(OURS, installed)).unwrap();
 }
 
 async fn stop_and_start(process: &Process) {
