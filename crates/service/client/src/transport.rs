@@ -70,8 +70,12 @@ impl Transport {
     }
 
     pub async fn leader(&self) -> Result<String, Error> {
-        self.get_bytes(READY).await?;
-        Ok(self.coordinators.url(self.coordinators.best().await.index).to_owned())
+        let ask = || async {
+            let route = self.coordinators.best().await;
+            let ready = self.once_by(route, Method::GET, READY, |request| request).await;
+            ready.map(|_| self.coordinators.url(route.index).to_owned())
+        };
+        self.repeat(ask).await
     }
 
     /// One try, which never outlasts the leadership of the coordinator that it went to.
@@ -81,7 +85,16 @@ impl Transport {
         path: &str,
         complete: impl FnOnce(RequestBuilder) -> RequestBuilder,
     ) -> Result<Bytes, Error> {
-        let Route { index, forwarded } = self.coordinators.best().await;
+        self.once_by(self.coordinators.best().await, method, path, complete).await
+    }
+
+    async fn once_by(
+        &self,
+        Route { index, forwarded }: Route,
+        method: Method,
+        path: &str,
+        complete: impl FnOnce(RequestBuilder) -> RequestBuilder,
+    ) -> Result<Bytes, Error> {
         let url = self.coordinators.url(index);
         let is_read = method == Method::GET;
         let request = self.http.request(method, format!("{url}{path}")).bearer_auth(&self.token);
