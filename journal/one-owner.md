@@ -86,10 +86,35 @@ That is two marks on the way from a submission to its proof. These are medians o
 
 **A slice that is missing before the acknowledgement** is `not_found`, on which clients already open the upload again.
 
-**A copy that is restored while production is stopped** cannot be told from a disaster, so this stays open, and [the operator's guide](../docs/recovery.md#a-copy-on-productions-bucket) says what it loses. Two parts are closed. Without `restore`, a copy that lacks any answer is now refused.
+**A copy that is restored while production is stopped** cannot be told from a disaster, so this stayed open at first. Two parts were closed. Without `restore`, a copy that lacks any answer is now refused.
 And going back to production used to replace its published proof, in silence, with the one that the copy had archived under that number; `restore` now refuses.
+
+## A restore that can be undone
+
+That fault was then closed too. `drills.rs` restores a copy on a stopped deployment's bucket, lets it prove and archive, and goes back. On 69b0563 it fails: production's free batch 1 had become "final, and archived".
+
+| option | |
+|---|---|
+| A flag that `restore` demands before it displaces another store | A rehearsal follows the runbook, flag and all. |
+| Never collect what the restored store does not know | Our first idea, and not enough. A job that is live in both stores is known to the copy, which proves it and deletes its witness. The copy also archives under production's numbers. |
+| Let the copy archive, and have the way back remove that | It deletes from the archive, and a late PUT of the copy's could still replace a record. |
+| **Until a second command, the restored store only adds to the bucket** | Chosen, and the only one built. |
+
+One empty blob says that the restore is provisional. A term reads it once, and again only while it is there. The collector needs no list of what predates the restore: it spares all that it finds at the start of the term, which is more.
+Every restore on a bucket that holds anything is provisional, even that of a store which lacks nothing, since a snapshot of a stopped service is just such a store.
+
+The price is a second step, and etcd fills if it is forgotten. We chose an alert over a time limit: a full etcd stops the service, and a time limit would lose data.
+
+## Both stores put back together
+
+We had written that this cannot be detected. That is true of the stores, but the coordinators have disks and memory of their own. Three of the four tests in `both_stores.rs` fail on 69b0563; the fourth guards the repair.
+
+- *Refusing is not enough.* Those who refuse make way, so one coordinator with a new disk would always end up leading. A coordinator therefore writes the mark that it remembers back into the bucket, and the existing check refuses everybody.
+- *Writing it back whenever the bucket is behind* would hide a bucket that alone is old, since the metadata store knows that mark. A standby does it only once it sees a leader write lower marks.
+- *`restore` cannot ask the coordinators what they remember.* So it numbers its mark by the microseconds since 1970, which passes them all. A wrong clock costs a refusal and a second `restore`, never a wrong answer.
+- *Saving the mark before each answer* would add an fsync to every call. The file follows within 0.2 s instead.
 
 ## What is left
 
 - If a journal's last entry and its empty copy both vanish, the run asks that barrier again. Other answers would give other challenges, so no false proof can come of it.
-- Two stores that are rolled back together are not refused.
+- Two stores that are rolled back together are refused only if [a coordinator remembers better](../docs/recovery.md#both-stores-put-back-together).

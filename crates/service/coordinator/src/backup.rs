@@ -10,7 +10,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::Serialize;
-use shardproof_store::{Blobs, Error, MARKS, Metadata, Snapshot};
+use shardproof_store::{Blobs, Error, MARKS, Metadata, PROVISIONAL, Snapshot};
 use tokio::time::{sleep, timeout};
 
 use crate::{keys, opening};
@@ -69,7 +69,7 @@ async fn snapshot(metadata: &dyn Metadata, blobs: &Blobs, folder: &str) -> Resul
         answer = answer => return Ok(answer?),
         term = metadata.lead("backup") => term?,
     };
-    let opened = opening::open(term.clone(), blobs.clone(), rand::random()).await;
+    let opened = opening::open(term.clone(), blobs.clone(), rand::random(), <_>::default()).await;
     let snapshot = async { opened?.0.snapshot().await }.await;
     term.resign().await;
     Ok(snapshot?)
@@ -88,7 +88,12 @@ pub(crate) async fn copy_missing(
 ) -> Result<BackedUp> {
     let (mut missing, present) = futures::try_join!(from.list(""), to.list(""))?;
     let present = BTreeSet::from_iter(present);
-    let skipped = [format!("{MARKS}/"), format!("{}/{REQUEST}", keys::JOURNALS), RECORDS.into()];
+    let skipped = [
+        format!("{MARKS}/"),
+        PROVISIONAL.into(),
+        format!("{}/{REQUEST}", keys::JOURNALS),
+        RECORDS.into(),
+    ];
     missing.retain(|key| is_wanted(key) && !present.contains(key));
     missing.retain(|key| !skipped.iter().any(|start| key.starts_with(start)));
     let copy = async |key: String| {

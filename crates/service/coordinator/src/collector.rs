@@ -14,9 +14,19 @@ const PERIOD: Duration = Duration::from_secs(3);
 /// A backup that takes longer over what is live has probably died.
 const LONGEST_HOLD: Duration = Duration::from_secs(30 * 60);
 
+/// Folders that the term began with, and that somebody else may need.
+#[derive(Default)]
+struct Spared {
+    /// While a restore is provisional, all of them: even the witness of a job that ends here may
+    /// be live for the bucket's former owner.
+    inherited: Option<BTreeSet<String>>,
+    /// Those that only a record which cannot be read may name.
+    doubtful: Option<BTreeSet<String>>,
+}
+
 /// Runs for as long as it is polled.
 pub async fn collect(leader: Leader, term: &Sealed) -> ! {
-    let (mut spared, mut backups) = (None, BTreeMap::new());
+    let (mut spared, mut backups) = (Spared::default(), BTreeMap::new());
     loop {
         tokio::time::sleep(PERIOD).await;
         if let Err(error) = sweep(&leader, term, &mut spared, &mut backups).await {
@@ -32,7 +42,7 @@ pub async fn collect(leader: Leader, term: &Sealed) -> ! {
 async fn sweep(
     leader: &Leader,
     term: &Sealed,
-    spared: &mut Option<BTreeSet<String>>,
+    spared: &mut Spared,
     backups: &mut BTreeMap<String, Instant>,
 ) -> anyhow::Result<()> {
     let blobs = &leader.shop.blobs;
@@ -42,22 +52,26 @@ async fn sweep(
         return Ok(());
     }
     let keep = leader.call(|core| core.keep()).await?;
-    let mut dead = BTreeSet::new();
+    let (mut all, mut dead) = (BTreeSet::new(), BTreeSet::new());
     for (parent, folders, kept) in
         [(keys::UPLOADS, uploads, keep.uploads), (keys::JOURNALS, journals, keep.journals)]
     {
+        all.extend(folders.iter().map(|folder| format!("{parent}/{folder}")));
         let unknown =
             folders.iter().filter(|name| name.parse().is_ok_and(|id| !kept.contains(&id)));
         dead.extend(unknown.map(|folder| format!("{parent}/{folder}")));
     }
-    let spared =
-        spared.get_or_insert_with(|| if keep.is_doubtful { dead.clone() } else { [].into() });
-    if !dead.is_subset(spared) {
+    let doubtful = || if keep.is_doubtful { dead.clone() } else { [].into() };
+    dead = &dead - &*spared.doubtful.get_or_insert_with(doubtful);
+    if term.is_still_provisional().await? {
+        dead = &dead - &*spared.inherited.get_or_insert(all);
+    }
+    if !dead.is_empty() {
         term.check_owner().await?;
         // A rollback that went unseen could bring back the job that needs one of these.
         term.await_mark_if_possible().await?;
     }
-    for folder in dead.difference(spared) {
+    for folder in &dead {
         blobs.delete_prefix(folder).await?;
     }
     Ok(())

@@ -6,7 +6,7 @@
 use std::{sync::Arc, time::Duration};
 
 use shardproof_protocol::api::{ApiError, ErrorCode};
-use shardproof_store::{Archive, Blobs, Error, Metadata, Sealed, Term};
+use shardproof_store::{Archive, Blobs, Error, Metadata, Sealed, SeenMarks, Term};
 use tokio::sync::{mpsc, watch};
 
 use crate::{
@@ -26,6 +26,7 @@ pub struct Node {
     pub(crate) metadata: Arc<dyn Metadata>,
     pub(crate) vitals: Arc<step_down::Vitals>,
     pub(crate) shop: Workshop,
+    seen: SeenMarks,
     leader: watch::Sender<Result<Leader, ApiError>>,
 }
 
@@ -36,8 +37,14 @@ impl Node {
             metadata,
             vitals: Arc::default(),
             shop,
+            seen: SeenMarks::default(),
             leader: watch::Sender::new(Err(leaderless("this coordinator is starting"))),
         }
+    }
+
+    /// The same, for a coordinator that refuses stores which are behind these marks.
+    pub fn remembering(self, seen: SeenMarks) -> Self {
+        Self { seen, ..self }
     }
 
     /// The way to its core, or a refusal if it does not lead.
@@ -117,7 +124,8 @@ impl Node {
     async fn lead(&self, term: Arc<dyn Term>, policy: Policy) -> anyhow::Error {
         let nonce =
             u128::from_be_bytes(*self.shop.host.seed().first_chunk().expect("a seed is longer"));
-        let (term, records) = match opening::open(term, self.blobs().clone(), nonce).await {
+        let opened = opening::open(term, self.blobs().clone(), nonce, self.seen.clone());
+        let (term, records) = match opened.await {
             Ok(opened) => opened,
             Err(error) => return error.into(),
         };
@@ -152,6 +160,12 @@ impl Node {
         let (inbox, calls) = mpsc::channel(INBOX);
         let leader = Leader::new(inbox, shop, term.epoch());
         tracing::info!(epoch = leader.epoch, deployment = %term.deployment(), "leading");
+        if term.is_provisional() {
+            tracing::warn!(
+                "the last restore is provisional, so nothing is archived and the metadata store \
+                 grows; to keep it, run `shardproof restore --confirm`"
+            );
+        }
         // Its own task, so that the core runs beside whatever polls this. Dropping the set stops it.
         let mut running = tokio::task::JoinSet::new();
         running.spawn(driver.run(term.clone(), calls));

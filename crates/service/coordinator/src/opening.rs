@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use shardproof_protocol::Id;
-use shardproof_store::{Blobs, Error, Sealed, Term, Worth, Write};
+use shardproof_store::{Blobs, Error, Sealed, SeenMarks, Term, Worth, Write};
 
 use crate::records::{encode, key};
 
@@ -19,8 +19,9 @@ pub async fn open(
     term: Arc<dyn Term>,
     blobs: Blobs,
     nonce: u128,
+    seen: SeenMarks,
 ) -> Result<(Arc<Sealed>, Vec<(String, Vec<u8>)>), Error> {
-    let (term, mut records) = Sealed::open(term, blobs, worth, nonce).await?;
+    let (term, mut records) = Sealed::open(term, blobs, worth, nonce, seen).await?;
     // A lost entry stays, since its run must not go on from a shorter journal.
     let is_needless = |key: &str| worth(key) == Worth::Replaceable && !key.starts_with("entry/");
     let needless = records.extract_if(.., |key, value| value.is_empty() && is_needless(key));

@@ -30,6 +30,8 @@ pub struct Restored {
     pub next_receipt: u64,
     /// Records of which no copy was sound.
     pub given_up: Vec<String>,
+    /// Whether it awaits [`shardproof_store::confirm_restore`].
+    pub provisional: bool,
 }
 
 /// Safe to repeat. If it is interrupted, no coordinator leads until it has been run again.
@@ -100,7 +102,8 @@ pub async fn restore(
     }
     restoring.finish().await?;
     let (deployment, given_up) = (term.deployment().to_string(), restoring.given_up.clone());
-    Ok(Restored { deployment, history, floors, next_receipt: feed.count, given_up })
+    let provisional = restoring.is_provisional;
+    Ok(Restored { deployment, history, floors, next_receipt: feed.count, given_up, provisional })
 }
 
 /// A final job must not give way to one that another history has archived under its number.

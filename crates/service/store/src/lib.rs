@@ -19,8 +19,8 @@ pub use config::{Secret, StoreConfig};
 pub use error::Error;
 pub use metadata::{Metadata, STORE_COMMIT_BYTES, STORE_WRITES, Term, Write};
 pub use sealed::{
-    Archive, Deployment, Envelope, MARKS, MAX_COMMIT_BYTES, MAX_WRITES, Restoring, Sealed,
-    Snapshot, Worth,
+    Archive, Deployment, Envelope, MARKS, MAX_COMMIT_BYTES, MAX_WRITES, PROVISIONAL, Restoring,
+    Sealed, SeenMarks, Snapshot, Worth, confirm_restore,
 };
 
 /// The format of everything in both stores: each record, the coordinator's values in it, and the

@@ -33,7 +33,8 @@ impl Stores {
     }
 
     async fn open(&self) -> Result<(Arc<Sealed>, Records), Error> {
-        Sealed::open(self.raw.clone(), self.blobs.clone(), worth, rand::random()).await
+        Sealed::open(self.raw.clone(), self.blobs.clone(), worth, rand::random(), <_>::default())
+            .await
     }
 
     async fn commit(&self, writes: Vec<Write>) {

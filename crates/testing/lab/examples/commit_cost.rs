@@ -28,7 +28,7 @@ async fn compare(config: &StoreConfig) -> Result<()> {
         true => Worth::Irreplaceable,
         false => Worth::Replaceable,
     };
-    let marked = Sealed::open(plain.clone(), blobs, worth, 0).await?.0;
+    let marked = Sealed::open(plain.clone(), blobs, worth, 0, <_>::default()).await?.0;
     let sealed: Arc<dyn Term> = marked.clone();
     let marking = tokio::spawn(async move { marked.keep_marking().await });
     let ways =

@@ -11,7 +11,7 @@ use shardproof_coordinator::http;
 use shardproof_coordinator::{Node, Policy, Workshop, host::Instruments};
 use shardproof_local::cluster::credentials::RECEIPT_KEY;
 use shardproof_protocol::{Identity, KeyFile};
-use shardproof_store::{Blobs, Metadata, StoreConfig};
+use shardproof_store::{Blobs, Metadata, SeenMarks, StoreConfig};
 use tokio::signal::unix::{SignalKind, signal};
 
 use crate::options::{ApiOptions, GatewayOptions, PolicyOptions, StoreOptions};
@@ -35,6 +35,10 @@ pub struct Args {
     /// Bytes of local disk for copies of keys that are in S3.
     #[arg(long, env = "SHARDPROOF_KEY_CACHE_SIZE", default_value = "2^33", value_parser = size::parse::<u64>)]
     key_cache_size: u64,
+    /// Where the latest mark of the stores is remembered, to refuse stores that were put back
+    /// together. It should be on a disk that is not put back with them [default: DIR/seen-marks].
+    #[arg(long, env = "SHARDPROOF_SEEN_MARKS", value_name = "FILE")]
+    seen_marks: Option<PathBuf>,
     #[command(flatten)]
     pub(super) store: StoreOptions,
     #[command(flatten)]
@@ -87,7 +91,11 @@ async fn serve(
     let identity = identity.context("cannot use --receipt-key")?;
     tracing::info!(signer = %identity.address(), "receipts are signed");
     let key_blobs = blobs.through_cache(dir.join("key-cache"), args.key_cache_size)?;
-    let node = Node::new(metadata, Workshop::new(blobs, key_blobs, identity));
+    let seen_marks = args.seen_marks.unwrap_or_else(|| dir.join("seen-marks"));
+    let seen = SeenMarks::load(&seen_marks);
+    let node = Node::new(metadata, Workshop::new(blobs.clone(), key_blobs, identity))
+        .remembering(seen.clone());
+    tokio::spawn(async move { seen.keep_up(&blobs, seen_marks).await });
 
     // With a handler, a write beyond a limit on file sizes fails as on a full disk, and does not kill.
     let _too_large = signal(SignalKind::from_raw(rustix::process::Signal::XFSZ.as_raw()))?;

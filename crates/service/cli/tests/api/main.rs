@@ -5,6 +5,7 @@ mod backup;
 mod bad_bucket;
 mod bad_input;
 mod blame;
+mod both_stores;
 mod commands;
 #[path = "../common/mod.rs"]
 mod common;
@@ -14,6 +15,7 @@ mod damaged_blobs;
 mod damaged_spools;
 mod doctor;
 mod document;
+mod drills;
 mod exhaustion;
 mod floods;
 mod jobs;

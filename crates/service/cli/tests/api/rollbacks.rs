@@ -82,12 +82,13 @@ async fn a_restore_does_not_replace_a_published_proof_with_what_a_copy_archived(
     service.submit(0, 0).await.unwrap();
     let proof = service.proved(0, 0).await;
 
-    // The drill's mistake: production is stopped, and its copy is restored on its bucket.
+    // The drill's mistake: production is stopped, and its copy is restored on its bucket for good.
     let stopped = service.stop().await;
     let production = stopped.records().await;
     stopped.set_all(&copy).await;
     stopped.release().await;
     assert!(restore().await.status.success());
+    assert!(run_on(&service.stores(), &["restore", "--confirm"]).await.status.success());
     service.stop().await.start().await;
     service.submit(0, 1).await.unwrap();
     service.alice.skip(1).await.unwrap();

@@ -61,13 +61,12 @@ impl Site {
     }
 
     pub fn restore(&self) -> Result<()> {
-        let mut restore = Command::new(BINARY);
-        let output = restore
-            .args(["restore", "--dir"])
-            .arg(&self.config.dir)
-            .args(Lone::flags(&self.config))
-            .output()?;
-        ensure!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+        for words in [&["restore"][..], &["restore", "--confirm"]] {
+            let mut restore = Command::new(BINARY);
+            restore.args(words).arg("--dir").arg(&self.config.dir);
+            let output = restore.args(Lone::flags(&self.config)).output()?;
+            ensure!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+        }
         Ok(())
     }
 }

@@ -11,6 +11,7 @@ use crate::{Blobs, Error};
 const FOLDER: &str = "archive";
 /// The caller will try again, and a conflict does not pass.
 const PAUSE_AFTER_CONFLICT: Duration = Duration::from_secs(5);
+const PAUSE_WHILE_PROVISIONAL: Duration = Duration::from_secs(3);
 
 /// Records that never change again, kept in the blob store.
 #[derive(Clone)]
@@ -33,9 +34,13 @@ impl Archive {
     /// The records must be durable in the metadata store, and never change again. They go one at
     /// a time: nobody waits for this, and the journals of live jobs share the store.
     ///
+    /// After a restore, this waits until that is [confirmed](super::confirm_restore).
     /// A record that is there with other sound bytes stays. That is an error unless it is replaceable.
     pub async fn put(&self, records: &[(String, Vec<u8>)]) -> Result<(), Error> {
         let term = self.term.as_ref().ok_or(Error::Deposed)?;
+        while term.is_still_provisional().await? {
+            tokio::time::sleep(PAUSE_WHILE_PROVISIONAL).await;
+        }
         let shelf = term.shelve(records).await?;
         // No metadata store that lacks these records will pass for the latest from here on.
         term.mark().await?;

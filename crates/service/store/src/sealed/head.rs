@@ -20,11 +20,9 @@ pub(super) struct Head {
 
 impl Head {
     pub(super) fn put(&self) -> Write {
-        let mark =
-            |mark: Mark| [&mark.number.to_le_bytes()[..], &mark.nonce.to_le_bytes()].concat();
         Write::Put(
             HEAD.into(),
-            [mark(self.last), mark(self.next), self.inventory.0.clone()].concat(),
+            [self.last.to_bytes(), self.next.to_bytes(), self.inventory.0.clone()].concat(),
         )
     }
 
@@ -50,7 +48,8 @@ impl Head {
     }
 }
 
-fn split_mark(bytes: &[u8]) -> Option<(Mark, &[u8])> {
+/// The inverse of [`Mark::to_bytes`], and what follows.
+pub(super) fn split_mark(bytes: &[u8]) -> Option<(Mark, &[u8])> {
     let (&number, rest) = bytes.split_first_chunk()?;
     let (&nonce, rest) = rest.split_first_chunk()?;
     Some((Mark { number: u64::from_le_bytes(number), nonce: u128::from_le_bytes(nonce) }, rest))

@@ -11,6 +11,7 @@ use bytes::Bytes;
 
 use super::envelope::Deployment;
 use super::head::Head;
+use super::seen::SeenMarks;
 use crate::checkup::SCRATCH;
 use crate::{Blobs, Error, FORMAT};
 
@@ -28,12 +29,20 @@ pub(super) struct Mark {
     pub(super) nonce: u128,
 }
 
+impl Mark {
+    pub(super) fn to_bytes(self) -> Vec<u8> {
+        [&self.number.to_le_bytes()[..], &self.nonce.to_le_bytes()].concat()
+    }
+}
+
 /// A mark in the bucket, and its owner as `vFORMAT-DEPLOYMENT`.
 pub(super) type Found = (Mark, String);
 
 pub(super) struct Marks {
     pub(super) blobs: Blobs,
     pub(super) deployment: Deployment,
+    /// Is told of each mark that is written.
+    pub(super) seen: SeenMarks,
     /// The group that was the latest when old ones were last deleted.
     tidied: AtomicU64,
 }
@@ -81,16 +90,16 @@ fn stem(number: u64) -> String {
 
 impl Marks {
     pub(super) fn new(blobs: Blobs, deployment: Deployment) -> Self {
-        Self { blobs, deployment, tidied: 0.into() }
+        Self { blobs, deployment, seen: SeenMarks::default(), tidied: 0.into() }
     }
 
     pub(super) fn owner(&self) -> String {
         format!("v{FORMAT}-{}", self.deployment)
     }
 
-    pub(super) async fn put(&self, Mark { number, nonce }: Mark) -> Result<(), Error> {
+    pub(super) async fn put(&self, mark @ Mark { number, nonce }: Mark) -> Result<(), Error> {
         let key = format!("{}-{nonce:032x}-{}", stem(number), self.owner());
-        self.blobs.put(&key, Bytes::new()).await
+        self.blobs.put(&key, Bytes::new()).await.map(|()| self.seen.note(self.deployment, mark))
     }
 
     /// Deletes the groups of marks that are well before `number`, once for each group.

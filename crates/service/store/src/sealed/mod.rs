@@ -11,13 +11,15 @@ mod inventory;
 mod marks;
 mod opening;
 mod ownership;
+mod provisional;
 mod restoring;
+mod seen;
 mod shelves;
 mod snapshot;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed, Ordering::SeqCst};
 
 use async_trait::async_trait;
 use tokio::sync::{Mutex, Notify, watch};
@@ -32,7 +34,9 @@ pub use marks::MARKS;
 use marks::Marks;
 pub(crate) use marks::describe_owner;
 use ownership::Lease;
+pub use provisional::{PROVISIONAL, confirm_restore};
 pub use restoring::Restoring;
+pub use seen::SeenMarks;
 pub use snapshot::Snapshot;
 
 /// The most writes in one commit. Each is made twice, and so is the head's.
@@ -75,6 +79,7 @@ pub struct Sealed {
     /// The most `changes` for which somebody awaits a mark, and the call for that mark.
     awaited: (AtomicU64, Notify),
     mended: AtomicU64,
+    is_provisional: AtomicBool,
 }
 
 struct Book {

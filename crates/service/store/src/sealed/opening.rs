@@ -3,6 +3,7 @@
 //! Nothing is written to either store until all that might refuse them has been looked at.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use tokio::sync::{Mutex, watch};
 use tokio::time::Instant;
@@ -13,7 +14,7 @@ use super::head::{HEAD, Head};
 use super::inventory::Inventory;
 use super::marks::{self, Mark, Marks};
 use super::ownership::Lease;
-use super::{Book, Pairs, Sealed, Worth, WorthOf, copy_of};
+use super::{Book, Pairs, Sealed, SeenMarks, Worth, WorthOf, copy_of, provisional};
 use crate::{Blobs, Error, Term, Write};
 
 impl Sealed {
@@ -26,6 +27,7 @@ impl Sealed {
         blobs: Blobs,
         worth: WorthOf,
         nonce: u128,
+        seen: SeenMarks,
     ) -> Result<(Arc<Self>, Pairs), Error> {
         let stored: Pairs = term.scan("").await?.into_iter().collect();
         let first = Mark { number: 0, nonce };
@@ -37,10 +39,20 @@ impl Sealed {
             ),
             None => return Err(beyond_mending(&format!("the record {HEAD} is lost"))),
         };
-        let (found, heads) = (marks::list(&blobs, 0).await?, [HEAD.into(), copy_of(HEAD)]);
-        let marks = Marks::new(blobs, deployment);
+        let (found, is_provisional) =
+            futures::try_join!(marks::list(&blobs, 0), provisional::is_so(&blobs))?;
+        let (mut marks, heads) = (Marks::new(blobs, deployment), [HEAD.into(), copy_of(HEAD)]);
+        marks.seen = seen;
         let is_bare = stored.keys().all(|key| heads.contains(key));
-        if let Err(error) = marks.admit(&found, &head, is_bare).await {
+        let admitted = async {
+            marks.admit(&found, &head, is_bare).await?;
+            if stored.is_empty() {
+                marks.seen.admit_empty()
+            } else {
+                marks.seen.admit(&marks, &head).await
+            }
+        };
+        if let Err(error) = admitted.await {
             // If we have been deposed since the scan, it is only our view that is old.
             return term.commit(Vec::new()).await.and(Err(error));
         }
@@ -50,6 +62,7 @@ impl Sealed {
         }
 
         let sealed = Self::new(term, marks, worth, nonce, &head, &audit);
+        sealed.is_provisional.store(is_provisional, Relaxed);
         let is_sound = |key: &String| {
             stored.get(key).is_some_and(|bytes| deployment.unseal(key, bytes).is_some())
         };
@@ -85,7 +98,7 @@ impl Sealed {
         let (first_mark, changes) = (head.next.number, 1.into());
         let book = Mutex::new(Book { head, keys, is_in_doubt: false });
         let lease = watch::Sender::new(Lease { until: Instant::now(), covers: 0, failure: None });
-        let (marking, marked, awaited, mended) = <_>::default();
+        let (marking, marked, awaited, mended, is_provisional) = <_>::default();
         Arc::new(Self {
             term,
             marks,
@@ -99,6 +112,7 @@ impl Sealed {
             changes,
             awaited,
             mended,
+            is_provisional,
         })
     }
 

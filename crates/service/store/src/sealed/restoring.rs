@@ -1,7 +1,7 @@
 //! Taking a bucket over, for a metadata store that is out of step with it.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use tokio::time::{Instant, sleep};
 
@@ -10,7 +10,8 @@ use super::envelope::{Deployment, Envelope};
 use super::head::Head;
 use super::marks::{self, Mark, Marks};
 use super::ownership::LEASE;
-use super::{Archive, Pairs, Sealed, Worth, WorthOf, archive, shelves};
+use super::{Archive, Pairs, Sealed, Worth, WorthOf, archive, provisional, shelves};
+use crate::checkup::SCRATCH;
 use crate::{Blobs, Error, Term, Write};
 
 /// The series of marks goes on so far ahead that a late one of the former owner is no rival.
@@ -18,7 +19,8 @@ const LEAP: u64 = 16;
 const LOOK_EVERY: Duration = Duration::from_millis(500);
 
 /// A term on a metadata store that has lost some of its past, or its bucket. No coordinator leads
-/// on that store until [`Restoring::finish`], and none ever again on the bucket's former owner.
+/// on that store until [`Restoring::finish`], and none on the bucket's former owner unless that is
+/// restored in its turn.
 pub struct Restoring {
     /// For writing what was lost.
     pub term: Arc<Sealed>,
@@ -26,6 +28,8 @@ pub struct Restoring {
     pub records: Pairs,
     /// Those that no copy gave, and that are now deleted.
     pub given_up: Vec<String>,
+    /// Whether it awaits [`super::confirm_restore`]. An empty bucket has no past to protect.
+    pub is_provisional: bool,
     mark: Mark,
 }
 
@@ -63,6 +67,14 @@ impl Restoring {
         let audit = Audit::of(&stored, deployment, &head.inventory, worth);
         let number = latest.unwrap_or_default().number.max(head.next.number);
         let number = number.max(shelves::last_restore(&marks.blobs).await?) + LEAP;
+        // It must also pass the marks that only coordinators remember, which came less often than
+        // one a microsecond. If the clock is behind, they refuse, and a second restore passes them.
+        let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+        let number = number.max(now.as_micros() as u64);
+        let is_provisional = marks.blobs.folders("").await?.iter().any(|folder| folder != SCRATCH);
+        if is_provisional {
+            provisional::begin(&marks.blobs, number).await?;
+        }
         // Until the head knows this mark, every metadata store takes it for a rival's.
         let mark = Mark { number, nonce };
         marks.put(mark).await?;
@@ -76,7 +88,7 @@ impl Restoring {
         for key in &given_up {
             term.commit(vec![Write::Delete(key.clone())]).await?;
         }
-        Ok(Self { term, records: audit.values, given_up, mark })
+        Ok(Self { term, records: audit.values, given_up, is_provisional, mark })
     }
 
     /// The archive, completed by all that the bucket's former owner may still be writing into it.
