@@ -21,7 +21,7 @@ pub fn encode(value: &impl Serialize) -> Vec<u8> {
 pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> anyhow::Result<T> {
     match bytes.split_first() {
         Some((&FORMAT, value)) => Ok(postcard::from_bytes(value)?),
-        None => bail!("no copy of it is sound"),
+        None => bail!("no copy of it is sound and up to date"),
         _ => bail!("a record is not in format {FORMAT}; run the version that wrote it"),
     }
 }

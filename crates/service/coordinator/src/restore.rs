@@ -30,6 +30,8 @@ pub struct Restored {
     pub next_receipt: u64,
     /// Records of which no copy was sound.
     pub given_up: Vec<String>,
+    /// Blobs of which neither the backup nor the bucket had a sound copy.
+    pub lacking: Vec<String>,
     /// Whether it awaits [`shardproof_store::confirm_restore`].
     pub provisional: bool,
 }
@@ -46,26 +48,37 @@ pub async fn restore(
         snapshot.context("that is not a finished backup")?.import(&*term).await?;
     }
     let restoring = Restoring::begin(term, blobs.clone(), worth).await?;
+    let mut lacking = Vec::new();
     if let Some(from) = &from {
         backup::copy_missing(from, &blobs, |_| true).await?;
+        lacking = backup::contents::lacking(from, &blobs).await?;
     }
     let (term, archive) = (&restoring.term, restoring.archive().await?);
     let records = Records::parse(restoring.records.clone().into_iter().collect())?;
 
     let mut floors: BTreeMap<_, _> =
         records.ledger.tenants.iter().map(|(name, tenant)| (name.clone(), tenant.floor)).collect();
-    for (tenant, batch) in archive.list("job").await?.iter().filter_map(|job| numbered(job)) {
-        let floor = floors.entry(tenant.trim_start_matches("job/").into()).or_default();
-        *floor = (batch + 1).max(*floor);
+    let jobs = archive.list("job").await?;
+    let tenants = jobs.iter().filter_map(|job| numbered(job)?.0.strip_prefix("job/"));
+    for tenant in BTreeSet::from_iter(tenants) {
+        let end = end_of(&archive, &jobs, |batch| key::job(tenant, batch)).await?;
+        if end > floors.get(tenant).copied().unwrap_or(0) {
+            floors.insert(tenant.into(), end);
+        }
     }
     for (name, tenant) in &records.ledger.tenants {
         for (&batch, job) in tenant.jobs.range(..floors[name]) {
-            check_same_end(&archive, &key::job(name, batch), job).await?;
+            let record = key::job(name, batch);
+            if matches!(job.stage, Stage::Proved(_) | Stage::Skipped) {
+                restoring.fill_archive(&record).await?;
+                check_same_end(&archive, &record, job).await?;
+            }
         }
     }
-    let shelved = archive.list("receipt").await?;
-    let shelved = shelved.iter().filter_map(|receipt| Some(numbered(receipt)?.1 + 1)).max();
-    let shelved = shelved.unwrap_or(0);
+    let shelved = end_of(&archive, &archive.list("receipt").await?, key::receipt).await?;
+    for (&number, _) in records.proving.receipts.range(..shelved) {
+        restoring.fill_archive(&key::receipt(number)).await?;
+    }
     let (mut feed, mut paid) = (records.proving.feed, BTreeSet::new());
     for number in feed.count..shelved {
         let signed = archived_receipt(&archive, &blobs, number).await?;
@@ -103,18 +116,46 @@ pub async fn restore(
     restoring.finish().await?;
     let (deployment, given_up) = (term.deployment().to_string(), restoring.given_up.clone());
     let provisional = restoring.is_provisional;
-    Ok(Restored { deployment, history, floors, next_receipt: feed.count, given_up, provisional })
+    Ok(Restored {
+        deployment,
+        history,
+        floors,
+        next_receipt: feed.count,
+        given_up,
+        lacking,
+        provisional,
+    })
+}
+
+/// One past the last archived record of a series. A name alone proves nothing, since it may be
+/// damaged. So the last record must be sound, or follow on from a sound one and be there twice.
+async fn end_of(
+    archive: &Archive,
+    listed: &BTreeSet<String>,
+    key: impl Fn(u64) -> String,
+) -> anyhow::Result<u64> {
+    let mut end = 0;
+    for record in listed.iter().rev() {
+        let Some((_, number)) = numbered(record).filter(|&(_, n)| key(n) == *record) else {
+            continue;
+        };
+        match archive.get(record).await {
+            Err(loss) if loss.is_loss() => tracing::warn!("the archive has no sound {record}"),
+            read => {
+                end = read.map(|_| number + 1)?;
+                break;
+            }
+        }
+    }
+    while archive.has_both_copies(&key(end)).await? {
+        end += 1;
+    }
+    Ok(end)
 }
 
 /// A final job must not give way to one that another history has archived under its number.
 async fn check_same_end(archive: &Archive, record: &str, job: &JobRecord) -> anyhow::Result<()> {
-    if !matches!(job.stage, Stage::Proved(_) | Stage::Skipped) {
-        return Ok(());
-    }
-    let archived: JobRecord = match archive.get(record).await {
-        Err(error) if error.is_loss() => return Ok(()),
-        bytes => decode(&bytes?)?,
-    };
+    let archived: JobRecord = decode(&archive.get(record).await?)?;
     let end = |job: &JobRecord| job.proof().and(job.statement);
     ensure!(
         end(job) == end(&archived),

@@ -77,7 +77,41 @@ async fn an_earlier_value_that_is_put_back_is_not_believed() {
         let earlier = put(copy, stores.stored(copy).await);
         stores.commit(vec![put("job/0", "proved")]).await;
         stores.raw.commit(vec![earlier]).await.unwrap();
-        assert_eq!(stores.records().await, [("job/0".into(), Vec::new())].into());
+        assert_eq!(stores.records().await, [("job/0".into(), "proved".into())].into());
+    }
+}
+
+/// Every way to leave each of three records as it is, to lose it, or to put an old value back, and
+/// then every such way again.
+#[tokio::test]
+async fn no_old_value_is_believed_unless_two_other_records_are_lost() {
+    const KEYS: [&str; 3] = ["a", "b", "c"];
+    let stores = Stores::new().await;
+    let mut states = Vec::new();
+    for value in ["old", "new"] {
+        stores.commit(KEYS.map(|key| put(key, value)).into()).await;
+        states.push(Records::from_iter(stores.raw.scan("").await.unwrap()));
+    }
+    states.push(states[0].keys().map(|key| (key.clone(), vec![0])).collect());
+    let (old, new, lost) = (0, 1, 2);
+    let ways = || (0..27).map(|way| [way % 3, way / 3 % 3, way / 9]);
+    for (first, second) in ways().flat_map(|first| ways().map(move |second| (first, second))) {
+        stores.raw.commit(vec![put("digest", states[new]["digest"].clone())]).await.unwrap();
+        for way in [first, second] {
+            let copies = KEYS.iter().zip(way).flat_map(|(key, state)| {
+                [key.to_string(), format!("copy/{key}")]
+                    .map(|it| put(&it, states[state][&it].clone()))
+            });
+            stores.raw.commit(copies.collect()).await.unwrap();
+            let count = |state| way.iter().filter(|&&it| it == state).count();
+            let Ok((_, records)) = stores.open().await else {
+                assert!(count(old) > 0 && count(new) < 2, "{first:?}, {second:?}");
+                continue;
+            };
+            let has = |value: &str| records.values().filter(|it| **it == value.as_bytes()).count();
+            assert!(has("old") == 0 || count(lost) == 2, "{first:?}, {second:?}");
+            assert!(count(new) < 2 || has("new") == count(new), "{first:?}, {second:?}");
+        }
     }
 }
 

@@ -10,6 +10,7 @@ use crate::output::{Outcome, Output};
 /// Copy a deployment into a folder, while it runs. `restore --from` reads it back.
 ///
 /// The backup has all that was acknowledged before the command began, witnesses included.
+/// Exits with 1 if it lacks a blob that is damaged or missing in the bucket: keep the earlier backup too.
 #[derive(clap::Args)]
 #[group(id = "backup")]
 pub struct Args {
@@ -28,10 +29,20 @@ pub fn run(Args { out, store }: Args, output: Output) -> Result<Outcome> {
         back_up(&*metadata, &blobs, &Blobs::in_folder(out.clone())?).await
     })?;
     let (blobs, mib) = (copied.blobs, copied.bytes as f64 / f64::from(1 << 20));
-    output.yes(
-        &copied,
-        format!("{} has the records, and {blobs} blobs of {mib:.1} MiB", out.display()),
-    )
+    let line = format!("{} has the records, and {blobs} blobs of {mib:.1} MiB", out.display());
+    report(output, &copied, vec![line], &copied.lacking)
+}
+
+/// A copy that lacks blobs is finished all the same, and the answer is no.
+pub(super) fn report(
+    output: Output,
+    json: impl serde::Serialize,
+    mut lines: Vec<String>,
+    lacking: &[String],
+) -> Result<Outcome> {
+    lines.extend(lacking.iter().map(|key| format!("found no sound copy of {key}")));
+    let text = lines.join("\n");
+    if lacking.is_empty() { output.yes(json, text) } else { output.no(json, text) }
 }
 
 /// It will hold witnesses.

@@ -48,7 +48,8 @@ pub fn run(args: Args, output: Output) -> Result<Outcome> {
         term.resign().await;
         restored
     })?;
-    let Restored { deployment, history, floors, next_receipt, given_up, provisional } = &restored;
+    let Restored { deployment, history, floors, next_receipt, given_up, lacking, provisional } =
+        &restored;
     let mut lines = vec![
         format!("restored deployment {deployment}"),
         format!("receipts go on from number {next_receipt}, with history {history}"),
@@ -57,7 +58,7 @@ pub fn run(args: Args, output: Output) -> Result<Outcome> {
         .extend(floors.iter().map(|(name, floor)| format!("{name}: {floor} batches are archived")));
     lines.extend(given_up.iter().map(|key| format!("gave up the damaged record {key}")));
     lines.extend(provisional.then(|| PROVISIONAL.into()));
-    output.yes(&restored, lines.join("\n"))
+    super::backup::report(output, &restored, lines, lacking)
 }
 
 fn confirm(stores: StoreConfig, output: Output) -> Result<Outcome> {

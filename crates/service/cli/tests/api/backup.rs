@@ -5,6 +5,7 @@ use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::time::Duration;
 
 use shardproof_client::Client;
+use shardproof_coordinator::records::key;
 use shardproof_lab::cluster::{Cluster, ClusterConfig, Role};
 use shardproof_lab::damage::{Lone, Meddling};
 use shardproof_protocol::api::JobState;
@@ -107,4 +108,42 @@ async fn a_stopped_service_is_backed_up_too() {
     service.cluster.coordinators[0].process.restart().unwrap();
     service.cluster.fleet.add(vec![Role::Worker]).unwrap();
     restores(&service, embedded(&service), 1).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn neither_a_backup_nor_its_restore_lacks_a_blob_in_silence() {
+    let service = Service::start(ARCHIVING).await;
+    for batch in 0..8 {
+        service.alice.skip(batch).await.unwrap();
+    }
+    let name = |copy: &str, batch| format!("archive/{copy}{}", key::job("alice", batch));
+    let (bucket, backup) = (service.disk("blobs"), service.folder.path("backup"));
+    eventually("the archive", async || {
+        let stopped = service.stop().await;
+        let is_archived = !stopped.records().await.contains_key(&key::job("alice", 5));
+        stopped.start().await;
+        service.cluster.leader().await.unwrap();
+        is_archived
+    })
+    .await;
+    let lacks = async |stores, words: [&str; 2], batches: &[u64]| {
+        let output =
+            run_on(&stores, &[words[0], words[1], backup.to_str().unwrap(), "--json"]).await;
+        let report: serde_json::Value = serde_json::from_slice(&output.stdout).unwrap();
+        let names: Vec<_> = batches.iter().map(|&batch| name("", batch)).collect();
+        assert_eq!((output.status.code(), &report["lacking"]), (Some(1), &names.into()));
+    };
+    let harm = |folder: &Path, flipped, deleted| {
+        for copy in ["", "copy/"] {
+            let mut bytes = std::fs::read(folder.join(name(copy, flipped))).unwrap();
+            bytes[20] ^= 1;
+            std::fs::write(folder.join(name(copy, flipped)), bytes).unwrap();
+            std::fs::remove_file(folder.join(name(copy, deleted))).unwrap();
+        }
+    };
+    std::fs::write(bucket.join(name("", 0)), "one copy is enough").unwrap();
+    harm(&bucket, 1, 2);
+    lacks(service.stores(), ["backup", "--out"], &[1, 2]).await;
+    harm(&backup, 4, 5);
+    lacks(embedded(&service), ["restore", "--from"], &[1, 2, 4, 5]).await;
 }

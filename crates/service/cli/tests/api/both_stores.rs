@@ -118,3 +118,14 @@ async fn stores_that_are_put_back_and_restored_at_once_are_accepted() {
     stopped.release().await;
     is_repaired(&service).await;
 }
+
+/// Its own marks land while the listing is on its way back.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_busy_leader_raises_no_false_alarm() {
+    let service = Service::start(Shape { workers: 0, ..SMALL }).await;
+    let (began, mut batches) = (std::time::Instant::now(), 0..);
+    while began.elapsed().as_secs() < 15 {
+        service.alice.skip(batches.next().unwrap()).await.unwrap();
+    }
+    assert!(!log(&service.cluster.coordinators[0]).contains(BEHIND));
+}

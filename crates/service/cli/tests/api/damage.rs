@@ -23,6 +23,8 @@ pub async fn swap(service: &Service, key: &str, value: Vec<u8>) -> Vec<u8> {
     for key in [key, &format!("copy/{key}")] {
         stopped.set(key, Some(Envelope { value: &value, ..old }.seal(key))).await;
     }
+    // Or the leader would know that it never wrote this value.
+    stopped.set("digest", None).await;
     stopped.start().await;
     service.cluster.leader().await.unwrap();
     old.value.into()

@@ -201,3 +201,47 @@ async fn a_job_whose_journal_is_damaged_starts_a_fresh_run() {
     }
     assert_eq!(operator.verdicts(0).await.unwrap(), []);
 }
+
+/// As an operator might, from a snapshot, for a record whose copies are both damaged.
+#[tokio::test]
+async fn a_record_that_is_sound_but_old_changes_no_answer() {
+    let service = service_with_a_past().await;
+    service.cluster.fleet.workers().iter().for_each(|worker| worker.process.kill());
+    service.submit(BATCHES, BATCHES).await.unwrap();
+    let stopped = service.stop().await;
+    let old = stopped.records().await;
+    stopped.start().await;
+    service.cluster.fleet.add(vec![Role::Worker]).unwrap();
+    service.submit(BATCHES + 1, BATCHES + 1).await.unwrap();
+    service.await_receipts(BATCHES as usize + 2).await;
+    let archived = service.disk("blobs/archive").join(key::job("alice", 3));
+    eventually("the archive", async || archived.exists()).await;
+    tokio::time::sleep(std::time::Duration::from_secs(3)).await;
+    let expected = answers(&service).await;
+
+    for key in [key::job("alice", BATCHES), key::floor("alice")] {
+        let (copy, stopped) = (format!("copy/{key}"), service.stop().await);
+        let latest = stopped.records().await;
+        assert!(latest[&key] != old[&key], "{key} has not changed");
+        stopped.set(&key, Some(old[&key].clone())).await;
+        stopped.start().await;
+        assert!(answers(&service).await == expected, "one copy of {key} was old");
+
+        for other in [vec![0], old[&copy].clone()] {
+            let stopped = service.stop().await;
+            stopped.set(&key, Some(old[&key].clone())).await;
+            stopped.set(&copy, Some(other)).await;
+            stopped.start().await;
+            service.cluster.leader().await.unwrap();
+            for batch in [3, BATCHES] {
+                let reply =
+                    service.call("alice", &format!("POST /v1/batches/{batch}/skip"), "").await;
+                assert!(reply.status == 503 && reply.text().contains(&key), "{}", reply.text());
+            }
+        }
+        let stopped = service.stop().await;
+        stopped.set(&copy, Some(latest[&copy].clone())).await;
+        stopped.start().await;
+        assert!(answers(&service).await == expected, "the latest {key} was put back");
+    }
+}

@@ -199,3 +199,60 @@ async fn another_deployments_bucket_is_not_taken_even_if_its_marks_are_gone() {
         drop(fs::remove_dir_all(service.disk("blobs/deployment")));
     }
 }
+
+/// Records are archived in any order, and the shelf that names them may be damaged.
+#[tokio::test]
+async fn a_gap_in_the_archive_is_filled_from_the_metadata_store() {
+    let service = Service::start(Shape { workers: 1, ..ARCHIVING }).await;
+    service.submit(0, 0).await.unwrap();
+    let proof = service.proved(0, 0).await;
+    let stopped = service.stop().await;
+    let snapshot = stopped.records().await;
+    stopped.start().await;
+    for batch in 1..ARCHIVED {
+        service.alice.skip(batch).await.unwrap();
+    }
+    let files = |batch| {
+        ["blobs/archive", "blobs/archive/copy"]
+            .map(|it| service.disk(it).join(key::job("alice", batch)))
+    };
+    eventually("the archive", async || [0, 1].map(files).concat().iter().all(|it| it.exists()))
+        .await;
+    let stopped = service.stop().await;
+    stopped.set_all(&snapshot).await;
+    stopped.blobs.delete_prefix("_shelves").await.unwrap();
+    files(0).iter().for_each(|file| fs::remove_file(file).unwrap());
+    restore(&service, stopped).await;
+    assert_eq!(service.proved(0, 0).await, proof);
+}
+
+#[tokio::test]
+async fn a_damaged_name_in_the_archive_costs_no_job_and_a_damaged_record_frees_no_number() {
+    let service = Service::start(ARCHIVING).await;
+    let stopped = service.stop().await;
+    let early = stopped.records().await;
+    stopped.start().await;
+    for batch in 0..ARCHIVED {
+        service.alice.skip(batch).await.unwrap();
+    }
+    service.submit(ARCHIVED, 0).await.unwrap();
+    let (first, second) = (service.disk("blobs/archive"), service.disk("blobs/archive/copy"));
+    let job = |batch| key::job("alice", batch);
+    let is_shelved = || fs::read_dir(service.disk("blobs/_shelves")).is_ok();
+    eventually("the archive", async || second.join(job(1)).exists() && !is_shelved()).await;
+    let stopped = service.stop().await;
+    for stray in [job(2), job(1001), key::job("alicd", 1), key::receipt(7)] {
+        fs::create_dir_all(first.join(&stray).parent().unwrap()).unwrap();
+        fs::copy(first.join(job(1)), first.join(stray)).unwrap();
+    }
+    let restored = restore(&service, stopped).await;
+    assert_eq!(restored["floors"], serde_json::json!({ "alice": 2 }));
+    assert_eq!(restored["next_receipt"], 0);
+    service.cluster.fleet.add(vec![Role::Worker]).unwrap();
+    service.proved(ARCHIVED, 0).await;
+
+    let stopped = service.stop().await;
+    stopped.set_all(&early).await;
+    [first, second].iter().for_each(|it| fs::write(it.join(job(1)), "damaged").unwrap());
+    assert_eq!(restore(&service, stopped).await["floors"]["alice"], 2);
+}

@@ -1,14 +1,18 @@
 //! Final records in the bucket, each sealed and kept twice.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
+
+use futures::{StreamExt, TryStreamExt, stream};
 
 use super::envelope::{Deployment, Envelope};
 use super::{COPIES, Sealed, Worth, copy_of};
 use crate::{Blobs, Error};
 
 const FOLDER: &str = "archive";
+/// Each takes three round trips, of which one waits for disks.
+const RECORDS_AT_ONCE: usize = 16;
 /// The caller will try again, and a conflict does not pass.
 const PAUSE_AFTER_CONFLICT: Duration = Duration::from_secs(5);
 const PAUSE_WHILE_PROVISIONAL: Duration = Duration::from_secs(3);
@@ -31,8 +35,8 @@ impl Archive {
         Self { blobs: term.marks.blobs.clone(), term: Some(term) }
     }
 
-    /// The records must be durable in the metadata store, and never change again. They go one at
-    /// a time: nobody waits for this, and the journals of live jobs share the store.
+    /// The records must be durable in the metadata store, and never change again. They land in any
+    /// order, so the archive has gaps until this returns. The shelf holds what belongs in them.
     ///
     /// After a restore, this waits until that is [confirmed](super::confirm_restore).
     /// A record that is there with other sound bytes stays. That is an error unless it is replaceable.
@@ -44,15 +48,21 @@ impl Archive {
         let shelf = term.shelve(records).await?;
         // No metadata store that lacks these records will pass for the latest from here on.
         term.mark().await?;
-        for (record, value) in records {
-            if !self.add(record, value).await? && !self.is_replaceable(record) {
+        let add = async |record: String, value: Vec<u8>| {
+            if !self.add(&record, &value).await? && !self.is_replaceable(&record) {
                 tokio::time::sleep(PAUSE_AFTER_CONFLICT).await;
                 return Err(Error::Invalid(format!(
                     "the archive holds another {record}, of a history that was abandoned; \
                      move both its copies out of the bucket, and ours will be archived"
                 )));
             }
-        }
+            Ok(())
+        };
+        // Two batches with one statement name the same record.
+        let records = stream::iter(BTreeMap::from_iter(records.to_vec())).map(Ok);
+        records
+            .try_for_each_concurrent(RECORDS_AT_ONCE, |(record, value)| add(record, value))
+            .await?;
         self.blobs.delete_prefix(&shelf).await
     }
 
@@ -122,6 +132,15 @@ impl Archive {
             futures::try_join!(self.blobs.list(&first), self.blobs.list(&second))?;
         let records = first.iter().chain(&second).map(|name| &name[FOLDER.len() + 1..]);
         Ok(records.map(|record| record.strip_prefix(COPIES).unwrap_or(record).into()).collect())
+    }
+
+    /// Whether there are two blobs for this record, sound or not.
+    pub async fn has_both_copies(&self, record: &str) -> Result<bool, Error> {
+        let [first, second] = names(record);
+        match futures::try_join!(self.blobs.size(&first), self.blobs.size(&second)) {
+            Err(error) if error.is_loss() => Ok(false),
+            sizes => sizes.map(|_| true),
+        }
     }
 
     /// How many copies this term has mended, here and in the metadata store.

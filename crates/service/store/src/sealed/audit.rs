@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use super::digest::{DIGEST, Digest, Sums, Terms};
 use super::envelope::Deployment;
 use super::head::HEAD;
 use super::inventory::Inventory;
@@ -18,6 +19,11 @@ pub(super) struct Audit {
     pub(super) strays: Vec<String>,
     /// Whether the inventory shows that no irreplaceable record is missing, apart from `lost`.
     pub(super) is_complete: bool,
+    /// Whether the digest shows that all of `values` are the latest.
+    pub(super) is_current: bool,
+    pub(super) terms: Terms,
+    /// As it should be stored from now on.
+    pub(super) digest: Digest,
 }
 
 impl Audit {
@@ -32,6 +38,7 @@ impl Audit {
             *copies.entry(key.to_owned()).or_default() += 1;
         }
         copies.remove(HEAD);
+        copies.remove(DIGEST);
         let (mut audit, mut doubtful) = (Self::default(), Vec::new());
         for (key, copies) in copies {
             let read = |key: &str| deployment.unseal(key, stored.get(key)?);
@@ -42,7 +49,7 @@ impl Audit {
                     continue;
                 }
                 (Worth::Replaceable, ..) => first,
-                // One was put back from a backup, and nothing says which.
+                // One is old, and only the digest can say which.
                 (Worth::Irreplaceable, Some(first), Some(second)) if first != second => None,
                 (Worth::Irreplaceable, ..) => first.or(second),
             };
@@ -69,7 +76,54 @@ impl Audit {
         audit.is_complete = missing.is_some();
         audit.lost.extend(missing.into_iter().flatten());
         audit.strays.extend(doubtful.into_iter().filter(|key| !audit.lost.contains(key)));
+        audit.check_values(stored, deployment, worth);
         audit
+    }
+
+    /// A record that is not the latest counts as lost, unless one of its copies is.
+    fn check_values(&mut self, stored: &Pairs, deployment: Deployment, worth: WorthOf) {
+        let sound = self.values.iter().map(|(key, value)| (key, Some(Sums::of(key, value))));
+        let all = sound.chain(self.lost.iter().map(|key| (key, None)));
+        let listed = all.filter(|(key, _)| worth(key) == Worth::Irreplaceable);
+        self.terms = listed.map(|(key, term)| (key.clone(), term)).collect();
+        let found = Digest::of(&self.terms);
+        let written = Digest::find(stored, deployment).unwrap_or_else(|| found.clone());
+        let (rest, mut unknown) = (written.sums - found.sums, found.unknown.clone());
+        let is_culprit = |key: &&String| rest.is_of(key) && unknown.iter().all(|lost| lost == *key);
+        self.is_current = true;
+        if rest == Sums::default() && unknown.is_empty() {
+            self.digest = found;
+            return;
+        }
+        if let Some(key) = self.terms.keys().find(is_culprit).cloned() {
+            let term = rest + self.terms[&key].unwrap_or_default();
+            let copies = [key.clone(), copy_of(&key)];
+            let mut copies = copies.iter().filter_map(|it| deployment.unseal(it, stored.get(it)?));
+            self.disbelieve(&key);
+            if let Some(latest) = copies.find(|value| Sums::of(&key, value) == term) {
+                self.lost.remove(&key);
+                self.values.insert(key.clone(), latest.to_vec());
+                self.mendable.push(key.clone());
+            }
+            self.terms.insert(key, Some(term));
+            unknown.clear();
+        } else {
+            unknown.extend(written.unknown.into_iter().filter(|key| self.terms.contains_key(key)));
+            unknown.iter().for_each(|key| self.disbelieve(key));
+            // With two records lost the sums say nothing of the rest. With fewer, some value is old.
+            self.is_current = found.unknown.len() > 1;
+        }
+        self.digest = match self.is_current {
+            true => Digest { sums: written.sums, unknown },
+            false => Digest::of(&self.terms),
+        };
+    }
+
+    fn disbelieve(&mut self, key: &str) {
+        self.values.remove(key);
+        self.mendable.retain(|other| other != key);
+        self.lost.insert(key.into());
+        self.terms.insert(key.into(), None);
     }
 
     pub(super) fn into_records(mut self) -> Pairs {

@@ -5,6 +5,7 @@
 
 mod archive;
 mod audit;
+mod digest;
 mod envelope;
 mod head;
 mod inventory;
@@ -17,7 +18,7 @@ mod seen;
 mod shelves;
 mod snapshot;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed, Ordering::SeqCst};
 
@@ -28,6 +29,7 @@ use crate::metadata::{STORE_COMMIT_BYTES, STORE_WRITES};
 use crate::{Error, Term, Write};
 pub use archive::Archive;
 use audit::Audit;
+use digest::{Digest, Sums, Terms};
 pub use envelope::{Deployment, Envelope};
 use head::{HEAD, Head};
 pub use marks::MARKS;
@@ -39,8 +41,8 @@ pub use restoring::Restoring;
 pub use seen::SeenMarks;
 pub use snapshot::Snapshot;
 
-/// The most writes in one commit. Each is made twice, and so is the head's.
-pub const MAX_WRITES: usize = STORE_WRITES / 2 - 1;
+/// The most writes in one commit. Each is made twice, as is the head's, beside the digest's.
+pub const MAX_WRITES: usize = (STORE_WRITES - 3) / 2;
 /// The most [`Write::bytes`] in one commit, with room for the copies and the envelopes.
 pub const MAX_COMMIT_BYTES: usize = STORE_COMMIT_BYTES / 2 - (16 << 10);
 
@@ -84,10 +86,23 @@ pub struct Sealed {
 
 struct Book {
     head: Head,
-    /// What the head's inventory holds.
-    keys: BTreeSet<String>,
+    /// Its keys are what the head's inventory holds.
+    terms: Terms,
+    digest: Digest,
     /// A commit failed or was abandoned, and may yet apply. That ends the term.
     is_in_doubt: bool,
+}
+
+impl Book {
+    /// Notes a record's new term, or with `None` its deletion.
+    fn replace(&mut self, key: &str, new: Option<Sums>) {
+        let old = self.terms.remove(key);
+        self.terms.extend(new.map(|new| (key.into(), Some(new))));
+        match old.unwrap_or(Some(Sums::default())) {
+            Some(old) => self.digest.sums = self.digest.sums - old + new.unwrap_or_default(),
+            None => self.digest = Digest::of(&self.terms),
+        }
+    }
 }
 
 fn copy_of(key: &str) -> String {
@@ -100,27 +115,29 @@ impl Sealed {
         self.marks.deployment
     }
 
-    /// Commits `writes`, and the head if they change the inventory.
+    /// Commits `writes`, with the digest and the head if they change those.
     async fn write(&self, mut writes: Vec<Write>) -> Result<(), Error> {
         let listed = writes.iter().filter(|write| self.is_irreplaceable(write));
-        let stays: BTreeMap<_, _> =
-            listed.map(|write| (write.key().to_owned(), matches!(write, Write::Put(..)))).collect();
+        let term = |write: &Write| match write {
+            Write::Put(key, value) => (key.clone(), Some(Sums::of(key, value))),
+            Write::Delete(key) => (key.clone(), None),
+        };
+        let changed: BTreeMap<_, _> = listed.map(term).collect();
 
         let mut book = self.book.lock().await;
-        let toggled = stays.iter().filter(|&(key, &stays)| book.keys.contains(key) != stays);
+        let toggled =
+            changed.iter().filter(|(key, new)| book.terms.contains_key(*key) != new.is_some());
         let toggled: Vec<_> = toggled.map(|(key, _)| key).collect();
         let mut head = book.head.clone();
         if !toggled.is_empty() {
             head.inventory = head.inventory.toggled(toggled.iter().copied());
             writes.push(head.put());
         }
-        self.apply(&mut book, writes, head).await?;
-        self.changes.fetch_add((!stays.is_empty()).into(), SeqCst);
-        for key in toggled {
-            if !book.keys.remove(key) {
-                book.keys.insert(key.clone());
-            }
-        }
+        // If the commit fails, the book is in doubt and is never used again.
+        changed.iter().for_each(|(key, &new)| book.replace(key, new));
+        let digest = (!changed.is_empty()).then(|| book.digest.put(self.deployment()));
+        self.apply(&mut book, writes, head, digest).await?;
+        self.changes.fetch_add((!changed.is_empty()).into(), SeqCst);
         Ok(())
     }
 
@@ -128,13 +145,20 @@ impl Sealed {
         (self.worth)(write.key()) == Worth::Irreplaceable
     }
 
-    /// `head` is what the store holds after `writes`. The book changes only once the store has.
-    async fn apply(&self, book: &mut Book, writes: Vec<Write>, head: Head) -> Result<(), Error> {
+    /// `head` is what the store holds after `writes`. The book has it only once the store does.
+    async fn apply(
+        &self,
+        book: &mut Book,
+        writes: Vec<Write>,
+        head: Head,
+        digest: Option<Write>,
+    ) -> Result<(), Error> {
         if book.is_in_doubt {
             return Err(Error::Deposed);
         }
         book.is_in_doubt = true;
-        self.term.commit(writes.into_iter().flat_map(|write| self.both(write)).collect()).await?;
+        let writes = writes.into_iter().flat_map(|write| self.both(write));
+        self.term.commit(writes.chain(digest).collect()).await?;
         (book.head, book.is_in_doubt) = (head, false);
         Ok(())
     }

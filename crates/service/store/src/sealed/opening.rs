@@ -9,12 +9,13 @@ use tokio::sync::{Mutex, watch};
 use tokio::time::Instant;
 
 use super::audit::Audit;
+use super::digest::{DIGEST, Digest};
 use super::envelope::Deployment;
 use super::head::{HEAD, Head};
 use super::inventory::Inventory;
 use super::marks::{self, Mark, Marks};
 use super::ownership::Lease;
-use super::{Book, Pairs, Sealed, SeenMarks, Worth, WorthOf, copy_of, provisional};
+use super::{Book, Pairs, Sealed, SeenMarks, WorthOf, copy_of, provisional};
 use crate::{Blobs, Error, Term, Write};
 
 impl Sealed {
@@ -61,6 +62,10 @@ impl Sealed {
             return Err(beyond_mending("records are gone, with their copies"));
         }
 
+        if !audit.is_current {
+            return Err(beyond_mending("several records are older than the rest"));
+        }
+
         let sealed = Self::new(term, marks, worth, nonce, &head, &audit);
         sealed.is_provisional.store(is_provisional, Relaxed);
         let is_sound = |key: &String| {
@@ -71,6 +76,13 @@ impl Sealed {
             sealed.set_marks(head.last, head.next).await?;
             if !stored.is_empty() {
                 sealed.count_mended(HEAD);
+            }
+        }
+        let written = Digest::find(&stored, deployment);
+        if written.clone().unwrap_or_default() != audit.digest {
+            sealed.term.commit(vec![audit.digest.put(deployment)]).await?;
+            if written.is_none() {
+                sealed.count_mended(DIGEST);
             }
         }
         sealed.mend(&audit).await?;
@@ -92,11 +104,10 @@ impl Sealed {
         head: &Head,
         audit: &Audit,
     ) -> Arc<Self> {
-        let keys = audit.values.keys().chain(&audit.lost);
-        let keys = keys.filter(|key| worth(key) == Worth::Irreplaceable).cloned().collect();
-        let head = Head { inventory: Inventory::default().toggled(&keys), ..*head };
+        let (terms, digest) = (audit.terms.clone(), audit.digest.clone());
+        let head = Head { inventory: Inventory::default().toggled(terms.keys()), ..*head };
         let (first_mark, changes) = (head.next.number, 1.into());
-        let book = Mutex::new(Book { head, keys, is_in_doubt: false });
+        let book = Mutex::new(Book { head, terms, digest, is_in_doubt: false });
         let lease = watch::Sender::new(Lease { until: Instant::now(), covers: 0, failure: None });
         let (marking, marked, awaited, mended, is_provisional) = <_>::default();
         Arc::new(Self {
@@ -130,6 +141,6 @@ impl Sealed {
 
 fn beyond_mending(what: &str) -> Error {
     Error::Refused(format!(
-        "the metadata store is damaged: {what}; to go on without them, run `shardproof restore`"
+        "the metadata store is damaged: {what}; to go on without what is lost, run `shardproof restore`"
     ))
 }

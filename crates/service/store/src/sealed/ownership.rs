@@ -167,6 +167,6 @@ impl Sealed {
     pub(super) async fn set_marks(&self, last: Mark, next: Mark) -> Result<(), Error> {
         let mut book = self.book.lock().await;
         let head = Head { last, next, ..book.head.clone() };
-        self.apply(&mut book, vec![head.put()], head).await
+        self.apply(&mut book, vec![head.put()], head, None).await
     }
 }

@@ -10,7 +10,7 @@ use super::Sealed;
 use crate::{Blobs, Error};
 
 /// Holds an empty blob for each restore that is not confirmed, named by the number of its mark.
-pub const PROVISIONAL: &str = "_provisional";
+pub const PROVISIONAL: &str = "provisional";
 
 pub(super) async fn begin(blobs: &Blobs, mark: u64) -> Result<(), Error> {
     blobs.put(&format!("{PROVISIONAL}/{mark:020}"), "".into()).await

@@ -6,6 +6,7 @@ use std::time::{Duration, SystemTime};
 use tokio::time::{Instant, sleep};
 
 use super::audit::Audit;
+use super::digest::DIGEST;
 use super::envelope::{Deployment, Envelope};
 use super::head::Head;
 use super::marks::{self, Mark, Marks};
@@ -43,7 +44,8 @@ impl Restoring {
             Some((_, owner)) => Some(owner.clone()),
             None => archive::owner(&blobs).await?,
         };
-        let sound = || stored.iter().find_map(|(key, bytes)| Envelope::open(key, bytes));
+        let records = || stored.iter().filter(|(key, _)| *key != DIGEST);
+        let sound = || records().find_map(|(key, bytes)| Envelope::open(key, bytes));
         let of_records = head.as_ref().map(|(id, _)| *id).or_else(|| Some(sound()?.deployment));
         let deployment = match (of_records, &of_bucket) {
             (Some(deployment), _) => deployment,
@@ -99,6 +101,11 @@ impl Restoring {
         }
         self.term.void_shelves(self.mark.number).await?;
         Ok(archive)
+    }
+
+    /// Archives a final record of the metadata store that the archive is past, and lacks.
+    pub async fn fill_archive(&self, record: &str) -> Result<(), Error> {
+        Archive::of(self.term.clone()).add(record, &self.records[record]).await.map(drop)
     }
 
     /// From here on coordinators may lead on the metadata store.

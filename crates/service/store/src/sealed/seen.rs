@@ -63,10 +63,6 @@ impl SeenMarks {
         });
     }
 
-    fn latest(&self, deployment: Deployment) -> Option<Mark> {
-        self.0.borrow().get(&deployment.0).copied()
-    }
-
     /// Whether a new deployment may be founded on two empty stores.
     pub(super) fn admit_empty(&self) -> Result<(), Error> {
         let Some(&known) = self.0.borrow().keys().next() else { return Ok(()) };
@@ -80,7 +76,7 @@ impl SeenMarks {
 
     /// Whether a metadata store with this head knows all that was seen.
     pub(super) async fn admit(&self, marks: &Marks, head: &Head) -> Result<(), Error> {
-        let Some(seen) = self.latest(marks.deployment) else { return Ok(()) };
+        let Some(seen) = self.0.borrow().get(&marks.deployment.0).copied() else { return Ok(()) };
         if marks::check_no_rival(&[(seen, marks.owner())], head, None).is_ok() {
             return Ok(());
         }
@@ -91,6 +87,8 @@ impl SeenMarks {
     async fn look(&self, blobs: &Blobs) -> ! {
         let mut before: Option<(Deployment, Mark)> = None;
         loop {
+            // Our own leader may write a mark after the listing, which must not count as missing.
+            let known = self.0.borrow().clone();
             // A listing from the start walks over the rows of all deleted marks.
             let found = marks::list(blobs, before.map_or(0, |(_, mark)| mark.number)).await;
             let latest =
@@ -99,8 +97,8 @@ impl SeenMarks {
             if let Some((deployment, mark)) = now {
                 // An old bucket alone must stay as it is, for that is how it is known to be old.
                 let is_led = before.is_some_and(|(of, last)| of == deployment && last < mark);
-                match self.latest(deployment).filter(|seen| is_led && mark.number < seen.number) {
-                    Some(seen) => {
+                match known.get(&deployment.0).filter(|seen| is_led && mark.number < seen.number) {
+                    Some(&seen) => {
                         tracing::error!("{BEHIND}");
                         put_back(&Marks::new(blobs.clone(), deployment), seen).await;
                     }

@@ -2,7 +2,9 @@
 
 use prost::Message;
 
-use super::{MAX_COMMIT_BYTES, Pairs, Sealed};
+use super::audit::Audit;
+use super::head::Head;
+use super::{MAX_COMMIT_BYTES, Pairs, Sealed, WorthOf};
 use crate::{Error, STORE_WRITES, Term, Write};
 
 /// The records of a backup.
@@ -30,9 +32,16 @@ impl Snapshot {
         Self::decode(bytes).ok().filter(|snapshot| !snapshot.records.is_empty())
     }
 
+    /// Its records as a leader would read them. One that is lost has an empty value.
+    pub fn values(&self, worth: WorthOf) -> Result<Vec<(String, Vec<u8>)>, Error> {
+        let (deployment, head) = Head::find(&self.records)?.unwrap_or_default();
+        let audit = Audit::of(&self.records, deployment, &head.inventory, worth);
+        Ok(audit.into_records().into_iter().collect())
+    }
+
     /// Fills an empty metadata store, or one that an interrupted call has partly filled.
     pub async fn import(&self, term: &dyn Term) -> Result<(), Error> {
-        super::head::Head::find(&self.records)?;
+        Head::find(&self.records)?;
         if term.scan("").await?.iter().any(|(key, value)| self.records.get(key) != Some(value)) {
             let why = "the metadata store is not empty; a backup is restored only into a new one";
             return Err(Error::Refused(why.into()));
