@@ -92,6 +92,8 @@ pub struct Core {
     now: Time,
     next_tick: Time,
     archiving: bool,
+    /// The tenant whose batches were on the last shelf, unless that held receipts.
+    last_shelved: Option<String>,
     unarchivable: Vec<Shelved>,
     unreadable_records: u64,
     unreadable_may_name_blobs: bool,
@@ -122,6 +124,7 @@ impl Core {
             now,
             next_tick: now,
             archiving: false,
+            last_shelved: None,
             unarchivable: Vec::new(),
             unreadable_records: records.unreadable,
             unreadable_may_name_blobs: records.may_name_blobs,
@@ -215,18 +218,25 @@ impl Core {
     /// A deposed leader may still write them there, as they never change.
     fn archive(&mut self) {
         let recent = self.ledger.limits().recent_batches;
-        let batches = || self.ledger.shelves().find(|shelf| self.may_archive(shelf));
-        let receipts = || self.proving.shelf(recent).filter(|shelf| self.may_archive(shelf));
+        // Each tenant's batches, and the receipts, take turns.
+        let due = || {
+            let all = self.ledger.shelves().chain(self.proving.shelf(recent));
+            all.filter(|shelf| !self.unarchivable.contains(&shelf.shelved))
+        };
+        let is_next = |shelf: &Shelf| match (&self.last_shelved, &shelf.shelved) {
+            (Some(last), Shelved::Batches { tenant, .. }) => last < tenant,
+            _ => true,
+        };
         if !self.archiving
-            && let Some(shelf) = batches().or_else(receipts)
+            && let Some(shelf) = due().find(is_next).or_else(|| due().next())
         {
             self.archiving = true;
+            self.last_shelved = match &shelf.shelved {
+                Shelved::Batches { tenant, .. } => Some(tenant.clone()),
+                Shelved::Receipts { .. } => None,
+            };
             self.effects.once_durable(Effect::Act(Action::Archive(shelf)));
         }
-    }
-
-    fn may_archive(&self, shelf: &Shelf) -> bool {
-        !self.unarchivable.contains(&shelf.shelved)
     }
 
     /// After an error they are archived again, unless it was a panic, which would only come again.

@@ -1,10 +1,11 @@
 //! A bucket that is slow, that says for a while that blobs are absent, or that refuses requests.
 
-use std::path::Path;
-use std::sync::Arc;
+use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
+use futures::future::join_all;
 use shardproof_client::Slicing;
 use shardproof_lab::cluster::{Cluster, ClusterConfig, Role};
 use shardproof_lab::damage::{Lone, Meddler, Meddling};
@@ -25,6 +26,54 @@ async fn a_slow_bucket_keeps_its_leader_and_gets_a_new_one() {
     site.coordinator().process.restart().unwrap();
     eventually("a leader", async || readiness(site.coordinator()).await.is_ok()).await;
     site.service.alice.skip(1).await.unwrap();
+}
+
+/// The bucket does four writes of witnesses a second. Like Garage, it gives up on one after five
+/// seconds and does the work all the same, so those who only send again keep it busy for ever.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_overloaded_bucket_is_given_less_until_it_has_caught_up() {
+    const LIMIT: Duration = Duration::from_secs(5);
+    let site = OnS3::start(SMALL).await;
+    let busy_until = Mutex::new(Instant::now());
+    site.bucket.meddle(move |request| {
+        request.starts_with("PUT /shardproof/_uploads/").then(|| {
+            let (mut busy_until, now) = (busy_until.lock().unwrap(), Instant::now());
+            *busy_until = now.max(*busy_until) + Duration::from_millis(250);
+            match *busy_until - now {
+                wait if wait < LIMIT => Meddling::Delay(wait),
+                _ => Meddling::GiveUp(LIMIT),
+            }
+        })
+    });
+    let service = &site.service;
+    let witnesses = Vec::from_iter((0..60).map(|statement| service.witness(statement)));
+    let submit = async |(batch, witness): (u64, &PathBuf)| {
+        let slicing = by([Slicing::Client, Slicing::Direct][batch as usize % 2]);
+        service.alice.submit(service.circuit, batch, witness, slicing).await.unwrap();
+    };
+    let all = join_all((0..).zip(&witnesses).map(submit));
+    tokio::time::timeout(Duration::from_secs(120), all).await.expect("it never caught up");
+    service.proved(59, 59).await;
+}
+
+/// One record at a time, this archive would take five a second.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_distant_archive_keeps_up_with_twenty_batches_a_second_and_their_receipts() {
+    let site = OnS3::start(Shape { flags: "--recent-batches 1", ..SMALL }).await;
+    let (service, blobs) = (&site.service, site.config.open().await.unwrap().1);
+    let delay = || Meddling::Delay(Duration::from_millis(100));
+    site.bucket.meddle(move |request| request.contains(" /shardproof/archive/").then(delay));
+    let mut pace = tokio::time::interval(Duration::from_millis(50));
+    for batch in 0..400 {
+        pace.tick().await;
+        match batch {
+            100..103 => drop(service.submit(batch, batch).await.unwrap()),
+            _ => drop(service.alice.skip(batch).await.unwrap()),
+        }
+    }
+    let count = async |folder| blobs.list(folder).await.unwrap().len();
+    let (jobs, receipts) = (count("archive/job").await, count("archive/receipt").await);
+    assert!(jobs >= 250 && receipts == 2, "{jobs} batches and {receipts} receipts");
 }
 
 /// Reads of blobs in `folder` get a 404 for `spell`, counted from the first. Returns how many did.

@@ -17,6 +17,7 @@ pub mod sources;
 mod spool;
 mod submission;
 mod upload;
+mod window;
 
 use std::collections::HashMap;
 use std::convert::Infallible;
@@ -38,6 +39,7 @@ use registrar::Registrar;
 pub use setups::Setups;
 use spool::Spools;
 use upload::Progress;
+use window::Window;
 
 /// More than a full queue has open, so the ones forgotten are those that the leader has abandoned.
 const UPLOADS_A_TENANT: usize = 256;
@@ -71,6 +73,7 @@ pub struct Intake {
     slicer: Slicer,
     /// For slices made here. A tenant's own allowance would let it stall the slicer for all.
     storing: Allowance,
+    window: Arc<Window>,
     uploads: Mutex<HashMap<Id, Arc<Progress>>>,
 }
 
@@ -88,6 +91,7 @@ impl Intake {
             spools,
             slicer: Slicer::new(config.slicing_threads),
             storing: Allowance::default(),
+            window: Arc::default(),
             uploads: Mutex::default(),
         })
     }

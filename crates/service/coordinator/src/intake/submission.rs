@@ -76,6 +76,7 @@ impl Intake {
             leader,
             blobs,
             allowance,
+            window: self.window.clone(),
             progress,
         }
     }

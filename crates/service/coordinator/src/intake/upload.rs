@@ -18,7 +18,7 @@ use tokio::time::Instant;
 
 use super::order::Turn;
 use super::packs::{self, Packer, Written};
-use super::{Allowance, Incoming, bad_request, plain::PlainFile, store_error, unless_lost};
+use super::{Allowance, Incoming, Window, bad_request, plain::PlainFile, store_error, unless_lost};
 use crate::keys::{SliceRef, slice_number};
 use crate::{Leader, keys};
 
@@ -82,6 +82,7 @@ pub struct Upload {
     pub leader: Leader,
     pub(super) blobs: Blobs,
     pub(super) allowance: Allowance,
+    pub(super) window: Arc<Window>,
     pub(super) progress: Arc<Progress>,
 }
 
@@ -175,7 +176,7 @@ impl Upload {
                 self.blobs.hold(&key, bytes.clone());
                 self.tell_leader(packs::places(&pack)).await;
             }
-            self.blobs.put(&key, bytes).await?;
+            self.window.pass(self.blobs.put(&key, bytes)).await?;
             self.note_durable(&pack).await;
             anyhow::Ok(())
         };
@@ -186,10 +187,13 @@ impl Upload {
         written
     }
 
-    /// A URL at which the tenant can store this pack by itself, if the store has any.
+    /// A URL at which the tenant can store this pack by itself, if the store has any and keeps up.
     pub async fn grant(&self, pack: &Pack) -> Result<Option<String>, ApiError> {
         self.progress.turn.wait().await;
         self.promise_pack(pack)?;
+        if self.window.is_narrow() {
+            return Ok(None);
+        }
         self.progress.turn.granted(pack.bytes());
         let key = keys::pack(self.id, pack.digest);
         Ok(self.blobs.presign_put(&key, GRANT_LIFETIME).await)

@@ -121,6 +121,27 @@ fn records_whose_archiving_panics_are_not_tried_again_and_hold_up_no_others() {
 }
 
 #[test]
+fn tenants_and_receipts_take_turns_at_an_archive_that_is_behind() {
+    let ((mut core, cut), mut store) = (core_with_a_circuit(), Store::default());
+    for tenant in ["north", "south"] {
+        (0..200).for_each(|batch| core.ledger(|l| l.skip(tenant, batch)).unwrap());
+    }
+    store.follow(&mut core);
+    let filler = encode(&Stored::Inline(Default::default()));
+    store.0.extend((0..200).map(|number| (key::receipt(number), filler.clone())));
+    store.0.insert(key::receipt_count(), encode(&FeedHead { count: 200, last: None }));
+    let (mut core, mut turns) = (store.elect(0, &cut).unwrap(), Vec::new());
+    for second in 0..6 {
+        for action in core.at(second * SECOND).actions() {
+            let Action::Archive(shelf) = action else { continue };
+            turns.push(shelf.records[0].0.rsplit('/').nth(1).unwrap().to_owned());
+            core.archived(shelf.shelved, Err(anyhow::anyhow!("no answer")));
+        }
+    }
+    assert_eq!(turns, ["north", "south", "receipt"].repeat(2));
+}
+
+#[test]
 fn old_receipts_leave_the_metadata_store_once_archiving_succeeds() {
     let ((mut core, cut), mut store) = (core_with_a_circuit(), Store::default());
     store.follow(&mut core);

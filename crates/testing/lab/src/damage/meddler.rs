@@ -15,6 +15,8 @@ pub enum Meddling {
     Delay(Duration),
     /// With this status and a date of 1970, without reaching the store.
     Answer(u16),
+    /// Its connection is closed so much later, and it never reaches the store.
+    GiveUp(Duration),
 }
 
 type Rule = Arc<dyn Fn(&str) -> Option<Meddling> + Send + Sync>;
@@ -60,6 +62,10 @@ async fn serve(client: TcpStream, target: String, rules: watch::Receiver<Rule>) 
             return tokio::io::copy(&mut client, &mut tokio::io::sink()).await.map(drop);
         }
         Some(Meddling::Delay(delay)) => tokio::time::sleep(delay).await,
+        Some(Meddling::GiveUp(delay)) => {
+            tokio::time::sleep(delay).await;
+            return Ok(());
+        }
         None => {}
     }
     let mut store = TcpStream::connect(target).await?;
