@@ -107,12 +107,30 @@ The price is a second step, and etcd fills if it is forgotten. We chose an alert
 
 ## Both stores put back together
 
-We had written that this cannot be detected. That is true of the stores, but the coordinators have disks and memory of their own. Three of the four tests in `both_stores.rs` fail on 69b0563; the fourth guards the repair.
+We had written that this cannot be detected. That is true of the stores, but the coordinators have disks and memory of their own. Three tests in `both_stores.rs` fail on 69b0563; the others guard the repair, and against false alarms.
 
 - *Refusing is not enough.* Those who refuse make way, so one coordinator with a new disk would always end up leading. A coordinator therefore writes the mark that it remembers back into the bucket, and the existing check refuses everybody.
 - *Writing it back whenever the bucket is behind* would hide a bucket that alone is old, since the metadata store knows that mark. A standby does it only once it sees a leader write lower marks.
 - *`restore` cannot ask the coordinators what they remember.* So it numbers its mark by the microseconds since 1970, which passes them all. A wrong clock costs a refusal and a second `restore`, never a wrong answer.
+- *Comparing a listing with what is remembered after it* made a busy leader log a rollback, since its own marks land meanwhile. The comparison is with what was known before.
 - *Saving the mark before each answer* would add an fsync to every call. The file follows within 0.2 s instead.
+
+## A record that is sound but old
+
+An independent review followed our own advice, and put a damaged record back from a snapshot. The inventory covered keys and not values, so an old `floor/` was believed, and batch 2 was published a second time with another statement.
+
+| option | |
+|---|---|
+| Withdraw the advice, and check each floor against the archive | It leaves an old `job/`, and a disk that loses a write. |
+| A version in each record | It chooses between two copies, but cannot see that both are old. |
+| One XOR of all values' hashes | It sees that, but names no record, so one old value would stop every tenant. |
+| **Two sums, the second weighted by a hash of the key** | Chosen, and the only one built. Their ratio names one wrong record, and their difference picks its latest copy. |
+
+The sums would belong in the head, but that needs a new format, and an upgrade with no outage would be gone. They are a record of their own, sealed so that an earlier version deletes it as a stray. That is just what a version which would not keep it up to date should do.
+It costs one small write in each commit of irreplaceable records. A test tries all 729 pairs of ways to keep, lose or roll back three records.
+
+The same review showed `restore` trusting a name. One flipped bit made `job/t/1` of the archive into `job/t/1001`, and `restore` deleted every job below that. The last record must now be sound, or follow on from a sound one and be there twice.
+`backup` copied damage without a word. It now checks what it can, and leaves a list of its blobs for `restore --from` to check.
 
 ## What is left
 

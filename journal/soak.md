@@ -36,7 +36,27 @@ The changes were made together, and the scheduler changed too, so no run isolate
 The worker's memory moved between 115 and 150 MiB and ended at 121. The proven keys drifted from 640 to 690 and ended at 678; they count the workers of the last ten minutes, and we did not establish why they drift.
 A run on a machine of its own is still owed.
 
-**Falling behind is not fixed.** Jobs arrive at a fixed rate, writes time out at Garage's 5 s, and clients send the same bytes again through the leader, which grew to 1.2 GiB. Nothing slows uploads down when the bucket is slow.
+## A bucket that stayed overloaded
+
+In the two runs that fell behind, jobs arrived at a fixed rate, writes timed out at Garage's 5 s, and clients sent the same bytes again through the leader, which grew to 1.2 GiB. Nothing slowed uploads down.
+
+Now a window limits the packs on their way to the bucket. A write that takes two seconds halves it, and a quick one widens it by one. While it is narrow, tenants get no URL to write by themselves.
+A test in `bad_bucket.rs` gives 60 uploads at once to a bucket that does four writes a second, and that gives up on a write after five seconds but does the work.
+
+| window at first | result |
+|---|---|
+| none | The client gives up. |
+| 1,024, and halved when a slow write ends | The client gives up. The store's own client repeats a slow write for 15 s, so its end comes too late. |
+| 32, and halved two seconds into a write | Not done in 120 s. Each pack that was under way was written about six times, which made a backlog of 62 s. |
+| **8, and wider only while it is full** | Chosen. The whole test takes 82 to 85 s in three runs. |
+
+The price: the first burst of more than eight packs through a leader waits one write for each doubling. The soak has not been run again.
+
+## An archive that fell behind
+
+An independent check left 4,737 receipts in etcd and 172 in the archive, at six jobs a second. Records were archived one at a time, and receipts only when no batch was due.
+Now the 32 records of a shelf go 16 at a time, and each tenant and the receipts take turns. The archive may so have a gap for a moment, which `restore` fills from the shelf or the metadata store.
+With 100 ms added to each request and 400 batches in 20 s, the archive had 94 batches and no receipt. A test in `bad_bucket.rs` now demands 250, and every receipt that is due.
 
 ## What was fixed
 
