@@ -92,7 +92,7 @@ pub struct Core {
     now: Time,
     next_tick: Time,
     archiving: bool,
-    /// The tenant whose batches were on the last shelf, unless that held receipts.
+    /// The tenant whose records were on the last shelf, unless that held receipts.
     last_shelved: Option<String>,
     unarchivable: Vec<Shelved>,
     unreadable_records: u64,
@@ -218,13 +218,15 @@ impl Core {
     /// A deposed leader may still write them there, as they never change.
     fn archive(&mut self) {
         let recent = self.ledger.limits().recent_batches;
-        // Each tenant's batches, and the receipts, take turns.
+        // Each tenant, and the receipts, take turns.
         let due = || {
             let all = self.ledger.shelves().chain(self.proving.shelf(recent));
             all.filter(|shelf| !self.unarchivable.contains(&shelf.shelved))
         };
         let is_next = |shelf: &Shelf| match (&self.last_shelved, &shelf.shelved) {
-            (Some(last), Shelved::Batches { tenant, .. }) => last < tenant,
+            (Some(last), Shelved::Batches { tenant, .. } | Shelved::Circuits { tenant, .. }) => {
+                last < tenant
+            }
             _ => true,
         };
         if !self.archiving
@@ -232,7 +234,9 @@ impl Core {
         {
             self.archiving = true;
             self.last_shelved = match &shelf.shelved {
-                Shelved::Batches { tenant, .. } => Some(tenant.clone()),
+                Shelved::Batches { tenant, .. } | Shelved::Circuits { tenant, .. } => {
+                    Some(tenant.clone())
+                }
                 Shelved::Receipts { .. } => None,
             };
             self.effects.once_durable(Effect::Act(Action::Archive(shelf)));
@@ -243,6 +247,11 @@ impl Core {
     pub fn archived(&mut self, shelved: Shelved, outcome: anyhow::Result<()>) {
         self.archiving = false;
         match (shelved, outcome) {
+            (Shelved::Circuits { tenant, ids }, Ok(())) => {
+                self.ledger(|l| l.circuits_archived(&tenant, &ids));
+                // Each term begins with these, and even a short one should get further.
+                self.archive();
+            }
             (Shelved::Batches { tenant, end }, Ok(())) => self.ledger(|l| l.archived(&tenant, end)),
             (Shelved::Receipts { end }, Ok(())) => self.proving(|proving| proving.archived(end)),
             (shelved, Err(error)) if error.is::<Panic>() => {
