@@ -81,6 +81,23 @@ async fn an_earlier_value_that_is_put_back_is_not_believed() {
     }
 }
 
+#[tokio::test]
+async fn of_two_lost_records_one_is_written_anew_and_only_the_latest_of_the_other_is_believed() {
+    let (stores, mut states) = (Stores::new().await, Vec::new());
+    for value in ["old", "new"] {
+        stores.commit(vec![put("a", value), put("b", value)]).await;
+        states.push(stores.stored("b").await);
+    }
+    let damage = ["a", "copy/a", "b", "copy/b"].map(|key| put(key, vec![0]));
+    stores.raw.commit(damage.into()).await.unwrap();
+    stores.commit(vec![put("a", "anew")]).await;
+    for (stored, believed) in states.into_iter().zip(["", "new"]) {
+        stores.raw.commit(vec![put("b", stored)]).await.unwrap();
+        let expected = [("a".into(), "anew".into()), ("b".into(), believed.into())];
+        assert_eq!(stores.records().await, expected.into());
+    }
+}
+
 /// Every way to leave each of three records as it is, to lose it, or to put an old value back, and
 /// then every such way again.
 #[tokio::test]

@@ -91,7 +91,11 @@ impl Audit {
         let (rest, mut unknown) = (written.sums - found.sums, found.unknown.clone());
         let is_culprit = |key: &&String| rest.is_of(key) && unknown.iter().all(|lost| lost == *key);
         self.is_current = true;
-        if rest == Sums::default() && unknown.is_empty() {
+        let is_explained = match Vec::from_iter(&written.overwritten)[..] {
+            [key] => rest.is_of(key),
+            _ => rest == Sums::default(),
+        };
+        if is_explained && unknown.is_empty() {
             self.digest = found;
             return;
         }
@@ -108,13 +112,15 @@ impl Audit {
             self.terms.insert(key, Some(term));
             unknown.clear();
         } else {
-            unknown.extend(written.unknown.into_iter().filter(|key| self.terms.contains_key(key)));
+            unknown.extend(
+                written.unknown.iter().filter(|&key| self.terms.contains_key(key)).cloned(),
+            );
             unknown.iter().for_each(|key| self.disbelieve(key));
             // With two records lost the sums say nothing of the rest. With fewer, some value is old.
-            self.is_current = found.unknown.len() > 1;
+            self.is_current = found.unknown.len() > 1 || !written.overwritten.is_empty();
         }
-        self.digest = match self.is_current {
-            true => Digest { sums: written.sums, unknown },
+        self.digest = match self.is_current && !unknown.is_empty() {
+            true => Digest { unknown, ..written },
             false => Digest::of(&self.terms),
         };
     }

@@ -56,6 +56,8 @@ pub(super) struct Digest {
     pub(super) sums: Sums,
     /// Records that are lost together, so that the sums cannot vouch for one that comes back alone.
     pub(super) unknown: BTreeSet<String>,
+    /// Those of them that have since been written or deleted. Their lost values are still summed.
+    pub(super) overwritten: BTreeSet<String>,
 }
 
 /// What each irreplaceable record adds to the sums. `None` for those of [`Digest::unknown`].
@@ -66,7 +68,7 @@ impl Digest {
     pub(super) fn of(terms: &Terms) -> Self {
         let unknown = terms.iter().filter(|(_, term)| term.is_none()).map(|(key, _)| key.clone());
         let sums = terms.values().flatten().fold(Sums::default(), |sums, &term| sums + term);
-        Self { sums, unknown: unknown.collect() }
+        Self { sums, unknown: unknown.collect(), overwritten: BTreeSet::new() }
     }
 
     pub(super) fn find(stored: &Pairs, deployment: Deployment) -> Option<Self> {
@@ -74,13 +76,17 @@ impl Digest {
         let (&first, rest) = value.split_first_chunk()?;
         let (&second, keys) = rest.split_first_chunk()?;
         let sums = Sums(u128::from_le_bytes(first), u128::from_le_bytes(second));
-        Some(Self { sums, unknown: str::from_utf8(keys).ok()?.lines().map(String::from).collect() })
+        let mut sets = str::from_utf8(keys).ok()?.split('\0');
+        let mut set = || sets.next().unwrap_or_default().lines().map(String::from).collect();
+        Some(Self { sums, unknown: set(), overwritten: set() })
     }
 
     /// The write for the store itself, which is sealed already.
     pub(super) fn put(&self, deployment: Deployment) -> Write {
         let mut value = [self.sums.0.to_le_bytes(), self.sums.1.to_le_bytes()].concat();
-        value.extend(self.unknown.iter().flat_map(|key| key.bytes().chain([b'\n'])));
+        for keys in [&self.unknown, &self.overwritten] {
+            value.extend(keys.iter().flat_map(|key| key.bytes().chain([b'\n'])).chain([0]));
+        }
         Write::Put(DIGEST.into(), other_than(deployment).seal(DIGEST, &value))
     }
 }

@@ -98,9 +98,13 @@ impl Book {
     fn replace(&mut self, key: &str, new: Option<Sums>) {
         let old = self.terms.remove(key);
         self.terms.extend(new.map(|new| (key.into(), Some(new))));
-        match old.unwrap_or(Some(Sums::default())) {
-            Some(old) => self.digest.sums = self.digest.sums - old + new.unwrap_or_default(),
-            None => self.digest = Digest::of(&self.terms),
+        let digest = &mut self.digest;
+        digest.sums = digest.sums - old.flatten().unwrap_or_default() + new.unwrap_or_default();
+        if digest.unknown.remove(key) {
+            digest.overwritten.insert(key.into());
+            if digest.unknown.is_empty() {
+                *digest = Digest::of(&self.terms);
+            }
         }
     }
 }
