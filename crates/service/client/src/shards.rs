@@ -1,4 +1,4 @@
-//! What slicing needs of a circuit, fetched once: its cut key in memory, its shards on disk.
+//! What slicing needs of a circuit, fetched once and kept on disk: its cut key and its shards.
 
 use std::collections::{HashMap, HashSet};
 use std::io::{self, Write};
@@ -6,9 +6,10 @@ use std::num::NonZero;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard};
 
+use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use shardproof_circuit::{Digest, Witness};
-use shardproof_protocol::api::Flaw;
+use shardproof_protocol::api::{CircuitInfo, Flaw};
 use shardproof_prover::{ChunkKey, CutKey, Shard};
 use shardproof_slicing::{Slicer, blocking};
 use tempfile::{NamedTempFile, TempDir};
@@ -83,7 +84,12 @@ impl Client {
         if let Some(key) = known().get(&circuit) {
             return Ok(key.clone());
         }
-        let bytes = self.transport.get_bytes(&format!("/v1/circuits/{circuit}/cut-key")).await?;
+        // It takes a megabyte, which on a new connection is a dozen round trips.
+        let path = format!("/v1/circuits/{circuit}");
+        let bytes = match self.transport.get::<CircuitInfo>(&path).await?.cut_key {
+            Some(digest) => self.kept(&format!("{path}/cut-key"), digest).await?,
+            None => self.transport.get_bytes(&format!("{path}/cut-key")).await?,
+        };
         let key = Arc::new(CutKey::from_bytes(&bytes).map_err(Error::protocol)?);
         known().insert(circuit, key.clone());
         Ok(key)
@@ -111,28 +117,29 @@ impl Client {
         chunk: u32,
         digest: Digest,
     ) -> Result<Shard, Error> {
+        let bytes = self.kept(&format!("/v1/circuits/{circuit}/shards/{chunk}"), digest).await?;
+        blocking(move || Shard::from_bytes(&bytes).map_err(Error::protocol)).await
+    }
+
+    /// From the disk, or else from `path`. The hash is checked at every use: a damaged shard would
+    /// make a good witness look wrong.
+    async fn kept(&self, path: &str, digest: Digest) -> Result<Bytes, Error> {
         let folder = self.keys.folder().await?.to_owned();
         let file = folder.join(digest.to_string());
         let cached = file.clone();
-        if let Some(shard) = blocking(move || read_cached(&cached, digest)).await {
-            return Ok(shard);
+        let read = move || std::fs::read(cached).ok().filter(|bytes| Digest::of(bytes) == digest);
+        if let Some(bytes) = blocking(read).await {
+            return Ok(bytes.into());
         }
-        let bytes =
-            self.named_bytes(&format!("/v1/circuits/{circuit}/shards/{chunk}"), digest).await?;
+        let bytes = self.named_bytes(path, digest).await?;
         blocking(move || {
             if let Err(error) = keep(&folder, &file, &bytes) {
-                tracing::warn!(%error, folder = %folder.display(), "cannot cache a shard");
+                tracing::warn!(%error, folder = %folder.display(), "cannot cache a key");
             }
-            Shard::from_bytes(&bytes).map_err(Error::protocol)
+            Ok(bytes)
         })
         .await
     }
-}
-
-/// The hash is checked at every use: a damaged shard would make a good witness look wrong.
-fn read_cached(file: &Path, digest: Digest) -> Option<Shard> {
-    let bytes = std::fs::read(file).ok().filter(|bytes| Digest::of(bytes) == digest)?;
-    Shard::from_bytes(&bytes).ok()
 }
 
 fn keep(folder: &Path, file: &Path, bytes: &[u8]) -> io::Result<()> {

@@ -86,8 +86,8 @@ pub struct Harness<L> {
     pub disk: BTreeMap<Item, Bytes>,
     /// Those that have begun, oldest first.
     pub fetches: VecDeque<(Item, Source)>,
-    /// The one that has begun.
-    pub task: Option<Task>,
+    /// Those that have begun, the oldest first.
+    pub tasks: VecDeque<Task>,
     /// All that it has reported.
     pub reports: Vec<Report>,
     /// The digests of the requests that were computed, in order.
@@ -104,8 +104,8 @@ impl<L: Logic> Harness<L> {
 
     /// With an empty disk, at time zero.
     pub fn new(logic: L, store: Store) -> Self {
-        let (disk, fetches, task, reports, computed, now, exited) = Default::default();
-        Self { logic, store, disk, fetches, task, reports, computed, now, exited }
+        let (disk, fetches, tasks, reports, computed, now, exited) = Default::default();
+        Self { logic, store, disk, fetches, tasks, reports, computed, now, exited }
     }
 
     /// Hands over an event, and notes the actions that follow.
@@ -115,7 +115,14 @@ impl<L: Logic> Harness<L> {
                 Action::Report(report) => self.reports.push(report),
                 Action::Fetch { item, source } => self.fetches.push_back((item, source)),
                 Action::Delete(item) => drop(self.disk.remove(&item)),
-                Action::Compute(task) => assert!(self.task.replace(task).is_none(), "two tasks"),
+                Action::Compute(task) => {
+                    let is_heavy = |it: &Task| it.request().query.has_msm();
+                    assert!(
+                        self.tasks.iter().all(|it| is_heavy(it) && !is_heavy(&task)),
+                        "no lane"
+                    );
+                    self.tasks.push_back(task);
+                }
                 Action::Renew => self.send(Event::Joined),
                 Action::Exit => self.exited = true,
             }
@@ -141,10 +148,10 @@ impl<L: Logic> Harness<L> {
         }
     }
 
-    /// Ends the task in hand, or else waits for the next timer. False if there is neither.
+    /// Ends the oldest task in hand, or else waits for the next timer. False if there is neither.
     pub fn step(&mut self) -> bool {
         self.finish_fetches();
-        if let Some(task) = self.task.take() {
+        if let Some(task) = self.tasks.pop_front() {
             self.computed.push(task.request().digest());
             let computed = task.run(&|item| self.disk.get(&item).cloned());
             self.now += Self::TASK;

@@ -41,6 +41,9 @@ pub struct CircuitInfo {
     /// The commitment scheme: `pst`, or `powers` of tau.
     #[schema(value_type = String)]
     pub scheme: Scheme,
+    /// The BLAKE3 hash of its cut key, for a client that keeps that.
+    #[schema(value_type = Option<String>)]
+    pub cut_key: Option<Digest>,
 }
 
 impl CircuitInfo {
@@ -59,6 +62,7 @@ impl CircuitInfo {
             setup: setup.to_string(),
             ceremony: setup.ceremony().map(Into::into),
             scheme: key.scheme(),
+            cut_key: Some(Digest::of(&key.to_bytes())),
         }
     }
 

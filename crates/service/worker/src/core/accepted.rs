@@ -37,6 +37,12 @@ impl Accepted {
         (self.request.query.has_msm(), self.priority)
     }
 
+    /// Nor does field work wait for an MSM that has begun, unless that has its chunk's state.
+    pub fn may_run_beside(&self, running: &Self) -> bool {
+        let chunk = |it: &Self| (it.request.job.run, it.request.place.chunk);
+        !self.rank().0 && running.rank().0 && chunk(self) != chunk(running)
+    }
+
     pub fn items(&self) -> impl Iterator<Item = Item> {
         self.needs.iter().map(|(item, _)| *item)
     }

@@ -50,7 +50,8 @@ pub struct Core {
     replies: Weighed<Digest, ((Id, u32), Reply)>,
     /// In the order in which they should run.
     queue: Vec<Accepted>,
-    running: Option<Running>,
+    /// One, or an MSM and then field work.
+    running: Vec<Running>,
     /// Keys to prefetch. `None` marks the end of an order.
     wishes: VecDeque<Option<Source>>,
     draining: bool,
@@ -63,7 +64,7 @@ struct Running {
 
 impl Logic for Core {
     fn hello(&self) -> Hello {
-        let in_hand = self.queue.iter().chain(self.running_request());
+        let in_hand = self.queue.iter().chain(self.running_requests());
         let chunks: BTreeSet<_> = (in_hand
             .map(|held| (held.request.job.run, held.request.place.chunk)))
         .chain(self.memory.chunks())
@@ -93,7 +94,7 @@ impl Logic for Core {
         }
         if self.draining {
             self.drop_queued(|_| true, Dropped::Draining, out);
-            out.extend(self.running.is_none().then_some(Action::Exit));
+            out.extend(self.running.is_empty().then_some(Action::Exit));
         } else {
             self.start_computing(out);
             let pinned = self.fetch_for_queue(out);
@@ -113,7 +114,7 @@ impl Core {
             memory: Memory::new(limits.memory_bytes),
             replies: Weighed::new(),
             queue: Vec::new(),
-            running: None,
+            running: Vec::new(),
             wishes: VecDeque::new(),
             draining: false,
         }
@@ -126,16 +127,16 @@ impl Core {
 
     /// Whether this request would be answered with no new work: from the cache, or by joining.
     pub fn knows(&self, request: Digest) -> bool {
-        let mut in_hand = self.queue.iter().chain(self.running_request());
+        let mut in_hand = self.queue.iter().chain(self.running_requests());
         self.replies.contains(&request) || in_hand.any(|held| held.digest == request)
     }
 
-    fn running_request(&self) -> Option<&Accepted> {
-        self.running.as_ref().map(|running| &running.accepted)
+    fn running_requests(&self) -> impl Iterator<Item = &Accepted> + Clone {
+        self.running.iter().map(|running| &running.accepted)
     }
 
     fn in_hand(&mut self) -> impl Iterator<Item = &mut Accepted> {
-        let running = self.running.as_mut().map(|running| &mut running.accepted);
+        let running = self.running.iter_mut().map(|running| &mut running.accepted);
         self.queue.iter_mut().chain(running)
     }
 
@@ -183,7 +184,7 @@ impl Core {
         self.replies.remove_if(|_, ((of, _), _)| *of == run);
         self.memory.release(run);
         self.shelf.release(run, out);
-        if let Some(Running { accepted, released, .. }) = &mut self.running {
+        for Running { accepted, released, .. } in &mut self.running {
             *released |= accepted.request.job.run == run;
         }
     }
@@ -211,9 +212,10 @@ impl Core {
         }
     }
 
-    fn computed(&mut self, Outcome { bench, reply }: Outcome, out: &mut Vec<Action>) {
+    fn computed(&mut self, Outcome { request, bench, reply }: Outcome, out: &mut Vec<Action>) {
+        let at = self.running.iter().position(|it| it.accepted.digest == request);
         let Running { mut accepted, released } =
-            self.running.take().expect("only a task that started can end");
+            self.running.remove(at.expect("only a task that started can end"));
         let request = accepted.request.clone();
         self.memory.take_back(&request, bench);
         match reply {
@@ -244,15 +246,14 @@ impl Core {
 
     fn start_computing(&mut self, out: &mut Vec<Action>) {
         let ready = |queued: &Accepted| queued.items().all(|item| self.shelf.has(item));
-        if self.running.is_none()
-            && let Some(first) = self.queue.iter().position(ready)
-        {
+        let has_lane = |new: &Accepted| self.running_requests().all(|old| new.may_run_beside(old));
+        if let Some(first) = self.queue.iter().position(|it| ready(it) && has_lane(it)) {
             let accepted = self.queue.remove(first);
             accepted.items().for_each(|item| self.shelf.touch(item));
             let request = accepted.request.clone();
             let bench = self.memory.lend(&request);
             out.push(Action::Compute(Task::new(self.identity.clone(), request, bench)));
-            self.running = Some(Running { accepted, released: false });
+            self.running.push(Running { accepted, released: false });
         }
     }
 
@@ -261,7 +262,7 @@ impl Core {
     fn fetch_for_queue(&mut self, out: &mut Vec<Action>) -> BTreeSet<Item> {
         let (mut pinned, mut room, mut missing) =
             (BTreeSet::new(), self.limits.cache_bytes, vec![]);
-        let in_hand = self.running_request().into_iter().chain(&self.queue);
+        let in_hand = self.running_requests().chain(&self.queue);
         let needs = in_hand.flat_map(|held| held.needs.iter().map(|need| (held.digest, need)));
         let mut fetching_for = None;
         for (request, (item, source)) in needs {

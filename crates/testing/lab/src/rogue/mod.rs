@@ -48,9 +48,10 @@ pub struct Rogue {
     relation: Relation,
     /// By request, until its run is released.
     plans: BTreeMap<Digest, Intent>,
-    /// When the task in hand started, and by what factor it is slowed.
-    task: (Duration, f64),
-    slowed: Option<(Duration, Computed)>,
+    /// When each task in hand started, and by what factor it is slowed.
+    tasks: BTreeMap<Digest, (Duration, f64)>,
+    /// Those that are done, each with when a slow machine would be, and when it started.
+    slowed: Vec<(Duration, Duration, Computed)>,
     /// Replies that wait for their time.
     held: Vec<(Duration, Reply)>,
     /// When each pong that is held back will leave.
@@ -92,8 +93,14 @@ impl Logic for Rogue {
                 self.observe(now, &order, &mut out).then_some(worker::Event::Order(order))
             }
             worker::Event::Computed(computed) => {
-                let (started, factor) = self.task;
-                self.slowed = Some((now + (now - started).mul_f64(factor - 1.0), computed));
+                let (started, factor) = self.tasks.remove(&computed.request()).expect("it began");
+                let mut took = (now - started).mul_f64(factor);
+                // A slow machine would still be at work on the other, and the two would share it.
+                if let Some((other, ..)) = self.slowed.first_mut() {
+                    let shared = took.min(other.saturating_sub(started));
+                    (*other, took) = (*other + shared, took + shared);
+                }
+                self.slowed.push((started + took, started, computed));
                 None
             }
             worker::Event::Joined => {
@@ -106,11 +113,10 @@ impl Logic for Rogue {
             }
             _ => Some(event),
         };
-        let done = self.slowed.take_if(|(due, _)| *due <= now);
-        for event in for_core.into_iter().chain(done.map(|(_, done)| worker::Event::Computed(done)))
-        {
-            let is_computed = matches!(event, worker::Event::Computed(_));
-            let worked = if is_computed { now - self.task.0 } else { Duration::ZERO };
+        let mut events = Vec::from_iter(for_core.map(|event| (event, Duration::ZERO)));
+        let done = self.slowed.extract_if(.., |(due, ..)| *due <= now);
+        events.extend(done.map(|(_, started, it)| (worker::Event::Computed(it), now - started)));
+        for (event, worked) in events {
             for action in self.core.handle(now, event) {
                 match action {
                     Action::Compute(task) => out.push(Action::Compute(self.rig(now, task))),
@@ -130,7 +136,7 @@ impl Logic for Rogue {
     }
 
     fn wake_at(&self) -> Option<Duration> {
-        let slowed = self.slowed.as_ref().map(|(due, _)| *due);
+        let slowed = self.slowed.iter().map(|(due, ..)| *due).min();
         let others = [slowed, self.pretence.renewal, self.anchor.wake_at()].into_iter().flatten();
         self.held.iter().map(|(due, _)| *due).chain(self.pongs.iter().copied()).chain(others).min()
     }
@@ -146,8 +152,8 @@ impl Rogue {
             log,
             relation: Relation::plain(),
             plans: BTreeMap::new(),
-            task: (Duration::ZERO, 1.0),
-            slowed: None,
+            tasks: BTreeMap::new(),
+            slowed: Vec::new(),
             held: Vec::new(),
             pongs: Vec::new(),
             anchor: Default::default(),
@@ -268,15 +274,16 @@ impl Rogue {
     }
 
     fn rig(&mut self, now: Duration, mut task: Task) -> Task {
-        self.task = (now, 1.0);
-        let plan = self.plans.get(&task.request().digest());
+        let digest = task.request().digest();
+        let (_, slowness) = self.tasks.entry(digest).insert_entry((now, 1.0)).into_mut();
+        let plan = self.plans.get(&digest);
         let Some(Intent { request, behaviours, .. }) = plan.cloned() else { return task };
-        self.log.write(Event::Computed, self.me(), &request);
         for behaviour in &behaviours {
             if let Behaviour::Slow(factor) = behaviour {
-                self.task.1 *= factor;
+                *slowness *= factor;
             }
         }
+        self.log.write(Event::Computed, self.me(), &request);
         if let Some(forgery) = behaviours.iter().find_map(|&each| self.forgery(each, &request)) {
             let (log, me) = (self.log.clone(), self.me());
             task.sign_instead(move |work| {
