@@ -40,7 +40,15 @@ impl Work<'_> {
 /// The result of a [`Task`], for the core that made it.
 pub struct Computed(pub(crate) Box<Outcome>);
 
+impl Computed {
+    /// The digest of its request.
+    pub fn request(&self) -> Digest {
+        self.0.request
+    }
+}
+
 pub(crate) struct Outcome {
+    pub request: Digest,
     pub bench: Workbench,
     pub reply: Result<Reply, WrongInput>,
 }
@@ -73,6 +81,6 @@ impl Task {
         };
         let answer = encode(&mut Work { request: &request, bench: &mut bench, read });
         let reply = answer.map(|bytes| Reply::sign(&identity, request.digest(), bytes));
-        Computed(Box::new(Outcome { bench: *bench, reply }))
+        Computed(Box::new(Outcome { request: request.digest(), bench: *bench, reply }))
     }
 }

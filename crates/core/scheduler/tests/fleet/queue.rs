@@ -1,6 +1,6 @@
 //! The order of jobs.
 
-use shardproof_scheduler::{MILLISECOND, Tuning};
+use shardproof_scheduler::{MILLISECOND, SECOND, Tuning};
 
 use crate::rig::Rig;
 
@@ -17,6 +17,16 @@ fn a_batch_that_comes_just_after_its_successors_is_proved_first() {
     assert!((0..24).map(priority).is_sorted());
     let (_, end) = rig.ended.iter().find(|(batch, _)| *batch == 0).unwrap();
     assert!(end - start < 3 * alone, "{:?}", rig.ended);
+}
+
+#[test]
+fn a_first_batch_starts_during_its_upload_though_its_successors_began_before() {
+    let mut rig = Rig::warm(Tuning::default(), 16, 8);
+    (1..9).for_each(|batch| rig.submit("north", batch).is_acknowledged = false);
+    rig.wait(10 * SECOND);
+    rig.submit("north", 0).is_acknowledged = false;
+    rig.wait(MILLISECOND);
+    assert!(rig.sent.iter().any(|sent| sent.batch == 0));
 }
 
 #[test]

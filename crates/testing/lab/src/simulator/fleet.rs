@@ -8,6 +8,7 @@ use anyhow::Result;
 use bytes::Bytes;
 use rand::RngExt;
 use rand::seq::IndexedRandom;
+use shardproof_circuit::Digest;
 use shardproof_coordinator::Leader;
 use shardproof_protocol::api::ErrorCode;
 use shardproof_protocol::{Address, Hello, Id, Identity, Order, Report, Request, Source};
@@ -74,6 +75,8 @@ struct Machine {
     away_until: Time,
     backlog: Option<Vec<Event>>,
     task_time: Time,
+    /// When each task in hand will be done. Two share the machine, and delay each other.
+    ends: BTreeMap<Digest, Time>,
     /// In a model: what it is, when its link is next free, and the chunks whose state it has.
     hardware: Option<Hardware>,
     link_free: Time,
@@ -261,6 +264,7 @@ impl World {
             backlog: None,
             task_time: self.rng.random_range(MILLISECOND..30 * MILLISECOND),
             hardware,
+            ends: BTreeMap::new(),
             link_free: 0,
             warm: BTreeSet::new(),
             cues: Cues::default(),
@@ -306,8 +310,15 @@ impl World {
             }
             None => self.rng.random_range(machine.task_time..2 * machine.task_time),
         };
+        let shared = machine.ends.values_mut().map(|end| {
+            let shared = took.min(end.saturating_sub(self.now));
+            *end += shared;
+            shared
+        });
+        let lasts = took + shared.sum::<Time>();
+        machine.ends.insert(request.digest(), self.now + lasts);
         self.fleet.busy += took;
-        took
+        lasts
     }
 
     fn tell(&mut self, number: usize, at: Time, event: Event) {
@@ -341,6 +352,7 @@ impl World {
             return;
         }
         let process = machine.process.get_or_insert_with(|| {
+            machine.ends.clear();
             let keys = machine.disk.iter().map(|(item, bytes)| (item.digest(), bytes.len() as u64));
             let core = Core::new(machine.identity.clone(), machine.limits, keys.collect());
             let cues = machine.cues.clone();
@@ -402,6 +414,12 @@ impl World {
                 worker::Event::Fetched { item, stored }
             }
             Input::Compute(task) => {
+                let digest = task.request().digest();
+                if machine.ends[&digest] > self.now {
+                    let (end, life) = (machine.ends[&digest], machine.life);
+                    return self.tell(number, end, Event::In(life, Box::new(Input::Compute(task))));
+                }
+                machine.ends.remove(&digest);
                 worker::Event::Computed(task.run(&|item| machine.disk.get(&item).cloned()))
             }
             Input::Tick => worker::Event::Tick,
