@@ -111,6 +111,7 @@ async fn a_restore_does_not_give_an_id_the_key_of_another_history() {
         stopped.blobs.delete_prefix(folder).await.unwrap();
     }
     restore(&service, stopped).await;
+    crate::drills::succeeds(&service, "restore --confirm").await;
     let (bob, file) = (service.cluster.tenant("bob").unwrap(), service.folder.path("circuit"));
     let bob = shardproof_client::Client::new(bob).unwrap();
     assert_eq!(bob.register(&file, Some(16), |_| {}).await.unwrap().id, service.circuit);
