@@ -3,17 +3,19 @@
 //! Nothing is written to either store until all that might refuse them has been looked at.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use tokio::sync::{Mutex, watch};
 use tokio::time::Instant;
 
 use super::audit::Audit;
+use super::digest::{DIGEST, Digest};
 use super::envelope::Deployment;
 use super::head::{HEAD, Head};
 use super::inventory::Inventory;
 use super::marks::{self, Mark, Marks};
 use super::ownership::Lease;
-use super::{Book, Pairs, Sealed, Worth, WorthOf, copy_of};
+use super::{Book, Pairs, Sealed, SeenMarks, WorthOf, copy_of, provisional};
 use crate::{Blobs, Error, Term, Write};
 
 impl Sealed {
@@ -26,6 +28,7 @@ impl Sealed {
         blobs: Blobs,
         worth: WorthOf,
         nonce: u128,
+        seen: SeenMarks,
     ) -> Result<(Arc<Self>, Pairs), Error> {
         let stored: Pairs = term.scan("").await?.into_iter().collect();
         let first = Mark { number: 0, nonce };
@@ -37,10 +40,20 @@ impl Sealed {
             ),
             None => return Err(beyond_mending(&format!("the record {HEAD} is lost"))),
         };
-        let (found, heads) = (marks::list(&blobs, 0).await?, [HEAD.into(), copy_of(HEAD)]);
-        let marks = Marks::new(blobs, deployment);
+        let (found, is_provisional) =
+            futures::try_join!(marks::list(&blobs, 0), provisional::is_so(&blobs))?;
+        let (mut marks, heads) = (Marks::new(blobs, deployment), [HEAD.into(), copy_of(HEAD)]);
+        marks.seen = seen;
         let is_bare = stored.keys().all(|key| heads.contains(key));
-        if let Err(error) = marks.admit(&found, &head, is_bare).await {
+        let admitted = async {
+            marks.admit(&found, &head, is_bare).await?;
+            if stored.is_empty() {
+                marks.seen.admit_empty()
+            } else {
+                marks.seen.admit(&marks, &head).await
+            }
+        };
+        if let Err(error) = admitted.await {
             // If we have been deposed since the scan, it is only our view that is old.
             return term.commit(Vec::new()).await.and(Err(error));
         }
@@ -49,7 +62,12 @@ impl Sealed {
             return Err(beyond_mending("records are gone, with their copies"));
         }
 
+        if !audit.is_current {
+            return Err(beyond_mending("several records are older than the rest"));
+        }
+
         let sealed = Self::new(term, marks, worth, nonce, &head, &audit);
+        sealed.is_provisional.store(is_provisional, Relaxed);
         let is_sound = |key: &String| {
             stored.get(key).is_some_and(|bytes| deployment.unseal(key, bytes).is_some())
         };
@@ -58,6 +76,13 @@ impl Sealed {
             sealed.set_marks(head.last, head.next).await?;
             if !stored.is_empty() {
                 sealed.count_mended(HEAD);
+            }
+        }
+        let written = Digest::find(&stored, deployment);
+        if written.clone().unwrap_or_default() != audit.digest {
+            sealed.term.commit(vec![audit.digest.put(deployment)]).await?;
+            if written.is_none() {
+                sealed.count_mended(DIGEST);
             }
         }
         sealed.mend(&audit).await?;
@@ -79,13 +104,12 @@ impl Sealed {
         head: &Head,
         audit: &Audit,
     ) -> Arc<Self> {
-        let keys = audit.values.keys().chain(&audit.lost);
-        let keys = keys.filter(|key| worth(key) == Worth::Irreplaceable).cloned().collect();
-        let head = Head { inventory: Inventory::default().toggled(&keys), ..*head };
+        let (terms, digest) = (audit.terms.clone(), audit.digest.clone());
+        let head = Head { inventory: Inventory::default().toggled(terms.keys()), ..*head };
         let (first_mark, changes) = (head.next.number, 1.into());
-        let book = Mutex::new(Book { head, keys, is_in_doubt: false });
+        let book = Mutex::new(Book { head, terms, digest, is_in_doubt: false });
         let lease = watch::Sender::new(Lease { until: Instant::now(), covers: 0, failure: None });
-        let (marking, marked, awaited, mended) = <_>::default();
+        let (marking, marked, awaited, mended, is_provisional) = <_>::default();
         Arc::new(Self {
             term,
             marks,
@@ -99,6 +123,7 @@ impl Sealed {
             changes,
             awaited,
             mended,
+            is_provisional,
         })
     }
 
@@ -116,6 +141,6 @@ impl Sealed {
 
 fn beyond_mending(what: &str) -> Error {
     Error::Refused(format!(
-        "the metadata store is damaged: {what}; to go on without them, run `shardproof restore`"
+        "the metadata store is damaged: {what}; to go on without what is lost, run `shardproof restore`"
     ))
 }
