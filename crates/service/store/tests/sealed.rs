@@ -82,6 +82,23 @@ async fn an_earlier_value_that_is_put_back_is_not_believed() {
 }
 
 #[tokio::test]
+async fn one_old_copy_of_each_of_several_records_is_mended() {
+    for (count, folders) in [(5, ["", "copy/"]), (30, ["", ""]), (30, ["copy/", "copy/"])] {
+        let (stores, mut earlier) = (Stores::new().await, Vec::new());
+        let keys = Vec::from_iter((0..count).map(|batch| format!("job/{batch}")));
+        stores.commit(keys.iter().map(|key| put(key, "live")).collect()).await;
+        for (key, folder) in keys.iter().zip(folders.iter().cycle()) {
+            let copy = format!("{folder}{key}");
+            earlier.push(put(&copy, stores.stored(&copy).await));
+        }
+        stores.commit(keys.iter().map(|key| put(key, "proved")).collect()).await;
+        stores.raw.commit(earlier).await.unwrap();
+        let latest = keys.into_iter().map(|key| (key, "proved".into()));
+        assert_eq!(stores.records().await, latest.collect());
+    }
+}
+
+#[tokio::test]
 async fn of_two_lost_records_one_is_written_anew_and_only_the_latest_of_the_other_is_believed() {
     let (stores, mut states) = (Stores::new().await, Vec::new());
     for value in ["old", "new"] {

@@ -8,6 +8,9 @@ use super::head::HEAD;
 use super::inventory::Inventory;
 use super::{COPIES, Pairs, Worth, WorthOf, copy_of};
 
+/// Either copy is tried for so many records. Any further ones take the same copy as the last.
+const CHOICES: usize = 12;
+
 #[derive(Default)]
 pub(super) struct Audit {
     pub(super) values: Pairs,
@@ -76,8 +79,35 @@ impl Audit {
         audit.is_complete = missing.is_some();
         audit.lost.extend(missing.into_iter().flatten());
         audit.strays.extend(doubtful.into_iter().filter(|key| !audit.lost.contains(key)));
+        audit.choose_copies(stored, deployment, worth);
         audit.check_values(stored, deployment, worth);
         audit
+    }
+
+    /// Of records whose two copies are sound and differ, takes the copies that make up the digest.
+    fn choose_copies(&mut self, stored: &Pairs, deployment: Deployment, worth: WorthOf) {
+        let Some(written) = Digest::find(stored, deployment) else { return };
+        let read = |key: &str| deployment.unseal(key, stored.get(key)?);
+        let copies = |key: &String| {
+            let both = [read(key)?, read(&copy_of(key))?];
+            Some((key.clone(), both.map(|value| (Sums::of(key, value), value))))
+        };
+        let split: Vec<_> = self.lost.iter().filter_map(copies).collect();
+        let listed = self.values.iter().filter(|(key, _)| worth(key) == Worth::Irreplaceable);
+        let chosen = |choice: usize| {
+            let each = split.iter().enumerate();
+            each.map(move |(at, (key, both))| (key, both[choice >> at.min(CHOICES - 1) & 1]))
+        };
+        let rest = listed.fold(written.sums, |rest, (key, value)| rest - Sums::of(key, value));
+        let fits = |&choice: &usize| {
+            chosen(choice).fold(Sums::default(), |sums, (_, (term, _))| sums + term) == rest
+        };
+        let choice = (0..1 << split.len().min(CHOICES)).find(fits);
+        for (key, (_, value)) in choice.into_iter().flat_map(chosen) {
+            self.lost.remove(key);
+            self.values.insert(key.clone(), value.to_vec());
+            self.mendable.push(key.clone());
+        }
     }
 
     /// A record that is not the latest counts as lost, unless one of its copies is.
