@@ -5,12 +5,12 @@ use std::fs;
 use shardproof_circuit::Digest;
 use shardproof_client::SubmitOptions;
 use shardproof_coordinator::{keys, records::key};
-use shardproof_protocol::api::{CircuitInfo, JobState};
+use shardproof_protocol::api::{CircuitInfo, ErrorCode, JobState};
 use shardproof_store::Blobs;
 
 use crate::lone::run_on;
 use crate::restoring::restore;
-use crate::service::{SMALL, Service, Shape, eventually};
+use crate::service::{SMALL, Service, Shape, code, eventually};
 use crate::stopped::Contents;
 
 const ARCHIVING: Shape = Shape { flags: "--recent-batches 1", ..SMALL };
@@ -129,6 +129,27 @@ async fn a_restore_does_not_give_an_id_the_key_of_another_history() {
     }
     restore(&service, service.stop().await).await;
     assert_eq!(service.register(None).await.log_chunk, SMALL.log_chunk);
+}
+
+#[tokio::test]
+async fn no_other_tenant_gives_an_id_another_key_while_its_record_cannot_be_read() {
+    let service = Service::start(SMALL).await;
+    let (bob, file) = (service.impatient("bob"), service.folder.path("circuit"));
+    let record = key::circuit("alice", service.circuit);
+    let stopped = service.stop().await;
+    let sound = stopped.records().await.remove(&record);
+    for copy in [&record, &format!("copy/{record}")] {
+        stopped.set(copy, Some("damaged".into())).await;
+    }
+    stopped.start().await;
+    service.cluster.leader().await.unwrap();
+    assert_eq!(code(bob.register(&file, Some(16), |_| {}).await), ErrorCode::Conflict);
+
+    let stopped = service.stop().await;
+    stopped.set(&record, sound).await;
+    stopped.start().await;
+    service.cluster.leader().await.unwrap();
+    assert_ne!(bob.register(&file, Some(16), |_| {}).await.unwrap().id, service.circuit);
 }
 
 /// With its setup replaced, as with shards that an earlier version made, nothing can make it again.

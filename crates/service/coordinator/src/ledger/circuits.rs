@@ -59,6 +59,17 @@ impl Ledger {
         self.tenants.values().find_map(|tenant| tenant.circuits.get(&circuit).copied())
     }
 
+    /// An id whose only record cannot be read must not be given another key meanwhile.
+    pub(super) fn check_cut_is_known(&self, circuit: Digest) -> Result<(), ApiError> {
+        let is_unreadable = self.tenants.values().any(|t| t.unreadable_circuits.contains(&circuit));
+        if is_unreadable && self.cut(circuit).is_none() {
+            let message =
+                format!("a record of circuit {circuit} cannot be read; the operator must mend it");
+            return Err(ApiError::new(ErrorCode::Conflict, message));
+        }
+        Ok(())
+    }
+
     /// The key of a circuit that any tenant has registered.
     pub fn known_circuit(&self, circuit: Digest) -> Option<Arc<CutKey>> {
         self.circuits.get(&circuit).map(|(_, key)| key.clone())

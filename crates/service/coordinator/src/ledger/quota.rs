@@ -34,6 +34,7 @@ impl Ledger {
         if circuits.is_some_and(|circuits| circuits.contains_key(&circuit)) {
             return Ok(());
         }
+        self.check_cut_is_known(circuit)?;
         if circuits.map_or(0, |circuits| circuits.len()) >= CIRCUITS_PER_TENANT {
             let message = format!("a tenant may register {CIRCUITS_PER_TENANT} circuits");
             return Err(ApiError::new(ErrorCode::Forbidden, message));

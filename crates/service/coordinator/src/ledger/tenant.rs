@@ -21,6 +21,7 @@ pub struct Tenant {
     pub circuits: BTreeMap<Digest, Cut>,
     /// Those that this term has yet to find in the archive, or to put there.
     pub unarchived_circuits: BTreeSet<Digest>,
+    pub unreadable_circuits: BTreeSet<Digest>,
     pub jobs: BTreeMap<u64, JobRecord>,
     /// The first batch that is not archived.
     pub floor: u64,
@@ -31,15 +32,23 @@ pub struct Tenant {
 
 impl Tenant {
     pub fn recover(now: Time, records: TenantRecords) -> Self {
-        let TenantRecords { circuits, mut jobs, floor, time_left, unreadable } = records;
+        let TenantRecords { circuits, unreadable_circuits, mut jobs, floor, time_left, unreadable } =
+            records;
         for job in jobs.values_mut() {
             let Some(run) = job.run() else { continue };
             // Our clock may be hours from the last leader's, so only spans of time carry over.
             job.deadline = now + time_left.get(&run).unwrap_or(&job.allowance);
         }
         let unarchived_circuits = circuits.keys().copied().collect();
-        let mut tenant =
-            Self { circuits, unarchived_circuits, jobs, floor, next_batch: floor, unreadable };
+        let mut tenant = Self {
+            circuits,
+            unarchived_circuits,
+            unreadable_circuits,
+            jobs,
+            floor,
+            next_batch: floor,
+            unreadable,
+        };
         tenant.publish();
         tenant
     }

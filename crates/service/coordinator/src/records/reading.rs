@@ -17,6 +17,8 @@ use crate::time::Time;
 pub struct TenantRecords {
     /// Those that it has registered.
     pub circuits: BTreeMap<Digest, Cut>,
+    /// Those whose records cannot be read.
+    pub unreadable_circuits: BTreeSet<Digest>,
     /// By batch, from `floor` on.
     pub jobs: BTreeMap<u64, JobRecord>,
     /// Its first batch that is not archived.
@@ -115,8 +117,11 @@ impl Records {
     /// Whether the service can go on without this record, and give no wrong answer.
     fn set_aside(&mut self, key: &str, has_receipts: bool) -> bool {
         match key.split('/').collect::<Vec<_>>()[..] {
-            ["circuit" | "job" | "floor", tenant, ..] => {
-                self.tenant(tenant).unreadable = Some(key.into())
+            [kind @ ("circuit" | "job" | "floor"), tenant, ..] => {
+                let id = key.rsplit('/').next().filter(|_| kind == "circuit");
+                let tenant = self.tenant(tenant);
+                tenant.unreadable_circuits.extend(id.and_then(|id| id.parse::<Digest>().ok()));
+                tenant.unreadable = Some(key.into())
             }
             // It keeps its place. Going on from a shorter journal would be a rewind with no verdict.
             ["entry", run, number] => {
