@@ -162,11 +162,12 @@ async fn a_passing_404_gets_no_archived_statement_proved_again() {
     let (service, blobs) = (&site.service, site.config.open().await.unwrap().1);
     service.submit(0, 0).await.unwrap();
     let proof = service.proved(0, 0).await;
+    // The second write begins only once the first is done, so batch 0 is then out of the leader's memory.
     for batch in 1..3 {
         service.alice.skip(batch).await.unwrap();
+        let archived = async || blobs.list("archive/job").await.unwrap().len() as u64 == batch;
+        eventually("the archive", archived).await;
     }
-    // Batches are archived in turn, so batch 0 is then out of the leader's memory.
-    eventually("the archive", async || blobs.list("archive/job").await.unwrap().len() == 2).await;
     let hidden = hide(&site.bucket, "archive", Duration::from_secs(1));
     let files = [service.witness(0)];
     let again = service.alice.submit_all(service.circuit, 3, &files, <_>::default()).await;

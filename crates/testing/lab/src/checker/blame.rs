@@ -100,12 +100,11 @@ pub fn check(view: &View, report: &mut Report) -> BTreeSet<(Address, Id)> {
     for ((tenant, batch, run, step, bound), shown) in challenges {
         let earlier =
             |lie: &&&rogue::Record| lie.run == run && (lie.step, lie.bound) < (step, bound);
-        // Evidence holds the chunk's inputs, so a lie about a chunk that has lost them may go unpunished.
-        let own = view.batches.iter().find(|(it, _)| (it.tenant, it.batch) == (tenant, batch));
-        let lacks_inputs =
-            own.is_some_and(|(_, it)| view.damaged_inputs(it, u64::MAX).next().is_some());
-        let taken_back = if lacks_inputs { &lies } else { &punished };
-        let (shown, rewinds) = (shown.len(), taken_back.iter().filter(earlier).count());
+        let taken_back = lies
+            .iter()
+            .filter(earlier)
+            .filter(|lie| first_verdicts.contains_key(&lie.worker) || lacks_keys(view, lie));
+        let (shown, rewinds) = (shown.len(), taken_back.count());
         hold!(
             report,
             Challenges,
@@ -114,6 +113,12 @@ pub fn check(view: &View, report: &mut Report) -> BTreeSet<(Address, Id)> {
         );
     }
     convicts
+}
+
+/// Evidence holds the chunk's keys, so a lie about a chunk that has lost one may go unpunished.
+fn lacks_keys(view: &View, lie: &rogue::Record) -> bool {
+    let mut damaged = view.damage().flat_map(|damage| &damage.places);
+    damaged.any(|place| lie.keys.iter().any(|key| place.key() == format!("keys/{key}")))
 }
 
 /// The request to which the evidence shows a false answer.

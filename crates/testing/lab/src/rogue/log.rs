@@ -10,6 +10,7 @@ use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 use shardproof_circuit::Digest;
 use shardproof_protocol::{Address, Id, Request};
+use shardproof_prover::InputKind::{Basis, Shard};
 use shardproof_prover::{Query, Step};
 
 use crate::cluster::ROGUE_LOG_SUFFIX;
@@ -53,6 +54,9 @@ pub struct Record {
     pub request: Digest,
     /// Of the query, which holds every challenge.
     pub challenges: Digest,
+    /// For a lie, the chunk's shard and basis.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub keys: Vec<Digest>,
     /// Since the Unix epoch. Zero in memory, where a simulation must not see a clock.
     pub at_ms: u64,
 }
@@ -107,6 +111,10 @@ impl Log {
             bound: bound(&request.query),
             request: request.digest(),
             challenges: challenges(&request.query),
+            keys: match event {
+                Event::Lie => [Shard, Basis].map(|kind| request.inputs.digest(kind)).into(),
+                _ => Vec::new(),
+            },
             at_ms: 0,
         };
         match &mut *self.sink.lock().expect("a rogue does not outlive a panic") {
