@@ -1,7 +1,7 @@
 # What grows in half an hour?
 
 No benchmark had run for more than a few minutes, so "everything has a bound" had only been read in the code.
-`scripts/soak` watches `bench --scenario market` from outside. Each figure is from one run on an 8-core VM.
+`scripts/soak` watches `bench --scenario market` from outside. Each figure is from one run on eight cores.
 
 | record | code | jobs | proofs and blame | not level |
 |---|---|---|---|---|
@@ -30,11 +30,29 @@ The changes were made together, and the scheduler changed too, so no run isolate
 | 14def78 | the shared disk | After 18 minutes the machine stalled Garage for some seconds, and the service fell behind for good. We stopped it at 24. |
 | the same with notes of pay, still keeping 32 batches (recorded in cb86885) | memory | All 960 proofs verified. **Failed** on etcd's other keys, 636 → 674, and on Garage's open files, 73 → 77, which rise and fall with the leader's connections. |
 | keeping 16 | memory | Other work took the load to 240, and it fell behind in the same way. We stopped it at 14 minutes. |
-| [the same build](../results/soak-larger.json), at a higher priority | memory | All 960 proofs verified. **Failed** on three quantities that were level in the second run: etcd's memory by 5.2%, a worker's memory by 5.4%, and the keys of proven workers by 6.2%. |
+| the same build, at a higher priority (recorded in 4298150) | memory | All 960 proofs verified. **Failed** on three quantities that were level in the second run: etcd's memory by 5.2%, a worker's memory by 5.4%, and the keys of proven workers by 6.2%. |
 
-**So the larger soak has not passed.** The figures in the first table are from the second run, but for etcd's keys. In the last, etcd's memory is its sawtooth, whose peaks went from 147 to 150 MiB.
+The figures in the first table are from the second run, but for etcd's keys. In the last, etcd's memory is its sawtooth, whose peaks went from 147 to 150 MiB.
 The worker's memory moved between 115 and 150 MiB and ended at 121. The proven keys drifted from 640 to 690 and ended at 678; they count the workers of the last ten minutes, and we did not establish why they drift.
-A run on a machine of its own is still owed.
+
+## Two more runs, each of which failed on one quantity
+
+etcd now takes a snapshot every 1,000 entries (47dcfd5), so its memory fills within seven minutes and stays near 100 MiB. Both runs had the stores' files in memory, and 8 of 32 cores, which other work also used.
+In each, all 960 proofs verified and blame was exact. Every quantity that had failed in the runs above was level in both.
+
+| code | failed on | second quarter → last | in the other run |
+|---|---|---|---|
+| [3df952e](../results/soak-larger-3df952e.json) | Garage's threads | 63 → 95 | 55 → 55 |
+| [e342fde](../results/soak-larger.json), with two lanes and the window on uploads | the memory of the median short-lived worker | 27 → 40 MiB | 29 → 28 MiB |
+
+**Garage's threads are a high-water mark.** The count rose in one step, and never fell. Its runtime starts a thread whenever a blocking task finds none free, up to 512, and ends one only after ten idle seconds.
+The leader's own steady calls are enough to prevent that. In a short run, a node had 42 threads, and 8 once the tenant and the coordinators had been frozen for 21 s; waking them gave 52. With only the tenant frozen, no count fell.
+Garage's memory did not change with the step. We did not cap the pool: that takes another patch to Garage, and on a slow disk reads would then wait behind syncs.
+
+**A short-lived worker cannot grow with the run,** since it lives for 20 s on average. Its memory follows the jobs' latency (a correlation of 0.47), presumably because slower jobs overlap.
+In the last quarter the median job took 1.53 s, against 1.15 s in the second, with the machine's load near 58. Where jobs took under 1.3 s, the median sample was 22.6 MiB in the first half and 22.2 in the second.
+
+**So the larger soak has not passed,** though we know of no leak. We changed no limit, and did not run the same code again. A run on a machine of its own is still owed.
 
 ## A bucket that stayed overloaded
 
@@ -50,7 +68,7 @@ A test in `bad_bucket.rs` gives 60 uploads at once to a bucket that does four wr
 | 32, and halved two seconds into a write | Not done in 120 s. Each pack that was under way was written about six times, which made a backlog of 62 s. |
 | **8, and wider only while it is full** | Chosen. The whole test takes 82 to 85 s in three runs. |
 
-The price: the first burst of more than eight packs through a leader waits one write for each doubling. The soak has not been run again.
+The price: the first burst of more than eight packs through a leader waits one write for each doubling.
 
 ## An archive that fell behind
 
