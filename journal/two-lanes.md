@@ -30,3 +30,5 @@ Forecasting the two lanes apart gave 4.0 and 13.1 s. `market` did not change: a 
 ## Wrong guesses
 
 - That the workers were the whole cause. On real machines the second lane alone moved the first proof from 6.7 s to 5.0 and 5.9 s, with clean jobs of 3.1 to 3.6 s. The model has no tenant's cores, and so could not show the rest.
+- That the lanes had also brought one liar among 24 workers under 2 T in the model. The test's seed passed once, by chance. Over sixteen runs of twenty jobs the slowest job takes 1.6 to 2.2 T.
+  Those jobs are laid out on workers 80 ms away, so we let each limit on the round trip take in all who are about equally far (c267a80). The slowest gained about 2%, which is within the noise, and it was taken out again.

@@ -123,8 +123,7 @@ impl Scheduler {
         let tenths = if self.tuning.spread || is_queue { 10..=10 } else { 2..=10 };
         let reaches =
             tenths.filter_map(|tenth| reaches.get((reaches.len() * tenth).div_ceil(10).max(1) - 1));
-        // A limit must not divide workers who are about equally far.
-        let plans = reaches.map(|&reach| job.quotas(&lanes, chunks, reach + JITTER));
+        let plans = reaches.map(|&reach| job.quotas(&lanes, chunks, reach));
         let plans = plans.map(|quotas| (job.duration(&lanes, &quotas), quotas));
         let (duration, quotas) = plans.min_by_key(|(duration, _)| *duration).unwrap_or_default();
 
