@@ -27,6 +27,21 @@ Forecasting the two lanes apart gave 4.0 and 13.1 s. `market` did not change: a 
 - **The first batch could find three later uploads already started,** which is a tenant's limit, and then waited for its own acknowledgement. The lowest batch now starts at once.
 - **Its layout avoided workers who were busy with later batches,** although they would serve it first. Only earlier turns now count as load.
 
+## On separate machines
+
+32 workers, 2^23 gates and a backlog of ten. The three commits took turns, three times each.
+
+| | a clean job, s | first proof, s | last proof, s |
+|---|---|---|---|
+| all of the above (e342fde) | 2.8, 2.8, 2.7 | 4.4, 3.9, 4.5 | 12.6, 13.5, 13.7 |
+| before (9a609b1) | 2.7, 2.9, 3.1 | 5.2, 5.9, 5.1 | 13.3, 13.5, 13.9 |
+| b28f2c6 | 4.7, 5.3, 5.7 | 23.8, 25.5, 29.6 | 28.5, 27.3, 30.9 |
+
+e342fde also has the digest of records and the window on uploads, which cost nothing that shows here. At full size the first proof took 5.0 to 5.3 s, where an earlier cluster had given 6.6 to 7.8 s.
+
+The first run at full size took 7 s for a clean job. Another circuit was still being registered, and 128 empty workers were fetching keys from the same three small store machines.
+A write of a key then failed, and that registration began again from the start. Nothing gives jobs precedence over key generation at the store.
+
 ## Wrong guesses
 
 - That the workers were the whole cause. On real machines the second lane alone moved the first proof from 6.7 s to 5.0 and 5.9 s, with clean jobs of 3.1 to 3.6 s. The model has no tenant's cores, and so could not show the rest.
