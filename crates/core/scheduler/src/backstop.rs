@@ -67,8 +67,11 @@ impl Scheduler {
                 is_given_up,
             ));
         }
-        let given_up = overdue.extract_if(.., |(.., is_given_up)| *is_given_up);
-        self.commands.extend(given_up.map(|(_, _, run, chunk, ..)| Command::GiveUp { run, chunk }));
+        for (_, _, run, chunk, ..) in overdue.extract_if(.., |(.., is_given_up)| *is_given_up) {
+            let slot = self.runs.get_mut(&run).and_then(|it| it.slots.remove(&chunk));
+            self.close(run, chunk, slot.expect("it is overdue"));
+            self.commands.push_back(Command::GiveUp { run, chunk });
+        }
         if overdue.is_empty() {
             return;
         }

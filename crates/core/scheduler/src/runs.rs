@@ -182,7 +182,7 @@ impl Scheduler {
     }
 
     /// The request is no longer wanted of those who still owe it.
-    fn close(&mut self, id: Id, chunk: u32, slot: Slot) {
+    pub(crate) fn close(&mut self, id: Id, chunk: u32, slot: Slot) {
         let allowance = self.allowance(&self.runs[&id], chunk);
         for (address, _) in slot.asked {
             let worker = self.fleet.workers.get_mut(&address).expect("who leaves owes nothing");
