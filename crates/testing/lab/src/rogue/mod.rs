@@ -48,6 +48,8 @@ pub struct Rogue {
     relation: Relation,
     /// By request, until its run is released.
     plans: BTreeMap<Digest, Intent>,
+    /// Requests that were in hand when their run was released. Their answers still leave.
+    released: BTreeMap<Digest, Arc<Request>>,
     /// When each task in hand started, and by what factor it is slowed.
     tasks: BTreeMap<Digest, (Duration, f64)>,
     /// Those that are done, each with when a slow machine would be, and when it started.
@@ -152,6 +154,7 @@ impl Rogue {
             log,
             relation: Relation::plain(),
             plans: BTreeMap::new(),
+            released: BTreeMap::new(),
             tasks: BTreeMap::new(),
             slowed: Vec::new(),
             held: Vec::new(),
@@ -213,7 +216,13 @@ impl Rogue {
                 self.pretence.release(*run);
                 self.anchor.release(*run);
                 self.mute.release(*run);
-                self.plans.retain(|_, plan| plan.request.job.run != *run);
+                let is_in_hand = |digest: &Digest| {
+                    self.tasks.contains_key(digest)
+                        || self.slowed.iter().any(|(.., done)| done.request() == *digest)
+                };
+                let over = self.plans.extract_if(.., |_, plan| plan.request.job.run == *run);
+                let over = over.filter(|(digest, _)| is_in_hand(digest));
+                self.released.extend(over.map(|(digest, plan)| (digest, plan.request)));
                 self.doubles.release(*run);
                 self.cancelled_in.remove(run);
             }
@@ -318,6 +327,9 @@ impl Rogue {
     fn deliver(&mut self, now: Duration, reply: Reply, worked: Duration) {
         let Some(reply) = self.anchor.keep(now, reply) else { return };
         let Some(plan) = self.plans.get(&reply.request()) else {
+            if let Some(request) = self.released.remove(&reply.request()) {
+                self.log.write(Event::Signed(Digest::of(reply.answer())), self.me(), &request);
+            }
             return self.held.push((now, reply));
         };
         let (request, step) = (&plan.request, plan.request.query.step());
