@@ -77,7 +77,6 @@ tests:
       - { series: shardproof_epoch, values: "0+1x60" }
       - { series: shardproof_mended_records_total, values: "1x60" }
       - { series: shardproof_unreadable_records, values: "1x60" }
-      - { series: shardproof_restore_provisional, values: "1x60" }
       - { series: shardproof_certificate_remaining_seconds, values: "86400x60" }
       - { series: 'shardproof_jobs{state="failed"}', values: "1x60" }
       - { series: shardproof_core_busy_seconds_total, values: "0+55x60" }
@@ -95,4 +94,3 @@ tests:
           - { labels: '{alertname="ShardproofRecordMended"}', value: 1 }
           - { labels: '{alertname="ShardproofCertificateExpiring"}', value: 1 }
           - { labels: '{alertname="ShardproofRecordUnreadable"}', value: 1 }
-          - { labels: '{alertname="ShardproofRestoreUnconfirmed"}', value: 1 }

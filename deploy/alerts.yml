@@ -59,11 +59,6 @@ groups:
         expr: max(shardproof_unreadable_records) > 0
         labels: { severity: page }
         annotations: { summary: "A record of the metadata store is damaged, and a tenant may be held up." }
-      - alert: ShardproofRestoreUnconfirmed
-        expr: max(shardproof_restore_provisional) > 0
-        for: 15m
-        labels: { severity: page }
-        annotations: { summary: "A restore is not confirmed, so nothing is archived and etcd fills." }
       - alert: ShardproofCertificateExpiring
         expr: min(shardproof_certificate_remaining_seconds) < 30 * 86400
         labels: { severity: ticket }

@@ -66,7 +66,7 @@ fn steps() {
             let evidence = Evidence {
                 request: request.clone(),
                 worker: reply.worker(),
-                answer: reply.answer().clone(),
+                answer: reply.answer().clone().into(),
                 signature: reply.signature(),
                 inputs: read.iter().map(|bytes| bytes.to_vec().into()).collect(),
             };

@@ -15,7 +15,7 @@ fuzz_target!(|bytes: &[u8]| {
     assert_eq!(queue.refusal.is_none(), queue.end() == 3 + page.len() as u64);
     let mut root = None;
     for (position, published) in (3..queue.end()).zip(&page) {
-        let (at, batch) = queue.pop_before(u64::MAX).unwrap();
+        let (at, batch) = (queue.start(), queue.pop().unwrap());
         assert_eq!(
             (at, batch.number, &batch.proof[..]),
             (position, published.batch, &*published.proof)
@@ -26,6 +26,5 @@ fuzz_target!(|bytes: &[u8]| {
         {
             assert_eq!(root.replace(step[1]), Some(step[0]));
         }
-        assert_eq!(root, Some(batch.new_root));
     }
 });

@@ -17,8 +17,10 @@ if (task === "register") {
   console.log(id);
 } else if (task === "prove") {
   const [circuit, batch, ...witnesses] = rest;
-  await client.submit(circuit, Number(batch), witnesses);
-  const published = await client.proof(Number(batch));
+  const job = await client.submit(circuit, Number(batch), witnesses);
+  const published = await client.proof(job);
+  assert.deepEqual(await client.proof(Number(batch)), published);
+  await fails(NotPublished, "another statement", client.proof({ ...job, statement: "0".repeat(64) }));
   writeFileSync("proof.bin", Buffer.from(published.proof, "hex"));
   writeFileSync("public.json", JSON.stringify(witnesses.map((_, at) => published.public.slice(2 * at, 2 * at + 2))));
 } else if (task === "follow") {

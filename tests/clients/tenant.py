@@ -27,8 +27,11 @@ match sys.argv[1:]:
         Path("verifying.key").write_bytes(client.verifying_key(circuit))
         print(circuit)
     case ["prove", circuit, batch, *witnesses]:
-        client.submit(circuit, int(batch), *witnesses)
-        published = client.proof(int(batch))
+        job = client.submit(circuit, int(batch), *witnesses)
+        published = client.proof(job)
+        assert client.proof(int(batch)) == published
+        job["statement"] = "0" * 64
+        fails(NotPublished, "another statement", lambda: client.proof(job))
         Path("proof.bin").write_bytes(bytes.fromhex(published["proof"]))
         inputs = published["public"]
         Path("public.json").write_text(json.dumps([inputs[at : at + 2] for at in range(0, len(inputs), 2)]))

@@ -1,10 +1,13 @@
 /** What a tenant does: register a circuit, submit batches, and read their proofs. */
 
-import { Files, type Query, Refused, Transport, Unreachable } from "./transport.js";
+import { setTimeout as sleep } from "node:timers/promises";
+import { Files, PAUSE_MS, type Query, Refused, Transport, Unreachable } from "./transport.js";
 import type { CircuitInfo, JobStatus, ProofPage, PublishedProof, Registration } from "./types.js";
 import { Upload, publicInputs } from "./upload.js";
 
 const POLL_MS = 10_000;
+/** A leader that falls takes an unfinished registration with it. */
+const MAX_SENDS = 20;
 
 export interface Options {
   /** Every coordinator's API. The default is SHARDPROOF_URL, which has commas between them. */
@@ -19,10 +22,13 @@ export interface Options {
   timeoutMs?: number;
 }
 
-/** The batch failed or was skipped. `job` has the reason. */
+/** The batch failed, was skipped, or has another statement now. `job` is how it stands. */
 export class NotPublished extends Error {
-  constructor(readonly job: JobStatus) {
-    super(`batch ${job.batch}: ${job.failure?.reason ?? job.state}`);
+  constructor(
+    readonly job: JobStatus,
+    reason = job.failure?.reason ?? job.state,
+  ) {
+    super(`batch ${job.batch}: ${reason}`);
   }
 }
 
@@ -47,18 +53,19 @@ export class Client {
   }
 
   /** Registers a .r1cs file or a generated circuit, and waits for its keys. */
-  register(file: string, { chunkSize, scheme }: { chunkSize?: number; scheme?: string } = {}): Promise<CircuitInfo> {
-    return this.#transport.repeat(async () => {
-      const query = { chunk_size: chunkSize, scheme };
-      let circuit = await this.#transport.once<Registration>("POST", "/v1/circuits", query, new Files([file]));
-      while (circuit.state !== "ready") {
-        circuit = await this.#transport.once<Registration>("GET", `/v1/circuits/${circuit.id}`, this.#poll).catch((error) => {
-          // A new leader does not know the circuit, and needs the file again.
-          throw error instanceof Refused && error.code === "not_found" ? new Unreachable(error.message) : error;
-        });
-      }
-      return circuit;
-    });
+  async register(file: string, { chunkSize, scheme }: { chunkSize?: number; scheme?: string } = {}): Promise<CircuitInfo> {
+    const send = () => this.call<Registration>("POST", "/v1/circuits", { chunk_size: chunkSize, scheme }, new Files([file]));
+    let [circuit, sends] = [await send(), 1];
+    while (circuit.state !== "ready") {
+      circuit = await this.call<Registration>("GET", `/v1/circuits/${circuit.id}`, this.#poll).catch(async (error) => {
+        // A new leader does not know the circuit, and needs the file again.
+        if (!(error instanceof Refused && error.code === "not_found")) throw error;
+        if (sends === MAX_SENDS) throw new Unreachable(error.message);
+        await sleep(PAUSE_MS * sends++);
+        return send();
+      });
+    }
+    return circuit;
   }
 
   /** The file that `shardproof verify` and `shardproof contract` read. */
@@ -83,19 +90,33 @@ export class Client {
     return this.call("GET", `/v1/batches/${batch}`);
   }
 
-  /** Waits until the batch is published. Throws `NotPublished` if it fails or is skipped. */
-  async proof(batch: number): Promise<PublishedProof> {
+  /**
+   * Waits until the batch is published. Throws `NotPublished` if it fails or is skipped.
+   * Given the job that `submit` returned, it also throws that if the batch has since been given another statement.
+   */
+  async proof(wanted: number | JobStatus): Promise<PublishedProof> {
+    const { batch, statement } = typeof wanted === "number" ? { batch: wanted, statement: undefined } : wanted;
     for (;;) {
       const job = await this.call<JobStatus>("GET", `/v1/batches/${batch}`, this.#poll);
+      if (statement && (job.statement ?? statement) !== statement) {
+        throw new NotPublished(job, "it has since been given another statement");
+      }
       if (job.state === "published") return this.call("GET", `/v1/batches/${batch}/proof`);
       if (job.state === "failed" || job.state === "skipped") throw new NotPublished(job);
     }
   }
 
-  /** Every published proof from batch `from` on, in order and once each. It never ends. */
+  /**
+   * Every published proof from batch `from` on, in order and once each. It never ends.
+   * It throws `Refused` with the code `forked` if the service is restored, and so may use those numbers again.
+   */
   async *proofs(from = 0): AsyncGenerator<PublishedProof> {
+    let history: string | undefined;
     for (;;) {
       const page = await this.call<ProofPage>("GET", "/v1/proofs", { from, ...this.#poll });
+      if (page.history && page.history !== (history ??= page.history)) {
+        throw new Refused({ code: "forked", message: "the service was restored, and may use batch numbers again" });
+      }
       yield* page.proofs;
       from = page.next;
     }

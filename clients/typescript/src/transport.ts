@@ -9,7 +9,8 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { type TLSSocket, createSecureContext, rootCertificates } from "node:tls";
 import type { ApiError, ErrorCode } from "./types.js";
 
-const PAUSE_MS = 200;
+export const PAUSE_MS = 200;
+const PASSING = ["not_leader", "unavailable", "queue_full"];
 
 export type Query = Record<string, string | number | boolean | undefined>;
 
@@ -27,6 +28,9 @@ export class Refused extends Error {
 
 /** No answer came. The call may or may not have taken effect, and is safe to repeat. */
 export class Unreachable extends Error {}
+
+/** A coordinator's certificate is not to be trusted. */
+class Untrusted extends Error {}
 
 /** A body of files laid end to end, from some offset on. A witness can be a gigabyte, so it is streamed. */
 export class Files {
@@ -54,6 +58,8 @@ export class Transport {
   readonly #token: string;
   readonly #tls: object;
   #current = 0;
+  /** Shown with each call, so that a service whose stores have gone back learns of it. */
+  #mark = "";
 
   constructor(
     urls: string[],
@@ -74,6 +80,7 @@ export class Transport {
   /** Only the leader answers, so after an outage the next coordinator is tried. */
   async repeat<T>(attempt: () => Promise<T>): Promise<T> {
     let giveUp;
+    const doubted = new Set<number>();
     for (;;) {
       const tried = this.#current;
       let pause = PAUSE_MS;
@@ -81,13 +88,17 @@ export class Transport {
         return await attempt();
       } catch (error) {
         const refusal = error instanceof Refused ? error : undefined;
-        if (error instanceof Unreachable || refusal?.code === "not_leader" || refusal?.code === "unavailable") {
-          // Calls that fail together move on by one coordinator, and not by one each.
-          if (this.#current === tried) this.#current = (tried + 1) % this.#urls.length;
-        } else if (refusal?.code === "queue_full") {
-          pause = Math.max(pause, refusal.retryAfterMs ?? 0);
-        } else {
+        if (error instanceof Untrusted || refusal?.code === "unauthenticated") {
+          // A standby's tokens or certificate may be out of date.
+          if (doubted.add(tried).size === this.#urls.length || (refusal && (await this.#leads(tried)))) throw error;
+        } else if (!(error instanceof Unreachable || PASSING.includes(refusal?.code ?? ""))) {
           throw error;
+        }
+        if (refusal?.code === "queue_full") {
+          pause = Math.max(pause, refusal.retryAfterMs ?? 0);
+        } else if (this.#current === tried) {
+          // Calls that fail together move on by one coordinator, and not by one each.
+          this.#current = (tried + 1) % this.#urls.length;
         }
         giveUp ??= performance.now() + this.patienceMs;
         if (performance.now() + pause > giveUp) throw error;
@@ -97,15 +108,23 @@ export class Transport {
   }
 
   /** Returns the answer's JSON value, or else its bytes. `body` is `Files` or a JSON value. */
-  async once<T>(method: string, path: string, query: Query = {}, body?: unknown): Promise<T> {
-    const url = new URL(this.#urls[this.#current] + path);
+  once<T>(method: string, path: string, query: Query = {}, body?: unknown): Promise<T> {
+    return this.#onceAt(this.#current, method, path, query, body);
+  }
+
+  #leads(index: number): Promise<boolean> {
+    return this.#onceAt(index, "GET", "/readyz", {}).then(Boolean, () => false);
+  }
+
+  async #onceAt<T>(index: number, method: string, path: string, query: Query, body?: unknown): Promise<T> {
+    const url = new URL(this.#urls[index] + path);
     for (const [name, value] of Object.entries(query)) {
       if (value !== undefined) url.searchParams.set(name, String(value));
     }
     const json = Buffer.from(body instanceof Files || body === undefined ? "" : JSON.stringify(body));
     const [type, length] = body instanceof Files ? ["octet-stream", body.length] : ["json", json.length];
     const described = body === undefined ? {} : { "content-type": `application/${type}`, "content-length": length };
-    const headers = { authorization: `Bearer ${this.#token}`, ...described };
+    const headers = { authorization: `Bearer ${this.#token}`, "shardproof-mark": this.#mark, ...described };
     // With no agent, each call has its own connection, and so no other client's trust.
     const options = { method, headers, timeout: this.timeoutMs, agent: false, ...this.#tls };
     const request = (url.protocol === "https:" ? https : http).request(url, options);
@@ -121,7 +140,7 @@ export class Transport {
     } catch (cause) {
       const reason = `${url.host}: ${(cause as Error).message}`;
       if ((request.socket as TLSSocket | null)?.authorizationError) {
-        throw new Error(`${reason}; check \`ca\` or SHARDPROOF_CA`, { cause });
+        throw new Untrusted(`${reason}; check \`ca\` or SHARDPROOF_CA`, { cause });
       }
       throw new Unreachable(reason, { cause });
     } finally {
@@ -129,11 +148,30 @@ export class Transport {
       request.destroy();
     }
 
+    const mark = response.headers["shardproof-mark"];
+    if (typeof mark === "string" && (mark > this.#mark || !this.#mark.startsWith(mark.slice(0, 16)))) this.#mark = mark;
+    const status = response.statusCode!;
     const isJson = response.headers["content-type"]?.startsWith("application/json");
-    const answer = isJson ? JSON.parse(content.toString()) : content;
-    if (response.statusCode === 200) return answer;
-    if (answer?.code && answer.message) throw new Refused(answer);
-    if (response.statusCode! >= 500) throw new Unreachable(`${url.host}: a proxy said ${response.statusCode}`);
-    throw new Error(`${url.host} said ${response.statusCode}; is that the address of the API?`);
+    const answer = isJson ? parse(content) : content;
+    if (status === 200) {
+      // Without a length its end is that of the connection, which a broken one has too.
+      const isFramed = "content-length" in response.headers || "transfer-encoding" in response.headers;
+      if (isJson ? answer === undefined : !isFramed) throw new Unreachable(`${url.host}: the answer may be cut off`);
+      return answer;
+    }
+    const isPassing = status >= 500 || status === 408 || status === 429;
+    // A proxy's error can have the same fields.
+    const isOurs = !isPassing || "shardproof-version" in response.headers || PASSING.includes(answer?.code);
+    if (answer?.code && answer.message && isOurs) throw new Refused(answer);
+    if (isPassing) throw new Unreachable(`${url.host}: a proxy said ${status}`);
+    throw new Error(`${url.host} said ${status}; is that the address of the API?`);
+  }
+}
+
+function parse(content: Buffer) {
+  try {
+    return JSON.parse(content.toString());
+  } catch {
+    return undefined;
   }
 }

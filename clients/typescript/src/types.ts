@@ -354,6 +354,8 @@ export interface components {
         };
         /** @description Consecutive published proofs. A batch that is left out was skipped. */
         ProofPage: {
+            /** @description It changes with a restore, after which the numbers of earlier pages may be used again. */
+            history?: string | null;
             /**
              * Format: int64
              * @description Where the next page starts.

@@ -11,6 +11,8 @@ market: ""
 openAdmission: false
 
 # The stores are not part of this chart. With none, one coordinator keeps all on its own volume.
+# Whoever can call etcd controls the service, so give https:// addresses of one that demands certificates.
+# configSecret must then have etcd-ca.pem, etcd.pem and etcd.key too.
 etcd: []
 s3: { endpoints: [], bucket: shardproof, region: us-east-1 }
 # A Secret whose keys become variables, such as SHARDPROOF_S3_ACCESS_KEY and SHARDPROOF_S3_SECRET_KEY.

@@ -785,6 +785,10 @@ class ProofPage(TypedDict):
     Consecutive published proofs. A batch that is left out was skipped.
     """
 
+    history: NotRequired[str | None]
+    """
+    It changes with a restore, after which the numbers of earlier pages may be used again.
+    """
     next: int
     """
     Where the next page starts.

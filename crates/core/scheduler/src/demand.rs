@@ -5,7 +5,7 @@ use alloc::{collections::BTreeSet, sync::Arc, vec::Vec};
 use shardproof_accountable::{Address, JobName, Question};
 use shardproof_circuit::Digest;
 
-use crate::Time;
+use crate::{MILLISECOND, Time};
 
 /// An input that serves every run of a circuit, and that workers keep on disk.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -72,6 +72,13 @@ impl Workload {
 
     pub(crate) fn rows(&self) -> u64 {
         self.chunks() as u64 * self.chunk_rows
+    }
+
+    /// A guess at one attempt's time on one core. One row can cost a hundred times another, and the
+    /// smallest request is not free.
+    pub(crate) fn cost(&self) -> Time {
+        let steps = self.steps.iter().map(|step| step.estimate.max(MILLISECOND / 10));
+        self.chunks() as Time * steps.sum::<Time>()
     }
 
     /// The keys that a barrier reads.

@@ -197,6 +197,11 @@ impl BlockFile {
         Ok(Self { file: Arc::new(file), name, blocks, header: header.into(), digest })
     }
 
+    /// The most memory that opening a file of this size takes: its index, and three forms of that.
+    pub(crate) fn opening_bytes(size: u64) -> u64 {
+        5 * size.min(MAX_PIECE_BYTES)
+    }
+
     /// What was given to [`BlockWriter::finish`].
     pub fn header<T: DeserializeOwned>(&self) -> Result<T> {
         match postcard::take_from_bytes(&self.header) {

@@ -1,6 +1,7 @@
 //! What it means for a witness to satisfy a circuit, in plain serial code that the prover does not
 //! share. It holds every variable and the whole table in memory.
 
+use std::ops::{Add, Mul, Sub};
 use std::{collections::HashSet, fmt};
 
 use ark_bn254::Fr;
@@ -161,25 +162,72 @@ impl Circuit {
         Ok(entries)
     }
 
-    /// The row's values. Those beyond the witness are solved for, in the order of their addresses:
-    /// each by the first gate in which it has the coefficient 1 or -1.
+    /// The row's values. Each one beyond the witness is solved for by the first gate that is linear
+    /// in it, with the coefficient 1 or -1, and that depends on nothing else that is unknown.
     fn cells(&self, row: Row, variables: &mut [Option<Fr>]) -> Option<Vec<Fr>> {
-        let unknown = |variables: &[Option<Fr>]| {
-            row.cells.iter().map(|&at| at as usize).filter(|&at| variables[at].is_none()).min()
-        };
-        while let Some(address) = unknown(variables) {
-            let [at_zero, at_one] = [Fr::ZERO, Fr::ONE].map(|guess| {
-                variables[address] = Some(guess);
-                let value = |&at: &u32| variables[at as usize].unwrap_or_default();
-                self.relation()
-                    .evaluate(row.fixed, &row.cells.iter().map(value).collect::<Vec<_>>())
-            });
-            variables[address] = Some(self.relation().gates().iter().find_map(|gate| {
-                let slope = at_one[gate.polynomial] - at_zero[gate.polynomial];
-                (slope.square() == Fr::ONE).then(|| -at_zero[gate.polynomial] * slope)
-            })?);
+        let addresses = || row.cells.iter().map(|&at| at as usize);
+        loop {
+            if let Some(values) = addresses().map(|at| variables[at]).collect() {
+                return Some(values);
+            }
+            let mut unknown = addresses().filter(|&at| variables[at].is_none());
+            let (address, value) =
+                unknown.find_map(|at| Some((at, self.solve(row, at, variables)?)))?;
+            variables[address] = Some(value);
         }
-        row.cells.iter().map(|&at| variables[at as usize]).collect()
+    }
+
+    fn solve(&self, row: Row, address: usize, variables: &[Option<Fr>]) -> Option<Fr> {
+        let cell = |at: usize| match row.cells[at] as usize {
+            at if at == address => Line(Some([Fr::ZERO, Fr::ONE])),
+            at => Line(variables[at].map(|value| [value, Fr::ZERO])),
+        };
+        let fixed = |at: usize| Line::flat(row.fixed[at]);
+        let values = self.relation().polynomials().evaluate(Line::flat, fixed, cell);
+        self.relation().gates().iter().find_map(|gate| {
+            let [at_zero, slope] = values[gate.polynomial].0?;
+            (slope.square() == Fr::ONE).then(|| -at_zero * slope)
+        })
+    }
+}
+
+/// A polynomial's value at zero and its slope in one unknown, if that is all there is to it.
+#[derive(Clone, Copy, PartialEq)]
+struct Line(Option<[Fr; 2]>);
+
+impl Line {
+    fn flat(value: Fr) -> Self {
+        Self(Some([value, Fr::ZERO]))
+    }
+}
+
+impl Add for Line {
+    type Output = Self;
+
+    fn add(self, other: Self) -> Self {
+        Self(self.0.zip(other.0).map(|([a, b], [c, d])| [a + c, b + d]))
+    }
+}
+
+impl Sub for Line {
+    type Output = Self;
+
+    fn sub(self, other: Self) -> Self {
+        Self(self.0.zip(other.0).map(|([a, b], [c, d])| [a - c, b - d]))
+    }
+}
+
+impl Mul for Line {
+    type Output = Self;
+
+    fn mul(self, other: Self) -> Self {
+        match (self.0, other.0) {
+            _ if [self, other].contains(&Self::flat(Fr::ZERO)) => Self::flat(Fr::ZERO),
+            (Some([a, b]), Some([c, d])) if b == Fr::ZERO || d == Fr::ZERO => {
+                Self(Some([a * c, a * d + b * c]))
+            }
+            _ => Self(None),
+        }
     }
 }
 

@@ -4,12 +4,12 @@ use std::{fs::File, io::Read, ops::Range, path::Path};
 
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
-use shardproof_kernels::map_file;
+use shardproof_kernels::{checkpoint, map_file};
 use shardproof_relation::Relation;
 
 use crate::{
     BlockFile, BlockWriter, CircuitWriter, Digest, Format, Gate, Result, Rows, Width,
-    circom::{R1CS_MAGIC, R1csChoice, R1csLayout, convert},
+    circom::{R1CS_MAGIC, R1csChoice, R1csLayout, conversion_bytes, convert},
     error::{ensure, malformed},
     row_block::{BLOCK_ROWS, RowBlock},
     unused,
@@ -69,6 +69,22 @@ impl Circuit {
     /// Refuses a file that does not start as either kind does. It reads only that start.
     pub fn check_kind(path: impl AsRef<Path>) -> Result<()> {
         is_r1cs(&File::open(path)?).map(drop)
+    }
+
+    /// The most memory that [`Self::open`] takes for this file. Finding that out takes none.
+    /// It refuses a .r1cs file with a constraint of over `most_terms` terms.
+    pub fn opening_bytes(path: impl AsRef<Path>, most_terms: u64) -> Result<u64> {
+        let file = File::open(path)?;
+        if is_r1cs(&file)? {
+            return conversion_bytes(map_file(&file)?.as_ref(), most_terms);
+        }
+        Ok(BlockFile::opening_bytes(file.metadata()?.len()))
+    }
+
+    /// The most memory that one thread takes to decode a block of rows of this relation, whatever the
+    /// file holds: a byte can stand for a number of eight.
+    pub fn reading_bytes(relation: &Relation) -> u64 {
+        10 * RowBlock::most_bytes(relation.columns().into())
     }
 
     /// Converts the content of a .r1cs file, to the layout that is cheapest for it.
@@ -179,7 +195,10 @@ impl Circuit {
         let check = |number| {
             let rows = self.block(number)?.rows;
             let mut rows = rows.iter().zip((number * BLOCK_ROWS) as u64..);
-            rows.try_for_each(|(row, at)| unused::refuse_reads(&self.relation, row, at))
+            rows.try_for_each(|(row, at)| {
+                checkpoint();
+                unused::refuse_reads(&self.relation, row, at)
+            })
         };
         (0..self.file.blocks())
             .into_par_iter()
@@ -203,7 +222,7 @@ impl Circuit {
         let (start, end) = (range.start as usize, range.end.min(self.gates()) as usize);
         let (mut sources, each) = (Vec::new(), self.relation.gates().len());
         for number in start / BLOCK_ROWS..end.div_ceil(BLOCK_ROWS) {
-            sources.extend(self.block(number)?.sources);
+            sources.extend(self.block(number)?.sources.into_iter().take(BLOCK_ROWS * each));
         }
         Ok(sources
             .into_iter()
@@ -224,6 +243,7 @@ impl Circuit {
     }
 
     fn block(&self, number: usize) -> Result<RowBlock> {
+        checkpoint();
         let bytes = self.file.read(number)?;
         let expected = BLOCK_ROWS.min(self.gates() as usize - number * BLOCK_ROWS);
         RowBlock::from_bytes(&bytes, self.width(), expected)

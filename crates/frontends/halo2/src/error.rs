@@ -31,6 +31,10 @@ pub enum Error {
     Unsatisfied { name: String, region: Option<String>, row: usize, cells: Vec<String> },
     #[error("the circuit assigns advice and enables no gate, {UNCONSTRAINED}")]
     NoGate,
+    #[error(
+        "the circuit assigns advice column {0}, and its constraints are missing, {UNCONSTRAINED}"
+    )]
+    LooseColumn(usize),
     #[error("no constraint reaches public input {0}, {UNCONSTRAINED}")]
     FreeInput(usize),
     #[error("the columns or the instances' lengths are not those of the circuit")]

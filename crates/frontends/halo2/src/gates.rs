@@ -12,7 +12,7 @@ use shardproof_relation::{Expr, Fr};
 use crate::{
     Error, Result,
     constraints::{Cells, Constraint, Enabled, Entries, preset},
-    polynomial::{Leaf, Preset, Queried, Query, Source},
+    polynomial::{Leaf, Polynomial, Preset, Queried, Query, Source},
     synthesis::Synthesis,
     variables::Variables,
 };
@@ -130,6 +130,12 @@ impl Enabled {
 }
 
 impl Group {
+    /// Those of its gates, as halo2 has them.
+    pub fn polynomials(&self) -> impl Iterator<Item = &Polynomial<Queried>> {
+        let gates = self.members.iter().filter(|it| it.constraint.table.is_none());
+        gates.flat_map(|it| &it.constraint.polynomials)
+    }
+
     pub fn rows(&self) -> &[usize] {
         &self.members[0].rows
     }

@@ -45,8 +45,9 @@ impl Imported {
     /// `instance_lengths` says how many values each instance column takes. They become the public
     /// inputs, column after column.
     ///
-    /// It refuses a circuit that assigns advice and enables no gate, or that has a public input
-    /// which no constraint reaches. A halo2-base builder in its `Prover` stage looks like that.
+    /// It refuses a circuit that assigns advice and enables no gate, that fills a column which it
+    /// leaves unconstrained, or that has a public input which no constraint reaches.
+    /// A halo2-base builder in its `Prover` stage looks like that.
     pub fn new<C: plonk::Circuit<Halo2Fr>>(
         k: u32,
         circuit: &C,
@@ -56,8 +57,8 @@ impl Imported {
         laxity.map_or(Ok(imported), Err)
     }
 
-    /// As [`Self::new`], for a circuit that is meant to have only lookups, or a public input that
-    /// merely labels its proof.
+    /// As [`Self::new`], for a circuit that is meant to have only lookups, a column of unused
+    /// values, or a public input that merely labels its proof.
     pub fn allowing_unconstrained<C: plonk::Circuit<Halo2Fr>>(
         k: u32,
         circuit: &C,

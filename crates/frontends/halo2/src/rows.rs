@@ -1,6 +1,8 @@
 //! Enabling the gates in an order that keeps a variable's cells close together, so that few values
 //! cross chunks.
 
+use std::collections::HashSet;
+
 use ark_ff::AdditiveGroup;
 use shardproof_circuit::{Builder, Circuit, CustomGate, Requirement, Variable, Width};
 use shardproof_relation::Fr;
@@ -9,7 +11,7 @@ use crate::{
     Error, Result,
     constraints::{Enabled, Entries},
     gates::{Group, groups},
-    polynomial::Source,
+    polynomial::{Leaf, Polynomial, Source},
     synthesis::Synthesis,
     variables::Variables,
 };
@@ -49,7 +51,7 @@ pub fn write(
             uses.extend(cells.map(|cells| (strip, Use { group, row, cells })));
         }
     }
-    let laxity = laxity(synthesis, variables, &uses);
+    let laxity = laxity(synthesis, variables, &groups, &uses);
     let mut writer = Writer::new(builder, variables);
     for Use { group, row, cells } in in_order(uses, variables.bound()) {
         let fixed: Vec<_> = group.fixed.iter().map(|&query| synthesis.preset(query, row)).collect();
@@ -61,7 +63,12 @@ pub fn write(
     Ok(Written { circuit: writer.builder.finish()?.0, sources: writer.sources, laxity })
 }
 
-fn laxity(synthesis: &Synthesis, variables: &Variables, uses: &[(usize, Use)]) -> Option<Error> {
+fn laxity(
+    synthesis: &Synthesis,
+    variables: &Variables,
+    groups: &[Group],
+    uses: &[(usize, Use)],
+) -> Option<Error> {
     let has_advice = synthesis.assigned.iter().any(|column| column.iter().any(Option::is_some));
     if has_advice && uses.iter().all(|(_, it)| it.group.only_looks_up()) {
         return Some(Error::NoGate);
@@ -71,7 +78,31 @@ fn laxity(synthesis: &Synthesis, variables: &Variables, uses: &[(usize, Use)]) -
         is_read[variable as usize] = true;
     }
     let is_free = |name: u32| !is_read[name as usize] && variables.constant(name).is_none();
-    variables.instances().position(|cell| is_free(variables.of_cell(cell))).map(Error::FreeInput)
+    let input = variables.instances().position(|cell| is_free(variables.of_cell(cell)));
+    let column = || loose_column(synthesis, variables, groups, is_free).map(Error::LooseColumn);
+    input.map(Error::FreeInput).or_else(column)
+}
+
+/// A column that a library has filled without constraining it. Either nothing constrains any of its
+/// assigned cells, or it has a gate that is enabled nowhere and nothing constrains most of them.
+fn loose_column(
+    synthesis: &Synthesis,
+    variables: &Variables,
+    groups: &[Group],
+    is_free: impl Fn(u32) -> bool,
+) -> Option<usize> {
+    let enabled: HashSet<_> = groups.iter().flat_map(Group::polynomials).collect();
+    let gates = synthesis.system.gates().iter().flat_map(|gate| gate.polynomials());
+    let idle = Vec::from_iter(gates.map(Polynomial::of).filter(|it| !enabled.contains(it)));
+    (0..synthesis.assigned.len()).find(|&column| {
+        let source = Source::Advice(column);
+        let rows = (0..).zip(&synthesis.assigned[column]).filter(|(_, by)| by.is_some());
+        let cells = Vec::from_iter(rows.filter_map(|(row, _)| variables.at(source, row)));
+        let free = cells.iter().filter(|&&cell| is_free(cell)).count();
+        let is_here = |leaf| matches!(leaf, Leaf::Cell((it, _)) if it == source);
+        let has_idle_gate = || idle.iter().flat_map(Polynomial::leaves).any(is_here);
+        2 * free > cells.len() && (free == cells.len() || has_idle_gate())
+    })
 }
 
 /// For each group, a number that it shares with those whose advice columns overlap with its own.

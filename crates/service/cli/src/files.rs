@@ -1,10 +1,13 @@
 //! The small files that commands exchange: verifying keys, proofs, public inputs, receipts and claims.
 
 use std::fs::File;
+use std::io::ErrorKind::{PermissionDenied, ReadOnlyFilesystem, ResourceBusy};
 use std::io::Read;
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
+use shardproof_local::files;
 use shardproof_protocol::{SignedNote, api::NumberedReceipt};
 use shardproof_verifier::{Fr, Proof, VerifyingKey, parse_public};
 
@@ -40,8 +43,23 @@ pub fn read_claim(path: &Path) -> Result<Vec<SignedNote>> {
     read(path, |bytes| Ok(serde_json::from_slice(bytes)?))
 }
 
+/// Whole or not at all, where the file can be replaced. A pipe, a link such as /dev/stdout, or a file
+/// in a folder that takes no other is written in place.
 pub fn write(path: &Path, bytes: &[u8]) -> Result<()> {
-    std::fs::write(path, bytes).with_context(|| format!("cannot write {}", path.display()))
+    let replace = |mode| match files::write(path, bytes, mode) {
+        Err(error)
+            if matches!(error.kind(), PermissionDenied | ReadOnlyFilesystem | ResourceBusy) =>
+        {
+            std::fs::write(path, bytes)
+        }
+        written => written,
+    };
+    let written = match path.symlink_metadata() {
+        Ok(old) if old.is_file() => replace(old.mode() & files::PUBLIC),
+        Ok(_) => std::fs::write(path, bytes),
+        Err(_) => replace(files::PUBLIC),
+    };
+    written.with_context(|| format!("cannot write {}", path.display()))
 }
 
 fn read<T>(path: &Path, decode: impl FnOnce(&[u8]) -> Result<T>) -> Result<T> {

@@ -5,7 +5,7 @@ use std::fmt;
 use serde_json::Value;
 use shardproof_protocol::api::CircuitInfo;
 use shardproof_prover::Setup;
-use shardproof_verifier::{SetupId, VerifyingKey};
+use shardproof_verifier::{VerifyingKey, opening::OpeningKey};
 
 /// Where a setup's secret came from. It is shown as a phrase, such as "the Hermez ceremony".
 pub struct Provenance {
@@ -15,16 +15,20 @@ pub struct Provenance {
 }
 
 impl Provenance {
-    fn new(setup: SetupId, insecure: bool) -> Self {
-        Self { setup: setup.to_string(), ceremony: setup.ceremony().map(Into::into), insecure }
+    fn new(key: &OpeningKey, insecure: bool) -> Self {
+        Self {
+            setup: key.fingerprint(),
+            ceremony: key.setup().ceremony().map(Into::into),
+            insecure,
+        }
     }
 
     pub fn of_setup(setup: &Setup) -> Self {
-        Self::new(setup.id(), setup.is_insecure())
+        Self::new(&setup.opening_key(setup.log_rows()), setup.is_insecure())
     }
 
     pub fn of_key(key: &VerifyingKey) -> Self {
-        Self::new(key.opening.setup(), key.insecure)
+        Self::new(&key.opening, key.insecure)
     }
 
     pub fn of_circuit(info: &CircuitInfo) -> Self {

@@ -5,7 +5,7 @@ use std::process::Command;
 use shardproof_lab::checker::history::{Answer, Ask, Call, Damage, Entry};
 use shardproof_lab::checker::{Promise, Record};
 use shardproof_lab::damage::Place;
-use shardproof_lab::rogue::Event;
+use shardproof_lab::rogue::{self, Event};
 use shardproof_protocol::Id;
 use shardproof_protocol::api::{ErrorCode, Failure, FailureCode, JobState, WorkerState};
 use shardproof_prover::Step;
@@ -63,6 +63,20 @@ fn the_promises_hold_under_faults_and_each_check_can_fail() {
         let mut again = record.logs.iter().find(|seen| seen.step == Step::Helper).unwrap().clone();
         again.challenges.0[0] ^= 1;
         record.logs.push(again);
+    });
+    // However often one convict has lied, it explains one more challenge.
+    caught(Promise::Challenges, |record| {
+        let verdicts = last(record, |call| matches!(call.answer, Answer::Verdicts(_)));
+        let Answer::Verdicts(verdicts) = verdicts.answer.clone() else { unreachable!() };
+        record.entries.retain(|entry| !matches!(entry, Entry::Damage(_)));
+        record.logs.retain(|seen| seen.event == Event::Lie && seen.worker == verdicts[0].worker);
+        let mut forged = record.logs[0].clone();
+        for number in 0..3 {
+            (forged.chunk, forged.challenges.0[0]) = (number.into(), number);
+            for (event, step) in [(Event::Lie, Step::Wires), (Event::Seen, Step::Helper)] {
+                record.logs.push(rogue::Record { event, step, bound: 0, ..forged.clone() });
+            }
+        }
     });
     caught(Promise::Quorum, |record| {
         for entry in &mut record.entries {

@@ -1,6 +1,9 @@
 //! The Python and TypeScript packages, each installed into an empty folder and used over TLS against
 //! three coordinators. The tenant's programs are in `tests/clients/`.
 
+#[path = "clients/faults.rs"]
+mod faults;
+
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::Stdio;
@@ -9,8 +12,8 @@ use std::time::Duration;
 use shardproof_circuit::generate::{Generator, Kind};
 use shardproof_lab::cluster::{Cluster, ClusterConfig, Role, credentials::CA};
 use shardproof_lab::one_machine::OneMachine;
+use shardproof_lab::scratch::Scratch;
 use shardproof_verifier::format_public;
-use tempfile::TempDir;
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader, copy};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::process::Command;
@@ -26,12 +29,12 @@ struct Tenant {
     /// The leader is last, so that a client has to look for it.
     urls: Vec<String>,
     token: String,
-    folder: TempDir,
+    folder: Scratch,
 }
 
 impl Tenant {
     async fn start(coordinators: usize) -> Self {
-        let folder = tempfile::tempdir().unwrap();
+        let folder = Scratch::new();
         let (binary, dir) = (Path::new(BINARY), folder.path());
         let setup = OneMachine::new(binary, dir).setup(GATES).unwrap();
         let mut plan = ClusterConfig::new(binary, dir, setup, vec!["tollgate".into()]);

@@ -16,17 +16,19 @@ use shardproof_lab::operator::{await_workers, check_evidence};
 use shardproof_lab::process::Process;
 use shardproof_lab::rogue::read_logs;
 use shardproof_lab::rogue::{Event, Record};
+use shardproof_lab::scratch::Scratch;
 use shardproof_lab::tenant::{Proved, Tenant};
 use shardproof_protocol::api::{Credit, ErrorCode, Receipt, WorkerReceipt};
 use shardproof_protocol::{Identity, KeyFile, Tally};
 use shardproof_prover::Scheme;
-use tempfile::TempDir;
 use tokio::time::timeout;
 
 /// Slices share blobs: one to four, as their timing falls.
 const GATES: u64 = 1 << 12;
 const GATES_FOR_LONG_SLICES: u64 = 1 << 14;
 const CHUNKS: u64 = 4;
+/// Their tables together are too large for a record, and go to the blob store.
+const CHUNKS_FOR_A_BLOB: u64 = 8;
 const WORKERS: usize = 3;
 /// Only there to end a test that would hang.
 const FOR_EVER: Duration = Duration::from_secs(180);
@@ -35,12 +37,12 @@ struct Rig {
     cluster: Cluster,
     tenant: Tenant,
     fuse: PathBuf,
-    dir: TempDir,
+    dir: Scratch,
 }
 
 impl Rig {
     async fn start(scheme: Scheme, gates: u64, lie: Option<&str>) -> Self {
-        let (binary, dir) = (Path::new(env!("CARGO_BIN_EXE_shardproof")), TempDir::new().unwrap());
+        let (binary, dir) = (Path::new(env!("CARGO_BIN_EXE_shardproof")), Scratch::new());
         let setup = OneMachine::new(binary, dir.path()).setup_under(scheme, gates).unwrap();
         let mut plan = ClusterConfig::new(binary, dir.path(), setup, vec!["tenant".into()]);
         let fuse = dir.path().join("fuse");
@@ -62,7 +64,8 @@ impl Rig {
             (Generator::new(Kind::Random, gates, 1).unwrap(), dir.path().join("circuit"));
         generator.write_circuit(&circuit).unwrap();
         let config = cluster.tenant("tenant").unwrap();
-        let tenant = Tenant::register("tenant", config, generator, &circuit, Some(gates / CHUNKS))
+        let chunks = if lie == Some("lie:table") { CHUNKS_FOR_A_BLOB } else { CHUNKS };
+        let tenant = Tenant::register("tenant", config, generator, &circuit, Some(gates / chunks))
             .await
             .unwrap();
         Self { cluster, tenant, fuse, dir }
@@ -239,6 +242,16 @@ async fn nor_does_one_while_a_false_fold_is_traced() {
 #[tokio::test(flavor = "multi_thread")]
 async fn nor_does_one_while_a_false_division_is_repaired_in_place() {
     crash_at_every_write_with_a_liar(Scheme::Powers, "lie:open").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn nor_does_one_while_a_false_table_is_stored() {
+    crash_at_every_write_with_a_liar(Scheme::Pst, "lie:table").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn nor_does_one_after_a_false_round() {
+    crash_at_every_write_with_a_liar(Scheme::Pst, "lie:rounds").await;
 }
 
 async fn crash_at_every_write_with_a_liar(scheme: Scheme, lie: &str) {

@@ -5,19 +5,19 @@ use std::process::Command;
 
 use ark_ff::{BigInteger, PrimeField};
 use shardproof_circuit::Witness;
+use shardproof_lab::scratch::Scratch;
 use shardproof_verifier::{Fr, VerifyingKey};
-use tempfile::TempDir;
 
 const KEYGEN: &str = "keygen --srs srs --circuit circuit --out keys";
 const PROVE: &str = "prove --keys keys --witness 0.wtns --proof proof --public public.json";
 const VERIFY: &str = "verify --key keys/verifying.key --proof proof --public public.json";
 const CONTRACT: &str = "contract --key keys/verifying.key --out Verifier.sol";
 
-struct Folder(TempDir);
+struct Folder(Scratch);
 
 impl Folder {
     fn with_setup() -> Self {
-        let folder = Self(tempfile::tempdir().unwrap());
+        let folder = Self(Scratch::new());
         folder.run("setup --gates 2^10 --insecure-seed 1 --out srs", 0);
         folder
     }
@@ -164,7 +164,7 @@ fn several_witnesses_have_one_proof_and_a_false_one_is_named() {
 #[test]
 fn inspect_foretells_the_keys_the_proof_and_the_contract() {
     for scheme in ["pst", "powers"] {
-        let folder = Folder(tempfile::tempdir().unwrap());
+        let folder = Folder(Scratch::new());
         let json = |arguments: &str| -> serde_json::Value {
             serde_json::from_str(&folder.run(&format!("{arguments} --json"), 0)).unwrap()
         };
@@ -198,7 +198,7 @@ fn inspect_shows_every_layout_of_a_r1cs_file() {
     let header = [words(&[32]), Fr::MODULUS.to_bytes_le(), words(&[3, 1, 0, 1, 3, 0, 1])].concat();
     let square = [2, 2, 1].map(|wire| words(&[1, wire, 1, 0, 0, 0, 0, 0, 0, 0])).concat();
     let r1cs = [b"r1cs".to_vec(), words(&[1, 2]), section(1, header), section(2, square)].concat();
-    let folder = Folder(tempfile::tempdir().unwrap());
+    let folder = Folder(Scratch::new());
     fs::write(folder.0.path().join("r1cs"), r1cs).unwrap();
     let table = folder.run("inspect --circuit r1cs", 0);
     let layouts = Vec::from_iter(table.lines().next().unwrap().split_whitespace());

@@ -1,6 +1,7 @@
 //! The ways of deploying in `deploy/`. Their tools are Python's, so `tests/packaging/` has the tests.
 
 use std::env;
+use std::io::{Write, stderr};
 use std::path::Path;
 use std::process::Command;
 
@@ -9,8 +10,13 @@ fn each_way_of_deploying_is_valid_and_its_commands_prove_a_batch() {
     let root = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../..");
     let bin = Path::new(env!("CARGO_BIN_EXE_shardproof")).parent().unwrap();
     let mut python = Command::new(root.join(".tools/packaging/bin/python"));
-    python.arg(root.join("tests/packaging/test_packaging.py"));
+    python.arg(root.join("tests/packaging/test_packaging.py")).arg("--verbose");
     python.env("PATH", format!("{}:{}", bin.display(), env::var("PATH").unwrap()));
     let output = python.output().expect("scripts/install/packaging installs its tools");
-    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    let said = String::from_utf8_lossy(&output.stderr);
+    assert!(output.status.success(), "{said}");
+    // The test harness would hide `eprintln!` in a test that passes.
+    for line in said.lines().filter(|line| line.contains(" ... skipped")) {
+        stderr().write_all(format!("SKIPPED: {line}\n").as_bytes()).unwrap();
+    }
 }

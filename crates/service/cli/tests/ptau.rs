@@ -52,6 +52,7 @@ fn files_before_and_after_prepare_phase2_give_one_setup_which_proves() {
     });
     assert!(setups.iter().all(|setup| *setup == setups[0]));
 
+    fs::remove_file(folder.path("srs")).unwrap();
     folder.run(0, "setup --ptau final.ptau --unknown-ceremony --gates 2^8 --out srs");
     for gates in [1, 100, 256] {
         folder.run(
@@ -78,8 +79,8 @@ fn a_flawless_file_of_an_unknown_ceremony_needs_a_flag_and_is_never_named() {
     let folder = ceremony();
     folder.run(2, "setup --ptau two.ptau --gates 2^4 --out srs");
     assert!(!folder.path("srs").exists());
-    let small = folder.run(0, "setup --ptau two.ptau --unknown-ceremony --gates 2^2 --out srs");
-    let other = folder.run(0, "setup --ptau one.ptau --unknown-ceremony --gates 2^2 --out srs");
+    let small = folder.run(0, "setup --ptau two.ptau --unknown-ceremony --gates 2^2 --out small");
+    let other = folder.run(0, "setup --ptau one.ptau --unknown-ceremony --gates 2^2 --out other");
     assert_ne!(small["setup"], other["setup"]);
     for report in reports(&folder, "two.ptau --unknown-ceremony") {
         assert_eq!((&report["setup"], &report["ceremony"]), (&small["setup"], &Value::Null));
@@ -88,9 +89,13 @@ fn a_flawless_file_of_an_unknown_ceremony_needs_a_flag_and_is_never_named() {
 
 /// A public file is too large to keep here, so `HERMEZ_PTAU` names one.
 #[test]
-#[ignore = "needs a file of the Hermez ceremony"]
 fn the_hermez_ceremony_is_named() {
-    for report in reports(&Folder::new(), &std::env::var("HERMEZ_PTAU").unwrap()) {
+    let Ok(file) = std::env::var("HERMEZ_PTAU") else {
+        // Not `eprintln`, which the harness hides for a test that passes.
+        let skipped = b"SKIPPED: the_hermez_ceremony_is_named needs HERMEZ_PTAU\n";
+        return std::io::Write::write_all(&mut std::io::stderr(), skipped).unwrap();
+    };
+    for report in reports(&Folder::new(), &file) {
         assert_eq!(report["ceremony"], "Hermez");
     }
 }

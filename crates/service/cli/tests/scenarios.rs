@@ -8,6 +8,7 @@ use std::process::Command;
 use serde_json::Value;
 use shardproof_circuit::generate::Kind;
 use shardproof_lab::rogue::Behaviour;
+use shardproof_lab::scratch::Scratch;
 use shardproof_prover::Scheme;
 use shardproof_prover::fixture::Fixture;
 
@@ -95,7 +96,7 @@ fn batches_of_several_witnesses_get_one_machines_proofs_and_their_liars_are_name
 /// Batches of two witnesses of a circuit with lookups, which must get the proofs of one machine.
 fn bench_lookups(jobs: u64, args: &str) -> Value {
     const UNTIMED_JOBS_AT_MOST: u64 = 32;
-    let folder = tempfile::tempdir().unwrap();
+    let folder = Scratch::new();
     lookup_circuit::build(0, None).0.write_to(folder.path().join("circuit")).unwrap();
     for statement in 0..2 * (jobs + UNTIMED_JOBS_AT_MOST) {
         let file = folder.path().join(format!("{statement}.wtns"));

@@ -9,9 +9,8 @@
 //! # async fn prove() -> Result<(), Error> {
 //! let client = Client::new(ClientConfig::new(vec!["http://localhost:7400".into()], "TOKEN"))?;
 //! let circuit = client.register(Path::new("rollup.r1cs"), None, |_| {}).await?;
-//! client.submit(circuit.id, 0, Path::new("0.wtns"), SubmitOptions::default()).await?;
-//! client.wait(0).await?;
-//! let proof = client.proof(0).await?;
+//! let job = client.submit(circuit.id, 0, Path::new("0.wtns"), SubmitOptions::default()).await?;
+//! let proof = client.proof_of(&job).await?;
 //! # Ok(()) }
 //! ```
 
@@ -23,6 +22,7 @@ mod fleet;
 mod jobs;
 mod plain;
 mod shards;
+mod silence;
 mod sliced;
 mod submit;
 mod transport;
@@ -31,6 +31,7 @@ mod way;
 use std::{path::PathBuf, sync::Arc, time::Duration};
 
 pub use error::Error;
+pub use jobs::Follower;
 pub use shardproof_protocol::api::{CircuitInfo, NumberedReceipt, Registration};
 pub use submit::{SubmitOptions, Submitted};
 pub use way::Slicing;
@@ -50,6 +51,9 @@ pub struct ClientConfig {
     pub cache: Option<PathBuf>,
     /// How long a call is repeated while it fails for passing reasons.
     pub patience: Duration,
+    /// A try in which no byte moves for so long is given up, and the next gets twice as long. The
+    /// service holds a call for up to 20 s while there is no news.
+    pub silence: Duration,
     /// Asks for every call to be forwarded, for a client that is given only some coordinators.
     pub forward: bool,
 }
@@ -57,8 +61,8 @@ pub struct ClientConfig {
 impl ClientConfig {
     /// With defaults for all else.
     pub fn new(urls: Vec<String>, token: impl Into<String>) -> Self {
-        let patience = Duration::from_secs(60);
-        Self { urls, token: token.into(), ca: None, cache: None, patience, forward: false }
+        let (patience, silence) = (Duration::from_secs(60), Duration::from_secs(45));
+        Self { urls, token: token.into(), ca: None, cache: None, patience, silence, forward: false }
     }
 }
 

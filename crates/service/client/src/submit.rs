@@ -71,6 +71,7 @@ impl Client {
                 Submission::Job(job) => return Ok(Submitted { job, witness_bytes: 0 }),
                 Submission::Upload(upload) => upload,
             };
+            batch.check_unchanged()?;
             let sent = match self.choose(options.slicing, circuit, &key, &batch).await? {
                 Slicing::Coordinator => {
                     let sent = self.send_plain(upload.id, &batch.files).await;
@@ -84,7 +85,7 @@ impl Client {
             };
             match sent {
                 Err(e) if e.code() == Some(ErrorCode::NotFound) && openings < MAX_OPENINGS => {}
-                sent => return sent,
+                sent => return sent.or_else(|error| batch.check_unchanged().and(Err(error))),
             }
         }
     }

@@ -2,12 +2,16 @@
 //!
 //! Most of a bundle is the chunk's keys, which are kept for good under the digests that
 //! the signed request names. So a bundle is filed without them, under the digest of the whole.
+//! It cannot be made again, so it is filed twice.
+
+use std::collections::BTreeSet;
 
 use anyhow::Context;
 use bytes::Bytes;
+use futures::future::try_join_all;
 use shardproof_circuit::Digest;
 use shardproof_protocol::{Bundle, Evidence};
-use shardproof_store::Error;
+use shardproof_store::{Blobs, Error, copy_key};
 
 use crate::{Workshop, keys};
 
@@ -19,34 +23,94 @@ pub(crate) async fn file(shop: &Workshop, evidence: Evidence) -> Result<Digest, 
         (Digest::of(&whole), Bundle::from_bytes(&whole).expect("it was just encoded"));
     drop(whole);
     bundle.keys().into_iter().for_each(|(_, key)| *key = Bytes::new());
-    shop.blobs.put(&keys::evidence(digest), bundle.to_bytes().into()).await?;
+    let filed = Bytes::from(bundle.to_bytes());
+    try_join_all(names(digest).iter().map(|name| shop.blobs.put(name, filed.clone()))).await?;
     Ok(digest)
 }
 
-/// The very bytes that have this digest.
+/// Those of the two copies of a filed bundle.
+pub(crate) fn names(digest: Digest) -> [String; 2] {
+    [keys::evidence(digest), copy_key(&keys::evidence(digest))]
+}
+
+/// The very bytes that have this digest. A damaged first copy is mended from the second.
 pub async fn assemble(shop: &Workshop, digest: Digest) -> anyhow::Result<Bytes> {
-    let mut bundle = filed(shop, digest).await?;
-    for (key, bytes) in bundle.keys() {
-        *bytes = shop.key(key).await.with_context(|| lacks_key(digest))?;
+    let [first, second] = names(digest);
+    let error = match read(&shop.blobs, &shop.key_blobs, &first, digest).await {
+        Ok((_, whole)) => return Ok(whole),
+        Err(error) => error,
+    };
+    let (filed, whole) =
+        read(&shop.blobs, &shop.key_blobs, &second, digest).await.or(Err(error))?;
+    let mended = shop.blobs.put(&first, filed).await.is_ok();
+    tracing::warn!(mended, "the blob {first} was damaged or missing, and its copy was read");
+    Ok(whole)
+}
+
+/// A copy from `blobs` that gives the bundle, with the keys in `key_blobs`.
+pub(crate) async fn sound_copy(
+    blobs: &Blobs,
+    key_blobs: &Blobs,
+    digest: Digest,
+) -> anyhow::Result<Option<Bytes>> {
+    for name in names(digest) {
+        match read(blobs, key_blobs, &name, digest).await {
+            Err(error) if error.downcast_ref().is_some_and(Error::is_loss) => {}
+            read => return Ok(Some(read?.0)),
+        }
     }
-    let bundle = bundle.to_bytes();
-    anyhow::ensure!(Digest::of(&bundle) == digest, Error::Damaged(keys::evidence(digest)));
-    Ok(bundle.into())
+    Ok(None)
+}
+
+/// Gives a second copy to each bundle that has one, as those of format 6 do.
+pub(crate) async fn copy_singles(blobs: &Blobs) -> Result<(), Error> {
+    let listed = BTreeSet::from_iter(blobs.list(keys::EVIDENCE).await?);
+    let digests = listed.iter().filter_map(|name| name.rsplit('/').next()?.parse().ok());
+    for [first, second] in digests.map(names).filter(|[_, second]| !listed.contains(second)) {
+        match blobs.get_if(&first, |blob| Bundle::from_bytes(blob).is_ok()).await {
+            Err(loss) if loss.is_loss() => tracing::error!("{loss}"),
+            filed => blobs.put(&second, filed?).await?,
+        }
+    }
+    Ok(())
 }
 
 /// What [`assemble`] adds to the filed blob.
 pub(crate) async fn key_bytes(shop: &Workshop, digest: Digest) -> anyhow::Result<u64> {
-    let (mut bundle, mut bytes) = (filed(shop, digest).await?, 0);
-    for (key, _) in bundle.keys() {
-        bytes += shop.blobs.size(&keys::key(key)).await.with_context(|| lacks_key(digest))?;
+    let by = async |name: String| {
+        let (mut bundle, mut bytes) = (filed(&shop.blobs, &name).await?.1, 0);
+        for (key, _) in bundle.keys() {
+            bytes += shop.blobs.size(&keys::key(key)).await.with_context(|| lacks_key(digest))?;
+        }
+        anyhow::Ok(bytes)
+    };
+    let [first, second] = names(digest);
+    match by(first).await {
+        Err(error) => by(second).await.or(Err(error)),
+        bytes => bytes,
     }
-    Ok(bytes)
 }
 
-async fn filed(shop: &Workshop, digest: Digest) -> anyhow::Result<Bundle> {
-    let key = keys::evidence(digest);
-    let blob = shop.blobs.get_if(&key, |blob| Bundle::from_bytes(blob).is_ok()).await?;
-    Ok(Bundle::from_bytes(&blob)?)
+/// One filed copy, and the whole bundle that it gives.
+async fn read(
+    blobs: &Blobs,
+    key_blobs: &Blobs,
+    name: &str,
+    digest: Digest,
+) -> anyhow::Result<(Bytes, Bytes)> {
+    let (blob, mut bundle) = filed(blobs, name).await?;
+    for (key, bytes) in bundle.keys() {
+        *bytes = key_blobs.get(&keys::key(key), key).await.with_context(|| lacks_key(digest))?;
+    }
+    let whole = bundle.to_bytes();
+    anyhow::ensure!(Digest::of(&whole) == digest, Error::Damaged(name.into()));
+    Ok((blob, whole.into()))
+}
+
+async fn filed(blobs: &Blobs, name: &str) -> anyhow::Result<(Bytes, Bundle)> {
+    let blob = blobs.get_if(name, |blob| Bundle::from_bytes(blob).is_ok()).await?;
+    let bundle = Bundle::from_bytes(&blob)?;
+    Ok((blob, bundle))
 }
 
 /// The filed blob is checked only as part of the whole, so the fault may be its own.
@@ -59,7 +123,6 @@ mod tests {
     use shardproof_circuit::generate::Kind;
     use shardproof_protocol::{Id, Identity, JobName, Judge, Reply, Request};
     use shardproof_prover::{Query, fixture::Fixture};
-    use shardproof_store::Blobs;
     use shardproof_verifier::{Fr, Wiring};
 
     use super::*;
@@ -97,6 +160,33 @@ mod tests {
             assert_eq!(stored + key_bytes(&shop, digest).await.unwrap(), bundle.len() as u64);
             assert_eq!(assemble(&shop, digest).await.unwrap(), bundle);
         }
+    }
+
+    #[tokio::test]
+    async fn a_bit_that_flips_anywhere_in_either_copy_loses_no_evidence() {
+        let (shop, whole) = lie(Query::Wires).await;
+        let (bundle, digest) = (whole.to_bytes(), file(&shop, whole).await.unwrap());
+        let [first, second] = names(digest);
+        let sound = shop.blobs.get_if(&first, |_| true).await.unwrap();
+        for (name, at) in (0..sound.len()).step_by(37).map(|at| (&first, at)).chain([(&second, 9)])
+        {
+            let mut flipped = sound.to_vec();
+            flipped[at] ^= 1;
+            shop.blobs.put(name, flipped.into()).await.unwrap();
+            key_bytes(&shop, digest).await.unwrap();
+            assert_eq!(assemble(&shop, digest).await.unwrap(), bundle);
+            assert_eq!(shop.blobs.get_if(&first, |_| true).await.unwrap(), sound);
+        }
+    }
+
+    #[tokio::test]
+    async fn a_bundle_that_was_filed_once_gets_its_second_copy() {
+        let (shop, whole) = lie(Query::Wires).await;
+        let (bundle, digest) = (whole.to_bytes(), Digest::of(&whole.to_bytes()));
+        shop.blobs.put(&keys::evidence(digest), bundle.clone().into()).await.unwrap();
+        copy_singles(&shop.blobs).await.unwrap();
+        shop.blobs.put(&keys::evidence(digest), "damaged".into()).await.unwrap();
+        assert_eq!(assemble(&shop, digest).await.unwrap(), bundle);
     }
 
     #[tokio::test]

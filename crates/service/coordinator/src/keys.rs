@@ -18,6 +18,8 @@ pub const UPLOADS: &str = "_uploads";
 pub const JOURNALS: &str = "_journals";
 /// Holds a mark for each `CutKey`, by which followers learn of circuits.
 pub const CUTS: &str = "cuts";
+/// Holds the evidence of each verdict.
+pub const EVIDENCE: &str = "evidence";
 /// Holds the proofs that are too large for a record.
 pub const PROOFS: &str = "proofs";
 /// Holds the receipts that are too large for a record.
@@ -58,7 +60,7 @@ pub fn key(digest: Digest) -> String {
 
 /// The second copy of a `CutKey`, without which no proof of its circuit could be served.
 pub fn cut_key_copy(digest: Digest) -> String {
-    format!("keys/{digest}.copy")
+    shardproof_store::copy_key(&key(digest))
 }
 
 /// Where a worker finds a key of this size.
@@ -113,7 +115,7 @@ pub fn journal(run: Id) -> String {
 
 /// A bundle, without its keys.
 pub fn evidence(digest: Digest) -> String {
-    format!("evidence/{digest}")
+    format!("{EVIDENCE}/{digest}")
 }
 
 #[cfg(test)]

@@ -20,7 +20,6 @@ pub mod intake;
 pub mod keys;
 mod leader;
 pub mod ledger;
-mod lost_verdicts;
 mod memory_budget;
 mod node;
 mod opening;
@@ -41,11 +40,12 @@ pub mod time;
 mod workshop;
 
 pub use self::{
-    backup::{BackedUp, back_up},
+    backup::{Copied, back_up},
     core::Policy,
     driver::recover,
     leader::{Leader, Session, Witness},
     node::Node,
-    restore::{Restored, restore},
+    opening::worth,
+    restore::{Restore, Restored},
     workshop::Workshop,
 };

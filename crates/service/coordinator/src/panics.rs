@@ -73,11 +73,57 @@ pub async fn contain_async<T>(work: impl Future<Output = anyhow::Result<T>>) -> 
 
 #[cfg(test)]
 mod tests {
-    use shardproof_prover::{Outline, Scheme};
+    use std::{sync::Arc, time::Duration};
+
+    use shardproof_circuit::{Digest, generate::Kind};
+    use shardproof_protocol::Identity;
+    use shardproof_prover::{Outline, Scheme, fixture::Fixture};
+    use shardproof_scheduler::Workload;
     use shardproof_store::StoreConfig;
 
     use super::*;
-    use crate::records::{RunInputs, Stored};
+    use crate::records::{RunInputs, Statement, Stored};
+    use crate::{Node, Policy, Workshop, core::Core, host::Instruments, ledger::Prior};
+
+    #[derive(Debug)]
+    struct Poison;
+
+    impl Instruments for Poison {
+        fn rescale(&self, _: &mut Workload) {
+            panic!("a bug in proving")
+        }
+    }
+
+    #[tokio::test]
+    async fn a_panic_in_early_proving_ends_one_term_however_often_the_upload_is_made() {
+        let (dir, cut) = (tempfile::tempdir().unwrap(), Fixture::generated(Kind::Random, 64, 0, 6));
+        const CIRCUIT: Digest = Digest([1; 32]);
+        let (metadata, blobs) = StoreConfig::embedded(dir.path()).open().await.unwrap();
+        let shop = Workshop::new(blobs.clone(), blobs, Identity::from_seed([1; 32]));
+        let (node, mut policy) = (Node::new(metadata, shop), Policy::default());
+        policy.rules.instruments = Some(Arc::new(Poison));
+        let upload = async || {
+            let leader = loop {
+                tokio::time::sleep(Duration::from_millis(20)).await;
+                if let Ok(leader) = node.leader() {
+                    break leader;
+                }
+            };
+            let cut = cut.clone();
+            let open = move |core: &mut Core| {
+                core.ledger(|l| l.add_circuit("tenant", CIRCUIT, CIRCUIT, cut.key)).unwrap();
+                let statement = Statement::new(CIRCUIT, 1, &cut.public);
+                core.ledger(|l| l.open("tenant", 0, statement, cut.public, None, &Prior::default()))
+            };
+            let is_open = leader.call(open).await.is_ok_and(|opened| opened.is_ok());
+            if !is_open {
+                leader.ended().await;
+            }
+            is_open
+        };
+        let uploads = async { assert_eq!([upload().await, upload().await], [false, true]) };
+        node.run("", policy, uploads).await;
+    }
 
     #[tokio::test]
     async fn a_panic_counts_against_the_innermost_run_and_no_other() {

@@ -9,11 +9,15 @@ mod stored;
 use anyhow::bail;
 use serde::{Serialize, de::DeserializeOwned};
 use shardproof_circuit::Digest;
-use shardproof_store::{FORMAT, Write};
+use shardproof_store::Write;
 
 pub use self::{job::*, reading::*, receipt::ReceiptRecord, run::*, stored::Stored};
 
-/// Every value is led by [`FORMAT`], the one number that the stores are checked for.
+/// Leads every value. It is the last [format](shardproof_store::FORMAT) that changed their shapes.
+/// Digests are taken of these bytes, so it stays when only the stores change.
+const FORMAT: u8 = 6;
+
+/// The bytes that are stored for a value.
 pub fn encode(value: &impl Serialize) -> Vec<u8> {
     postcard::to_extend(value, vec![FORMAT]).expect("records hold only plain data")
 }
@@ -22,7 +26,7 @@ pub fn encode(value: &impl Serialize) -> Vec<u8> {
 pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> anyhow::Result<T> {
     match bytes.split_first() {
         Some((&FORMAT, value)) => Ok(postcard::from_bytes(value)?),
-        None => bail!("no copy of it is sound and up to date"),
+        None => bail!("it is lost"),
         _ => bail!("a record is not in format {FORMAT}; run the version that wrote it"),
     }
 }
@@ -77,13 +81,17 @@ pub mod key {
     pub fn run(id: Id) -> String {
         format!("{RUNS}{id}")
     }
+    /// The folder of all journals.
+    pub const ENTRIES: &str = "entry";
+    /// The folder of the verdicts.
+    pub const VERDICTS: &str = "verdict";
     /// One record of a run's journal.
     pub fn entry(run: Id, number: usize) -> String {
-        format!("entry/{run}/{number:05}")
+        format!("{ENTRIES}/{run}/{number:05}")
     }
     /// It names the worker, so that the ban outlasts the value.
     pub fn verdict(number: u64, worker: Address) -> String {
-        format!("verdict/{number:020}/{worker}")
+        format!("{VERDICTS}/{number:020}/{worker}")
     }
     /// One entry of the feed.
     pub fn receipt(number: u64) -> String {
@@ -100,6 +108,10 @@ pub mod key {
     /// A worker with verified work.
     pub fn proven(worker: Address) -> String {
         format!("proven/{worker}")
+    }
+    /// The inverse of [`proven`].
+    pub fn parse_proven(key: &str) -> Option<Address> {
+        key.strip_prefix("proven/")?.parse().ok()
     }
 }
 

@@ -48,6 +48,16 @@ impl<T: Send + Sync + 'static> Reloading<T> {
     pub fn get(&self) -> Arc<T> {
         self.0.borrow().clone()
     }
+
+    /// Returns once the files give a value of which this holds.
+    pub fn until<F: Fn(&T) -> bool>(&self, holds: F) -> impl Future<Output = ()> + use<T, F> {
+        let mut latest = self.0.clone();
+        async move {
+            if latest.wait_for(|value| holds(value)).await.is_err() {
+                std::future::pending().await
+            }
+        }
+    }
 }
 
 impl<T> fmt::Debug for Reloading<T> {

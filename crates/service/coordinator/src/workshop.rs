@@ -68,13 +68,3 @@ impl Workshop {
         self.key_blobs.get(&keys::key(digest), digest).await
     }
 }
-
-/// Like `put`, but a sound copy is left alone: on S3 each put would keep one more.
-pub async fn restore(blobs: &Blobs, key: &str, bytes: Bytes) -> Result<(), Error> {
-    let digest = Digest::of(&bytes);
-    match blobs.hasty().get(key, digest).await {
-        Err(error) if error.is_loss() => blobs.put(key, bytes).await,
-        Err(error) => Err(error),
-        Ok(_) => blobs.confirm(key, digest).await.map(drop),
-    }
-}

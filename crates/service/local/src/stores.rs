@@ -2,6 +2,7 @@
 //!
 //! Members run under the scripts in `deploy/`, so what is tested here is what an operator runs.
 
+use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
@@ -12,6 +13,7 @@ use shardproof_store::{Secret, StoreConfig};
 use tokio::net::TcpStream;
 use tokio::time::{Instant, sleep};
 
+use crate::files::{self, SECRET};
 use crate::process::{Launch, Process, free_port};
 
 const ETCD_MEMBER: &str = include_str!("../../../../deploy/etcd-member");
@@ -46,7 +48,7 @@ impl Stores {
 
     /// Starts them, with TLS for etcd if that is given.
     pub async fn start_with(dir: &Path, tls: Option<EtcdTls>) -> Result<Self> {
-        fs::create_dir_all(dir)?;
+        fs::DirBuilder::new().recursive(true).mode(0o700).create(dir)?;
         let dir = &dir.canonicalize()?;
         let scheme = if tls.is_some() { "https" } else { "http" };
         let secret = |name| remembered(dir, name, || Ok(hex::encode(rand::random::<[u8; 32]>())));
@@ -67,6 +69,12 @@ impl Stores {
         config.s3 = garage.iter().map(|m| format!("http://{}", m.address())).collect();
         let stores = Self { etcd, garage, config };
         stores.ready().await?;
+        for name in ["etcd", "garage"].map(|name| founding(dir, name)) {
+            if name.exists() {
+                fs::remove_file(name)?;
+                fs::File::open(dir)?.sync_all()?;
+            }
+        }
         Ok(stores)
     }
 
@@ -117,9 +125,14 @@ fn environment(config: &StoreConfig) -> Vec<(&'static str, String)> {
 fn remembered(dir: &Path, name: &str, make: impl FnOnce() -> Result<String>) -> Result<String> {
     let file = dir.join(name);
     if !file.exists() {
-        fs::write(&file, make()?)?;
+        files::write(&file, make()?, SECRET)?;
     }
     Ok(fs::read_to_string(file)?)
+}
+
+/// It is there until the cluster has served once. So one whose founding was cut short holds nothing yet.
+fn founding(dir: &Path, name: &str) -> PathBuf {
+    dir.join(format!("{name}.founding"))
 }
 
 fn cluster(
@@ -128,14 +141,19 @@ fn cluster(
     script: &'static str,
     env: &[(&'static str, String)],
 ) -> Result<Vec<Member>> {
-    let mut verb = "start";
     let addresses = remembered(dir, &format!("{name}.addresses"), || {
-        verb = "found";
+        let has_run = dir.join(format!("{name}0")).exists();
+        ensure!(!has_run, "{name}.addresses is missing in {}", dir.display());
+        files::write(&founding(dir, name), [], SECRET)?;
         let addresses = (0..MEMBERS).map(|_| Ok(format!("127.0.0.1:{}", first_of_two_ports()?)));
         Ok(addresses.collect::<Result<Vec<_>>>()?.join(","))
     })?;
+    let verb = if founding(dir, name).exists() { "found" } else { "start" };
     let member = |index| {
         let disk = dir.join(format!("{name}{index}"));
+        if verb == "found" && disk.exists() {
+            fs::remove_dir_all(&disk)?;
+        }
         let (addresses, env) = (addresses.clone(), env.to_vec());
         let seat = Seat { script, disk, index, addresses, env };
         Ok(Member { process: Mutex::new(seat.launch(verb, None, None)?), seat })
@@ -235,6 +253,11 @@ impl Member {
     /// Like `restart`, vouching for the disk, and perhaps with a library preloaded.
     pub fn resume(&self, preload: Option<&Path>) -> Result<()> {
         self.relaunch("resume", None, preload)
+    }
+
+    /// Starts a wiped member as one of a new cluster.
+    pub fn found(&self) -> Result<()> {
+        self.relaunch("found", None, None)
     }
 
     /// Starts a wiped etcd member from a snapshot. All three must be restored together.

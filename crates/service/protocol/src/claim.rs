@@ -58,14 +58,25 @@ impl Promised {
                 left => *left -= 1,
             }
         }
-        let told = self.payslips.iter().map(Payslip::earned).max().unwrap_or(0);
-        let cost = paid.cost(missing.iter().map(|it| it.1)).max(told.saturating_sub(paid.earned()));
+        let beyond = |told| {
+            worth(told).into_iter().zip(worth(paid)).map(|(told, paid)| told.saturating_sub(paid))
+        };
+        let costs = self.payslips.iter().flat_map(beyond);
+        let cost = costs.fold(paid.cost(missing.iter().map(|it| it.1)), u64::max);
         (cost > 0 || !missing.is_empty()).then_some(Shortfall {
             receipt: paid.receipt,
             missing,
             cost,
         })
     }
+}
+
+/// What a market may pay for, from the most generous to the least: all that is earned, that of a
+/// proved run, and that which went into the result.
+fn worth(payslip: &Payslip) -> [u64; 3] {
+    let used = payslip.lines.iter().filter(|it| matches!(it.2, Credit::Used | Credit::UsedHedge));
+    let earned = payslip.earned();
+    [earned, if payslip.proved { earned } else { 0 }, payslip.cost(used.map(|it| it.1))]
 }
 
 #[cfg(test)]

@@ -4,6 +4,7 @@ mod admission;
 pub mod api;
 mod claim;
 mod key_file;
+mod latest_mark;
 mod note;
 mod receipt;
 mod session;
@@ -15,12 +16,13 @@ pub mod wire;
 pub use admission::{Admission, Admitted, Binding, Login, NotAdmitted, Ticket};
 pub use claim::{Promised, Shortfall};
 pub use key_file::{KeyError, KeyFile};
+pub use latest_mark::{LatestMark, MARK_HEADER};
 pub use note::{Accepted, Note, Payslip, Says, SignedNote};
 pub use receipt::SignedReceipt;
 pub use session::{Dropped, Hello, Order, Report, Source};
 pub use shardproof_accountable::{
     Acquittal, Address, Bundle, Evidence, Id, Identity, JobName, Judge, Mistrial, Reply, Request,
-    Signature, Verdict, Workbench, WrongInput,
+    Said, Signature, Verdict, Workbench, WrongInput,
 };
 pub use tally::{BadReceipt, Tally};
 pub use version::{API_PROTOCOL, Incompatible, Protocol, VERSION_HEADER, WORKER_PROTOCOL};

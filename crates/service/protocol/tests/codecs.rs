@@ -14,7 +14,7 @@ use shardproof_laws::values::scalar;
 use shardproof_protocol::api::SliceHeader;
 use shardproof_protocol::wire::pb;
 use shardproof_protocol::{
-    Address, Dropped, Evidence, Hello, Id, Identity, JobName, Order, Reply, Report, Request,
+    Address, Dropped, Evidence, Hello, Id, Identity, JobName, Order, Reply, Report, Request, Said,
     Signature, Source, Ticket,
 };
 use shardproof_prover::{Input, InputKind, Inputs, Place, Query, Scheme};
@@ -74,11 +74,11 @@ fn requests() {
 
 #[test]
 fn evidence() {
-    let bundles = (request_with(blob), signer(), blob()).prop_map(
-        |((request, inputs), (worker, signature), answer)| Evidence {
+    let bundles = (request_with(blob), signer(), blob(), any::<bool>()).prop_map(
+        |((request, inputs), (worker, signature), answer, is_brief)| Evidence {
             request,
             worker,
-            answer,
+            answer: if is_brief { Said::Digest(Digest::of(&answer)) } else { answer.into() },
             signature,
             inputs,
         },

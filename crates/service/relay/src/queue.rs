@@ -5,7 +5,7 @@
 
 use std::collections::VecDeque;
 
-use alloy_primitives::{Bytes, U256};
+use alloy_primitives::{B256, Bytes, U256, keccak256};
 use serde::Serialize;
 use shardproof_protocol::api::PublishedProof;
 
@@ -29,10 +29,16 @@ pub(crate) struct Batch {
     /// The service's number.
     pub(crate) number: u64,
     pub(crate) old_root: U256,
-    pub(crate) new_root: U256,
     /// Those of each witness, which begin with its old and its new root.
     pub(crate) inputs: Vec<U256>,
     pub(crate) proof: Bytes,
+}
+
+impl Batch {
+    /// As the contract's `statementOf` has it.
+    pub(crate) fn statement(&self) -> B256 {
+        keccak256(Vec::from_iter(self.inputs.iter().flat_map(U256::to_be_bytes::<32>)))
+    }
 }
 
 /// Batches that each start at the root where the one before ends.
@@ -83,15 +89,13 @@ impl Queue {
         }
         let (number, proof) = (published.batch, published.proof.into());
         self.last = Some((number, new_root));
-        self.batches.push_back(Batch { number, old_root, new_root, inputs, proof });
+        self.batches.push_back(Batch { number, old_root, inputs, proof });
         Ok(())
     }
 
-    /// Takes the first batch, with the contract's number for it, if that is below `end`.
-    pub(crate) fn pop_before(&mut self, end: u64) -> Option<(u64, Batch)> {
-        let batch = self.batches.pop_front_if(|_| self.start < end)?;
-        self.start += 1;
-        Some((self.start - 1, batch))
+    /// Takes the first batch.
+    pub(crate) fn pop(&mut self) -> Option<Batch> {
+        self.batches.pop_front().inspect(|_| self.start += 1)
     }
 
     /// The batches from the contract's number `first` on.

@@ -5,20 +5,23 @@
 
 #![forbid(unsafe_code)]
 
-use std::sync::{Arc, Mutex};
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::{Arc, Mutex, Weak};
 use std::{num::NonZero, panic};
 
 use bytes::Bytes;
 use futures::{FutureExt, Stream, StreamExt, TryFutureExt, TryStreamExt, future::try_join, stream};
 use shardproof_circuit::{Error, Witness};
 use shardproof_protocol::api::{Flaw, SliceName};
-use shardproof_prover::{Carried, CutKey, Shard, SliceError, first_broken_constraint};
+use shardproof_prover::{Carried, Cut, CutKey, Shard, SliceError, first_broken_constraint};
 use shardproof_verifier::Fr;
-use tokio::sync::{Semaphore, oneshot};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 use tokio::task::{JoinHandle, spawn_blocking};
 
 /// A larger shard counts as several, so that the number of threads bounds memory too.
 const SHARD_BYTES_A_THREAD: u64 = 32 << 20;
+/// A shard is held as bytes and decoded, with a value for each variable and a slice of those.
+const MEMORY_A_SHARD_BYTE: u64 = 6;
 
 /// One chunk's part of one witness.
 pub struct Slice {
@@ -34,6 +37,11 @@ pub enum Stop<E> {
     /// The first flaw in that witness. An earlier witness may still have one in a later chunk.
     #[allow(missing_docs, reason = "the fields are named")]
     Flawed { witness: u8, flaw: Flaw },
+    /// What chunks leave for later ones has outgrown the [share](Slicer::share) of this slicer.
+    Outgrown {
+        /// Whether this witness alone takes more than all of it.
+        alone: bool,
+    },
     /// The caller's own error, from fetching a shard or from handling a slice.
     Other(E),
 }
@@ -49,33 +57,78 @@ pub struct Cutting {
     /// In its batch.
     number: u8,
     witness: Witness,
-    carried: Mutex<Carried>,
+    /// Once it has outgrown its room, only whether it did so alone.
+    carried: Mutex<Result<(Carried, Option<Charge>), bool>>,
+}
+
+/// The memory that the witnesses of one share carry from chunk to chunk.
+struct Room {
+    most: usize,
+    taken: AtomicUsize,
+}
+
+/// One witness's part of that, until it is dropped.
+struct Charge {
+    room: Arc<Room>,
+    bytes: usize,
+}
+
+impl Charge {
+    /// Returns what all the witnesses take now.
+    fn set(&mut self, bytes: usize) -> usize {
+        let more = bytes.wrapping_sub(std::mem::replace(&mut self.bytes, bytes));
+        self.room.taken.fetch_add(more, Relaxed).wrapping_add(more)
+    }
+}
+
+impl Drop for Charge {
+    fn drop(&mut self) {
+        self.set(0);
+    }
 }
 
 impl Cutting {
     /// `number` is the witness's place in its batch.
     pub fn new(number: u8, witness: Witness) -> Arc<Self> {
-        Arc::new(Self { number, witness, carried: Mutex::default() })
+        Arc::new(Self { number, witness, carried: Ok(Default::default()).into() })
     }
 
     /// `earlier` ends when the chunk before has had its turn at the carried values, and dropping
     /// `turn` ends this chunk's.
-    fn carried_to(
+    fn carried_to<E>(
         &self,
         shard: &Shard,
+        room: &Arc<Room>,
+        wanted: &Weak<()>,
         earlier: oneshot::Receiver<()>,
         turn: oneshot::Sender<()>,
-    ) -> Result<Carried, SliceError> {
+    ) -> Result<Carried, Stop<E>> {
         let left = Carried::left_by(shard, &self.witness);
         let _ = earlier.blocking_recv();
-        let mut carried = self.carried.lock().expect("no holder panics");
-        match left {
-            Some(left) => carried.extend(shard, left)?,
-            None => carried.absorb(shard, &self.witness)?,
+        if wanted.strong_count() == 0 {
+            // Nobody is left to read it.
+            return Err(Stop::Outgrown { alone: false });
         }
-        let own = carried.read_by(shard);
-        drop((carried, turn));
-        Ok(own)
+        let mut held = self.carried.lock().expect("no holder panics");
+        let (carried, charge) = held.as_mut().map_err(|&mut alone| Stop::Outgrown { alone })?;
+        let absorbed = match left {
+            Some(left) => carried.extend(shard, left),
+            None => carried.absorb(shard, &self.witness),
+        };
+        absorbed.map_err(|error| self.flawed(error))?;
+        let charge = charge.get_or_insert_with(|| Charge { room: room.clone(), bytes: 0 });
+        let (before, bytes) = (charge.bytes, carried.memory_bytes());
+        if charge.set(bytes) > room.most && bytes > before {
+            let alone = bytes > room.most;
+            *held = Err(alone);
+            return Err(Stop::Outgrown { alone });
+        }
+        drop(turn);
+        Ok(carried.read_by(shard))
+    }
+
+    fn flawed<E>(&self, error: SliceError) -> Stop<E> {
+        Stop::Flawed { witness: self.number, flaw: flaw(error) }
     }
 }
 
@@ -83,9 +136,15 @@ impl Cutting {
 type Work<X, T> = fn(&Shard, &X, &Cutting, &Carried) -> Result<T, SliceError>;
 
 /// A number of threads, shared by all the witnesses that are being sliced.
+#[derive(Clone)]
 pub struct Slicer {
     threads: u32,
     idle: Arc<Semaphore>,
+    /// The threads of all its shares. They are half as many again, so one share leaves some to the others.
+    shared: Arc<Semaphore>,
+    /// If it is a share. One of its chunks waits for those threads at a time, so shares take turns.
+    waiting: Option<Arc<tokio::sync::Mutex<()>>>,
+    room: Arc<Room>,
 }
 
 impl Slicer {
@@ -93,7 +152,27 @@ impl Slicer {
     pub fn new(most: NonZero<u16>) -> Self {
         let cores = std::thread::available_parallelism().map_or(1, NonZero::get);
         let threads = cores.min(most.get().into());
-        Self { threads: threads as u32, idle: Arc::new(Semaphore::new(threads)) }
+        Self::on(threads as u32, Semaphore::new(threads + threads.div_ceil(2)).into(), usize::MAX)
+    }
+
+    /// For one of several tenants. Its witnesses may carry so many bytes in all.
+    pub fn share(&self, carried_bytes: usize) -> Self {
+        let share = Self::on(self.threads, self.shared.clone(), carried_bytes);
+        Self { waiting: Some(Arc::default()), ..share }
+    }
+
+    fn on(threads: u32, shared: Arc<Semaphore>, most: usize) -> Self {
+        let room = Arc::new(Room { most, taken: AtomicUsize::new(0) });
+        Self { threads, idle: Semaphore::new(threads as usize).into(), shared, waiting: None, room }
+    }
+
+    async fn take(self, threads: u32) -> (OwnedSemaphorePermit, Option<OwnedSemaphorePermit>) {
+        let own = self.idle.acquire_many_owned(threads).await.expect("it is never closed");
+        let Some(waiting) = self.waiting else { return (own, None) };
+        let _first_of_its_share = waiting.lock().await;
+        // No more than another share must leave, or a large chunk would wait for that one's.
+        let threads = threads.min(self.threads.div_ceil(2));
+        (own, self.shared.acquire_many_owned(threads).await.ok())
     }
 
     /// The slices of `chunks`, in order, and for each chunk those of all the witnesses. Chunks must be consecutive, from one whose predecessors
@@ -149,7 +228,7 @@ impl Slicer {
             match own {
                 Ok(own) => first = first.into_iter().chain(own).min_by_key(|(source, _)| *source),
                 // A malformed value further on does not make an earlier failure less worth telling.
-                Err(Stop::Flawed { .. }) => break,
+                Err(Stop::Flawed { .. } | Stop::Outgrown { .. }) => break,
                 Err(Stop::Other(error)) => return Err(error),
             }
         }
@@ -171,14 +250,20 @@ impl Slicer {
         X: Send + Sync + 'static,
         T: Send + 'static,
     {
-        let (threads, idle) = (self.threads, self.idle.clone());
+        let (slicer, threads, room) = (self.clone(), self.threads, self.room.clone());
+        // It goes with the stream, and chunks that still wait for their turns then do nothing.
+        let wanted = Arc::new(());
         let more_slices = (cuttings.len() as u64 - 1) * key.max_slice_bytes();
+        // A chunk's tally is held twice while it grows, and while it joins what is carried.
+        let tally = 2 * Cut::of(&key).tally_bytes() / MEMORY_A_SHARD_BYTE;
         // Taken in order, or a chunk could hold the thread that the one before it is waiting for.
         let admitted = chunks.then(move |chunk| {
-            let weight = (key.chunks[chunk as usize].shard_bytes + more_slices)
+            let weight = (key.chunks[chunk as usize].shard_bytes + more_slices + tally)
                 .div_ceil(SHARD_BYTES_A_THREAD);
-            let permit = idle.clone().acquire_many_owned(weight.min(threads.into()) as u32);
-            permit.map(move |permit| (chunk, permit))
+            slicer
+                .clone()
+                .take(weight.min(threads.into()) as u32)
+                .map(move |permit| (chunk, permit))
         });
         let mut latest: Vec<_> = cuttings.iter().map(|_| oneshot::channel().1).collect();
         let started = admitted.map(move |(chunk, permit)| {
@@ -187,17 +272,13 @@ impl Slicer {
                 (cutting.clone(), std::mem::replace(latest, next), turn)
             };
             let turns: Vec<_> = cuttings.iter().zip(&mut latest).map(queue_up).collect();
-            let (inputs, permit) = (inputs(chunk), permit.expect("it is never closed"));
-            let threads = permit.num_permits();
+            let (inputs, wanted) = (inputs(chunk), Arc::downgrade(&wanted));
+            let (threads, room) = (permit.0.num_permits(), room.clone());
             let work = async move {
                 let (shard, more) = inputs.await.map_err(Stop::Other)?;
                 let slice = move |(cutting, earlier, turn): (Arc<Cutting>, _, _)| {
-                    (cutting.carried_to(&shard, earlier, turn))
-                        .and_then(|carried| work(&shard, &more, &cutting, &carried))
-                        .map_err(|error| Stop::Flawed {
-                            witness: cutting.number,
-                            flaw: flaw(error),
-                        })
+                    let carried = cutting.carried_to(&shard, &room, &wanted, earlier, turn)?;
+                    work(&shard, &more, &cutting, &carried).map_err(|error| cutting.flawed(error))
                 };
                 blocking(move || on_threads(threads, turns, slice).collect::<Result<Vec<_>, _>>())
                     .await
@@ -253,5 +334,25 @@ async fn joined<T>(task: JoinHandle<T>) -> T {
         Err(Ok(panic)) => panic::resume_unwind(panic),
         // Only a runtime that is shutting down cancels these tasks, and this one goes next.
         Err(Err(_)) => std::future::pending().await,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn one_share_leaves_room_for_any_chunk_and_several_take_turns() {
+        let all = Slicer::on(4, Semaphore::new(6).into(), 0);
+        let [eve, bob, alice] = [(); 3].map(|()| all.share(0));
+        let take = |share: &Slicer, threads| share.clone().take(threads).boxed();
+        let mut eves = Vec::from_iter((0..4).map(|_| take(&eve, 1).now_or_never().unwrap()));
+        assert!(take(&alice, 4).now_or_never().is_some());
+
+        let _bobs = [(); 2].map(|()| take(&bob, 1).now_or_never().unwrap());
+        let mut waiting = [take(&bob, 1), take(&bob, 1), take(&alice, 1)];
+        assert!(waiting.iter_mut().all(|chunk| chunk.now_or_never().is_none()));
+        eves.truncate(2);
+        assert!((&mut waiting[2]).now_or_never().is_some());
     }
 }

@@ -80,7 +80,9 @@ async fn consistency(blobs: &Blobs, folder: &str) -> Result<String, Error> {
 }
 
 async fn signed_urls(blobs: &Blobs, http: &reqwest::Client, key: &str) -> Result<String, Error> {
-    let put = http.put(signed(blobs.presign_put(key, URL_LIFE).await)?).body(contents(1));
+    let put = http
+        .put(signed(blobs.presign_put(key, contents(1).len() as u64, URL_LIFE).await)?)
+        .body(contents(1));
     send(put).await?.error_for_status().map_err(failed)?;
     sleep(SETTLING).await;
     let get = http.get(signed(blobs.presign_get(&crate::part_key(key, 10..20), URL_LIFE).await)?);

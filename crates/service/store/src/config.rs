@@ -69,11 +69,16 @@ impl StoreConfig {
         }
     }
 
+    /// Where the bucket is. The embedded one has no address, since its folder may be moved.
+    pub fn bucket_address(&self) -> String {
+        self.s3.iter().min().map(|url| format!("{url}/{}", self.s3_bucket)).unwrap_or_default()
+    }
+
     /// Connects lazily, so that a coordinator can start while its stores are down.
     pub async fn open(&self) -> Result<(Arc<dyn Metadata>, Blobs), Error> {
         match (self.etcd.is_empty(), self.s3.is_empty()) {
             (true, true) => {
-                let blobs = Blobs::in_folder(self.dir.join("blobs"))?;
+                let blobs = Blobs::embedded(&self.dir)?;
                 Ok((Arc::new(Embedded::new(self.dir.clone())), blobs))
             }
             (false, false) => Ok((Arc::new(Etcd::new(self)?), Blobs::in_s3(self)?)),

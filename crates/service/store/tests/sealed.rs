@@ -2,10 +2,11 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use shardproof_store::{
-    Archive, Blobs, Error, MAX_COMMIT_BYTES, MAX_WRITES, Restoring, Sealed, StoreConfig, Term,
-    Worth, Write,
+    Archive, Blobs, Deployment, Envelope, Error, MAX_COMMIT_BYTES, MAX_WRITES, REBUILT, Restoring,
+    Sealed, SeenMarks, StoreConfig, Term, Worth, Write,
 };
 use tempfile::TempDir;
 
@@ -17,8 +18,8 @@ struct Stores {
     _dir: TempDir,
 }
 
-fn worth(_: &str) -> Worth {
-    Worth::Irreplaceable
+fn worth(key: &str) -> Worth {
+    if key.starts_with("entry/") { Worth::Replaceable } else { Worth::Irreplaceable }
 }
 
 fn put(key: &str, value: impl Into<Vec<u8>>) -> Write {
@@ -43,6 +44,40 @@ impl Stores {
 
     async fn records(&self) -> Records {
         self.open().await.unwrap().1
+    }
+
+    /// With one record, and one mark of this number.
+    async fn in_format_6(number: u64, key: &str, value: &str) -> Self {
+        let (stores, deployment) = (Self::new().await, Deployment([7; 16]));
+        let mark = [&number.to_le_bytes()[..], &[0; 16]].concat();
+        let checksum = blake3::hash(key.as_bytes());
+        let head = [&mark, &mark, &checksum.as_bytes()[..16], key.as_bytes()].concat();
+        for (key, value) in [("deployment", &head[..]), (key, value.as_bytes())] {
+            let seal = |key: &str| put(key, Envelope { version: 6, deployment, value }.seal(key));
+            stores.raw.commit(vec![seal(key), seal(&format!("copy/{key}"))]).await.unwrap();
+        }
+        let name = format!("deployment/{:018}/{number:020}-{:032}-v6-{deployment}", number / 64, 0);
+        stores.blobs.put(&name, "".into()).await.unwrap();
+        stores
+    }
+
+    async fn look(&self) -> Result<Restoring, Error> {
+        let (raw, blobs) = (self.raw.clone(), self.blobs.clone());
+        Restoring::look(raw, blobs, worth, None, <_>::default(), rand::random()).await
+    }
+
+    /// Returns what it lost.
+    async fn restore(&self) -> Result<Vec<String>, Error> {
+        let mut restoring = self.look().await?;
+        restoring.fence(Duration::ZERO).await?;
+        let losses = restoring.losses().to_vec();
+        restoring.finish(Vec::new()).await.and(Ok(losses))
+    }
+
+    async fn damage_marks(&self, latest: usize) {
+        for mark in self.blobs.list("deployment").await.unwrap().iter().rev().take(latest) {
+            self.blobs.put(mark, "damaged".into()).await.unwrap();
+        }
     }
 
     async fn stored(&self, key: &str) -> Vec<u8> {
@@ -98,66 +133,210 @@ async fn one_old_copy_of_each_of_several_records_is_mended() {
     }
 }
 
+/// Every way to leave each of three records as it is, to damage or delete both its copies, or to put
+/// an old value back in both. Then the same with the latest commit in no mark, and with no marks.
 #[tokio::test]
-async fn of_two_lost_records_one_is_written_anew_and_only_the_latest_of_the_other_is_believed() {
-    let (stores, mut states) = (Stores::new().await, Vec::new());
-    for value in ["old", "new"] {
-        stores.commit(vec![put("a", value), put("b", value)]).await;
-        states.push(stores.stored("b").await);
-    }
-    let damage = ["a", "copy/a", "b", "copy/b"].map(|key| put(key, vec![0]));
-    stores.raw.commit(damage.into()).await.unwrap();
-    stores.commit(vec![put("a", "anew")]).await;
-    for (stored, believed) in states.into_iter().zip(["", "new"]) {
-        stores.raw.commit(vec![put("b", stored)]).await.unwrap();
-        let expected = [("a".into(), "anew".into()), ("b".into(), believed.into())];
-        assert_eq!(stores.records().await, expected.into());
-    }
-}
-
-/// Every way to leave each of three records as it is, to lose it, or to put an old value back, and
-/// then every such way again.
-#[tokio::test]
-async fn no_old_value_is_believed_unless_two_other_records_are_lost() {
+async fn no_old_value_is_believed_whatever_else_is_lost() {
     const KEYS: [&str; 3] = ["a", "b", "c"];
-    let stores = Stores::new().await;
-    let mut states = Vec::new();
-    for value in ["old", "new"] {
-        stores.commit(KEYS.map(|key| put(key, value)).into()).await;
-        states.push(Records::from_iter(stores.raw.scan("").await.unwrap()));
-    }
-    states.push(states[0].keys().map(|key| (key.clone(), vec![0])).collect());
-    let (old, new, lost) = (0, 1, 2);
-    let ways = || (0..27).map(|way| [way % 3, way / 3 % 3, way / 9]);
-    for (first, second) in ways().flat_map(|first| ways().map(move |second| (first, second))) {
-        stores.raw.commit(vec![put("digest", states[new]["digest"].clone())]).await.unwrap();
-        for way in [first, second] {
-            let copies = KEYS.iter().zip(way).flat_map(|(key, state)| {
-                [key.to_string(), format!("copy/{key}")]
-                    .map(|it| put(&it, states[state][&it].clone()))
+    for way in 0..3 * 64 {
+        let (stores, mut states) = (Stores::new().await, Vec::new());
+        for value in ["old", "new"] {
+            stores.commit(KEYS.map(|key| put(key, value)).into()).await;
+            states.push(Records::from_iter(stores.raw.scan("").await.unwrap()));
+        }
+        let (is_marked, are_marks_sound) = (way / 64 != 1, way / 64 != 2);
+        if is_marked {
+            stores.open().await.unwrap();
+        }
+        if !are_marks_sound {
+            stores.damage_marks(usize::MAX).await;
+        }
+        let blows =
+            KEYS.iter().zip([way % 4, way / 4 % 4, way / 16 % 4]).flat_map(|(key, blow)| {
+                [key.to_string(), format!("copy/{key}")].map(|key| match blow {
+                    0 | 1 => put(&key, states[1 - blow][&key].clone()),
+                    2 => put(&key, vec![0]),
+                    _ => Write::Delete(key),
+                })
             });
-            stores.raw.commit(copies.collect()).await.unwrap();
-            let count = |state| way.iter().filter(|&&it| it == state).count();
-            let Ok((_, records)) = stores.open().await else {
-                assert!(count(old) > 0 && count(new) < 2, "{first:?}, {second:?}");
-                continue;
-            };
-            let has = |value: &str| records.values().filter(|it| **it == value.as_bytes()).count();
-            assert!(has("old") == 0 || count(lost) == 2, "{first:?}, {second:?}");
-            assert!(count(new) < 2 || has("new") == count(new), "{first:?}, {second:?}");
+        stores.raw.commit(blows.collect()).await.unwrap();
+        let all = |value: &str| Records::from(KEYS.map(|key| (key.into(), value.into())));
+        let found = stores.open().await.map(|(_, records)| records);
+        match (way % 64 == 0 || is_marked && are_marks_sound, are_marks_sound) {
+            (true, _) => assert_eq!(found, Ok(all("new")), "{way}"),
+            // Nobody can have been told of that commit. It goes as a whole, and the term knows.
+            (false, true) => {
+                let rebuilt = all("old").into_iter().chain([(REBUILT.into(), Vec::new())]);
+                assert_eq!(found, Ok(rebuilt.collect()), "{way}");
+            }
+            (false, false) => assert!(matches!(found, Err(Error::Refused(_))), "{way}"),
         }
     }
 }
 
+async fn a_damaged_entry(is_marked: bool) -> Vec<u8> {
+    let stores = Stores::new().await;
+    stores.commit(vec![put("entry/0", "signed replies")]).await;
+    if is_marked {
+        stores.open().await.unwrap();
+    }
+    stores.raw.commit(vec![put("entry/0", "damaged")]).await.unwrap();
+    stores.records().await.remove("entry/0").unwrap()
+}
+
 #[tokio::test]
+async fn a_damaged_entry_of_a_journal_is_mended_from_the_latest_mark() {
+    assert_eq!(a_damaged_entry(true).await, b"signed replies");
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue")]
+async fn so_is_one_that_no_mark_holds_yet() {
+    assert_eq!(a_damaged_entry(false).await, b"signed replies", "known issue: it is lost");
+}
+
+#[tokio::test]
+async fn records_that_are_mended_from_a_mark_cost_no_later_commit() {
+    let stores = Stores::new().await;
+    stores.commit(vec![put("a", "marked"), put("b", "marked"), put("c", "marked")]).await;
+    stores.commit(vec![put("c", "later"), put("d", "later")]).await;
+    let gone = ["a", "copy/a", "b", "copy/b"].map(|key| Write::Delete(key.into()));
+    stores.raw.commit(gone.into()).await.unwrap();
+    let values = Vec::from_iter(stores.records().await.into_values());
+    assert_eq!(values, ["marked", "marked", "later", "later"].map(str::as_bytes));
+}
+
+#[tokio::test(start_paused = true)]
+async fn every_mark_gives_all_the_records() {
+    let stores = Stores::new().await;
+    let (term, mut expected) = stores.open().await.unwrap();
+    for number in 0..200 {
+        let (key, gone) = (format!("job/{}", number % 23), format!("job/{}", number * 7 % 23));
+        expected.remove(&gone);
+        expected.insert(key.clone(), vec![number; 100]);
+        term.commit(vec![Write::Delete(gone), put(&key, vec![number; 100])]).await.unwrap();
+        Archive::of(term.clone()).put(&[]).await.unwrap();
+        assert_eq!(term.marked_records().await.unwrap().as_ref(), Some(&expected));
+    }
+    let empty = Stores { blobs: stores.blobs.clone(), ..Stores::new().await };
+    assert_eq!(empty.restore().await, Ok(Vec::new()));
+    expected.insert(REBUILT.into(), Vec::new());
+    assert_eq!(empty.records().await, expected);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_restore_falls_back_to_an_earlier_mark_only_as_a_loss() {
+    let stores = Stores::new().await;
+    for value in ["old", "new"] {
+        stores.commit(vec![put("job/0", value)]).await;
+    }
+    stores.open().await.unwrap();
+    stores.damage_marks(1).await;
+    let empty = Stores { blobs: stores.blobs.clone(), ..Stores::new().await };
+    let restoring = empty.look().await.unwrap();
+    assert_eq!((restoring.losses().len(), &restoring.records()["job/0"][..]), (1, &b"old"[..]));
+    // The metadata store knows that mark, so with it nothing is lost.
+    assert_eq!(stores.restore().await, Ok(Vec::new()));
+    assert_eq!(stores.records().await["job/0"], b"new");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_restore_has_what_the_former_owner_acknowledged_while_it_looked() {
+    let former = Stores::new().await;
+    let (term, _) = former.open().await.unwrap();
+    let new = Stores { blobs: former.blobs.clone(), ..Stores::new().await };
+    let mut restoring = new.look().await.unwrap();
+    term.commit(vec![put("job/0", "in time")]).await.unwrap();
+    Archive::of(term.clone()).put(&[]).await.unwrap();
+    assert_eq!(restoring.fence(Duration::ZERO).await, Ok(true));
+
+    // It neither acknowledges anything more, nor shows what it has.
+    assert!(term.await_mark_of("a".to_owned()..="b".to_owned()).await.is_err());
+    term.commit(vec![put("job/1", "too late")]).await.unwrap();
+    assert!(matches!(Archive::of(term).put(&[]).await, Err(Error::Refused(_))));
+    restoring.finish(Vec::new()).await.unwrap();
+    assert_eq!(Vec::from_iter(new.records().await.keys()), ["job/0", REBUILT]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_rehearsals_metadata_store_never_takes_productions_bucket() {
+    let (production, rehearsal) = (Stores::new().await, Stores::new().await);
+    production.commit(vec![put("job/0", "shared")]).await;
+    let copied = production.raw.scan("").await.unwrap().into_iter();
+    rehearsal.raw.commit(copied.map(|(key, value)| put(&key, value)).collect()).await.unwrap();
+    rehearsal.restore().await.unwrap();
+    // So many terms that the rehearsal has forgotten where it came from.
+    rehearsal.commit(vec![put("history", "restored")]).await;
+    for _ in 0..300 {
+        rehearsal.open().await.unwrap();
+    }
+    for (stores, value) in [(&rehearsal, "rehearsed"), (&production, "real")] {
+        stores.commit(vec![put("job/1", value)]).await;
+        stores.open().await.unwrap();
+    }
+    for (metadata, bucket) in [(&rehearsal, &production), (&production, &rehearsal)] {
+        let (raw, blobs) = (metadata.raw.clone(), bucket.blobs.clone());
+        let mistake = Stores { raw, blobs, ..Stores::new().await };
+        assert!(mistake.restore().await.unwrap_err().to_string().contains("two histories"));
+    }
+    assert_eq!(production.records().await["job/1"], b"real");
+}
+
+#[tokio::test(start_paused = true)]
 async fn nobody_leads_on_a_restore_that_was_interrupted() {
     let stores = Stores::new().await;
     stores.commit(vec![put("job/0", "value")]).await;
-    let begin = || Restoring::begin(stores.raw.clone(), stores.blobs.clone(), worth);
-    begin().await.unwrap().term.commit(vec![put("floor", "1")]).await.unwrap();
+    stores.look().await.unwrap().fence(Duration::ZERO).await.unwrap();
     assert!(matches!(stores.open().await, Err(Error::Refused(_))));
-    begin().await.unwrap().finish().await.unwrap();
-    assert_eq!(stores.records().await.len(), 2);
+    assert_eq!(stores.restore().await, Ok(Vec::new()));
+    assert_eq!(stores.records().await, [("job/0".into(), "value".into())].into());
+}
+
+#[tokio::test]
+async fn a_coordinator_knows_stores_that_are_put_back_at_another_address() {
+    let (stores, old) = (Stores::new().await, Stores::new().await);
+    stores.commit(vec![put("job/0", "value")]).await;
+    let copied = stores.raw.scan("").await.unwrap().into_iter();
+    old.raw.commit(copied.map(|(key, value)| put(&key, value)).collect()).await.unwrap();
+    for mark in stores.blobs.list("").await.unwrap() {
+        old.blobs.put(&mark, stores.blobs.get_if(&mark, |_| true).await.unwrap()).await.unwrap();
+    }
+    stores.open().await.unwrap();
+    let file = stores._dir.path().join("seen");
+    let (seen, is_saved) = (SeenMarks::load(&file, "here"), async {
+        while !file.exists() {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+    });
+    tokio::select! { never = seen.keep_up(&stores.blobs, file.clone()) => never, () = is_saved => {} }
+    let moved = || SeenMarks::load(&file, "there");
+    Sealed::open(stores.raw, stores.blobs, worth, 1, moved()).await.unwrap();
+    let refusal = Sealed::open(old.raw, old.blobs, worth, 2, moved()).await.map(drop).unwrap_err();
+    assert!(refusal.to_string().contains("both stores have been put back"), "{refusal}");
+}
+
+#[tokio::test]
+async fn two_upgraded_copies_of_a_deployment_are_told_apart_by_their_histories() {
+    let mut terms = Vec::new();
+    for (history, number) in [("production", 1), ("rehearsal", 1 << 50)] {
+        let stores = Stores::in_format_6(number, "history", history).await;
+        terms.push((stores.open().await.unwrap().0, stores));
+    }
+    terms[0].0.hear(&terms[1].0.token(&[1; 32]), &[1; 32]).await.unwrap();
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue")]
+async fn a_store_of_format_6_that_has_lost_a_record_is_taken_over() {
+    let stores = Stores::in_format_6(1, "verdict/0", "value").await;
+    stores
+        .raw
+        .commit(["verdict/0", "copy/verdict/0"].map(|key| put(key, "")).into())
+        .await
+        .unwrap();
+    if let Err(refusal) = stores.open().await {
+        assert!(!refusal.to_string().contains("in format 6"), "known issue: {refusal}");
+    }
 }
 
 #[tokio::test]
@@ -189,7 +368,7 @@ async fn an_archived_record_is_never_replaced_by_other_sound_bytes() {
     let stores = Stores::new().await;
     let archive = Archive::of(stores.open().await.unwrap().0);
     let put = async |value: &str| archive.put(&[("job/0".into(), value.into())]).await;
-    assert_eq!((put("first").await, put("first").await), (Ok(()), Ok(())));
+    assert_eq!((put("first").await, put("first").await), (Ok(Vec::new()), Ok(Vec::new())));
     assert!(put("second").await.unwrap_err().to_string().contains("job/0"));
     assert_eq!(archive.get("job/0").await, Ok("first".into()));
 }

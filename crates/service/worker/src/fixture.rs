@@ -92,6 +92,8 @@ pub struct Harness<L> {
     pub reports: Vec<Report>,
     /// The digests of the requests that were computed, in order.
     pub computed: Vec<Digest>,
+    /// Those that it has asked to stop. They run to their ends all the same.
+    pub stopped: Vec<Digest>,
     /// The time that the next event is given.
     pub now: Duration,
     /// Whether it has asked to exit.
@@ -104,8 +106,8 @@ impl<L: Logic> Harness<L> {
 
     /// With an empty disk, at time zero.
     pub fn new(logic: L, store: Store) -> Self {
-        let (disk, fetches, tasks, reports, computed, now, exited) = Default::default();
-        Self { logic, store, disk, fetches, tasks, reports, computed, now, exited }
+        let (disk, fetches, tasks, reports, computed, stopped, now, exited) = Default::default();
+        Self { logic, store, disk, fetches, tasks, reports, computed, stopped, now, exited }
     }
 
     /// Hands over an event, and notes the actions that follow.
@@ -117,13 +119,16 @@ impl<L: Logic> Harness<L> {
                 Action::Delete(item) => drop(self.disk.remove(&item)),
                 Action::Compute(task) => {
                     let is_heavy = |it: &Task| it.request().query.has_msm();
-                    assert!(
-                        self.tasks.iter().all(|it| is_heavy(it) && !is_heavy(&task)),
-                        "no lane"
-                    );
+                    let may_run_beside = |old: &Task| match (is_heavy(old), is_heavy(&task)) {
+                        (true, false) => true,
+                        (false, true) => old.request().job.tenant != task.request().job.tenant,
+                        _ => false,
+                    };
+                    assert!(self.tasks.iter().all(may_run_beside), "no lane");
                     self.tasks.push_back(task);
                 }
                 Action::Renew => self.send(Event::Joined),
+                Action::Stop(request) => self.stopped.push(request),
                 Action::Exit => self.exited = true,
             }
         }

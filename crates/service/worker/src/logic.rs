@@ -66,6 +66,8 @@ pub enum Action {
     Delete(Item),
     /// Run on all cores. There is at most one with an MSM at a time, and one without.
     Compute(Task),
+    /// Nobody wants this request's answer any more. Its task still ends in an [`Event::Computed`].
+    Stop(Digest),
     /// Open a new session, to say hello again. The current one lasts until then.
     Renew,
     /// End the process, once its reports are sent.

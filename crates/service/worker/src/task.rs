@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use shardproof_circuit::Digest;
+use shardproof_kernels::unless_stopped;
 use shardproof_protocol::{Identity, Reply, Request, Workbench, WrongInput};
 use shardproof_prover::Answer;
 
@@ -50,7 +51,8 @@ impl Computed {
 pub(crate) struct Outcome {
     pub request: Digest,
     pub bench: Workbench,
-    pub reply: Result<Reply, WrongInput>,
+    /// `None` if it was stopped.
+    pub reply: Option<Result<Reply, WrongInput>>,
 }
 
 impl Task {
@@ -79,8 +81,11 @@ impl Task {
             let input = request.reads().filter(|input| input.digest == digest).last()?;
             disk(Item::of(request.job.run, input))
         };
-        let answer = encode(&mut Work { request: &request, bench: &mut bench, read });
-        let reply = answer.map(|bytes| Reply::sign(&identity, request.digest(), bytes));
-        Computed(Box::new(Outcome { request: request.digest(), bench: *bench, reply }))
+        let answer =
+            unless_stopped(|| encode(&mut Work { request: &request, bench: &mut bench, read }));
+        let bench = if answer.is_some() { *bench } else { Workbench::default() };
+        let sign = |bytes| Reply::sign(&identity, request.digest(), bytes);
+        let reply = answer.map(|answer| answer.map(sign));
+        Computed(Box::new(Outcome { request: request.digest(), bench, reply }))
     }
 }

@@ -182,3 +182,62 @@ fn prefetching_yields_to_assignments_and_is_answered_even_if_it_fails() {
     assert_eq!(worker.fetches.len(), 1);
     assert!(matches!(worker.settle()[..], [Report::Reply(_)]));
 }
+
+fn of_another_tenant(mut request: Request) -> Request {
+    (request.job.tenant, request.job.run) = ("eve".into(), shardproof_protocol::Id([2; 16]));
+    request
+}
+
+/// With three steps of field work for a later turn in hand, and then an MSM.
+fn behind_field_work(limits: Limits) -> (Harness<Core>, Request) {
+    let (mut worker, msm) = (worker(limits), wires(0));
+    (1..4).for_each(|chunk| worker.assign(&of_another_tenant(table(chunk)), 9));
+    worker.finish_fetches();
+    worker.assign(&msm, 1);
+    worker.finish_fetches();
+    (worker, msm)
+}
+
+#[test]
+fn an_msm_does_not_wait_for_the_field_work_of_a_later_tenant() {
+    let (worker, msm) = behind_field_work(ROOMY);
+    assert_eq!(worker.tasks.back().unwrap().request(), &msm);
+}
+
+#[test]
+fn a_second_request_starts_only_if_both_fit_in_memory() {
+    let (mut worker, msm) = behind_field_work(Limits { memory_bytes: 1 << 10, ..ROOMY });
+    assert_eq!(worker.tasks.len(), 1);
+    worker.settle();
+    assert_eq!(worker.computed[1], msm.digest());
+}
+
+#[test]
+fn a_release_stops_the_request_in_hand_and_that_is_handed_back() {
+    let mut worker = busy(&wires(0), &[(&of_another_tenant(table(1)), 0)]);
+    worker.order(Order::Release { run: RUN });
+    assert_eq!(worker.stopped, [wires(0).digest()]);
+    let (brake, task) = (shardproof_kernels::Brake::default(), worker.tasks.pop_front().unwrap());
+    let disk = &worker.disk;
+    brake.pull();
+    let stopped = brake.pool(1).unwrap().install(|| task.run(&|item| disk.get(&item).cloned()));
+    worker.send(Event::Computed(stopped));
+    assert_eq!(worker.settle()[0], dropped(&wires(0), Dropped::Cancelled));
+}
+
+#[test]
+fn a_run_of_which_only_a_slice_is_left_is_listed_so_that_a_new_leader_releases_it() {
+    let mut worker = worker(ROOMY);
+    worker.assign(&wires(0), 0);
+    worker.order(Order::Cancel { request: wires(0).digest() });
+    worker.settle();
+    assert!(worker.disk.keys().any(|item| matches!(item, Item::Slice(..))));
+    assert!(matches!(worker.logic.hello().chunks[..], [(RUN, _)]));
+}
+
+#[test]
+fn the_slices_of_a_released_run_are_not_fetched_again_for_the_request_in_hand() {
+    let mut worker = busy(&wires(0), &[]);
+    worker.order(Order::Release { run: RUN });
+    assert!(worker.fetches.is_empty());
+}

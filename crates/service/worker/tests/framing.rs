@@ -8,7 +8,7 @@ use shardproof_circuit::Digest;
 use shardproof_circuit::generate::Kind;
 use shardproof_protocol::wire::pb;
 use shardproof_protocol::{
-    Acquittal, Dropped, Evidence, Identity, KeyFile, Mistrial, Order, Reply, Report, Request,
+    Acquittal, Dropped, Evidence, Identity, KeyFile, Mistrial, Order, Reply, Report, Request, Said,
 };
 use shardproof_prover::fixture::drawn::{Drawn, Rows};
 use shardproof_prover::fixture::{Fixture, inputs};
@@ -31,7 +31,7 @@ fn accuse(store: &Store, request: &Request, reply: &Reply) -> Evidence {
     Evidence {
         request: request.clone(),
         worker: reply.worker(),
-        answer: reply.answer().clone(),
+        answer: reply.answer().clone().into(),
         signature: reply.signature(),
         inputs: request.reads().map(|input| store.0[&input.digest].clone()).collect(),
     }
@@ -97,7 +97,13 @@ fn a_coordinator_cannot_alter_or_move_an_honest_reply() {
         let signature = Reply::sign(&Identity::generate(), asked.digest(), "x".into()).signature();
         let mut inputs = truthful.inputs.clone();
         *inputs.last_mut().unwrap() = CUT.slices[3].clone().into();
+        let brief = |digest| Evidence { answer: Said::Digest(digest), ..truthful.clone() };
+        assert_eq!(brief(Digest::of(reply.answer())).verify(), Err(Acquittal::Truthful));
+        // A true answer's digest is no answer, though both forms have 32 bytes there.
+        let as_answer = Digest::of(reply.answer()).0.to_vec().into();
         for forged in [
+            brief(Digest::of(b"x")),
+            Evidence { answer: as_answer, ..truthful.clone() },
             Evidence { answer, ..truthful.clone() },
             Evidence { answer: "x".into(), signature, ..truthful.clone() },
             Evidence { inputs, ..truthful.clone() },

@@ -90,6 +90,7 @@ impl Kernel {
 
     /// Runs `pass` on the calling thread.
     pub fn run<F: Field, T: Pass<F>>(self, pass: T) -> T::Output {
+        crate::checkpoint();
         match self.0 {
             Instructions::Portable => pass.run::<Portable<F>>(),
             #[cfg(target_arch = "x86_64")]

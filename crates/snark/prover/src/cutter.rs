@@ -8,9 +8,9 @@ use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
 use ark_ff::{AdditiveGroup, Field};
 use rayon::prelude::*;
 use shardproof_circuit::{Circuit, Error, Result, Row, Rows};
-use shardproof_verifier::Fr;
+use shardproof_verifier::{Fr, Relation};
 
-use crate::derivation::planner;
+use crate::derivation::{planner, run};
 use crate::limits::{self, MAX_TABLE_VALUES, narrowed};
 use crate::program::{Machine, Program};
 use crate::shard::Context;
@@ -20,6 +20,56 @@ use crate::{Shard, selectors};
 /// About how many narrow rows are in memory at once, unless one chunk has more.
 const LOG_WAVE_ROWS: u8 = 20;
 const LOG_COUNTING_ROWS: u8 = 13;
+/// The most that those rows may take, and the blocks that are being decoded.
+const WAVE_BYTES: u64 = 2560 << 20;
+const READING_BYTES: u64 = 1 << 30;
+
+/// What making a circuit's keys takes at worst, if its chunks are within [the price](crate::Cut).
+#[derive(Clone, Copy, Debug)]
+pub struct Appetite {
+    /// As many as there are cores, unless the memory is too little for that.
+    pub threads: usize,
+    /// The memory, on so many threads.
+    pub bytes: u64,
+}
+
+impl Appetite {
+    /// The most that a service gives to one circuit.
+    pub const MOST_BYTES: u64 = 6 << 30;
+
+    /// For a machine with so many cores. Whether it is within the most does not depend on them.
+    pub fn of(relation: &Relation, gates: u64, variables: u32, cores: usize) -> Self {
+        let a_variable = 4 + u64::from(relation.columns().local > 0);
+        let bytes =
+            a_variable * u64::from(variables) + (gates * row_bytes(relation)).min(WAVE_BYTES);
+        let (each, room) =
+            (Circuit::reading_bytes(relation), Self::MOST_BYTES.saturating_sub(bytes));
+        let threads = (READING_BYTES.min(room) / each).clamp(1, cores as u64);
+        Self { threads: threads as usize, bytes: bytes + threads * each }
+    }
+}
+
+/// A row as it is read, in its shard, in the planner and as bytes, if it shares nothing with another.
+fn row_bytes(relation: &Relation) -> u64 {
+    (256 + 128 * relation.columns().fixed + 96 * relation.columns().cells()) as u64
+}
+
+fn wave_rows(relation: &Relation, log_chunk: u8) -> u64 {
+    let fitting = (WAVE_BYTES / row_bytes(relation)).ilog2() as u8;
+    1 << narrowed(LOG_WAVE_ROWS, relation.alone()).min(fitting).max(log_chunk)
+}
+
+/// Refuses now whatever [`cut_keys`](crate::cut_keys) would refuse only after its first keys.
+pub fn check_cut(circuit: &Circuit, log_chunk: u8) -> Result<()> {
+    if circuit.gates() <= wave_rows(circuit.relation(), log_chunk)
+        || circuit.variables() == circuit.witness_len()
+    {
+        return Ok(());
+    }
+    waves(circuit, log_chunk, |_, shards| {
+        shards.into_par_iter().try_for_each(|it| define(it).map(drop))
+    })
+}
 
 /// The circuit is padded to `2^log_rows` rows.
 pub fn log_rows(circuit: &Circuit) -> u8 {
@@ -28,6 +78,17 @@ pub fn log_rows(circuit: &Circuit) -> u8 {
 
 /// Gives `each` the shards that hold gates, in order and a few at a time, with the first's number.
 pub(crate) fn cut<E: From<Error>>(
+    circuit: &Circuit,
+    log_chunk: u8,
+    mut each: impl FnMut(u32, Vec<Shard>) -> std::result::Result<(), E>,
+) -> std::result::Result<(), E> {
+    waves(circuit, log_chunk, |first, shards| {
+        each(first, shards.into_par_iter().map(finish).collect::<Result<_>>()?)
+    })
+}
+
+/// The same, before the shards have their derivations.
+fn waves<E: From<Error>>(
     circuit: &Circuit,
     log_chunk: u8,
     mut each: impl FnMut(u32, Vec<Shard>) -> std::result::Result<(), E>,
@@ -42,7 +103,7 @@ pub(crate) fn cut<E: From<Error>>(
         .into());
     }
     let (mut readers, table_rows) = survey(circuit)?;
-    let wave_rows = rows.max(1 << narrowed(LOG_WAVE_ROWS, layout));
+    let wave_rows = wave_rows(relation, log_chunk);
     for start in (0..circuit.gates()).step_by(wave_rows as usize) {
         // Reading a circuit decodes thousands of gates at a time, however few are wanted.
         let read_rows = rows.max(1 << narrowed(LOG_COUNTING_ROWS, layout));
@@ -70,10 +131,7 @@ pub(crate) fn cut<E: From<Error>>(
             variable.first = i32::try_from(1 - i64::from(count))
                 .map_err(|_| Error::Malformed("a variable has over 2^31 cells".into()))?;
         }
-        each(
-            (start >> log_chunk) as u32,
-            shards.into_par_iter().map(finish).collect::<Result<_>>()?,
-        )?;
+        each((start >> log_chunk) as u32, shards)?;
     }
     Ok(())
 }
@@ -175,7 +233,7 @@ fn survey(circuit: &Circuit) -> Result<(Vec<u32>, u32)> {
     Ok((counts, table_rows))
 }
 
-fn finish(mut shard: Shard) -> Result<Shard> {
+fn define(mut shard: Shard) -> Result<Shard> {
     let definitions = planner::definitions(&shard, |position| !is_defined_here(&shard, position));
     shard.definitions = definitions.map_err(|position| {
         Error::Malformed(format!(
@@ -183,6 +241,18 @@ fn finish(mut shard: Shard) -> Result<Shard> {
             shard.variables[position].address
         ))
     })?;
+    let most = run::kept_programs(&shard.relation);
+    if shard.definitions.methods() > most {
+        return Err(Error::Malformed(format!(
+            "the rows from {} on define variables in over {most} ways: put those in the witness",
+            shard.first_row
+        )));
+    }
+    Ok(shard)
+}
+
+fn finish(shard: Shard) -> Result<Shard> {
+    let mut shard = define(shard)?;
     shard.derivation = planner::derivation(&shard);
     Ok(shard.completed().expect("every position was made from a cell"))
 }

@@ -25,6 +25,8 @@ pub(crate) struct Reads {
     counts: BTreeMap<u64, Vec<u64>>,
     /// The first read that is not in the table, once the last chunk has been absorbed.
     missing: Option<Failure>,
+    /// The length of the table's tuples.
+    tuple: usize,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -63,6 +65,7 @@ impl Reads {
     /// Takes each chunk once, in order.
     pub fn absorb(&mut self, shard: &Shard, Tally(own): Tally) {
         let Some(table) = shard.relation.table() else { return };
+        self.tuple = table.tuple.len();
         if may_lack_first_missing(shard, &self.open) {
             for (tuple, read) in own {
                 self.open
@@ -95,7 +98,13 @@ impl Reads {
     pub fn read_by(&self, shard: &Shard) -> Self {
         let counts = self.counts.range(shard.first_row..=shard.first_row);
         let counts = counts.map(|(row, counts)| (*row, counts.clone())).collect();
-        Self { open: HashMap::new(), counts, missing: self.missing(shard).cloned() }
+        Self { counts, missing: self.missing(shard).cloned(), ..Self::default() }
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        3 * self.open.capacity() * size_of::<(Box<[Fr]>, Read)>()
+            + self.open.len() * self.tuple * size_of::<Fr>()
+            + self.counts.values().map(|counts| size_of_val(&counts[..])).sum::<usize>()
     }
 
     /// `None` if the chunk has lookups to count, and has not been absorbed.

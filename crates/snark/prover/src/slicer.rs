@@ -153,6 +153,11 @@ impl Carried {
         Ok(())
     }
 
+    /// About how much memory this needs. A map that grows holds three times its room for a moment.
+    pub fn memory_bytes(&self) -> usize {
+        3 * self.variables.capacity() * size_of::<(u32, Fr)>() + self.reads.memory_bytes()
+    }
+
     /// It computes only the rows that a carried value or a lookup depends on.
     fn left_after(&self, shard: &Shard, witness: &Witness) -> Result<Left, Error> {
         if shard.reading.is_empty() && shard.first_beyond_witness() == shard.variables.len() {

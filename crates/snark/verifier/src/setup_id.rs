@@ -45,13 +45,26 @@ impl SetupId {
 impl fmt::Display for SetupId {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let (Self::Pst(tau) | Self::Powers(tau)) = self;
-        let mut bytes = vec![u8::from(matches!(self, Self::Powers(_)))];
-        write_g2(&mut bytes, tau);
-        Keccak256::digest(bytes).iter().take(16).try_for_each(|byte| write!(f, "{byte:02x}"))
+        f.write_str(&digits(matches!(self, Self::Powers(_)), std::slice::from_ref(tau)))
     }
 }
 
+fn digits(is_powers: bool, secrets: &[G2Affine]) -> String {
+    let mut bytes = vec![u8::from(is_powers)];
+    secrets.iter().for_each(|tau| write_g2(&mut bytes, tau));
+    Keccak256::digest(bytes).iter().take(16).map(|byte| format!("{byte:02x}")).collect()
+}
+
 impl OpeningKey {
+    /// What a user compares, to know whose secrets it has. Whoever knows any one of PST's can forge,
+    /// so it covers them all, and depends on the circuit's size.
+    pub fn fingerprint(&self) -> String {
+        match self {
+            Self::Pst(tau) => digits(false, tau),
+            Self::Powers(_) => self.setup().to_string(),
+        }
+    }
+
     /// The setup that its points are from.
     pub fn setup(&self) -> SetupId {
         match self {
@@ -70,6 +83,16 @@ mod tests {
         for (name, tau) in CEREMONIES {
             assert!(tau.is_on_curve() && tau.is_in_correct_subgroup_assuming_on_curve(), "{name}");
         }
+    }
+
+    /// Key generation makes no such key now. To recognise one takes the ceremony's `τ^b·H` for each `b`.
+    #[test]
+    #[should_panic(expected = "known issue")]
+    fn a_key_with_a_planted_point_is_not_named_after_a_ceremony() {
+        let [(_, tau)] = CEREMONIES;
+        let planted = crate::opening::powers::Key { stride: 2, tau, tau_b: -tau };
+        let named = OpeningKey::Powers(planted.into()).setup().ceremony();
+        assert_eq!(named, None, "known issue: a key is named by its first point in G2 alone");
     }
 
     #[test]

@@ -36,6 +36,11 @@ impl Fuse {
         let Some(left) = left.parse::<u64>().ok().filter(|_| counts) else { return };
         if left == 0 {
             fs::remove_file(&*file).expect("the fuse was just read");
+            drop(file);
+            // A blob is slow to land. Whatever does not wait for it gets the time to go ahead.
+            if writes.is_empty() {
+                std::thread::sleep(std::time::Duration::from_millis(100));
+            }
             kill_self();
         }
         fs::write(&*file, format!("{} {aim}", left - 1)).expect("the fuse was just read");

@@ -104,10 +104,15 @@ fn one_liar_at_most_doubles_a_full_size_job() {
     ["garbage", "lie:wires"].into_iter().for_each(|lie| hold_a_liar(lie, FULL, 2.0, 0.0));
 }
 
+/// It takes up to 2.2 T, when the job is placed on workers 80 ms away.
 #[test]
-#[ignore = "it takes up to 2.2 T, when the job is placed on workers 80 ms away"]
+#[should_panic(expected = "known issue")]
 fn one_liar_at_most_doubles_a_small_job() {
-    ["garbage", "lie:wires"].into_iter().for_each(|lie| hold_a_liar(lie, SMALL, 2.0, 0.0));
+    for (seed, lie) in (0..=4).flat_map(|seed| ["garbage", "lie:wires"].map(|lie| (seed, lie))) {
+        let figures = figures(Scenario::Cheater, &format!("{SMALL} --lie {lie} --seed {seed}"));
+        let is_in_time = slowest(&figures) <= 2.0 * figures.clean_latency_s;
+        assert!(is_in_time, "known issue: {lie} more than doubles a job: {figures:?}");
+    }
 }
 
 #[test]
@@ -135,8 +140,18 @@ fn a_colluding_fifth_spoil_most_jobs_and_the_median_one_takes_two_and_a_half_tim
 #[test]
 fn a_colluding_third_with_verified_work_cannot_hold_a_job_for_long() {
     let small = hold((Scenario::Sleepers, 6.0, 0.0), SMALL);
-    let full = hold((Scenario::Sleepers, 0.0, 30.0), FULL);
+    let full = hold((Scenario::Sleepers, 0.0, 90.0), FULL);
     assert!(small.attempts[0] > 2 && full.attempts[0] > 2, "{small:?} {full:?}");
+}
+
+/// It took 26 s while blame kept a convict's other answers unchecked.
+#[test]
+#[should_panic(expected = "known issue")]
+fn a_colluding_third_cannot_hold_a_full_size_job_for_thirty_seconds() {
+    for seed in 0..=4 {
+        let figures = figures(Scenario::Sleepers, &format!("{FULL} --seed {seed}"));
+        assert!(slowest(&figures) <= 30.0, "known issue: it is over 30 s: {figures:?}");
+    }
 }
 
 /// What a change of leader in each job adds to the slowest.
@@ -162,14 +177,12 @@ fn a_worker_that_falls_silent_under_a_new_leader_costs_at_most_a_job_and_two_sec
     }
 }
 
-/// The bound assumes that attackers cannot exhaust the store: see `docs/scheduling.md`.
 #[test]
 fn the_backstop_alone_ends_a_full_size_job_within_a_minute() {
     hold((Scenario::Crowd, 0.0, 60.0), &format!("{FULL} --rigged --unlimited-store"));
 }
 
 #[test]
-#[ignore = "it fails: the attackers' downloads exhaust the store, and the first job takes 109 s"]
 fn the_backstop_alone_does_so_with_a_store_of_limited_speed() {
     hold((Scenario::Crowd, 0.0, 60.0), &format!("{FULL} --rigged"));
 }

@@ -44,6 +44,11 @@ spec:
             {{- end }}
             {{- if .Values.etcd }}
             - { name: SHARDPROOF_ETCD, value: {{ join "," .Values.etcd | quote }} }
+            {{- if hasPrefix "https://" (first .Values.etcd) }}
+            - { name: SHARDPROOF_ETCD_CA, value: /etc/shardproof/etcd-ca.pem }
+            - { name: SHARDPROOF_ETCD_CERT, value: /etc/shardproof/etcd.pem }
+            - { name: SHARDPROOF_ETCD_KEY, value: /etc/shardproof/etcd.key }
+            {{- end }}
             - { name: SHARDPROOF_S3, value: {{ join "," .Values.s3.endpoints | quote }} }
             - { name: SHARDPROOF_S3_BUCKET, value: {{ .Values.s3.bucket | quote }} }
             - { name: SHARDPROOF_S3_REGION, value: {{ .Values.s3.region | quote }} }

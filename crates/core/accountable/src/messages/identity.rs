@@ -64,6 +64,11 @@ impl Identity {
         Some(Self { secret, address: address_of(&secret.public_key()) })
     }
 
+    /// The inverse of [`Self::from_secret`], for deriving other keys.
+    pub fn secret(&self) -> [u8; 32] {
+        self.secret.to_secret_bytes()
+    }
+
     /// The name by which the service and Ethereum know it.
     pub fn address(&self) -> Address {
         self.address

@@ -6,6 +6,7 @@ mod names;
 mod reply;
 mod request;
 mod signature;
+mod testimony;
 
 pub use self::{
     identity::{Domain, Identity},
@@ -13,4 +14,5 @@ pub use self::{
     reply::Reply,
     request::{JobName, Request},
     signature::Signature,
+    testimony::{Said, Testimony},
 };

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use shardproof_circuit::Digest;
 
 use crate::Domain;
-use crate::{Address, Identity, Signature};
+use crate::{Address, Identity, Signature, Testimony};
 
 /// A reply whose signature was checked. The answer is any bytes that the worker chose to sign.
 ///
@@ -27,7 +27,8 @@ struct Signed {
 impl Reply {
     /// Signs any bytes as the answer to the request with this digest.
     pub fn sign(identity: &Identity, request: Digest, answer: Bytes) -> Self {
-        let signature = identity.sign(Domain::Reply, body(request, &answer).as_flattened());
+        let body = [request.0, Digest::of(&answer).0];
+        let signature = identity.sign(Domain::Reply, body.as_flattened());
         Self(Arc::new(Signed { worker: identity.address(), request, answer, signature }))
     }
 
@@ -39,12 +40,7 @@ impl Reply {
         signature: Signature,
     ) -> Option<Self> {
         let reply = Self(Arc::new(Signed { worker, request, answer, signature }));
-        reply.is_signed().then_some(reply)
-    }
-
-    pub(crate) fn is_signed(&self) -> bool {
-        let body = body(self.request(), self.answer());
-        self.signature().is_by(self.worker(), Domain::Reply, body.as_flattened())
+        Testimony::from(&reply).is_signed().then_some(reply)
     }
 
     /// Who signed it.
@@ -66,8 +62,4 @@ impl Reply {
     pub fn signature(&self) -> Signature {
         self.0.signature
     }
-}
-
-fn body(request: Digest, answer: &[u8]) -> [[u8; 32]; 2] {
-    [request.0, Digest::of(answer).0]
 }

@@ -13,13 +13,18 @@ use super::{
     Answered, Assignment, Computation, HELPER, Output, Pin, Run,
     computation::{Kind, Passed},
 };
-use crate::{Address, Reply, Request};
+use crate::{Address, Reply, Request, Testimony};
+
+/// Of a longer answer that has the wrong shape, only the digest waits for its replay.
+const JUNK_KEPT_BYTES: usize = 4 << 10;
 
 pub(crate) struct Barrier {
     pub combiner: Arc<Combiner>,
     pub seats: Vec<Seat>,
     /// If the barrier has been passed, and blame has other workers repeat it.
     pub is_repeat: bool,
+    /// If its replies were lost, and replay has shown one of them to be false.
+    is_spoiled: bool,
 }
 
 pub(crate) struct Seat {
@@ -88,7 +93,7 @@ impl Seat {
 impl Run {
     /// What is wanted of the workers now. Between barriers nothing is.
     pub fn question(&self) -> Option<Question> {
-        let Barrier { combiner, seats, is_repeat } = self.barrier.as_ref()?;
+        let Barrier { combiner, seats, is_repeat, .. } = self.barrier.as_ref()?;
         let want = |(chunk, seat): (u32, &Seat)| match (&seat.state, &seat.request) {
             (State::Wanted, &Some((_, request))) => {
                 let repeated = self.passed.get(combiner.barrier());
@@ -124,26 +129,33 @@ impl Run {
         let (combiner, barrier) = (&open.combiner, open.combiner.barrier());
         let earlier = self.passed.get(barrier).map(|passed| &passed.entry[chunk as usize]);
         let earlier = earlier.and_then(|answered| answered.reply.clone());
-        let (place, pins) = (self.assignment.key.place(chunk), self.journal.passed.get(barrier));
-        let is_plausible =
-            Answer::is_share(place, combiner.layout(), combiner.query(), reply.answer())
-                && pins.is_none_or(|(pins, _)| pins[chunk as usize] == Pin::of(reply.answer()));
+        let pin = self.journal.passed.get(barrier).map(|(pins, _)| pins[chunk as usize]);
+        let lost =
+            self.journal.lost_replies(chunk, reply.request()).next().filter(|_| pin.is_some());
+        let is_convicts = lost.is_some_and(|it| self.convicts.contains(&it.worker));
+        // Once the challenges must change anyway, a convict's other lies are not worth a replay each.
+        let pin = pin.filter(|_| !(open.is_spoiled && is_convicts));
+        let is_plausible = self.is_share(combiner, chunk, &reply)
+            && pin.is_none_or(|pin| pin == Pin::of(reply.answer()));
         let is_own_check = earlier.as_ref().is_some_and(|first| first.worker() == reply.worker());
         if self.set_aside.contains(&reply.worker()) || is_own_check {
             self.has_news = true;
         } else if is_plausible {
-            let answered = Answered { reply: Some(reply), computed: None, late: rivals.late };
-            self.fill(chunk, answered);
+            // A lost answer that comes back is still its first signer's, to be paid or blamed for.
+            let first = lost.filter(|_| !is_convicts && earlier.is_none());
+            let reply = first.and_then(|it| it.reply(reply.answer())).or(Some(reply));
+            self.fill(chunk, Answered { reply, computed: None, late: rivals.late });
         } else if earlier.as_ref().is_some_and(|first| self.on_trial.contains(&first.worker())) {
             // One false reply convicts, and the signer of the first answer is being judged already.
             self.give_up(chunk);
         } else if rivals.is_one_on_time && earlier.is_none() {
             // Identities are free, so junk must not take a request from a worker that is on time.
             let (request, _) = open.seats[chunk as usize].request.clone().expect("it was asked");
-            let computation = self.settle(request, vec![reply]);
+            let computation = self.settle(request, vec![self.testimony(combiner, chunk, &reply)]);
             self.outputs.push_back(Output::ComputeLater(computation));
         } else {
-            self.doubt(chunk, earlier.into_iter().chain([reply]).collect());
+            let doubted = self.testimony(combiner, chunk, &reply);
+            self.doubt(chunk, earlier.iter().map(Into::into).chain([doubted]).collect());
         }
         true
     }
@@ -164,6 +176,7 @@ impl Run {
     /// barrier is asked again, rather than spend an attempt on it.
     pub fn strike(&mut self, convict: Address) {
         self.set_aside.insert(convict);
+        self.convicts.insert(convict);
         let is_alone = self.is_alone();
         for seat in self.barrier.iter_mut().filter(|_| !is_alone).flat_map(|open| &mut open.seats) {
             let is_its_word = |it: &Answered| it.computed.is_none() && it.signer() == Some(convict);
@@ -171,6 +184,30 @@ impl Run {
                 (seat.state, self.has_news) = (State::Wanted, true);
             }
         }
+    }
+
+    /// The workers cannot get this chunk's inputs, or say so. If the coordinator cannot either, the
+    /// job fails.
+    pub fn check_inputs(&mut self, chunk: u32) {
+        if let Some((_, request)) = self.request(chunk) {
+            let computation = self.computation(Kind::Read(request.clone()));
+            self.outputs.push_back(Output::ComputeLater(computation));
+        }
+    }
+
+    /// Does without a computation that is optional. Nobody is judged by it.
+    pub fn forgo(&mut self, computation: Computation) {
+        if let Kind::Settle(_, replies) = computation.kind {
+            replies.into_iter().for_each(|reply| self.end_trial(reply.worker));
+        }
+    }
+
+    fn end_trial(&mut self, worker: Address) {
+        self.on_trial.remove(&worker);
+        if !self.convicts.contains(&worker) {
+            self.set_aside.remove(&worker);
+        }
+        self.has_news = true;
     }
 
     pub(super) fn open(&mut self, combiner: Arc<Combiner>, is_repeat: bool) {
@@ -186,7 +223,8 @@ impl Run {
             Seat::new(&self.assignment, &combiner, chunk, state)
         };
         let seats = (0..).zip(known).map(seat).collect();
-        (self.barrier, self.has_news) = (Some(Barrier { combiner, seats, is_repeat }), true);
+        self.barrier = Some(Barrier { combiner, seats, is_repeat, is_spoiled: false });
+        self.has_news = true;
         (0..self.assignment.chunks()).filter(|_| is_alone).for_each(|chunk| self.give_up(chunk));
         self.close_if_answered();
     }
@@ -199,14 +237,15 @@ impl Run {
     }
 
     /// Takes the true answer to a request that was doubted.
-    pub(super) fn settled(&mut self, request: &Request, replies: Vec<Reply>, truth: Bytes) {
-        let (chunk, digest) = (request.place.chunk, request.digest());
-        replies.iter().for_each(|reply| _ = self.on_trial.remove(&reply.worker()));
-        let (truthful, liars): (Vec<_>, Vec<_>) =
-            replies.into_iter().partition(|reply| *reply.answer() == truth);
-        truthful.iter().for_each(|reply| _ = self.set_aside.remove(&reply.worker()));
-        liars.iter().for_each(|reply| self.strike(reply.worker()));
-        self.has_news = true;
+    pub(super) fn settled(&mut self, request: &Request, replies: Vec<Testimony>, truth: Bytes) {
+        let (chunk, digest, mut truthful) = (request.place.chunk, request.digest(), Vec::new());
+        for testimony in replies {
+            self.end_trial(testimony.worker);
+            match testimony.reply(&truth) {
+                Some(reply) => truthful.push(reply),
+                None => self.strike(testimony.worker),
+            }
+        }
         // If its barrier has passed with a lie in it, the proof will fail and blame will rewind.
         let open = self.barrier.as_ref().filter(|open| open.seats[chunk as usize].asks(digest));
         let Some(barrier) = open.map(|open| open.combiner.barrier()) else { return };
@@ -219,14 +258,20 @@ impl Run {
         // A true reply that came meanwhile keeps its pay.
         let taken = open.and_then(|open| open.seats[chunk as usize].answered()?.reply.clone());
         let reply = taken.filter(|it| *it.answer() == truth).or(truthful.into_iter().next());
+        let pin = self.journal.passed.get(barrier).map(|(pins, _)| pins[chunk as usize]);
+        if let Some(open) = &mut self.barrier {
+            open.is_spoiled |= pin.is_some_and(|pin| pin != Pin::of(&truth));
+        }
         self.fill(chunk, Answered { reply, computed: Some(truth), late: Vec::new() });
     }
 
     /// Hands on a barrier that has all its answers.
     pub(super) fn close_if_answered(&mut self) {
-        let is_answered = |open: &mut Barrier| open.seats.iter().all(|s| s.answered().is_some());
+        // Answers come roughly in the order of their chunks, so this search is short from the back.
+        let is_answered =
+            |open: &mut Barrier| open.seats.iter().rev().all(|s| s.answered().is_some());
         let closed = self.barrier.take_if(|open| self.is_acknowledged && is_answered(open));
-        let Some(Barrier { combiner, seats, is_repeat }) = closed else { return };
+        let Some(Barrier { combiner, seats, is_repeat, .. }) = closed else { return };
         if is_repeat {
             return self.repeat_ended(None);
         }
@@ -245,7 +290,7 @@ impl Run {
         self.close_if_answered();
     }
 
-    fn doubt(&mut self, chunk: u32, replies: Vec<Reply>) {
+    fn doubt(&mut self, chunk: u32, replies: Vec<Testimony>) {
         let open = self.barrier.as_mut().expect("the chunk's barrier is open");
         let seat = &mut open.seats[chunk as usize];
         seat.state = State::Doubted;
@@ -265,7 +310,8 @@ impl Run {
         let Some(taken) = taken.filter(|taken| taken.answer() != reply.answer()) else { return };
         let request = self.assignment.request(chunk, combiner.query());
         let is_same_request = request.digest() == reply.request();
-        let replies: Vec<_> = taken.reply.iter().cloned().chain([reply]).collect();
+        let second = self.testimony(combiner, chunk, &reply);
+        let replies: Vec<_> = taken.reply.iter().map(Into::into).chain([second]).collect();
         if is_same_request && !replies.iter().any(|reply| self.is_judged(reply)) {
             let computation = self.settle(Arc::new(request), replies);
             self.outputs.push_back(Output::ComputeLater(computation));
@@ -273,14 +319,28 @@ impl Run {
     }
 
     /// One false reply convicts, so a worker is judged for one request at a time.
-    fn is_judged(&self, reply: &Reply) -> bool {
-        self.set_aside.contains(&reply.worker()) || self.on_trial.contains(&reply.worker())
+    fn is_judged(&self, reply: &Testimony) -> bool {
+        self.set_aside.contains(&reply.worker) || self.on_trial.contains(&reply.worker)
+    }
+
+    fn is_share(&self, asked: &Combiner, chunk: u32, reply: &Reply) -> bool {
+        let place = self.assignment.key.place(chunk);
+        Answer::is_share(place, asked.layout(), asked.query(), reply.answer())
+    }
+
+    /// What is kept of a reply until it is judged.
+    fn testimony(&self, asked: &Combiner, chunk: u32, reply: &Reply) -> Testimony {
+        let is_kept = reply.answer().len() <= JUNK_KEPT_BYTES || self.is_share(asked, chunk, reply);
+        if is_kept { reply.into() } else { Testimony::from(reply).brief() }
     }
 
     /// Only the newest reply's signer is set aside, or a liar could unseat whom it contradicts.
-    fn settle(&mut self, request: Arc<Request>, replies: Vec<Reply>) -> Computation {
-        self.set_aside.extend(replies.last().map(Reply::worker));
-        self.on_trial.extend(replies.iter().map(Reply::worker));
+    /// Lost replies to the request are judged too.
+    fn settle(&mut self, request: Arc<Request>, replies: Vec<Testimony>) -> Computation {
+        self.set_aside.extend(replies.last().map(|it| it.worker));
+        let lost = self.journal.lost_replies(request.place.chunk, request.digest());
+        let replies: Vec<_> = lost.cloned().chain(replies).collect();
+        self.on_trial.extend(replies.iter().map(|it| it.worker));
         self.has_news = true;
         self.computation(Kind::Settle(request, replies))
     }

@@ -15,7 +15,7 @@ use shardproof_prover::{
 use shardproof_verifier::{VerifiedProof, verify};
 
 use super::{Assignment, Entry, Pin};
-use crate::{Address, Evidence, Judge, Mistrial, Reply, Request, Verdict, WrongInput};
+use crate::{Address, Evidence, Judge, Mistrial, Reply, Request, Testimony, Verdict, WrongInput};
 
 /// A barrier with all its answers, each of the right shape.
 #[derive(Clone)]
@@ -53,7 +53,9 @@ pub(crate) enum Kind {
     /// Compare one answer with the chunk's inputs.
     Test(u32, Box<Test>),
     /// Compute one answer, and judge any replies to its request.
-    Settle(Arc<Request>, Vec<Reply>),
+    Settle(Arc<Request>, Vec<Testimony>),
+    /// Only read what a request reads.
+    Read(Arc<Request>),
     /// Replay a chunk's replies in order. Each signer is judged until it is convicted.
     Trial(Trial),
 }
@@ -105,14 +107,13 @@ pub(crate) enum Learnt {
     },
     Settled {
         request: Arc<Request>,
-        replies: Vec<Reply>,
+        replies: Vec<Testimony>,
         truth: Bytes,
     },
-    /// Each liar with the barrier of its first lie, and the chunk's first wrong
-    /// barrier with the true answer there.
+    /// With the chunk's first wrong barrier, and the true answer there.
     Tried {
         chunk: u32,
-        liars: Vec<(Address, usize)>,
+        liars: Vec<Address>,
         wrong: Option<(usize, Bytes)>,
     },
     /// The true answer is a refusal, so the tenant's input is at fault.
@@ -130,7 +131,7 @@ pub(crate) enum Stand {
 
 impl Computation {
     /// Judges replies outside any run, as an audit does.
-    pub fn settle(assignment: Arc<Assignment>, request: Request, replies: Vec<Reply>) -> Self {
+    pub fn settle(assignment: Arc<Assignment>, request: Request, replies: Vec<Testimony>) -> Self {
         Self { assignment, kind: Kind::Settle(Arc::new(request), replies) }
     }
 
@@ -140,7 +141,9 @@ impl Computation {
         let (chunk, kinds, footprint) = match &self.kind {
             Kind::Combine(..) | Kind::Diagnose(_) => return None,
             Kind::Test(chunk, test) => (*chunk, test.footprint().reads, test.footprint()),
-            Kind::Settle(request, _) => (request.place.chunk, request.query.reads(), replay),
+            Kind::Settle(request, _) | Kind::Read(request) => {
+                (request.place.chunk, request.query.reads(), replay)
+            }
             Kind::Trial(trial) => (trial.chunk, replay.reads, replay),
         };
         Some(Reads { chunk, kinds, footprint })
@@ -151,7 +154,7 @@ impl Computation {
         let barriers = self.assignment.plan.barriers();
         let rebuilding = barriers[0].cost / 4;
         match &self.kind {
-            Kind::Combine(..) | Kind::Diagnose(_) => Duration::ZERO,
+            Kind::Combine(..) | Kind::Diagnose(_) | Kind::Read(_) => Duration::ZERO,
             Kind::Test(..) => rebuilding,
             Kind::Settle(request, _) if request.query.has_msm() => rebuilding + barriers[0].cost,
             Kind::Settle(..) => 2 * rebuilding,
@@ -169,6 +172,12 @@ impl Computation {
     /// Whether the run can do without its result, if the inputs are lost.
     pub fn is_only_for_evidence(&self) -> bool {
         matches!(&self.kind, Kind::Trial(trial) if trial.purpose != Purpose::Repair)
+    }
+
+    /// Whether a run that does not wait for it loses nothing without it. A false reply that it
+    /// would judge has either spoiled nothing, or will fail the proof and be found then.
+    pub fn is_optional(&self) -> bool {
+        matches!(self.kind, Kind::Settle(..) | Kind::Read(_))
     }
 
     /// Whether it can be left out, now that these workers are convicted.
@@ -204,15 +213,17 @@ impl Computation {
             Kind::Settle(request, replies) => {
                 let mut judge = self.judge(request, inputs)?;
                 for reply in replies {
-                    lies.extend(judge.convict(request, reply)?);
+                    lies.extend(judge.convict(request, reply.clone())?);
                 }
-                lies.dedup_by_key(|(verdict, _)| verdict.worker());
+                let mut liars = BTreeSet::new();
+                lies.retain(|(verdict, _): &(Verdict, _)| liars.insert(verdict.worker()));
                 let (request, replies) = (request.clone(), replies.clone());
                 match judge.truth(&request)? {
                     Answer::Refusal(refusal) => Learnt::Refused(request.place.chunk, refusal),
                     truth => Learnt::Settled { request, replies, truth: truth.to_bytes().into() },
                 }
             }
+            Kind::Read(_) => Learnt::Nothing,
             Kind::Trial(trial) => self.try_chunk(trial, inputs, &mut lies)?,
         };
         Ok(Outcome { lies, computed: Computed(learnt) })
@@ -241,15 +252,15 @@ impl Computation {
         inputs: Vec<Bytes>,
         lies: &mut Vec<(Verdict, Evidence)>,
     ) -> Result<Learnt, Mistrial> {
-        let (mut liars, mut truth) = (Vec::<(Address, usize)>::new(), None);
+        let (mut liars, mut truth) = (Vec::new(), None);
         if let Some((_, first, _)) = replies.first() {
             let mut judge = self.judge(first, inputs)?;
             for (barrier, request, reply) in replies {
-                if liars.iter().all(|(liar, _)| *liar != reply.worker())
+                if !liars.contains(&reply.worker())
                     && let Some(lie) = judge.convict(request, reply)?
                 {
                     truth = truth.or(Some((*barrier, judge.truth(request)?)));
-                    liars.push((reply.worker(), *barrier));
+                    liars.push(reply.worker());
                     lies.push(lie);
                 }
             }

@@ -1,8 +1,8 @@
 //! A run's journal: records that are only ever appended.
 //!
-//! Each record has a small head and a large body. The head must be durable before the run goes on.
-//! The body may follow, and may be lost: the run then asks the workers again, and holds them to
-//! the digests in the head.
+//! Each record has a small head and a large body, and both must be durable before the run goes on.
+//! If a body is lost later, the run asks the workers again, and holds them to the digests in the
+//! head. The signatures are kept apart from the body, so its liars can still be convicted.
 
 use alloc::{sync::Arc, vec::Vec};
 
@@ -10,7 +10,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use shardproof_circuit::Digest;
 
-use crate::{Address, Reply};
+use crate::{Address, Reply, Testimony};
 
 /// One step in the life of a run.
 #[derive(Clone, Debug)]
@@ -21,7 +21,16 @@ pub struct Record {
     pub body: Option<Body>,
 }
 
-/// The part of a record that must be durable before the run goes on.
+impl Record {
+    /// What can stand in for a body of replies, and is much smaller.
+    pub fn signatures(&self) -> Option<Body> {
+        let Some(Body::Replies(entry)) = &self.body else { return None };
+        let brief = |it: &Answered| it.reply.as_ref().map(|reply| Testimony::from(reply).brief());
+        Some(Body::Signatures(Arc::new(entry.iter().map(brief).collect())))
+    }
+}
+
+/// The part of a record that fixes the next challenge.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Head {
     /// A barrier has all its answers. It is recorded again if its body was lost.
@@ -45,7 +54,12 @@ pub enum Body {
     Replies(Arc<Entry>),
     /// Goes with [`Head::Rewound`].
     Findings(Arc<Findings>),
+    /// In place of [`Self::Replies`] that were lost.
+    Signatures(Arc<Signatures>),
 }
+
+/// What was signed at one barrier, by chunk.
+pub type Signatures = Vec<Option<Testimony>>;
 
 /// The first half of an answer's digest.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -142,6 +156,8 @@ pub struct Journal {
     pub(crate) passed: Vec<(Vec<Pin>, Option<Arc<Entry>>)>,
     /// The oldest first.
     pub(crate) failed: Vec<FailedAttempt>,
+    /// What is left of the replies that were lost, in any attempt. Each has its barrier.
+    pub(crate) lost: Vec<(usize, Arc<Signatures>)>,
 }
 
 /// Any part of it may have been lost.
@@ -156,6 +172,9 @@ impl Journal {
     pub fn push(&mut self, Record { head, body }: Record) {
         match head {
             Head::Passed { barrier, answers } => {
+                if let Some(Body::Signatures(signatures)) = &body {
+                    self.lost.push((barrier, signatures.clone()));
+                }
                 let entry = if let Some(Body::Replies(entry)) = body { Some(entry) } else { None };
                 match self.passed.get_mut(barrier) {
                     Some(again) => *again = (answers, entry),
@@ -184,6 +203,17 @@ impl Journal {
     pub fn reply_bytes(&self) -> u64 {
         let entries = self.passed.iter().filter_map(|(_, entry)| entry.as_deref());
         entries.map(|entry| entry[0].answer().len() as u64).sum()
+    }
+
+    /// The lost replies to this request, the latest first.
+    pub(crate) fn lost_replies(
+        &self,
+        chunk: u32,
+        request: Digest,
+    ) -> impl Iterator<Item = &Testimony> {
+        let of_chunk =
+            self.lost.iter().rev().filter_map(move |(_, all)| all[chunk as usize].as_ref());
+        of_chunk.filter(move |it| it.request == request)
     }
 
     pub(crate) fn entries(&self) -> Vec<Option<Arc<Entry>>> {

@@ -7,6 +7,7 @@ mod assignment;
 mod barrier;
 mod blame;
 mod computation;
+mod disputes;
 mod durable;
 mod journal;
 mod worklog;
@@ -25,8 +26,9 @@ pub use self::{
     assignment::Assignment,
     barrier::{Question, Rivals, Want},
     computation::{Computation, Computed, Outcome, Reads},
+    disputes::Dispute,
     durable::{Commits, Durable},
-    journal::{Answered, Body, Entry, Finding, Findings, Head, Journal, Pin, Record},
+    journal::{Answered, Body, Entry, Finding, Findings, Head, Journal, Pin, Record, Signatures},
     worklog::{Line, Part},
 };
 use self::{
@@ -53,6 +55,8 @@ pub struct Run {
     /// Who last answered for each chunk.
     signers: Vec<Option<Address>>,
     set_aside: BTreeSet<Address>,
+    /// Those of them who are set aside for good.
+    convicts: BTreeSet<Address>,
     /// Those with a reply that is being replayed.
     on_trial: BTreeSet<Address>,
     has_news: bool,
@@ -61,11 +65,12 @@ pub struct Run {
 
 /// What a run needs done.
 pub enum Output {
-    /// Append the records to the journal. Once their heads are durable, call [`Run::proceed`].
+    /// Append the records to the journal. Once they are durable, call [`Run::proceed`].
     Save(Vec<Record>, Next),
     /// Run this, record its verdicts, and then call [`Run::computed`].
     Compute(Computation),
     /// The same, but the run does not wait for it. However many liars there are, one at a time will do.
+    /// If too many wait, one that is [optional](Computation::is_optional) may go to [`Run::forgo`].
     ComputeLater(Computation),
     /// The run is over. The record of its last barrier is to be saved with the proof.
     Proved(Box<VerifiedProof>, Record),
@@ -110,6 +115,7 @@ impl Run {
             barrier: None,
             blame: None,
             set_aside: BTreeSet::new(),
+            convicts: BTreeSet::new(),
             on_trial: BTreeSet::new(),
             has_news: true,
             outputs: VecDeque::new(),
@@ -164,7 +170,7 @@ impl Run {
             (Learnt::Diagnosed(diagnosis), Some(blame)) => blame.diagnosed(diagnosis),
             (Learnt::Tested { chunk, passes }, Some(blame)) => blame.tested(chunk, passes),
             (Learnt::Tried { chunk, liars, wrong }, Some(blame)) => {
-                self.set_aside.extend(liars.iter().map(|(liar, _)| liar));
+                self.set_aside.extend(&liars);
                 blame.tried(chunk, liars, wrong);
             }
         }
@@ -212,8 +218,11 @@ impl Run {
         let mut records = Vec::new();
         let is_recorded = match self.journal.passed.get(barrier) {
             // The coordinator has computed an answer that differs from the recorded one. That was
-            // false, then, and the reply that would convict its signer is lost.
+            // false, then, and its signer has been convicted on its signature alone.
             Some((recorded, _)) if *recorded != answers => {
+                if let Some(findings) = self.convicts_answers_before(barrier) {
+                    return self.rewind(findings);
+                }
                 records.push(Record { head: Head::Rewound { barrier }, body: None });
                 false
             }
@@ -234,11 +243,24 @@ impl Run {
         self.save(records, next);
     }
 
+    /// Those must go too, if there are any. No chunk has been checked, so each is a suspect.
+    fn convicts_answers_before(&self, barrier: usize) -> Option<Vec<Finding>> {
+        let suspect = |chunk| {
+            let mut signers =
+                self.passed[..barrier].iter().map(|it| it.entry[chunk as usize].signer());
+            let from = signers.position(|it| it.is_some_and(|it| self.convicts.contains(&it)));
+            Finding::Suspect { from: from.unwrap_or(barrier) }
+        };
+        let findings: Vec<_> = (0..self.assignment.chunks()).map(suspect).collect();
+        findings.iter().any(|it| it.rewinds_to() < Some(barrier)).then_some(findings)
+    }
+
     fn start_blame(&mut self) {
         let depth = match self.journal.attempt() {
             attempt if attempt as usize > self.passed.len() => Depth::Last,
-            1 if self.max_attempts > 1 => Depth::Frugal,
-            ..=2 => Depth::FirstThorough,
+            attempt if attempt >= self.max_attempts => Depth::AtLimit,
+            1 => Depth::Frugal,
+            2 => Depth::FirstThorough,
             _ => Depth::Thorough,
         };
         self.blame = Some(Blame::new(depth, self.assignment.chunks()));

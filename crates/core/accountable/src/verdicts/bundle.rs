@@ -6,7 +6,7 @@ use shardproof_circuit::Digest;
 use shardproof_verifier::DecodeError;
 use shardproof_verifier::encoding::Reader;
 
-use super::evidence::TAG;
+use super::evidence::{BRIEF_TAG, TAG};
 use crate::Request;
 use crate::messages::fields::{read_field, write_field};
 
@@ -24,7 +24,7 @@ impl Bundle {
         let from = &mut Reader::new(bytes);
         let (tag, _worker_and_signature) = (from.bytes()?, from.bytes::<{ 20 + 65 }>()?);
         let (request, _answer) = (read_field(from)?, read_field(from)?);
-        if tag != TAG {
+        if tag != TAG && tag != BRIEF_TAG {
             return Err(DecodeError::Header("format or version"));
         }
         let keys = keys(&Request::from_bytes(request)?);

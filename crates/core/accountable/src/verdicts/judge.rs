@@ -9,7 +9,7 @@ use bytes::Bytes;
 use shardproof_circuit::Digest;
 use shardproof_prover::{Answer, Input, Inputs, Place, Scheme};
 
-use crate::{Address, Evidence, JobName, Reply, Request, Workbench, WrongInput};
+use crate::{Address, Evidence, JobName, Request, Testimony, Workbench, WrongInput};
 
 /// Replays requests for one chunk.
 pub struct Judge {
@@ -95,29 +95,30 @@ impl Judge {
     pub fn convict(
         &mut self,
         request: &Request,
-        reply: &Reply,
+        reply: impl Into<Testimony>,
     ) -> Result<Option<(Verdict, Evidence)>, Mistrial> {
-        if reply.request() != request.digest() {
+        let reply = reply.into();
+        if reply.request != request.digest() {
             return Err(Mistrial::OtherRequest);
         }
         if !reply.is_signed() {
             return Err(Mistrial::Unsigned);
         }
-        if self.truth(request)?.to_bytes() == *reply.answer() {
+        if Digest::of(&self.truth(request)?.to_bytes()) == reply.answer.digest() {
             return Ok(None);
         }
         let verdict = Verdict {
-            worker: reply.worker(),
+            worker: reply.worker,
             job: request.job.clone(),
             chunk: request.place.chunk,
             step: request.query.name(),
-            request: reply.request(),
+            request: reply.request,
         };
         let evidence = Evidence {
             request: request.clone(),
-            worker: reply.worker(),
-            answer: reply.answer().clone(),
-            signature: reply.signature(),
+            worker: reply.worker,
+            answer: reply.answer,
+            signature: reply.signature,
             inputs: self.read_by(request)?,
         };
         Ok(Some((verdict, evidence)))

@@ -161,7 +161,7 @@ impl Bench {
                     .records
                     .last_mut()
                     .filter(|_| self.loses_bodies && self.life.is_multiple_of(2));
-                lost.into_iter().for_each(|record| record.body = None);
+                lost.into_iter().for_each(|record| record.body = record.signatures());
                 (run, born, self.life) = (self.start(), self.records.len(), self.life + 1);
                 continue;
             }

@@ -41,14 +41,10 @@ fn one_chunk_of_a_liar_is_replayed_and_only_its_chunks_are_asked_again_until_a_c
         bench
             .run(grab(|turn| if turn.barrier == wrong { Says::Garbage } else { Says::Truth }))
             .unwrap();
-        let first = if wrong == last { last } else { 0 };
-        assert_eq!(
-            (&bench.read, &bench.read_later, bench.rewinds()),
-            (&vec![0], &vec![], vec![first])
-        );
+        assert_eq!((&bench.read, &bench.read_later, bench.rewinds()), (&vec![0], &vec![], vec![0]));
         let again =
             bench.asked.iter().filter(|&&(attempt, barrier, _)| attempt == 2 && barrier <= wrong);
-        let expected = (first..=wrong).flat_map(|at| (1..GRABBED).map(move |chunk| (2, at, chunk)));
+        let expected = (0..=wrong).flat_map(|at| (1..GRABBED).map(move |chunk| (2, at, chunk)));
         assert!(again.copied().eq(expected), "{wrong}");
         // The proof vouches for an honest chunk's wasted answers, if its helpers are the same.
         let journal = bench.journal();
@@ -80,7 +76,48 @@ fn a_liar_that_is_convicted_of_an_opening_alone_is_not_believed_at_earlier_barri
         _ => (HONEST, Says::Truth),
     };
     bench.run(script).unwrap();
-    assert_eq!((bench.read.clone(), bench.rewinds()), (vec![0], vec![0]));
+    assert_eq!((bench.read.clone(), bench.rewinds()), (vec![0, 1], vec![0]));
+}
+
+#[test]
+fn false_openings_of_a_few_chunks_are_repaired_with_no_work_of_the_fleet() {
+    let (mut bench, last) = (Bench::new(), Bench::new().barriers() - 1);
+    let says = |turn: &Turn| if turn.barrier == last { Says::Garbage } else { Says::Truth };
+    let script =
+        |it: &Turn| if it.chunk < 4 { it.by(LIAR, says(it)) } else { (HONEST, Says::Truth) };
+    bench.run(script).unwrap();
+    assert_eq!((bench.rewinds(), bench.asked.len()), (vec![last], bench.barriers() * 8));
+}
+
+/// The chunk that is replayed shows only a false opening.
+#[test]
+fn a_key_spoils_one_attempt_however_many_chunks_it_has_and_wherever_it_lies() {
+    let last = Bench::new().barriers() - 1;
+    for (held, wrong) in
+        [3, CHUNKS].into_iter().flat_map(|held| (0..last).map(move |at| (held, at)))
+    {
+        let mut bench = Bench::new();
+        let script = |turn: &Turn| match (turn.chunk, turn.barrier) {
+            (chunk, _) if chunk >= held => (HONEST, Says::Truth),
+            at if at == (0, last) || at == (2, wrong) => turn.by(LIAR, Says::Garbage),
+            _ => turn.by(LIAR, Says::Truth),
+        };
+        bench.run(script).unwrap();
+        assert_eq!(bench.rewinds().len(), 1, "{held} chunks, and a lie at {wrong}");
+    }
+}
+
+#[test]
+fn liars_who_take_every_opening_in_turn_cost_the_coordinator_one_chunk_each() {
+    let (mut bench, last) = (Bench::new(), Bench::new().barriers() - 1);
+    let script = |turn: &Turn| match turn.barrier == last && turn.attempt <= 2 && turn.chunk > 0 {
+        true => (turn.attempt as u8, Says::Garbage),
+        false => (HONEST, Says::Truth),
+    };
+    bench.run(script).unwrap();
+    // The second failure also tests the wires of the two chunks that the second liar did not get.
+    assert_eq!((&bench.read, bench.rewinds()), (&vec![1, 2, 0, 1], vec![last; 2]));
+    assert!(bench.read_later.len() <= 2 && bench.convicts == convicts(1..=2));
 }
 
 #[test]
@@ -184,6 +221,7 @@ fn no_mix_of_lies_gets_more_attempts_or_convicts_the_honest() {
         bench.run(script).unwrap();
         assert!(bench.journal().attempt() as usize <= bench.barriers() + 2, "seed {seed}");
         assert!(bench.convicts.is_disjoint(&convicts([HONEST, 201])), "seed {seed}");
+        assert!(bench.rewinds().len() <= bench.convicts.len(), "seed {seed}");
     };
     // It is most of this crate's tests, so it should not keep to one core.
     std::thread::scope(|scope| {
@@ -320,4 +358,49 @@ fn work_that_a_lie_wasted_is_vouched_for_unless_its_chunk_was_a_suspect() {
     assert!(
         !journal.signers().contains(&address(LIAR)) && journal.signers().contains(&address(17))
     );
+}
+
+/// Each key has too many chunks to replay, so the first barrier is never settled.
+#[test]
+#[should_panic(expected = "known issue")]
+fn no_number_of_keys_makes_the_coordinator_compute_a_whole_proof() {
+    let mut bench = Bench::new();
+    let says = |turn: &Turn| if turn.chunk == 0 { Says::Truth } else { Says::Garbage };
+    bench.run(|turn| (turn.attempt as u8, says(turn))).unwrap();
+    let is_less = bench.read.len() < bench.barriers() * CHUNKS as usize;
+    assert!(
+        is_less,
+        "known issue: {} keys caused {} replays",
+        bench.convicts.len(),
+        bench.read.len()
+    );
+}
+
+/// The first lie changes the challenges, so the request of the second is never asked again.
+#[test]
+#[should_panic(expected = "known issue")]
+fn a_second_liar_in_a_spoiled_attempt_is_always_convicted() {
+    let mut bench = Bench::new();
+    let script = |turn: &Turn| match (turn.attempt, turn.barrier, turn.chunk) {
+        (1, 0, ..GRABBED) => (LIAR, Says::Garbage),
+        (1, 3, 5) => (3, Says::Garbage),
+        _ => (HONEST, Says::Truth),
+    };
+    bench.run(script).unwrap();
+    assert!(bench.convicts.contains(&address(3)), "known issue: only a sample could find it");
+}
+
+/// The run ends during its blame. Any of those chunks could hide another liar.
+#[test]
+#[should_panic(expected = "known issue")]
+fn one_liar_leaves_only_a_few_chunks_to_the_audit_of_an_unproved_run() {
+    let (mut bench, last) = (Bench::new(), Bench::new().barriers() - 1);
+    let script = |turn: &Turn| match turn.barrier == last && turn.chunk > 0 {
+        true => turn.by(LIAR, Says::Garbage),
+        false => (HONEST, Says::Truth),
+    };
+    bench.run(script).unwrap();
+    bench.records.truncate(last + 1);
+    let requests = bench.journal().failed_requests(&bench.assignment).len();
+    assert!(requests <= 4 * (last + 1), "known issue: the audit replays {requests} requests");
 }

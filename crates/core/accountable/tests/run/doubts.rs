@@ -37,6 +37,16 @@ fn junk_does_not_take_a_request_from_a_worker_that_is_on_time_and_is_judged_at_l
 }
 
 #[test]
+fn long_junk_is_not_kept_and_convicts_by_its_digest() {
+    let (mut bench, mut run) = (Bench::new(), Bench::new().start());
+    let junk = bytes::Bytes::from(vec![7; 1 << 19]);
+    run.replied(0, 0, sign(1, run.request(0).unwrap().1, junk.clone()), Default::default());
+    assert!(junk.is_unique());
+    bench.settle(&mut run);
+    assert_eq!(bench.convicts, [address(1)].into());
+}
+
+#[test]
 fn a_true_reply_that_comes_while_junk_is_judged_keeps_its_pay() {
     let (mut bench, mut run) = (Bench::new(), Bench::new().start());
     let junk = sign(1, run.request(0).unwrap().1, "junk".into());

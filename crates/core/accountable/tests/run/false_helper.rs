@@ -137,8 +137,8 @@ fn a_false_helper_in_an_attempt_that_another_spoiled_is_left_to_the_audit() {
     lines.retain(|line| line.worker == address(1) && line.part == Part::Redone);
     assert!(lines.len() == 4 && lines.iter().all(|it| it.is_consistent && it.unvouched.is_some()));
 
-    let (request, reply) = (lines[0].request(&assignment, &[]), lines[0].unvouched.cloned());
-    let sample = Computation::settle(assignment, request.unwrap(), vec![reply.unwrap()]);
+    let (request, reply) = (lines[0].request(&assignment, &[]), lines[0].unvouched);
+    let sample = Computation::settle(assignment, request.unwrap(), vec![reply.unwrap().into()]);
     let inputs = bench.cut.inputs(0).into_iter().map(|(_, bytes)| bytes.to_vec().into());
     assert_eq!(sample.run(inputs.collect()).unwrap().lies[0].0.worker(), address(1));
 }

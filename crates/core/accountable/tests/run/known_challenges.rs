@@ -14,6 +14,7 @@ fn bend(answer: &mut Answer, r: Fr, sign: i64) {
 }
 
 /// A scout's lies change no challenge. Its accomplice then tells two that cancel, and lets one be found.
+/// The other must not spoil another attempt.
 #[test]
 fn a_lie_that_hid_in_a_settled_barrier_is_convicted_and_does_not_fail_the_job() {
     let mut bench = Bench::new();
@@ -35,7 +36,7 @@ fn a_lie_that_hid_in_a_settled_barrier_is_convicted_and_does_not_fail_the_job() 
         }
         Some((worker, answer.to_bytes().into()))
     });
-    assert_eq!((end, bench.rewinds()), (Ok(()), vec![0, 2, 2]));
+    assert_eq!((end, bench.rewinds()), (Ok(()), vec![0, 2]));
     assert_eq!(bench.convicts, [1, 2].map(address).into());
 }
 
@@ -60,4 +61,30 @@ fn however_often_one_barrier_is_wrong_the_last_attempt_that_the_bound_allows_ask
     assert_eq!(bench.journal().attempt() as usize, barriers + 2);
     assert!(bench.asked.iter().all(|&(attempt, ..)| attempt as usize == barriers + 1));
     assert_eq!(bench.read.len(), 1 + barriers * CHUNKS as usize - 4, "all but what replay showed");
+}
+
+/// The accomplice has too many chunks to replay. Its lies cancel in pairs, and each repair would
+/// uncover the next.
+#[test]
+fn a_chain_of_hidden_lies_costs_one_attempt_for_its_key() {
+    let mut bench = Bench::new();
+    let (cut, mut seen) = (bench.cut.clone(), Vec::new());
+    let end = bench.drive(|turn, request| {
+        let &Turn { attempt, chunk, .. } = turn;
+        let mut answer = cut.chunk(chunk).answer(&request.query, Some(&cut.basis(chunk)));
+        let worker = if attempt < 3 { attempt as u8 } else { HONEST };
+        match (worker, &request.query, &mut answer) {
+            (1, _, Answer::Helper { sums, .. }) if chunk == 0 => sums[0] += Fr::from(1),
+            (1, Query::Table { r, .. }, _) => seen = r.clone(),
+            (2, Query::Rounds { r, .. }, grid) => {
+                let first = (seen.len() - r.len()) as u32;
+                let sign = i64::from(chunk == first) - i64::from(chunk == first + 1);
+                bend(grid, seen[r.len()], sign)
+            }
+            (2, _, Answer::Opening(share)) if chunk == 1 => share.points.reverse(),
+            _ => {}
+        }
+        Some((worker, answer.to_bytes().into()))
+    });
+    assert_eq!((end, bench.rewinds().len(), bench.convicts.len()), (Ok(()), 2, 2));
 }

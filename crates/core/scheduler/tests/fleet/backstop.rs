@@ -18,17 +18,36 @@ impl Placement for ToFirst {
     }
 }
 
+/// To the lowest whom the run has not set aside.
+#[derive(Debug)]
+struct ToLowest;
+
+impl Placement for ToLowest {
+    fn choose(&self, _: usize, _: u32, workers: &[Address]) -> Option<Address> {
+        workers.first().copied()
+    }
+}
+
 /// A round trip, a key, and twice the first step.
 const ALLOWANCE: Time = 300 * MILLISECOND + 500 * MILLISECOND + 2 * HEAVY;
 const LOOK: Time = 30 * MILLISECOND;
 
 fn rigged(chunks: u32, proven: usize, habits: impl IntoIterator<Item = Habit>) -> Rig {
+    placed(Arc::new(ToFirst), chunks, proven, habits)
+}
+
+fn placed(
+    placement: Arc<dyn Placement>,
+    chunks: u32,
+    proven: usize,
+    habits: impl IntoIterator<Item = Habit>,
+) -> Rig {
     let acceptable = Acceptable {
         slowness: 2.0,
         link_bytes_per_s: 2 * KEY_BYTES,
         round_trip: 300 * MILLISECOND,
     };
-    let tuning = Tuning { placement: Some(Arc::new(ToFirst)), acceptable, ..Tuning::default() };
+    let tuning = Tuning { placement: Some(placement), acceptable, ..Tuning::default() };
     let mut rig = Rig::new(tuning, chunks, proven);
     habits.into_iter().enumerate().for_each(|(number, habit)| _ = rig.join(number, habit));
     rig.wait(SECOND);
@@ -193,4 +212,43 @@ fn silent_workers_cannot_hold_a_request_for_ever() {
         rig.hand(silent).habit = Habit::Answers;
         rig.finish();
     }
+}
+
+/// Placement gives the first job to a sitter, and every other to the one honest worker.
+#[test]
+fn a_sitter_does_not_hold_a_job_while_the_honest_are_busy_with_later_ones() {
+    for is_proven in [false, true] {
+        let mut rig = placed(
+            Arc::new(ToLowest),
+            1,
+            2 * usize::from(is_proven),
+            [Habit::Sits, Habit::Answers],
+        );
+        let mut batches = 1..;
+        while rig.jobs.contains_key(&Rig::run_id(0)) {
+            assert!(rig.now < STEPS.len() as Time * 3 * ALLOWANCE, "{is_proven}");
+            for batch in batches.by_ref().take(4 - rig.jobs.len()) {
+                rig.submit(&format!("tenant-{batch}"), batch).set_aside.insert(address(0));
+            }
+            rig.wait(MILLISECOND);
+        }
+    }
+}
+
+#[test]
+fn a_run_that_is_only_queued_behind_earlier_turns_gets_no_copies() {
+    let mut rig = Rig::warm(Tuning::default(), 8, 4);
+    (0..40).for_each(|batch| _ = rig.submit(&format!("tenant-{batch}"), batch));
+    rig.finish();
+    let needed = 40 * 8 * STEPS.len();
+    assert!(rig.sent.len() <= needed + needed / 20, "{} for {needed}", rig.sent.len());
+}
+
+#[test]
+fn a_crowd_is_given_copies_no_faster_than_a_few_links_could_download_them() {
+    let mut rig = rigged(64, 1, [Habit::Sits; 400]);
+    rig.wait(5 * ALLOWANCE);
+    // Four links carry eight keys a second, and there is a burst of five seconds.
+    let copies = rig.sent.iter().filter(|sent| sent.worker != address(0)).count();
+    assert!((40..=80).contains(&copies), "{copies}");
 }

@@ -1,8 +1,8 @@
 //! The order of jobs.
 
-use shardproof_scheduler::{MILLISECOND, SECOND, Tuning};
+use shardproof_scheduler::{Command, MILLISECOND, SECOND, Tuning};
 
-use crate::rig::Rig;
+use crate::rig::{Habit, Rig, address};
 
 #[test]
 fn a_batch_that_comes_just_after_its_successors_is_proved_first() {
@@ -49,4 +49,74 @@ fn an_upload_that_stalls_holds_up_no_job() {
     rig.submit("north", 1);
     rig.wait(alone + 10 * MILLISECOND);
     assert_eq!(rig.ended.last().unwrap().0, 1);
+}
+
+#[test]
+fn a_turn_is_as_long_as_its_job_is_dear_however_few_its_rows() {
+    let mut rig = Rig::warm(Tuning::default(), 16, 8);
+    for batch in 0..4 {
+        rig.submit("dear", batch).workload.steps.iter_mut().for_each(|step| step.estimate *= 100);
+    }
+    rig.wait(MILLISECOND);
+    rig.submit("cheap", 50);
+    rig.finish();
+    let priority = |batch| rig.sent.iter().rfind(|sent| sent.batch == batch).unwrap().priority;
+    assert!(priority(50) < priority(0));
+}
+
+#[test]
+fn a_tenant_has_only_so_many_chunks_under_way_in_whatever_order_its_batches_come() {
+    let mut rig = Rig::new(Tuning::default(), 4096, 0);
+    rig.wait(SECOND);
+    for batch in (0..4).rev() {
+        rig.submit("north", batch);
+        rig.wait(MILLISECOND);
+    }
+    rig.submit("south", 9);
+    rig.wait(MILLISECOND);
+    let is_in = |batch| {
+        rig.commands
+            .iter()
+            .any(|it| matches!(it, Command::Admitted(id) if *id == Rig::run_id(batch)))
+    };
+    assert_eq!([0, 1, 2, 3, 9].map(is_in), [false, false, true, true, true]);
+}
+
+#[test]
+fn a_worker_is_sent_a_window_of_a_large_backlog_and_an_earlier_turn_does_not_wait_for_room() {
+    let mut rig = Rig::new(Tuning::default(), 4096, 1);
+    (0..5).rev().for_each(|batch| _ = rig.submit("north", batch));
+    rig.join(0, Habit::Sits);
+    rig.wait(400 * MILLISECOND);
+    let window = rig.sent.len();
+    assert!((1..=1024).contains(&window), "{window}");
+    rig.chunks = 1;
+    rig.submit("south", 9).workload.keys.cut.0[0] = 1;
+    rig.wait(MILLISECOND);
+    assert_eq!((rig.sent.len(), rig.sent[window].batch), (window + 1, 9));
+}
+
+#[test]
+fn chunks_that_wait_for_room_keep_their_homes_unless_those_stop() {
+    for habit in [Habit::Answers, Habit::Sits] {
+        let mut rig = Rig::new(Tuning::default(), 300, 2);
+        rig.join(0, Habit::Answers).slowness = 0;
+        rig.join(1, habit).slowness = 0;
+        rig.prove(0);
+        let share = rig.shares(|sent| sent.barrier == 1)[&address(0)];
+        assert!(share.abs_diff(if habit == Habit::Sits { 300 } else { 150 }) < 30, "{share}");
+    }
+}
+
+#[test]
+fn a_large_batch_that_waits_for_its_tenants_room_is_not_passed_by_a_small_one() {
+    let mut rig = Rig::new(Tuning::default(), 1, 0);
+    rig.wait(SECOND);
+    for (batch, chunks) in [(2, 1), (0, 8192), (1, 2)] {
+        rig.chunks = chunks;
+        rig.submit("north", batch).workload.keys.cut.0[0] = batch as u8;
+        rig.wait(MILLISECOND);
+    }
+    let admitted = rig.commands.iter().filter(|it| matches!(it, Command::Admitted(_)));
+    assert_eq!(admitted.count(), 1);
 }

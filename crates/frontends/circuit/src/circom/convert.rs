@@ -17,7 +17,11 @@ use super::{
     order::for_locality,
     r1cs::{Combination, Located, R1cs, Term},
 };
-use crate::{Circuit, CircuitWriter, Result, error::malformed, gate::MINUS_ONE};
+use crate::{
+    Circuit, CircuitWriter, Result,
+    error::{ensure, malformed},
+    gate::MINUS_ONE,
+};
 
 /// Bounds the memory of remembered sums, and how far back a gate may reach for one.
 const REMEMBERED_TERMS: usize = 1 << 16;
@@ -32,6 +36,22 @@ pub fn convert(bytes: &[u8], choice: R1csChoice) -> Result<Circuit> {
         gate.with_row(columns, constraint, |sources, row| writer.push_from(sources, row))
     })?;
     writer.finish()
+}
+
+/// The most memory that [`convert`] takes: a place for each constraint, a byte for each variable, and
+/// the longest constraint, which each layout holds several times over.
+pub fn conversion_bytes(bytes: &[u8], most_terms: u64) -> Result<u64> {
+    let r1cs = R1cs::parse(bytes)?;
+    let (number, terms) = r1cs.longest()?;
+    ensure!(
+        terms <= most_terms,
+        "constraint {number} has {terms} terms, and the limit is {most_terms}: split it, or send \
+         what `shardproof convert` makes of the file"
+    );
+    let variables = u64::from(r1cs.wires) + bytes.len() as u64 / 36;
+    Ok(size_of::<Located>() as u64 * u64::from(r1cs.constraints)
+        + 2 * variables
+        + 512 * (terms + REMEMBERED_TERMS as u64))
 }
 
 /// Gives `each` the gates in order, and the number of the constraint that each comes from.
@@ -52,6 +72,7 @@ pub(super) fn for_each_gate(
         overdue: Vec::new(),
     };
     for &constraint in order {
+        shardproof_kernels::checkpoint();
         converter.source = constraint.number;
         converter.constraint(r1cs.read(constraint)?)?;
         converter.check_overdue_bits(false)?;

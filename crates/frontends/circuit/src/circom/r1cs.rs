@@ -118,6 +118,23 @@ impl<'a> R1cs<'a> {
         Ok(located)
     }
 
+    /// The number of the constraint that has the most terms, and how many.
+    pub fn longest(&self) -> Result<(u32, u64)> {
+        let (mut unread, mut longest) = (Cursor(self.section), (0, 0));
+        for number in 0..self.constraints {
+            shardproof_kernels::checkpoint();
+            let mut terms = 0;
+            for _ in 0..3 {
+                self.side(number, &mut unread, |_, _| {
+                    terms += 1;
+                    Ok(())
+                })?;
+            }
+            longest = if terms > longest.1 { (number, terms) } else { longest };
+        }
+        Ok(longest)
+    }
+
     /// A constraint's `[A, B, C]`.
     pub fn read(&self, Located { number, offset, .. }: Located) -> Result<[Combination; 3]> {
         let mut unread = Cursor(&self.section[offset..]);

@@ -1,9 +1,15 @@
 //! Our prover, as `shardproof keygen` and `shardproof prove` call it.
 
 use shardproof_circuit::{Circuit, Witness};
-use shardproof_prover::{Keys, ProveError, Proved, Schedule, Scheme, Setup, log_rows, narrowed};
+use shardproof_prover::{
+    Cut, Keys, ProveError, Proved, Schedule, Scheme, Setup, log_rows, narrowed,
+};
 
 pub fn keys(circuit: &Circuit) -> Keys {
+    // A service would take it too, and a hundred times as much of it.
+    for gates in [circuit.gates(), 100 * circuit.gates()] {
+        Cut::sizes(circuit.relation(), gates).unwrap();
+    }
     let folder = tempfile::tempdir().unwrap();
     let setup =
         Setup::insecure(Scheme::Powers, folder.path().join("srs"), log_rows(circuit), 1, drop);

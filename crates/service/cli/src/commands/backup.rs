@@ -1,9 +1,14 @@
-use std::path::PathBuf;
+use std::collections::BTreeSet;
+use std::fs::{self, File};
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use shardproof_coordinator::back_up;
+use shardproof_local::cluster::credentials::RECEIPT_KEY;
+use shardproof_protocol::{Identity, KeyFile};
 use shardproof_store::Blobs;
 
+use super::coordinator::receipt_key_file;
 use crate::options::StoreOptions;
 use crate::output::{Outcome, Output};
 
@@ -22,31 +27,50 @@ pub struct Args {
 }
 
 pub fn run(Args { out, store }: Args, output: Output) -> Result<Outcome> {
+    let stores = store.for_maintenance()?;
     let copied = tokio::runtime::Runtime::new()?.block_on(async {
-        let (metadata, blobs) =
-            store.for_maintenance()?.open().await.context("cannot open the stores")?;
+        let (metadata, blobs) = stores.open().await.context("cannot open the stores")?;
         private_folder(&out).with_context(|| format!("cannot make {}", out.display()))?;
         back_up(&*metadata, &blobs, &Blobs::in_folder(out.clone())?).await
     })?;
     let (blobs, mib) = (copied.blobs, copied.bytes as f64 / f64::from(1 << 20));
-    let line = format!("{} has the records, and {blobs} blobs of {mib:.1} MiB", out.display());
-    report(output, &copied, vec![line], &copied.lacking)
+    let mut lines =
+        vec![format!("{} has the records, and {blobs} blobs of {mib:.1} MiB", out.display())];
+    if copy_receipt_key(&receipt_key_file(None, &stores.dir, false).0, &out)? {
+        lines.push(format!("it also has {RECEIPT_KEY}, the key that signs receipts"));
+    }
+    lines.extend(lacking_lines(&copied.spared).map(|line| line + ", which no live job needs"));
+    lines.extend(lacking_lines(&copied.lacking));
+    // A copy that lacks blobs is finished all the same, and the answer is no.
+    let text = lines.join("\n");
+    if copied.lacking.is_empty() { output.yes(&copied, text) } else { output.no(&copied, text) }
 }
 
-/// A copy that lacks blobs is finished all the same, and the answer is no.
-pub(super) fn report(
-    output: Output,
-    json: impl serde::Serialize,
-    mut lines: Vec<String>,
-    lacking: &[String],
-) -> Result<Outcome> {
-    lines.extend(lacking.iter().map(|key| format!("found no sound copy of {key}")));
-    let text = lines.join("\n");
-    if lacking.is_empty() { output.yes(json, text) } else { output.no(json, text) }
+pub(super) fn lacking_lines(keys: &BTreeSet<String>) -> impl Iterator<Item = String> {
+    keys.iter().map(|key| format!("found no sound copy of {key}"))
+}
+
+/// A coordinator that made its own key has the only copy, and markets pay by it. So the key travels
+/// with a backup, and never replaces another. Returns whether it was copied.
+pub(super) fn copy_receipt_key(file: &Path, folder: &Path) -> Result<bool> {
+    let (to, _) = receipt_key_file(None, folder, false);
+    if !file.exists() || to.exists() {
+        return Ok(false);
+    }
+    let copy = || {
+        Identity::load(file)?;
+        private_folder(folder)?;
+        let draft = to.with_added_extension("new");
+        fs::copy(file, &draft)?;
+        File::open(&draft)?.sync_all()?;
+        fs::rename(draft, &to)?;
+        anyhow::Ok(File::open(folder)?.sync_all()?)
+    };
+    copy().with_context(|| format!("cannot copy {}", file.display())).and(Ok(true))
 }
 
 /// It will hold witnesses.
-fn private_folder(path: &std::path::Path) -> std::io::Result<()> {
+fn private_folder(path: &Path) -> std::io::Result<()> {
     use std::os::unix::fs::DirBuilderExt;
-    std::fs::DirBuilder::new().recursive(true).mode(0o700).create(path)
+    fs::DirBuilder::new().recursive(true).mode(0o700).create(path)
 }

@@ -5,6 +5,7 @@ use serde_json::json;
 use shardproof_ceremony::{Ceremony, Error, Rejection};
 use shardproof_circuit::Digest;
 use shardproof_prover::PstSetup;
+use shardproof_verifier::opening::OpeningKey;
 
 use crate::output::{Outcome, Output};
 use crate::{progress, size};
@@ -136,14 +137,17 @@ fn report(
     last: &str,
 ) -> Result<Outcome> {
     let (log_rows, chain) = (ceremony.log_rows(), ceremony.contributions());
+    let id = |setup: &PstSetup, level| OpeningKey::Pst(setup.tau(level).into()).fingerprint();
+    let ids = Vec::from_iter(setup.iter().flat_map(|it| (0..=log_rows).map(move |n| id(it, n))));
     let setup = setup.map(|setup| setup.digest());
     let mut lines = vec![format!("a ceremony for up to 2^{log_rows} gates")];
     lines.extend(
         (1..).zip(chain).map(|(number, by)| format!("{number:>5} {} {:?}", by.hash, by.name)),
     );
     lines.extend(setup.map(|digest| format!("setup {digest}")));
+    lines.extend((0..).zip(&ids).map(|(n, id)| format!("keys of 2^{n} rows name it {id}")));
     output.yes(
-        json!({ "valid": true, "gates": 1u64 << log_rows, "contributions": chain, "setup": setup }),
+        json!({ "valid": true, "key_setups": ids, "gates": 1u64 << log_rows, "contributions": chain, "setup": setup }),
         format_args!("{}\n{last}", lines.join("\n")),
     )
 }

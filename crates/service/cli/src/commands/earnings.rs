@@ -18,8 +18,9 @@ pub struct Args {
     #[arg(long, env = "SHARDPROOF_WORKER_DIR", default_value = "shardproof-worker")]
     dir: PathBuf,
     /// The address that signs receipts, as the market gave it to you. Notes by any other are worthless.
+    /// If the key has changed, give each.
     #[arg(long)]
-    signer: Option<Address>,
+    signer: Vec<Address>,
     /// Write a claim for the market: the notes of each run that is underpaid, or has no payslip.
     #[arg(long, value_name = "FILE")]
     claim: Option<PathBuf>,
@@ -52,10 +53,13 @@ pub fn run(Args { dir, signer, claim, all }: Args, output: Output) -> Result<Out
     let record = record.with_context(|| format!("cannot read {}; check --dir", path.display()))?;
     let worker = Identity::load(dir.join(IDENTITY_FILE))?.address();
     let (mut earnings, mut notes) = (Earnings::default(), Vec::new());
+    let is_trusted = |by| signer.is_empty() || signer.contains(&by);
     for entry in record {
         match entry {
             Entry::Note(signed) if signed.note.worker != worker => earnings.worthless_notes += 1,
-            Entry::Note(note) if note.is_by(signer.unwrap_or(note.signer)) => notes.push(note),
+            Entry::Note(note) if is_trusted(note.signer) && note.is_by(note.signer) => {
+                notes.push(note)
+            }
             Entry::Note(_) => earnings.worthless_notes += 1,
             Entry::Computed(answers) => earnings.computed += answers,
             Entry::NextReceipt(_) => {}

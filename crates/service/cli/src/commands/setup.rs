@@ -4,7 +4,8 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use serde_json::json;
 use shardproof_ceremony::{Ptau, Trust, import_ptau};
-use shardproof_circuit::MAX_GATES;
+use shardproof_circuit::{Digest, MAX_GATES};
+use shardproof_local::files::{Draft, PUBLIC};
 use shardproof_prover::{Scheme, Setup};
 
 use crate::output::{Outcome, Output};
@@ -29,7 +30,7 @@ pub struct Args {
     /// The largest circuit that it will serve. The file takes 64 bytes a gate, or 128 for pst.
     #[arg(long, value_parser = size::parse::<u64>)]
     gates: u64,
-    /// The file to write.
+    /// The file to write. Another setup that is there is never replaced.
     #[arg(long)]
     out: PathBuf,
 }
@@ -38,10 +39,15 @@ pub fn run(args: Args, output: Output) -> Result<Outcome> {
     ensure!(args.gates <= MAX_GATES, "a circuit has at most {MAX_GATES} gates");
     let (rows, out) = (args.gates.next_power_of_two(), args.out.display());
     let log_rows = rows.ilog2() as u8;
+    let is_free =
+        !args.out.exists() || Setup::open(&args.out).is_ok_and(|it| it.log_rows() == log_rows);
+    ensure!(is_free, taken(&args.out));
+    let draft = Draft::new(&args.out, PUBLIC).with_context(|| format!("cannot write {out}"))?;
     if let Some(path) = &args.ptau {
         let trust = if args.unknown_ceremony { Trust::AnyCeremony } else { Trust::KnownCeremonies };
-        let Ptau { hash, power, contributions } = import(path, log_rows, trust, &args.out)
+        let Ptau { hash, power, contributions } = import(path, log_rows, trust, draft.file.path())
             .with_context(|| format!("cannot make {out} from {}", path.display()))?;
+        finish(draft, &args.out)?;
         let ptau = json!({ "blake2b": hash, "power": power, "contributions": contributions });
         let source = Provenance::of_setup(&Setup::open(&args.out)?);
         source.warn();
@@ -56,13 +62,28 @@ pub fn run(args: Args, output: Output) -> Result<Outcome> {
     }
     let seed = args.insecure_seed.expect("there is no --ptau");
     let bar = progress::bar("making the setup", rows);
-    let setup = Setup::insecure(args.scheme, &args.out, log_rows, seed, |points| bar.inc(points))
-        .with_context(|| format!("cannot write {out}"))?;
+    let setup =
+        Setup::insecure(args.scheme, draft.file.path(), log_rows, seed, |points| bar.inc(points))
+            .with_context(|| format!("cannot write {out}"))?;
     drop(bar);
+    finish(draft, &args.out)?;
     output.yes(
         Provenance::of_setup(&setup).added_to(json!({ "gates": rows, "scheme": args.scheme })),
         format_args!("wrote an insecure setup for up to {rows} gates to {out}"),
     )
+}
+
+/// A repeated command finds its own result there.
+fn finish(draft: Draft, out: &Path) -> Result<()> {
+    if !out.exists() {
+        return draft.create().with_context(|| format!("cannot write {}", out.display()));
+    }
+    ensure!(Digest::of_files([draft.file.path()])? == Digest::of_files([out])?, taken(out));
+    Ok(())
+}
+
+fn taken(out: &Path) -> String {
+    format!("{} exists, and may be in use: remove it or choose another name", out.display())
 }
 
 fn import(path: &Path, log_rows: u8, trust: Trust, out: &Path) -> Result<Ptau> {

@@ -1,11 +1,13 @@
 use std::fs;
 use std::future::pending;
+use std::os::unix::fs::DirBuilderExt;
 use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
 use serde_json::json;
-use shardproof_local::cluster::credentials::{CA, write_secret};
+use shardproof_local::cluster::credentials::CA;
 use shardproof_local::cluster::{Cluster, ClusterConfig, Role};
+use shardproof_local::files::{SECRET, write};
 use shardproof_local::one_machine::OneMachine;
 use shardproof_local::ready::await_workers;
 use shardproof_prover::Scheme;
@@ -42,7 +44,7 @@ pub fn run(args: Args, output: Output) -> Result<Outcome> {
 }
 
 async fn serve(args: Args, output: Output) -> Result<Outcome> {
-    fs::create_dir_all(&args.dir)?;
+    fs::DirBuilder::new().recursive(true).mode(0o700).create(&args.dir)?;
     let (binary, dir) = (std::env::current_exe()?, args.dir.canonicalize()?);
     let lock = fs::File::open(&dir)?;
     let in_use = matches!(lock.try_lock(), Err(fs::TryLockError::WouldBlock));
@@ -66,7 +68,7 @@ async fn serve(args: Args, output: Output) -> Result<Outcome> {
     let (dashboard, logs) = (cluster.dashboard()?, cluster.logs());
     let settings = dir.join("tenant.env");
     let exports = format!("export SHARDPROOF_URL={} SHARDPROOF_TOKEN={token}\n", urls.join(","));
-    write_secret(&settings, &exports)?;
+    write(&settings, exports, SECRET)?;
     let text = format!(
         "{workers} workers are up. Ctrl-C stops the cluster.
 

@@ -32,8 +32,8 @@ pub struct Args {
     /// Bytes of disk for keys and slices.
     #[arg(long, env = "SHARDPROOF_CACHE_SIZE", default_value = "2^34", value_parser = size::parse::<u64>)]
     cache_size: u64,
-    /// Bytes of memory for decoded keys and the state of chunks, apart from the chunk in hand.
-    #[arg(long, env = "SHARDPROOF_MEMORY_SIZE", default_value = "2^31", value_parser = size::parse::<u64>)]
+    /// Bytes of memory for the requests in hand, and then for decoded keys and the state of other chunks.
+    #[arg(long, env = "SHARDPROOF_MEMORY_SIZE", default_value = "1610612736", value_parser = size::parse::<u64>)]
     memory_size: u64,
 }
 

@@ -49,7 +49,7 @@ struct IntakeOptions {
     /// Most public inputs of a circuit; each upload and proof holds them all in memory
     #[arg(long, default_value_t = 4096)]
     max_public_inputs: u32,
-    /// Most threads that slice plain .wtns uploads; each may take 70 MiB
+    /// Most threads that slice one tenant's plain .wtns uploads; all tenants have half as many again
     #[arg(long, default_value = "16")]
     slicing_threads: NonZero<u16>,
     /// Seconds that the received part of a broken .wtns upload is kept

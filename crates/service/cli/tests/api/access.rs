@@ -92,6 +92,8 @@ async fn a_tenant_sees_nothing_of_another() {
 
     // The same file is Bob's once he has sent it, but Alice's proof of a statement is not.
     let file = service.folder.path("circuit");
+    let same = bob.register(&file, Some(1 << SMALL.log_chunk), |_| {}).await.unwrap();
+    assert_eq!([same], service.alice.circuits().await.unwrap()[..]);
     assert_ne!(bob.register(&file, Some(8), |_| {}).await.unwrap().id, circuit);
     assert_eq!(bob.register(&file, None, |_| {}).await.unwrap().id, circuit);
     bob.submit(circuit, 0, &service.witness(0), by(Default::default())).await.unwrap();

@@ -1,17 +1,19 @@
 //! `shardproof backup` beside a service that keeps proving, and `restore --from` on new stores.
 
+use std::fs;
 use std::path::Path;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::time::Duration;
 
 use shardproof_client::Client;
-use shardproof_coordinator::records::key;
-use shardproof_lab::cluster::{Cluster, ClusterConfig, Role};
-use shardproof_lab::damage::{Lone, Meddling};
+use shardproof_coordinator::{keys, records::key};
+use shardproof_lab::cluster::{Cluster, ClusterConfig, Role, credentials::RECEIPT_KEY};
+use shardproof_lab::damage::{Lone, Meddling, Place, RawStores};
 use shardproof_protocol::api::JobState;
 use shardproof_store::StoreConfig;
 
 use crate::lone::{OnS3, log, run_on};
+use crate::mending::rogue;
 use crate::service::{SMALL, Service, Shape, eventually};
 
 const ARCHIVING: Shape = Shape { flags: "--recent-batches 2", ..SMALL };
@@ -25,9 +27,6 @@ async fn succeeds(stores: &StoreConfig, command: &str, flag: &str, folder: &Path
 async fn restores(service: &Service, stores: StoreConfig, batches: u64) {
     let (folder, dir) = (&service.folder, service.folder.path("new"));
     succeeds(&stores, "restore", "--from", &folder.path("backup")).await;
-    let again =
-        run_on(&stores, &["restore", "--from", folder.path("backup").to_str().unwrap()]).await;
-    assert!(String::from_utf8_lossy(&again.stderr).contains("is not empty"));
 
     std::os::unix::fs::symlink(folder.path("cluster/config"), dir.join("config")).unwrap();
     let binary = Path::new(env!("CARGO_BIN_EXE_shardproof"));
@@ -146,4 +145,150 @@ async fn neither_a_backup_nor_its_restore_lacks_a_blob_in_silence() {
     lacks(service.stores(), ["backup", "--out"], &[1, 2]).await;
     harm(&backup, 4, 5);
     lacks(embedded(&service), ["restore", "--from"], &[1, 2, 4, 5]).await;
+}
+
+/// The status of a command, and the blobs that it says are lacking.
+async fn lacking(stores: &StoreConfig, words: [&str; 2], folder: &Path) -> (i32, Vec<String>) {
+    let output = run_on(stores, &[words[0], words[1], folder.to_str().unwrap(), "--json"]).await;
+    let report: serde_json::Value =
+        serde_json::from_slice(&output.stdout).unwrap_or_else(|_| panic!("{output:?}"));
+    (output.status.code().unwrap(), serde_json::from_value(report["lacking"].clone()).unwrap())
+}
+
+fn flip(file: &Path) {
+    let mut bytes = fs::read(file).unwrap();
+    let middle = bytes.len() / 2;
+    bytes[middle] ^= 1;
+    fs::write(file, bytes).unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_backup_names_a_damaged_witness_shard_or_bundle_and_a_restore_mends_the_bucket() {
+    let service = Service::start(Shape { workers: 0, ..ARCHIVING }).await;
+    let (operator, stores) = (service.cluster.operator().unwrap(), service.stores());
+    service.cluster.fleet.add(rogue("malformed")).unwrap();
+    service.submit(0, 0).await.unwrap();
+    eventually("a verdict", async || operator.verdicts(0).await.unwrap().len() == 1).await;
+    let digest = operator.verdicts(0).await.unwrap()[0].evidence;
+    let (evidence, shard) =
+        (keys::evidence(digest), keys::key(service.cut_key().await.chunks[0].shard));
+    let stopped = service.stop().await;
+    let pack = stopped.blobs.list("_uploads").await.unwrap().remove(0);
+    stopped.release().await;
+    let sound = service.folder.path("sound");
+    assert_eq!(lacking(&stores, ["backup", "--out"], &sound).await, (0, Vec::new()));
+
+    let all = [vec![pack], vec![shard], vec![evidence.clone(), format!("{evidence}.copy")]];
+    for (number, (copies, is_gone)) in
+        all.iter().flat_map(|it| [(it, true), (it, false)]).enumerate()
+    {
+        let files = Vec::from_iter(copies.iter().map(|key| service.blob(key)));
+        let bytes = fs::read(&files[0]).unwrap();
+        files.iter().for_each(|it| if is_gone { fs::remove_file(it).unwrap() } else { flip(it) });
+        let folder = service.folder.path(&format!("backup-{number}"));
+        let (status, names) = lacking(&stores, ["backup", "--out"], &folder).await;
+        assert!(status == 1 && names.contains(&copies[0]), "{copies:?}: {names:?}");
+        files.iter().for_each(|file| fs::write(file, &bytes).unwrap());
+    }
+
+    all.concat().iter().for_each(|key| flip(&service.blob(key)));
+    assert_eq!(lacking(&stores, ["restore", "--from"], &sound).await, (0, Vec::new()));
+    service.stop().await.start().await;
+    service.cluster.fleet.add(vec![Role::Worker]).unwrap();
+    service.proved(0, 0).await;
+    operator.evidence(digest).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_backup_has_what_the_leader_knows_and_nothing_that_no_record_names() {
+    let site = OnS3::start(SMALL).await;
+    let (service, folder) = (&site.service, site.service.folder.path("backup"));
+    for batch in 0..2 {
+        service.submit(batch, batch).await.unwrap();
+        service.proved(batch, batch).await;
+    }
+    let jobs = [0, 1].map(|batch| key::job("alice", batch));
+    let gone = jobs.iter().flat_map(|job| [job.clone(), format!("copy/{job}")]);
+    let gone = gone.map(|key| (Place::Record(key), None)).collect();
+    RawStores::open(site.config.clone()).unwrap().apply(gone).await.unwrap();
+    // As a tenant can put at a URL that it was granted.
+    let upload = service.open(2, 2).await;
+    let junk = format!("_uploads/{}/pack-{:064}", upload.rsplit('/').next().unwrap(), 0);
+    site.config.open().await.unwrap().1.put(&junk, "junk".into()).await.unwrap();
+
+    succeeds(&site.config, "backup", "--out", &folder).await;
+    assert!(!folder.join(junk).exists());
+    restores(service, embedded(service), 2).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn one_damaged_file_of_records_costs_nothing_and_two_are_never_restored_in_silence() {
+    let service = Service::start(SMALL).await;
+    service.submit(0, 0).await.unwrap();
+    service.proved(0, 0).await;
+    let backup = service.folder.path("backup");
+    succeeds(&service.stores(), "backup", "--out", &backup).await;
+    let (files, whole) = (["records", "records.copy"], fs::read(backup.join("records")).unwrap());
+    // A record begins with two tags and two lengths, of which the first takes one or two bytes.
+    let job = whole.windows(4).position(|bytes| bytes == b"job/").unwrap();
+    for cut in job - 10..job - 8 {
+        files.iter().for_each(|file| fs::write(backup.join(file), &whole[..cut]).unwrap());
+        let stores = StoreConfig::embedded(service.folder.path(&format!("cut-{cut}")));
+        let output = run_on(&stores, &["restore", "--from", backup.to_str().unwrap()]).await;
+        assert!(!output.status.success(), "{output:?}");
+    }
+    fs::write(backup.join(files[1]), whole).unwrap();
+    restores(&service, embedded(&service), 1).await;
+}
+
+/// A restore that lacks a blob stops where a kill would: some blobs are there, and no record is.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_restore_that_has_stopped_is_finished_only_from_its_backup() {
+    let service = Service::start(ARCHIVING).await;
+    for batch in 0..4 {
+        service.submit(batch, batch).await.unwrap();
+    }
+    service.await_archive(&key::job("alice", 1)).await;
+    fs::copy(service.cluster.credentials.file(RECEIPT_KEY), service.disk(RECEIPT_KEY)).unwrap();
+    let (backup, stores) = (service.folder.path("backup"), embedded(&service));
+    succeeds(&service.stores(), "backup", "--out", &backup).await;
+    let shard = keys::key(service.cut_key().await.chunks[0].shard);
+    fs::rename(backup.join(&shard), service.folder.path("aside")).unwrap();
+    assert_eq!(lacking(&stores, ["restore", "--from"], &backup).await, (1, vec![shard.clone()]));
+    assert_eq!(run_on(&stores, &["restore"]).await.status.code(), Some(1));
+
+    fs::rename(service.folder.path("aside"), backup.join(shard)).unwrap();
+    succeeds(&stores, "restore", "--from", &backup).await;
+    let keys = [&stores.dir, &service.disk("")].map(|dir| fs::read(dir.join(RECEIPT_KEY)).unwrap());
+    assert!(keys[0] == keys[1], "the key that signs receipts was left behind");
+    // Once more, which changes nothing.
+    restores(&service, stores, 4).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_backup_is_not_restored_over_another_deployment() {
+    let (service, other) = tokio::join!(Service::start(SMALL), Service::start(SMALL));
+    let backup = other.folder.path("backup");
+    succeeds(&other.stores(), "backup", "--out", &backup).await;
+    let before = service.stop().await.records().await;
+    let words = ["restore", "--accept-loss", "--from", backup.to_str().unwrap()];
+    let output = run_on(&service.stores(), &words).await;
+    assert!(String::from_utf8_lossy(&output.stderr).contains("is not empty"), "{output:?}");
+    assert!(service.stop().await.records().await == before);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "known issue")]
+async fn a_loss_that_was_accepted_fails_no_later_backup() {
+    let service = Service::start(ARCHIVING).await;
+    let (stores, [first, second]) =
+        (service.stores(), ["1", "2"].map(|it| service.folder.path(it)));
+    let shard = keys::key(service.cut_key().await.chunks[0].shard);
+    service.stop().await.release().await;
+    fs::remove_file(service.blob(&shard)).unwrap();
+    assert_eq!(lacking(&stores, ["backup", "--out"], &first).await, (1, vec![shard]));
+    let words = ["restore", "--accept-loss", "--from", first.to_str().unwrap()];
+    assert!(run_on(&stores, &words).await.status.success());
+    let (status, names) = lacking(&stores, ["backup", "--out"], &second).await;
+    assert_eq!(status, 0, "known issue: it names {names:?} again");
 }

@@ -1,9 +1,16 @@
-//! Both stores are put back together, so that they agree. Only the coordinators know better.
+//! Both stores are put back together, so that they agree. Only a witness knows better.
 
 use std::fs;
+use std::process::Command;
+
+use shardproof_client::Client;
+use shardproof_lab::{cluster::Role, damage::Lone};
+use shardproof_protocol::MARK_HEADER;
+use shardproof_store::SeenMarks;
 
 use crate::drills::succeeds;
-use crate::lone::{log, readiness, says};
+use crate::lone::{OnS3, log, readiness, run_on, says};
+use crate::restoring::{restore, restore_with_loss};
 use crate::service::{SMALL, Service, Shape, eventually};
 use crate::stopped::{Contents, Stopped};
 
@@ -51,8 +58,9 @@ async fn one_says(service: &Service, why: &str) {
 
 async fn is_repaired(service: &Service) {
     service.stop().await.release().await;
-    succeeds(service, "restore").await;
+    succeeds(service, "restore --accept-loss").await;
     service.stop().await.start().await;
+    service.cluster.fleet.add(vec![Role::Worker]).unwrap();
     service.alice.register(&service.folder.path("circuit"), Some(64), |_| {}).await.unwrap();
     service.submit(0, 0).await.unwrap();
     service.proved(0, 0).await;
@@ -86,11 +94,8 @@ async fn or_empty() {
 async fn one_coordinator_that_remembers_stops_a_leader_that_does_not() {
     let service = Service::start(Shape { coordinators: 2, ..SMALL }).await;
     let before = publish(&service).await;
-    // So many marks that the new leader does not pass them while the standby starts.
-    for batch in 1..200 {
-        service.alice.skip(batch).await.unwrap();
-    }
-    tokio::time::sleep(std::time::Duration::from_secs(3)).await;
+    // The standby must be the only witness.
+    service.cluster.fleet.workers().iter().for_each(|worker| worker.process.kill());
     let coordinators = &service.cluster.coordinators;
     let first = usize::from(readiness(&coordinators[1]).await.is_ok());
     let stopped = service.stop().await;
@@ -99,6 +104,11 @@ async fn one_coordinator_that_remembers_stops_a_leader_that_does_not() {
     fs::remove_dir_all(service.folder.path(&format!("cluster/coordinator-{first}"))).unwrap();
     coordinators[first].process.restart().unwrap();
     eventually("a leader", async || readiness(&coordinators[first]).await.is_ok()).await;
+    // The new leader passes the number of the last mark that was lost.
+    let bob = Client::new(service.cluster.tenant("bob").unwrap()).unwrap();
+    for batch in 0..200 {
+        bob.skip(batch).await.unwrap();
+    }
     coordinators[1 - first].process.restart().unwrap();
     says(&coordinators[first], "older than the bucket").await;
     assert!(log(&coordinators[1 - first]).contains(BEHIND));
@@ -128,4 +138,128 @@ async fn a_busy_leader_raises_no_false_alarm() {
         service.alice.skip(batches.next().unwrap()).await.unwrap();
     }
     assert!(!log(&service.cluster.coordinators[0]).contains(BEHIND));
+}
+
+/// A single coordinator's whole disk goes back to before batch 1, with all that it remembers.
+/// Returns while it is stopped.
+async fn put_the_disk_back(service: &Service) {
+    let (disk, old) = (service.disk(""), service.folder.path("old"));
+    service.submit(0, 0).await.unwrap();
+    service.proved(0, 0).await;
+    service.await_receipts(1).await;
+    let stopped = service.stop().await;
+    assert!(Command::new("cp").arg("-a").args([&disk, &old]).status().unwrap().success());
+    stopped.start().await;
+    service.submit(1, 1).await.unwrap();
+    service.proved(1, 1).await;
+    service.stop().await.release().await;
+    fs::remove_dir_all(&disk).unwrap();
+    fs::rename(old, disk).unwrap();
+}
+
+/// The witness has left an alarm, so a restore knows of the loss. Afterwards that witness has no news.
+async fn the_loss_must_be_accepted(service: &Service) {
+    says(&service.cluster.coordinators[0], "older than the bucket").await;
+    assert!(log(&service.cluster.coordinators[0]).contains(BEHIND));
+    let restored = restore_with_loss(service, service.stop().await).await;
+    assert!(restored["given_up"][0].as_str().unwrap().contains(BEHIND), "{restored}");
+    service.alice.skip(1).await.unwrap();
+    service.proved(0, 0).await;
+}
+
+#[tokio::test]
+async fn a_worker_stops_a_single_coordinator_whose_disk_has_gone_back() {
+    let service = Service::start(SMALL).await;
+    put_the_disk_back(&service).await;
+    service.cluster.coordinators[0].process.restart().unwrap();
+    the_loss_must_be_accepted(&service).await;
+}
+
+#[tokio::test]
+async fn even_if_it_has_gone_back_to_before_a_restore() {
+    let service = Service::start(SMALL).await;
+    service.submit(0, 0).await.unwrap();
+    service.proved(0, 0).await;
+    let stopped = service.stop().await;
+    let before = save(&stopped).await;
+    restore(&service, stopped).await;
+    service.submit(1, 1).await.unwrap();
+    service.proved(1, 1).await;
+    let stopped = service.stop().await;
+    put_back(&stopped, &before).await;
+    stopped.release().await;
+    // While the coordinator's file is there, not even a restore passes over the loss.
+    assert_eq!(run_on(&service.stores(), &["restore"]).await.status.code(), Some(1));
+    fs::remove_file(service.disk("seen-marks")).unwrap();
+    service.cluster.coordinators[0].process.restart().unwrap();
+    the_loss_must_be_accepted(&service).await;
+}
+
+#[tokio::test]
+async fn so_does_a_client_even_once_the_lost_numbers_are_passed() {
+    let service = Service::start(SMALL).await;
+    put_the_disk_back(&service).await;
+    service.cluster.fleet.workers().iter().for_each(|worker| worker.process.kill());
+    service.cluster.coordinators[0].process.restart().unwrap();
+    let bob = Client::new(service.cluster.tenant("bob").unwrap()).unwrap();
+    for batch in 0..100 {
+        bob.skip(batch).await.unwrap();
+    }
+    tokio::select! {
+        answer = service.alice.skip(1) => panic!("{answer:?}"),
+        () = says(&service.cluster.coordinators[0], "older than the bucket") => {}
+    }
+    the_loss_must_be_accepted(&service).await;
+}
+
+/// No fix exists: the service has the state and the inputs of a run in which batch 1 never came.
+#[tokio::test]
+#[should_panic(expected = "known issue")]
+async fn with_no_witness_left_a_published_batch_is_still_final() {
+    let service = Service::start(SMALL).await;
+    put_the_disk_back(&service).await;
+    service.cluster.fleet.workers().iter().for_each(|worker| worker.process.kill());
+    service.cluster.coordinators[0].process.restart().unwrap();
+    let newcomer = Client::new(service.cluster.tenant("alice").unwrap()).unwrap();
+    assert!(newcomer.skip(1).await.is_err(), "known issue: a published batch was skipped");
+}
+
+#[tokio::test]
+async fn no_token_that_is_made_up_or_of_another_deployment_stops_the_service() {
+    let (service, other) = tokio::join!(Service::start(SMALL), Service::start(SMALL));
+    let token = async |service: &Service| {
+        service.get("alice", "/v1/batches").await.headers[MARK_HEADER].to_str().unwrap().to_owned()
+    };
+    let (ours, url) = (token(&service).await, service.alice.leader().await.unwrap());
+    let changed = (0..ours.len()).map(|at| format!("{}f{}", &ours[..at], &ours[at + 1..]));
+    for shown in changed.chain([token(&other).await, "rubbish".into()]) {
+        let call = reqwest::Client::new().get(format!("{url}/v1/batches"));
+        let call = call.bearer_auth(service.token("alice")).header(MARK_HEADER, &shown);
+        assert_eq!(call.send().await.unwrap().status(), 200, "{shown}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_coordinator_that_has_seen_a_rehearsal_does_not_stop_production() {
+    let site = OnS3::start(SMALL).await;
+    let (backup, dir) = (site.service.folder.path("backup"), site.service.folder.path("rehearsal"));
+    fs::create_dir(&dir).unwrap();
+    let (etcd, garage) = tokio::try_join!(Lone::etcd(&dir), Lone::garage(&dir)).unwrap();
+    let rehearsal = Lone::config(&dir, &etcd.address, &garage.address);
+    for (stores, [verb, flag]) in
+        [(&site.config, ["backup", "--out"]), (&rehearsal, ["restore", "--from"])]
+    {
+        assert!(run_on(stores, &[verb, flag, backup.to_str().unwrap()]).await.status.success());
+    }
+    site.coordinator().process.kill();
+    let file = site.service.disk("seen-marks");
+    let (seen, before) =
+        (SeenMarks::load(&file, &rehearsal.bucket_address()), fs::read(&file).ok());
+    let blobs = rehearsal.open().await.unwrap().1;
+    tokio::select! {
+        never = seen.keep_up(&blobs, file.clone()) => never,
+        () = eventually("the rehearsal's mark", async || fs::read(&file).ok() != before) => {}
+    }
+    site.coordinator().process.restart().unwrap();
+    site.service.alice.skip(0).await.unwrap();
 }

@@ -1,8 +1,12 @@
 //! The commands that call a service: what they print, and how they exit.
 
+use std::process::Stdio;
+
+use rustix::process::{Pid, Signal, kill_process};
 use serde_json::json;
 use shardproof_circuit::Witness;
 use shardproof_lab::process::Launch;
+use tokio::io::{AsyncBufReadExt, BufReader};
 
 use crate::service::{SMALL, Service, eventually};
 
@@ -81,4 +85,44 @@ async fn waiting_behind_a_missing_or_failed_batch_says_so_and_what_to_do() {
     says("shardproof skip --batch 0").await;
     service.alice.skip(0).await.unwrap();
     says("batch 1: published").await;
+}
+
+#[tokio::test]
+async fn waiting_succeeds_only_if_the_statement_that_was_sent_is_published() {
+    let service = Service::start(SMALL).await;
+    let (url, token) = (&service.cluster.urls()[0], service.token("alice"));
+    service.cluster.fleet.workers().iter().for_each(|worker| worker.process.freeze());
+    let waiting = [1, 2].map(|batch| {
+        let mut command = tokio::process::Command::new(env!("CARGO_BIN_EXE_shardproof"));
+        let words = format!("submit --wait --batch {batch} --circuit {}", service.circuit);
+        command.args(words.split(' ')).args(["--url", url, "--token", &token]);
+        command
+            .arg("--witness")
+            .arg(service.witness(batch))
+            .arg("--cache")
+            .arg(service.folder.path("cache"));
+        command.stdout(Stdio::null()).stderr(Stdio::piped()).kill_on_drop(true).spawn().unwrap()
+    });
+    let mut frozen = Vec::new();
+    for mut child in waiting {
+        let mut lines = BufReader::new(child.stderr.take().unwrap()).lines();
+        while !lines.next_line().await.unwrap().unwrap().contains("acknowledged") {}
+        let pid = Pid::from_raw(child.id().unwrap() as i32).unwrap();
+        kill_process(pid, Signal::STOP).unwrap();
+        frozen.push((child, pid, lines));
+    }
+    // No call of theirs may be held when the batches are cancelled.
+    service.cluster.coordinators[0].process.restart().unwrap();
+    for batch in [1, 2] {
+        service.alice.cancel(batch).await.unwrap();
+    }
+    service.alice.skip(2).await.unwrap();
+    service.cluster.fleet.workers().iter().for_each(|worker| worker.process.thaw());
+    service.submit(1, 7).await.unwrap();
+    service.submit(0, 0).await.unwrap();
+    service.proved(1, 7).await;
+    for (mut child, pid, _lines) in frozen {
+        kill_process(pid, Signal::CONT).unwrap();
+        assert_eq!(child.wait().await.unwrap().code(), Some(1));
+    }
 }

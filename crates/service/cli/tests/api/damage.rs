@@ -14,20 +14,13 @@ pub async fn read(service: &Service, key: &str) -> Vec<u8> {
     Envelope::open(key, &service.stop().await.records().await[key]).unwrap().value.into()
 }
 
-/// Changes a record and its copy behind the coordinator's back, with right checksums, and returns
-/// what it held.
+/// Writes a record as a leader with a bug would, and returns what it held.
 pub async fn swap(service: &Service, key: &str, value: Vec<u8>) -> Vec<u8> {
     let stopped = service.stop().await;
-    let stored = stopped.records().await.remove(key).unwrap();
-    let old = Envelope::open(key, &stored).unwrap();
-    for key in [key, &format!("copy/{key}")] {
-        stopped.set(key, Some(Envelope { value: &value, ..old }.seal(key))).await;
-    }
-    // Or the leader would know that it never wrote this value.
-    stopped.set("digest", None).await;
+    let old = stopped.forge(key, value).await;
     stopped.start().await;
     service.cluster.leader().await.unwrap();
-    old.value.into()
+    old.unwrap_or_default()
 }
 
 #[tokio::test]

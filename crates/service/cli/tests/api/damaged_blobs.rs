@@ -2,12 +2,14 @@
 
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use futures::future::join_all;
 use shardproof_circuit::Digest;
 use shardproof_client::Slicing;
 use shardproof_coordinator::{keys, records::key};
 use shardproof_lab::cluster::Role;
+use shardproof_lab::damage::make_unreadable;
 use shardproof_protocol::api::{ErrorCode, FailureCode};
 use shardproof_prover::CutKey;
 
@@ -119,6 +121,57 @@ async fn a_lost_cut_key_is_made_again_with_the_same_cut() {
     assert_eq!(service.register_again().await, SMALL.log_chunk);
     service.lost(0, &key).await;
     service.alice.retry(0).await.unwrap();
+    service.proved(0, 0).await;
+}
+
+/// So many ask that the mending ends in the middle of somebody's call.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn nobody_is_told_that_a_cut_key_is_lost_once_it_is_mended() {
+    let service = Service::start(Shape { workers: 0, ..SMALL }).await;
+    let (stored, http) = (Digest::of(&service.cut_key().await.to_bytes()), reqwest::Client::new());
+    let (coordinator, token) = (&service.cluster.coordinators[0], service.token("alice"));
+    let url = format!("{}/v1/circuits/{}?check=true", coordinator.api, service.circuit);
+    let ask = async |_| loop {
+        let reply = http.get(&url).bearer_auth(&token).send().await.unwrap();
+        let (status, words) = (reply.status(), reply.text().await.unwrap());
+        assert!(status != 503 || !words.contains("has lost"), "{words}");
+        if words.contains("\"ready\"") {
+            break;
+        }
+    };
+    for _round in 0..6 {
+        coordinator.process.kill();
+        [keys::key(stored), keys::cut_key_copy(stored)]
+            .iter()
+            .for_each(|key| delete(&service.blob(key)));
+        coordinator.process.restart().unwrap();
+        service.cluster.leader().await.unwrap();
+        let all = async { tokio::join!(join_all((0..8).map(ask)), service.register_again()) };
+        tokio::time::timeout(Duration::from_secs(120), all).await.unwrap();
+    }
+}
+
+#[tokio::test]
+async fn blobs_that_give_errors_keep_nobody_from_leading_and_are_mended_as_others_are() {
+    let service = Service::start(Shape { workers: 0, ..MIXED }).await;
+    let cut_key = service.cut_key().await;
+    let shard = keys::key(cut_key.chunks[1].shard);
+    service.submit(0, 0).await.unwrap();
+    service.cluster.coordinators[0].process.kill();
+    let upload = fs::read_dir(service.blob(keys::UPLOADS)).unwrap().next().unwrap().unwrap();
+    let mut files = fs::read_dir(upload.path()).unwrap().map(|file| file.unwrap().path());
+    let pack = files.find(|file| file.to_string_lossy().contains("/pack-")).unwrap();
+    let first_copy = service.blob(&keys::key(Digest::of(&cut_key.to_bytes())));
+    [&first_copy, &pack].into_iter().for_each(|file| make_unreadable(file).unwrap());
+    service.cluster.coordinators[0].process.restart().unwrap();
+    service.cluster.fleet.add(vec![Role::Worker]).unwrap();
+    service.lost(0, pack.strip_prefix(service.blob("")).unwrap().to_str().unwrap()).await;
+    assert!(fs::read(first_copy).unwrap() == cut_key.to_bytes());
+
+    make_unreadable(&service.blob(&shard)).unwrap();
+    service.register_again().await;
+    assert_eq!(Digest::of(&fs::read(service.blob(&shard)).unwrap()), cut_key.chunks[1].shard);
+    service.submit(0, 0).await.unwrap();
     service.proved(0, 0).await;
 }
 
@@ -237,6 +290,8 @@ async fn batches_are_proved_while_blobs_are_damaged_and_leaders_and_workers_die(
     };
     service.submit(0, 0).await.unwrap();
     harm(keys::UPLOADS, 0, 1).await;
+    // The leader that wrote the packs would prove from its memory.
+    service.cluster.leader().await.unwrap().process.restart().unwrap();
     let blows = async {
         for round in 0..6 {
             // New workers have no keys, and must read the store.

@@ -5,12 +5,13 @@ use std::os::unix::fs::FileExt;
 
 use shardproof_circuit::{Digest, Witness};
 use shardproof_client::Slicing;
+use shardproof_coordinator::keys;
 use shardproof_protocol::api::{ErrorCode, JobState};
 use shardproof_verifier::Fr;
 
 use crate::bad_input::r1cs;
 use crate::resuming::start_sending;
-use crate::service::{MIXED, SMALL, Service, by, code};
+use crate::service::{MIXED, SMALL, Service, by, code, eventually};
 
 /// Writes one byte of each spool that has this length.
 fn overwrite(service: &Service, length: usize, at: usize, byte: u8) {
@@ -33,7 +34,7 @@ async fn a_circuit_that_is_damaged_while_it_waits_for_its_turn_gets_no_keys() {
     for (batch, terms, is_circuit) in [(0, 3, true), (1, 6, false)] {
         let bytes = r1cs(terms, 0);
         let slow = format!("POST /v1/circuits?chunk_size={}", 1 + batch);
-        service.call("bob", &slow, fs::read(folder.path("circuit")).unwrap()).await.ok();
+        service.call("alice", &slow, fs::read(folder.path("circuit")).unwrap()).await.ok();
         let id = Digest::of(&bytes);
         let queued = service.call("alice", "POST /v1/circuits", bytes.clone()).await.ok();
         assert_eq!(queued["id"], id.to_string());
@@ -79,4 +80,37 @@ async fn a_witness_that_is_damaged_before_it_is_sliced_is_asked_for_again() {
             .unwrap();
         service.proved(batch, batch).await;
     }
+}
+
+#[tokio::test]
+async fn a_witness_whose_spool_is_cut_short_is_asked_for_again() {
+    let service = Service::start(SMALL).await;
+    let (upload, witness) = (service.open(0, 0).await, service.witness_bytes(0));
+    let part = async |from: usize, to: usize| {
+        service
+            .call("alice", &format!("PUT {upload}/witness?offset={from}"), &witness[from..to])
+            .await
+    };
+    // Without its first shard the file is taken in and mapped, but not sliced.
+    let shard = service.blob(&keys::key(service.cut_key().await.chunks[0].shard));
+    let sound = fs::read(&shard).unwrap();
+    fs::write(&shard, "damaged").unwrap();
+    eventually("all of it has arrived", async || {
+        assert_eq!(part(0, witness.len()).await.refusal(), "503 unavailable");
+        service.get("alice", &upload).await.ok()["offset"] == witness.len()
+    })
+    .await;
+    fs::write(&shard, sound).unwrap();
+    for entry in fs::read_dir(service.disk("spool")).unwrap() {
+        fs::File::create(entry.unwrap().path()).unwrap();
+    }
+    assert_eq!(part(witness.len(), witness.len()).await.refusal(), "503 unavailable");
+    assert_eq!(service.get("alice", &upload).await.refusal(), "404 not_found");
+    assert_eq!(code(service.alice.status(0).await), ErrorCode::NotFound);
+    service
+        .alice
+        .submit(service.circuit, 0, &service.witness(0), by(Slicing::Coordinator))
+        .await
+        .unwrap();
+    service.proved(0, 0).await;
 }

@@ -5,6 +5,7 @@ use shardproof_lab::damage::{Lone, Meddler, Meddling};
 use shardproof_store::StoreConfig;
 
 use crate::lone::{OnS3, log, run_on};
+use crate::service::skipped;
 use crate::service::{SMALL, Service};
 
 /// The names of the checks that fail.
@@ -51,6 +52,15 @@ async fn it_names_each_file_that_is_wrong() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_flipped_bit_in_the_setup_is_found() {
+    let service = Service::start(SMALL).await;
+    let mut setup = std::fs::read(service.folder.path("srs")).unwrap();
+    setup[1000] ^= 1;
+    service.file("srs", &setup);
+    assert_eq!(failures(&service, &service.stores(), TEST_SETUP).await, ["setup"]);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn it_names_what_a_store_lacks() {
     let site = OnS3::start(SMALL).await;
     let bucket = Meddler::before(&site.garage.address).await.unwrap();
@@ -90,7 +100,7 @@ fn root_leaves_nothing_in_the_folder_of_a_coordinator_that_runs_as_another_user(
     let folder = crate::common::Folder::new();
     std::fs::create_dir(folder.path("data")).unwrap();
     if std::os::unix::fs::chown(folder.path("data"), Some(65534), None).is_err() {
-        return eprintln!("skipped: only root can make this mistake");
+        return skipped("running as root in another user's folder, as this is not root");
     }
     let doctor = "doctor --advertise http://here --tenants absent --srs absent";
     for command in [doctor, "backup --out backup", "restore"] {

@@ -1,13 +1,11 @@
 //! A drill's mistake: production is stopped, and a copy of its metadata store is restored on its
-//! bucket. Going back, as docs/recovery.md has it, must lose nothing.
-
-use std::time::Duration;
+//! bucket. Going back must lose nothing that either of them acknowledged.
 
 use shardproof_coordinator::records::key;
 use shardproof_lab::cluster::Role;
-use shardproof_protocol::api::JobState;
+use shardproof_protocol::api::ErrorCode;
 
-use crate::service::{SMALL, Service, Shape, eventually};
+use crate::service::{SMALL, Service, Shape, code, eventually};
 use crate::wrong_stores::refused;
 
 const ARCHIVING: Shape = Shape { workers: 0, flags: "--recent-batches 1", ..SMALL };
@@ -18,11 +16,11 @@ pub async fn succeeds(service: &Service, words: &str) {
     command.args(words.split(' ')).arg("--dir").arg(service.disk(""));
     command.envs(service.cluster.stores.iter().flat_map(|stores| stores.environment()));
     let output = tokio::task::spawn_blocking(move || command.output().unwrap()).await.unwrap();
-    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    assert!(output.status.success(), "{output:?}");
 }
 
-/// In production batch 0 is published, and batches 2 and 3 are live. The copy knows batch 3, and
-/// proves it. It gives the numbers 1 and 2 to other statements.
+/// In production batch 0 is published, and batches 2 and 3 are live. The copy knows only batch 3,
+/// and its tenant tries to give the numbers 1 and 2 to other statements.
 async fn going_back_loses_nothing(shape: Shape) {
     let service = Service::start(shape).await;
     let (fleet, operator) = (&service.cluster.fleet, service.cluster.operator().unwrap());
@@ -31,7 +29,6 @@ async fn going_back_loses_nothing(shape: Shape) {
     fleet.add(vec![Role::Worker]).unwrap();
     let proof = service.proved(0, 0).await;
     service.await_receipts(1).await;
-    let receipts = operator.receipts(0).await.unwrap();
     fleet.workers().iter().for_each(|worker| worker.process.kill());
     service.submit(3, 3).await.unwrap();
     let stopped = service.stop().await;
@@ -45,39 +42,24 @@ async fn going_back_loses_nothing(shape: Shape) {
     stopped.release().await;
     succeeds(&service, "restore").await;
     service.stop().await.start().await;
+    assert_eq!(code(service.submit(2, 12).await), ErrorCode::Conflict);
     fleet.add(vec![Role::Worker]).unwrap();
-    for batch in [1, 2, 4] {
-        service.submit(batch, 10 + batch).await.unwrap();
-    }
+    service.submit(1, 11).await.unwrap();
     service.proved(3, 3).await;
-    service.proved(4, 14).await;
-    // The copy still collects what is its own, and this shows that it has had time for the rest.
-    tokio::time::sleep(Duration::from_secs(4)).await;
-    let before = blobs.folders("_uploads").await.unwrap();
-    service.submit(5, 15).await.unwrap();
-    service.proved(5, 15).await;
-    let is_old = |blob: &String| before.iter().any(|folder| blob.contains(folder));
-    let is_collected = async || blobs.list("_uploads").await.unwrap().iter().all(is_old);
-    eventually("collection of the copy's own witness", is_collected).await;
-    fleet.workers().iter().for_each(|worker| worker.process.kill());
+    service.await_archive(&key::job("alice", 2)).await;
+    eventually("collection", async || blobs.list("_uploads").await.unwrap().is_empty()).await;
+    let receipts = operator.receipts(0).await.unwrap();
 
     let stopped = service.stop().await;
     stopped.set_all(&production).await;
     refused(&service, stopped, "older than the bucket").await.release().await;
     succeeds(&service, "restore").await;
     service.stop().await.start().await;
-    fleet.add(vec![Role::Worker]).unwrap();
-    assert_eq!(service.alice.skip(1).await.unwrap().state, JobState::Skipped);
     assert_eq!(service.proved(0, 0).await, proof);
-    service.proved(2, 2).await;
-    service.proved(3, 3).await;
-    assert!(operator.receipts(0).await.unwrap()[..1] == receipts);
-
-    succeeds(&service, "restore --confirm").await;
-    let archived = format!("archive/{}", key::job("alice", 2));
-    eventually("the archive", async || blobs.size(&archived).await.is_ok()).await;
-    eventually("collection", async || blobs.list("_uploads").await.unwrap().is_empty()).await;
-    service.proved(2, 2).await;
+    for (batch, statement) in [(1, 11), (2, 2), (3, 3)] {
+        service.proved(batch, statement).await;
+    }
+    assert!(operator.receipts(0).await.unwrap().starts_with(&receipts));
 }
 
 #[tokio::test]

@@ -11,19 +11,19 @@ use tokio::time::timeout;
 
 use crate::service::{SMALL, Service, Shape, eventually};
 
-async fn send(service: &Service, bytes: &[u8]) -> TcpStream {
+pub async fn send(service: &Service, bytes: &[u8]) -> TcpStream {
     let url = &service.cluster.urls()[0];
     let mut socket = TcpStream::connect(url.trim_start_matches("http://")).await.unwrap();
     socket.write_all(bytes).await.unwrap();
     socket
 }
 
-fn head(service: &Service, who: &str, request: &str, length: usize) -> String {
+pub fn head(service: &Service, who: &str, request: &str, length: usize) -> String {
     let token = service.token(who);
     format!("{request} HTTP/1.1\r\nauthorization: Bearer {token}\r\ncontent-length: {length}\r\n")
 }
 
-async fn status(socket: &mut TcpStream) -> String {
+pub async fn status(socket: &mut TcpStream) -> String {
     let mut answer = [0; 4096];
     let length = socket.read(&mut answer).await.unwrap();
     String::from_utf8_lossy(&answer[..length]).split(' ').nth(1).unwrap_or("closed").into()

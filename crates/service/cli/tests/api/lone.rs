@@ -5,8 +5,8 @@ use std::process::{Command, Output};
 
 use shardproof_lab::cluster::Coordinator;
 use shardproof_lab::damage::{Lone, Meddler};
+use shardproof_lab::scratch::Scratch;
 use shardproof_store::StoreConfig;
-use tempfile::TempDir;
 
 use crate::service::{Service, Shape, eventually};
 
@@ -16,12 +16,12 @@ pub struct OnS3 {
     pub etcd: Lone,
     pub garage: Lone,
     pub config: StoreConfig,
-    _dir: TempDir,
+    _dir: Scratch,
 }
 
 impl OnS3 {
     pub async fn start(shape: Shape) -> Self {
-        let dir = TempDir::new().unwrap();
+        let dir = Scratch::new();
         let (etcd, garage) =
             tokio::try_join!(Lone::etcd(dir.path()), Lone::garage(dir.path())).unwrap();
         let bucket = Meddler::before(&garage.address).await.unwrap();

@@ -124,28 +124,31 @@ async fn any_one_damaged_record_of_the_archive_is_mended_and_changes_no_answer()
 }
 
 #[tokio::test]
-async fn a_job_that_is_deleted_with_its_copy_is_named_and_is_not_given_away() {
+async fn any_two_records_that_are_lost_with_their_copies_are_mended_and_change_no_answer() {
     let service = service_with_a_past().await;
-    let (batch, stopped) = (BATCHES - 1, service.stop().await);
-    let job = key::job("alice", batch);
-    let value = stopped.records().await.remove(&job);
-    stopped.set(&job, None).await;
-    stopped.set(&format!("copy/{job}"), None).await;
-    stopped.start().await;
-    service.cluster.leader().await.unwrap();
-
-    let reply = service.call("alice", &format!("POST /v1/batches/{batch}/skip"), "").await;
-    assert!(reply.status == 503 && reply.text().contains(&job), "{}", reply.text());
-    service.call("bob", "POST /v1/batches/0/skip", "").await.ok();
+    let expected = answers(&service).await;
     let stopped = service.stop().await;
-    stopped.set(&job, value).await;
+    let mut keys: Vec<_> = stopped.records().await.into_keys().collect();
+    keys.retain(|key| !key.starts_with("copy/") && key != "deployment");
     stopped.start().await;
-    service.proved(batch, batch).await;
+    for pair in keys.windows(2) {
+        service.cluster.leader().await.unwrap();
+        let stopped = service.stop().await;
+        for (key, left) in pair.iter().zip([None, Some(vec![1])]) {
+            stopped.set(key, left.clone()).await;
+            stopped.set(&format!("copy/{key}"), left).await;
+        }
+        stopped.start().await;
+        assert!(answers(&service).await == expected, "{pair:?} were lost");
+        assert_eq!(counts(&service).await.1, Some(0));
+    }
 }
 
 #[tokio::test]
-async fn a_lost_verdict_stops_nobody_and_keeps_its_number_and_its_ban() {
+async fn a_lost_verdict_comes_back_with_its_number_and_its_ban() {
     let service = service_with_a_past().await;
+    let operator = service.cluster.operator().unwrap();
+    let first = operator.verdicts(0).await.unwrap().remove(0);
     let (stopped, workers) = (service.stop().await, service.cluster.fleet.workers());
     let verdict = key::verdict(0, workers[0].address);
     for key in [verdict.clone(), format!("copy/{verdict}")] {
@@ -155,21 +158,22 @@ async fn a_lost_verdict_stops_nobody_and_keeps_its_number_and_its_ban() {
     workers[0].process.restart().unwrap();
     stopped.start().await;
     eventually("the convict's being turned away", async || !workers[0].process.is_running()).await;
-    let listed = service.cluster.operator().unwrap().workers().await.unwrap();
+    let listed = operator.workers().await.unwrap();
     assert!(
         listed.iter().any(|w| (w.address, w.state) == (workers[0].address, WorkerState::Faulty))
     );
 
     service.cluster.fleet.add(rogue("malformed")).unwrap();
-    let (operator, witness) = (service.cluster.operator().unwrap(), service.witness(BATCHES));
+    let witness = service.witness(BATCHES);
     service.alice.submit(service.circuit, BATCHES, &witness, by(<_>::default())).await.unwrap();
     eventually("a verdict", async || !operator.verdicts(1).await.unwrap().is_empty()).await;
-    let next = &operator.verdicts(1).await.unwrap()[0];
+    let [old, next] = &operator.verdicts(0).await.unwrap()[..] else { panic!("there are two") };
     assert_eq!((next.number, next.worker), (1, service.cluster.fleet.workers()[2].address));
-    operator.evidence(next.evidence).await.unwrap();
-    let reply = service.get("operator", "/v1/verdicts").await;
-    assert!(reply.status == 503 && reply.text().contains(&verdict), "{}", reply.text());
-    assert_eq!(counts(&service).await, (Some(0), Some(1)));
+    assert_eq!(*old, first);
+    for verdict in [old, next] {
+        operator.evidence(verdict.evidence).await.unwrap();
+    }
+    assert_eq!(counts(&service).await, (Some(1), Some(0)));
 }
 
 #[tokio::test]
@@ -186,6 +190,10 @@ async fn a_job_whose_journal_is_damaged_starts_a_fresh_run() {
         let ((last, value), (_, other)) =
             (entries.pop_last().unwrap(), entries.pop_last().unwrap());
         stopped.set(&last, blow(value, other)).await;
+        // Or the latest mark might mend it.
+        for mark in stopped.blobs.list("deployment").await.unwrap() {
+            stopped.blobs.put(&mark, "damaged".into()).await.unwrap();
+        }
         stopped.start().await;
 
         let job = service.settled(batch).await;
@@ -232,16 +240,16 @@ async fn a_record_that_is_sound_but_old_changes_no_answer() {
             stopped.set(&key, Some(old[&key].clone())).await;
             stopped.set(&copy, Some(other)).await;
             stopped.start().await;
-            service.cluster.leader().await.unwrap();
-            for batch in [3, BATCHES] {
-                let reply =
-                    service.call("alice", &format!("POST /v1/batches/{batch}/skip"), "").await;
-                assert!(reply.status == 503 && reply.text().contains(&key), "{}", reply.text());
-            }
+            assert!(answers(&service).await == expected, "no copy of {key} was the latest");
         }
-        let stopped = service.stop().await;
-        stopped.set(&copy, Some(latest[&copy].clone())).await;
-        stopped.start().await;
-        assert!(answers(&service).await == expected, "the latest {key} was put back");
     }
+
+    let stopped = service.stop().await;
+    for key in [key::job("alice", BATCHES), key::floor("alice"), key::receipt_count()] {
+        for key in [format!("copy/{key}"), key] {
+            stopped.set(&key, Some(old[&key].clone())).await;
+        }
+    }
+    stopped.start().await;
+    assert!(answers(&service).await == expected, "three records were old");
 }

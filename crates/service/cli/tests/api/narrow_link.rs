@@ -67,8 +67,8 @@ async fn a_first_batch_waits_for_no_shards_and_later_ones_go_around_the_leader()
         println!("{slicing}: {:.2?}, {up} MiB to the leader and {down} back", start.elapsed());
         up
     };
-    let beside_the_cut_key = |files: std::fs::ReadDir| files.count() - 1;
-    let shards = || std::fs::read_dir(&cache).map_or(0, beside_the_cut_key);
+    let chunks = service.cut_key().await.chunks;
+    let shards = || chunks.iter().filter(|it| cache.join(it.shard.to_string()).exists()).count();
 
     link.throttle(40.0);
     assert_eq!(submit(0, Slicing::Auto).await, 8, "the file is sent as it is");

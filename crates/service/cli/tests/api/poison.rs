@@ -7,7 +7,6 @@ use shardproof_coordinator::records::{
 };
 use shardproof_lab::cluster::Role;
 use shardproof_protocol::api::FailureCode;
-use shardproof_store::Envelope;
 
 use crate::damage::{read, swap};
 use crate::service::{SMALL, Service, Shape};
@@ -69,6 +68,27 @@ async fn a_stored_proof_that_is_not_of_its_statement_is_neither_served_nor_adopt
     assert_eq!(service.submit(5, 2).await.unwrap().attempts, 0, "a sound proof is adopted");
 }
 
+#[tokio::test]
+async fn a_proof_that_was_lost_and_made_again_outlasts_its_archiving() {
+    let service = Service::start(Shape { flags: "--recent-batches 1", ..SMALL }).await;
+    service.submit(0, 0).await.unwrap();
+    let proof = service.proved(0, 0).await;
+    let lost = Stored::Blob { key: "proofs/lost".into(), digest: Default::default() };
+    change_job(&service, 0, |job| job.stage = Stage::Proved(lost)).await;
+    // A batch has left the leader's memory once the next is in the archive.
+    let archive = async |batch: u64| {
+        for later in [batch + 1, batch + 2] {
+            service.alice.skip(later).await.unwrap();
+            service.await_archive(&key::job("alice", later - 1)).await;
+        }
+    };
+    archive(0).await;
+    service.submit(3, 0).await.unwrap();
+    service.proved(3, 0).await;
+    archive(3).await;
+    assert_eq!(service.impatient("alice").proof(0).await.unwrap().proof, proof);
+}
+
 /// Poisons batch 0 of two. Returns its failure's code and reason, and how many terms it ended.
 async fn poisoned(poison: impl AsyncFnOnce(&Service)) -> (FailureCode, String, usize) {
     let service = Service::start(Shape { workers: 0, ..SMALL }).await;
@@ -124,11 +144,13 @@ async fn a_job_that_makes_the_core_panic_ends_two_terms_and_no_other_job() {
     let at_a_reply = async |service: &Service| {
         let job: JobRecord = decode(&read(service, &key::job("alice", 0)).await).unwrap();
         let (run, stopped) = (job.run().unwrap(), service.stop().await);
-        let stored = stopped.records().await.remove(&key::run(run)).unwrap();
         let head = Head::Passed { barrier: 0, answers: Vec::new() };
-        let value = encode(&EntryRecord { head, body: Stored::Inline(Default::default()) });
-        let (like, key) = (Envelope::open(&key::run(run), &stored).unwrap(), key::entry(run, 0));
-        stopped.set(&key, Some(Envelope { value: &value, ..like }.seal(&key))).await;
+        let value = encode(&EntryRecord {
+            head,
+            body: Stored::Inline(Default::default()),
+            signatures: None,
+        });
+        stopped.forge(&key::entry(run, 0), value).await;
         stopped.start().await;
     };
     for (code, reason, terms) in [poisoned(in_recovery).await, poisoned(at_a_reply).await] {

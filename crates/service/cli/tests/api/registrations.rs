@@ -9,7 +9,7 @@ use shardproof_protocol::api::{CircuitInfo, ErrorCode, JobState};
 use shardproof_store::Blobs;
 
 use crate::lone::run_on;
-use crate::restoring::restore;
+use crate::restoring::{restore, restore_with_loss};
 use crate::service::{SMALL, Service, Shape, code, eventually};
 use crate::stopped::Contents;
 
@@ -18,6 +18,7 @@ const ARCHIVING: Shape = Shape { flags: "--recent-batches 1", ..SMALL };
 impl Service {
     async fn replace_setup(&self, flags: &str) {
         let stopped = self.stop().await;
+        std::fs::remove_file(self.folder.path("srs")).unwrap();
         self.folder.run(0, &format!("setup --gates 2^9 {flags} --out srs"));
         stopped.start().await;
     }
@@ -106,20 +107,18 @@ async fn a_restore_does_not_give_an_id_the_key_of_another_history() {
     service.await_archive(&key::circuit("alice", service.circuit)).await;
     let stopped = service.stop().await;
     let ours = stopped.records().await;
-    stopped.set_all(&Contents::new()).await;
-    for folder in ["archive", "_shelves"] {
+    stopped.set_all(&[("deployment".into(), ours["deployment"].clone())].into()).await;
+    for folder in ["archive", "deployment"] {
         stopped.blobs.delete_prefix(folder).await.unwrap();
     }
-    restore(&service, stopped).await;
-    crate::drills::succeeds(&service, "restore --confirm").await;
-    let (bob, file) = (service.cluster.tenant("bob").unwrap(), service.folder.path("circuit"));
-    let bob = shardproof_client::Client::new(bob).unwrap();
-    assert_eq!(bob.register(&file, Some(16), |_| {}).await.unwrap().id, service.circuit);
-    let theirs = key::circuit("bob", service.circuit);
+    restore_with_loss(&service, stopped).await;
+    assert_eq!(service.register(Some(16)).await.id, service.circuit);
+    let theirs = key::circuit("alice", service.circuit);
     service.await_archive(&theirs).await;
 
     let stopped = service.stop().await;
     stopped.set_all(&ours).await;
+    stopped.blobs.delete_prefix("deployment").await.unwrap();
     stopped.release().await;
     let output = run_on(&service.stores(), &["restore"]).await;
     let said = String::from_utf8_lossy(&output.stderr);
@@ -127,29 +126,31 @@ async fn a_restore_does_not_give_an_id_the_key_of_another_history() {
     for folder in ["archive", "archive/copy"] {
         fs::remove_file(service.blob(folder).join(&theirs)).unwrap();
     }
-    restore(&service, service.stop().await).await;
+    restore_with_loss(&service, service.stop().await).await;
     assert_eq!(service.register(None).await.log_chunk, SMALL.log_chunk);
 }
 
 #[tokio::test]
-async fn no_other_tenant_gives_an_id_another_key_while_its_record_cannot_be_read() {
+async fn nobody_gives_a_tenants_id_another_key_while_its_record_cannot_be_read() {
     let service = Service::start(SMALL).await;
     let (bob, file) = (service.impatient("bob"), service.folder.path("circuit"));
     let record = key::circuit("alice", service.circuit);
     let stopped = service.stop().await;
-    let sound = stopped.records().await.remove(&record);
-    for copy in [&record, &format!("copy/{record}")] {
-        stopped.set(copy, Some("damaged".into())).await;
-    }
+    let sound = stopped.forge(&record, "wrong".into()).await.unwrap();
     stopped.start().await;
     service.cluster.leader().await.unwrap();
-    assert_eq!(code(bob.register(&file, Some(16), |_| {}).await), ErrorCode::Conflict);
+    let refused = service.impatient("alice").register(&file, Some(16), |_| {}).await;
+    assert_eq!(code(refused), ErrorCode::Unavailable);
+    assert_eq!(bob.register(&file, Some(16), |_| {}).await.unwrap().chunks, 32);
 
     let stopped = service.stop().await;
-    stopped.set(&record, sound).await;
+    stopped.forge(&record, sound).await;
     stopped.start().await;
     service.cluster.leader().await.unwrap();
-    assert_ne!(bob.register(&file, Some(16), |_| {}).await.unwrap().id, service.circuit);
+    let own = service.register(None).await;
+    assert_eq!((own.id, own.log_chunk), (service.circuit, SMALL.log_chunk));
+    assert_ne!(service.register(Some(16)).await.id, service.circuit);
+    service.publish(service.circuit, 0).await;
 }
 
 /// With its setup replaced, as with shards that an earlier version made, nothing can make it again.

@@ -12,6 +12,7 @@ use shardproof_lab::stores::Stores;
 use shardproof_protocol::api::{ErrorCode, FailureCode};
 
 use crate::lone::run_on;
+use crate::mending::rogue;
 use crate::service::{SMALL, Service, Shape, code, eventually};
 use crate::stopped::{Contents, Stopped};
 use crate::wrong_stores::refused;
@@ -19,24 +20,111 @@ use crate::wrong_stores::refused;
 const ARCHIVING: Shape = Shape { workers: 0, flags: "--recent-batches 2", ..SMALL };
 const ARCHIVED: u64 = 4;
 
-pub async fn restore(service: &Service, stopped: Stopped<'_>) -> Value {
-    stopped.release().await;
+async fn run_restore(service: &Service, flags: &[&str]) -> (Option<i32>, Value) {
     let mut command = Command::new(env!("CARGO_BIN_EXE_shardproof"));
-    command.args(["restore", "--json", "--dir"]).arg(service.disk(""));
+    command.args(["restore", "--json", "--dir"]).arg(service.disk("")).args(flags);
     let output = command.envs(service.cluster.stores.iter().flat_map(Stores::environment)).output();
     let output = output.unwrap();
-    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
-    service.stop().await.start().await;
-    serde_json::from_slice(&output.stdout).unwrap()
+    let report = serde_json::from_slice(&output.stdout).unwrap_or_else(|_| panic!("{output:?}"));
+    (output.status.code(), report)
 }
 
-/// `backup` makes what is restored of a snapshot in which batch 0 is live.
-async fn no_archived_number_is_given_again(shape: Shape, backup: fn(Contents) -> Contents) {
+/// A restore that loses nothing.
+pub async fn restore(service: &Service, stopped: Stopped<'_>) -> Value {
+    stopped.release().await;
+    let (status, report) = run_restore(service, &[]).await;
+    assert_eq!(status, Some(0), "{report}");
+    service.stop().await.start().await;
+    report
+}
+
+/// One that must first refuse, and change nothing.
+pub async fn restore_with_loss(service: &Service, stopped: Stopped<'_>) -> Value {
+    let before = (stopped.records().await, stopped.blobs.list("deployment").await);
+    stopped.release().await;
+    let (status, refusal) = run_restore(service, &[]).await;
+    assert_eq!(status, Some(1), "{refusal}");
+    let stopped = service.stop().await;
+    assert!(before == (stopped.records().await, stopped.blobs.list("deployment").await));
+    stopped.release().await;
+    let (status, report) = run_restore(service, &["--accept-loss"]).await;
+    assert_eq!((status, &report["given_up"]), (Some(0), &refusal["given_up"]));
+    service.stop().await.start().await;
+    report
+}
+
+/// `left` makes what is restored of a snapshot in which batch 0 is live.
+async fn nothing_is_lost_with_the_metadata_store(shape: Shape, left: fn(Contents) -> Contents) {
     let service = Service::start(shape).await;
+    let (fleet, operator) = (&service.cluster.fleet, service.cluster.operator().unwrap());
+    service.submit(0, 0).await.unwrap();
+    let stopped = service.stop().await;
+    let snapshot = left(stopped.records().await);
+    stopped.start().await;
+    fleet.add(rogue("malformed")).unwrap();
+    eventually("a verdict", async || operator.verdicts(0).await.unwrap().len() == 1).await;
+    fleet.add(vec![Role::Worker]).unwrap();
+    let mut proofs = Vec::new();
+    for batch in 0..ARCHIVED + 2 {
+        service.submit(batch, batch).await.unwrap();
+        proofs.push(service.proved(batch, batch).await);
+    }
+    service.await_receipts(proofs.len()).await;
+    let (verdicts, receipts) =
+        (operator.verdicts(0).await.unwrap(), operator.receipts(0).await.unwrap());
+    fleet.workers()[1].process.kill();
+    let (skipped, live) = (ARCHIVED + 2, ARCHIVED + 3);
+    service.alice.skip(skipped).await.unwrap();
+    service.submit(live, live).await.unwrap();
+
+    let stopped = service.stop().await;
+    stopped.set_all(&snapshot).await;
+    let restored = restore(&service, refused(&service, stopped, "shardproof restore").await).await;
+    for batch in 0..=live {
+        assert_eq!(code(service.submit(batch, 9).await), ErrorCode::Conflict);
+    }
+    for (proof, batch) in proofs.iter().zip(0..) {
+        assert_eq!(service.proved(batch, batch).await, *proof);
+    }
+    assert_eq!(operator.verdicts(0).await.unwrap(), verdicts);
+    operator.evidence(verdicts[0].evidence).await.unwrap();
+    fleet.workers()[1].process.restart().unwrap();
+    service.proved(live, live).await;
+
+    let later = async || operator.receipts(receipts.len() as u64).await.unwrap();
+    eventually("a receipt", async || !later().await.is_empty()).await;
+    let now = operator.receipts(0).await.unwrap();
+    let runs: BTreeSet<_> = now.iter().map(|entry| entry.receipt.receipt.run).collect();
+    assert!(runs.len() == now.len() && now.starts_with(&receipts));
+    let [last, new] = [1, 0].map(|back| &now[receipts.len() - back].receipt);
+    assert_eq!(new.receipt.previous, Some(last.digest));
+    let history = new.receipt.history;
+    assert!(history != last.receipt.history && restored["history"] == history.to_string());
+}
+
+#[tokio::test]
+async fn an_older_metadata_file_catches_up_from_the_marks() {
+    nothing_is_lost_with_the_metadata_store(ARCHIVING, |snapshot| snapshot).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn so_does_an_older_etcd() {
+    let shape = Shape { coordinators: 2, ..ARCHIVING };
+    nothing_is_lost_with_the_metadata_store(shape, |snapshot| snapshot).await;
+}
+
+#[tokio::test]
+async fn so_does_an_empty_store() {
+    nothing_is_lost_with_the_metadata_store(ARCHIVING, |_| Contents::new()).await;
+}
+
+#[tokio::test]
+async fn with_the_marks_gone_too_no_archived_number_is_given_again() {
+    let service = Service::start(ARCHIVING).await;
     let operator = service.cluster.operator().unwrap();
     service.submit(0, 0).await.unwrap();
     let stopped = service.stop().await;
-    let snapshot = backup(stopped.records().await);
+    let snapshot = stopped.records().await;
     stopped.start().await;
     service.cluster.fleet.add(vec![Role::Worker]).unwrap();
     let mut proofs = Vec::new();
@@ -46,17 +134,15 @@ async fn no_archived_number_is_given_again(shape: Shape, backup: fn(Contents) ->
     }
     service.await_receipts(proofs.len()).await;
     let receipts = operator.receipts(0).await.unwrap();
-    let (_, blobs) = service.stores().open().await.unwrap();
     for record in [key::job("alice", ARCHIVED - 1), key::receipt(ARCHIVED - 1)] {
-        let name = format!("archive/{record}");
-        eventually("the archive", async || blobs.size(&name).await.is_ok()).await;
+        service.await_archive(&record).await;
     }
 
     let stopped = service.stop().await;
     stopped.set_all(&snapshot).await;
-    let restored = restore(&service, refused(&service, stopped, "shardproof restore").await).await;
+    stopped.blobs.delete_prefix("deployment").await.unwrap();
+    let restored = restore_with_loss(&service, stopped).await;
     assert_eq!([&restored["floors"]["alice"], &restored["next_receipt"]], [ARCHIVED; 2]);
-    service.alice.register(&service.folder.path("circuit"), Some(64), |_| {}).await.unwrap();
     for batch in 0..ARCHIVED {
         assert_eq!(code(service.submit(batch, 9).await), ErrorCode::Conflict);
         assert_eq!(service.proved(batch, batch).await, proofs[batch as usize]);
@@ -76,24 +162,8 @@ async fn no_archived_number_is_given_again(shape: Shape, backup: fn(Contents) ->
 }
 
 #[tokio::test]
-async fn an_older_metadata_file_catches_up_from_the_archive() {
-    no_archived_number_is_given_again(ARCHIVING, |snapshot| snapshot).await;
-}
-
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn so_does_an_older_etcd() {
-    let shape = Shape { coordinators: 2, ..ARCHIVING };
-    no_archived_number_is_given_again(shape, |snapshot| snapshot).await;
-}
-
-#[tokio::test]
-async fn so_does_an_empty_store() {
-    no_archived_number_is_given_again(ARCHIVING, |_| Contents::new()).await;
-}
-
-#[tokio::test]
 async fn records_that_are_beyond_mending_are_given_up_only_on_request() {
-    let service = Service::start(SMALL).await;
+    let service = Service::start(Shape { workers: 0, ..SMALL }).await;
     for batch in 0..4 {
         service.alice.skip(batch).await.unwrap();
     }
@@ -103,9 +173,14 @@ async fn records_that_are_beyond_mending_are_given_up_only_on_request() {
         stopped.set(&format!("copy/{job}"), value.clone()).await;
         stopped.set(&job, value).await;
     }
-    let restored = restore(&service, refused(&service, stopped, "records are gone").await).await;
-    assert_eq!(restored["given_up"][0], key::job("alice", 1));
+    for mark in stopped.blobs.list("deployment").await.unwrap() {
+        stopped.blobs.put(&mark, "damaged".into()).await.unwrap();
+    }
+    let stopped = refused(&service, stopped, "the metadata store is damaged").await;
+    let restored = restore_with_loss(&service, stopped).await;
+    assert!(restored["given_up"][0].as_str().unwrap().ends_with(&key::job("alice", 1)));
     assert_eq!(code(service.submit(0, 0).await), ErrorCode::Conflict);
+    service.cluster.fleet.add(vec![Role::Worker]).unwrap();
     service.submit(1, 1).await.unwrap();
     service.proved(1, 1).await;
 }
@@ -133,7 +208,7 @@ async fn with_its_marks_and_its_records_gone_a_deployment_is_known_by_its_archiv
     let stopped = service.stop().await;
     fs::remove_dir_all(service.disk("blobs/deployment")).unwrap();
     stopped.set_all(&Contents::new()).await;
-    restore(&service, refused(&service, stopped, "shardproof restore").await).await;
+    restore_with_loss(&service, refused(&service, stopped, "shardproof restore").await).await;
     service.alice.register(&service.folder.path("circuit"), Some(64), |_| {}).await.unwrap();
     assert_eq!(service.proved(0, 0).await, proof);
 }
@@ -160,7 +235,8 @@ async fn a_deployment_goes_on_without_its_bucket(why: &str, left: fn(&Path)) {
     fs::remove_dir_all(&bucket).unwrap();
     left(&old);
     fs::rename(&old, &bucket).unwrap();
-    restore(&service, refused(&service, stopped, why).await).await;
+    let restored = restore_with_loss(&service, refused(&service, stopped, why).await).await;
+    assert!(restored["lacking"][0].as_str().unwrap().starts_with("_uploads/"), "{restored}");
     service.alice.register(&service.folder.path("circuit"), Some(64), |_| {}).await.unwrap();
     service.cluster.fleet.add(vec![Role::Worker]).unwrap();
     assert_eq!(service.settled(1).await.failure.unwrap().code, FailureCode::WitnessLost);
@@ -200,7 +276,7 @@ async fn another_deployments_bucket_is_not_taken_even_if_its_marks_are_gone() {
     }
 }
 
-/// Records are archived in any order, and the shelf that names them may be damaged.
+/// Records are archived in any order, and the marks that hold them may be lost.
 #[tokio::test]
 async fn a_gap_in_the_archive_is_filled_from_the_metadata_store() {
     let service = Service::start(Shape { workers: 1, ..ARCHIVING }).await;
@@ -220,9 +296,9 @@ async fn a_gap_in_the_archive_is_filled_from_the_metadata_store() {
         .await;
     let stopped = service.stop().await;
     stopped.set_all(&snapshot).await;
-    stopped.blobs.delete_prefix("_shelves").await.unwrap();
+    stopped.blobs.delete_prefix("deployment").await.unwrap();
     files(0).iter().for_each(|file| fs::remove_file(file).unwrap());
-    restore(&service, stopped).await;
+    restore_with_loss(&service, stopped).await;
     assert_eq!(service.proved(0, 0).await, proof);
 }
 
@@ -238,9 +314,11 @@ async fn a_damaged_name_in_the_archive_costs_no_job_and_a_damaged_record_frees_n
     service.submit(ARCHIVED, 0).await.unwrap();
     let (first, second) = (service.disk("blobs/archive"), service.disk("blobs/archive/copy"));
     let job = |batch| key::job("alice", batch);
-    let is_shelved = || fs::read_dir(service.disk("blobs/_shelves")).is_ok();
-    eventually("the archive", async || second.join(job(1)).exists() && !is_shelved()).await;
+    for batch in 0..2 {
+        service.await_archive(&job(batch)).await;
+    }
     let stopped = service.stop().await;
+    stopped.blobs.delete_prefix("deployment").await.unwrap();
     for stray in [job(2), job(1001), key::job("alicd", 1), key::receipt(7)] {
         fs::create_dir_all(first.join(&stray).parent().unwrap()).unwrap();
         fs::copy(first.join(job(1)), first.join(stray)).unwrap();
@@ -250,9 +328,12 @@ async fn a_damaged_name_in_the_archive_costs_no_job_and_a_damaged_record_frees_n
     assert_eq!(restored["next_receipt"], 0);
     service.cluster.fleet.add(vec![Role::Worker]).unwrap();
     service.proved(ARCHIVED, 0).await;
+    // That pushes one more batch into the archive, and it is the last there that is damaged.
+    service.await_archive(&job(2)).await;
 
     let stopped = service.stop().await;
     stopped.set_all(&early).await;
-    [first, second].iter().for_each(|it| fs::write(it.join(job(1)), "damaged").unwrap());
-    assert_eq!(restore(&service, stopped).await["floors"]["alice"], 2);
+    [first, second].iter().for_each(|it| fs::write(it.join(job(2)), "damaged").unwrap());
+    stopped.blobs.delete_prefix("deployment").await.unwrap();
+    assert_eq!(restore_with_loss(&service, stopped).await["floors"]["alice"], 3);
 }

@@ -71,9 +71,10 @@ async fn a_plain_upload_may_come_in_crumbs() {
 async fn uploads_outlive_their_leader() {
     let service = Service::start(Shape { coordinators: 3, ..MIXED }).await;
     let (sliced, slices) = (service.open(0, 0).await, service.slices(&service.witness(0)).await);
-    service.put_slices(&sliced, &slices[..2]).await.ok();
+    // Before any write, since no URL is granted after a slow one.
     let (named, blob) = pack(&slices[2..3]);
     let grant = service.call("alice", &format!("POST {sliced}/grants"), named).await.ok();
+    service.put_slices(&sliced, &slices[..2]).await.ok();
     let direct = reqwest::Client::new().put(grant["url"].as_str().unwrap()).body(blob);
     direct.send().await.unwrap().error_for_status().unwrap();
     let (plain, witness) = (service.open(1, 1).await, service.witness_bytes(1));

@@ -12,6 +12,7 @@ use shardproof_store::Write;
 
 use crate::lone::{OnS3, run_on};
 use crate::registrations::await_archive;
+use crate::restoring::restore_with_loss;
 use crate::service::{SMALL, Service, Shape, code, eventually};
 use crate::wrong_stores::refused;
 
@@ -80,34 +81,65 @@ async fn a_write_to_the_archive_that_lands_after_a_restore_changes_no_answer() {
 #[tokio::test]
 async fn a_restore_does_not_replace_a_published_proof_with_what_a_copy_archived() {
     let service = Service::start(ARCHIVING).await;
-    let restore = async || run_on(&service.stores(), &["restore"]).await;
-    let stopped = service.stop().await;
+    let (marks, stopped) = (service.blob("deployment"), service.stop().await);
     let copy = stopped.records().await;
     stopped.start().await;
     service.submit(0, 0).await.unwrap();
     let proof = service.proved(0, 0).await;
 
-    // The drill's mistake: production is stopped, and its copy is restored on its bucket for good.
+    // Only with the marks gone can a copy be restored that lacks the proof.
     let stopped = service.stop().await;
     let production = stopped.records().await;
     stopped.set_all(&copy).await;
-    stopped.release().await;
-    assert!(restore().await.status.success());
-    assert!(run_on(&service.stores(), &["restore", "--confirm"]).await.status.success());
-    service.stop().await.start().await;
+    fs::remove_dir_all(&marks).unwrap();
+    restore_with_loss(&service, stopped).await;
     service.submit(0, 1).await.unwrap();
     service.alice.skip(1).await.unwrap();
-    let archived = service.disk("blobs/archive").join(key::job("alice", 0));
-    eventually("the archive", async || archived.exists()).await;
+    service.await_archive(&key::job("alice", 0)).await;
 
     let stopped = service.stop().await;
     stopped.set_all(&production).await;
     refused(&service, stopped, "older than the bucket").await.release().await;
-    let words = String::from_utf8(restore().await.stderr).unwrap();
-    assert!(words.contains("ended otherwise"), "{words}");
-    fs::remove_dir_all(service.disk("blobs/archive")).unwrap();
-    assert!(restore().await.status.success());
-    service.stop().await.start().await;
+    for (why, folder) in [("two histories", marks), ("ended otherwise", service.blob("archive"))] {
+        let output = run_on(&service.stores(), &["restore", "--accept-loss"]).await;
+        assert!(String::from_utf8_lossy(&output.stderr).contains(why), "{output:?}");
+        fs::remove_dir_all(folder).unwrap();
+    }
+    restore_with_loss(&service, service.stop().await).await;
     assert_eq!(service.proved(0, 0).await, proof);
     assert_eq!(service.alice.skip(1).await.unwrap().state, JobState::Skipped);
+}
+
+/// Calls that were refused may have been committed, and the rollback then takes them back.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn nothing_is_shown_that_no_mark_holds_and_all_else_still_is() {
+    let site = OnS3::start(SMALL).await;
+    let (service, alice) = (&site.service, site.service.impatient("alice"));
+    for batch in [0, 2] {
+        service.submit(batch, batch).await.unwrap();
+    }
+    let proof = service.proved(0, 0).await;
+    service.await_receipts(2).await;
+    let is_mark = |request: &str| request.starts_with("PUT /shardproof/deployment/");
+    site.bucket.meddle(move |request| is_mark(request).then_some(Meddling::Answer(403)));
+    assert_eq!(code(alice.skip(1).await), ErrorCode::Unavailable);
+
+    // The skip would publish batch 2.
+    for _ in 0..2 {
+        service.cluster.leader().await.unwrap();
+        for batch in [1, 2] {
+            assert_eq!(code(alice.status(batch).await), ErrorCode::Unavailable);
+            assert_eq!(code(alice.proof(batch).await), ErrorCode::Unavailable);
+        }
+        assert_eq!(code(alice.cancel(1).await), ErrorCode::Unavailable);
+        assert_eq!(alice.proof(0).await.unwrap().proof, proof);
+        assert_eq!(code(alice.jobs(Some(0), 10).await), ErrorCode::Unavailable);
+        assert_eq!(alice.jobs(Some(0), 1).await.unwrap().jobs.len(), 1);
+        let page = alice.proofs(0).await.unwrap();
+        assert_eq!((page.proofs.len(), page.next), (1, 1));
+        assert_eq!(service.impatient("operator").receipts(0).await.unwrap().len(), 2);
+        site.coordinator().process.restart().unwrap();
+    }
+    site.bucket.meddle(|_| None);
+    service.proved(2, 2).await;
 }

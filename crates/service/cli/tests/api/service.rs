@@ -1,6 +1,7 @@
 //! A cluster with one registered circuit, and calls to it that are checked against its document.
 
 use std::collections::BTreeSet;
+use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::sync::Mutex;
 use std::time::Duration;
@@ -77,7 +78,10 @@ impl Service {
 
     /// With another binary for the coordinators and the workers.
     pub async fn of(binary: &Path, shape: Shape) -> Self {
-        let folder = Folder::new();
+        let mut folder = Folder::new();
+        if shape.coordinators > 1 {
+            folder.0.await_room_for_stores().await;
+        }
         folder.run(0, &format!("setup --gates 2^{} --insecure-seed 1 --out srs", shape.log_gates));
         let generator = Generator::new(Kind::Random, 1 << shape.log_gates, 1).unwrap();
         generator.write_circuit(folder.path("circuit")).unwrap();
@@ -274,6 +278,11 @@ impl Reply {
             serde_json::from_slice(&self.body).unwrap_or_else(|_| panic!("{}", self.text()));
         format!("{} {}", self.status, error["code"].as_str().unwrap_or("and no code"))
     }
+}
+
+/// The test harness would hide `eprintln!` in a test that passes.
+pub fn skipped(what: &str) {
+    std::io::stderr().write_all(format!("SKIPPED: {what}\n").as_bytes()).unwrap();
 }
 
 pub async fn eventually(what: &str, mut holds: impl AsyncFnMut() -> bool) {

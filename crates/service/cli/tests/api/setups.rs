@@ -2,12 +2,16 @@
 
 use std::fs;
 
-use shardproof_circuit::Digest;
+use shardproof_circuit::generate::{Generator, Kind};
+use shardproof_circuit::{Circuit, Digest};
 use shardproof_client::{Slicing, SubmitOptions};
-use shardproof_coordinator::keys;
+use shardproof_coordinator::{intake::Setups, keys};
 use shardproof_protocol::api::{ErrorCode, JobState};
+use shardproof_prover::{Scheme, cut_keys, fixture};
+use shardproof_verifier::opening::OpeningKey;
 use shardproof_verifier::{Proof, parse_public, verify};
 
+use crate::common::Folder;
 use crate::service::{SMALL, Service, by, code};
 
 #[tokio::test]
@@ -21,6 +25,7 @@ async fn replacing_a_setup_retires_its_keys_and_registering_again_makes_new_ones
     for (batch, flags) in [(1, "--insecure-seed 2"), (2, "--insecure-seed 2 --scheme powers")] {
         let coordinator = &service.cluster.coordinators[0].process;
         coordinator.kill();
+        fs::remove_file(folder.path("srs")).unwrap();
         let setup = folder.run(0, &format!("setup --gates 2^9 {flags} --out srs"));
         coordinator.restart().unwrap();
 
@@ -36,6 +41,8 @@ async fn replacing_a_setup_retires_its_keys_and_registering_again_makes_new_ones
         for slicing in Slicing::ALL {
             let refused = alice.submit(*old, batch, &witness, by(slicing)).await;
             assert_eq!(code(refused), ErrorCode::Forbidden);
+            let repeated = alice.submit(*old, 0, &witness, by(slicing)).await;
+            assert_eq!(repeated.unwrap().state, JobState::Published);
         }
         alice.submit(info.id, batch, &witness, SubmitOptions::default()).await.unwrap();
         assert_eq!(service.settled(batch).await.state, JobState::Published);
@@ -59,6 +66,7 @@ async fn a_circuit_whose_key_is_lost_and_whose_setup_is_replaced_is_registered_a
         for copy in [keys::key(lost), keys::cut_key_copy(lost)] {
             fs::remove_file(service.blob(&copy)).unwrap();
         }
+        fs::remove_file(folder.path("srs")).unwrap();
         let setup =
             folder.run(0, &format!("setup --gates 2^9 --insecure-seed 2 {flags} --out srs"));
         coordinator.restart().unwrap();
@@ -70,5 +78,32 @@ async fn a_circuit_whose_key_is_lost_and_whose_setup_is_replaced_is_registered_a
         assert_eq!(alice.register(&file, chunk_size, |_| {}).await.unwrap(), info);
         alice.submit(info.id, 0, &service.witness(0), SubmitOptions::default()).await.unwrap();
         assert_eq!(service.settled(0).await.state, JobState::Published);
+    }
+}
+
+/// With `τ·H` as it was, so that it keeps its name. Under PST it keeps the last secret.
+#[tokio::test]
+async fn the_true_setup_retires_keys_that_were_made_from_a_doctored_one() {
+    for (scheme, in_g1) in
+        [(Scheme::Powers, false), (Scheme::Powers, true), (Scheme::Pst, false), (Scheme::Pst, true)]
+    {
+        let folder = Folder::new();
+        let setup = fixture::secure_setup(scheme, &folder.path("srs"), 6, |_| ());
+        let circuit = Generator::new(Kind::Random, 64, 1).unwrap();
+        circuit.write_circuit(folder.path("circuit")).unwrap();
+        let circuit = Circuit::open(folder.path("circuit")).unwrap();
+        let mut key = cut_keys(&setup, &circuit, 4, |_, _, _| Ok(())).unwrap();
+        let setups = Setups::open(&[folder.path("srs")], false).unwrap();
+        setups.vouch_for(&key).await.unwrap();
+        match &mut key.verifying.opening {
+            _ if in_g1 => key.chunks[3].basis = Digest::of(b"a basis with a planted point"),
+            OpeningKey::Powers(powers) => powers.tau_b = powers.tau,
+            OpeningKey::Pst(tau) => tau[0] = tau[1],
+        }
+        assert_eq!(key.verifying.opening.setup(), setup.id());
+        let has_its_name =
+            key.verifying.opening.fingerprint() == setup.opening_key(6).fingerprint();
+        assert_eq!(has_its_name, in_g1 || scheme == Scheme::Powers);
+        assert_eq!(setups.vouch_for(&key).await.unwrap_err().code, ErrorCode::Forbidden);
     }
 }

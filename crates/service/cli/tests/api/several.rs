@@ -187,19 +187,17 @@ async fn the_commands_take_several_witnesses_and_write_their_inputs_apart() {
     service.folder.run(0, "verify --key key --proof proof --public public");
 }
 
-#[tokio::test]
+/// On a store that never syncs, since a slow write rightly goes through the leader.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn the_slices_of_a_batch_share_one_blob_and_workers_read_their_own_ranges_of_it() {
-    let service = Service::start(Shape { coordinators: 3, workers: 0, ..MIXED }).await;
-    let statements = [0, 1, 2, 3, 4, 5];
+    let site = crate::lone::OnS3::start(Shape { workers: 0, ..MIXED }).await;
+    let (service, statements) = (&site.service, [0, 1, 2, 3, 4, 5]);
     service.submit_all(0, &service.witnesses(&statements), Slicing::Direct).await;
-    let (_, blobs) = service.cluster.stores.as_ref().unwrap().config().open().await.unwrap();
+    let (_, blobs) = site.config.open().await.unwrap();
     assert_eq!(blobs.list(shardproof_coordinator::keys::UPLOADS).await.unwrap().len(), 1);
 
     service.cluster.fleet.add(vec![shardproof_lab::cluster::Role::Worker]).unwrap();
     service.proved_all(0, &statements).await;
     let log = std::fs::read_to_string(service.cluster.fleet.workers()[0].process.log()).unwrap();
-    // Only a storage node that is behind may send the worker to the leader.
-    let (failed, absent) =
-        (log.matches("cannot read the blob store"), log.matches("404 Not Found"));
-    assert!(failed.clone().count() == absent.count() && failed.count() < 4, "{log}");
+    assert!(!log.contains("cannot read the blob store"), "{log}");
 }

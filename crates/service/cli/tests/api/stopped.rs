@@ -2,9 +2,11 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::SystemTime;
 
+use shardproof_coordinator::worth;
 use shardproof_lab::stores::Stores;
-use shardproof_store::{Blobs, StoreConfig, Term, Write};
+use shardproof_store::{Blobs, Sealed, StoreConfig, Term, Write};
 
 use crate::service::{Service, eventually};
 
@@ -51,6 +53,16 @@ impl Stopped<'_> {
     pub async fn set(&self, key: &str, value: Option<Vec<u8>>) {
         let write = value.map_or(Write::Delete(key.into()), |value| Write::Put(key.into(), value));
         self.term.commit(vec![write]).await.unwrap();
+    }
+
+    /// Commits a record under a term of its own, so that no check can tell. Returns what it held.
+    pub async fn forge(&self, key: &str, value: Vec<u8>) -> Option<Vec<u8>> {
+        let (term, blobs) = (self.term.clone(), self.blobs.clone());
+        let nonce = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_nanos();
+        let opened = Sealed::open(term, blobs, worth, nonce, <_>::default()).await;
+        let (term, mut records) = opened.unwrap();
+        term.commit(vec![Write::Put(key.into(), value)]).await.unwrap();
+        records.remove(key)
     }
 
     /// As a restore from a snapshot does.

@@ -6,6 +6,7 @@ use std::cell::Cell;
 use std::collections::BTreeSet;
 use std::os::unix::fs::symlink;
 use std::path::{Path, PathBuf};
+use std::process::Command;
 use std::{env, fs};
 
 use futures::future::join_all;
@@ -16,9 +17,14 @@ use shardproof_lab::cluster::credentials::RECEIPT_KEY;
 use shardproof_lab::operator::{await_workers, is_ready};
 use shardproof_lab::process::Process;
 use shardproof_protocol::{Identity, KeyFile, Tally};
+use shardproof_store::{Envelope, FORMAT, StoreConfig};
 
 use crate::common::Folder;
+use crate::lone::run_on;
+use crate::restoring::restore;
 use crate::service::{MIXED, OURS, SMALL, Service, Shape, by, eventually};
+use crate::stopped::Contents;
+use crate::wrong_stores::refused;
 
 const WORKERS: usize = 3;
 
@@ -129,9 +135,59 @@ async fn damage_to_the_keys_of_an_earlier_build_costs_no_proof_and_no_verifying_
     service.proved(1, 1).await;
 }
 
+#[tokio::test]
+async fn what_an_earlier_build_stored_outlasts_the_metadata_store_and_its_backup_is_restored() {
+    let programs = Folder::new();
+    let installed = install_earlier(&programs);
+    let service = Service::of(&installed, Shape { flags: "--recent-batches 1", ..SMALL }).await;
+    let mut proofs = Vec::new();
+    for batch in 0..3 {
+        service.submit(batch, batch).await.unwrap();
+        proofs.push(service.proved(batch, batch).await);
+    }
+    let (backup, new) = (service.folder.path("backup"), service.folder.path("new"));
+    let mut back_up = Command::new(&installed);
+    back_up.arg("backup").arg("--dir").arg(service.disk("")).arg("--out").arg(&backup);
+    assert!(back_up.output().unwrap().status.success());
+
+    // Our backup leaves the stores to the earlier build, and its provisional restore keeps us out.
+    let (coordinator, stores) = (&service.cluster.coordinators[0], service.stores());
+    let ours = service.folder.path("ours");
+    coordinator.process.kill();
+    assert!(run_on(&stores, &["backup", "--out", ours.to_str().unwrap()]).await.status.success());
+    coordinator.process.restart().unwrap();
+    service.proved(0, 0).await;
+    let stopped = service.stop().await;
+    let head = stopped.records().await.remove("deployment").unwrap();
+    install_ours(&installed);
+    if Envelope::open("deployment", &head).unwrap().version < FORMAT {
+        stopped.blobs.put("provisional/1", "".into()).await.unwrap();
+        refused(&service, stopped, "is provisional").await.start().await;
+        assert!(run_on(&stores, &["restore", "--confirm"]).await.status.success());
+    } else {
+        stopped.start().await;
+    }
+    service.proved(0, 0).await;
+
+    let stopped = service.stop().await;
+    stopped.set_all(&Contents::new()).await;
+    restore(&service, stopped).await;
+    for (proof, batch) in proofs.iter().zip(0..) {
+        assert_eq!(service.proved(batch, batch).await, *proof);
+    }
+    let from = ["restore", "--from", backup.to_str().unwrap()];
+    let output = run_on(&StoreConfig::embedded(new), &from).await;
+    assert!(output.status.success(), "{output:?}");
+}
+
 fn install_earlier(programs: &Folder) -> PathBuf {
     let installed = programs.path("shardproof");
     let earlier = env::var("SHARDPROOF_EARLIER").ok().filter(|path| !path.is_empty());
+    if earlier.is_none() {
+        crate::service::skipped(
+            "an earlier build, as SHARDPROOF_EARLIER names none: see scripts/upgrade-from",
+        );
+    }
     symlink(earlier.unwrap_or(OURS.into()), &installed).unwrap();
     installed
 }
@@ -144,4 +200,27 @@ async fn stop_and_start(process: &Process) {
     process.terminate();
     eventually("it stops on SIGTERM", async || !process.is_running()).await;
     process.restart().unwrap();
+}
+
+#[tokio::test]
+async fn a_tenant_that_came_second_to_a_file_keeps_the_ids_that_an_earlier_build_gave_it() {
+    let programs = Folder::new();
+    let installed = install_earlier(&programs);
+    let service = Service::of(&installed, Shape { workers: 0, ..SMALL }).await;
+    let file = fs::read(service.folder.path("circuit")).unwrap();
+    let register = async |size: u32| {
+        let call = format!("POST /v1/circuits?chunk_size={size}");
+        let id = service.call("bob", &call, file.clone()).await.ok()["id"].take();
+        let path = format!("/v1/circuits/{}", id.as_str().unwrap());
+        eventually("it is ready", async || {
+            service.get("bob", &path).await.ok()["state"] == "ready"
+        })
+        .await;
+        id
+    };
+    let earlier = [register(16).await, register(1 << 20).await];
+    install_ours(&installed);
+    stop_and_start(&service.cluster.coordinators[0].process).await;
+    eventually("it serves", async || service.get("bob", "/v1/circuits").await.status == 200).await;
+    assert_eq!([register(16).await, register(1 << 20).await], earlier);
 }

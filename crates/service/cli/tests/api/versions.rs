@@ -2,7 +2,7 @@
 
 use shardproof_client::{Client, ClientConfig};
 use shardproof_local::cluster::credentials::CA;
-use shardproof_protocol::api::{ApiError, ErrorCode};
+use shardproof_protocol::api::{ApiError, ErrorCode, FORWARD};
 use shardproof_protocol::wire::pb::{self, to_worker::Kind};
 use shardproof_protocol::{
     API_PROTOCOL, Hello, Identity, KeyFile, VERSION_HEADER, WORKER_PROTOCOL,
@@ -10,7 +10,7 @@ use shardproof_protocol::{
 use shardproof_worker::fixture::{Dialer, read_authorities};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
-use crate::service::{SMALL, Service, Shape, code};
+use crate::service::{SMALL, Service, Shape, code, eventually};
 
 #[tokio::test]
 async fn a_worker_of_another_version_is_told_which_side_to_upgrade_and_never_joins() {
@@ -36,7 +36,7 @@ async fn a_worker_of_another_version_is_told_which_side_to_upgrade_and_never_joi
 #[test]
 fn a_worker_does_not_answer_a_service_from_before_versions() {
     let welcome = Kind::Welcome(pb::Welcome { epoch: 1, version: None });
-    let refusal = pb::ToWorker { kind: Some(welcome) }.into_welcome().unwrap_err();
+    let refusal = pb::ToWorker { kind: Some(welcome), mark: None }.into_welcome().unwrap_err();
     assert!(refusal.message().contains("upgrade the service"), "{refusal}");
 }
 
@@ -75,4 +75,19 @@ async fn a_client_reads_nothing_from_a_service_from_before_versions() {
     let client = Client::new(ClientConfig::new(vec![url], "token")).unwrap();
     let (_socket, workers) = tokio::join!(old_service, client.workers());
     assert_eq!(code(workers), ErrorCode::IncompatibleVersion);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_standby_names_the_version_when_it_refuses_to_forward() {
+    let service = Service::start(Shape { coordinators: 2, workers: 0, ..SMALL }).await;
+    for url in service.cluster.urls() {
+        let call = async |who| {
+            let call = reqwest::Client::new().get(format!("{url}/v1/batches"));
+            call.bearer_auth(service.token(who)).header(FORWARD, "yes").send().await.unwrap()
+        };
+        eventually("it knows the leader", async || call("alice").await.status() == 200).await;
+        let refusal = call("a stranger").await;
+        assert_eq!(refusal.status(), 401);
+        assert_eq!(refusal.headers()[VERSION_HEADER], API_PROTOCOL.version.to_string());
+    }
 }

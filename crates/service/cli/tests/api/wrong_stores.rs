@@ -158,7 +158,7 @@ async fn one_record_of_another_format_stops_the_leader_and_restore_before_they_w
     let mut records = stopped.records().await;
     for (key, bytes) in records.iter_mut().filter(|(key, _)| key.contains("run/")) {
         let envelope = Envelope::open(key, bytes).unwrap();
-        *bytes = Envelope { version: envelope.version - 1, ..envelope }.seal(key);
+        *bytes = Envelope { version: envelope.version - 2, ..envelope }.seal(key);
     }
     stopped.set_all(&records).await;
     refused(&service, stopped, "is in format").await.release().await;

@@ -4,13 +4,13 @@ use std::path::PathBuf;
 use std::process::Command;
 
 use serde_json::Value;
-use tempfile::TempDir;
+use shardproof_lab::scratch::Scratch;
 
-pub struct Folder(TempDir);
+pub struct Folder(pub Scratch);
 
 impl Folder {
     pub fn new() -> Self {
-        Self(TempDir::new_in(env!("CARGO_TARGET_TMPDIR")).unwrap())
+        Self(Scratch::under(env!("CARGO_TARGET_TMPDIR")))
     }
 
     pub fn path(&self, name: &str) -> PathBuf {

@@ -1,6 +1,6 @@
 //! Which harm is done to what. The kinds come from a listing, so a new one needs no change here.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::mem::discriminant;
 
@@ -17,6 +17,8 @@ pub struct Case {
     pub kind: String,
     harm: Option<Harm>,
     pub changes: Changes,
+    /// What it deletes is there after all, and gives an error to whoever reads it.
+    pub gives_errors: bool,
 }
 
 impl Case {
@@ -43,7 +45,8 @@ impl Case {
 impl fmt::Display for Case {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Some(harm) = self.harm else { return f.write_str("no harm") };
-        write!(f, "{harm:?} {}", self.kind)?;
+        let harm = if self.gives_errors { "Unreadable".into() } else { format!("{harm:?}") };
+        write!(f, "{harm} {}", self.kind)?;
         self.changes.keys().try_for_each(|place| write!(f, " {place}"))
     }
 }
@@ -59,7 +62,12 @@ pub fn all(original: &Original) -> Vec<Case> {
         let kind = place.kind(&TENANTS) + &role.unwrap_or_default();
         kinds.entry(kind).or_default().push((place, bytes));
     }
-    let mut cases = vec![Case { kind: String::new(), harm: None, changes: Changes::new() }];
+    let mut cases = vec![Case {
+        kind: String::new(),
+        harm: None,
+        changes: Changes::new(),
+        gives_errors: false,
+    }];
     for (kind, members) in &kinds {
         let of_alice = members.iter().filter(|(place, _)| !is_bobs(place));
         let mut sorts = BTreeMap::new();
@@ -73,7 +81,12 @@ pub fn all(original: &Original) -> Vec<Case> {
             let mut add = |kind: String, pairs: &[(Stored, Stored)], harms: &[Harm]| {
                 cases.extend(harms.iter().map(|&harm| {
                     let changes = pairs.iter().flat_map(|pair| harm.done_to(pair.0, pair.1));
-                    Case { kind: kind.clone(), harm: Some(harm), changes: changes.collect() }
+                    Case {
+                        kind: kind.clone(),
+                        harm: Some(harm),
+                        changes: changes.collect(),
+                        gives_errors: false,
+                    }
                 }));
             };
             let harms = &Harm::ALL[usize::from(index > 0)..];
@@ -86,6 +99,16 @@ pub fn all(original: &Original) -> Vec<Case> {
         }
     }
     cases
+}
+
+/// One for each kind of blob, and one more if it has several copies.
+pub fn with_errors(original: &Original) -> Vec<Case> {
+    let (mut cases, mut kinds) = (all(original), BTreeSet::new());
+    cases.retain(|case| {
+        let is_of_blobs = case.changes.keys().all(|place| matches!(place, Place::Blob(_)));
+        is_of_blobs && case.harm == Some(Harm::Delete) && kinds.insert(case.kind.clone())
+    });
+    cases.into_iter().map(|case| Case { gives_errors: true, ..case }).collect()
 }
 
 /// But for the keys of Bob's circuit, so that he is a bystander unless a key names him.

@@ -61,12 +61,10 @@ impl Site {
     }
 
     pub fn restore(&self) -> Result<()> {
-        for words in [&["restore"][..], &["restore", "--confirm"]] {
-            let mut restore = Command::new(BINARY);
-            restore.args(words).arg("--dir").arg(&self.config.dir);
-            let output = restore.args(Lone::flags(&self.config)).output()?;
-            ensure!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
-        }
+        let mut restore = Command::new(BINARY);
+        restore.arg("restore").arg("--dir").arg(&self.config.dir);
+        let output = restore.args(Lone::flags(&self.config)).output()?;
+        ensure!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
         Ok(())
     }
 }

@@ -179,29 +179,47 @@ async fn notes_about_another_worker_are_no_earnings() {
     assert_eq!(earnings["worthless_notes"], notes.len());
 }
 
-/// What docs/market.md admits: the market's receipt contradicts the payslip, and no claim stands.
 #[tokio::test(flavor = "multi_thread")]
-async fn a_claim_compares_only_the_cost_that_is_earned() {
+async fn a_claim_stands_against_a_receipt_that_is_worth_less_than_its_payslip() {
     let rig = Rig::start(1, "", None).await;
     rig.prove().await;
     let feed = rig.receipts(1).await;
     let (seat, _) = rig.paid(&feed).await[0];
     rig.earnings(0, seat, "--all");
     let changes: [fn(&mut Receipt); 4] = [
-        |receipt| receipt.proved = false,
+        // Pay is by cost, and so this alone takes nothing.
         |receipt| receipt.chunk_rows = 0,
+        |receipt| receipt.proved = false,
         |receipt| receipt.run = Id::default(),
         |receipt| {
             let lines = receipt.workers.iter_mut().flat_map(|account| &mut account.lines);
             lines.filter(|it| it.credit.is_earned()).for_each(|it| it.credit = Credit::Redone);
         },
     ];
-    for change in changes {
+    for (at, change) in changes.into_iter().enumerate() {
         let mut receipt = feed[0].receipt.receipt.clone();
         change(&mut receipt);
         let signed = SignedReceipt::sign(&rig.receipt_key(), receipt);
         rig.save("feed.json", [NumberedReceipt::from(signed)]);
         rig.tally();
-        assert_eq!(rig.claim(1, "feed.json")["owed"], json!([]));
+        let owed = rig.claim(i32::from(at == 0), "feed.json")["owed"].take();
+        assert_eq!(owed.as_array().unwrap().len(), usize::from(at > 0));
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_tally_goes_on_across_a_change_of_key_and_empty_files_hide_no_gap() {
+    let rig = Rig::start(1, "", None).await;
+    rig.prove().await;
+    rig.prove().await;
+    let (feed, new_key) = (rig.receipts(2).await, Identity::generate());
+    let second = SignedReceipt::sign(&new_key, feed[1].receipt.receipt.clone());
+    rig.save("none.json", [0; 0]);
+    rig.save("paid.json", &feed[..1]);
+    rig.save("new.json", [NumberedReceipt::from(second)]);
+    let [old, new] = [feed[0].receipt.signer, new_key.address()].map(|it| format!("--signer {it}"));
+    rig.folder.run(1, &format!("tally new.json {old} --paid paid.json"));
+    rig.folder.run(0, &format!("tally new.json {old} {new} --paid paid.json"));
+    rig.folder.run(1, &format!("tally new.json {new} --paid none.json"));
+    rig.folder.run(0, &format!("tally paid.json {old} --paid none.json"));
 }

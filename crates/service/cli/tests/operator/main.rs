@@ -6,6 +6,7 @@ mod credentials;
 mod dashboard;
 mod draining;
 mod earnings;
+mod files;
 mod metrics;
 mod receipts;
 mod restore;

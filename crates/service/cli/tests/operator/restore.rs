@@ -1,5 +1,4 @@
-//! A market that pays by the feed while the service is restored from a backup of both stores,
-//! which the service itself cannot notice.
+//! A market that pays by the feed while the service is restored from a copy of both stores.
 
 use std::{collections::BTreeSet, fs, process::Command};
 
@@ -16,6 +15,10 @@ async fn copy(rig: &Rig, from: &str, to: &str) {
     drop(fs::remove_dir_all(&to));
     let copied = Command::new("cp").arg("-a").arg(rig.folder.path(from)).arg(to).status();
     assert!(copied.unwrap().success());
+    // Without this, the workers would stop a coordinator whose stores have gone back.
+    if from == "backup" {
+        rig.folder.run(0, "restore --dir coordinator-0");
+    }
     process.restart().unwrap();
     rig.cluster.leader().await.unwrap();
 }

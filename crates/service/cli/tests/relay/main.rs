@@ -134,6 +134,10 @@ async fn relays_that_race_post_each_batch_once_whether_or_not_they_share_an_acco
     let rig = by_hand().await;
     let start = |(name, account)| rig.relay(name, account, "--confirmations 1");
     let relays = [("first", 1), ("twin", 1), ("other", 2)].map(start);
+    // One that starts late would not report what was accepted before.
+    for relay in &relays {
+        eventually("each has joined the race", async || said(relay).contains("nonce")).await;
+    }
     for batch in 0..3 {
         rig.submit(batch, &[batch]).await;
         rig.anvil.await_waiting(2).await;
@@ -191,9 +195,93 @@ async fn a_batch_whose_place_a_stranger_took_is_not_called_accepted() {
     rig.expect(&[1, 2]).await;
 }
 
-/// It takes no witness: the proof is in the chain's calldata. docs/relay.md warns of such circuits.
 #[tokio::test]
-async fn anybody_can_post_again_a_batch_that_leaves_the_root_and_that_stops_the_relay() {
+async fn an_account_that_is_not_allowed_cannot_post_and_is_told_so() {
+    let rig = Rig::start().await;
+    rig.submit(0, &[0]).await;
+    let stranger = rig.relay("stranger", 4, "");
+    eventually("it says why", async || said(&stranger).contains("may not post")).await;
+    assert_eq!((rig.anvil.sent(4).await, rig.anvil.accepted().await), (0, vec![]));
+}
+
+#[tokio::test]
+async fn another_statement_with_the_same_roots_is_not_called_accepted() {
+    let mut rig = Rig::start().await;
+    rig.allow_idle_steps().await;
+    rig.submit(0, &[0]).await;
+    rig.submit(1, &[2]).await;
+    rig.submit(2, &[1]).await;
+    rig.post_as_a_stranger(1, 0).await;
+    let said = rig.run(1, "--until 1").await;
+    assert!(said.contains("batch 0: it has taken another") && !said.contains("accepted"), "{said}");
+}
+
+/// With a full queue it reads no page of proofs.
+#[tokio::test]
+async fn after_a_restore_it_posts_the_batch_that_the_service_has_now() {
+    let mut rig = Rig::start().await;
+    rig.allow_idle_steps().await;
+    rig.submit(0, &[0]).await;
+    rig.client.wait(0).await.unwrap();
+    rig.maintain("backup --out").await;
+    rig.submit(1, &[2]).await;
+    rig.client.wait(1).await.unwrap();
+    rig.anvil.call("evm_setAutomine", json!([false])).await;
+    let relay = rig.relay("relay", 1, "--max-batches 1 --confirmations 1");
+    rig.anvil.await_waiting(1).await;
+
+    let coordinator = &rig.cluster.coordinators[0];
+    coordinator.process.kill();
+    std::fs::remove_dir_all(&coordinator.disk).unwrap();
+    rig.maintain("restore --accept-loss --from").await;
+    coordinator.process.restart().unwrap();
+    rig.submit(1, &[1]).await;
+    eventually("it notices", async || said(&relay).contains("was restored")).await;
+    rig.anvil.call("evm_setAutomine", json!([true])).await;
+    rig.anvil.mine(1).await;
+    rig.expect(&[0, 1]).await;
+}
+
+#[tokio::test]
+async fn a_post_that_fails_is_named_and_the_next_waits_and_has_more_gas() {
+    let rig = Rig::start().await;
+    rig.submit(0, &[0]).await;
+    let node = rig.anvil.underestimating(80).await;
+    let said = rig.run(0, &format!("--rpc-url {node} --resend-after 1 --until 1")).await;
+    assert!(said.contains("was mined, and failed") || said.contains("in vain"), "{said}");
+    assert_eq!(rig.anvil.sent(1).await, 2);
+}
+
+#[tokio::test]
+async fn numbers_that_are_too_high_are_named() {
+    let rig = Rig::start().await;
+    rig.submit(0, &[0]).await;
+    let early = rig.relay("early", 1, "--from 70 --at 0");
+    eventually("it says why it waits", async || said(&early).contains("--from is 70")).await;
+    assert!(rig.run(2, "--from 0 --at 70").await.contains("--at is 70"));
+}
+
+#[tokio::test]
+async fn a_backlog_that_only_just_fits_a_block_is_posted() {
+    let rig = Rig::start().await;
+    for batch in 0..2 {
+        rig.submit(batch, &[batch]).await;
+    }
+    rig.client.wait(1).await.unwrap();
+    let before = rig.anvil.call("evm_snapshot", json!([])).await;
+    rig.run(0, "--until 2").await;
+    let block = rig.anvil.call("eth_getBlockByNumber", json!(["latest", true])).await;
+    rig.anvil.call("evm_revert", json!([before])).await;
+    let limit = rig::number(&block["transactions"][0]["gas"]) * 95 / 100;
+    rig.anvil.call("evm_setBlockGasLimit", json!([limit])).await;
+    rig.anvil.mine(1).await;
+    rig.run(0, "--until 2").await;
+    rig.expect(&[0, 1]).await;
+}
+
+/// It takes no witness: the proof is in the chain's calldata.
+#[tokio::test]
+async fn a_poster_can_post_again_a_batch_that_leaves_the_root_and_that_stops_the_relay() {
     let mut rig = Rig::start().await;
     rig.allow_idle_steps().await;
     rig.submit(0, &[0]).await;

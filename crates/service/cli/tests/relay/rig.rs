@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::time::{Duration, Instant};
 
+use axum::{Json, Router};
 use serde_json::{Value, json};
 use shardproof_circuit::generate::{Generator, Kind};
 use shardproof_circuit::{Builder, Digest};
@@ -60,6 +61,23 @@ impl Anvil {
                 tokio::spawn(async move { copy_bidirectional(&mut caller, &mut node).await });
             }
         }
+    }
+
+    /// The URL of a node like this one, whose estimates of gas are only so many percent of the truth.
+    pub async fn underestimating(&self, percent: u64) -> String {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let (url, anvil) = (format!("http://{}", listener.local_addr().unwrap()), self.url.clone());
+        let answer = move |Json(request): Json<Value>| async move {
+            let response = reqwest::Client::new().post(anvil).json(&request).send().await.unwrap();
+            let mut answer = response.json::<Value>().await.unwrap();
+            if request["method"] == "eth_estimateGas" && answer["result"].is_string() {
+                answer["result"] =
+                    format!("{:#x}", number(&answer["result"]) * percent / 100).into();
+            }
+            Json(answer)
+        };
+        tokio::spawn(axum::serve(listener, Router::new().fallback(answer)).into_future());
+        url
     }
 
     /// anvil logs the name of each call.
@@ -141,7 +159,7 @@ impl Drop for Anvil {
     }
 }
 
-/// Account 0 has deployed the rollup, at the root before step 0.
+/// Account 0 has deployed the rollup, at the root before step 0. Accounts up to 3 may post.
 pub struct Rig {
     pub anvil: Anvil,
     pub cluster: Cluster,
@@ -180,8 +198,10 @@ impl Rig {
         fs::write(&file, solidity_verifier(&key.unwrap())).unwrap();
         let public = self.path("public.json");
         fs::write(&public, json!(format_public(&self.roots[0])).to_string()).unwrap();
+        let accounts = self.anvil.call("eth_accounts", json!([])).await;
         let deployed = Command::new("node")
             .args([in_repository("examples/rollup/deploy.mjs"), file, public])
+            .args((1..=3).map(|poster| accounts[poster].as_str().unwrap()))
             .env("RPC_URL", &self.anvil.url)
             .output()
             .unwrap();
@@ -195,19 +215,30 @@ impl Rig {
         self.client.register(&file, None, |_| ()).await.unwrap().id
     }
 
-    /// From now on the circuit allows any step. Step 0 leaves the root as it is, and step 1 moves it.
+    /// From now on the circuit allows any step. Steps 0 and 2 leave the root as it is, and have
+    /// different data. Step 1 moves it.
     pub async fn allow_idle_steps(&mut self) {
-        for step in 0..2 {
+        for step in 0..3 {
             let (mut builder, old) = (Builder::new(), self.roots[0][0]);
-            self.roots[step] = vec![old, old + Fr::from(step as u64)];
+            self.roots[step] = vec![old, old + Fr::from(step as u64 % 2)];
             let [old, new] = [0, 1].map(|at| builder.public_input(self.roots[step][at]));
-            builder.add(old, new);
+            let data = builder.public_input(Fr::from(step as u64));
+            let sum = builder.add(old, new);
+            builder.add(sum, data);
             let (circuit, witness) = builder.finish().unwrap();
             circuit.write_to(self.path("idle")).unwrap();
             witness.write_to(self.path(&format!("{step}.wtns"))).unwrap();
         }
         self.circuit = self.client.register(&self.path("idle"), None, |_| ()).await.unwrap().id;
         self.deploy(self.circuit).await;
+    }
+
+    /// Runs `backup` or `restore` on the coordinator's folder. `flags` end in one that takes the backup.
+    pub async fn maintain(&self, flags: &str) {
+        let mut command = tokio::process::Command::new(BINARY);
+        command.args(flags.split(' ')).arg(self.path("backup"));
+        let output = command.arg("--dir").arg(&self.cluster.coordinators[0].disk).output().await;
+        assert!(output.as_ref().unwrap().status.success(), "{output:?}");
     }
 
     fn path(&self, name: &str) -> PathBuf {
@@ -233,7 +264,7 @@ impl Rig {
         line.split_whitespace().map(String::from).collect()
     }
 
-    /// Somebody who is not the relay posts a published batch, as the contract's number `at`.
+    /// Another account that may post posts a published batch, as the contract's number `at`.
     pub async fn post_as_a_stranger(&self, batch: u64, at: u64) {
         let flags = format!("--from {batch} --at {at} --until {} --confirmations 1", at + 1);
         let _stranger = self.relay("stranger", 3, &flags);

@@ -1,67 +1,354 @@
-//! Which blobs a backup should hold, so that neither it nor its restore lacks one in silence.
+//! Copying the blobs that the records name, from a bucket to a backup or back.
+//!
+//! Nothing is copied because it is listed. Each blob is read with the check that its record gives,
+//! and one that a tenant could write is read only as far as its record says. So a copy is known to
+//! be whole, or says what it lacks.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::{Mutex, MutexGuard};
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
+use serde::Serialize;
 use shardproof_circuit::Digest;
-use shardproof_store::{Blobs, Envelope};
+use shardproof_protocol::{Id, api::VerdictSummary};
+use shardproof_prover::CutKey;
+use shardproof_store::{Archive, Blobs, Deployment, Error, Worth, part_key};
 
-use crate::keys;
-use crate::records::{Records, decode, encode, key};
+use crate::evidence;
+use crate::intake::sources;
+use crate::keys::{self, SliceRef};
+use crate::opening::worth;
+use crate::records::{JobRecord, Manifest, Records, Stored, decode, key};
 
-/// The blob of a backup that names the others.
-pub const CONTENTS: &str = "contents";
+const AT_ONCE: usize = 16;
 
-/// Whether a blob passes the check that its name or its envelope allows. Some have none.
-pub fn is_sound(key: &str, bytes: &[u8]) -> bool {
-    match original(key).split_once('/') {
-        Some(("archive", _)) => Envelope::open(key, bytes).is_some(),
-        Some(("keys" | "proofs" | "receipts", name)) => {
-            name.parse().ok().is_none_or(|digest: Digest| digest == Digest::of(bytes))
+/// What a copy came to.
+#[derive(Debug, Default, Serialize)]
+pub struct Copied {
+    /// How many blobs were written.
+    pub blobs: u64,
+    /// Their size in all.
+    pub bytes: u64,
+    /// Blobs of which there was no sound copy.
+    pub lacking: BTreeSet<String>,
+    /// The same for those that the service can do without, such as the witness of a failed job.
+    pub spared: BTreeSet<String>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Need {
+    Wanted,
+    Required,
+}
+
+/// Gives `to` a sound copy of each blob, unless it has one.
+pub struct Copier {
+    from: Option<Blobs>,
+    to: Blobs,
+    /// What `to` had at the start.
+    present: BTreeSet<String>,
+    deployment: Deployment,
+    copied: Mutex<Copied>,
+}
+
+impl Copier {
+    /// With no `from`, it only checks.
+    pub async fn new(from: Option<Blobs>, to: Blobs, deployment: Deployment) -> Result<Self> {
+        let present = to.list("").await?.into_iter().collect();
+        Ok(Self { from, to, present, deployment, copied: Mutex::default() })
+    }
+
+    /// What is collected once its job has ended.
+    pub async fn witnesses_and_journals(&self, records: &Records) -> Result<()> {
+        let mut uploads = BTreeMap::new();
+        for journal in records.proving.journals.values() {
+            let inputs = &journal.record.inputs;
+            uploads.insert(inputs.upload, (&inputs.manifest, Need::Wanted));
+            let bodies = journal
+                .entries
+                .iter()
+                .flatten()
+                .flat_map(|it| [&it.body].into_iter().chain(&it.signatures));
+            each(bodies, async |body| Ok(self.stored(body, Need::Wanted).await.map(drop)?)).await?;
         }
-        _ => true,
+        for job in records.ledger.tenants.values().flat_map(|tenant| tenant.jobs.values()) {
+            let Some(witness) = &job.witness else { continue };
+            let need = if job.run().is_some() { Need::Required } else { Need::Wanted };
+            uploads.extend(witness.manifest.as_ref().map(|it| (witness.upload, (it, need))));
+        }
+        for (upload, (manifest, need)) in uploads {
+            let Some(manifest) = self.stored(manifest, need).await? else { continue };
+            let mut packs = BTreeMap::<_, Vec<_>>::new();
+            for slice in decode::<Manifest>(&manifest)?.slices {
+                packs.entry(slice.pack).or_default().push(slice);
+            }
+            each(packs.values(), async |slices| self.pack(upload, slices, need).await).await?;
+        }
+        Ok(())
+    }
+
+    /// What is kept for good.
+    pub async fn all_else(&self, records: &Records) -> Result<()> {
+        let tenants = &records.ledger.tenants;
+        let circuits = tenants.values().flat_map(|tenant| &tenant.circuits);
+        let mut done = BTreeSet::new();
+        for (circuit, cut) in circuits.map(|(&id, cut)| (id, cut.key)).collect::<BTreeSet<_>>() {
+            self.circuit(circuit, cut, &mut done).await?;
+        }
+        for (name, tenant) in tenants {
+            if let Some(key) = &tenant.unreadable {
+                self.lacks(key, Need::Required);
+            }
+            let mut proofs = Vec::new();
+            let archived =
+                stream::iter(0..tenant.floor).map(|batch| self.archived_job(name, batch));
+            let mut archived = archived.buffered(AT_ONCE);
+            while let Some(more) = archived.try_next().await? {
+                proofs.extend(more);
+            }
+            proofs.extend(tenant.jobs.values().filter_map(proof_of));
+            self.proofs(proofs).await?;
+        }
+        let receipt = async |number| {
+            let stored = match records.proving.receipts.get(&number) {
+                Some(stored) => stored.clone(),
+                None => match self.archived(&key::receipt(number)).await? {
+                    Some(bytes) => decode(&bytes)?,
+                    None => return Ok(()),
+                },
+            };
+            Ok(self.stored(&stored, Need::Required).await.map(drop)?)
+        };
+        each(0..records.proving.feed.count, receipt).await?;
+        for verdict in &records.proving.verdicts {
+            self.evidence(VerdictSummary::from(verdict).evidence).await?;
+        }
+        Ok(())
+    }
+
+    pub fn finish(self) -> Copied {
+        self.copied.into_inner().expect("no holder panics")
+    }
+
+    /// `done` has the keys that other circuits have named.
+    async fn circuit(&self, id: Digest, cut: Digest, done: &mut BTreeSet<Digest>) -> Result<()> {
+        let names = [keys::key(cut), keys::cut_key_copy(cut)];
+        let Some(key) = self.blob(&names, u64::MAX, Need::Required, hashes_to(cut)).await? else {
+            return Ok(());
+        };
+        let key = CutKey::from_bytes(&key)?;
+        if !self.present.contains(&keys::cut(cut)) {
+            self.put(&keys::cut(cut), "key".into()).await?;
+        }
+        let mut inputs: Vec<_> = key.chunks.iter().flat_map(|chunk| chunk.keys()).collect();
+        inputs.retain(|(input, _)| done.insert(input.digest));
+        each(inputs, async |(input, bytes)| {
+            let (names, is_sound) = ([keys::key(input.digest)], hashes_to(input.digest));
+            Ok(self.blob(&names, bytes, Need::Required, is_sound).await.map(drop)?)
+        })
+        .await?;
+        each(sources::blobs(id, key.gates), async |name| {
+            let is_sound = |bytes: &Bytes| sources::unseal(&name, bytes).is_some();
+            let names = [name.clone()];
+            Ok(self.blob(&names, u64::MAX, Need::Required, is_sound).await.map(drop)?)
+        })
+        .await
+    }
+
+    /// Returns the proofs in blobs that the batch, and the record of its statement, name.
+    async fn archived_job(&self, tenant: &str, batch: u64) -> Result<Vec<(Digest, Stored)>> {
+        let Some(job) = self.archived(&key::job(tenant, batch)).await? else {
+            return Ok(Vec::new());
+        };
+        let Some((statement, own)) = proof_of(&decode(&job)?) else { return Ok(Vec::new()) };
+        let other = self.archived(&key::statement(tenant, statement)).await?;
+        let proofs = other.and_then(|bytes| decode(&bytes).ok()).into_iter().chain([own]);
+        Ok(proofs.filter(|it| !matches!(it, Stored::Inline(_))).map(|it| (statement, it)).collect())
+    }
+
+    /// A batch whose proof is lost serves any other of its statement.
+    async fn proofs(&self, proofs: Vec<(Digest, Stored)>) -> Result<()> {
+        let mut statements = BTreeMap::<_, Vec<_>>::new();
+        for (statement, proof) in proofs {
+            let known = statements.entry(statement).or_default();
+            known.extend((!known.contains(&proof)).then_some(proof));
+        }
+        each(statements.values(), async |proofs| {
+            let mut is_served = false;
+            for (at, proof) in proofs.iter().enumerate() {
+                let is_last_hope = !is_served && at + 1 == proofs.len();
+                let need = if is_last_hope { Need::Required } else { Need::Wanted };
+                is_served |= self.stored(proof, need).await?.is_some();
+            }
+            Ok(())
+        })
+        .await
+    }
+
+    async fn archived(&self, record: &str) -> Result<Option<Vec<u8>>> {
+        let archive = |blobs: &Blobs| Archive::new(blobs.clone(), self.deployment, worth);
+        let (name, copy) = (format!("archive/{record}"), format!("archive/copy/{record}"));
+        let (mut ours, mut theirs) = (None, None);
+        if self.present.contains(&name) || self.present.contains(&copy) {
+            ours = unless_lost(archive(&self.to).get(record).await)?;
+        }
+        if let Some(from) = &self.from {
+            theirs = unless_lost(archive(from).get(record).await)?;
+        }
+        let need = if worth(record) == Worth::Replaceable { Need::Wanted } else { Need::Required };
+        match (&ours, &theirs) {
+            (None, None) => self.lacks(&name, need),
+            (None, Some(value)) => {
+                archive(&self.to).replace(record, value).await?;
+                self.count(2, 2 * value.len());
+            }
+            (Some(ours), Some(theirs)) => ensure!(
+                ours == theirs || need == Need::Wanted,
+                "the bucket has another {name} than the backup, so it is of another history; \
+                 restore into an empty bucket"
+            ),
+            (Some(_), None) => {}
+        }
+        Ok(ours.or(theirs))
+    }
+
+    /// Only a whole bundle can be checked, so its keys must have been copied.
+    async fn evidence(&self, digest: Digest) -> Result<()> {
+        let names = evidence::names(digest);
+        let mut stores = Vec::from_iter(&self.from);
+        if names.iter().any(|name| self.present.contains(name)) {
+            stores.insert(0, &self.to);
+        }
+        for blobs in stores {
+            let Some(filed) = evidence::sound_copy(blobs, &self.to.hasty(), digest).await? else {
+                continue;
+            };
+            for name in &names {
+                if self.read(&self.to, name, u64::MAX, |it| *it == filed).await?.is_none() {
+                    self.put(name, filed.clone()).await?;
+                }
+            }
+            return Ok(());
+        }
+        self.lacks(&names[0], Need::Required);
+        Ok(())
+    }
+
+    /// A tenant can put anything under a pack's name, so no more is read than the slices take.
+    async fn pack(&self, upload: Id, slices: &[SliceRef], need: Need) -> Result<()> {
+        let name = keys::pack(upload, slices[0].pack);
+        let end = slices.iter().map(|slice| slice.offset + slice.bytes).max().unwrap_or(0);
+        let is_sound = |pack: &Bytes| {
+            slices.iter().all(|&SliceRef { digest, bytes, offset, .. }| {
+                let slice = pack.get(offset as usize..(offset + bytes) as usize);
+                slice.is_some_and(|slice| Digest::of(slice) == digest)
+            })
+        };
+        Ok(self.blob(&[part_key(&name, 0..end)], u64::MAX, need, is_sound).await.map(drop)?)
+    }
+
+    async fn stored(&self, stored: &Stored, need: Need) -> Result<Option<Bytes>, Error> {
+        match stored {
+            Stored::Inline(bytes) => Ok(Some(bytes.clone())),
+            Stored::Blob { digest, .. } => {
+                self.blob(&stored.blobs(), u64::MAX, need, hashes_to(*digest)).await
+            }
+            Stored::Lost(record) => {
+                self.lacks(record, need);
+                Ok(None)
+            }
+        }
+    }
+
+    /// `names` are those of its copies.
+    async fn blob(
+        &self,
+        names: &[String],
+        longest: u64,
+        need: Need,
+        is_sound: impl Fn(&Bytes) -> bool,
+    ) -> Result<Option<Bytes>, Error> {
+        let (mut found, mut missing) = (None, Vec::new());
+        for name in names {
+            let read = self.read(&self.to, name, longest, &is_sound).await?;
+            missing.extend(read.is_none().then_some(name));
+            found = found.or(read);
+        }
+        for name in names {
+            if let (None, Some(from)) = (&found, &self.from) {
+                found = self.read(from, name, longest, &is_sound).await?;
+            }
+        }
+        let Some(bytes) = found else {
+            self.lacks(whole(&names[0]), need);
+            return Ok(None);
+        };
+        for name in missing {
+            self.put(whole(name), bytes.clone()).await?;
+        }
+        Ok(Some(bytes))
+    }
+
+    async fn read(
+        &self,
+        blobs: &Blobs,
+        name: &str,
+        longest: u64,
+        is_sound: impl Fn(&Bytes) -> bool,
+    ) -> Result<Option<Bytes>, Error> {
+        if std::ptr::eq(blobs, &self.to) && !self.present.contains(whole(name)) {
+            return Ok(None);
+        }
+        unless_lost(blobs.at_most(longest).get_if(name, is_sound).await)
+    }
+
+    async fn put(&self, name: &str, bytes: Bytes) -> Result<(), Error> {
+        self.count(1, bytes.len());
+        self.to.put(name, bytes).await
+    }
+
+    fn count(&self, blobs: u64, bytes: usize) {
+        let mut copied = self.copied();
+        copied.blobs += blobs;
+        copied.bytes += bytes as u64;
+    }
+
+    fn lacks(&self, name: &str, need: Need) {
+        match need {
+            Need::Required => self.copied().lacking.insert(name.into()),
+            Need::Wanted => self.copied().spared.insert(name.into()),
+        };
+    }
+
+    fn copied(&self) -> MutexGuard<'_, Copied> {
+        self.copied.lock().expect("no holder panics")
     }
 }
 
-/// What is being archived after the snapshot has gaps, and a restore would go on past them.
-pub fn is_due(records: &Records, key: &str) -> bool {
-    let is_below = |number: &str, end| number.parse().is_ok_and(|number: u64| number < end);
-    match original(key).split('/').collect::<Vec<_>>()[..] {
-        ["archive", "job", tenant, batch] => (records.ledger.tenants.get(tenant))
-            .is_some_and(|tenant| tenant.unreadable.is_some() || is_below(batch, tenant.floor)),
-        ["archive", "receipt", number] => is_below(number, records.proving.feed.count),
-        ["_shelves", ..] => false,
-        _ => true,
+async fn each<T>(
+    all: impl IntoIterator<Item = T>,
+    copy: impl AsyncFn(T) -> Result<()>,
+) -> Result<()> {
+    stream::iter(all).map(Ok).try_for_each_concurrent(AT_ONCE, |one| copy(one)).await
+}
+
+fn proof_of(job: &JobRecord) -> Option<(Digest, Stored)> {
+    Some((job.statement?.digest, job.proof()?.clone()))
+}
+
+fn hashes_to(digest: Digest) -> impl Fn(&Bytes) -> bool {
+    move |bytes| Digest::of(bytes) == digest
+}
+
+fn whole(name: &str) -> &str {
+    shardproof_store::split_key(name).0
+}
+
+fn unless_lost<T>(read: Result<T, Error>) -> Result<Option<T>, Error> {
+    match read {
+        Err(loss) if loss.is_loss() => Ok(None),
+        read => read.map(Some),
     }
-}
-
-/// Notes that the backup should hold the blobs that were `listed`, the archive and the cut keys.
-pub async fn write(backup: &Blobs, records: &Records, listed: Vec<String>) -> Result<()> {
-    let tenants = records.ledger.tenants.iter();
-    let jobs = tenants.flat_map(|(name, tenant)| (0..tenant.floor).map(|n| key::job(name, n)));
-    let receipts =
-        (0..records.proving.feed.count).filter(|n| !records.proving.receipts.contains_key(n));
-    let archived = jobs.chain(receipts.map(key::receipt)).map(|it| format!("archive/{it}"));
-    let cuts = records.ledger.tenants.values().flat_map(|tenant| tenant.circuits.values());
-    let named = archived.chain(cuts.map(|cut| keys::key(cut.key)));
-    let all: BTreeSet<_> = listed.iter().map(|key| original(key)).chain(named).collect();
-    Ok(backup.put(CONTENTS, encode(&all).into()).await?)
-}
-
-/// Those that `backup` should hold, and of which `blobs` has no copy.
-pub async fn lacking(backup: &Blobs, blobs: &Blobs) -> Result<Vec<String>> {
-    let mut all: BTreeSet<String> = match backup.hasty().get_if(CONTENTS, |_| true).await {
-        // An earlier version made the backup.
-        Err(error) if error.is_loss() => BTreeSet::new(),
-        bytes => decode(&bytes?).unwrap_or_else(|_| [CONTENTS.into()].into()),
-    };
-    for key in blobs.list("").await? {
-        all.remove(&original(&key));
-    }
-    Ok(all.into_iter().collect())
-}
-
-/// The key that both copies of a blob share.
-fn original(key: &str) -> String {
-    key.trim_end_matches(".copy").replacen("archive/copy/", "archive/", 1)
 }

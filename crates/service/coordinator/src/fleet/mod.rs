@@ -119,6 +119,7 @@ impl Fleet {
     /// The only way in which a worker is marked faulty.
     pub(crate) fn ban(&mut self, convict: Convict) {
         self.banned.insert(convict.worker());
+        self.scheduler.ban(convict.worker());
         self.condemned.extend(self.sessions.get(&convict.worker()).map(|session| session.worker));
     }
 
@@ -215,6 +216,7 @@ impl Fleet {
                 }
                 Command::Ping(worker) => self.order(worker, Order::Ping),
                 Command::Admitted(run) => self.events.push_back(Event::Admitted(run)),
+                Command::CheckInputs { run, chunk } => proving.check_inputs(run, chunk),
                 Command::GiveUp { run, chunk } => given_up.push((run, chunk)),
             }
         }

@@ -60,13 +60,15 @@ impl Registry {
         grants
     }
 
-    /// Uses up one fetch of an input.
-    pub fn take(&self, worker: Address, digest: Digest) -> Option<Grant> {
+    /// Uses up one fetch of an input. A tenant can give its slice any digest, so that alone does not
+    /// say which is meant. With no `run` it is the key, if there is one.
+    pub fn take(&self, worker: Address, digest: Digest, run: Option<Id>) -> Option<Grant> {
         let grants = lock(&self.sessions).get(&worker)?.upgrade()?;
         let mut entries = lock(&grants.entries);
         let named = entries.range_mut((digest, None)..).take_while(|((of, _), _)| *of == digest);
-        let usable = named.filter(|(_, entry)| entry.fetches_left > 0);
-        let ((_, run), entry) = usable.max_by_key(|(_, entry)| entry.named)?;
+        let usable =
+            named.filter(|((_, of), it)| it.fetches_left > 0 && (run.is_none() || run == *of));
+        let ((_, run), entry) = usable.max_by_key(|((_, of), it)| (of.is_none(), it.named))?;
         entry.fetches_left -= 1;
         let (transfers, ended) = (grants.transfers.clone(), grants.ended.clone());
         Some(Grant { source: entry.source.clone(), is_slice: run.is_some(), transfers, ended })

@@ -67,6 +67,14 @@ impl Term for Leading {
         self.payroll.clone().open(worker, from)
     }
 
+    async fn hear(&self, worker: Address, token: &str) -> Result<(), ApiError> {
+        self.leader.hear(token, Some(worker)).await
+    }
+
+    fn token(&self) -> Option<String> {
+        self.leader.token()
+    }
+
     fn revoked(&self) -> watch::Receiver<Revoked> {
         self.revoked.clone()
     }

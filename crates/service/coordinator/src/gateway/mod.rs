@@ -51,6 +51,16 @@ pub trait Term: Send + Sync {
     /// A worker's notes about its pay, with its payslips from receipt `from` on.
     fn notes(&self, worker: Address, from: Option<u64>) -> mpsc::Receiver<Mail>;
 
+    /// Fails if the worker has seen a mark that the stores have lost.
+    async fn hear(&self, _worker: Address, _token: &str) -> Result<(), ApiError> {
+        Ok(())
+    }
+
+    /// For the latest mark.
+    fn token(&self) -> Option<String> {
+        None
+    }
+
     /// The tickets that are revoked, as that changes.
     fn revoked(&self) -> watch::Receiver<Revoked>;
 }

@@ -67,7 +67,8 @@ impl Relay {
 
     async fn transfer(&self, grant: &Grant, out: &mpsc::Sender<Outgoing>) -> anyhow::Result<()> {
         let Grant { source, is_slice, transfers, .. } = grant;
-        let store = if *is_slice { &self.blobs } else { &self.key_blobs }.at_most(source.bytes);
+        let store = if *is_slice { &self.blobs } else { &self.key_blobs };
+        let store = store.at_most(source.bytes).impatient();
         let _slot = transfers.acquire().await;
         if source.bytes <= PIECE_BYTES {
             let data = self.read(&store, source).await?.0.to_vec();
@@ -116,7 +117,7 @@ impl Relay {
     async fn mend(&self, key: &Source) {
         if self.key_blobs.cache_bytes().is_some() && self.is_due(key.digest) {
             let _share = self.budget.acquire_many(share(key)).await;
-            if let Err(error) = self.key_blobs.mend(&key.key, key.digest).await {
+            if let Err(error) = self.key_blobs.impatient().mend(&key.key, key.digest).await {
                 tracing::warn!(%error, "cannot check a key in the blob store");
             }
         }

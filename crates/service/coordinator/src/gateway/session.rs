@@ -17,6 +17,8 @@ use crate::{connection_limits::Pass, ledger::Revoked};
 const MAX_UNSENT_ORDERS: usize = 1 << 14;
 /// Orders that are ready together leave in one write.
 const OUTBOX: usize = 32;
+/// A worker that gets no orders is told of the latest mark this often.
+const TOKEN_PERIOD: Duration = Duration::from_secs(1);
 const HELLO_TIMEOUT: Duration = Duration::from_secs(10);
 /// After answering a request, a worker cannot be pushed out of a full gateway for this long.
 const TENURE: Duration = Duration::from_secs(600);
@@ -87,14 +89,25 @@ impl Session {
         outbox.send(Ok(pb::ToWorker::welcome(epoch))).await.map_err(|_| left())?;
         let first = tokio::time::timeout(HELLO_TIMEOUT, inbound.message()).await;
         let first = first.map_err(|_| Status::deadline_exceeded("no hello came"))?;
-        let hello = first?.ok_or_else(left)?.into_hello()?;
-        toll.hello(&hello);
+        let mut first = first?.ok_or_else(left)?;
+        let (shown, hello) = (first.mark().and_then(Option::take), first.into_hello()?);
+        let heard = term.hear(*worker, shown.as_deref().unwrap_or_default()).await;
+        heard.map_err(|error| Status::unavailable(error.message))?;
+        // A worker of an earlier build shows no token, and is given none.
+        let told = Mutex::new(shown);
+        let news = || {
+            let mut told = told.lock().expect("no holder panics");
+            let token = told.as_ref().and_then(|told| term.token().filter(|token| token != told));
+            token.inspect(|token| *told = Some(token.clone()))
+        };
+        let listed = hello.keys.len() + hello.chunks.len();
         let (orders, mut unsent) = mpsc::channel(MAX_UNSENT_ORDERS);
         let reports =
             term.join(*worker, hello, orders).await.map_err(|error| match error.code {
                 ErrorCode::Forbidden => Status::permission_denied(error.message),
                 _ => Status::unavailable(error.message),
             })?;
+        toll.joined(listed);
         tracing::info!(%worker, "a worker joined");
         let grants = shared.grants.open(*worker);
         let last_asked = Mutex::new(None);
@@ -107,8 +120,8 @@ impl Session {
                 }
                 toll.ordered(&order);
                 let is_new = grants.apply(&order);
-                if outbox.send(Ok(delivery::message(&shared.blobs, order, &is_new))).await.is_err()
-                    || last
+                let message = delivery::message(&shared.blobs, order, &is_new);
+                if outbox.send(Ok(pb::ToWorker { mark: news(), ..message })).await.is_err() || last
                 {
                     break;
                 }
@@ -127,6 +140,14 @@ impl Session {
                 reports.report(report).await;
             }
         };
-        tokio::select! { ended = down => ended, ended = up => ended }
+        let tokens = async {
+            loop {
+                tokio::time::sleep(TOKEN_PERIOD).await;
+                if let mark @ Some(_) = news() {
+                    outbox.send(Ok(pb::ToWorker { kind: None, mark })).await.map_err(|_| left())?;
+                }
+            }
+        };
+        tokio::select! { ended = down => ended, ended = up => ended, ended = tokens => ended }
     }
 }

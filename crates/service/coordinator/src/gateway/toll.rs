@@ -7,7 +7,7 @@ use std::task::{Context, Poll, ready};
 
 use futures::{FutureExt, future::BoxFuture};
 use shardproof_protocol::wire::{MAX_LISTED, MAX_REPORT_BYTES};
-use shardproof_protocol::{Hello, Order, Report};
+use shardproof_protocol::{Address, Order, Report};
 use tokio::io::{AsyncRead, ReadBuf};
 
 use super::budget::{Budget, Credit};
@@ -34,15 +34,18 @@ impl Toll {
         Arc::new(Self { budget, items: Credit::of_items(), bytes: Credit::of_bytes() })
     }
 
-    /// Waits for a turn to open a session, which covers its hello.
-    pub async fn session(&self) {
+    /// Waits for a turn to open a session, which covers its hello. False if the key is waiting for
+    /// one on another connection.
+    pub async fn session(&self, worker: Address) -> bool {
+        let Some(_place) = self.budget.line_up(worker) else { return false };
         self.budget.sessions.draw(1).await;
         self.bytes.earn(HELLO_BYTES);
+        true
     }
 
-    /// A long hello counts as several sessions. It does not wait, since a failover waits for it.
-    pub fn hello(&self, hello: &Hello) {
-        let listed = hello.keys.len() + hello.chunks.len();
+    /// A long hello counts as several sessions, once the core has taken it: a banned worker's costs
+    /// no more than its refusal. It does not wait, since a failover waits for it.
+    pub fn joined(&self, listed: usize) {
         self.budget.sessions.charge((listed / LISTED_A_SESSION) as u64);
     }
 

@@ -3,8 +3,11 @@
 use std::{convert::Infallible, mem, time::Duration};
 
 use async_trait::async_trait;
-use axum::body::{Body, BodyDataStream, HttpBody};
-use axum::extract::{FromRequest, FromRequestParts, Request};
+use axum::body::{Body, BodyDataStream, HttpBody, to_bytes};
+use axum::extract::{FromRequest, FromRequestParts, Request, State};
+use axum::http::header::CONTENT_TYPE;
+use axum::middleware::Next;
+use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use futures::StreamExt;
 use serde::de::{DeserializeOwned, Error};
@@ -20,6 +23,8 @@ use crate::intake::{Incoming, Pieces};
 const MAX_JSON_BYTES: u64 = 16 << 20;
 /// A list of empty strings takes this many times its length once it is parsed.
 const PARSED_GROWTH: u64 = 8;
+/// A connection holds one answer at a time, so the limit on connections bounds these.
+const SMALL_ANSWER: u64 = 32 << 10;
 const STALL: Duration = Duration::from_secs(30);
 const LINGER: Duration = Duration::from_secs(60);
 
@@ -77,6 +82,22 @@ impl<T: DeserializeOwned> FromRequest<Api> for JsonBody<T> {
         body.limit(MAX_JSON_BYTES, "a JSON body")?;
         let memory = api.intake.allowances.of(&tenant).memory(bytes * PARSED_GROWTH).await;
         Ok(Self(strict_json(body, MAX_JSON_BYTES).await?, memory))
+    }
+}
+
+/// A large answer in JSON counts against its caller until it has been read. It is made already, so
+/// if there is no room it cannot wait, and is refused.
+pub async fn count_answer(State(api): State<Api>, call: Request, next: Next) -> Response {
+    let token = api.holders.token(call.headers());
+    let answer = next.run(call).await;
+    let is_json = answer.headers().get(CONTENT_TYPE).is_some_and(|it| it == "application/json");
+    let is_large = answer.body().size_hint().exact().is_some_and(|bytes| bytes > SMALL_ANSWER);
+    let Some(token) = token.filter(|_| is_json && is_large) else { return answer };
+    let (parts, body) = answer.into_parts();
+    let json = to_bytes(body, usize::MAX).await.expect("it is in memory");
+    match api.intake.allowances.of(token.caller.account()).unread(json) {
+        Ok(counted) => Response::from_parts(parts, counted.into()),
+        Err(refusal) => Refused(refusal).into_response(),
     }
 }
 

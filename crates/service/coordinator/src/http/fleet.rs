@@ -2,7 +2,9 @@
 
 use std::collections::BTreeSet;
 
+use axum::response::IntoResponse;
 use axum::{Json, extract::State};
+use shardproof_protocol::api::TERM;
 use shardproof_protocol::api::{Overview, Revocation, WorkerStatus};
 use utoipa_axum::{router::OpenApiRouter, routes};
 
@@ -30,9 +32,10 @@ async fn health() -> &'static str {
 /// Whether this coordinator leads and its core takes calls
 #[utoipa::path(get, path = "/readyz", tag = "service", security(()),
     responses((status = OK, body = String, description = "It does")))]
-async fn readiness(State(api): State<Api>) -> Answer<&'static str> {
-    api.node.leader()?.check_pulse().await?;
-    Ok("leading\n")
+async fn readiness(State(api): State<Api>) -> Answer<impl IntoResponse> {
+    let leader = api.node.leader()?;
+    leader.check_pulse().await?;
+    Ok(([(TERM, leader.epoch)], "leading\n"))
 }
 
 /// List workers (operators and markets)

@@ -1,12 +1,15 @@
 //! Checking all that is stored for a circuit, and putting back what is at hand.
 
+use std::sync::Arc;
+
 use futures::{StreamExt, TryStreamExt, stream};
 use shardproof_circuit::Digest;
 use shardproof_protocol::Source;
 use shardproof_prover::CutKey;
+use shardproof_slicing::blocking;
 use shardproof_store::Error;
 
-use super::{Allowance, sources};
+use super::{Memory, sources};
 use crate::{Workshop, keys::key_source, registrations::store_cut_key};
 
 const READS_AT_ONCE: usize = 8;
@@ -14,13 +17,14 @@ const READS_AT_ONCE: usize = 8;
 /// Reads every blob of the circuit. A loss is an error unless a good copy was at hand to mend it.
 pub async fn audit(
     shop: &Workshop,
-    allowance: &Allowance,
+    memory: &Memory,
     circuit: Digest,
-    key: &CutKey,
+    key: &Arc<CutKey>,
 ) -> Result<(), Error> {
-    store_cut_key(&shop.blobs, key.to_bytes().into()).await?;
+    let whole = key.clone();
+    store_cut_key(&shop.blobs, blocking(move || whole.to_bytes()).await.into()).await?;
     let check = |Source { digest, key, bytes }| async move {
-        let _memory = allowance.memory(bytes).await;
+        let _memory = memory.take(bytes).await;
         shop.key_blobs.mend(&key, digest).await
     };
     let blobs: Vec<_> = key.chunks.iter().flat_map(|chunk| chunk.keys()).map(key_source).collect();

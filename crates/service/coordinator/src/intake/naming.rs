@@ -1,4 +1,4 @@
-//! Which id a circuit's file has.
+//! Which id a circuit's file has for a tenant. What others have registered makes no difference.
 //!
 //! An id stands for one cut key for good, so nothing that refers to a circuit need change when its
 //! file gets other keys: those get another id. The first id of a file is its hash. It has a
@@ -7,10 +7,10 @@
 
 use shardproof_circuit::Digest;
 use shardproof_protocol::api::ApiError;
-use shardproof_prover::Scheme;
+use shardproof_prover::{Cut, MAX_LOG_CHUNK, Scheme};
 
 use super::setups::Setups;
-use crate::Leader;
+use crate::{Leader, ledger::Ledger};
 
 /// What a tenant asks of a circuit's keys.
 #[derive(Clone, Copy, Debug, Default)]
@@ -21,46 +21,91 @@ pub struct Wishes {
     pub chunk_size: Option<u64>,
 }
 
-/// The id that a file with this hash has now, and what its keys are to be like.
+/// The id that a file with this hash has now for the tenant, and what its keys are to be like.
 pub async fn current(
     leader: &Leader,
     setups: &Setups,
+    tenant: &str,
     file: Digest,
     wishes: Wishes,
 ) -> Result<(Digest, Wishes), ApiError> {
-    let (id, wishes) = under_present_setup(leader, setups, file, wishes).await?;
-    let ((Some(cut), key), Some(size)) = (leader.known_circuit(id).await?, wishes.chunk_size)
-    else {
+    let known = |id| leader.known_circuit(tenant, id);
+    let first = first_id(leader, setups, tenant, file, wishes.chunk_size).await?;
+    let (id, wishes) = under_present_setup(leader, setups, tenant, first, wishes).await?;
+    let ((Some(cut), key), Some(mut size)) = (known(id).await?, wishes.chunk_size) else {
         return Ok((id, wishes));
     };
-    let size = key.as_ref().map_or(size, |key| size.min(1 << key.verifying.log_rows));
+    let recut = |size| recut(id, size);
+    if let Some(key) = &key {
+        size = size.min(1 << key.verifying.log_rows);
+        // An earlier version may have cut it to a size that is too dear now.
+        if size != 1 << cut.log_chunk && known(recut(size)).await?.0.is_none() {
+            let sizes = Cut::sizes(&key.verifying.relation, key.gates);
+            size = sizes.map_or(size, |sizes| size.min(1 << sizes.end()));
+        }
+    }
     if size == 1 << cut.log_chunk || wishes.scheme.is_some_and(|scheme| scheme != cut.scheme) {
         return Ok((id, wishes));
     }
-    let recut = Digest::of(format!("{id} in chunks of {size}").as_bytes());
     // Only the lost key could say whether this size is more than the whole circuit.
-    if key.is_none() && leader.known_circuit(recut).await?.0.is_none() {
+    if key.is_none() && known(recut(size)).await?.0.is_none() {
         return Ok((id, Wishes { chunk_size: None, ..wishes }));
     }
-    under_present_setup(leader, setups, recut, Wishes { scheme: Some(cut.scheme), ..wishes }).await
+    let wishes = Wishes { scheme: Some(cut.scheme), ..wishes };
+    under_present_setup(leader, setups, tenant, recut(size), wishes).await
+}
+
+fn recut(id: Digest, size: u64) -> Digest {
+    Digest::of(format!("{id} in chunks of {size}").as_bytes())
+}
+
+/// The file's hash, unless the tenant has the file only under a later id. Earlier versions gave it
+/// one if another tenant had been first, and its batches must be repeated under the id that they had.
+async fn first_id(
+    leader: &Leader,
+    setups: &Setups,
+    tenant: &str,
+    file: Digest,
+    size: Option<u64>,
+) -> Result<Digest, ApiError> {
+    let (tenant, successors) =
+        (tenant.to_owned(), Scheme::ALL.map(|it| setups.successor(file, it).0));
+    let find = move |ledger: &mut Ledger| {
+        let has = |id: &Digest| ledger.cut(&tenant, *id).is_some();
+        // A size beyond the whole circuit is the whole circuit.
+        let is_whole = |id: &Digest| {
+            ledger.circuit(&tenant, *id).is_ok_and(|key| key.log_chunk == key.verifying.log_rows)
+        };
+        let recut_of = |id| {
+            let (size, sizes) = (size?, (0..=MAX_LOG_CHUNK).map(|log| 1 << log));
+            let mut smaller = sizes.filter(|&it| it < size).map(|size| recut(id, size));
+            Some(recut(id, size)).filter(has).or_else(|| smaller.find(is_whole))
+        };
+        let mut ids = [file].into_iter().chain(successors);
+        ids.clone().find(has).or_else(|| ids.find_map(recut_of)).unwrap_or(file)
+    };
+    leader.peek(|driver| driver.core.ledger(find)).await
 }
 
 async fn under_present_setup(
     leader: &Leader,
     setups: &Setups,
-    id: Digest,
-    wishes: Wishes,
+    tenant: &str,
+    mut id: Digest,
+    mut wishes: Wishes,
 ) -> Result<(Digest, Wishes), ApiError> {
-    let (Some(cut), key) = leader.known_circuit(id).await? else { return Ok((id, wishes)) };
-    let (successor, scheme) = setups.successor(id, cut.scheme);
-    let is_retired = match key {
-        Some(key) => setups.vouch_for(&key).is_err(),
-        // Making a lost key again shows whether it was of this setup, and leaves a successor if not.
-        None => leader.known_circuit(successor).await?.0.is_some(),
-    };
-    Ok(if is_retired {
-        (successor, Wishes { scheme: Some(scheme), ..wishes })
-    } else {
-        (id, wishes)
-    })
+    // A forged file shares the true one's name, so a successor may be retired too.
+    while let (Some(cut), key) = leader.known_circuit(tenant, id).await? {
+        let (successor, scheme) = setups.successor(id, cut.scheme);
+        let is_retired = match key {
+            Some(key) => setups.vouch_for(&key).await.is_err(),
+            // Making a lost key again shows whether it was of this setup, and leaves a successor if not.
+            None => leader.known_circuit(tenant, successor).await?.0.is_some(),
+        };
+        if !is_retired {
+            break;
+        }
+        (id, wishes.scheme) = (successor, Some(scheme));
+    }
+    Ok((id, wishes))
 }

@@ -13,7 +13,9 @@ use shardproof_slicing::{Cutting, Stop, blocking, public_inputs};
 use shardproof_verifier::Fr;
 use tokio::sync::{Mutex, watch};
 
-use super::spool::{Spool, disk_error};
+use super::allowance::CARRIED_BYTES;
+use super::spool::{Kind, Spool, disk_error};
+use super::submission::pushed_out;
 use super::upload::{STORES_AT_ONCE, Upload};
 use super::{Incoming, Intake, bad_request, discard, sources, store_error};
 use crate::{leader::Opened, ledger::UploadInfo, records::Statement};
@@ -76,6 +78,24 @@ fn shard(upload: &Upload, chunk: u32) -> impl Future<Output = Result<Shard, ApiE
     }
 }
 
+/// Whether its batch is the one that all its tenant's later ones wait for.
+async fn is_first(upload: &Upload) -> Result<bool, ApiError> {
+    let tenant = upload.tenant.clone();
+    let next = upload.leader.peek(move |driver| driver.core.ledger(|l| l.next_batch(&tenant)));
+    Ok(next.await? == upload.batch)
+}
+
+fn outgrown(alone: bool) -> ApiError {
+    let what = format!("over {} MiB from chunk to chunk", CARRIED_BYTES >> 20);
+    if alone {
+        let message =
+            format!("this witness carries {what}: slice it yourself (`--slicing client`)");
+        return ApiError::new(ErrorCode::TooLarge, message);
+    }
+    let message = format!("the tenant's witnesses carry {what}: send fewer at once");
+    ApiError::new(ErrorCode::QueueFull, message).retry_after(1000)
+}
+
 impl Intake {
     /// A whole batch of one witness from one body, which names its own statement.
     pub async fn submit_whole(
@@ -87,22 +107,23 @@ impl Intake {
         mut body: Incoming,
     ) -> Result<JobStatus, ApiError> {
         let leader = self.node.leader()?;
-        let key = self.trusted_key(&leader, tenant, circuit).await?;
+        let key = leader.circuit(tenant, circuit).await?;
         let head = body.take(head_bytes(&key) as usize).await?;
         let public = public_in(&key, head.clone())?;
         let statement = Statement::new(circuit, 1, &public);
         body.put_back(head);
-        let id = match leader.open(tenant, batch, statement, public, deadline_s).await? {
+        let info = UploadInfo { batch, statement, key };
+        let id = match self.open_under(&leader, tenant, &info, public, deadline_s).await? {
             Opened::Job(job) => return Ok(*job),
             Opened::Upload(id) => id,
         };
-        let upload = self.track(leader, tenant, id, UploadInfo { batch, statement, key });
+        let upload = self.track(leader, tenant, id, info);
         // Nobody has been told the id, so nobody could resume: however this call ends, so does it.
         self.forget(id);
-        let appended = self.append(&upload, 0, body).await;
+        let appended = self.take_more(&upload, 0, body).await;
         let expected = all_bytes(&upload);
         discard(&self.node, upload);
-        match appended? {
+        match appended.map_err(pushed_out)? {
             Submission::Job(job) => Ok(job),
             Submission::Upload(status) => Err(bad_request(format!(
                 "the witness is cut off at {} of {expected} bytes",
@@ -116,13 +137,30 @@ impl Intake {
         &self,
         upload: &Upload,
         offset: u64,
+        body: Incoming,
+    ) -> Result<Submission, ApiError> {
+        match self.take_more(upload, offset, body).await? {
+            Submission::Upload(_) => upload.confirmed_status().await.map(Submission::Upload),
+            job => Ok(job),
+        }
+    }
+
+    async fn take_more(
+        &self,
+        upload: &Upload,
+        offset: u64,
         mut body: Incoming,
     ) -> Result<Submission, ApiError> {
         if offset > upload.status().offset {
             return Ok(Submission::Upload(upload.status()));
         }
         body.limit(all_bytes(upload) - offset, "the rest of this batch")?;
-        let file = self.file_of(upload)?;
+        let file = match self.file_of(upload, Kind::Witness) {
+            Err(full) if full.code == ErrorCode::QueueFull && is_first(upload).await? => {
+                self.file_of(upload, Kind::FirstWitness)?
+            }
+            file => file?,
+        };
         file.newest_call.send_replace(());
         let mut newer_call = file.newest_call.subscribe();
         let appended = tokio::select! {
@@ -133,22 +171,22 @@ impl Intake {
             appended = self.take_part(upload, &file, offset, body) => appended,
         };
         // A file that filled the disk would keep the embedded stores from writing until it expired.
-        if appended
-            .as_ref()
-            .is_err_and(|e| e.code == ErrorCode::BadRequest || file.spool.has_failed())
-        {
+        if appended.as_ref().is_err_and(|e| {
+            matches!(e.code, ErrorCode::BadRequest | ErrorCode::TooLarge | ErrorCode::QueueFull)
+                || file.spool.has_failed()
+        }) {
             upload.progress.plain.lock().expect("no holder panics").take();
         }
         discard(&self.node, file);
         appended
     }
 
-    fn file_of(&self, upload: &Upload) -> Result<Arc<PlainFile>, ApiError> {
+    fn file_of(&self, upload: &Upload, kind: Kind) -> Result<Arc<PlainFile>, ApiError> {
         let mut plain = upload.progress.plain.lock().expect("no holder panics");
         if let Some(file) = &*plain {
             return Ok(file.clone());
         }
-        let spool = self.spools.create(&upload.tenant, all_bytes(upload))?;
+        let spool = self.spools.create(&upload.tenant, kind, all_bytes(upload))?;
         let file = PlainFile { spool, slicing: Mutex::default(), newest_call: Default::default() };
         Ok(plain.insert(Arc::new(file)).clone())
     }
@@ -164,7 +202,9 @@ impl Intake {
         let sliced = match self.slice_part(upload, &file.spool, &mut slicing, offset, body).await {
             Ok(None) => return Ok(Submission::Upload(upload.status())),
             Ok(Some(whole)) => Ok(whole),
-            Err(error) if error.code == ErrorCode::BadRequest => Err(error),
+            Err(error) if error.code == ErrorCode::BadRequest || file.spool.is_unsound() => {
+                Err(error)
+            }
             Err(error) => return Err(error),
         };
         if let Err(error) = file.spool.check().await {
@@ -227,7 +267,11 @@ impl Intake {
                 };
                 let (wrong, shard) =
                     (witness_in(key, spool, slicing.witness)?, |at| shard(upload, at));
-                let flaw = self.slicer.first_flaw(key.clone(), wrong, flaw, shard, sources).await?;
+                let flaw = upload
+                    .allowance
+                    .slicer
+                    .first_flaw(key.clone(), wrong, flaw, shard, sources)
+                    .await?;
                 SlicedWitness::Bad { digest: spool.digest(), witness: slicing.witness, flaw }
             }
         };
@@ -247,11 +291,12 @@ impl Intake {
             .take_while(|&chunk| has_arrived(end_of(keys[chunk as usize].last_variable)))
             .boxed();
         let shard = |chunk| shard(upload, chunk);
-        let stored = self
+        let stored = upload
+            .allowance
             .slicer
             .slices(upload.key.clone(), vec![slicing.cutting(&upload.key, spool)?], chunks, shard)
             .boxed()
-            .and_then(|slice| async { Ok((self.storing.memory(slice.name.bytes).await, slice)) })
+            .and_then(|slice| async { Ok((self.storing.take(slice.name.bytes).await, slice)) })
             .map_ok(|(memory, slice)| upload.store(slice, memory).map_err(Stop::Other))
             .try_buffered(STORES_AT_ONCE)
             .boxed()
@@ -262,6 +307,7 @@ impl Intake {
         match stored.await {
             Ok(()) => {}
             Err(Stop::Flawed { flaw, .. }) => slicing.flaw = Some(flaw),
+            Err(Stop::Outgrown { alone }) => return Err(outgrown(alone)),
             Err(Stop::Other(error)) => return Err(error),
         }
         Ok(())

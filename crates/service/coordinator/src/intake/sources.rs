@@ -12,8 +12,16 @@ use super::unless_lost;
 /// rows, and then its [`seal`].
 const GATES_A_BLOB: u64 = 1 << 18;
 
+/// A converted R1CS has fewer gates. A file of another kind could otherwise have a gigabyte in a blob.
+const MAX_GATES: usize = 8;
+
 fn blob(circuit: Digest, gate: u64) -> String {
     format!("sources/{circuit}/{}", gate / GATES_A_BLOB)
+}
+
+/// The keys of all that a circuit of so many gates has.
+pub fn blobs(circuit: Digest, gates: u64) -> impl Iterator<Item = String> {
+    (0..gates).step_by(GATES_A_BLOB as usize).map(move |first| blob(circuit, first))
 }
 
 /// Nothing records these blobs' digests, so each carries one that covers its key as well.
@@ -21,7 +29,8 @@ fn seal(key: &str, numbers: &[u8]) -> [u8; 32] {
     Digest::of(&[key.as_bytes(), numbers].concat()).0
 }
 
-fn unseal<'a>(key: &str, blob: &'a [u8]) -> Option<&'a [u8]> {
+/// The numbers in a blob, if it is sound.
+pub fn unseal<'a>(key: &str, blob: &'a [u8]) -> Option<&'a [u8]> {
     let (numbers, found) = blob.split_last_chunk()?;
     (seal(key, numbers) == *found).then_some(numbers)
 }
@@ -33,7 +42,9 @@ pub fn store(
     put: impl Fn(&str, &[u8]) -> std::io::Result<()>,
 ) -> Result<(), Error> {
     for first in (0..circuit.gates()).step_by(GATES_A_BLOB as usize) {
-        let sources = circuit.source_constraints(first..first + GATES_A_BLOB)?;
+        let has_sources = circuit.relation().gates().len() <= MAX_GATES;
+        let rows = first..if has_sources { first + GATES_A_BLOB } else { first };
+        let sources = circuit.source_constraints(rows)?;
         let (key, mut bytes) =
             (blob(id, first), Vec::from_iter(sources.into_iter().flat_map(u32::to_le_bytes)));
         bytes.extend(seal(&key, &bytes));
@@ -48,8 +59,8 @@ pub async fn check(
     circuit: Digest,
     gates: u64,
 ) -> Result<(), shardproof_store::Error> {
-    for first in (0..gates).step_by(GATES_A_BLOB as usize) {
-        read(blobs, &blob(circuit, first)).await?;
+    for key in self::blobs(circuit, gates) {
+        read(blobs, &key).await?;
     }
     Ok(())
 }
@@ -79,7 +90,7 @@ pub async fn of_chunk(
 /// The most memory that [`of_chunk`] takes.
 pub fn most_bytes(key: &CutKey) -> u64 {
     let rows = key.gates.min(GATES_A_BLOB) + (1 << key.log_chunk);
-    4 * key.verifying.relation.gates().len() as u64 * rows
+    4 * key.verifying.relation.gates().len().min(MAX_GATES) as u64 * rows
 }
 
 /// A failure is still worth telling without its constraint, so a lost blob gives none.

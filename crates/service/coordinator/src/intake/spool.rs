@@ -6,15 +6,17 @@
 
 use std::collections::HashMap;
 use std::io::Read;
-use std::os::unix::fs::{FileExt, MetadataExt};
+use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::{fs, io};
 
 use bytes::Bytes;
-use rustix::fs::{FallocateFlags, fallocate};
+use rustix::fs::{FallocateFlags, fallocate, fstatvfs};
 use rustix::io::Errno;
 use shardproof_circuit::Digest;
+use shardproof_kernels::{mapping_faults, survive_mapping_faults};
 use shardproof_protocol::api::{ApiError, ErrorCode};
 use shardproof_slicing::blocking;
 use tempfile::NamedTempFile;
@@ -22,7 +24,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, watch};
 
 use super::{Incoming, store_error};
 
-/// Each is a circuit or a witness, so this bounds a tenant's use of the disk.
+/// Each is a circuit or a witness. Its first unpublished batch may have as many again.
 const FILES_A_TENANT: usize = 16;
 const PIECES_AHEAD: usize = 16;
 /// A disk with less room than this for spools is full.
@@ -31,7 +33,33 @@ const LEAST_ROOM: u64 = 64 << 20;
 #[derive(Clone)]
 pub struct Spools {
     dir: PathBuf,
-    quotas: Arc<Mutex<HashMap<String, Arc<Semaphore>>>>,
+    shares: Arc<Mutex<HashMap<String, Arc<Share>>>>,
+}
+
+/// What a file is for.
+#[derive(Clone, Copy)]
+pub enum Kind {
+    /// No record counts it, so it is taken only while the tenant's files are within its quota.
+    Circuit {
+        quota: u64,
+    },
+    Witness,
+    /// Later batches must not keep out the one that they wait for.
+    FirstWitness,
+}
+
+/// One tenant's use of the disk.
+struct Share {
+    files: Arc<Semaphore>,
+    first_files: Arc<Semaphore>,
+    bytes: AtomicU64,
+}
+
+impl Default for Share {
+    fn default() -> Self {
+        let [files, first_files] = [(); 2].map(|()| Semaphore::new(FILES_A_TENANT).into());
+        Self { files, first_files, bytes: AtomicU64::new(0) }
+    }
 }
 
 impl Spools {
@@ -39,8 +67,9 @@ impl Spools {
         if dir.exists() {
             fs::remove_dir_all(&dir)?;
         }
-        fs::create_dir_all(&dir)?;
-        Ok(Self { dir, quotas: Arc::default() })
+        fs::DirBuilder::new().recursive(true).mode(0o700).create(&dir)?;
+        survive_mapping_faults();
+        Ok(Self { dir, shares: Arc::default() })
     }
 
     /// What spools take counts as room: tenants could fill the next leader's disk just as well.
@@ -58,22 +87,25 @@ impl Spools {
 
     /// The file has `length` bytes from the start, so that it can be mapped once, before it is
     /// filled. They take no room until then.
-    pub fn create(&self, tenant: &str, length: u64) -> Result<Arc<Spool>, ApiError> {
-        let mut quotas = self.quotas.lock().expect("no holder panics");
-        let quota =
-            quotas.entry(tenant.into()).or_insert_with(|| Semaphore::new(FILES_A_TENANT).into());
-        let _quota = quota.clone().try_acquire_owned().map_err(|_| {
+    pub fn create(&self, tenant: &str, kind: Kind, length: u64) -> Result<Arc<Spool>, ApiError> {
+        let share =
+            self.shares.lock().expect("no holder panics").entry(tenant.into()).or_default().clone();
+        let files = if let Kind::FirstWitness = kind { &share.first_files } else { &share.files };
+        let _place = files.clone().try_acquire_owned().map_err(|_| {
             let message = format!("{FILES_A_TENANT} files are part way in, which is the limit");
             ApiError::new(ErrorCode::QueueFull, message).retry_after(1000)
         })?;
-        drop(quotas);
         let file = NamedTempFile::new_in(&self.dir).map_err(disk_error)?;
         file.as_file().set_len(length).map_err(disk_error)?;
         Ok(Arc::new(Spool {
             file,
             filled: watch::Sender::new(0),
             writer: Mutex::default(),
-            _quota,
+            length,
+            faults: mapping_faults(),
+            kind,
+            share,
+            _place,
         }))
     }
 }
@@ -87,7 +119,19 @@ pub struct Spool {
     file: NamedTempFile,
     filled: watch::Sender<u64>,
     writer: Mutex<Writer>,
-    _quota: OwnedSemaphorePermit,
+    /// That which it was made with.
+    length: u64,
+    /// Of all mappings, before it was made.
+    faults: u64,
+    kind: Kind,
+    share: Arc<Share>,
+    _place: OwnedSemaphorePermit,
+}
+
+impl Drop for Spool {
+    fn drop(&mut self) {
+        self.share.bytes.fetch_sub(self.filled(), Relaxed);
+    }
 }
 
 #[derive(Default)]
@@ -111,6 +155,13 @@ impl Spool {
         self.writer().has_failed
     }
 
+    /// Whether it has lost its end, or reading it as memory may have given zeros.
+    pub fn is_unsound(&self) -> bool {
+        let least = self.length.max(self.filled());
+        mapping_faults() != self.faults
+            || self.file.as_file().metadata().map_or(true, |file| file.len() < least)
+    }
+
     /// That of the bytes that arrived, whatever the disk has made of them.
     pub fn digest(&self) -> Digest {
         self.writer().hasher.finalize().into()
@@ -123,7 +174,9 @@ impl Spool {
             let (arrived, mut found) = (spool.writer().hasher.clone(), blake3::Hasher::new());
             found.update_reader(fs::File::open(spool.path())?.take(arrived.count()))?;
             let changed = || io::Error::other("a file has changed there since it arrived");
-            (found.finalize() == arrived.finalize()).then_some(()).ok_or_else(changed)
+            (found.finalize() == arrived.finalize() && !spool.is_unsound())
+                .then_some(())
+                .ok_or_else(changed)
         };
         blocking(check).await.map_err(disk_error)
     }
@@ -144,14 +197,18 @@ impl Spool {
         mut body: Incoming,
     ) -> Result<(), ApiError> {
         let (queue, mut queued) = mpsc::channel::<Bytes>(PIECES_AHEAD);
-        let spool = self.clone();
-        let write = blocking(move || {
-            while let Some(piece) = queued.blocking_recv() {
-                spool.write(offset, &piece).map_err(disk_error)?;
-                offset += piece.len() as u64;
+        // A thread is taken only while there is something to write, however slowly the body comes.
+        let write = async move {
+            let mut pieces = Vec::new();
+            while queued.recv_many(&mut pieces, PIECES_AHEAD).await > 0 {
+                let (spool, pieces) = (self.clone(), std::mem::take(&mut pieces));
+                let write = move |at, piece: &Bytes| {
+                    spool.write(at, piece).map(|()| at + piece.len() as u64)
+                };
+                offset = blocking(move || pieces.iter().try_fold(offset, write)).await?;
             }
             Ok(())
-        });
+        };
         let read = async move {
             while let Some(piece) = body.next().await?
                 && queue.send(piece).await.is_ok()
@@ -165,21 +222,80 @@ impl Spool {
     }
 
     /// The writer of a broken call may still be at work when that of the next one starts.
-    fn write(&self, offset: u64, piece: &[u8]) -> io::Result<()> {
+    fn write(&self, offset: u64, piece: &[u8]) -> Result<(), ApiError> {
         let mut writer = self.writer();
         let filled = self.filled();
         if let Some(new) = piece.get((filled - offset) as usize..) {
-            self.file
-                .as_file()
-                .write_all_at(new, filled)
+            self.check_share(new.len() as u64)
+                .and_then(|()| self.file.as_file().write_all_at(new, filled).map_err(disk_error))
                 .inspect_err(|_| writer.has_failed = true)?;
             writer.hasher.update(new);
+            self.share.bytes.fetch_add(new.len() as u64, Relaxed);
             self.filled.send_replace(filled + new.len() as u64);
+        }
+        Ok(())
+    }
+
+    /// A tenant leaves as much room free as its files take, so it cannot fill the disk for others.
+    fn check_share(&self, more: u64) -> Result<(), ApiError> {
+        let taken = self.share.bytes.load(Relaxed) + more;
+        if let Kind::Circuit { quota } = self.kind
+            && taken > quota
+        {
+            let message = "the tenant's files that are part way in take its --storage-quota-mib";
+            return Err(ApiError::new(ErrorCode::QueueFull, message).retry_after(1000));
+        }
+        // A file system that gives no size is not taken for a full one.
+        let disk = fstatvfs(self.file.as_file()).ok().filter(|disk| disk.f_blocks > 0);
+        if disk.is_some_and(|disk| taken + more > disk.f_bavail.saturating_mul(disk.f_frsize)) {
+            return Err(disk_error(io::Error::other(
+                "the tenant's files would take half of its room",
+            )));
         }
         Ok(())
     }
 
     fn writer(&self) -> MutexGuard<'_, Writer> {
         self.writer.lock().expect("no holder panics")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use super::*;
+    use crate::intake::Pieces;
+
+    /// One byte, and then nothing for ever.
+    struct Slow(Option<Bytes>);
+
+    #[async_trait::async_trait]
+    impl Pieces for Slow {
+        async fn next(&mut self) -> Result<Option<Bytes>, ApiError> {
+            match self.0.take() {
+                None => std::future::pending().await,
+                piece => Ok(piece),
+            }
+        }
+    }
+
+    #[test]
+    fn a_body_that_comes_slowly_holds_no_thread() {
+        let folder = tempfile::tempdir().unwrap();
+        let spools = Spools::open(folder.path().join("spool")).unwrap();
+        let [eve, alice] = ["eve", "alice"].map(|it| spools.create(it, Kind::Witness, 2).unwrap());
+        let body = || Incoming::new(Slow(Some("r".into())), None);
+        let both = async {
+            tokio::select! {
+                _ = async { tokio::join!(eve.receive(0, body()), alice.receive(0, body())) } => unreachable!(),
+                _ = async { tokio::join!(eve.filled_to(1), alice.filled_to(1)) } => {}
+            }
+        };
+        let mut runtime = tokio::runtime::Builder::new_current_thread();
+        let runtime = runtime.enable_time().max_blocking_threads(1).build().unwrap();
+        runtime
+            .block_on(async { tokio::time::timeout(Duration::from_secs(120), both).await })
+            .unwrap();
     }
 }

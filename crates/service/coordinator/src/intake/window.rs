@@ -12,7 +12,7 @@ use tokio::sync::Semaphore;
 use tokio::time::timeout;
 
 /// As it begins. It grows beyond this only while it is full, since each write that is under way
-/// when the store stalls is repeated about five times.
+/// when the store stalls is repeated at every node.
 const USUAL: usize = 8;
 const NARROWEST: usize = 2;
 /// Garage gives a write up after five seconds, and the window at most doubles during one.

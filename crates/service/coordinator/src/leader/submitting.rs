@@ -56,6 +56,23 @@ impl Leader {
         })
     }
 
+    /// See [`Ledger::resumable`].
+    pub async fn resumable(&self, tenant: &str, new: Id) -> Result<Id> {
+        let tenant = tenant.to_owned();
+        self.peek(move |driver| driver.core.ledger(|l| l.resumable(&tenant, new))).await?
+    }
+
+    /// Comes before any answer about an upload. It shows that we still led after its slices were
+    /// stored or listed, so no successor has stored others unseen, and each will find these.
+    pub async fn confirm_upload(&self, tenant: &str, id: Id, has_slices: bool) -> Result<()> {
+        let tenant = tenant.to_owned();
+        let confirm = move |l: &mut Ledger| match has_slices {
+            true => l.promise(&tenant, id),
+            false => l.upload(&tenant, id).map(drop),
+        };
+        self.call(|core| core.ledger(confirm)).await?
+    }
+
     /// Only a refusal waits for the metadata store. A deposed leader does no harm by storing slices.
     pub async fn upload(&self, tenant: &str, id: Id) -> Result<UploadInfo> {
         let name = tenant.to_owned();

@@ -1,4 +1,5 @@
-//! Who has registered which circuit. An id keeps its first cut: another cut of the same file has another id.
+//! Who has registered which circuit. Each tenant's ids are its own, and each keeps its first cut:
+//! another cut of the same file has another id. Tenants whose cuts are the same share the keys.
 
 use std::{collections::BTreeMap, sync::Arc};
 
@@ -9,15 +10,28 @@ use shardproof_protocol::{
 };
 use shardproof_prover::CutKey;
 
-use super::{Event, Ledger};
+use super::{Event, KeySize, Ledger};
 use crate::{
     keys,
     records::{Cut, Statement, key, put},
     spec::RunSpec,
 };
 
-/// For each circuit whose key is not lost, that key's digest and the key.
-pub type Circuits = BTreeMap<Digest, (Digest, Arc<CutKey>)>;
+/// Each cut key that is not lost, by its digest.
+pub type Circuits = BTreeMap<Digest, Arc<CutKey>>;
+
+/// A cut key, and what it counts as for each tenant that has it.
+#[derive(Clone)]
+pub(super) struct Known {
+    pub key: Arc<CutKey>,
+    pub size: KeySize,
+}
+
+impl From<Arc<CutKey>> for Known {
+    fn from(key: Arc<CutKey>) -> Self {
+        Self { size: shardproof_prover::Cut::of(&key).into(), key }
+    }
+}
 
 impl Ledger {
     /// `key` must be in the blob store, under the digest `cut`.
@@ -28,8 +42,14 @@ impl Ledger {
         cut: Digest,
         key: Arc<CutKey>,
     ) -> Result<(), ApiError> {
-        self.may_add_circuit(tenant, circuit, key.max_bytes())?;
-        let (cut, key) = self.circuits.entry(circuit).or_insert((cut, key)).clone();
+        let known = self.circuits.get(&cut).cloned().unwrap_or_else(|| key.into());
+        self.may_add_circuit(tenant, circuit, known.size)?;
+        if self.cut(tenant, circuit).is_some_and(|earlier| earlier.key != cut) {
+            let message = format!("circuit {circuit} has other keys already");
+            return Err(ApiError::new(ErrorCode::Conflict, message));
+        }
+        let key = self.circuits.entry(cut).or_insert(known).key.clone();
+        self.tenant(tenant).unfinished_circuits.remove(&circuit);
         let record = Cut { key: cut, scheme: key.scheme(), log_chunk: key.log_chunk };
         self.tenant(tenant).circuits.insert(circuit, record);
         self.tenant(tenant).unarchived_circuits.insert(circuit);
@@ -40,11 +60,10 @@ impl Ledger {
 
     /// The key of a circuit that the tenant has registered.
     pub fn circuit(&self, tenant: &str, circuit: Digest) -> Result<Arc<CutKey>, ApiError> {
-        let cut = self.tenants.get(tenant).and_then(|tenant| tenant.circuits.get(&circuit));
-        let cut = cut.ok_or_else(|| {
+        let cut = self.cut(tenant, circuit).ok_or_else(|| {
             ApiError::new(ErrorCode::NotFound, format!("circuit {circuit} is not registered"))
         })?;
-        self.known_circuit(circuit).ok_or_else(|| {
+        self.circuits.get(&cut.key).map(|known| known.key.clone()).ok_or_else(|| {
             let blob = keys::key(cut.key);
             let message = format!(
                 "the service has lost {blob}; register circuit {circuit} again, in chunks of 2^{}",
@@ -54,31 +73,27 @@ impl Ledger {
         })
     }
 
-    /// How the circuit was cut for any tenant, even if its key is lost.
-    pub fn cut(&self, circuit: Digest) -> Option<Cut> {
-        self.tenants.values().find_map(|tenant| tenant.circuits.get(&circuit).copied())
+    /// How the tenant's circuit was cut, even if its key is lost.
+    pub fn cut(&self, tenant: &str, circuit: Digest) -> Option<Cut> {
+        self.tenants.get(tenant)?.circuits.get(&circuit).copied()
     }
 
-    /// An id whose only record cannot be read must not be given another key meanwhile.
-    pub(super) fn check_cut_is_known(&self, circuit: Digest) -> Result<(), ApiError> {
-        let is_unreadable = self.tenants.values().any(|t| t.unreadable_circuits.contains(&circuit));
-        if is_unreadable && self.cut(circuit).is_none() {
-            let message =
-                format!("a record of circuit {circuit} cannot be read; the operator must mend it");
-            return Err(ApiError::new(ErrorCode::Conflict, message));
-        }
-        Ok(())
+    pub(super) fn known(&self, tenant: &str, circuit: Digest) -> Option<&Known> {
+        self.circuits.get(&self.cut(tenant, circuit)?.key)
     }
 
-    /// The key of a circuit that any tenant has registered.
-    pub fn known_circuit(&self, circuit: Digest) -> Option<Arc<CutKey>> {
-        self.circuits.get(&circuit).map(|(_, key)| key.clone())
+    /// The keys that tenants have under this id, with their digests.
+    pub fn keys_under(&self, circuit: Digest) -> Circuits {
+        let cuts = self.tenants.values().filter_map(|tenant| tenant.circuits.get(&circuit));
+        cuts.filter_map(|cut| Some((cut.key, self.circuits.get(&cut.key)?.key.clone()))).collect()
     }
 
-    /// Those of the tenant's whose keys are not lost.
-    pub fn circuits(&self, tenant: &str) -> Vec<(Digest, Arc<CutKey>)> {
-        let owned = self.tenants.get(tenant).into_iter().flat_map(|t| t.circuits.keys());
-        owned.filter_map(|&id| Some((id, self.known_circuit(id)?))).collect()
+    /// Those of the tenant's whose keys are not lost: each id, with its key's digest and that key.
+    pub fn circuits(&self, tenant: &str) -> Vec<(Digest, Digest, Arc<CutKey>)> {
+        let owned = self.tenants.get(tenant).into_iter().flat_map(|tenant| &tenant.circuits);
+        owned
+            .filter_map(|(&id, cut)| Some((id, cut.key, self.circuits.get(&cut.key)?.key.clone())))
+            .collect()
     }
 
     pub(super) fn spec(
@@ -88,6 +103,7 @@ impl Ledger {
         upload: Id,
     ) -> Result<RunSpec, ApiError> {
         let key = self.circuit(&job.tenant, circuit)?;
-        Ok(RunSpec { job, circuit, cut: self.circuits[&circuit].0, key, witnesses, upload })
+        let cut = self.tenants[&job.tenant].circuits[&circuit].key;
+        Ok(RunSpec { job, circuit, cut, key, witnesses, upload })
     }
 }

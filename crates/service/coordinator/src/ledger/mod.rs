@@ -27,17 +27,21 @@ use shardproof_verifier::Fr;
 
 pub use self::{
     circuits::Circuits,
+    quota::KeySize,
     revocations::Revoked,
     submission::{FinishedUpload, Prior, UploadInfo, moved_on},
     views::status_of,
 };
-use self::{submission::OpenUpload, tenant::Tenant};
+use self::{circuits::Known, submission::OpenUpload, tenant::Tenant};
 use crate::{
     keys::SliceRef,
     records::{LedgerRecords, Stored},
     spec::RunSpec,
     time::Time,
 };
+
+/// A century, in seconds. A limit that is longer would not fit the clock.
+const FOR_EVER: u64 = 100 * 365 * 24 * 3600;
 
 /// The operator's bounds on each tenant.
 #[derive(Clone, Debug)]
@@ -104,7 +108,7 @@ pub struct Ledger {
     now: Time,
     rng: ChaCha12Rng,
     tenants: BTreeMap<String, Tenant>,
-    circuits: Circuits,
+    circuits: BTreeMap<Digest, Known>,
     uploads: BTreeMap<Id, OpenUpload>,
     /// The tenant and batch of each live job's run.
     live: BTreeMap<Id, (String, u64)>,
@@ -112,6 +116,8 @@ pub struct Ledger {
     admitted: BTreeSet<Id>,
     revoked: Revoked,
     short_of_workers: bool,
+    /// The tenants whose runs end faster than they get receipts.
+    held_back: BTreeSet<String>,
     counts: Overview,
     events: VecDeque<Event>,
     next_noting: Time,
@@ -126,17 +132,20 @@ impl Ledger {
         LedgerRecords { tenants, uploads, revoked }: LedgerRecords,
         circuits: Circuits,
     ) -> Self {
+        let [deadline, upload_expiry] =
+            [limits.deadline, limits.upload_expiry].map(|seconds| seconds.min(FOR_EVER));
         let mut ledger = Self {
-            limits,
+            limits: Limits { deadline, upload_expiry, ..limits },
             now,
             rng: ChaCha12Rng::from_seed(seed),
             tenants: tenants.into_iter().map(|(name, t)| (name, Tenant::recover(now, t))).collect(),
-            circuits,
+            circuits: circuits.into_iter().map(|(cut, key)| (cut, key.into())).collect(),
             uploads: uploads.into_iter().map(|(id, u)| (id, OpenUpload::new(now, u))).collect(),
             live: BTreeMap::new(),
             admitted: BTreeSet::new(),
             revoked,
             short_of_workers: false,
+            held_back: BTreeSet::new(),
             counts: Overview::default(),
             events: VecDeque::new(),
             next_noting: now + housekeeping::NOTING_PERIOD,
@@ -166,6 +175,11 @@ impl Ledger {
     /// Only for what tenants are told.
     pub fn set_short_of_workers(&mut self, is_short: bool) {
         self.short_of_workers = is_short;
+    }
+
+    /// These tenants start nothing new, until the next call.
+    pub fn hold_back(&mut self, tenants: BTreeSet<String>) {
+        self.held_back = tenants;
     }
 
     /// The run of each live job.

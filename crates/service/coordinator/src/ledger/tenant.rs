@@ -11,6 +11,7 @@ use shardproof_protocol::{
     api::{ApiError, ErrorCode},
 };
 
+use super::KeySize;
 use crate::{
     records::{Cut, JobRecord, TenantRecords},
     time::Time,
@@ -21,7 +22,8 @@ pub struct Tenant {
     pub circuits: BTreeMap<Digest, Cut>,
     /// Those that this term has yet to find in the archive, or to put there.
     pub unarchived_circuits: BTreeSet<Digest>,
-    pub unreadable_circuits: BTreeSet<Digest>,
+    /// Those whose keys this term has begun to store. They count until they are registered.
+    pub unfinished_circuits: BTreeMap<Digest, KeySize>,
     pub jobs: BTreeMap<u64, JobRecord>,
     /// The first batch that is not archived.
     pub floor: u64,
@@ -32,8 +34,7 @@ pub struct Tenant {
 
 impl Tenant {
     pub fn recover(now: Time, records: TenantRecords) -> Self {
-        let TenantRecords { circuits, unreadable_circuits, mut jobs, floor, time_left, unreadable } =
-            records;
+        let TenantRecords { circuits, mut jobs, floor, time_left, unreadable } = records;
         for job in jobs.values_mut() {
             let Some(run) = job.run() else { continue };
             // Our clock may be hours from the last leader's, so only spans of time carry over.
@@ -43,7 +44,7 @@ impl Tenant {
         let mut tenant = Self {
             circuits,
             unarchived_circuits,
-            unreadable_circuits,
+            unfinished_circuits: BTreeMap::new(),
             jobs,
             floor,
             next_batch: floor,

@@ -8,7 +8,7 @@
 use std::sync::Arc;
 
 use shardproof_accountable::{Body, Entry, Head, Record};
-use shardproof_protocol::{Id, JobName};
+use shardproof_protocol::JobName;
 
 use super::Proving;
 use crate::time::{SECOND, Time};
@@ -46,12 +46,10 @@ impl Proving {
         !self.acceptances.is_empty()
     }
 
-    /// To be called when one of the run's records is committed, and when a body is stored.
-    pub(super) fn accept_if_saved(&mut self, id: Id) {
+    /// To be called as the record is committed.
+    pub(super) fn accept(&mut self, acceptance: Option<Acceptance>) {
         let now = self.now;
         while self.acceptances.pop_front_if(|(at, _)| *at + KEPT_FOR < now).is_some() {}
-        if let Some(live) = self.runs.get_mut(&id).filter(|live| live.unsaved == 0) {
-            self.acceptances.extend(live.unaccepted.drain(..).map(|it| (now, it)));
-        }
+        self.acceptances.extend(acceptance.map(|it| (now, it)));
     }
 }

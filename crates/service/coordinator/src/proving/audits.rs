@@ -30,10 +30,25 @@ const MOST_WAITING: usize = 8;
 pub struct Audits {
     due: VecDeque<Id>,
     is_busy: bool,
+    /// Tenants whose audit waits for the store. It keeps its samples, and so all their allowance.
+    stalled: BTreeSet<String>,
     /// For each tenant, when its allowance will be whole again.
     refilled_at: BTreeMap<String, Time>,
     /// For each run that waits for its receipt, the workers whose sample was true.
     pub passed: BTreeMap<Id, BTreeSet<Address>>,
+}
+
+impl Audits {
+    /// An audit that has stalled holds up no other tenant's.
+    pub fn put_off(&mut self, audit: &Audit) {
+        self.is_busy = false;
+        self.stalled.insert(audit.journal.record.tenant.clone());
+    }
+
+    /// Whether one of those may go on now.
+    pub fn resume(&mut self) -> bool {
+        !std::mem::replace(&mut self.is_busy, true)
+    }
 }
 
 /// How long it takes to earn one sample of this run.
@@ -58,19 +73,24 @@ impl Proving {
         let (journal, Audits { due, passed, .. }) = (&self.journals[&run], &mut self.audits);
         let own =
             due.iter().filter(|run| self.journals[run].record.tenant == journal.record.tenant);
-        let must_wait =
-            needs_audit(journal) && !passed.contains_key(&run) && own.count() < MOST_WAITING;
+        // A failed proof has cost a key, and may hide another liar. No tenant can cause one alone.
+        let has_room = own.count() < MOST_WAITING || journal.heads().attempt() > 1;
+        let must_wait = needs_audit(journal) && !passed.contains_key(&run) && has_room;
         due.extend(must_wait.then_some(run));
         must_wait
     }
 
     /// An audit takes all that is left of its allowance, and hands back what it did not use.
     pub(super) fn start_audit(&mut self) {
-        let Audits { due, is_busy: is_busy @ false, refilled_at, .. } = &mut self.audits else {
+        let Audits { due, is_busy: is_busy @ false, refilled_at, stalled, .. } = &mut self.audits
+        else {
             return;
         };
         // Trials come first, so that no sample is spent on a worker whom they convict.
-        let next = due.iter().position(|run| self.tasks.values().all(|(of, _)| of != run));
+        let next = due.iter().position(|run| {
+            !stalled.contains(&self.journals[run].record.tenant)
+                && self.tasks.values().all(|(of, _)| of != run)
+        });
         let Some(run) = next.and_then(|position| due.remove(position)) else { return };
         *is_busy = true;
         let journal = self.journals[&run].clone();
@@ -89,6 +109,7 @@ impl Proving {
         let refilled_at = self.audits.refilled_at.entry(journal.record.tenant.clone());
         refilled_at.and_modify(|at| *at -= unused as Time * price(journal));
         self.audits.is_busy = false;
+        self.audits.stalled.remove(&journal.record.tenant);
         self.audits.passed.insert(run, passed);
         self.convict(convictions);
         self.account(run);

@@ -1,10 +1,12 @@
-//! Reading the metadata store back. A record that cannot be read costs only whom it concerns.
+//! Reading the metadata store back. The store mends or refuses what is damaged, so only a bug
+//! leaves a record that cannot be read. It costs only whom it concerns.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::bail;
 use shardproof_circuit::Digest;
 use shardproof_protocol::{Address, Id};
+use shardproof_store::REBUILT;
 
 use super::{
     Convict, Cut, EntryRecord, FeedHead, JobRecord, Journal, Stored, UploadRecord, VerdictRecord,
@@ -17,8 +19,6 @@ use crate::time::Time;
 pub struct TenantRecords {
     /// Those that it has registered.
     pub circuits: BTreeMap<Digest, Cut>,
-    /// Those whose records cannot be read.
-    pub unreadable_circuits: BTreeSet<Digest>,
     /// By batch, from `floor` on.
     pub jobs: BTreeMap<u64, JobRecord>,
     /// Its first batch that is not archived.
@@ -117,11 +117,8 @@ impl Records {
     /// Whether the service can go on without this record, and give no wrong answer.
     fn set_aside(&mut self, key: &str, has_receipts: bool) -> bool {
         match key.split('/').collect::<Vec<_>>()[..] {
-            [kind @ ("circuit" | "job" | "floor"), tenant, ..] => {
-                let id = key.rsplit('/').next().filter(|_| kind == "circuit");
-                let tenant = self.tenant(tenant);
-                tenant.unreadable_circuits.extend(id.and_then(|id| id.parse::<Digest>().ok()));
-                tenant.unreadable = Some(key.into())
+            ["circuit" | "job" | "floor", tenant, ..] => {
+                self.tenant(tenant).unreadable = Some(key.into())
             }
             // It keeps its place. Going on from a shorter journal would be a rewind with no verdict.
             ["entry", run, number] => {
@@ -172,6 +169,7 @@ impl Records {
                 self.proving.receipts.insert(number.parse()?, decode(value)?);
             }
             ["receipt-count"] => self.proving.feed = decode(value)?,
+            [REBUILT] => {}
             ["history"] => self.proving.history = decode(value)?,
             ["proven", worker] => {
                 self.proven.insert(worker.parse()?, decode(value)?);

@@ -28,8 +28,11 @@ pub struct ReceiptRecord {
     costs: Vec<u64>,
 }
 
-fn none_at_the_end<'de, D: Deserializer<'de>>(rest: D) -> Result<Vec<u64>, D::Error> {
-    Ok(Vec::deserialize(rest).unwrap_or_default())
+/// Reads a last field that earlier versions did not write.
+pub(super) fn none_at_the_end<'de, D: Deserializer<'de>, T: Deserialize<'de> + Default>(
+    rest: D,
+) -> Result<T, D::Error> {
+    Ok(T::deserialize(rest).unwrap_or_default())
 }
 
 impl From<SignedReceipt> for ReceiptRecord {

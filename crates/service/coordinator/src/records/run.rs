@@ -8,7 +8,7 @@ use shardproof_protocol::{Address, Id, JobName, Verdict, api::VerdictSummary};
 use shardproof_prover::{Outline, Plan};
 use shardproof_store::{Blobs, Error};
 
-use super::Stored;
+use super::{Stored, receipt::none_at_the_end};
 use crate::{
     spec::RunSpec,
     time::{MILLISECOND, Time},
@@ -64,13 +64,26 @@ impl RunRecord {
     }
 }
 
-/// One [`Record`] of a run's journal. A large body may reach the blob store later, or never.
+/// One [`Record`] of a run's journal. It is committed only once its body is stored.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct EntryRecord {
     /// What fixes the next challenge.
     pub head: Head,
     /// An `Option<Body>`.
     pub body: Stored,
+    /// Another, with only the signatures, if the first is a blob of replies. Earlier versions wrote none.
+    #[serde(deserialize_with = "none_at_the_end")]
+    pub signatures: Option<Stored>,
+}
+
+impl EntryRecord {
+    async fn load(&self, blobs: &Blobs) -> Result<Record, Error> {
+        let body = match (self.body.salvage::<Option<Body>>(blobs).await?, &self.signatures) {
+            (None, Some(signatures)) => signatures.salvage(blobs).await?,
+            (body, _) => body,
+        };
+        Ok(Record { head: self.head.clone(), body: body.flatten() })
+    }
 }
 
 /// A run's record, and its entries in order. One that cannot be read keeps its place.
@@ -90,12 +103,8 @@ impl Journal {
 
     /// With the bodies that are not lost.
     pub async fn load(&self, blobs: &Blobs) -> Result<accountable::Journal, Error> {
-        let bodies: Vec<_> =
-            self.readable().map(|it| it.body.salvage::<Option<Body>>(blobs)).collect();
-        let records = self.readable().zip(try_join_all(bodies).await?);
-        Ok(records
-            .map(|(it, body)| Record { head: it.head.clone(), body: body.flatten() })
-            .collect())
+        let records: Vec<_> = self.readable().map(|entry| entry.load(blobs)).collect();
+        Ok(try_join_all(records).await?.into_iter().collect())
     }
 
     fn readable(&self) -> impl Iterator<Item = &EntryRecord> {

@@ -3,13 +3,16 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use shardproof_circuit::Digest;
-use shardproof_store::{Blobs, Error};
+use shardproof_store::{Blobs, Error, copy_key};
 
 use super::{decode, encode};
 use crate::{keys, setback::Setback};
 
-/// A value rides in its metadata record up to this size, which saves a trip to the blob store.
-const INLINE_BYTES: usize = 96 << 10;
+/// A value rides in its metadata record up to this size, which saves a trip to the blob store. A
+/// tenant can have a thousand such records, and every checkpoint in the bucket holds them all.
+const INLINE_BYTES: usize = 8 << 10;
+/// The same for the entry of a journal, which challenges wait for, and which soon goes.
+const INLINE_ENTRY_BYTES: usize = 96 << 10;
 
 /// A value of any size, as a record holds it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -29,14 +32,15 @@ pub enum Stored {
 
 /// Where a blob's second copy is. A journal can be made again, and has none.
 fn copy_of(key: &str) -> Option<String> {
-    (!key.starts_with(keys::JOURNALS)).then(|| format!("{key}.copy"))
+    (!key.starts_with(keys::JOURNALS)).then(|| copy_key(key))
 }
 
 impl Stored {
     /// Names a value without storing it. If it is large, its blob is returned too.
     pub fn name(folder: &str, value: &impl Serialize) -> (Self, Option<(String, Bytes)>) {
         let bytes = Bytes::from(encode(value));
-        if bytes.len() <= INLINE_BYTES {
+        let is_entry = folder.starts_with(keys::JOURNALS);
+        if bytes.len() <= if is_entry { INLINE_ENTRY_BYTES } else { INLINE_BYTES } {
             return (Self::Inline(bytes), None);
         }
         let digest = Digest::of(&bytes);
@@ -59,6 +63,12 @@ impl Stored {
         decode(&self.bytes(blobs).await?).map_err(Setback::lost)
     }
 
+    /// The keys of its copies in the blob store.
+    pub fn blobs(&self) -> Vec<String> {
+        let Self::Blob { key, .. } = self else { return Vec::new() };
+        [key.clone()].into_iter().chain(copy_of(key)).collect()
+    }
+
     /// Whether the record that held it could not be read.
     pub fn is_lost(&self) -> bool {
         matches!(self, Self::Lost(_))
@@ -79,15 +89,10 @@ impl Stored {
             Self::Lost(key) => return Err(Error::Damaged(key.clone())),
             Self::Blob { key, digest } => (key, *digest),
         };
-        let (loss, copy) = match (blobs.get(key, digest).await, copy_of(key)) {
-            (Err(loss), Some(copy)) if loss.is_loss() => (loss, copy),
-            (read, _) => return read,
-        };
-        let bytes = blobs.get(&copy, digest).await;
-        let bytes = bytes.map_err(|error| if error.is_loss() { loss } else { error })?;
-        let mended = blobs.put(key, bytes.clone()).await.is_ok();
-        tracing::warn!(mended, "the blob {key} was damaged or missing, and its copy was read");
-        Ok(bytes)
+        match copy_of(key) {
+            Some(_) => blobs.get_either(key, digest).await,
+            None => blobs.get(key, digest).await,
+        }
     }
 }
 

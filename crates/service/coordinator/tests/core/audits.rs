@@ -96,7 +96,7 @@ async fn honest_work_in_a_suspects_chunk_is_sampled_and_paid_though_the_run_is_p
 
 #[tokio::test]
 async fn a_tenant_that_cancels_again_and_again_uses_up_its_own_allowance() {
-    let allowed = allowances(true).await;
+    let allowed = allowances(Some(Setback::Bug)).await;
     let [first, ref rest @ .., other] = allowed[..] else { panic!("{allowed:?}") };
     assert!(first == other && (1 << 23..=1 << 24).contains(&first), "{allowed:?}");
     assert_eq!(rest, [0; 8], "no more wait for an audit, or hold their witness for one");
@@ -104,8 +104,14 @@ async fn a_tenant_that_cancels_again_and_again_uses_up_its_own_allowance() {
 
 #[tokio::test]
 async fn an_audit_hands_back_the_allowance_that_it_did_not_use() {
-    let allowed = allowances(false).await;
+    let allowed = allowances(None).await;
     assert!(allowed.iter().all(|&rows| rows == allowed[0]), "{allowed:?}");
+}
+
+#[tokio::test]
+async fn an_audit_that_waits_for_the_store_holds_up_no_other_tenants() {
+    let allowed = allowances(Some(Setback::Passing)).await;
+    assert_eq!(allowed, [allowed[0]; 2]);
 }
 
 #[tokio::test]
@@ -128,7 +134,8 @@ async fn an_audit_keeps_one_sample_of_its_allowance_for_each_replay() {
 }
 
 /// The rows that each audit may replay, of twenty runs of one tenant and then one of another.
-async fn allowances(uses_all: bool) -> Vec<usize> {
+/// Each ends in `setback`, if there is one. A bug uses all of the allowance.
+async fn allowances(setback: Option<fn(String) -> Setback>) -> Vec<usize> {
     let shop = Workshop::new(Blobs::in_memory(), Blobs::in_memory(), Identity::from_seed([1; 32]));
     let ((mut core, cut), mut store) = (core_with_a_circuit(), Store::default());
     let run = submit(&mut core, &cut, 0);
@@ -137,7 +144,8 @@ async fn allowances(uses_all: bool) -> Vec<usize> {
     let record = store.records().unwrap().proving.journals[&run].record.clone();
     let journals = (0..).zip(["a"; 20].into_iter().chain(["b"])).map(|(n, tenant)| {
         let head = Head::Passed { barrier: 0, answers: Vec::new() };
-        let entries = vec![Some(EntryRecord { head, body: Stored::Lost("".into()) })];
+        let entries =
+            vec![Some(EntryRecord { head, body: Stored::Lost("".into()), signatures: None })];
         let mut journal = Journal { record: record.clone(), entries };
         journal.record.tenant = tenant.into();
         (Id([n; 16]), journal)
@@ -155,9 +163,9 @@ async fn allowances(uses_all: bool) -> Vec<usize> {
             Event::Run(task @ Task { work: Work::Audit(_), .. }) => {
                 let Work::Audit(audit) = &task.work else { unreachable!() };
                 allowed.push(audit.samples << record.outline.log_chunk);
-                let done = match uses_all {
-                    true => Err(Setback::Bug("it took them all".into())),
-                    false => task.run(&shop).await,
+                let done = match setback {
+                    Some(setback) => Err(setback("it is the test's".into())),
+                    None => task.run(&shop).await,
                 };
                 proving.finished(task, done);
             }
@@ -165,4 +173,40 @@ async fn allowances(uses_all: bool) -> Vec<usize> {
         }
     }
     allowed
+}
+
+/// A throwaway key lies after the liar, and signs a step of every chunk. The liar then answers the
+/// same request truly. A false sum before that changes no challenge.
+#[tokio::test]
+async fn a_liar_that_hides_behind_a_convict_and_then_tells_the_truth_is_convicted() {
+    const THROWAWAY: u8 = 10;
+    for lifetime in [usize::MAX, 1, 2] {
+        let mut trial = Trial::new(0..CHUNKS).await;
+        trial.lifetime = lifetime;
+        let script = |turn: Turn| match (turn.attempt, turn.barrier, turn.chunk) {
+            (1, 0, _) => (THROWAWAY, Says::Truth),
+            (1, 1, 7) => (7, Says::Garbage),
+            (1, 2, _) => (THROWAWAY, Says::Garbage),
+            (.., chunk) => (chunk as u8, Says::Truth),
+        };
+        let receipt = trial.run(script).await;
+        assert_eq!(trial.convicts, [7, THROWAWAY].map(address).into(), "{lifetime}");
+        assert!(receipt.proved && credits(&receipt, 7).into_keys().eq([Credit::Forfeited]));
+    }
+}
+
+#[tokio::test]
+async fn so_is_one_whose_run_ends_before_its_request_is_asked_again() {
+    for seed in 0..4 {
+        let mut trial = Trial::new(0..CHUNKS).await;
+        (trial.seed, trial.is_cancelled_in_blame) = ([seed; 32], true);
+        let script = |turn: Turn| match (turn.barrier, turn.chunk) {
+            (1, 7) => (7, Says::Garbage),
+            (1, _) => (7, Says::Truth),
+            (2, 0 | 1) => (10, Says::Garbage),
+            _ => (10, Says::Truth),
+        };
+        let receipt = trial.run(script).await;
+        assert!(!receipt.proved && credits(&receipt, 7).into_keys().eq([Credit::Forfeited]));
+    }
 }

@@ -44,8 +44,8 @@ async fn a_lie_that_changes_no_challenge_costs_only_the_other_chunks_of_its_liar
         let receipt = trial.run(grab(at_the_end)).await;
         let again = trial.asked.iter().filter(|(attempt, ..)| *attempt > 1);
         assert!(again.clone().all(|(.., chunk)| (1..GRABBED).contains(chunk)), "{lifetime}");
-        assert_eq!(again.count(), GRABBED as usize - 1);
-        let used = (CHUNKS - GRABBED) as usize * receipt.steps.len() + GRABBED as usize - 1;
+        assert_eq!(again.count(), (GRABBED as usize - 1) * receipt.steps.len());
+        let used = (CHUNKS as usize - 1) * receipt.steps.len();
         assert_eq!(credits(&receipt, HONEST), [(Credit::Used, used)].into());
     }
 }

@@ -347,7 +347,7 @@ fn times_and_counts_are_shown_in_their_units() {
     let all = desk.ledger.overview();
     assert_eq!((all.jobs_proving, all.jobs_queued, all.jobs_blocking, all.failures), (1, 2, 1, 1));
     assert_eq!((all.now, all.oldest_job_ms, all.next_deadline), (5000, 3000, Some(62_000)));
-    assert_eq!(desk.ledger.cut(CIRCUIT).unwrap().log_chunk, 4);
+    assert_eq!(desk.ledger.cut(TENANT, CIRCUIT).unwrap().log_chunk, 4);
 }
 
 #[test]

@@ -13,6 +13,7 @@ mod recovery;
 mod rig;
 mod service;
 mod shown;
+mod slicing;
 mod spreading;
 mod trial;
 mod twins;

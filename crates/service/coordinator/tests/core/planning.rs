@@ -82,8 +82,8 @@ impl Hand {
     }
 }
 
-/// How many jobs of a tenant with `backlog` of them go before one that another sends next.
-fn ahead_of_a_newcomer(backlog: u64) -> u64 {
+/// Where the turn ends of a job that is sent after `backlog` such jobs of another tenant.
+fn turn_of_a_newcomer(backlog: u64) -> u64 {
     let (mut core, cut) = core_with_a_circuit();
     let hand = Hand::join(&mut core, 1);
     for batch in 0..backlog {
@@ -98,12 +98,14 @@ fn ahead_of_a_newcomer(backlog: u64) -> u64 {
         }
         _ => None,
     });
-    end.expect("it waits for no room") / (1 << cut.key.log_chunk) - 1
+    end.expect("it waits for no room")
 }
 
 #[test]
 fn a_newcomer_waits_behind_a_burst_but_not_behind_a_backlog() {
-    assert_eq!([0, 3, 8, 60].map(ahead_of_a_newcomer), [0, 3, 8, 8]);
+    let job = turn_of_a_newcomer(0);
+    assert!(job > 0);
+    assert_eq!([3, 8, 60].map(turn_of_a_newcomer), [3, 8, 8].map(|ahead| (ahead + 1) * job));
 }
 
 #[test]

@@ -3,12 +3,16 @@
 use std::sync::Arc;
 
 use shardproof_circuit::{Digest, generate::Kind};
-use shardproof_coordinator::{Policy, ledger::Limits};
-use shardproof_protocol::api::ErrorCode;
-use shardproof_prover::{CutKey, commitment::CombiningKey, fixture::Fixture};
+use shardproof_coordinator::{
+    Policy,
+    ledger::{KeySize, Limits},
+};
+use shardproof_protocol::api::{CircuitInfo, ErrorCode};
+use shardproof_prover::{Cut, CutKey, commitment::CombiningKey, fixture::Fixture};
+use shardproof_verifier::Relation;
 use shardproof_verifier::encoding::{G1_BYTES, Reader};
 
-use crate::rig::{CIRCUIT, core_with, open, submit, try_open};
+use crate::rig::{CIRCUIT, core_with, core_with_a_circuit, open, submit, try_open};
 
 /// To the core it is a circuit of 2^25 gates, with 8.5 GiB of keys and witnesses of 3 GiB.
 fn huge() -> Fixture {
@@ -33,7 +37,7 @@ fn by_default_a_full_queue_of_the_largest_witnesses_fits() {
         l.may_add_circuit(
             "tenant",
             Digest([2; 32]),
-            CutKey::max_key_bytes(&shardproof_verifier::Relation::plain(), 1 << 25, 256),
+            Cut { relation: &Relation::plain(), gates: 1 << 25, log_chunk: 17 }.into(),
         )
     })
     .unwrap();
@@ -70,4 +74,90 @@ fn circuits_uploads_and_failed_jobs_count_against_their_tenant_alone() {
         core.ledger(|l| l.skip("tenant", first)).unwrap();
         assert!(core.keep().uploads.len() <= 3);
     }
+}
+
+#[test]
+fn a_tenants_cut_keys_are_bounded_in_the_leaders_memory() {
+    let cut = Fixture::generated(Kind::Random, 64, 0, 6);
+    let mut core = core_with(Policy::default(), &cut);
+    let chunks = vec![cut.key.chunks[0].clone(); 8192];
+    let key = Arc::new(CutKey { gates: 1 << 19, chunks, ..(*cut.key).clone() });
+    let mut add = |tenant: &str, number| {
+        let id = Digest([number; 32]);
+        core.ledger(|l| l.add_circuit(tenant, id, id, key.clone()))
+    };
+    let refusal = (2..40).find_map(|number| add("tenant", number).err()).unwrap();
+    assert!(refusal.message.contains("the leader's memory"), "{refusal}");
+    add("other", 2).unwrap();
+}
+
+#[test]
+fn keys_count_from_before_the_first_is_stored_and_nothing_takes_their_room() {
+    let (cut, limits) = (huge(), Limits { storage_quota_mib: 20 << 10, ..Limits::default() });
+    let mut core = core_with(Policy { limits, ..Policy::default() }, &cut);
+    let (second, size) = (Digest([2; 32]), KeySize::from(Cut::of(&cut.key)));
+    core.ledger(|l| l.begin_circuit("tenant", second, size)).unwrap();
+    assert!(core.ledger(|l| l.begin_circuit("tenant", Digest([3; 32]), size)).is_err());
+    assert!(try_open(&mut core, &cut, 1).is_err());
+    open(&mut core, &cut, 0);
+    core.ledger(|l| l.add_circuit("tenant", second, CIRCUIT, cut.key.clone())).unwrap();
+}
+
+#[test]
+fn limits_of_time_that_mean_never_do_not_wrap() {
+    let limits =
+        Limits { deadline: u64::MAX / 2, upload_expiry: u64::MAX / 2, ..Limits::default() };
+    let cut = Fixture::generated(Kind::Random, 64, 0, 6);
+    let mut core = core_with(Policy { limits, ..Policy::default() }, &cut);
+    core.at(5_000_000);
+    let wanted = [submit(&mut core, &cut, 0), open(&mut core, &cut, 1)];
+    core.at(3_600_000_000).actions();
+    assert!(core.ledger(|l| wanted.iter().all(|&id| l.wants(id))));
+}
+
+/// Hashing the key for each call would hold up the threads that keep the term alive.
+#[test]
+fn describing_a_circuit_does_not_read_its_cut_key() {
+    let (cut, recorded) = (huge(), Digest([7; 32]));
+    let mut core = core_with(Policy::default(), &cut);
+    core.ledger(|l| l.add_circuit("other", CIRCUIT, recorded, cut.key.clone())).unwrap();
+    let (id, digest, key) = core.ledger(|l| l.circuits("other")).remove(0);
+    assert_eq!(CircuitInfo::new(id, digest, &key).cut_key, Some(recorded));
+}
+
+#[test]
+fn a_tenant_is_held_back_while_its_archive_lags() {
+    let (mut core, _) = core_with_a_circuit();
+    let mut skip = |batch| core.ledger(|l| l.skip("tenant", batch));
+    let held = (0..2000).find(|&batch| skip(batch).is_err()).expect("it was never held back");
+    assert_eq!(skip(held).unwrap_err().code, ErrorCode::QueueFull);
+    // Neither a call that is repeated nor another tenant has to wait.
+    skip(held - 1).unwrap();
+    core.ledger(|l| l.skip("other", 0)).unwrap();
+    core.ledger(|l| l.archived("tenant", 1));
+    core.ledger(|l| l.skip("tenant", held)).unwrap();
+}
+
+#[test]
+fn a_tenants_uploads_are_bounded_in_the_leaders_memory_however_small_their_slices() {
+    let mut cut = Fixture::generated(Kind::Random, 64, 0, 6);
+    let chunks = vec![cut.key.chunks[0].clone(); 8192];
+    cut.key = Arc::new(CutKey { gates: 1 << 19, chunks, ..(*cut.key).clone() });
+    let limits = Limits { queue_limit: 1000, ..Limits::default() };
+    let mut core = core_with(Policy { limits, ..Policy::default() }, &cut);
+    let opened = (1..200).take_while(|&batch| try_open(&mut core, &cut, batch).is_ok()).count();
+    assert_eq!(opened, 128);
+    open(&mut core, &cut, 0);
+}
+
+#[test]
+fn a_tenant_is_held_back_while_its_runs_wait_for_receipts() {
+    let (mut core, cut) = core_with_a_circuit();
+    submit(&mut core, &cut, 0);
+    let refusal = (1..1000).find_map(|tick| {
+        core.at(tick * 100_000).actions();
+        core.ledger(|l| l.cancel("tenant", 0)).unwrap();
+        core.ledger(|l| l.retry("tenant", 0, &Default::default())).err()
+    });
+    assert_eq!(refusal.expect("it was never held back").code, ErrorCode::QueueFull);
 }

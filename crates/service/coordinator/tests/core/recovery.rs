@@ -27,8 +27,13 @@ fn busy_store() -> (Store, Fixture, Id, Id) {
     let filler = encode(&Stored::Inline(Default::default()));
     store.0.extend([0, 1].map(|number| (key::receipt(number), filler.clone())));
     let head = |barrier| Head::Passed { barrier, answers: Vec::new() };
-    let entry =
-        |n| encode(&EntryRecord { head: head(n), body: Stored::Inline(Default::default()) });
+    let entry = |n| {
+        encode(&EntryRecord {
+            head: head(n),
+            body: Stored::Inline(Default::default()),
+            signatures: None,
+        })
+    };
     store.0.extend([0, 1].map(|number| (key::entry(run, number), entry(number))));
     store.0.insert(key::receipt_count(), encode(&FeedHead { count: 2, last: None }));
     (store, cut, run, upload)
@@ -167,4 +172,20 @@ fn a_job_ends_when_leaders_have_spent_its_allowance_whatever_their_clocks() {
         }
     }
     panic!("the job never ended");
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn old_verdicts_leave_the_metadata_store() {
+    let ((_, cut), mut store) = (core_with_a_circuit(), Store::default());
+    for number in 0..20_000u64 {
+        let mut worker = Address([0; 20]);
+        worker.0[..8].copy_from_slice(&number.to_le_bytes());
+        let fields = (number, worker, crate::rig::job(), 0u32, "wires", Digest::default(), 0u64);
+        store.0.insert(key::verdict(number, worker), encode(&fields));
+    }
+    let mut core = store.elect(0, &cut).unwrap();
+    assert_eq!(core.overview().unreadable_records, 0);
+    let is_archived = core.actions().iter().any(|action| matches!(action, Action::Archive(_)));
+    assert!(is_archived, "known issue: every verdict stays, and is in every checkpoint");
 }

@@ -119,7 +119,7 @@ impl Store {
     /// Its circuit is in the archive already.
     pub fn elect(&self, now: Time, cut: &Fixture) -> anyhow::Result<Core> {
         let records = self.records()?;
-        let keys = [(CIRCUIT, (name(cut), cut.key.clone()))].into();
+        let keys = [(name(cut), cut.key.clone())].into();
         let mut core = Core::recover(now, Policy::default(), [1; 32], records, keys);
         core.ledger(|ledger| ledger.circuits_archived("tenant", &[CIRCUIT]));
         Ok(core)

@@ -2,18 +2,21 @@
 
 use std::collections::BTreeSet;
 
+use shardproof_accountable::Rivals;
+use shardproof_circuit::Digest;
 use shardproof_coordinator::{
     ledger::Prior,
     proofs::Proved,
     proving::Work,
-    records::{Lookup, Statement, key},
+    records::{Lookup, Statement, Stored, key},
     setback::Setback,
     time::{MILLISECOND, SECOND},
 };
 use shardproof_protocol::{
-    Id, Order, Report, Request,
+    Id, Identity, Order, Reply, Report, Request,
     api::{ErrorCode, SpanOutcome},
 };
+use shardproof_scheduler::Answered;
 
 use crate::{
     rig::CIRCUIT,
@@ -71,19 +74,36 @@ async fn suspects_get_no_work_while_the_job_goes_on_without_the_evidence_against
     assert_eq!(service.faulty(), 7);
 }
 
+fn journal_entries(service: &Service) -> usize {
+    service.store.0.keys().filter(|key| key.starts_with("entry/")).count()
+}
+
 #[tokio::test]
-async fn challenges_do_not_wait_for_the_blob_store_and_the_proof_does() {
+async fn no_record_is_committed_and_no_challenge_leaves_before_the_replies_are_stored() {
     let mut service = Service::start(4).await;
     service.holds = |task| matches!(task.work, Work::Put(..));
     service.run(SECOND, truth).await;
-    assert!(
-        service.asked.last().unwrap().1 == "open"
-            && !service.tasks.is_empty()
-            && !service.is_proved()
-    );
+    assert!(service.asked.last().unwrap().1 == "table" && !service.tasks.is_empty());
+    assert_eq!(service.asked.len(), (journal_entries(&service) + 1) * CHUNKS as usize);
+    let accepted = service.core.proving(|it| it.take_acceptances());
+    assert_eq!(accepted.len(), journal_entries(&service));
     service.holds = |_| false;
     service.run(SECOND, truth).await;
     assert!(service.is_proved());
+}
+
+#[tokio::test]
+async fn a_run_that_ends_while_its_replies_are_being_stored_records_and_accepts_none_of_them() {
+    let mut service = Service::start(4).await;
+    service.holds = |task| matches!(task.work, Work::Put(..) | Work::Audit(_));
+    service.run(SECOND, truth).await;
+    let before = service.core.proving(|it| it.take_acceptances()).len();
+    service.core.ledger(|l| l.cancel("tenant", 0)).unwrap();
+    service.holds = |task| matches!(task.work, Work::Audit(_));
+    service.run(SECOND, truth).await;
+    assert!(
+        journal_entries(&service) == before && !service.core.proving(|it| it.has_acceptances())
+    );
 }
 
 #[tokio::test]
@@ -97,8 +117,6 @@ async fn a_new_leader_waits_for_those_who_hold_the_chunks_and_asks_them_for_the_
     service.core = service.store.elect(service.now, &service.cut).unwrap();
     service.holds = |_| false;
     (service.tasks, service.asked, service.sessions) = ([].into(), Vec::new(), [].into());
-    // The new leader's wait for a blob that is absent passes in no time.
-    tokio::time::pause();
     service.join(0);
     service.run(700 * MILLISECOND, truth).await;
     (1..4).for_each(|worker| service.join(worker));
@@ -188,6 +206,27 @@ async fn trials_that_no_run_waits_for_go_one_at_a_time_and_fail_no_job() {
 }
 
 #[tokio::test]
+async fn one_of_those_that_waits_for_the_store_lets_the_next_go_first() {
+    let mut service = Service::start(CHUNKS as u8).await;
+    service.holds =
+        |task| matches!(&task.work, Work::Compute(it) if it.computation.is_only_for_evidence());
+    while !service.tasks.iter().any(service.holds) {
+        service.run(10 * MILLISECOND, seven_liars).await;
+    }
+    let at = service.tasks.iter().position(service.holds).unwrap();
+    let task = service.tasks.remove(at).unwrap();
+    service.core.proving(|it| it.finished(task, Err(Setback::Passing("a test".into()))));
+    // Before the first is due again, and after.
+    for time in [20 * MILLISECOND, SECOND] {
+        service.run(time, truth).await;
+        assert_eq!(service.tasks.iter().filter(|task| (service.holds)(task)).count(), 1);
+    }
+    service.holds = |_| false;
+    service.run(5 * SECOND, truth).await;
+    assert_eq!(service.faulty(), 7);
+}
+
+#[tokio::test]
 async fn the_scheduler_is_told_the_size_of_each_slice() {
     let mut service = Service::start(0).await;
     service.step(truth).await;
@@ -256,4 +295,65 @@ async fn a_run_that_is_skipped_in_blame_records_no_more_and_keeps_its_witness_fo
 
 fn seven_liars(worker: u8, request: &Request) -> Vec<u32> {
     vec![if worker < 7 { 7 - u32::from(request.place.chunk == 7) } else { request.place.chunk }]
+}
+
+#[tokio::test]
+async fn a_liar_whose_stored_replies_are_lost_is_convicted_by_the_next_leader() {
+    let mut service = Service::start(4).await;
+    let lies = |worker, request: &Request| match (worker, request.query.name()) {
+        (0, "table") => vec![(request.place.chunk + 1) % CHUNKS],
+        (_, "open") => Vec::new(),
+        _ => truth(worker, request),
+    };
+    service.run(500 * MILLISECOND, lies).await;
+    let journals = service.store.records().unwrap().proving.journals;
+    let last = journals.into_values().next().unwrap().entries.pop().flatten().unwrap();
+    let Stored::Blob { key, .. } = last.body else { panic!("the table is in its record") };
+    service.shop.blobs.put(&key, "damaged".into()).await.unwrap();
+
+    service.core = service.store.elect(service.now, &service.cut).unwrap();
+    (service.tasks, service.asked, service.sessions) = ([].into(), Vec::new(), [].into());
+    (0..4).for_each(|worker| service.join(worker));
+    while service.asked.iter().all(|(_, step, _)| *step != "open") {
+        service.run(10 * MILLISECOND, truth).await;
+    }
+    assert!(service.store.0.contains_key(&key::verdict(0, address(0))));
+    service.run(SECOND, truth).await;
+    assert!(service.is_proved() && service.faulty() == 1);
+}
+
+#[tokio::test]
+async fn junk_that_comes_faster_than_it_is_judged_waits_in_a_bounded_queue() {
+    let mut service = Service::start(0).await;
+    service.step(truth).await;
+    service.step(truth).await;
+    let run = service.core.proving(|it| it.demands()[0].workload.job.run);
+    let request = service.core.proving(|it| it.request(run, 0).0.digest());
+    let identities = (0..400u32).map(|n| Identity::from_seed(Digest::of(&n.to_be_bytes()).0));
+    for identity in identities {
+        let rivals = Rivals { late: Vec::new(), is_one_on_time: true };
+        let junk = Reply::sign(&identity, request, "junk".into());
+        service.core.proving(|it| it.replied(Answered { run, barrier: 0, chunk: 0, rivals }, junk));
+    }
+    service.run(10 * SECOND, truth).await;
+    assert_eq!(service.faulty(), 1 + 256);
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue")]
+async fn a_liar_whose_chunk_has_a_damaged_key_is_convicted_once_that_is_mended() {
+    let mut service = Service::start(4).await;
+    let shards = service.cut.shards.clone();
+    let name = |shard: &[u8]| shardproof_coordinator::keys::key(Digest::of(shard));
+    for shard in &shards {
+        service.shop.blobs.put(&name(shard), "damaged".into()).await.unwrap();
+    }
+    let lies = |worker, it: &Request| vec![(it.place.chunk + u32::from(worker == 0)) % CHUNKS];
+    service.run(2 * SECOND, lies).await;
+    assert_eq!(service.core.overview().failed_attempts, 1);
+    for shard in shards {
+        service.shop.blobs.put(&name(&shard), shard.into()).await.unwrap();
+    }
+    service.run(60 * SECOND, truth).await;
+    assert!(service.faulty() == 1, "known issue: the run ended with no verdict");
 }

@@ -10,7 +10,7 @@ use tonic::Status;
 use tonic::metadata::{MetadataMap, MetadataValue};
 
 pub use self::link::RangeLink;
-use crate::{Binding, Incompatible, Login, VERSION_HEADER, WORKER_PROTOCOL};
+use crate::{Binding, Id, Incompatible, Login, VERSION_HEADER, WORKER_PROTOCOL};
 
 /// Generated from `proto/gateway.proto`.
 #[allow(missing_docs, reason = "that file documents it")]
@@ -68,9 +68,15 @@ impl From<Incompatible> for Status {
 }
 
 impl pb::Wanted {
-    /// Refuses any other length.
-    pub fn into_digest(self) -> Result<Digest, Status> {
-        digest(self.digest)
+    /// A slice is wanted for a run, and a key for none.
+    pub fn new(digest: Digest, run: Option<Id>) -> Self {
+        Self { digest: digest.0.into(), run: run.map(|run| run.0.into()).unwrap_or_default() }
+    }
+
+    /// Refuses any other lengths. Earlier workers name no run, even for a slice.
+    pub fn into_parts(self) -> Result<(Digest, Option<Id>), Status> {
+        let run = (!self.run.is_empty()).then(|| array(self.run).map(Id));
+        Ok((digest(self.digest)?, run.transpose()?))
     }
 }
 

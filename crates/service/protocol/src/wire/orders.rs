@@ -10,7 +10,7 @@ impl pb::ToWorker {
     /// The first message of a session.
     pub fn welcome(epoch: u64) -> Self {
         let version = Some(WORKER_PROTOCOL.version.to_string());
-        Self { kind: Some(Kind::Welcome(pb::Welcome { epoch, version })) }
+        Self { kind: Some(Kind::Welcome(pb::Welcome { epoch, version })), mark: None }
     }
 
     /// The epoch in a session's first message.
@@ -83,7 +83,7 @@ impl From<Order> for pb::ToWorker {
             Order::Dismiss { reason } => Kind::Dismiss(reason),
             Order::Ping => Kind::Ping(pb::Nothing {}),
         };
-        Self { kind: Some(kind) }
+        Self { kind: Some(kind), mark: None }
     }
 }
 

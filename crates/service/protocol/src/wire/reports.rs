@@ -21,6 +21,11 @@ impl pb::FromWorker {
         })
     }
 
+    /// The token of a mark, if this is a session's first message.
+    pub fn mark(&mut self) -> Option<&mut Option<String>> {
+        if let Some(Kind::Hello(hello)) = &mut self.kind { Some(&mut hello.mark) } else { None }
+    }
+
     /// A reply is accepted only if `worker` signed it.
     pub fn into_report(self, worker: Address) -> Result<Report, Status> {
         Ok(match self.kind.ok_or_else(out_of_turn)? {
@@ -62,6 +67,7 @@ impl From<Hello> for pb::FromWorker {
             chunks: chunks
                 .map(|(run, chunk)| pb::hello::Chunk { run: run.0.into(), chunk })
                 .collect(),
+            mark: None,
         };
         Self { kind: Some(Kind::Hello(hello)) }
     }

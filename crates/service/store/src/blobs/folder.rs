@@ -9,22 +9,39 @@ use tokio::fs;
 
 use super::{Key, Objects};
 use crate::Error;
+use crate::reserve::Reserve;
 
 pub(super) struct Folder {
     root: PathBuf,
+    /// Only a coordinator's own folder has one.
+    reserve: Option<Reserve>,
     pub(super) objects: Objects,
 }
 
 impl Folder {
-    pub(super) fn open(root: PathBuf) -> Result<Self, Error> {
+    pub(super) fn open(root: PathBuf, reserve: Option<Reserve>) -> Result<Self, Error> {
         std::fs::create_dir_all(&root)?;
+        // It holds witnesses. A folder that is another user's stays as that user has set it.
+        let _ =
+            std::fs::set_permissions(&root, std::os::unix::fs::PermissionsExt::from_mode(0o700));
         let root = root.canonicalize()?;
         // Any of these may be new. One that we may not read is not ours, and so not new.
         for folder in root.ancestors().filter_map(|folder| std::fs::File::open(folder).ok()) {
             let _ = folder.sync_all();
         }
         let objects = Arc::new(LocalFileSystem::new_with_prefix(&root)?.with_fsync(true));
-        Ok(Self { root, objects })
+        Ok(Self { root, reserve, objects })
+    }
+
+    /// Makes a write of this key, with the reserve if it may have that.
+    pub(super) async fn write<F>(&self, key: &str, ask: impl Fn(Objects) -> F) -> Result<(), Error>
+    where
+        F: Future<Output = Result<(), Error>>,
+    {
+        let Some(reserve) = &self.reserve else { return self.run(ask).await };
+        reserve.admit(key)?;
+        let written = self.run(&ask).await;
+        if reserve.yields_to(key, &written) { self.run(ask).await } else { written }
     }
 
     /// Tries a few times, since `remove` may prune a folder just as a request is about to use it.

@@ -5,7 +5,11 @@
 //! except to put right a blob that is damaged.
 
 mod cache;
+mod copies;
+mod fetching;
 mod folder;
+mod length;
+mod link;
 mod parts;
 mod reading;
 mod s3;
@@ -23,8 +27,11 @@ use object_store::memory::InMemory;
 use object_store::path::Path as Key;
 use object_store::{ObjectStore, ObjectStoreExt};
 
+use crate::error::Miss;
+use crate::reserve::Reserve;
 use crate::{Error, StoreConfig};
 use cache::Cache;
+pub use copies::copy_key;
 use folder::Folder;
 use parts::Held;
 pub use parts::{part_key, split_key};
@@ -48,6 +55,7 @@ pub struct Blobs {
     watcher: Option<Arc<dyn Fn() + Send + Sync>>,
     longest: u64,
     is_hasty: bool,
+    is_impatient: bool,
 }
 
 enum Backend {
@@ -69,7 +77,13 @@ impl Blobs {
 
     /// As files under `root`, which is made if need be.
     pub fn in_folder(root: PathBuf) -> Result<Self, Error> {
-        Ok(Self::on(Backend::Folder(Folder::open(root)?)))
+        Ok(Self::on(Backend::Folder(Folder::open(root, None)?)))
+    }
+
+    /// Those of the embedded stores in `dir`.
+    pub(crate) fn embedded(dir: &std::path::Path) -> Result<Self, Error> {
+        let folder = Folder::open(dir.join("blobs"), Some(Reserve::in_folder(dir)))?;
+        Ok(Self::on(Backend::Folder(folder)))
     }
 
     pub(crate) fn in_s3(config: &StoreConfig) -> Result<Self, Error> {
@@ -85,6 +99,7 @@ impl Blobs {
             watcher: None,
             longest: u64::MAX,
             is_hasty: false,
+            is_impatient: false,
         }
     }
 
@@ -109,7 +124,7 @@ impl Blobs {
     }
 
     /// The same blobs, except that one of more than `bytes` is not fetched, and counts as damaged.
-    /// Whoever has a URL from [`Self::presign_put`] can store a blob of any length there.
+    /// Whoever has a URL from [`Self::presign_put`] can store any bytes there, and an earlier version let them be of any length.
     pub fn at_most(&self, bytes: u64) -> Self {
         Self { longest: bytes, ..self.clone() }
     }
@@ -118,6 +133,13 @@ impl Blobs {
     /// Any other reader takes absence for a suspicion, and spends two seconds on checking it.
     pub fn hasty(&self) -> Self {
         Self { is_hasty: true, ..self.clone() }
+    }
+
+    /// The same blobs, for a reader that holds something which others need, and will come back.
+    /// While a blob gives errors and is not yet believed damaged, it is unavailable at once.
+    /// Any other reader waits to learn which it is.
+    pub fn impatient(&self) -> Self {
+        Self { is_impatient: true, ..self.clone() }
     }
 
     /// Whether the store answers us. It takes one round trip.
@@ -134,14 +156,17 @@ impl Blobs {
     /// Returns once the bytes are durable. A reader sees all of them or none.
     /// They replace any other bytes under this key.
     pub async fn put(&self, key: &str, bytes: Bytes) -> Result<(), Error> {
-        let (name, bytes) = (parse(key)?, &bytes);
+        let name = parse(key)?;
+        let bytes = &if self.s3().is_some() { copies::as_stored(key, bytes) } else { bytes };
         let write = |objects: Objects, name: Key| async move {
             Ok(objects.put(&name, bytes.clone().into()).await.map(drop)?)
         };
         self.watcher.iter().for_each(|watcher| watcher());
         let written = match &*self.backend {
             Backend::Memory(objects) => write(objects.clone(), name).await,
-            Backend::Folder(folder) => folder.run(|objects| write(objects, name.clone())).await,
+            Backend::Folder(folder) => {
+                folder.write(key, |objects| write(objects, name.clone())).await
+            }
             Backend::S3(s3) => s3.any(bytes.len() as u64, |node| write(node, name.clone())).await,
         };
         self.watcher.iter().for_each(|watcher| watcher());
@@ -149,11 +174,6 @@ impl Blobs {
             Error::NotFound(_) => Error::Unavailable(format!("a write of {key} got a 404")),
             error => error,
         })
-    }
-
-    /// It is hasty: an absent blob is not looked for again.
-    pub async fn size(&self, key: &str) -> Result<u64, Error> {
-        self.read(key, 0, |objects, name| async move { Ok(objects.head(&name).await?.size) }).await
     }
 
     /// The full keys of all blobs under `prefix`, at any depth, sorted.
@@ -211,9 +231,9 @@ impl Blobs {
         self.s3()?.presign_get(&parse(blob).ok()?, range, ttl).await.ok()
     }
 
-    /// As `presign_get`, for writing the blob with an HTTP PUT.
-    pub async fn presign_put(&self, key: &str, ttl: Duration) -> Option<String> {
-        self.s3()?.presign_put(&parse(key).ok()?, ttl).await.ok()
+    /// As `presign_get`, for writing a blob of exactly this length with an HTTP PUT.
+    pub async fn presign_put(&self, key: &str, bytes: u64, ttl: Duration) -> Option<String> {
+        self.s3()?.presign_put(&parse(key).ok()?, bytes, ttl).await.ok()
     }
 
     /// A file on this machine that has the blob unchecked, and where in it the blob starts.
@@ -232,25 +252,20 @@ impl Blobs {
         if let Backend::S3(s3) = &*self.backend { Some(s3) } else { None }
     }
 
-    async fn read<T, F>(
-        &self,
-        key: &str,
-        bytes: u64,
-        ask: impl Fn(Objects, Key) -> F,
-    ) -> Result<T, Error>
+    async fn read<T, F>(&self, key: &str, ask: impl Fn(Objects, Key) -> F) -> Result<T, Miss>
     where
-        F: Future<Output = Result<T, Error>>,
+        F: Future<Output = Result<T, Miss>>,
     {
         let name = parse(key)?;
         let read = match &*self.backend {
             Backend::Memory(objects) | Backend::Folder(Folder { objects, .. }) => {
                 ask(objects.clone(), name).await
             }
-            Backend::S3(s3) => s3.read(&name, bytes, |node, name| ask(node, name)).await,
+            Backend::S3(s3) => s3.read(&name, |node| ask(node, name.clone())).await,
         };
-        read.map_err(|error| match error {
-            Error::NotFound(_) => Error::NotFound(key.into()),
-            error => error,
+        read.map_err(|miss| match miss.error {
+            Error::NotFound(_) => Error::NotFound(key.into()).into(),
+            _ => miss,
         })
     }
 

@@ -1,4 +1,4 @@
-//! Blobs that should be there, and lately were not. All their readers share one wait.
+//! Blobs that should be there, and lately were not or could not be read. All their readers share one wait.
 
 use std::num::NonZero;
 use std::sync::{Mutex, MutexGuard};
@@ -12,32 +12,86 @@ const BELIEVED_AFTER: Duration = Duration::from_secs(2);
 const FIRST_PAUSE: Duration = Duration::from_millis(100);
 /// Two misses that are further apart may be two passing faults.
 const FORGOTTEN_AFTER: Duration = Duration::from_secs(10);
+/// A blob is believed damaged once so many looks, for so long, were all cut at one point.
+const CUTS_BELIEVED: (u32, Duration) = (5, Duration::from_secs(20));
+/// An endpoint that ends a read may drop what it had yet to send, so the point is not exact.
+const SAME_POINT_BYTES: u64 = 1 << 20;
+const CONTROL_KEPT: Duration = Duration::from_secs(2);
 const KEPT: NonZero<usize> = NonZero::new(4096).unwrap();
 
-/// The first and the latest miss of each.
-pub(super) struct Suspicions(Mutex<LruCache<String, (Instant, Instant)>>);
+pub(super) struct Suspicions {
+    lately: Mutex<Lately>,
+    /// Whether the store served other blobs, and when.
+    control: tokio::sync::Mutex<Option<(bool, Instant)>>,
+}
+
+struct Lately {
+    /// The first and the latest miss of each.
+    absent: LruCache<String, (Instant, Instant)>,
+    cut: LruCache<String, Cuts>,
+}
+
+#[derive(Clone, Copy)]
+struct Cuts {
+    at: u64,
+    count: u32,
+    first: Instant,
+    latest: Instant,
+}
 
 impl Suspicions {
     pub(super) fn new() -> Self {
-        Self(Mutex::new(LruCache::new(KEPT)))
+        let lately = Mutex::new(Lately { absent: LruCache::new(KEPT), cut: LruCache::new(KEPT) });
+        Self { lately, control: Default::default() }
+    }
+
+    /// What `check` says, or has just said to another reader. A failing store must get few requests.
+    pub(super) async fn control(&self, check: impl Future<Output = bool>) -> bool {
+        let mut latest = self.control.lock().await;
+        match *latest {
+            Some((holds, at)) if at.elapsed() < CONTROL_KEPT => holds,
+            _ => latest.insert((check.await, Instant::now())).0,
+        }
     }
 
     /// Notes a miss. Returns how long to wait before looking again, unless it is now believed.
     /// The reader keeps `since` between its looks, so that its wait ends however slow they are.
     pub(super) fn missed(&self, key: &str, since: &mut Option<Instant>) -> Option<Duration> {
-        let (mut all, now) = (self.all(), Instant::now());
+        let (all, now) = (&mut self.lately().absent, Instant::now());
         let recent = all.get(key).filter(|(_, latest)| now - *latest < FORGOTTEN_AFTER);
         let first = *since.get_or_insert(recent.map_or(now, |(first, _)| *first));
         all.put(key.into(), (first, now));
         Some((now - first).max(FIRST_PAUSE).min(BELIEVED_AFTER.checked_sub(now - first)?))
     }
 
-    pub(super) fn clear(&self, key: &str) {
-        self.all().pop(key);
+    /// Notes that a look which `began` then was cut `at` that byte, while other blobs were served.
+    /// Returns for how many looks in a row that has been so, or `None` once it is believed.
+    pub(super) fn cut(&self, part: &str, at: u64, began: Instant) -> Option<u32> {
+        let (all, now) = (&mut self.lately().cut, Instant::now());
+        let goes_on = |earlier: &Cuts| {
+            earlier.at.abs_diff(at) <= SAME_POINT_BYTES && began < earlier.latest + FORGOTTEN_AFTER
+        };
+        let fresh = Cuts { at, count: 0, first: now, latest: now };
+        let earlier = all.get(part).copied().filter(goes_on).unwrap_or(fresh);
+        let count = earlier.count.saturating_add(1);
+        all.put(part.into(), Cuts { count, latest: now, ..earlier });
+        (count < CUTS_BELIEVED.0 || now - earlier.first < CUTS_BELIEVED.1).then_some(count)
     }
 
-    fn all(&self) -> MutexGuard<'_, LruCache<String, (Instant, Instant)>> {
-        self.0.lock().expect("no holder panics")
+    /// A look at it was not cut, or all blobs were.
+    pub(super) fn acquit(&self, part: &str) {
+        self.lately().cut.pop(part);
+    }
+
+    /// `part` is what was read of the blob under `key`.
+    pub(super) fn clear(&self, key: &str, part: &str) {
+        let mut lately = self.lately();
+        lately.absent.pop(key);
+        lately.cut.pop(part);
+    }
+
+    fn lately(&self) -> MutexGuard<'_, Lately> {
+        self.lately.lock().expect("no holder panics")
     }
 }
 

@@ -12,18 +12,20 @@ use tokio::task::spawn_blocking;
 use super::mirror::Mirror;
 use super::{Changes, Metadata, Term, Write, changes};
 use crate::Error;
+use crate::reserve::Reserve;
 
 const LOCK: &str = "metadata.lock";
 const LOCK_POLL: Duration = Duration::from_millis(50);
 
 pub(crate) struct Embedded {
     dir: PathBuf,
+    reserve: Reserve,
     latest: watch::Sender<Weak<EmbeddedTerm>>,
 }
 
 impl Embedded {
     pub(crate) fn new(dir: PathBuf) -> Self {
-        Self { dir, latest: watch::Sender::default() }
+        Self { reserve: Reserve::in_folder(&dir), dir, latest: watch::Sender::default() }
     }
 }
 
@@ -33,7 +35,10 @@ impl Metadata for Embedded {
         let mut polls = 0u64;
         let held = loop {
             let dir = self.dir.clone();
-            if let Some(begun) = spawn_blocking(move || begin(&dir)).await?? {
+            let begun = spawn_blocking(move || begin(&dir)).await?;
+            if !self.reserve.yields_to(LOCK, &begun)
+                && let Some(begun) = begun?
+            {
                 break begun;
             }
             polls += 1;
@@ -50,6 +55,7 @@ impl Metadata for Embedded {
             advertise: advertise.to_owned(),
             epoch: held.mirror.commits(),
             held: Arc::new(Mutex::new(Some(held))),
+            reserve: self.reserve.clone(),
             over: watch::Sender::new(false),
         });
         self.latest.send_replace(Arc::downgrade(&term));
@@ -84,6 +90,7 @@ struct EmbeddedTerm {
     advertise: String,
     epoch: u64,
     held: Arc<Mutex<Option<Held>>>,
+    reserve: Reserve,
     over: watch::Sender<bool>,
 }
 
@@ -100,6 +107,8 @@ impl EmbeddedTerm {
         });
         let result = result.await.map_err(Error::from).flatten();
         if result.is_err() {
+            // For the next term, which makes the same commit.
+            self.reserve.yields_to(LOCK, &result);
             self.resign().await;
         }
         result

@@ -8,6 +8,7 @@ use std::fmt;
 
 use blake3::OUT_LEN;
 
+use super::head::is_read;
 use crate::FORMAT;
 
 /// Drawn at random when a metadata store and a bucket are first used together.
@@ -47,10 +48,10 @@ impl Deployment {
         Envelope { version: FORMAT, deployment: self, value }.seal(key)
     }
 
-    /// The value, if this version of this deployment stored these very bytes under `key`.
+    /// The value, if this deployment stored these very bytes under `key`, in a format that we read.
     pub(super) fn unseal<'a>(self, key: &str, bytes: &'a [u8]) -> Option<&'a [u8]> {
         let Envelope { version, deployment, value } = Envelope::open(key, bytes)?;
-        (version == FORMAT && deployment == self).then_some(value)
+        (is_read(version) && deployment == self).then_some(value)
     }
 }
 

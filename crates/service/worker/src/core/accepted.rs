@@ -38,9 +38,18 @@ impl Accepted {
     }
 
     /// Nor does field work wait for an MSM that has begun, unless that has its chunk's state.
+    /// And an MSM does not wait for another tenant's field work whose turn is later.
     pub fn may_run_beside(&self, running: &Self) -> bool {
         let chunk = |it: &Self| (it.request.job.run, it.request.place.chunk);
-        !self.rank().0 && running.rank().0 && chunk(self) != chunk(running)
+        match (self.rank().0, running.rank().0) {
+            (false, true) => chunk(self) != chunk(running),
+            (true, false) => self.is_before_another_tenants(running),
+            _ => false,
+        }
+    }
+
+    pub fn is_before_another_tenants(&self, other: &Self) -> bool {
+        self.priority < other.priority && self.request.job.tenant != other.request.job.tenant
     }
 
     pub fn items(&self) -> impl Iterator<Item = Item> {
@@ -49,6 +58,10 @@ impl Accepted {
 
     pub fn input_bytes(&self) -> u64 {
         self.needs.iter().fold(0, |sum, (_, source)| sum.saturating_add(source.bytes))
+    }
+
+    pub fn bytes_of(&self, input: Digest) -> u64 {
+        self.needs.iter().find(|(item, _)| item.digest() == input).map_or(0, |(_, it)| it.bytes)
     }
 
     /// The same request was assigned again, with grants that are newer.

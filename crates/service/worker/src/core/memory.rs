@@ -8,8 +8,9 @@ use std::sync::Arc;
 
 use shardproof_circuit::Digest;
 use shardproof_protocol::{Id, Request, Workbench};
-use shardproof_prover::{Basis, Chunk, InputKind, Inputs, Place, Scheme, Shard};
+use shardproof_prover::{Basis, Chunk, InputKind, Inputs, Place, Scheme, Shard, work_bytes};
 
+use super::accepted::Accepted;
 use super::weighed::Weighed;
 
 /// Keys are regular if this many of the worker's last `RUNS_RECALLED` runs used them.
@@ -47,6 +48,22 @@ pub(super) struct Memory {
 impl Memory {
     pub fn new(limit: u64) -> Self {
         Self { parts: Weighed::new(), limit, runs: VecDeque::new() }
+    }
+
+    /// What answering it takes, with all that it would be lent.
+    pub fn price(&self, accepted: &Accepted, threads: u32) -> u64 {
+        let request @ Request { place, query, inputs, .. } = &*accepted.request;
+        let shard = match self.parts.peek(&shard_of(request)) {
+            Some(Part::Shard(shard)) => Ok(&**shard),
+            _ => Err(accepted.bytes_of(inputs.digest(InputKind::Shard))),
+        };
+        let witnesses = inputs.among(&[InputKind::Slice]).count();
+        work_bytes(*place, query, witnesses, threads, accepted.input_bytes(), shard)
+    }
+
+    /// Keeps only what leaves so much of the limit to the requests in hand.
+    pub fn make_room(&mut self, in_hand: u64) {
+        self.parts.shrink_to(self.limit.saturating_sub(in_hand));
     }
 
     /// Whatever is decoded already for `request`. Keys are shared, since another job's step on the
@@ -113,7 +130,6 @@ impl Memory {
         if let Some(part) = bench.shard {
             self.parts.insert(shard_of(request), part.memory_bytes() as u64, Part::Shard(part));
         }
-        self.parts.shrink_to(self.limit);
     }
 
     pub fn release(&mut self, released: Id) {

@@ -22,6 +22,10 @@ impl<K: Copy + Eq + Hash, V> Weighed<K, V> {
         self.entries.contains(key)
     }
 
+    pub fn peek(&self, key: &K) -> Option<&V> {
+        self.entries.peek(key).map(|(_, value)| value)
+    }
+
     /// Counts as a use.
     pub fn get(&mut self, key: &K) -> Option<&V> {
         self.entries.get(key).map(|(_, value)| value)

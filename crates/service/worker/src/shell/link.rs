@@ -6,8 +6,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use shardproof_protocol::Order;
 use shardproof_protocol::wire::pb;
+use shardproof_protocol::{LatestMark, Order};
 use tokio::sync::{mpsc, oneshot};
 use tokio_stream::wrappers::UnboundedReceiverStream;
 use tokio_util::task::AbortOnDropHandle;
@@ -28,6 +28,7 @@ pub(super) struct Session {
     pub epoch: u64,
     pub relay: Arc<Relay>,
     line: Line,
+    mark: Arc<LatestMark>,
     /// Lasts as long as the session.
     notes: Option<AbortOnDropHandle<()>>,
     /// Never long: a coordinator that stops reading stops giving orders, or misses a ping.
@@ -39,14 +40,24 @@ pub(super) struct Session {
 
 impl Session {
     pub fn send(&self, message: impl Into<pb::FromWorker>) {
+        let mut message = message.into();
+        if let Some(mark) = message.mark() {
+            *mark = Some(self.mark.token());
+        }
         // If the connection is gone, `next_order` is about to say so.
-        let _ = self.reports.send(message.into());
+        let _ = self.reports.send(message);
     }
 
     /// With it come the inputs that were enclosed: some or none for each source.
     pub async fn next_order(&mut self) -> Result<(Order, Vec<Option<Vec<u8>>>), Status> {
-        let mut message =
-            self.orders.message().await?.ok_or(Status::unavailable("the session ended"))?;
+        let mut message = loop {
+            let message =
+                self.orders.message().await?.ok_or(Status::unavailable("the session ended"))?;
+            message.mark.iter().for_each(|token| self.mark.keep(token));
+            if message.kind.is_some() || message.mark.is_none() {
+                break message;
+            }
+        };
         let enclosed = message.take_enclosed();
         Ok((message.into_order()?, enclosed))
     }
@@ -87,10 +98,14 @@ impl Session {
 }
 
 /// Offers each session that one coordinator grants, for ever.
-pub(super) async fn keep_linked(dialer: Arc<Dialer>, offers: mpsc::Sender<Session>) {
+pub(super) async fn keep_linked(
+    dialer: Arc<Dialer>,
+    mark: Arc<LatestMark>,
+    offers: mpsc::Sender<Session>,
+) {
     let (mut last_trouble, mut was_refused) = (String::new(), false);
     loop {
-        let Err(error) = link(&dialer, &offers, &mut last_trouble).await;
+        let Err(error) = link(&dialer, mark.clone(), &offers, &mut last_trouble).await;
         let status = error.downcast_ref::<Status>();
         if status.is_some_and(|status| status.code() == Code::Ok) {
             continue;
@@ -110,6 +125,7 @@ pub(super) async fn keep_linked(dialer: Arc<Dialer>, offers: mpsc::Sender<Sessio
 
 async fn link(
     dialer: &Arc<Dialer>,
+    mark: Arc<LatestMark>,
     offers: &mpsc::Sender<Session>,
     last_trouble: &mut String,
 ) -> Result<std::convert::Infallible> {
@@ -121,7 +137,8 @@ async fn link(
     last_trouble.clear();
     let (ended, why) = oneshot::channel();
     let relay = Arc::new(Relay::new(dialer.clone()));
-    let session = Session { epoch, relay, line, notes: None, reports, orders, ended: Some(ended) };
+    let session =
+        Session { epoch, relay, line, mark, notes: None, reports, orders, ended: Some(ended) };
     offers.send(session).await.ok().context("stopping")?;
     Err(why.await?.into())
 }

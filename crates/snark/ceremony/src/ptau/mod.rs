@@ -12,13 +12,11 @@ use ark_ec::AffineRepr;
 use rayon::prelude::*;
 use shardproof_circuit::{Error, Result};
 use shardproof_kernels::Bases;
-use shardproof_prover::commitment::{PowersSetup, PowersWriter};
+use shardproof_prover::commitment::{Forgery, PowersSetup, PowersWriter};
 use shardproof_verifier::encoding::{G1_BYTES, G2_BYTES};
-use shardproof_verifier::opening::balances;
-use shardproof_verifier::{G1Affine, G2Affine, SetupId};
+use shardproof_verifier::{G2Affine, SetupId};
 
 use crate::Progress;
-use crate::ratio::all_scaled;
 use file::{CONTRIBUTIONS, HEADER, Stream, TAU_G1, TAU_G2, malformed, wrong_length};
 
 /// How many points a thread decodes at once.
@@ -150,25 +148,14 @@ fn read_g2(stream: &mut Stream<impl Read>, count: usize) -> Result<Vec<G2Affine>
 
 /// It reads the setup that was written, so what is checked is what will be used.
 fn check(setup: &PowersSetup, contributions: u32, done: &(dyn Fn(u64) + Sync)) -> Result<()> {
-    let (generator, tau) = (G1Affine::generator(), setup.squares()[0]);
+    let tau = setup.squares()[0];
     if contributions == 0 || [tau, -tau].contains(&G2Affine::generator()) {
         return Err(malformed("nobody has contributed to this file, so anyone could forge proofs"));
     }
-    let neighbours = |run: std::ops::Range<u64>| {
-        let points = setup.points(run.start..run.end + 1)?;
-        Ok::<_, Error>([points[..points.len() - 1].to_vec(), points[1..].to_vec()])
-    };
-    let steps = (1 << setup.log_rows()) - 1;
-    if setup.points(0..1)? != [generator] || !all_scaled(steps, &tau, done, neighbours)? {
-        return Err(damaged("its points are not the powers of one secret"));
-    }
-    // Nothing above touches these, and whoever plants one can forge.
-    for (k, square) in setup.squares().iter().enumerate() {
-        if !balances(setup.points(1 << k..(1 << k) + 1)?[0].into(), [(generator, *square)]) {
-            return Err(damaged("its points in G2 are not the powers of its secret"));
-        }
-    }
-    Ok(())
+    setup.check(setup.log_rows(), done).map_err(|forgery| match forgery {
+        Forgery::Unreadable(error) => error,
+        flaw => damaged(&flaw.to_string()),
+    })
 }
 
 fn damaged(what: &str) -> Error {

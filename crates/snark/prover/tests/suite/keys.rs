@@ -2,8 +2,9 @@
 
 use ark_ec::{AffineRepr, CurveGroup};
 use shardproof_circuit::{Circuit, Gate};
-use shardproof_prover::{PstSetup, Setup, cut_keys};
-use shardproof_verifier::{Fr, G1Affine};
+use shardproof_prover::fixture::secure_setup;
+use shardproof_prover::{PstSetup, Scheme, Setup, cut_keys};
+use shardproof_verifier::{Fr, G1Affine, G2Affine};
 use tempfile::NamedTempFile;
 
 use crate::sample::Sample;
@@ -46,6 +47,41 @@ fn keys_are_insecure_exactly_when_their_setup_is() {
         let key = cut_keys(&setup, &Sample::new(5, 1).circuit(), 1, |_, _, _| Ok(())).unwrap();
         assert_eq!((setup.is_insecure(), key.verifying.insecure), (insecure, insecure));
     }
+}
+
+/// The first point in G2 names powers of tau, and the last names PST. Any other may be planted.
+#[test]
+fn no_key_is_made_from_a_setup_with_a_planted_point() {
+    let (circuit, file) = (Sample::new(13, 1).circuit(), NamedTempFile::new().unwrap());
+    let keys = |setup: Setup| cut_keys(&setup, &circuit, 2, |_, _, _| Ok(()));
+    let is_refused = |setup| keys(setup).is_err_and(|it| it.to_string().contains("forged"));
+    for (scheme, in_g2) in [(Scheme::Powers, 3), (Scheme::Pst, 4)] {
+        assert_eq!(
+            keys(secure_setup(scheme, file.path(), 4, |_| ())).unwrap().verifying.log_rows,
+            4
+        );
+        for row in 0..16 {
+            let plant = secure_setup(scheme, file.path(), 4, |it| it.g1[row] = -it.g1[row]);
+            assert!(is_refused(plant), "{scheme}, row {row}");
+        }
+        // Under PST their sum, and so every lower level, stays as it was.
+        assert!(is_refused(secure_setup(scheme, file.path(), 4, |it| it.g1.swap(10, 11))));
+        for at in 0..in_g2 {
+            let plant = secure_setup(scheme, file.path(), 4, |it| it.g2[at] = -it.g2[at]);
+            assert!(is_refused(plant), "{scheme}, point {at} in G2");
+        }
+    }
+}
+
+/// The trapdoor that keeps honest proofs valid: `k·H` for `τ^b·H`, and `k^j·τ^i·G` to match.
+#[test]
+fn powers_of_tau_with_a_trapdoor_do_not_open() {
+    let (file, k) = (NamedTempFile::new().unwrap(), Fr::from(7));
+    secure_setup(Scheme::Powers, file.path(), 4, |it| {
+        (4..16).for_each(|at| it.g1[at] = (it.g1[at - 4] * k).into_affine());
+        it.g2[2] = (G2Affine::generator() * k).into_affine();
+    });
+    assert!(Setup::open(file.path()).unwrap_err().to_string().contains("forged"));
 }
 
 #[test]

@@ -10,6 +10,7 @@ mod keys;
 mod localization;
 mod plan;
 mod powers;
+mod price;
 mod reference;
 mod relations;
 mod same_proof;

@@ -16,6 +16,9 @@ sol! {
     error OutOfOrder(uint256 nextBatch);
     error WrongRoot(uint256 stateRoot);
     error InvalidProof();
+    function allow(address poster, bool mayPost);
+    function owner() returns (address);
+    error NotAllowed();
 }
 
 fn inputs(case: &Case) -> Vec<U256> {
@@ -140,6 +143,18 @@ fn a_backlog_is_taken_whole_or_not_at_all_and_may_overlap_what_is_in() {
     assert_eq!(rollup.send(honest(0, &[&first, &second])), Ok(roots[2]));
     assert_eq!(rollup.send(honest(0, &[&third, &third])), Ok(roots[2]), "what is in stays");
     assert_eq!(rollup.send(honest(1, &[&second, &third])), Ok(roots[3]));
+}
+
+#[test]
+fn only_an_account_that_is_allowed_can_post() {
+    let (first, roots) = (steps(&[0]), states().1);
+    let mut rollup = Rollup::deploy(&first);
+    let owner = rollup.chain.send(rollup.address, ownerCall {}.abi_encode(), PLENTY);
+    let poster = ownerCall::abi_decode_returns(owner.output().unwrap()).unwrap();
+    for (may_post, outcome) in [(false, Err(NotAllowed {}.abi_encode())), (true, Ok(roots[1]))] {
+        rollup.send(allowCall { poster, mayPost: may_post }.abi_encode()).unwrap();
+        assert_eq!(rollup.send(honest(0, &[&first])), outcome);
+    }
 }
 
 #[test]

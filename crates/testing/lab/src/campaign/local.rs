@@ -1,6 +1,7 @@
 //! The whole campaign on one machine: three coordinators, etcd, Garage, workers and liars.
 
 use std::fs;
+use std::ops::Range;
 use std::path::Path;
 use std::time::Duration;
 
@@ -15,8 +16,8 @@ use tokio::time::sleep;
 
 use super::blows::{Blow, Striker};
 use super::record::{Load, Recorder};
-use crate::checker::history::History;
-use crate::checker::{Record, Report};
+use crate::checker::history::{Answer, Entry, History};
+use crate::checker::{Promise, Record, Report};
 use crate::cluster::{Cluster, ClusterConfig, Role};
 use crate::one_machine::OneMachine;
 use crate::operator::await_workers;
@@ -30,6 +31,8 @@ const LIARS: usize = 2;
 const PROBATION: Duration = Duration::from_secs(2);
 /// A lie that does no harm, or is never asked for, makes way for the next kind.
 const TURN: Duration = Duration::from_secs(6);
+/// In a round so long, each liar has had a turn at nearly every kind of lie.
+const LONG_ROUND_MICROS: u64 = 100_000_000;
 
 /// One campaign on this machine.
 #[derive(clap::Args)]
@@ -72,16 +75,19 @@ pub async fn run(options: &Options, binary: &Path, dir: &Path) -> Result<Report>
     };
     let striker = |rng| Striker { cluster, stores, history, honest: HONEST.len(), rng };
     let (mut of_service, mut of_workers) = (striker(rng(1)), striker(rng(2)));
+    let mut spans = Vec::new();
     let schedule = async {
         let mut deck = if faults.is_empty() { Blow::value_variants() } else { faults }.to_vec();
         sleep(PROBATION).await;
         for _ in 0..*rounds {
+            let began = history.now();
             deck.shuffle(&mut of_service.rng);
             for &blow in &deck {
                 if !of_service.strike(blow).await.with_context(|| format!("around {blow:?}"))? {
                     return Ok(());
                 }
             }
+            spans.push(began..history.now());
         }
         anyhow::Ok(())
     };
@@ -103,10 +109,26 @@ pub async fn run(options: &Options, binary: &Path, dir: &Path) -> Result<Report>
     let recorder =
         Recorder::enrol(history, load, &cluster.urls(), &cluster.credentials, &tenants).await?;
     recorder.record(all_faults).await?;
-    Record::read(&cluster.logs(), &[cluster.logs()])?.check()
+    let record = Record::read(&cluster.logs(), &[cluster.logs()])?;
+    let mut report = record.check()?;
+    for (round, span) in
+        (1..).zip(spans).filter(|(_, span)| span.end - span.start >= LONG_ROUND_MICROS)
+    {
+        let why = format_args!("round {round} has no verdict, so it did not test blame");
+        report.hold(Promise::Blame, has_verdict(&record, span), why);
+    }
+    Ok(report)
 }
 
-/// Goes through the kinds of lie for ever, with a new identity after each ban.
+fn has_verdict(record: &Record, span: Range<u64>) -> bool {
+    record.entries.iter().any(|entry| {
+        let Entry::Call(call) = entry else { return false };
+        let Answer::Verdicts(verdicts) = &call.answer else { return false };
+        verdicts.iter().any(|verdict| span.contains(&(1000 * verdict.at)))
+    })
+}
+
+/// Goes through the kinds of lie for ever, with a new identity whenever the old one is spent.
 async fn lie(cluster: &Cluster, scheme: Scheme, liar: usize, control: &Path) -> Result<()> {
     let tell = |behaviour: &Behaviour| {
         fs::write(control.with_extension("next"), behaviour.to_string())?;
@@ -119,7 +141,8 @@ async fn lie(cluster: &Cluster, scheme: Scheme, liar: usize, control: &Path) -> 
         sleep(TURN).await;
         tell(&Behaviour::Honest)?;
         let worker = &cluster.fleet.workers()[HONEST.len() + liar];
-        if !worker.process.is_running() {
+        // One that has fallen silent stays so, and is not banned if its lie came too late to count.
+        if !worker.process.is_running() || *kind == Behaviour::LieThenSilent {
             cluster.fleet.replace(worker.address)?;
         }
     }

@@ -10,7 +10,7 @@ use shardproof_protocol::{Address, Evidence, Id, Request};
 use super::history::{Answer, Ask};
 use super::receipts::check_feed;
 use super::report::{Promise, Report, hold};
-use super::view::{Known, View};
+use super::view::{Known, Name, View};
 use crate::rogue::{self, Event};
 
 /// Returns each convict, with the run that its evidence is from.
@@ -81,17 +81,13 @@ pub fn check(view: &View, report: &mut Report) -> BTreeSet<(Address, Id)> {
             let here = punished
                 .iter()
                 .filter(|lie| (&*lie.tenant, lie.batch) == (name.tenant, name.batch));
-            let named = here.count() >= failed as usize;
-            hold!(
-                report,
-                Blame,
-                named,
-                "{name}: {failed} proofs failed, with fewer convicts' lies"
-            );
+            let named = BTreeSet::from_iter(here.map(|lie| lie.worker)).len() >= failed as usize;
+            hold!(report, Blame, named, "{name}: {failed} proofs failed, with fewer convicts");
         }
     }
 
-    // Honest answers are unique, so challenges can differ only where a lie was taken back.
+    // Honest answers are unique, so challenges can differ only where a lie was taken back, and each
+    // further challenge costs a verdict.
     let mut challenges = BTreeMap::<_, BTreeSet<_>>::new();
     for seen in &view.record.logs {
         let barrier = (&seen.tenant, seen.batch, seen.run, seen.step, seen.bound);
@@ -100,24 +96,34 @@ pub fn check(view: &View, report: &mut Report) -> BTreeSet<(Address, Id)> {
     for ((tenant, batch, run, step, bound), shown) in challenges {
         let earlier =
             |lie: &&&rogue::Record| lie.run == run && (lie.step, lie.bound) < (step, bound);
-        let taken_back = lies
-            .iter()
-            .filter(earlier)
-            .filter(|lie| first_verdicts.contains_key(&lie.worker) || lacks_keys(view, lie));
-        let (shown, rewinds) = (shown.len(), taken_back.count());
+        // A liar who cannot be convicted may come back, and lie to the next challenge too.
+        let cause = |lie: &&rogue::Record| match lacks_keys(view, lie) {
+            true => Some((lie.worker, Some(lie.challenges))),
+            false => first_verdicts.contains_key(&lie.worker).then_some((lie.worker, None)),
+        };
+        // One convict's lies may be taken back in the rewinds for others, so all of the run's count.
+        let causes =
+            BTreeSet::from_iter(lies.iter().filter(|lie| lie.run == run).filter_map(cause));
+        let taken_back = lies.iter().filter(earlier).filter_map(cause).count();
+        let (shown, rewinds) = (shown.len(), causes.len().min(taken_back));
         hold!(
             report,
             Challenges,
             shown <= 1 + rewinds,
-            "batch {batch} of {tenant}: {shown} challenges for {step}, after {rewinds} convicts' lies"
+            "batch {batch} of {tenant}: {shown} challenges for {step}, after {rewinds} convictions"
         );
     }
     convicts
 }
 
-/// Evidence holds the chunk's keys, so a lie about a chunk that has lost one may go unpunished.
+/// Evidence holds the chunk's keys, so a lie about a chunk that lacks one during its job may go unpunished.
 fn lacks_keys(view: &View, lie: &rogue::Record) -> bool {
-    let mut damaged = view.damage().flat_map(|damage| &damage.places);
+    let Some(batch) = view.batches.get(&Name { tenant: &lie.tenant, batch: lie.batch }) else {
+        return false;
+    };
+    let ended =
+        batch.sightings.iter().filter(|(_, seen)| seen.is_final()).map(|(line, _)| line.end);
+    let mut damaged = view.damaged_inputs(batch, ended.min().unwrap_or(u64::MAX));
     damaged.any(|place| lie.keys.iter().any(|key| place.key() == format!("keys/{key}")))
 }
 

@@ -122,7 +122,7 @@ fn has_causes(
     };
     let broken = [Witness::Unsatisfied, Witness::Malformed, Witness::Foreign].into_iter().any(sent);
     let hurried = any(|ask| matches!(ask, Ask::Submit { deadline_s: Some(_), .. }));
-    let exposed = view.damaged_inputs(batch, line.end).next().is_some();
+    let exposed = view.damaged_inputs(batch, line.end).any(|place| !view.is_foreign(place, name));
     if job.state == JobState::Failed {
         let reason = job.failure.as_ref().filter(|failure| !failure.reason.is_empty());
         let earned = reason.is_some_and(|failure| match failure.code {

@@ -18,6 +18,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::Result;
 use shardproof_circuit::Digest;
+use shardproof_protocol::Id;
 
 use crate::rogue::{self, read_logs};
 use history::Entry;
@@ -36,6 +37,21 @@ pub struct Record {
     pub evidence: BTreeMap<Digest, Vec<u8>>,
     /// The service's limit on attempts, if it is so low that liars can make a job fail.
     pub max_attempts: Option<u32>,
+    /// Those of the metadata store from the bucket, in order. None may lose anything.
+    pub restores: Vec<Restore>,
+}
+
+/// What a restore said, and what it found.
+#[derive(Clone)]
+pub struct Restore {
+    /// When it ended.
+    pub at: u64,
+    /// What receipts carry from `next_receipt` on.
+    pub history: Id,
+    /// The number of the first receipt after it.
+    pub next_receipt: u64,
+    /// The runs on record. Their journals may have lost their ends, so live ones start afresh.
+    pub runs: Vec<Id>,
 }
 
 impl Record {
@@ -46,7 +62,7 @@ impl Record {
             logs.extend(read_logs(folder)?);
         }
         let (entries, evidence) = (history::read(dir)?, history::read_evidence(dir)?);
-        Ok(Self { entries, logs, evidence, max_attempts: None })
+        Ok(Self { entries, logs, evidence, max_attempts: None, restores: Vec::new() })
     }
 
     /// An error is a record that cannot be judged.

@@ -54,7 +54,8 @@ pub fn check(view: &View, convicts: &BTreeSet<(Address, Id)>, report: &mut Repor
         let genuine = signed.verify() && signed.signer == feed[0].receipt.signer;
         hold!(report, Receipts, genuine, "receipt {number} lacks the service's signature");
         let place = (receipt.number, receipt.previous, receipt.history);
-        let history = feed[0].receipt.receipt.history;
+        let restore = view.record.restores.iter().rfind(|it| it.next_receipt <= number);
+        let history = restore.map_or(feed[0].receipt.receipt.history, |it| it.history);
         let chained = place == (number, previous.replace(signed.digest), history);
         hold!(report, Receipts, chained, "receipt {number} does not follow the one before it");
         hold!(report, Receipts, runs.insert(receipt.run), "receipt {number} is its run's second");

@@ -96,7 +96,7 @@ impl Report {
         Self { seen, faults, promises: BTreeMap::new() }
     }
 
-    pub(super) fn hold(&mut self, promise: Promise, holds: bool, otherwise: fmt::Arguments) {
+    pub(crate) fn hold(&mut self, promise: Promise, holds: bool, otherwise: fmt::Arguments) {
         let tally = self.promises.entry(promise).or_default();
         tally.checks += 1;
         tally.violations += u64::from(!holds);

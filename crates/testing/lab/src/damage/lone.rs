@@ -11,6 +11,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::process::{Launch, Process, free_port};
 
+const START_WITHIN: Duration = Duration::from_secs(60);
 const ACCESS_KEY: &str = "shardproof";
 const SECRET: &str = "0123456789abcdef0123456789abcdef0123456789abcdef0123456789abcdef";
 
@@ -80,9 +81,14 @@ impl Lone {
             launch = launch.flag(&format!("-{part}.port.grpc"), free_port()?.to_string());
         }
         let lone = Self::start(launch, format!("127.0.0.1:{port}")).await?;
-        // The first write makes the bucket.
+        // The first write makes the bucket. It fails until the volume server has joined.
         let blobs = Self::config(dir, "unused", &lone.address).open().await?.1;
-        blobs.put("_doctor/first", "write".into()).await?;
+        let first_write = async {
+            while blobs.put("_doctor/first", "write".into()).await.is_err() {
+                sleep(Duration::from_millis(100)).await;
+            }
+        };
+        timeout(START_WITHIN, first_write).await.with_context(|| lone._process.last_words())?;
         blobs.delete_prefix("_doctor").await?;
         Ok(lone)
     }
@@ -94,7 +100,7 @@ impl Lone {
                 sleep(Duration::from_millis(25)).await;
             }
         };
-        timeout(Duration::from_secs(60), listening).await.with_context(|| process.last_words())?;
+        timeout(START_WITHIN, listening).await.with_context(|| process.last_words())?;
         Ok(Self { address, _process: process })
     }
 

@@ -1,10 +1,10 @@
-//! A proxy in front of S3 that delays or refuses chosen requests.
+//! A proxy in front of S3 that delays, slows, cuts or refuses chosen requests.
 
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
+use tokio::io::{AsyncBufReadExt, AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
@@ -17,6 +17,12 @@ pub enum Meddling {
     Answer(u16),
     /// Its connection is closed so much later, and it never reaches the store.
     GiveUp(Duration),
+    /// It and its answer each move so many bytes a second.
+    Throttle(u64),
+    /// Its connection is closed after so many bytes of the answer.
+    CutAfter(u64),
+    /// An answer of more than so many bytes, with its head, becomes a 500.
+    Shed(usize),
 }
 
 type Rule = Arc<dyn Fn(&str) -> Option<Meddling> + Send + Sync>;
@@ -66,11 +72,40 @@ async fn serve(client: TcpStream, target: String, rules: watch::Receiver<Rule>) 
             tokio::time::sleep(delay).await;
             return Ok(());
         }
-        None => {}
+        _ => {}
     }
     let mut store = TcpStream::connect(target).await?;
     store.set_nodelay(true)?;
     client.get_ref().set_nodelay(true)?;
     store.write_all(format!("{line}Connection: close\r\n").as_bytes()).await?;
-    tokio::io::copy_bidirectional(&mut client, &mut store).await.map(drop)
+    let (speed, most) = match meddling {
+        Some(Meddling::Throttle(speed)) => (speed, u64::MAX),
+        Some(Meddling::CutAfter(bytes)) => (1 << 30, bytes),
+        Some(Meddling::Shed(bytes)) => {
+            store.write_all(client.buffer()).await?;
+            let mut answer = Vec::new();
+            store.read_to_end(&mut answer).await?;
+            let shed = b"HTTP/1.1 500 Shed\r\nContent-Length: 0\r\nConnection: close\r\n\r\n";
+            return client.write_all(if answer.len() > bytes { shed } else { &answer }).await;
+        }
+        _ => return tokio::io::copy_bidirectional(&mut client, &mut store).await.map(drop),
+    };
+    let ((asked, told), (answer, onward)) = (tokio::io::split(client), store.split());
+    tokio::select! {
+        ended = pass_on(asked, onward, speed) => ended,
+        ended = pass_on(answer.take(most), told, speed) => ended,
+    }
+}
+
+async fn pass_on(
+    mut from: impl AsyncRead + Unpin,
+    mut to: impl AsyncWrite + Unpin,
+    bytes_per_second: u64,
+) -> io::Result<()> {
+    let mut piece = vec![0; (bytes_per_second as usize / 10).clamp(1, 64 << 10)];
+    while let bytes @ 1.. = from.read(&mut piece).await? {
+        to.write_all(&piece[..bytes]).await?;
+        tokio::time::sleep(Duration::from_secs_f64(bytes as f64 / bytes_per_second as f64)).await;
+    }
+    Ok(())
 }

@@ -5,7 +5,10 @@ mod meddler;
 mod raw;
 
 use std::collections::BTreeMap;
-use std::fmt;
+use std::os::fd::AsRawFd;
+use std::os::unix::net::UnixListener;
+use std::path::Path;
+use std::{fmt, fs, io};
 
 use rand::{Rng, RngExt};
 use serde::{Deserialize, Serialize};
@@ -64,6 +67,15 @@ impl fmt::Display for Place {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.write_str(self.key())
     }
+}
+
+/// Makes a file give an error to whoever opens it, as on a bad disk, until another takes its place.
+pub fn make_unreadable(file: &Path) -> io::Result<()> {
+    // A socket does that. Its path must be short when it is made.
+    let folder = fs::File::open(file.parent().unwrap_or(file))?;
+    let socket = format!("/proc/self/fd/{}/socket", folder.as_raw_fd());
+    UnixListener::bind(&socket)?;
+    fs::rename(socket, file)
 }
 
 /// What is done to some stored bytes.

@@ -25,7 +25,7 @@ const OPERATOR: &str = "";
 
 #[derive(Default)]
 pub struct History {
-    record: Record,
+    pub record: Record,
     /// Tenants' calls that have had no answer, and so may still act.
     unanswered: BTreeMap<u64, history::Call>,
     calls: u64,

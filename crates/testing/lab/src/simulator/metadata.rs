@@ -25,6 +25,13 @@ pub struct MetadataStore {
     candidates: Vec<(Seat, oneshot::Sender<Elected>)>,
 }
 
+impl MetadataStore {
+    /// No commit that is on its way applies afterwards.
+    pub fn replace(&mut self, records: BTreeMap<String, Vec<u8>>) {
+        *self = Self { records, epoch: self.epoch + 1, ..Self::default() };
+    }
+}
+
 type Elected = (u64, Arc<Notify>);
 
 pub fn connect(port: Port) -> Arc<dyn Metadata> {
@@ -129,7 +136,9 @@ impl World {
     fn apply(&mut self, write: Write) -> Result<()> {
         match write {
             Write::Put(key, value) => {
-                self.check_write(&key, &value)?;
+                if !self.is_restoring {
+                    self.check_write(&key, &value)?;
+                }
                 self.metadata.records.insert(key, value)
             }
             Write::Delete(key) => {

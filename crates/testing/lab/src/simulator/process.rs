@@ -20,7 +20,7 @@ use tokio::sync::mpsc;
 use tokio::time::{Instant, advance, sleep_until};
 
 use super::watch::Watch;
-use super::{Event, SECOND, Time, World, blobs, metadata};
+use super::{Event, SECOND, Time, World, blobs, disaster, metadata};
 
 /// At each reading, a wall clock is off by up to this much.
 const SKEW: Time = 86_400 * SECOND;
@@ -103,6 +103,8 @@ impl Process {
         let mut shop = Workshop::new(blobs.clone(), blobs, Identity::from_seed([7; 32]));
         let rng = ChaCha8Rng::from_rng(&mut world.rng).into();
         shop.host = Arc::new(Machine { port: port.clone(), rng });
+        let restore =
+            disaster::restore(port.clone(), metadata::connect(port.clone()), shop.clone());
         let node = Node::new(metadata::connect(port.clone()), shop);
         let config = IntakeConfig {
             srs: vec![world.setup.clone()],
@@ -117,7 +119,12 @@ impl Process {
         let (standing, collecting, mut policy) =
             (node.clone(), intake.clone(), world.policy.clone());
         policy.rules.instruments = Some(Arc::new(Watch::new(world.model, world.overdue.clone())));
-        let main = Box::pin(async move { standing.run("", policy, std::future::pending()).await });
+        let main: LocalBoxFuture<_> = match world.is_restoring {
+            true => Box::pin(restore),
+            false => {
+                Box::pin(async move { standing.run("", policy, std::future::pending()).await })
+            }
+        };
         runtime.spawn(async move { collecting.collect().await });
         let origin = (runtime.block_on(async { Instant::now() }), world.now);
         Ok(Self { outbox, main, runtime, port, node, intake, origin, now: world.now })

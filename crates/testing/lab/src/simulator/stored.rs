@@ -10,12 +10,12 @@ use bytes::Bytes;
 use object_store::memory::InMemory;
 use shardproof_accountable::{Head, Pin};
 use shardproof_circuit::Digest;
-use shardproof_coordinator::records::{EntryRecord, JobRecord, RunRecord, decode};
-use shardproof_coordinator::{Workshop, evidence, keys};
+use shardproof_coordinator::records::{EntryRecord, FeedHead, JobRecord, RunRecord, decode, key};
+use shardproof_coordinator::{Workshop, evidence, keys, worth};
 use shardproof_protocol::api::Pack;
 use shardproof_protocol::{Id, Identity, Request};
 use shardproof_prover::{Outline, Schedule};
-use shardproof_store::{Blobs, Envelope};
+use shardproof_store::{Blobs, Envelope, Worth};
 
 use super::World;
 use super::blobs::at_once;
@@ -63,7 +63,12 @@ impl World {
     pub(super) fn check_write(&mut self, key: &str, value: &[u8]) -> Result<()> {
         let value = Envelope::open(key, value).context("a record is not sealed")?.value;
         let before = self.written.intact.insert(key.into(), value.into());
-        if self.damage.struck(key) && before.as_deref() == Some(value) {
+        // A record that is mended is written as it was, or as empty if it could not be. After a
+        // restore, so is the entry that each journal may have lost.
+        let is_lost = value.is_empty()
+            && worth(key) == Worth::Replaceable
+            && (self.damage.struck(key) || self.tally.restores > 0);
+        if is_lost || self.damage.struck(key) && before.as_deref() == Some(value) {
             return Ok(());
         }
         let (written, is_new) = (&mut self.written, before.is_none());
@@ -117,6 +122,21 @@ impl World {
             ["floor", _] => self.tally.archived += 1,
             _ => {}
         }
+        Ok(())
+    }
+
+    /// A restore has dropped the commits that no mark held, and their numbers are free again.
+    pub(super) fn forget_what_was_never_marked(&mut self) -> Result<()> {
+        let Written { intact, receipts, verdicts, journals } = &mut self.written;
+        intact.clear();
+        for (key, value) in &self.metadata.records {
+            let value = Envelope::open(key, value).context("a record is not sealed")?.value;
+            intact.insert(key.clone(), value.into());
+        }
+        journals.retain(|&run, _| intact.contains_key(&key::run(run)));
+        let feed = intact.get(&key::receipt_count()).map(|feed| decode::<FeedHead>(feed));
+        receipts.split_off(&key::receipt(feed.transpose()?.unwrap_or_default().count));
+        verdicts.truncate(intact.keys().filter(|key| key.starts_with("verdict/")).count());
         Ok(())
     }
 

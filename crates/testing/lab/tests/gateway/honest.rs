@@ -103,3 +103,31 @@ async fn a_worker_asks_the_coordinator_when_its_url_names_a_node_that_lacks_the_
     })
     .await;
 }
+
+/// Another tenant names its own slices after this request's shard and slice, and is asked for later.
+#[tokio::test]
+async fn a_false_slice_does_not_stand_in_for_another_tenants_inputs() {
+    patiently(async {
+        let site = Site::new();
+        let coordinator = Coordinator::start(site.open_admission()).await;
+        let (mut joins, _worker) = (coordinator.lead(1), site.worker(&[&coordinator]));
+        let (mut session, [shard, _, slice]) = (joins.recv().await.unwrap(), digests(&wires(0)));
+        session.assign(&wires(0)).await;
+        for (run, stolen) in (2..10).zip([shard, slice].into_iter().cycle()) {
+            let mut request = wires(1);
+            request.job.run.0[0] = run;
+            let mut order = STORE.assign(&request, 9);
+            let Order::Assign { sources, .. } = &mut order else { unreachable!() };
+            sources[2].digest = stolen;
+            session.orders.send(order).await.unwrap();
+        }
+        loop {
+            match session.report().await.unwrap() {
+                Report::Reply(reply) if reply.request() == wires(0).digest() => break,
+                Report::Dropped { request, .. } => assert_ne!(request, wires(0).digest()),
+                _ => {}
+            }
+        }
+    })
+    .await;
+}

@@ -17,7 +17,7 @@ use tokio::task::JoinSet;
 use tonic::{Code, Streaming};
 
 use crate::patiently;
-use crate::rig::{Coordinator, Joined, STORE, Site, wires};
+use crate::rig::{Coordinator, Joined, STORE, Site, filled, wires};
 
 /// A worker's end of a session, without a worker.
 struct Raw {
@@ -35,7 +35,7 @@ async fn join(line: &Line) -> Result<Raw, Code> {
 }
 
 async fn fetch(line: &Line, digest: Digest) -> Result<Digest, Code> {
-    let wanted = line.login.call(pb::Wanted { digest: digest.0.into() });
+    let wanted = line.login.call(pb::Wanted::new(digest, None));
     let pieces = line.client.clone().fetch(wanted).await.map_err(|status| status.code())?;
     Ok(Digest::of(&pieces.into_inner().map_ok(|piece| piece.data).try_concat().await.unwrap()))
 }
@@ -266,7 +266,7 @@ async fn slow_downloads_make_nobody_else_wait() {
         for _ in 0..3 {
             let (line, raw, session) = granted(&site, &coordinator, &mut joins, &large).await;
             for _ in 0..4 {
-                let wanted = line.login.call(pb::Wanted { digest: large.digest.0.into() });
+                let wanted = line.login.call(pb::Wanted::new(large.digest, None));
                 let mut pieces = line.client.clone().fetch(wanted).await.unwrap().into_inner();
                 readers.spawn(async move {
                     while pieces.message().await.unwrap().is_some() {
@@ -311,6 +311,53 @@ async fn an_order_waits_for_no_store_and_brings_its_own_slice_once_and_no_other(
             let Ok(Order::Assign { sources, .. }) = message.into_order() else { panic!() };
             assert!(sources[0].key.starts_with("http") && sources[2].key.is_empty());
         }
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_key_has_one_place_in_the_queue_for_sessions() {
+    patiently(async {
+        let (site, hog) = (Site::new(), Identity::generate());
+        let config = GatewayConfig { max_workers: 16, ..site.open_admission() };
+        let coordinator = Coordinator::start(config).await;
+        let _joins = coordinator.lead(1);
+        let mut lines = Vec::new();
+        for _ in 0..48 {
+            lines.push(site.dial(&coordinator.url, &hog, None).await.unwrap());
+        }
+        let call = |line: Line| async move {
+            let hello = futures::stream::pending::<pb::FromWorker>();
+            line.client.clone().session(line.login.call(hello)).await.err()
+        };
+        // Sixteen get in at once, and the rest would wait for twenty seconds.
+        let calls: JoinSet<_> = lines.into_iter().map(call).collect();
+        let refusals = calls.join_all().await.into_iter().flatten();
+        assert!(refusals.filter(|why| why.message().contains("already")).count() > 0);
+    })
+    .await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue")]
+async fn one_order_does_not_let_a_stranger_download_without_end() {
+    patiently(async {
+        let site = Site::new();
+        let stores = Stores::start(&site.dir.path().join("stores")).await.unwrap();
+        let s3 = filled(stores.config().open().await.unwrap().1).await;
+        let coordinator = Coordinator::on(site.open_admission(), s3.clone(), s3);
+        let mut joins = coordinator.lead(1);
+        let line = site.dial(&coordinator.url, &Identity::generate(), None).await.unwrap();
+        let (mut raw, session) = (join(&line).await.unwrap(), joins.recv().await.unwrap());
+        session.assign(&wires(0)).await;
+        let order = raw.orders.message().await.unwrap().unwrap().into_order().unwrap();
+        let Order::Assign { sources, .. } = order else { panic!("it is another order") };
+        let mut downloads = 0;
+        for _ in 0..40 {
+            let got = reqwest::get(&sources[0].key).await;
+            downloads += usize::from(got.is_ok_and(|it| it.status().is_success()));
+        }
+        assert!(downloads <= 4, "known issue: one URL served {downloads} downloads");
     })
     .await;
 }

@@ -8,6 +8,7 @@ use shardproof_circuit::generate::Kind;
 use shardproof_coordinator::gateway::{Gateway, GatewayConfig, Reports, Term};
 use shardproof_coordinator::ledger::Revoked;
 use shardproof_lab::cluster::credentials::{CA, CERTIFICATE, CERTIFICATE_KEY, Credentials};
+use shardproof_lab::scratch::Scratch;
 use shardproof_protocol::api::{ApiError, ErrorCode};
 use shardproof_protocol::{Address, Hello, Identity, Order, Report, Request};
 use shardproof_prover::Query;
@@ -15,7 +16,6 @@ use shardproof_prover::fixture::Fixture;
 use shardproof_store::Blobs;
 use shardproof_worker::fixture::{Dialer, Line, ROOMY, Store, read_authorities, request};
 use shardproof_worker::{Config, Departure};
-use tempfile::TempDir;
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::JoinHandle;
 
@@ -36,7 +36,7 @@ pub async fn filled(blobs: Blobs) -> Blobs {
 
 /// A folder with certificates for this machine.
 pub struct Site {
-    pub dir: TempDir,
+    pub dir: Scratch,
     credentials: Credentials,
 }
 
@@ -60,7 +60,7 @@ pub struct Worker {
 
 impl Site {
     pub fn new() -> Self {
-        let dir = tempfile::tempdir().unwrap();
+        let dir = Scratch::new();
         let credentials = Credentials::create(dir.path(), &["127.0.0.1".into()], &[]).unwrap();
         Self { dir, credentials }
     }

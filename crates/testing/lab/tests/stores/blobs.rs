@@ -127,7 +127,7 @@ async fn presigned_urls_open_one_blob_and_spread_over_live_nodes() {
     let (dir, stores) = cluster().await;
     let (blobs, ttl) = (stores.config().open().await.unwrap().1, Duration::from_secs(600));
     let (http, bytes) = (reqwest::Client::new(), contents("slice", 100_000));
-    let url = blobs.presign_put("slices/0", ttl).await.unwrap();
+    let url = blobs.presign_put("slices/0", 100_000, ttl).await.unwrap();
     http.put(url).body(bytes.clone()).send().await.unwrap().error_for_status().unwrap();
     let url = blobs.presign_get("slices/0", ttl).await.unwrap();
     assert!(http.get(&url).send().await.unwrap().bytes().await.unwrap() == bytes);
@@ -166,7 +166,7 @@ async fn urls_are_safe_to_interrupt(config: StoreConfig) {
     let (blobs, http) = (config.open().await.unwrap().1, reqwest::Client::new());
     let key = |step| format!("granted/{step:02}");
     let grant = async |step| {
-        let url = blobs.presign_put(&key(step), Duration::from_secs(600)).await.unwrap();
+        let url = blobs.presign_put(&key(step), 10_000, Duration::from_secs(600)).await.unwrap();
         http.put(url).body(contents(&key(step), 10_000))
     };
     for step in 0..80 {
@@ -190,7 +190,7 @@ async fn a_blob_that_was_adopted_outlives_the_interruption_of_its_writer() {
             let key = format!("adopted/{lane}-{step}");
             let bytes = contents(&key, 10_000);
             let digest = blake3::hash(&bytes);
-            let url = blobs.presign_put(&key, Duration::from_secs(600)).await.unwrap();
+            let url = blobs.presign_put(&key, 10_000, Duration::from_secs(600)).await.unwrap();
             let began = Instant::now();
             // The patience hovers about the time that a write takes.
             match timeout(usual, http.put(url).body(bytes).send()).await {
@@ -243,11 +243,16 @@ async fn a_granted_url_can_neither_copy_a_blob_nor_make_us_fetch_a_longer_one() 
 async fn urls_grant_one_blob(config: StoreConfig) {
     let (blobs, http) = (config.open().await.unwrap().1, reqwest::Client::new());
     blobs.put("secret", contents("secret", 100)).await.unwrap();
-    let url = blobs.presign_put("granted", Duration::from_secs(600)).await.unwrap();
+    let grant =
+        async |bytes| blobs.presign_put("granted", bytes, Duration::from_secs(600)).await.unwrap();
+    let url = grant(0).await;
     let source = format!("/{}/secret", url.split('/').nth(3).unwrap());
-    let copy = http.put(&url).header("x-amz-copy-source", source).body("");
+    let copy =
+        http.put(&url).header("x-amz-copy-source", source).header("content-length", 0).body("");
     assert!(copy.send().await.unwrap().status().is_client_error());
 
+    let url = grant(11).await;
+    assert!(http.put(&url).body(vec![0; 12]).send().await.unwrap().status().is_client_error());
     http.put(&url).body(vec![0; 11]).send().await.unwrap().error_for_status().unwrap();
     assert!(matches!(raw(&blobs.at_most(10), "granted").await, Err(Error::Damaged(_))));
     assert_eq!(raw(&blobs.at_most(11), "granted").await, Ok(vec![0; 11].into()));

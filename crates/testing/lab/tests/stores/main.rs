@@ -9,13 +9,14 @@ mod metadata;
 mod operations;
 mod power;
 mod security;
+mod transfers;
 
 use std::time::Duration;
 
 use bytes::Bytes;
+use shardproof_lab::scratch::Scratch;
 use shardproof_lab::stores::Stores;
 use shardproof_store::{Blobs, Error, StoreConfig, Write};
-use tempfile::TempDir;
 
 /// Runs each law of the conformance suite against the embedded and the clustered stores.
 macro_rules! conformance {
@@ -46,7 +47,7 @@ macro_rules! on_seaweedfs {
 
             $(#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
             async fn $law() {
-                let dir = tempfile::tempdir().unwrap();
+                let dir = shardproof_lab::scratch::Scratch::new();
                 let s3 = Lone::seaweedfs(dir.path()).await.unwrap();
                 super::$law(Lone::config(dir.path(), "unused", &s3.address)).await;
             })*
@@ -56,8 +57,9 @@ macro_rules! on_seaweedfs {
 pub(crate) use on_seaweedfs;
 
 /// In this order, the members are killed before their folder is removed.
-async fn cluster() -> (TempDir, Stores) {
-    let dir = tempfile::tempdir().unwrap();
+async fn cluster() -> (Scratch, Stores) {
+    let mut dir = Scratch::new();
+    dir.await_room_for_stores().await;
     let stores = Stores::start(dir.path()).await.unwrap();
     (dir, stores)
 }

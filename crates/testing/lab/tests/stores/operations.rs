@@ -1,5 +1,6 @@
 //! The procedures of docs/stores.md.
 
+use std::fs;
 use std::path::Path;
 use std::process::Command;
 
@@ -7,7 +8,7 @@ use shardproof_lab::stores::{Member, Stores};
 use shardproof_store::Error;
 
 use crate::load::Load;
-use crate::{cluster, etcdctl, eventually, put, record, records};
+use crate::{cluster, contents, etcdctl, eventually, put, raw, record, records};
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn an_empty_disk_does_not_count_until_it_has_caught_up() {
@@ -57,6 +58,210 @@ async fn a_member_that_could_not_read_its_log_at_first_does_not_keep_the_cluster
     eventually("it fails to read its log", has_tried).await;
     drop(squatter);
     stores.ready().await.unwrap();
+}
+
+/// A member that left the cluster to come back would leave two, and both would be needed.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_disk_may_be_lost_while_sound_members_come_back() {
+    let (_dir, stores) = cluster().await;
+    let metadata = stores.config().open().await.unwrap().0;
+    metadata.lead("a").await.unwrap().commit(vec![put("k", "v")]).await.unwrap();
+    let members = async || etcdctl(&stores, &["member", "list"]).await.stdout;
+    let before = members().await;
+    let restart_all = |lost: Option<&Member>| {
+        stores.etcd.iter().for_each(Member::kill);
+        lost.into_iter().for_each(|member| member.wipe().unwrap());
+        stores.etcd.iter().for_each(|member| member.restart().unwrap());
+    };
+    restart_all(None);
+    stores.ready().await.unwrap();
+    assert_eq!(String::from_utf8(members().await), String::from_utf8(before));
+
+    restart_all(None);
+    eventually("two are a quorum", async || metadata.leader().await.is_ok()).await;
+    restart_all(Some(&stores.etcd[2]));
+    stores.ready().await.unwrap();
+    assert_eq!(records(&stores.config()).await, [record("k", "v")]);
+}
+
+/// Its leader knew how long its log had been, and would never send it the rest again.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_follower_with_an_old_disk_catches_up_beside_a_running_leader() {
+    let (_dir, stores) = cluster().await;
+    let term = stores.config().open().await.unwrap().0.lead("a").await.unwrap();
+    for (index, member) in stores.etcd.iter().enumerate() {
+        let old = member.disk().with_extension("old");
+        member.kill();
+        copy(member.disk(), &old);
+        member.restart().unwrap();
+        stores.ready().await.unwrap();
+        term.commit(vec![put("k", &index.to_string())]).await.unwrap();
+        stores.ready().await.unwrap();
+        member.wipe().unwrap();
+        copy(&old, member.disk());
+        member.restart().unwrap();
+        stores.ready().await.unwrap();
+    }
+    term.resign().await;
+    for index in 0..3 {
+        assert_eq!(records(&stores.config_through(index)).await, [record("k", "2")]);
+    }
+}
+
+/// A cluster that is founded again has the same IDs, and the earlier one's log may be the longer.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_disk_of_an_earlier_cluster_does_not_win_after_a_power_cut() {
+    let (_dir, stores) = cluster().await;
+    let (first, earlier) = (&stores.etcd[0], stores.etcd[0].disk().with_extension("earlier"));
+    for member in &stores.etcd {
+        member.restart().unwrap();
+        stores.ready().await.unwrap();
+    }
+    first.kill();
+    copy(first.disk(), &earlier);
+    stores.etcd.iter().for_each(|member| member.wipe().unwrap());
+    stores.etcd.iter().for_each(|member| member.found().unwrap());
+    stores.ready().await.unwrap();
+    let metadata = stores.config().open().await.unwrap().0;
+    metadata.lead("a").await.unwrap().commit(vec![put("k", "v")]).await.unwrap();
+    stores.ready().await.unwrap();
+
+    stores.etcd.iter().for_each(Member::kill);
+    first.wipe().unwrap();
+    copy(&earlier, first.disk());
+    stores.etcd.iter().for_each(|member| member.restart().unwrap());
+    stores.ready().await.unwrap();
+    for index in 0..3 {
+        assert_eq!(records(&stores.config_through(index)).await, [record("k", "v")]);
+    }
+}
+
+/// The script finds members' names in the log, which also holds tenants' text.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_name_in_a_record_does_not_let_an_old_disk_vote() {
+    let (_dir, stores) = cluster().await;
+    let [first, second, third] = &stores.etcd[..] else { panic!("three members") };
+    let metadata = stores.config().open().await.unwrap().0;
+    let names = [0, 1, 2].map(|index| format!(r#""name":"member{index}-{}""#, "9".repeat(19)));
+    let (term, old) = (metadata.lead("a").await.unwrap(), first.disk().with_extension("old"));
+    term.commit(vec![put("k", &names.concat())]).await.unwrap();
+    stores.ready().await.unwrap();
+    first.kill();
+    copy(first.disk(), &old);
+    first.restart().unwrap();
+    stores.ready().await.unwrap();
+    second.kill();
+    term.commit(vec![put("k", "v")]).await.unwrap();
+    term.resign().await;
+
+    third.kill();
+    first.wipe().unwrap();
+    copy(&old, first.disk());
+    [first, second].into_iter().for_each(|member| member.restart().unwrap());
+    assert!(matches!(metadata.leader().await, Err(Error::Unavailable(_))));
+    third.restart().unwrap();
+    stores.ready().await.unwrap();
+    assert_eq!(records(&stores.config()).await, [record("k", "v")]);
+}
+
+/// Damage to the log shows as the script reads it, and damage to the database only once etcd runs.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_damaged_disk_is_replaced_even_after_a_power_cut() {
+    let (_dir, stores) = cluster().await;
+    for (member, file) in stores.etcd.iter().zip(["wal/0*.wal", "snap/db"]) {
+        assert!(etcdctl(&stores, &["put", "mark", "MARKMARK"]).await.status.success());
+        // A member that is told to stop writes its database first.
+        stores.ready().await.unwrap();
+        stop(member).await;
+        stores.etcd.iter().for_each(Member::kill);
+        let spoil = format!(r"LC_ALL=C sed -i 's/\x08MARKMARK/\x5eMARKMARK/g' data/member/{file}");
+        let spoiled = Command::new("bash").args(["-c", &spoil]).current_dir(member.disk()).status();
+        assert!(spoiled.unwrap().success());
+        let name = || fs::read(member.disk().join("name")).ok();
+        let damaged = name();
+        stores.etcd.iter().for_each(|member| member.restart().unwrap());
+        eventually("it is replaced", async || {
+            // As a service manager does.
+            if !member.process().is_running() {
+                member.restart().unwrap();
+            }
+            name() != damaged
+        })
+        .await;
+        stores.ready().await.unwrap();
+    }
+}
+
+/// It shows its position with a throwaway etcd, which a full disk kills.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_waiting_member_shows_its_position_again() {
+    let (_dir, stores) = cluster().await;
+    stores.etcd.iter().for_each(Member::kill);
+    stores.etcd[0].restart().unwrap();
+    end_child(&stores.etcd[0], "waiting-").await;
+    end_child(&stores.etcd[0], "waiting-").await;
+    stores.etcd[1..].iter().for_each(|member| member.restart().unwrap());
+    stores.ready().await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_node_that_dies_while_it_catches_up_starts_again() {
+    let (_dir, stores) = cluster().await;
+    stores.garage[1].kill();
+    stores.garage[0].restart().unwrap();
+    end_child(&stores.garage[0], "\0server\0").await;
+    stores.garage[1].restart().unwrap();
+    stores.ready().await.unwrap();
+}
+
+/// Its peers fail to read the one block for a while, as on disks that stall.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_node_serves_only_once_it_has_every_block_that_a_peer_has() {
+    let (_dir, stores) = cluster().await;
+    let ([node, peers @ ..], bytes) = (&stores.garage[..], contents("blob", 100_000)) else {
+        panic!("three nodes")
+    };
+    node.wipe().unwrap();
+    stores.config().open().await.unwrap().1.put("blob", bytes.clone()).await.unwrap();
+    let mut find = Command::new("find");
+    find.args(peers.iter().map(|peer| peer.disk().join("data"))).args(["-size", "100000c"]);
+    let found = String::from_utf8(find.output().unwrap().stdout).unwrap();
+    let blocks = Vec::from_iter(found.lines().map(Path::new));
+    assert!(blocks.len() >= 2, "{found}");
+    for block in &blocks {
+        fs::rename(block, block.with_extension("aside")).unwrap();
+        fs::create_dir(block).unwrap();
+    }
+    node.restart().unwrap();
+    let log = || fs::read_to_string(node.process().log()).unwrap();
+    eventually("six rounds", async || log().contains("round 6") || log().contains("caught up"))
+        .await;
+    assert!(!log().contains("caught up"));
+    for block in &blocks {
+        fs::remove_dir(block).unwrap();
+        fs::rename(block.with_extension("aside"), block).unwrap();
+    }
+    stores.ready().await.unwrap();
+    peers.iter().for_each(Member::kill);
+    assert_eq!(raw(&stores.config_through(0).open().await.unwrap().1, "blob").await, Ok(bytes));
+}
+
+/// Waits until the member's script has a child with this in its arguments, and kills that.
+async fn end_child(member: &Member, argument: &str) {
+    let script = member.process().id().unwrap();
+    let read = |path: String| fs::read_to_string(path).unwrap_or_default();
+    let is_wanted = |pid: &&str| read(format!("/proc/{pid}/cmdline")).contains(argument);
+    let is_script = |pid: &&str| read(format!("/proc/{pid}/cmdline")).starts_with("bash");
+    let has_killed = async || {
+        let children = read(format!("/proc/{script}/task/{script}/children"));
+        let Some(pid) = children.split(' ').filter(|it| !is_script(it)).find(is_wanted) else {
+            return false;
+        };
+        Command::new("bash").args(["-c", "kill -KILL $0", pid]).status().unwrap();
+        eventually("it ends", async || !is_wanted(&pid)).await;
+        true
+    };
+    eventually("the script starts it", has_killed).await;
 }
 
 /// The third member runs, so it votes for whoever asks, and it knows nothing of the second's past.

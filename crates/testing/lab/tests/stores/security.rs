@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::path::Path;
+use std::process::Command;
 use std::sync::Arc;
 
 use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, DnType, IsCa, KeyPair};
@@ -16,7 +17,7 @@ use crate::{cluster, contents, put, record, records};
 
 #[tokio::test]
 async fn etcd_and_its_clients_check_each_others_certificates() {
-    let dir = tempfile::tempdir().unwrap();
+    let dir = shardproof_lab::scratch::Scratch::new();
     let (ours, stranger) = (certify(dir.path(), "ours"), certify(dir.path(), "stranger"));
     let stores = Stores::start_with(dir.path(), Some(ours)).await.unwrap();
     let good = || stores.config();
@@ -38,10 +39,36 @@ async fn etcd_and_its_clients_check_each_others_certificates() {
     assert_eq!(refusals, (true, true, true, true));
 
     term.resign().await;
+    stores.etcd[1].restart().unwrap();
+    stores.ready().await.unwrap();
     stores.etcd[0].wipe().unwrap();
     stores.etcd[0].restart().unwrap();
     stores.ready().await.unwrap();
     assert_eq!(records(&stores.config_through(0)).await, [record("k", "v")]);
+}
+
+/// A stand-in for etcd prints the flags that it is given, so no port is opened.
+#[test]
+fn etcd_listens_only_where_it_is_told_and_beyond_loopback_only_with_tls() {
+    let dir = tempfile::tempdir().unwrap();
+    std::os::unix::fs::symlink("/bin/echo", dir.path().join("etcd")).unwrap();
+    let deploy = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../../deploy");
+    let found = |variables: &str| {
+        let mut script = Command::new(deploy.join("etcd-member"));
+        script.env("PATH", format!("{}:{}", dir.path().display(), std::env::var("PATH").unwrap()));
+        let lines = variables.lines().filter(|line| !line.starts_with('#'));
+        script.envs(lines.filter_map(|line| line.split_once('=')));
+        let output = script.arg("found").arg(dir.path()).args(["0", "192.0.2.1:2379"]).output();
+        let output = output.unwrap();
+        output.status.success().then(|| String::from_utf8(output.stdout).unwrap())
+    };
+    assert_eq!(found(""), None);
+    let plain = found("SHARDPROOF_ETCD_PLAIN=1").unwrap();
+    assert!(
+        plain.contains("--listen-client-urls http://192.0.2.1:2379") && !plain.contains("0.0.0.0")
+    );
+    let shipped = found(&fs::read_to_string(deploy.join("systemd/stores.env")).unwrap()).unwrap();
+    assert!(shipped.contains("--client-cert-auth") && shipped.contains("--peer-client-cert-auth"));
 }
 
 #[tokio::test]

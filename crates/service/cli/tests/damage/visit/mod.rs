@@ -8,7 +8,7 @@ use std::fs;
 use anyhow::{Context, Result};
 use shardproof_client::Client;
 use shardproof_lab::cluster::{Cluster, Role};
-use shardproof_lab::damage::{Changes, Place};
+use shardproof_lab::damage::{Changes, Place, make_unreadable};
 use shardproof_protocol::api::{ErrorCode, JobState};
 use tokio::time::timeout;
 
@@ -21,10 +21,9 @@ use crate::{FOR_EVER, TENANTS, until};
 
 /// A swap harms two keys, and the second may be named only once the first is mended.
 const REMEDIES: usize = 2;
-/// With no copy of these, nothing says whose stores they are, or what else is missing.
-const STOP_EVERYBODY: [&str; 2] = ["deployment", "history"];
+/// With no copy of this, nothing says whose stores they are, or what else is missing.
+const STOPS_EVERYBODY: &str = "deployment";
 
-const DELETES_AN_ENTRY: &str = "Delete entry/*/* (all copies)";
 /// What a coordinator says when it has been elected, and will not lead.
 const WHY_NOT: [&str; 2] = ["cannot recover", "the stores are refused"];
 
@@ -35,6 +34,11 @@ pub async fn run(original: &Original, case: &Case) -> Result<BTreeMap<Breach, St
     let mut contents: Changes = sound.chain(case.changes.clone()).collect();
     contents.retain(|_, bytes| bytes.is_some());
     site.raw.apply(contents).await?;
+    for place in case.changes.keys().filter(|_| case.gives_errors) {
+        let file = site.path("coordinator-0/blobs").join(place.key());
+        fs::create_dir_all(file.parent().context("a blob is in a folder")?)?;
+        make_unreadable(&file)?;
+    }
     let cluster = site.serve(&original.setup).await?;
     let connect = |name| Ok((name, impatient(cluster.tenant(name)?)?));
     let mut visit = Visit {
@@ -105,7 +109,7 @@ impl Visit<'_> {
         })
         .await?;
         match &why {
-            Some(why) if STOP_EVERYBODY.iter().any(|key| self.case.harms_both_copies_of(key)) => {
+            Some(why) if self.case.harms_both_copies_of(STOPS_EVERYBODY) => {
                 self.judge.owned("operator", "an election", &why.to_string());
             }
             _ => self.judge.hold(Breach::Bystander, why.is_none(), &why),
@@ -194,17 +198,6 @@ impl Visit<'_> {
         Ok(())
     }
 
-    /// A known limit: `docs/recovery.md` says that a run whose last entry is gone asks that barrier again.
-    fn leaves_no_trace(&self) -> bool {
-        let is_last = |place: &Place| {
-            let entry = place.subject();
-            let journal = entry.trim_end_matches(|c| c != '/');
-            let mut keys = self.original.contents.keys().map(Place::key);
-            !keys.any(|key| key.starts_with(journal) && key > &*entry)
-        };
-        self.case.to_string().starts_with(DELETES_AN_ENTRY) && self.case.changes.keys().all(is_last)
-    }
-
     /// Only a verdict may rewind a journal, and here nobody lies. So it must have been a new run.
     async fn check_that_no_run_went_back(&mut self) -> Result<()> {
         for name in std::mem::take(&mut self.judge.went_back) {
@@ -240,9 +233,7 @@ impl Visit<'_> {
                 (place, "is not logged"),
             );
         }
-        if !self.leaves_no_trace() {
-            self.check_that_no_run_went_back().await?;
-        }
+        self.check_that_no_run_went_back().await?;
         let convicts = &self.cluster.fleet.workers()[..CONVICTS];
         let are_gone = async || convicts.iter().all(|convict| !convict.process.is_running());
         until("the convicts' being turned away", are_gone).await

@@ -1,5 +1,5 @@
-//! Replaying the answers that another attempt disputes, and a random one of each worker's other
-//! unvouched answers.
+//! Replaying each request that got different answers, and a random one of each worker's unvouched
+//! answers.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -30,7 +30,7 @@ pub struct Audit {
     pub run: Id,
     pub journal: Journal,
     pub liars: BTreeSet<Address>,
-    /// The most that it may take.
+    /// The most that it may take. Disputes are apart from these, since each convicts a new key.
     pub samples: usize,
     /// Drawn after the run has ended, and never shown.
     pub seed: [u8; 32],
@@ -52,9 +52,9 @@ impl Audit {
             (self.journal.load(&shop.blobs).await?, self.journal.record.is_proved());
         let mut lines = journal.lines(is_proved);
         lines.retain(|line| line.unvouched.is_some() && !self.liars.contains(&line.worker));
-        let disputed: Vec<_> = lines.iter().filter(|line| line.is_disputed).copied().collect();
-        let mut samples = self.draw(lines);
-        if samples.is_empty() || self.samples == 0 {
+        let mut samples = self.draw(lines.clone());
+        let may_have_disputes = journal.attempt() > 1;
+        if !may_have_disputes && (samples.is_empty() || self.samples == 0) {
             return Ok(audited);
         }
         let (spec, manifest) =
@@ -65,16 +65,33 @@ impl Audit {
         if is_proved {
             samples.truncate(assignment.key.chunks.len().div_ceil(CHUNKS_PER_SAMPLE_IF_PROVED));
         }
-        let queries = shop.compute(move || run.journal().queries(run.assignment())).await?;
-        let mut convicts = BTreeSet::new();
-        // A worker can choose which of its answers is disputed, so a true one is no sample.
-        let disputed = disputed.into_iter().map(|line| (line, false));
-        for (line, is_sample) in disputed.chain(samples.into_iter().map(|line| (line, true))) {
-            if audited.unused == 0 || convicts.contains(&line.worker) {
+        let read = move || {
+            let queries = run.journal().queries(run.assignment());
+            let disputes = || run.journal().disputes(run.assignment(), &queries);
+            let failed = (!is_proved).then(|| run.journal().failed_requests(run.assignment()));
+            (may_have_disputes.then(disputes).unwrap_or_default(), queries, failed)
+        };
+        let (disputes, queries, failed) = shop.compute(read).await?;
+        // With no proof, the request that got the first lie may never have been answered again.
+        let (mut suspects, mut convicts) = (lines, self.liars.clone());
+        let failed = failed.unwrap_or_default();
+        suspects.retain(|line| line.unvouched.is_some_and(|it| failed.contains(&it.request())));
+        suspects.sort_by_key(|line| line.barrier);
+        for dispute in disputes {
+            let Some(computation) = dispute.replay(&assignment, &convicts) else { continue };
+            let lies = Compute::new(computation, &places).run(shop).await?.lies;
+            convicts.extend(lies.iter().map(|(verdict, _)| verdict.worker()));
+            audited.convictions.extend(file(shop, &lies).await?);
+        }
+        let samples = samples.into_iter().map(|line| (line, true));
+        for (line, is_sample) in samples.chain(suspects.into_iter().map(|line| (line, false))) {
+            let is_due = audited.unused > 0 && !convicts.contains(&line.worker);
+            let Some(request) = is_due.then(|| line.request(&assignment, &queries)).flatten()
+            else {
+                audited.passed.remove(&line.worker);
                 continue;
-            }
-            let Some(request) = line.request(&assignment, &queries) else { continue };
-            let replies = line.unvouched.into_iter().cloned().collect();
+            };
+            let replies = line.unvouched.into_iter().map(Into::into).collect();
             let computation = Computation::settle(assignment.clone(), request, replies);
             let lies = Compute::new(computation, &places).run(shop).await?.lies;
             audited.passed.extend((is_sample && lies.is_empty()).then_some(line.worker));

@@ -124,9 +124,10 @@ impl Compute {
             Some(reads) => Some(shop.memory.take(reads.footprint.memory_bytes(bytes)).await),
             None => None,
         };
-        let inputs = self.sources.iter().map(async |(kind, source)| match kind.is_key() {
-            true => shop.key(source.digest).await,
-            false => shop.blobs.at_most(source.bytes).get(&source.key, source.digest).await,
+        // The task is tried again, and holds no memory meanwhile.
+        let inputs = self.sources.iter().map(async |(kind, source)| {
+            let store = if kind.is_key() { &shop.key_blobs } else { &shop.blobs };
+            store.at_most(source.bytes).impatient().get(&source.key, source.digest).await
         });
         let (inputs, computation) =
             (try_join_all(inputs.collect::<Vec<_>>()).await?, self.computation.clone());

@@ -8,18 +8,21 @@ use tonic::codegen::http::uri::PathAndQuery;
 use tonic::transport::{Certificate, Channel, ClientTlsConfig, Endpoint, Identity};
 use tonic::{Code, Status};
 
-use super::wire::{Compaction, Op, Outcome, Range, Txn};
+use super::wire::{AlarmCall, Alarms, Compaction, Op, Outcome, Range, Txn};
 use crate::members::{Members, Patience};
 use crate::{Error, StoreConfig, config};
 
 const TXN: &str = "/etcdserverpb.KV/Txn";
 const COMPACT: &str = "/etcdserverpb.KV/Compact";
+const DEFRAGMENT: &str = "/etcdserverpb.Maintenance/Defragment";
+const ALARM: &str = "/etcdserverpb.Maintenance/Alarm";
+const LONGEST_DEFRAGMENTATION: Duration = Duration::from_secs(60);
 
 /// etcd drops a proposal that meets an election and says so only seconds later, so repeat early.
 const PATIENCE: Patience =
     Patience { member: Duration::from_millis(250), total: Duration::from_secs(6) };
 
-pub(super) struct Client(Members<Channel>);
+pub(super) struct Client(Members<Channel>, Vec<Channel>);
 
 impl Client {
     pub(super) fn new(config: &StoreConfig) -> Result<Self, Error> {
@@ -37,8 +40,8 @@ impl Client {
             }
             Ok(endpoint.connect_lazy())
         };
-        let channels = config.etcd.iter().map(connect).collect::<Result<_, Error>>()?;
-        Ok(Self(Members::new(channels, |channel| probe(channel).boxed())))
+        let channels: Vec<_> = config.etcd.iter().map(connect).collect::<Result<_, Error>>()?;
+        Ok(Self(Members::new(channels.clone(), |channel| probe(channel).boxed()), channels))
     }
 
     /// The transaction may be applied more than once, and after this has returned.
@@ -48,6 +51,27 @@ impl Client {
 
     pub(super) async fn compact(&self, revision: i64) -> Result<(), Error> {
         self.0.any(PATIENCE, |channel| call(channel, COMPACT, Compaction { revision })).await
+    }
+
+    /// Once etcd has reached its quota it takes no write, not even an election's, until its history
+    /// is dropped, each member's file is shrunk and its alarm is ended. If it is still full then, it
+    /// raises the alarm again.
+    pub(super) async fn make_room(&self) -> Result<(), Error> {
+        let look = Txn { then: vec![Op::get(super::LEADER)], ..Txn::default() };
+        // This fails if it was done before.
+        drop(self.compact(self.txn(look).await?.header.revision).await);
+        for channel in &self.1 {
+            let shrunk = call::<(), ()>(channel.clone(), DEFRAGMENT, ());
+            drop(tokio::time::timeout(LONGEST_DEFRAGMENTATION, shrunk).await);
+        }
+        let ask = |action, member, kind| {
+            let request = AlarmCall { action, member, kind };
+            self.0.any(PATIENCE, move |channel| call::<_, Alarms>(channel, ALARM, request.clone()))
+        };
+        for alarm in ask(0, 0, 0).await?.raised.into_iter().filter(|alarm| alarm.kind == 1) {
+            ask(2, alarm.member, alarm.kind).await?;
+        }
+        Ok(())
     }
 }
 

@@ -104,11 +104,21 @@ impl Metadata for Etcd {
     async fn lead(&self, advertise: &str) -> Result<Arc<dyn Term>, Error> {
         let claim = Claim { nonce: rand::random(), advertise: advertise.to_owned() };
         let mut vigil = Vigil { pulse: 0, still: Duration::ZERO, looked: Instant::now() };
+        let mut has_made_room = false;
         loop {
             match self.campaign(&claim, &mut vigil).await {
                 Ok(Some(epoch)) => return Ok(EtcdTerm::begin(self.0.clone(), claim, epoch)),
                 Ok(None) => {}
                 Err(error @ Error::Unavailable(_)) => tracing::warn!(%error, "waiting for etcd"),
+                Err(error @ Error::Full(_)) if !std::mem::replace(&mut has_made_room, true) => {
+                    tracing::error!(%error, "making room in etcd");
+                    self.0.make_room().await?;
+                }
+                // Members serve nothing while they shrink their files, so that is not done often.
+                Err(error @ Error::Full(_)) => {
+                    sleep(TAKE_OVER_AFTER).await;
+                    return Err(error);
+                }
                 Err(error) => return Err(error),
             }
         }

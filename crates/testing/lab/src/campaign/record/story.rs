@@ -20,6 +20,8 @@ use crate::checker::history::{Answer, Ask, Witness};
 use crate::tenant::Batch;
 
 const PAUSE: Duration = Duration::from_millis(100);
+/// Of a deadline that the tenant set, before it skips the batch.
+const MOST_MISSES: u32 = 5;
 /// Of each statement in turn. A batch's rival may have another number, and may share a witness with another batch.
 const WITNESSES: [u8; 5] = [1, 1, 3, 1, 2];
 
@@ -113,13 +115,24 @@ impl<'a> Story<'a> {
     }
 
     async fn see_through(&mut self, offer: &Offer) {
-        let batch = self.batch;
+        let (batch, mut misses) = (self.batch, 0);
         loop {
             match self.seat.caller.ask(Route::Patient, Ask::Wait { batch }).await {
                 Answer::Job(job) if job.state != JobState::Failed => return,
                 Answer::Job(job) => match job.failure.map(|failure| failure.code) {
                     Some(FailureCode::UnsatisfiedWitness | FailureCode::WitnessLost) => {
                         self.submit(offer).await;
+                    }
+                    // A retry has the same deadline, which a busy machine may never meet.
+                    Some(FailureCode::DeadlinePassed) if offer.deadline_s.is_some() => {
+                        misses += 1;
+                        let is_hopeless = misses > MOST_MISSES;
+                        self.steer(&if is_hopeless {
+                            Ask::Skip { batch }
+                        } else {
+                            Ask::Retry { batch }
+                        })
+                        .await;
                     }
                     _ => self.steer(&Ask::Retry { batch }).await,
                 },

@@ -68,7 +68,7 @@ async fn largest_offer(session: &mut Session) -> Result<Digest> {
 }
 
 async fn read_slowly(Line { mut client, login }: Line, blob: Digest) -> Result<()> {
-    let wanted = login.call(pb::Wanted { digest: blob.0.into() });
+    let wanted = login.call(pb::Wanted::new(blob, None));
     let mut pieces = client.fetch(wanted).await?.into_inner();
     while pieces.message().await?.is_some() {
         sleep(BETWEEN_PIECES).await;

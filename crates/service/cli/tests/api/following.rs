@@ -1,0 +1,86 @@
+//! A caller that goes away and comes back, or outlives the service's state, misses nothing in silence.
+
+use std::fs;
+
+use shardproof_lab::damage::Meddler;
+use shardproof_protocol::api::JobState;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+
+use crate::service::{SMALL, Service};
+
+async fn events(service: &Service, last_id: Option<&str>) -> reqwest::Response {
+    let url = format!("{}/v1/events", service.cluster.urls()[0]);
+    let request = reqwest::Client::new().get(url).bearer_auth(service.token("alice"));
+    let request = last_id.iter().fold(request, |request, id| request.header("Last-Event-ID", *id));
+    request.send().await.unwrap()
+}
+
+#[tokio::test]
+async fn a_follower_is_told_its_place_at_once_and_which_history_that_is_in() {
+    let service = Service::start(SMALL).await;
+    assert_eq!(events(&service, None).await.chunk().await.unwrap().unwrap(), "id: 0\n\n");
+    let of_another = format!("0@{}", "a".repeat(32));
+    assert!(events(&service, Some(&of_another)).await.text().await.unwrap().contains("forked"));
+
+    service.submit(0, 0).await.unwrap();
+    service.await_receipts(1).await;
+    let receipt = service.cluster.operator().unwrap().receipts(0).await.unwrap().remove(0);
+    let page = service.alice.proofs(0).await.unwrap();
+    assert_eq!(page.history, Some(receipt.receipt.receipt.history));
+}
+
+#[tokio::test]
+async fn an_export_over_http_1_0_says_how_long_it_is() {
+    let service = Service::start(SMALL).await;
+    service.submit(0, 0).await.unwrap();
+    service.await_receipts(1).await;
+    let mut socket =
+        TcpStream::connect(service.cluster.urls()[0].replace("http://", "")).await.unwrap();
+    let token = service.token("market");
+    let request =
+        format!("GET /v1/receipts.csv?from=0 HTTP/1.0\r\nAuthorization: Bearer {token}\r\n\r\n");
+    socket.write_all(request.as_bytes()).await.unwrap();
+    let mut answer = String::new();
+    socket.read_to_string(&mut answer).await.unwrap();
+    let (head, body) = answer.split_once("\r\n\r\n").unwrap();
+    assert_eq!(body, service.impatient("market").receipts_csv(0).await.unwrap());
+    assert!(head.lines().any(|line| line == format!("content-length: {}", body.len())), "{head}");
+}
+
+#[tokio::test]
+async fn a_client_follows_a_circuit_that_was_registered_again_with_another_cut() {
+    let service = Service::start(SMALL).await;
+    service.submit(0, 0).await.unwrap();
+    let coordinator = &service.cluster.coordinators[0];
+    coordinator.process.kill();
+    // Nothing may remember the old service, or the new one would be refused as a rollback.
+    service.cluster.fleet.workers().iter().for_each(|worker| worker.process.kill());
+    fs::remove_dir_all(&coordinator.disk).unwrap();
+    coordinator.process.restart().unwrap();
+    let again = service.alice.register(&service.folder.path("circuit"), Some(256), |_| ()).await;
+    assert_eq!(again.unwrap().id, service.circuit);
+    assert_eq!(service.submit(0, 0).await.unwrap().state, JobState::Proving);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_witness_that_is_rewritten_while_it_is_sent_is_an_error() {
+    let service = Service::start(SMALL).await;
+    let witness = service.witness(0);
+    let proxy = Meddler::before(&service.cluster.urls()[0].replace("http://", "")).await.unwrap();
+    let file = witness.clone();
+    proxy.meddle(move |request| {
+        if request.contains("/shards/") {
+            fs::File::create(&file).unwrap();
+        }
+        None
+    });
+    let (token, circuit) = (service.token("alice"), service.circuit);
+    let words = format!(
+        "submit --url http://{} --token {token} --circuit {circuit} --batch 0 --cache cache --slicing client --witness {}",
+        proxy.address,
+        witness.display()
+    );
+    tokio::task::block_in_place(|| service.folder.run(2, &words));
+    assert_eq!(service.alice.jobs(None, 10).await.unwrap().jobs, []);
+}

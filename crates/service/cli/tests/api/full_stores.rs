@@ -1,0 +1,102 @@
+//! A store that takes no writes, or has a damaged key, must not keep a leader from carrying on.
+
+use std::ffi::OsStr;
+use std::os::unix::ffi::OsStrExt;
+use std::process::Command;
+
+use shardproof_coordinator::keys;
+use shardproof_lab::cluster::Role;
+use shardproof_lab::damage::{Meddling, Place, RawStores};
+
+use crate::lone::{OnS3, log};
+use crate::service::{SMALL, Shape, eventually};
+
+fn refuse_marks(site: &OnS3) {
+    let is_mark = |request: &str| request.starts_with("PUT /shardproof/deployment/");
+    site.bucket.meddle(move |request| is_mark(request).then_some(Meddling::Answer(403)));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_full_bucket_loses_an_expired_upload_and_keeps_its_term_and_what_its_marks_need() {
+    let site = OnS3::start(Shape { workers: 0, flags: "--upload-expiry 12", ..SMALL }).await;
+    let (service, blobs) = (&site.service, site.config.open().await.unwrap().1);
+    service.submit(0, 0).await.unwrap();
+    let needed = blobs.list(keys::UPLOADS).await.unwrap();
+    let (upload, slices) = (service.open(1, 1).await, service.slices(&service.witness(1)).await);
+    service.put_slices(&upload, &slices[..1]).await.ok();
+    refuse_marks(&site);
+    // The job ends, but the latest mark has it live.
+    service.cluster.fleet.add(vec![Role::Worker]).unwrap();
+    eventually("the proof", async || log(site.coordinator()).contains("proved")).await;
+    let left = async || blobs.list(keys::UPLOADS).await.unwrap();
+    eventually("collection", async || left().await.len() <= needed.len()).await;
+    assert_eq!(left().await, needed);
+    assert!(!log(site.coordinator()).contains("not leading"));
+    site.bucket.meddle(|_| None);
+    service.proved(0, 0).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_term_that_has_to_mend_a_record_while_the_bucket_is_full_does_not_hang() {
+    let site = OnS3::start(SMALL).await;
+    let (service, raw) = (&site.service, RawStores::open(site.config.clone()).unwrap());
+    service.submit(0, 0).await.unwrap();
+    let proof = service.proved(0, 0).await;
+    let upload = service.open(1, 1).await.replace("/v1/uploads", "upload");
+    site.coordinator().process.kill();
+    raw.apply([(Place::Record(upload), Some(vec![0]))].into()).await.unwrap();
+    refuse_marks(&site);
+    site.coordinator().process.restart().unwrap();
+    assert_eq!(service.proved(0, 0).await, proof);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_etcd_that_has_reached_its_quota_is_given_room_again() {
+    let site = OnS3::start(SMALL).await;
+    let alarm = format!("http://{}/v3/maintenance/alarm", site.etcd.address);
+    let raise = r#"{"action":"ACTIVATE","memberID":"1","alarm":"NOSPACE"}"#;
+    let raised = reqwest::Client::new().post(alarm).body(raise).send().await.unwrap();
+    assert!(raised.text().await.unwrap().contains("NOSPACE"));
+    site.service.submit(0, 0).await.unwrap();
+    site.service.proved(0, 0).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_key_that_is_not_text_stops_no_leader() {
+    let site = OnS3::start(SMALL).await;
+    let key = OsStr::from_bytes(b"shardproof/records/\xeaob/alice/0");
+    let mut put = Command::new("etcdctl");
+    put.args(["--endpoints", &site.etcd.address, "put"]).arg(key).arg("value");
+    assert!(put.output().unwrap().status.success());
+    site.coordinator().process.restart().unwrap();
+    site.service.alice.skip(0).await.unwrap();
+    assert!(log(site.coordinator()).contains(r"\xeaob/alice/0"));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_backup_that_was_killed_does_not_stop_collection() {
+    let site = OnS3::start(SMALL).await;
+    let blobs = site.config.open().await.unwrap().1;
+    // One is long past, and the bucket has no room to answer the other.
+    let is_answer = |request: &str| request.starts_with("PUT") && request.contains("-2/records");
+    site.bucket.meddle(move |request| is_answer(request).then_some(Meddling::Answer(403)));
+    for name in ["1000-1", "99999999999-2"] {
+        blobs.put(&format!("{}/backup-{name}/request", keys::JOURNALS), "".into()).await.unwrap();
+    }
+    site.service.submit(0, 0).await.unwrap();
+    site.service.proved(0, 0).await;
+    eventually("collection", async || blobs.list(keys::UPLOADS).await.unwrap().is_empty()).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "known issue")]
+async fn a_tenant_can_free_a_bucket_that_its_live_witness_fills() {
+    let site = OnS3::start(Shape { workers: 0, ..SMALL }).await;
+    let (alice, blobs) = (site.service.impatient("alice"), site.config.open().await.unwrap().1);
+    site.service.submit(0, 0).await.unwrap();
+    refuse_marks(&site);
+    drop((alice.cancel(0).await, alice.skip(0).await));
+    tokio::time::sleep(std::time::Duration::from_secs(10)).await;
+    let left = blobs.list(keys::UPLOADS).await.unwrap();
+    assert!(left.is_empty(), "known issue: the witness is kept, so the bucket stays full");
+}

@@ -1,0 +1,141 @@
+//! What one tenant does, or whoever has its token, is nothing to the others.
+
+use std::fs;
+use std::os::unix::fs::PermissionsExt;
+
+use shardproof_circuit::generate::{Generator, Kind};
+use shardproof_client::SubmitOptions;
+use shardproof_lab::cluster::credentials::TOKENS;
+use shardproof_protocol::api::{JobState, Tokens};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+use crate::exhaustion::{head, send, status};
+use crate::service::{SMALL, Service, Shape, eventually, pack};
+
+fn spooled(service: &Service) -> Vec<u64> {
+    let files = fs::read_dir(service.disk("spool")).unwrap();
+    files.filter_map(|file| Some(file.ok()?.metadata().ok()?.len())).collect()
+}
+
+/// Gives Alice another, and returns once the leader refuses the old one.
+async fn replace_token(service: &Service) {
+    let (file, old) = (service.cluster.credentials.file(TOKENS), service.token("alice"));
+    let mut tokens: Tokens = toml::from_str(&fs::read_to_string(&file).unwrap()).unwrap();
+    tokens.tenants.insert("alice".into(), vec!["the-new-token-of-the-owner".into()]);
+    fs::rename(service.file("tokens", toml::to_string(&tokens).unwrap().as_bytes()), file).unwrap();
+    let is_known = async |who| {
+        let leader = &service.cluster.leader().await.unwrap().api;
+        let call = reqwest::Client::new().get(format!("{leader}/v1/batches"));
+        call.bearer_auth(service.token(who)).send().await.is_ok_and(|it| it.status() == 200)
+    };
+    eventually("the token is replaced", async || is_known("alice").await).await;
+    assert!(!is_known(&old).await);
+}
+
+#[tokio::test]
+async fn a_revoked_token_neither_reads_on_nor_writes_on() {
+    let service = Service::start(SMALL).await;
+    let events = head(&service, "alice", "GET /v1/events", 0) + "\r\n";
+    let mut stream = send(&service, events.as_bytes()).await;
+    assert_eq!(status(&mut stream).await, "200");
+    let (witness, put) = (
+        service.witness_bytes(7),
+        format!("PUT /v1/batches/0/witness?circuit={}", service.circuit),
+    );
+    let (most, last) = witness.split_at(witness.len() - 1);
+    let mut upload =
+        send(&service, (head(&service, "alice", &put, witness.len()) + "\r\n").as_bytes()).await;
+    upload.write_all(most).await.unwrap();
+    eventually("the upload has begun", async || !spooled(&service).is_empty()).await;
+
+    // A call with no valid token does not make its connection forget whose it is.
+    let list = |who| head(&service, who, "GET /v1/batches", 0) + "\r\n";
+    let mut idle = send(&service, list("alice").as_bytes()).await;
+    assert_eq!(status(&mut idle).await, "200");
+    idle.write_all(list("nobody").as_bytes()).await.unwrap();
+    assert_eq!(status(&mut idle).await, "401");
+
+    replace_token(&service).await;
+    let _ = idle.write_all(list("nobody").as_bytes()).await;
+    assert!(matches!(idle.read(&mut [0]).await, Ok(0) | Err(_)));
+    let _ = upload.write_all(last).await;
+    let mut heard = Vec::new();
+    let _ = upload.read_buf(&mut heard).await;
+    assert_eq!(String::from_utf8_lossy(&heard), "");
+    service.call("alice", &put, service.witness_bytes(0)).await.ok();
+    let _ = stream.read_buf(&mut heard).await;
+    assert!(!String::from_utf8_lossy(&heard).contains("job"));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "known issue")]
+async fn a_url_that_was_granted_ends_with_its_token() {
+    let service = Service::start(Shape { coordinators: 2, workers: 0, ..SMALL }).await;
+    let (upload, slices) = (service.open(0, 0).await, service.slices(&service.witness(0)).await);
+    let (named, blob) = pack(&slices[..1]);
+    let grant = service.call("alice", &format!("POST {upload}/grants"), named).await.ok();
+    replace_token(&service).await;
+    let put = async || {
+        let put = reqwest::Client::new().put(grant["url"].as_str().unwrap()).body(blob.clone());
+        put.send().await.is_ok_and(|answer| answer.status().is_success())
+    };
+    for _ in 0..20 {
+        assert!(!put().await, "known issue: the store takes it until it expires");
+        tokio::time::sleep(std::time::Duration::from_millis(250)).await;
+    }
+}
+
+#[tokio::test]
+async fn a_tenants_keys_do_not_depend_on_who_registered_the_file_first() {
+    let service = Service::start(SMALL).await;
+    let (bob, file) = (service.cluster.tenant("bob").unwrap(), service.folder.path("public"));
+    let (bob, generator) = (
+        shardproof_client::Client::new(bob).unwrap(),
+        Generator::new(Kind::Random, 256, 2).unwrap(),
+    );
+    generator.write_circuit(&file).unwrap();
+    generator.write_witness(0, service.folder.path("public.wtns")).unwrap();
+    let id = shardproof_circuit::Digest::of(&fs::read(&file).unwrap());
+    let asked = async || {
+        service.get("alice", &format!("/v1/circuits/{id}?check=true&chunk_size=16")).await.text()
+    };
+    let before = asked().await;
+    assert_eq!(bob.register(&file, Some(8), |_| {}).await.unwrap().chunks, 32);
+    assert_eq!(asked().await, before, "it tells that somebody has the file");
+
+    let own = service.alice.register(&file, None, |_| {}).await.unwrap();
+    assert_eq!((own.id, own.chunks), (id, 1));
+    service.cluster.coordinators[0].process.restart().unwrap();
+    for (tenant, chunks) in [(&service.alice, 1), (&bob, 32)] {
+        assert_eq!(tenant.register(&file, None, |_| {}).await.unwrap().chunks, chunks);
+        let witness = service.folder.path("public.wtns");
+        tenant.submit(id, 0, &witness, SubmitOptions::default()).await.unwrap();
+        assert_eq!(tenant.wait(0).await.unwrap().state, JobState::Published);
+    }
+}
+
+#[tokio::test]
+async fn a_refusal_quotes_little_of_what_was_sent() {
+    let service = Service::start(Shape { workers: 0, ..SMALL }).await;
+    let body = format!(r#"{{"batch": "{}"}}"#, "\x7f".repeat(1 << 20));
+    let refused = service.call("alice", "POST /v1/uploads", body).await;
+    assert_eq!(refused.refusal(), "400 bad_request");
+    assert!(refused.body.len() < 32 << 10);
+}
+
+#[tokio::test]
+async fn a_circuits_file_counts_against_the_quota_while_it_arrives() {
+    let service =
+        Service::start(Shape { flags: "--storage-quota-mib 1", workers: 0, ..SMALL }).await;
+    let refused = service.call("bob", "POST /v1/circuits", vec![0; 2 << 20]).await;
+    assert_eq!(refused.refusal(), "413 too_large");
+}
+
+#[tokio::test]
+async fn no_other_user_of_the_machine_reads_a_witness() {
+    let service = Service::start(Shape { workers: 0, ..SMALL }).await;
+    for folder in ["blobs", "spool"] {
+        let mode = fs::metadata(service.disk(folder)).unwrap().permissions().mode();
+        assert_eq!(mode & 0o077, 0, "{folder}");
+    }
+}

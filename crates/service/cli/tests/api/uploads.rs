@@ -1,0 +1,132 @@
+//! What is said of an upload stays true, and nothing keeps its tenant's next call out.
+
+use serde_json::json;
+use shardproof_client::Slicing;
+use shardproof_lab::cluster::Cut;
+use shardproof_protocol::api::{ErrorCode, JobState};
+use tokio::io::AsyncWriteExt;
+
+use crate::exhaustion::{send, status};
+use crate::service::{SMALL, Service, Shape, by, code, eventually, names, pack};
+
+#[tokio::test]
+async fn no_number_of_rivals_pushes_out_a_slice_that_was_answered_for() {
+    let service = Service::start(Shape { workers: 0, ..SMALL }).await;
+    let (slices, mut uploads) = (service.slices(&service.witness(0)).await, Vec::new());
+    for _ in 0..20 {
+        uploads.push(service.open(0, 0).await);
+        service.put_slices(uploads.last().unwrap(), &slices[..1]).await.ok();
+        for _ in 0..4 {
+            service.open(0, 0).await;
+        }
+    }
+    for upload in &uploads {
+        assert_eq!(service.get("alice", upload).await.ok()["slices"], names(&slices[..1]));
+    }
+    uploads.sort();
+    uploads.dedup();
+    assert!(uploads.len() < 12, "a batch's uploads have no bound");
+    let witness = service.witness(0);
+    service.alice.submit(service.circuit, 0, &witness, by(Slicing::Client)).await.unwrap();
+}
+
+#[tokio::test]
+async fn files_that_are_part_way_in_do_not_keep_the_first_batch_out() {
+    let service = Service::start(Shape { workers: 0, ..SMALL }).await;
+    for batch in 1..=16 {
+        let (upload, witness) = (service.open(batch, batch).await, service.witness_bytes(batch));
+        service
+            .call("alice", &format!("PUT {upload}/witness?offset=0"), &witness[..200])
+            .await
+            .ok();
+    }
+    let whole = |batch| format!("PUT /v1/batches/{batch}/witness?circuit={}", service.circuit);
+    let later = service.call("alice", &whole(17), service.witness_bytes(17)).await;
+    assert_eq!(later.refusal(), "429 queue_full");
+    service.call("alice", &whole(0), service.witness_bytes(0)).await.ok();
+}
+
+#[tokio::test]
+async fn a_body_of_unknown_length_is_answered_by_a_new_leader() {
+    let service = Service::start(Shape { workers: 0, ..SMALL }).await;
+    let (upload, slices) = (service.open(0, 0).await, service.slices(&service.witness(0)).await);
+    service.put_slices(&upload, &slices).await.ok();
+    service.cluster.coordinators[0].process.restart().unwrap();
+    service.cluster.leader().await.unwrap();
+
+    // It takes the tenant's whole allowance, and the leader must then read the packs back.
+    let body = json!({ "public": service.public(0), "witness": { "slices": names(&slices) } });
+    let (body, token) = (body.to_string(), service.token("alice"));
+    let head = format!("authorization: Bearer {token}\r\ntransfer-encoding: chunked");
+    let mut call =
+        send(&service, format!("POST {upload}/submit HTTP/1.1\r\n{head}\r\n\r\n").as_bytes()).await;
+    call.write_all(format!("{:x}\r\n{body}\r\n0\r\n\r\n", body.len()).as_bytes()).await.unwrap();
+    let answer = tokio::time::timeout(std::time::Duration::from_secs(120), status(&mut call));
+    assert_eq!(answer.await.unwrap(), "200");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn only_the_leader_tells_of_an_upload_and_it_knows_what_others_stored() {
+    let service =
+        Service::start(Shape { coordinators: 2, cuttable: true, workers: 0, ..SMALL }).await;
+    let (upload, slices) = (service.open(0, 0).await, service.slices(&service.witness(0)).await);
+    let put = async |chunk: usize| {
+        let stored =
+            async || service.put_slices(&upload, &slices[chunk..=chunk]).await.status == 200;
+        eventually("it is stored", stored).await
+    };
+    for chunk in 0..2 {
+        put(chunk).await;
+        let leader = service.cluster.leader().await.unwrap();
+        leader.to_etcd.iter().for_each(|link| link.cut(Cut::Both));
+        let asked = reqwest::Client::new().get(format!("{}{upload}", leader.api));
+        let answer = asked.bearer_auth(service.token("alice")).send().await.unwrap();
+        assert_eq!(answer.status(), 503, "it cannot know that it still leads");
+        let is_over = async || service.cluster.leader().await.unwrap().api != leader.api;
+        eventually("the other leads", is_over).await;
+        leader.to_etcd.iter().for_each(|link| link.cut(Cut::Nothing));
+    }
+    let mut listed = None;
+    eventually("it is listed", async || {
+        let answer = service.get("alice", &upload).await;
+        listed = (answer.status == 200).then(|| answer.ok());
+        listed.is_some()
+    })
+    .await;
+    assert_eq!(listed.unwrap()["slices"], names(&slices[..2]));
+}
+
+#[tokio::test]
+async fn a_skip_can_be_repeated_once_its_batch_is_archived() {
+    let service = Service::start(Shape { flags: "--recent-batches 1", ..SMALL }).await;
+    service.alice.skip(0).await.unwrap();
+    service.submit(1, 1).await.unwrap();
+    service.proved(1, 1).await;
+    service.alice.skip(2).await.unwrap();
+    let is_archived = async || {
+        service.call("alice", "POST /v1/batches/1/skip", "").await.text().contains("archived")
+    };
+    eventually("the first two are archived", is_archived).await;
+    assert_eq!(service.alice.skip(0).await.unwrap().state, JobState::Skipped);
+    assert_eq!(code(service.alice.skip(1).await), ErrorCode::Conflict);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_granted_url_takes_only_its_pack() {
+    let service = Service::start(Shape { coordinators: 2, workers: 0, ..SMALL }).await;
+    let (upload, slices) = (service.open(0, 0).await, service.slices(&service.witness(0)).await);
+    let grant = async |named: String| {
+        service.call("alice", &format!("POST {upload}/grants"), named).await.ok()["url"].take()
+    };
+    let (named, blob) = pack(&slices[..1]);
+    let url = grant(named.clone()).await;
+    let put = async |body: Vec<u8>| {
+        reqwest::Client::new().put(url.as_str().unwrap()).body(body).send().await.unwrap().status()
+    };
+    assert!(put(blob.repeat(2)).await.is_client_error());
+    assert!(put(blob).await.is_success());
+    assert!(grant(named).await.is_string());
+    for others in [slices[..2].to_vec(), vec![slices[1].clone(); 2]] {
+        assert!(grant(pack(&others).0).await.is_null());
+    }
+}

@@ -1,0 +1,179 @@
+//! All three clients against stand-ins for proxies and standbys that answer badly.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
+
+use shardproof_client::{Client, ClientConfig};
+use shardproof_protocol::{API_PROTOCOL, VERSION_HEADER};
+use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
+use tokio::net::TcpListener;
+use tokio::process::Command;
+use tokio::time::{sleep, timeout};
+
+use crate::FOR_EVER;
+
+const TOP: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../..");
+const SILENCE: &str = "";
+
+const PYTHON: &str = r#"
+import sys, shardproof
+client = shardproof.Client(timeout=2)
+try:
+    print(list(client.proofs()) if sys.argv[1] == "follow" else client.call("GET", "/v1/verdicts.csv").decode())
+except shardproof.Refused as error:
+    print(error.code)
+"#;
+const TYPESCRIPT: &str = r#"
+import { Client, Refused } from "./index.js";
+const client = new Client({ timeoutMs: 2000 });
+try {
+  if (process.argv[1] === "follow") for await (const _ of client.proofs());
+  console.log(String(await client.call("GET", "/v1/verdicts.csv")));
+} catch (error) {
+  if (!(error instanceof Refused)) throw error;
+  console.log(error.code);
+}
+"#;
+
+fn answer(status: u16, headers: &str, body: &str) -> String {
+    let kind = if body.starts_with('{') { "application/json" } else { "text/plain" };
+    let headers = format!("{headers}connection: close\r\ncontent-type: {kind}\r\n");
+    format!("HTTP/1.1 {status} X\r\n{headers}content-length: {}\r\n\r\n{body}", body.len())
+}
+
+fn ours(status: u16, body: &str) -> String {
+    let version = API_PROTOCOL.version;
+    answer(status, &format!("{VERSION_HEADER}: {version}\r\nshardproof-term: 1\r\n"), body)
+}
+
+fn refusal(status: u16, code: &str) -> String {
+    ours(status, &format!(r#"{{"code":"{code}","message":"no"}}"#))
+}
+
+/// A coordinator's answer to `/readyz`, and to other calls in turn. The last of those is repeated.
+#[derive(Clone)]
+struct Script {
+    ready: String,
+    calls: Vec<String>,
+    delay: Duration,
+}
+
+impl Script {
+    fn leader(calls: &[String]) -> Self {
+        Self { ready: ours(200, "leading"), calls: calls.into(), delay: Duration::ZERO }
+    }
+
+    async fn serve(self) -> String {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let (url, calls) = (format!("http://{}", listener.local_addr().unwrap()), Arc::default());
+        let answer = move |socket, script: Self, calls: Arc<AtomicUsize>| async move {
+            let (mut socket, mut head) = (BufReader::new(socket), String::new());
+            while socket.read_line(&mut head).await? > 2 {}
+            let mut answer = &script.ready;
+            if !head.contains("/readyz") {
+                answer = &script.calls[calls.fetch_add(1, Relaxed).min(script.calls.len() - 1)];
+                sleep(if answer == SILENCE { FOR_EVER } else { script.delay }).await;
+            }
+            socket.write_all(answer.as_bytes()).await
+        };
+        tokio::spawn(async move {
+            while let Ok((socket, _)) = listener.accept().await {
+                tokio::spawn(answer(socket, self.clone(), Arc::clone(&calls)));
+            }
+        });
+        url
+    }
+}
+
+async fn in_rust(urls: Vec<String>, task: &str) -> String {
+    let config =
+        ClientConfig { silence: Duration::from_secs(2), ..ClientConfig::new(urls, "token") };
+    let client = Client::new(config).unwrap();
+    let outcome = async {
+        let mut follower = client.follow(0);
+        if task == "follow" {
+            loop {
+                follower.next_page().await?;
+            }
+        }
+        client.verdicts_csv(0).await
+    };
+    match outcome.await {
+        Ok(bytes) => String::from_utf8(bytes.into()).unwrap(),
+        Err(error) => {
+            serde_json::json!(error.code().ok_or(error).unwrap()).as_str().unwrap().into()
+        }
+    }
+}
+
+async fn check_all(run: impl AsyncFn(Vec<String>, &str) -> String) {
+    let whole = ours(200, "whole");
+    let unframed = whole.replace("content-length: 5\r\n", "").replace("whole", "who");
+    let firsts = [
+        whole[..25].into(),
+        whole[..whole.len() - 2].into(),
+        unframed,
+        SILENCE.into(),
+        answer(408, "", "<html>"),
+        answer(429, "", "<html>"),
+        answer(503, "", r#"{"code":"internal","message":"no healthy upstream"}"#),
+    ];
+    let after = |first: String| (vec![Script::leader(&[first, whole.clone()])], "read", "whole");
+    let mut cases = Vec::from(firsts.map(after));
+
+    let (sound, stale) = (
+        Script::leader(std::slice::from_ref(&whole)),
+        Script::leader(&[refusal(401, "unauthenticated")]),
+    );
+    let standby = Script { ready: refusal(503, "not_leader"), ..stale.clone() };
+    cases.push((vec![standby, sound.clone()], "read", "whole"));
+    cases.push((vec![stale], "read", "unauthenticated"));
+    let slow = Script { delay: Duration::from_millis(600), ..sound };
+    cases.push((vec![slow.clone(), slow], "read", "whole"));
+    let page = |history: &str| {
+        ours(200, &format!(r#"{{"proofs":[],"next":0,"history":"{}"}}"#, history.repeat(32)))
+    };
+    cases.push((vec![Script::leader(&[page("a"), page("a"), page("b")])], "follow", "forked"));
+
+    for (number, (scripts, task, expected)) in cases.into_iter().enumerate() {
+        let urls = futures::future::join_all(scripts.into_iter().map(Script::serve)).await;
+        assert_eq!(timeout(FOR_EVER, run(urls, task)).await.unwrap(), expected, "case {number}");
+    }
+}
+
+async fn said(command: &mut Command, urls: Vec<String>) -> String {
+    command.env("SHARDPROOF_URL", urls.join(",")).env("SHARDPROOF_TOKEN", "token");
+    let output = command.kill_on_drop(true).output().await.unwrap();
+    String::from_utf8([output.stdout, output.stderr].concat()).unwrap().trim().into()
+}
+
+#[tokio::test]
+async fn the_rust_client_gets_the_whole_answer_or_says_why_not() {
+    check_all(in_rust).await;
+}
+
+#[tokio::test]
+async fn so_does_the_python_client() {
+    check_all(async |urls, task| {
+        let mut python = Command::new("python3");
+        python.env("PYTHONPATH", format!("{TOP}/clients/python/src"));
+        said(python.args(["-B", "-c", PYTHON, task]), urls).await
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn so_does_the_typescript_client() {
+    let built = tempfile::tempdir().unwrap();
+    let mut tsc = Command::new(format!("{TOP}/node_modules/.bin/tsc"));
+    tsc.args(["--project", &format!("{TOP}/clients/typescript"), "--outDir"]).arg(built.path());
+    assert!(tsc.status().await.unwrap().success());
+    std::fs::write(built.path().join("package.json"), r#"{"type":"module"}"#).unwrap();
+    check_all(async |urls, task| {
+        let mut node = Command::new("node");
+        said(node.args(["--input-type=module", "-e", TYPESCRIPT, task]).current_dir(&built), urls)
+            .await
+    })
+    .await;
+}

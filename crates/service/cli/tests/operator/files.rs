@@ -1,0 +1,126 @@
+//! No command replaces or half writes a secret or a setup, or acts on another service than it was given.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use shardproof_lab::process::{Launch, Process};
+
+use crate::common::Folder;
+use crate::rig::until;
+
+const BINARY: &str = env!("CARGO_BIN_EXE_shardproof");
+const CONFIGURE: &str = "configure --hosts localhost --tenants tollgate --out config";
+
+fn contents(dir: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
+    let paths = fs::read_dir(dir).unwrap().map(|entry| entry.unwrap().path());
+    paths.map(|path| (path.clone(), fs::read(path).unwrap())).collect()
+}
+
+/// As on a full disk.
+fn run_unable_to_write(folder: &Folder, words: &str) {
+    let script = format!("trap '' XFSZ; ulimit -f 0; exec {BINARY} {words}");
+    let output = Command::new("bash").args(["-c", &script]).current_dir(folder.path("")).output();
+    assert_eq!(output.unwrap().status.code(), Some(2), "{words}");
+}
+
+#[test]
+fn configure_leaves_nothing_if_it_fails_and_replaces_no_file() {
+    let (folder, kept) = (Folder::new(), ["ca.key", "coordinator.pem", "tenants.hashed.toml"]);
+    run_unable_to_write(&folder, CONFIGURE);
+    for name in kept {
+        folder.run(0, CONFIGURE);
+        let mut before = contents(&folder.path("config"));
+        before.retain(|path, _| path.ends_with(name) || fs::remove_file(path).is_err());
+        folder.run(2, CONFIGURE);
+        assert_eq!(contents(&folder.path("config")), before);
+        fs::remove_file(folder.path("config").join(name)).unwrap();
+    }
+}
+
+#[test]
+fn certify_never_parts_a_certificate_from_its_key() {
+    let (folder, certify) = (Folder::new(), "certify --dir config --hosts localhost");
+    folder.run(0, CONFIGURE);
+    let mut before = contents(&folder.path("config"));
+    run_unable_to_write(&folder, certify);
+    before.retain(|path, _| !path.ends_with("coordinator.key") || fs::remove_file(path).is_err());
+    folder.run(2, certify);
+    assert_eq!(contents(&folder.path("config")), before);
+    fs::remove_file(folder.path("config/coordinator.pem")).unwrap();
+    assert_eq!(folder.run(0, certify)["written"][1], "coordinator.key");
+    fs::copy(folder.path("config/coordinator.key"), folder.path("config/ca.key")).unwrap();
+    folder.run(2, certify);
+}
+
+#[test]
+fn a_setup_is_written_whole_and_never_replaced() {
+    let (folder, setup) = (Folder::new(), "setup --gates 2^4 --out srs --insecure-seed");
+    run_unable_to_write(&folder, &format!("{setup} 1"));
+    assert!(contents(&folder.path("")).is_empty());
+    folder.run(0, &format!("{setup} 1"));
+    let before = contents(&folder.path(""));
+    folder.run(0, &format!("{setup} 1"));
+    folder.run(2, &format!("{setup} 2"));
+    assert_eq!(contents(&folder.path("")), before);
+}
+
+#[test]
+fn token_commands_that_race_all_take_effect() {
+    let folder = Folder::new();
+    folder.run(0, CONFIGURE);
+    let token =
+        |words: &str| folder.run(0, &format!("token {words} --tenants config/tenants.hashed.toml"));
+    let add_and_revoke = || {
+        let [kept, leaked] = [(); 2].map(|()| token("add --tenant new")["hash"].take());
+        token(&format!("revoke {}", leaked.as_str().unwrap()));
+        kept
+    };
+    let kept = std::thread::scope(|scope| {
+        [(); 24].map(|()| scope.spawn(add_and_revoke)).map(|thread| thread.join().unwrap())
+    });
+    let listed = token("list")["tenants"]["new"].take();
+    let listed = listed.as_array().unwrap();
+    assert!(listed.len() == kept.len() && kept.iter().all(|hash| listed.contains(hash)));
+}
+
+fn up(folder: &Folder, flags: &str) -> Launch {
+    let launch = Launch::new(BINARY, folder.path("up.log")).args(["up", "--workers", "1"]);
+    launch.flag("--dir", folder.path("up")).args(flags.split(' '))
+}
+
+async fn until_it_is_up(folder: &Folder, up: &Process) {
+    until("the cluster", async || {
+        assert!(up.is_running(), "{}", up.last_words());
+        folder.path("up/tenant.env").exists()
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn up_keeps_to_its_own_folder_whatever_the_shell_has_set() {
+    let (folder, production) = (Folder::new(), "http://127.0.0.1:1");
+    let launch = up(&folder, "--gates 2^4").env("SHARDPROOF_ETCD", production);
+    let launch = launch.env("SHARDPROOF_S3", production).env("SHARDPROOF_TICKET", "missing");
+    let up = launch.env("SHARDPROOF_SEEN_MARKS", folder.path("marks").to_string_lossy()).start();
+    until_it_is_up(&folder, &up.unwrap()).await;
+    assert!(!folder.path("marks").exists());
+}
+
+#[tokio::test]
+async fn an_interrupted_up_carries_on_and_keeps_its_secrets() {
+    let folder = Folder::new();
+    let up = up(&folder, "--gates 2^4 --coordinators 2").start().unwrap();
+    until("the stores", async || folder.path("up/stores/garage.addresses").exists()).await;
+    up.kill();
+    let ports = fs::read_to_string(folder.path("up/stores/etcd.addresses")).unwrap();
+    let is_free = |address| std::net::TcpListener::bind(address).is_ok();
+    until("their end", async || ports.split(',').all(is_free)).await;
+    up.restart().unwrap();
+    until_it_is_up(&folder, &up).await;
+    for secret in ["up", "up/stores", "up/stores/s3.secret", "up/stores/rpc.secret"] {
+        assert_eq!(folder.path(secret).metadata().unwrap().mode() & 0o077, 0, "{secret}");
+    }
+}

@@ -1,0 +1,67 @@
+//! Hearing those who may remember more of the past than the stores do.
+//!
+//! After a cold start both stores may have been put back. So the leader shows nothing until the
+//! workers that it knows have reported, and the other coordinators have had time to look at the
+//! bucket. A witness that comes later still stops it.
+
+use std::{collections::BTreeSet, time::Duration};
+
+use shardproof_protocol::Address;
+use shardproof_store::{Error, Sealed};
+use tokio::time::{sleep, timeout};
+
+use super::{Leader, Result, unavailable};
+
+const HEARING: Duration = Duration::from_secs(3);
+
+/// The workers that have yet to report, or `None` once the hearing is over.
+pub(super) type Awaited = Option<BTreeSet<Address>>;
+
+impl Leader {
+    /// What a worker or a client is to remember, and show when it returns.
+    pub fn token(&self) -> Option<String> {
+        Some(self.shop.archive.term()?.token(&self.shop.identity.secret()))
+    }
+
+    /// Fails, and soon ends the term, if the token shows that the stores were put back.
+    pub async fn hear(&self, token: &str, worker: Option<Address>) -> Result<()> {
+        if let Some(term) = self.shop.archive.term() {
+            term.hear(token, &self.shop.identity.secret()).await.map_err(unavailable)?;
+        }
+        self.awaited.send_if_modified(|awaited| {
+            awaited.as_mut().zip(worker).is_some_and(|(awaited, worker)| awaited.remove(&worker))
+        });
+        Ok(())
+    }
+
+    /// Nothing is shown from this call until the future has ended well.
+    pub(crate) fn hold_hearing<'a>(
+        &self,
+        term: &'a Sealed,
+        workers: BTreeSet<Address>,
+        has_standbys: bool,
+    ) -> impl Future<Output = std::result::Result<(), Error>> + use<'a> {
+        let awaited = self.awaited.clone();
+        awaited.send_replace(term.is_cold().then_some(workers));
+        async move {
+            let mut left = awaited.subscribe();
+            let have_reported = |left: &Awaited| left.as_ref().is_none_or(BTreeSet::is_empty);
+            if term.is_cold() && has_standbys {
+                sleep(HEARING).await;
+                // Another coordinator speaks by leaving an alarm in the bucket.
+                term.check_owner().await?;
+            } else {
+                drop(timeout(HEARING, left.wait_for(have_reported)).await);
+            }
+            awaited.send_replace(None);
+            Ok(())
+        }
+    }
+
+    /// Returns once the hearing is over.
+    pub(crate) async fn heard(&self) {
+        if self.awaited.borrow().is_some() {
+            drop(self.awaited.subscribe().wait_for(Option::is_none).await);
+        }
+    }
+}

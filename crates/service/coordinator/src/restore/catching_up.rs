@@ -1,0 +1,166 @@
+//! Moving records that have lost some of their past beyond the archive.
+//!
+//! It is needed only when no mark gives the latest records. Whatever the archive holds is final, so
+//! its numbers are not used again. What was acknowledged since and never archived is gone.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use anyhow::ensure;
+use shardproof_protocol::SignedReceipt;
+use shardproof_store::{Archive, Blobs, Write};
+
+use crate::records::{
+    FeedHead, JobRecord, ReceiptRecord, Records, Stored, decode, encode, key, put,
+};
+use crate::registrations;
+
+/// What is to be done. Working it out writes nothing.
+#[derive(Default)]
+pub struct CatchUp {
+    /// For each tenant, its first batch that is not archived.
+    pub floors: BTreeMap<String, u64>,
+    pub feed: FeedHead,
+    /// Final records that the archive is past, and may lack.
+    pub fills: Vec<(String, Vec<u8>)>,
+    pub writes: Vec<Write>,
+    pub losses: Vec<String>,
+}
+
+impl CatchUp {
+    /// For records that the archive cannot be past.
+    pub fn none(records: &Records) -> Self {
+        let floors = records.ledger.tenants.iter().map(|(name, it)| (name.clone(), it.floor));
+        Self { floors: floors.collect(), feed: records.proving.feed, ..Self::default() }
+    }
+
+    /// `keys` are those of the records.
+    pub async fn plan(
+        archive: &Archive,
+        blobs: &Blobs,
+        records: &Records,
+        keys: impl Iterator<Item = &String>,
+    ) -> anyhow::Result<Self> {
+        let Self { mut floors, mut feed, mut fills, mut losses, .. } = Self::none(records);
+        let circuits = registrations::bring_back(archive, &records.ledger, &mut losses).await?;
+        let jobs = archive.list("job").await?;
+        let tenants = jobs.iter().filter_map(|job| numbered(job)?.0.strip_prefix("job/"));
+        let mut is_behind = !circuits.is_empty();
+        for name in BTreeSet::from_iter(tenants) {
+            let end = end_of(archive, &jobs, |batch| key::job(name, batch)).await?;
+            let floor = floors.get(name).copied().unwrap_or(0);
+            floors.extend((end > floor).then(|| (name.into(), end)));
+            for batch in floor..end {
+                let job = records.ledger.tenants.get(name).and_then(|it| it.jobs.get(&batch));
+                let record = key::job(name, batch);
+                let Some(job) = job.filter(|job| job.is_final()) else {
+                    is_behind = true;
+                    losses.extend((!jobs.contains(&record)).then_some(record));
+                    continue;
+                };
+                check_same_end(archive, &record, job).await?;
+                fills.push((record, encode(job)));
+                let proof = job.statement.zip(job.proof());
+                fills.extend(proof.map(|(of, it)| (key::statement(name, of.digest), encode(it))));
+            }
+        }
+        let shelved = end_of(archive, &archive.list("receipt").await?, key::receipt).await?;
+        let receipts = records.proving.receipts.range(..shelved);
+        fills.extend(receipts.map(|(&number, receipt)| (key::receipt(number), encode(receipt))));
+        let mut paid = BTreeSet::new();
+        for number in feed.count..shelved {
+            let signed = archived_receipt(archive, blobs, number).await?;
+            paid.extend(signed.as_ref().map(|signed| signed.receipt.run));
+            feed = FeedHead { count: number + 1, last: signed.map(|signed| signed.digest) };
+            is_behind = true;
+        }
+        if is_behind {
+            losses.push("whatever was not archived, since the archive is past the records".into());
+        }
+
+        let is_archived = |tenant: &str, batch| floors.get(tenant).is_some_and(|&end| batch < end);
+        let is_over = |run: &str| {
+            let run = run.parse().ok().filter(|run| !paid.contains(run));
+            let journal = run.and_then(|run| records.proving.journals.get(&run));
+            journal.is_none_or(|journal| {
+                journal.record.proved.is_none()
+                    && is_archived(&journal.record.tenant, journal.record.batch)
+            })
+        };
+        let is_superseded = |key: &&String| match key.split('/').collect::<Vec<_>>()[..] {
+            ["job", tenant, batch] => batch.parse().is_ok_and(|batch| is_archived(tenant, batch)),
+            ["receipt", number] => number.parse().is_ok_and(|number: u64| number < shelved),
+            ["run" | "entry", run, ..] => is_over(run),
+            // Its id may since have named a job, whose folder has been collected.
+            ["upload", _] => true,
+            _ => false,
+        };
+        // The feed moves last, so that a second try still finds which runs the archive has paid.
+        let writes = (keys.filter(is_superseded).cloned().map(Write::Delete))
+            .chain(circuits)
+            .chain(floors.iter().map(|(tenant, floor)| put(key::floor(tenant), floor)))
+            .chain([put(key::receipt_count(), &feed)])
+            .collect();
+        Ok(Self { floors, feed, fills, writes, losses })
+    }
+}
+
+/// One past the last archived record of a series. A name alone proves nothing, since it may be
+/// damaged. So the last record must be sound, or follow on from a sound one and be there twice.
+async fn end_of(
+    archive: &Archive,
+    listed: &BTreeSet<String>,
+    key: impl Fn(u64) -> String,
+) -> anyhow::Result<u64> {
+    let mut end = 0;
+    for record in listed.iter().rev() {
+        let Some((_, number)) = numbered(record).filter(|&(_, n)| key(n) == *record) else {
+            continue;
+        };
+        match archive.get(record).await {
+            Err(loss) if loss.is_loss() => tracing::warn!("the archive has no sound {record}"),
+            read => {
+                end = read.map(|_| number + 1)?;
+                break;
+            }
+        }
+    }
+    while archive.has_both_copies(&key(end)).await? {
+        end += 1;
+    }
+    Ok(end)
+}
+
+/// A final job must not give way to one that another history has archived under its number.
+async fn check_same_end(archive: &Archive, record: &str, job: &JobRecord) -> anyhow::Result<()> {
+    let archived: JobRecord = match archive.get(record).await {
+        Err(loss) if loss.is_loss() => return Ok(()),
+        read => decode(&read?)?,
+    };
+    let end = |job: &JobRecord| job.proof().and(job.statement);
+    ensure!(
+        end(job) == end(&archived),
+        "{record} ended otherwise in this metadata store than in the archive, so a restored copy \
+         has served from this bucket. To keep this store's history, move what that copy archived \
+         out of archive/ and archive/copy/; to keep the copy's, use its metadata store. Then run \
+         `shardproof restore` again"
+    );
+    Ok(())
+}
+
+fn numbered(record: &str) -> Option<(&str, u64)> {
+    let (folder, number) = record.rsplit_once('/')?;
+    Some((folder, number.parse().ok()?))
+}
+
+async fn archived_receipt(
+    archive: &Archive,
+    blobs: &Blobs,
+    number: u64,
+) -> anyhow::Result<Option<SignedReceipt>> {
+    let record = key::receipt(number);
+    let stored = match archive.get(&record).await {
+        Err(error) if error.is_loss() => Stored::Lost(record),
+        bytes => decode(&bytes?)?,
+    };
+    Ok(stored.salvage::<ReceiptRecord>(blobs).await?.map(Into::into))
+}

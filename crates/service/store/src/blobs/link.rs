@@ -1,0 +1,109 @@
+//! The HTTP client under the S3 library. It tells what the library hides: how a request is getting
+//! on, and who ended it.
+
+use std::cell::Cell;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::{StreamExt, TryStreamExt, stream};
+use http_body_util::BodyExt;
+use object_store::ClientOptions;
+use object_store::client::{
+    HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse,
+    HttpResponseBody, HttpService,
+};
+use reqwest::header::{CONTENT_LENGTH, HeaderMap};
+
+use crate::progress::Progress;
+
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
+/// A write is handed to its socket in pieces, to see it move.
+const PIECE_BYTES: usize = 64 << 10;
+
+tokio::task_local! {
+    static PROGRESS: Arc<Progress>;
+    static IS_ABOUT_THE_BLOB: Cell<bool>;
+}
+
+/// Counts all that `requests` move as `progress`.
+pub(super) async fn metered<F: Future>(progress: &Arc<Progress>, requests: F) -> F::Output {
+    PROGRESS.scope(progress.clone(), requests).await
+}
+
+/// Also says whether a failure of `request` may be its blob's fault: the endpoint was reached, and
+/// did not say that it is busy, that it gave up waiting, or that it does not know us.
+pub(super) async fn heard<F: Future>(request: F) -> (F::Output, bool) {
+    let both = async { (request.await, IS_ABOUT_THE_BLOB.with(Cell::get)) };
+    IS_ABOUT_THE_BLOB.scope(Cell::new(false), both).await
+}
+
+#[derive(Clone, Debug)]
+pub(super) struct Link(reqwest::Client);
+
+impl Link {
+    pub(super) fn new(authorities: &[u8]) -> reqwest::Result<Self> {
+        let client = reqwest::Client::builder()
+            .tls_certs_merge(reqwest::Certificate::from_pem_bundle(authorities)?)
+            .connect_timeout(CONNECT_TIMEOUT)
+            .user_agent("shardproof")
+            .http1_only();
+        client.no_gzip().no_brotli().no_zstd().no_deflate().build().map(Self)
+    }
+}
+
+impl HttpConnector for Link {
+    fn connect(&self, _: &ClientOptions) -> object_store::Result<HttpClient> {
+        Ok(HttpClient::new(self.clone()))
+    }
+}
+
+#[async_trait::async_trait]
+impl HttpService for Link {
+    async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
+        let (progress, (head, body)) = (PROGRESS.try_with(Arc::clone).ok(), request.into_parts());
+        let (mut headers, body) = (head.headers, body.collect().await?.to_bytes());
+        let body = match progress.clone().filter(|_| body.len() > PIECE_BYTES) {
+            None => body.into(),
+            Some(progress) => {
+                headers.insert(CONTENT_LENGTH, body.len().into());
+                let pieces = Vec::from_iter(body.chunks(PIECE_BYTES).map(|it| body.slice_ref(it)));
+                // The connection may outlive the request.
+                let progress = Arc::downgrade(&progress);
+                reqwest::Body::wrap_stream(stream::iter(pieces).map(move |piece| {
+                    progress.upgrade().inspect(|progress| progress.sent(piece.len()));
+                    Ok::<_, HttpError>(piece)
+                }))
+            }
+        };
+        let request = self.0.request(head.method, head.uri.to_string());
+        let response = request.headers(headers).body(body).send().await;
+        let _ = IS_ABOUT_THE_BLOB.try_with(|it| it.set(is_about_the_blob(&response)));
+        let (mut head, body) = http::Response::from(response.map_err(broken)?).into_parts();
+        head.headers = legible(&head.headers);
+        let pieces = body.into_data_stream().map_err(broken).map_ok(move |piece| {
+            progress.iter().for_each(|progress| progress.received(piece.len()));
+            http_body::Frame::data(piece)
+        });
+        let body = HttpResponseBody::new(http_body_util::StreamBody::new(pieces));
+        Ok(HttpResponse::from_parts(head, body))
+    }
+}
+
+fn is_about_the_blob(response: &reqwest::Result<reqwest::Response>) -> bool {
+    match response {
+        Ok(it) => !matches!(it.status().as_u16(), 300..=399 | 401 | 403 | 408 | 429 | 502..),
+        Err(error) => !(error.is_builder() || error.is_connect() || error.is_timeout()),
+    }
+}
+
+/// Whoever has a URL for writing a blob can store headers with it, and the library refuses a blob
+/// for a header that is not ASCII, although we use none of them.
+fn legible(headers: &HeaderMap) -> HeaderMap {
+    let legible = headers.iter().filter(|(_, value)| value.to_str().is_ok());
+    legible.map(|(name, value)| (name.clone(), value.clone())).collect()
+}
+
+/// The library repeats nothing, so it needs no kind.
+fn broken(error: reqwest::Error) -> HttpError {
+    HttpError::new(HttpErrorKind::Unknown, error.without_url())
+}

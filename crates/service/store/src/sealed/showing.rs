@@ -1,0 +1,160 @@
+//! Nothing is shown to a client until a mark holds it, so the bucket alone can give it back.
+//!
+//! Readers wait only for the records that they show. So a bucket that takes no writes still serves
+//! all that its marks hold.
+
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
+use std::sync::MutexGuard;
+use std::time::Duration;
+
+use tokio::time::Instant;
+
+use super::log::Held;
+use super::marks::{self, Mark};
+use super::{Pairs, Sealed, visible};
+use crate::Error;
+
+/// For so long after it has seen no rival, a term may answer reads. A restore waits as long after
+/// its fence, so the bucket's former owner gives no stale answer.
+pub(super) const LEASE: Duration = Duration::from_secs(3);
+
+/// How far the marks have followed the commits.
+pub(super) struct Progress {
+    /// Counts the commits. What earlier terms left counts as the first.
+    pub(super) changes: u64,
+    /// A mark holds so many of them.
+    marked: u64,
+    /// The most for which somebody waits.
+    awaited: u64,
+    /// For each record that no mark holds as it is now, the change that put it.
+    unmarked: BTreeMap<String, u64>,
+    /// The latest mark that was written, and then seen to have no rival.
+    pub(super) confirmed: Mark,
+    /// When the latest listing began that showed no rival.
+    owned: Option<Instant>,
+    /// Of the last attempt at a mark.
+    pub(super) failure: Option<Error>,
+    /// A witness has shown that the stores were put back.
+    pub(super) refusal: Option<Error>,
+}
+
+/// Records that cannot be shown yet.
+pub struct Unmarked {
+    /// In order.
+    pub keys: Vec<String>,
+    /// Why the bucket takes no mark.
+    pub why: Error,
+}
+
+impl Progress {
+    pub(super) fn new(confirmed: Mark) -> Self {
+        let (marked, awaited, unmarked, owned, failure, refusal) = <_>::default();
+        Self { changes: 1, marked, awaited, unmarked, confirmed, owned, failure, refusal }
+    }
+
+    /// A commit has put these keys.
+    pub(super) fn note(&mut self, keys: Vec<String>) {
+        self.changes += 1;
+        self.unmarked.extend(keys.into_iter().map(|key| (key, self.changes)));
+    }
+
+    /// This mark holds so many changes.
+    pub(super) fn confirm(&mut self, mark: Mark, changes: u64) {
+        (self.confirmed, self.marked, self.failure) = (mark, changes, None);
+        self.unmarked.retain(|_, change| *change > changes);
+    }
+
+    pub(super) fn owned_at(&mut self, time: Instant) {
+        self.owned = self.owned.max(Some(time));
+    }
+
+    pub(super) fn is_awaited(&self) -> bool {
+        self.marked < self.awaited
+    }
+}
+
+impl Sealed {
+    pub(super) fn progress(&self) -> MutexGuard<'_, Progress> {
+        self.progress.lock().expect("no holder panics")
+    }
+
+    /// Returns once a mark holds every commit made so far. Callers share marks, which are written
+    /// only while [`Self::keep_marking`] is polled. It fails if the next mark does.
+    pub async fn await_mark(&self) -> Result<(), Error> {
+        let (needed, now) = (self.progress().changes, Instant::now());
+        self.await_changes(needed).await?;
+        self.check_lease(now).await
+    }
+
+    /// The same, for a caller that has something else to do if the last mark has failed.
+    pub async fn await_mark_unless_failing(&self) -> Result<(), Error> {
+        let failure = self.progress().failure.clone();
+        if let Some(failure) = failure { Err(failure) } else { self.await_mark().await }
+    }
+
+    /// The same for these records alone. If the bucket takes no mark, it returns those that wait.
+    pub async fn await_mark_of(
+        &self,
+        keys: RangeInclusive<String>,
+    ) -> Result<Option<Unmarked>, Error> {
+        let now = Instant::now();
+        let (needed, failure) = {
+            let progress = self.progress();
+            let changes = progress.unmarked.range(keys.clone()).map(|(_, &change)| change);
+            (changes.max().unwrap_or(0), progress.failure.clone())
+        };
+        let failure = match failure {
+            None => self.await_changes(needed).await.err(),
+            known => known,
+        };
+        let unmarked = match failure {
+            None => None,
+            Some(why @ Error::Unavailable(_)) => {
+                let progress = self.progress();
+                let keys = Vec::from_iter(progress.unmarked.range(keys).map(|it| it.0.clone()));
+                (!keys.is_empty()).then_some(Unmarked { keys, why })
+            }
+            Some(end) => return Err(end),
+        };
+        self.check_lease(now).await.and(Ok(unmarked))
+    }
+
+    /// The records as a restore would find them now, unless the latest mark cannot be read.
+    pub async fn marked_records(&self) -> Result<Option<Pairs>, Error> {
+        let from = self.progress().confirmed.number;
+        let found = self.marks.ours(&marks::list(&self.marks.blobs, from).await?);
+        Ok(match self.marks.read_latest(&found).await? {
+            Some((_, Held::Records(records))) => Some(visible(records)),
+            _ => None,
+        })
+    }
+
+    async fn await_changes(&self, needed: u64) -> Result<(), Error> {
+        loop {
+            let marked = self.marked.notified();
+            {
+                let mut progress = self.progress();
+                if progress.marked >= needed {
+                    return Ok(());
+                }
+                progress.awaited = progress.awaited.max(needed);
+            }
+            self.wanted.notify_one();
+            marked.await;
+            let progress = self.progress();
+            progress.failure.clone().filter(|_| progress.marked < needed).map_or(Ok(()), Err)?;
+        }
+    }
+
+    /// Fails unless nobody can have led on another metadata store at this time.
+    async fn check_lease(&self, time: Instant) -> Result<(), Error> {
+        self.progress().refusal.clone().map_or(Ok(()), Err)?;
+        let holds = || self.progress().owned.is_some_and(|owned| time < owned + LEASE);
+        if holds() {
+            return Ok(());
+        }
+        let _checking = self.checking.lock().await;
+        if holds() { Ok(()) } else { self.check_owner().await }
+    }
+}

@@ -1,0 +1,66 @@
+//! Workers and clients as witnesses of the latest mark.
+//!
+//! Each keeps the latest *token* that it was given, and shows it when it returns. A token names a
+//! mark that was stored and confirmed, so stores that lack it in [their past](super::past) have been
+//! put back. Its MAC covers the deployment, the bucket's address and the restore that first
+//! filled that bucket. So nobody can stop the service with a token that is made up, or of a rehearsal.
+
+use super::Sealed;
+use super::marks::Mark;
+use crate::Error;
+
+const BEHIND: &str = "a worker or a client has seen later marks than the stores hold, so both \
+    stores have been put back. Give the latest of both, or, if those are lost, run `shardproof \
+    restore`";
+
+impl Sealed {
+    /// Whether the service may have been down just before this term, for all that this process knows.
+    /// Both stores could then have been put back, and witnesses should be heard first.
+    pub fn is_cold(&self) -> bool {
+        self.is_cold
+    }
+
+    /// For the latest mark. All coordinators must have the same `secret`.
+    pub fn token(&self, secret: &[u8; 32]) -> String {
+        let mark = self.progress().confirmed;
+        self.token_of(mark, secret)
+    }
+
+    /// Fails if the token shows that the stores have lost some of their past. No term leads on them
+    /// after that, until a restore.
+    pub async fn hear(&self, token: &str, secret: &[u8; 32]) -> Result<(), Error> {
+        let parse = || {
+            let number = u64::from_str_radix(token.get(16..32)?, 16).ok()?;
+            Some(Mark { number, nonce: u128::from_str_radix(token.get(32..64)?, 16).ok()? })
+        };
+        let Some(mark) = parse().filter(|&mark| !self.past.explains(mark)) else { return Ok(()) };
+        // Hashes are compared in constant time.
+        if blake3::hash(self.token_of(mark, secret).as_bytes()) != blake3::hash(token.as_bytes()) {
+            return Ok(());
+        }
+        // It is no news if it is our successor's, or a rival's.
+        self.term.commit(Vec::new()).await?;
+        self.check_owner().await?;
+        let refusal = Error::Refused(BEHIND.into());
+        if self.progress().refusal.replace(refusal.clone()).is_none() {
+            tracing::error!("{BEHIND}");
+            self.seen.insist(self.deployment(), mark, self.past.restore.nonce);
+            // The term must not end before the alarm is written.
+            let _marking = self.marking.lock().await;
+            let next = self.book.lock().await.head.next;
+            self.marks.raise_alarm(mark.max(next)).await;
+        }
+        Err(refusal)
+    }
+
+    /// 16 digits that tell its history, and then the number, the nonce and the MAC. So of two tokens
+    /// that begin alike, the greater is the later.
+    fn token_of(&self, Mark { number, nonce }: Mark, secret: &[u8; 32]) -> String {
+        let history = [&self.deployment().0[..], &self.seen.place, &self.past.origin.to_le_bytes()];
+        let key = blake3::derive_key("shardproof token of a mark", secret);
+        let history = blake3::keyed_hash(&key, &history.concat());
+        let body = format!("{}{number:016x}{nonce:032x}", &history.to_hex()[..16]);
+        let mac = blake3::keyed_hash(history.as_bytes(), body.as_bytes());
+        body + &mac.to_hex()[..32]
+    }
+}

@@ -1,0 +1,35 @@
+//! A computation that is stopped, and a mapped file that is cut short, end no process.
+
+use std::fs::File;
+
+use ark_bn254::{Fr, G1Affine};
+use ark_ec::AffineRepr;
+use shardproof_kernels::{
+    Bases, Brake, map_file, mapping_faults, survive_mapping_faults, unless_stopped,
+};
+
+#[test]
+fn a_brake_stops_an_msm_on_its_own_threads_until_it_is_released() {
+    let (brake, bases) = (Brake::default(), Bases::new(&[G1Affine::generator(); 4096]));
+    let (pool, scalars) = (brake.pool(2).unwrap(), Vec::from_iter((0..4096).map(Fr::from)));
+    let msm = || unless_stopped(|| bases.msm(&scalars));
+    brake.pull();
+    assert_eq!(pool.install(msm), None);
+    let elsewhere = msm().unwrap();
+    brake.release();
+    assert_eq!(pool.install(msm), Some(elsewhere));
+}
+
+#[test]
+fn a_mapping_whose_file_is_cut_short_reads_as_zeros_and_is_counted() {
+    let path = std::env::temp_dir().join(format!("shardproof-mapping-{}", std::process::id()));
+    std::fs::write(&path, [7; 1 << 17]).unwrap();
+    let file = File::options().read(true).write(true).open(&path).unwrap();
+    std::fs::remove_file(path).unwrap();
+    survive_mapping_faults();
+    let (_other, map) = (map_file(&file).unwrap(), map_file(&file).unwrap());
+    let read = |at: usize| std::hint::black_box(map.as_ref())[at];
+    assert_eq!((read(0), mapping_faults()), (7, 0));
+    file.set_len(0).unwrap();
+    assert_eq!((std::hint::black_box(read(100_000)), mapping_faults()), (0, 1));
+}

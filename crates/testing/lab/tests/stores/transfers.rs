@@ -1,0 +1,292 @@
+//! Transfers that are slow, that break, or that the store fails with an error.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
+use std::time::{Duration, Instant};
+
+use blake3::hash;
+use bytes::Bytes;
+use futures::future::join_all;
+use shardproof_lab::damage::{Changes, Place};
+use shardproof_lab::damage::{Lone, Meddler, Meddling, RawStores, make_unreadable};
+use shardproof_lab::scratch::Scratch;
+use shardproof_store::{Blobs, Error, StoreConfig, copy_key, part_key};
+
+use crate::contents;
+
+/// Three blocks of Garage's.
+const LARGE: usize = 3 << 20;
+const MIDDLING: usize = 50_000;
+
+/// One Garage behind two proxies, with some other blob in it.
+struct Site {
+    /// Through the first proxy alone.
+    blobs: Blobs,
+    proxies: [Meddler; 2],
+    config: StoreConfig,
+    _garage: Lone,
+    dir: Scratch,
+}
+
+impl Site {
+    async fn start() -> Self {
+        let dir = Scratch::new();
+        let _garage = Lone::garage(dir.path()).await.unwrap();
+        let proxy = async || Meddler::before(&_garage.address).await.unwrap();
+        let proxies = [proxy().await, proxy().await];
+        let config = Lone::config(dir.path(), "unused", &proxies[0].address);
+        let blobs = config.open().await.unwrap().1;
+        let site = Self { blobs, proxies, config, _garage, dir };
+        site.put("other", MIDDLING).await;
+        site
+    }
+
+    async fn through_both(&self) -> Blobs {
+        let s3 = self.proxies.iter().map(|proxy| format!("http://{}", proxy.address)).collect();
+        StoreConfig { s3, ..self.config.clone() }.open().await.unwrap().1
+    }
+
+    async fn put(&self, key: &str, length: usize) -> Bytes {
+        self.blobs.put(key, contents(key, length)).await.unwrap();
+        contents(key, length)
+    }
+
+    /// Meddles with the requests that have `words` in their first line, and counts them.
+    fn meddle(&self, words: &'static str, how: fn() -> Meddling) -> Arc<AtomicU32> {
+        let count = Arc::new(AtomicU32::new(0));
+        let seen = count.clone();
+        self.proxies[0].meddle(move |request| {
+            seen.fetch_add(request.contains(words).into(), Relaxed);
+            request.contains(words).then(how)
+        });
+        count
+    }
+
+    /// Flips a bit in the file of the block that holds these bytes, as a disk would.
+    fn spoil_block(&self, part: &[u8]) {
+        let holds =
+            |file: &PathBuf| fs::read(file).unwrap().windows(64).any(|it| *it == part[..64]);
+        let mut blocks = files(&self.dir.path().join("garage/data"));
+        blocks.retain(holds);
+        let [block] = &blocks[..] else { panic!("they are in {blocks:?}") };
+        let mut bytes = fs::read(block).unwrap();
+        bytes[1000] ^= 1;
+        fs::write(block, bytes).unwrap();
+    }
+}
+
+fn files(path: &Path) -> Vec<PathBuf> {
+    let Ok(entries) = path.read_dir() else { return vec![path.into()] };
+    entries.flat_map(|entry| files(&entry.unwrap().path())).collect()
+}
+
+#[track_caller]
+fn assert_unavailable(read: Result<Bytes, Error>) {
+    assert!(matches!(read, Err(Error::Unavailable(_))), "{:?}", read.map(|bytes| bytes.len()));
+}
+
+/// The second would land after a delete, and bring the blob back.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_slow_write_is_sent_once() {
+    let site = Site::start().await;
+    let sent = site.meddle("PUT", || Meddling::Delay(Duration::from_secs(3)));
+    site.put("blob", 10).await;
+    assert_eq!(sent.load(Relaxed), 1);
+}
+
+/// Each takes half a minute.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn transfers_over_a_slow_link_end_and_are_sent_once() {
+    let site = Site::start().await;
+    let bytes = site.put("blob/read", LARGE).await;
+    let sent = site.meddle("/blob/", || Meddling::Throttle(100_000));
+    let (_, read) =
+        tokio::join!(site.put("blob/written", LARGE), site.blobs.get("blob/read", hash(&bytes)));
+    assert!(read.unwrap() == bytes);
+    assert_eq!(sent.load(Relaxed), 2);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_trickle_is_given_up_or_read_elsewhere() {
+    let site = Site::start().await;
+    let bytes = site.put("blob", LARGE).await;
+    site.meddle("/blob", || Meddling::Throttle(1000));
+    assert_unavailable(site.blobs.get("blob", hash(&bytes)).await);
+    let both = site.through_both().await;
+    for _either_first in 0..2 {
+        assert!(both.get("blob", hash(&bytes)).await.unwrap() == bytes);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_link_that_cuts_every_long_answer_at_the_same_point_damages_nothing() {
+    let site = Site::start().await;
+    let bytes = site.put("blob", LARGE).await;
+    site.meddle("GET", || Meddling::CutAfter(200_000));
+    assert!(site.blobs.get("blob", hash(&bytes)).await.unwrap() == bytes);
+    let (key, part) = (part_key("blob", 7..999_999), bytes.slice(7..999_999));
+    assert!(site.blobs.get(&key, hash(&part)).await.unwrap() == part);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn nor_does_a_store_that_sheds_large_answers() {
+    let site = Site::start().await;
+    let bytes = site.put("blob", 4 * MIDDLING).await;
+    site.meddle("GET /shardproof/", || Meddling::Shed(20_000));
+    assert!(site.blobs.get("blob", hash(&bytes)).await.unwrap() == bytes);
+    let (key, part) = (part_key("blob", 7..99_999), bytes.slice(7..99_999));
+    assert!(site.blobs.get(&key, hash(&part)).await.unwrap() == part);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn readers_of_a_failing_store_wait_and_share_one_check_of_it() {
+    let site = Site::start().await;
+    let bytes = site.put("blob", MIDDLING).await;
+    let checks = Arc::new(AtomicU32::new(0));
+    let (seen, began) = (checks.clone(), Instant::now());
+    site.proxies[0].meddle(move |request| {
+        seen.fetch_add(request.contains("/other").into(), Relaxed);
+        request.starts_with("GET /shardproof/").then_some(Meddling::Answer(500))
+    });
+    let blobs = site.blobs.impatient();
+    join_all((0..50).map(|_| blobs.get("blob", hash(&bytes))))
+        .await
+        .into_iter()
+        .for_each(assert_unavailable);
+    assert!(u64::from(checks.load(Relaxed)) <= began.elapsed().as_secs());
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn no_header_at_a_granted_url_keeps_a_blob_from_being_read() {
+    let (site, bytes) = (Site::start().await, contents("blob", MIDDLING));
+    let url =
+        site.blobs.presign_put("blob", MIDDLING as u64, Duration::from_secs(600)).await.unwrap();
+    for header in ["content-type", "content-language", "cache-control", "content-disposition"] {
+        let put = reqwest::Client::new().put(&url).header(header, "é".as_bytes());
+        put.body(bytes.clone()).send().await.unwrap().error_for_status().unwrap();
+        assert_eq!(site.blobs.size("blob").await, Ok(MIDDLING as u64));
+        assert!(site.blobs.get("blob", hash(&bytes)).await.unwrap() == bytes);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_bad_block_is_damage_and_writing_the_blob_again_mends_it() {
+    let site = &Site::start().await;
+    let case = async |(key, length, bad): (&str, usize, usize)| {
+        let (bytes, blobs) = (site.put(key, length).await, site.through_both().await);
+        site.spoil_block(&bytes[bad..]);
+        assert_unavailable(blobs.impatient().get(key, hash(&bytes)).await);
+        for blobs in [blobs.clone(), blobs.impatient()] {
+            assert_eq!(blobs.get(key, hash(&bytes)).await.err(), Some(Error::Damaged(key.into())));
+        }
+        blobs.ensure(key, bytes.clone()).await.unwrap();
+        assert!(blobs.get(key, hash(&bytes)).await.unwrap() == bytes);
+    };
+    join_all([("small", MIDDLING, 100), ("large", LARGE, 5 << 19)].map(case)).await;
+}
+
+#[tokio::test]
+async fn so_is_a_file_that_gives_errors() {
+    let dir = Scratch::new();
+    let (blobs, bytes) = (Blobs::in_folder(dir.path().into()).unwrap(), contents("blob", MIDDLING));
+    for key in ["blob", "other"] {
+        blobs.put(key, bytes.clone()).await.unwrap();
+    }
+    make_unreadable(&dir.path().join("blob")).unwrap();
+    let (read, size) = tokio::join!(blobs.get("blob", hash(&bytes)), blobs.size("blob"));
+    assert_eq!([read.err(), size.err()], [(); 2].map(|()| Some(Error::Damaged("blob".into()))));
+    blobs.ensure("blob", bytes.clone()).await.unwrap();
+    assert!(blobs.get("blob", hash(&bytes)).await.unwrap() == bytes);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn one_bad_block_takes_one_copy_even_of_two_that_an_earlier_version_wrote() {
+    let site = Site::start().await;
+    let (bytes, copy) = (site.put("blob", MIDDLING).await, copy_key("blob"));
+    let plain = Changes::from([(Place::Blob(copy.clone()), Some(bytes.to_vec()))]);
+    RawStores::open(site.config.clone()).unwrap().apply(plain).await.unwrap();
+    assert!(site.blobs.get(&copy, hash(&bytes)).await.unwrap() == bytes);
+
+    site.blobs.ensure(&copy, bytes.clone()).await.unwrap();
+    site.spoil_block(&bytes[100..]);
+    assert!(site.blobs.get_either("blob", hash(&bytes)).await.unwrap() == bytes);
+    assert!(site.blobs.impatient().get("blob", hash(&bytes)).await.unwrap() == bytes);
+}
+
+fn mostly_failing_and_sometimes_busy() -> Meddling {
+    static REQUESTS: AtomicU32 = AtomicU32::new(0);
+    Meddling::Answer(if REQUESTS.fetch_add(1, Relaxed).is_multiple_of(5) { 503 } else { 500 })
+}
+
+/// Each lasts longer than it takes to believe in damage.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_store_that_is_busy_or_failing_or_partly_absent_has_no_damage() {
+    let case = async |(words, how, has_absent_node): (_, fn() -> Meddling, bool)| {
+        let site = Site::start().await;
+        let bytes = site.put("blob", MIDDLING).await;
+        site.meddle(words, how);
+        site.proxies[1].meddle(|_| Some(Meddling::Answer(502)));
+        let blobs = if has_absent_node { site.through_both().await } else { site.blobs.clone() };
+        let began = Instant::now();
+        while began.elapsed() < Duration::from_secs(25) {
+            assert_unavailable(blobs.get("blob", hash(&bytes)).await);
+        }
+    };
+    let cases: [(_, fn() -> Meddling, _); _] = [
+        ("/blob", || Meddling::Answer(503), false),
+        ("/blob", || Meddling::Answer(429), false),
+        ("/blob", mostly_failing_and_sometimes_busy, false),
+        ("/blob", || Meddling::GiveUp(Duration::from_secs(5)), false),
+        ("GET /shardproof/", || Meddling::Answer(500), false),
+        ("/blob", || Meddling::Answer(500), true),
+    ];
+    join_all(cases.map(case)).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_error_of_one_blob_is_damage_only_if_it_lasts() {
+    let site = Site::start().await;
+    let (passing, lasting) =
+        (site.put("passing", MIDDLING).await, site.put("lasting", MIDDLING).await);
+    let first = OnceLock::new();
+    site.proxies[0].meddle(move |request| {
+        let is_early = first.get_or_init(Instant::now).elapsed() < Duration::from_secs(8);
+        let fails = request.contains("/lasting") || (is_early && request.contains("/passing"));
+        fails.then_some(Meddling::Answer(500))
+    });
+    let (of_passing, of_lasting) = tokio::join!(
+        site.blobs.get("passing", hash(&passing)),
+        site.blobs.get("lasting", hash(&lasting))
+    );
+    assert!(of_passing.unwrap() == passing);
+    assert_eq!(of_lasting.err(), Some(Error::Damaged("lasting".into())));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "known issue")]
+async fn a_blob_is_damaged_even_if_every_large_one_is() {
+    let site = Site::start().await;
+    let bytes = site.put("blob", MIDDLING).await;
+    site.put("small", 10).await;
+    [&bytes, &contents("other", MIDDLING)].into_iter().for_each(|it| site.spoil_block(&it[100..]));
+    let mut errors = Vec::new();
+    for _longer_than_belief_takes in 0..2 {
+        errors.push(site.blobs.get("blob", hash(&bytes)).await.map(drop).unwrap_err());
+    }
+    assert!(errors.iter().any(Error::is_loss), "known issue: {errors:?}");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "known issue")]
+async fn an_earlier_versions_copy_outlives_a_bad_block_without_being_written_again() {
+    let site = Site::start().await;
+    let bytes = site.put("blob", MIDDLING).await;
+    let plain = Changes::from([(Place::Blob(copy_key("blob")), Some(bytes.to_vec()))]);
+    RawStores::open(site.config.clone()).unwrap().apply(plain).await.unwrap();
+    site.blobs.get_either("blob", hash(&bytes)).await.unwrap();
+    site.spoil_block(&bytes[100..]);
+    let read = site.blobs.get_either("blob", hash(&bytes)).await.map(drop);
+    assert!(read.is_ok(), "known issue: {read:?}");
+}
