@@ -1,0 +1,330 @@
+"""What the answers in a record say, and the promises that two answers can break between them."""
+
+import collections
+
+NEVER = float("inf")
+RANK = {"missing": 0, "queued": 0, "proving": 0, "failed": 1, "proved": 1, "published": 2, "skipped": 2}
+LIVE, WRITES = ("queued", "proving"), ("submit", "open", "cancel", "retry", "skip")
+STATUS = {
+    "bad_request": 400,
+    "incompatible_version": 400,
+    "unauthenticated": 401,
+    "forbidden": 403,
+    "not_found": 404,
+    "conflict": 409,
+    "forked": 409,
+    "too_large": 413,
+    "not_published": 404,
+    "queue_full": 429,
+    "not_leader": 503,
+    "unavailable": 503,
+}
+FAILS_AS = {
+    "good": (),
+    "unsatisfied": ("unsatisfied_witness",),
+    "false": ("unsatisfied_witness",),
+    "too_big": ("malformed_witness",),
+    "mixed": ("inconsistent_witness", "unsatisfied_witness"),
+    "truncated": (),
+}
+Seen = collections.namedtuple("Seen", "t0 t1 n tries state job")
+Bound = collections.namedtuple("Bound", "t0 t1 n low high what")
+Broken = collections.namedtuple("Broken", "promise what lines")
+group = lambda: collections.defaultdict(list)
+version = lambda seen: (seen.tries, RANK[seen.state])
+
+
+def code_of(call):
+    return (
+        call["reply"].get("code") if call["status"] not in (200, None) and isinstance(call.get("reply"), dict) else None
+    )
+
+
+def job_of(call):
+    reply = call.get("reply")
+    if call["status"] == 200 and call["op"] in WRITES + ("status",):
+        return reply.get("job", reply if "state" in reply else None)
+
+
+def is_in_doubt(call):
+    return call.get("sent", True) and (call["status"] is None or code_of(call) == "unavailable")
+
+
+def went_back(items, before, after):
+    """Pairs (a, b) where a ended before b began, and yet before(a) > after(b)."""
+    ended, top, at = sorted(items, key=lambda item: item.t1), None, 0
+    for b in sorted(items, key=lambda item: item.t0):
+        while at < len(ended) and ended[at].t1 < b.t0:
+            if top is None or before(ended[at]) > before(top):
+                top = ended[at]
+            at += 1
+        if top is not None and before(top) > after(b):
+            yield top, b
+
+
+def shrank(bounds):
+    return went_back(bounds, lambda bound: bound.low, lambda bound: bound.high)
+
+
+class View:
+    """What some lines of the record say, sorted by subject."""
+
+    def __init__(self, record, lines):
+        self.record, self.lines, self.broken = record, lines, []
+        self.seen, self.frontier, self.proofs, self.left_out = group(), group(), group(), group()
+        self.entries, self.length = {"verdicts": group(), "receipts": group()}, group()
+        self.calls, self.circuits, self.slices = group(), group(), group()
+        for line in lines:
+            if line["kind"] == "event":
+                self.job(line, line["job"])
+            elif line["kind"] == "call":
+                self.calls[line["op"]].append(line)
+                if line["status"] is not None and line["op"] != "trespass":
+                    self.read(line)
+
+    def fail(self, promise, what, *lines):
+        self.broken.append(
+            Broken(
+                promise,
+                what,
+                tuple(
+                    line if isinstance(line, int) else line["n"] if isinstance(line, dict) else line.n for line in lines
+                ),
+            )
+        )
+
+    def bound(self, line, low, high, what):
+        self.frontier[line["who"]].append(Bound(line["t0"], line["t1"], line["n"], low, high, what))
+
+    def missing(self, line, batch):
+        self.seen[line["who"], batch].append(Seen(line["t0"], line["t1"], line["n"], 0, "missing", None))
+        self.bound(line, 0, batch, f"batch {batch} is missing")
+
+    def job(self, line, job):
+        batch, state = job["batch"], job["state"]
+        if job["tenant"] != line["who"]:
+            return self.fail("P35", f"{line['who']} was shown a job of {job['tenant']}", line)
+        self.seen[line["who"], batch].append(Seen(line["t0"], line["t1"], line["n"], job["tries"], state, job))
+        if state == "published":
+            self.bound(line, batch + 1, NEVER, f"batch {batch} is published")
+        elif state != "skipped":
+            self.bound(line, 0, batch, f"batch {batch} is {state}")
+        if state == "proved":
+            held = (job["waiting"] or {}).get("batch")
+            if held is None or held >= batch:
+                return self.fail(
+                    "P25", f"{line['who']}/{batch} is proved, and names no earlier batch that holds it", line
+                )
+            self.bound(line, held, held, f"waiting for batch {held}")
+
+    def proof(self, line, proof):
+        self.proofs[line["who"], proof["batch"]].append((line, proof))
+        self.bound(line, proof["batch"] + 1, NEVER, f"batch {proof['batch']} is published")
+
+    def circuit(self, line, circuit, info):
+        self.circuits[line["who"], circuit].append(
+            Bound(line["t0"], line["t1"], line["n"], int(bool(info)), int(bool(info)), info)
+        )
+
+    def read(self, call):
+        op, reply, code, who, start = call["op"], call.get("reply"), code_of(call), call["who"], call.get("start")
+        if job := job_of(call):
+            self.job(call, job)
+        elif code == "not_found" and op in ("status", "proof", "cancel", "retry"):
+            self.missing(call, call["batch"])
+        elif code == "not_published":
+            self.bound(call, 0, call["batch"], f"batch {call['batch']} is not_published")
+        elif code == "not_found" and op in ("circuit", "key", "fetch"):
+            self.circuit(call, call["circuit"], None)
+        elif call["status"] != 200:
+            pass
+        elif op == "proof":
+            self.proof(call, reply)
+            if reply["batch"] != call["batch"]:
+                self.fail("P2", "another batch's proof was given", call)
+        elif op == "proofs":
+            numbers = [proof["batch"] for proof in reply["proofs"]]
+            if (
+                numbers != sorted(set(numbers))
+                or any(not start <= number < reply["next"] for number in numbers)
+                or reply["next"] < start
+            ):
+                self.fail("P26", f"a page from {start} has {numbers} and next {reply['next']}", call)
+            for proof in reply["proofs"]:
+                self.proof(call, proof)
+            for number in set(range(start, reply["next"])) - set(numbers):
+                self.left_out[who, number].append(call)
+            self.bound(
+                call, *((reply["next"], NEVER) if reply["next"] > start else (0, start)), f"next is {reply['next']}"
+            )
+        elif op == "list":
+            numbers, frontier = [job["batch"] for job in reply["jobs"]], reply["next_batch"]
+            if numbers != sorted(set(numbers)) or numbers and numbers[0] < start or len(numbers) > call["limit"]:
+                self.fail("P28", f"a list from {start} has {numbers}", call)
+            self.bound(call, frontier, frontier, f"next_batch is {frontier}")
+            for job in reply["jobs"]:
+                self.job(call, job)
+                if job["state"] != "skipped" and (job["state"] == "published") != (job["batch"] < frontier):
+                    self.fail(
+                        "P24", f"{who}/{job['batch']} is {job['state']} in a list whose next_batch is {frontier}", call
+                    )
+            end = numbers[-1] if len(numbers) == call["limit"] else max(numbers + [start, frontier]) + 30
+            for number in set(range(start, end)) - set(numbers):
+                self.missing(call, number)
+                if number < frontier:
+                    self.fail("P28", f"{who}/{number} is below next_batch, and not in the list", call)
+        elif op in ("register", "circuit") and reply["state"] == "ready":
+            self.circuit(call, reply["id"], reply)
+        elif op == "circuits":
+            listed = {info["id"]: info for info in reply}
+            for circuit in {circuit for tenant, circuit in self.circuits if tenant == who} | set(listed):
+                self.circuit(call, circuit, listed.get(circuit))
+        elif op in ("slices", "upload"):
+            self.slices[call["upload"]].append(call)
+        elif op in ("verdicts", "receipts"):
+            numbers = [entry["number"] for entry in reply]
+            for entry in reply:
+                self.entries[op][entry["number"]].append((call, entry))
+            if who == "market":
+                self.length[op].append(
+                    Bound(call["t0"], call["t1"], call["n"], *((numbers[-1] + 1, NEVER) if numbers else (0, start)), op)
+                )
+                if numbers != list(range(start, start + len(numbers))):
+                    self.fail("P39" if op == "verdicts" else "P48", f"a page of {op} from {start} has {numbers}", call)
+            elif any(entry["tenant"] != who for entry in reply):
+                self.fail("P35", f"{who} was shown another tenant's verdict", call)
+
+    # Checks that need only two answers. They also judge whether anything was lost across a rollback.
+
+    def pairs(self):
+        for (tenant, batch), seen in self.seen.items():
+            name, told = f"{tenant}/{batch}", set()
+            for a, b in went_back(seen, version, version):
+                promise = (
+                    "P7"
+                    if b.state == "missing"
+                    else "P10"
+                    if a.state in ("proved", "published", "skipped") and version(b) != (a.tries, 1)
+                    else "P9"
+                )
+                if promise not in told:
+                    told.add(promise)
+                    self.fail(
+                        promise, f"{name} was {a.state} (tries {a.tries}), and later {b.state} (tries {b.tries})", a, b
+                    )
+            jobs = [each for each in seen if each.job]
+            proved = next((each for each in jobs if each.state in ("proved", "published")), None)
+            skipped = next((each for each in jobs if each.state == "skipped"), None)
+            if skipped and (proved or self.proofs.get((tenant, batch))):
+                self.fail(
+                    "P20",
+                    f"{name} was both proved and skipped",
+                    *sorted([skipped.n, proved.n if proved else self.proofs[tenant, batch][0][0]["n"]]),
+                )
+            for final in filter(None, (proved, skipped)):
+                if later := next((each for each in jobs if each.tries > final.tries), None):
+                    self.fail(
+                        "P10",
+                        f"{name} was {final.state} at tries {final.tries}, and has a run {later.tries}",
+                        final,
+                        later,
+                    )
+            if proved and (tenant, batch) in self.left_out:
+                self.fail(
+                    "P26",
+                    f"{name} is proved, and a page of proofs passed over it",
+                    proved,
+                    self.left_out[tenant, batch][0],
+                )
+            runs = group()
+            for each in jobs:
+                runs[each.tries].append(each)
+            for tries, each in runs.items():
+                if other := next((b for b in each if b.job["statement"] != each[0].job["statement"]), None):
+                    was = (
+                        "P10"
+                        if each[-1].state == "published"
+                        and any(
+                            a.state == "published" and a.job["statement"] != each[-1].job["statement"] for a in each
+                        )
+                        else "P13"
+                    )
+                    self.fail(
+                        was,
+                        f"{name} has two statements at tries {tries}" + (", both published" if was == "P10" else ""),
+                        each[0],
+                        other,
+                    )
+                ends = [(b, b.job["failure"]) for b in each if b.state in ("failed", "proved", "published")]
+                if other := next((b for b, end in ends if end != ends[0][1]), None):
+                    self.fail(
+                        "P11",
+                        f"{name} ended in two ways at tries {tries}: {ends[0][1] or 'proved'} and {other.job['failure'] or 'proved'}",
+                        ends[0][0],
+                        other,
+                    )
+        for tenant, bounds in self.frontier.items():
+            told = set()
+            for a, b in shrank(bounds):
+                if (a.low, b.high) not in told:
+                    told.add((a.low, b.high))
+                    self.fail(
+                        "P24" if a.what.endswith("is published") and b.what.startswith("batch") else "P25",
+                        f"{tenant}: {a.what}, and later {b.what}",
+                        a,
+                        b,
+                    )
+        first = {}
+        for (tenant, batch), reads in self.proofs.items():
+            for line, proof in reads:
+                was, earlier = first.setdefault((tenant, proof["circuit"], tuple(proof["public"])), (line, proof))
+                if earlier["proof"] != proof["proof"]:
+                    self.fail(
+                        "P5", f"{tenant}/{earlier['batch']} and {batch} have one statement and two proofs", was, line
+                    )
+                    break
+            if other := next((line for line, proof in reads if proof["public"] != reads[0][1]["public"]), None):
+                self.fail("P10", f"{tenant}/{batch} served proofs of two statements", reads[0][0], other)
+        for feed, promise in (("verdicts", "P39"), ("receipts", "P48")):
+            for number, reads in self.entries[feed].items():
+                if other := next((call for call, entry in reads if entry != reads[0][1]), None):
+                    self.fail(promise, f"entry {number} of the {feed} changed", reads[0][0], other)
+            for a, b in {(a.low, b.high): (a, b) for a, b in reversed(list(shrank(self.length[feed])))}.values():
+                self.fail(promise, f"there were {a.low} {feed}, and later at most {b.high}", a, b)
+        for (tenant, circuit), reads in self.circuits.items():
+            for a, b in list(shrank(reads))[:1]:
+                self.fail("P31", f"{tenant}'s circuit {circuit[:8]} was ready, and later unknown", a, b)
+            ready, cut = (
+                [read for read in reads if read.what],
+                lambda read: [read.what[key] for key in ("log_chunk", "scheme", "chunks", "cut_key", "setup")],
+            )
+            if other := next((read for read in ready if cut(read) != cut(ready[0])), None):
+                self.fail("P31", f"{tenant}'s circuit {circuit[:8]} changed", ready[0], other)
+        lists = [call for call in self.calls["workers"] if call["status"] == 200]
+        for number, reads in self.entries["verdicts"].items():
+            known, verdict = reads[0]
+            is_banned = lambda call: any(
+                w["address"] == verdict["worker"] and w["state"] == "faulty" for w in call["reply"]
+            )
+            if other := next((call for call in lists if call["t0"] > known["t1"] and not is_banned(call)), None):
+                self.fail("P40", f"the convict {verdict['worker'][:10]} is not faulty in a later list", known, other)
+            self.no_more_work("P40", verdict["worker"], known, 0)
+        for known in (call for call in self.calls["revoke"] if call["status"] == 200):
+            is_in = lambda call: any(w["address"] == known["worker"] and w["connected"] for w in call["reply"])
+            if other := next((call for call in lists if call["t0"] > known["t1"] + 5 and is_in(call)), None):
+                self.fail("P46", f"{known['worker'][:10]} is connected with a revoked ticket", known, other)
+            self.no_more_work("P46", known["worker"], known, 5)
+        return self
+
+    def no_more_work(self, promise, worker, known, slack):
+        """An order may reach a paused worker late. One for a batch that nobody had sent yet was made later."""
+        for event in self.record.logs.get(worker, ()):
+            if event["event"] == "seen" and event["at_ms"] > known["t1"] * 1000:
+                sent = self.record.writes.get((event["tenant"], event["batch"]), [None])[0]
+                if sent and sent["t0"] > known["t1"] + slack and event["at_ms"] / 1000 < self.until:
+                    return self.fail(
+                        promise,
+                        f"{worker[:10]} was still given work, for {event['tenant']}/{event['batch']}",
+                        known,
+                        sent,
+                    )

@@ -1,0 +1,357 @@
+"""Faults that have to be staged. They come one at a time, beside any plain faults, and each says what it expects."""
+
+import hashlib
+import itertools
+import json
+import random
+import shutil
+import stat
+import time
+from contextlib import contextmanager, suppress
+
+from clients import LIVE, Batch, Caller, Circuit
+from cluster import now, sh
+from hostile import Hostile
+from programs import SLOT_S, blake3
+
+SCENES = ["hostile", "bad-blobs", "slow-store", "large-lie", "sitter"]
+BLOBS = ["pack", "shard", "cut_key", "copies"]
+SLOW_LINK = "20mbit"
+
+
+class Scenes:
+    def __init__(self, nemesis, names, only, curtain):
+        self.nemesis, self.world, self.cluster, self.record = nemesis, nemesis.world, nemesis.cluster, nemesis.record
+        self.random, self.curtain = random.Random(f"{nemesis.seed} scenes"), curtain
+        self.tenant = self.world.tenants[-1]
+        self.caller, self.market = (
+            Caller(self.world, who, "scenes", steady=True) for who in (self.tenant.name, "market")
+        )
+        self.attacker, self.large, self.large_keys = Hostile(self), None, None
+        shuffled = lambda each: itertools.cycle(self.random.sample(each, len(each)))
+        self.attacks, self.blobs = (
+            shuffled([name for name in each if name in only] or each) for each in (Hostile.ATTACKS, BLOBS)
+        )
+        self.crashes = itertools.cycle(["before the lie", "after the lie", "no cut"])
+        self.turns = shuffled([name for name in names for _ in range({"hostile": 5, "bad-blobs": 2}.get(name, 1))])
+
+    def play(self, _):
+        if not self.curtain.wait(self.random.uniform(1, 3)):
+            getattr(self, next(self.turns).replace("-", "_"))()
+
+    def is_over(self):
+        return self.curtain.is_set()
+
+    def until(self, condition, seconds, pause=0.2):
+        end = now() + seconds
+        while not (result := condition()) and now() < end:
+            time.sleep(pause)
+        return result
+
+    def expect(self, promise, what, condition, seconds=SLOT_S):
+        """The checker counts only the time that no other fault touched, so this waits somewhat longer."""
+        t0, result = now(), self.until(condition, seconds + 20)
+        self.record.add("expected", promise=promise, what=what, within=seconds, held=bool(result), t0=t0, t1=now())
+        return result
+
+    def observe(self, promise, what, held):
+        self.record.add("observed", promise=promise, what=what, held=held)
+
+    def scene(self, what, **more):
+        return self.nemesis.fault(what, [], staged=True, **more)
+
+    # An honest tenant's part.
+
+    def circuit(self, *shape):
+        """Registers a circuit that the tenant's writers do not draw. Returns a maker of batches, or None."""
+        circuit = Circuit(self.world, *shape)
+        if circuit_id := self.until(lambda: self.tenant.register(self.caller, circuit, keep=False), 30):
+            return lambda: Batch(self.world, circuit, circuit_id, [circuit.witness()])
+
+    def send(self, batch, way="parts"):
+        """Returns the number under which it was acknowledged, or None."""
+        [number] = self.tenant.numbers(1)
+        job = self.tenant.submit(self.caller, number, batch, way=way)
+        self.tenant.busy.pop(number, None)
+        return number if job else None
+
+    def job(self, number):
+        status, job = self.caller.call("status", "GET", f"/v1/batches/{number}?wait_ms=300", batch=number)
+        return job if status == 200 else {"state": "queued"}
+
+    def proves(self, batch):
+        """A condition that sends the batch until it is proved: the tenant's other writers may cancel or skip it."""
+        number = None
+
+        def is_proved():
+            nonlocal number
+            if number is None and (number := self.send(batch)) is None:
+                return False
+            job = self.job(number)
+            if job["state"] in LIVE:
+                return False
+            number = None
+            return job["state"] in ("proved", "published") and job["statement"] == batch.digest
+
+        return is_proved
+
+    # A hostile tenant.
+
+    def hostile(self):
+        attack = next(self.attacks)
+        with self.scene("hostile", name=attack, attack=attack):
+            with getattr(self.attacker, attack)(self.attacker.withdraw()):
+                self.expect(
+                    "P71",
+                    f"another tenant's batch is proved beside {attack}",
+                    self.proves(self.tenant.fresh(self.random)),
+                )
+            self.attacker.withdraw()
+
+    # Blobs that give errors.
+
+    def stored(self, prefix):
+        c = self.cluster
+        if not c.embedded:
+            return c.s3_list(self.random.choice(c.garage), prefix) or []
+        top = c.coordinators[0].dir / "blobs"
+        with suppress(OSError):
+            return sorted(str(path.relative_to(top)) for path in (top / prefix).rglob("*") if path.is_file())
+        return []
+
+    def read(self, key):
+        c = self.cluster
+        if not c.embedded:
+            return next((data for status, data in (c.s3(node, "GET", key) for node in c.garage) if status == 200), b"")
+        with suppress(OSError):
+            return (c.coordinators[0].dir / "blobs" / key).read_bytes()
+        return b""
+
+    def damage(self, key, **about):
+        """A bad sector under a blob: Garage's block has a flipped bit on every node, or the file gives EIO."""
+        c, data, t0, hits = self.cluster, self.read(key), now(), 0
+        if c.embedded:
+            with suppress(OSError):
+                path = c.coordinators[0].dir / "blobs" / key
+                path.chmod(path.stat().st_mode | stat.S_ISVTX)
+                hits += 1
+        block = hashlib.blake2b(data[: 1 << 20]).hexdigest()[:64]  # Garage keeps a small blob in its table instead.
+        for node in c.garage:
+            with suppress(OSError), open(node.dir / "data" / block[:2] / block[2:4] / block, "r+b") as file:
+                file.write(bytes([data[0] ^ 1]))
+                hits += 1
+        self.record.add("damage", key=key, hits=hits, t0=t0, **about)
+        return hits
+
+    def forget_caches(self):
+        nodes = self.cluster.coordinators
+        with self.nemesis.fault("kill", nodes, name="caches lost"):
+            self.nemesis.hold(nodes)
+            for node in nodes:
+                shutil.rmtree(node.dir / "key-cache", ignore_errors=True)
+                node.release()
+
+    def bad_blobs(self):
+        kind = next(self.blobs)
+        with self.scene("bad-blobs", name=f"bad {kind}"):
+            if kind == "copies":
+                return self.damage_first_copies()
+            if not (fresh := self.circuit("random", 12, 5 if kind == "cut_key" else 10, "powers")):
+                return
+            batch = fresh()
+            known, path = self.world.slicer.known, f"/v1/circuits/{batch.id}"
+            if kind == "cut_key":  # It is stored twice, so nothing may fail.
+                self.until(self.proves(fresh()), 30)
+                self.damage(f"keys/{known[path]['cut_key']}")
+                self.forget_caches()
+            elif self.world.slicer.slice(batch):
+                with self.paused(self.cluster.workers):
+                    if kind == "shard":
+                        self.damage(f"keys/{blake3(known[f'{path}/shards/0'])}", loses=batch.id)
+                    before, number = set(self.stored("_uploads/")), self.send(batch, "slices")
+                    largest = max((data for _, data in batch.sliced["slices"].values()), key=len)
+                    for key in set(self.stored("_uploads/")) - before if kind == "pack" else ():
+                        if largest in self.read(key):
+                            self.damage(key, loses=batch.id)
+                    self.forget_caches()
+                if number is not None:
+                    self.expect(
+                        "P76", f"a job whose {kind} gives errors ends", lambda: self.job(number)["state"] not in LIVE
+                    )
+                if kind == "shard":
+                    mend = lambda: self.tenant.register(self.caller, batch.circuit, keep=False)
+                    self.expect("P76", "a circuit whose shard gives errors is registered again", mend)
+            self.expect("P76", f"a batch is proved after its {kind} gave errors", self.proves(batch))
+
+    def damage_first_copies(self):
+        """Of what cannot be made again. The readers and the last sweep must find all of it."""
+        for prefix in ("archive/job/", "archive/receipt/", "proofs/", "receipts/", "evidence/"):
+            keys = [key for key in self.stored(prefix) if not key.endswith(".copy")]
+            hits = filter(self.damage, self.random.sample(keys, min(len(keys), 20)))
+            list(itertools.islice(hits, 3))
+
+    @contextmanager
+    def paused(self, nodes, begin="freeze", undo="thaw", **more):
+        with self.nemesis.fault("pause" if begin == "freeze" else "kill", nodes, name="staging", **more):
+            for node in nodes:
+                getattr(node, begin)()
+            try:
+                yield
+            finally:
+                for node in nodes:
+                    getattr(node, undo)()
+
+    # A slow store.
+
+    @contextmanager
+    def slow(self):
+        """Each coordinator, and the operator, has a steady link to S3. A single coordinator has a slow disk."""
+        c = self.cluster
+        ends = [end for node in c.coordinators + [c.cli] for end in ((node.inside(), "eth0"), ([], f"v{node.name}"))]
+        c.slow_disk.touch()
+        for inside, device in () if c.embedded else ends:
+            sh(
+                *inside,
+                "tc",
+                "-batch",
+                "-",
+                input=f"qdisc add dev {device} root handle 1: htb\n"
+                f"class add dev {device} parent 1: classid 1:1 htb rate 1gbit\n"
+                f"qdisc add dev {device} parent 1:1 tbf rate {SLOW_LINK} burst 32k latency 100ms\n",
+            )
+            rules = "\n".join(f"tcp {port} 3900 meta priority set 1:1" for port in ("sport", "dport"))
+            sh(
+                *inside,
+                "nft",
+                "-f",
+                "-",
+                input=f"table ip slow {{\nchain out {{\ntype filter hook postrouting priority 0\n{rules}\n}}\n}}\n",
+            )
+        try:
+            yield
+        finally:
+            c.slow_disk.unlink()
+            for inside, device in () if c.embedded else ends:
+                sh(*inside, "tc", "qdisc", "del", "dev", device, "root")
+                sh(*inside, "nft", "delete", "table", "ip", "slow", check=False)
+
+    def slow_store(self):
+        """The first time, 70 MB of keys are registered over it. Each time, they are backed up."""
+        is_first = not self.large_keys
+        self.large_keys = self.large_keys or Circuit(self.world, "random", 18, 14, "powers")
+        folder = self.cluster.work / "slow-backup"
+        with self.scene("slow-store", disturbs=True), self.slow():
+            if is_first:
+                register = lambda: self.tenant.register(self.caller, self.large_keys, keep=False, fetch=False)
+                self.expect("P77", "a circuit is registered on a slow store", register, 2 * SLOT_S)
+            self.expect("P77", "a batch is proved on a slow store", self.proves(self.tenant.fresh(self.random)))
+            if not self.is_over():
+                done = self.nemesis.operate("backup", "--out", folder)
+                self.record.add("slow-backup", **done)
+        shutil.rmtree(folder, ignore_errors=True)
+
+    # Workers with a part to play.
+
+    def cast(self, node, behaviour):
+        """Starts a worker under a new key, and waits until it has joined."""
+        self.cluster.new_identity(node, "honest")
+        self.direct(node, behaviour)
+        node.release()
+
+        def has_joined():
+            status, workers = self.market.call("workers", "GET", "/v1/workers")
+            return status == 200 and any(each["address"] == node.address and each["connected"] for each in workers)
+
+        self.until(has_joined, 10)
+
+    def direct(self, node, behaviour):
+        draft = node.control.with_suffix(".new")
+        draft.write_text(behaviour)
+        draft.rename(node.control)
+
+    def logged(self, node, **fields):
+        """A condition on what a rogue logs from now on."""
+        path = self.cluster.out / "lies" / f"{node.address}.jsonl"
+        offset = path.stat().st_size if path.exists() else 0
+
+        def is_there():
+            nonlocal offset
+            with suppress(FileNotFoundError), open(path, "rb") as file:
+                file.seek(offset)
+                lines = [text for text in file if text.endswith(b"\n")]
+                offset += sum(map(len, lines))
+                return any(fields.items() <= json.loads(text).items() for text in lines)
+
+        return is_there
+
+    def large_lie(self):
+        """A worker lies in a barrier of 256 chunks, whose replies go to the bucket. The leader dies, and the liar leaves."""
+        c, liar, when = self.cluster, self.cluster.extras["liar"][0], next(self.crashes)
+        self.large = self.large or self.circuit("rollup", 14, 6, "pst")
+        if not self.large:
+            return
+        others = [node for node in c.workers if node.role in ("liar", "staller")]
+        with self.scene("large-lie", cut=when, disturbs=True), self.paused(others, "hold", "release"):
+            self.world.writing.clear()  # Or it would be convicted for another job's small barrier.
+            self.cast(liar, "honest")
+            try:
+                for _ in range(2):
+                    self.until(self.proves(self.large()), 20)
+                leader = self.nemesis.pick(self.random, ["leader"])
+                with self.paused(c.workers + [liar]):
+                    self.direct(liar, "lie:table")
+                    has_lied = self.logged(liar, event="lie")
+                    number = self.send(self.large())
+                    undo = self.keep_from_bucket(leader) if when == "before the lie" else None
+                self.until(has_lied, 6, 0.002)
+                if when == "after the lie":
+                    undo = self.keep_from_bucket(leader)
+                time.sleep(1.5 if undo else self.random.uniform(0, 0.2))
+            finally:
+                liar.hold()
+                self.world.writing.set()
+            with self.nemesis.fault("kill", [leader], name="staging"):
+                leader.hold()
+                undo and undo()
+                leader.release()
+            if number is not None:
+                self.expect("P8", "a job ends after a lie and a crash", lambda: self.job(number)["state"] not in LIVE)
+
+    def keep_from_bucket(self, leader):
+        """Returns what undoes it."""
+        c, pairs = self.cluster, {("packets", leader.ip, node.ip) for node in self.cluster.garage}
+        if c.embedded:
+            self.nemesis.let_bucket_write(False)
+            return lambda: self.nemesis.let_bucket_write(True)
+        c.cut(pairs, +1)
+        return lambda: c.cut(pairs, -1)
+
+    def sitter(self):
+        """Two far workers always owe an answer. A near one works well, and then sits on a new circuit's only chunk."""
+        c, [sitter], far = self.cluster, self.cluster.extras["sitter"], self.cluster.extras["far"]
+        makers = [self.circuit("random", 9, 9, "powers") for _ in range(3)]
+        with self.scene("sitter") as line, self.paused(c.workers, "hold", "release", staged=True):
+            for node in far:
+                self.cast(node, "far:600")
+            try:
+                time.sleep(5)
+                self.cast(sitter, "wait:20")
+                time.sleep(2)
+                for fresh in filter(None, makers):
+                    job = {"event": "seen", "tenant": self.tenant.name, "batch": self.tenant.top}
+                    is_home, sits = (self.logged(sitter, **job, step=step) for step in ("helper", "rounds"))
+                    number = self.send(fresh(), "one")
+                    if number is not None and self.until(is_home, 3, 0.002):
+                        self.direct(sitter, "wait:600000")
+                        self.until(sits, 1, 0.002)
+                        time.sleep(0.05)
+                        self.direct(sitter, "wait:600")  # The other jobs go on, and so keep the fleet busy.
+                        line["sat"] = number
+                        self.expect(
+                            "P69",
+                            "a job ends though a worker sits on it, and the others are busy",
+                            lambda: self.job(number)["state"] not in LIVE,
+                        )
+                        break
+            finally:
+                self.nemesis.hold(far + [sitter])
