@@ -94,3 +94,109 @@ are not kept up to date with the code; [`docs/`](../docs) is. Several cite `scri
 | [simulator](simulator.md) | How does the real coordinator run in virtual time, and still replay a seed exactly? |
 | [mutants](mutants.md) | Which changes to the core, the ledger and the verifier does no test notice? |
 | [fault-campaign](fault-campaign.md) | What did checking every promise against a record of calls find? |
+
+## Bugs
+
+Each page says how the bug showed, its cause, the fix and the test. Those that are still open are in the README's [known issues](../README.md#known-issues).
+
+- [Unread answers, and one large slice, took more than a tenant's allowance](bug-answers-and-slices-beyond-the-allowance.md)
+- [A backup lacked the key that signs receipts](bug-backup-lacks-the-receipt-key.md)
+- [`backup` exited with 0 although blobs or records were damaged or gone](bug-backup-passes-over-losses.md)
+- [A backup's file of records could be cut short in silence](bug-backup-records-cut-short.md)
+- [One banned worker blocked every login](bug-banned-worker-blocks-logins.md)
+- [A blob that gave an error was never taken for lost](bug-blob-errors-never-count-as-damage.md)
+- [After a change of leader, a call deadlocked on its tenant's allowance](bug-call-deadlocks-on-its-own-allowance.md)
+- [The campaign's liars could die out](bug-campaigns-liars-die-out.md)
+- [The checker passed eight challenges with one convict](bug-checker-allows-a-challenge-for-each-lie.md)
+- [`Circuit::first_failure` refused a true witness](bug-checker-refuses-a-true-witness.md)
+- [The client sent a call on a connection that the server was closing](bug-client-reuses-a-closing-connection.md)
+- [Clients gave up although the leader was sound](bug-clients-give-up.md)
+- [`configure`, `certify` and `setup` destroyed files in use](bug-commands-overwrite-secrets.md)
+- [A crash let a liar go free](bug-crash-frees-a-liar.md)
+- [Python returned an empty answer as success](bug-cut-answer.md)
+- [One damaged entry of a journal could free a liar](bug-damaged-entry-frees-a-liar.md)
+- [`doctor` passed a damaged setup](bug-doctor-passes-a-damaged-setup.md)
+- [Any user of the machine could read the witnesses in the embedded store](bug-embedded-witnesses-readable-by-all.md)
+- [One lost etcd disk stopped the service for good](bug-etcd-discards-a-sound-disk.md)
+- [Losing etcd lost published proofs, although the bucket was whole](bug-etcd-loss-loses-published-proofs.md)
+- [etcd listened everywhere, with no credential](bug-etcd-open-to-all.md)
+- [Two etcd members waited for each other after a full disk](bug-etcd-waits-after-a-full-disk.md)
+- [The event stream could miss `published`](bug-events-miss-published.md)
+- [Evidence had one copy](bug-evidence-has-one-copy.md)
+- [An export that broke off passed for whole](bug-export-cut-off.md)
+- [A false slice could stand in for another tenant's input](bug-false-slice-shadows-a-key.md)
+- [Any tenant's field work went before every other's MSM](bug-field-work-outranks-other-tenants.md)
+- [The first tenant to register a file chose its keys for everybody](bug-first-tenant-chooses-the-keys.md)
+- [After a restore, followers missed proofs in silence](bug-followers-after-a-restore.md)
+- [A setup with a trapdoor passed for the Hermez ceremony](bug-forged-setup.md)
+- [A bucket's former owner went on serving stale answers](bug-former-owner-serves-stale.md)
+- [A fourth upload for a batch dropped one that had durable slices](bug-fourth-upload-drops-durable-slices.md)
+- [Nothing brought a full etcd back](bug-full-etcd-stays-full.md)
+- [A full store was never collected while a job was live](bug-full-store-never-collected.md)
+- [Garage aborted on SIGTERM](bug-garage-aborts-on-sigterm.md)
+- [A Garage node served without a block that a peer had](bug-garage-serves-without-a-block.md)
+- [The halo2 import lost a library's constraints in silence](bug-halo2-drops-constraints.md)
+- [One header at a granted URL stopped every tenant](bug-header-at-a-granted-url.md)
+- [A huge deadline wrapped round](bug-huge-deadline-wraps.md)
+- [An interrupted `up` never started again, and left its secrets readable](bug-interrupted-up.md)
+- [Junk filled the leader's memory](bug-junk-fills-the-leader.md)
+- [One tenant held up all key generation, and slow bodies held all the threads](bug-key-generation-and-threads-held.md)
+- [Key generation took the leader's memory](bug-key-generation-takes-the-leaders-memory.md)
+- [One flipped bit in a key's name stopped every leader](bug-key-not-text.md)
+- [A backup that was killed could stop collection for good](bug-killed-backup-stops-collection.md)
+- [No new leader could read a large metadata store](bug-large-store-unreadable.md)
+- [Workers who came back two seconds late had a barrier repeated](bug-late-workers-repeat-a-barrier.md)
+- [A liar hid behind a throwaway key](bug-liar-hides-behind-a-convict.md)
+- [A liar went free if its stored replies were lost](bug-lost-replies-free-a-liar.md)
+- [A backlog of many chunks dropped every worker, and took the core](bug-many-chunks-drop-every-worker.md)
+- [A mended proof was lost again once it was archived](bug-mended-proof-lost-again.md)
+- [A single coordinator answered from an old disk](bug-old-disk-answers.md)
+- [Old records were believed](bug-old-records-believed.md)
+- [One job killed every leader in turn](bug-one-job-kills-every-leader.md)
+- [One valid job killed the workers again and again](bug-one-job-kills-the-workers.md)
+- [Three keys spoiled nine attempts](bug-one-key-spoils-many-attempts.md)
+- [One job froze the fleet, even once it was cancelled](bug-one-request-freezes-the-fleet.md)
+- [An elected coordinator hung for ever, and kept the term](bug-opening-hangs.md)
+- [A panic in early proving would have ended every term](bug-panic-in-early-proving.md)
+- [Reading one's own circuits forced elections](bug-reading-circuits-forces-elections.md)
+- [A refused registration stayed refused, and broken uploads kept the first batch out](bug-refusals-outlast-their-cause.md)
+- [Registrations filled every leader](bug-registrations-fill-every-leader.md)
+- [A confirmed rehearsal replaced production's results](bug-rehearsal-replaces-production.md)
+- [A coordinator that had seen a rehearsal stopped production](bug-rehearsal-stops-production.md)
+- [The relay called a batch accepted that was not on the chain](bug-relay-accepts-another-statement.md)
+- [The relay paid for failing transactions without end](bug-relay-burns-gas.md)
+- [The relay sometimes posted a batch twice](bug-relay-posts-twice.md)
+- [The relay stalled near a block's gas, ended on one 429, and was silent with wrong options](bug-relay-stalls.md)
+- [A repeated call reported failure although it had worked](bug-repeated-calls-report-failure.md)
+- [`restore --from` exited with 0 and left damage](bug-restore-leaves-damage.md)
+- [A revoked token went on reading and writing](bug-revoked-token-lives-on.md)
+- [Some seeds of the simulator did not replay](bug-seeds-do-not-replay.md)
+- [Reads showed what no mark covered](bug-shown-without-a-mark.md)
+- [The client waited for ever on one silent connection](bug-silent-connection.md)
+- [On a busy fleet, one worker held a job without bound](bug-sitter-holds-a-job-on-a-busy-fleet.md)
+- [A worker kept a witness after its job had ended](bug-slices-outlive-their-job.md)
+- [On a slow link to S3, `register` and `backup` never ended](bug-slow-link-fails-transfers.md)
+- [A slow write was sent twice, and brought a deleted blob back](bug-slow-write-sent-twice.md)
+- [A spool that was cut short killed the leader](bug-spool-cut-short-kills-the-leader.md)
+- [Answers about uploads were stale](bug-stale-answers-about-uploads.md)
+- [A long-lived client kept a stale cut key](bug-stale-cut-key.md)
+- [A registration was told that a key was lost, just after it was mended](bug-stale-key-lost.md)
+- [Both stores went back unseen beside a coordinator that remembered](bug-standby-misses-a-rollback.md)
+- [A standby's own refusals lacked the version header](bug-standby-refusals-lack-the-version.md)
+- [Spools, granted URLs and failed registrations escaped the storage quota](bug-storage-beyond-the-quota.md)
+- [Strangers who downloaded their copies exhausted the store](bug-strangers-exhaust-the-store.md)
+- [Strangers made the leader compute a first job](bug-strangers-make-the-leader-prove.md)
+- [After the key for receipts changed, `tally --paid` never passed again](bug-tally-after-a-new-key.md)
+- [`tally` passed a feed without its first receipts](bug-tally-with-empty-paid.md)
+- [One tenant could fill etcd, or stall the core](bug-tenant-fills-etcd.md)
+- [Tests were skipped in silence, and the worker's crate did not build alone](bug-tests-skipped-in-silence.md)
+- [Tests failed on a busy machine](bug-tests-that-fail-by-chance.md)
+- [A revoked token stayed in the file](bug-token-race.md)
+- [A true claim did not stand](bug-true-claim-does-not-stand.md)
+- [Two liars made the leader do most of a proof](bug-two-liars-make-the-leader-prove.md)
+- [`up` and `demo` led on production's stores](bug-up-joins-production.md)
+- [`submit --wait` succeeded for a statement that was never proved](bug-wait-for-another-statement.md)
+- [`submit` died when its witness was rewritten](bug-witness-rewritten.md)
+- [Small witnesses held the leader's slicer, or took gigabytes in it](bug-witnesses-hold-the-slicer.md)
+- [A worker fetched deleted slices again with no pause](bug-worker-refetches-deleted-slices.md)
+- [A worker stopped for good, and looked healthy](bug-worker-stops-for-good.md)

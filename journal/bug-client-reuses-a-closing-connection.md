@@ -1,0 +1,9 @@
+# The client sent a call on a connection that the server was closing
+
+**How it showed.** A test whose client never repeats a call failed 30.7 s after its previous call.
+
+**Cause.** The coordinator closes a connection after 30 idle seconds, and the Rust client kept one for 90.
+
+**Fix.** The client keeps one for 15 s. The Python and TypeScript clients open one for each call.
+
+**Test.** The damage test showed it in 2 of 331 cases. It has no test of its own, which would have to hit a window of a millisecond.

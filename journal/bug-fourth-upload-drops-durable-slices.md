@@ -1,0 +1,13 @@
+# A fourth upload for a batch dropped one that had durable slices
+
+**How it showed.** A slice was answered for. After three more uploads were opened for its batch, its own was `not_found`.
+
+**Cause.** A batch kept its three freshest uploads, whatever they held.
+
+**Fix.** The ledger notes an upload before any of its slices is answered for, and a new leader takes every upload for such a one. Those are never pushed out.
+Refusing further uploads would have kept out a client that keeps crashing. So once a batch has eight, opening another gives the stalest for the same statement.
+A call that names no upload, and whose own was pushed out, gets `unavailable` in place of `not_found`.
+
+**Test.** `no_number_of_rivals_pushes_out_a_slice_that_was_answered_for`, in the API tests.
+
+**Cost.** A batch can have eleven uploads, where it had three. They count against the quota until they expire.

@@ -1,0 +1,9 @@
+# Garage aborted on SIGTERM
+
+**How it showed.** Under load, a node that was told to stop sometimes ended with SIGABRT: once in 12 stops, with each sync slowed by 15 ms. Nothing was lost.
+
+**Cause.** A row that arrived while it stopped was sent to the queue of blocks, which had been closed, and the result was unwrapped.
+
+**Fix.** `deploy/garage.patch` drops that entry, as a crash would.
+
+**Test.** None of its own, since it takes a race. `a_rolling_restart_fails_no_request` stops each node under load.

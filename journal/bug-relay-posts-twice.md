@@ -1,0 +1,11 @@
+# The relay sometimes posted a batch twice
+
+**How it showed.** A test counted one transaction too many, about once in 18 runs.
+
+**Cause.** While anvil mines, it answers for the previous block with the next block's nonce. The relay saw a free nonce and a missing batch.
+
+**Fix.** A used nonce with a missing batch now means a pause, as after [a failed post](bug-relay-burns-gas.md). The relay also reads the contract once more just before it sends.
+
+**Test.** `each_proof_is_posted_once_and_in_order_across_crashes` in `crates/service/cli/tests/relay/` showed it by chance. The test of a failed post takes the same path every time.
+
+The same mixing of two blocks could make the relay stop for good. So a batch that is counted and has no statement yet means another look, and so does a wrong root that a second reading does not confirm.

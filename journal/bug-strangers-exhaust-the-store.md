@@ -1,0 +1,13 @@
+# Strangers who downloaded their copies exhausted the store
+
+**How it showed.** In the simulator, with placement rigged and a store of 900 MB/s, a job took 107 s.
+
+**Cause.** The backstop gave copies to any number of strangers, and to honest workers at random. Nearly every copy was a download.
+
+**Fix.** Copies to strangers are rationed by the bytes of their inputs. That alone left 69 s. The first copy now also goes to whoever last answered for the chunk.
+
+A worker can still use a presigned URL again and again. Only the store could limit that, so it is a known issue.
+
+**Tests.** `the_backstop_alone_does_so_with_a_store_of_limited_speed` in `timed.rs`, which was ignored, and `a_crowd_is_given_copies_no_faster_…` in the scheduler's `backstop.rs`.
+
+**Cost.** If every proven worker attacks, honest strangers are found more slowly.
