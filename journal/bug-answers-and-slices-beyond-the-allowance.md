@@ -2,6 +2,8 @@
 
 **How it showed.** A refusal quoted 16 MiB of JSON as 112 MiB, and kept it until it was read. One slice of 512 MiB took a gigabyte.
 
+**Found by.** An independent review of 5b42e6e.
+
 **Cause.** Answers in JSON were outside the allowance. A slice that was larger than the allowance was charged the allowance.
 
 **Fix.** A message is cut at 4 KiB. A large answer in JSON counts against its caller until it is read, and a page of proofs ends after 2^17 public inputs. Operators and markets no longer share an allowance.

@@ -2,6 +2,8 @@
 
 **How it showed.** A single coordinator that had made its own key was restored into a new folder. It made another, and the market's `tally` never passed again.
 
+**Found by.** An independent review of 5b42e6e.
+
 **Cause.** The key was in `--dir`, outside both stores.
 
 **Fix.** `backup` copies a `receipts.key` that is in `--dir`, and `restore --from` puts it back unless one is there.

@@ -2,6 +2,8 @@
 
 **How it showed.** With a witness, a shard or evidence flipped or deleted, or two records gone from etcd, the backup lacked them and said nothing. It also read whole whatever a tenant had put at a granted URL.
 
+**Found by.** An independent review of 5b42e6e.
+
 **Cause.** It copied what the bucket listed, and took its records from a scan of etcd that nothing checked.
 
 **Fix.** It takes the records from the leader's memory, and copies exactly what they name, each blob with its own check. Of a pack it reads only the range that the manifest names.

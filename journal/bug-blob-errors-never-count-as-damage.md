@@ -2,6 +2,8 @@
 
 **How it showed.** With one bad sector under a cut key, nobody could lead, although its copy was sound. With one flipped bit in a block of Garage's, a job hung, and registering again did not mend a shard.
 
+**Found by.** An independent review of 5b42e6e.
+
 **Cause.** Only wrong bytes and a 404 counted as a loss, and only a loss led to the second copy. Garage also keeps equal bytes once, so both copies were one block.
 
 **Fix.** [A rule](../docs/damage.md#a-blob-that-gives-an-error) that looks at who ended the read and where, and never at the error's words. The copy is read after any error, and a blob that cannot be read is written again by whoever has its bytes. On S3 a copy is stored inverted.

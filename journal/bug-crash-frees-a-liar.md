@@ -2,6 +2,8 @@
 
 **How it showed.** The leader was killed while a write to the bucket was under way. A worker that had signed 85 lies was paid, and workers saw a second challenge with no verdict.
 
+**Found by.** An independent review of 5b42e6e, and an independent check of its promises.
+
 **Cause.** Replies of more than 96 KiB followed their record to the blob store, while the next challenge left. The record held only their digests.
 
 **Fix.** A record is committed only once its replies are stored. If the run ends first, the record is dropped, and its answers are never called accepted.

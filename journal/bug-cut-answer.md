@@ -2,6 +2,8 @@
 
 **How it showed.** When the connection ended within the headers, `proof()`, `verifying_key()` and `skip()` returned `b''`.
 
+**Found by.** An independent review of 5b42e6e.
+
 **Cause.** `http.client` takes the end of the connection for the end of the headers, and of a body with no length. The other two clients did the latter too.
 
 **Fix.** An answer counts only if it has a length, has chunks, or is whole JSON. Otherwise the call is repeated.

@@ -2,6 +2,8 @@
 
 **How it showed.** An independent review found it by reading. The run was given up with its signed replies, although the latest mark held the entry.
 
+**Found by.** An independent review of the fixes to 5b42e6e, by reading.
+
 **Cause.** The sum covers only the keys of replaceable records, so it was right with an empty entry, and the mark was never read.
 
 **Fix.** A new leader fills such a record in from the latest mark. An entry that no mark holds yet is still lost, and so is the end of a journal when the metadata store is: that is a known issue. Closing it would make each challenge wait for a mark.

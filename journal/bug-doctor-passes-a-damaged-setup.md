@@ -2,6 +2,8 @@
 
 **How it showed.** With one bit of the setup flipped, `doctor` passed, and the service then refused a sound circuit.
 
+**Found by.** An independent review of 5b42e6e.
+
 **Cause.** It read only the file's index.
 
 **Fix.** It reads every block, and checks the points as key generation does.

@@ -2,6 +2,8 @@
 
 **How it showed.** All three members were restarted, and one lost its disk a moment later. There was never a quorum again.
 
+**Found by.** An independent check of the promises on 5b42e6e.
+
 **Cause.** `etcd-member start` trusted no disk, so a returning member left the cluster, discarded its disk and joined anew. Meanwhile the cluster had two members, and needed both.
 
 **Fix.** A member keeps its disk and its ID. An old disk is dangerous in three ways: it has forgotten entries that counted towards a commit, it has forgotten a vote, and the

@@ -2,6 +2,8 @@
 
 **How it showed.** After `restore` on an empty etcd, the last 16 batches and receipts, all live jobs, every verdict and every revocation were gone. Batch 0 was then published again with another statement.
 
+**Found by.** An independent review of 5b42e6e, and an independent check of its promises.
+
 **Cause.** Recent records were only in the metadata store. An inventory, a digest, shelves and a provisional restore each patched one way in which the two stores could fall out of step.
 
 **Fix.** The leader already wrote a mark into the bucket before each answer. That mark now holds the records: all of them, or the changes since a checkpoint of its own term. So the bucket alone rebuilds the metadata store, and those four mechanisms are gone.

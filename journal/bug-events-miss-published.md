@@ -2,6 +2,8 @@
 
 **How it showed.** A stream broke before its first event. The follower came back with no id, and so started after a batch that was published meanwhile.
 
+**Found by.** An independent review of 5b42e6e.
+
 **Cause.** Only events had ids.
 
 **Fix.** A stream starts with an id.

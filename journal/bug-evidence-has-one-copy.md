@@ -2,6 +2,8 @@
 
 **How it showed.** After one flipped bit the worker stayed banned, and the evidence was gone.
 
+**Found by.** An independent review of 5b42e6e.
+
 **Cause.** It was filed once.
 
 **Fix.** It is filed twice, and the first copy is mended from the second. Each leader gives a second copy to bundles that have one.

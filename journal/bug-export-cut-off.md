@@ -2,6 +2,8 @@
 
 **How it showed.** Behind a proxy that speaks HTTP/1.0, `receipts --csv` gave 40 of 60 receipts and exited with 0.
 
+**Found by.** An independent review of 5b42e6e.
+
 **Cause.** HTTP/1.0 has no chunks, so a broken connection looks like the end.
 
 **Fix.** For such a caller the feed is read once to measure it, and then sent with that length.

@@ -2,6 +2,8 @@
 
 **How it showed.** By reading. A worker that fetched through the coordinator got the wrong blob, and handed the request back.
 
+**Found by.** An independent review of 5b42e6e.
+
 **Cause.** The gateway picked a grant by its digest alone, and a tenant can give its slice any digest.
 
 **Fix.** The worker names the run of a slice. With no run, the key comes first.

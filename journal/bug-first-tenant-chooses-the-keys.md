@@ -2,6 +2,8 @@
 
 **How it showed.** A tenant registered another's public file under another scheme, in chunks of eight rows. The other then got that verifying key and that cut. Asking with `?check=true` also showed who only knew an id that somebody had registered it.
 
+**Found by.** An independent review of 5b42e6e.
+
 **Cause.** An id stood for one cut key in the whole service.
 
 **Fix.** Each tenant's ids are its own: its record names its cut key, and the leader holds keys by their digests. Tenants share keys only where each would have made the same. No record changes, and a tenant that had a file only under a later id is given that id again.

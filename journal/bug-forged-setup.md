@@ -2,6 +2,8 @@
 
 **How it showed.** A doctored setup file kept Hermez's `τ·H`. Honest proofs verified under its keys, and so did a proof that 2^4096 = 7. Giving the service the true file retired nothing.
 
+**Found by.** An independent review of 5b42e6e.
+
 **Cause.** Points were checked only when a `.ptau` file was imported. Key generation believed a setup file, and keys were matched to setups by one point.
 
 **Fix.** `cut_keys` checks every point that a key depends on, under both schemes, with the check that the ceremony and the import had. Opening powers of tau checks the points in G2, so a coordinator does not start on the trapdoor.

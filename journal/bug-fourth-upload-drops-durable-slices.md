@@ -2,6 +2,8 @@
 
 **How it showed.** A slice was answered for. After three more uploads were opened for its batch, its own was `not_found`.
 
+**Found by.** An independent check of the promises on 5b42e6e.
+
 **Cause.** A batch kept its three freshest uploads, whatever they held.
 
 **Fix.** The ledger notes an upload before any of its slices is answered for, and a new leader takes every upload for such a one. Those are never pushed out.

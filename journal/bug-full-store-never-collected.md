@@ -2,6 +2,8 @@
 
 **How it showed.** Expired uploads filled the disk or the bucket. Hundreds of terms failed, nothing was deleted, and proofs were hardly served.
 
+**Found by.** An independent review of 5b42e6e.
+
 **Cause.** A job's last commit ended the term if marks had failed for ten seconds, and each term began the collector's clock again. On a full disk not even the election could commit.
 
 **Fix.** Commits no longer wait for the bucket, since nothing unmarked is shown. Without a mark the collector deletes what the latest mark does not name, and the leader its older marks. The embedded stores keep a reserve of room, which only the service's own writes may use.

@@ -2,6 +2,8 @@
 
 **How it showed.** Under load, a node that was told to stop sometimes ended with SIGABRT: once in 12 stops, with each sync slowed by 15 ms. Nothing was lost.
 
+**Found by.** An independent check of the promises on 5b42e6e.
+
 **Cause.** A row that arrived while it stopped was sent to the queue of blocks, which had been closed, and the result was unwrapped.
 
 **Fix.** `deploy/garage.patch` drops that entry, as a crash would.

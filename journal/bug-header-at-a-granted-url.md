@@ -2,6 +2,8 @@
 
 **How it showed.** A tenant stored its pack with `Content-Language: é`. Other tenants' jobs, blame, audits and backups then stopped, even after that tenant had left.
 
+**Found by.** An independent review of 5b42e6e.
+
 **Cause.** Garage keeps the header, and the S3 library refuses a blob that has it. That counted as an outage, so the task was tried for ever. Meanwhile it held the only place for an audit or for a later replay, or a share of the leader's memory.
 
 **Fix.** Headers that are not ASCII are dropped before the library sees them, so the blob is simply read. Any other error that stays with one blob [is damage](bug-blob-errors-never-count-as-damage.md).

@@ -2,6 +2,8 @@
 
 **How it showed.** With `--deadline` at 2^63 − 1, every job failed at once.
 
+**Found by.** An independent review of 5b42e6e.
+
 **Cause.** Seconds were multiplied into microseconds with no check. `--upload-expiry` was too.
 
 **Fix.** The ledger takes anything above a century for a century.

@@ -2,6 +2,8 @@
 
 **How it showed.** Fresh identities answered with 513 KiB of junk each, faster than they could be judged. The leader grew by a gigabyte in 44 s.
 
+**Found by.** An independent review of 5b42e6e.
+
 **Cause.** Each reply waited whole, in a queue with no bound.
 
 **Fix.** Long junk waits as its digest, which is enough to convict. At most 256 replays wait, and further junk is dropped unjudged: it has spoiled nothing.

@@ -2,6 +2,8 @@
 
 **How it showed.** A file of 644 KiB took 5 GB, and an R1CS with one long constraint took 6.5 times its size.
 
+**Found by.** An independent review of 5b42e6e.
+
 **Cause.** The planner remembered a slope for each gate of each kind of row. Conversion held a constraint several times over for each of three layouts. Nothing priced either, nor the rows that are cut at once.
 
 **Fix.** Opening a file and making its keys are each priced before they run, from a budget of 12 GiB. The slopes are forgotten at 2^16. Wide rows are cut in shorter waves and read on fewer threads.

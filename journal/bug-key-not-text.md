@@ -2,6 +2,8 @@
 
 **How it showed.** With the top bit of a letter set, no coordinator led, and `restore` exited with 2.
 
+**Found by.** An independent review of 5b42e6e.
+
 **Cause.** etcd's keys were decoded as text, so the whole page failed.
 
 **Fix.** They are read as bytes. One that is not text is logged and passed over, and its record is mended like any that is missing.

@@ -2,6 +2,8 @@
 
 **How it showed.** An independent review found it by reading. The request that a killed `backup` leaves held up collection for half an hour, again in each term. On a full bucket the leader could not answer it, and every sweep ended there.
 
+**Found by.** An independent review of the fixes to 5b42e6e, by reading.
+
 **Cause.** The clock of the hold was the term's own, and began only after the answer was written.
 
 **Fix.** The request's name has its time, and one that is an hour old is deleted. A request that cannot be answered holds nothing.

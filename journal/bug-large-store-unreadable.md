@@ -2,6 +2,8 @@
 
 **How it showed.** With 380 MiB in etcd, each term timed out in its first scan.
 
+**Found by.** An independent review of 5b42e6e.
+
 **Cause.** A page was sized by the records of the page before. After many small ones it asked for thousands of large ones.
 
 **Fix.** A page has at most 256 records.

@@ -2,6 +2,8 @@
 
 **How it showed.** One key told the first lie of a failed proof in every job, and was never named.
 
+**Found by.** An independent review of 5b42e6e. [An earlier review](../docs/reviews.md) had found part of it.
+
 **Cause.** A convict among a chunk's signers explained its failure. The audit kept one line for each worker and request, so a true answer in the next attempt erased the lie. It also looked only at the first barrier where two attempts differed, and within the tenant's allowance.
 
 **Fix.** The audit gathers every answer to each request, over all attempts, and replays those that still differ without the convicts'. Each such replay convicts a new key, so it needs no allowance. Blame's second looks go only to chunks that failed a check.

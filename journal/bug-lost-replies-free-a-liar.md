@@ -2,6 +2,8 @@
 
 **How it showed.** With one blob of a journal deleted, a liar changed its answer, saw a second challenge and was not named.
 
+**Found by.** An independent review of 5b42e6e.
+
 **Cause.** The signatures were in that blob. Replay showed that the recorded answer was false, and nothing showed whose it was.
 
 **Fix.** A signature covers only the digests of the request and the answer. So the record now keeps those apart from the replies, at 150 bytes a chunk, and the judge can convict on a digest. Evidence has [a second form](../docs/evidence.md#a-bundle) for that.

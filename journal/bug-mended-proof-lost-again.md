@@ -2,6 +2,8 @@
 
 **How it showed.** A lost proof was made again under another batch. When that batch was archived, the first got a 503 again, and the statement gave other bytes.
 
+**Found by.** An independent review of 5b42e6e.
+
 **Cause.** The archive kept the statement's first record, which named the lost blob.
 
 **Fix.** The archive reports a statement that it already has with another proof. The leader replaces that record if its proof is lost.

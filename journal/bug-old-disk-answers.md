@@ -2,6 +2,8 @@
 
 **How it showed.** Its folder was put back to a snapshot, and a batch was published twice, with two statements. If `--seen-marks` named a place that could not be written, `doctor` still passed.
 
+**Found by.** An independent review of 5b42e6e, and an independent check of its promises.
+
 **Cause.** The only witness was a file on that same disk.
 
 **Fix.** Workers and clients keep a token for the latest mark, and show it when they return. Its MAC covers the deployment, the bucket's address and the restore that first filled that bucket, so a hostile one cannot raise a false alarm. After a cold start the leader holds its answers until the workers that it knows have reported, for at most three seconds. A `--seen-marks` that cannot be written stops the coordinator and fails `doctor`.

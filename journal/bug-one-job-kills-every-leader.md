@@ -2,6 +2,8 @@
 
 **How it showed.** A circuit of 4 MB with rows of 127 cells, and a batch of 64 witnesses that the workers refused, made the leader read 8 GiB at once. Each successor took the job up again.
 
+**Found by.** An independent review of 5b42e6e.
+
 **Cause.** Limits counted rows, and memory also follows columns and witnesses. A replay that needed more than the leader's budget was charged the budget, and run.
 
 **Fix.** `prover`'s `price.rs` gives what a chunk, a slice and a key will cost, and registration and submission both ask it. A chunk that is too dear is cut smaller, and `max_witnesses` is what fits.

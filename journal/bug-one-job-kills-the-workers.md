@@ -2,6 +2,8 @@
 
 **How it showed.** A batch of 64 slices of 9 bytes had one chunk of 8.5 GB. Workers of 2 GiB died, were started again, and were given it again.
 
+**Found by.** An independent review of 5b42e6e.
+
 **Cause.** Nothing bounded a chunk's memory. A worker also kept 2 GiB of caches on top of two chunks in hand.
 
 **Fix.** [The price](bug-one-job-kills-every-leader.md) bounds a chunk. `--memory-size` now covers the requests in hand too: the caches give way to them, and a second starts only if both fit.

@@ -2,6 +2,8 @@
 
 **How it showed.** Colluders who knew the challenges planted lies that cancel in pairs. Each repair uncovered the next, after its key was banned, until the leader proved alone.
 
+**Found by.** An independent review of 5b42e6e.
+
 **Cause.** Blame kept a convict's answers in chunks that passed their checks. After a false opening it also kept the convict's earlier answers in chunks that had failed.
 
 **Fix.** No answer of a convict is kept unless replay has shown it to be true.

@@ -2,6 +2,8 @@
 
 **How it showed.** A gate of 16,384 operations made one request take minutes on every worker. A circuit that alternated between two methods of derivation did the same. Another tenant waited 325 s after the job was cancelled.
 
+**Found by.** An independent review of 5b42e6e.
+
 **Cause.** Nothing bounded operations times rows. A release dropped only queued requests. And a worker kept 64 compiled methods, so a shard with more could make it compile at every step.
 
 **Fix.** [The price](bug-one-job-kills-every-leader.md) bounds a chunk's operations. A release pulls a brake, and the lane's threads unwind at their next pass of a kernel.

@@ -2,6 +2,8 @@
 
 **How it showed.** A replaceable record was damaged, and the bucket stalled during the election. No standby could take over.
 
+**Found by.** An independent review of 5b42e6e.
+
 **Cause.** Deleting that record waited for a mark, which nobody was yet writing.
 
 **Fix.** No commit waits for a mark any more.

@@ -2,6 +2,8 @@
 
 **How it showed.** A stranger posted an old proof again, or another statement with the same roots. The relay printed `accepted` for the service's batch, or stopped. `--until` succeeded with nothing compared.
 
+**Found by.** An independent review of 5b42e6e. [An earlier review](../docs/reviews.md) had found part of it.
+
 **Cause.** The relay compared only the last root, and anybody could post.
 
 **Fix.** The contract keeps the hash of each batch's public inputs, and the relay compares every batch with it. Only accounts that the deployer allows can post.

@@ -2,6 +2,8 @@
 
 **How it showed.** With a node whose estimates were a fifth too low, it paid for 48 failures in 30 s, and logged nothing.
 
+**Found by.** An independent review of 5b42e6e.
+
 **Cause.** A mined failure moves the nonce, and a new nonce was taken as leave to send at once. No receipt was read.
 
 **Fix.** If its nonce is used and its batch is missing, the relay reads the receipt, warns, and pauses. The pause doubles with each failure in a row, and the margin of gas grows.

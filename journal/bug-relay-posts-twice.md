@@ -2,6 +2,8 @@
 
 **How it showed.** A test counted one transaction too many, about once in 18 runs.
 
+**Found by.** An independent review of 5b42e6e, which ran the test suite on a busy machine.
+
 **Cause.** While anvil mines, it answers for the previous block with the next block's nonce. The relay saw a free nonce and a missing batch.
 
 **Fix.** A used nonce with a missing batch now means a pause, as after [a failed post](bug-relay-burns-gas.md). The relay also reads the contract once more just before it sends.

@@ -2,6 +2,8 @@
 
 **How it showed.** A skip whose answer was lost gave `conflict` once the batch was archived. A live or published batch gave `forbidden` once its setup was replaced.
 
+**Found by.** An independent review of 5b42e6e.
+
 **Cause.** The ledger refused any skip below the archive's floor. The setup was checked before the batch was looked up.
 
 **Fix.** A skip that conflicts reads the job, archived or not, and succeeds if it is skipped. A retired circuit, and one that is beyond the price, refuse only what is new.

@@ -2,6 +2,8 @@
 
 **How it showed.** A damaged blob in the bucket stayed, and so did another history's proof. After an interrupted run, a plain `restore` finished it without the blobs.
 
+**Found by.** An independent review of 5b42e6e. [An earlier review](../docs/reviews.md) had found part of it.
+
 **Cause.** It compared only the names of blobs, and imported the records first.
 
 **Fix.** It walks the records as a backup does, checks what the bucket has, and replaces what is damaged. It refuses a bucket of another history. The records come last, and a plain `restore` on a bucket with no mark is a loss that must be accepted.

@@ -2,6 +2,8 @@
 
 **How it showed.** Forty seconds after its revocation, a token's stream of events showed later jobs, and its upload took a batch for another statement.
 
+**Found by.** An independent review of 5b42e6e.
+
 **Cause.** A token was checked once, when a call began, and a call can be kept open for ever.
 
 **Fix.** A connection is closed as soon as the token of its latest call leaves the tenants file. That ends its body, its answer and its stream, on a standby that forwards too. Key generation for that token stops as well.

@@ -2,6 +2,8 @@
 
 **How it showed.** Beside six ordinary tenants, a job of one chunk waited for up to 90 s on a worker that sat on it. The simulator's seed 1597003433 did not end for the same reason.
 
+**Found by.** An independent review of 5b42e6e. An earlier review had seen the simulator's seed fail.
+
 **Cause.** The backstop gave copies only to workers who owed nothing, and a shared fleet has none.
 
 **Fix.** From two allowances on, a worker is idle for a request if all that it owes has a later turn. That keeps the bound, and a run that is only queued gets no copies.

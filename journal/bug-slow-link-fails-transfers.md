@@ -2,6 +2,8 @@
 
 **How it showed.** On a steady link of 50 or 100 Mbit/s, 274 MB of keys were sent five times over and never stored, and every backup failed with `no answer in 20s`.
 
+**Found by.** An independent review of 5b42e6e.
+
 **Cause.** Each transfer had a deadline, as if it had 10 MB/s to itself. Meanwhile it was sent again to the same endpoint, which made the link slower still.
 
 **Fix.** Our own HTTP client now sits under the S3 library, and counts the bytes that move (`blobs/link.rs`). Each byte earns time (`progress.rs`), so a transfer ends only when it stalls or trickles.

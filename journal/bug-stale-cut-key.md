@@ -2,6 +2,8 @@
 
 **How it showed.** The service started afresh, and the circuit was registered with another chunk size. Every `submit` of a client from before was refused.
 
+**Found by.** An independent review of 5b42e6e.
+
 **Cause.** The client kept cut keys by the circuit's id.
 
 **Fix.** Each submission asks for the key's hash, and uses the kept key only if that matches.

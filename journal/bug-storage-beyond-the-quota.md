@@ -2,6 +2,8 @@
 
 **How it showed.** With a quota of 16 MiB, a tenant filled the coordinator's disk with one file, and stored 300 MiB at URLs for 17 bytes. Thirty files with a flaw in their last row left 304 MiB of keys for good.
 
+**Found by.** An independent review of 5b42e6e.
+
 **Cause.** None of the three was counted. A URL did not sign the length, and any digest got another. Keys were stored before the whole file had been checked.
 
 **Fix.** A circuit's file counts against the quota while it arrives, and a tenant's files take no more of the disk than they leave free.

@@ -2,6 +2,8 @@
 
 **How it showed.** A coordinator was restored without its key, and made a new one. `tally` refused the paid receipts with one signer, and the new ones with the other, so nothing guarded against paying twice.
 
+**Found by.** An independent review of 5b42e6e.
+
 **Cause.** `tally`, `claim` and `earnings` took one signer.
 
 **Fix.** They take several.

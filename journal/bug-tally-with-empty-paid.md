@@ -2,6 +2,8 @@
 
 **How it showed.** `--paid` named only a file with `[]`. A feed that started at receipt 2 passed with no warning.
 
+**Found by.** An independent review of 5b42e6e.
+
 **Cause.** Any `--paid` counted as an anchor.
 
 **Fix.** Paid files that hold no receipt mean that the feed must start at 0.

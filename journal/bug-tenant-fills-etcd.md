@@ -2,6 +2,8 @@
 
 **How it showed.** A tenant named a proved statement for batch after batch, which put a proof of 92 KB into etcd twice each time. At the quota nobody could be elected. A flood of skips made each of its calls copy all of its records.
 
+**Found by.** An independent review of 5b42e6e.
+
 **Cause.** The window moved on with publication, however far the archive lagged, and a record could hold 96 KiB.
 
 **Fix.** The window stops moving once the archive lags, so a tenant has at most about 1,100 records of jobs. Values of over 8 KiB go to blobs. Cancelling and retrying leaves a record of each run, so a tenant also waits while 256 of its runs have no receipt, and receipts wait for the archive.

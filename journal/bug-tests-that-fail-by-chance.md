@@ -10,4 +10,6 @@
 | `batches_are_proved_while_blobs_are_damaged_…` could prove its first batch from the leader's memory, and meet no damage. | The leader is restarted first. |
 | A tenant of the campaign retried a batch with a deadline of one second for ever. | It skips the batch after five misses. Each miss is still checked. |
 
+**Found by.** An independent review of 5b42e6e, which ran the test suite on a busy machine.
+
 A test that fails now keeps its folder, with the logs, and says where it is.

@@ -2,6 +2,8 @@
 
 **How it showed.** Each answered garbage at the last barrier, and so was handed most of its requests. Blame cost the leader 73% of a proof.
 
+**Found by.** An independent review of 5b42e6e.
+
 **Cause.** From the second failure on, the leader replayed every chunk that failed a check.
 
 **Fix.** It replays only chunks that no convict explains, so each replay convicts a new key. The convicts' other chunks go back to the fleet, unless they are few. The order of the replays does not change that count, so they go by chunk.

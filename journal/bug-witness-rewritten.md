@@ -2,6 +2,8 @@
 
 **How it showed.** The file was opened for writing while it was sent, and the client died of SIGBUS.
 
+**Found by.** An independent review of 5b42e6e.
+
 **Cause.** The witness is mapped.
 
 **Fix.** A mapped file that is cut short now reads as zeros. The client compares the file's length and time with those from before it read, and reports an error in place of submitting.

@@ -2,6 +2,8 @@
 
 **How it showed.** Sixteen witnesses of 140 bytes kept another tenant's from being acknowledged for over 90 s. With another circuit they took 3.9 GB.
 
+**Found by.** An independent review of 5b42e6e.
+
 **Cause.** A chunk could take minutes, and each upload had its own place in the queue for threads. What a witness carries from chunk to chunk was counted nowhere.
 
 **Fix.** [The price](bug-one-job-kills-every-leader.md) bounds a chunk. A tenant has at most two thirds of the threads, one place in the queue for them, and 512 MiB for what its witnesses carry. That is measured as it grows, because a cut key does not say it.
