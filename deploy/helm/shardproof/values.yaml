@@ -8,6 +8,9 @@ setupClaim: ""
 
 # Who may join: a market's address, or else anybody who reaches the gateway.
 market: ""
+# openAdmission: workers then need no market and no ticket; that gain was not measured. Off, since anybody who reaches
+# the gateway then sees witnesses, and has new identities for free: 144 such liars made a job of 2.7 s take 8.5 s
+# (journal/guards.md). Turn it on if only your own machines reach the gateway, or witnesses are public.
 openAdmission: false
 
 # The stores are not part of this chart. With none, one coordinator keeps all on its own volume.

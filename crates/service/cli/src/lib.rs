@@ -39,6 +39,8 @@ pub const VERSION: &str = concat!(env!("CARGO_PKG_VERSION"), "+", env!("SHARDPRO
 struct Cli<C: Subcommand> {
     #[command(subcommand)]
     command: C,
+    // It gives output that a program can parse; there is no gain to measure. Off, since people read
+    // the default. Turn it on in scripts. No journal entry covers it: see docs/market.md.
     /// Print one JSON value on standard output.
     #[arg(long, global = true)]
     json: bool,

@@ -47,6 +47,9 @@ pub struct ClientConfig {
     pub token: String,
     /// PEM certificates to trust, beside the system's.
     pub ca: Option<PathBuf>,
+    // It saves fetching the shards again in each process, 805 MB for `rollup` at 2^25 gates
+    // (journal/blame-at-scale.md); the time was not measured. Off, since a library should not
+    // choose a folder. Set it in any program that slices witnesses and is restarted.
     /// Where circuits' shards are kept between runs. Without it, in a temporary folder.
     pub cache: Option<PathBuf>,
     /// How long a call is repeated while it fails for passing reasons.
@@ -54,6 +57,9 @@ pub struct ClientConfig {
     /// A try in which no byte moves for so long is given up, and the next gets twice as long. The
     /// service holds a call for up to 20 s while there is no news.
     pub silence: Duration,
+    // It saves the twelve seconds of silence after which the client asks for that by itself; the
+    // gain was not measured. Off, since uploads would then make two hops. Turn it on if the leader
+    // may be out of reach. See journal/coordinator.md.
     /// Asks for every call to be forwarded, for a client that is given only some coordinators.
     pub forward: bool,
 }

@@ -50,6 +50,9 @@ fn no_record_changes_its_shape_unless_the_format_changes_its_number() {
     now.insert("FORMAT".into(), FORMAT.into());
     let pinned: BTreeMap<String, Value> =
         serde_json::from_slice(&fs::read(PINNED).unwrap()).unwrap();
+    // UPDATE_FORMAT saves writing the pinned shapes by hand (not measured). It is unset, or no
+    // change of format could fail this test. Set it after a deliberate change. No journal entry
+    // covers it; journal/sealed-records.md is about the records.
     let (update, is_bumped) = (env::var("UPDATE_FORMAT"), now["FORMAT"] != pinned["FORMAT"]);
     // `force` is for a number that no release has had.
     if update.is_ok_and(|how| is_bumped || how == "force") {

@@ -24,6 +24,9 @@ pub struct Args {
     /// Write a claim for the market: the notes of each run that is underpaid, or has no payslip.
     #[arg(long, value_name = "FILE")]
     claim: Option<PathBuf>,
+    // It also proves the runs whose payslips are right; there is no gain to measure. Off, since
+    // those are seldom in dispute. Turn it on when the market pays less than the payslips say.
+    // journal/workers-pay.md is about claims, and docs/workers.md about this flag.
     /// Put every run in the claim, for when the market pays less than the payslips say.
     #[arg(long, requires = "claim")]
     all: bool,

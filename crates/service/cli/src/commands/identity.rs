@@ -11,6 +11,9 @@ use crate::output::{Outcome, Output};
 pub struct Args {
     /// The file of the private key. A worker's is `identity` in its --dir.
     key: PathBuf,
+    // It makes a key before its first use; there is no gain to measure. Off, since a mistyped path
+    // would give the address of a new key. Turn it on for a new worker or market. See
+    // journal/strict-calls.md.
     /// Make the key if there is none.
     #[arg(long)]
     create: bool,

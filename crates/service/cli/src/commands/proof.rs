@@ -16,6 +16,8 @@ pub struct Args {
     /// Where to write the public inputs: an array, or with several witnesses an array of them.
     #[arg(long)]
     public: Option<PathBuf>,
+    // It saves a script its own polling (not measured). Off, since a job can take hours. Turn it on
+    // when the next step needs the result. No journal entry covers it: see docs/api.md.
     /// Wait until the batch is published, failed or skipped.
     #[arg(long)]
     wait: bool,

@@ -22,6 +22,10 @@ pub struct Args {
     /// [default: what suited the fleet when the file was first registered].
     #[arg(long, value_parser = size::parse::<u64>)]
     chunk_size: Option<u64>,
+    // It lets a grown fleet share a job, and a shrunken one use larger chunks: a gate took 3.72 µs
+    // at 2^17, and 4.76 at 2^14. Off, since it gives a new id, and scripts that register at every
+    // start need the old one. Turn it on when plain `register` says that the cut no longer suits.
+    // See journal/another-cut.md.
     /// Take the chunk size that suits the fleet now.
     #[arg(long, conflicts_with = "chunk_size")]
     recut: bool,
@@ -33,6 +37,9 @@ pub struct Args {
     /// Where to write the verifying key.
     #[arg(long)]
     key: Option<PathBuf>,
+    // It saves a download, of 805 MB for `rollup` at 2^25 gates (journal/blame-at-scale.md); the
+    // time was not measured. Off, since `submit` needs the shards to slice a witness
+    // (journal/narrow-links.md). Turn it on if this machine will slice none.
     /// Do not fetch the shards that slicing needs: batches will be sent from another machine, or
     /// as plain files.
     #[arg(long)]

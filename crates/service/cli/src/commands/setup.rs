@@ -18,9 +18,16 @@ pub struct Args {
     /// A .ptau file in snarkjs's format, such as those of Hermez or the Perpetual Powers of Tau.
     #[arg(long, required_unless_present = "insecure_seed", conflicts_with_all = ["insecure_seed", "scheme"])]
     ptau: Option<PathBuf>,
+    // It admits ceremonies other than Hermez's, such as the Perpetual Powers of Tau; there is no
+    // gain to measure. Off, since a flawless file can have a known secret, such as τ = 2. Turn it
+    // on once you have compared the file's hash with the one that its ceremony published. See
+    // journal/trusting-a-setup.md.
     /// Accept a .ptau file whose secret is that of no ceremony known here. Check its hash first.
     #[arg(long, conflicts_with = "insecure_seed")]
     unknown_ceremony: bool,
+    // It makes a setup with no ceremony; the time saved was not measured. Off, since whoever knows
+    // the seed can forge proofs. Use it only for tests and benchmarks. No journal entry covers it:
+    // see docs/setup.md.
     /// Whoever knows this number can forge proofs.
     #[arg(long)]
     insecure_seed: Option<u64>,

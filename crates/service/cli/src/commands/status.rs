@@ -12,6 +12,8 @@ pub struct Args {
     /// The batch to show.
     #[arg(long)]
     batch: Option<u64>,
+    // It saves a script its own polling (not measured). Off, since a job can take hours. Turn it on
+    // when the next step needs the result. No journal entry covers it: see docs/api.md.
     /// Wait until the batch is published, failed or skipped.
     #[arg(long, requires = "batch")]
     wait: bool,

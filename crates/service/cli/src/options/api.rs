@@ -10,6 +10,9 @@ pub struct ApiOptions {
     /// Where the HTTP API listens
     #[arg(long, env = "SHARDPROOF_API", default_value = "127.0.0.1:7400")]
     api: SocketAddr,
+    // It keeps tokens and witnesses secret on the network. Its cost was not measured. Off, since
+    // the API listens on loopback by default. Turn it on for any other address, unless a proxy in
+    // front has TLS. No journal entry covers it: see docs/api.md.
     /// Serve the API over TLS, with the certificate that workers are shown
     #[arg(long, env = "SHARDPROOF_API_TLS")]
     api_tls: bool,
@@ -40,6 +43,9 @@ struct IntakeOptions {
     /// The setup from which circuits' keys are generated. Repeat it for a second commitment scheme; the first is the default
     #[arg(long, env = "SHARDPROOF_SRS", required = true)]
     srs: Vec<PathBuf>,
+    // It lets a service run with no ceremony; the time saved was not measured. Off, since whoever
+    // knows the seed can forge proofs. Turn it on only for tests and benchmarks. See
+    // journal/trusting-a-setup.md.
     /// Accept a setup made from a seed, although whoever knows the seed can forge proofs
     #[arg(long, env = "SHARDPROOF_ALLOW_INSECURE_SETUP")]
     allow_insecure_setup: bool,

@@ -18,6 +18,10 @@ pub struct GatewayOptions {
     /// Admit only workers with a ticket from the market that has this address
     #[arg(long, env = "SHARDPROOF_MARKET")]
     market: Option<Address>,
+    // Workers then need no market and no ticket; that gain was not measured. Off, since anybody who
+    // reaches the gateway then sees witnesses, and has new identities for free: 144 such liars made
+    // a job of 2.7 s take 8.5 s (journal/guards.md). Turn it on if only your own machines reach the
+    // gateway, or witnesses are public.
     /// Admit any worker. Whoever connects may then see parts of witnesses
     #[arg(long, env = "SHARDPROOF_OPEN_ADMISSION")]
     open_admission: bool,

@@ -22,6 +22,9 @@ pub struct GatewayConfig {
     pub tls_key: Option<PathBuf>,
     /// Whose tickets admit a worker.
     pub market: Option<Address>,
+    // It spares a private fleet the market (not measured). Off, since strangers would see witnesses
+    // and could flood the service (journal/guards.md). Turn it on if only your own machines reach
+    // the gateway.
     /// Whether a worker needs no ticket.
     pub open_admission: bool,
     /// The most sessions at once.

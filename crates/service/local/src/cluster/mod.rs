@@ -46,8 +46,13 @@ pub struct ClusterConfig {
     pub worker_flags: Vec<String>,
     /// Added to every round trip between a worker and a coordinator.
     pub link_delay: Duration,
+    // It lets a test partition a coordinator. Off, since every byte then passes a proxy, at a cost
+    // that was not measured. Turn it on for tests of cuts. See journal/coordinator.md.
     /// Gives each coordinator links of its own to workers and stores, so that it can be cut off.
     pub cuttable: bool,
+    // It lets a test cut or narrow a client's link. Off for the same reason, with no cost measured.
+    // Turn it on for tests of forwarding and of slow uploads. See journal/coordinator.md and
+    // journal/narrow-links.md.
     /// Puts links in front of each coordinator's API too: one for clients, one for the others.
     pub cuttable_api: bool,
     /// Puts every process on a machine of its own, in effect. It does not go with `cuttable`.

@@ -99,6 +99,9 @@ pub struct Options {
     /// A job that takes longer than this many seconds fails.
     #[arg(long, default_value_t = 600)]
     pub deadline_s: u64,
+    // It shows that the fleet's proof has the bytes of one machine's. Off, since it proves every
+    // batch again; that time was not measured. Turn it on after a change to the prover or an
+    // importer, as in journal/halo2-import.md.
     /// Afterwards prove every timed batch on this machine alone, and compare the bytes.
     #[arg(long)]
     pub check_local: bool,
@@ -147,9 +150,15 @@ pub struct LoadOptions {
     /// The rate as a share of capacity, which is measured first with a backlog of clean jobs.
     #[arg(long, group = "arrivals", value_parser = positive)]
     pub load: Option<f64>,
+    // It measures throughput, and how late a backlog's first proof is; it gains no time. Off, since
+    // latency then includes the queue. Turn it on to judge a change to the queue, as in
+    // journal/two-lanes.md.
     /// All jobs are due at once.
     #[arg(long, group = "arrivals")]
     pub backlog: bool,
+    // It takes bursts out of a run; how much noise that saves was not measured. Off, since real
+    // jobs come in bursts (journal/market-tail.md). Turn it on for a steady load, as in
+    // journal/soak.md.
     /// Equal gaps between arrivals, instead of a Poisson process.
     #[arg(long)]
     pub even: bool,

@@ -11,6 +11,8 @@ use crate::folder::in_folder;
 /// coordinator is killed.
 #[derive(clap::Args)]
 pub struct Args {
+    // It leaves time to look at the dashboard; there is no gain to measure. Off, so that the demo
+    // ends by itself. Turn it on to explore. No journal entry or document covers it.
     /// Leave the cluster and its dashboard running until Ctrl-C.
     #[arg(long)]
     stay: bool,

@@ -24,6 +24,9 @@ pub struct Args {
     /// Where each lie is appended, as a line of JSON [default: standard error].
     #[arg(long)]
     log: Option<PathBuf>,
+    // It shows a checker which challenges left the leader, and which work was repeated. Off, since
+    // it writes a line for each request, at a cost that was not measured. Turn it on when the logs
+    // will be checked. See journal/fault-campaign.md.
     /// Also log each request seen, and whether it was computed or cached.
     #[arg(long)]
     log_requests: bool,
