@@ -4,15 +4,16 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use shardproof_client::{Client, ClientConfig};
 use shardproof_lab::cluster::{Cluster, ClusterConfig};
 use shardproof_lab::damage::{Lone, RawStores};
 use shardproof_lab::process::Process;
 use shardproof_store::StoreConfig;
 use tempfile::TempDir;
+use tokio::time::timeout;
 
-use crate::{TENANTS, until};
+use crate::{FOR_EVER, TENANTS, until};
 
 pub const BINARY: &str = env!("CARGO_BIN_EXE_shardproof");
 
@@ -41,7 +42,11 @@ impl Site {
             stores = vec![etcd, s3];
         }
         let raw = RawStores::open(config.clone())?;
-        until("etcd's start", async || raw.records().await.is_ok()).await?;
+        // etcd listens before it serves. One early request that it never answers is not its last.
+        let one_try = if stores.is_empty() { FOR_EVER } else { FOR_EVER / 4 };
+        let serves = async || matches!(timeout(one_try, raw.records()).await, Ok(Ok(_)));
+        let last_words = || stores.first().map(Lone::last_words).unwrap_or_default();
+        until("etcd's start", serves).await.with_context(last_words)?;
         Ok(Self { raw, config, _stores: stores, dir })
     }
 

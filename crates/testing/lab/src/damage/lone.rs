@@ -19,7 +19,7 @@ const SECRET: &str = "0123456789abcdef0123456789abcdef0123456789abcdef0123456789
 pub struct Lone {
     /// Where clients connect, as `HOST:PORT`.
     pub address: String,
-    _process: Process,
+    process: Process,
 }
 
 impl Lone {
@@ -88,7 +88,7 @@ impl Lone {
                 sleep(Duration::from_millis(100)).await;
             }
         };
-        timeout(START_WITHIN, first_write).await.with_context(|| lone._process.last_words())?;
+        timeout(START_WITHIN, first_write).await.with_context(|| lone.last_words())?;
         blobs.delete_prefix("_doctor").await?;
         Ok(lone)
     }
@@ -101,7 +101,12 @@ impl Lone {
             }
         };
         timeout(START_WITHIN, listening).await.with_context(|| process.last_words())?;
-        Ok(Self { address, _process: process })
+        Ok(Self { address, process })
+    }
+
+    /// The last lines of its log, for an error message.
+    pub fn last_words(&self) -> String {
+        self.process.last_words()
     }
 
     /// The settings for an etcd and an S3 at these addresses.
