@@ -7,7 +7,7 @@
 **Cause.** Points were checked only when a `.ptau` file was imported. Key generation believed a setup file, and keys were matched to setups by one point.
 
 **Fix.** `cut_keys` checks every point that a key depends on, under both schemes, with the check that the ceremony and the import had. Opening powers of tau checks the points in G2, so a coordinator does not start on the trapdoor.
-A key is retired unless its whole opening key, and the digest of each chunk's basis, are those of the present file. If that file is smaller than the key's circuit, only the points in G2 are compared.
+A key is retired unless its whole opening key, and the digest of each chunk's basis, are those of the present file.
 
 An independent review then made a PST file with the true last secret and others of its own. It is a sound setup, and had the true one's id. The id that is shown now covers every secret of a key.
 
@@ -15,5 +15,4 @@ An independent review then made a PST file with the true last secret and others 
 
 **Cost.** Key generation does two more MSMs of the circuit's size, with scalars of 128 bits. Each coordinator reads the bases of a size of circuit and chunk once, when it first meets them. Setups from a seed are not checked.
 
-**Still open.** A verifying key is named by its `τ·H`, so one that was made from a doctored file is still called Hermez's. Its `τ^b·H` could be compared with the ceremony's, but the file that we have reaches only `b` = 128,
-and false commitments in the key would still pass. Only making the key again shows that it is true.
+Two more parts were [fixed later](bug-forged-key-is-named.md).

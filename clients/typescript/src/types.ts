@@ -28,7 +28,7 @@ export interface components {
         Binary: string;
         /** @description A registered circuit. */
         CircuitInfo: {
-            /** @description The public ceremony that made that secret, if it is a known one. */
+            /** @description A known public ceremony, if the service has compared the keys with a checked file of it. */
             ceremony?: string | null;
             /**
              * Format: int32
@@ -71,7 +71,7 @@ export interface components {
             public_inputs: number;
             /** @description The commitment scheme: `pst`, or `powers` of tau. */
             scheme: string;
-            /** @description Names the secret of the setup that the keys were made from, as `shardproof setup` prints it. */
+            /** @description The id that the keys state for their setup, as `shardproof setup` prints it. */
             setup: string;
         };
         /**

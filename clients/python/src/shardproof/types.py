@@ -19,7 +19,7 @@ class CircuitInfo(TypedDict):
 
     ceremony: NotRequired[str | None]
     """
-    The public ceremony that made that secret, if it is a known one.
+    A known public ceremony, if the service has compared the keys with a checked file of it.
     """
     chunks: int
     """
@@ -64,7 +64,7 @@ class CircuitInfo(TypedDict):
     """
     setup: str
     """
-    Names the secret of the setup that the keys were made from, as `shardproof setup` prints it.
+    The id that the keys state for their setup, as `shardproof setup` prints it.
     """
 
 

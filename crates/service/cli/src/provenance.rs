@@ -7,6 +7,8 @@ use shardproof_protocol::api::CircuitInfo;
 use shardproof_prover::Setup;
 use shardproof_verifier::{VerifyingKey, opening::OpeningKey};
 
+const INSECURE: &str = "the setup is insecure: its seed lets anyone forge proofs";
+
 /// Where a setup's secret came from. It is shown as a phrase, such as "the Hermez ceremony".
 pub struct Provenance {
     setup: String,
@@ -27,7 +29,8 @@ impl Provenance {
         Self::new(&setup.opening_key(setup.log_rows()), setup.is_insecure())
     }
 
-    pub fn of_key(key: &VerifyingKey) -> Self {
+    /// Only for a key that this process has made, which checks the setup. See [`ForeignKey`].
+    pub fn of_own_key(key: &VerifyingKey) -> Self {
         Self::new(&key.opening, key.insecure)
     }
 
@@ -38,7 +41,7 @@ impl Provenance {
     /// Warns unless the secret is that of a known public ceremony.
     pub fn warn(&self) {
         if self.insecure {
-            tracing::warn!("the setup is insecure: its seed lets anyone forge proofs");
+            tracing::warn!("{INSECURE}");
         } else if self.ceremony.is_none() {
             tracing::warn!(
                 "setup {} is of no known public ceremony: whoever knows its secret can forge proofs",
@@ -64,4 +67,39 @@ impl fmt::Display for Provenance {
             None => write!(f, "an unknown ceremony (setup {})", self.setup),
         }
     }
+}
+
+/// A key that was read from a file. Anybody can copy a ceremony's `τ·H` into a key with a trapdoor,
+/// and nothing in a key shows what its commitments were made with. So it is named by its digest alone.
+pub struct ForeignKey {
+    digest: String,
+    insecure: bool,
+}
+
+impl ForeignKey {
+    /// Warns if the key admits to being insecure.
+    pub fn new(key: &VerifyingKey) -> Self {
+        if key.insecure {
+            tracing::warn!("{INSECURE}");
+        }
+        Self { digest: key_digest(key), insecure: key.insecure }
+    }
+
+    /// Adds `key` and `insecure` to a JSON object.
+    pub fn added_to(&self, mut object: Value) -> Value {
+        object["key"] = self.digest.clone().into();
+        object["insecure"] = self.insecure.into();
+        object
+    }
+}
+
+impl fmt::Display for ForeignKey {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "key {}", self.digest)
+    }
+}
+
+/// What to compare, to know that a key is the one that you made.
+pub fn key_digest(key: &VerifyingKey) -> String {
+    key.digest().iter().map(|byte| format!("{byte:02x}")).collect()
 }

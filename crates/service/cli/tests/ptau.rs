@@ -100,15 +100,20 @@ fn the_hermez_ceremony_is_named() {
     }
 }
 
-/// What `setup`, `keygen`, `verify` and `contract` print, for a proof under these powers of tau.
-fn reports(folder: &Folder, ptau: &str) -> [Value; 4] {
+/// What `setup` and `keygen` print under these powers of tau. `verify` and `contract` have only the
+/// key, which does not show where it is from, so they give its digest and nothing of its setup.
+fn reports(folder: &Folder, ptau: &str) -> [Value; 2] {
     let files = "--proof proof --public public.json";
     let setup = folder.run(0, &format!("setup --ptau {ptau} --gates 2^8 --out srs"));
     folder.run(0, "generate --kind random --gates 50 --seed 1 --batches 1 --out made");
     let keys = folder.run(0, "keygen --srs srs --circuit made/circuit --out keys");
     folder.run(0, &format!("prove --keys keys --witness made/0.wtns {files}"));
     let verdict = folder.run(0, &format!("verify --key keys/verifying.key {files}"));
-    [setup, keys, verdict, folder.run(0, "contract --key keys/verifying.key --out Verifier.sol")]
+    for said in [verdict, folder.run(0, "contract --key keys/verifying.key --out Verifier.sol")] {
+        assert_eq!(said["key"].as_str().unwrap(), keys["key"]);
+        assert_eq!((said.get("setup"), said.get("ceremony")), (None, None));
+    }
+    [setup, keys]
 }
 
 #[test]

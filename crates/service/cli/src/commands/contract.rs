@@ -8,7 +8,7 @@ use shardproof_verifier::{ContractForm, MAX_TRANSACTION_GAS, solidity_verifier};
 use crate::costs::deployment;
 use crate::files::read_key;
 use crate::output::{Outcome, Output};
-use crate::provenance::Provenance;
+use crate::provenance::ForeignKey;
 
 /// Write a Solidity verifier for a key.
 #[derive(clap::Args)]
@@ -34,12 +34,11 @@ pub fn run(args: Args, output: Output) -> Result<Outcome> {
         key.public_inputs,
         key.relation.alone().width()
     );
-    let source = Provenance::of_key(&key);
-    source.warn();
+    let named = ForeignKey::new(&key);
     let out = args.out.display();
     fs::write(&args.out, solidity_verifier(&key)).with_context(|| format!("cannot write {out}"))?;
     output.yes(
-        source.added_to(json!({ "contract": args.out, "gas": gas, "contract_bytes": bytes, "parts_to_deploy_first": parts })),
-        format_args!("wrote {out}, for a key from {source}\nA proof of one witness takes about {gas} gas. {}", deployment(parts)),
+        named.added_to(json!({ "contract": args.out, "gas": gas, "contract_bytes": bytes, "parts_to_deploy_first": parts })),
+        format_args!("wrote {out}, for {named}\nA proof of one witness takes about {gas} gas. {}", deployment(parts)),
     )
 }

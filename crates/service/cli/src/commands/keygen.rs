@@ -9,7 +9,7 @@ use crate::costs::describe_gas;
 use crate::layout::LayoutOptions;
 use crate::output::{Outcome, Output};
 use crate::progress;
-use crate::provenance::Provenance;
+use crate::provenance::{Provenance, key_digest};
 
 /// Make a circuit's keys, for proving on one machine and for verifying.
 #[derive(clap::Args)]
@@ -38,13 +38,17 @@ pub fn run(args: Args, output: Output) -> Result<Outcome> {
         .verifying;
     drop(bar);
     tracing::info!("{}", describe_gas(&key, args.layout.witnesses));
-    let (gates, source) = (circuit.gates(), Provenance::of_key(&key));
+    let (gates, source, digest) = (circuit.gates(), Provenance::of_own_key(&key), key_digest(&key));
     output.yes(
         source.added_to(json!({
+            "key": digest,
             "gates": gates,
             "rows": 1u64 << key.log_rows,
             "public_inputs": key.public_inputs,
         })),
-        format_args!("wrote keys for {gates} gates to {}, from {source}", args.out.display()),
+        format_args!(
+            "wrote keys for {gates} gates to {}, from {source}\nThe verifying key is {digest}",
+            args.out.display()
+        ),
     )
 }

@@ -6,7 +6,7 @@ use shardproof_verifier::{Rejection, verify};
 
 use crate::files::{read_key, read_proof, read_public};
 use crate::output::{Outcome, Output};
-use crate::provenance::Provenance;
+use crate::provenance::ForeignKey;
 
 /// Check a proof against a verifying key and public inputs.
 #[derive(clap::Args)]
@@ -38,11 +38,10 @@ pub fn run(args: Args, output: Output) -> Result<Outcome> {
     }
     match verify(&key, &public.concat(), &proof) {
         Ok(_) => {
-            let source = Provenance::of_key(&key);
-            source.warn();
+            let named = ForeignKey::new(&key);
             output.yes(
-                source.added_to(json!({ "valid": true })),
-                format_args!("the proof is valid, under a key from {source}"),
+                named.added_to(json!({ "valid": true })),
+                format_args!("the proof is valid, under {named}"),
             )
         }
         // Files of the wrong length are bad input rather than a false proof.

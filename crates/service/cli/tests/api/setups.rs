@@ -1,13 +1,16 @@
 //! An operator replaces a setup whose secret has leaked.
 
 use std::fs;
+use std::path::Path;
 
 use shardproof_circuit::generate::{Generator, Kind};
 use shardproof_circuit::{Circuit, Digest};
 use shardproof_client::{Slicing, SubmitOptions};
 use shardproof_coordinator::{intake::Setups, keys};
 use shardproof_protocol::api::{ErrorCode, JobState};
-use shardproof_prover::{Scheme, cut_keys, fixture};
+use shardproof_prover::commitment::PowersWriter;
+use shardproof_prover::{CutKey, Place, Scheme, Setup, cut_keys, fixture};
+use shardproof_verifier::encoding::write_g1;
 use shardproof_verifier::opening::OpeningKey;
 use shardproof_verifier::{Proof, parse_public, verify};
 
@@ -106,4 +109,83 @@ async fn the_true_setup_retires_keys_that_were_made_from_a_doctored_one() {
         assert_eq!(has_its_name, in_g1 || scheme == Scheme::Powers);
         assert_eq!(setups.vouch_for(&key).await.unwrap_err().code, ErrorCode::Forbidden);
     }
+}
+
+#[tokio::test]
+async fn a_setup_that_is_too_small_to_check_a_key_does_not_vouch_for_it() {
+    for scheme in Scheme::ALL {
+        let folder = Folder::new();
+        let setup = fixture::secure_setup(scheme, &folder.path("srs"), 6, |_| ());
+        setup.write_for(2, folder.path("small")).unwrap();
+        let circuit = Generator::new(Kind::Random, 64, 1).unwrap();
+        let circuit = circuit.write_circuit(folder.path("circuit")).unwrap();
+        let mut key = cut_keys(&setup, &circuit, 4, |_, _, _| Ok(())).unwrap();
+        match &mut key.verifying.opening {
+            OpeningKey::Powers(powers) => powers.tau_b = powers.tau,
+            OpeningKey::Pst(tau) => tau[0] = tau[1],
+        }
+        let setups = Setups::open(&[folder.path("small")], false).unwrap();
+        let refusal = setups.vouch_for(&key).await.unwrap_err();
+        assert!(refusal.message.contains("a file for 2^6 gates"), "{refusal}");
+    }
+}
+
+/// The first 16 powers of the Hermez ceremony, as `setup --ptau` writes them.
+const HERMEZ: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/api/hermez.srs");
+
+#[tokio::test]
+async fn the_service_names_a_ceremony_only_while_it_has_a_checked_file_to_compare_with() {
+    let service = Service::start(SMALL).await;
+    let Service { alice, folder, .. } = &service;
+    let restart_on = |setup: &Path| {
+        let coordinator = &service.cluster.coordinators[0].process;
+        coordinator.kill();
+        fs::copy(setup, folder.path("srs")).unwrap();
+        coordinator.restart().unwrap();
+    };
+    let (file, circuit) = (folder.path("small"), Generator::new(Kind::Random, 16, 1).unwrap());
+    circuit.write_circuit(&file).unwrap();
+    restart_on(HERMEZ.as_ref());
+    let info = alice.register(&file, None, |_| {}).await.unwrap();
+    assert_eq!(info.ceremony.as_deref(), Some("Hermez"));
+    assert!(alice.circuits().await.unwrap().contains(&info));
+
+    Setup::open(HERMEZ).unwrap().write_for(2, folder.path("shorter")).unwrap();
+    restart_on(&folder.path("shorter"));
+    assert!(alice.circuits().await.unwrap().iter().all(|info| info.ceremony.is_none()));
+    let status = service.get("alice", &format!("/v1/circuits/{}", info.id)).await.ok();
+    assert!(status["state"] == "ready" && status["ceremony"].is_null(), "{status}");
+}
+
+/// An earlier version made keys from whatever file it was given, and the service may still have it.
+#[tokio::test]
+async fn a_key_with_a_planted_point_is_not_named_after_a_ceremony() {
+    let (folder, setup) = (Folder::new(), Setup::open(HERMEZ).unwrap());
+    let circuit = Generator::new(Kind::Random, 16, 1).unwrap();
+    let circuit = circuit.write_circuit(folder.path("circuit")).unwrap();
+    let key = cut_keys(&setup, &circuit, 4, |_, _, _| Ok(())).unwrap();
+    let named = async |file: &Path, key: &CutKey| {
+        Setups::open(&[file.into()], false).unwrap().ceremony_of(key).await
+    };
+    assert_eq!(named(HERMEZ.as_ref(), &key).await, Some("Hermez"));
+
+    let mut in_g2 = key.clone();
+    let OpeningKey::Powers(powers) = &mut in_g2.verifying.opening else { panic!("powers of tau") };
+    powers.tau_b = -powers.tau;
+    assert_eq!(named(HERMEZ.as_ref(), &in_g2).await, None);
+    fs::write(folder.path("planted.key"), in_g2.verifying.to_bytes()).unwrap();
+    let said = folder.run(0, "contract --key planted.key --out Verifier.sol").to_string();
+    assert!(!said.contains("Hermez") && !said.contains(&setup.id().to_string()), "{said}");
+
+    let Setup::Powers(powers) = &setup else { panic!("powers of tau") };
+    let (mut points, mut bytes) = (powers.points(0..16).unwrap(), Vec::new());
+    points[15] = points[14];
+    points.iter().for_each(|point| write_g1(&mut bytes, point));
+    let mut forged = PowersWriter::create(folder.path("forged"), 4).unwrap();
+    forged.push(&bytes).unwrap();
+    let (forged, mut in_g1) = (Setup::Powers(forged.finish(powers.squares(), false).unwrap()), key);
+    let basis = forged.basis_bytes(Place { log_rows: 4, log_chunk: 4, chunk: 0 }).unwrap();
+    in_g1.chunks[0].basis = Digest::of(&basis);
+    assert_eq!(named(HERMEZ.as_ref(), &in_g1).await, None);
+    assert_eq!(named(&folder.path("forged"), &in_g1).await, None);
 }
