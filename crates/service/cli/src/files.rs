@@ -7,8 +7,9 @@ use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
+use serde::Deserialize;
 use shardproof_local::files;
-use shardproof_protocol::{SignedNote, api::NumberedReceipt};
+use shardproof_protocol::{Settled, SignedNote, api::NumberedReceipt};
 use shardproof_verifier::{Fr, Proof, VerifyingKey, parse_public};
 
 /// Far above any of these files, and far below a witness or a setup given by mistake.
@@ -32,9 +33,24 @@ pub fn read_public(path: &Path) -> Result<Vec<Vec<Fr>>> {
     })
 }
 
-/// As `receipts --json` prints them, which may be of any length.
-pub fn read_receipts(path: &Path) -> Result<Vec<NumberedReceipt>> {
-    let read = || anyhow::Ok(serde_json::from_slice(&std::fs::read(path)?)?);
+/// One file of a market's books, which has receipts or else claims.
+#[derive(Default, Deserialize)]
+pub struct Books {
+    #[serde(skip)]
+    pub receipts: Vec<NumberedReceipt>,
+    #[serde(rename = "owed")]
+    pub settled: Vec<Settled>,
+}
+
+/// As `receipts --json` prints it, which may be of any length, or as `claim --json` does.
+pub fn read_books(path: &Path) -> Result<Books> {
+    let read = || {
+        let bytes = std::fs::read(path)?;
+        anyhow::Ok(match bytes.trim_ascii_start().starts_with(b"{") {
+            true => serde_json::from_slice(&bytes)?,
+            false => Books { receipts: serde_json::from_slice(&bytes)?, ..Books::default() },
+        })
+    };
     read().with_context(|| format!("cannot read {}", path.display()))
 }
 

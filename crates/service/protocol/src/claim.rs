@@ -3,7 +3,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
 use crate::api::Credit;
 use crate::{Accepted, Address, Id, JobName, Note, Payslip, Says};
@@ -28,6 +28,18 @@ pub struct Shortfall {
     pub missing: Vec<(u32, u32)>,
     /// Their cost, or what a payslip credits beyond the receipt if that is more.
     pub cost: u64,
+}
+
+/// A claim on one run that a market has paid. No later claim of that worker on that run stands.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+pub struct Settled {
+    /// Who was paid.
+    pub worker: Address,
+    /// For which run.
+    pub run: Id,
+    /// The run had no receipt, so the claim was for all its work. After a restore one may yet come.
+    #[serde(default)]
+    pub in_full: bool,
 }
 
 impl Promised {

@@ -14,7 +14,7 @@ mod version;
 pub mod wire;
 
 pub use admission::{Admission, Admitted, Binding, Login, NotAdmitted, Ticket};
-pub use claim::{Promised, Shortfall};
+pub use claim::{Promised, Settled, Shortfall};
 pub use key_file::{KeyError, KeyFile};
 pub use latest_mark::{LatestMark, MARK_HEADER};
 pub use note::{Accepted, Note, Payslip, Says, SignedNote};

@@ -7,7 +7,7 @@ use shardproof_circuit::Digest;
 use shardproof_client::{Client, Error, NumberedReceipt};
 use shardproof_protocol::api::{ErrorCode, Receipt, ReceiptCursor};
 
-use crate::files::read_receipts;
+use crate::files::read_books;
 use crate::output::{Outcome, Output};
 use crate::service::{Feed, lines};
 
@@ -56,7 +56,7 @@ pub fn run(Args { after, resume, feed }: Args, output: Output) -> Result<Outcome
 fn cursors(files: &[PathBuf]) -> Result<Vec<ReceiptCursor>> {
     let mut digests = BTreeMap::new();
     for file in files {
-        for entry in read_receipts(file)? {
+        for entry in read_books(file)?.receipts {
             let end = entry.cursor();
             digests.split_off(&entry.number);
             digests.extend([(entry.number, entry.receipt.receipt.previous), (end.from, end.after)]);

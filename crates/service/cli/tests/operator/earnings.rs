@@ -207,6 +207,31 @@ async fn a_claim_stands_against_a_receipt_that_is_worth_less_than_its_payslip() 
     }
 }
 
+/// After a restore another run takes the number of the payslip's receipt, and its own run ends again.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_claim_that_was_paid_is_not_paid_again_by_a_later_receipt_or_claim() {
+    let rig = Rig::start(1, "", None).await;
+    rig.prove().await;
+    let feed = rig.receipts(1).await;
+    let (seat, worker) = rig.paid(&feed).await[0];
+    rig.earnings(0, seat, "--all");
+    let mut due = rig.tally()["proved_cost"].take();
+
+    let (own, key) = (&feed[0].receipt.receipt, rig.receipt_key());
+    let other = SignedReceipt::sign(&key, Receipt { run: Id::default(), ..own.clone() });
+    let again = Receipt { number: 1, previous: Some(other.digest), ..own.clone() };
+    rig.save("paid.json", [NumberedReceipt::from(other)]);
+    rig.save("new.json", [NumberedReceipt::from(SignedReceipt::sign(&key, again))]);
+    rig.save("settled.json", rig.claim(0, "paid.json"));
+
+    let tally = format!("tally new.json --signer {} --paid paid.json settled.json", key.address());
+    let tally = rig.folder.run(0, &tally);
+    due.as_object_mut().unwrap().remove(&worker.to_string()).unwrap();
+    assert_eq!(tally["proved_cost"], due);
+    assert_eq!(tally["settled"], json!({ own.run.to_string(): [worker] }));
+    rig.claim(1, "paid.json settled.json");
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_tally_goes_on_across_a_change_of_key_and_empty_files_hide_no_gap() {
     let rig = Rig::start(1, "", None).await;
