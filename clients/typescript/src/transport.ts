@@ -155,8 +155,11 @@ export class Transport {
     const answer = isJson ? parse(content) : content;
     if (status === 200) {
       // Without a length its end is that of the connection, which a broken one has too.
-      const isFramed = "content-length" in response.headers || "transfer-encoding" in response.headers;
-      if (isJson ? answer === undefined : !isFramed) throw new Unreachable(`${url.host}: the answer may be cut off`);
+      const coding = response.headers["transfer-encoding"];
+      const isFramed = coding === undefined ? "content-length" in response.headers : /chunked$/i.test(coding);
+      // The start of a number is JSON too.
+      const isWhole = isFramed ? answer !== undefined : isJson && answer instanceof Object;
+      if (!isWhole) throw new Unreachable(`${url.host}: the answer may be cut off`);
       return answer;
     }
     const isPassing = status >= 500 || status === 408 || status === 429;

@@ -110,7 +110,14 @@ async fn in_rust(urls: Vec<String>, task: &str) -> String {
 async fn check_all(run: impl AsyncFn(Vec<String>, &str) -> String) {
     let whole = ours(200, "whole");
     let unframed = whole.replace("content-length: 5\r\n", "").replace("whole", "who");
+    let coded = |coding: &str, body: &str| {
+        let header = format!("transfer-encoding: {coding}");
+        whole.replace("content-length: 5", &header).replace("whole", body)
+    };
     let firsts = [
+        coded("chunked", "003\r\nwho\r\n0"),
+        coded("identity", "who"),
+        unframed.replace("text/plain", "application/json").replace("who", "655"),
         whole[..25].into(),
         whole[..whole.len() - 2].into(),
         unframed,
