@@ -1,7 +1,7 @@
 /** What a tenant does: register a circuit, submit batches, and read their proofs. */
 
 import { setTimeout as sleep } from "node:timers/promises";
-import { Files, PAUSE_MS, type Query, Refused, Transport, Unreachable } from "./transport.js";
+import { Files, PAUSE_MS, type Query, Refused, Source, Transport, Unreachable } from "./transport.js";
 import type { CircuitInfo, JobStatus, ProofPage, PublishedProof, Registration } from "./types.js";
 import { Upload, publicInputs } from "./upload.js";
 
@@ -54,7 +54,8 @@ export class Client {
 
   /** Registers a .r1cs file or a generated circuit, and waits for its keys. */
   async register(file: string, { chunkSize, scheme }: { chunkSize?: number; scheme?: string } = {}): Promise<CircuitInfo> {
-    const send = () => this.call<Registration>("POST", "/v1/circuits", { chunk_size: chunkSize, scheme }, new Files([file]));
+    const body = new Files([new Source(file)]);
+    const send = () => this.call<Registration>("POST", "/v1/circuits", { chunk_size: chunkSize, scheme }, body);
     let [circuit, sends] = [await send(), 1];
     while (circuit.state !== "ready") {
       circuit = await this.call<Registration>("GET", `/v1/circuits/${circuit.id}`, this.#poll).catch(async (error) => {
@@ -75,10 +76,11 @@ export class Client {
 
   /** Submits one or more .wtns files for one proof. Once this resolves, the job survives any crash. */
   async submit(circuit: string, batch: number, witnesses: string[], { deadlineS }: { deadlineS?: number } = {}): Promise<JobStatus> {
+    const sources = witnesses.map((path) => new Source(path));
     const { public_inputs = 0 } = await this.call<Partial<CircuitInfo>>("GET", `/v1/circuits/${circuit}`);
-    const inputs = await Promise.all(witnesses.map((path) => publicInputs(path, public_inputs)));
+    const inputs = await Promise.all(sources.map((source) => publicInputs(source, public_inputs)));
     const statement = { batch, circuit, public: inputs.flat(), witnesses: witnesses.length, deadline_s: deadlineS };
-    const upload = new Upload(this.#transport, statement, witnesses);
+    const upload = new Upload(this.#transport, statement, sources);
     for (;;) {
       const job = await this.#transport.repeat(() => upload.goOn());
       if (job) return job;

@@ -1,6 +1,7 @@
 /** One call to a coordinator, and repeating it until the leader answers. */
 
-import { createReadStream, readFileSync, statSync } from "node:fs";
+import { type BigIntStats, readFileSync, statSync } from "node:fs";
+import { open } from "node:fs/promises";
 import http from "node:http";
 import https from "node:https";
 import { buffer } from "node:stream/consumers";
@@ -32,23 +33,53 @@ export class Unreachable extends Error {}
 /** A coordinator's certificate is not to be trusted. */
 class Untrusted extends Error {}
 
+/** A file cannot be sent, and another try would not help. */
+class BadFile extends Error {}
+
+/** A file as it was when a call began. What is read once it has changed may be part of another, and is never sent. */
+export class Source {
+  readonly #stat: BigIntStats;
+  readonly size: number;
+
+  constructor(readonly path: string) {
+    this.#stat = statSync(path, { bigint: true });
+    this.size = Number(this.#stat.size);
+  }
+
+  async *read(start: number, blockBytes = 1 << 20): AsyncGenerator<Buffer> {
+    const file = await open(this.path).catch((error) => Promise.reject(new BadFile(error.message)));
+    try {
+      while (start < this.size) {
+        const { buffer, bytesRead } = await file.read(Buffer.allocUnsafe(blockBytes), 0, blockBytes, start);
+        const [now, was] = [await file.stat({ bigint: true }), this.#stat];
+        if (bytesRead === 0 || now.ino !== was.ino || now.size !== was.size || now.mtimeNs !== was.mtimeNs) {
+          throw new BadFile(`${this.path} changed while it was sent`);
+        }
+        start += bytesRead;
+        yield buffer.subarray(0, bytesRead);
+      }
+    } finally {
+      await file.close();
+    }
+  }
+}
+
 /** A body of files laid end to end, from some offset on. A witness can be a gigabyte, so it is streamed. */
 export class Files {
   constructor(
-    private readonly paths: string[],
+    private readonly sources: Source[],
     private readonly offset = 0,
   ) {}
 
   get length(): number {
-    return Math.max(0, this.paths.reduce((sum, path) => sum + statSync(path).size, 0) - this.offset);
+    return Math.max(0, this.sources.reduce((sum, source) => sum + source.size, 0) - this.offset);
   }
 
   async *[Symbol.asyncIterator](): AsyncGenerator<Uint8Array> {
     let skip = this.offset;
-    for (const path of this.paths) {
-      const start = Math.min(skip, statSync(path).size);
-      skip -= start;
-      yield* createReadStream(path, { start, highWaterMark: 1 << 20 });
+    for (const source of this.sources) {
+      yield* source.read(skip);
+      skip -= Math.min(skip, source.size);
     }
   }
 }
@@ -134,10 +165,20 @@ export class Transport {
       response = await new Promise<http.IncomingMessage>((resolve, reject) => {
         request.on("response", resolve).on("error", reject);
         request.on("timeout", () => request.destroy(new Error("it is silent")));
-        pipeline(body instanceof Files ? body : [json], request).catch(reject);
+        // The request would report a file's error as a broken connection, so that is passed on first.
+        const content = async function* () {
+          try {
+            yield* body instanceof Files ? body : [json];
+          } catch (error) {
+            reject(error);
+            throw error;
+          }
+        };
+        pipeline(content, request).catch(reject);
       });
       content = await buffer(response);
     } catch (cause) {
+      if (cause instanceof BadFile) throw cause;
       const reason = `${url.host}: ${(cause as Error).message}`;
       if ((request.socket as TLSSocket | null)?.authorizationError) {
         throw new Untrusted(`${reason}; check \`ca\` or SHARDPROOF_CA`, { cause });

@@ -1,18 +1,17 @@
 /** Sending a batch's .wtns files, and going on from where a broken connection left them. */
 
-import { createReadStream } from "node:fs";
-import { buffer } from "node:stream/consumers";
-import { Files, Refused, type Transport, Unreachable } from "./transport.js";
+import { Files, Refused, type Source, type Transport, Unreachable } from "./transport.js";
 import type { JobStatus, NewUpload, Submission, UploadStatus } from "./types.js";
 
 /** In a .wtns file, after the header and the constant 1. */
 const PUBLIC_INPUTS_AT = 76 + 32;
 
-export async function publicInputs(path: string, count: number): Promise<string[]> {
+export async function publicInputs(source: Source, count: number): Promise<string[]> {
   const length = PUBLIC_INPUTS_AT + 32 * count;
-  const start = await buffer(createReadStream(path, { end: length - 1 }));
+  let start: Buffer = Buffer.alloc(0);
+  for await (start of source.read(0, length)) break;
   if (start.toString("latin1", 0, 4) !== "wtns" || start.length < length) {
-    throw new Error(`${path} is not a .wtns file for this circuit`);
+    throw new Error(`${source.path} is not a .wtns file for this circuit`);
   }
   return Array.from({ length: count }, (_, index) => {
     const littleEndian = start.subarray(PUBLIC_INPUTS_AT + 32 * index).subarray(0, 32);
@@ -27,7 +26,7 @@ export class Upload {
   constructor(
     private readonly transport: Transport,
     private readonly statement: NewUpload,
-    private readonly paths: string[],
+    private readonly sources: Source[],
   ) {}
 
   /** Returns the job, or nothing if more has arrived than ever before, which earns fresh patience. */
@@ -44,7 +43,7 @@ export class Upload {
         this.#furthest = offset;
         return;
       }
-      answer = await this.transport.once<Submission>("PUT", `${this.#route}/witness`, { offset }, new Files(this.paths, offset));
+      answer = await this.transport.once<Submission>("PUT", `${this.#route}/witness`, { offset }, new Files(this.sources, offset));
     } catch (error) {
       if (!(error instanceof Refused && error.code === "not_found")) throw error;
       // It has expired, or became a job whose acknowledgement was lost. Opening it again tells which.
@@ -52,7 +51,7 @@ export class Upload {
       throw new Unreachable(error.message);
     }
     if ("job" in answer) return answer.job;
-    if (answer.upload.offset >= new Files(this.paths).length) throw new Error("the witnesses are too short for this circuit");
+    if (answer.upload.offset >= new Files(this.sources).length) throw new Error("the witnesses are too short for this circuit");
     throw new Unreachable("the leader lost the start of the upload");
   }
 }

@@ -1,25 +1,22 @@
 """Sending a batch's .wtns files, and going on from where a broken connection left them."""
 
-from pathlib import Path
-
-from .transport import Files, Refused, Transport, Unreachable
+from .transport import Files, Refused, Source, Transport, Unreachable
 from .types import JobStatus, NewUpload
 
 # In a .wtns file, after the header and the constant 1.
 PUBLIC_INPUTS_AT = 76 + 32
 
 
-def public_inputs(path: Path, count: int) -> list[str]:
-    with path.open("rb") as file:
-        start = file.read(PUBLIC_INPUTS_AT + 32 * count)
+def public_inputs(source: Source, count: int) -> list[str]:
+    start = next(source.read(0, PUBLIC_INPUTS_AT + 32 * count), b"")
     if not start.startswith(b"wtns") or len(start) < PUBLIC_INPUTS_AT + 32 * count:
-        raise ValueError(f"{path} is not a .wtns file for this circuit")
+        raise ValueError(f"{source.path} is not a .wtns file for this circuit")
     return [str(int.from_bytes(start[at : at + 32], "little")) for at in range(PUBLIC_INPUTS_AT, len(start), 32)]
 
 
 class Upload:
-    def __init__(self, transport: Transport, new: NewUpload, paths: list[Path]):
-        self._once, self._new, self._paths = transport.once, new, paths
+    def __init__(self, transport: Transport, new: NewUpload, sources: list[Source]):
+        self._once, self._new, self._sources = transport.once, new, sources
         self._route: str | None = None
         self._furthest = 0
 
@@ -35,7 +32,7 @@ class Upload:
             if offset > self._furthest:
                 self._furthest = offset
                 return None
-            answer = self._once("PUT", f"{self._route}/witness", {"offset": offset}, Files(self._paths, offset))
+            answer = self._once("PUT", f"{self._route}/witness", {"offset": offset}, Files(self._sources, offset))
         except Refused as error:
             if error.code != "not_found":
                 raise
@@ -44,6 +41,6 @@ class Upload:
             raise Unreachable(str(error)) from error
         if "job" in answer:
             return answer["job"]
-        if answer["upload"]["offset"] >= Files(self._paths).length():
+        if answer["upload"]["offset"] >= Files(self._sources).length():
             raise ValueError("the witnesses are too short for this circuit")
         raise Unreachable("the leader lost the start of the upload")

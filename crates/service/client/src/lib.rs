@@ -24,6 +24,7 @@ mod plain;
 mod shards;
 mod silence;
 mod sliced;
+mod source;
 mod submit;
 mod transport;
 mod way;

@@ -1,8 +1,10 @@
 //! A caller that goes away and comes back, or outlives the service's state, misses nothing in silence.
 
 use std::fs;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::{Duration, UNIX_EPOCH};
 
-use shardproof_lab::damage::Meddler;
+use shardproof_lab::damage::{Meddler, Meddling};
 use shardproof_protocol::api::JobState;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
@@ -66,21 +68,28 @@ async fn a_client_follows_a_circuit_that_was_registered_again_with_another_cut()
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_witness_that_is_rewritten_while_it_is_sent_is_an_error() {
     let service = Service::start(SMALL).await;
-    let witness = service.witness(0);
     let proxy = Meddler::before(&service.cluster.urls()[0].replace("http://", "")).await.unwrap();
-    let file = witness.clone();
-    proxy.meddle(move |request| {
-        if request.contains("/shards/") {
-            fs::File::create(&file).unwrap();
-        }
-        None
-    });
-    let (token, circuit) = (service.token("alice"), service.circuit);
-    let words = format!(
-        "submit --url http://{} --token {token} --circuit {circuit} --batch 0 --cache cache --slicing client --witness {}",
-        proxy.address,
-        witness.display()
-    );
-    tokio::task::block_in_place(|| service.folder.run(2, &words));
-    assert_eq!(service.alice.jobs(None, 10).await.unwrap().jobs, []);
+    // The file is emptied under the slicer. A plain upload loses its first try, and finds other values.
+    for (slicing, moment) in [("client", "/shards/"), ("coordinator", "/witness")] {
+        let (file, is_first) = (service.folder.path(slicing), AtomicBool::new(true));
+        let mut other = service.witness_bytes(0).to_vec();
+        fs::write(&file, &other).unwrap();
+        other[1000..].fill(1);
+        proxy.meddle(move |request| {
+            if !request.contains(moment) || !is_first.swap(false, Relaxed) {
+                return None;
+            }
+            let is_plain = slicing == "coordinator";
+            fs::write(&file, if is_plain { &other[..] } else { &[] }).unwrap();
+            fs::File::open(&file).unwrap().set_modified(UNIX_EPOCH).unwrap();
+            is_plain.then_some(Meddling::GiveUp(Duration::ZERO))
+        });
+        let (token, circuit) = (service.token("alice"), service.circuit);
+        let words = format!(
+            "submit --url http://{} --token {token} --circuit {circuit} --batch 0 --cache cache --slicing {slicing} --witness {slicing}",
+            proxy.address,
+        );
+        tokio::task::block_in_place(|| service.folder.run(2, &words));
+        assert_eq!(service.alice.jobs(None, 10).await.unwrap().jobs, []);
+    }
 }

@@ -1,12 +1,13 @@
 //! All three clients against stand-ins for proxies and standbys that answer badly.
 
+use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use shardproof_client::{Client, ClientConfig};
 use shardproof_protocol::{API_PROTOCOL, VERSION_HEADER};
-use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
+use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader, copy, sink};
 use tokio::net::TcpListener;
 use tokio::process::Command;
 use tokio::time::{sleep, timeout};
@@ -20,6 +21,8 @@ const PYTHON: &str = r#"
 import sys, shardproof
 client = shardproof.Client(timeout=2)
 try:
+    if sys.argv[1].endswith(".wtns"):
+        client.submit("circuit", 0, sys.argv[1])
     print(list(client.proofs()) if sys.argv[1] == "follow" else client.call("GET", "/v1/verdicts.csv").decode())
 except shardproof.Refused as error:
     print(error.code)
@@ -28,6 +31,7 @@ const TYPESCRIPT: &str = r#"
 import { Client, Refused } from "./index.js";
 const client = new Client({ timeoutMs: 2000 });
 try {
+  if (process.argv[1].endsWith(".wtns")) await client.submit("circuit", 0, [process.argv[1]]);
   if (process.argv[1] === "follow") for await (const _ of client.proofs());
   console.log(String(await client.call("GET", "/v1/verdicts.csv")));
 } catch (error) {
@@ -149,6 +153,41 @@ async fn check_all(run: impl AsyncFn(Vec<String>, &str) -> String) {
     }
 }
 
+/// The witness is more than the sockets hold, and its end is rewritten once its start has arrived.
+async fn check_rewriting(run: impl AsyncFn(Vec<String>, &str) -> String) {
+    const BYTES: u64 = 256 << 20;
+    let file = tempfile::Builder::new().suffix(".wtns").tempfile().unwrap();
+    let witness = file.as_file();
+    witness.write_all_at(b"wtns", 0).and(witness.set_len(BYTES)).unwrap();
+    witness.set_modified(UNIX_EPOCH).unwrap();
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let serve = async {
+        loop {
+            let (mut socket, mut head) =
+                (BufReader::new(listener.accept().await.unwrap().0), String::new());
+            while socket.read_line(&mut head).await.unwrap() > 2 {}
+            let length = header(&head, "content-length").parse().unwrap_or(0);
+            if length == BYTES {
+                witness.write_all_at(&[1], BYTES - 1).unwrap();
+            }
+            let arrived = copy(&mut (&mut socket).take(length), &mut sink()).await.unwrap_or(0);
+            assert!(arrived < BYTES, "the last byte would have made a job");
+            let answer = ours(200, r#"{"upload":{"id":"upload"},"offset":0}"#);
+            drop(socket.write_all(answer.as_bytes()).await);
+        }
+    };
+    let urls = vec![format!("http://{}", listener.local_addr().unwrap())];
+    tokio::select! {
+        said = run(urls, file.path().to_str().unwrap()) => assert!(said.contains("changed while it was sent"), "{said}"),
+        () = serve => {}
+    }
+}
+
+fn header<'a>(head: &'a str, name: &str) -> &'a str {
+    let mut fields = head.lines().filter_map(|line| line.split_once(':'));
+    fields.find(|field| field.0.eq_ignore_ascii_case(name)).map_or("", |field| field.1.trim())
+}
+
 async fn said(command: &mut Command, urls: Vec<String>) -> String {
     command.env("SHARDPROOF_URL", urls.join(",")).env("SHARDPROOF_TOKEN", "token");
     let output = command.kill_on_drop(true).output().await.unwrap();
@@ -162,12 +201,13 @@ async fn the_rust_client_gets_the_whole_answer_or_says_why_not() {
 
 #[tokio::test]
 async fn so_does_the_python_client() {
-    check_all(async |urls, task| {
+    let run = async |urls, task: &str| {
         let mut python = Command::new("python3");
         python.env("PYTHONPATH", format!("{TOP}/clients/python/src"));
         said(python.args(["-B", "-c", PYTHON, task]), urls).await
-    })
-    .await;
+    };
+    check_all(&run).await;
+    check_rewriting(&run).await;
 }
 
 #[tokio::test]
@@ -177,10 +217,11 @@ async fn so_does_the_typescript_client() {
     tsc.args(["--project", &format!("{TOP}/clients/typescript"), "--outDir"]).arg(built.path());
     assert!(tsc.status().await.unwrap().success());
     std::fs::write(built.path().join("package.json"), r#"{"type":"module"}"#).unwrap();
-    check_all(async |urls, task| {
+    let run = async |urls, task: &str| {
         let mut node = Command::new("node");
         said(node.args(["--input-type=module", "-e", TYPESCRIPT, task]).current_dir(&built), urls)
             .await
-    })
-    .await;
+    };
+    check_all(&run).await;
+    check_rewriting(&run).await;
 }
