@@ -31,6 +31,7 @@ fn its_setup_proves_circuits_up_to_its_size_and_is_not_marked_insecure() {
         folder.run(0, &format!("prove --keys keys --witness {kind}/1.wtns --chunks 4 {files}"));
         let verdict = folder.run(0, &format!("verify --key keys/verifying.key {files}"));
         assert_eq!(verdict["insecure"], false);
+        fs::remove_dir_all(folder.path("keys")).unwrap();
     }
 }
 

@@ -79,6 +79,7 @@ fn prove(name: &str, optimization: &str, input: &Value) -> Value {
         let made =
             folder.run(0, &format!("convert --circuit {name}.r1cs --layout {layout} --out c"));
         println!("{name} {optimization}: {} gates as {layout}", made["gates"]);
+        fs::remove_dir_all(folder.path("keys")).unwrap();
         folder.run(0, "keygen --srs srs --circuit c --out keys");
         folder.run(0, &format!("prove --keys keys --witness good.wtns --chunks 8 {files}"));
         assert_eq!(read_json(&folder, "public"), public);

@@ -71,6 +71,7 @@ fn files_before_and_after_prepare_phase2_give_one_setup_which_proves() {
         });
         assert!(proofs.iter().all(|proof| *proof == proofs[0]));
         folder.run(0, &format!("verify --key keys/verifying.key {files}"));
+        fs::remove_dir_all(folder.path("keys")).unwrap();
     }
 }
 

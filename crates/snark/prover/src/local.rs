@@ -7,7 +7,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use rayon::prelude::*;
-use shardproof_circuit::{Circuit, Error, Failure, Result, Witness};
+use shardproof_circuit::{Circuit, Digest, Error, Failure, Result, Witness};
 use shardproof_verifier::{Fr, Layout, VerifiedProof, VerifyingKey, verify};
 
 use crate::cutter::{cut, log_rows};
@@ -57,7 +57,7 @@ pub struct Proved {
 }
 
 impl Keys {
-    /// Writes the keys into `folder`. `progress` is told of each run of rows done.
+    /// Writes the keys into `folder`, unless that has others. `progress` is told of each run of rows done.
     pub fn generate(
         setup: &Setup,
         circuit: &Circuit,
@@ -78,9 +78,14 @@ impl Keys {
         circuit.write_to(draft.path().join(CIRCUIT))?;
         setup.write_for(key.log_rows, draft.path().join(SETUP))?;
         fs::write(draft.path().join(VERIFYING_KEY), key.to_bytes())?;
+        let turn = File::open(folder)?;
+        turn.lock()?;
+        check_free(folder, draft.path())?;
         for name in [CIRCUIT, SETUP, VERIFYING_KEY] {
+            File::open(draft.path().join(name))?.sync_all()?;
             fs::rename(draft.path().join(name), folder.join(name))?;
         }
+        turn.sync_all()?;
         Self::open(folder)
     }
 
@@ -271,6 +276,21 @@ impl Scratch {
 struct Loaded {
     chunk: Option<Chunk>,
     basis: Option<Basis>,
+}
+
+/// Beside the same verifying key, the other files may be replaced: that mends them.
+fn check_free(folder: &Path, draft: &Path) -> Result<()> {
+    let has_key = folder.join(VERIFYING_KEY).exists();
+    for name in if has_key { &[VERIFYING_KEY][..] } else { &[CIRCUIT, SETUP] } {
+        let (old, new) = (folder.join(name), draft.join(name));
+        if old.exists() && Digest::of_files([&old])? != Digest::of_files([&new])? {
+            let old = old.display();
+            let reason =
+                format!("{old} is another, and may be in use: remove it or choose another folder");
+            return Err(io::Error::new(io::ErrorKind::AlreadyExists, reason).into());
+        }
+    }
+    Ok(())
 }
 
 fn mismatch(reason: impl std::fmt::Display) -> Error {

@@ -127,7 +127,8 @@ fn the_verifier_accepts_exactly_the_tables_that_satisfy_the_relation() {
             *drawn.fixed[rows].last_mut().unwrap() += Fr::ONE;
         }
         let ((circuit, witnesses), setup) = (drawn.circuit(rng), setups.choose(rng).unwrap());
-        let keys = Keys::generate(setup, &circuit, folder.path().join("keys"), drop).unwrap();
+        let keys =
+            Keys::generate(setup, &circuit, folder.path().join(seed.to_string()), drop).unwrap();
         let honest = Instance::new(setup.scheme(), &circuit, &witnesses);
         assert_eq!(honest.key, keys.verifying, "seed {seed}");
         let log_chunk = rng.random_range(0..=honest.key.log_rows);

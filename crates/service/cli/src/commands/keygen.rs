@@ -22,7 +22,7 @@ pub struct Args {
     circuit: PathBuf,
     #[command(flatten)]
     layout: LayoutOptions,
-    /// The folder to write. A verifier needs only its verifying.key.
+    /// The folder to write. Other keys that are there are never replaced. A verifier needs only its verifying.key.
     #[arg(long)]
     out: PathBuf,
 }

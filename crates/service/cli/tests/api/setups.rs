@@ -37,6 +37,7 @@ async fn replacing_a_setup_retires_its_keys_and_registering_again_makes_new_ones
         assert!(!keys.contains(&key), "it is a key of a setup that was replaced");
         folder.run(0, "keygen --srs srs --circuit circuit --out keys");
         assert_eq!(key.to_bytes(), fs::read(folder.path("keys/verifying.key")).unwrap());
+        fs::remove_dir_all(folder.path("keys")).unwrap();
         assert_eq!(info.setup, setup["setup"]);
         assert_eq!(alice.register(&folder.path("circuit"), None, |_| {}).await.unwrap(), info);
 

@@ -68,6 +68,26 @@ fn a_setup_is_written_whole_and_never_replaced() {
 }
 
 #[test]
+fn keygen_mends_its_own_keys_and_replaces_no_others() {
+    let folder = Folder::new();
+    let keygen = |status, made: &str, out: &str| {
+        folder.run(status, &format!("keygen --srs srs --circuit {made}/circuit --out {out}"))
+    };
+    folder.run(0, "setup --gates 2^4 --out srs --insecure-seed 1");
+    for seed in [1, 2] {
+        folder.run(0, &format!("generate --kind random --gates 2^4 --seed {seed} --out {seed}"));
+    }
+    keygen(0, "1", "keys");
+    let before = ["keys", "1"].map(|name| contents(&folder.path(name)));
+    keygen(2, "2", "keys");
+    keygen(2, "2", "1");
+    fs::write(folder.path("keys/setup"), "damaged").unwrap();
+    keygen(0, "1", "keys");
+    assert_eq!(["keys", "1"].map(|name| contents(&folder.path(name))), before);
+    keygen(0, "1", "1");
+}
+
+#[test]
 fn token_commands_that_race_all_take_effect() {
     let folder = Folder::new();
     folder.run(0, CONFIGURE);

@@ -158,7 +158,7 @@ fn keygen_refusal(rows: &[[u64; 6]], cells: [u32; 6]) -> Option<String> {
         writer.push(Row { fixed: &fixed.map(Fr::from), cells: &cells }).unwrap();
     }
     let folder = tempfile::tempdir().unwrap();
-    let setup = Setup::insecure(Scheme::Pst, folder.path().join("setup"), 1, 1, |_| ()).unwrap();
+    let setup = Setup::insecure(Scheme::Pst, folder.path().join("srs"), 1, 1, |_| ()).unwrap();
     Keys::generate(&setup, &writer.finish().unwrap(), &folder, |_| ())
         .err()
         .map(|error| error.to_string())
