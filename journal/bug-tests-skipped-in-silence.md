@@ -8,5 +8,9 @@
 **Cause.** The test harness hides what a passing test prints. The worker used a feature of `tokio-util` that only another crate asked for.
 
 **Fix.** Each of those tests writes a line that starts with `SKIPPED:`, past the harness. The worker asks for the feature.
+`scripts/test` now installs `systemd-analyze` and builds the earlier commit, so those two always run there.
+
+Three can still be skipped, and say so: root's mistakes for another user, a kernel that the processor lacks, and `the_hermez_ceremony_is_named`.
+That one needs a real file of the ceremony, which cannot be made without its secret, and we know of no package that has one. It passed when given the file by hand.
 
 **Test.** `scripts/test` checks the worker's crate by itself.

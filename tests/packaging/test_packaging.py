@@ -111,7 +111,6 @@ class Packaging(unittest.TestCase):
                 self.assertEqual(self.start(["shardproof", "doctor"], variables, mounts).wait(), 0)
         self.prove("https", config)
 
-    @unittest.skipUnless(shutil.which("systemd-analyze"), "this machine has no systemd")
     def test_systemd_accepts_the_units(self):
         shutil.copy(shutil.which("shardproof"), self.dir)
         for script in ["etcd-member", "garage-node"]:

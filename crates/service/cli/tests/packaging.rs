@@ -1,7 +1,6 @@
 //! The ways of deploying in `deploy/`. Their tools are Python's, so `tests/packaging/` has the tests.
 
 use std::env;
-use std::io::{Write, stderr};
 use std::path::Path;
 use std::process::Command;
 
@@ -15,8 +14,5 @@ fn each_way_of_deploying_is_valid_and_its_commands_prove_a_batch() {
     let output = python.output().expect("scripts/install/packaging installs its tools");
     let said = String::from_utf8_lossy(&output.stderr);
     assert!(output.status.success(), "{said}");
-    // The test harness would hide `eprintln!` in a test that passes.
-    for line in said.lines().filter(|line| line.contains(" ... skipped")) {
-        stderr().write_all(format!("SKIPPED: {line}\n").as_bytes()).unwrap();
-    }
+    assert!(!said.contains(" ... skipped"), "{said}");
 }
