@@ -36,6 +36,9 @@ pub trait Instruments: std::fmt::Debug + Send + Sync {
     /// Called after each step of the core.
     fn observe(&self, _now: Time, _scheduler: &Scheduler) {}
 
+    /// Called with each commit that the core asks for, before any is merged with another.
+    fn committing(&self, _writes: &[shardproof_store::Write]) {}
+
     /// Called before a receipt is signed.
     fn amend(&self, _receipt: &mut Receipt) {}
 }

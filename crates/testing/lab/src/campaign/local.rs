@@ -57,6 +57,7 @@ pub async fn run(options: &Options, binary: &Path, dir: &Path) -> Result<Report>
     let tenants = TENANTS.map(String::from);
     let mut plan = ClusterConfig::new(binary, dir, setup, tenants.to_vec());
     (plan.coordinators, plan.cuttable) = (3, true);
+    plan.coordinator_command.extend(["--log-format", "json"].map(String::from));
     // The checker needs every worker's log, so the honest ones run as rogues that never lie.
     plan.worker_flags = ["--threads", "1", "--log-requests"].map(String::from).into();
     let cluster = &Cluster::start(plan).await?;
@@ -109,6 +110,7 @@ pub async fn run(options: &Options, binary: &Path, dir: &Path) -> Result<Report>
     let recorder =
         Recorder::enrol(history, load, &cluster.urls(), &cluster.credentials, &tenants).await?;
     recorder.record(all_faults).await?;
+    note_failures(cluster, history)?;
     let record = Record::read(&cluster.logs(), &[cluster.logs()])?;
     let mut report = record.check()?;
     for (round, span) in
@@ -118,6 +120,21 @@ pub async fn run(options: &Options, binary: &Path, dir: &Path) -> Result<Report>
         report.hold(Promise::Blame, has_verdict(&record, span), why);
     }
     Ok(report)
+}
+
+/// A leader logs a failure before it commits it, so none that took effect is missing.
+fn note_failures(cluster: &Cluster, history: &History) -> Result<()> {
+    for coordinator in &cluster.coordinators {
+        let log = fs::read(coordinator.process.log())?;
+        for line in String::from_utf8_lossy(&log).lines() {
+            if line.contains(r#""message":"job failed""#)
+                && let Ok(failed) = serde_json::from_str(line)
+            {
+                history.write(&Entry::Failed(failed));
+            }
+        }
+    }
+    Ok(())
 }
 
 fn has_verdict(record: &Record, span: Range<u64>) -> bool {

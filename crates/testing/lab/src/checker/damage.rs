@@ -15,6 +15,8 @@ pub fn check(view: &View, report: &mut Report) {
             let Some(why) = lost else { continue };
             let named = view.names_damage(&why.reason, line.end);
             hold!(report, Damage, named, "{name} is lost to no damage on {line}: {}", why.reason);
+            let given = batch.failures.contains(&why.reason.as_str());
+            hold!(report, Damage, given, "{name} is lost on {line}, and no leader said so");
         }
     }
     for line in &view.calls {

@@ -34,6 +34,8 @@ pub enum Entry {
     Fault(Fault),
     /// Something stored was harmed.
     Damage(Damage),
+    /// A leader failed a job.
+    Failed(Failed),
     /// A fault was undone and the stores serve. Then a coordinator led, or none did for a minute.
     Recovery(Result<(), String>),
     /// The faults are over and the service has had its time. What is read from now on is final.
@@ -185,6 +187,18 @@ pub struct Damage {
     pub start: u64,
     /// After the last was mended.
     pub end: u64,
+}
+
+/// A failure, as its leader gave it. No client need have seen it, since a call that was on its way
+/// may have started the next run at once.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Failed {
+    /// Whose job it was.
+    pub tenant: String,
+    /// Its number.
+    pub batch: u64,
+    /// What its tenant would have been told.
+    pub reason: String,
 }
 
 /// A record that is being written.

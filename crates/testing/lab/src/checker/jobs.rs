@@ -8,6 +8,9 @@ use super::history::{Answer, Ask, Witness};
 use super::report::{Report, hold};
 use super::view::{Batch, Known, Line, Name, Seen, View};
 
+/// A leader looks at deadlines every 100 ms. This is in the record's microseconds.
+const DEADLINE_GRACE: u64 = 250_000;
+
 pub fn check(view: &View, report: &mut Report) {
     for line in &view.calls {
         let sense = !matches!(line.answer, Answer::Nonsense(_));
@@ -16,6 +19,7 @@ pub fn check(view: &View, report: &mut Report) {
     for (&name, batch) in &view.batches {
         moves_forward(name, batch, report);
         one_outcome_a_try(name, batch, report);
+        ends_at_its_deadline(name, batch, report);
         for (line, job) in batch.statuses() {
             let own = (job.tenant.as_str(), job.batch) == (name.tenant, name.batch);
             hold!(report, Verified, own, "{name}: {line} shows another job");
@@ -106,6 +110,31 @@ fn one_outcome_a_try(name: Name, batch: &Batch, report: &mut Report) {
     }
 }
 
+/// No machine is too slow for this rule. A leader that stood still may answer once from before its
+/// next look at the deadlines, but not a call that was made after that answer.
+fn ends_at_its_deadline(name: Name, batch: &Batch, report: &mut Report) {
+    let allowances = batch.deeds.iter().filter_map(|deed| match deed.ask {
+        Ask::Submit { deadline_s, .. } => Some(deadline_s.unwrap_or(u64::MAX)),
+        _ => None,
+    });
+    let Some(allowance) = allowances.max().and_then(|it| it.checked_mul(1_000_000)) else { return };
+    // Each leader sets the deadline anew by its own clock, so it tells their answers apart.
+    let mut spells = BTreeMap::<_, Vec<Line>>::new();
+    for (line, job) in batch.statuses() {
+        if matches!(job.state, JobState::Queued | JobState::Proving) {
+            spells.entry((job.tries, job.deadline)).or_default().push(line);
+        }
+    }
+    for live in spells.values() {
+        let first_from = |time| live.iter().filter(|it| it.start >= time).min_by_key(|it| it.end);
+        let Some(begun) = first_from(0) else { continue };
+        let late = first_from(begun.end.saturating_add(allowance).saturating_add(DEADLINE_GRACE));
+        let later = late.and_then(|late| first_from(late.end.saturating_add(1)));
+        let line = later.unwrap_or(begun);
+        hold!(report, Survival, later.is_none(), "{name} is live past its deadline on {line}");
+    }
+}
+
 fn has_causes(
     view: &View,
     name: Name,
@@ -122,7 +151,10 @@ fn has_causes(
     };
     let broken = [Witness::Unsatisfied, Witness::Malformed, Witness::Foreign].into_iter().any(sent);
     let hurried = any(|ask| matches!(ask, Ask::Submit { deadline_s: Some(_), .. }));
-    let exposed = view.damaged_inputs(batch, line.end).any(|place| !view.is_foreign(place, name));
+    let is_loss =
+        |reason: &str| view.damaged_inputs(batch, line.end).any(|it| it.is_named_in(reason));
+    // Damage by itself excuses nothing: a leader must have failed this very batch for it.
+    let losses = batch.failures.iter().filter(|reason| is_loss(reason)).count() as u32;
     if job.state == JobState::Failed {
         let reason = job.failure.as_ref().filter(|failure| !failure.reason.is_empty());
         let earned = reason.is_some_and(|failure| match failure.code {
@@ -134,9 +166,7 @@ fn has_causes(
             FailureCode::TooManyAttempts => {
                 view.record.max_attempts.is_some_and(|most| job.attempts >= most)
             }
-            FailureCode::WitnessLost => {
-                view.damaged_inputs(batch, line.end).any(|place| place.is_named_in(&failure.reason))
-            }
+            FailureCode::WitnessLost => is_loss(&failure.reason),
             FailureCode::Internal => false,
         });
         hold!(report, Survival, earned, "{name} failed for no cause on {line}: {:?}", job.failure);
@@ -146,16 +176,20 @@ fn has_causes(
         let asked = any(|ask| matches!(ask, Ask::Skip { .. }));
         hold!(report, Survival, asked, "{name} is skipped on {line}, and nobody asked for it");
     }
-    if job.tries + u32::from(skipped) > 1 {
-        let failed = batch.statuses().any(|(_, job)| job.state == JobState::Failed);
-        let could_fail = failed || cancelled || broken || hurried || exposed;
+    if let ended @ 1.. = (job.tries + u32::from(skipped)).saturating_sub(1) {
+        let failed = match view.record.max_attempts {
+            Some(_) => batch.failures.len() as u32,
+            None => losses,
+        };
+        let could_fail = ended <= failed || cancelled || broken || hurried;
         hold!(report, SameResult, could_fail, "{name} was replaced or skipped while live: {line}");
     }
     // Once its statement is proved elsewhere, even a submission that had failed gets that proof.
     let adopted = matches!(job.state, JobState::Proved | JobState::Published) && job.attempts == 0;
     // After a lost witness the same submission counts as new, and nobody need have seen the loss.
-    let is_repeat = |deed: &Line| exposed && matches!(deed.ask, Ask::Submit { .. });
-    let repeats = batch.may_have_acted(line.end).filter(is_repeat).skip(1).count() as u32;
+    let submissions =
+        batch.may_have_acted(line.end).filter(|it| matches!(it.ask, Ask::Submit { .. }));
+    let repeats = losses.min(submissions.skip(1).count() as u32);
     let allowed = tries_allowed(batch, line.end) + u32::from(adopted) + repeats;
     hold!(report, SameResult, job.tries <= allowed, "{name}: {line} shows over {allowed} tries");
 }
@@ -194,3 +228,6 @@ fn answered_in_kind(name: Name, batch: &Batch, deed: Line, report: &mut Report) 
     };
     hold!(report, SameResult, fits, "{name}: the answer on {deed} does not fit the call");
 }
+
+#[cfg(test)]
+mod tests;

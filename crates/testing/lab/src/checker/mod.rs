@@ -1,4 +1,5 @@
-//! Checks a record against each promise. It calls nobody, and believes only what clients saw.
+//! Checks a record against each promise. It calls nobody, and believes what clients saw. A leader's
+//! word is only ever a further condition of an excuse.
 //!
 //! The fault campaign and the simulator both keep such a record.
 

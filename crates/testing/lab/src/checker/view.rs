@@ -10,7 +10,7 @@ use shardproof_protocol::api::{
 };
 
 use super::Record;
-use super::history::{Answer, Ask, Call, Damage, Enrolment, Entry, Fault};
+use super::history::{Answer, Ask, Call, Damage, Enrolment, Entry, Failed, Fault};
 use crate::damage::Place;
 
 /// A call, and where a reader finds it.
@@ -76,6 +76,8 @@ pub struct Batch<'a> {
     /// Submissions, cancellations, retries and skips, in the order in which they started.
     pub deeds: Vec<Line<'a>>,
     pub sightings: Vec<(Line<'a>, Seen<'a>)>,
+    /// The reason of each failure that a leader gave.
+    pub failures: Vec<&'a str>,
 }
 
 impl<'a> Batch<'a> {
@@ -119,8 +121,6 @@ pub struct View<'a> {
     pub faults: Vec<&'a Fault>,
     pub batches: BTreeMap<Name<'a>, Batch<'a>>,
     pub closing: u64,
-    /// The batch of each run that a worker saw. A run has the id of its upload.
-    owners: BTreeMap<Id, Name<'a>>,
     /// The whole feeds, if they could be read at the end.
     pub verdicts: Option<&'a [VerdictSummary]>,
     pub receipts: Option<&'a [NumberedReceipt]>,
@@ -130,10 +130,14 @@ impl<'a> View<'a> {
     pub fn of(record: &'a Record) -> Result<Self> {
         let (mut tenants, mut calls, mut faults) = (BTreeMap::new(), Vec::new(), Vec::new());
         let (mut closing, mut verdicts, mut receipts) = (None, None, None);
+        let mut batches = BTreeMap::<_, Batch>::new();
         for (index, entry) in record.entries.iter().enumerate() {
             match entry {
                 Entry::Tenant(tenant) => drop(tenants.insert(tenant.name.as_str(), tenant)),
                 Entry::Fault(fault) => faults.push(fault),
+                Entry::Failed(Failed { tenant, batch, reason }) => {
+                    batches.entry(Name { tenant, batch: *batch }).or_default().failures.push(reason)
+                }
                 Entry::Recovery(_) | Entry::Damage(_) => {}
                 Entry::Closing { at } => closing = Some(*at),
                 Entry::Call(call) => {
@@ -148,7 +152,6 @@ impl<'a> View<'a> {
         }
         let closing = closing.context("the record was cut short: it has no closing")?;
         calls.sort_by_key(|line| line.start);
-        let mut batches = BTreeMap::<_, Batch>::new();
         for &line in &calls {
             let name = |batch| Name { tenant: &line.call.tenant, batch };
             if let Ask::Submit { batch, .. }
@@ -162,12 +165,7 @@ impl<'a> View<'a> {
                 batches.entry(name(batch)).or_default().sightings.push((line, seen));
             }
         }
-        let owners = record
-            .logs
-            .iter()
-            .map(|it| (it.run, Name { tenant: &it.tenant, batch: it.batch }))
-            .collect();
-        Ok(Self { record, tenants, calls, faults, batches, closing, owners, verdicts, receipts })
+        Ok(Self { record, tenants, calls, faults, batches, closing, verdicts, receipts })
     }
 
     pub fn damage(&self) -> impl Iterator<Item = &'a Damage> {
@@ -201,23 +199,6 @@ impl<'a> View<'a> {
             ["_uploads/", "keys/"].iter().any(|kind| place.key().starts_with(kind))
         };
         met.flat_map(|damage| &damage.places).filter(is_input)
-    }
-
-    /// Whether this is in the upload of a run that was for another tenant or another statement.
-    pub fn is_foreign(&self, place: &Place, name: Name) -> bool {
-        let upload = place.key().strip_prefix("_uploads/").and_then(|it| it.split('/').next());
-        let Some(owner) = upload.and_then(|id| self.owners.get(&id.parse().ok()?)) else {
-            return false;
-        };
-        let statements = |name| {
-            let deeds = self.batches.get(&name).into_iter().flat_map(|batch| &batch.deeds);
-            deeds.filter_map(|deed| match deed.ask() {
-                Ask::Submit { public, .. } => Some(public),
-                _ => None,
-            })
-        };
-        owner.tenant != name.tenant
-            || !statements(*owner).any(|it| statements(name).any(|own| own == it))
     }
 }
 

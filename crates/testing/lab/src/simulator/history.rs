@@ -13,6 +13,7 @@ use shardproof_verifier::format_public;
 
 use super::calls::{Batch, CIRCUIT, Call, Heard};
 use super::tenants::Client;
+use super::watch::Failures;
 use super::{MILLISECOND, SECOND, Time, World};
 use crate::checker::Record;
 use crate::checker::history::{self, Answer, Ask, Damage, Enrolment, Entry};
@@ -26,6 +27,7 @@ const OPERATOR: &str = "";
 #[derive(Default)]
 pub struct History {
     pub record: Record,
+    pub failures: Failures,
     /// Tenants' calls that have had no answer, and so may still act.
     unanswered: BTreeMap<u64, history::Call>,
     calls: u64,
@@ -199,6 +201,9 @@ impl World {
         };
         let mut record = std::mem::take(&mut self.history.record);
         record.entries.extend(self.clients.iter().map(enrol));
+        let failures =
+            std::mem::take(&mut *self.history.failures.lock().expect("no holder panics"));
+        record.entries.extend(failures.into_iter().map(|(failed, _)| Entry::Failed(failed)));
         (record.logs, record.max_attempts) = (self.fleet.log.take(), self.low_limit());
         let report = record.check()?;
         if !report.broken().is_empty() {

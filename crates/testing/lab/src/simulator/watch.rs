@@ -1,19 +1,25 @@
 //! The backstop's promise, checked after every step of every leader: no request is overdue while a
-//! worker that could be asked for it is idle, beyond the cap on copies.
+//! worker that could be asked for it is idle, beyond the cap on copies. Failures of jobs are noted too.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 
 use shardproof_circuit::Digest;
 use shardproof_coordinator::host::Instruments;
+use shardproof_coordinator::records::{JobRecord, Stage, decode};
 use shardproof_scheduler::{Books, Overdue, Scheduler, Workload};
+use shardproof_store::Write;
 
 use super::model::Model;
 use super::{MILLISECOND, Time};
+use crate::checker::history::Failed;
 
 /// The scheduler looks at its books every few milliseconds, and not at every step.
 const GRACE: Time = 60 * MILLISECOND;
+
+/// Each with the number of its run, since a record can be written again.
+pub type Failures = Arc<Mutex<BTreeSet<(Failed, u32)>>>;
 
 /// One for each life of a coordinator.
 #[derive(Debug)]
@@ -23,11 +29,12 @@ pub struct Watch {
     neglected: Mutex<BTreeMap<Digest, Time>>,
     /// The steps at which there was anything to check.
     overdue: Arc<AtomicU64>,
+    failures: Failures,
 }
 
 impl Watch {
-    pub fn new(model: Option<Model>, overdue: Arc<AtomicU64>) -> Self {
-        Self { model, neglected: Mutex::default(), overdue }
+    pub fn new(model: Option<Model>, overdue: Arc<AtomicU64>, failures: Failures) -> Self {
+        Self { model, neglected: Mutex::default(), overdue, failures }
     }
 }
 
@@ -43,6 +50,20 @@ fn is_neglected(books: &Books, request: &Overdue) -> bool {
 impl Instruments for Watch {
     fn rescale(&self, workload: &mut Workload) {
         self.model.iter().for_each(|model| model.rescale(workload));
+    }
+
+    fn committing(&self, writes: &[Write]) {
+        for write in writes {
+            if let Write::Put(key, value) = write
+                && let Some((tenant, batch)) =
+                    key.strip_prefix("job/").and_then(|it| it.split_once('/'))
+                && let Ok(JobRecord { stage: Stage::Failed(failure), runs, .. }) = decode(value)
+            {
+                let batch = batch.parse().expect("a job's key ends in its number");
+                let failed = Failed { tenant: tenant.into(), batch, reason: failure.reason };
+                self.failures.lock().expect("no holder panics").insert((failed, runs));
+            }
+        }
     }
 
     fn observe(&self, now: Time, scheduler: &Scheduler) {
