@@ -7,7 +7,7 @@
 **Cause.** The signatures were in that blob. Replay showed that the recorded answer was false, and nothing showed whose it was.
 
 **Fix.** A signature covers only the digests of the request and the answer. So the record now keeps those apart from the replies, at 150 bytes a chunk, and the judge can convict on a digest. Evidence has [a second form](../docs/evidence.md#a-bundle) for that.
-An answer that comes back the same is put under its first signature again, so a colluder cannot take the blame for it. Beyond about 640 chunks the signatures are a second blob, and losing both still frees the liar. So does losing replies that an earlier version stored.
+An answer that comes back the same is put under its first signature again, so a colluder cannot take the blame for it. A large run needed [a second fix](bug-lost-signatures-free-a-liar.md).
 
 An independent review found that the convict's answers at earlier barriers stayed, and failed another attempt. They now go too.
 

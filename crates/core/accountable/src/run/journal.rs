@@ -45,6 +45,8 @@ pub enum Head {
         /// The first barrier that must be passed again.
         barrier: usize,
     },
+    /// It says nothing itself. A store keeps in it what does not fit in the record that follows.
+    Piece,
 }
 
 /// The part of a record that serves blame and pay.
@@ -186,6 +188,7 @@ impl Journal {
                 self.failed.push(FailedAttempt { entries: self.entries(), findings });
                 self.passed.truncate(barrier);
             }
+            Head::Piece => {}
         }
     }
 

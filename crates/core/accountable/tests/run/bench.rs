@@ -122,7 +122,7 @@ impl Bench {
     pub fn rewinds(&self) -> Vec<usize> {
         let rewind = |record: &Record| match record.head {
             Head::Rewound { barrier } => Some(barrier),
-            Head::Passed { .. } => None,
+            Head::Passed { .. } | Head::Piece => None,
         };
         self.records.iter().filter_map(rewind).collect()
     }

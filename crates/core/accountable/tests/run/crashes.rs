@@ -78,19 +78,3 @@ fn a_key_that_is_convicted_of_a_lost_lie_loses_its_earlier_answers_too() {
     bench.run(script).unwrap();
     assert_eq!((bench.rewinds(), bench.convicts), (vec![0], [address(1)].into()));
 }
-
-#[test]
-#[should_panic(expected = "known issue")]
-fn a_liar_is_convicted_though_its_signature_is_lost_too() {
-    let mut bench = Bench::new();
-    let script = |turn: &Turn| match (turn.life, turn.barrier, turn.chunk) {
-        (0, 0, 5) => turn.by(1, Says::Garbage),
-        _ => (HONEST, Says::Truth),
-    };
-    bench.run(script).unwrap();
-    bench.records.truncate(1);
-    (bench.records[0].body, bench.convicts, bench.life) = (None, Default::default(), 1);
-    bench.run(script).unwrap();
-    assert!(bench.rewinds() == [0] && !bench.convicts.contains(&address(HONEST)));
-    assert!(!bench.convicts.is_empty(), "known issue: the challenges changed with no verdict");
-}

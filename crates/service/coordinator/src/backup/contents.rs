@@ -66,11 +66,7 @@ impl Copier {
         for journal in records.proving.journals.values() {
             let inputs = &journal.record.inputs;
             uploads.insert(inputs.upload, (&inputs.manifest, Need::Wanted));
-            let bodies = journal
-                .entries
-                .iter()
-                .flatten()
-                .flat_map(|it| [&it.body].into_iter().chain(&it.signatures));
+            let bodies = journal.entries.iter().flatten().map(|it| &it.body);
             each(bodies, async |body| Ok(self.stored(body, Need::Wanted).await.map(drop)?)).await?;
         }
         for job in records.ledger.tenants.values().flat_map(|tenant| tenant.jobs.values()) {

@@ -1,5 +1,6 @@
 //! What proving records.
 
+use bytes::Bytes;
 use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 use shardproof_accountable::{self as accountable, Body, Head, Record};
@@ -8,7 +9,7 @@ use shardproof_protocol::{Address, Id, JobName, Verdict, api::VerdictSummary};
 use shardproof_prover::{Outline, Plan};
 use shardproof_store::{Blobs, Error};
 
-use super::{Stored, receipt::none_at_the_end};
+use super::{Stored, decode, encode, receipt::none_at_the_end, stored::INLINE_ENTRY_BYTES};
 use crate::{
     spec::RunSpec,
     time::{MILLISECOND, Time},
@@ -71,18 +72,46 @@ pub struct EntryRecord {
     pub head: Head,
     /// An `Option<Body>`.
     pub body: Stored,
-    /// Another, with only the signatures, if the first is a blob of replies. Earlier versions wrote none.
+    /// If the body is a blob of replies. Earlier versions wrote none.
     #[serde(deserialize_with = "none_at_the_end")]
-    pub signatures: Option<Stored>,
+    pub signatures: Option<Signatures>,
+}
+
+/// A body with only the signatures of the replies. It stays in the metadata store however large it
+/// is, so that no loss of blobs frees a liar.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Signatures {
+    /// How many of the entries just before this one have its first bytes.
+    pieces: u32,
+    rest: Bytes,
 }
 
 impl EntryRecord {
-    async fn load(&self, blobs: &Blobs) -> Result<Record, Error> {
-        let body = match (self.body.salvage::<Option<Body>>(blobs).await?, &self.signatures) {
-            (None, Some(signatures)) => signatures.salvage(blobs).await?,
-            (body, _) => body,
-        };
-        Ok(Record { head: self.head.clone(), body: body.flatten() })
+    /// Adds the signatures of `record`, whose entry this is. Returns the pieces that must go before it.
+    pub fn add_signatures(&mut self, record: &Record) -> Vec<Self> {
+        let Some(signatures) = record.signatures() else { return Vec::new() };
+        let (mut rest, mut pieces) = (Bytes::from(encode(&signatures)), Vec::new());
+        while rest.len() > INLINE_ENTRY_BYTES {
+            let body = Stored::Inline(rest.split_to(INLINE_ENTRY_BYTES));
+            pieces.push(Self { head: Head::Piece, body, signatures: None });
+        }
+        self.signatures = Some(Signatures { pieces: pieces.len() as u32, rest });
+        pieces
+    }
+
+    async fn load(&self, before: &[&Self], blobs: &Blobs) -> Result<Record, Error> {
+        let body = self.body.salvage::<Option<Body>>(blobs).await?.flatten();
+        Ok(Record { head: self.head.clone(), body: body.or_else(|| self.signatures(before)) })
+    }
+
+    fn signatures(&self, before: &[&Self]) -> Option<Body> {
+        let (Signatures { pieces, rest }, mut bytes) = (self.signatures.as_ref()?, Vec::new());
+        for piece in &before[before.len().checked_sub(*pieces as usize)?..] {
+            let Stored::Inline(piece) = &piece.body else { return None };
+            bytes.extend_from_slice(piece);
+        }
+        bytes.extend_from_slice(rest);
+        decode(&bytes).ok()
     }
 }
 
@@ -103,7 +132,9 @@ impl Journal {
 
     /// With the bodies that are not lost.
     pub async fn load(&self, blobs: &Blobs) -> Result<accountable::Journal, Error> {
-        let records: Vec<_> = self.readable().map(|entry| entry.load(blobs)).collect();
+        let entries: Vec<_> = self.readable().collect();
+        let whole = entries.iter().enumerate().filter(|(_, entry)| entry.head != Head::Piece);
+        let records: Vec<_> = whole.map(|(at, entry)| entry.load(&entries[..at], blobs)).collect();
         Ok(try_join_all(records).await?.into_iter().collect())
     }
 

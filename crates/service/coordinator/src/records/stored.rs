@@ -12,7 +12,7 @@ use crate::{keys, setback::Setback};
 /// tenant can have a thousand such records, and every checkpoint in the bucket holds them all.
 const INLINE_BYTES: usize = 8 << 10;
 /// The same for the entry of a journal, which challenges wait for, and which soon goes.
-const INLINE_ENTRY_BYTES: usize = 96 << 10;
+pub(super) const INLINE_ENTRY_BYTES: usize = 96 << 10;
 
 /// A value of any size, as a record holds it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

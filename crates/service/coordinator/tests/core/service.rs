@@ -54,7 +54,11 @@ pub fn truth(_: u8, request: &Request) -> Vec<u32> {
 
 impl Service {
     pub async fn start(workers: u8) -> Self {
-        let (cut, blobs) = (Fixture::generated(Kind::Random, 256, 0, 5), Blobs::in_memory());
+        Self::with_cut(workers, Fixture::generated(Kind::Random, 256, 0, 5)).await
+    }
+
+    pub async fn with_cut(workers: u8, cut: Fixture) -> Self {
+        let blobs = Blobs::in_memory();
         for key in cut.shards.iter().chain(&cut.bases).chain([&cut.key.to_bytes()]) {
             blobs.put(&keys::key(Digest::of(key)), key.clone().into()).await.unwrap();
         }
@@ -94,9 +98,11 @@ impl Service {
         for (slice, bytes) in slices.iter().zip(&self.cut.slices) {
             self.shop.blobs.put(&keys::pack(id, slice.pack), bytes.clone().into()).await.unwrap();
         }
+        let log_chunk = self.cut.key.log_chunk;
         let manifest =
-            Manifest { public: format_public(&public), log_chunk: 5, slices: slices.clone() };
-        let witness = Ok((slices, Stored::name("", &manifest).0));
+            Manifest { public: format_public(&public), log_chunk, slices: slices.clone() };
+        let manifest = Stored::save(&self.shop.blobs, &keys::upload(id), &manifest).await;
+        let witness = Ok((slices, manifest.unwrap()));
         let upload = FinishedUpload { public, digest: Digest::default(), witness };
         self.core.ledger(|l| l.submit("tenant", id, upload, &prior)).unwrap();
     }

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use shardproof_accountable::Rivals;
-use shardproof_circuit::Digest;
+use shardproof_circuit::{Digest, generate::Kind};
 use shardproof_coordinator::{
     ledger::Prior,
     proofs::Proved,
@@ -16,6 +16,7 @@ use shardproof_protocol::{
     Id, Identity, Order, Reply, Report, Request,
     api::{ErrorCode, SpanOutcome},
 };
+use shardproof_prover::fixture::Fixture;
 use shardproof_scheduler::Answered;
 
 use crate::{
@@ -320,6 +321,38 @@ async fn a_liar_whose_stored_replies_are_lost_is_convicted_by_the_next_leader() 
     assert!(service.store.0.contains_key(&key::verdict(0, address(0))));
     service.run(SECOND, truth).await;
     assert!(service.is_proved() && service.faulty() == 1);
+}
+
+/// Its signatures do not fit in one entry. The first leader dies after the first piece of them, too.
+#[tokio::test]
+async fn so_is_one_in_a_run_of_many_chunks_that_has_lost_every_blob_of_its_journal() {
+    let mut service = Service::with_cut(4, Fixture::generated(Kind::Random, 3000, 0, 2)).await;
+    assert!(service.cut.slices.len() > 700);
+    let lies = |worker, request: &Request| match (worker, request.query.name()) {
+        (0, "wires") => vec![request.place.chunk.saturating_sub(1)],
+        (_, "wires") => truth(worker, request),
+        _ => Vec::new(),
+    };
+    let elect = |service: &mut Service| {
+        service.core = service.store.elect(service.now, &service.cut).unwrap();
+        (service.tasks, service.asked, service.sessions) = ([].into(), Vec::new(), [].into());
+        (0..4).for_each(|worker| service.join(worker));
+    };
+    for is_cut_short in [true, false] {
+        while service.asked.iter().all(|(_, step, _)| *step == "wires") {
+            service.run(10 * MILLISECOND, lies).await;
+        }
+        let last = service.store.0.keys().rfind(|key| key.starts_with("entry/")).cloned();
+        service.store.0.retain(|key, _| !is_cut_short || Some(key) != last.as_ref());
+        elect(&mut service);
+    }
+    for blob in service.shop.blobs.list(shardproof_coordinator::keys::JOURNALS).await.unwrap() {
+        service.shop.blobs.put(&blob, "damaged".into()).await.unwrap();
+    }
+    while service.asked.iter().all(|(_, step, _)| *step == "wires") {
+        service.run(10 * MILLISECOND, truth).await;
+    }
+    assert!(service.store.0.contains_key(&key::verdict(0, address(0))) && service.faulty() == 1);
 }
 
 #[tokio::test]

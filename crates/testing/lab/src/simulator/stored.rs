@@ -98,6 +98,7 @@ impl World {
                         journal.answers.truncate(barrier);
                         self.tally.rewinds += 1;
                     }
+                    Head::Piece => {}
                 }
             }
             ["verdict", ..] => {
