@@ -8,8 +8,6 @@
 
 **Fix.** The audit gathers every answer to each request, over all attempts, and replays those that still differ without the convicts'. Each such replay convicts a new key, so it needs no allowance. Blame's second looks go only to chunks that failed a check.
 
-An independent review then showed the liar being paid if the job ended before its request was asked again. The audit of an unproved run now replays every answer in a chunk that failed a check. One key that spoils many chunks of such a run can use up the tenant's allowance, and leave honest lines `unchecked`.
-
-A second lie, in an attempt whose challenges an earlier lie had changed, is never asked again. It is found by a second look or by a sample, and not always.
+An independent review then showed the liar being paid if the job ended before its request was asked again. That, and a second lie that is never asked again, needed [a further fix](bug-second-liar-goes-free.md).
 
 **Tests.** `a_liar_that_hides_behind_a_convict_and_then_tells_the_truth_is_convicted` in the coordinator's `audits.rs`.

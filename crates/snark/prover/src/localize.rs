@@ -56,10 +56,11 @@ pub(crate) fn layout_of(key: &CutKey, wires: &Answer) -> Layout {
 pub(crate) fn check_answers(key: &CutKey, layout: Layout, history: &History) -> Vec<Option<Check>> {
     let own = |chunk| history.iter().map(|(query, all)| (query, &all[chunk as usize])).collect();
     let chunks = (0..key.chunks.len() as u32).map(|chunk| (chunk, own(chunk)));
-    check_together(key, layout, &chunks.collect::<Vec<_>>())
+    check_chunks(key, layout, &chunks.collect::<Vec<_>>())
 }
 
-pub(crate) fn check_together(
+/// The first check that each of these chunks fails. Each comes with its answer to every query of one attempt.
+pub fn check_chunks(
     key: &CutKey,
     layout: Layout,
     chunks: &[(u32, Vec<(&Query, &Answer)>)],

@@ -14,7 +14,7 @@ use shardproof_prover::{
 };
 use shardproof_verifier::{VerifiedProof, verify};
 
-use super::{Assignment, Entry, Pin};
+use super::{Assignment, Entry, Pin, inquiries::Alibi};
 use crate::{Address, Evidence, Judge, Mistrial, Reply, Request, Testimony, Verdict, WrongInput};
 
 /// A barrier with all its answers, each of the right shape.
@@ -65,6 +65,8 @@ pub(crate) struct Trial {
     /// Each with its barrier.
     pub replies: Vec<(usize, Request, Reply)>,
     pub purpose: Purpose,
+    /// If it holds, the replies are not replayed.
+    pub alibi: Option<Alibi>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -158,6 +160,9 @@ impl Computation {
             Kind::Test(..) => rebuilding,
             Kind::Settle(request, _) if request.query.has_msm() => rebuilding + barriers[0].cost,
             Kind::Settle(..) => 2 * rebuilding,
+            Kind::Trial(Trial { alibi: Some(alibi), .. }) => {
+                rebuilding + alibi.barriers.iter().map(|&at| barriers[at].cost).sum()
+            }
             Kind::Trial(trial) => trial.replies.iter().map(|(at, ..)| barriers[*at].cost).sum(),
         }
     }
@@ -248,13 +253,18 @@ impl Computation {
 
     fn try_chunk(
         &self,
-        &Trial { chunk, ref replies, purpose }: &Trial,
+        &Trial { chunk, ref replies, purpose, ref alibi }: &Trial,
         inputs: Vec<Bytes>,
         lies: &mut Vec<(Verdict, Evidence)>,
     ) -> Result<Learnt, Mistrial> {
         let (mut liars, mut truth) = (Vec::new(), None);
         if let Some((_, first, _)) = replies.first() {
             let mut judge = self.judge(first, inputs)?;
+            if let Some(alibi) = alibi
+                && alibi.holds(&self.assignment.key, &mut judge)?
+            {
+                return Ok(Learnt::Nothing);
+            }
             for (barrier, request, reply) in replies {
                 if !liars.contains(&reply.worker())
                     && let Some(lie) = judge.convict(request, reply)?

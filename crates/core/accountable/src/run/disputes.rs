@@ -42,6 +42,11 @@ impl Answers {
 }
 
 impl Dispute {
+    /// Those whom it may convict.
+    pub fn signers(&self) -> BTreeSet<Address> {
+        self.answers.signed.iter().map(|it| it.worker).collect()
+    }
+
     /// The replay that settles it, unless the convicts' lies explain it. So each convicts a new key.
     pub fn replay(
         self,

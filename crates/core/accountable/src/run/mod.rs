@@ -9,6 +9,7 @@ mod blame;
 mod computation;
 mod disputes;
 mod durable;
+mod inquiries;
 mod journal;
 mod worklog;
 
@@ -28,6 +29,7 @@ pub use self::{
     computation::{Computation, Computed, Outcome, Reads},
     disputes::Dispute,
     durable::{Commits, Durable},
+    inquiries::{Inquiries, Inquiry},
     journal::{Answered, Body, Entry, Finding, Findings, Head, Journal, Pin, Record, Signatures},
     worklog::{Line, Part},
 };

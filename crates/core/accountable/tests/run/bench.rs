@@ -1,7 +1,8 @@
 //! Drives a run, and notes all that it asks for.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::sync::LazyLock;
+use std::sync::{Arc, LazyLock};
+use std::time::Duration;
 
 use bytes::Bytes;
 use shardproof_accountable::{
@@ -234,6 +235,26 @@ impl Bench {
                 self.compute(run, &computation);
             }
         }
+    }
+
+    /// What follows the end of a run, but for the samples. Returns the cost of its replays.
+    pub fn audit(&mut self, is_proved: bool) -> Duration {
+        let (journal, assignment) = (self.journal(), Arc::new(self.assignment.clone()));
+        let mut run = Run::new(self.assignment.clone(), Journal::default(), 0);
+        let mut cost = Duration::ZERO;
+        let mut replay = |bench: &mut Self, computation: Option<Computation>| {
+            cost += computation.iter().map(Computation::cost).sum();
+            computation.into_iter().for_each(|it| bench.compute(&mut run, &it));
+        };
+        for dispute in journal.disputes(&assignment, &journal.queries(&assignment)) {
+            let computation = dispute.replay(&assignment, &self.convicts);
+            replay(self, computation);
+        }
+        for inquiry in journal.inquiries(&assignment, is_proved).open {
+            let computation = inquiry.replay(&assignment, &self.convicts);
+            replay(self, computation);
+        }
+        cost
     }
 
     pub fn compute(&mut self, run: &mut Run, computation: &Computation) {

@@ -376,31 +376,88 @@ fn no_number_of_keys_makes_the_coordinator_compute_a_whole_proof() {
     );
 }
 
-/// The first lie changes the challenges, so the request of the second is never asked again.
+/// The first lie changes the challenges, so the request of the second is never asked again. The
+/// first liar also lies at another barrier of each chunk, or the run ends during its blame.
 #[test]
-#[should_panic(expected = "known issue")]
 fn a_second_liar_in_a_spoiled_attempt_is_always_convicted() {
+    let barriers = Bench::new().barriers();
+    let firsts = [0, 3, barriers - 1].into_iter();
+    for (first, second) in firsts.flat_map(|at| (1..barriers).map(move |it| (at, it))) {
+        let mut bench = Bench::new();
+        let script = |turn: &Turn| match (turn.attempt, turn.barrier, turn.chunk) {
+            (1, at, ..GRABBED) if at == 0 || at == first && at != second => (LIAR, Says::Garbage),
+            (1, at, 5) if at == second => (3, Says::Garbage),
+            _ => (HONEST, Says::Truth),
+        };
+        bench.run(script).unwrap();
+        for is_proved in [true, false] {
+            bench.records.truncate(if is_proved { usize::MAX } else { barriers });
+            bench.convicts = convicts([LIAR]);
+            bench.audit(is_proved);
+            assert_eq!(bench.convicts, convicts([LIAR, 3]), "{first}, {second}, {is_proved}");
+        }
+    }
+}
+
+/// Without that convict's answer, its request has only one.
+#[test]
+fn so_is_one_whose_lie_was_put_right_by_a_key_that_is_convicted_later() {
     let mut bench = Bench::new();
     let script = |turn: &Turn| match (turn.attempt, turn.barrier, turn.chunk) {
-        (1, 0, ..GRABBED) => (LIAR, Says::Garbage),
-        (1, 3, 5) => (3, Says::Garbage),
+        (1, 0, 5) => (3, Says::Garbage),
+        (1, 3, ..GRABBED) => (LIAR, Says::Garbage),
+        (1, 1, 1) => (4, Says::Truth),
+        (2, 0, 5) => (2, Says::Truth),
         _ => (HONEST, Says::Truth),
     };
     bench.run(script).unwrap();
-    assert!(bench.convicts.contains(&address(3)), "known issue: only a sample could find it");
+    bench.convicts = convicts([LIAR, 2]);
+    bench.audit(true);
+    assert_eq!(bench.convicts, convicts([LIAR, 2, 3]));
 }
 
-/// The run ends during its blame. Any of those chunks could hide another liar.
+/// Its chunk passed every check, on the wires that its accomplice committed to.
 #[test]
-#[should_panic(expected = "known issue")]
-fn one_liar_leaves_only_a_few_chunks_to_the_audit_of_an_unproved_run() {
-    let (mut bench, last) = (Bench::new(), Bench::new().barriers() - 1);
-    let script = |turn: &Turn| match turn.barrier == last && turn.chunk > 0 {
-        true => turn.by(LIAR, Says::Garbage),
-        false => (HONEST, Says::Truth),
+fn so_is_one_that_carries_on_with_another_witness() {
+    let mut bench = Bench::new();
+    let script = |turn: &Turn| match (turn.attempt, turn.barrier, turn.chunk) {
+        (1, 0, 0) => (LIAR, Says::Garbage),
+        (1 | 2, 0, 5) => turn.by(2, Says::OtherWitness),
+        (1, _, 5) => (3, Says::OtherWitness),
+        _ => (HONEST, Says::Truth),
     };
     bench.run(script).unwrap();
-    bench.records.truncate(last + 1);
-    let requests = bench.journal().failed_requests(&bench.assignment).len();
-    assert!(requests <= 4 * (last + 1), "known issue: the audit replays {requests} requests");
+    bench.audit(true);
+    assert_eq!(bench.convicts, convicts([LIAR, 2, 3]));
+}
+
+#[test]
+fn one_lie_in_each_of_many_chunks_leaves_the_audit_of_a_proved_run_nothing_to_replay() {
+    for wrong in 0..Bench::new().barriers() {
+        let mut bench = Bench::new();
+        let script = |turn: &Turn| match turn.barrier == wrong && turn.chunk > 0 {
+            true => turn.by(LIAR, Says::Garbage),
+            false => (HONEST, Says::Truth),
+        };
+        bench.run(script).unwrap();
+        assert!(bench.audit(true).is_zero(), "{wrong}");
+    }
+}
+
+/// The run ends during its blame, and any of those chunks could hide another liar.
+#[test]
+fn the_audit_of_an_unproved_run_computes_only_a_liars_own_step_of_the_chunks_that_it_shared() {
+    let plan = Bench::new().assignment.plan;
+    for (wrong, step) in plan.barriers().iter().enumerate() {
+        let mut bench = Bench::new();
+        let script = |turn: &Turn| match turn.barrier == wrong && turn.chunk > 0 {
+            true => turn.by(LIAR, Says::Garbage),
+            false => (HONEST, Says::Truth),
+        };
+        bench.run(script).unwrap();
+        bench.records.truncate(plan.barriers().len());
+        let rebuilding = plan.barriers()[0].cost / 4;
+        assert!(bench.audit(false) <= (CHUNKS - 1) * (rebuilding + step.cost), "{wrong}");
+        assert_eq!(bench.convicts, convicts([LIAR]));
+    }
 }

@@ -56,10 +56,15 @@ fn attack(seed: u64) {
         })
     });
     assert_eq!(end, Ok(()), "seed {seed}");
+    bench.audit(true);
     let honest = BTreeSet::from_iter((0..FIRST_LIAR).map(address));
     assert!(bench.convicts.is_disjoint(&honest), "seed {seed} frames a worker");
 
     let journal = bench.journal();
+    let covered = journal.inquiries(&bench.assignment, true).covered;
+    let is_named =
+        |(worker, _): &(_, _)| honest.contains(worker) || bench.convicts.contains(worker);
+    assert!(covered.iter().all(is_named), "seed {seed} lets a liar of a failed attempt go");
     for line in journal.lines(true) {
         let is_paid_unsampled = line.unvouched.is_none() || line.is_consistent;
         let may_be = honest.contains(&line.worker) || bench.convicts.contains(&line.worker);

@@ -34,7 +34,7 @@ pub struct Audits {
     stalled: BTreeSet<String>,
     /// For each tenant, when its allowance will be whole again.
     refilled_at: BTreeMap<String, Time>,
-    /// For each run that waits for its receipt, the workers whose sample was true.
+    /// For each run that waits for its receipt, the workers who passed its audit.
     pub passed: BTreeMap<Id, BTreeSet<Address>>,
 }
 

@@ -8,9 +8,10 @@ use shardproof_coordinator::{
     proving::{Done, Event, Proving, Task, Work},
     records::{EntryRecord, Journal, ProvingRecords, Stored},
     setback::Setback,
-    time::SECOND,
+    time::{MILLISECOND, SECOND},
 };
-use shardproof_protocol::{Id, Identity, Request, api::Credit};
+use shardproof_protocol::{Id, Identity, Reply, Request, api::Credit};
+use shardproof_scheduler::Answered;
 use shardproof_store::Blobs;
 
 use crate::{
@@ -66,7 +67,7 @@ async fn garbage_that_hides_behind_a_convict_is_not_paid_as_redone() {
     };
     let receipt = trial.run(script).await;
     let of_hidden = (0..CHUNKS).flat_map(|worker| credits(&receipt, worker as u8).into_keys());
-    assert_eq!(of_hidden.collect::<BTreeSet<_>>(), [Credit::Forfeited, Credit::Unchecked].into());
+    assert_eq!(of_hidden.collect::<BTreeSet<_>>(), [Credit::Forfeited].into());
 }
 
 #[tokio::test]
@@ -131,6 +132,51 @@ async fn an_audit_keeps_one_sample_of_its_allowance_for_each_replay() {
         panic!("the audit failed")
     };
     assert_eq!((done.passed.len(), done.unused), (4, audit.samples - 4));
+}
+
+/// The liar spoils the opening of nearly every chunk, and the job is cancelled during its blame.
+#[tokio::test]
+async fn one_liar_cannot_use_up_the_audit_of_an_unproved_run() {
+    let mut service = Service::start(4).await;
+    service.holds = |task| matches!(task.work, Work::Audit(_) | Work::File(..));
+    let lies = |worker, request: &Request| match request.query.name() {
+        "open" => Vec::new(),
+        _ => truth(worker, request),
+    };
+    service.run(500 * MILLISECOND, lies).await;
+    let run = service.core.proving(|it| it.demands()[0].workload.job.run);
+    for chunk in 0..CHUNKS {
+        let (request, _, _, barrier) = service.core.proving(|it| it.request(run, chunk));
+        let answer = service.cut.chunk(0).answer(&request.query, Some(&service.cut.basis(0)));
+        let liar = Identity::from_seed([0; 32]);
+        let reply = Reply::sign(&liar, request.digest(), answer.to_bytes().into());
+        let answered = Answered { run, barrier, chunk, rivals: Default::default() };
+        service.core.proving(|it| it.replied(answered, reply));
+    }
+    service.run(500 * MILLISECOND, lies).await;
+    service.core.ledger(|l| l.cancel("tenant", 0)).unwrap();
+    service.holds = |task| matches!(task.work, Work::Audit(_));
+    service.run(SECOND, lies).await;
+    let mut task = service.tasks.pop_front().expect("the run is audited");
+    let Work::Audit(audit) = &mut task.work else { unreachable!() };
+    audit.samples = 3;
+    let Ok(Done::Audited(done)) = task.run(&service.shop).await else { panic!("it failed") };
+    assert_eq!((service.faulty(), done.passed), (1, [1, 2, 3].map(address).into()));
+}
+
+#[tokio::test]
+async fn every_honest_worker_is_paid_for_a_spoiled_attempt_and_a_second_liar_is_not() {
+    let mut trial = Trial::new(0..CHUNKS).await;
+    let script = |turn: Turn| match (turn.attempt, turn.barrier, turn.chunk) {
+        (1, 0, ..7) => (10, Says::Garbage),
+        (1, 3, 6) => (11, Says::Garbage),
+        (.., chunk) => (chunk as u8, Says::Truth),
+    };
+    let receipt = trial.run(script).await;
+    assert_eq!(trial.convicts, [10, 11].map(address).into());
+    for worker in 0..CHUNKS as u8 {
+        assert!(credits(&receipt, worker).into_keys().eq([Credit::Used, Credit::Redone]));
+    }
 }
 
 /// The rows that each audit may replay, of twenty runs of one tenant and then one of another.

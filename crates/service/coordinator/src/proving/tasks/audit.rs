@@ -1,5 +1,5 @@
-//! Replaying each request that got different answers, and a random one of each worker's unvouched
-//! answers.
+//! Replaying each request that got different answers, each chunk that may hide a second liar, and a
+//! random one of each worker's unvouched answers.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -15,7 +15,7 @@ use shardproof_accountable::{Computation, Line};
 use shardproof_protocol::{Address, Id, JobName};
 use shardproof_prover::CutKey;
 
-use super::{Compute, Conviction, Load, file};
+use super::{Compute, Conviction, Load, Places, file};
 use crate::{
     Workshop,
     records::{Journal, RunInputs, RunRecord},
@@ -23,14 +23,15 @@ use crate::{
     spec::RunSpec,
 };
 
-/// Blame is paid for too. So a run that was proved gets at most one sample for this many chunks.
+/// Blame is paid for too. So in a run that was proved, one sample for this many chunks is the most
+/// that goes to workers whose pay does not depend on it.
 const CHUNKS_PER_SAMPLE_IF_PROVED: usize = 8;
 
 pub struct Audit {
     pub run: Id,
     pub journal: Journal,
     pub liars: BTreeSet<Address>,
-    /// The most that it may take. Disputes are apart from these, since each convicts a new key.
+    /// The most that it may take. What a failed proof calls for is apart from these, since it has cost a key.
     pub samples: usize,
     /// Drawn after the run has ended, and never shown.
     pub seed: [u8; 32],
@@ -39,67 +40,100 @@ pub struct Audit {
 #[derive(Default)]
 pub struct Audited {
     pub convictions: Vec<Conviction>,
-    /// Those whose sample was replayed.
+    /// Those whose unvouched answers may be paid.
     pub passed: BTreeSet<Address>,
     /// Of the samples that it might have taken.
     pub unused: usize,
 }
 
+/// An audit's replays, and what they have shown so far.
+struct Court<'a> {
+    shop: &'a Workshop,
+    places: Places,
+    convicts: BTreeSet<Address>,
+    convictions: Vec<Conviction>,
+    /// Those whom a replay might have convicted, if its inputs were not lost.
+    untried: BTreeSet<Address>,
+}
+
+impl Court<'_> {
+    /// The loss of one chunk's inputs spares nobody in the others.
+    async fn replay(
+        &mut self,
+        signers: BTreeSet<Address>,
+        computation: Option<Computation>,
+    ) -> Result<(), Setback> {
+        let Some(computation) = computation else { return Ok(()) };
+        match Compute::new(computation, &self.places).run(self.shop).await {
+            Ok(outcome) => {
+                self.convicts.extend(outcome.lies.iter().map(|(verdict, _)| verdict.worker()));
+                self.convictions.extend(file(self.shop, &outcome.lies).await?);
+            }
+            Err(Setback::Lost(what)) => {
+                tracing::error!("some answers cannot be replayed, and so are not paid: {what}");
+                self.untried.extend(signers);
+            }
+            Err(setback) => return Err(setback),
+        }
+        Ok(())
+    }
+}
+
 impl Audit {
     pub(super) async fn run(&self, shop: &Workshop) -> Result<Audited, Setback> {
-        let mut audited = Audited { unused: self.samples, ..Audited::default() };
         let (journal, is_proved) =
             (self.journal.load(&shop.blobs).await?, self.journal.record.is_proved());
         let mut lines = journal.lines(is_proved);
         lines.retain(|line| line.unvouched.is_some() && !self.liars.contains(&line.worker));
-        let mut samples = self.draw(lines.clone());
-        let may_have_disputes = journal.attempt() > 1;
-        if !may_have_disputes && (samples.is_empty() || self.samples == 0) {
-            return Ok(audited);
+        let has_failed = journal.has_failed(self.journal.record.plan().barriers().len(), is_proved);
+        let mut unused = self.samples;
+        if !has_failed && (lines.is_empty() || unused == 0) {
+            return Ok(Audited { unused, ..Audited::default() });
         }
         let (spec, manifest) =
             (self.spec(shop).await?, self.journal.record.inputs.manifest.clone());
         let load = Load { spec, manifest, journal: self.journal.clone(), max_attempts: 0 };
         let (run, places) = load.run(shop).await?;
         let assignment = run.assignment().clone();
-        if is_proved {
-            samples.truncate(assignment.key.chunks.len().div_ceil(CHUNKS_PER_SAMPLE_IF_PROVED));
-        }
         let read = move || {
-            let queries = run.journal().queries(run.assignment());
-            let disputes = || run.journal().disputes(run.assignment(), &queries);
-            let failed = (!is_proved).then(|| run.journal().failed_requests(run.assignment()));
-            (may_have_disputes.then(disputes).unwrap_or_default(), queries, failed)
-        };
-        let (disputes, queries, failed) = shop.compute(read).await?;
-        // With no proof, the request that got the first lie may never have been answered again.
-        let (mut suspects, mut convicts) = (lines, self.liars.clone());
-        let failed = failed.unwrap_or_default();
-        suspects.retain(|line| line.unvouched.is_some_and(|it| failed.contains(&it.request())));
-        suspects.sort_by_key(|line| line.barrier);
-        for dispute in disputes {
-            let Some(computation) = dispute.replay(&assignment, &convicts) else { continue };
-            let lies = Compute::new(computation, &places).run(shop).await?.lies;
-            convicts.extend(lies.iter().map(|(verdict, _)| verdict.worker()));
-            audited.convictions.extend(file(shop, &lies).await?);
-        }
-        let samples = samples.into_iter().map(|line| (line, true));
-        for (line, is_sample) in samples.chain(suspects.into_iter().map(|line| (line, false))) {
-            let is_due = audited.unused > 0 && !convicts.contains(&line.worker);
-            let Some(request) = is_due.then(|| line.request(&assignment, &queries)).flatten()
-            else {
-                audited.passed.remove(&line.worker);
-                continue;
+            let (journal, assignment) = (run.journal(), run.assignment());
+            let queries = journal.queries(assignment);
+            let doubts = || {
+                (journal.disputes(assignment, &queries), journal.inquiries(assignment, is_proved))
             };
-            let replies = line.unvouched.into_iter().map(Into::into).collect();
-            let computation = Computation::settle(assignment.clone(), request, replies);
-            let lies = Compute::new(computation, &places).run(shop).await?.lies;
-            audited.passed.extend((is_sample && lies.is_empty()).then_some(line.worker));
-            convicts.extend(lies.iter().map(|(verdict, _)| verdict.worker()));
-            audited.convictions.extend(file(shop, &lies).await?);
-            audited.unused -= 1;
+            (has_failed.then(doubts).unwrap_or_default(), queries)
+        };
+        let ((disputes, inquiries), queries) = shop.compute(read).await?;
+
+        let (convicts, convictions, untried) = (self.liars.clone(), Vec::new(), BTreeSet::new());
+        let mut court = Court { shop, places, convicts, convictions, untried };
+        for dispute in disputes {
+            court.replay(dispute.signers(), dispute.replay(&assignment, &court.convicts)).await?;
         }
-        Ok(audited)
+        for inquiry in inquiries.open {
+            court.replay(inquiry.signers(), inquiry.replay(&assignment, &court.convicts)).await?;
+        }
+
+        // With no proof, a chunk that passes its checks may still be of another witness.
+        lines.retain(|line| !court.convicts.contains(&line.worker));
+        for line in lines.iter_mut().filter(|_| is_proved) {
+            let reply = line.unvouched.map(|it| (it.worker(), it.request()));
+            line.is_consistent |= reply.is_some_and(|it| inquiries.covered.contains(&it));
+        }
+        let most_spare = assignment.key.chunks.len().div_ceil(CHUNKS_PER_SAMPLE_IF_PROVED);
+        let mut passed = BTreeSet::new();
+        for (number, line) in self.draw(lines).into_iter().enumerate() {
+            let is_due = unused > 0 && (!line.is_consistent || number < most_spare);
+            let request = is_due.then(|| line.request(&assignment, &queries)).flatten();
+            passed.extend((line.is_consistent || request.is_some()).then_some(line.worker));
+            let Some(request) = request else { continue };
+            let replies = line.unvouched.into_iter().map(Into::into).collect();
+            let sample = Computation::settle(assignment.clone(), request, replies);
+            court.replay([line.worker].into(), Some(sample)).await?;
+            unused -= 1;
+        }
+        passed.retain(|it| !court.convicts.contains(it) && !court.untried.contains(it));
+        Ok(Audited { convictions: court.convictions, passed, unused })
     }
 
     /// One line of each worker, in a random order, but first those whose pay depends on it. A step

@@ -1,0 +1,200 @@
+//! Liars who shared a chunk with another liar.
+//!
+//! A convict's lie explains why a chunk failed a check, and says nothing of the chunk's other
+//! signers. So once the run is over, its false answers are put right, and the chunk is checked again.
+//! If it still fails, somebody else lied too.
+//!
+//! Most true answers are known by then, from the proof or from blame. For the rest, the coordinator
+//! computes the convicts' steps or the others' steps, whichever cost less.
+
+use alloc::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    vec::Vec,
+};
+
+use core::time::Duration;
+
+use bytes::Bytes;
+use shardproof_circuit::Digest;
+use shardproof_prover::{Answer, CutKey, check_chunks};
+use shardproof_verifier::Layout;
+
+use super::{
+    Assignment, Computation, Finding, Findings, Journal,
+    computation::{Kind, Passed, Purpose, Trial},
+    worklog::pass_again,
+};
+use crate::{Address, Judge, Mistrial, Reply, Request};
+
+/// What the checks make of the attempts that failed with all their answers.
+#[derive(Default)]
+pub struct Inquiries {
+    /// The chunks that have an answer known to be false, or that fail a check.
+    pub open: Vec<Inquiry>,
+    /// The signer and request of each reply in those attempts. Once the open chunks are replayed,
+    /// each is a convict's, or fits the rest of its chunk.
+    pub covered: BTreeSet<(Address, Digest)>,
+}
+
+/// One chunk in one attempt.
+#[derive(Clone)]
+pub struct Inquiry {
+    chunk: u32,
+    layout: Layout,
+    /// By barrier.
+    steps: Vec<Step>,
+    /// Whether it fails a check, with the true answers that are known.
+    fails: bool,
+}
+
+#[derive(Clone)]
+struct Step {
+    request: Request,
+    answer: Answer,
+    /// Whether that is known to be the true one.
+    is_known: bool,
+    /// Absent if it is known to be true.
+    reply: Option<Reply>,
+}
+
+/// A chunk whose other signers are cleared, if it passes with the true answers at these barriers.
+pub(crate) struct Alibi {
+    inquiry: Inquiry,
+    pub barriers: Vec<usize>,
+}
+
+impl Journal {
+    /// Whether a whole proof has failed. `barriers` is the number in the run's plan.
+    pub fn has_failed(&self, barriers: usize, is_proved: bool) -> bool {
+        !self.failed.is_empty() || !is_proved && self.passed.len() == barriers
+    }
+
+    /// `is_proved` says whether the last attempt gave a verified proof. It takes a while.
+    pub fn inquiries(&self, assignment: &Assignment, is_proved: bool) -> Inquiries {
+        let again = |entries: &[_]| pass_again(assignment, entries).0;
+        let failed = self.failed.iter().map(|it| (again(&it.entries), it.findings.as_deref()));
+        let mut attempts: Vec<_> = failed.chain([(again(&self.entries()), None)]).collect();
+        let mut truths = BTreeMap::new();
+        for (number, (passed, _)) in attempts.iter().enumerate() {
+            let is_vouched = is_proved && number == self.failed.len();
+            for Passed { combiner, entry } in passed {
+                let known =
+                    (0..).zip(&**entry).filter(|(_, it)| is_vouched || it.computed.is_some());
+                truths.extend(known.map(|(chunk, it)| {
+                    (assignment.request(chunk, combiner.query()).digest(), it.answer().clone())
+                }));
+            }
+        }
+        attempts.truncate(self.failed.len() + usize::from(!is_proved));
+        attempts.retain(|(passed, _)| passed.len() == assignment.plan.barriers().len());
+        let mut all = Inquiries::default();
+        for (passed, findings) in attempts {
+            let replies = passed.iter().flat_map(|it| it.entry.iter()).flat_map(|it| &it.reply);
+            all.covered.extend(replies.map(|it| (it.worker(), it.request())));
+            let doubtful = |chunk| Inquiry::new(assignment, chunk, &passed, findings, &truths);
+            let mut doubtful: Vec<_> = (0..assignment.chunks()).filter_map(doubtful).collect();
+            check(&assignment.key, &mut doubtful);
+            all.open.extend(doubtful.into_iter().filter(|it| it.fails || it.lies().count() > 0));
+        }
+        all
+    }
+}
+
+/// Finds which of them fail. All are of one attempt.
+fn check(key: &CutKey, all: &mut [Inquiry]) {
+    let Some(first) = all.first() else { return };
+    let chunks = all.iter().map(|it| {
+        (it.chunk, it.steps.iter().map(|step| (&step.request.query, &step.answer)).collect())
+    });
+    let failed = check_chunks(key, first.layout, &chunks.collect::<Vec<_>>());
+    all.iter_mut().zip(failed).for_each(|(inquiry, failed)| inquiry.fails = failed.is_some());
+}
+
+impl Inquiry {
+    /// `None` if blame has replayed the chunk, or has checked it and none of its answers is known to be false.
+    fn new(
+        assignment: &Assignment,
+        chunk: u32,
+        passed: &[Passed],
+        findings: Option<&Findings>,
+        truths: &BTreeMap<Digest, Bytes>,
+    ) -> Option<Self> {
+        let mut replies = passed.iter().flat_map(|it| &it.entry[chunk as usize].reply);
+        let is_false = |it: &Reply| truths.get(&it.request()).is_some_and(|t| t != it.answer());
+        let is_doubtful = match findings.map(|findings| &findings.chunks[chunk as usize]) {
+            Some(Finding::Wrong { .. }) => false,
+            Some(Finding::Consistent | Finding::Cleared) => replies.any(is_false),
+            Some(Finding::Suspect { .. }) | None => true,
+        };
+        let step = |passed: &Passed| {
+            let request = assignment.request(chunk, passed.combiner.query());
+            let (answered, truth) = (&passed.entry[chunk as usize], truths.get(&request.digest()));
+            let answer = truth.unwrap_or(answered.answer());
+            let answer = passed.decode(&assignment.key, chunk as usize, answer);
+            let reply = answered.reply.clone().filter(|it| truth != Some(it.answer()));
+            Step { request, answer, is_known: truth.is_some(), reply }
+        };
+        let layout = passed.last()?.combiner.layout();
+        is_doubtful.then(|| Self {
+            chunk,
+            layout,
+            steps: passed.iter().map(step).collect(),
+            fails: false,
+        })
+    }
+
+    /// The replies that are known to be false.
+    fn lies(&self) -> impl Iterator<Item = &Reply> {
+        self.steps.iter().filter(|it| it.is_known).flat_map(|it| &it.reply)
+    }
+
+    /// Those whom it may convict.
+    pub fn signers(&self) -> BTreeSet<Address> {
+        self.steps.iter().flat_map(|it| &it.reply).map(Reply::worker).collect()
+    }
+
+    /// The replay that settles it, unless only convicts are in doubt. It computes at most half
+    /// of the chunk, or else convicts a new key.
+    pub fn replay(
+        self,
+        assignment: &Arc<Assignment>,
+        convicts: &BTreeSet<Address>,
+    ) -> Option<Computation> {
+        let signed = self.steps.iter().enumerate();
+        let signed =
+            signed.filter_map(|(at, it)| Some((at, it.request.clone(), it.reply.clone()?)));
+        let (mut theirs, replies): (Vec<_>, Vec<_>) =
+            signed.partition(|(.., reply)| convicts.contains(&reply.worker()));
+        theirs.retain(|(at, ..)| !self.steps[*at].is_known);
+        let has_new_liar = self.lies().any(|it| !convicts.contains(&it.worker()));
+        if replies.is_empty() || !(self.fails || has_new_liar) {
+            return None;
+        }
+        let cost = |steps: &[(usize, _, _)]| -> Duration {
+            steps.iter().map(|(at, ..)| assignment.plan.barriers()[*at].cost).sum()
+        };
+        let may_pass = !has_new_liar && !theirs.is_empty();
+        let (chunk, barriers) = (self.chunk, theirs.iter().map(|(at, ..)| *at).collect());
+        let alibi = (may_pass && cost(&theirs) < cost(&replies))
+            .then_some(Alibi { inquiry: self, barriers });
+        let trial = Trial { chunk, replies, purpose: Purpose::SecondLook, alibi };
+        Some(Computation { assignment: assignment.clone(), kind: Kind::Trial(trial) })
+    }
+}
+
+impl Alibi {
+    /// It also holds if the chunk's inputs are bad, since true answers fail the checks then.
+    pub fn holds(&self, key: &CutKey, judge: &mut Judge) -> Result<bool, Mistrial> {
+        let mut inquiry = self.inquiry.clone();
+        for &barrier in &self.barriers {
+            let step = &mut inquiry.steps[barrier];
+            step.answer = judge.truth(&step.request)?;
+            if let Answer::Refusal(_) = step.answer {
+                return Ok(true);
+            }
+        }
+        check(key, core::slice::from_mut(&mut inquiry));
+        Ok(!inquiry.fails)
+    }
+}
