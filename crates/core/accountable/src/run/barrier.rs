@@ -3,7 +3,7 @@
 //! The first reply of the right shape is taken unchecked. A reply is *doubted*, and replayed at
 //! once, if it is malformed, is a refusal, or differs from another answer to the same request.
 
-use alloc::{sync::Arc, vec::Vec};
+use alloc::{collections::BTreeSet, sync::Arc, vec::Vec};
 
 use bytes::Bytes;
 use shardproof_circuit::Digest;
@@ -173,7 +173,8 @@ impl Run {
     }
 
     /// The worker has been convicted, in this run or another. What it has answered at the open
-    /// barrier is asked again, rather than spend an attempt on it.
+    /// barrier is asked again, rather than spend an attempt on it. So is what the last attempt
+    /// has left of it for later barriers.
     pub fn strike(&mut self, convict: Address) {
         self.set_aside.insert(convict);
         self.convicts.insert(convict);
@@ -212,7 +213,9 @@ impl Run {
 
     pub(super) fn open(&mut self, combiner: Arc<Combiner>, is_repeat: bool) {
         let is_alone = self.is_alone();
-        let mut known = self.journal.known(combiner.barrier(), &combiner.query().to_bytes());
+        let convicts = if is_alone { &BTreeSet::new() } else { &self.convicts };
+        let query = combiner.query().to_bytes();
+        let mut known = self.journal.known(combiner.barrier(), &query, convicts);
         // What the coordinator computed needs no repeating.
         for answered in known.iter_mut().filter(|_| is_repeat) {
             answered.take_if(|answered| answered.computed.is_none());

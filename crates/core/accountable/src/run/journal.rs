@@ -4,7 +4,7 @@
 //! If a body is lost later, the run asks the workers again, and holds them to the digests in the
 //! head. The signatures are kept apart from the body, so its liars can still be convicted.
 
-use alloc::{sync::Arc, vec::Vec};
+use alloc::{collections::BTreeSet, sync::Arc, vec::Vec};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -169,6 +169,17 @@ pub(crate) struct FailedAttempt {
     pub findings: Option<Arc<Findings>>,
 }
 
+impl FailedAttempt {
+    /// Those who signed the first lie of a chunk that blame replayed.
+    fn liars(&self) -> impl Iterator<Item = Address> {
+        let chunks = self.findings.iter().flat_map(|findings| findings.chunks.iter().enumerate());
+        chunks.filter_map(|(chunk, finding)| match finding {
+            Finding::Wrong { barrier, .. } => self.entries.get(*barrier)?.as_ref()?[chunk].signer(),
+            _ => None,
+        })
+    }
+}
+
 impl Journal {
     /// Adds the next record.
     pub fn push(&mut self, Record { head, body }: Record) {
@@ -219,13 +230,23 @@ impl Journal {
         of_chunk.filter(move |it| it.request == request)
     }
 
+    /// Those whom blame found. What is kept of their answers has been replayed.
+    pub(crate) fn liars(&self) -> BTreeSet<Address> {
+        self.failed.iter().flat_map(FailedAttempt::liars).collect()
+    }
+
     pub(crate) fn entries(&self) -> Vec<Option<Arc<Entry>>> {
         self.passed.iter().map(|(_, entry)| entry.clone()).collect()
     }
 
     /// The answers that need not be asked for: an earlier leader has recorded them, or the last
     /// attempt asked the same question and nothing speaks against them.
-    pub(crate) fn known(&self, barrier: usize, query: &[u8]) -> Vec<Option<Answered>> {
+    pub(crate) fn known(
+        &self,
+        barrier: usize,
+        query: &[u8],
+        convicts: &BTreeSet<Address>,
+    ) -> Vec<Option<Answered>> {
         if let Some((_, Some(entry))) = self.passed.get(barrier) {
             return entry.iter().cloned().map(Some).collect();
         }
@@ -233,7 +254,12 @@ impl Journal {
             let findings = findings.as_ref()?;
             findings.queries.get(barrier).filter(|asked| *asked == query)?;
             let chunks = findings.chunks.iter().zip(entries.get(barrier)?.as_deref()?);
-            Some(chunks.map(|(finding, answered)| finding.keep(barrier, answered)).collect())
+            // The findings allow for the liars whom blame found, and not for other convicts.
+            let others = convicts - &self.liars();
+            let stands = |it: &Answered| {
+                it.computed.is_some() || it.signer().is_none_or(|it| !others.contains(&it))
+            };
+            Some(chunks.map(|(finding, it)| finding.keep(barrier, it).filter(stands)).collect())
         });
         kept.unwrap_or_default()
     }

@@ -360,6 +360,36 @@ fn work_that_a_lie_wasted_is_vouched_for_unless_its_chunk_was_a_suspect() {
     );
 }
 
+/// The first liar changes no challenge, so the second attempt could keep all of the other's answers.
+#[test]
+fn no_answer_is_kept_of_a_key_that_is_convicted_after_the_rewind() {
+    let (mut bench, last) = (Bench::new(), Bench::new().barriers() - 1);
+    let script = |turn: &Turn| match (turn.chunk, turn.barrier) {
+        (7, _) => turn.by(3, Says::Truth),
+        _ => grab(|turn| if turn.barrier == last { Says::Garbage } else { Says::Truth })(turn),
+    };
+    bench.run(script).unwrap();
+    bench.records.truncate(last + 2);
+    bench.convicts.insert(address(3));
+    bench.run(script).unwrap();
+    assert!(bench.rewinds() == [0] && !bench.journal().signers().contains(&address(3)));
+}
+
+/// It lies in two runs at once, and the other's blame convicts it when this one is half way.
+#[test]
+#[should_panic(expected = "known issue")]
+fn a_key_that_is_convicted_in_another_run_spoils_no_attempt_of_this_one() {
+    let mut bench = Bench::new();
+    let script = |turn: &Turn| match (turn.chunk, turn.barrier) {
+        (7, 0) => turn.by(LIAR, Says::Garbage),
+        _ => (HONEST, Says::Truth),
+    };
+    bench.run(script).unwrap();
+    bench.records.truncate(2);
+    bench.run(script).unwrap();
+    assert!(bench.rewinds().is_empty(), "known issue: an attempt failed, and cost no new key");
+}
+
 /// Each key has too many chunks to replay, so the first barrier is never settled.
 #[test]
 #[should_panic(expected = "known issue")]
