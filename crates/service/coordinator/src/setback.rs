@@ -1,6 +1,7 @@
 //! Why work outside the core did not succeed, told apart by what becomes of its job.
 
 use shardproof_accountable::Mistrial;
+use shardproof_circuit::Digest;
 use shardproof_store::Error;
 
 use crate::{
@@ -18,6 +19,9 @@ pub enum Setback {
     /// try would end the same way.
     #[error("{0}")]
     Lost(String),
+    /// The same of the shard or basis with this digest, which registering its circuit again mends.
+    #[error("{1}")]
+    LostKey(Digest, String),
     /// The code is at fault.
     #[error("{0}")]
     Bug(String),
@@ -28,10 +32,14 @@ impl Setback {
         Self::Lost(format!("{error:#}"))
     }
 
+    pub(crate) fn of_key(digest: Digest, error: Error) -> Self {
+        if error.is_loss() { Self::LostKey(digest, format!("{error:#}")) } else { error.into() }
+    }
+
     /// What the tenant is told of a job that ends for it.
     pub fn failure(&self) -> FailureRecord {
         match self {
-            Self::Lost(what) => Cause::WitnessLost.with(format!(
+            Self::Lost(what) | Self::LostKey(_, what) => Cause::WitnessLost.with(format!(
                 "the service has lost data that this job needs: {what}; register the circuit \
                  again, and submit the witness again"
             )),

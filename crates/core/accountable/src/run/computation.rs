@@ -174,6 +174,15 @@ impl Computation {
         trial.signers().reduce(|one, other| one.filter(|_| one == other))?
     }
 
+    /// Whether it judges a reply, or is a step of blame.
+    pub fn may_convict(&self) -> bool {
+        match &self.kind {
+            Kind::Combine(..) | Kind::Read(_) => false,
+            Kind::Settle(_, replies) => !replies.is_empty(),
+            Kind::Diagnose(_) | Kind::Test(..) | Kind::Trial(_) => true,
+        }
+    }
+
     /// Whether the run can do without its result, if the inputs are lost.
     pub fn is_only_for_evidence(&self) -> bool {
         matches!(&self.kind, Kind::Trial(trial) if trial.purpose != Purpose::Repair)

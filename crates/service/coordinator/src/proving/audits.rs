@@ -34,6 +34,8 @@ pub struct Audits {
     stalled: BTreeSet<String>,
     /// For each tenant, when its allowance will be whole again.
     refilled_at: BTreeMap<String, Time>,
+    /// The runs whose blame has met a damaged key, and since when.
+    pub lacking: BTreeMap<Id, Time>,
     /// For each run that waits for its receipt, the workers who passed its audit.
     pub passed: BTreeMap<Id, BTreeSet<Address>>,
 }
@@ -80,6 +82,18 @@ impl Proving {
         must_wait
     }
 
+    /// How long until the run's damaged key is read again, unless it has waited long enough.
+    /// Evidence holds the chunk's keys, so nobody can be convicted until they are mended.
+    pub(super) fn wait_for_key(&mut self, run: Id) -> Option<Time> {
+        let (tenant, lacking) = (&self.journals.get(&run)?.record.tenant, &mut self.audits.lacking);
+        let own = lacking.keys().filter(|run| self.journals[run].record.tenant == *tenant);
+        if own.count() < MOST_WAITING {
+            lacking.entry(run).or_insert(self.now);
+        }
+        let waited = self.now - lacking.get(&run)?;
+        (waited < self.rules.wait_for_keys).then(|| (waited / 8).clamp(SECOND, 60 * SECOND))
+    }
+
     /// An audit takes all that is left of its allowance, and hands back what it did not use.
     pub(super) fn start_audit(&mut self) {
         let Audits { due, is_busy: is_busy @ false, refilled_at, stalled, .. } = &mut self.audits
@@ -104,14 +118,19 @@ impl Proving {
         self.spawn(run, Work::Audit(Box::new(audit)));
     }
 
-    pub(super) fn audited(&mut self, run: Id, Audited { convictions, passed, unused }: Audited) {
+    pub(super) fn audited(&mut self, run: Id, audited: Audited) {
+        let Audited { convictions, passed, unused, lacks } = audited;
         let journal = &self.journals[&run];
         let refilled_at = self.audits.refilled_at.entry(journal.record.tenant.clone());
         refilled_at.and_modify(|at| *at -= unused as Time * price(journal));
         self.audits.is_busy = false;
         self.audits.stalled.remove(&journal.record.tenant);
-        self.audits.passed.insert(run, passed);
         self.convict(convictions);
+        if let Some(key) = lacks.filter(|_| self.wait_for_key(run).is_some()) {
+            self.spawn(run, Work::AwaitKey(key));
+            return self.audits.due.push_back(run);
+        }
+        self.audits.passed.insert(run, passed);
         self.account(run);
     }
 }

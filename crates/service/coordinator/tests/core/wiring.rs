@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use shardproof_accountable::Rivals;
 use shardproof_circuit::{Digest, generate::Kind};
 use shardproof_coordinator::{
+    keys,
     ledger::Prior,
     proofs::Proved,
     proving::Work,
@@ -346,7 +347,7 @@ async fn so_is_one_in_a_run_of_many_chunks_that_has_lost_every_blob_of_its_journ
         service.store.0.retain(|key, _| !is_cut_short || Some(key) != last.as_ref());
         elect(&mut service);
     }
-    for blob in service.shop.blobs.list(shardproof_coordinator::keys::JOURNALS).await.unwrap() {
+    for blob in service.shop.blobs.list(keys::JOURNALS).await.unwrap() {
         service.shop.blobs.put(&blob, "damaged".into()).await.unwrap();
     }
     while service.asked.iter().all(|(_, step, _)| *step == "wires") {
@@ -355,8 +356,7 @@ async fn so_is_one_in_a_run_of_many_chunks_that_has_lost_every_blob_of_its_journ
     assert!(service.store.0.contains_key(&key::verdict(0, address(0))) && service.faulty() == 1);
 }
 
-#[tokio::test]
-async fn junk_that_comes_faster_than_it_is_judged_waits_in_a_bounded_queue() {
+async fn flooded_with_junk() -> Service {
     let mut service = Service::start(0).await;
     service.step(truth).await;
     service.step(truth).await;
@@ -369,24 +369,56 @@ async fn junk_that_comes_faster_than_it_is_judged_waits_in_a_bounded_queue() {
         service.core.proving(|it| it.replied(Answered { run, barrier: 0, chunk: 0, rivals }, junk));
     }
     service.run(10 * SECOND, truth).await;
-    assert_eq!(service.faulty(), 1 + 256);
+    service
+}
+
+#[tokio::test]
+async fn junk_that_comes_faster_than_it_is_judged_waits_in_a_bounded_queue() {
+    assert_eq!(flooded_with_junk().await.faulty(), 1 + 256);
+}
+
+/// A job that has failed for want of the shard of a liar's chunk.
+async fn with_damaged_shards() -> Service {
+    let mut service = Service::start(4).await;
+    for shard in &service.cut.shards {
+        service.shop.blobs.put(&keys::key(Digest::of(shard)), "damaged".into()).await.unwrap();
+    }
+    let lies = |worker, it: &Request| vec![(it.place.chunk + u32::from(worker == 0)) % CHUNKS];
+    service.run(2 * SECOND, lies).await;
+    assert_eq!((service.core.overview().failed_attempts, service.faulty()), (1, 0));
+    service
+}
+
+#[tokio::test]
+async fn a_liar_whose_chunk_has_a_damaged_key_is_convicted_once_that_is_mended() {
+    for has_new_leader in [false, true] {
+        let mut service = with_damaged_shards().await;
+        if has_new_leader {
+            service.core = service.store.elect(service.now, &service.cut).unwrap();
+            (service.tasks, service.sessions) = Default::default();
+        }
+        service.run(10 * SECOND, truth).await;
+        assert_eq!(service.core.proving(|it| it.feed_head().count), 0);
+        for shard in service.cut.shards.clone() {
+            service.shop.blobs.put(&keys::key(Digest::of(&shard)), shard.into()).await.unwrap();
+        }
+        service.run(60 * SECOND, truth).await;
+        assert_eq!((service.faulty(), service.core.proving(|it| it.feed_head().count)), (1, 1));
+    }
+}
+
+#[tokio::test]
+async fn a_receipt_waits_a_day_for_that() {
+    let mut service = with_damaged_shards().await;
+    for (hours, receipts) in [(23, 0), (1, 1)] {
+        service.now += hours * 3600 * SECOND;
+        service.run(SECOND, truth).await;
+        assert_eq!(service.core.keep().journals.len(), 1 - receipts);
+    }
 }
 
 #[tokio::test]
 #[should_panic(expected = "known issue")]
-async fn a_liar_whose_chunk_has_a_damaged_key_is_convicted_once_that_is_mended() {
-    let mut service = Service::start(4).await;
-    let shards = service.cut.shards.clone();
-    let name = |shard: &[u8]| shardproof_coordinator::keys::key(Digest::of(shard));
-    for shard in &shards {
-        service.shop.blobs.put(&name(shard), "damaged".into()).await.unwrap();
-    }
-    let lies = |worker, it: &Request| vec![(it.place.chunk + u32::from(worker == 0)) % CHUNKS];
-    service.run(2 * SECOND, lies).await;
-    assert_eq!(service.core.overview().failed_attempts, 1);
-    for shard in shards {
-        service.shop.blobs.put(&name(&shard), shard.into()).await.unwrap();
-    }
-    service.run(60 * SECOND, truth).await;
-    assert!(service.faulty() == 1, "known issue: the run ended with no verdict");
+async fn all_junk_convicts_however_fast_it_comes() {
+    assert!(flooded_with_junk().await.faulty() == 400, "known issue: some was dropped unjudged");
 }

@@ -12,6 +12,7 @@ use rand::{
 };
 use rand_chacha::ChaCha12Rng;
 use shardproof_accountable::{Computation, Line};
+use shardproof_circuit::Digest;
 use shardproof_protocol::{Address, Id, JobName};
 use shardproof_prover::CutKey;
 
@@ -44,6 +45,8 @@ pub struct Audited {
     pub passed: BTreeSet<Address>,
     /// Of the samples that it might have taken.
     pub unused: usize,
+    /// A damaged key, without which a liar cannot be named.
+    pub lacks: Option<Digest>,
 }
 
 /// An audit's replays, and what they have shown so far.
@@ -54,6 +57,7 @@ struct Court<'a> {
     convictions: Vec<Conviction>,
     /// Those whom a replay might have convicted, if its inputs were not lost.
     untried: BTreeSet<Address>,
+    lacks: Option<Digest>,
 }
 
 impl Court<'_> {
@@ -69,8 +73,11 @@ impl Court<'_> {
                 self.convicts.extend(outcome.lies.iter().map(|(verdict, _)| verdict.worker()));
                 self.convictions.extend(file(self.shop, &outcome.lies).await?);
             }
-            Err(Setback::Lost(what)) => {
-                tracing::error!("some answers cannot be replayed, and so are not paid: {what}");
+            Err(loss @ (Setback::Lost(_) | Setback::LostKey(..))) => {
+                tracing::error!("some answers cannot be replayed: {loss}");
+                if let Setback::LostKey(key, _) = loss {
+                    self.lacks = Some(key);
+                }
                 self.untried.extend(signers);
             }
             Err(setback) => return Err(setback),
@@ -106,13 +113,16 @@ impl Audit {
         let ((disputes, inquiries), queries) = shop.compute(read).await?;
 
         let (convicts, convictions, untried) = (self.liars.clone(), Vec::new(), BTreeSet::new());
-        let mut court = Court { shop, places, convicts, convictions, untried };
+        let mut court = Court { shop, places, convicts, convictions, untried, lacks: None };
         for dispute in disputes {
             court.replay(dispute.signers(), dispute.replay(&assignment, &court.convicts)).await?;
         }
         for inquiry in inquiries.open {
             court.replay(inquiry.signers(), inquiry.replay(&assignment, &court.convicts)).await?;
         }
+
+        // Nothing speaks against a sample, so no receipt waits for one.
+        let lacks = court.lacks;
 
         // With no proof, a chunk that passes its checks may still be of another witness.
         lines.retain(|line| !court.convicts.contains(&line.worker));
@@ -133,7 +143,7 @@ impl Audit {
             unused -= 1;
         }
         passed.retain(|it| !court.convicts.contains(it) && !court.untried.contains(it));
-        Ok(Audited { convictions: court.convictions, passed, unused })
+        Ok(Audited { convictions: court.convictions, passed, unused, lacks })
     }
 
     /// One line of each worker, in a random order, but first those whose pay depends on it. A step

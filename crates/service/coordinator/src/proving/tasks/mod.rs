@@ -23,7 +23,7 @@ pub use self::{
 };
 use super::{places::Places, verdicts::Conviction};
 use crate::{
-    Workshop, evidence,
+    Workshop, evidence, keys,
     panics::Panic,
     proofs::Proved,
     records::{Journal, Manifest, Stored},
@@ -54,6 +54,8 @@ pub enum Work {
     Prove(RunSpec, Arc<Assignment>, Box<VerifiedProof>),
     /// Sample the answers that no proof vouches for.
     Audit(Box<Audit>),
+    /// Read a key that an audit lacked.
+    AwaitKey(Digest),
     /// Draw up a receipt.
     Account(Box<Account>),
 }
@@ -67,6 +69,7 @@ pub enum Done {
     Put,
     Proved(Proved),
     Audited(Audited),
+    KeyMended,
     Accounted { receipt: Stored, digest: Digest },
 }
 
@@ -106,6 +109,10 @@ impl Work {
                 Done::Proved(Proved::save(shop, spec, &assignment.public, proof).await?)
             }
             Self::Audit(audit) => Done::Audited(audit.run(shop).await?),
+            &Self::AwaitKey(key) => {
+                let read = shop.key_blobs.impatient().get(&keys::key(key), key).await;
+                read.map(|_| Done::KeyMended).map_err(|error| Setback::of_key(key, error))?
+            }
             Self::Account(account) => account.run(shop).await?,
         })
     }
@@ -127,7 +134,12 @@ impl Compute {
         // The task is tried again, and holds no memory meanwhile.
         let inputs = self.sources.iter().map(async |(kind, source)| {
             let store = if kind.is_key() { &shop.key_blobs } else { &shop.blobs };
-            store.at_most(source.bytes).impatient().get(&source.key, source.digest).await
+            let read =
+                store.at_most(source.bytes).impatient().get(&source.key, source.digest).await;
+            read.map_err(|error| match kind.is_key() {
+                true => Setback::of_key(source.digest, error),
+                false => error.into(),
+            })
         });
         let (inputs, computation) =
             (try_join_all(inputs.collect::<Vec<_>>()).await?, self.computation.clone());
