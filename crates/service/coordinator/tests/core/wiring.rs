@@ -228,6 +228,31 @@ async fn one_of_those_that_waits_for_the_store_lets_the_next_go_first() {
     assert_eq!(service.faulty(), 7);
 }
 
+/// Key 10 is convicted first. Both chunks of key 11 are left to trials that the run does not wait for.
+#[tokio::test]
+async fn evidence_that_waits_for_the_store_is_filed_though_the_next_trial_finds_the_same_liar() {
+    let mut service = Service::start(0).await;
+    service.run(20 * MILLISECOND, truth).await;
+    let run = service.core.proving(|it| it.demands()[0].workload.job.run);
+    for (chunk, liar) in [(0, 10), (1, 11), (2, 11)] {
+        let (request, _, _, barrier) = service.core.proving(|it| it.request(run, chunk));
+        let answer = service.cut.chunk(7).answer(&request.query, Some(&service.cut.basis(7)));
+        let liar = Identity::from_seed([liar; 32]);
+        let reply = Reply::sign(&liar, request.digest(), answer.to_bytes().into());
+        let answered = Answered { run, barrier, chunk, rivals: Default::default() };
+        service.core.proving(|it| it.replied(answered, reply));
+    }
+    service.join(0);
+    service.holds =
+        |task| matches!(&task.work, Work::File(lies, _) if lies[0].0.worker() == address(11));
+    service.run(3 * SECOND, truth).await;
+    let filing = service.tasks.pop_front().expect("the second liar is found");
+    service.core.proving(|it| it.finished(filing, Err(Setback::Passing("a test".into()))));
+    service.holds = |_| false;
+    service.run(2 * SECOND, truth).await;
+    assert_eq!((service.faulty(), service.core.proving(|it| it.feed_head().count)), (2, 1));
+}
+
 #[tokio::test]
 async fn the_scheduler_is_told_the_size_of_each_slice() {
     let mut service = Service::start(0).await;
