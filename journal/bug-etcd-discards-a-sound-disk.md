@@ -19,11 +19,10 @@ log, which is now shown as empty. The throwaway etcd took the very room that its
 replace committed writes. So names are the time at which they were drawn, and a member compares logs only with a name that its own log has. That needs each machine's clock not to go back past an earlier founding.
 
 A second review broke that. The log also holds tenants' text, and a planted name made every real one look given up, so that an old disk could vote. A name that the log has is now always compared by position,
-and planting can only add names (`a_name_in_a_record_does_not_let_an_old_disk_vote`). If a disk of an earlier cluster has no name, as those of earlier versions do not, and returns in a power cut,
-the members may wait until it is started with `rejoin`.
+and planting can only add names (`a_name_in_a_record_does_not_let_an_old_disk_vote`). Disks of earlier versions have no name, and [needed more](bug-etcd-nameless-disk.md).
 
 A third review found that planting still worked in a cluster upgraded from 5b42e6e. A disk that had heard no drawn name of a peer took the planted one for the earliest, and went ahead of that peer's
-replacement: a committed write was lost. A peer now counts as of an earlier cluster only if its name is also older than this disk's own. That case was run by hand, before and after, and has no lasting test.
+replacement: a committed write was lost. A peer now counts as of an earlier cluster only if its name is also older than this disk's own. The test is `a_name_in_a_record_does_not_let_a_disk_from_before_the_upgrade_vote`.
 
 `restore` writes to another folder and renames it, and `found` on a disk with a log acts as `start`.
 

@@ -400,6 +400,6 @@ async fn stop(member: &Member) {
     eventually("it stops on SIGTERM", async || !member.process().is_running()).await;
 }
 
-fn copy(from: &Path, to: &Path) {
+pub fn copy(from: &Path, to: &Path) {
     assert!(Command::new("cp").arg("-a").args([from, to]).status().unwrap().success());
 }
