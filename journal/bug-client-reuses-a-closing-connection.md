@@ -8,4 +8,4 @@
 
 **Fix.** The client keeps one for 15 s. The Python and TypeScript clients open one for each call.
 
-**Test.** The damage test showed it in 2 of 331 cases. It has no test of its own, which would have to hit a window of a millisecond.
+**Test.** The damage test showed it in 2 of 331 cases. `a_connection_is_not_used_again_when_the_server_may_be_closing_it` in `crates/service/cli/tests/clients/faults.rs` leaves one idle for 20 s.

@@ -12,6 +12,6 @@ A first version tied the token to the latest restore of any kind. An independent
 
 If no witness returns, nothing can tell: the service has the state and the inputs of a run in which the lost time never happened.
 
-**Tests.** `api/both_stores.rs`: `a_worker_stops_a_single_coordinator_whose_disk_has_gone_back` and the two after it.
+**Tests.** `api/both_stores.rs`: `a_worker_stops_a_single_coordinator_whose_disk_has_gone_back` and the two after it. `check_marks` in `clients/faults.rs` checks the header in all three clients.
 
 **Cost.** An optional field in the worker protocol, and a header in the API.

@@ -8,6 +8,6 @@
 
 **Fix.** A used nonce with a missing batch now means a pause, as after [a failed post](bug-relay-burns-gas.md). The relay also reads the contract once more just before it sends.
 
-**Test.** `each_proof_is_posted_once_and_in_order_across_crashes` in `crates/service/cli/tests/relay/` showed it by chance. The test of a failed post takes the same path every time.
+**Test.** `a_used_nonce_beside_the_block_before_gives_no_second_post` in `crates/service/cli/tests/relay/bad_nodes.rs`, with a proxy that mixes the two blocks.
 
-The same mixing of two blocks could make the relay stop for good. So a batch that is counted and has no statement yet means another look, and so does a wrong root that a second reading does not confirm.
+The same mixing of two blocks could make the relay stop for good. So a batch that is counted and has no statement yet means another look, and so does a wrong root that a second reading does not confirm. The next test in that file shows both.

@@ -1,14 +1,13 @@
 //! All three clients against stand-ins for proxies and standbys that answer badly.
 
 use std::os::unix::fs::FileExt;
-use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::{Arc, Mutex};
 use std::time::{Duration, UNIX_EPOCH};
 
 use shardproof_client::{Client, ClientConfig};
-use shardproof_protocol::{API_PROTOCOL, VERSION_HEADER};
+use shardproof_protocol::{API_PROTOCOL, MARK_HEADER, VERSION_HEADER};
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader, copy, sink};
-use tokio::net::TcpListener;
+use tokio::net::{TcpListener, TcpStream};
 use tokio::process::Command;
 use tokio::time::{sleep, timeout};
 
@@ -61,29 +60,38 @@ struct Script {
     ready: String,
     calls: Vec<String>,
     delay: Duration,
+    /// The head of each of those calls.
+    heard: Arc<Mutex<Vec<String>>>,
 }
 
 impl Script {
     fn leader(calls: &[String]) -> Self {
-        Self { ready: ours(200, "leading"), calls: calls.into(), delay: Duration::ZERO }
+        Self {
+            ready: ours(200, "leading"),
+            calls: calls.into(),
+            delay: Duration::ZERO,
+            heard: Arc::default(),
+        }
     }
 
     async fn serve(self) -> String {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-        let (url, calls) = (format!("http://{}", listener.local_addr().unwrap()), Arc::default());
-        let answer = move |socket, script: Self, calls: Arc<AtomicUsize>| async move {
+        let url = format!("http://{}", listener.local_addr().unwrap());
+        let answer = move |socket, script: Self| async move {
             let (mut socket, mut head) = (BufReader::new(socket), String::new());
             while socket.read_line(&mut head).await? > 2 {}
             let mut answer = &script.ready;
             if !head.contains("/readyz") {
-                answer = &script.calls[calls.fetch_add(1, Relaxed).min(script.calls.len() - 1)];
+                script.heard.lock().unwrap().push(head);
+                answer =
+                    &script.calls[script.heard.lock().unwrap().len().min(script.calls.len()) - 1];
                 sleep(if answer == SILENCE { FOR_EVER } else { script.delay }).await;
             }
             socket.write_all(answer.as_bytes()).await
         };
         tokio::spawn(async move {
             while let Ok((socket, _)) = listener.accept().await {
-                tokio::spawn(answer(socket, self.clone(), Arc::clone(&calls)));
+                tokio::spawn(answer(socket, self.clone()));
             }
         });
         url
@@ -153,6 +161,22 @@ async fn check_all(run: impl AsyncFn(Vec<String>, &str) -> String) {
     }
 }
 
+/// Each call shows the latest mark, so that a service whose stores have gone back learns of it.
+async fn check_marks(run: impl AsyncFn(Vec<String>, &str) -> String) {
+    let [earlier, later, restored] = [("b", 3), ("b", 5), ("a", 1)]
+        .map(|(history, number)| format!("{}{number}", history.repeat(16)));
+    let page = |mark: &String| {
+        let page = ours(200, r#"{"proofs":[],"next":0}"#);
+        page.replace("connection:", &format!("{MARK_HEADER}: {mark}\r\nconnection:"))
+    };
+    let script =
+        Script::leader(&[page(&later), page(&earlier), page(&restored), refusal(409, "forked")]);
+    assert_eq!(run(vec![script.clone().serve().await], "follow").await, "forked");
+    let heard = script.heard.lock().unwrap();
+    let shown = Vec::from_iter(heard.iter().map(|head| header(head, MARK_HEADER)));
+    assert_eq!(shown[..4], ["", &later, &later, &restored]);
+}
+
 /// The witness is more than the sockets hold, and its end is rewritten once its start has arrived.
 async fn check_rewriting(run: impl AsyncFn(Vec<String>, &str) -> String) {
     const BYTES: u64 = 256 << 20;
@@ -197,6 +221,36 @@ async fn said(command: &mut Command, urls: Vec<String>) -> String {
 #[tokio::test]
 async fn the_rust_client_gets_the_whole_answer_or_says_why_not() {
     check_all(in_rust).await;
+    check_marks(in_rust).await;
+}
+
+/// A coordinator closes a connection after 30 idle seconds, and a call that is sent just then fails.
+#[tokio::test]
+async fn a_connection_is_not_used_again_when_the_server_may_be_closing_it() {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    let keep_alive = async |socket, number: u32| {
+        let answer = ours(200, &number.to_string()).replace("connection: close\r\n", "");
+        let mut lines = BufReader::new(socket).lines();
+        while let Ok(Some(line)) = lines.next_line().await {
+            let answer = if line.is_empty() { &answer } else { "" };
+            drop(TcpStream::write_all(lines.get_mut().get_mut(), answer.as_bytes()).await);
+        }
+    };
+    let accepted = Arc::new(Mutex::new(0));
+    let count = accepted.clone();
+    tokio::spawn(async move {
+        while let Ok((socket, _)) = listener.accept().await {
+            *count.lock().unwrap() += 1;
+            tokio::spawn(keep_alive(socket, *count.lock().unwrap()));
+        }
+    });
+    let client = Client::new(ClientConfig::new(vec![url], "token")).unwrap();
+    client.verdicts_csv(0).await.unwrap();
+    let idle = *accepted.lock().unwrap();
+    sleep(Duration::from_secs(20)).await;
+    let used = client.verdicts_csv(0).await.unwrap();
+    assert!(str::from_utf8(&used).unwrap().parse::<u32>().unwrap() > idle);
 }
 
 #[tokio::test]
@@ -207,6 +261,7 @@ async fn so_does_the_python_client() {
         said(python.args(["-B", "-c", PYTHON, task]), urls).await
     };
     check_all(&run).await;
+    check_marks(&run).await;
     check_rewriting(&run).await;
 }
 
@@ -223,5 +278,6 @@ async fn so_does_the_typescript_client() {
             .await
     };
     check_all(&run).await;
+    check_marks(&run).await;
     check_rewriting(&run).await;
 }

@@ -1,5 +1,6 @@
 //! `shardproof relay` between a real cluster and anvil.
 
+mod bad_nodes;
 mod rig;
 
 use rig::{Rig, eventually, said};

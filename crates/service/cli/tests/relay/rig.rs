@@ -65,15 +65,27 @@ impl Anvil {
 
     /// The URL of a node like this one, whose estimates of gas are only so many percent of the truth.
     pub async fn underestimating(&self, percent: u64) -> String {
+        let lower = move |request: &Value, result: &mut Value| {
+            if request["method"] == "eth_estimateGas" && result.is_string() {
+                *result = format!("{:#x}", number(result) * percent / 100).into();
+            }
+        };
+        self.meddled(|_| (), lower).await
+    }
+
+    /// The URL of a proxy that changes each request, and then its result.
+    pub async fn meddled(
+        &self,
+        before: impl Fn(&mut Value) + Clone + Send + Sync + 'static,
+        after: impl Fn(&Value, &mut Value) + Clone + Send + Sync + 'static,
+    ) -> String {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let (url, anvil) = (format!("http://{}", listener.local_addr().unwrap()), self.url.clone());
-        let answer = move |Json(request): Json<Value>| async move {
+        let answer = move |Json(mut request): Json<Value>| async move {
+            before(&mut request);
             let response = reqwest::Client::new().post(anvil).json(&request).send().await.unwrap();
             let mut answer = response.json::<Value>().await.unwrap();
-            if request["method"] == "eth_estimateGas" && answer["result"].is_string() {
-                answer["result"] =
-                    format!("{:#x}", number(&answer["result"]) * percent / 100).into();
-            }
+            answer.get_mut("result").into_iter().for_each(|result| after(&request, result));
             Json(answer)
         };
         tokio::spawn(axum::serve(listener, Router::new().fallback(answer)).into_future());

@@ -3,9 +3,12 @@
 use std::fs;
 use std::path::Path;
 use std::process::Command;
+use std::time::Duration;
 
 use shardproof_lab::stores::{Member, Stores};
 use shardproof_store::Error;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
 
 use crate::load::Load;
 use crate::{cluster, contents, etcdctl, eventually, put, raw, record, records};
@@ -359,6 +362,33 @@ async fn a_rolling_restart_fails_no_request() {
         stores.ready().await.unwrap();
     }
     load.stop().await.check(&stores.config()).await;
+}
+
+/// It has closed its queue of blocks by the time that the put's second block makes a row.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_node_that_is_told_to_stop_during_a_put_does_not_abort() {
+    let (_dir, stores) = cluster().await;
+    let (node, bytes) = (&stores.garage[0], contents("blob", 4 << 20));
+    let blobs = stores.config_through(0).open().await.unwrap().1;
+    let url = blobs.presign_put("blob", 4 << 20, Duration::from_secs(600)).await.unwrap();
+    let (host, mut socket) = (node.address(), TcpStream::connect(node.address()).await.unwrap());
+    let (path, length) = (url.split_once(host).unwrap().1, bytes.len());
+    let head = format!(
+        "PUT {path} HTTP/1.1\r\nHost: {host}\r\nContent-Length: {length}\r\nExpect: 100-continue\r\nConnection: close\r\n\r\n"
+    );
+    socket.write_all(head.as_bytes()).await.unwrap();
+    let mut go_on = [0; 25];
+    socket.read_exact(&mut go_on).await.unwrap();
+    assert!(go_on.starts_with(b"HTTP/1.1 100"), "{go_on:?}");
+    node.process().terminate();
+    eventually("it takes no more", async || TcpStream::connect(host).await.is_err()).await;
+    // Only to let the bug show: the queue's worker ends at about the same time as the listener.
+    tokio::time::sleep(Duration::from_millis(500)).await;
+    drop(socket.write_all(&bytes).await);
+    drop(socket.read_to_end(&mut Vec::new()).await);
+    eventually("it stops", async || !node.process().is_running()).await;
+    let log = fs::read_to_string(node.process().log()).unwrap();
+    assert!(!log.contains("panicked"), "{log}");
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -25,7 +25,11 @@ async fn found_without_names(stores: &Stores) -> Vec<Process> {
              --listen-client-urls http://{client} --advertise-client-urls http://{client}"
         );
         let launch = Launch::new("etcd", member.disk().with_extension("log"));
-        launch.args(flags.split(' ')).flag("--data-dir", member.disk().join("data")).start().unwrap()
+        launch
+            .args(flags.split(' '))
+            .flag("--data-dir", member.disk().join("data"))
+            .start()
+            .unwrap()
     };
     let running = members().map(start).collect();
     for index in 0..3 {
