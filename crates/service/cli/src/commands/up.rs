@@ -49,6 +49,17 @@ async fn serve(args: Args, output: Output) -> Result<Outcome> {
     let lock = fs::File::open(&dir)?;
     let in_use = matches!(lock.try_lock(), Err(fs::TryLockError::WouldBlock));
     ensure!(!in_use, "a cluster is up in {} already: stop it, or use another --dir", dir.display());
+    // One coordinator has stores of its own, and several share others.
+    let (other_stores, needed) = match args.coordinators {
+        1 => ("stores", "two or more"),
+        _ => ("coordinator-0/metadata.redb", "1"),
+    };
+    ensure!(
+        !dir.join(other_stores).exists(),
+        "{} has the stores of a cluster with --coordinators {needed}, which this one would not \
+         see: start it so, or use another --dir",
+        dir.display()
+    );
     let setup = args.srs.map_or_else(
         || OneMachine::new(&binary, &dir).setup_under(Scheme::Powers, args.gates),
         Ok,

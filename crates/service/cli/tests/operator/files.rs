@@ -130,6 +130,22 @@ async fn up_keeps_to_its_own_folder_whatever_the_shell_has_set() {
 }
 
 #[tokio::test]
+async fn up_does_not_start_empty_stores_beside_those_that_its_folder_has() {
+    for (first, second) in [(1, 2), (2, 1)] {
+        let folder = Folder::new();
+        let start =
+            |count| up(&folder, &format!("--gates 2^4 --coordinators {count}")).start().unwrap();
+        let earlier = start(first);
+        until_it_is_up(&folder, &earlier).await;
+        earlier.kill();
+        let (later, settings) = (start(second), folder.path("up/tenant.env"));
+        fs::remove_file(&settings).unwrap();
+        until("it ends or serves", async || !later.is_running() || settings.exists()).await;
+        assert!(later.last_words().contains("has the stores of"), "{}", later.last_words());
+    }
+}
+
+#[tokio::test]
 async fn an_interrupted_up_carries_on_and_keeps_its_secrets() {
     let folder = Folder::new();
     let up = up(&folder, "--gates 2^4 --coordinators 2").start().unwrap();
