@@ -1,9 +1,9 @@
 # A market paid a claim, and then the receipt of the same run
 
-**Found by.** An independent review, by reading. The test then reproduced it.
-
 **How it showed.** After a restore, another run took the number of a payslip's receipt, so the worker's claim stood in full. The payslip's own run was live again, and ended.
 `tally` counted its receipt, since no receipt of that run had been paid. The same claim also stood as often as it was made.
+
+**Found by.** An independent review, by reading. The test then reproduced it.
 
 **Cause.** A market's books held only receipts, so nothing knew that a claim had been paid.
 

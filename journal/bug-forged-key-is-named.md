@@ -1,8 +1,8 @@
 # A key with a trapdoor was called Hermez's
 
-**Found by.** An independent review.
-
 **How it showed.** `verify`, `contract` and the API named the ceremony for a key whose `τ^b·H` was planted. And a service whose true setup was smaller than the circuit went on taking batches for such a key.
+
+**Found by.** An independent review.
 
 **Cause.** A key was named by its `τ·H`, which anybody can copy. A small file was compared with a key only as far as it reached.
 

@@ -1,8 +1,8 @@
 # `keygen` replaced a folder of keys
 
-**Found by.** An independent review.
-
 **How it showed.** With an `--out` that had another circuit's keys, those were gone. So was any file there that was called `circuit` or `setup`.
+
+**Found by.** An independent review.
 
 **Cause.** It renamed its three files over whatever was there.
 

@@ -1,8 +1,8 @@
 # A plain upload did not notice that its witness was rewritten
 
-**Found by.** An independent review, by reading. The tests then reproduced it in all three clients.
-
 **How it showed.** The tenant wrote its next witness over the file while that was being sent. The service got parts of both, and `submit` returned a job that had failed on a witness which was true.
+
+**Found by.** An independent review, by reading. The tests then reproduced it in all three clients.
 
 **Cause.** The service makes the job when the last byte arrives, and no client looked at the file while it sent it. A circuit's file was sent in the same way.
 

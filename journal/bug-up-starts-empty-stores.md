@@ -1,8 +1,8 @@
 # `up` with another number of coordinators started an empty service
 
-**Found by.** An independent tester of the operator's commands.
-
 **How it showed.** `up --dir d` published a batch. `up --dir d --coordinators 3` then had the same tokens and no batch, and published another statement under that number.
+
+**Found by.** An independent tester of the operator's commands.
 
 **Cause.** One coordinator uses the embedded stores, and several use etcd and S3. `up` chose by the number alone.
 

@@ -56,15 +56,21 @@ export class Client {
   async register(file: string, { chunkSize, scheme }: { chunkSize?: number; scheme?: string } = {}): Promise<CircuitInfo> {
     const body = new Files([new Source(file)]);
     const send = () => this.call<Registration>("POST", "/v1/circuits", { chunk_size: chunkSize, scheme }, body);
+    const isAsAsked = (info: CircuitInfo) => (!scheme || scheme === info.scheme) && (!chunkSize || chunkSize === 2 ** info.log_chunk);
     let [circuit, sends] = [await send(), 1];
     while (circuit.state !== "ready") {
-      circuit = await this.call<Registration>("GET", `/v1/circuits/${circuit.id}`, this.#poll).catch(async (error) => {
+      const now = await this.call<Registration>("GET", `/v1/circuits/${circuit.id}`, this.#poll).catch((error) => {
         // A new leader does not know the circuit, and needs the file again.
         if (!(error instanceof Refused && error.code === "not_found")) throw error;
-        if (sends === MAX_SENDS) throw new Unreachable(error.message);
-        await sleep(PAUSE_MS * sends++);
-        return send();
       });
+      // It may have been another caller's registration. The answer to a send is for our options.
+      if (now && (now.state !== "ready" || isAsAsked(now))) {
+        circuit = now;
+        continue;
+      }
+      if (sends === MAX_SENDS) throw new Unreachable(`the circuit was sent ${sends} times, and is not registered`);
+      await sleep(PAUSE_MS * sends++);
+      circuit = await send();
     }
     return circuit;
   }
@@ -77,7 +83,9 @@ export class Client {
   /** Submits one or more .wtns files for one proof. Once this resolves, the job survives any crash. */
   async submit(circuit: string, batch: number, witnesses: string[], { deadlineS }: { deadlineS?: number } = {}): Promise<JobStatus> {
     const sources = witnesses.map((path) => new Source(path));
-    const { public_inputs = 0 } = await this.call<Partial<CircuitInfo>>("GET", `/v1/circuits/${circuit}`);
+    let info = await this.call<Registration>("GET", `/v1/circuits/${circuit}`);
+    while (info.state !== "ready") info = await this.call<Registration>("GET", `/v1/circuits/${circuit}`, this.#poll);
+    const { public_inputs } = info;
     const inputs = await Promise.all(sources.map((source) => publicInputs(source, public_inputs)));
     const statement = { batch, circuit, public: inputs.flat(), witnesses: witnesses.length, deadline_s: deadlineS };
     const upload = new Upload(this.#transport, statement, sources);
@@ -98,12 +106,18 @@ export class Client {
    */
   async proof(wanted: number | JobStatus): Promise<PublishedProof> {
     const { batch, statement } = typeof wanted === "number" ? { batch: wanted, statement: undefined } : wanted;
+    let proof: PublishedProof | undefined;
     for (;;) {
       const job = await this.call<JobStatus>("GET", `/v1/batches/${batch}`, this.#poll);
       if (statement && (job.statement ?? statement) !== statement) {
         throw new NotPublished(job, "it has since been given another statement");
       }
-      if (job.state === "published") return this.call("GET", `/v1/batches/${batch}/proof`);
+      if (job.state === "published") {
+        // The service may be restored between two calls, so the status is read after the proof too.
+        if (proof) return proof;
+        proof = await this.call<PublishedProof>("GET", `/v1/batches/${batch}/proof`);
+        if (!statement) return proof;
+      }
       if (job.state === "failed" || job.state === "skipped") throw new NotPublished(job);
     }
   }

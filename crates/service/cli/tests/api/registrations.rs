@@ -10,7 +10,7 @@ use shardproof_store::Blobs;
 
 use crate::lone::run_on;
 use crate::restoring::{restore, restore_with_loss};
-use crate::service::{SMALL, Service, Shape, code, eventually};
+use crate::service::{MIXED, SMALL, Service, Shape, code, eventually};
 use crate::stopped::Contents;
 
 const ARCHIVING: Shape = Shape { flags: "--recent-batches 1", ..SMALL };
@@ -168,4 +168,22 @@ async fn a_damaged_cut_key_that_cannot_be_made_again_is_mended_from_its_copy() {
         assert!(service.impatient("alice").proof(0).await.unwrap().proof == proof);
         eventually(&name, async || fs::read(service.blob(&name)).unwrap() == sound).await;
     }
+}
+
+#[tokio::test]
+async fn a_circuit_stays_ready_while_it_is_mended() {
+    let service = Service::start(MIXED).await;
+    let (path, file) =
+        (format!("/v1/circuits/{}", service.circuit), service.folder.path("circuit"));
+    let shard = service.blob(&keys::key(service.cut_key().await.chunks[0].shard));
+    fs::remove_file(&shard).unwrap();
+    let sent = service.call("alice", "POST /v1/circuits", fs::read(file).unwrap()).await.ok();
+    assert_eq!(sent["state"], "queued");
+    assert_eq!(service.get("alice", &path).await.ok()["state"], "ready");
+    let waiting = format!("{path}?wait_ms=60000");
+    eventually("it is mended", async || {
+        service.get("alice", &waiting).await.ok()["state"] == "ready"
+    })
+    .await;
+    assert!(shard.exists());
 }

@@ -4,6 +4,8 @@ use std::os::unix::fs::FileExt;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, UNIX_EPOCH};
 
+use serde_json::json;
+use shardproof_circuit::Digest;
 use shardproof_client::{Client, ClientConfig};
 use shardproof_protocol::{API_PROTOCOL, MARK_HEADER, VERSION_HEADER};
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader, copy, sink};
@@ -17,25 +19,33 @@ const TOP: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../..");
 const SILENCE: &str = "";
 
 const PYTHON: &str = r#"
-import sys, shardproof
+import json, sys, shardproof
 client = shardproof.Client(timeout=2)
 try:
     if sys.argv[1].endswith(".wtns"):
         client.submit("circuit", 0, sys.argv[1])
+    if sys.argv[1] == "register":
+        client.register("/dev/null", scheme="pst")
+    if sys.argv[1].startswith("{"):
+        client.proof(json.loads(sys.argv[1]))
     print(list(client.proofs()) if sys.argv[1] == "follow" else client.call("GET", "/v1/verdicts.csv").decode())
 except shardproof.Refused as error:
     print(error.code)
+except shardproof.NotPublished:
+    print("conflict")
 "#;
 const TYPESCRIPT: &str = r#"
-import { Client, Refused } from "./index.js";
+import { Client, NotPublished, Refused } from "./index.js";
 const client = new Client({ timeoutMs: 2000 });
 try {
   if (process.argv[1].endsWith(".wtns")) await client.submit("circuit", 0, [process.argv[1]]);
+  if (process.argv[1] === "register") await client.register("/dev/null", { scheme: "pst" });
+  if (process.argv[1].startsWith("{")) await client.proof(JSON.parse(process.argv[1]));
   if (process.argv[1] === "follow") for await (const _ of client.proofs());
   console.log(String(await client.call("GET", "/v1/verdicts.csv")));
 } catch (error) {
-  if (!(error instanceof Refused)) throw error;
-  console.log(error.code);
+  if (!(error instanceof Refused || error instanceof NotPublished)) throw error;
+  console.log(error.code ?? "conflict");
 }
 "#;
 
@@ -109,13 +119,16 @@ async fn in_rust(urls: Vec<String>, task: &str) -> String {
                 follower.next_page().await?;
             }
         }
+        if task.starts_with('{') {
+            client.proof_of(&serde_json::from_str(task).unwrap()).await?;
+        } else if task.ends_with(".wtns") {
+            client.submit(Digest::default(), 0, task.as_ref(), Default::default()).await?;
+        }
         client.verdicts_csv(0).await
     };
     match outcome.await {
         Ok(bytes) => String::from_utf8(bytes.into()).unwrap(),
-        Err(error) => {
-            serde_json::json!(error.code().ok_or(error).unwrap()).as_str().unwrap().into()
-        }
+        Err(error) => json!(error.code().ok_or(error).unwrap()).as_str().unwrap().into(),
     }
 }
 
@@ -155,6 +168,25 @@ async fn check_all(run: impl AsyncFn(Vec<String>, &str) -> String) {
     };
     cases.push((vec![Script::leader(&[page("a"), page("a"), page("b")])], "follow", "forked"));
 
+    // The service is restored between the status and the proof, and the batch gets another statement.
+    let id = Digest::default();
+    let [job, other] = ["a", "b"].map(|statement| {
+        json!({
+            "tenant": "alice", "batch": 0, "state": "published", "statement": statement.repeat(64),
+            "tries": 1, "attempts": 1, "barriers_passed": 1, "barriers": 1,
+            "reply_bytes_per_chunk": 0, "blame_ms": 0, "acknowledged_at": 0, "deadline": 0,
+        })
+        .to_string()
+    });
+    let proof = json!({ "batch": 0, "circuit": id, "public": [], "proof": "" }).to_string();
+    let answers = [&job, &proof, &other].map(|body| ours(200, body));
+    cases.push((vec![Script::leader(&answers)], &job, "conflict"));
+    // A batch waits for its circuit's keys, and so learns why there are none.
+    let queued = ours(200, &json!({ "state": "queued", "id": id }).to_string());
+    let answers = [queued.clone(), queued, refusal(400, "bad_request")];
+    let witness = tempfile::Builder::new().suffix(".wtns").tempfile().unwrap();
+    cases.push((vec![Script::leader(&answers)], witness.path().to_str().unwrap(), "bad_request"));
+
     for (number, (scripts, task, expected)) in cases.into_iter().enumerate() {
         let urls = futures::future::join_all(scripts.into_iter().map(Script::serve)).await;
         assert_eq!(timeout(FOR_EVER, run(urls, task)).await.unwrap(), expected, "case {number}");
@@ -177,6 +209,18 @@ async fn check_marks(run: impl AsyncFn(Vec<String>, &str) -> String) {
     assert_eq!(shown[..4], ["", &later, &later, &restored]);
 }
 
+/// The registration that it waits for is another caller's, under another scheme.
+async fn check_registering(run: impl AsyncFn(Vec<String>, &str) -> String) {
+    let script = Script::leader(&[
+        ours(200, r#"{"state":"queued","id":"a"}"#),
+        ours(200, r#"{"state":"ready","id":"a","scheme":"powers","log_chunk":4}"#),
+        refusal(409, "conflict"),
+    ]);
+    let heard = script.heard.clone();
+    assert_eq!(run(vec![script.serve().await], "register").await, "conflict");
+    assert!(heard.lock().unwrap()[2].starts_with("POST /v1/circuits"));
+}
+
 /// The witness is more than the sockets hold, and its end is rewritten once its start has arrived.
 async fn check_rewriting(run: impl AsyncFn(Vec<String>, &str) -> String) {
     const BYTES: u64 = 256 << 20;
@@ -196,7 +240,8 @@ async fn check_rewriting(run: impl AsyncFn(Vec<String>, &str) -> String) {
             }
             let arrived = copy(&mut (&mut socket).take(length), &mut sink()).await.unwrap_or(0);
             assert!(arrived < BYTES, "the last byte would have made a job");
-            let answer = ours(200, r#"{"upload":{"id":"upload"},"offset":0}"#);
+            let answer =
+                ours(200, r#"{"state":"ready","public_inputs":0,"upload":{"id":"a"},"offset":0}"#);
             drop(socket.write_all(answer.as_bytes()).await);
         }
     };
@@ -262,6 +307,7 @@ async fn so_does_the_python_client() {
     };
     check_all(&run).await;
     check_marks(&run).await;
+    check_registering(&run).await;
     check_rewriting(&run).await;
 }
 
@@ -279,5 +325,6 @@ async fn so_does_the_typescript_client() {
     };
     check_all(&run).await;
     check_marks(&run).await;
+    check_registering(&run).await;
     check_rewriting(&run).await;
 }

@@ -18,6 +18,10 @@ pub struct Wait {
 }
 
 impl Wait {
+    pub fn is_asked(self) -> bool {
+        self.wait_ms.is_some()
+    }
+
     /// Reads again after each change, until the result is final or the time is up.
     pub async fn until<T, F>(
         self,
