@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fs;
-use std::os::unix::fs::MetadataExt;
+use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
@@ -127,6 +127,26 @@ async fn up_keeps_to_its_own_folder_whatever_the_shell_has_set() {
     let up = launch.env("SHARDPROOF_SEEN_MARKS", folder.path("marks").to_string_lossy()).start();
     until_it_is_up(&folder, &up.unwrap()).await;
     assert!(!folder.path("marks").exists());
+}
+
+#[tokio::test]
+async fn up_starts_again_after_a_token_was_added_and_a_backup_refused() {
+    let folder = Folder::new();
+    let up = up(&folder, "--gates 2^4").start().unwrap();
+    until_it_is_up(&folder, &up).await;
+    folder.run(0, "token add --tenant new --tenants up/config/tenants.toml");
+
+    fs::create_dir(folder.path("shared")).unwrap();
+    fs::write(folder.path("shared/file"), "theirs").unwrap();
+    fs::set_permissions(folder.path("shared"), fs::Permissions::from_mode(0o777)).unwrap();
+    up.terminate();
+    until("its end", async || !up.is_running()).await;
+    folder.run(2, "backup --dir up/coordinator-0 --out shared");
+    assert_eq!(folder.path("shared").metadata().unwrap().mode() & 0o777, 0o777);
+
+    fs::remove_file(folder.path("up/tenant.env")).unwrap();
+    up.restart().unwrap();
+    until_it_is_up(&folder, &up).await;
 }
 
 #[tokio::test]

@@ -136,6 +136,7 @@ impl Cluster {
                 Credentials::create(&config, &[HOST.into(), "localhost".into()], &plan.tenants)?
             }
         };
+        let credentials = credentials.remembered_in(&plan.dir.join("own-tokens.toml"))?;
         fs::create_dir_all(plan.dir.join("logs"))?;
         let stores = match plan.coordinators {
             1 => None,

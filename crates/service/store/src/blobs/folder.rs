@@ -22,8 +22,13 @@ impl Folder {
     pub(super) fn open(root: PathBuf, reserve: Option<Reserve>) -> Result<Self, Error> {
         std::fs::create_dir_all(&root)?;
         // It holds witnesses. A folder that is another user's stays as that user has set it.
-        let _ =
-            std::fs::set_permissions(&root, std::os::unix::fs::PermissionsExt::from_mode(0o700));
+        // So does one that was given for a backup and has files already, which may be anybody's.
+        if reserve.is_some() || root.read_dir()?.next().is_none() {
+            let _ = std::fs::set_permissions(
+                &root,
+                std::os::unix::fs::PermissionsExt::from_mode(0o700),
+            );
+        }
         let root = root.canonicalize()?;
         // Any of these may be new. One that we may not read is not ours, and so not new.
         for folder in root.ancestors().filter_map(|folder| std::fs::File::open(folder).ok()) {

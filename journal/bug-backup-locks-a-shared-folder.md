@@ -1,0 +1,11 @@
+# A refused backup locked others out of its folder
+
+**How it showed.** `backup --out` refused a shared folder as not new, and had by then set it to mode 0700.
+
+**Found by.** An independent tester of the operator's commands.
+
+**Cause.** Opening any folder of blobs made it private.
+
+**Fix.** Only a coordinator's own folder, or an empty one, is made private.
+
+**Test.** `up_starts_again_after_a_token_was_added_and_a_backup_refused` in `crates/service/cli/tests/operator/files.rs`.
