@@ -43,7 +43,7 @@ In each, all 960 proofs verified and blame was exact. Every quantity that had fa
 | code | failed on | second quarter → last | in the other run |
 |---|---|---|---|
 | [3df952e](../results/soak-larger-3df952e.json) | Garage's threads | 63 → 95 | 55 → 55 |
-| [e342fde](../results/soak-larger.json), with two lanes and the window on uploads | the memory of the median short-lived worker | 27 → 40 MiB | 29 → 28 MiB |
+| [e342fde](../results/soak-larger-e342fde.json), with two lanes and the window on uploads | the memory of the median short-lived worker | 27 → 40 MiB | 29 → 28 MiB |
 
 **Garage's threads are a high-water mark.** The count rose in one step, and never fell. Its runtime starts a thread whenever a blocking task finds none free, up to 512, and ends one only after ten idle seconds.
 The leader's own steady calls are enough to prevent that. In a short run, a node had 42 threads, and 8 once the tenant and the coordinators had been frozen for 21 s; waking them gave 52. With only the tenant frozen, no count fell.
@@ -52,7 +52,7 @@ Garage's memory did not change with the step. We did not cap the pool: that take
 **A short-lived worker cannot grow with the run,** since it lives for 20 s on average. Its memory follows the jobs' latency (a correlation of 0.47), presumably because slower jobs overlap.
 In the last quarter the median job took 1.53 s, against 1.15 s in the second, with the machine's load near 58. Where jobs took under 1.3 s, the median sample was 22.6 MiB in the first half and 22.2 in the second.
 
-**So the larger soak has not passed,** though we know of no leak. We changed no limit, and did not run the same code again. A run on a machine of its own is still owed.
+So the larger soak had not passed, though we knew of no leak. Those two quantities were later [measured in another way](bug-soak-takes-load-for-leaks.md), and it passed.
 
 ## A bucket that stayed overloaded
 
