@@ -110,7 +110,9 @@ async fn a_straggler_is_marked_late_and_its_stand_in_is_credited() {
     let workers = rig.cluster.fleet.workers();
     let straggler = workers.iter().find(|worker| worker.process.id() == part.parse().ok()).unwrap();
     assert!(
-        lines(receipt).any(|(by, line)| by == straggler.address && line.credit == Credit::Late)
+        lines(receipt).any(|(by, line)| by == straggler.address && line.credit == Credit::Late),
+        "{} in {receipt:?}",
+        straggler.address
     );
     for (chunk, barrier) in places(receipt) {
         match &credits(receipt, chunk, barrier)[..] {
