@@ -5,14 +5,16 @@ use std::sync::Arc;
 use shardproof_circuit::{Digest, generate::Kind};
 use shardproof_coordinator::{
     Policy,
+    core::Core,
     ledger::{KeySize, Limits},
 };
-use shardproof_protocol::api::{CircuitInfo, ErrorCode};
+use shardproof_protocol::Id;
+use shardproof_protocol::api::{ApiError, CircuitInfo, ErrorCode};
 use shardproof_prover::{Cut, CutKey, commitment::CombiningKey, fixture::Fixture};
 use shardproof_verifier::Relation;
 use shardproof_verifier::encoding::{G1_BYTES, Reader};
 
-use crate::rig::{CIRCUIT, core_with, core_with_a_circuit, open, submit, try_open};
+use crate::rig::{CIRCUIT, Store, core_with, core_with_a_circuit, open, submit, try_open};
 
 /// To the core it is a circuit of 2^25 gates, with 8.5 GiB of keys and witnesses of 3 GiB.
 fn huge() -> Fixture {
@@ -160,4 +162,35 @@ fn a_tenant_is_held_back_while_its_runs_wait_for_receipts() {
         core.ledger(|l| l.retry("tenant", 0, &Default::default())).err()
     });
     assert_eq!(refusal.expect("it was never held back").code, ErrorCode::QueueFull);
+}
+
+/// Opens an upload, is told that a slice of it is durable, and skips its batch.
+fn leave_over(core: &mut Core, cut: &Fixture, batch: u64) -> Result<Id, ApiError> {
+    let upload = try_open(core, cut, batch)?;
+    core.ledger(|l| l.promise("tenant", upload).and_then(|()| l.skip("tenant", batch))).unwrap();
+    Ok(upload)
+}
+
+#[test]
+fn a_slice_that_was_answered_for_outlasts_its_batch_and_its_leader() {
+    let ((mut core, cut), mut store) = (core_with_a_circuit(), Store::default());
+    let uploads = Vec::from_iter((0..100).map(|at| leave_over(&mut core, &cut, at).unwrap()));
+    store.follow(&mut core);
+    let mut core = store.elect(0, &cut).unwrap();
+    open(&mut core, &cut, 100);
+    assert!(core.ledger(|l| uploads.iter().all(|&id| l.upload("tenant", id).is_ok())));
+}
+
+#[test]
+fn uploads_that_outlast_their_batches_hold_back_their_tenant_until_they_expire() {
+    let small = Fixture::generated(Kind::Random, 64, 0, 6);
+    for (cut, storage_quota_mib, most) in [(small, 256 << 10, 1024), (huge(), 16 << 10, 6)] {
+        let limits = Limits { storage_quota_mib, ..Limits::default() };
+        let mut core = core_with(Policy { limits, ..Policy::default() }, &cut);
+        let uploads = Vec::from_iter((0..most).map(|at| leave_over(&mut core, &cut, at).unwrap()));
+        assert_eq!(try_open(&mut core, &cut, most).unwrap_err().code, ErrorCode::QueueFull);
+        assert!(core.ledger(|l| uploads.iter().all(|&id| l.wants(id))));
+        core.at((Limits::default().upload_expiry + 1) * 1_000_000).actions();
+        open(&mut core, &cut, most);
+    }
 }

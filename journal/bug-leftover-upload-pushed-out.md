@@ -1,0 +1,16 @@
+# An upload was gone although a slice of it was answered for
+
+**Found by.** The check of the promises (P30), once, with `--seed 90420 --minutes 6 --pace 2`.
+
+**How it showed.** Another statement took an upload's batch, and the leader changed. The upload, which had durable slices, was then `not_found`.
+
+**Cause.** A tenant kept 32 uploads of final batches, and each new upload abandoned the stalest beyond those, whatever it held. A tenant at its quota kept none.
+The stalest is rarely in use, which is why it was seen only once. But a new leader gives all uploads the same age, so it abandoned one at random.
+The record of that run was lost. This is the only path in the code that ends such an upload before it expires, apart from its own `submit` and a damaged spool file.
+
+**Fix.** An upload with a slice that was answered for is never pushed out. The bound is kept by refusing new uploads: when a tenant has 1,024 of these, or they alone fill its quota.
+A `submit` that is refused because the batch is final ends its upload, so a client that loses a race leaves nothing behind.
+
+**Tests.** `a_slice_that_was_answered_for_outlasts_its_batch_and_its_leader` and `uploads_that_outlast_their_batches_hold_back_…`, in the coordinator's `quota.rs`.
+
+**Cost.** Such uploads count against the quota for up to `--upload-expiry`. A tenant that leaves too many gets `queue_full` until then, even for its first unpublished batch.
