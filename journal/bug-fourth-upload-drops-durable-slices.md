@@ -7,9 +7,9 @@
 **Cause.** A batch kept its three freshest uploads, whatever they held.
 
 **Fix.** The ledger notes an upload before any of its slices is answered for, and a new leader takes every upload for such a one. Those are never pushed out.
-Refusing further uploads would have kept out a client that keeps crashing. So once a batch has eight, opening another gives the stalest for the same statement.
+Refusing further uploads would have kept out a client that keeps crashing, so [only the tenant has a bound](bug-upload-handed-back.md) on those.
 A call that names no upload, and whose own was pushed out, gets `unavailable` in place of `not_found`.
 
 **Test.** `no_number_of_rivals_pushes_out_a_slice_that_was_answered_for`, in the API tests.
 
-**Cost.** A batch can have eleven uploads, where it had three. They count against the quota until they expire.
+**Cost.** A batch can have many uploads, where it had three. They count against the quota until they expire.

@@ -8,9 +8,13 @@
 The stalest is rarely in use, which is why it was seen only once. But a new leader gives all uploads the same age, so it abandoned one at random.
 The record of that run was lost. This is the only path in the code that ends such an upload before it expires, apart from its own `submit` and a damaged spool file.
 
-**Fix.** An upload with a slice that was answered for is never pushed out. The bound is kept by refusing new uploads: when a tenant has 1,024 of these, or they alone fill its quota.
+**Fix.** An upload with a slice that was answered for is never pushed out. The bound is kept by refusing new uploads: a tenant may have 1,024 in all, and 1,536 for its first unpublished batch.
 A `submit` that is refused because the batch is final ends its upload, so a client that loses a race leaves nothing behind.
 
-**Tests.** `a_slice_that_was_answered_for_outlasts_its_batch_and_its_leader` and `uploads_that_outlast_their_batches_hold_back_…`, in the coordinator's `quota.rs`.
+**Tests.** `a_slice_that_was_answered_for_outlasts_its_batch_and_its_leader` and `a_tenants_uploads_are_bounded_…`, in the coordinator's `quota.rs`.
 
-**Cost.** Such uploads count against the quota for up to `--upload-expiry`. A tenant that leaves too many gets `queue_full` until then, even for its first unpublished batch.
+**Cost.** Such uploads count against the quota for up to `--upload-expiry`.
+
+**Still open.** A tenant that leaves 1,536 uploads with slices is refused even its first unpublished batch, until it submits some or they expire. No fix exists.
+Each upload is a record, so one of three things must give: that a slice which was answered for stays, that the first batch is always let in, or that no tenant can fill the metadata store.
+The second loses nothing, and harms only the tenant that caused it. `the_first_batch_is_let_in_however_many_uploads_it_has_left` is expected to fail.

@@ -23,11 +23,28 @@ async fn no_number_of_rivals_pushes_out_a_slice_that_was_answered_for() {
     for upload in &uploads {
         assert_eq!(service.get("alice", upload).await.ok()["slices"], names(&slices[..1]));
     }
-    uploads.sort();
-    uploads.dedup();
-    assert!(uploads.len() < 12, "a batch's uploads have no bound");
     let witness = service.witness(0);
     service.alice.submit(service.circuit, 0, &witness, by(Slicing::Client)).await.unwrap();
+}
+
+#[tokio::test]
+async fn an_upload_owes_nothing_to_those_that_broke_off_before_it() {
+    let service = Service::start(Shape { workers: 0, ..SMALL }).await;
+    let (own, other) = (service.witness(0), service.slices(&service.witness(1)).await);
+    // Of another statement, and then of this one with other slices and a short deadline.
+    for (batch, statement) in [(0, 1), (1, 0)] {
+        let public = service.public(statement);
+        let new = json!({ "batch": batch, "circuit": service.circuit, "public": public, "deadline_s": 1 });
+        for _ in 0..12 {
+            let opened = service.call("alice", "POST /v1/uploads", new.to_string()).await.ok();
+            let upload = format!("/v1/uploads/{}", opened["upload"]["id"].as_str().unwrap());
+            service.put_slices(&upload, &other[..1]).await.ok();
+        }
+    }
+    for batch in 0..2 {
+        let job = service.alice.submit(service.circuit, batch, &own, by(Slicing::Client)).await;
+        assert!(job.as_ref().is_ok_and(|job| job.deadline > job.acknowledged_at + 1000), "{job:?}");
+    }
 }
 
 #[tokio::test]

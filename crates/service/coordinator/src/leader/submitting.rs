@@ -56,12 +56,6 @@ impl Leader {
         })
     }
 
-    /// See [`Ledger::resumable`].
-    pub async fn resumable(&self, tenant: &str, new: Id) -> Result<Id> {
-        let tenant = tenant.to_owned();
-        self.peek(move |driver| driver.core.ledger(|l| l.resumable(&tenant, new))).await?
-    }
-
     /// Comes before any answer about an upload. It shows that we still led after its slices were
     /// stored or listed, so no successor has stored others unseen, and each will find these.
     pub async fn confirm_upload(&self, tenant: &str, id: Id, has_slices: bool) -> Result<()> {

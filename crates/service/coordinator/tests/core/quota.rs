@@ -182,15 +182,26 @@ fn a_slice_that_was_answered_for_outlasts_its_batch_and_its_leader() {
 }
 
 #[test]
-fn uploads_that_outlast_their_batches_hold_back_their_tenant_until_they_expire() {
-    let small = Fixture::generated(Kind::Random, 64, 0, 6);
-    for (cut, storage_quota_mib, most) in [(small, 256 << 10, 1024), (huge(), 16 << 10, 6)] {
-        let limits = Limits { storage_quota_mib, ..Limits::default() };
-        let mut core = core_with(Policy { limits, ..Policy::default() }, &cut);
-        let uploads = Vec::from_iter((0..most).map(|at| leave_over(&mut core, &cut, at).unwrap()));
-        assert_eq!(try_open(&mut core, &cut, most).unwrap_err().code, ErrorCode::QueueFull);
-        assert!(core.ledger(|l| uploads.iter().all(|&id| l.wants(id))));
-        core.at((Limits::default().upload_expiry + 1) * 1_000_000).actions();
-        open(&mut core, &cut, most);
+fn a_tenants_uploads_are_bounded_and_later_batches_are_held_back_first() {
+    let (mut core, cut) = core_with_a_circuit();
+    let mut leave = |batch| {
+        let upload = try_open(&mut core, &cut, batch).ok()?;
+        core.ledger(|l| l.promise("tenant", upload)).ok().map(|()| upload)
+    };
+    let [later, first] = [1, 0].map(|batch| Vec::from_iter((0..2000).map_while(|_| leave(batch))));
+    assert_eq!([later.len(), first.len()], [1024, 512]);
+    assert!(core.ledger(|l| later.iter().chain(&first).all(|&id| l.wants(id))));
+    core.at((Limits::default().upload_expiry + 1) * 1_000_000).actions();
+    open(&mut core, &cut, 1);
+}
+
+/// Slices that were answered for must stay, and the metadata store must not fill.
+#[test]
+#[should_panic(expected = "known issue")]
+fn the_first_batch_is_let_in_however_many_uploads_it_has_left() {
+    let (mut core, cut) = core_with_a_circuit();
+    for _ in 0..2000 {
+        let upload = try_open(&mut core, &cut, 0).expect("known issue: it is refused");
+        core.ledger(|l| l.promise("tenant", upload)).unwrap();
     }
 }
