@@ -12,5 +12,4 @@
 
 **Cost.** A call that is open when its token is replaced breaks, and must be repeated with the new one.
 
-**Still open.** A URL that was granted for a pack works until it expires, because the store checks it and we do not. Signing a checksum would make it harmless, but S3 checks none of our kind,
-and a client of this version sends no other. `a_url_that_was_granted_ends_with_its_token` is expected to fail.
+A URL that was granted for a pack was [a bug of its own](bug-granted-url-overwrites-a-pack.md).

@@ -2,38 +2,30 @@
 
 use std::{fmt, str::FromStr};
 
-use shardproof_protocol::api::Volume;
-
 /// Shards that are fetched in a moment, and so are not worth avoiding.
 const FEW_SHARD_BYTES: u64 = 32 << 20;
 
 /// Who cuts a witness into slices, and how they reach the blob store.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Slicing {
-    /// `Coordinator` while the missing shards are longer than the witness, and then `Client` while
-    /// the slices are light and `Direct` once they are heavy.
+    /// `Coordinator` while the missing shards are longer than the witness, and then `Client`.
     #[default]
     Auto,
     /// Here, with slices sent through the coordinator.
     Client,
-    /// Here, with slices sent straight to the blob store if it can be reached.
+    /// Here, with slices sent straight to the blob store if it can be reached. The leader copies them there.
     Direct,
     /// In the coordinator, which is sent the .wtns file as it is.
     Coordinator,
 }
 
 impl Slicing {
-    /// The ways that [`Self::Auto`] chooses among.
+    /// Every way but [`Self::Auto`].
     pub const ALL: [Self; 3] = [Self::Client, Self::Direct, Self::Coordinator];
 
     /// Whether sending the witness as it is beats waiting for shards to slice it with.
     pub(crate) fn is_plain_quicker(witness_bytes: u64, missing_shard_bytes: u64) -> bool {
         missing_shard_bytes > witness_bytes.max(FEW_SHARD_BYTES)
-    }
-
-    /// Whether the slices after these should go straight to the blob store.
-    pub(crate) fn goes_direct(self, sent: Volume) -> bool {
-        self == Self::Direct || self == Self::Auto && !sent.is_light()
     }
 }
 

@@ -103,7 +103,18 @@ pub fn pack(id: Id, digest: Digest) -> String {
     format!("{}/pack-{digest}", upload(id))
 }
 
-/// The digest in a key that [`pack`] made.
+/// The folder that one token's URL for a pack writes to. A URL cannot be taken back, so no job's
+/// slices lie there.
+pub fn inbox(id: Id, pack: Digest, token: Digest) -> String {
+    format!("{}/inbox-{}", upload(id), Digest::of(&[pack.0, token.0].concat()))
+}
+
+/// The one blob of that folder.
+pub fn granted_pack(id: Id, pack: Digest, token: Digest) -> String {
+    format!("{}/pack-{pack}", inbox(id, pack, token))
+}
+
+/// The digest in a key that [`pack`] or [`granted_pack`] made.
 pub fn parse_pack(key: &str) -> Option<Digest> {
     key.rsplit('/').next()?.strip_prefix("pack-")?.parse().ok()
 }

@@ -55,7 +55,7 @@ async fn an_upload_that_has_stalled_keeps_no_later_one_out() {
 }
 
 #[tokio::test]
-async fn a_first_batch_waits_for_no_shards_and_later_ones_go_around_the_leader() {
+async fn a_first_batch_waits_for_no_shards_and_direct_ones_spare_the_link_to_the_leader() {
     let service = Service::start(Shape { coordinators: 3, ..LARGE }).await;
     let (link, cache) = (link(&service).await, service.folder.path("cache"));
     let config = service.cluster.tenant("alice").unwrap();
@@ -75,6 +75,6 @@ async fn a_first_batch_waits_for_no_shards_and_later_ones_go_around_the_leader()
     assert!(shards() < 64, "and not all shards have come yet");
     link.throttle(1000.0);
     eventually("the shards come by themselves", async || shards() == 64).await;
-    let (all, some) = (submit(1, Slicing::Client).await, submit(2, Slicing::Auto).await);
+    let (all, some) = (submit(1, Slicing::Client).await, submit(2, Slicing::Direct).await);
     assert!(some < all, "{some} of {all} MiB passed through the leader");
 }

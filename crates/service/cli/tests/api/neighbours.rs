@@ -4,8 +4,8 @@ use std::fs;
 use std::os::unix::fs::PermissionsExt;
 
 use shardproof_circuit::generate::{Generator, Kind};
-use shardproof_client::SubmitOptions;
-use shardproof_lab::cluster::credentials::TOKENS;
+use shardproof_client::{Client, ClientConfig, SubmitOptions};
+use shardproof_lab::cluster::{Role, credentials::TOKENS};
 use shardproof_protocol::api::{JobState, Tokens};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
@@ -68,31 +68,50 @@ async fn a_revoked_token_neither_reads_on_nor_writes_on() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "known issue")]
-async fn a_url_that_was_granted_ends_with_its_token() {
+async fn a_granted_url_can_spoil_no_slice_that_was_answered_for() {
     let service = Service::start(Shape { coordinators: 2, workers: 0, ..SMALL }).await;
     let (upload, slices) = (service.open(0, 0).await, service.slices(&service.witness(0)).await);
-    let (named, blob) = pack(&slices[..1]);
-    let grant = service.call("alice", &format!("POST {upload}/grants"), named).await.ok();
-    replace_token(&service).await;
-    let put = async || {
-        let put = reqwest::Client::new().put(grant["url"].as_str().unwrap()).body(blob.clone());
-        put.send().await.is_ok_and(|answer| answer.status().is_success())
-    };
-    for _ in 0..20 {
-        assert!(!put().await, "known issue: the store takes it until it expires");
-        tokio::time::sleep(std::time::Duration::from_millis(250)).await;
+    let (packs, mut urls) = ([0, 1, 2].map(|at| pack(&slices[at..=at])), Vec::new());
+    for (named, _) in &packs {
+        let grant = service.call("alice", &format!("POST {upload}/grants"), named.clone()).await;
+        urls.push(grant.ok()["url"].as_str().unwrap().to_owned());
     }
+    let put = async |at: usize, body: Vec<u8>| {
+        let put = reqwest::Client::new().put(&urls[at]).body(body);
+        put.send().await.unwrap().error_for_status().unwrap();
+    };
+    let spoil = async |at: usize| put(at, vec![7; packs[at].1.len()]).await;
+    let stored = async |at: usize| {
+        service.call("alice", &format!("POST {upload}/stored"), packs[at].0.clone()).await
+    };
+    put(0, packs[0].1.clone()).await;
+    stored(0).await.ok();
+    // The leader makes the very pack that was granted.
+    service.put_slices(&upload, &slices[1..2]).await.ok();
+    replace_token(&service).await;
+    spoil(2).await;
+    assert_eq!(stored(2).await.refusal(), "404 not_found", "it is the old token's");
+    service.put_slices(&upload, &slices[2..]).await.ok();
+    spoil(0).await;
+    stored(0).await.ok();
+    service.submit_slices(&upload, 0, &slices).await.ok();
+    for at in 0..3 {
+        spoil(at).await;
+    }
+
+    service.cluster.leader().await.unwrap().process.kill();
+    service.cluster.fleet.add(vec![Role::Worker]).unwrap();
+    let owner = ClientConfig::new(service.cluster.urls(), service.token("alice"));
+    let job = Client::new(owner).unwrap().wait(0).await.unwrap();
+    assert_eq!(job.state, JobState::Published, "{job:?}");
 }
 
 #[tokio::test]
 async fn a_tenants_keys_do_not_depend_on_who_registered_the_file_first() {
     let service = Service::start(SMALL).await;
     let (bob, file) = (service.cluster.tenant("bob").unwrap(), service.folder.path("public"));
-    let (bob, generator) = (
-        shardproof_client::Client::new(bob).unwrap(),
-        Generator::new(Kind::Random, 256, 2).unwrap(),
-    );
+    let (bob, generator) =
+        (Client::new(bob).unwrap(), Generator::new(Kind::Random, 256, 2).unwrap());
     generator.write_circuit(&file).unwrap();
     generator.write_witness(0, service.folder.path("public.wtns")).unwrap();
     let id = shardproof_circuit::Digest::of(&fs::read(&file).unwrap());

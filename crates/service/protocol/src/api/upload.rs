@@ -131,7 +131,7 @@ pub struct Turn {
     pub held: bool,
 }
 
-/// How much of an upload's slices there has been so far, which decides how the next ones travel.
+/// How much of an upload's slices there has been so far, which decides how the next ones reach workers.
 #[derive(Clone, Copy, Debug)]
 pub struct Volume {
     rows_a_slice: u64,
@@ -155,8 +155,7 @@ impl Volume {
         (self.rows, self.bytes) = (self.rows + self.rows_a_slice, self.bytes + slice.bytes);
     }
 
-    /// Light slices are best sent through the leader, which hands them straight to workers.
-    /// Heavy ones are best put in the blob store, and read from there.
+    /// The leader hands light slices straight to workers. Heavy ones are best read from the blob store.
     pub fn is_light(self) -> bool {
         self.bytes <= Self::FEW_BYTES.max(Self::FEW_BYTES_A_ROW * self.rows)
     }

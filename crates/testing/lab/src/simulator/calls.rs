@@ -19,6 +19,7 @@ use shardproof_verifier::format_public;
 use crate::checker::history::Witness;
 
 pub const CIRCUIT: Digest = Digest([1; 32]);
+pub const TOKEN: Digest = Digest([2; 32]);
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Call {
@@ -118,7 +119,7 @@ impl Batch {
             }
             Call::Confirm(id, chunks) => {
                 let (pack, _) = self.pack(&statements, chunks.clone());
-                intake.upload(tenant, id).await?.confirm_pack(&pack).await?;
+                intake.upload(tenant, id).await?.confirm_pack(&pack, TOKEN).await?;
                 Heard::Upload(id, chunks.end)
             }
             Call::Submit(id) => {

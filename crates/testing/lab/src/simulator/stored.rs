@@ -196,6 +196,7 @@ impl World {
 
     /// As a tenant does with the URL that it is granted.
     pub(super) fn put_pack(&self, upload: Id, (pack, blob): (Pack, Bytes)) -> Result<()> {
-        Ok(at_once(self.blobs().put(&keys::pack(upload, pack.digest), blob))?)
+        let key = keys::granted_pack(upload, pack.digest, super::calls::TOKEN);
+        Ok(at_once(self.blobs().put(&key, blob))?)
     }
 }
