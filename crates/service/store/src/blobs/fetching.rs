@@ -14,7 +14,7 @@ use crate::Error;
 use crate::error::{Miss, io_kind};
 
 /// A node that ends a read later than this after its last byte may have timed out on a peer.
-const PROMPTLY: Duration = Duration::from_secs(4);
+pub(super) const PROMPTLY: Duration = Duration::from_secs(4);
 /// After a read is cut, so little is asked for. A store that sheds large answers serves that, and
 /// one that cannot read the blob does not. Garage keeps a smaller blob with its metadata.
 pub(super) const LITTLE_BYTES: u64 = 4 << 10;
@@ -76,11 +76,12 @@ pub(super) async fn from_disk(
 
 /// The same from a node of S3. A read that breaks off goes on from there, for as long as that gets
 /// it any further, if need be a little at a time. So a link or a store that fails long transfers is
-/// not taken for damage.
+/// not taken for damage. Nor is a read that the node ends `late` after its last byte.
 pub(super) async fn from_node(
     node: &Objects,
     name: &Key,
     wanted: &Wanted,
+    late: Duration,
 ) -> Result<Option<Bytes>, Miss> {
     if wanted.is_nothing() {
         return Ok(Some(Bytes::new()));
@@ -117,7 +118,7 @@ pub(super) async fn from_node(
         };
         if bytes.len() > done {
             continue;
-        } else if !is_about_the_blob || latest.elapsed() > PROMPTLY {
+        } else if !is_about_the_blob || latest.elapsed() > late {
             return Err(miss(error, None));
         } else if most.replace(LITTLE_BYTES) == Some(LITTLE_BYTES) {
             return match wanted.is_out_of_bounds(node, name).await {

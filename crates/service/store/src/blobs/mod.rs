@@ -8,6 +8,7 @@ mod cache;
 mod copies;
 mod fetching;
 mod folder;
+mod inquest;
 mod length;
 mod link;
 mod parts;
@@ -33,6 +34,7 @@ use crate::{Error, StoreConfig};
 use cache::Cache;
 pub use copies::copy_key;
 use folder::Folder;
+use inquest::Inquests;
 use parts::Held;
 pub use parts::{part_key, split_key};
 use s3::S3;
@@ -52,6 +54,8 @@ pub struct Blobs {
     cache: Option<Arc<Cache>>,
     held: Arc<Held>,
     suspicions: Arc<Suspicions>,
+    inquests: Arc<Inquests>,
+    inquest_length: Duration,
     watcher: Option<Arc<dyn Fn() + Send + Sync>>,
     longest: u64,
     is_hasty: bool,
@@ -96,6 +100,8 @@ impl Blobs {
             cache: None,
             held: Arc::new(Held::new()),
             suspicions: Arc::new(Suspicions::new()),
+            inquests: Arc::default(),
+            inquest_length: inquest::BELIEVED_AFTER,
             watcher: None,
             longest: u64::MAX,
             is_hasty: false,
@@ -142,6 +148,11 @@ impl Blobs {
         Self { is_impatient: true, ..self.clone() }
     }
 
+    /// The same blobs, for a test that cannot wait for minutes until slow errors count as damage.
+    pub fn with_brief_inquests(&self) -> Self {
+        Self { inquest_length: Duration::ZERO, ..self.clone() }
+    }
+
     /// Whether the store answers us. It takes one round trip.
     pub async fn probe(&self) -> Result<(), Error> {
         let ask = |objects: Objects| async move {
@@ -170,6 +181,7 @@ impl Blobs {
             Backend::S3(s3) => s3.any(bytes.len() as u64, |node| write(node, name.clone())).await,
         };
         self.watcher.iter().for_each(|watcher| watcher());
+        self.inquests.close(|part| written.is_ok() && split_key(part).0 == key);
         written.map_err(|error| match error {
             Error::NotFound(_) => Error::Unavailable(format!("a write of {key} got a 404")),
             error => error,

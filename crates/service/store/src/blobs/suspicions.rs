@@ -15,7 +15,7 @@ const FORGOTTEN_AFTER: Duration = Duration::from_secs(10);
 /// A blob is believed damaged once so many looks, for so long, were all cut at one point.
 const CUTS_BELIEVED: (u32, Duration) = (5, Duration::from_secs(20));
 /// An endpoint that ends a read may drop what it had yet to send, so the point is not exact.
-const SAME_POINT_BYTES: u64 = 1 << 20;
+pub(super) const SAME_POINT_BYTES: u64 = 1 << 20;
 const CONTROL_KEPT: Duration = Duration::from_secs(2);
 const KEPT: NonZero<usize> = NonZero::new(4096).unwrap();
 

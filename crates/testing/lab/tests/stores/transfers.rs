@@ -264,18 +264,48 @@ async fn an_error_of_one_blob_is_damage_only_if_it_lasts() {
     assert_eq!(of_lasting.err(), Some(Error::Damaged("lasting".into())));
 }
 
+/// Reads as a job's task does, until the blob is called damaged.
+async fn assert_found_damaged(blobs: &Blobs, bytes: &[u8]) {
+    let (blobs, began) = (blobs.impatient().with_brief_inquests(), Instant::now());
+    while !blobs.get("blob", hash(bytes)).await.map(drop).unwrap_err().is_loss() {
+        assert!(began.elapsed() < Duration::from_secs(240), "it still passes for an outage");
+        tokio::time::sleep(Duration::from_millis(100)).await;
+    }
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "known issue")]
 async fn a_blob_is_damaged_even_if_every_large_one_is() {
     let site = Site::start().await;
     let bytes = site.put("blob", MIDDLING).await;
     site.put("small", 10).await;
     [&bytes, &contents("other", MIDDLING)].into_iter().for_each(|it| site.spoil_block(&it[100..]));
-    let mut errors = Vec::new();
-    for _longer_than_belief_takes in 0..2 {
-        errors.push(site.blobs.get("blob", hash(&bytes)).await.map(drop).unwrap_err());
-    }
-    assert!(errors.iter().any(Error::is_loss), "known issue: {errors:?}");
+    assert_found_damaged(&site.blobs, &bytes).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn or_if_each_read_of_it_is_slow_to_fail() {
+    let site = Site::start().await;
+    let bytes = site.put("blob", MIDDLING).await;
+    site.meddle("GET /shardproof/blob", || Meddling::GiveUp(Duration::from_millis(4100)));
+    assert_found_damaged(&site.blobs, &bytes).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn but_not_if_it_is_only_slow_or_new_blobs_fail_too() {
+    let case = async |(words, how): (_, fn() -> Meddling)| {
+        let site = Site::start().await;
+        let (bytes, blobs) = (site.put("blob", MIDDLING).await, site.blobs.with_brief_inquests());
+        site.meddle(words, how);
+        for _longer_than_an_inquest in 0..2 {
+            assert!(!blobs.get("blob", hash(&bytes)).await.is_err_and(|it| it.is_loss()));
+        }
+    };
+    let cases: [(_, fn() -> Meddling); _] = [
+        ("/blob", || Meddling::Delay(Duration::from_secs(17))),
+        ("/blob", || Meddling::Answer(504)),
+        ("GET /shardproof/", || Meddling::Answer(500)),
+    ];
+    join_all(cases.map(case)).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
