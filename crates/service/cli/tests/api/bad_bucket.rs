@@ -6,9 +6,10 @@ use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use futures::future::join_all;
+use shardproof_circuit::Digest;
 use shardproof_client::Slicing;
 use shardproof_lab::cluster::{Cluster, ClusterConfig, Role};
-use shardproof_lab::damage::{Lone, Meddler, Meddling};
+use shardproof_lab::damage::{Lone, Meddler, Meddling, Place, RawStores};
 use shardproof_store::Secret;
 
 use crate::lone::{OnS3, log, readiness, says};
@@ -189,4 +190,19 @@ async fn slices_that_the_bucket_lacks_before_the_acknowledgement_are_sent_again(
     service.alice.submit(service.circuit, 0, &service.witness(0), direct).await.unwrap();
     service.proved(0, 0).await;
     assert!(dropped.load(Relaxed) > 0);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_leader_parts_the_copies_that_an_earlier_version_wrote() {
+    let (site, bytes) = (OnS3::start(NO_WORKERS).await, vec![7; 10_000]);
+    let copies = ["proofs", "receipts"].map(|it| format!("{it}/{}.copy", Digest::of(&bytes)));
+    let both = copies.iter().flat_map(|copy| [copy, copy.trim_end_matches(".copy")]);
+    let plain = both.map(|key| (Place::Blob(key.into()), Some(bytes.clone()))).collect();
+    RawStores::open(site.config.clone()).unwrap().apply(plain).await.unwrap();
+    site.coordinator().process.restart().unwrap();
+    let blobs = site.config.open().await.unwrap().1;
+    for copy in &copies {
+        eventually("it differs", async || blobs.size(copy).await.unwrap() > 10_000).await;
+        assert!(blobs.get(copy, Digest::of(&bytes)).await.unwrap() == bytes);
+    }
 }

@@ -8,7 +8,7 @@ use blake3::Hash;
 use bytes::Bytes;
 use futures::future::{Either, select};
 
-use super::Blobs;
+use super::{Blobs, parse};
 use crate::Error;
 
 pub(super) const SUFFIX: &str = ".copy";
@@ -76,6 +76,26 @@ impl Blobs {
             return Ok(());
         }
         self.put(key, bytes).await
+    }
+
+    /// Writes again each plain copy under `prefix`, if its blob is named by its digest.
+    pub async fn invert_copies(&self, prefix: &str) -> Result<(), Error> {
+        if self.s3().is_none() {
+            return Ok(());
+        }
+        let sizes = self.sizes(&parse(prefix)?, None).await?;
+        for (name, size) in &sizes {
+            let (key, copy) = (name.as_ref(), copy_key(name.as_ref()));
+            if sizes.get(&parse(&copy)?) == Some(size)
+                && let Some(Ok(digest)) = name.filename().map(Hash::from_hex)
+            {
+                match self.get_either(key, digest).await {
+                    Err(loss) if loss.is_loss() => tracing::error!("{loss}"),
+                    bytes => self.put(&copy, bytes?).await?,
+                }
+            }
+        }
+        Ok(())
     }
 }
 

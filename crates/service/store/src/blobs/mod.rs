@@ -16,7 +16,7 @@ mod reading;
 mod s3;
 mod suspicions;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -157,7 +157,7 @@ impl Blobs {
     pub async fn probe(&self) -> Result<(), Error> {
         let ask = |objects: Objects| async move {
             match objects.get(&"probe".into()).await.map_err(Error::from) {
-                Ok(_) | Err(Error::NotFound(_)) => Ok(Vec::new()),
+                Ok(_) | Err(Error::NotFound(_)) => Ok(Vec::<()>::new()),
                 Err(error) => Err(error),
             }
         };
@@ -281,31 +281,39 @@ impl Blobs {
         })
     }
 
-    /// The names that any node knows, sorted. Each page has a time limit of its own, or an archive
-    /// would outgrow it. A folder is not read in order, so it is one page.
-    async fn names(&self, prefix: &Key, mut after: Option<Key>) -> Result<Vec<Key>, Error> {
-        let (page, mut names) = (self.s3().map_or(usize::MAX, |_| PAGE), BTreeSet::new());
+    async fn names(&self, prefix: &Key, after: Option<Key>) -> Result<Vec<Key>, Error> {
+        Ok(self.sizes(prefix, after).await?.into_keys().collect())
+    }
+
+    /// The blobs that any node knows. Each page has a time limit of its own, or an archive would
+    /// outgrow it. A folder is not read in order, so it is one page.
+    async fn sizes(
+        &self,
+        prefix: &Key,
+        mut after: Option<Key>,
+    ) -> Result<BTreeMap<Key, u64>, Error> {
+        let (page, mut names) = (self.s3().map_or(usize::MAX, |_| PAGE), BTreeMap::new());
         loop {
             let views = self.gather(|objects| {
                 let blobs = match &after {
                     Some(after) => objects.list_with_offset(Some(prefix), after),
                     None => objects.list(Some(prefix)),
                 };
-                blobs.take(page).map_ok(|blob| blob.location).try_collect().err_into()
+                blobs.take(page).map_ok(|blob| (blob.location, blob.size)).try_collect().err_into()
             });
             let views = views.await?;
-            after = views.iter().filter_map(|view| view.get(page - 1)).min().cloned();
+            after = views.iter().filter_map(|view| view.get(page - 1)).min().map(|it| it.0.clone());
             names.extend(views.into_iter().flatten());
             if after.is_none() {
-                return Ok(names.into_iter().collect());
+                return Ok(names);
             }
         }
     }
 
     /// The answer of each node.
-    async fn gather<F>(&self, ask: impl Fn(Objects) -> F) -> Result<Vec<Vec<Key>>, Error>
+    async fn gather<T, F>(&self, ask: impl Fn(Objects) -> F) -> Result<Vec<Vec<T>>, Error>
     where
-        F: Future<Output = Result<Vec<Key>, Error>>,
+        F: Future<Output = Result<Vec<T>, Error>>,
     {
         Ok(match &*self.backend {
             Backend::Memory(objects) => vec![ask(objects.clone()).await?],

@@ -309,14 +309,16 @@ async fn but_not_if_it_is_only_slow_or_new_blobs_fail_too() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "known issue")]
-async fn an_earlier_versions_copy_outlives_a_bad_block_without_being_written_again() {
-    let site = Site::start().await;
-    let bytes = site.put("blob", MIDDLING).await;
-    let plain = Changes::from([(Place::Blob(copy_key("blob")), Some(bytes.to_vec()))]);
-    RawStores::open(site.config.clone()).unwrap().apply(plain).await.unwrap();
-    site.blobs.get_either("blob", hash(&bytes)).await.unwrap();
+async fn an_earlier_versions_copies_are_parted_once_and_then_outlive_a_bad_block() {
+    let (site, bytes) = (Site::start().await, contents("blob", MIDDLING));
+    let key = &format!("proofs/{}", hash(&bytes));
+    let plain = [key.clone(), copy_key(key)].map(|it| (Place::Blob(it), Some(bytes.to_vec())));
+    RawStores::open(site.config.clone()).unwrap().apply(Changes::from(plain)).await.unwrap();
+    let writes = site.meddle("PUT", || Meddling::Delay(Duration::ZERO));
+    for _term in 0..2 {
+        site.blobs.invert_copies("proofs").await.unwrap();
+    }
+    assert_eq!(writes.load(Relaxed), 1);
     site.spoil_block(&bytes[100..]);
-    let read = site.blobs.get_either("blob", hash(&bytes)).await.map(drop);
-    assert!(read.is_ok(), "known issue: {read:?}");
+    assert!(site.blobs.get_either(key, hash(&bytes)).await.unwrap() == bytes);
 }
