@@ -2,14 +2,17 @@
 
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
+use std::sync::{Arc, Mutex};
 
 use shardproof_circuit::generate::{Generator, Kind};
 use shardproof_client::{Client, ClientConfig, SubmitOptions};
 use shardproof_lab::cluster::{Role, credentials::TOKENS};
-use shardproof_protocol::api::{JobState, Tokens};
+use shardproof_lab::damage::Meddling;
+use shardproof_protocol::api::{JobState, SliceName, Tokens};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 use crate::exhaustion::{head, send, status};
+use crate::lone::OnS3;
 use crate::service::{SMALL, Service, Shape, eventually, pack};
 
 fn spooled(service: &Service) -> Vec<u64> {
@@ -104,6 +107,47 @@ async fn a_granted_url_can_spoil_no_slice_that_was_answered_for() {
     let owner = ClientConfig::new(service.cluster.urls(), service.token("alice"));
     let job = Client::new(owner).unwrap().wait(0).await.unwrap();
     assert_eq!(job.state, JobState::Published, "{job:?}");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_tenant_cannot_abandon_uploads_faster_than_they_are_collected() {
+    let site = OnS3::start(Shape { workers: 0, flags: "--storage-quota-mib 1", ..SMALL }).await;
+    let (service, blobs) = (&site.service, site.config.open().await.unwrap().1);
+    let bob = Client::new(service.cluster.tenant("bob").unwrap()).unwrap();
+    bob.register(&service.folder.path("circuit"), Some(64), |_| {}).await.unwrap();
+    let slices = Vec::from_iter((0..8).map(|at| (SliceName::of(at, 0, &[0; 6000]), vec![0; 6000])));
+    // The bucket deletes nothing of Alice's: the collector cannot list it.
+    let stuck = Arc::new(Mutex::new(Vec::<String>::new()));
+    let folders = stuck.clone();
+    site.bucket.meddle(move |request| {
+        let is_hers = folders.lock().unwrap().iter().any(|id| request.contains(id));
+        (is_hers && request.contains("list-type")).then_some(Meddling::Answer(503))
+    });
+    let mut batch = 0;
+    let (upload, refusal) = loop {
+        assert!(batch < 50, "she has stored over twice her quota");
+        let upload = service.open(batch, 0).await;
+        stuck.lock().unwrap().push(upload.rsplit('/').next().unwrap().into());
+        match service.put_slices(&upload, &slices).await {
+            stored if stored.status != 200 => break (upload, stored.refusal()),
+            _ => service.submit_slices(&upload, 0, &slices).await.ok(),
+        };
+        service.alice.cancel(batch).await.unwrap();
+        service.alice.skip(batch).await.unwrap();
+        batch += 1;
+    };
+    assert_eq!(refusal, "429 queue_full");
+
+    bob.submit(service.circuit, 0, &service.witness(0), <_>::default()).await.unwrap();
+    bob.cancel(0).await.and(bob.skip(0).await).unwrap();
+    let only_hers = async || {
+        let folders = blobs.folders("_uploads").await.unwrap();
+        folders.iter().all(|id| stuck.lock().unwrap().contains(id))
+    };
+    eventually("his witness is collected all the same", only_hers).await;
+    stuck.lock().unwrap().clear();
+    eventually("she goes on", async || service.put_slices(&upload, &slices).await.status == 200)
+        .await;
 }
 
 #[tokio::test]

@@ -1,5 +1,7 @@
 //! The calls of an upload, from its opening to the acknowledgement.
 
+use std::time::Duration;
+
 use futures::future::Either;
 use shardproof_circuit::Digest;
 use shardproof_protocol::{Id, api::JobStatus};
@@ -10,6 +12,7 @@ use crate::{
     keys::{self, SliceRef},
     ledger::{FinishedUpload, Ledger, UploadInfo},
     records::{FailureRecord, Manifest, Statement, Stored, encode},
+    time::Time,
 };
 
 pub enum Opened {
@@ -74,6 +77,16 @@ impl Leader {
         match self.peek(|driver| driver.core.ledger(touch)).await? {
             Ok(upload) => Ok(upload),
             Err(_) => self.read(tenant, move |l, t| l.upload(t, id)).await,
+        }
+    }
+
+    /// See [`Ledger::count_pack`]. As with [`Self::upload`], only a refusal waits.
+    pub async fn count_pack(&self, tenant: &str, id: Id, bytes: u64, url: Duration) -> Result<()> {
+        let (name, life) = (tenant.to_owned(), url.as_micros() as Time);
+        let count = move |l: &mut Ledger| l.count_pack(&name, id, bytes, life);
+        match self.peek(|driver| driver.core.ledger(count)).await? {
+            Err(refusal) => self.call(|_| ()).await.and(Err(refusal)),
+            counted => counted,
         }
     }
 

@@ -4,6 +4,7 @@
 mod circuits;
 mod endings;
 mod housekeeping;
+mod litter;
 mod quota;
 mod revocations;
 mod submission;
@@ -32,7 +33,7 @@ pub use self::{
     submission::{FinishedUpload, Prior, UploadInfo, moved_on},
     views::status_of,
 };
-use self::{circuits::Known, submission::OpenUpload, tenant::Tenant};
+use self::{circuits::Known, litter::Litter, submission::OpenUpload, tenant::Tenant};
 use crate::{
     keys::SliceRef,
     records::{LedgerRecords, Stored},
@@ -110,6 +111,7 @@ pub struct Ledger {
     tenants: BTreeMap<String, Tenant>,
     circuits: BTreeMap<Digest, Known>,
     uploads: BTreeMap<Id, OpenUpload>,
+    litter: BTreeMap<String, Litter>,
     /// The tenant and batch of each live job's run.
     live: BTreeMap<Id, (String, u64)>,
     /// The runs that have left the queue.
@@ -141,6 +143,7 @@ impl Ledger {
             tenants: tenants.into_iter().map(|(name, t)| (name, Tenant::recover(now, t))).collect(),
             circuits: circuits.into_iter().map(|(cut, key)| (cut, key.into())).collect(),
             uploads: uploads.into_iter().map(|(id, u)| (id, OpenUpload::new(now, u))).collect(),
+            litter: BTreeMap::new(),
             live: BTreeMap::new(),
             admitted: BTreeSet::new(),
             revoked,

@@ -1,0 +1,90 @@
+//! What each tenant has really put in the blob store, until the collector has deleted it.
+//!
+//! The quota lets go of an upload when it ends, and lets the first unpublished batch in beyond it.
+//! So by itself it would not bound a tenant that ends uploads faster than they are collected. This
+//! count is not recorded: a new leader's collector soon clears what earlier terms left.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use shardproof_protocol::Id;
+use shardproof_protocol::api::{ApiError, ErrorCode};
+
+use super::Ledger;
+use crate::time::Time;
+
+/// One for what is in use, and one for what waits to be collected.
+const QUOTAS: u64 = 2;
+/// Small blobs are no quicker to delete than large ones.
+const BLOBS_PER_TENANT: u64 = 1 << 21;
+const FOLDERS_PER_TENANT: usize = 1 << 15;
+
+/// Of one tenant.
+#[derive(Default)]
+pub struct Litter {
+    folders: BTreeMap<Id, Folder>,
+    /// Of all its folders.
+    bytes: u64,
+    blobs: u64,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Folder {
+    bytes: u64,
+    blobs: u64,
+    /// It counts until then even if it is empty, since a URL may yet fill it.
+    granted_until: Time,
+}
+
+impl Ledger {
+    /// Counts a pack that is about to be stored, or to get a URL that lasts for so long.
+    pub fn count_pack(
+        &mut self,
+        tenant: &str,
+        upload: Id,
+        bytes: u64,
+        url_life: Time,
+    ) -> Result<(), ApiError> {
+        // A write that fails is counted again when it is repeated.
+        let largest = self.witness_bytes(tenant, self.upload(tenant, upload)?.statement);
+        let (most, now) = (QUOTAS * self.quota(), self.now);
+        let litter = self.litter.entry(tenant.into()).or_default();
+        let own = litter.folders.get(&upload).copied().unwrap_or_default();
+        if litter.bytes - own.bytes > most
+            || litter.blobs - own.blobs > BLOBS_PER_TENANT
+            || (own.blobs == 0 && litter.folders.len() >= FOLDERS_PER_TENANT)
+        {
+            let message =
+                "too many of the tenant's earlier uploads have yet to end or to be deleted";
+            return Err(ApiError::new(ErrorCode::QueueFull, message).retry_after(1000));
+        }
+        let bytes = bytes.min(largest.saturating_sub(own.bytes));
+        (litter.bytes, litter.blobs) = (litter.bytes + bytes, litter.blobs + 1);
+        let granted_until = own.granted_until.max(now + url_life);
+        let folder = Folder { bytes: own.bytes + bytes, blobs: own.blobs + 1, granted_until };
+        litter.folders.insert(upload, folder);
+        Ok(())
+    }
+
+    /// All its slices are stored, so its URLs were not only hoarded.
+    pub(super) fn count_as_complete(&mut self, tenant: &str, upload: Id) {
+        let folder = self.litter.get_mut(tenant).and_then(|it| it.folders.get_mut(&upload));
+        folder.into_iter().for_each(|folder| folder.granted_until = 0);
+    }
+
+    /// Forgets the uploads that are neither in use nor `listed` in the store. Says whose the listed ones are.
+    pub fn collected(&mut self, listed: &BTreeSet<Id>) -> BTreeMap<Id, String> {
+        let (in_use, now, mut owners) = (self.uploads_in_use(), self.now, BTreeMap::new());
+        for (tenant, Litter { folders, bytes, blobs }) in &mut self.litter {
+            let is_gone = |id: &Id, folder: &mut Folder| {
+                !listed.contains(id) && !in_use.contains(id) && folder.granted_until <= now
+            };
+            for (_, gone) in folders.extract_if(.., is_gone) {
+                (*bytes, *blobs) = (*bytes - gone.bytes, *blobs - gone.blobs);
+            }
+            owners.extend(
+                folders.keys().filter(|id| listed.contains(id)).map(|&id| (id, tenant.clone())),
+            );
+        }
+        owners
+    }
+}
