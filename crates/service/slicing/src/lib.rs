@@ -20,6 +20,8 @@ use tokio::task::{JoinHandle, spawn_blocking};
 
 /// A larger shard counts as several, so that the number of threads bounds memory too.
 const SHARD_BYTES_A_THREAD: u64 = 32 << 20;
+/// The largest chunk that a share's own thread takes. It is memory that each tenant adds.
+const RESERVED_WEIGHT: u64 = 2;
 /// A shard is held as bytes and decoded, with a value for each variable and a slice of those.
 const MEMORY_A_SHARD_BYTE: u64 = 6;
 
@@ -144,6 +146,8 @@ pub struct Slicer {
     shared: Arc<Semaphore>,
     /// If it is a share. One of its chunks waits for those threads at a time, so shares take turns.
     waiting: Option<Arc<tokio::sync::Mutex<()>>>,
+    /// One thread that no other share can take, so that several together do not set its pace.
+    reserved: Arc<Semaphore>,
     room: Arc<Room>,
 }
 
@@ -163,16 +167,24 @@ impl Slicer {
 
     fn on(threads: u32, shared: Arc<Semaphore>, most: usize) -> Self {
         let room = Arc::new(Room { most, taken: AtomicUsize::new(0) });
-        Self { threads, idle: Semaphore::new(threads as usize).into(), shared, waiting: None, room }
+        let [idle, reserved] = [threads as usize, 1].map(|threads| Semaphore::new(threads).into());
+        Self { threads, idle, shared, waiting: None, reserved, room }
     }
 
-    async fn take(self, threads: u32) -> (OwnedSemaphorePermit, Option<OwnedSemaphorePermit>) {
+    /// For a chunk that counts as `weight` threads.
+    async fn take(self, weight: u64) -> (OwnedSemaphorePermit, Option<OwnedSemaphorePermit>) {
+        let threads = weight.min(self.threads.into()) as u32;
         let own = self.idle.acquire_many_owned(threads).await.expect("it is never closed");
         let Some(waiting) = self.waiting else { return (own, None) };
         let _first_of_its_share = waiting.lock().await;
         // No more than another share must leave, or a large chunk would wait for that one's.
         let threads = threads.min(self.threads.div_ceil(2));
-        (own, self.shared.acquire_many_owned(threads).await.ok())
+        let taken = tokio::select! {
+            biased;
+            shared = self.shared.acquire_many_owned(threads) => shared,
+            reserved = self.reserved.acquire_owned(), if weight <= RESERVED_WEIGHT => reserved,
+        };
+        (own, taken.ok())
     }
 
     /// The slices of `chunks`, in order, and for each chunk those of all the witnesses. Chunks must be consecutive, from one whose predecessors
@@ -260,10 +272,7 @@ impl Slicer {
         let admitted = chunks.then(move |chunk| {
             let weight = (key.chunks[chunk as usize].shard_bytes + more_slices + tally)
                 .div_ceil(SHARD_BYTES_A_THREAD);
-            slicer
-                .clone()
-                .take(weight.min(threads.into()) as u32)
-                .map(move |permit| (chunk, permit))
+            slicer.clone().take(weight).map(move |permit| (chunk, permit))
         });
         let mut latest: Vec<_> = cuttings.iter().map(|_| oneshot::channel().1).collect();
         let started = admitted.map(move |(chunk, permit)| {
@@ -349,10 +358,11 @@ mod tests {
         let mut eves = Vec::from_iter((0..4).map(|_| take(&eve, 1).now_or_never().unwrap()));
         assert!(take(&alice, 4).now_or_never().is_some());
 
-        let _bobs = [(); 2].map(|()| take(&bob, 1).now_or_never().unwrap());
-        let mut waiting = [take(&bob, 1), take(&bob, 1), take(&alice, 1)];
+        // His third has his own thread, which is not for Alice's large chunk either.
+        let _bobs = [(); 3].map(|()| take(&bob, 1).now_or_never().unwrap());
+        let mut waiting = [take(&bob, 1), take(&bob, 1), take(&alice, 3)];
         assert!(waiting.iter_mut().all(|chunk| chunk.now_or_never().is_none()));
-        eves.truncate(2);
+        eves.truncate(1);
         assert!((&mut waiting[2]).now_or_never().is_some());
     }
 }

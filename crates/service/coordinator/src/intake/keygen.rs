@@ -2,16 +2,17 @@
 //!
 //! Each step is priced before it runs. Tenants generate side by side, on threads of their own, so the
 //! system shares the cores out. No step may take over half the memory, so one tenant keeps no other waiting.
+//! Several can, so a small step may meanwhile try a side lane, which nobody keeps from another for long.
 
-use std::sync::Arc;
+use std::{future::pending, pin::pin, time::Duration};
 
-use futures::future::{BoxFuture, Shared};
+use futures::future::{BoxFuture, Shared, maybe_done};
 use shardproof_circuit::Relation;
 use shardproof_kernels::{Brake, unless_stopped};
 use shardproof_protocol::api::{ApiError, ErrorCode};
 use shardproof_prover::{Appetite, Cut, narrowed};
 use shardproof_slicing::blocking;
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, SemaphorePermit, watch};
 
 use super::{bad_request, store_error};
 use crate::Leader;
@@ -21,26 +22,45 @@ const BUDGET_MIB: u32 = 2 * MOST_MIB;
 const MOST_MIB: u32 = (Appetite::MOST_BYTES >> 20) as u32;
 /// What the smallest step counts as, so that only so many share the cores.
 const LEAST_MIB: u32 = 1024;
+/// The largest step in the side lane, and how long it may keep another from there.
+const SIDE_MIB: u32 = 2048;
+const SIDE_TIME: Duration = Duration::from_secs(10);
 
 /// Ends when the token that asked for the work is revoked.
 pub type Revoked = Shared<BoxFuture<'static, ()>>;
 
-pub struct Budget(Arc<Semaphore>);
+pub struct Budget {
+    main: Semaphore,
+    side: Semaphore,
+    /// How many steps wait for the side lane.
+    waiting: watch::Sender<usize>,
+}
 
 impl Default for Budget {
     fn default() -> Self {
-        Self(Semaphore::new(BUDGET_MIB as usize).into())
+        let (main, side) = (Semaphore::new(BUDGET_MIB as usize), Semaphore::new(1));
+        Self { main, side, waiting: <_>::default() }
+    }
+}
+
+/// Counts a step as waiting until it is dropped.
+struct Waiting<'a>(&'a watch::Sender<usize>);
+
+impl Drop for Waiting<'_> {
+    fn drop(&mut self) {
+        self.0.send_modify(|count| *count -= 1);
     }
 }
 
 impl Budget {
-    /// Runs `work` once there is room for its `bytes`. It has ended when this returns.
+    /// Runs `work` once there is room for its `bytes`. It has ended when this returns. It may be
+    /// stopped once, and begun again.
     pub async fn run<T: Send + 'static>(
         &self,
         bytes: u64,
         threads: usize,
         revoked: &Revoked,
-        work: impl FnOnce() -> T + Send + 'static,
+        work: impl FnOnce() -> T + Clone + Send + 'static,
     ) -> Result<T, ApiError> {
         let mib = bytes >> 20;
         if mib > MOST_MIB.into() {
@@ -50,19 +70,57 @@ impl Budget {
             )));
         }
         let mib = LEAST_MIB.max(mib as u32);
-        let _memory = unless(revoked, self.0.acquire_many(mib)).await?;
-        let brake = Brake::default();
-        let pool = brake.pool(threads).map_err(store_error)?;
-        let mut done = std::pin::pin!(blocking(move || unless_stopped(|| pool.install(work))));
-        let done = match unless(revoked, &mut done).await {
-            Ok(done) => done,
-            Err(_) => {
-                brake.pull();
-                done.await
+        // It keeps its place in the main queue throughout.
+        let mut main = pin!(maybe_done(self.main.acquire_many(mib)));
+        let side = async {
+            tokio::select! {
+                biased;
+                () = &mut main => None,
+                place = self.side_lane(), if mib <= SIDE_MIB => Some(place),
             }
         };
-        done.ok_or_else(stopped)
+        if let mut place @ Some(_) = unless(revoked, side).await? {
+            let ousted = async {
+                tokio::select! { biased; () = &mut main => drop(place.take()), () = self.is_wanted() => return }
+                pending().await
+            };
+            let stop = async { _ = unless(revoked, ousted).await };
+            if let Some(done) = until(stop, threads, work.clone()).await? {
+                return Ok(done);
+            }
+        }
+        unless(revoked, &mut main).await?;
+        until(revoked.clone(), threads, work).await?.ok_or_else(stopped)
     }
+
+    async fn side_lane(&self) -> SemaphorePermit<'_> {
+        self.waiting.send_modify(|count| *count += 1);
+        let _waiting = Waiting(&self.waiting);
+        self.side.acquire().await.expect("it is never closed")
+    }
+
+    /// Returns once a step has had its time in the side lane, and another waits.
+    async fn is_wanted(&self) {
+        tokio::time::sleep(SIDE_TIME).await;
+        let _ = self.waiting.subscribe().wait_for(|&count| count > 0).await;
+    }
+}
+
+/// `None` if `work` was stopped. It has ended when this returns.
+async fn until<T: Send + 'static>(
+    stop: impl Future<Output = ()>,
+    threads: usize,
+    work: impl FnOnce() -> T + Send + 'static,
+) -> Result<Option<T>, ApiError> {
+    let brake = Brake::default();
+    let pool = brake.pool(threads).map_err(store_error)?;
+    let mut done = pin!(blocking(move || unless_stopped(|| pool.install(work))));
+    tokio::select! {
+        biased;
+        () = stop => brake.pull(),
+        done = &mut done => return Ok(done),
+    }
+    Ok(done.await)
 }
 
 /// Waits for `wait`, unless the token goes first.
@@ -109,11 +167,45 @@ mod tests {
     use super::*;
 
     #[tokio::test]
+    async fn no_number_of_endless_steps_keeps_a_brief_one_out() {
+        let (budget, (revoke, revoked)) = (Budget::default(), oneshot::channel::<()>());
+        let revoked = revoked.map(drop).boxed().shared();
+        let endless = [MOST_MIB, MOST_MIB, LEAST_MIB].map(|mib| {
+            budget.run(u64::from(mib) << 20, 1, &revoked, || {
+                loop {
+                    shardproof_kernels::checkpoint();
+                    std::thread::sleep(Duration::from_millis(1));
+                }
+            })
+        });
+        let brief = async {
+            let brief = budget.run(0, 1, &revoked, || 7);
+            let done = tokio::time::timeout(Duration::from_secs(60), brief).await;
+            drop(revoke);
+            done
+        };
+        let (ended, done): (Vec<Result<(), _>>, _) =
+            futures::future::join(futures::future::join_all(endless), brief).await;
+        assert_eq!((ended, done), (vec![Err(stopped()); 3], Ok(Ok(7))));
+    }
+
+    #[tokio::test(start_paused = true)]
+    #[should_panic(expected = "known issue")]
+    async fn a_large_step_does_not_wait_for_two_of_the_largest() {
+        let (budget, never) = (Budget::default(), pending().boxed().shared());
+        let _theirs = budget.main.acquire_many(2 * MOST_MIB).await.unwrap();
+        let large = budget.run(u64::from(MOST_MIB) << 20, 1, &never, || ());
+        let done = tokio::time::timeout(Duration::from_secs(3600), large).await;
+        assert!(done.is_ok(), "known issue: it waits until one of them ends");
+    }
+
+    #[tokio::test]
     async fn the_largest_step_holds_up_no_other_and_stops_with_its_token() {
-        let (budget, never) = (Budget::default(), std::future::pending().boxed().shared());
-        let ((revoke, revoked), (begin, begun)) = (oneshot::channel::<()>(), oneshot::channel());
+        let (budget, never) = (Budget::default(), pending().boxed().shared());
+        let ((revoke, revoked), (begin, mut begun)) =
+            (oneshot::channel::<()>(), watch::channel(()));
         let (revoked, most) = (revoked.map(drop).boxed().shared(), u64::from(MOST_MIB) << 20);
-        let endless = budget.run(most, 1, &revoked, || {
+        let endless = budget.run(most, 1, &revoked, move || {
             begin.send(()).unwrap();
             loop {
                 shardproof_kernels::checkpoint();
@@ -121,13 +213,13 @@ mod tests {
             }
         });
         let others = async {
-            begun.await.unwrap();
+            begun.changed().await.unwrap();
             assert_eq!(budget.run(most, 1, &never, || 7).await, Ok(7));
             assert!(budget.run(2 * most, 1, &never, || ()).await.is_err());
             drop(revoke);
         };
         let (ended, ()): (Result<(), _>, _) = tokio::join!(endless, others);
         assert_eq!(ended, Err(stopped()));
-        assert_eq!(budget.0.available_permits(), BUDGET_MIB as usize);
+        assert_eq!(budget.main.available_permits(), BUDGET_MIB as usize);
     }
 }

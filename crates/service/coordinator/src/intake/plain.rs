@@ -296,7 +296,9 @@ impl Intake {
             .slicer
             .slices(upload.key.clone(), vec![slicing.cutting(&upload.key, spool)?], chunks, shard)
             .boxed()
-            .and_then(|slice| async { Ok((self.storing.take(slice.name.bytes).await, slice)) })
+            .and_then(|slice| async {
+                Ok((upload.allowance.storing.take(slice.name.bytes).await, slice))
+            })
             .map_ok(|(memory, slice)| upload.store(slice, memory).map_err(Stop::Other))
             .try_buffered(STORES_AT_ONCE)
             .boxed()

@@ -21,10 +21,10 @@ fn one_thread() -> Slicer {
 }
 
 #[tokio::test]
-async fn a_tenant_whose_chunks_never_end_leaves_threads_to_the_others() {
+async fn tenants_whose_chunks_never_end_leave_threads_to_the_others() {
     let (cut, slicer) = (custom::cut(12, 1, 3), one_thread());
-    let (eve, alice) = (slicer.share(usize::MAX), slicer.share(usize::MAX));
-    let stuck = (0..16).map(|_| {
+    let [alice, others @ ..] = [(); 5].map(|()| slicer.share(usize::MAX));
+    let stuck = others.iter().cycle().take(64).map(|eve| {
         let witness = vec![Cutting::new(0, custom::witness(12, 0))];
         let never = |_| pending::<Result<Shard, ()>>();
         eve.slices(cut.key.clone(), witness, stream::iter(0..1), never).count()
