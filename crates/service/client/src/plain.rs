@@ -4,24 +4,43 @@ use futures::{StreamExt, stream};
 use reqwest::{Body, Method, RequestBuilder, header::CONTENT_LENGTH};
 use shardproof_circuit::Digest;
 use shardproof_protocol::Id;
-use shardproof_protocol::api::{JobStatus, Submission, UploadStatus};
+use shardproof_protocol::api::{ErrorCode, JobStatus, Submission, UploadStatus};
 use shardproof_slicing::blocking;
 
 use crate::{Client, Error, source::Source, transport::parse};
 
+/// Fewer may be a change of leader.
+const REFUSALS: u32 = 3;
+
 impl Client {
-    /// After a break it continues from where the service says that it got to.
-    pub(crate) async fn send_plain(&self, id: Id, files: &[Source]) -> Result<JobStatus, Error> {
+    /// After a break it continues from where the service says that it got to. If it `may_give_up`, it
+    /// gives `None` once the service seems to have no room to slice the files.
+    pub(crate) async fn send_plain(
+        &self,
+        id: Id,
+        files: &[Source],
+        may_give_up: bool,
+    ) -> Result<Option<JobStatus>, Error> {
         let (mut offset, mut furthest, mut backoff) = (0, 0, self.transport.backoff());
+        let mut refusals = 0;
         loop {
             let path = format!("/v1/uploads/{id}/witness?offset={offset}");
             let tail = FileTail::of(files, offset)?;
             let sent = self.transport.once(Method::PUT, &path, |put| tail.attach(put)).await;
             let error = match sent.and_then(|body| parse(&body)) {
-                Ok(Submission::Job(job)) => return Ok(job),
+                Ok(Submission::Job(job)) => return Ok(Some(job)),
                 Ok(Submission::Upload(_)) => Error::Unreachable("part of the file was lost".into()),
                 Err(error) => error,
             };
+            refusals += match error.code() {
+                Some(ErrorCode::TooLarge) => REFUSALS,
+                Some(ErrorCode::QueueFull | ErrorCode::Unavailable) => 1,
+                _ => 0,
+            };
+            if may_give_up && refusals >= REFUSALS {
+                tracing::warn!(%error, "the service does not take the file; slicing it here");
+                return Ok(None);
+            }
             backoff.after(error).await?;
             offset = self.transport.get::<UploadStatus>(&format!("/v1/uploads/{id}")).await?.offset;
             if offset > furthest {

@@ -72,18 +72,18 @@ impl Client {
                 Submission::Upload(upload) => upload,
             };
             batch.check_unchanged()?;
-            let sent = match self.choose(options.slicing, circuit, &key, &batch).await? {
-                Slicing::Coordinator => {
-                    let sent = self.send_plain(upload.id, &batch.files).await;
-                    sent.map(|job| Submitted { job, witness_bytes: batch.bytes() })
+            let slicing = self.choose(options.slicing, circuit, &key, &batch).await?;
+            let send = async {
+                let is_auto = options.slicing == Slicing::Auto;
+                if slicing == Slicing::Coordinator
+                    && let Some(job) = self.send_plain(upload.id, &batch.files, is_auto).await?
+                {
+                    return Ok(Submitted { job, witness_bytes: batch.bytes() });
                 }
-                slicing => {
-                    SlicedUpload::new(self, &upload, slicing)
-                        .send(circuit, key.clone(), &batch)
-                        .await
-                }
+                // The slices are the same wherever they are made, so it is still the same upload.
+                SlicedUpload::new(self, &upload, slicing).send(circuit, key.clone(), &batch).await
             };
-            match sent {
+            match send.await {
                 Err(e) if e.code() == Some(ErrorCode::NotFound) && openings < MAX_OPENINGS => {}
                 sent => return sent.or_else(|error| batch.check_unchanged().and(Err(error))),
             }

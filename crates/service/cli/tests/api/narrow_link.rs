@@ -1,9 +1,12 @@
 //! Uploads over a link that is slower than everything else.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Instant;
 
 use shardproof_client::{Client, ClientConfig, Slicing};
 use shardproof_lab::cluster::Link;
+use shardproof_lab::damage::{Meddler, Meddling};
 use shardproof_protocol::api::JobState;
 
 use crate::service::{SMALL, Service, Shape, by, eventually};
@@ -77,4 +80,32 @@ async fn a_first_batch_waits_for_no_shards_and_direct_ones_spare_the_link_to_the
     eventually("the shards come by themselves", async || shards() == 64).await;
     let (all, some) = (submit(1, Slicing::Client).await, submit(2, Slicing::Direct).await);
     assert!(some < all, "{some} of {all} MiB passed through the leader");
+}
+
+/// The first is for a witness that carries too much, and the second for a leader with a small disk.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_witness_that_the_leader_will_not_slice_is_sliced_in_the_client() {
+    let service = Service::start(LARGE).await;
+    let proxy = Meddler::before(service.cluster.urls()[0].trim_start_matches("http://")).await;
+    let (proxy, version) = (proxy.unwrap(), shardproof_protocol::API_PROTOCOL.version);
+    for (batch, (status, code)) in (0..).zip([(413, "too_large"), (503, "unavailable")]) {
+        let body = format!(r#"{{"code":"{code}","message":"no"}}"#);
+        let head = format!("shardproof-version: {version}\r\ncontent-length: {}", body.len());
+        let answer = format!("HTTP/1.1 {status} No\r\nconnection: close\r\n{head}\r\n\r\n{body}");
+        let was_plain = Arc::new(AtomicBool::new(false));
+        let seen = was_plain.clone();
+        proxy.meddle(move |request| {
+            seen.fetch_or(request.contains("/witness"), Relaxed);
+            request.contains("/witness").then(|| Meddling::Say(answer.clone()))
+        });
+        let urls = vec![format!("http://{}", proxy.address)];
+        let config = ClientConfig::new(urls, service.token("alice"));
+        let cache = Some(service.folder.path(code));
+        let client = Client::new(ClientConfig { cache, ..config }).unwrap();
+        client
+            .submit(service.circuit, batch, &service.witness(batch), <_>::default())
+            .await
+            .unwrap();
+        assert!(was_plain.load(Relaxed));
+    }
 }

@@ -15,6 +15,8 @@ pub enum Meddling {
     Delay(Duration),
     /// With this status and a date of 1970, without reaching the store.
     Answer(u16),
+    /// With these very bytes, without reaching the store.
+    Say(String),
     /// Its connection is closed so much later, and it never reaches the store.
     GiveUp(Duration),
     /// It and its answer each move so many bytes a second.
@@ -65,6 +67,10 @@ async fn serve(client: TcpStream, target: String, rules: watch::Receiver<Rule>) 
         Some(Meddling::Answer(status)) => {
             let head = "Date: Thu, 01 Jan 1970 00:00:00 GMT\r\nContent-Length: 0\r\nConnection: close\r\n\r\n";
             client.write_all(format!("HTTP/1.1 {status} Meddled\r\n{head}").as_bytes()).await?;
+            return tokio::io::copy(&mut client, &mut tokio::io::sink()).await.map(drop);
+        }
+        Some(Meddling::Say(answer)) => {
+            client.write_all(answer.as_bytes()).await?;
             return tokio::io::copy(&mut client, &mut tokio::io::sink()).await.map(drop);
         }
         Some(Meddling::Delay(delay)) => tokio::time::sleep(delay).await,
