@@ -48,6 +48,19 @@ async fn an_upload_owes_nothing_to_those_that_broke_off_before_it() {
 }
 
 #[tokio::test]
+async fn a_refused_submission_stores_nothing() {
+    let service = Service::start(Shape { workers: 0, ..SMALL }).await;
+    let (upload, slices) = (service.open(0, 0).await, service.slices(&service.witness(0)).await);
+    service.put_slices(&upload, &slices).await.ok();
+    let folder = service.disk("blobs/_uploads").join(upload.rsplit('/').next().unwrap());
+    let before = folder.read_dir().unwrap().count();
+    let body = json!({ "public": vec!["1"; 10_000], "witness": { "slices": names(&slices) } });
+    let refused = service.call("alice", &format!("POST {upload}/submit"), body.to_string()).await;
+    assert_eq!(refused.refusal(), "400 bad_request");
+    assert_eq!(folder.read_dir().unwrap().count(), before);
+}
+
+#[tokio::test]
 async fn files_that_are_part_way_in_do_not_keep_the_first_batch_out() {
     let service = Service::start(Shape { workers: 0, ..SMALL }).await;
     for batch in 1..=16 {

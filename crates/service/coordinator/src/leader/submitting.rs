@@ -129,12 +129,20 @@ impl Leader {
                 };
             return self.change(tenant, repeated).await;
         };
+        // Before the manifest is saved: each other statement would get one of its own.
+        upload.statement.check_public(&public)?;
         let save = async {
             Ok(match witness {
                 Witness::Bad { digest, failure } => (digest, Err(failure)),
                 Witness::Slices(slices) => {
                     let (public, log_chunk) = (format_public(&public), upload.key.log_chunk);
                     let manifest = Manifest { public, log_chunk, slices };
+                    if let (_, Some((_, blob))) = Stored::name(keys::UPLOADS, &manifest) {
+                        // The ledger has the last word on a submission.
+                        let _ = self
+                            .count_pack(tenant, id, 2 * blob.len() as u64, Duration::ZERO)
+                            .await;
+                    }
                     let stored = Stored::save(&self.shop.blobs, &keys::upload(id), &manifest).await;
                     let digests: Vec<_> =
                         manifest.slices.iter().map(|slice| slice.digest).collect();
