@@ -84,6 +84,11 @@ impl Proved {
         &self.stored
     }
 
+    /// Without the record, which may be large. A job needs only to know where that is stored.
+    pub(crate) fn lightened(self) -> Self {
+        Self { record: ProofRecord { public: Vec::new(), proof: Vec::new() }, ..self }
+    }
+
     /// The proof and its public inputs.
     pub fn into_record(self) -> ProofRecord {
         self.record

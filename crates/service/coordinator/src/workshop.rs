@@ -6,6 +6,7 @@ use bytes::Bytes;
 use shardproof_circuit::Digest;
 use shardproof_protocol::Identity;
 use shardproof_store::{Archive, Blobs, Error};
+use tokio::sync::OwnedSemaphorePermit;
 
 use crate::{
     host::{Host, OperatingSystem},
@@ -29,6 +30,7 @@ pub struct Workshop {
     /// The clock, the randomness and the threads.
     pub host: Arc<dyn Host>,
     pub(crate) memory: MemoryBudget,
+    pub(crate) turn: Option<Arc<OwnedSemaphorePermit>>,
 }
 
 impl Workshop {
@@ -41,7 +43,13 @@ impl Workshop {
             identity,
             host: Arc::new(OperatingSystem),
             memory: MemoryBudget::new(),
+            turn: None,
         }
+    }
+
+    /// One that keeps `turn` until its computations have ended, even if their caller has hung up.
+    pub(crate) fn holding(&self, turn: OwnedSemaphorePermit) -> Self {
+        Self { turn: Some(turn.into()), ..self.clone() }
     }
 
     /// Computes off the async threads.
@@ -59,7 +67,8 @@ impl Workshop {
         work: impl FnOnce() -> T + Send + 'static,
     ) -> Result<T, Setback> {
         let (result, done) = tokio::sync::oneshot::channel();
-        self.host.spawn_blocking(cost, Box::new(|| drop(result.send(contain(work)))));
+        let turn = self.turn.clone();
+        self.host.spawn_blocking(cost, Box::new(|| drop((result.send(contain(work)), turn))));
         Ok(done.await.map_err(|_| Setback::Passing("the process is stopping".into()))??)
     }
 

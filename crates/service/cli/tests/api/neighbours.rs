@@ -3,6 +3,7 @@
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
 use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
 
 use shardproof_circuit::generate::{Generator, Kind};
 use shardproof_client::{Client, ClientConfig, SubmitOptions};
@@ -148,6 +149,46 @@ async fn a_tenant_cannot_abandon_uploads_faster_than_they_are_collected() {
     stuck.lock().unwrap().clear();
     eventually("she goes on", async || service.put_slices(&upload, &slices).await.status == 200)
         .await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_tenants_calls_read_only_so_much_at_once() {
+    // Shorter than the leader's patience, so no read that is counted takes the place of another.
+    const WINDOW: Duration = Duration::from_secs(3);
+    let site = OnS3::start(Shape { flags: "--recent-batches 2", ..SMALL }).await;
+    let service = &site.service;
+    for batch in 0..20 {
+        service.alice.skip(batch).await.unwrap();
+    }
+    // Its proof has so many public inputs that it is a blob.
+    let files = Vec::from_iter((0..64).map(|statement| service.witness(statement)));
+    service.alice.submit_all(service.circuit, 20, &files, <_>::default()).await.unwrap();
+    assert_eq!(service.settled(20).await.state, JobState::Published);
+    let is_archived = async || {
+        service.call("alice", "POST /v1/batches/15/cancel", "").await.text().contains("archived")
+    };
+    eventually("the skips are archived", is_archived).await;
+
+    for (call, blobs, most) in
+        [("POST /v1/batches/20/retry", "/proofs/", 4), ("GET /v1/batches?from=0", "/archive/", 100)]
+    {
+        let (reads, get) = (Arc::new(Mutex::new(Vec::new())), format!("GET /shardproof{blobs}"));
+        let seen = reads.clone();
+        site.bucket.meddle(move |request| {
+            request.starts_with(&get).then(|| {
+                seen.lock().unwrap().push(Instant::now());
+                Meddling::Delay(20 * WINDOW)
+            })
+        });
+        let request = head(service, "alice", call, 0) + "\r\n";
+        let _calls =
+            futures::future::join_all((0..50).map(|_| send(service, request.as_bytes()))).await;
+        eventually("it reads", async || !reads.lock().unwrap().is_empty()).await;
+        tokio::time::sleep(WINDOW).await;
+        let reads = reads.lock().unwrap();
+        let early = reads.iter().filter(|&&at| at < reads[0] + WINDOW).count();
+        assert!(early <= most, "{call} has {early} reads under way");
+    }
 }
 
 #[tokio::test]
