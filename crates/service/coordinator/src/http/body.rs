@@ -24,7 +24,7 @@ const MAX_JSON_BYTES: u64 = 16 << 20;
 /// A list of empty strings takes this many times its length once it is parsed.
 const PARSED_GROWTH: u64 = 8;
 /// A connection holds one answer at a time, so the limit on connections bounds these.
-const SMALL_ANSWER: u64 = 32 << 10;
+pub const SMALL_ANSWER: u64 = 32 << 10;
 const STALL: Duration = Duration::from_secs(30);
 const LINGER: Duration = Duration::from_secs(60);
 
