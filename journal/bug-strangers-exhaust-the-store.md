@@ -8,7 +8,7 @@
 
 **Fix.** Copies to strangers are rationed by the bytes of their inputs. That alone left 69 s. The first copy now also goes to whoever last answered for the chunk.
 
-A worker can still use a presigned URL again and again. Only the store could limit that, so it is a known issue.
+That a worker could use one URL again and again was [a bug of its own](bug-url-serves-without-end.md).
 
 **Tests.** `the_backstop_alone_does_so_with_a_store_of_limited_speed` in `timed.rs`, which was ignored, and `a_crowd_is_given_copies_no_faster_…` in the scheduler's `backstop.rs`.
 

@@ -105,7 +105,16 @@ async fn known_faults(blobs: &Blobs, http: &reqwest::Client, key: &str) -> Resul
     let words = unsigned(http, &url).await?.text().await.map_err(failed)?;
     let why = "this is a stock Garage, which can lose blobs; build it with deploy/garage.patch";
     require(!words.contains("Garage") || words.contains("patched for Shardproof"), why)?;
-    Ok("none is known of this store".into())
+    for _ in 0..=crate::blobs::URL_USES {
+        let reply = send(http.get(&url)).await?;
+        if !reply.status().is_success() || reply.content_length() == Some(0) {
+            return Ok("none is known of this store".into());
+        }
+    }
+    let why =
+        "this Garage serves a URL without end; build it again with today's deploy/garage.patch";
+    require(!words.contains("Garage"), why)?;
+    Ok("it serves a URL without end, so limit each address's rate unless it is far faster than the fleet".into())
 }
 
 async fn unsigned(http: &reqwest::Client, url: &str) -> Result<reqwest::Response, Error> {

@@ -38,6 +38,7 @@ use inquest::Inquests;
 use parts::Held;
 pub use parts::{part_key, split_key};
 use s3::S3;
+pub(crate) use s3::URL_USES;
 use suspicions::Suspicions;
 
 /// Garage deletes one after the other, and a request should take well under a second.
@@ -237,7 +238,8 @@ impl Blobs {
     /// A URL that reads this one blob without credentials, if the store has URLs. That of a
     /// [`part_key`] reads only the part, which must be named in a `Range` header.
     ///
-    /// The store is not asked. The URL names one node, and fails if that node is behind.
+    /// The store is not asked. The URL names one node, and fails if that node is behind. Our Garage
+    /// serves it only a few times.
     pub async fn presign_get(&self, key: &str, ttl: Duration) -> Option<String> {
         let (blob, range) = split_key(key);
         self.s3()?.presign_get(&parse(blob).ok()?, range, ttl).await.ok()

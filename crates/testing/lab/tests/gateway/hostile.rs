@@ -339,7 +339,6 @@ async fn a_key_has_one_place_in_the_queue_for_sessions() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue")]
 async fn one_order_does_not_let_a_stranger_download_without_end() {
     patiently(async {
         let site = Site::new();
@@ -357,7 +356,7 @@ async fn one_order_does_not_let_a_stranger_download_without_end() {
             let got = reqwest::get(&sources[0].key).await;
             downloads += usize::from(got.is_ok_and(|it| it.status().is_success()));
         }
-        assert!(downloads <= 4, "known issue: one URL served {downloads} downloads");
+        assert!((1..=4).contains(&downloads), "one URL served {downloads} downloads");
     })
     .await;
 }
