@@ -55,6 +55,15 @@ async fn a_plain_upload_is_proved_as_it_arrives_and_resumes_by_offset() {
 }
 
 #[tokio::test]
+async fn a_call_that_a_stale_one_overtakes_may_be_repeated() {
+    let service = Service::start(Shape { workers: 0, ..MIXED }).await;
+    let (upload, witness) = (service.open(0, 0).await, service.witness_bytes(0));
+    let mut sound = start_sending(&service, &upload, &witness, 1000).await;
+    let _stale = start_sending(&service, &upload, &witness, 2000).await;
+    assert_eq!(crate::exhaustion::status(&mut sound).await, "503");
+}
+
+#[tokio::test]
 async fn a_plain_upload_may_come_in_crumbs() {
     let service = Service::start(MIXED).await;
     let (upload, witness) = (service.open(0, 0).await, service.witness_bytes(0));

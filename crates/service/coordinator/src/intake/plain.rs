@@ -166,7 +166,9 @@ impl Intake {
         let appended = tokio::select! {
             biased;
             _ = newer_call.changed() => {
-                Err(ApiError::new(ErrorCode::Conflict, "a newer call continues this upload"))
+                // It may only have arrived later, and be the one that its caller has given up.
+                let message = "a newer call continues this upload; ask for its offset";
+                Err(ApiError::new(ErrorCode::Unavailable, message).retry_after(200))
             }
             appended = self.take_part(upload, &file, offset, body) => appended,
         };
