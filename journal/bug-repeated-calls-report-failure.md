@@ -8,4 +8,4 @@
 
 **Fix.** A skip that conflicts reads the job, archived or not, and succeeds if it is skipped. A retired circuit, and one that is beyond the price, refuse only what is new.
 
-**Test.** `a_skip_can_be_repeated_once_its_batch_is_archived` and `replacing_a_setup_retires_its_keys_and_registering_again_makes_new_ones`, in the API tests.
+**Test.** `a_skip_or_a_retry_can_be_repeated_once_its_batch_is_archived` and `replacing_a_setup_retires_its_keys_and_registering_again_makes_new_ones`, in the API tests.

@@ -127,7 +127,7 @@ async fn only_the_leader_tells_of_an_upload_and_it_knows_what_others_stored() {
 }
 
 #[tokio::test]
-async fn a_skip_can_be_repeated_once_its_batch_is_archived() {
+async fn a_skip_or_a_retry_can_be_repeated_once_its_batch_is_archived() {
     let service = Service::start(Shape { flags: "--recent-batches 1", ..SMALL }).await;
     service.alice.skip(0).await.unwrap();
     service.submit(1, 1).await.unwrap();
@@ -139,6 +139,8 @@ async fn a_skip_can_be_repeated_once_its_batch_is_archived() {
     eventually("the first two are archived", is_archived).await;
     assert_eq!(service.alice.skip(0).await.unwrap().state, JobState::Skipped);
     assert_eq!(code(service.alice.skip(1).await), ErrorCode::Conflict);
+    assert_eq!(service.alice.retry(1).await.unwrap().state, JobState::Published);
+    assert_eq!(code(service.alice.retry(0).await), ErrorCode::Conflict);
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
