@@ -31,6 +31,8 @@ pub struct Litter {
 struct Folder {
     bytes: u64,
     blobs: u64,
+    /// Those of its bytes that have had a URL.
+    granted: u64,
     /// It counts until then even if it is empty, since a URL may yet fill it.
     granted_until: Time,
 }
@@ -44,12 +46,13 @@ impl Ledger {
         bytes: u64,
         url_life: Time,
     ) -> Result<(), ApiError> {
-        // A write that fails is counted again when it is repeated.
         let largest = self.witness_bytes(tenant, self.upload(tenant, upload)?.statement);
         let (most, now) = (QUOTAS * self.quota(), self.now);
         let litter = self.litter.entry(tenant.into()).or_default();
         let own = litter.folders.get(&upload).copied().unwrap_or_default();
+        let granted = own.granted + if url_life > 0 { bytes } else { 0 };
         if litter.bytes - own.bytes > most
+            || granted > largest
             || litter.blobs - own.blobs > BLOBS_PER_TENANT
             || (own.blobs == 0 && litter.folders.len() >= FOLDERS_PER_TENANT)
         {
@@ -57,10 +60,12 @@ impl Ledger {
                 "too many of the tenant's earlier uploads have yet to end or to be deleted";
             return Err(ApiError::new(ErrorCode::QueueFull, message).retry_after(1000));
         }
-        let bytes = bytes.min(largest.saturating_sub(own.bytes));
+        // We store each slice once, however often a write that fails is repeated.
+        let bytes = bytes.min((largest + granted).saturating_sub(own.bytes));
         (litter.bytes, litter.blobs) = (litter.bytes + bytes, litter.blobs + 1);
         let granted_until = own.granted_until.max(now + url_life);
-        let folder = Folder { bytes: own.bytes + bytes, blobs: own.blobs + 1, granted_until };
+        let folder =
+            Folder { bytes: own.bytes + bytes, blobs: own.blobs + 1, granted, granted_until };
         litter.folders.insert(upload, folder);
         Ok(())
     }

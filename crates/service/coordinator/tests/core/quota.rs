@@ -205,3 +205,12 @@ fn the_first_batch_is_let_in_however_many_uploads_it_has_left() {
         core.ledger(|l| l.promise("tenant", upload)).unwrap();
     }
 }
+
+#[test]
+fn an_upload_gets_urls_for_one_witness_whatever_is_forgotten_of_its_slices() {
+    let (mut core, cut) = core_with_a_circuit();
+    let (upload, half) = (open(&mut core, &cut, 0), cut.key.max_witness_bytes() / 2);
+    let mut count = |url_life| core.ledger(|l| l.count_pack("tenant", upload, half, url_life));
+    assert_eq!([(); 3].map(|()| count(1).is_ok()), [true, true, false]);
+    (0..10).for_each(|_through_the_leader| count(0).unwrap());
+}
