@@ -25,7 +25,7 @@ pub fn blobs(circuit: Digest, gates: u64) -> impl Iterator<Item = String> {
 }
 
 /// Nothing records these blobs' digests, so each carries one that covers its key as well.
-fn seal(key: &str, numbers: &[u8]) -> [u8; 32] {
+pub fn seal(key: &str, numbers: &[u8]) -> [u8; 32] {
     Digest::of(&[key.as_bytes(), numbers].concat()).0
 }
 

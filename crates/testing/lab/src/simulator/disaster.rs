@@ -35,6 +35,7 @@ impl World {
             return Ok(());
         }
         tracing::info!(records = left.len(), "the simulator puts the metadata store back");
+        self.put_sources()?;
         self.is_restoring = true;
         (0..self.coordinators.len()).for_each(|seat| self.crash_coordinator(seat));
         self.metadata.replace(left);

@@ -10,6 +10,7 @@ use bytes::Bytes;
 use object_store::memory::InMemory;
 use shardproof_accountable::{Head, Pin};
 use shardproof_circuit::Digest;
+use shardproof_coordinator::intake::sources;
 use shardproof_coordinator::records::{EntryRecord, FeedHead, JobRecord, RunRecord, decode, key};
 use shardproof_coordinator::{Workshop, evidence, keys, worth};
 use shardproof_protocol::api::Pack;
@@ -190,6 +191,14 @@ impl World {
         let (blobs, circuit) = (self.blobs(), &self.statements[0]);
         for bytes in circuit.shards.iter().chain(&circuit.bases) {
             at_once(blobs.put(&keys::key(Digest::of(bytes)), bytes.clone().into()))?;
+        }
+        Ok(())
+    }
+
+    /// What else a registration stores. Only a restore looks for it.
+    pub(super) fn put_sources(&self) -> Result<()> {
+        for key in sources::blobs(super::calls::CIRCUIT, self.statements[0].key.gates) {
+            at_once(self.blobs().put(&key, sources::seal(&key, &[]).to_vec().into()))?;
         }
         Ok(())
     }
