@@ -15,6 +15,6 @@ A `submit` that is refused because the batch is final ends its upload, so a clie
 
 **Cost.** Such uploads count against the quota for up to `--upload-expiry`.
 
-**Still open.** A tenant that leaves 1,536 uploads with slices is refused even its first unpublished batch, until it submits some or they expire. No fix exists.
-Each upload is a record, so one of three things must give: that a slice which was answered for stays, that the first batch is always let in, or that no tenant can fill the metadata store.
+**Still open.** A tenant that leaves 1,536 uploads with slices is refused even its first unpublished batch, until it submits some or they expire. So are its slices, once such uploads hold twice its quota. No fix exists.
+Each upload is a record, so one of three things must give: that a slice which was answered for stays, that the first batch is always let in, or that no tenant can fill the stores.
 The second loses nothing, and harms only the tenant that caused it. `the_first_batch_is_let_in_however_many_uploads_it_has_left` is expected to fail.

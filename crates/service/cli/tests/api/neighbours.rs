@@ -146,7 +146,10 @@ async fn a_tenant_cannot_abandon_uploads_faster_than_they_are_collected() {
         folders.iter().all(|id| stuck.lock().unwrap().contains(id))
     };
     eventually("his witness is collected all the same", only_hers).await;
-    stuck.lock().unwrap().clear();
+
+    // What a backup keeps from the collector is not her doing.
+    let now = std::time::UNIX_EPOCH.elapsed().unwrap().as_secs();
+    blobs.put(&format!("_journals/backup-{now}-0/request"), "".into()).await.unwrap();
     eventually("she goes on", async || service.put_slices(&upload, &slices).await.status == 200)
         .await;
 }

@@ -1,6 +1,6 @@
 //! The bound on what a tenant keeps in the blob store.
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
 use shardproof_circuit::{Digest, generate::Kind};
 use shardproof_coordinator::{
@@ -213,4 +213,19 @@ fn an_upload_gets_urls_for_one_witness_whatever_is_forgotten_of_its_slices() {
     let mut count = |url_life| core.ledger(|l| l.count_pack("tenant", upload, half, url_life));
     assert_eq!([(); 3].map(|()| count(1).is_ok()), [true, true, false]);
     (0..10).for_each(|_through_the_leader| count(0).unwrap());
+}
+
+#[test]
+fn what_an_upload_stored_counts_until_the_collector_no_longer_finds_it() {
+    let (cut, limits) = (huge(), Limits { storage_quota_mib: 16 << 10, ..Limits::default() });
+    let mut core = core_with(Policy { limits, ..Policy::default() }, &cut);
+    let store = |core: &mut Core| {
+        let upload = open(core, &cut, 0);
+        core.ledger(|l| l.count_pack("tenant", upload, 3 << 30, 0)).ok().map(|()| upload)
+    };
+    let listed: BTreeSet<_> = (0..100).map_while(|_| store(&mut core)).collect();
+    assert_eq!(core.ledger(|l| l.collected(&listed)).len(), 11);
+    assert!(store(&mut core).is_none());
+    core.ledger(|l| l.collected(&BTreeSet::new()));
+    assert!(store(&mut core).is_some());
 }
