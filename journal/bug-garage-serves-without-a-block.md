@@ -11,3 +11,4 @@
 **Test.** `a_node_serves_only_once_it_has_every_block_that_a_peer_has` in `crates/testing/lab/tests/stores/operations.rs`.
 
 We could not make the old script fail on a disk that was merely slow: with 700 ms a sync on all three nodes, it and the new one both caught up in four minutes.
+With 3 s a sync on all three, which is longer than the timeout, both had three missed blocks in about three minutes. So did they with 2.5 s on the returning node alone. None of these runs was under load.

@@ -249,6 +249,27 @@ async fn a_node_serves_only_once_it_has_every_block_that_a_peer_has() {
     assert_eq!(raw(&stores.config_through(0).open().await.unwrap().1, "blob").await, Ok(bytes));
 }
 
+/// A kill can leave it with a block's row, and with neither the block nor the order to fetch it.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_node_fetches_a_block_whose_row_it_has_already() {
+    let (_dir, stores) = cluster().await;
+    let node = &stores.garage[0];
+    node.kill();
+    stores.config().open().await.unwrap().1.put("blob", contents("blob", 100_000)).await.unwrap();
+    let blocks = |action: &str| {
+        let mut find = Command::new("find");
+        find.arg(node.disk().join("data")).args(["-size", "100000c", action]);
+        find.output().unwrap().stdout
+    };
+    for _ in 0..2 {
+        node.restart().unwrap();
+        stores.ready().await.unwrap();
+        node.kill();
+        assert!(!blocks("-print").is_empty());
+        blocks("-delete");
+    }
+}
+
 /// Waits until the member's script has a child with this in its arguments, and kills that.
 async fn end_child(member: &Member, argument: &str) {
     let script = member.process().id().unwrap();
