@@ -1,5 +1,6 @@
 //! The procedures of docs/stores.md.
 
+use std::cell::Cell;
 use std::fs;
 use std::path::Path;
 use std::process::Command;
@@ -268,6 +269,22 @@ async fn a_node_fetches_a_block_whose_row_it_has_already() {
         assert!(!blocks("-print").is_empty());
         blocks("-delete");
     }
+}
+
+/// Garage by itself waits half a minute between tries, and would not make so many.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_others_keep_dialling_a_node_that_they_have_lost() {
+    let (_dir, stores) = cluster().await;
+    stores.garage[2].kill();
+    let (host, port) = stores.garage[2].address().split_once(':').unwrap();
+    let listener = std::net::TcpListener::bind((host, port.parse::<u16>().unwrap() + 1)).unwrap();
+    listener.set_nonblocking(true).unwrap();
+    let dials = Cell::new(0);
+    let count = async || {
+        dials.set(dials.get() + listener.incoming().map_while(Result::ok).count());
+        dials.get() >= 24
+    };
+    eventually("two dozen tries", count).await;
 }
 
 /// Waits until the member's script has a child with this in its arguments, and kills that.
