@@ -36,6 +36,10 @@ async fn it_passes_beside_a_running_service_and_leaves_nothing() {
     assert_eq!(blobs.list("_doctor").await, Ok(Vec::new()));
     assert!(!log(site.coordinator()).contains("not leading"));
 
+    let unwritable = StoreConfig { dir: "/proc/absent".into(), ..site.config.clone() };
+    let flags = format!("{TEST_SETUP} --api-ca @absent");
+    assert_eq!(failures(&site.service, &unwritable, &flags).await, ["folder", "api-ca"]);
+
     let seaweedfs = Lone::seaweedfs(&site.service.folder.path("")).await.unwrap();
     let other = Lone::config(&site.config.dir, &site.etcd.address, &seaweedfs.address);
     assert_eq!(failures(&site.service, &other, TEST_SETUP).await, [""; 0]);

@@ -2,10 +2,12 @@
 
 use std::collections::BTreeMap;
 use std::fs;
+use std::io::Write;
 use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
+use rustix::fs::{XattrFlags, getxattr, setxattr};
 use shardproof_lab::process::{Launch, Process};
 
 use crate::common::Folder;
@@ -104,6 +106,32 @@ fn token_commands_that_race_all_take_effect() {
     let listed = token("list")["tenants"]["new"].take();
     let listed = listed.as_array().unwrap();
     assert!(listed.len() == kept.len() && kept.iter().all(|hash| listed.contains(hash)));
+}
+
+#[test]
+fn a_changed_tenants_file_reaches_all_who_read_the_old_one() {
+    let (folder, name) = (Folder::new(), "system.posix_acl_access");
+    let (file, add) = (
+        folder.path("config/tenants.hashed.toml"),
+        "token add --market --tenants config/tenants.hashed.toml",
+    );
+    folder.run(0, CONFIGURE);
+    fs::hard_link(&file, folder.path("link")).unwrap();
+    folder.run(2, add);
+    fs::remove_file(folder.path("link")).unwrap();
+
+    // As `setfacl -m u:1:r` leaves it: a version, and then each entry's tag, rights and user.
+    let words = [2, 0x6_0001, !0, 0x4_0002, 1, 0x4, !0, 0x4_0010, !0, 0x20, !0];
+    let acl = words.map(u32::to_le_bytes).concat();
+    if let Err(error) = setxattr(&file, name, &acl, XattrFlags::empty()) {
+        // Not `eprintln`, which the harness hides for a test that passes.
+        return writeln!(std::io::stderr(), "SKIPPED: this file system keeps no ACL: {error}")
+            .unwrap();
+    }
+    folder.run(0, add);
+    let mut kept = vec![0; acl.len()];
+    getxattr(&file, name, &mut kept[..]).unwrap();
+    assert_eq!(kept, acl);
 }
 
 fn up(folder: &Folder, flags: &str) -> Launch {

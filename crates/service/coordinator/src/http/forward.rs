@@ -42,16 +42,21 @@ pub async fn if_asked(State(api): State<Api>, mut call: Request, next: Next) -> 
     }
 }
 
+/// What a standby forwards with, trusting only this authority.
+pub fn forwarding_client(authority: Option<&Path>) -> anyhow::Result<reqwest::Client> {
+    let pem = authority.map(std::fs::read).transpose()?.unwrap_or_default();
+    Ok(reqwest::Client::builder()
+        .tls_certs_only(Certificate::from_pem_bundle(&pem)?)
+        .redirect(redirect::Policy::none())
+        .no_proxy()
+        // The leader counts a connection against one caller, so callers must not share any.
+        .pool_max_idle_per_host(0)
+        .build()?)
+}
+
 impl Forwarder {
     pub fn new(node: Node, authority: Option<&Path>) -> anyhow::Result<Self> {
-        let pem = authority.map(std::fs::read).transpose()?.unwrap_or_default();
-        let http = reqwest::Client::builder()
-            .tls_certs_only(Certificate::from_pem_bundle(&pem)?)
-            .redirect(redirect::Policy::none())
-            .no_proxy()
-            // The leader counts a connection against one caller, so callers must not share any.
-            .pool_max_idle_per_host(0)
-            .build()?;
+        let http = forwarding_client(authority)?;
         Ok(Self { node, http, called: Notify::new(), silence: watch::Sender::new(()) })
     }
 
