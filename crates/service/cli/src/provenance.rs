@@ -20,7 +20,7 @@ impl Provenance {
     fn new(key: &OpeningKey, insecure: bool) -> Self {
         Self {
             setup: key.fingerprint(),
-            ceremony: key.setup().ceremony().map(Into::into),
+            ceremony: key.setup().ceremony().filter(|_| !insecure).map(Into::into),
             insecure,
         }
     }

@@ -179,14 +179,36 @@ async fn a_key_with_a_planted_point_is_not_named_after_a_ceremony() {
     assert!(!said.contains("Hermez") && !said.contains(&setup.id().to_string()), "{said}");
 
     let Setup::Powers(powers) = &setup else { panic!("powers of tau") };
-    let (mut points, mut bytes) = (powers.points(0..16).unwrap(), Vec::new());
-    points[15] = points[14];
-    points.iter().for_each(|point| write_g1(&mut bytes, point));
-    let mut forged = PowersWriter::create(folder.path("forged"), 4).unwrap();
-    forged.push(&bytes).unwrap();
-    let (forged, mut in_g1) = (Setup::Powers(forged.finish(powers.squares(), false).unwrap()), key);
-    let basis = forged.basis_bytes(Place { log_rows: 4, log_chunk: 4, chunk: 0 }).unwrap();
-    in_g1.chunks[0].basis = Digest::of(&basis);
-    assert_eq!(named(HERMEZ.as_ref(), &in_g1).await, None);
-    assert_eq!(named(&folder.path("forged"), &in_g1).await, None);
+    let forge = |name: &str, at: usize, insecure| {
+        let (mut points, mut bytes) = (powers.points(0..16).unwrap(), Vec::new());
+        points[at] = points[0];
+        points.iter().for_each(|point| write_g1(&mut bytes, point));
+        let mut forged = PowersWriter::create(folder.path(name), 4).unwrap();
+        forged.push(&bytes).unwrap();
+        Setup::Powers(forged.finish(powers.squares(), insecure).unwrap())
+    };
+    let mut in_basis = key.clone();
+    let basis =
+        forge("forged", 15, false).basis_bytes(Place { log_rows: 4, log_chunk: 4, chunk: 0 });
+    in_basis.chunks[0].basis = Digest::of(&basis.unwrap());
+    assert_eq!(named(HERMEZ.as_ref(), &in_basis).await, None);
+    assert_eq!(named(&folder.path("forged"), &in_basis).await, None);
+
+    let combining = forge("early", 3, false).combining_key(4, 4).unwrap();
+    let setups = Setups::open(&[HERMEZ.into()], false).unwrap();
+    setups.vouch_for(&CutKey { combining, ..key.clone() }).await.unwrap_err();
+
+    // The true file goes bad after it was checked.
+    fs::copy(HERMEZ, folder.path("srs")).unwrap();
+    let setups = Setups::open(&[folder.path("srs")], false).unwrap();
+    let in_two = cut_keys(&setup, &circuit, 3, |_, _, _| Ok(())).unwrap();
+    assert_eq!(setups.ceremony_of(&in_two).await, Some("Hermez"));
+    fs::write(folder.path("srs"), []).unwrap();
+    assert_eq!(setups.ceremony_of(&in_basis).await, None);
+
+    forge("unchecked", 15, true);
+    let made = folder.run(0, "keygen --srs unchecked --circuit circuit --out keys");
+    assert!(made["ceremony"].is_null(), "{made}");
+    let setups = Setups::open(&[folder.path("unchecked")], true).unwrap();
+    assert!(setups.to_string().contains("INSECURE"), "{setups}");
 }
