@@ -6,9 +6,10 @@
 
 **Cause.** It renamed its three files over whatever was there.
 
-**Fix.** It refuses a folder with another verifying key, or with no key and another `circuit` or `setup`. Beside the same key it writes the other two again, which mends them. The check and the
-renaming hold a lock on the folder, and the files are synced.
+**Fix.** It refuses a folder in which any of the three has other bytes. The check and the renaming hold a lock on the folder, and the files are synced.
 
-**Test.** `keygen_mends_its_own_keys_and_replaces_no_others` in `crates/service/cli/tests/operator/files.rs`.
+A first version mended the other two files beside an equal verifying key. An independent tester showed that this cut a whole setup down to the circuit's size.
 
-**Cost.** To make other keys in a folder, remove the old ones first. The refusal comes only once the keys are made.
+**Test.** `keygen_adds_what_is_missing_and_replaces_nothing` in `crates/service/cli/tests/operator/files.rs`.
+
+**Cost.** To make other keys in a folder, or to mend a damaged file, remove what is there first. The refusal comes only once the keys are made.

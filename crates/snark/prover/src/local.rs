@@ -278,10 +278,9 @@ struct Loaded {
     basis: Option<Basis>,
 }
 
-/// Beside the same verifying key, the other files may be replaced: that mends them.
+/// A repeated command finds its own files there. A damaged one cannot be told from somebody else's.
 fn check_free(folder: &Path, draft: &Path) -> Result<()> {
-    let has_key = folder.join(VERIFYING_KEY).exists();
-    for name in if has_key { &[VERIFYING_KEY][..] } else { &[CIRCUIT, SETUP] } {
+    for name in [VERIFYING_KEY, CIRCUIT, SETUP] {
         let (old, new) = (folder.join(name), draft.join(name));
         if old.exists() && Digest::of_files([&old])? != Digest::of_files([&new])? {
             let old = old.display();

@@ -70,7 +70,7 @@ fn a_setup_is_written_whole_and_never_replaced() {
 }
 
 #[test]
-fn keygen_mends_its_own_keys_and_replaces_no_others() {
+fn keygen_adds_what_is_missing_and_replaces_nothing() {
     let folder = Folder::new();
     let keygen = |status, made: &str, out: &str| {
         folder.run(status, &format!("keygen --srs srs --circuit {made}/circuit --out {out}"))
@@ -83,7 +83,9 @@ fn keygen_mends_its_own_keys_and_replaces_no_others() {
     let before = ["keys", "1"].map(|name| contents(&folder.path(name)));
     keygen(2, "2", "keys");
     keygen(2, "2", "1");
-    fs::write(folder.path("keys/setup"), "damaged").unwrap();
+    fs::write(folder.path("keys/setup"), "a larger one").unwrap();
+    keygen(2, "1", "keys");
+    fs::remove_file(folder.path("keys/setup")).unwrap();
     keygen(0, "1", "keys");
     assert_eq!(["keys", "1"].map(|name| contents(&folder.path(name))), before);
     keygen(0, "1", "1");
