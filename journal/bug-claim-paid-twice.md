@@ -7,8 +7,10 @@
 
 **Cause.** A market's books held only receipts, so nothing knew that a claim had been paid.
 
-**Fix.** What `claim --json` prints goes into the books beside the receipts, and `tally`, `claim` and `receipts --resume` read it there. A worker whose claim was paid in full is left out of
-the run's later receipt. Other workers of that run are paid as usual.
+**Fix.** What `claim --json` prints goes into the books beside the receipts, and `tally`, `claim` and `receipts --resume` read it there. A claim that was paid is set off
+against the run's later receipt, and against later claims.
+
+A first version left the worker out of that receipt. An independent tester showed that it then got nothing for the work that it did after the restore.
 
 We did not make the claim wait until its run cannot end again. No receipt says that, and the true claim of a run that the restore lost would never stand.
 

@@ -30,13 +30,15 @@ pub struct Shortfall {
     pub cost: u64,
 }
 
-/// A claim on one run that a market has paid. No later claim of that worker on that run stands.
+/// A claim on one run that a market has paid.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
 pub struct Settled {
     /// Who was paid.
     pub worker: Address,
     /// For which run.
     pub run: Id,
+    /// What was paid.
+    pub cost: u64,
     /// The run had no receipt, so the claim was for all its work. After a restore one may yet come.
     #[serde(default)]
     pub in_full: bool,
@@ -80,6 +82,20 @@ impl Promised {
             missing,
             cost,
         })
+    }
+}
+
+impl Shortfall {
+    /// What is left of it after these claims, which are of its worker and run. One that was paid in
+    /// full is set off against the receipt first, which is `paid`.
+    pub fn after(self, settled: &[Settled], paid: &Payslip) -> Option<Self> {
+        let sum = |in_full| {
+            let claims = settled.iter().filter(|claim| claim.in_full == in_full);
+            claims.fold(0, |sum, claim| claim.cost.saturating_add(sum))
+        };
+        let cost = self.cost.saturating_sub(sum(true).saturating_sub(paid.earned()));
+        let cost = cost.saturating_sub(sum(false));
+        (cost > 0 || settled.is_empty()).then_some(Self { cost, ..self })
     }
 }
 

@@ -215,21 +215,32 @@ async fn a_claim_that_was_paid_is_not_paid_again_by_a_later_receipt_or_claim() {
     let feed = rig.receipts(1).await;
     let (seat, worker) = rig.paid(&feed).await[0];
     rig.earnings(0, seat, "--all");
-    let mut due = rig.tally()["proved_cost"].take();
+    let due = rig.tally()["proved_cost"].take();
 
     let (own, key) = (&feed[0].receipt.receipt, rig.receipt_key());
     let other = SignedReceipt::sign(&key, Receipt { run: Id::default(), ..own.clone() });
     let again = Receipt { number: 1, previous: Some(other.digest), ..own.clone() };
     rig.save("paid.json", [NumberedReceipt::from(other)]);
     rig.save("new.json", [NumberedReceipt::from(SignedReceipt::sign(&key, again))]);
-    rig.save("settled.json", rig.claim(0, "paid.json"));
+    let mut settled = rig.claim(0, "paid.json");
+    rig.save("settled.json", &settled);
 
-    let tally = format!("tally new.json --signer {} --paid paid.json settled.json", key.address());
-    let tally = rig.folder.run(0, &tally);
-    due.as_object_mut().unwrap().remove(&worker.to_string()).unwrap();
-    assert_eq!(tally["proved_cost"], due);
-    assert_eq!(tally["settled"], json!({ own.run.to_string(): [worker] }));
+    let words = format!("tally new.json --signer {} --paid paid.json settled.json", key.address());
+    let (tally, cost) = (rig.folder.run(0, &words), settled["owed"][0]["cost"].as_u64().unwrap());
+    let earned = |costs: &Value| {
+        let own = &costs[worker.to_string()];
+        ["used", "used_hedge", "redone"].iter().filter_map(|it| own[it].as_u64()).sum::<u64>()
+    };
+    assert_eq!((earned(&due), earned(&tally["proved_cost"])), (cost, 0));
+    assert_eq!(tally["settled"], json!({ own.run.to_string(): { worker.to_string(): cost } }));
     rig.claim(1, "paid.json settled.json");
+    rig.claim(1, "paid.json settled.json new.json");
+
+    // What the worker did beyond the claim is still paid.
+    settled["owed"][0]["cost"] = (cost - 7).into();
+    rig.save("settled.json", settled);
+    assert_eq!(earned(&rig.folder.run(0, &words)["proved_cost"]), 7);
+    assert_eq!(rig.claim(0, "paid.json settled.json")["owed"][0]["cost"], 7);
 }
 
 #[tokio::test(flavor = "multi_thread")]
