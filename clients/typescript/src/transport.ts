@@ -1,7 +1,7 @@
 /** One call to a coordinator, and repeating it until the leader answers. */
 
 import { type BigIntStats, readFileSync, statSync } from "node:fs";
-import { open } from "node:fs/promises";
+import { open, stat } from "node:fs/promises";
 import http from "node:http";
 import https from "node:https";
 import { buffer } from "node:stream/consumers";
@@ -52,7 +52,11 @@ export class Source {
       while (start < this.size) {
         const { buffer, bytesRead } = await file.read(Buffer.allocUnsafe(blockBytes), 0, blockBytes, start);
         const [now, was] = [await file.stat({ bigint: true }), this.#stat];
-        if (bytesRead === 0 || now.ino !== was.ino || now.size !== was.size || now.mtimeNs !== was.mtimeNs) {
+        // `cp -p` puts the time of writing back, and not that of change. Moving the file alters the latter
+        // too, and does no harm, so it counts only while the file has its name.
+        const named = await stat(this.path, { bigint: true }).catch(() => undefined);
+        const isTouched = named?.ino === was.ino && named.ctimeNs !== was.ctimeNs;
+        if (bytesRead === 0 || isTouched || now.ino !== was.ino || now.size !== was.size || now.mtimeNs !== was.mtimeNs) {
           throw new BadFile(`${this.path} changed while it was sent`);
         }
         start += bytesRead;

@@ -36,7 +36,19 @@ impl Source {
 
     /// What was read of a file that has changed since may be part of another, or zeros.
     pub fn check_unchanged(&self) -> Result<(), Error> {
+        // `cp -p` puts the time of writing back, and not that of change. Moving the file alters
+        // the latter too, and does no harm, so it counts only while the file has its name.
+        let change = |file: &Metadata| (file.ctime(), file.ctime_nsec());
+        let is_touched =
+            |now: Metadata| now.ino() == self.was.ino() && change(&now) != change(&self.was);
+        if self.path.metadata().is_ok_and(is_touched) {
+            return Err(self.changed());
+        }
         self.compare(self.file.metadata())
+    }
+
+    fn changed(&self) -> Error {
+        Error::file(&self.path, "it changed while it was sent")
     }
 
     /// For whoever reads it by its name, which another file may have taken.
@@ -47,7 +59,7 @@ impl Source {
     fn compare(&self, now: io::Result<Metadata>) -> Result<(), Error> {
         let stamp = |file: &Metadata| (file.ino(), file.len(), file.modified().ok());
         match now.is_ok_and(|now| stamp(&now) != stamp(&self.was)) {
-            true => Err(Error::file(&self.path, "it changed while it was sent")),
+            true => Err(self.changed()),
             false => Ok(()),
         }
     }
@@ -84,7 +96,13 @@ mod tests {
         file.as_file().set_modified(std::time::UNIX_EPOCH).unwrap();
         let mut pieces = Source::open(file.path()).unwrap().pieces(0).boxed();
         pieces.next().await.unwrap().unwrap();
-        file.as_file().write_all_at(&[1], PIECE_BYTES).unwrap();
+        let change = || file.path().metadata().map(|it| (it.ctime(), it.ctime_nsec())).unwrap();
+        let before = change();
+        // The clock of the file system moves in ticks.
+        while change() == before {
+            file.as_file().write_all_at(&[1], PIECE_BYTES).unwrap();
+            file.as_file().set_modified(std::time::UNIX_EPOCH).unwrap();
+        }
         pieces.next().await.unwrap().unwrap_err();
     }
 }

@@ -8,6 +8,7 @@ use shardproof_prover::CutKey;
 
 use crate::batch::Batch;
 use crate::sliced::SlicedUpload;
+use crate::source::Source;
 use crate::{Client, Error, Slicing};
 
 /// An upload is gone if it expired, or if it was acknowledged and that answer was lost.
@@ -55,12 +56,15 @@ impl Client {
         files: &[impl AsRef<Path> + Sync],
         options: SubmitOptions,
     ) -> Result<Submitted, Error> {
+        // First, since any call may take minutes, and the tenant may write its next witness meanwhile.
+        let files =
+            files.iter().map(|file| Source::open(file.as_ref())).collect::<Result<_, _>>()?;
         let key = self.cut_key(circuit).await?;
         let batch = Batch::open(&key, files)?;
         let new = NewUpload {
             batch: number,
             circuit,
-            witnesses: files.len() as u8,
+            witnesses: batch.files.len() as u8,
             public: batch.public.clone(),
             deadline_s: options.deadline.map(|deadline| deadline.as_secs_f64().ceil() as u64),
         };

@@ -70,16 +70,21 @@ async fn a_witness_that_is_rewritten_while_it_is_sent_is_an_error() {
     let service = Service::start(SMALL).await;
     let proxy = Meddler::before(&service.cluster.urls()[0].replace("http://", "")).await.unwrap();
     // The file is emptied under the slicer. A plain upload loses its first try, and finds other values.
-    for (slicing, moment) in [("client", "/shards/"), ("coordinator", "/witness")] {
+    // Or it becomes the next batch's witness during the client's very first call.
+    let cases = [("client", "/shards/"), ("coordinator", "/witness"), ("auto", "/v1/circuits/")];
+    for (slicing, moment) in cases {
         let (file, is_first) = (service.folder.path(slicing), AtomicBool::new(true));
         let mut other = service.witness_bytes(0).to_vec();
         fs::write(&file, &other).unwrap();
         other[1000..].fill(1);
+        if slicing == "auto" {
+            other = service.witness_bytes(1).to_vec();
+        }
         proxy.meddle(move |request| {
             if !request.contains(moment) || !is_first.swap(false, Relaxed) {
                 return None;
             }
-            let is_plain = slicing == "coordinator";
+            let is_plain = slicing != "client";
             fs::write(&file, if is_plain { &other[..] } else { &[] }).unwrap();
             fs::File::open(&file).unwrap().set_modified(UNIX_EPOCH).unwrap();
             is_plain.then_some(Meddling::GiveUp(Duration::ZERO))

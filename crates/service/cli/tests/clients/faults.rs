@@ -237,6 +237,7 @@ async fn check_rewriting(run: impl AsyncFn(Vec<String>, &str) -> String) {
             let length = header(&head, "content-length").parse().unwrap_or(0);
             if length == BYTES {
                 witness.write_all_at(&[1], BYTES - 1).unwrap();
+                witness.set_modified(UNIX_EPOCH).unwrap();
             }
             let arrived = copy(&mut (&mut socket).take(length), &mut sink()).await.unwrap_or(0);
             assert!(arrived < BYTES, "the last byte would have made a job");
