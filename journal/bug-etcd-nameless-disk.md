@@ -1,9 +1,9 @@
-# An etcd disk of an earlier version and an earlier cluster stopped the others, or outvoted them
+# An etcd disk of an earlier version and an earlier cluster stopped the others
 
-**How it showed.** Power failed everywhere, and one machine came back with a disk from an earlier founding by 5b42e6e, whose log was the longest. If the present cluster was founded by this version,
-there was no quorum until that member was started with `rejoin`. If it was upgraded from 5b42e6e, the stray disk won the election, and a committed write was gone.
+**How it showed.** Power failed everywhere, and one machine came back with a disk from an earlier founding by 5b42e6e, whose log was the longest. There was no quorum again.
+If the present cluster was upgraded from 5b42e6e, the stray disk was even let in to vote.
 
-**Found by.** An independent review found the wait. The author found the lost write while reproducing it.
+**Found by.** An independent review. The author found the case of an upgraded cluster while reproducing it.
 
 **Cause.** Clusters are told apart by the names that their disks draw. Earlier versions drew none, so such a disk was compared by its position alone.
 

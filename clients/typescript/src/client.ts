@@ -18,7 +18,7 @@ export interface Options {
   ca?: string;
   /** How long a call is repeated while the service is unreachable, has no leader or is full: 120 s. */
   patienceMs?: number;
-  /** How long a coordinator may be silent before it counts as unreachable: 60 s. */
+  /** How long a coordinator may be silent before it counts as unreachable: 60 s. If it still leads, a write gets twice as long, up to five times. */
   timeoutMs?: number;
 }
 

@@ -11,6 +11,9 @@ import { type TLSSocket, createSecureContext, rootCertificates } from "node:tls"
 import type { ApiError, ErrorCode } from "./types.js";
 
 export const PAUSE_MS = 200;
+const PROBE_MS = 5000;
+/** So many times a write gets twice as long, and uses up no patience. */
+const MAX_OVERRUNS = 5;
 const PASSING = ["not_leader", "unavailable", "queue_full"];
 
 export type Query = Record<string, string | number | boolean | undefined>;
@@ -29,6 +32,11 @@ export class Refused extends Error {
 
 /** No answer came. The call may or may not have taken effect, and is safe to repeat. */
 export class Unreachable extends Error {}
+
+/** A leader that is alive needs longer for a write. */
+class Overrun extends Unreachable {}
+
+class Silent extends Error {}
 
 /** A coordinator's certificate is not to be trusted. */
 class Untrusted extends Error {}
@@ -93,6 +101,7 @@ export class Transport {
   readonly #token: string;
   readonly #tls: object;
   #current = 0;
+  readonly #overruns = new Map<string, number>();
   /** Shown with each call, so that a service whose stores have gone back learns of it. */
   #mark = "";
 
@@ -122,6 +131,10 @@ export class Transport {
       try {
         return await attempt();
       } catch (error) {
+        if (error instanceof Overrun) {
+          giveUp = undefined;
+          continue;
+        }
         const refusal = error instanceof Refused ? error : undefined;
         if (error instanceof Untrusted || refusal?.code === "unauthenticated") {
           // A standby's tokens or certificate may be out of date.
@@ -160,15 +173,17 @@ export class Transport {
     const [type, length] = body instanceof Files ? ["octet-stream", body.length] : ["json", json.length];
     const described = body === undefined ? {} : { "content-type": `application/${type}`, "content-length": length };
     const headers = { authorization: `Bearer ${this.#token}`, "shardproof-mark": this.#mark, ...described };
+    const overruns = method === "GET" ? 0 : (this.#overruns.get(path) ?? 0);
+    const timeout = path === "/readyz" ? Math.min(this.timeoutMs, PROBE_MS) : this.timeoutMs * 2 ** overruns;
     // With no agent, each call has its own connection, and so no other client's trust.
-    const options = { method, headers, timeout: this.timeoutMs, agent: false, ...this.#tls };
+    const options = { method, headers, timeout, agent: false, ...this.#tls };
     const request = (url.protocol === "https:" ? https : http).request(url, options);
 
     let response, content;
     try {
       response = await new Promise<http.IncomingMessage>((resolve, reject) => {
         request.on("response", resolve).on("error", reject);
-        request.on("timeout", () => request.destroy(new Error("it is silent")));
+        request.on("timeout", () => request.destroy(new Silent("it is silent")));
         // The request would report a file's error as a broken connection, so that is passed on first.
         const content = async function* () {
           try {
@@ -187,12 +202,17 @@ export class Transport {
       if ((request.socket as TLSSocket | null)?.authorizationError) {
         throw new Untrusted(`${reason}; check \`ca\` or SHARDPROOF_CA`, { cause });
       }
+      if (cause instanceof Silent && method !== "GET" && overruns < MAX_OVERRUNS && (await this.#leads(index))) {
+        this.#overruns.set(path, overruns + 1);
+        throw new Overrun(reason, { cause });
+      }
       throw new Unreachable(reason, { cause });
     } finally {
       // A refusal can come before the whole body is sent.
       request.destroy();
     }
 
+    if (method !== "GET") this.#overruns.delete(path);
     const mark = response.headers["shardproof-mark"];
     if (typeof mark === "string" && (mark > this.#mark || !this.#mark.startsWith(mark.slice(0, 16)))) this.#mark = mark;
     const status = response.statusCode!;

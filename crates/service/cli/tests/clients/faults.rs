@@ -219,6 +219,11 @@ async fn check_registering(run: impl AsyncFn(Vec<String>, &str) -> String) {
     let heard = script.heard.clone();
     assert_eq!(run(vec![script.serve().await], "register").await, "conflict");
     assert!(heard.lock().unwrap()[2].starts_with("POST /v1/circuits"));
+
+    // The leader needs longer for it than the client waits at first.
+    let slow =
+        Script { delay: Duration::from_secs(3), ..Script::leader(&[refusal(409, "conflict")]) };
+    assert_eq!(run(vec![slow.serve().await], "register").await, "conflict");
 }
 
 /// The witness is more than the sockets hold, and its end is rewritten once its start has arrived.
