@@ -2,7 +2,7 @@
 //!
 //! Most of a bundle is the chunk's keys, which are kept for good under the digests that
 //! the signed request names. So a bundle is filed without them, under the digest of the whole.
-//! It cannot be made again, so it is filed twice.
+//! It cannot be made again, and a key has only one copy. So a second copy is filed whole.
 
 use std::collections::BTreeSet;
 
@@ -17,15 +17,19 @@ use crate::{Workshop, keys};
 
 /// Returns the bundle's digest, once it can be assembled from what is durable.
 pub(crate) async fn file(shop: &Workshop, evidence: Evidence) -> Result<Digest, Error> {
-    let whole = evidence.to_bytes();
+    let whole = Bytes::from(evidence.to_bytes());
     drop(evidence);
-    let (digest, mut bundle) =
-        (Digest::of(&whole), Bundle::from_bytes(&whole).expect("it was just encoded"));
-    drop(whole);
-    bundle.keys().into_iter().for_each(|(_, key)| *key = Bytes::new());
-    let filed = Bytes::from(bundle.to_bytes());
-    try_join_all(names(digest).iter().map(|name| shop.blobs.put(name, filed.clone()))).await?;
+    let digest = Digest::of(&whole);
+    let (names, copies) = (names(digest), copies(whole));
+    try_join_all(names.iter().zip(copies).map(|(name, copy)| shop.blobs.put(name, copy))).await?;
     Ok(digest)
+}
+
+/// The two copies of a bundle that has been checked against its digest.
+fn copies(whole: Bytes) -> [Bytes; 2] {
+    let mut bundle = Bundle::from_bytes(&whole).expect("it was filed");
+    bundle.keys().into_iter().for_each(|(_, key)| *key = Bytes::new());
+    [bundle.to_bytes().into(), whole]
 }
 
 /// Those of the two copies of a filed bundle.
@@ -37,26 +41,26 @@ pub(crate) fn names(digest: Digest) -> [String; 2] {
 pub async fn assemble(shop: &Workshop, digest: Digest) -> anyhow::Result<Bytes> {
     let [first, second] = names(digest);
     let error = match read(&shop.blobs, &shop.key_blobs, &first, digest).await {
-        Ok((_, whole)) => return Ok(whole),
+        Ok(whole) => return Ok(whole),
         Err(error) => error,
     };
-    let (filed, whole) =
-        read(&shop.blobs, &shop.key_blobs, &second, digest).await.or(Err(error))?;
-    let mended = shop.blobs.put(&first, filed).await.is_ok();
-    tracing::warn!(mended, "the blob {first} was damaged or missing, and its copy was read");
+    let whole = read(&shop.blobs, &shop.key_blobs, &second, digest).await.or(Err(error))?;
+    let [filed, whole] = copies(whole);
+    let mended = shop.blobs.ensure(&first, filed).await.is_ok();
+    tracing::warn!(mended, "the blob {first} or a key that it names is lost, so its copy was read");
     Ok(whole)
 }
 
-/// A copy from `blobs` that gives the bundle, with the keys in `key_blobs`.
-pub(crate) async fn sound_copy(
+/// Both copies as they should be, if either in `blobs` gives the bundle with the keys in `key_blobs`.
+pub(crate) async fn sound_copies(
     blobs: &Blobs,
     key_blobs: &Blobs,
     digest: Digest,
-) -> anyhow::Result<Option<Bytes>> {
+) -> anyhow::Result<Option<[Bytes; 2]>> {
     for name in names(digest) {
         match read(blobs, key_blobs, &name, digest).await {
             Err(error) if error.downcast_ref().is_some_and(Error::is_loss) => {}
-            read => return Ok(Some(read?.0)),
+            read => return Ok(Some(copies(read?))),
         }
     }
     Ok(None)
@@ -66,45 +70,48 @@ pub(crate) async fn sound_copy(
 pub(crate) async fn copy_singles(blobs: &Blobs) -> Result<(), Error> {
     let listed = BTreeSet::from_iter(blobs.list(keys::EVIDENCE).await?);
     let digests = listed.iter().filter_map(|name| name.rsplit('/').next()?.parse().ok());
-    for [first, second] in digests.map(names).filter(|[_, second]| !listed.contains(second)) {
-        match blobs.get_if(&first, |blob| Bundle::from_bytes(blob).is_ok()).await {
-            Err(loss) if loss.is_loss() => tracing::error!("{loss}"),
-            filed => blobs.put(&second, filed?).await?,
+    for digest in digests.filter(|&digest| !listed.contains(&names(digest)[1])) {
+        let [first, second] = names(digest);
+        match read(blobs, blobs, &first, digest).await.map_err(anyhow::Error::downcast::<Error>) {
+            Ok(whole) => blobs.put(&second, whole).await?,
+            Err(Ok(error)) if !error.is_loss() => return Err(error),
+            Err(_) => tracing::error!("{first} gets no copy until it and its keys are mended"),
         }
     }
     Ok(())
 }
 
-/// What [`assemble`] adds to the filed blob.
-pub(crate) async fn key_bytes(shop: &Workshop, digest: Digest) -> anyhow::Result<u64> {
-    let by = async |name: String| {
-        let (mut bundle, mut bytes) = (filed(&shop.blobs, &name).await?.1, 0);
-        for (key, _) in bundle.keys() {
-            bytes += shop.blobs.size(&keys::key(key)).await.with_context(|| lacks_key(digest))?;
-        }
-        anyhow::Ok(bytes)
-    };
+/// The size of the bundle, which the second copy has. Without that, the first has the rest.
+pub(crate) async fn size(shop: &Workshop, digest: Digest) -> anyhow::Result<u64> {
     let [first, second] = names(digest);
-    match by(first).await {
-        Err(error) => by(second).await.or(Err(error)),
-        bytes => bytes,
+    if let Ok(size) = shop.blobs.size(&second).await {
+        return Ok(size);
     }
+    let (blob, mut bundle) = filed(&shop.blobs, &first).await?;
+    let mut bytes = blob.len() as u64;
+    for (key, _) in bundle.keys() {
+        bytes += shop.blobs.size(&keys::key(key)).await.with_context(|| lacks_key(digest))?;
+    }
+    Ok(bytes)
 }
 
-/// One filed copy, and the whole bundle that it gives.
+/// The whole bundle that one filed copy gives.
 async fn read(
     blobs: &Blobs,
     key_blobs: &Blobs,
     name: &str,
     digest: Digest,
-) -> anyhow::Result<(Bytes, Bytes)> {
+) -> anyhow::Result<Bytes> {
     let (blob, mut bundle) = filed(blobs, name).await?;
+    if Digest::of(&blob) == digest {
+        return Ok(blob);
+    }
     for (key, bytes) in bundle.keys() {
         *bytes = key_blobs.get(&keys::key(key), key).await.with_context(|| lacks_key(digest))?;
     }
     let whole = bundle.to_bytes();
     anyhow::ensure!(Digest::of(&whole) == digest, Error::Damaged(name.into()));
-    Ok((blob, whole.into()))
+    Ok(whole.into())
 }
 
 async fn filed(blobs: &Blobs, name: &str) -> anyhow::Result<(Bytes, Bundle)> {
@@ -157,7 +164,7 @@ mod tests {
             let digest = file(&shop, whole).await.unwrap();
             let stored = shop.blobs.size(&keys::evidence(digest)).await.unwrap();
             assert!(stored < slice_bytes + 1000, "{stored} of {} bytes", bundle.len());
-            assert_eq!(stored + key_bytes(&shop, digest).await.unwrap(), bundle.len() as u64);
+            assert_eq!(size(&shop, digest).await.unwrap(), bundle.len() as u64);
             assert_eq!(assemble(&shop, digest).await.unwrap(), bundle);
         }
     }
@@ -173,9 +180,26 @@ mod tests {
             let mut flipped = sound.to_vec();
             flipped[at] ^= 1;
             shop.blobs.put(name, flipped.into()).await.unwrap();
-            key_bytes(&shop, digest).await.unwrap();
+            size(&shop, digest).await.unwrap();
             assert_eq!(assemble(&shop, digest).await.unwrap(), bundle);
             assert_eq!(shop.blobs.get_if(&first, |_| true).await.unwrap(), sound);
+        }
+    }
+
+    #[tokio::test]
+    async fn nor_does_the_loss_of_any_one_blob() {
+        let (shop, whole) = lie(Query::Wires).await;
+        let (bundle, digest) = (whole.to_bytes(), file(&shop, whole).await.unwrap());
+        let all = shop.blobs.list("").await.unwrap();
+        assert_eq!(all.len(), 4, "two copies, a shard and a basis");
+        for lost in &all {
+            let blobs = Blobs::in_memory();
+            for name in all.iter().filter(|name| *name != lost) {
+                blobs.put(name, shop.blobs.get_if(name, |_| true).await.unwrap()).await.unwrap();
+            }
+            let shop = Workshop::new(blobs.clone(), blobs, shop.identity.clone());
+            assert_eq!(size(&shop, digest).await.unwrap(), bundle.len() as u64, "{lost}");
+            assert_eq!(assemble(&shop, digest).await.unwrap(), bundle, "{lost}");
         }
     }
 

@@ -218,12 +218,13 @@ impl Copier {
             stores.insert(0, &self.to);
         }
         for blobs in stores {
-            let Some(filed) = evidence::sound_copy(blobs, &self.to.hasty(), digest).await? else {
+            let Some(copies) = evidence::sound_copies(blobs, &self.to.hasty(), digest).await?
+            else {
                 continue;
             };
-            for name in &names {
+            for (name, filed) in names.iter().zip(copies) {
                 if self.read(&self.to, name, u64::MAX, |it| *it == filed).await?.is_none() {
-                    self.put(name, filed.clone()).await?;
+                    self.put(name, filed).await?;
                 }
             }
             return Ok(());
