@@ -229,8 +229,7 @@ async fn one_of_those_that_waits_for_the_store_lets_the_next_go_first() {
 }
 
 /// Key 10 is convicted first. Both chunks of key 11 are left to trials that the run does not wait for.
-#[tokio::test]
-async fn evidence_that_waits_for_the_store_is_filed_though_the_next_trial_finds_the_same_liar() {
+async fn with_two_trials_of_one_liar() -> Service {
     let mut service = Service::start(0).await;
     service.run(20 * MILLISECOND, truth).await;
     let run = service.core.proving(|it| it.demands()[0].workload.job.run);
@@ -243,6 +242,25 @@ async fn evidence_that_waits_for_the_store_is_filed_though_the_next_trial_finds_
         service.core.proving(|it| it.replied(answered, reply));
     }
     service.join(0);
+    service
+}
+
+#[tokio::test]
+async fn a_trial_that_becomes_needless_while_it_waits_for_the_store_holds_up_no_receipt() {
+    let mut service = with_two_trials_of_one_liar().await;
+    service.holds =
+        |task| matches!(&task.work, Work::Compute(it) if it.computation.is_only_for_evidence());
+    service.run(3 * SECOND, truth).await;
+    let trial = service.tasks.pop_front().filter(|_| service.is_proved()).unwrap();
+    service.core.proving(|it| it.finished(trial, Err(Setback::Passing("a test".into()))));
+    service.holds = |_| false;
+    service.run(2 * SECOND, truth).await;
+    assert_eq!((service.faulty(), service.core.proving(|it| it.feed_head().count)), (2, 1));
+}
+
+#[tokio::test]
+async fn evidence_that_waits_for_the_store_is_filed_though_the_next_trial_finds_the_same_liar() {
+    let mut service = with_two_trials_of_one_liar().await;
     service.holds =
         |task| matches!(&task.work, Work::File(lies, _) if lies[0].0.worker() == address(11));
     service.run(3 * SECOND, truth).await;
