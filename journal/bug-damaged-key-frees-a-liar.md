@@ -7,7 +7,7 @@
 **Cause.** A replay that could not read its inputs was dropped. The receipt then replaced the journal, which had the liar's signature. An audit that met such a loss also dropped the convictions that it had already reached.
 
 **Fix.** The job still fails at once. The replay is tried again until the key can be read, at first every second and in the end every minute. The receipt waits for it, as for any trial, so the journal and the witness stay.
-A new leader finds the same chunk in its audit, which goes on with the other chunks and then waits too. A lie that passes every check is left to its sample, as in any run that ends unproved.
+A new leader finds the same chunk in its audit, which goes on with the other chunks and then waits too. A lie that passes every check needed [a further fix](bug-blame-ends-with-its-leader.md).
 
 A key may never be mended, and each run that waits holds a witness. So the wait ends after a day, and eight runs of a tenant wait at most. Without the key no evidence can exist.
 

@@ -65,11 +65,6 @@ pub(crate) struct Alibi {
 }
 
 impl Journal {
-    /// Whether a whole proof has failed. `barriers` is the number in the run's plan.
-    pub fn has_failed(&self, barriers: usize, is_proved: bool) -> bool {
-        !self.failed.is_empty() || !is_proved && self.passed.len() == barriers
-    }
-
     /// `is_proved` says whether the last attempt gave a verified proof. It takes a while.
     pub fn inquiries(&self, assignment: &Assignment, is_proved: bool) -> Inquiries {
         let again = |entries: &[_]| pass_again(assignment, entries).0;

@@ -36,6 +36,8 @@ pub struct Audits {
     refilled_at: BTreeMap<String, Time>,
     /// The runs whose blame has met a damaged key, and since when.
     pub lacking: BTreeMap<Id, Time>,
+    /// The runs that have failed in this term with nobody to blame.
+    pub explained: BTreeSet<Id>,
     /// For each run that waits for its receipt, the workers who passed its audit.
     pub passed: BTreeMap<Id, BTreeSet<Address>>,
 }
@@ -114,7 +116,8 @@ impl Proving {
         let samples = left / price(&journal);
         *refilled_at += samples * price(&journal);
         let (liars, seed) = (self.convicts.clone(), self.rng.random());
-        let audit = Audit { run, journal, liars, samples: samples as usize, seed };
+        let is_explained = self.audits.explained.contains(&run);
+        let audit = Audit { run, journal, liars, samples: samples as usize, is_explained, seed };
         self.spawn(run, Work::Audit(Box::new(audit)));
     }
 

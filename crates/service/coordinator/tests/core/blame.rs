@@ -102,3 +102,14 @@ async fn blame_that_has_begun_is_finished_though_the_job_is_cancelled() {
         assert!(!receipt.proved && trial.convicts == [address(LIAR)].into(), "{says:?}");
     }
 }
+
+#[tokio::test]
+async fn so_it_is_by_the_next_leader() {
+    for seed in 0..4 {
+        let mut trial = Trial::new(0..CHUNKS).await;
+        (trial.seed, trial.is_cancelled_in_blame, trial.lifetime) = ([seed; 32], true, 1);
+        let says = |turn: &Turn| if turn.chunk == 5 { Says::OtherWitness } else { Says::Truth };
+        let receipt = trial.run(|turn| (LIAR, says(&turn))).await;
+        assert!(!receipt.proved && trial.convicts == [address(LIAR)].into(), "{seed}");
+    }
+}

@@ -465,3 +465,22 @@ async fn a_receipt_waits_a_day_for_that() {
 async fn all_junk_convicts_however_fast_it_comes() {
     assert!(flooded_with_junk().await.faulty() == 400, "known issue: some was dropped unjudged");
 }
+
+#[tokio::test]
+#[should_panic(expected = "known issue")]
+async fn junk_convicts_though_the_leader_changes_before_its_replay() {
+    let mut service = Service::start(0).await;
+    service.run(20 * MILLISECOND, truth).await;
+    let run = service.core.proving(|it| it.demands()[0].workload.job.run);
+    let request = service.core.proving(|it| it.request(run, 0).0.digest());
+    let junk = Reply::sign(&Identity::from_seed([1; 32]), request, "junk".into());
+    let answered = Answered { run, barrier: 0, chunk: 0, rivals: Default::default() };
+    service.core.proving(|it| it.replied(answered, junk));
+    service.holds = |_| true;
+    service.run(SECOND, truth).await;
+    service.core = service.store.elect(service.now, &service.cut).unwrap();
+    service.tasks.clear();
+    service.holds = |_| false;
+    service.run(SECOND, truth).await;
+    assert!(service.faulty() == 1, "known issue: the junk was only in the leader's memory");
+}

@@ -11,7 +11,7 @@ use rand::{
     seq::{IndexedRandom, SliceRandom},
 };
 use rand_chacha::ChaCha12Rng;
-use shardproof_accountable::{Computation, Line};
+use shardproof_accountable::{Commits, Computation, Computed, Line, Output, Run};
 use shardproof_circuit::Digest;
 use shardproof_protocol::{Address, Id, JobName};
 use shardproof_prover::CutKey;
@@ -34,6 +34,8 @@ pub struct Audit {
     pub liars: BTreeSet<Address>,
     /// The most that it may take. What a failed proof calls for is apart from these, since it has cost a key.
     pub samples: usize,
+    /// Whether this leader's blame has found that the run's last proof failed for its witness.
+    pub is_explained: bool,
     /// Drawn after the run has ended, and never shown.
     pub seed: [u8; 32],
 }
@@ -67,22 +69,53 @@ impl Court<'_> {
         signers: BTreeSet<Address>,
         computation: Option<Computation>,
     ) -> Result<(), Setback> {
-        let Some(computation) = computation else { return Ok(()) };
+        if let Some(computation) = computation
+            && self.compute(computation).await?.is_none()
+        {
+            self.untried.extend(signers);
+        }
+        Ok(())
+    }
+
+    /// `None` if its inputs are lost.
+    async fn compute(&mut self, computation: Computation) -> Result<Option<Computed>, Setback> {
         match Compute::new(computation, &self.places).run(self.shop).await {
             Ok(outcome) => {
                 self.convicts.extend(outcome.lies.iter().map(|(verdict, _)| verdict.worker()));
                 self.convictions.extend(file(self.shop, &outcome.lies).await?);
+                Ok(Some(outcome.computed))
             }
             Err(loss @ (Setback::Lost(_) | Setback::LostKey(..))) => {
                 tracing::error!("some answers cannot be replayed: {loss}");
                 if let Setback::LostKey(key, _) = loss {
                     self.lacks = Some(key);
                 }
-                self.untried.extend(signers);
+                Ok(None)
             }
-            Err(setback) => return Err(setback),
+            Err(setback) => Err(setback),
         }
-        Ok(())
+    }
+
+    /// Takes a run whose last proof has failed as far as its rewind, with no worker's help.
+    async fn finish_blame(&mut self, mut run: Run) -> Result<(), Setback> {
+        run.acknowledge();
+        loop {
+            let repeat = run.question().filter(|it| it.is_repeat);
+            repeat.into_iter().flat_map(|it| it.wanted).for_each(|want| run.give_up(want.chunk));
+            match run.next_output() {
+                Some(Output::Compute(it) | Output::ComputeLater(it)) => {
+                    let Some(computed) = self.compute(it).await? else { return Ok(()) };
+                    run.computed(computed);
+                }
+                // These barriers are on record already.
+                Some(Output::Save(records, next)) if records.is_empty() => {
+                    let mut commits = Commits::default();
+                    commits.once_durable(next);
+                    run.proceed(commits.next_durable().expect("it waits for no commit"));
+                }
+                _ => return Ok(()),
+            }
+        }
     }
 }
 
@@ -92,14 +125,16 @@ impl Audit {
             (self.journal.load(&shop.blobs).await?, self.journal.record.is_proved());
         let mut lines = journal.lines(is_proved);
         lines.retain(|line| line.unvouched.is_some() && !self.liars.contains(&line.worker));
-        let has_failed = journal.has_failed(self.journal.record.plan().barriers().len(), is_proved);
+        let barriers = self.journal.record.plan().barriers().len();
+        let ended_in_blame = !is_proved && journal.barriers_passed() == barriers;
+        let has_failed = ended_in_blame || journal.attempt() > 1;
         let mut unused = self.samples;
         if !has_failed && (lines.is_empty() || unused == 0) {
             return Ok(Audited { unused, ..Audited::default() });
         }
         let (spec, manifest) =
             (self.spec(shop).await?, self.journal.record.inputs.manifest.clone());
-        let load = Load { spec, manifest, journal: self.journal.clone(), max_attempts: 0 };
+        let load = Load { spec, manifest, journal: self.journal.clone(), max_attempts: u32::MAX };
         let (run, places) = load.run(shop).await?;
         let assignment = run.assignment().clone();
         let read = move || {
@@ -108,9 +143,9 @@ impl Audit {
             let doubts = || {
                 (journal.disputes(assignment, &queries), journal.inquiries(assignment, is_proved))
             };
-            (has_failed.then(doubts).unwrap_or_default(), queries)
+            (has_failed.then(doubts).unwrap_or_default(), queries, run)
         };
-        let ((disputes, inquiries), queries) = shop.compute(read).await?;
+        let ((disputes, inquiries), queries, run) = shop.compute(read).await?;
 
         let (convicts, convictions, untried) = (self.liars.clone(), Vec::new(), BTreeSet::new());
         let mut court = Court { shop, places, convicts, convictions, untried, lacks: None };
@@ -121,8 +156,10 @@ impl Audit {
             court.replay(inquiry.signers(), inquiry.replay(&assignment, &court.convicts)).await?;
         }
 
-        // Nothing speaks against a sample, so no receipt waits for one.
-        let lacks = court.lacks;
+        // An earlier leader may have died in that blame, or a key may have been missing.
+        if ended_in_blame && !self.is_explained && journal.signers().is_disjoint(&court.convicts) {
+            court.finish_blame(run).await?;
+        }
 
         // With no proof, a chunk that passes its checks may still be of another witness.
         lines.retain(|line| !court.convicts.contains(&line.worker));
@@ -143,6 +180,8 @@ impl Audit {
             unused -= 1;
         }
         passed.retain(|it| !court.convicts.contains(it) && !court.untried.contains(it));
+        // If no proof has failed, nothing speaks against anybody, and the receipt does not wait.
+        let lacks = court.lacks.filter(|_| has_failed);
         Ok(Audited { convictions: court.convictions, passed, unused, lacks })
     }
 
