@@ -52,7 +52,7 @@ Garage's memory did not change with the step. We did not cap the pool: that take
 **A short-lived worker cannot grow with the run,** since it lives for 20 s on average. Its memory follows the jobs' latency (a correlation of 0.47), presumably because slower jobs overlap.
 In the last quarter the median job took 1.53 s, against 1.15 s in the second, with the machine's load near 58. Where jobs took under 1.3 s, the median sample was 22.6 MiB in the first half and 22.2 in the second.
 
-So the larger soak had not passed, though we knew of no leak. Those two quantities were later [measured in another way](bug-soak-takes-load-for-leaks.md), and it passed.
+**So the larger soak has not passed,** though we know of no leak. We changed no limit. [A later run](bug-soak-takes-load-for-leaks.md) looked at each of Garage's threads.
 
 ## A bucket that stayed overloaded
 
