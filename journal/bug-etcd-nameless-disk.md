@@ -9,7 +9,7 @@ If the present cluster was upgraded from 5b42e6e, the stray disk was even let in
 
 **Fix.** A member with no name announces one at its first start, and keeps its disk and ID. The name counts as its own once its log has it. So every running cluster has names.
 
-A nameless disk then finds out by itself. If it were of a named member's cluster, and its log as long, it would have heard a name of that member. If it has heard none, it shows itself as empty, and is replaced.
+A nameless disk then finds out by itself. If it were of a named member's cluster, and its log as long, it would have heard a name of that member. If it has heard none, it shows itself as empty, and is replaced once the others are a quorum.
 The others cannot decide that for it, since a tenant's text can add a name to their logs, and can take none out of its log.
 
 Until the first start under this version no disk has a name, and the script can tell no more than the earlier one could.
