@@ -6,6 +6,6 @@
 
 **Cause.** `token` leaves only hashes in the file, and `up` read its own tokens from there.
 
-**Fix.** It keeps a copy of them, in `own-tokens.toml`.
+**Fix.** It keeps a copy of them, in `own-tokens.toml`, and reads that when the file has only hashes.
 
 **Test.** `up_starts_again_after_a_token_was_added_and_a_backup_refused` in `crates/service/cli/tests/operator/files.rs`.

@@ -174,9 +174,16 @@ async fn up_starts_again_after_a_token_was_added_and_a_backup_refused() {
     folder.run(2, "backup --dir up/coordinator-0 --out shared");
     assert_eq!(folder.path("shared").metadata().unwrap().mode() & 0o777, 0o777);
 
-    fs::remove_file(folder.path("up/tenant.env")).unwrap();
-    up.restart().unwrap();
-    until_it_is_up(&folder, &up).await;
+    for has_new_secrets in [false, true] {
+        if has_new_secrets {
+            up.terminate();
+            until("its end", async || !up.is_running()).await;
+            fs::remove_dir_all(folder.path("up/config")).unwrap();
+        }
+        fs::remove_file(folder.path("up/tenant.env")).unwrap();
+        up.restart().unwrap();
+        until_it_is_up(&folder, &up).await;
+    }
 }
 
 #[tokio::test]
