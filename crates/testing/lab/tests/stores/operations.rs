@@ -402,7 +402,7 @@ async fn a_rolling_restart_fails_no_request() {
     load.stop().await.check(&stores.config()).await;
 }
 
-/// It has closed its queue of blocks by the time that the put's second block makes a row.
+/// It has closed its queue of blocks by the time that the put's next block makes a row.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_node_that_is_told_to_stop_during_a_put_does_not_abort() {
     let (_dir, stores) = cluster().await;
@@ -412,17 +412,21 @@ async fn a_node_that_is_told_to_stop_during_a_put_does_not_abort() {
     let (host, mut socket) = (node.address(), TcpStream::connect(node.address()).await.unwrap());
     let (path, length) = (url.split_once(host).unwrap().1, bytes.len());
     let head = format!(
-        "PUT {path} HTTP/1.1\r\nHost: {host}\r\nContent-Length: {length}\r\nExpect: 100-continue\r\nConnection: close\r\n\r\n"
+        "PUT {path} HTTP/1.1\r\nHost: {host}\r\nContent-Length: {length}\r\nConnection: close\r\n\r\n"
     );
     socket.write_all(head.as_bytes()).await.unwrap();
-    let mut go_on = [0; 25];
-    socket.read_exact(&mut go_on).await.unwrap();
-    assert!(go_on.starts_with(b"HTTP/1.1 100"), "{go_on:?}");
+    socket.write_all(&bytes[..length / 2]).await.unwrap();
+    let has_a_block = async || {
+        let find =
+            Command::new("find").arg(node.disk().join("data")).args(["-size", "1048576c"]).output();
+        !find.unwrap().stdout.is_empty()
+    };
+    eventually("its first block", has_a_block).await;
     node.process().terminate();
     eventually("it takes no more", async || TcpStream::connect(host).await.is_err()).await;
     // Only to let the bug show: the queue's worker ends at about the same time as the listener.
     tokio::time::sleep(Duration::from_millis(500)).await;
-    drop(socket.write_all(&bytes).await);
+    drop(socket.write_all(&bytes[length / 2..]).await);
     drop(socket.read_to_end(&mut Vec::new()).await);
     eventually("it stops", async || !node.process().is_running()).await;
     let log = fs::read_to_string(node.process().log()).unwrap();
