@@ -7,6 +7,7 @@
 **Cause.** A job can fail for damage and be replaced before any client looks. The record had only what clients saw, so the checker assumed such a failure wherever one was possible.
 
 **Fix.** The record also has each failure that a leader gave: from the coordinators' logs in a campaign, and from the core's commits in the simulator. A batch may have one more run for each failure of its own that names a damaged slice or key.
+A first version also took any failure under a low limit on attempts, and damage to another tenant's upload. An independent review found both, and neither counts now.
 A lost witness that a client saw must be among those failures, so the check cannot go blind if the log changes.
 
 Listing each circuit's keys would have narrowed nothing, since all the tenants of a campaign share one circuit.

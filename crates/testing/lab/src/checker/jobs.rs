@@ -154,7 +154,9 @@ fn has_causes(
     let is_loss =
         |reason: &str| view.damaged_inputs(batch, line.end).any(|it| it.is_named_in(reason));
     // Damage by itself excuses nothing: a leader must have failed this very batch for it.
-    let losses = batch.failures.iter().filter(|reason| is_loss(reason)).count() as u32;
+    let own = || view.damaged_inputs(batch, line.end).filter(|it| !view.is_foreign(it, name));
+    let losses = batch.failures.iter().filter(|why| own().any(|it| it.is_named_in(why)));
+    let losses = losses.count() as u32;
     if job.state == JobState::Failed {
         let reason = job.failure.as_ref().filter(|failure| !failure.reason.is_empty());
         let earned = reason.is_some_and(|failure| match failure.code {
@@ -177,10 +179,8 @@ fn has_causes(
         hold!(report, Survival, asked, "{name} is skipped on {line}, and nobody asked for it");
     }
     if let ended @ 1.. = (job.tries + u32::from(skipped)).saturating_sub(1) {
-        let failed = match view.record.max_attempts {
-            Some(_) => batch.failures.len() as u32,
-            None => losses,
-        };
+        let spoiled = batch.failures.iter().filter(|reason| reason.contains("liars spoiled"));
+        let failed = losses + view.record.max_attempts.map_or(0, |_| spoiled.count() as u32);
         let could_fail = ended <= failed || cancelled || broken || hurried;
         hold!(report, SameResult, could_fail, "{name} was replaced or skipped while live: {line}");
     }

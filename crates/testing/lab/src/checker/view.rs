@@ -121,6 +121,8 @@ pub struct View<'a> {
     pub faults: Vec<&'a Fault>,
     pub batches: BTreeMap<Name<'a>, Batch<'a>>,
     pub closing: u64,
+    /// The batch of each run that a worker saw. A run has the id of its upload.
+    owners: BTreeMap<Id, Name<'a>>,
     /// The whole feeds, if they could be read at the end.
     pub verdicts: Option<&'a [VerdictSummary]>,
     pub receipts: Option<&'a [NumberedReceipt]>,
@@ -165,7 +167,12 @@ impl<'a> View<'a> {
                 batches.entry(name(batch)).or_default().sightings.push((line, seen));
             }
         }
-        Ok(Self { record, tenants, calls, faults, batches, closing, verdicts, receipts })
+        let owners = record
+            .logs
+            .iter()
+            .map(|it| (it.run, Name { tenant: &it.tenant, batch: it.batch }))
+            .collect();
+        Ok(Self { record, tenants, calls, faults, batches, closing, owners, verdicts, receipts })
     }
 
     pub fn damage(&self) -> impl Iterator<Item = &'a Damage> {
@@ -199,6 +206,23 @@ impl<'a> View<'a> {
             ["_uploads/", "keys/"].iter().any(|kind| place.key().starts_with(kind))
         };
         met.flat_map(|damage| &damage.places).filter(is_input)
+    }
+
+    /// Whether this is in the upload of a run that was for another tenant or another statement.
+    pub fn is_foreign(&self, place: &Place, name: Name) -> bool {
+        let upload = place.key().strip_prefix("_uploads/").and_then(|it| it.split('/').next());
+        let Some(owner) = upload.and_then(|id| self.owners.get(&id.parse().ok()?)) else {
+            return false;
+        };
+        let statements = |name| {
+            let deeds = self.batches.get(&name).into_iter().flat_map(|batch| &batch.deeds);
+            deeds.filter_map(|deed| match deed.ask() {
+                Ask::Submit { public, .. } => Some(public),
+                _ => None,
+            })
+        };
+        owner.tenant != name.tenant
+            || !statements(*owner).any(|it| statements(name).any(|own| own == it))
     }
 }
 
