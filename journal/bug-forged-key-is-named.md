@@ -11,7 +11,7 @@ may be made with planted points too. So they name no setup, and print the key's 
 its points are those of that file. A file that is smaller than a circuit vouches for none of its keys.
 
 An independent tester then got the name in two more ways: with a file that calls itself insecure, and so is not checked, and with a true file that had gone bad where the key was planted.
-Neither is named now. A file that cannot be read still retires nothing, or one bad sector would stop every batch. The combining key was not compared at all, so a point
+Neither is named now. While the file cannot be read a key is not retired, and its batches get `unavailable`, unless that coordinator has compared it before. The combining key was not compared at all, so a point
 planted there failed every job for good. It now retires the key too.
 
 **Test.** `a_key_with_a_planted_point_is_not_named_after_a_ceremony` and the two tests before it, in `crates/service/cli/tests/api/setups.rs`.

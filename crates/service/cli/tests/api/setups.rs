@@ -205,6 +205,8 @@ async fn a_key_with_a_planted_point_is_not_named_after_a_ceremony() {
     assert_eq!(setups.ceremony_of(&in_two).await, Some("Hermez"));
     fs::write(folder.path("srs"), []).unwrap();
     assert_eq!(setups.ceremony_of(&in_basis).await, None);
+    assert_eq!(setups.vouch_for(&in_basis).await.unwrap_err().code, ErrorCode::Unavailable);
+    setups.vouch_for(&in_two).await.unwrap();
 
     forge("unchecked", 15, true);
     let made = folder.run(0, "keygen --srs unchecked --circuit circuit --out keys");

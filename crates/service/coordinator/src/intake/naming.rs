@@ -98,7 +98,10 @@ async fn under_present_setup(
     while let (Some(cut), key) = leader.known_circuit(tenant, id).await? {
         let (successor, scheme) = setups.successor(id, cut.scheme);
         let is_retired = match key {
-            Some(key) => setups.vouch_for(&key).await.is_err(),
+            Some(key) => match setups.vouch_for(&key).await {
+                Err(error) if error.code.is_transient() => return Err(error),
+                vouched => vouched.is_err(),
+            },
             // Making a lost key again shows whether it was of this setup, and leaves a successor if not.
             None => leader.known_circuit(tenant, successor).await?.0.is_some(),
         };
