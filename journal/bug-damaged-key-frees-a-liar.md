@@ -9,6 +9,8 @@
 **Fix.** The job still fails at once. The replay is tried again until the key can be read, at first every second and in the end every minute. The receipt waits for it, as for any trial, so the journal and the witness stay.
 A new leader finds the same chunk in its audit, which goes on with the other chunks and then waits too. A lie that passes every check needed [a further fix](bug-blame-ends-with-its-leader.md).
 
+The simulator's seed 281 then showed the liar paid for the batch's next run, which was proved before the trial was tried again. So a proof's receipt now follows those of its batch's failed runs.
+
 A key may never be mended, and each run that waits holds a witness. So the wait ends after a day, and eight runs of a tenant wait at most. Without the key no evidence can exist.
 
 **Tests.** `a_liar_whose_chunk_has_a_damaged_key_is_convicted_once_that_is_mended` and `a_receipt_waits_a_day_for_that` in the coordinator's `wiring.rs`. The simulator waits a minute, since nobody there mends a key that no job needs.
