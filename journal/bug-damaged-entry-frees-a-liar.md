@@ -6,6 +6,6 @@
 
 **Cause.** The sum covers only the keys of replaceable records, so it was right with an empty entry, and the mark was never read.
 
-**Fix.** A new leader fills such a record in from the latest mark. An entry that no mark holds yet is still lost, and so is the end of a journal when the metadata store is: that is a known issue. Closing it would make each challenge wait for a mark.
+**Fix.** A new leader fills such a record in from the latest mark. For an entry that no mark holds yet, see [the next bug](bug-lost-journal-frees-a-liar.md).
 
-**Tests.** `store/tests/sealed.rs`: `a_damaged_entry_of_a_journal_is_mended_from_the_latest_mark`, and the expected failure after it.
+**Tests.** `store/tests/sealed.rs`: `a_damaged_entry_of_a_journal_is_mended_from_the_latest_mark`.

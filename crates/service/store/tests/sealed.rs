@@ -190,9 +190,22 @@ async fn a_damaged_entry_of_a_journal_is_mended_from_the_latest_mark() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue")]
 async fn so_is_one_that_no_mark_holds_yet() {
-    assert_eq!(a_damaged_entry(false).await, b"signed replies", "known issue: it is lost");
+    assert_eq!(a_damaged_entry(false).await, b"signed replies");
+}
+
+#[tokio::test]
+async fn with_its_copy_damaged_too_an_entry_is_mended_or_else_dropped_if_nobody_relied_on_it() {
+    for are_marks_sound in [true, false] {
+        let stores = Stores::new().await;
+        stores.commit(vec![put("entry/0", "marked")]).await;
+        stores.commit(vec![put("entry/1", "not marked")]).await;
+        let keys = ["entry/0", "entry/1", "copy/entry/0", "copy/entry/1"];
+        stores.raw.commit(keys.map(|key| put(key, "damaged")).into()).await.unwrap();
+        stores.damage_marks(usize::from(!are_marks_sound)).await;
+        let expected: &[&[u8]] = if are_marks_sound { &[b"marked"] } else { &[b"", b""] };
+        assert_eq!(Vec::from_iter(stores.records().await.into_values()), expected);
+    }
 }
 
 #[tokio::test]

@@ -55,6 +55,11 @@ impl<T> Commits<T> {
         self.waiting.push_back((self.issued, value));
     }
 
+    /// The commit that the oldest value waits for.
+    pub fn awaited(&self) -> Option<u64> {
+        self.waiting.front().map(|(after, _)| *after)
+    }
+
     /// The oldest value that has waited long enough.
     pub fn next_durable(&mut self) -> Option<Durable<T>> {
         let (_, value) = self.waiting.pop_front_if(|(after, _)| *after <= self.durable)?;

@@ -11,9 +11,12 @@ use shardproof_lab::damage::{Meddling, Place, RawStores};
 use crate::lone::{OnS3, log};
 use crate::service::{SMALL, Shape, eventually};
 
+fn is_mark(request: &str) -> bool {
+    request.starts_with("PUT /shardproof/deployment/")
+}
+
 fn refuse_marks(site: &OnS3) {
-    let is_mark = |request: &str| request.starts_with("PUT /shardproof/deployment/");
-    site.bucket.meddle(move |request| is_mark(request).then_some(Meddling::Answer(403)));
+    site.bucket.meddle(|request| is_mark(request).then_some(Meddling::Answer(403)));
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -24,8 +27,10 @@ async fn a_full_bucket_loses_an_expired_upload_and_keeps_its_term_and_what_its_m
     let needed = blobs.list(keys::UPLOADS).await.unwrap();
     let (upload, slices) = (service.open(1, 1).await, service.slices(&service.witness(1)).await);
     service.put_slices(&upload, &slices[..1]).await.ok();
-    refuse_marks(&site);
-    // The job ends, but the latest mark has it live.
+    // The job ends, but the latest mark has it live. The leader logs a proof before it commits it.
+    let file = site.coordinator().process.log().to_owned();
+    let is_full = move || std::fs::read_to_string(&file).unwrap().contains("proved");
+    site.bucket.meddle(move |it| (is_mark(it) && is_full()).then_some(Meddling::Answer(403)));
     service.cluster.fleet.add(vec![Role::Worker]).unwrap();
     eventually("the proof", async || log(site.coordinator()).contains("proved")).await;
     let left = async || blobs.list(keys::UPLOADS).await.unwrap();

@@ -190,7 +190,8 @@ async fn a_job_whose_journal_is_damaged_starts_a_fresh_run() {
         let ((last, value), (_, other)) =
             (entries.pop_last().unwrap(), entries.pop_last().unwrap());
         stopped.set(&last, blow(value, other)).await;
-        // Or the latest mark might mend it.
+        // Or its copy, or the latest mark, would mend it.
+        stopped.set(&format!("copy/{last}"), Some(vec![0])).await;
         for mark in stopped.blobs.list("deployment").await.unwrap() {
             stopped.blobs.put(&mark, "damaged".into()).await.unwrap();
         }

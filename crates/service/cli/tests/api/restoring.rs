@@ -119,6 +119,27 @@ async fn so_does_an_empty_store() {
 }
 
 #[tokio::test]
+async fn a_liar_is_convicted_though_the_metadata_store_is_lost_after_its_lie() {
+    let service = Service::start(Shape { workers: 0, log_chunk: 9, ..SMALL }).await;
+    let (fleet, operator) = (&service.cluster.fleet, service.cluster.operator().unwrap());
+    fleet.add(rogue("lie:wires,wait:500")).unwrap();
+    service.submit(0, 0).await.unwrap();
+    let has_gone_on = async || {
+        let job = service.alice.status(0).await.unwrap();
+        job.barriers_passed >= 2 || job.attempts > 1
+    };
+    eventually("a challenge after the lie", has_gone_on).await;
+    let stopped = service.stop().await;
+    fleet.workers()[0].process.kill();
+    stopped.set_all(&Contents::new()).await;
+    restore(&service, stopped).await;
+    fleet.add(vec![Role::Worker]).unwrap();
+    service.proved(0, 0).await;
+    let convicts = operator.verdicts(0).await.unwrap().into_iter().map(|verdict| verdict.worker);
+    assert_eq!(Vec::from_iter(convicts), [fleet.workers()[0].address]);
+}
+
+#[tokio::test]
 async fn with_the_marks_gone_too_no_archived_number_is_given_again() {
     let service = Service::start(ARCHIVING).await;
     let operator = service.cluster.operator().unwrap();

@@ -42,17 +42,13 @@ pub struct Record {
     pub restores: Vec<Restore>,
 }
 
-/// What a restore said, and what it found.
+/// What a restore said.
 #[derive(Clone)]
 pub struct Restore {
-    /// When it ended.
-    pub at: u64,
     /// What receipts carry from `next_receipt` on.
     pub history: Id,
     /// The number of the first receipt after it.
     pub next_receipt: u64,
-    /// The runs on record. Their journals may have lost their ends, so live ones start afresh.
-    pub runs: Vec<Id>,
 }
 
 impl Record {

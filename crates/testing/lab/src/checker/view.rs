@@ -194,7 +194,6 @@ impl<'a> View<'a> {
         let done = self.damage().filter(|damage| damage.start <= time);
         let mut places = done.flat_map(|damage| &damage.places);
         places.any(|place| folders.iter().any(|folder| place.key().starts_with(folder)))
-            || self.record.restores.iter().any(|it| it.at <= time && it.runs.contains(&run))
     }
 
     /// The slices and keys that were damaged at some moment from the batch's first deed until `time`.

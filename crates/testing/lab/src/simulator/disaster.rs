@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use anyhow::{Result, ensure};
 use rand::RngExt;
-use shardproof_coordinator::{Restore, Restored, Workshop, records::key};
+use shardproof_coordinator::{Restore, Restored, Workshop};
 use shardproof_store::Metadata;
 
 use super::World;
@@ -45,14 +45,7 @@ impl World {
     }
 
     fn restored(&mut self, Restored { history, next_receipt, .. }: Restored) -> Result<()> {
-        let runs = self.metadata.records.keys();
-        let runs = runs.filter_map(|run| run.strip_prefix(key::RUNS)?.parse().ok()).collect();
-        self.history.record.restores.push(checker::Restore {
-            at: self.now,
-            history,
-            next_receipt,
-            runs,
-        });
+        self.history.record.restores.push(checker::Restore { history, next_receipt });
         self.tally.restores += 1;
         self.is_restoring = false;
         self.forget_what_was_never_marked()?;

@@ -12,11 +12,11 @@ use shardproof_accountable::{Head, Pin};
 use shardproof_circuit::Digest;
 use shardproof_coordinator::intake::sources;
 use shardproof_coordinator::records::{EntryRecord, FeedHead, JobRecord, RunRecord, decode, key};
-use shardproof_coordinator::{Workshop, evidence, keys, worth};
+use shardproof_coordinator::{Workshop, evidence, keys};
 use shardproof_protocol::api::Pack;
 use shardproof_protocol::{Id, Identity, Request};
 use shardproof_prover::{Outline, Schedule};
-use shardproof_store::{Blobs, Envelope, Worth};
+use shardproof_store::{Blobs, Envelope};
 
 use super::World;
 use super::blobs::at_once;
@@ -32,6 +32,23 @@ pub struct Journal {
     asked: BTreeMap<usize, BTreeSet<Digest>>,
     /// The answers that the latest attempt has recorded, by barrier.
     answers: Vec<Vec<Pin>>,
+}
+
+impl Journal {
+    fn add(&mut self, key: &str, head: Head) -> Result<()> {
+        match head {
+            Head::Passed { barrier, answers } => match self.answers.get(barrier) {
+                Some(first) => ensure!(*first == answers, "{key} changes an answer"),
+                None => {
+                    self.answers.push(answers);
+                    *self.passes.entry(barrier).or_default() += 1;
+                }
+            },
+            Head::Rewound { barrier, .. } => self.answers.truncate(barrier),
+            Head::Piece => {}
+        }
+        Ok(())
+    }
 }
 
 /// What the metadata store has ever held.
@@ -64,12 +81,8 @@ impl World {
     pub(super) fn check_write(&mut self, key: &str, value: &[u8]) -> Result<()> {
         let value = Envelope::open(key, value).context("a record is not sealed")?.value;
         let before = self.written.intact.insert(key.into(), value.into());
-        // A record that is mended is written as it was, or as empty if it could not be. After a
-        // restore, so is the entry that each journal may have lost.
-        let is_lost = value.is_empty()
-            && worth(key) == Worth::Replaceable
-            && (self.damage.struck(key) || self.tally.restores > 0);
-        if is_lost || self.damage.struck(key) && before.as_deref() == Some(value) {
+        // A record that is mended is written as it was.
+        if self.damage.struck(key) && before.as_deref() == Some(value) {
             return Ok(());
         }
         let (written, is_new) = (&mut self.written, before.is_none());
@@ -82,25 +95,12 @@ impl World {
             ["entry", id, _] => {
                 ensure!(is_new, "{key} was overwritten");
                 let journal = written.journals.entry(id.parse()?).or_default();
-                match decode::<EntryRecord>(value)?.head {
-                    Head::Passed { barrier, answers } => {
-                        let first = journal.answers.get(barrier);
-                        ensure!(
-                            first.is_none_or(|first| *first == answers),
-                            "{key} changes an answer"
-                        );
-                        if first.is_none() {
-                            journal.answers.push(answers);
-                            *journal.passes.entry(barrier).or_default() += 1;
-                        }
-                    }
-                    Head::Rewound { barrier, .. } => {
-                        ensure!(!written.verdicts.is_empty(), "{id} was rewound without a verdict");
-                        journal.answers.truncate(barrier);
-                        self.tally.rewinds += 1;
-                    }
-                    Head::Piece => {}
+                let head = decode::<EntryRecord>(value)?.head;
+                if let Head::Rewound { .. } = head {
+                    ensure!(!written.verdicts.is_empty(), "{id} was rewound without a verdict");
+                    self.tally.rewinds += 1;
                 }
+                journal.add(key, head)?;
             }
             ["verdict", ..] => {
                 ensure!(is_new, "{key} was overwritten");
@@ -135,7 +135,18 @@ impl World {
             let value = Envelope::open(key, value).context("a record is not sealed")?.value;
             intact.insert(key.clone(), value.into());
         }
-        journals.retain(|&run, _| intact.contains_key(&key::run(run)));
+        for (&run, journal) in journals.iter_mut() {
+            journal.is_on_record = intact.contains_key(&key::run(run));
+            (journal.passes, journal.answers) = <_>::default();
+            for (key, entry) in (0..).map_while(|n| intact.get_key_value(&key::entry(run, n))) {
+                journal.add(key, decode::<EntryRecord>(entry)?.head)?;
+            }
+            for (&barrier, asked) in journal.asked.range(1..).filter(|_| journal.is_on_record) {
+                let left = journal.passes.get(&(barrier - 1)).copied().unwrap_or(0);
+                ensure!(asked.len() <= left, "{run} has lost the cause of challenge {barrier}");
+            }
+        }
+        journals.retain(|_, journal| journal.is_on_record);
         let feed = intact.get(&key::receipt_count()).map(|feed| decode::<FeedHead>(feed));
         receipts.split_off(&key::receipt(feed.transpose()?.unwrap_or_default().count));
         verdicts.truncate(intact.keys().filter(|key| key.starts_with("verdict/")).count());
