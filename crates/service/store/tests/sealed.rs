@@ -1,8 +1,9 @@
 //! Sealed terms on the embedded stores, in the cases that a whole service does not reach.
 
 use std::collections::BTreeMap;
+use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use shardproof_store::{
     Archive, Blobs, Deployment, Envelope, Error, MAX_COMMIT_BYTES, MAX_WRITES, REBUILT, Restoring,
@@ -11,6 +12,8 @@ use shardproof_store::{
 use tempfile::TempDir;
 
 type Records = BTreeMap<String, Vec<u8>>;
+
+const SECRET: [u8; 32] = [1; 32];
 
 struct Stores {
     raw: Arc<dyn Term>,
@@ -72,6 +75,44 @@ impl Stores {
         restoring.fence(Duration::ZERO).await?;
         let losses = restoring.losses().to_vec();
         restoring.finish(Vec::new()).await.and(Ok(losses))
+    }
+
+    /// As a copy of the disks is.
+    async fn copy(&self) -> Self {
+        let (copy, records) = (Self::new().await, self.raw.scan("").await.unwrap().into_iter());
+        copy.raw.commit(records.map(|(key, value)| put(&key, value)).collect()).await.unwrap();
+        for key in self.blobs.list("").await.unwrap() {
+            copy.blobs.put(&key, self.blobs.get_if(&key, |_| true).await.unwrap()).await.unwrap();
+        }
+        copy
+    }
+
+    async fn open_with(&self, seen: SeenMarks) -> Result<Arc<Sealed>, Error> {
+        let (raw, blobs) = (self.raw.clone(), self.blobs.clone());
+        Ok(Sealed::open(raw, blobs, worth, rand::random(), seen).await?.0)
+    }
+
+    /// A coordinator that remembers nothing, and knows the bucket by this address.
+    fn newcomer(&self, address: &str) -> SeenMarks {
+        SeenMarks::load(&self._dir.path().join("absent"), address)
+    }
+
+    /// Restores them at this address, and leads. Returns a token, and a coordinator's file.
+    async fn witnesses_of_a_restore(&self, address: &str) -> (String, PathBuf) {
+        let (raw, blobs, seen) = (self.raw.clone(), self.blobs.clone(), self.newcomer(address));
+        let restoring = Restoring::look(raw, blobs, worth, None, seen.clone(), rand::random());
+        let mut restoring = restoring.await.unwrap();
+        restoring.fence(SystemTime::UNIX_EPOCH.elapsed().unwrap()).await.unwrap();
+        restoring.finish(Vec::new()).await.unwrap();
+        let token = self.open_with(seen).await.unwrap().token(&SECRET);
+        let (seen, file) = (self.newcomer(address), self._dir.path().join("seen"));
+        let is_saved = async {
+            while !file.exists() {
+                tokio::time::sleep(Duration::from_millis(10)).await;
+            }
+        };
+        tokio::select! { never = seen.keep_up(&self.blobs, file.clone()) => never, () = is_saved => {} }
+        (token, file)
     }
 
     async fn damage_marks(&self, latest: usize) {
@@ -326,6 +367,43 @@ async fn a_coordinator_knows_stores_that_are_put_back_at_another_address() {
     Sealed::open(stores.raw, stores.blobs, worth, 1, moved()).await.unwrap();
     let refusal = Sealed::open(old.raw, old.blobs, worth, 2, moved()).await.map(drop).unwrap_err();
     assert!(refusal.to_string().contains("both stores have been put back"), "{refusal}");
+}
+
+/// Stores are copied at the address "first", restored at one, and the copy is then started at another.
+#[tokio::test(start_paused = true)]
+async fn witnesses_know_stores_from_before_a_restore_unless_that_may_have_been_a_rehearsal() {
+    for (restored_at, back_at, is_known) in [
+        ("first", "second", true),
+        ("second", "third", true),
+        ("second", "second", true),
+        ("second", "first", false),
+    ] {
+        let stores = Stores::new().await;
+        let term = stores.open_with(stores.newcomer("first")).await.unwrap();
+        term.commit(vec![put("job/0", "value")]).await.unwrap();
+        let old = [stores.copy().await, stores.copy().await];
+        let (token, file) = stores.witnesses_of_a_restore(restored_at).await;
+
+        let term = old[0].open_with(old[0].newcomer(back_at)).await.unwrap();
+        let by_worker = term.hear(&token, &SECRET).await.is_err();
+        let by_coordinator = old[1].open_with(SeenMarks::load(&file, back_at)).await.is_err();
+        assert_eq!([by_worker, by_coordinator], [is_known; 2], "{restored_at}, {back_at}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn production_may_move_before_a_rehearsal_and_after_one_that_it_has_outlived() {
+    let production = Stores::new().await;
+    for address in ["first", "second"] {
+        let term = production.open_with(production.newcomer(address)).await.unwrap();
+        term.commit(vec![put("job/0", address)]).await.unwrap();
+    }
+    let rehearsal = production.copy().await;
+    let (token, file) = rehearsal.witnesses_of_a_restore("spare").await;
+    for address in ["second", "third"] {
+        let term = production.open_with(SeenMarks::load(&file, address)).await.unwrap();
+        term.hear(&token, &SECRET).await.unwrap();
+    }
 }
 
 #[tokio::test]

@@ -4,8 +4,13 @@
 //! lost. But each term has a nonce of its own. So a record keeps the last mark of each term, and a
 //! mark is in the past if its term is there and did not end before it.
 
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+
 use super::Pairs;
 use super::marks::Mark;
+use super::seen::Place;
 
 /// The record. It is in every mark, and no user of a term sees it.
 pub(super) const TERMS: &str = "terms";
@@ -13,47 +18,50 @@ pub(super) const TERMS: &str = "terms";
 pub(super) const HISTORY: &str = "history";
 const TERMS_KEPT: usize = 256;
 
-#[derive(Clone, Default)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub(super) struct Past {
-    /// The fence of the latest restore, if there was one.
-    pub(super) restore: Mark,
-    /// The nonce of the latest restore into a bucket with no marks, such as a rehearsal's.
+    /// Marks with a lower number were left behind by a restore.
+    pub(super) excused: u64,
+    /// The nonce of the latest restore onto other stores, such as a rehearsal's.
     pub(super) origin: u128,
+    pub(super) stay: Stay,
     /// Marks with a lower number are too old to compare.
     horizon: u64,
     ends: Vec<Mark>,
 }
 
+/// Where the stores are, and when they were on their way there. Times are microseconds since 1970.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(super) struct Stay {
+    pub(super) place: Option<Place>,
+    /// When the latest term began.
+    pub(super) since: u64,
+    /// From the last term at the place before, until the first at this one.
+    pub(super) away: Range<u64>,
+}
+
+/// Stands for the record [`HISTORY`].
+pub(super) fn history_of(records: &Pairs) -> u128 {
+    let hash = records.get(HISTORY).map(|history| *blake3::hash(history).as_bytes());
+    hash.and_then(|it| it.first_chunk().copied()).map_or(0, u128::from_le_bytes)
+}
+
 impl Past {
     /// Of records that go with these marks, which are in order.
     pub(super) fn of(records: &Pairs, marks: &[Mark]) -> Self {
-        let read = |bytes: &Vec<u8>| {
-            let (restore, rest) = Mark::split(bytes)?;
-            let (Mark { number: horizon, nonce: origin }, ends) = Mark::split(rest)?;
-            let ends = ends.chunks(Mark::BYTES).filter_map(|end| Some(Mark::split(end)?.0));
-            Some(Self { restore, origin, horizon, ends: ends.collect() })
-        };
         // Format 6 kept no terms. Its history still tells a rehearsal from production.
-        let unknown = || {
-            let hash = records.get(HISTORY).map(|history| *blake3::hash(history).as_bytes());
-            let origin =
-                hash.and_then(|it| it.first_chunk().copied()).map_or(0, u128::from_le_bytes);
-            let restore = Mark { number: 0, nonce: origin };
-            Self { restore, origin, horizon: marks[0].number, ends: Vec::new() }
-        };
-        let mut past = records.get(TERMS).and_then(read).unwrap_or_else(unknown);
+        let unknown =
+            || Self { origin: history_of(records), horizon: marks[0].number, ..Self::default() };
+        let read = records.get(TERMS).and_then(|bytes| postcard::from_bytes(bytes).ok());
+        let mut past = read.unwrap_or_else(unknown);
         marks.iter().for_each(|&mark| past.add(mark));
         past
     }
 
-    pub(super) fn to_bytes(&self) -> Vec<u8> {
-        let (forgotten, kept) = self.ends.split_at(self.ends.len().saturating_sub(TERMS_KEPT));
-        let horizon = forgotten.iter().map(|end| end.number + 1).fold(self.horizon, u64::max);
-        let mut bytes = [self.restore, Mark { number: horizon, nonce: self.origin }]
-            .map(Mark::to_bytes)
-            .concat();
-        bytes.extend(kept.iter().flat_map(|end| end.to_bytes()));
-        bytes
+    pub(super) fn into_bytes(mut self) -> Vec<u8> {
+        let forgotten = self.ends.drain(..self.ends.len().saturating_sub(TERMS_KEPT));
+        self.horizon = forgotten.map(|end| end.number + 1).fold(self.horizon, u64::max);
+        postcard::to_extend(&self, Vec::new()).expect("it is plain data")
     }
 
     pub(super) fn add(&mut self, mark: Mark) {
@@ -73,6 +81,12 @@ impl Past {
 
     /// Whether somebody who saw this mark has no news. What a restore left behind is no news.
     pub(super) fn explains(&self, mark: Mark) -> bool {
-        self.has(mark) || self.is_too_old(mark) || mark.number < self.restore.number
+        self.has(mark) || self.is_too_old(mark) || mark.number < self.excused
+    }
+
+    /// Whether a mark of another origin may be of the service that took the place of these stores.
+    /// Otherwise it is a rehearsal's. The marks that follow a restore are numbered from its time.
+    pub(super) fn was_away_at(&self, mark: Mark) -> bool {
+        self.stay.away.contains(&mark.number)
     }
 }

@@ -2,8 +2,8 @@
 //!
 //! Each keeps the latest *token* that it was given, and shows it when it returns. A token names a
 //! mark that was stored and confirmed, so stores that lack it in [their past](super::past) have been
-//! put back. Its MAC covers the deployment, the bucket's address and the restore that first
-//! filled that bucket. So nobody can stop the service with a token that is made up, or of a rehearsal.
+//! put back. It has a MAC, and names the origin of the stores. So nobody can stop the service with a
+//! token that is made up, or of a rehearsal.
 
 use super::Sealed;
 use super::marks::Mark;
@@ -23,7 +23,8 @@ impl Sealed {
     /// For the latest mark. All coordinators must have the same `secret`.
     pub fn token(&self, secret: &[u8; 32]) -> String {
         let mark = self.progress().confirmed;
-        self.token_of(mark, secret)
+        let origin = self.origin_digits(secret);
+        self.token_of(&origin, mark, secret)
     }
 
     /// Fails if the token shows that the stores have lost some of their past. No term leads on them
@@ -34,8 +35,11 @@ impl Sealed {
             Some(Mark { number, nonce: u128::from_str_radix(token.get(32..64)?, 16).ok()? })
         };
         let Some(mark) = parse().filter(|&mark| !self.past.explains(mark)) else { return Ok(()) };
+        let origin = token.get(..16).unwrap_or_default();
+        let counts = origin == self.origin_digits(secret) || self.past.was_away_at(mark);
         // Hashes are compared in constant time.
-        if blake3::hash(self.token_of(mark, secret).as_bytes()) != blake3::hash(token.as_bytes()) {
+        let sound = self.token_of(origin, mark, secret);
+        if !counts || blake3::hash(token.as_bytes()) != blake3::hash(sound.as_bytes()) {
             return Ok(());
         }
         // It is no news if it is our successor's, or a rival's.
@@ -44,7 +48,7 @@ impl Sealed {
         let refusal = Error::Refused(BEHIND.into());
         if self.progress().refusal.replace(refusal.clone()).is_none() {
             tracing::error!("{BEHIND}");
-            self.seen.insist(self.deployment(), mark, self.past.restore.nonce);
+            self.seen.insist(self.deployment(), mark, self.past.origin);
             // The term must not end before the alarm is written.
             let _marking = self.marking.lock().await;
             let next = self.book.lock().await.head.next;
@@ -53,14 +57,19 @@ impl Sealed {
         Err(refusal)
     }
 
-    /// 16 digits that tell its history, and then the number, the nonce and the MAC. So of two tokens
+    /// 16 digits that tell its origin, and then the number, the nonce and the MAC. So of two tokens
     /// that begin alike, the greater is the later.
-    fn token_of(&self, Mark { number, nonce }: Mark, secret: &[u8; 32]) -> String {
-        let history = [&self.deployment().0[..], &self.seen.place, &self.past.origin.to_le_bytes()];
+    fn token_of(&self, origin: &str, Mark { number, nonce }: Mark, secret: &[u8; 32]) -> String {
+        let body = format!("{origin}{number:016x}{nonce:032x}");
+        format!("{body}{}", &self.mac(body.as_bytes(), secret)[..32])
+    }
+
+    fn origin_digits(&self, secret: &[u8; 32]) -> String {
+        self.mac(&self.past.origin.to_le_bytes(), secret)[..16].into()
+    }
+
+    fn mac(&self, bytes: &[u8], secret: &[u8; 32]) -> String {
         let key = blake3::derive_key("shardproof token of a mark", secret);
-        let history = blake3::keyed_hash(&key, &history.concat());
-        let body = format!("{}{number:016x}{nonce:032x}", &history.to_hex()[..16]);
-        let mac = blake3::keyed_hash(history.as_bytes(), body.as_bytes());
-        body + &mac.to_hex()[..32]
+        blake3::keyed_hash(&key, &[&self.deployment().0, bytes].concat()).to_string()
     }
 }
