@@ -7,7 +7,7 @@ use std::time::{Duration, SystemTime};
 
 use shardproof_store::{
     Archive, Blobs, Deployment, Envelope, Error, MAX_COMMIT_BYTES, MAX_WRITES, REBUILT, Restoring,
-    Sealed, SeenMarks, StoreConfig, Term, Worth, Write,
+    Sealed, SeenMarks, Snapshot, StoreConfig, Term, Worth, Write,
 };
 use tempfile::TempDir;
 
@@ -403,6 +403,22 @@ async fn production_may_move_before_a_rehearsal_and_after_one_that_it_has_outliv
     for address in ["second", "third"] {
         let term = production.open_with(SeenMarks::load(&file, address)).await.unwrap();
         term.hear(&token, &SECRET).await.unwrap();
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_backup_from_before_the_upgrade_is_of_the_same_history_after_a_restore() {
+    let [old, stores] = [1, 9].map(|number| Stores::in_format_6(number, "job/0", "old"));
+    let (backup, stores) = (Snapshot::if_format_6(&*old.await.raw).await.unwrap(), stores.await);
+    stores.commit(vec![put("job/0", "new")]).await;
+    for history in ["restored", "restored again"] {
+        let mut restoring = stores.look().await.unwrap();
+        restoring.fence(Duration::ZERO).await.unwrap();
+        restoring.finish(vec![put("history", history)]).await.unwrap();
+
+        let (raw, blobs) = (stores.raw.clone(), stores.blobs.clone());
+        let from = Restoring::look(raw, blobs, worth, backup.clone(), <_>::default(), 1).await;
+        assert_eq!(from.unwrap().records()["job/0"], b"new");
     }
 }
 

@@ -28,6 +28,8 @@ pub(super) struct Past {
     /// Marks with a lower number are too old to compare.
     horizon: u64,
     ends: Vec<Mark>,
+    /// For each restore, the history that it went on from, and the number of that one's last mark.
+    pub(super) histories: Vec<(u128, u64)>,
 }
 
 /// Where the stores are, and when they were on their way there. Times are microseconds since 1970.
@@ -61,6 +63,7 @@ impl Past {
     pub(super) fn into_bytes(mut self) -> Vec<u8> {
         let forgotten = self.ends.drain(..self.ends.len().saturating_sub(TERMS_KEPT));
         self.horizon = forgotten.map(|end| end.number + 1).fold(self.horizon, u64::max);
+        self.histories.drain(..self.histories.len().saturating_sub(TERMS_KEPT));
         postcard::to_extend(&self, Vec::new()).expect("it is plain data")
     }
 
@@ -77,6 +80,11 @@ impl Past {
 
     pub(super) fn is_too_old(&self, mark: Mark) -> bool {
         mark.number < self.horizon
+    }
+
+    /// Whether a restore has gone on from this history, at this mark or a later one.
+    pub(super) fn went_on_from(&self, history: u128, mark: Mark) -> bool {
+        self.histories.iter().any(|&(left, end)| left == history && mark.number <= end)
     }
 
     /// Whether somebody who saw this mark has no news. What a restore left behind is no news.

@@ -8,7 +8,7 @@ use super::envelope::Deployment;
 use super::head::{Check, Head};
 use super::log::Held;
 use super::marks::{Mark, Marks};
-use super::past::{HISTORY, Past};
+use super::past::{HISTORY, Past, history_of};
 use super::{Pairs, REBUILT, WorthOf};
 use crate::Error;
 
@@ -62,15 +62,20 @@ impl State {
         Past::of(&self.records, &[self.head.last, self.head.next])
     }
 
+    /// Whether this mark of `other` is in its past.
+    fn has_passed(&self, other: &Self, mark: Mark) -> bool {
+        let (past, history) = (self.past(), history_of(&other.records));
+        // A rehearsal's numbers are far higher than production's, so age alone proves little.
+        let is_ours = history == history_of(&self.records) || past.went_on_from(history, mark);
+        past.has(mark) || is_ours && past.is_too_old(mark)
+    }
+
     /// Whether it is at least as late as `other`. An error if neither came from the other.
     fn follows(&self, other: &Self, names: [&str; 2]) -> Result<bool, Error> {
-        let (ours, theirs) = (self.past(), other.past());
-        // A rehearsal's numbers are far higher than production's, so age alone proves little.
-        let is_same_history = self.records.get(HISTORY) == other.records.get(HISTORY);
-        if ours.has(other.head.next) || is_same_history && ours.is_too_old(other.head.next) {
+        if self.has_passed(other, other.head.next) {
             return Ok(true);
         }
-        if theirs.has(self.head.last) || is_same_history && theirs.is_too_old(self.head.last) {
+        if other.has_passed(self, self.head.last) {
             return Ok(false);
         }
         let [ours, theirs] = names;
