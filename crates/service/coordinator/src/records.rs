@@ -105,6 +105,10 @@ pub mod key {
     pub fn history() -> String {
         "history".into()
     }
+    /// The `history` of the latest restore after which numbers may be used again, if there was one.
+    pub fn fork() -> String {
+        "fork".into()
+    }
     /// A worker with verified work.
     pub fn proven(worker: Address) -> String {
         format!("proven/{worker}")

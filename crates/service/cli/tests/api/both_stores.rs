@@ -195,6 +195,19 @@ async fn even_if_it_has_gone_back_to_before_a_restore() {
     the_loss_must_be_accepted(&service).await;
 }
 
+/// That restore finds nothing amiss, and tells followers of no fork. So it must excuse no witness.
+#[tokio::test]
+async fn even_after_a_restore_from_an_old_bucket_alone() {
+    let service = Service::start(SMALL).await;
+    let followed = service.alice.history().await.unwrap();
+    put_the_disk_back(&service).await;
+    let stopped = service.stop().await;
+    stopped.set_all(&Contents::new()).await;
+    restore(&service, stopped).await;
+    the_loss_must_be_accepted(&service).await;
+    assert_ne!(service.alice.history().await.unwrap(), followed);
+}
+
 #[tokio::test]
 async fn so_does_a_client_even_once_the_lost_numbers_are_passed() {
     let service = Service::start(SMALL).await;

@@ -77,9 +77,11 @@ async fn nothing_is_lost_with_the_metadata_store(shape: Shape, left: fn(Contents
     service.alice.skip(skipped).await.unwrap();
     service.submit(live, live).await.unwrap();
 
+    let followed = service.alice.history().await.unwrap();
     let stopped = service.stop().await;
     stopped.set_all(&snapshot).await;
     let restored = restore(&service, refused(&service, stopped, "shardproof restore").await).await;
+    assert_eq!(service.alice.history().await.unwrap(), followed, "followers are told of a fork");
     for batch in 0..=live {
         assert_eq!(code(service.submit(batch, 9).await), ErrorCode::Conflict);
     }

@@ -59,6 +59,8 @@ pub struct ProvingRecords {
     pub feed: FeedHead,
     /// What new receipts name as their `history`.
     pub history: Id,
+    /// That of the latest restore which may have lost something.
+    pub fork: Option<Id>,
 }
 
 /// The whole metadata store, as a new leader finds it.
@@ -171,6 +173,7 @@ impl Records {
             ["receipt-count"] => self.proving.feed = decode(value)?,
             [REBUILT] => {}
             ["history"] => self.proving.history = decode(value)?,
+            ["fork"] => self.proving.fork = Some(decode(value)?),
             ["proven", worker] => {
                 self.proven.insert(worker.parse()?, decode(value)?);
             }
