@@ -3,6 +3,7 @@
 use std::ffi::OsStr;
 use std::os::unix::ffi::OsStrExt;
 use std::process::Command;
+use std::time::Duration;
 
 use shardproof_coordinator::keys;
 use shardproof_lab::cluster::Role;
@@ -85,12 +86,39 @@ async fn a_backup_that_was_killed_does_not_stop_collection() {
     // One is long past, and the bucket has no room to answer the other.
     let is_answer = |request: &str| request.starts_with("PUT") && request.contains("-2/records");
     site.bucket.meddle(move |request| is_answer(request).then_some(Meddling::Answer(403)));
-    for name in ["1000-1", "99999999999-2"] {
-        blobs.put(&format!("{}/backup-{name}/request", keys::JOURNALS), "".into()).await.unwrap();
+    for name in ["1/request", "1/seen-1000", "2/request"] {
+        blobs.put(&format!("{}/backup-{name}", keys::JOURNALS), "".into()).await.unwrap();
     }
     site.service.submit(0, 0).await.unwrap();
     site.service.proved(0, 0).await;
     eventually("collection", async || blobs.list(keys::UPLOADS).await.unwrap().is_empty()).await;
+}
+
+/// The request is named as by a machine whose clock is in 1970, which must not matter.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_backup_holds_off_collection_though_the_write_of_its_answer_seemed_to_fail() {
+    let site = OnS3::start(Shape { workers: 0, ..SMALL }).await;
+    let (service, blobs) = (&site.service, site.config.open().await.unwrap().1);
+    service.submit(0, 0).await.unwrap();
+    // While the answer is written, the job lets go of the witness that the answer names.
+    let (is_answering, mut answering) = tokio::sync::watch::channel(false);
+    site.bucket.meddle(move |request| {
+        let is_answer = request.starts_with("PUT") && request.contains("/records");
+        is_answering.send_modify(|it| *it |= is_answer);
+        is_answer.then_some(Meddling::GiveUp(Duration::from_secs(1)))
+    });
+    let folder = format!("{}/backup-1000-1", keys::JOURNALS);
+    blobs.put(&format!("{folder}/request"), "".into()).await.unwrap();
+    let answering = tokio::time::timeout(Duration::from_secs(120), answering.wait_for(|it| *it));
+    drop(answering.await.expect("the request was not answered").unwrap());
+    service.alice.cancel(0).await.unwrap();
+    service.alice.skip(0).await.unwrap();
+    let has_failed = async || log(site.coordinator()).contains("cannot be given the records");
+    eventually("the write's failure", has_failed).await;
+    tokio::time::sleep(Duration::from_secs(2)).await;
+
+    let is_kept = !blobs.list(keys::UPLOADS).await.unwrap().is_empty();
+    assert!(is_kept || blobs.list(&folder).await.unwrap().is_empty());
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
