@@ -40,6 +40,7 @@ pub fn run(Args { out, store }: Args, output: Output) -> Result<Outcome> {
         lines.push(format!("it also has {RECEIPT_KEY}, the key that signs receipts"));
     }
     lines.extend(lacking_lines(&copied.spared).map(|line| line + ", which no live job needs"));
+    lines.extend(lacking_lines(&copied.given_up).map(|line| line + ", which a restore gave up"));
     lines.extend(lacking_lines(&copied.lacking));
     // A copy that lacks blobs is finished all the same, and the answer is no.
     let text = lines.join("\n");

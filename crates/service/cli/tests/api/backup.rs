@@ -278,17 +278,25 @@ async fn a_backup_is_not_restored_over_another_deployment() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "known issue")]
 async fn a_loss_that_was_accepted_fails_no_later_backup() {
     let service = Service::start(ARCHIVING).await;
     let (stores, [first, second]) =
         (service.stores(), ["1", "2"].map(|it| service.folder.path(it)));
     let shard = keys::key(service.cut_key().await.chunks[0].shard);
     service.stop().await.release().await;
+    let bytes = fs::read(service.blob(&shard)).unwrap();
     fs::remove_file(service.blob(&shard)).unwrap();
-    assert_eq!(lacking(&stores, ["backup", "--out"], &first).await, (1, vec![shard]));
+    assert_eq!(lacking(&stores, ["backup", "--out"], &first).await, (1, vec![shard.clone()]));
     let words = ["restore", "--accept-loss", "--from", first.to_str().unwrap()];
     assert!(run_on(&stores, &words).await.status.success());
-    let (status, names) = lacking(&stores, ["backup", "--out"], &second).await;
-    assert_eq!(status, 0, "known issue: it names {names:?} again");
+    assert_eq!(lacking(&stores, ["backup", "--out"], &second).await, (0, Vec::new()));
+    let elsewhere = lacking(&embedded(&service), ["restore", "--from"], &second).await;
+    assert_eq!(elsewhere, (0, Vec::new()));
+
+    // Once it has been mended, its loss is a new one.
+    fs::write(service.blob(&shard), bytes).unwrap();
+    succeeds(&stores, "backup", "--out", &service.folder.path("3")).await;
+    fs::remove_file(service.blob(&shard)).unwrap();
+    let again = lacking(&stores, ["backup", "--out"], &service.folder.path("4")).await;
+    assert_eq!(again, (1, vec![shard]));
 }

@@ -23,6 +23,10 @@ use crate::opening::worth;
 use crate::records::{JobRecord, Manifest, Records, Stored, decode, key};
 
 const AT_ONCE: usize = 16;
+/// Has a folder under the name of each blob that an operator has given up, in a backup too.
+const GIVEN_UP: &str = "given-up";
+/// The empty blob in such a folder.
+const NOTE: &str = "note";
 
 /// What a copy came to.
 #[derive(Debug, Default, Serialize)]
@@ -35,6 +39,8 @@ pub struct Copied {
     pub lacking: BTreeSet<String>,
     /// The same for those that the service can do without, such as the witness of a failed job.
     pub spared: BTreeSet<String>,
+    /// The same for those whose loss was accepted in an earlier restore.
+    pub given_up: BTreeSet<String>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -124,8 +130,18 @@ impl Copier {
         Ok(())
     }
 
-    pub fn finish(self) -> Copied {
-        self.copied.into_inner().expect("no holder panics")
+    /// Sets apart the losses that were accepted before.
+    pub async fn finish(self) -> Result<Copied> {
+        let Self { from, to, copied, .. } = self;
+        let (mut copied, mut accepted) =
+            (copied.into_inner().expect("no holder panics"), BTreeSet::new());
+        for blobs in from.iter().chain([&to]) {
+            let notes = blobs.list(GIVEN_UP).await?;
+            accepted.extend(notes.iter().filter_map(|note| named_by(note)).map(String::from));
+        }
+        copied.given_up = &copied.lacking & &accepted;
+        copied.lacking = &copied.lacking - &accepted;
+        Ok(copied)
     }
 
     /// `done` has the keys that other circuits have named.
@@ -322,6 +338,20 @@ impl Copier {
     fn copied(&self) -> MutexGuard<'_, Copied> {
         self.copied.lock().expect("no holder panics")
     }
+}
+
+/// Notes in `blobs` that just these are given up. So one that has come back is missed if it goes again.
+pub async fn give_up(blobs: &Blobs, names: &BTreeSet<String>) -> Result<()> {
+    let notes = blobs.list(GIVEN_UP).await?;
+    let noted: BTreeSet<_> = notes.iter().filter_map(|it| named_by(it)).map(String::from).collect();
+    let add = async |name: &String| blobs.put(&format!("{GIVEN_UP}/{name}/{NOTE}"), "".into()).await;
+    let remove = async |name: &String| blobs.delete_prefix(&format!("{GIVEN_UP}/{name}")).await;
+    each(names.difference(&noted), async |name| Ok(add(name).await?)).await?;
+    each(noted.difference(names), async |name| Ok(remove(name).await?)).await
+}
+
+fn named_by(note: &str) -> Option<&str> {
+    note.strip_prefix(GIVEN_UP)?.strip_prefix('/')?.strip_suffix(NOTE)?.strip_suffix('/')
 }
 
 async fn each<T>(
