@@ -59,6 +59,12 @@ impl Stores {
             let seal = |key: &str| put(key, Envelope { version: 6, deployment, value }.seal(key));
             stores.raw.commit(vec![seal(key), seal(&format!("copy/{key}"))]).await.unwrap();
         }
+        let number_of = |hash: blake3::Hash| u128::from_le_bytes(hash.as_bytes().as_chunks().0[0]);
+        let sum = number_of(blake3::keyed_hash(checksum.as_bytes(), value.as_bytes()));
+        let sums = [sum, sum.wrapping_mul(number_of(checksum))].map(u128::to_le_bytes);
+        let value = &[sums.as_flattened(), &[0, 0]].concat();
+        let digest = Envelope { version: 6, deployment: Deployment([!7; 16]), value };
+        stores.raw.commit(vec![put("digest", digest.seal("digest"))]).await.unwrap();
         let name = format!("deployment/{:018}/{number:020}-{:032}-v6-{deployment}", number / 64, 0);
         stores.blobs.put(&name, "".into()).await.unwrap();
         stores
@@ -432,17 +438,29 @@ async fn two_upgraded_copies_of_a_deployment_are_told_apart_by_their_histories()
     terms[0].0.hear(&terms[1].0.token(&[1; 32]), &[1; 32]).await.unwrap();
 }
 
-#[tokio::test]
-#[should_panic(expected = "known issue")]
+/// Both copies are damaged, gone or old. Only the latest value can be put back afterwards.
+#[tokio::test(start_paused = true)]
 async fn a_store_of_format_6_that_has_lost_a_record_is_taken_over() {
-    let stores = Stores::in_format_6(1, "verdict/0", "value").await;
-    stores
-        .raw
-        .commit(["verdict/0", "copy/verdict/0"].map(|key| put(key, "")).into())
-        .await
-        .unwrap();
-    if let Err(refusal) = stores.open().await {
-        assert!(!refusal.to_string().contains("in format 6"), "known issue: {refusal}");
+    const KEYS: [&str; 2] = ["verdict/0", "copy/verdict/0"];
+    let seal = |key: &str, value: &str| {
+        let deployment = Deployment([7; 16]);
+        put(key, Envelope { version: 6, deployment, value: value.as_bytes() }.seal(key))
+    };
+    let blows = [KEYS.map(|key| put(key, "")), KEYS.map(|key| Write::Delete(key.into()))];
+    for blow in blows.into_iter().chain([KEYS.map(|key| seal(key, "old"))]) {
+        let stores = Stores::in_format_6(1, KEYS[0], "value").await;
+        let backup = Snapshot::if_format_6(&*stores.raw).await.unwrap();
+        stores.raw.commit(blow.into()).await.unwrap();
+        assert_eq!(stores.records().await, [(KEYS[0].into(), Vec::new())].into());
+
+        assert_eq!(stores.look().await.unwrap().losses(), ["the latest value of verdict/0"]);
+        let (raw, blobs) = (stores.raw.clone(), stores.blobs.clone());
+        let from = Restoring::look(raw, blobs, worth, backup, <_>::default(), 1).await.unwrap();
+        assert!(from.losses().is_empty() && from.records()[KEYS[0]] == b"value");
+        for (value, believed) in [("old", ""), ("value", "value")] {
+            stores.raw.commit(vec![seal(KEYS[0], value)]).await.unwrap();
+            assert_eq!(stores.records().await, [(KEYS[0].into(), believed.into())].into());
+        }
     }
 }
 

@@ -7,6 +7,7 @@ use shardproof_coordinator::records::key;
 use shardproof_lab::cluster::Role;
 use shardproof_protocol::api::{JobState, WorkerState};
 
+use crate::restoring::restore_with_loss;
 use crate::service::{SMALL, Service, Shape, by, eventually};
 
 const BATCHES: u64 = 5;
@@ -174,6 +175,28 @@ async fn a_lost_verdict_comes_back_with_its_number_and_its_ban() {
         operator.evidence(verdict.evidence).await.unwrap();
     }
     assert_eq!(counts(&service).await, (Some(1), Some(0)));
+}
+
+/// It is lost as one is that format 6 had lost, and it is the last of the feed.
+#[tokio::test]
+async fn the_feed_stops_at_a_lost_verdict_until_it_is_given_up_and_its_ban_stays() {
+    let service = Service::start(Shape { workers: 0, ..SMALL }).await;
+    let (fleet, operator) = (&service.cluster.fleet, service.cluster.operator().unwrap());
+    fleet.add(rogue("malformed")).unwrap();
+    service.submit(0, 0).await.unwrap();
+    eventually("a verdict", async || operator.verdicts(0).await.unwrap().len() == 1).await;
+    let (stopped, convict) = (service.stop().await, fleet.workers()[0].address);
+    stopped.forge(&key::verdict(0, convict), Vec::new()).await.unwrap();
+    stopped.start().await;
+    assert_eq!(service.get("operator", "/v1/verdicts").await.refusal(), "503 unavailable");
+
+    restore_with_loss(&service, service.stop().await).await;
+    fleet.add(rogue("malformed")).unwrap();
+    eventually("a verdict", async || !operator.verdicts(1).await.unwrap().is_empty()).await;
+    assert_eq!(Vec::from_iter(operator.verdicts(0).await.unwrap().iter().map(|it| it.number)), [1]);
+    let listed = operator.workers().await.unwrap();
+    assert!(listed.iter().any(|it| (it.address, it.state) == (convict, WorkerState::Faulty)));
+    assert_eq!(counts(&service).await.1, Some(0));
 }
 
 #[tokio::test]

@@ -124,6 +124,7 @@ impl Copier {
             Ok(self.stored(&stored, Need::Required).await.map(drop)?)
         };
         each(0..records.proving.feed.count, receipt).await?;
+        records.proving.lost_verdicts.values().for_each(|key| self.lacks(key, Need::Required));
         for verdict in &records.proving.verdicts {
             self.evidence(VerdictSummary::from(verdict).evidence).await?;
         }

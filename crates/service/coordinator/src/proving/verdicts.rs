@@ -70,6 +70,11 @@ impl Proving {
         }
     }
 
+    /// The number and the key of the first verdict from this number on that cannot be read.
+    pub fn lost_verdict(&self, from: u64) -> Option<(u64, String)> {
+        self.lost_verdicts.range(from..).next().map(|(&number, key)| (number, key.clone()))
+    }
+
     /// At most `limit` entries of the feed, from this number on.
     pub fn verdicts(&self, from: u64, limit: usize) -> Vec<VerdictSummary> {
         let first = self.verdicts.partition_point(|verdict| verdict.number() < from);

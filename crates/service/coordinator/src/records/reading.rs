@@ -10,7 +10,7 @@ use shardproof_store::REBUILT;
 
 use super::{
     Convict, Cut, EntryRecord, FeedHead, JobRecord, Journal, Stored, UploadRecord, VerdictRecord,
-    decode,
+    decode, encode,
 };
 use crate::time::Time;
 
@@ -49,6 +49,8 @@ pub struct ProvingRecords {
     pub strays: Vec<String>,
     /// Those that can be read, in order.
     pub verdicts: Vec<VerdictRecord>,
+    /// The key of each that cannot, and has not been given up.
+    pub lost_verdicts: BTreeMap<u64, String>,
     /// Of every verdict, whether or not it can be read.
     pub convicts: Vec<Convict>,
     /// One past the last verdict, whether or not that can be read.
@@ -127,7 +129,9 @@ impl Records {
                 return self.add_entry(run, number, None).is_ok();
             }
             // Its key keeps its place in the feed, and its worker out.
-            ["verdict", ..] => {}
+            ["verdict", number, _] => {
+                self.proving.lost_verdicts.extend(number.parse().ok().map(|n| (n, key.into())));
+            }
             ["run" | "upload" | "proven" | "time-left", _] => {}
             // It keeps its place in the feed, and fails when it is read.
             ["receipt", number] => {
@@ -165,7 +169,10 @@ impl Records {
             ["verdict", number, worker] => {
                 self.proving.verdict_count = number.parse::<u64>()? + 1;
                 self.proving.convicts.push(Convict(worker.parse()?));
-                self.proving.verdicts.push(decode(value)?);
+                // That is what a restore leaves of one that it gives up.
+                if value != encode(&()) {
+                    self.proving.verdicts.push(decode(value)?);
+                }
             }
             ["receipt", number] => {
                 self.proving.receipts.insert(number.parse()?, decode(value)?);

@@ -9,7 +9,7 @@ use super::head::{Check, Head};
 use super::log::Held;
 use super::marks::{Mark, Marks};
 use super::past::{HISTORY, Past, history_of};
-use super::{Pairs, REBUILT, WorthOf};
+use super::{Pairs, REBUILT, WorthOf, format6};
 use crate::Error;
 
 /// The records at some moment.
@@ -159,6 +159,20 @@ pub(super) async fn choose(
     records.extend(damage.map(|_| (REBUILT.into(), Vec::new())));
     let is_in_step = losses.is_empty() && latest.is_some_and(|latest| latest >= head.last);
     Ok(Choice { head, records, losses, unreadable, is_in_step, was_used: latest.is_some() })
+}
+
+impl Choice {
+    /// Records that were lost before the upgrade come from the backup, or are given up.
+    pub(super) fn end_losses_of_format_6(&mut self, backed_up: &Pairs, worth: WorthOf) {
+        let found = |key: &str| backed_up.get(key).filter(|value| !value.is_empty()).cloned();
+        format6::put_back(&mut self.records, worth, found);
+        self.records.remove(format6::LOST);
+        for key in format6::lost(&self.records, worth) {
+            self.losses.push(format!("the latest value of {key}"));
+            self.records.remove(&key);
+            self.unreadable.push(key);
+        }
+    }
 }
 
 impl State {
