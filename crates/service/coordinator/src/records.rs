@@ -5,13 +5,14 @@ mod reading;
 mod receipt;
 mod run;
 mod stored;
+mod verdicts;
 
 use anyhow::bail;
 use serde::{Serialize, de::DeserializeOwned};
 use shardproof_circuit::Digest;
 use shardproof_store::Write;
 
-pub use self::{job::*, reading::*, receipt::ReceiptRecord, run::*, stored::Stored};
+pub use self::{job::*, reading::*, receipt::ReceiptRecord, run::*, stored::Stored, verdicts::*};
 
 /// Leads every value. It is the last [format](shardproof_store::FORMAT) that changed their shapes.
 /// Digests are taken of these bytes, so it stays when only the stores change.
@@ -93,6 +94,21 @@ pub mod key {
     pub fn verdict(number: u64, worker: Address) -> String {
         format!("{VERDICTS}/{number:020}/{worker}")
     }
+    /// The inverse of [`verdict`].
+    pub fn parse_verdict(key: &str) -> Option<(u64, Address)> {
+        let (number, worker) = key.strip_prefix("verdict/")?.split_once('/')?;
+        number.parse().ok().zip(worker.parse().ok())
+    }
+    /// The folder of the archive's pages of verdicts.
+    pub const VERDICT_PAGES: &str = "verdict-page";
+    /// In the archive only: the keys and values of many verdicts.
+    pub fn verdict_page(number: u64) -> String {
+        format!("{VERDICT_PAGES}/{number:020}")
+    }
+    /// How many of those there are.
+    pub fn verdict_page_count() -> String {
+        "verdict-page-count".into()
+    }
     /// One entry of the feed.
     pub fn receipt(number: u64) -> String {
         format!("receipt/{number:020}")
@@ -147,6 +163,9 @@ pub enum Shelved {
     /// The receipts below `end`.
     #[allow(missing_docs, reason = "the fields are named")]
     Receipts { end: u64 },
+    /// One page of verdicts.
+    #[allow(missing_docs, reason = "the fields are named")]
+    Verdicts { page: u64 },
 }
 
 impl Shelf {

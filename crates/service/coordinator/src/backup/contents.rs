@@ -20,7 +20,7 @@ use crate::evidence;
 use crate::intake::sources;
 use crate::keys::{self, SliceRef};
 use crate::opening::worth;
-use crate::records::{JobRecord, Manifest, Records, Stored, decode, key};
+use crate::records::{JobRecord, Manifest, Records, Stored, Verdicts, decode, key};
 
 const AT_ONCE: usize = 16;
 /// Has a folder under the name of each blob that an operator has given up, in a backup too.
@@ -124,8 +124,14 @@ impl Copier {
             Ok(self.stored(&stored, Need::Required).await.map(drop)?)
         };
         each(0..records.proving.feed.count, receipt).await?;
-        records.proving.lost_verdicts.values().for_each(|key| self.lacks(key, Need::Required));
-        for verdict in &records.proving.verdicts {
+        let (recent, mut archived) = (&records.proving.verdicts, Verdicts::default());
+        for page in 0..recent.pages {
+            if let Some(page) = self.archived(&key::verdict_page(page)).await? {
+                archived.add_page(&page)?;
+            }
+        }
+        recent.lost.values().for_each(|key| self.lacks(key, Need::Required));
+        for verdict in archived.sound.values().chain(recent.sound.values()) {
             self.evidence(VerdictSummary::from(verdict).evidence).await?;
         }
         Ok(())
@@ -345,7 +351,8 @@ impl Copier {
 pub async fn give_up(blobs: &Blobs, names: &BTreeSet<String>) -> Result<()> {
     let notes = blobs.list(GIVEN_UP).await?;
     let noted: BTreeSet<_> = notes.iter().filter_map(|it| named_by(it)).map(String::from).collect();
-    let add = async |name: &String| blobs.put(&format!("{GIVEN_UP}/{name}/{NOTE}"), "".into()).await;
+    let add =
+        async |name: &String| blobs.put(&format!("{GIVEN_UP}/{name}/{NOTE}"), "".into()).await;
     let remove = async |name: &String| blobs.delete_prefix(&format!("{GIVEN_UP}/{name}")).await;
     each(names.difference(&noted), async |name| Ok(add(name).await?)).await?;
     each(noted.difference(names), async |name| Ok(remove(name).await?)).await

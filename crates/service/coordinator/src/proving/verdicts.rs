@@ -3,12 +3,13 @@
 use shardproof_accountable::{Computed, Outcome, Verdict};
 use shardproof_circuit::Digest;
 use shardproof_protocol::{Id, JobName, api::VerdictSummary};
+use shardproof_store::{MAX_WRITES, Write};
 
 use super::{
     Event, Proving,
     tasks::{Task, Work},
 };
-use crate::records::{VerdictRecord, key, put};
+use crate::records::{Shelf, VerdictRecord, encode, key, put};
 
 /// A verdict whose evidence is durable.
 pub struct Conviction {
@@ -59,11 +60,11 @@ impl Proving {
                 continue;
             }
             tracing::warn!(tenant, batch, %run, %worker, %evidence, "{verdict}");
-            let record = VerdictRecord::new(self.verdict_count, &verdict, evidence, self.now);
-            self.emit(Event::Commit(vec![put(key::verdict(self.verdict_count, worker), &record)]));
-            self.emit(Event::Convicted(record.clone()));
-            self.verdicts.push(record);
-            self.verdict_count += 1;
+            let record = VerdictRecord::new(self.verdicts.count, &verdict, evidence, self.now);
+            let (key, value) = (key::verdict(record.number(), worker), encode(&record));
+            self.verdicts.add(&key, &value).expect("it was just encoded");
+            self.emit(Event::Commit(vec![Write::Put(key, value)]));
+            self.emit(Event::Convicted(record));
             for id in self.runs.keys().copied().collect::<Vec<_>>() {
                 self.with_run(id, |run| run.strike(worker));
             }
@@ -72,12 +73,24 @@ impl Proving {
 
     /// The number and the key of the first verdict from this number on that cannot be read.
     pub fn lost_verdict(&self, from: u64) -> Option<(u64, String)> {
-        self.lost_verdicts.range(from..).next().map(|(&number, key)| (number, key.clone()))
+        self.verdicts.lost.range(from..).next().map(|(&number, key)| (number, key.clone()))
     }
 
     /// At most `limit` entries of the feed, from this number on.
     pub fn verdicts(&self, from: u64, limit: usize) -> Vec<VerdictSummary> {
-        let first = self.verdicts.partition_point(|verdict| verdict.number() < from);
-        self.verdicts[first..].iter().take(limit).map(Into::into).collect()
+        self.verdicts.sound.range(from..).take(limit).map(|(_, verdict)| verdict.into()).collect()
+    }
+
+    /// The oldest verdicts of the metadata store, if they fill a page.
+    pub fn verdict_shelf(&self) -> Option<Shelf> {
+        self.verdicts.shelf()
+    }
+
+    /// That page is in the archive. Verdicts that do not fit in the first commit follow it, or are
+    /// deleted by the next leader.
+    pub fn verdicts_archived(&mut self, page: u64) {
+        let mut writes = vec![put(key::verdict_page_count(), &(page + 1))];
+        writes.extend(self.verdicts.archived(page).into_iter().map(Write::Delete));
+        self.events.extend(writes.chunks(MAX_WRITES).map(|writes| Event::Commit(writes.to_vec())));
     }
 }

@@ -9,8 +9,7 @@ use shardproof_protocol::{Address, Id};
 use shardproof_store::REBUILT;
 
 use super::{
-    Convict, Cut, EntryRecord, FeedHead, JobRecord, Journal, Stored, UploadRecord, VerdictRecord,
-    decode, encode,
+    Cut, EntryRecord, FeedHead, JobRecord, Journal, Stored, UploadRecord, Verdicts, decode,
 };
 use crate::time::Time;
 
@@ -47,14 +46,8 @@ pub struct ProvingRecords {
     pub journals: BTreeMap<Id, Journal>,
     /// The keys of entries whose run has its receipt.
     pub strays: Vec<String>,
-    /// Those that can be read, in order.
-    pub verdicts: Vec<VerdictRecord>,
-    /// The key of each that cannot, and has not been given up.
-    pub lost_verdicts: BTreeMap<u64, String>,
-    /// Of every verdict, whether or not it can be read.
-    pub convicts: Vec<Convict>,
-    /// One past the last verdict, whether or not that can be read.
-    pub verdict_count: u64,
+    /// Without those of the archive, until they are loaded.
+    pub verdicts: Verdicts,
     /// Those not yet archived. Each holds a `ReceiptRecord`.
     pub receipts: BTreeMap<u64, Stored>,
     /// Where the feed of receipts ends.
@@ -129,9 +122,7 @@ impl Records {
                 return self.add_entry(run, number, None).is_ok();
             }
             // Its key keeps its place in the feed, and its worker out.
-            ["verdict", number, _] => {
-                self.proving.lost_verdicts.extend(number.parse().ok().map(|n| (n, key.into())));
-            }
+            ["verdict", ..] => {}
             ["run" | "upload" | "proven" | "time-left", _] => {}
             // It keeps its place in the feed, and fails when it is read.
             ["receipt", number] => {
@@ -166,14 +157,8 @@ impl Records {
                 self.proving.journals.insert(id.parse()?, journal);
             }
             ["entry", run, number] => self.add_entry(run, number, Some(decode(value)?))?,
-            ["verdict", number, worker] => {
-                self.proving.verdict_count = number.parse::<u64>()? + 1;
-                self.proving.convicts.push(Convict(worker.parse()?));
-                // That is what a restore leaves of one that it gives up.
-                if value != encode(&()) {
-                    self.proving.verdicts.push(decode(value)?);
-                }
-            }
+            ["verdict", ..] => self.proving.verdicts.add(key, value)?,
+            ["verdict-page-count"] => self.proving.verdicts.pages = decode(value)?,
             ["receipt", number] => {
                 self.proving.receipts.insert(number.parse()?, decode(value)?);
             }

@@ -10,7 +10,7 @@ use shardproof_protocol::SignedReceipt;
 use shardproof_store::{Archive, Blobs, Write};
 
 use crate::records::{
-    FeedHead, JobRecord, ReceiptRecord, Records, Stored, decode, encode, key, put,
+    FeedHead, JobRecord, ReceiptRecord, Records, Stored, VERDICTS_A_PAGE, decode, encode, key, put,
 };
 use crate::registrations;
 
@@ -73,6 +73,10 @@ impl CatchUp {
             feed = FeedHead { count: number + 1, last: signed.map(|signed| signed.digest) };
             is_behind = true;
         }
+        let (verdicts, listed) =
+            (&records.proving.verdicts, archive.list(key::VERDICT_PAGES).await?);
+        let pages = end_of(archive, &listed, key::verdict_page).await?;
+        is_behind |= pages * VERDICTS_A_PAGE > verdicts.count.max(verdicts.pages * VERDICTS_A_PAGE);
         if is_behind {
             losses.push("whatever was not archived, since the archive is past the records".into());
         }
@@ -98,6 +102,7 @@ impl CatchUp {
         let writes = (keys.filter(is_superseded).cloned().map(Write::Delete))
             .chain(circuits)
             .chain(floors.iter().map(|(tenant, floor)| put(key::floor(tenant), floor)))
+            .chain((pages > verdicts.pages).then(|| put(key::verdict_page_count(), &pages)))
             .chain([put(key::receipt_count(), &feed)])
             .collect();
         Ok(Self { floors, feed, fills, writes, losses })

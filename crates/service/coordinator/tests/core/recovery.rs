@@ -6,7 +6,7 @@ use shardproof_coordinator::{
     Policy, Workshop,
     core::{Action, Core},
     keys,
-    records::{Cut, EntryRecord, FeedHead, Lookup, Stored, encode, key},
+    records::{Cut, EntryRecord, FeedHead, Lookup, Shelf, Stored, VERDICTS_A_PAGE, encode, key},
     recover,
     time::{MILLISECOND, SECOND, Time},
 };
@@ -174,18 +174,57 @@ fn a_job_ends_when_leaders_have_spent_its_allowance_whatever_their_clocks() {
     panic!("the job never ended");
 }
 
-#[test]
-#[should_panic(expected = "known issue")]
-fn old_verdicts_leave_the_metadata_store() {
-    let ((_, cut), mut store) = (core_with_a_circuit(), Store::default());
-    for number in 0..20_000u64 {
+#[tokio::test(start_paused = true)]
+async fn old_verdicts_leave_the_metadata_store_and_keep_their_places_and_their_bans() {
+    const COUNT: u64 = 20_000;
+    let (blobs, mut store) = (Blobs::in_memory(), Store::default());
+    let shop = Workshop::new(blobs.clone(), blobs.clone(), Identity::from_seed([1; 32]));
+    for number in 0..COUNT {
         let mut worker = Address([0; 20]);
         worker.0[..8].copy_from_slice(&number.to_le_bytes());
         let fields = (number, worker, crate::rig::job(), 0u32, "wires", Digest::default(), 0u64);
         store.0.insert(key::verdict(number, worker), encode(&fields));
     }
-    let mut core = store.elect(0, &cut).unwrap();
-    assert_eq!(core.overview().unreadable_records, 0);
-    let is_archived = core.actions().iter().any(|action| matches!(action, Action::Archive(_)));
-    assert!(is_archived, "known issue: every verdict stays, and is in every checkpoint");
+    let elect = async |store: &Store| {
+        let pairs = store.0.clone().into_iter().collect();
+        recover(pairs, &shop, Policy::default(), [0; 32], 0).await.unwrap()
+    };
+    let (mut core, first) = (elect(&store).await, store.0.first_key_value().unwrap());
+    let (feed, first) =
+        (core.proving(|it| it.verdicts(0, usize::MAX)), (first.0.clone(), first.1.clone()));
+    for tick in 0..200 {
+        for action in core.at(tick * SECOND).actions() {
+            match action {
+                Action::Commit { number, writes } => {
+                    store.apply(writes);
+                    core.committed(number);
+                }
+                Action::Archive(Shelf { shelved, records }) => {
+                    assert!(shop.archive.add(&records[0].0, &records[0].1).await.unwrap());
+                    core.archived(shelved, Ok(()));
+                }
+                _ => {}
+            }
+        }
+    }
+    assert_eq!(store.0.len() as u64, COUNT % VERDICTS_A_PAGE + 1);
+
+    // As if the leader had died before it deleted this one.
+    store.0.insert(first.0.clone(), first.1);
+    let mut core = elect(&store).await;
+    store.follow(&mut core);
+    assert!(
+        core.proving(|it| it.verdicts(0, usize::MAX)) == feed && !store.0.contains_key(&first.0)
+    );
+    assert_eq!(
+        (core.fleet(|it| it.workers()).len() as u64, core.overview().verdicts),
+        (COUNT, COUNT)
+    );
+
+    for copy in ["archive", "archive/copy"] {
+        blobs.put(&format!("{copy}/{}", key::verdict_page(1)), "damaged".into()).await.unwrap();
+    }
+    let mut core = elect(&store).await;
+    assert_eq!(core.proving(|it| it.lost_verdict(0)).unwrap().0, VERDICTS_A_PAGE);
+    assert_eq!((core.overview().unreadable_records, core.overview().verdicts), (1, COUNT));
 }

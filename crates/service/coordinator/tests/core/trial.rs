@@ -123,7 +123,7 @@ impl Trial {
             let verdicts = self.store.0.iter_mut().filter(|(key, _)| key.starts_with("verdict/"));
             verdicts.filter(|_| self.loses_verdicts).for_each(|(_, value)| value.clear());
             let records = self.store.records().unwrap();
-            self.convicts = records.proving.convicts.iter().map(|v| v.worker()).collect();
+            self.convicts = records.proving.verdicts.convicts.iter().map(|v| v.worker()).collect();
             let is_live = records.proving.journals.values().any(|j| j.record.proved.is_none());
             let mut proving = Proving::recover(0, Rules::default(), self.seed, records.proving);
             if let Some((_, Lookup::Here(receipt))) = proving.receipts(0, 1).pop() {

@@ -135,7 +135,8 @@ impl Checks {
         let mut sum = ANY.to_vec();
         if let Some(digest) = &self.digest {
             let ([first, second], lost) = (digest.less(&records, worth), lost(&records, worth));
-            let is_off = |key: &&String| second == first * g(key) && lost.iter().all(|it| it == *key);
+            let is_off =
+                |key: &&String| second == first * g(key) && lost.iter().all(|it| it == *key);
             let disbelieved = match records.keys().find(is_off) {
                 Some(key) => vec![key.clone()],
                 // With two records lost, the sums say nothing of the rest.
