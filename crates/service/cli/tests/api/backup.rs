@@ -300,3 +300,34 @@ async fn a_loss_that_was_accepted_fails_no_later_backup() {
     let again = lacking(&stores, ["backup", "--out"], &service.folder.path("4")).await;
     assert_eq!(again, (1, vec![shard]));
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_lost_bucket_gets_back_what_was_archived_only_after_the_backup() {
+    let service = Service::start(ARCHIVING).await;
+    let (operator, backup) = (service.cluster.operator().unwrap(), service.folder.path("backup"));
+    service.submit(0, 0).await.unwrap();
+    let proof = service.proved(0, 0).await;
+    service.await_receipts(1).await;
+    let receipt = operator.receipts(0).await.unwrap().remove(0);
+    succeeds(&service.stores(), "backup", "--out", &backup).await;
+    for batch in 1..5 {
+        service.submit(batch, batch).await.unwrap();
+    }
+    eventually("the archive", async || {
+        let stopped = service.stop().await;
+        let records = stopped.records().await;
+        stopped.start().await;
+        service.await_receipts(5).await;
+        [key::job("alice", 1), key::receipt(1)].iter().all(|key| !records.contains_key(key))
+    })
+    .await;
+
+    service.stop().await.release().await;
+    fs::remove_dir_all(service.disk("blobs")).unwrap();
+    let words = ["restore", "--accept-loss", "--from", backup.to_str().unwrap()];
+    assert!(run_on(&service.stores(), &words).await.status.success());
+    service.stop().await.start().await;
+    assert_eq!(service.get("alice", "/v1/proofs?from=0").await.ok()["next"], 1);
+    assert_eq!(service.proved(0, 0).await, proof);
+    assert_eq!(operator.receipt_page(0.into()).await.unwrap(), [receipt]);
+}

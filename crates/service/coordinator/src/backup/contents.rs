@@ -20,7 +20,7 @@ use crate::evidence;
 use crate::intake::sources;
 use crate::keys::{self, SliceRef};
 use crate::opening::worth;
-use crate::records::{JobRecord, Manifest, Records, Stored, Verdicts, decode, key};
+use crate::records::{JobRecord, Manifest, Records, Stored, Verdicts, decode, encode, key};
 
 const AT_ONCE: usize = 16;
 /// Has a folder under the name of each blob that an operator has given up, in a backup too.
@@ -55,6 +55,8 @@ pub struct Copier {
     to: Blobs,
     /// What `to` had at the start.
     present: BTreeSet<String>,
+    /// Final records that `from` had not archived yet, under their keys in the archive.
+    unarchived: BTreeMap<String, Vec<u8>>,
     deployment: Deployment,
     copied: Mutex<Copied>,
 }
@@ -63,7 +65,25 @@ impl Copier {
     /// With no `from`, it only checks.
     pub async fn new(from: Option<Blobs>, to: Blobs, deployment: Deployment) -> Result<Self> {
         let present = to.list("").await?.into_iter().collect();
-        Ok(Self { from, to, present, deployment, copied: Mutex::default() })
+        let (unarchived, copied) = <_>::default();
+        Ok(Self { from, to, present, unarchived, deployment, copied })
+    }
+
+    /// Takes the records of the backup that `from` is. Later ones expect some of them in the archive.
+    pub fn with_records_of_backup(mut self, records: &Records) -> Self {
+        for (name, tenant) in &records.ledger.tenants {
+            for (&batch, job) in tenant.jobs.iter().filter(|(_, job)| job.is_final()) {
+                self.unarchived.insert(key::job(name, batch), encode(job));
+                if let Some((statement, proof)) = proof_of(job) {
+                    self.unarchived
+                        .entry(key::statement(name, statement))
+                        .or_insert(encode(&proof));
+                }
+            }
+        }
+        let receipts = records.proving.receipts.iter().filter(|(_, receipt)| !receipt.is_lost());
+        self.unarchived.extend(receipts.map(|(&number, it)| (key::receipt(number), encode(it))));
+        self
     }
 
     /// What is collected once its job has ended.
@@ -216,6 +236,9 @@ impl Copier {
         if let Some(from) = &self.from {
             theirs = unless_lost(archive(from).get(record).await)?;
         }
+        if ours.is_none() && theirs.is_none() {
+            theirs = self.unarchived.get(record).cloned();
+        }
         let need = if worth(record) == Worth::Replaceable { Need::Wanted } else { Need::Required };
         match (&ours, &theirs) {
             (None, None) => self.lacks(&name, need),
@@ -234,7 +257,7 @@ impl Copier {
     }
 
     /// Only a whole bundle can be checked, so its keys must have been copied.
-    async fn evidence(&self, digest: Digest) -> Result<()> {
+    pub async fn evidence(&self, digest: Digest) -> Result<()> {
         let names = evidence::names(digest);
         let mut stores = Vec::from_iter(&self.from);
         if names.iter().any(|name| self.present.contains(name)) {
