@@ -398,6 +398,22 @@ async fn witnesses_know_stores_from_before_a_restore_unless_that_may_have_been_a
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_coordinator_refuses_a_deployment_that_was_founded_in_the_place_of_its_own() {
+    let [older, lost, emptied] = [Stores::new().await, Stores::new().await, Stores::new().await];
+    older.open_with(older.newcomer("here")).await.unwrap();
+    let remembering = lost.newcomer("here");
+    lost.open_with(remembering.clone()).await.unwrap();
+    emptied.open_with(emptied.newcomer("here")).await.unwrap();
+    assert!(matches!(emptied.open_with(remembering.clone()).await, Err(Error::Refused(_))));
+    assert!(emptied.open_with(emptied.newcomer("here")).await.is_err(), "it left no alarm");
+
+    assert_eq!(emptied.restore().await.unwrap().len(), 1);
+    emptied.open_with(remembering.clone()).await.unwrap();
+    // A machine may be given to another deployment, whose bucket has the same address.
+    older.open_with(remembering).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
 async fn production_may_move_before_a_rehearsal_and_after_one_that_it_has_outlived() {
     let production = Stores::new().await;
     for address in ["first", "second"] {

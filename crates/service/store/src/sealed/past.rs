@@ -40,6 +40,8 @@ pub(super) struct Stay {
     pub(super) since: u64,
     /// From the last term at the place before, until the first at this one.
     pub(super) away: Range<u64>,
+    /// When a coordinator founded the deployment on two empty stores, if one did.
+    pub(super) founded: u64,
 }
 
 /// Stands for the record [`HISTORY`].
@@ -90,6 +92,11 @@ impl Past {
     /// Whether somebody who saw this mark has no news. What a restore left behind is no news.
     pub(super) fn explains(&self, mark: Mark) -> bool {
         self.has(mark) || self.is_too_old(mark) || mark.number < self.excused
+    }
+
+    /// Whether no term has been recorded in it, by any version.
+    pub(super) fn is_new(&self) -> bool {
+        self.stay.place.is_none() && self.horizon == 0 && self.excused == 0
     }
 
     /// Whether a mark of another origin may be of the service that took the place of these stores.
