@@ -2,7 +2,7 @@ use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use shardproof_coordinator::back_up;
 use shardproof_local::cluster::credentials::RECEIPT_KEY;
 use shardproof_protocol::{Identity, KeyFile};
@@ -68,6 +68,19 @@ pub(super) fn copy_receipt_key(file: &Path, folder: &Path) -> Result<bool> {
         anyhow::Ok(File::open(folder)?.sync_all()?)
     };
     copy().with_context(|| format!("cannot copy {}", file.display())).and(Ok(true))
+}
+
+/// A coordinator that starts on an empty disk makes a key, by which no market pays.
+pub(super) fn check_no_other_key(backed_up: &Path, folder: &Path) -> Result<()> {
+    let (own, _) = receipt_key_file(None, folder, false);
+    if backed_up.exists() && own.exists() {
+        ensure!(
+            Identity::load(backed_up)?.address() == Identity::load(&own)?.address(),
+            "{} is not the key that signed the backup's receipts. Move it away, and run this again",
+            own.display()
+        );
+    }
+    Ok(())
 }
 
 /// It will hold witnesses.

@@ -9,7 +9,7 @@ use shardproof_client::Client;
 use shardproof_coordinator::{keys, records::key};
 use shardproof_lab::cluster::{Cluster, ClusterConfig, Role, credentials::RECEIPT_KEY};
 use shardproof_lab::damage::{Lone, Meddling, Place, RawStores};
-use shardproof_protocol::api::JobState;
+use shardproof_protocol::{Identity, KeyFile, api::JobState};
 use shardproof_store::StoreConfig;
 
 use crate::lone::{OnS3, log, run_on};
@@ -258,6 +258,13 @@ async fn a_restore_that_has_stopped_is_finished_only_from_its_backup() {
     assert_eq!(run_on(&stores, &["restore"]).await.status.code(), Some(1));
 
     fs::rename(service.folder.path("aside"), backup.join(shard)).unwrap();
+    // As a coordinator does that is started too soon.
+    let other = stores.dir.join(RECEIPT_KEY);
+    assert!(!other.exists(), "a restore that was refused has left its key");
+    Identity::load_or_create(&other).unwrap();
+    let refusal = run_on(&stores, &["restore", "--from", backup.to_str().unwrap()]).await;
+    assert!(String::from_utf8_lossy(&refusal.stderr).contains("is not the key"), "{refusal:?}");
+    fs::remove_file(other).unwrap();
     succeeds(&stores, "restore", "--from", &backup).await;
     let keys = [&stores.dir, &service.disk("")].map(|dir| fs::read(dir.join(RECEIPT_KEY)).unwrap());
     assert!(keys[0] == keys[1], "the key that signs receipts was left behind");
