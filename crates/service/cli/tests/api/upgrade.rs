@@ -145,6 +145,10 @@ async fn what_an_earlier_build_stored_outlasts_the_metadata_store_and_its_backup
         service.submit(batch, batch).await.unwrap();
         proofs.push(service.proved(batch, batch).await);
     }
+    // The second is archived only once the records say that the first is.
+    service.await_archive(&key::job("alice", 0)).await;
+    service.alice.skip(3).await.unwrap();
+    service.await_archive(&key::job("alice", 2)).await;
     let (backup, new) = (service.folder.path("backup"), service.folder.path("new"));
     let mut back_up = Command::new(&installed);
     back_up.arg("backup").arg("--dir").arg(service.disk("")).arg("--out").arg(&backup);
@@ -155,6 +159,9 @@ async fn what_an_earlier_build_stored_outlasts_the_metadata_store_and_its_backup
     let ours = service.folder.path("ours");
     coordinator.process.kill();
     assert!(run_on(&stores, &["backup", "--out", ours.to_str().unwrap()]).await.status.success());
+    let first = format!("archive/{}", key::job("alice", 0));
+    let [theirs, copied] = [&backup, &ours].map(|it| std::fs::read(it.join(&first)).unwrap());
+    assert!(theirs == copied, "the earlier build could not read our copy of its archive");
     coordinator.process.restart().unwrap();
     service.proved(0, 0).await;
     let stopped = service.stop().await;

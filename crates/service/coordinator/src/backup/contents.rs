@@ -14,7 +14,7 @@ use serde::Serialize;
 use shardproof_circuit::Digest;
 use shardproof_protocol::{Id, api::VerdictSummary};
 use shardproof_prover::CutKey;
-use shardproof_store::{Archive, Blobs, Deployment, Error, Worth, part_key};
+use shardproof_store::{Archive, Blobs, Deployment, Error, FORMAT, Worth, part_key};
 
 use crate::evidence;
 use crate::intake::sources;
@@ -58,6 +58,7 @@ pub struct Copier {
     /// Final records that `from` had not archived yet, under their keys in the archive.
     unarchived: BTreeMap<String, Vec<u8>>,
     deployment: Deployment,
+    format: u8,
     copied: Mutex<Copied>,
 }
 
@@ -66,7 +67,12 @@ impl Copier {
     pub async fn new(from: Option<Blobs>, to: Blobs, deployment: Deployment) -> Result<Self> {
         let present = to.list("").await?.into_iter().collect();
         let (unarchived, copied) = <_>::default();
-        Ok(Self { from, to, present, unarchived, deployment, copied })
+        Ok(Self { from, to, present, unarchived, deployment, format: FORMAT, copied })
+    }
+
+    /// A backup of an earlier format is the way back to the version that wrote it.
+    pub fn in_format(self, format: u8) -> Self {
+        Self { format, ..self }
     }
 
     /// Takes the records of the backup that `from` is. Later ones expect some of them in the archive.
@@ -227,7 +233,9 @@ impl Copier {
     }
 
     async fn archived(&self, record: &str) -> Result<Option<Vec<u8>>> {
-        let archive = |blobs: &Blobs| Archive::new(blobs.clone(), self.deployment, worth);
+        let archive = |blobs: &Blobs| {
+            Archive::new(blobs.clone(), self.deployment, worth).in_format(self.format)
+        };
         let (name, copy) = (format!("archive/{record}"), format!("archive/copy/{record}"));
         let (mut ours, mut theirs) = (None, None);
         if self.present.contains(&name) || self.present.contains(&copy) {
