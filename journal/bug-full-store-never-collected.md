@@ -10,4 +10,4 @@
 
 **Tests.** `api/full_stores.rs`: `a_full_bucket_loses_an_expired_upload_…`. In `reserve.rs`: `the_reserve_goes_to_the_services_own_writes_and_comes_back`.
 
-**Cost.** 16 MiB of disk. An S3 bucket that is full of live witnesses alone may still need an operator to give it room.
+**Cost.** 16 MiB of disk. For S3, see [the next bug](bug-full-bucket-stays-full.md).

@@ -12,7 +12,7 @@ use rustix::fs::{FallocateFlags, fallocate, statvfs};
 
 use crate::Error;
 
-const BYTES: u64 = 16 << 20;
+pub(crate) const BYTES: u64 = 16 << 20;
 /// The folders of the blobs whose number and size tenants choose.
 const TENANTS: [&str; 3] = ["_uploads/", "keys/", "sources/"];
 
@@ -52,7 +52,7 @@ impl Reserve {
     }
 }
 
-fn is_tenants(key: &str) -> bool {
+pub(crate) fn is_tenants(key: &str) -> bool {
     TENANTS.iter().any(|folder| key.starts_with(folder))
 }
 

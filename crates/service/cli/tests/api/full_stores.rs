@@ -122,14 +122,33 @@ async fn a_backup_holds_off_collection_though_the_write_of_its_answer_seemed_to_
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "known issue")]
 async fn a_tenant_can_free_a_bucket_that_its_live_witness_fills() {
     let site = OnS3::start(Shape { workers: 0, ..SMALL }).await;
     let (alice, blobs) = (site.service.impatient("alice"), site.config.open().await.unwrap().1);
     site.service.submit(0, 0).await.unwrap();
     refuse_marks(&site);
     drop((alice.cancel(0).await, alice.skip(0).await));
-    tokio::time::sleep(std::time::Duration::from_secs(10)).await;
-    let left = blobs.list(keys::UPLOADS).await.unwrap();
-    assert!(left.is_empty(), "known issue: the witness is kept, so the bucket stays full");
+    eventually("collection", async || blobs.list(keys::UPLOADS).await.unwrap().is_empty()).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_bucket_that_is_at_its_quota_finishes_its_live_jobs_and_so_empties_itself() {
+    let site = OnS3::start(Shape { workers: 0, ..SMALL }).await;
+    let (service, blobs) = (&site.service, site.config.open().await.unwrap().1);
+    service.submit(0, 0).await.unwrap();
+    eventually("the reserve", async || !blobs.list("_reserve").await.unwrap().is_empty()).await;
+    let mut limit = Command::new("shardproof-garage");
+    limit.arg("--config").arg(site.config.dir.join("garage.toml"));
+    limit.args(["bucket", "set-quotas", "shardproof", "--max-size", "16MiB"]);
+    assert!(limit.output().unwrap().status.success());
+    eventually("a full bucket", async || log(site.coordinator()).contains("bucket is full")).await;
+
+    let refusal = service
+        .put_slices(&service.open(1, 1).await, &service.slices(&service.witness(1)).await)
+        .await;
+    assert!(refusal.text().contains("kept for the live jobs"), "{}", refusal.text());
+    service.cluster.fleet.add(vec![Role::Worker]).unwrap();
+    service.proved(0, 0).await;
+    service.submit(1, 1).await.unwrap();
+    service.proved(1, 1).await;
 }

@@ -8,7 +8,7 @@ use shardproof_store::Write;
 
 use super::Ledger;
 use crate::{
-    records::{Cause, Shelf, Shelved, encode, key, put},
+    records::{Cause, Shelf, Shelved, Stage, encode, key, put},
     time::{SECOND, Time},
 };
 
@@ -61,6 +61,13 @@ impl Ledger {
         let jobs = self.tenants.values().flat_map(|tenant| tenant.jobs.values());
         let witnesses = jobs.filter(|job| job.has_witness()).flat_map(|job| &job.witness);
         self.uploads.keys().copied().chain(witnesses.map(|witness| witness.upload)).collect()
+    }
+
+    /// Those whose job its tenant has skipped.
+    pub fn skipped_uploads(&self) -> BTreeSet<Id> {
+        let jobs = self.tenants.values().flat_map(|tenant| tenant.jobs.values());
+        let skipped = jobs.filter(|job| matches!(job.stage, Stage::Skipped));
+        skipped.flat_map(|job| &job.witness).map(|witness| witness.upload).collect()
     }
 
     /// For each tenant, its circuits that are not archived, or else its oldest published batches if

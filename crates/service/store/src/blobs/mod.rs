@@ -14,6 +14,7 @@ mod link;
 mod parts;
 mod reading;
 mod s3;
+mod spare;
 mod suspicions;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -39,6 +40,7 @@ use parts::Held;
 pub use parts::{part_key, split_key};
 use s3::S3;
 pub(crate) use s3::URL_USES;
+pub(crate) use spare::RESERVE;
 use suspicions::Suspicions;
 
 /// Garage deletes one after the other, and a request should take well under a second.
@@ -168,6 +170,10 @@ impl Blobs {
     /// Returns once the bytes are durable. A reader sees all of them or none.
     /// They replace any other bytes under this key.
     pub async fn put(&self, key: &str, bytes: Bytes) -> Result<(), Error> {
+        self.write_or_make_room(key, bytes).await
+    }
+
+    async fn write(&self, key: &str, bytes: Bytes) -> Result<(), Error> {
         let name = parse(key)?;
         let bytes = &if self.s3().is_some() { copies::as_stored(key, bytes) } else { bytes };
         let write = |objects: Objects, name: Key| async move {
@@ -247,7 +253,11 @@ impl Blobs {
 
     /// As `presign_get`, for writing a blob of exactly this length with an HTTP PUT.
     pub async fn presign_put(&self, key: &str, bytes: u64, ttl: Duration) -> Option<String> {
-        self.s3()?.presign_put(&parse(key).ok()?, bytes, ttl).await.ok()
+        self.s3()
+            .filter(|_| !self.is_short_of_room())?
+            .presign_put(&parse(key).ok()?, bytes, ttl)
+            .await
+            .ok()
     }
 
     /// A file on this machine that has the blob unchecked, and where in it the blob starts.
