@@ -1,17 +1,20 @@
 //! Both stores are put back together, so that they agree. Only a witness knows better.
 
 use std::fs;
+use std::path::Path;
 use std::process::Command;
 
 use shardproof_client::Client;
-use shardproof_lab::{cluster::Role, damage::Lone};
+use shardproof_lab::cluster::{Cluster, ClusterConfig, Role};
+use shardproof_lab::damage::Lone;
 use shardproof_protocol::MARK_HEADER;
 use shardproof_store::SeenMarks;
 
+use crate::common::Folder;
 use crate::drills::succeeds;
 use crate::lone::{OnS3, log, readiness, run_on, says};
 use crate::restoring::{restore, restore_with_loss};
-use crate::service::{SMALL, Service, Shape, eventually};
+use crate::service::{OURS, SMALL, Service, Shape, eventually};
 use crate::stopped::{Contents, Stopped};
 
 const BEHIND: &str = "both stores have been put back";
@@ -223,6 +226,33 @@ async fn so_does_a_client_even_once_the_lost_numbers_are_passed() {
         () = says(&service.cluster.coordinators[0], "older than the bucket") => {}
     }
     the_loss_must_be_accepted(&service).await;
+}
+
+#[tokio::test]
+async fn after_a_cold_start_no_answer_comes_until_the_known_workers_have_had_time_to_report() {
+    let service = Service::start(SMALL).await;
+    service.submit(0, 0).await.unwrap();
+    service.await_receipts(1).await;
+    let stopped = service.stop().await;
+    service.cluster.fleet.workers().iter().for_each(|worker| worker.process.kill());
+    let began = std::time::Instant::now();
+    stopped.start().await;
+    service.get("alice", "/v1/batches/0").await.ok();
+    assert!(began.elapsed().as_secs() >= 3);
+}
+
+#[tokio::test]
+async fn a_coordinator_that_cannot_write_its_seen_marks_does_not_start() {
+    let (folder, binary) = (Folder::new(), Path::new(OURS));
+    folder.run(0, "setup --gates 2^9 --insecure-seed 1 --out srs");
+    for (name, file) in [("orphan", folder.path("absent/seen")), ("folder", folder.path(""))] {
+        let mut plan = ClusterConfig::new(binary, &folder.path(name), folder.path("srs"), vec![]);
+        plan.coordinator_command.push(format!("--seen-marks={}", file.display()));
+        let cluster = Cluster::launch(plan).await.unwrap();
+        let coordinator = &cluster.coordinators[0];
+        eventually("its exit", async || !coordinator.process.is_running()).await;
+        assert!(log(coordinator).contains("cannot write --seen-marks"), "{}", log(coordinator));
+    }
 }
 
 /// No fix exists: the service has the state and the inputs of a run in which batch 1 never came.
