@@ -69,9 +69,13 @@ impl StoreConfig {
         }
     }
 
-    /// Where the bucket is. The embedded one has no address, since its folder may be moved.
+    /// Where the bucket is. For the embedded one, that is the path of its folder.
     pub fn bucket_address(&self) -> String {
-        self.s3.iter().min().map(|url| format!("{url}/{}", self.s3_bucket)).unwrap_or_default()
+        let Some(url) = self.s3.iter().min() else {
+            let dir = self.dir.canonicalize().or_else(|_| std::path::absolute(&self.dir));
+            return dir.unwrap_or_default().display().to_string();
+        };
+        format!("{url}/{}", self.s3_bucket)
     }
 
     /// Connects lazily, so that a coordinator can start while its stores are down.

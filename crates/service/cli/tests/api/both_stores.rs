@@ -8,7 +8,7 @@ use shardproof_client::Client;
 use shardproof_lab::cluster::{Cluster, ClusterConfig, Role};
 use shardproof_lab::damage::Lone;
 use shardproof_protocol::MARK_HEADER;
-use shardproof_store::SeenMarks;
+use shardproof_store::{SeenMarks, StoreConfig};
 
 use crate::common::Folder;
 use crate::drills::succeeds;
@@ -305,4 +305,26 @@ async fn a_coordinator_that_has_seen_a_rehearsal_does_not_stop_production() {
     }
     site.coordinator().process.restart().unwrap();
     site.service.alice.skip(0).await.unwrap();
+}
+
+#[tokio::test]
+async fn nor_does_a_single_one_that_has_rehearsed_in_another_folder() {
+    let service = Service::start(SMALL).await;
+    let (backup, file) = (service.folder.path("backup"), service.disk("seen-marks"));
+    let rehearsal = StoreConfig::embedded(service.folder.path("rehearsal"));
+    service.stop().await.release().await;
+    for (stores, [verb, flag]) in
+        [(&service.stores(), ["backup", "--out"]), (&rehearsal, ["restore", "--from"])]
+    {
+        assert!(run_on(stores, &[verb, flag, backup.to_str().unwrap()]).await.status.success());
+    }
+    let (seen, before) =
+        (SeenMarks::load(&file, &rehearsal.bucket_address()), fs::read(&file).ok());
+    let blobs = rehearsal.open().await.unwrap().1;
+    tokio::select! {
+        never = seen.keep_up(&blobs, file.clone()) => never,
+        () = eventually("the rehearsal's mark", async || fs::read(&file).ok() != before) => {}
+    }
+    service.stop().await.start().await;
+    service.alice.skip(0).await.unwrap();
 }
