@@ -182,18 +182,27 @@ async fn a_lost_verdict_comes_back_with_its_number_and_its_ban() {
 async fn the_feed_stops_at_a_lost_verdict_until_it_is_given_up_and_its_ban_stays() {
     let service = Service::start(Shape { workers: 0, ..SMALL }).await;
     let (fleet, operator) = (&service.cluster.fleet, service.cluster.operator().unwrap());
-    fleet.add(rogue("malformed")).unwrap();
+    let convict_one = async |number| {
+        fleet.add(rogue("malformed")).unwrap();
+        eventually("a verdict", async || !operator.verdicts(number).await.unwrap().is_empty())
+            .await;
+    };
+    let page = async || {
+        let page = service.get("operator", "/v1/verdicts").await.ok();
+        Vec::from_iter(page.as_array().unwrap().iter().map(|it| it["number"].as_u64().unwrap()))
+    };
     service.submit(0, 0).await.unwrap();
-    eventually("a verdict", async || operator.verdicts(0).await.unwrap().len() == 1).await;
-    let (stopped, convict) = (service.stop().await, fleet.workers()[0].address);
-    stopped.forge(&key::verdict(0, convict), Vec::new()).await.unwrap();
+    convict_one(0).await;
+    convict_one(1).await;
+    let (stopped, convict) = (service.stop().await, fleet.workers()[1].address);
+    stopped.forge(&key::verdict(1, convict), Vec::new()).await.unwrap();
     stopped.start().await;
-    assert_eq!(service.get("operator", "/v1/verdicts").await.refusal(), "503 unavailable");
+    assert_eq!(page().await, [0]);
+    assert_eq!(service.get("operator", "/v1/verdicts?from=1").await.refusal(), "503 unavailable");
 
     restore_with_loss(&service, service.stop().await).await;
-    fleet.add(rogue("malformed")).unwrap();
-    eventually("a verdict", async || !operator.verdicts(1).await.unwrap().is_empty()).await;
-    assert_eq!(Vec::from_iter(operator.verdicts(0).await.unwrap().iter().map(|it| it.number)), [1]);
+    convict_one(2).await;
+    assert_eq!(page().await, [0, 2]);
     let listed = operator.workers().await.unwrap();
     assert!(listed.iter().any(|it| (it.address, it.state) == (convict, WorkerState::Faulty)));
     assert_eq!(counts(&service).await.1, Some(0));
