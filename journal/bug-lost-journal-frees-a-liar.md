@@ -8,6 +8,8 @@
 
 **Fix.** A challenge waits until a mark holds all commits before it, those of earlier terms included. So a journal from a mark explains every challenge that has left, and its run goes on. An entry's copy now holds its value. If both copies are damaged and the latest mark is sound, the entry comes from the mark, or else is dropped, since nothing followed it. A run is given up only if that mark is lost too.
 
+Blame and the barrier that it asks again show no new challenge, and do not wait. When they did, a false opening cost more than its target of a second.
+
 We also weighed writing each entry as a blob of its own, which saves a commit and a LIST. But nothing fences a deposed leader's blob, and marks have solved that already.
 
 **Tests.** `api/restoring.rs`: `a_liar_is_convicted_though_the_metadata_store_is_lost_after_its_lie`. `store/tests/sealed.rs`: `so_is_one_that_no_mark_holds_yet` and `with_its_copy_damaged_too_…`. After each restore the simulator checks that every challenge still has its cause on record, and it no longer excuses a fresh run.

@@ -81,7 +81,22 @@ pub enum Output {
 }
 
 /// A run's next move. New challenges reach the workers only through one of these.
-pub struct Next(Option<Arc<Combiner>>);
+pub struct Next(Step);
+
+enum Step {
+    /// The barrier after the one that has just passed.
+    Ask(Arc<Combiner>),
+    /// One that the failed attempt has asked, with the same challenges.
+    AskAgain(Arc<Combiner>),
+    Blame,
+}
+
+impl Next {
+    /// Whether it shows the workers a challenge that follows from the latest answers.
+    pub fn is_challenge(&self) -> bool {
+        matches!(self.0, Step::Ask(_))
+    }
+}
 
 /// Why a run has no proof. No worker's word is enough for any of these.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -151,8 +166,8 @@ impl Run {
     /// Goes on, now that what was to be saved is durable.
     pub fn proceed(&mut self, next: Durable<Next>) {
         match next.into_inner() {
-            Next(Some(combiner)) => self.ask(combiner),
-            Next(None) => self.start_blame(),
+            Next(Step::Ask(combiner) | Step::AskAgain(combiner)) => self.ask(combiner),
+            Next(Step::Blame) => self.start_blame(),
         }
     }
 
@@ -234,8 +249,8 @@ impl Run {
         let head = Head::Passed { barrier, answers };
         let record = Record { head, body: Some(Body::Replies(entry)) };
         let next = match stand {
-            Stand::Asking(combiner) => Next(Some(combiner)),
-            Stand::Rejected => Next(None),
+            Stand::Asking(combiner) => Next(Step::Ask(combiner)),
+            Stand::Rejected => Next(Step::Blame),
             Stand::Proved(proof) => {
                 self.journal.push(record.clone());
                 return self.outputs.push_back(Output::Proved(proof, record));
@@ -300,7 +315,7 @@ impl Run {
         }
         let queries = self.passed.iter().map(|passed| passed.combiner.query().to_bytes().into());
         let findings = Arc::new(Findings { queries: queries.collect(), chunks });
-        let next = Next(Some(self.passed[barrier].combiner.clone()));
+        let next = Next(Step::AskAgain(self.passed[barrier].combiner.clone()));
         self.passed.truncate(barrier);
         let head = Head::Rewound { barrier };
         self.save(vec![Record { head, body: Some(Body::Findings(findings)) }], next);
