@@ -169,9 +169,10 @@ async fn a_backup_names_a_damaged_witness_shard_or_bundle_and_a_restore_mends_th
     service.cluster.fleet.add(rogue("malformed")).unwrap();
     service.submit(0, 0).await.unwrap();
     eventually("a verdict", async || operator.verdicts(0).await.unwrap().len() == 1).await;
-    let digest = operator.verdicts(0).await.unwrap()[0].evidence;
+    let verdict = operator.verdicts(0).await.unwrap().remove(0);
+    let (digest, chunk) = (verdict.evidence, verdict.chunk as usize);
     let (evidence, shard) =
-        (keys::evidence(digest), keys::key(service.cut_key().await.chunks[0].shard));
+        (keys::evidence(digest), keys::key(service.cut_key().await.chunks[chunk].shard));
     let stopped = service.stop().await;
     let pack = stopped.blobs.list("_uploads").await.unwrap().remove(0);
     stopped.release().await;
@@ -188,6 +189,10 @@ async fn a_backup_names_a_damaged_witness_shard_or_bundle_and_a_restore_mends_th
         let folder = service.folder.path(&format!("backup-{number}"));
         let (status, names) = lacking(&stores, ["backup", "--out"], &folder).await;
         assert!(status == 1 && names.contains(&copies[0]), "{copies:?}: {names:?}");
+        if copies[0] != evidence {
+            let is_kept = folder.join(&evidence).exists() && !names.contains(&evidence);
+            assert!(is_kept, "the evidence was lost with {copies:?}");
+        }
         files.iter().for_each(|file| fs::write(file, &bytes).unwrap());
     }
 

@@ -283,7 +283,26 @@ impl Copier {
             }
             return Ok(());
         }
-        self.lacks(&names[0], Need::Required);
+        // A key can be made again, and evidence cannot. So both copies are taken as they are.
+        let mut filed = Vec::new();
+        for name in &names {
+            let mut blob = self.read(&self.to, name, u64::MAX, |_| true).await?;
+            if let (None, Some(from)) = (&blob, &self.from) {
+                blob = self.read(from, name, u64::MAX, |_| true).await?;
+                if let Some(blob) = &blob {
+                    self.put(name, blob.clone()).await?;
+                }
+            }
+            filed.extend(blob);
+        }
+        let lacking = match &filed[..] {
+            [first, second] if first == second => {
+                evidence::lacking_keys(first, &self.to.hasty()).await?
+            }
+            _ => Vec::new(),
+        };
+        let blamed = if lacking.is_empty() { &names[..1] } else { &lacking[..] };
+        blamed.iter().for_each(|name| self.lacks(name, Need::Required));
         Ok(())
     }
 
