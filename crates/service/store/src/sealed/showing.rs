@@ -33,7 +33,9 @@ pub(super) struct Progress {
     pub(super) confirmed: Mark,
     /// When the latest listing began that showed no rival.
     owned: Option<Instant>,
-    /// Of the last attempt at a mark.
+    /// When the last attempt at a mark ended.
+    pub(super) tried: Instant,
+    /// Of that attempt.
     pub(super) failure: Option<Error>,
     /// A witness has shown that the stores were put back.
     pub(super) refusal: Option<Error>,
@@ -50,7 +52,8 @@ pub struct Unmarked {
 impl Progress {
     pub(super) fn new(confirmed: Mark) -> Self {
         let (marked, awaited, unmarked, owned, failure, refusal) = <_>::default();
-        Self { changes: 1, marked, awaited, unmarked, confirmed, owned, failure, refusal }
+        let tried = Instant::now();
+        Self { changes: 1, marked, awaited, unmarked, confirmed, owned, tried, failure, refusal }
     }
 
     /// A commit has put these keys.
