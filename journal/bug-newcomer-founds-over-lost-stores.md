@@ -8,6 +8,10 @@
 
 **Fix.** The records say when a deployment was founded, and a coordinator remembers when it saw each mark. A mark of another deployment at the same address is news if it is the earlier, so it raises the usual alarm. A restore excuses it. The times keep a machine that moves to an older deployment from stopping that one, since two buckets can have one address on two networks.
 
-**Test.** `store/tests/sealed.rs`: `a_coordinator_refuses_a_deployment_that_was_founded_in_the_place_of_its_own`.
+The same tester then broke this in three ways. The founder answered before the others had looked, so it now holds its answers as after a cold start. Empty stores at a new address were not covered, so a coordinator that refuses them remembers its mark for that address too. And a file of format 6, which has no times, raised a false alarm, so its marks count only for their own deployment.
 
-**Cost.** To start afresh at the same address, run `restore --accept-loss` or delete every coordinator's `--seen-marks`. Deleting one is no longer enough.
+**What stays.** Nothing tells a standby that was never elected on the empty stores that a deployment at a new address was meant to be its own.
+
+**Test.** `store/tests/sealed.rs`: `a_coordinator_refuses_a_deployment_that_was_founded_in_the_place_of_its_own`, and the test after it.
+
+**Cost.** A new deployment on etcd gives its first answer three seconds later. To start afresh at the same address, run `restore --accept-loss` or delete every coordinator's `--seen-marks`. Deleting one is no longer enough.

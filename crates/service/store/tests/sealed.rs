@@ -403,7 +403,7 @@ async fn a_coordinator_refuses_a_deployment_that_was_founded_in_the_place_of_its
     older.open_with(older.newcomer("here")).await.unwrap();
     let remembering = lost.newcomer("here");
     lost.open_with(remembering.clone()).await.unwrap();
-    emptied.open_with(emptied.newcomer("here")).await.unwrap();
+    assert!(emptied.open_with(emptied.newcomer("here")).await.unwrap().is_cold());
     assert!(matches!(emptied.open_with(remembering.clone()).await, Err(Error::Refused(_))));
     assert!(emptied.open_with(emptied.newcomer("here")).await.is_err(), "it left no alarm");
 
@@ -411,6 +411,36 @@ async fn a_coordinator_refuses_a_deployment_that_was_founded_in_the_place_of_its
     emptied.open_with(remembering.clone()).await.unwrap();
     // A machine may be given to another deployment, whose bucket has the same address.
     older.open_with(remembering).await.unwrap();
+}
+
+/// The earlier version's file says neither where nor when it saw a mark.
+#[tokio::test]
+async fn or_at_another_address_if_it_has_refused_those_stores_while_they_were_empty() {
+    for has_refused in [false, true] {
+        let stores = Stores::new().await;
+        let (file, value) =
+            (stores._dir.path().join("seen"), &[[7, 0, 0, 0, 0, 0, 0, 0]; 5].concat());
+        let earlier = Envelope { version: 6, deployment: Deployment::default(), value };
+        std::fs::write(&file, earlier.seal("seen-marks")).unwrap();
+        let remembering = SeenMarks::load(&file, "new");
+        if has_refused {
+            assert!(stores.open_with(remembering.clone()).await.is_err());
+        }
+        stores.open_with(stores.newcomer("new")).await.unwrap();
+        assert_eq!(stores.open_with(remembering).await.is_err(), has_refused);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_restore_from_the_marks_is_lossless_only_where_the_former_witnesses_are_heard() {
+    let lost = Stores::new().await;
+    lost.open_with(lost.newcomer("here")).await.unwrap();
+    for address in ["here", "there"] {
+        let (empty, blobs, seen) =
+            (Stores::new().await, lost.blobs.clone(), lost.newcomer(address));
+        let restoring = Restoring::look(empty.raw, blobs, worth, None, seen, 1).await.unwrap();
+        assert_eq!(restoring.is_lossless(), address == "here");
+    }
 }
 
 #[tokio::test(start_paused = true)]
