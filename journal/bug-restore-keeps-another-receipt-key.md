@@ -6,6 +6,6 @@
 
 **Cause.** The restore never replaces a key, and did not compare the two. It also copied the backup's key first, so a restore that was refused left it behind.
 
-**Fix.** It refuses to begin if the folder has another key than the backup, and copies the key last.
+**Fix.** It refuses to begin if the folder has another key than the backup, and takes the key back if it stops at a loss. Copying the key last was tried first, and the tester broke it: a coordinator that started meanwhile, or after a kill, made its own.
 
 **Test.** `api/backup.rs`: `a_restore_that_has_stopped_is_finished_only_from_its_backup`.
