@@ -55,6 +55,8 @@ pub struct Copier {
     to: Blobs,
     /// What `to` had at the start.
     present: BTreeSet<String>,
+    /// What either says was given up.
+    accepted: BTreeSet<String>,
     /// Final records that `from` had not archived yet, under their keys in the archive.
     unarchived: BTreeMap<String, Vec<u8>>,
     deployment: Deployment,
@@ -66,8 +68,12 @@ impl Copier {
     /// With no `from`, it only checks.
     pub async fn new(from: Option<Blobs>, to: Blobs, deployment: Deployment) -> Result<Self> {
         let present = to.list("").await?.into_iter().collect();
+        let mut accepted = BTreeSet::new();
+        for blobs in from.iter().chain([&to]) {
+            accepted.extend(given_up(blobs).await?);
+        }
         let (unarchived, copied) = <_>::default();
-        Ok(Self { from, to, present, unarchived, deployment, format: FORMAT, copied })
+        Ok(Self { from, to, present, accepted, unarchived, deployment, format: FORMAT, copied })
     }
 
     /// A backup of an earlier format is the way back to the version that wrote it.
@@ -164,17 +170,12 @@ impl Copier {
     }
 
     /// Sets apart the losses that were accepted before.
-    pub async fn finish(self) -> Result<Copied> {
-        let Self { from, to, copied, .. } = self;
-        let (mut copied, mut accepted) =
-            (copied.into_inner().expect("no holder panics"), BTreeSet::new());
-        for blobs in from.iter().chain([&to]) {
-            let notes = blobs.list(GIVEN_UP).await?;
-            accepted.extend(notes.iter().filter_map(|note| named_by(note)).map(String::from));
-        }
+    pub fn finish(self) -> Copied {
+        let (accepted, mut copied) =
+            (self.accepted, self.copied.into_inner().expect("no holder panics"));
         copied.given_up = &copied.lacking & &accepted;
         copied.lacking = &copied.lacking - &accepted;
-        Ok(copied)
+        copied
     }
 
     /// `done` has the keys that other circuits have named.
@@ -242,7 +243,7 @@ impl Copier {
             ours = unless_lost(archive(&self.to).get(record).await)?;
         }
         if let Some(from) = &self.from {
-            theirs = unless_lost(archive(from).get(record).await)?;
+            theirs = unless_lost(archive(&self.reader(from, &name)).get(record).await)?;
         }
         if ours.is_none() && theirs.is_none() {
             theirs = self.unarchived.get(record).cloned();
@@ -272,7 +273,7 @@ impl Copier {
             stores.insert(0, &self.to);
         }
         for blobs in stores {
-            let Some(copies) = evidence::sound_copies(blobs, &self.to.hasty(), digest).await?
+            let Some(copies) = evidence::sound_copies(&self.reader(blobs, &names[0]), &self.to.hasty(), digest).await?
             else {
                 continue;
             };
@@ -371,7 +372,13 @@ impl Copier {
         if std::ptr::eq(blobs, &self.to) && !self.present.contains(whole(name)) {
             return Ok(None);
         }
-        unless_lost(blobs.at_most(longest).get_if(name, is_sound).await)
+        unless_lost(self.reader(blobs, name).at_most(longest).get_if(name, is_sound).await)
+    }
+
+    /// The absence of what was given up is believed at once.
+    fn reader(&self, blobs: &Blobs, name: &str) -> Blobs {
+        let is_given_up = self.accepted.contains(whole(name).trim_end_matches(".copy"));
+        if is_given_up { blobs.hasty() } else { blobs.clone() }
     }
 
     async fn put(&self, name: &str, bytes: Bytes) -> Result<(), Error> {
@@ -399,13 +406,17 @@ impl Copier {
 
 /// Notes in `blobs` that just these are given up. So one that has come back is missed if it goes again.
 pub async fn give_up(blobs: &Blobs, names: &BTreeSet<String>) -> Result<()> {
-    let notes = blobs.list(GIVEN_UP).await?;
-    let noted: BTreeSet<_> = notes.iter().filter_map(|it| named_by(it)).map(String::from).collect();
+    let noted = given_up(blobs).await?;
     let add =
         async |name: &String| blobs.put(&format!("{GIVEN_UP}/{name}/{NOTE}"), "".into()).await;
     let remove = async |name: &String| blobs.delete_prefix(&format!("{GIVEN_UP}/{name}")).await;
     each(names.difference(&noted), async |name| Ok(add(name).await?)).await?;
     each(noted.difference(names), async |name| Ok(remove(name).await?)).await
+}
+
+/// The blobs that an operator has given up.
+pub async fn given_up(blobs: &Blobs) -> Result<BTreeSet<String>, Error> {
+    Ok(blobs.list(GIVEN_UP).await?.iter().filter_map(|it| named_by(it)).map(String::from).collect())
 }
 
 fn named_by(note: &str) -> Option<&str> {

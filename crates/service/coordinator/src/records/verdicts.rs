@@ -1,7 +1,7 @@
 //! The feed of verdicts as it is stored: the latest in the metadata store, and the rest in pages of
 //! the archive. A leader reads them all, since each is a ban.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use futures::{StreamExt, TryStreamExt, stream};
@@ -61,8 +61,13 @@ impl Verdicts {
         Ok(number)
     }
 
-    /// Takes those of the archive. Returns how many pages are lost.
-    pub async fn load(&mut self, archive: &Archive) -> Result<u64, Error> {
+    /// Takes those of the archive. Returns how many pages are lost, and not among the blobs that
+    /// were `given_up`.
+    pub async fn load(
+        &mut self,
+        archive: &Archive,
+        given_up: &BTreeSet<String>,
+    ) -> Result<u64, Error> {
         let get = async |page| match archive.get(&key::verdict_page(page)).await {
             Err(error) if !error.is_loss() => Err(error),
             bytes => Ok((page, bytes.unwrap_or_default())),
@@ -70,8 +75,10 @@ impl Verdicts {
         let (mut pages, mut lost) =
             (stream::iter(0..self.pages).map(get).buffered(PAGES_AT_ONCE), 0);
         while let Some((page, bytes)) = pages.try_next().await? {
-            if let Err(error) = self.add_page(&bytes) {
-                let record = format!("archive/{}", key::verdict_page(page));
+            let record = format!("archive/{}", key::verdict_page(page));
+            if let Err(error) = self.add_page(&bytes)
+                && !given_up.contains(&record)
+            {
                 tracing::error!("cannot read the record {record}, and its bans are void: {error}");
                 let gone = numbers(page).filter(|number| !self.recent.contains_key(number));
                 self.lost.extend(gone.map(|number| (number, record.clone())));

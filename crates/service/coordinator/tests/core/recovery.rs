@@ -227,4 +227,8 @@ async fn old_verdicts_leave_the_metadata_store_and_keep_their_places_and_their_b
     let mut core = elect(&store).await;
     assert_eq!(core.proving(|it| it.lost_verdict(0)).unwrap().0, VERDICTS_A_PAGE);
     assert_eq!((core.overview().unreadable_records, core.overview().verdicts), (1, COUNT));
+
+    // As a restore notes a loss that is accepted.
+    blobs.put(&format!("given-up/archive/{}/note", key::verdict_page(1)), "".into()).await.unwrap();
+    assert_eq!(elect(&store).await.proving(|it| it.lost_verdict(0)), None);
 }
