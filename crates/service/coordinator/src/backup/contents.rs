@@ -273,7 +273,9 @@ impl Copier {
             stores.insert(0, &self.to);
         }
         for blobs in stores {
-            let Some(copies) = evidence::sound_copies(&self.reader(blobs, &names[0]), &self.to.hasty(), digest).await?
+            let Some(copies) =
+                evidence::sound_copies(&self.reader(blobs, &names[0]), &self.to.hasty(), digest)
+                    .await?
             else {
                 continue;
             };
