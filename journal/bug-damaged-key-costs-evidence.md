@@ -6,6 +6,6 @@
 
 **Cause.** Evidence is filed without its keys, and can be checked only with them. What could not be checked was not copied.
 
-**Fix.** Both copies are then taken as they are, in a restore too. If they agree and a key is lacking, only that key is named.
+**Fix.** The second copy of a bundle now has its keys, and can be checked alone. What still cannot be checked, such as a bundle of format 6 whose key is gone, is copied as it is, in a restore too. It is named all the same.
 
 **Test.** `api/backup.rs`: `a_backup_names_a_damaged_witness_shard_or_bundle_and_a_restore_mends_the_bucket`.

@@ -66,20 +66,6 @@ pub(crate) async fn sound_copies(
     Ok(None)
 }
 
-/// The keys that a filed blob names, and that `key_blobs` lacks. Without them it cannot be checked.
-pub(crate) async fn lacking_keys(blob: &Bytes, key_blobs: &Blobs) -> Result<Vec<String>, Error> {
-    let (Ok(mut bundle), mut lacking) = (Bundle::from_bytes(blob), Vec::new()) else {
-        return Ok(Vec::new());
-    };
-    for (key, _) in bundle.keys() {
-        match key_blobs.get(&keys::key(key), key).await {
-            Err(loss) if loss.is_loss() => lacking.push(keys::key(key)),
-            read => drop(read?),
-        }
-    }
-    Ok(lacking)
-}
-
 /// Gives a second copy to each bundle that has one, as those of format 6 do.
 pub(crate) async fn copy_singles(blobs: &Blobs) -> Result<(), Error> {
     let listed = BTreeSet::from_iter(blobs.list(keys::EVIDENCE).await?);

@@ -286,26 +286,15 @@ impl Copier {
             }
             return Ok(());
         }
-        // A key can be made again, and evidence cannot. So both copies are taken as they are.
-        let mut filed = Vec::new();
-        for name in &names {
-            let mut blob = self.read(&self.to, name, u64::MAX, |_| true).await?;
-            if let (None, Some(from)) = (&blob, &self.from) {
-                blob = self.read(from, name, u64::MAX, |_| true).await?;
-                if let Some(blob) = &blob {
-                    self.put(name, blob.clone()).await?;
-                }
+        // A key can be made again, and evidence cannot. So what there is of it is taken unchecked.
+        for name in names.iter().filter(|name| !self.present.contains(*name)) {
+            if let Some(from) = &self.from
+                && let Some(blob) = self.read(from, name, u64::MAX, |_| true).await?
+            {
+                self.put(name, blob).await?;
             }
-            filed.extend(blob);
         }
-        let lacking = match &filed[..] {
-            [first, second] if first == second => {
-                evidence::lacking_keys(first, &self.to.hasty()).await?
-            }
-            _ => Vec::new(),
-        };
-        let blamed = if lacking.is_empty() { &names[..1] } else { &lacking[..] };
-        blamed.iter().for_each(|name| self.lacks(name, Need::Required));
+        self.lacks(&names[0], Need::Required);
         Ok(())
     }
 
