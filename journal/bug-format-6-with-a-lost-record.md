@@ -6,6 +6,6 @@
 
 **Cause.** The takeover asked that format 6's inventory and digest both hold, and its marks have nothing to mend from. The feed took any gap for damage, and saw none at its end.
 
-**Fix.** The takeover names the lost or old records by the same sums as format 6 did, and keeps them with empty values. It also keeps what those values must add up to. So the latest values can still be put back, by hand or from a backup, and older ones are not believed. A store in which format 6 could not name them is still refused, as it was then. The feed stops at each verdict that is lost, and passes over one that a restore has given up.
+**Fix.** The takeover names the lost or old records by the same sums as format 6 did, and keeps them with empty values. It also keeps what those values must add up to. So the latest values can still be put back, by hand or from a backup, and older ones are not believed. If the sum cannot vouch for a backup's value, `restore` names a loss, and with `--accept-loss` takes that value: an independent tester found that it dropped it. A store in which format 6 could not name them is still refused, as it was then. The feed stops at each verdict that is lost, and passes over one that a restore has given up.
 
 **Tests.** `store/tests/sealed.rs`: `a_store_of_format_6_that_has_lost_a_record_is_taken_over`. `api/mending.rs`: `the_feed_stops_at_a_lost_verdict_until_it_is_given_up_and_its_ban_stays`.

@@ -503,6 +503,11 @@ async fn a_store_of_format_6_that_has_lost_a_record_is_taken_over() {
         let (raw, blobs) = (stores.raw.clone(), stores.blobs.clone());
         let from = Restoring::look(raw, blobs, worth, backup, <_>::default(), 1).await.unwrap();
         assert!(from.losses().is_empty() && from.records()[KEYS[0]] == b"value");
+        let other = Stores::in_format_6(1, KEYS[0], "unproven").await;
+        let backup = Snapshot::if_format_6(&*other.raw).await.unwrap();
+        let (raw, blobs) = (stores.raw.clone(), stores.blobs.clone());
+        let from = Restoring::look(raw, blobs, worth, backup, <_>::default(), 1).await.unwrap();
+        assert!(from.losses().len() == 1 && from.records()[KEYS[0]] == b"unproven");
         for (value, believed) in [("old", ""), ("value", "value")] {
             stores.raw.commit(vec![seal(KEYS[0], value)]).await.unwrap();
             assert_eq!(stores.records().await, [(KEYS[0].into(), believed.into())].into());

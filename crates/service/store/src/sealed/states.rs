@@ -169,8 +169,13 @@ impl Choice {
         self.records.remove(format6::LOST);
         for key in format6::lost(&self.records, worth) {
             self.losses.push(format!("the latest value of {key}"));
-            self.records.remove(&key);
-            self.unreadable.push(key);
+            // It cannot be shown to be the latest. But it is better than none, and most never change.
+            if let Some(earlier) = found(&key) {
+                self.records.insert(key, earlier);
+            } else {
+                self.records.remove(&key);
+                self.unreadable.push(key);
+            }
         }
     }
 }
