@@ -53,7 +53,7 @@ impl Rig {
         let cluster = Cluster::start(plan).await.unwrap();
         let mut flags = vec!["--log-requests".to_owned()];
         if let Some(lie) = lie {
-            let every_job: Vec<_> = (0..200).map(|batch| format!("cheater@{batch}")).collect();
+            let every_job: Vec<_> = (0..400).map(|batch| format!("cheater@{batch}")).collect();
             flags.extend(Faults::flags(&every_job.join(","), 1, &dir.path().join("parts")));
             flags.extend(["--lies", lie].map(String::from));
         }
