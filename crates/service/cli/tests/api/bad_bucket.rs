@@ -199,8 +199,19 @@ async fn a_leader_parts_the_copies_that_an_earlier_version_wrote() {
     let both = copies.iter().flat_map(|copy| [copy, copy.trim_end_matches(".copy")]);
     let plain = both.map(|key| (Place::Blob(key.into()), Some(bytes.clone()))).collect();
     RawStores::open(site.config.clone()).unwrap().apply(plain).await.unwrap();
+    let (tries, is_rewrite) = (Arc::new(AtomicU32::new(0)), "PUT /shardproof/proofs/");
+    let seen = tries.clone();
+    site.bucket.meddle(move |request| {
+        seen.fetch_add(request.starts_with(is_rewrite).into(), Relaxed);
+        request.starts_with(is_rewrite).then_some(Meddling::Answer(503))
+    });
     site.coordinator().process.restart().unwrap();
     let blobs = site.config.open().await.unwrap().1;
+    eventually("it has begun", async || tries.load(Relaxed) > 0).await;
+    blobs.put(&format!("_uploads/{:032}/junk", 0), "".into()).await.unwrap();
+    let is_collected = async || blobs.list("_uploads").await.unwrap().is_empty();
+    eventually("collection goes on meanwhile", is_collected).await;
+    site.bucket.meddle(|_| None);
     for copy in &copies {
         eventually("it differs", async || blobs.size(copy).await.unwrap() > 10_000).await;
         assert!(blobs.get(copy, Digest::of(&bytes)).await.unwrap() == bytes);
