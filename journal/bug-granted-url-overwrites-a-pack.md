@@ -7,7 +7,8 @@
 **Cause.** The URL wrote to the very key that the job's manifest names, and only the store checks a URL.
 
 **Fix.** A URL writes to a key of its own, which depends on the token that asked for it. `stored` reads the pack from there, and writes it to a key for which no URL is ever signed.
-So a URL can change nothing that was answered for, and a revoked token's URL nothing that another token confirms. A new leader takes a pack that was never confirmed only if it has its digest.
+So a URL can change nothing that was answered for, and a revoked token's URL nothing that another token confirms. A new leader takes a pack that was never confirmed only if it has its digest, and only for slots that no other pack has.
+An independent tester found that last condition missing (`a_new_leader_prefers_what_was_answered_for_…`).
 
 | also considered | why not |
 |---|---|

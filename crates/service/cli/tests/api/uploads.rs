@@ -61,6 +61,23 @@ async fn a_refused_submission_stores_nothing() {
 }
 
 #[tokio::test]
+async fn a_new_leader_prefers_what_was_answered_for_to_whatever_a_url_has_stored() {
+    let service = Service::start(Shape { workers: 0, ..SMALL }).await;
+    let (upload, slices) = (service.open(0, 0).await, service.slices(&service.witness(0)).await);
+    service.put_slices(&upload, &slices).await.ok();
+    let folder = service.disk("blobs/_uploads").join(upload.rsplit('/').next().unwrap());
+    for other in service.slices(&service.witness(1)).await {
+        let (blob, inbox) = (pack(&[other]).1, folder.join("inbox-0"));
+        std::fs::create_dir_all(&inbox).unwrap();
+        let name = format!("pack-{}", shardproof_circuit::Digest::of(&blob));
+        std::fs::write(inbox.join(name), blob).unwrap();
+    }
+    service.cluster.coordinators[0].process.restart().unwrap();
+    service.cluster.leader().await.unwrap();
+    assert_eq!(service.get("alice", &upload).await.ok()["slices"], names(&slices));
+}
+
+#[tokio::test]
 async fn files_that_are_part_way_in_do_not_keep_the_first_batch_out() {
     let service = Service::start(Shape { workers: 0, ..SMALL }).await;
     for batch in 1..=16 {
