@@ -76,12 +76,11 @@ pub(super) async fn from_disk(
 
 /// The same from a node of S3. A read that breaks off goes on from there, for as long as that gets
 /// it any further, if need be a little at a time. So a link or a store that fails long transfers is
-/// not taken for damage. Nor is a read that the node ends `late` after its last byte.
+/// not taken for damage.
 pub(super) async fn from_node(
     node: &Objects,
     name: &Key,
     wanted: &Wanted,
-    late: Duration,
 ) -> Result<Option<Bytes>, Miss> {
     if wanted.is_nothing() {
         return Ok(Some(Bytes::new()));
@@ -118,7 +117,7 @@ pub(super) async fn from_node(
         };
         if bytes.len() > done {
             continue;
-        } else if !is_about_the_blob || latest.elapsed() > late {
+        } else if !is_about_the_blob || latest.elapsed() > PROMPTLY {
             return Err(miss(error, None));
         } else if most.replace(LITTLE_BYTES) == Some(LITTLE_BYTES) {
             return match wanted.is_out_of_bounds(node, name).await {

@@ -1,9 +1,8 @@
 //! Finding out, in the background, whether a blob is damaged that fails as it would in an outage.
 //!
-//! A reader believes only errors that come promptly, while other large blobs are served. But a bad
-//! sector can take half a minute to fail, and a bad disk can take every large blob. So an inquest
-//! waits for each endpoint's own word, proves the store sound with a blob that it writes afresh, and
-//! takes much longer to believe.
+//! A reader believes errors only while other large blobs are served, but a bad disk can take them
+//! all. So an inquest proves the store sound with a blob that it writes afresh, and takes much longer
+//! to believe. Errors must still be prompt: Garage also ends a read that is only slow.
 
 use std::collections::HashMap;
 use std::sync::{Mutex, MutexGuard};
@@ -45,19 +44,21 @@ impl Inquests {
 }
 
 impl Blobs {
-    /// For a `part` that has just been slow to fail: whether it was found damaged. If it has no
-    /// inquest, one begins.
-    pub(super) async fn is_found_damaged(&self, part: &str, name: Key, wanted: Wanted) -> bool {
-        let is_found = {
-            let mut all = self.inquests.all();
-            all.retain(|_, found| found.is_none_or(|at| at.elapsed() < KEPT));
-            if !all.contains_key(part) && all.values().filter(|it| it.is_none()).count() < AT_ONCE {
-                all.insert(part.into(), None);
-                tokio::spawn(self.clone().hold_inquest(part.into(), name, wanted));
-            }
-            all.get(part).is_some_and(Option::is_some)
-        };
-        is_found && self.is_sound_but_for(part).await
+    /// For a `part` that has long failed. Nothing happens if it has one, or too many others do.
+    pub(super) fn open_inquest(&self, part: &str, name: Key, wanted: Wanted) {
+        let mut all = self.inquests.all();
+        all.retain(|_, found| found.is_none_or(|at| at.elapsed() < KEPT));
+        if !all.contains_key(part) && all.values().filter(|it| it.is_none()).count() < AT_ONCE {
+            all.insert(part.into(), None);
+            tokio::spawn(self.clone().hold_inquest(part.into(), name, wanted));
+        }
+    }
+
+    /// For a `part` whose read has just been cut. The answer comes long before a reader gives up on
+    /// an outage, so a task that reads many such blobs at once hears of this one first.
+    pub(super) async fn is_found_damaged(&self, part: &str) -> bool {
+        let found = self.inquests.all().get(part).copied().flatten();
+        found.is_some_and(|at| at.elapsed() < KEPT) && self.is_sound_but_for(part).await
     }
 
     async fn hold_inquest(self, part: String, name: Key, wanted: Wanted) {
@@ -83,7 +84,7 @@ impl Blobs {
             for endpoint in self.endpoints() {
                 let read = async {
                     match self.s3() {
-                        Some(_) => from_node(&endpoint, name, wanted, LONGEST_READ).await,
+                        Some(_) => from_node(&endpoint, name, wanted).await,
                         None => from_disk(&endpoint, name, wanted).await,
                     }
                 };
