@@ -99,68 +99,113 @@ are not kept up to date with the code; [`docs/`](../docs) is. Several cite `scri
 
 Each page says how the bug showed, its cause, the fix and the test. Those that are still open are in the README's [known issues](../README.md#known-issues).
 
+- [A loss that was accepted failed every later backup](bug-accepted-loss-fails-backups.md)
 - [Unread answers, and one large slice, took more than a tenant's allowance](bug-answers-and-slices-beyond-the-allowance.md)
 - [A backup lacked the key that signs receipts](bug-backup-lacks-the-receipt-key.md)
+- [A refused backup locked others out of its folder](bug-backup-locks-a-shared-folder.md)
+- [A backup could lose its hold on collection](bug-backup-loses-its-hold.md)
+- [This version's backup of format 6 was no way back](bug-backup-of-format-6-is-no-way-back.md)
 - [`backup` exited with 0 although blobs or records were damaged or gone](bug-backup-passes-over-losses.md)
 - [A backup's file of records could be cut short in silence](bug-backup-records-cut-short.md)
 - [One banned worker blocked every login](bug-banned-worker-blocks-logins.md)
+- [Blame of a run that had ended was lost with its leader](bug-blame-ends-with-its-leader.md)
 - [A blob that gave an error was never taken for lost](bug-blob-errors-never-count-as-damage.md)
 - [After a change of leader, a call deadlocked on its tenant's allowance](bug-call-deadlocks-on-its-own-allowance.md)
 - [The campaign's liars could die out](bug-campaigns-liars-die-out.md)
 - [The checker passed eight challenges with one convict](bug-checker-allows-a-challenge-for-each-lie.md)
+- [Any damaged key let the checker pass a live batch that was replaced](bug-checker-excuses-replaced-batches.md)
+- [The checker passed jobs that outlived their deadlines](bug-checker-ignores-late-deadlines.md)
 - [`Circuit::first_failure` refused a true witness](bug-checker-refuses-a-true-witness.md)
+- [A market paid a claim, and then the receipt of the same run](bug-claim-paid-twice.md)
 - [The client sent a call on a connection that the server was closing](bug-client-reuses-a-closing-connection.md)
 - [Clients gave up although the leader was sound](bug-clients-give-up.md)
 - [`configure`, `certify` and `setup` destroyed files in use](bug-commands-overwrite-secrets.md)
 - [A crash let a liar go free](bug-crash-frees-a-liar.md)
+- [Three more cut answers passed for whole](bug-cut-answer-behind-a-proxy.md)
 - [Python returned an empty answer as success](bug-cut-answer.md)
+- [Damage could pass for an outage](bug-damage-passes-for-an-outage.md)
 - [One damaged entry of a journal could free a liar](bug-damaged-entry-frees-a-liar.md)
+- [One damaged key kept sound evidence out of every backup](bug-damaged-key-costs-evidence.md)
+- [A liar went free if its chunk's key was damaged](bug-damaged-key-frees-a-liar.md)
 - [`doctor` passed a damaged setup](bug-doctor-passes-a-damaged-setup.md)
+- [`doctor` passed two settings on which a coordinator exits](bug-doctor-passes-two-settings.md)
+- [A worker that had drained could still hold its folder](bug-drained-worker-keeps-its-lock.md)
 - [Any user of the machine could read the witnesses in the embedded store](bug-embedded-witnesses-readable-by-all.md)
+- [Enough keys make the leader compute a whole proof](bug-enough-keys-make-the-leader-prove.md)
 - [One lost etcd disk stopped the service for good](bug-etcd-discards-a-sound-disk.md)
 - [Losing etcd lost published proofs, although the bucket was whole](bug-etcd-loss-loses-published-proofs.md)
+- [An etcd disk of an earlier version and an earlier cluster stopped the others](bug-etcd-nameless-disk.md)
 - [etcd listened everywhere, with no credential](bug-etcd-open-to-all.md)
 - [Two etcd members waited for each other after a full disk](bug-etcd-waits-after-a-full-disk.md)
 - [The event stream could miss `published`](bug-events-miss-published.md)
 - [Evidence had one copy](bug-evidence-has-one-copy.md)
+- [Evidence could still be lost with one blob](bug-evidence-lost-with-one-blob.md)
 - [An export that broke off passed for whole](bug-export-cut-off.md)
+- [One failed write of evidence stopped blame for the rest of the term](bug-failed-filing-stops-blame.md)
 - [A false slice could stand in for another tenant's input](bug-false-slice-shadows-a-key.md)
 - [Any tenant's field work went before every other's MSM](bug-field-work-outranks-other-tenants.md)
 - [The first tenant to register a file chose its keys for everybody](bug-first-tenant-chooses-the-keys.md)
 - [After a restore, followers missed proofs in silence](bug-followers-after-a-restore.md)
+- [A key with a trapdoor was called Hermez's](bug-forged-key-is-named.md)
 - [A setup with a trapdoor passed for the Hermez ceremony](bug-forged-setup.md)
+- [With many uploads open, granted URLs escaped the quota](bug-forgotten-upload-is-granted-again.md)
+- [A store of format 6 that had lost a record was not taken over](bug-format-6-with-a-lost-record.md)
 - [A bucket's former owner went on serving stale answers](bug-former-owner-serves-stale.md)
 - [A fourth upload for a batch dropped one that had durable slices](bug-fourth-upload-drops-durable-slices.md)
+- [A port that had just been found free was taken](bug-free-port-was-taken.md)
+- [An S3 bucket that live witnesses had filled stayed full](bug-full-bucket-stays-full.md)
 - [Nothing brought a full etcd back](bug-full-etcd-stays-full.md)
 - [A full store was never collected while a job was live](bug-full-store-never-collected.md)
 - [Garage aborted on SIGTERM](bug-garage-aborts-on-sigterm.md)
+- [A Garage node that was killed lacked blocks for good](bug-garage-forgets-to-fetch.md)
 - [A Garage node served without a block that a peer had](bug-garage-serves-without-a-block.md)
+- [A Garage node was in no quorum for a while after a partition](bug-garage-slow-to-dial-again.md)
+- [A granted URL could overwrite the pack of an acknowledged job](bug-granted-url-overwrites-a-pack.md)
 - [The halo2 import lost a library's constraints in silence](bug-halo2-drops-constraints.md)
 - [One header at a granted URL stopped every tenant](bug-header-at-a-granted-url.md)
 - [A huge deadline wrapped round](bug-huge-deadline-wraps.md)
 - [An interrupted `up` never started again, and left its secrets readable](bug-interrupted-up.md)
 - [Junk filled the leader's memory](bug-junk-fills-the-leader.md)
+- [Junk that waits for its replay is lost with its leader](bug-junk-is-lost-with-its-leader.md)
 - [One tenant held up all key generation, and slow bodies held all the threads](bug-key-generation-and-threads-held.md)
 - [Key generation took the leader's memory](bug-key-generation-takes-the-leaders-memory.md)
 - [One flipped bit in a key's name stopped every leader](bug-key-not-text.md)
+- [`keygen` replaced a folder of keys](bug-keygen-replaces-keys.md)
 - [A backup that was killed could stop collection for good](bug-killed-backup-stops-collection.md)
 - [No new leader could read a large metadata store](bug-large-store-unreadable.md)
 - [Workers who came back two seconds late had a barrier repeated](bug-late-workers-repeat-a-barrier.md)
+- [A key that was convicted after a rewind kept its answers](bug-later-convict-keeps-its-answers.md)
+- [An upload was gone although a slice of it was answered for](bug-leftover-upload-pushed-out.md)
 - [A liar hid behind a throwaway key](bug-liar-hides-behind-a-convict.md)
+- [One liar could leave honest workers unpaid](bug-liar-uses-up-the-audit.md)
+- [A liar went free if its run's journal was given up](bug-lost-journal-frees-a-liar.md)
 - [A liar went free if its stored replies were lost](bug-lost-replies-free-a-liar.md)
+- [A liar in a large run went free if its journal's blobs were lost](bug-lost-signatures-free-a-liar.md)
 - [A backlog of many chunks dropped every worker, and took the core](bug-many-chunks-drop-every-worker.md)
 - [A mended proof was lost again once it was archived](bug-mended-proof-lost-again.md)
+- [A trial that had become needless held up a receipt](bug-needless-trial-holds-a-receipt.md)
+- [Coordinators served a new deployment that had taken the place of theirs](bug-newcomer-founds-over-lost-stores.md)
+- [After a restore, an old backup was refused as another history](bug-old-backup-is-another-history.md)
+- [Both copies of an older proof or receipt were one block](bug-old-copies-share-a-block.md)
 - [A single coordinator answered from an old disk](bug-old-disk-answers.md)
 - [Old records were believed](bug-old-records-believed.md)
 - [One job killed every leader in turn](bug-one-job-kills-every-leader.md)
 - [One valid job killed the workers again and again](bug-one-job-kills-the-workers.md)
+- [One key can spoil an attempt of each job in flight](bug-one-key-spoils-every-job-in-flight.md)
 - [Three keys spoiled nine attempts](bug-one-key-spoils-many-attempts.md)
 - [One job froze the fleet, even once it was cancelled](bug-one-request-freezes-the-fleet.md)
+- [One verdict that could not be shown hid all before it](bug-one-verdict-hides-the-earlier.md)
 - [An elected coordinator hung for ever, and kept the term](bug-opening-hangs.md)
 - [A panic in early proving would have ended every term](bug-panic-in-early-proving.md)
+- [A plain upload did not notice that its witness was rewritten](bug-plain-upload-rewritten.md)
+- [`proof(job)` returned the proof of another statement](bug-proof-of-another-statement.md)
+- [Python and TypeScript never finished a write that took over a minute](bug-python-gives-up-on-a-slow-write.md)
 - [Reading one's own circuits forced elections](bug-reading-circuits-forces-elections.md)
 - [A refused registration stayed refused, and broken uploads kept the first batch out](bug-refusals-outlast-their-cause.md)
+- [A refused `submit` stored 32 MB outside the quota](bug-refused-submit-stores-a-manifest.md)
+- [Python and TypeScript registered with other options than were asked for](bug-register-returns-other-options.md)
 - [Registrations filled every leader](bug-registrations-fill-every-leader.md)
+- [A single coordinator's rehearsal stopped production](bug-rehearsal-in-another-folder.md)
 - [A confirmed rehearsal replaced production's results](bug-rehearsal-replaces-production.md)
 - [A coordinator that had seen a rehearsal stopped production](bug-rehearsal-stops-production.md)
 - [The relay called a batch accepted that was not on the chain](bug-relay-accepts-another-statement.md)
@@ -168,8 +213,14 @@ Each page says how the bug showed, its cause, the fix and the test. Those that a
 - [The relay sometimes posted a batch twice](bug-relay-posts-twice.md)
 - [The relay stalled near a block's gas, ended on one 429, and was silent with wrong options](bug-relay-stalls.md)
 - [A repeated call reported failure although it had worked](bug-repeated-calls-report-failure.md)
+- [A repeated `retry` said `conflict` although it had worked](bug-repeated-retry-says-conflict.md)
+- [After the loss of the bucket, a restore dropped proofs that the backup had](bug-restore-drops-what-the-backup-has.md)
+- [A restore kept another receipt key in silence](bug-restore-keeps-another-receipt-key.md)
 - [`restore --from` exited with 0 and left damage](bug-restore-leaves-damage.md)
+- [A restore that lost nothing told followers of a fork](bug-restore-reports-a-false-fork.md)
 - [A revoked token went on reading and writing](bug-revoked-token-lives-on.md)
+- [Stores that came back old at another address went unseen](bug-rollback-at-another-address.md)
+- [A second liar in a spoiled attempt was not named, and could be paid](bug-second-liar-goes-free.md)
 - [Some seeds of the simulator did not replay](bug-seeds-do-not-replay.md)
 - [Reads showed what no mark covered](bug-shown-without-a-mark.md)
 - [The client waited for ever on one silent connection](bug-silent-connection.md)
@@ -177,8 +228,11 @@ Each page says how the bug showed, its cause, the fix and the test. Those that a
 - [A worker kept a witness after its job had ended](bug-slices-outlive-their-job.md)
 - [On a slow link to S3, `register` and `backup` never ended](bug-slow-link-fails-transfers.md)
 - [A slow write was sent twice, and brought a deleted blob back](bug-slow-write-sent-twice.md)
+- [Small calls made the leader read without bound](bug-small-calls-read-without-bound.md)
+- [The soak at 2^18 gates has never passed](bug-soak-takes-load-for-leaks.md)
 - [A spool that was cut short killed the leader](bug-spool-cut-short-kills-the-leader.md)
 - [Answers about uploads were stale](bug-stale-answers-about-uploads.md)
+- [A stale try of a plain upload ended the sound one with `conflict`](bug-stale-call-ends-a-sound-one.md)
 - [A long-lived client kept a stale cut key](bug-stale-cut-key.md)
 - [A registration was told that a key was lost, just after it was mended](bug-stale-key-lost.md)
 - [Both stores went back unseen beside a coordinator that remembered](bug-standby-misses-a-rollback.md)
@@ -186,15 +240,26 @@ Each page says how the bug showed, its cause, the fix and the test. Those that a
 - [Spools, granted URLs and failed registrations escaped the storage quota](bug-storage-beyond-the-quota.md)
 - [Strangers who downloaded their copies exhausted the store](bug-strangers-exhaust-the-store.md)
 - [Strangers made the leader compute a first job](bug-strangers-make-the-leader-prove.md)
+- [`submit` was refused a witness that an earlier version took](bug-submit-does-not-fall-back.md)
+- [`submit` failed while its circuit was mended](bug-submit-while-mending.md)
 - [After the key for receipts changed, `tally --paid` never passed again](bug-tally-after-a-new-key.md)
 - [`tally` passed a feed without its first receipts](bug-tally-with-empty-paid.md)
 - [One tenant could fill etcd, or stall the core](bug-tenant-fills-etcd.md)
 - [Tests were skipped in silence, and the worker's crate did not build alone](bug-tests-skipped-in-silence.md)
 - [Tests failed on a busy machine](bug-tests-that-fail-by-chance.md)
+- [A revoked token lived on, since the coordinator could not read the new file](bug-token-file-loses-its-readers.md)
 - [A revoked token stayed in the file](bug-token-race.md)
 - [A true claim did not stand](bug-true-claim-does-not-stand.md)
 - [Two liars made the leader do most of a proof](bug-two-liars-make-the-leader-prove.md)
+- [Two tenants together held everybody's key generation and slicing](bug-two-tenants-hold-keygen-and-slicing.md)
+- [Streams of events that nobody read filled the leader](bug-unread-events-fill-the-leader.md)
 - [`up` and `demo` led on production's stores](bug-up-joins-production.md)
+- [`up` never started again after `token add`](bug-up-loses-its-tokens.md)
+- [`up` with another number of coordinators started an empty service](bug-up-starts-empty-stores.md)
+- [A ninth upload for a batch was given an earlier one's deadline and slices](bug-upload-handed-back.md)
+- [A tenant could abandon uploads faster than they were collected](bug-uploads-outrun-the-collector.md)
+- [A worker could use a presigned URL without end](bug-url-serves-without-end.md)
+- [Verdicts were never archived](bug-verdicts-never-archived.md)
 - [`submit --wait` succeeded for a statement that was never proved](bug-wait-for-another-statement.md)
 - [`submit` died when its witness was rewritten](bug-witness-rewritten.md)
 - [Small witnesses held the leader's slicer, or took gigabytes in it](bug-witnesses-hold-the-slicer.md)
