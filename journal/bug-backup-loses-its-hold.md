@@ -10,4 +10,4 @@
 
 **Test.** `api/full_stores.rs`: `a_backup_holds_off_collection_though_the_write_of_its_answer_seemed_to_fail`, which has both.
 
-**Cost.** A request that cannot be answered puts off collection for three rounds.
+**Cost.** A request that cannot be answered puts off collection for three rounds. An old request that no leader has seen yet now holds it for half an hour, once.

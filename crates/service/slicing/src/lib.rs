@@ -353,13 +353,13 @@ mod tests {
     #[test]
     fn one_share_leaves_room_for_any_chunk_and_several_take_turns() {
         let all = Slicer::on(4, Semaphore::new(6).into(), 0);
-        let [eve, bob, alice] = [(); 3].map(|()| all.share(0));
+        let [eve, bob, carol, alice] = [(); 4].map(|()| all.share(0));
         let take = |share: &Slicer, threads| share.clone().take(threads).boxed();
         let mut eves = Vec::from_iter((0..4).map(|_| take(&eve, 1).now_or_never().unwrap()));
         assert!(take(&alice, 4).now_or_never().is_some());
 
-        // His third has his own thread, which is not for Alice's large chunk either.
-        let _bobs = [(); 3].map(|()| take(&bob, 1).now_or_never().unwrap());
+        // Bob's second has his own thread, which is not for Alice's large chunk either.
+        let _others = [&carol, &bob, &bob].map(|share| take(share, 1).now_or_never().unwrap());
         let mut waiting = [take(&bob, 1), take(&bob, 1), take(&alice, 3)];
         assert!(waiting.iter_mut().all(|chunk| chunk.now_or_never().is_none()));
         eves.truncate(1);

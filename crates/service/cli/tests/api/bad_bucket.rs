@@ -198,6 +198,7 @@ async fn a_leader_parts_the_copies_that_an_earlier_version_wrote() {
     let copies = ["proofs", "receipts"].map(|it| format!("{it}/{}.copy", Digest::of(&bytes)));
     let both = copies.iter().flat_map(|copy| [copy, copy.trim_end_matches(".copy")]);
     let plain = both.map(|key| (Place::Blob(key.into()), Some(bytes.clone()))).collect();
+    site.coordinator().process.kill();
     RawStores::open(site.config.clone()).unwrap().apply(plain).await.unwrap();
     let (tries, is_rewrite) = (Arc::new(AtomicU32::new(0)), "PUT /shardproof/proofs/");
     let seen = tries.clone();

@@ -462,6 +462,19 @@ async fn a_receipt_waits_a_day_for_that() {
 
 #[tokio::test]
 #[should_panic(expected = "known issue")]
+async fn a_liar_is_convicted_however_late_its_key_is_mended() {
+    let mut service = with_damaged_shards().await;
+    service.now += 25 * 3600 * SECOND;
+    service.run(SECOND, truth).await;
+    for shard in service.cut.shards.clone() {
+        service.shop.blobs.put(&keys::key(Digest::of(&shard)), shard.into()).await.unwrap();
+    }
+    service.run(70 * SECOND, truth).await;
+    assert!(service.faulty() == 1, "known issue: the receipt has replaced the journal");
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue")]
 async fn all_junk_convicts_however_fast_it_comes() {
     assert!(flooded_with_junk().await.faulty() == 400, "known issue: some was dropped unjudged");
 }
