@@ -10,7 +10,7 @@
 
 The same tester then broke this in three ways. The founder answered before the others had looked, so it now holds its answers as after a cold start. Empty stores at a new address were not covered, so a coordinator that refuses them remembers its mark for that address too. And a file of format 6, which has no times, raised a false alarm, so its marks count only for their own deployment.
 
-**What stays.** Nothing tells a standby that was never elected on the empty stores that a deployment at a new address was meant to be its own.
+**What stays.** Nothing tells a standby that was never elected on the empty stores that a deployment at a new address was meant to be its own. `a_standby_refuses_a_deployment_that_was_founded_at_its_new_address` shows that, and is expected to fail.
 
 **Test.** `store/tests/sealed.rs`: `a_coordinator_refuses_a_deployment_that_was_founded_in_the_place_of_its_own`, and the test after it.
 

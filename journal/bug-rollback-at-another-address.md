@@ -8,7 +8,7 @@
 
 **Fix.** All witnesses go by the *origin* of the stores. Only a restore onto other stores gives a new one: into an empty bucket, or at a new address. A mark of the same origin counts anywhere. The records also say where the stores were last led, and when. If they turn up elsewhere, a mark of another origin counts too, if its restore fell between the last term at the old address and the first at the new.
 
-**What stays.** Stores that a restore has replaced, and that are started again at their own address, have the state and the inputs of a production that was stopped for a rehearsal. That must serve, so no fix exists.
+**What stays.** Stores that a restore has replaced, and that are started again at their own address, have the state and the inputs of a production that was stopped for a rehearsal. That must serve, so no fix exists. `witnesses_know_stores_that_a_restore_has_replaced_at_their_own_address` shows it, and is expected to fail.
 
 **Tests.** `store/tests/sealed.rs`: `witnesses_know_stores_from_before_a_restore_unless_that_may_have_been_a_rehearsal` and `production_may_move_before_a_rehearsal_and_after_one_that_it_has_outlived`.
 

@@ -51,17 +51,30 @@ impl Stores {
 
     /// With one record, and one mark of this number.
     async fn in_format_6(number: u64, key: &str, value: &str) -> Self {
+        Self::all_in_format_6(number, &[(key, value)]).await
+    }
+
+    async fn all_in_format_6(number: u64, records: &[(&str, &str)]) -> Self {
         let (stores, deployment) = (Self::new().await, Deployment([7; 16]));
+        let number_of = |hash: blake3::Hash| u128::from_le_bytes(hash.as_bytes().as_chunks().0[0]);
+        let (mut inventory, mut sums) = (Vec::new(), [0u128; 2]);
+        for (key, value) in records {
+            let checksum = blake3::hash(key.as_bytes());
+            let entry = [&checksum.as_bytes()[..16], key.as_bytes()].concat();
+            inventory.resize(inventory.len().max(entry.len()), 0);
+            inventory.iter_mut().zip(entry).for_each(|(all, byte)| *all ^= byte);
+            let sum = number_of(blake3::keyed_hash(checksum.as_bytes(), value.as_bytes()));
+            sums[0] = sums[0].wrapping_add(sum);
+            sums[1] = sums[1].wrapping_add(sum.wrapping_mul(number_of(checksum)));
+        }
         let mark = [&number.to_le_bytes()[..], &[0; 16]].concat();
-        let checksum = blake3::hash(key.as_bytes());
-        let head = [&mark, &mark, &checksum.as_bytes()[..16], key.as_bytes()].concat();
-        for (key, value) in [("deployment", &head[..]), (key, value.as_bytes())] {
+        let head = [&mark[..], &mark, &inventory].concat();
+        let records = records.iter().map(|(key, value)| (*key, value.as_bytes()));
+        for (key, value) in records.chain([("deployment", &head[..])]) {
             let seal = |key: &str| put(key, Envelope { version: 6, deployment, value }.seal(key));
             stores.raw.commit(vec![seal(key), seal(&format!("copy/{key}"))]).await.unwrap();
         }
-        let number_of = |hash: blake3::Hash| u128::from_le_bytes(hash.as_bytes().as_chunks().0[0]);
-        let sum = number_of(blake3::keyed_hash(checksum.as_bytes(), value.as_bytes()));
-        let sums = [sum, sum.wrapping_mul(number_of(checksum))].map(u128::to_le_bytes);
+        let sums = sums.map(u128::to_le_bytes);
         let value = &[sums.as_flattened(), &[0, 0]].concat();
         let digest = Envelope { version: 6, deployment: Deployment([!7; 16]), value };
         stores.raw.commit(vec![put("digest", digest.seal("digest"))]).await.unwrap();
@@ -111,6 +124,11 @@ impl Stores {
         restoring.fence(SystemTime::UNIX_EPOCH.elapsed().unwrap()).await.unwrap();
         restoring.finish(Vec::new()).await.unwrap();
         let token = self.open_with(seen).await.unwrap().token(&SECRET);
+        (token, self.file_of_a_standby(address).await)
+    }
+
+    /// The file of a coordinator that has watched the bucket at this address.
+    async fn file_of_a_standby(&self, address: &str) -> PathBuf {
         let (seen, file) = (self.newcomer(address), self._dir.path().join("seen"));
         let is_saved = async {
             while !file.exists() {
@@ -118,7 +136,7 @@ impl Stores {
             }
         };
         tokio::select! { never = seen.keep_up(&self.blobs, file.clone()) => never, () = is_saved => {} }
-        (token, file)
+        file
     }
 
     async fn damage_marks(&self, latest: usize) {
@@ -398,6 +416,20 @@ async fn witnesses_know_stores_from_before_a_restore_unless_that_may_have_been_a
 }
 
 #[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue")]
+async fn witnesses_know_stores_that_a_restore_has_replaced_at_their_own_address() {
+    let former = Stores::new().await;
+    former.open_with(former.newcomer("first")).await.unwrap();
+    let present = former.copy().await;
+    let (token, file) = present.witnesses_of_a_restore("second").await;
+
+    let term = former.open_with(former.newcomer("first")).await.unwrap();
+    let by_worker = term.hear(&token, &SECRET).await.is_err();
+    let by_coordinator = former.open_with(SeenMarks::load(&file, "first")).await.is_err();
+    assert!(by_worker || by_coordinator, "known issue: the former stores serve again");
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_coordinator_refuses_a_deployment_that_was_founded_in_the_place_of_its_own() {
     let [older, lost, emptied] = [Stores::new().await, Stores::new().await, Stores::new().await];
     older.open_with(older.newcomer("here")).await.unwrap();
@@ -429,6 +461,21 @@ async fn or_at_another_address_if_it_has_refused_those_stores_while_they_were_em
         stores.open_with(stores.newcomer("new")).await.unwrap();
         assert_eq!(stores.open_with(remembering).await.is_err(), has_refused);
     }
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue")]
+async fn a_standby_refuses_a_deployment_that_was_founded_at_its_new_address() {
+    let [lost, emptied] = [Stores::new().await, Stores::new().await];
+    lost.open_with(lost.newcomer("old")).await.unwrap();
+    let file = lost.file_of_a_standby("old").await;
+    let standby = || SeenMarks::load(&file, "new");
+    // It would have refused them, had it been elected first.
+    assert!(matches!(Stores::new().await.open_with(standby()).await, Err(Error::Refused(_))));
+
+    emptied.open_with(emptied.newcomer("new")).await.unwrap();
+    let is_refused = emptied.open_with(standby()).await.is_err();
+    assert!(is_refused, "known issue: it leads a deployment that has taken the place of its own");
 }
 
 #[tokio::test(start_paused = true)]
@@ -513,6 +560,29 @@ async fn a_store_of_format_6_that_has_lost_a_record_is_taken_over() {
             assert_eq!(stores.records().await, [(KEYS[0].into(), believed.into())].into());
         }
     }
+}
+
+/// The other one is written again after the upgrade, so the sum over both can never hold.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue")]
+async fn a_backup_mends_one_of_two_records_that_format_6_had_lost_with_no_loss() {
+    let records = [("verdict/0", "value"), ("receipt-count", "1")];
+    let stores = Stores::all_in_format_6(1, &records).await;
+    let backup = Snapshot::if_format_6(&*stores.raw).await.unwrap();
+    let blows = records.map(|(key, _)| [put(key, ""), put(&format!("copy/{key}"), "")]);
+    stores.raw.commit(blows.into_iter().flatten().collect()).await.unwrap();
+    let look = async || {
+        let (raw, blobs) = (stores.raw.clone(), stores.blobs.clone());
+        Restoring::look(raw, blobs, worth, backup.clone(), <_>::default(), 1).await.unwrap()
+    };
+    assert_eq!(stores.records().await["verdict/0"], b"");
+    assert!(look().await.losses().is_empty());
+
+    stores.commit(vec![put("receipt-count", "2")]).await;
+    let restoring = look().await;
+    assert_eq!(restoring.records()["verdict/0"], b"value");
+    assert_eq!(restoring.records()["receipt-count"], b"2");
+    assert!(restoring.losses().is_empty(), "known issue: it names {:?}", restoring.losses());
 }
 
 #[tokio::test]
