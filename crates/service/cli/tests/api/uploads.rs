@@ -77,6 +77,28 @@ async fn a_new_leader_prefers_what_was_answered_for_to_whatever_a_url_has_stored
     assert_eq!(service.get("alice", &upload).await.ok()["slices"], names(&slices));
 }
 
+/// The file stands for what the URL of another token has stored, which may have been revoked since.
+#[tokio::test]
+#[should_panic(expected = "known issue")]
+async fn what_another_tokens_url_has_stored_takes_no_empty_slot() {
+    let service = Service::start(Shape { workers: 0, ..SMALL }).await;
+    let (upload, slices) = (service.open(0, 0).await, service.slices(&service.witness(0)).await);
+    let mut others = service.slices(&service.witness(1)).await;
+    others.retain(|other| !slices.contains(other));
+    let folder = service.disk("blobs/_uploads").join(upload.rsplit('/').next().unwrap());
+    let (blob, inbox) = (pack(&others[..1]).1, folder.join("inbox-0"));
+    std::fs::create_dir_all(&inbox).unwrap();
+    let name = format!("pack-{}", shardproof_circuit::Digest::of(&blob));
+    std::fs::write(inbox.join(name), blob).unwrap();
+    service.cluster.coordinators[0].process.restart().unwrap();
+    service.cluster.leader().await.unwrap();
+
+    service.get("alice", &upload).await.ok();
+    let answer = service.put_slices(&upload, &slices).await;
+    assert!(answer.status != 409, "known issue: {}", answer.text());
+    answer.ok();
+}
+
 #[tokio::test]
 async fn files_that_are_part_way_in_do_not_keep_the_first_batch_out() {
     let service = Service::start(Shape { workers: 0, ..SMALL }).await;
