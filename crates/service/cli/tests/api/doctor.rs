@@ -5,8 +5,9 @@ use shardproof_lab::damage::{Lone, Meddler, Meddling};
 use shardproof_store::StoreConfig;
 
 use crate::lone::{OnS3, log, run_on};
+use crate::metadata_files::files;
 use crate::service::skipped;
-use crate::service::{SMALL, Service};
+use crate::service::{SMALL, Service, Shape, eventually};
 
 /// The names of the checks that fail.
 async fn failures(service: &Service, stores: &StoreConfig, more: &str) -> Vec<String> {
@@ -97,6 +98,29 @@ async fn it_names_what_a_store_lacks() {
 
     let no_etcd = Lone::config(&site.config.dir, &site.garage.address, &site.garage.address);
     assert_eq!(failures(&site.service, &no_etcd, TEST_SETUP).await, ["etcd"]);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "known issue")]
+async fn it_fails_an_etcd_that_is_not_the_buckets() {
+    let site = OnS3::start(Shape { workers: 0, ..SMALL }).await;
+    let empty = Lone::etcd(&site.service.folder.path("")).await.unwrap();
+    let stores = Lone::config(&site.config.dir, &empty.address, &site.garage.address);
+    let metadata = stores.open().await.unwrap().0;
+    eventually("it serves", async || metadata.leader().await.is_ok()).await;
+    let failed = failures(&site.service, &stores, TEST_SETUP).await;
+    assert!(!failed.is_empty(), "known issue: it passes stores on which nobody can lead");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "known issue")]
+async fn it_fails_embedded_metadata_that_is_destroyed() {
+    let service = Service::start(Shape { workers: 0, ..SMALL }).await;
+    service.cluster.coordinators[0].process.kill();
+    assert_eq!(files(&service).len(), 2);
+    files(&service).iter().for_each(|file| std::fs::write(file, "rubbish").unwrap());
+    let failed = failures(&service, &service.stores(), TEST_SETUP).await;
+    assert!(!failed.is_empty(), "known issue: it passes stores on which nobody can lead");
 }
 
 #[test]
