@@ -19,3 +19,4 @@ A worker whose URL is used up asks the coordinator, as after any failure.
 **Cost.** Garage must be built again. A node keeps about 250 bytes for each URL that was used, until it expires. A worker that sends a URL to all three nodes gets twelve uses.
 
 **Other stores** ignore the number. A managed S3 is far faster than a fleet's links, so there the abuse costs money and not time. Any other needs a limit on each address's rate, and `doctor` says so.
+So there the bug is still open. `nor_does_it_on_another_s3` shows it on SeaweedFS, and is expected to fail.

@@ -5,10 +5,11 @@ use std::time::{Duration, Instant, UNIX_EPOCH};
 use futures::TryStreamExt;
 use shardproof_circuit::Digest;
 use shardproof_coordinator::gateway::GatewayConfig;
+use shardproof_lab::damage::Lone;
 use shardproof_lab::stores::Stores;
 use shardproof_protocol::wire::{MAX_LISTED, MAX_MESSAGE_BYTES, pb};
 use shardproof_protocol::{Hello, Identity, KeyFile, Order, Reply, Report, Source, Ticket};
-use shardproof_store::{Blobs, part_key};
+use shardproof_store::{Blobs, StoreConfig, part_key};
 use shardproof_worker::fixture::{Line, RUN, digests};
 use tokio::io::AsyncReadExt;
 use tokio::net::TcpStream;
@@ -338,25 +339,44 @@ async fn a_key_has_one_place_in_the_queue_for_sessions() {
     .await;
 }
 
+/// How many of 40 downloads one order's URL serves.
+async fn downloads_for_one_order(site: &Site, stores: StoreConfig) -> usize {
+    let s3 = filled(stores.open().await.unwrap().1).await;
+    let coordinator = Coordinator::on(site.open_admission(), s3.clone(), s3);
+    let mut joins = coordinator.lead(1);
+    let line = site.dial(&coordinator.url, &Identity::generate(), None).await.unwrap();
+    let (mut raw, session) = (join(&line).await.unwrap(), joins.recv().await.unwrap());
+    session.assign(&wires(0)).await;
+    let order = raw.orders.message().await.unwrap().unwrap().into_order().unwrap();
+    let Order::Assign { sources, .. } = order else { panic!("it is another order") };
+    let mut downloads = 0;
+    for _ in 0..40 {
+        let got = reqwest::get(&sources[0].key).await;
+        downloads += usize::from(got.is_ok_and(|it| it.status().is_success()));
+    }
+    downloads
+}
+
 #[tokio::test]
 async fn one_order_does_not_let_a_stranger_download_without_end() {
     patiently(async {
         let site = Site::new();
         let stores = Stores::start(&site.dir.path().join("stores")).await.unwrap();
-        let s3 = filled(stores.config().open().await.unwrap().1).await;
-        let coordinator = Coordinator::on(site.open_admission(), s3.clone(), s3);
-        let mut joins = coordinator.lead(1);
-        let line = site.dial(&coordinator.url, &Identity::generate(), None).await.unwrap();
-        let (mut raw, session) = (join(&line).await.unwrap(), joins.recv().await.unwrap());
-        session.assign(&wires(0)).await;
-        let order = raw.orders.message().await.unwrap().unwrap().into_order().unwrap();
-        let Order::Assign { sources, .. } = order else { panic!("it is another order") };
-        let mut downloads = 0;
-        for _ in 0..40 {
-            let got = reqwest::get(&sources[0].key).await;
-            downloads += usize::from(got.is_ok_and(|it| it.status().is_success()));
-        }
+        let downloads = downloads_for_one_order(&site, stores.config()).await;
         assert!((1..=4).contains(&downloads), "one URL served {downloads} downloads");
+    })
+    .await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue")]
+async fn nor_does_it_on_another_s3() {
+    patiently(async {
+        let site = Site::new();
+        let s3 = Lone::seaweedfs(site.dir.path()).await.unwrap();
+        let stores = Lone::config(site.dir.path(), "unused", &s3.address);
+        let downloads = downloads_for_one_order(&site, stores).await;
+        assert!(downloads <= 4, "known issue: one URL served {downloads} downloads");
     })
     .await;
 }
