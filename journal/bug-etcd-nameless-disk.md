@@ -12,7 +12,8 @@ If the present cluster was upgraded from 5b42e6e, the stray disk was even let in
 A nameless disk then finds out by itself. If it were of a named member's cluster, and its log as long, it would have heard a name of that member. If it has heard none, it shows itself as empty, and is replaced once the others are a quorum.
 The others cannot decide that for it, since a tenant's text can add a name to their logs, and can take none out of its log.
 
-Until the first start under this version no disk has a name, and the script can tell no more than the earlier one could.
+**What stays.** Until the first start under this version no disk has a name, and the script can tell no more than the earlier one could. A stray disk with the longest log is then let in to vote.
+`a_stray_disk_does_not_vote_at_the_first_start_after_the_upgrade` shows that, and is expected to fail.
 
 **Test.** `crates/testing/lab/tests/stores/upgraded.rs`.
 

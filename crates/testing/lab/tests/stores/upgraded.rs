@@ -1,6 +1,7 @@
 //! etcd's disks from before `etcd-member` drew names, beside and among later ones.
 
 use std::fs;
+use std::path::PathBuf;
 
 use shardproof_lab::process::{Launch, Process};
 use shardproof_lab::stores::{Member, Stores};
@@ -50,13 +51,11 @@ async fn start_all(stores: &Stores) {
     stores.ready().await.unwrap();
 }
 
-/// Its log is the longest. The present cluster was founded by either version.
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_nameless_disk_of_an_earlier_cluster_neither_wins_nor_holds_the_others_up() {
-    let (_dir, stores) = cluster().await;
+/// A copy of the first member's disk, from a cluster with no names that has had 30 elections.
+async fn stray_disk(stores: &Stores) -> PathBuf {
     let (first, earlier) = (&stores.etcd[0], stores.etcd[0].disk().with_extension("earlier"));
-    let running = found_without_names(&stores).await;
-    let elections = r#"until ask endpoint status | awk -F', ' '$7 < 30 { exit 1 }'; do
+    let running = found_without_names(stores).await;
+    let elections = r#"until ask endpoint status | awk -F', ' '$7 < 30 { exit 1 } END { if (!NR) exit 1 }'; do
         ask move-leader "$(ask endpoint status | awk -F', ' '$5 == "false" { print $2; exit }')"
     done"#;
     let endpoints = stores.config().etcd.join(",");
@@ -64,6 +63,19 @@ async fn a_nameless_disk_of_an_earlier_cluster_neither_wins_nor_holds_the_others
     tokio::process::Command::new("bash").args(["-c", &script]).output().await.unwrap();
     drop(running);
     copy(first.disk(), &earlier);
+    earlier
+}
+
+fn votes(member: &Member) -> bool {
+    let line = fs::read(format!("/proc/{}/cmdline", member.process().id().unwrap()));
+    line.unwrap().starts_with(b"etcd")
+}
+
+/// Its log is the longest. The present cluster was founded by either version.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_nameless_disk_of_an_earlier_cluster_neither_wins_nor_holds_the_others_up() {
+    let (_dir, stores) = cluster().await;
+    let (first, earlier) = (&stores.etcd[0], stray_disk(&stores).await);
 
     for is_upgraded in [true, false] {
         if is_upgraded {
@@ -83,6 +95,24 @@ async fn a_nameless_disk_of_an_earlier_cluster_neither_wins_nor_holds_the_others
             assert_eq!(records(&stores.config_through(index)).await, [record("k", "v")]);
         }
     }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "known issue")]
+async fn a_stray_disk_does_not_vote_at_the_first_start_after_the_upgrade() {
+    let (_dir, stores) = cluster().await;
+    let (first, second, earlier) = (&stores.etcd[0], &stores.etcd[1], stray_disk(&stores).await);
+    let running = found_without_names(&stores).await;
+    commit(&stores, "v").await;
+    drop(running);
+    first.wipe().unwrap();
+    copy(&earlier, first.disk());
+
+    second.restart().unwrap();
+    eventually("it waits", async || second.disk().join("waiting").exists()).await;
+    first.restart().unwrap();
+    eventually("one goes ahead", async || votes(first) || votes(second)).await;
+    assert!(!votes(first), "known issue: a disk of an earlier cluster votes");
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -121,10 +151,6 @@ async fn a_name_in_a_record_does_not_let_a_disk_from_before_the_upgrade_vote() {
     second.restart().unwrap();
     eventually("it waits", async || second.disk().join("waiting").exists()).await;
     first.restart().unwrap();
-    let votes = |member: &Member| {
-        let line = fs::read(format!("/proc/{}/cmdline", member.process().id().unwrap()));
-        line.unwrap().starts_with(b"etcd")
-    };
     eventually("one goes ahead", async || votes(first) || votes(second)).await;
     assert!(!votes(first));
     third.restart().unwrap();
