@@ -129,7 +129,12 @@ impl Stores {
 
     /// The file of a coordinator that has watched the bucket at this address.
     async fn file_of_a_standby(&self, address: &str) -> PathBuf {
-        let (seen, file) = (self.newcomer(address), self._dir.path().join("seen"));
+        self.file_of(self.newcomer(address)).await
+    }
+
+    /// What that coordinator remembers, once it has seen the bucket's latest mark too.
+    async fn file_of(&self, seen: SeenMarks) -> PathBuf {
+        let file = self._dir.path().join("seen");
         let is_saved = async {
             while !file.exists() {
                 tokio::time::sleep(Duration::from_millis(10)).await;
@@ -503,6 +508,32 @@ async fn production_may_move_before_a_rehearsal_and_after_one_that_it_has_outliv
         let term = production.open_with(SeenMarks::load(&file, address)).await.unwrap();
         term.hear(&token, &SECRET).await.unwrap();
     }
+}
+
+/// Which mark is taken goes by the order of the addresses' hashes, so both orders are tried.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue")]
+async fn a_start_on_the_empty_stores_of_a_move_raises_no_alarm_after_a_rehearsal() {
+    let mut refusals = Vec::new();
+    for (home, spare) in [("first", "second"), ("second", "first")] {
+        let production = Stores::new().await;
+        production.open_with(production.newcomer(home)).await.unwrap();
+        let rehearsal = production.copy().await;
+        let (_, file) = rehearsal.witnesses_of_a_restore(spare).await;
+        production.open_with(SeenMarks::load(&file, home)).await.unwrap();
+        let file = production.file_of(SeenMarks::load(&file, home)).await;
+        let moved = || SeenMarks::load(&file, "new");
+        // Without the early start, it accepts the copy.
+        production.copy().await.open_with(moved()).await.unwrap();
+
+        let early = moved();
+        assert!(matches!(
+            Stores::new().await.open_with(early.clone()).await,
+            Err(Error::Refused(_))
+        ));
+        refusals.extend(production.copy().await.open_with(early).await.err());
+    }
+    assert!(refusals.is_empty(), "known issue: a sound copy is refused: {refusals:?}");
 }
 
 #[tokio::test(start_paused = true)]
