@@ -593,6 +593,21 @@ async fn a_store_of_format_6_that_has_lost_a_record_is_taken_over() {
     }
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_backups_earlier_job_does_not_take_the_place_of_one_that_format_6_had_lost() {
+    let [earlier, stores] =
+        ["cancelled", "published"].map(|it| Stores::in_format_6(1, "job/0", it));
+    let (backup, stores) =
+        (Snapshot::if_format_6(&*earlier.await.raw).await.unwrap(), stores.await);
+    stores.raw.commit(vec![put("job/0", ""), put("copy/job/0", "")]).await.unwrap();
+    assert_eq!(stores.records().await, [("job/0".into(), Vec::new())].into());
+
+    let (raw, blobs) = (stores.raw.clone(), stores.blobs.clone());
+    let from = Restoring::look(raw, blobs, worth, backup, <_>::default(), 1).await.unwrap();
+    assert_eq!(from.losses(), ["the latest value of job/0"]);
+    assert!(!from.records().contains_key("job/0"));
+}
+
 /// The other one is written again after the upgrade, so the sum over both can never hold.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "known issue")]

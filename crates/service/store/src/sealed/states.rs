@@ -161,6 +161,9 @@ pub(super) async fn choose(
     Ok(Choice { head, records, losses, unreadable, is_in_step, was_used: latest.is_some() })
 }
 
+/// The kinds of record that format 6 never wrote again.
+const WRITTEN_ONCE: [&str; 3] = ["verdict/", "revoked/", "receipt/"];
+
 impl Choice {
     /// Records that were lost before the upgrade come from the backup, or are given up.
     pub(super) fn end_losses_of_format_6(&mut self, backed_up: &Pairs, worth: WorthOf) {
@@ -169,8 +172,9 @@ impl Choice {
         self.records.remove(format6::LOST);
         for key in format6::lost(&self.records, worth) {
             self.losses.push(format!("the latest value of {key}"));
-            // It cannot be shown to be the latest. But it is better than none, and most never change.
-            if let Some(earlier) = found(&key) {
+            // It cannot be shown to be the latest, and an old job could be published over a later one.
+            let never_changes = WRITTEN_ONCE.iter().any(|kind| key.starts_with(kind));
+            if let Some(earlier) = found(&key).filter(|_| never_changes) {
                 self.records.insert(key, earlier);
             } else {
                 self.records.remove(&key);
