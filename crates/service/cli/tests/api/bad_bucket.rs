@@ -192,6 +192,28 @@ async fn slices_that_the_bucket_lacks_before_the_acknowledgement_are_sent_again(
     assert!(dropped.load(Relaxed) > 0);
 }
 
+/// Reading all these bundles takes the leader ten minutes.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn collection_goes_on_while_the_evidence_of_an_earlier_version_is_copied() {
+    let site = OnS3::start(NO_WORKERS).await;
+    site.coordinator().process.kill();
+    let bundle = |n: u8| (Place::Blob(format!("evidence/{}", Digest::of(&[n]))), Some(vec![n]));
+    let bundles = (0..200).map(bundle).collect();
+    RawStores::open(site.config.clone()).unwrap().apply(bundles).await.unwrap();
+    let reads = Arc::new(AtomicU32::new(0));
+    let seen = reads.clone();
+    site.bucket.meddle(move |request| {
+        let is_bundle = request.starts_with("GET /shardproof/evidence/");
+        seen.fetch_add(is_bundle.into(), Relaxed);
+        is_bundle.then_some(Meddling::Delay(Duration::from_secs(3)))
+    });
+    site.coordinator().process.restart().unwrap();
+    let blobs = site.config.open().await.unwrap().1;
+    eventually("it has begun", async || reads.load(Relaxed) > 0).await;
+    blobs.put(&format!("_uploads/{:032}/junk", 0), "".into()).await.unwrap();
+    eventually("collection", async || blobs.list("_uploads").await.unwrap().is_empty()).await;
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_leader_parts_the_copies_that_an_earlier_version_wrote() {
     let (site, bytes) = (OnS3::start(NO_WORKERS).await, vec![7; 10_000]);
