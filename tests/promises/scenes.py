@@ -272,13 +272,13 @@ class Scenes:
     def logged(self, node, **fields):
         """A condition on what a rogue logs from now on."""
         path = self.cluster.out / "lies" / f"{node.address}.jsonl"
-        offset = path.stat().st_size if path.exists() else 0
+        offset = path.read_bytes().rfind(b"\n") + 1 if path.exists() else 0
 
         def is_there():
             nonlocal offset
             with suppress(FileNotFoundError), open(path, "rb") as file:
                 file.seek(offset)
-                lines = [text for text in file if text.endswith(b"\n")]
+                lines = [text for text in file.read().splitlines(keepends=True) if text.endswith(b"\n")]
                 offset += sum(map(len, lines))
                 return any(fields.items() <= json.loads(text).items() for text in lines)
 
