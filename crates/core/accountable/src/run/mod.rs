@@ -81,9 +81,9 @@ pub enum Output {
 }
 
 /// A run's next move. New challenges reach the workers only through one of these.
-pub struct Next(Step);
+pub struct Next(Onward);
 
-enum Step {
+enum Onward {
     /// The barrier after the one that has just passed.
     Ask(Arc<Combiner>),
     /// One that the failed attempt has asked, with the same challenges.
@@ -94,7 +94,7 @@ enum Step {
 impl Next {
     /// Whether it shows the workers a challenge that follows from the latest answers.
     pub fn is_challenge(&self) -> bool {
-        matches!(self.0, Step::Ask(_))
+        matches!(self.0, Onward::Ask(_))
     }
 }
 
@@ -166,8 +166,8 @@ impl Run {
     /// Goes on, now that what was to be saved is durable.
     pub fn proceed(&mut self, next: Durable<Next>) {
         match next.into_inner() {
-            Next(Step::Ask(combiner) | Step::AskAgain(combiner)) => self.ask(combiner),
-            Next(Step::Blame) => self.start_blame(),
+            Next(Onward::Ask(combiner) | Onward::AskAgain(combiner)) => self.ask(combiner),
+            Next(Onward::Blame) => self.start_blame(),
         }
     }
 
@@ -249,8 +249,8 @@ impl Run {
         let head = Head::Passed { barrier, answers };
         let record = Record { head, body: Some(Body::Replies(entry)) };
         let next = match stand {
-            Stand::Asking(combiner) => Next(Step::Ask(combiner)),
-            Stand::Rejected => Next(Step::Blame),
+            Stand::Asking(combiner) => Next(Onward::Ask(combiner)),
+            Stand::Rejected => Next(Onward::Blame),
             Stand::Proved(proof) => {
                 self.journal.push(record.clone());
                 return self.outputs.push_back(Output::Proved(proof, record));
@@ -315,7 +315,7 @@ impl Run {
         }
         let queries = self.passed.iter().map(|passed| passed.combiner.query().to_bytes().into());
         let findings = Arc::new(Findings { queries: queries.collect(), chunks });
-        let next = Next(Step::AskAgain(self.passed[barrier].combiner.clone()));
+        let next = Next(Onward::AskAgain(self.passed[barrier].combiner.clone()));
         self.passed.truncate(barrier);
         let head = Head::Rewound { barrier };
         self.save(vec![Record { head, body: Some(Body::Findings(findings)) }], next);
