@@ -6,7 +6,7 @@
 
 **Cause.** `token` leaves only hashes in the file, and `up` read its own tokens from there.
 
-**Fix.** It keeps a copy of them, in `own-tokens.toml`, and reads that when its own operator's token is hashed in the file.
+**Fix.** It keeps a copy of them, in `own-tokens.toml`, and reads that when the file has any hash.
 At first any token in the clear made it overwrite the copy with hashes. An independent tester of the fix found that, by listing one by hand.
 
 **Test.** `up_starts_again_after_a_token_was_added_and_a_backup_refused` in `crates/service/cli/tests/operator/files.rs`.

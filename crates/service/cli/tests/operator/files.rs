@@ -166,7 +166,8 @@ async fn up_starts_again_after_a_token_was_added_and_a_backup_refused() {
     until_it_is_up(&folder, &up).await;
     folder.run(0, "token add --tenant new --tenants up/config/tenants.toml");
     let listed = fs::read_to_string(folder.path("up/config/tenants.toml")).unwrap();
-    let by_hand = format!("{listed}by-hand = [\"{}\"]\n", "x".repeat(40));
+    let by_hand = listed.replacen('[', &format!("[\"{}\", ", "x".repeat(40)), 1);
+    assert!(by_hand.contains("operators = [\"x"), "{by_hand}");
     fs::write(folder.path("up/config/tenants.toml"), by_hand).unwrap();
 
     fs::create_dir(folder.path("shared")).unwrap();
