@@ -6,8 +6,8 @@
 
 **Cause.** It had each block's row, and the order to fetch the block waits up to two seconds in memory. The script went over all blocks only for a new disk, or after an interrupted catching up.
 
-**Fix.** Every start goes over all blocks before it serves. Catching up ends with a stop of the server too, so it goes over them once more in the background.
+**A fix that was undone.** Every start went over all blocks before it served, and once more in the background. That is one synced commit for each block. Under load a node then took over two minutes to return, and `a_rolling_restart_fails_no_request` failed. A large store would take far longer, with one node less all that time.
 
-**Test.** `a_node_fetches_a_block_whose_row_it_has_already` in `crates/testing/lab/tests/stores/operations.rs`. The pass in the background has none: it takes a put that is under way at that very stop.
+**Still open.** Not yet tried: only the pass in the background, or only after a stop that was not clean. `rejoin` looks for every block.
 
-**Cost.** Each pass is one synced commit for each block, of at most a megabyte. At 2 ms a sync, a node with 100 GB returns over three minutes later. `resume` still serves at once.
+**Test.** `a_node_fetches_a_block_whose_row_it_has_already` in `crates/testing/lab/tests/stores/operations.rs` is expected to fail.
