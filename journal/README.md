@@ -117,9 +117,11 @@ Each page says how the bug showed, its cause, the fix and the test. Those that a
 - [The checker passed jobs that outlived their deadlines](bug-checker-ignores-late-deadlines.md)
 - [`Circuit::first_failure` refused a true witness](bug-checker-refuses-a-true-witness.md)
 - [A market paid a claim, and then the receipt of the same run](bug-claim-paid-twice.md)
+- [A paid claim that is given twice is set off twice](bug-claim-set-off-twice.md)
 - [The client sent a call on a connection that the server was closing](bug-client-reuses-a-closing-connection.md)
 - [Clients gave up although the leader was sound](bug-clients-give-up.md)
 - [`configure`, `certify` and `setup` destroyed files in use](bug-commands-overwrite-secrets.md)
+- [Copying old evidence stopped collection and backups](bug-copying-evidence-stops-collection.md)
 - [A crash let a liar go free](bug-crash-frees-a-liar.md)
 - [Three more cut answers passed for whole](bug-cut-answer-behind-a-proxy.md)
 - [Python returned an empty answer as success](bug-cut-answer.md)
@@ -128,6 +130,7 @@ Each page says how the bug showed, its cause, the fix and the test. Those that a
 - [One damaged key kept sound evidence out of every backup](bug-damaged-key-costs-evidence.md)
 - [A liar went free if its chunk's key was damaged](bug-damaged-key-frees-a-liar.md)
 - [`doctor` passed a damaged setup](bug-doctor-passes-a-damaged-setup.md)
+- [`doctor` passes a metadata store on which nobody can lead](bug-doctor-passes-the-wrong-metadata.md)
 - [`doctor` passed two settings on which a coordinator exits](bug-doctor-passes-two-settings.md)
 - [A worker that had drained could still hold its folder](bug-drained-worker-keeps-its-lock.md)
 - [Any user of the machine could read the witnesses in the embedded store](bug-embedded-witnesses-readable-by-all.md)
@@ -142,6 +145,7 @@ Each page says how the bug showed, its cause, the fix and the test. Those that a
 - [Evidence could still be lost with one blob](bug-evidence-lost-with-one-blob.md)
 - [An export that broke off passed for whole](bug-export-cut-off.md)
 - [One failed write of evidence stopped blame for the rest of the term](bug-failed-filing-stops-blame.md)
+- [A rehearsal's mark raises a false alarm after a move](bug-false-alarm-after-a-move.md)
 - [A false slice could stand in for another tenant's input](bug-false-slice-shadows-a-key.md)
 - [Any tenant's field work went before every other's MSM](bug-field-work-outranks-other-tenants.md)
 - [The first tenant to register a file chose its keys for everybody](bug-first-tenant-chooses-the-keys.md)
@@ -182,6 +186,7 @@ Each page says how the bug showed, its cause, the fix and the test. Those that a
 - [A liar went free if its stored replies were lost](bug-lost-replies-free-a-liar.md)
 - [A liar in a large run went free if its journal's blobs were lost](bug-lost-signatures-free-a-liar.md)
 - [A backlog of many chunks dropped every worker, and took the core](bug-many-chunks-drop-every-worker.md)
+- [A false opening costs a full-size job more than a second](bug-marks-slow-blame.md)
 - [A mended proof was lost again once it was archived](bug-mended-proof-lost-again.md)
 - [A trial that had become needless held up a receipt](bug-needless-trial-holds-a-receipt.md)
 - [Coordinators served a new deployment that had taken the place of theirs](bug-newcomer-founds-over-lost-stores.md)
@@ -202,6 +207,7 @@ Each page says how the bug showed, its cause, the fix and the test. Those that a
 - [Python and TypeScript never finished a write that took over a minute](bug-python-gives-up-on-a-slow-write.md)
 - [Reading one's own circuits forced elections](bug-reading-circuits-forces-elections.md)
 - [A refused registration stayed refused, and broken uploads kept the first batch out](bug-refusals-outlast-their-cause.md)
+- [A restore that ends in an error leaves the backup's receipt key](bug-refused-restore-leaves-its-key.md)
 - [A refused `submit` stored 32 MB outside the quota](bug-refused-submit-stores-a-manifest.md)
 - [Python and TypeScript registered with other options than were asked for](bug-register-returns-other-options.md)
 - [Registrations filled every leader](bug-registrations-fill-every-leader.md)
@@ -218,6 +224,7 @@ Each page says how the bug showed, its cause, the fix and the test. Those that a
 - [A restore kept another receipt key in silence](bug-restore-keeps-another-receipt-key.md)
 - [`restore --from` exited with 0 and left damage](bug-restore-leaves-damage.md)
 - [A restore that lost nothing told followers of a fork](bug-restore-reports-a-false-fork.md)
+- [A restore could publish a cancelled job over a published batch](bug-restore-revives-a-replaced-job.md)
 - [A revoked token went on reading and writing](bug-revoked-token-lives-on.md)
 - [Stores that came back old at another address went unseen](bug-rollback-at-another-address.md)
 - [A second liar in a spoiled attempt was not named, and could be paid](bug-second-liar-goes-free.md)
@@ -245,6 +252,7 @@ Each page says how the bug showed, its cause, the fix and the test. Those that a
 - [After the key for receipts changed, `tally --paid` never passed again](bug-tally-after-a-new-key.md)
 - [`tally` passed a feed without its first receipts](bug-tally-with-empty-paid.md)
 - [One tenant could fill etcd, or stall the core](bug-tenant-fills-etcd.md)
+- [Two tests can fail on an overloaded machine](bug-tests-assume-a-prompt-rogue.md)
 - [Tests were skipped in silence, and the worker's crate did not build alone](bug-tests-skipped-in-silence.md)
 - [Tests failed on a busy machine](bug-tests-that-fail-by-chance.md)
 - [A revoked token lived on, since the coordinator could not read the new file](bug-token-file-loses-its-readers.md)

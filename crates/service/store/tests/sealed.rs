@@ -608,6 +608,25 @@ async fn a_backups_earlier_job_does_not_take_the_place_of_one_that_format_6_had_
     assert!(!from.records().contains_key("job/0"));
 }
 
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue")]
+async fn nor_does_the_earlier_job_of_a_bucket_that_was_put_back() {
+    let stores = Stores::new().await;
+    stores.commit(vec![put("job/0", "cancelled")]).await;
+    stores.open().await.unwrap();
+    let earlier = stores.copy().await;
+    // Each term leaves a mark, which the next one knows to be confirmed.
+    for _ in 0..3 {
+        stores.commit(vec![put("job/0", "published")]).await;
+    }
+    stores.raw.commit(vec![put("job/0", ""), put("copy/job/0", "")]).await.unwrap();
+
+    let (raw, blobs) = (stores.raw.clone(), earlier.blobs.clone());
+    let from = Restoring::look(raw, blobs, worth, None, <_>::default(), 1).await.unwrap();
+    assert!(from.losses().contains(&"the latest value of job/0".into()));
+    assert!(!from.records().contains_key("job/0"), "known issue: the cancelled job is back");
+}
+
 /// The other one is written again after the upgrade, so the sum over both can never hold.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "known issue")]
