@@ -161,7 +161,7 @@ Each page says how the bug showed, its cause, the fix and the test. Those that a
 - [Nothing brought a full etcd back](bug-full-etcd-stays-full.md)
 - [A full store was never collected while a job was live](bug-full-store-never-collected.md)
 - [Garage aborted on SIGTERM](bug-garage-aborts-on-sigterm.md)
-- [A Garage node that was killed lacked blocks for good](bug-garage-forgets-to-fetch.md)
+- [A Garage node that was killed can lack blocks for good](bug-garage-forgets-to-fetch.md)
 - [A Garage node served without a block that a peer had](bug-garage-serves-without-a-block.md)
 - [A Garage node was in no quorum for a while after a partition](bug-garage-slow-to-dial-again.md)
 - [A granted URL could overwrite the pack of an acknowledged job](bug-granted-url-overwrites-a-pack.md)
@@ -186,7 +186,7 @@ Each page says how the bug showed, its cause, the fix and the test. Those that a
 - [A liar went free if its stored replies were lost](bug-lost-replies-free-a-liar.md)
 - [A liar in a large run went free if its journal's blobs were lost](bug-lost-signatures-free-a-liar.md)
 - [A backlog of many chunks dropped every worker, and took the core](bug-many-chunks-drop-every-worker.md)
-- [A false opening costs a full-size job more than a second](bug-marks-slow-blame.md)
+- [A false opening can cost a full-size job more than a second](bug-marks-slow-blame.md)
 - [A mended proof was lost again once it was archived](bug-mended-proof-lost-again.md)
 - [A trial that had become needless held up a receipt](bug-needless-trial-holds-a-receipt.md)
 - [Coordinators served a new deployment that had taken the place of theirs](bug-newcomer-founds-over-lost-stores.md)

@@ -1,4 +1,4 @@
-# A Garage node that was killed lacked blocks for good
+# A Garage node that was killed can lack blocks for good
 
 **How it showed.** A node was killed under writes, and started again. It said `caught up`, and lacked acknowledged blocks that both peers had. Nothing was lost, but those blobs stayed on two disks.
 
@@ -6,7 +6,7 @@
 
 **Cause.** It had each block's row, and the order to fetch the block waits up to two seconds in memory. The script went over all blocks only for a new disk, or after an interrupted catching up.
 
-**A fix that was undone.** Every start went over all blocks before it served, and once more in the background. That is one synced commit for each block. Under load a node then took over two minutes to return, and `a_rolling_restart_fails_no_request` failed. A large store would take far longer, with one node less all that time.
+**A fix that was undone.** Every start went over all blocks before it served, and once more in the background. That is one synced commit for each block. Under load one node then took a minute to return and another over two, and `a_rolling_restart_fails_no_request` failed. The pass was probably the cause: the log does not show which step took the time. A large store would take far longer, with one node less all that time.
 
 **Still open.** Not yet tried: only the pass in the background, or only after a stop that was not clean. `rejoin` looks for every block.
 

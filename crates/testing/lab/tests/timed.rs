@@ -121,23 +121,21 @@ fn one_liar_costs_a_small_job_at_most_a_second_more_than_that() {
 }
 
 #[test]
-fn a_false_opening_costs_a_small_job_at_most_a_second() {
-    hold_a_liar("lie:open", SMALL, 1.0, 1.0);
+fn a_false_opening_costs_at_most_a_second() {
+    [SMALL, FULL].into_iter().for_each(|fleet| hold_a_liar("lie:open", fleet, 1.0, 1.0));
 }
 
 #[test]
 #[should_panic(expected = "known issue")]
-fn a_false_opening_costs_a_full_size_job_at_most_a_second() {
-    for seed in 0..=4 {
-        let figures = figures(Scenario::Cheater, &format!("{FULL} --lie lie:open --seed {seed}"));
-        let is_in_time = slowest(&figures) <= figures.clean_latency_s + 1.0;
-        assert!(is_in_time, "known issue: it costs more: {figures:?}");
-    }
+fn a_false_opening_costs_at_most_a_second_with_any_seed() {
+    let figures = figures(Scenario::Cheater, &format!("{FULL} --lie lie:open --seed 3"));
+    let is_in_time = slowest(&figures) <= figures.clean_latency_s + 1.0;
+    assert!(is_in_time, "known issue: it costs more: {figures:?}");
 }
 
 #[test]
-fn a_false_opening_costs_it_at_most_two() {
-    hold_a_liar("lie:open", FULL, 1.0, 2.0);
+fn a_false_opening_costs_at_most_two_with_that_one() {
+    hold_a_liar("lie:open", &format!("{FULL} --seed 3"), 1.0, 2.0);
 }
 
 #[test]
