@@ -252,6 +252,7 @@ Each page says how the bug showed, its cause, the fix and the test. Those that a
 - [After the key for receipts changed, `tally --paid` never passed again](bug-tally-after-a-new-key.md)
 - [`tally` passed a feed without its first receipts](bug-tally-with-empty-paid.md)
 - [One tenant could fill etcd, or stall the core](bug-tenant-fills-etcd.md)
+- [A test of presigned URLs read from a node that could be behind](bug-test-reads-a-node-that-is-behind.md)
 - [Two tests can fail on an overloaded machine](bug-tests-assume-a-prompt-rogue.md)
 - [Tests were skipped in silence, and the worker's crate did not build alone](bug-tests-skipped-in-silence.md)
 - [Tests failed on a busy machine](bug-tests-that-fail-by-chance.md)

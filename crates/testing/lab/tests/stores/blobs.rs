@@ -129,6 +129,11 @@ async fn presigned_urls_open_one_blob_and_spread_over_live_nodes() {
     let (http, bytes) = (reqwest::Client::new(), contents("slice", 100_000));
     let url = blobs.presign_put("slices/0", 100_000, ttl).await.unwrap();
     http.put(url).body(bytes.clone()).send().await.unwrap().error_for_status().unwrap();
+    // Two nodes acknowledge a put, and a URL of the third fails until that has it too.
+    for node in 0..3 {
+        let alone = stores.config_through(node).open().await.unwrap().1;
+        eventually("each node has it", async || raw(&alone, "slices/0").await.is_ok()).await;
+    }
     let url = blobs.presign_get("slices/0", ttl).await.unwrap();
     assert!(http.get(&url).send().await.unwrap().bytes().await.unwrap() == bytes);
     let other = http.get(url.replace("slices/0", "slices/1")).send().await.unwrap();
