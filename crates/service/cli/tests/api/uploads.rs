@@ -79,7 +79,6 @@ async fn a_new_leader_prefers_what_was_answered_for_to_whatever_a_url_has_stored
 
 /// The file stands for what the URL of another token has stored, which may have been revoked since.
 #[tokio::test]
-#[should_panic(expected = "known issue")]
 async fn what_another_tokens_url_has_stored_takes_no_empty_slot() {
     let service = Service::start(Shape { workers: 0, ..SMALL }).await;
     let (upload, slices) = (service.open(0, 0).await, service.slices(&service.witness(0)).await);
@@ -95,8 +94,26 @@ async fn what_another_tokens_url_has_stored_takes_no_empty_slot() {
 
     service.get("alice", &upload).await.ok();
     let answer = service.put_slices(&upload, &slices).await;
-    assert!(answer.status != 409, "known issue: {}", answer.text());
     answer.ok();
+    service.submit_slices(&upload, 0, &slices).await.ok();
+}
+
+#[tokio::test]
+async fn a_submission_takes_the_packs_that_it_names_from_granted_urls_and_no_others() {
+    let service = Service::start(Shape { workers: 0, ..SMALL }).await;
+    let (upload, slices) = (service.open(0, 0).await, service.slices(&service.witness(0)).await);
+    let folder = service.disk("blobs/_uploads").join(upload.rsplit('/').next().unwrap());
+    for (inbox, statement) in [("inbox-0", 1), ("inbox-1", 0)] {
+        let blob = pack(&service.slices(&service.witness(statement)).await).1;
+        std::fs::create_dir_all(folder.join(inbox)).unwrap();
+        let name = format!("pack-{}", shardproof_circuit::Digest::of(&blob));
+        std::fs::write(folder.join(inbox).join(name), blob).unwrap();
+    }
+    service.cluster.coordinators[0].process.restart().unwrap();
+    service.cluster.leader().await.unwrap();
+    service.submit_slices(&upload, 0, &slices).await.ok();
+    service.cluster.fleet.add(vec![shardproof_lab::cluster::Role::Worker]).unwrap();
+    service.proved(0, 0).await;
 }
 
 #[tokio::test]
