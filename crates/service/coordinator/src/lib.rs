@@ -22,7 +22,7 @@ mod leader;
 pub mod ledger;
 mod memory_budget;
 mod node;
-mod opening;
+pub mod opening;
 pub mod panics;
 pub mod payroll;
 pub mod proofs;

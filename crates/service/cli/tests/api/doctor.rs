@@ -43,7 +43,8 @@ async fn it_passes_beside_a_running_service_and_leaves_nothing() {
 
     let seaweedfs = Lone::seaweedfs(&site.service.folder.path("")).await.unwrap();
     let other = Lone::config(&site.config.dir, &site.etcd.address, &seaweedfs.address);
-    assert_eq!(failures(&site.service, &other, TEST_SETUP).await, [""; 0]);
+    let failed = failures(&site.service, &other, TEST_SETUP).await;
+    assert_eq!(failed, ["records"], "it is a sound S3, but not this etcd's bucket");
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -101,7 +102,6 @@ async fn it_names_what_a_store_lacks() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "known issue")]
 async fn it_fails_an_etcd_that_is_not_the_buckets() {
     let site = OnS3::start(Shape { workers: 0, ..SMALL }).await;
     let empty = Lone::etcd(&site.service.folder.path("")).await.unwrap();
@@ -109,18 +109,54 @@ async fn it_fails_an_etcd_that_is_not_the_buckets() {
     let metadata = stores.open().await.unwrap().0;
     eventually("it serves", async || metadata.leader().await.is_ok()).await;
     let failed = failures(&site.service, &stores, TEST_SETUP).await;
-    assert!(!failed.is_empty(), "known issue: it passes stores on which nobody can lead");
+    assert_eq!(failed, ["records"]);
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "known issue")]
 async fn it_fails_embedded_metadata_that_is_destroyed() {
     let service = Service::start(Shape { workers: 0, ..SMALL }).await;
     service.cluster.coordinators[0].process.kill();
     assert_eq!(files(&service).len(), 2);
     files(&service).iter().for_each(|file| std::fs::write(file, "rubbish").unwrap());
     let failed = failures(&service, &service.stores(), TEST_SETUP).await;
-    assert!(!failed.is_empty(), "known issue: it passes stores on which nobody can lead");
+    assert_eq!(failed, ["records"]);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn it_passes_stores_that_a_coordinator_would_mend_or_found_and_fails_old_ones() {
+    let service = Service::start(Shape { workers: 0, ..SMALL }).await;
+    let (process, stores) = (&service.cluster.coordinators[0].process, service.stores());
+    process.kill();
+    let old = Vec::from_iter(files(&service).iter().map(|it| std::fs::read(it).unwrap()));
+    std::fs::write(&files(&service)[0], "rubbish").unwrap();
+    assert_eq!(failures(&service, &stores, TEST_SETUP).await, [""; 0]);
+    assert_eq!(std::fs::read(&files(&service)[0]).unwrap(), b"rubbish");
+    let empty = StoreConfig::embedded(service.folder.path("empty"));
+    assert_eq!(failures(&service, &empty, TEST_SETUP).await, [""; 0]);
+
+    process.restart().unwrap();
+    service.alice.skip(0).await.unwrap();
+    process.kill();
+    files(&service).iter().zip(old).for_each(|(file, old)| std::fs::write(file, old).unwrap());
+    assert_eq!(failures(&service, &stores, TEST_SETUP).await, ["records"]);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn it_passes_while_the_leader_marks_as_fast_as_it_can() {
+    let shape = || Shape { workers: 0, ..SMALL };
+    let (site, embedded) = tokio::join!(OnS3::start(shape()), Service::start(shape()));
+    for (service, stores) in [(&site.service, site.config.clone()), (&embedded, embedded.stores())]
+    {
+        let skipping = async {
+            for batch in 0.. {
+                service.alice.skip(batch).await.unwrap();
+            }
+        };
+        tokio::select! {
+            () = skipping => unreachable!(),
+            failed = failures(service, &stores, TEST_SETUP) => assert_eq!(failed, [""; 0]),
+        }
+    }
 }
 
 #[test]

@@ -66,6 +66,11 @@ impl Metadata for Embedded {
         let term = self.latest.borrow().upgrade();
         Ok(term.filter(|term| !*term.over.borrow()).map(|term| term.advertise.clone()))
     }
+
+    async fn peek(&self) -> Result<Option<Vec<(String, Vec<u8>)>>, Error> {
+        let dir = self.dir.clone();
+        spawn_blocking(move || Mirror::peek(&dir)).await?
+    }
 }
 
 struct Held {

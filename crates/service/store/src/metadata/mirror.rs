@@ -8,7 +8,10 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::{Path, PathBuf};
 use std::{io, thread};
 
-use redb::{Database, ReadableDatabase, ReadableTable, TableDefinition, TableError};
+use redb::backends::InMemoryBackend;
+use redb::{
+    Database, ReadableDatabase, ReadableTable, StorageBackend, TableDefinition, TableError,
+};
 
 use super::Changes;
 use crate::Error;
@@ -17,9 +20,15 @@ const FILES: [&str; 2] = ["metadata.redb", "metadata.copy.redb"];
 const RECORDS: TableDefinition<&str, &[u8]> = TableDefinition::new("records");
 const STAMP: TableDefinition<(), Stamp> = TableDefinition::new("stamp");
 const CACHE_BYTES: usize = 32 << 20;
+const PEEKS: usize = 20;
 
 /// A random name that the two files share, and how many commits a file has seen.
 type Stamp = (u128, u64);
+
+type Records = Vec<(String, Vec<u8>)>;
+
+/// A sound file, or what is wrong with it.
+type Checked = Result<(Database, Stamp), String>;
 
 pub(super) struct Mirror {
     files: [Database; 2],
@@ -33,21 +42,12 @@ impl Mirror {
         if !paths[0].try_exists()? && !paths[1].try_exists()? {
             replace(&paths[0], &Changes::new(), (rand::random(), 0))?;
         }
-        let (sound, stamp, other, why) = match [check(&paths[0])?, check(&paths[1])?] {
+        let read = |at: usize| check(|| open(&paths[at]));
+        let (sound, stamp, other, why) = match [read(0)?, read(1)?] {
             [Ok((first, stamp)), Ok((second, same))] if stamp == same => {
                 return Ok(Self { files: [first, second], stamp });
             }
-            [Ok((_, (name, _))), Ok((_, (other, _)))] if name != other => {
-                return Err(refused(&paths, "are of different stores; move the wrong one away"));
-            }
-            [Ok((file, stamp)), Ok((_, less))] if stamp > less => (file, stamp, 1, behind(less)),
-            [Ok((_, less)), Ok((file, stamp))] => (file, stamp, 0, behind(less)),
-            [Ok((file, stamp)), Err(why)] => (file, stamp, 1, why),
-            [Err(why), Ok((file, stamp))] => (file, stamp, 0, why),
-            [Err(first), Err(second)] => {
-                let advice = "move them away and run `shardproof restore`";
-                return Err(refused(&paths, &format!("are damaged ({first}; {second}); {advice}")));
-            }
+            files => better(files, &paths)?,
         };
         let records = scan(&sound, "")?.into_iter().map(|(key, value)| (key, Some(value)));
         replace(&paths[other], &records.collect(), stamp)?;
@@ -55,6 +55,22 @@ impl Mirror {
             tracing::warn!("{} is made anew from its copy: {why}", paths[other].display());
         }
         Ok(Self { files: [sound, open(&paths[other])?], stamp })
+    }
+
+    /// The records that [`Self::open`] would find. The files are copied into memory, so somebody may
+    /// have them open. `None` if they never stand still for that long.
+    pub(super) fn peek(dir: &Path) -> Result<Option<Records>, Error> {
+        let paths = FILES.map(|name| dir.join(name));
+        if !paths[0].try_exists()? && !paths[1].try_exists()? {
+            return Ok(Some(Vec::new()));
+        }
+        let read = || paths.each_ref().map(|path| fs::read(path).map_err(|error| error.kind()));
+        let Some(copies) = (0..PEEKS).map(|_| read()).find(|copies| *copies == read()) else {
+            return Ok(None);
+        };
+        let [first, second] =
+            copies.map(|copy| check(|| in_memory(&copy.map_err(io::Error::from)?)));
+        Ok(Some(scan(&better([first?, second?], &paths)?.0, "")?))
     }
 
     /// It grows with each commit.
@@ -82,11 +98,42 @@ fn open(path: &Path) -> Result<Database, redb::Error> {
     Ok(Database::builder().set_cache_size(CACHE_BYTES).open(path)?)
 }
 
+fn in_memory(bytes: &[u8]) -> Result<Database, redb::Error> {
+    // redb would make a new database of it.
+    if bytes.is_empty() {
+        return Err(io::Error::from(io::ErrorKind::InvalidData).into());
+    }
+    let copy = InMemoryBackend::new();
+    copy.set_len(bytes.len() as u64)?;
+    copy.write(0, bytes)?;
+    Ok(Database::builder().set_cache_size(CACHE_BYTES).create_with_backend(copy)?)
+}
+
+/// The file to go by and its stamp; the number of the other, and what is wrong with that.
+fn better(
+    files: [Checked; 2],
+    paths: &[PathBuf; 2],
+) -> Result<(Database, Stamp, usize, String), Error> {
+    Ok(match files {
+        [Ok((_, (name, _))), Ok((_, (other, _)))] if name != other => {
+            return Err(refused(paths, "are of different stores; move the wrong one away"));
+        }
+        [Ok((file, stamp)), Ok((_, less))] if stamp > less => (file, stamp, 1, behind(less)),
+        [Ok((_, less)), Ok((file, stamp))] => (file, stamp, 0, behind(less)),
+        [Ok((file, stamp)), Err(why)] => (file, stamp, 1, why),
+        [Err(why), Ok((file, stamp))] => (file, stamp, 0, why),
+        [Err(first), Err(second)] => {
+            let advice = "move them away and run `shardproof restore`";
+            return Err(refused(paths, &format!("are damaged ({first}; {second}); {advice}")));
+        }
+    })
+}
+
 /// The file with every page checked, or what is wrong with it. The outer error is the system's,
 /// such as a full disk, and says nothing about the file.
-fn check(path: &Path) -> Result<Result<(Database, Stamp), String>, Error> {
+fn check(open: impl FnOnce() -> Result<Database, redb::Error>) -> Result<Checked, Error> {
     let read = || -> Result<_, redb::Error> {
-        let mut file = open(path)?;
+        let mut file = open()?;
         file.check_integrity()?;
         let stamp = match file.begin_read()?.open_table(STAMP) {
             // An older release made it, which its records will say.

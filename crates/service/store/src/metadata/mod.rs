@@ -53,6 +53,12 @@ pub trait Metadata: Send + Sync {
     /// Where to look for the leader. Only a hint: it may have died since.
     async fn leader(&self) -> Result<Option<String>, Error>;
 
+    /// All records as of one moment, for a check that must take no term and change nothing. `None`
+    /// if a leader changes them faster than they can be read so.
+    async fn peek(&self) -> Result<Option<Vec<(String, Vec<u8>)>>, Error> {
+        Err(Error::Invalid("only a term can read this metadata store".into()))
+    }
+
     /// Whether another coordinator could take over.
     fn has_standbys(&self) -> bool {
         false

@@ -124,6 +124,15 @@ impl Metadata for Etcd {
         }
     }
 
+    async fn peek(&self) -> Result<Option<Vec<(String, Vec<u8>)>>, Error> {
+        let read = |op| self.0.txn(Txn { then: vec![op], ..Txn::default() });
+        match term::scan("", read).await {
+            // Only a leader compacts, and it does not wait for our scan.
+            Err(error) if error.to_string().contains("has been compacted") => Ok(None),
+            records => records.map(Some),
+        }
+    }
+
     fn has_standbys(&self) -> bool {
         true
     }
