@@ -212,10 +212,14 @@ export class Transport {
       request.destroy();
     }
 
+    const status = response.statusCode!;
+    // Every answer of the service names its version. Any other is a proxy's own, and says nothing of the call.
+    if (!("shardproof-version" in response.headers)) {
+      throw new Unreachable(`${url.host}: a proxy said ${status}, with no Shardproof-Version; is that the address of the API?`);
+    }
     if (method !== "GET") this.#overruns.delete(path);
     const mark = response.headers["shardproof-mark"];
     if (typeof mark === "string" && (mark > this.#mark || !this.#mark.startsWith(mark.slice(0, 16)))) this.#mark = mark;
-    const status = response.statusCode!;
     const isJson = response.headers["content-type"]?.startsWith("application/json");
     const answer = isJson ? parse(content) : content;
     if (status === 200) {
@@ -227,12 +231,8 @@ export class Transport {
       if (!isWhole) throw new Unreachable(`${url.host}: the answer may be cut off`);
       return answer;
     }
-    const isPassing = status >= 500 || status === 408 || status === 429;
-    // A proxy's error can have the same fields.
-    const isOurs = !isPassing || "shardproof-version" in response.headers || PASSING.includes(answer?.code);
-    if (answer?.code && answer.message && isOurs) throw new Refused(answer);
-    if (isPassing) throw new Unreachable(`${url.host}: a proxy said ${status}`);
-    throw new Error(`${url.host} said ${status}; is that the address of the API?`);
+    if (answer?.code && answer.message) throw new Refused(answer);
+    throw new Unreachable(`${url.host}: the reason for ${status} cannot be read`);
   }
 }
 

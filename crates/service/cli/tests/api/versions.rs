@@ -1,5 +1,7 @@
 //! Workers and clients of another version are told so, and nothing is held against them.
 
+use std::time::Duration;
+
 use shardproof_client::{Client, ClientConfig};
 use shardproof_local::cluster::credentials::CA;
 use shardproof_protocol::api::{ApiError, ErrorCode, FORWARD};
@@ -72,9 +74,12 @@ async fn a_client_reads_nothing_from_a_service_from_before_versions() {
         socket.write_all(b"HTTP/1.1 200 OK\r\ncontent-length: 2\r\n\r\n[]").await.unwrap();
         socket
     };
-    let client = Client::new(ClientConfig::new(vec![url], "token")).unwrap();
+    // Nothing tells it from a proxy's own page, which may pass.
+    let config = ClientConfig { patience: Duration::ZERO, ..ClientConfig::new(vec![url], "token") };
+    let client = Client::new(config).unwrap();
     let (_socket, workers) = tokio::join!(old_service, client.workers());
-    assert_eq!(code(workers), ErrorCode::IncompatibleVersion);
+    let error = workers.unwrap_err().to_string();
+    assert!(error.contains(&format!("200 OK, with no {VERSION_HEADER}")), "{error}");
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

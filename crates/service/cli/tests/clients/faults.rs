@@ -26,6 +26,8 @@ try:
         client.submit("circuit", 0, sys.argv[1])
     if sys.argv[1] == "register":
         client.register("/dev/null", scheme="pst")
+    if sys.argv[1] == "skip":
+        client.skip(0)
     if sys.argv[1].startswith("{"):
         client.proof(json.loads(sys.argv[1]))
     print(list(client.proofs()) if sys.argv[1] == "follow" else client.call("GET", "/v1/verdicts.csv").decode())
@@ -40,6 +42,7 @@ const client = new Client({ timeoutMs: 2000 });
 try {
   if (process.argv[1].endsWith(".wtns")) await client.submit("circuit", 0, [process.argv[1]]);
   if (process.argv[1] === "register") await client.register("/dev/null", { scheme: "pst" });
+  if (process.argv[1] === "skip") await client.skip(0);
   if (process.argv[1].startsWith("{")) await client.proof(JSON.parse(process.argv[1]));
   if (process.argv[1] === "follow") for await (const _ of client.proofs());
   console.log(String(await client.call("GET", "/v1/verdicts.csv")));
@@ -121,6 +124,8 @@ async fn in_rust(urls: Vec<String>, task: &str) -> String {
         }
         if task.starts_with('{') {
             client.proof_of(&serde_json::from_str(task).unwrap()).await?;
+        } else if task == "skip" {
+            client.skip(0).await?;
         } else if task.ends_with(".wtns") {
             client.submit(Digest::default(), 0, task.as_ref(), Default::default()).await?;
         }
@@ -190,6 +195,32 @@ async fn check_all(run: impl AsyncFn(Vec<String>, &str) -> String) {
     for (number, (scripts, task, expected)) in cases.into_iter().enumerate() {
         let urls = futures::future::join_all(scripts.into_iter().map(Script::serve)).await;
         assert_eq!(timeout(FOR_EVER, run(urls, task)).await.unwrap(), expected, "case {number}");
+    }
+}
+
+/// A proxy that has lost its coordinator answers by itself, with any status.
+async fn check_proxies(run: impl AsyncFn(Vec<String>, &str) -> String) {
+    let pages = [
+        answer(200, "", "<html>"),
+        answer(200, "", r#"{"status":"maintenance"}"#),
+        answer(404, "", "<html>"),
+        answer(404, "", r#"{"code":"not_found","message":"no route"}"#),
+        answer(403, "", r#"{"code":"forbidden","message":"no"}"#),
+    ];
+    // What follows the service's own answer tells whether that was taken for the answer to the call.
+    let (refused, whole) = (refusal(409, "conflict"), ours(200, "whole"));
+    for page in pages {
+        for task in ["skip", "read"] {
+            let script = Script::leader(&[page.clone(), refused.clone(), whole.clone()]);
+            let said = run(vec![script.clone().serve().await], task).await;
+            assert_eq!(said, "conflict", "{task} after {page}");
+            assert!(task != "skip" || script.heard.lock().unwrap()[1].starts_with("POST"));
+        }
+        // It says the same of `/readyz`, for ever, beside a leader that takes its time.
+        let proxy = Script { ready: page.clone(), ..Script::leader(&[page]) };
+        let leader = Script::leader(std::slice::from_ref(&whole));
+        let leader = Script { delay: Duration::from_millis(600), ..leader };
+        assert_eq!(run(vec![proxy.serve().await, leader.serve().await], "read").await, "whole");
     }
 }
 
@@ -272,6 +303,7 @@ async fn said(command: &mut Command, urls: Vec<String>) -> String {
 #[tokio::test]
 async fn the_rust_client_gets_the_whole_answer_or_says_why_not() {
     check_all(in_rust).await;
+    check_proxies(in_rust).await;
     check_marks(in_rust).await;
 }
 
@@ -312,6 +344,7 @@ async fn so_does_the_python_client() {
         said(python.args(["-B", "-c", PYTHON, task]), urls).await
     };
     check_all(&run).await;
+    check_proxies(&run).await;
     check_marks(&run).await;
     check_registering(&run).await;
     check_rewriting(&run).await;
@@ -330,6 +363,7 @@ async fn so_does_the_typescript_client() {
             .await
     };
     check_all(&run).await;
+    check_proxies(&run).await;
     check_marks(&run).await;
     check_registering(&run).await;
     check_rewriting(&run).await;

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
 
 use serde_json::{Value, json};
-use tokio::io::AsyncReadExt;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpListener;
 
 use crate::rig::{Rig, eventually, said};
@@ -82,6 +82,30 @@ async fn a_contract_that_keeps_no_statements_is_refused_before_any_post() {
     let node = rig.anvil.meddled(misname, |_, _| ()).await;
     assert!(rig.run(2, &format!("--rpc-url {node}")).await.contains("has no statementOf"));
     assert_eq!(rig.anvil.sent(1).await, 0);
+}
+
+/// A proxy that has lost its coordinator answers by itself, with any status.
+#[tokio::test]
+async fn a_proxys_own_pages_do_not_stop_the_relay() {
+    let rig = Rig::start().await;
+    rig.submit(0, &[0]).await;
+    let coordinator = &rig.cluster.coordinators[0];
+    coordinator.process.kill();
+    let listener = TcpListener::bind(coordinator.api.replace("http://", "")).await.unwrap();
+    let relay = rig.relay("relay", 1, "--confirmations 1 --patience 0");
+    for status in [404, 200, 403, 404] {
+        let mut socket = tokio::select! {
+            accepted = listener.accept() => accepted.unwrap().0,
+            () = eventually("it dials", async || !relay.is_running()) => panic!("{}", said(&relay)),
+        };
+        let page =
+            format!("HTTP/1.1 {status} X\r\nconnection: close\r\ncontent-length: 2\r\n\r\n{{}}");
+        drop(socket.read_u8().await.and(socket.write_all(page.as_bytes()).await));
+        drop(socket.read_to_end(&mut Vec::new()).await);
+    }
+    drop(listener);
+    coordinator.process.restart().unwrap();
+    rig.expect(&[0]).await;
 }
 
 /// HTTP/2 would send every try over one connection, even one that has gone silent.
