@@ -5,11 +5,11 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, UNIX_EPOCH};
 
 use shardproof_lab::damage::{Meddler, Meddling};
-use shardproof_protocol::api::JobState;
+use shardproof_protocol::api::{FORWARD, JobState};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 
-use crate::service::{SMALL, Service};
+use crate::service::{SMALL, Service, Shape, eventually};
 
 async fn events(service: &Service, last_id: Option<&str>) -> reqwest::Response {
     let url = format!("{}/v1/events", service.cluster.urls()[0]);
@@ -48,6 +48,28 @@ async fn an_export_over_http_1_0_says_how_long_it_is() {
     let (head, body) = answer.split_once("\r\n\r\n").unwrap();
     assert_eq!(body, service.impatient("market").receipts_csv(0).await.unwrap());
     assert!(head.lines().any(|line| line == format!("content-length: {}", body.len())), "{head}");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn so_does_one_that_a_standby_forwards() {
+    let service = Service::start(Shape { coordinators: 2, workers: 0, ..SMALL }).await;
+    let token = service.token("market");
+    let request = format!(
+        "GET /v1/receipts.csv?from=0 HTTP/1.0\r\nAuthorization: Bearer {token}\r\n{FORWARD}: yes\r\n\r\n"
+    );
+    for url in service.cluster.urls() {
+        let is_served = async || {
+            let mut socket = TcpStream::connect(url.replace("http://", "")).await.unwrap();
+            socket.write_all(request.as_bytes()).await.unwrap();
+            let mut answer = String::new();
+            socket.read_to_string(&mut answer).await.unwrap();
+            let (head, body) = answer.split_once("\r\n\r\n").unwrap();
+            let length = format!("content-length: {}", body.len());
+            assert!(head.lines().any(|line| line == length), "{head}");
+            head.starts_with("HTTP/1.0 200")
+        };
+        eventually("it knows the leader", is_served).await;
+    }
 }
 
 #[tokio::test]

@@ -67,6 +67,8 @@ impl Forwarder {
         parts.headers.remove(header::HOST);
         let path = parts.uri.path_and_query().map_or("", |path| path.as_str());
         let call = self.http.request(parts.method, at(leader, path.trim_start_matches('/')));
+        // The leader gives an export a length only if HTTP/1.0 asks for it.
+        let call = call.version(parts.version);
         let body = reqwest::Body::wrap_stream(body.into_data_stream());
         let why = tokio::select! {
             answer = call.headers(parts.headers).body(body).send() => match answer {
