@@ -11,9 +11,12 @@ bytes of the file as it was, and the call ends with an error and no job.
 
 An independent tester found that the Rust client first fetched the circuit's key, which can take minutes, and so could submit the next batch's statement. And `cp -p` hid a rewrite, since only the time of writing was compared.
 
-**Still open.** A write through a mapping that is open already changes no time. Hashing the file before it is sent would double the reading, and only move the gap: such a write during that
-first pass goes unseen too, and nothing reads a whole file at one instant. The job then fails on its witness, or proves the statement that was opened. `tests/known_issues/bug_mapped_witness.py` shows it.
+**Through a mapping.** A write through a mapping that is open already changes no time. So a client now hashes each megabyte before its first call, and compares it when it reads it again to send it.
+The Rust client, which slices from a mapping of its own, compares the public inputs when it has read them, and the whole file before it submits.
 
-**Test.** `a_witness_that_is_rewritten_while_it_is_sent_is_an_error` in `crates/service/cli/tests/api/following.rs`, and `check_rewriting` in `crates/service/cli/tests/clients/faults.rs`, for Python and TypeScript.
+Nothing reads a whole file at one instant, but if each block is the same in both passes, the file held just that between them. So a mixture of two witnesses is never sent. A rewrite that is complete
+before the first pass gets to it is like one before the call. A block that is changed and changed back while the Rust client slices it can still fail the job on its witness.
 
-**Cost.** Two `stat` calls a megabyte.
+**Test.** `a_witness_that_is_rewritten_while_it_is_sent_is_an_error` and `so_is_one_that_is_rewritten_through_a_mapping` in `crates/service/cli/tests/api/following.rs`. For Python and TypeScript, `check_rewriting` and `check_mapping` in `crates/service/cli/tests/clients/faults.rs`.
+
+**Cost.** A file is read once more before the first call, and is hashed twice. The Rust client reads it twice more if it slices, on eight threads.

@@ -54,7 +54,7 @@ export class Client {
 
   /** Registers a .r1cs file or a generated circuit, and waits for its keys. */
   async register(file: string, { chunkSize, scheme }: { chunkSize?: number; scheme?: string } = {}): Promise<CircuitInfo> {
-    const body = new Files([new Source(file)]);
+    const body = new Files([await Source.open(file)]);
     const send = () => this.call<Registration>("POST", "/v1/circuits", { chunk_size: chunkSize, scheme }, body);
     const isAsAsked = (info: CircuitInfo) => (!scheme || scheme === info.scheme) && (!chunkSize || chunkSize === 2 ** info.log_chunk);
     let [circuit, sends] = [await send(), 1];
@@ -82,7 +82,7 @@ export class Client {
 
   /** Submits one or more .wtns files for one proof. Once this resolves, the job survives any crash. */
   async submit(circuit: string, batch: number, witnesses: string[], { deadlineS }: { deadlineS?: number } = {}): Promise<JobStatus> {
-    const sources = witnesses.map((path) => new Source(path));
+    const sources = await Promise.all(witnesses.map(Source.open));
     let info = await this.call<Registration>("GET", `/v1/circuits/${circuit}`);
     while (info.state !== "ready") info = await this.call<Registration>("GET", `/v1/circuits/${circuit}`, this.#poll);
     const { public_inputs } = info;

@@ -1,5 +1,6 @@
 /** One call to a coordinator, and repeating it until the leader answers. */
 
+import { createHash } from "node:crypto";
 import { type BigIntStats, readFileSync, statSync } from "node:fs";
 import { open, stat } from "node:fs/promises";
 import http from "node:http";
@@ -12,6 +13,7 @@ import type { ApiError, ErrorCode } from "./types.js";
 
 export const PAUSE_MS = 200;
 const PROBE_MS = 5000;
+const BLOCK_BYTES = 1 << 20;
 /** So many times a write gets twice as long, and uses up no patience. */
 const MAX_OVERRUNS = 5;
 const PASSING = ["not_leader", "unavailable", "queue_full"];
@@ -44,21 +46,48 @@ class Untrusted extends Error {}
 /** A file cannot be sent, and another try would not help. */
 class BadFile extends Error {}
 
-/** A file as it was when a call began. What is read once it has changed may be part of another, and is never sent. */
+/**
+ * A file as it was when a call began. What is read once it has changed may be part of another, and is never sent.
+ *
+ * A write through a mapping changes none of its times. So each block is hashed first, and compared when it is read
+ * again. If all agree, the file held just that between the two passes.
+ */
 export class Source {
   readonly #stat: BigIntStats;
+  readonly #digests: string[] = [];
   readonly size: number;
 
-  constructor(readonly path: string) {
+  private constructor(readonly path: string) {
     this.#stat = statSync(path, { bigint: true });
     this.size = Number(this.#stat.size);
   }
 
-  async *read(start: number, blockBytes = 1 << 20): AsyncGenerator<Buffer> {
+  static async open(path: string): Promise<Source> {
+    const source = new Source(path);
+    for await (const block of source.#blocks(0)) source.#digests.push(digest(block));
+    return source;
+  }
+
+  async *read(start: number): AsyncGenerator<Buffer> {
+    if (start >= this.size) return;
+    let [number, skip] = [Math.floor(start / BLOCK_BYTES), start % BLOCK_BYTES];
+    for await (const block of this.#blocks(number)) {
+      if (digest(block) !== this.#digests[number++]) throw new BadFile(`${this.path} changed while it was sent`);
+      yield block.subarray(skip);
+      skip = 0;
+    }
+  }
+
+  async *#blocks(first: number): AsyncGenerator<Buffer> {
     const file = await open(this.path).catch((error) => Promise.reject(new BadFile(error.message)));
     try {
-      while (start < this.size) {
-        const { buffer, bytesRead } = await file.read(Buffer.allocUnsafe(blockBytes), 0, blockBytes, start);
+      for (let start = first * BLOCK_BYTES; start < this.size; start += BLOCK_BYTES) {
+        const block = Buffer.allocUnsafe(Math.min(BLOCK_BYTES, this.size - start));
+        let [filled, bytesRead] = [0, 1];
+        while (filled < block.length && bytesRead > 0) {
+          ({ bytesRead } = await file.read(block, filled, block.length - filled, start + filled));
+          filled += bytesRead;
+        }
         const [now, was] = [await file.stat({ bigint: true }), this.#stat];
         // `cp -p` puts the time of writing back, and not that of change. Moving the file alters the latter
         // too, and does no harm, so it counts only while the file has its name.
@@ -67,8 +96,7 @@ export class Source {
         if (bytesRead === 0 || isTouched || now.ino !== was.ino || now.size !== was.size || now.mtimeNs !== was.mtimeNs) {
           throw new BadFile(`${this.path} changed while it was sent`);
         }
-        start += bytesRead;
-        yield buffer.subarray(0, bytesRead);
+        yield block;
       }
     } finally {
       await file.close();
@@ -234,6 +262,10 @@ export class Transport {
     if (answer?.code && answer.message) throw new Refused(answer);
     throw new Unreachable(`${url.host}: the reason for ${status} cannot be read`);
   }
+}
+
+function digest(block: Buffer): string {
+  return createHash("sha256").update(block).digest("base64");
 }
 
 function parse(content: Buffer) {

@@ -9,7 +9,10 @@ const PUBLIC_INPUTS_AT = 76 + 32;
 export async function publicInputs(source: Source, count: number): Promise<string[]> {
   const length = PUBLIC_INPUTS_AT + 32 * count;
   let start: Buffer = Buffer.alloc(0);
-  for await (start of source.read(0, length)) break;
+  for await (const block of source.read(0)) {
+    start = Buffer.concat([start, block]);
+    if (start.length >= length) break;
+  }
   if (start.toString("latin1", 0, 4) !== "wtns" || start.length < length) {
     throw new Error(`${source.path} is not a .wtns file for this circuit`);
   }

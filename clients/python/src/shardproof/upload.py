@@ -8,10 +8,13 @@ PUBLIC_INPUTS_AT = 76 + 32
 
 
 def public_inputs(source: Source, count: int) -> list[str]:
-    start = next(source.read(0, PUBLIC_INPUTS_AT + 32 * count), b"")
-    if not start.startswith(b"wtns") or len(start) < PUBLIC_INPUTS_AT + 32 * count:
+    length, start = PUBLIC_INPUTS_AT + 32 * count, b""
+    for block in source.read(0):
+        if len(start := start + block) >= length:
+            break
+    if not start.startswith(b"wtns") or len(start) < length:
         raise ValueError(f"{source.path} is not a .wtns file for this circuit")
-    return [str(int.from_bytes(start[at : at + 32], "little")) for at in range(PUBLIC_INPUTS_AT, len(start), 32)]
+    return [str(int.from_bytes(start[at : at + 32], "little")) for at in range(PUBLIC_INPUTS_AT, length, 32)]
 
 
 class Upload:

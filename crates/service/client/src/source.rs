@@ -1,33 +1,79 @@
 //! A tenant's file as it was when a call began. The tenant may open it for its next batch at any time.
+//!
+//! A write through a mapping changes none of the file's times. So each piece is hashed first, and
+//! compared when it is read again. If all agree, the file held just that between the two passes.
 
 use std::fs::{File, Metadata};
 use std::io;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use bytes::Bytes;
-use futures::{Stream, stream};
+use futures::{Stream, StreamExt, TryStreamExt, stream};
+use shardproof_circuit::Digest;
 use shardproof_slicing::blocking;
 
 use crate::Error;
 
 const PIECE_BYTES: u64 = 1 << 20;
+const HASHES_AT_ONCE: usize = 8;
 
 #[derive(Clone)]
 pub(crate) struct Source {
     pub path: PathBuf,
     file: Arc<File>,
     was: Metadata,
+    /// That of each piece.
+    digests: Arc<[Digest]>,
+    /// Set once a piece has differed. The request that it breaks reports only a broken connection.
+    is_spoiled: Arc<AtomicBool>,
 }
 
 impl Source {
-    pub fn open(path: &Path) -> Result<Self, Error> {
+    pub async fn open_all(paths: &[impl AsRef<Path> + Sync]) -> Result<Vec<Self>, Error> {
+        let mut all: Vec<_> =
+            paths.iter().map(|path| Self::open(path.as_ref())).collect::<Result<_, _>>()?;
+        for source in &mut all {
+            source.digests = source.hash(source.bytes()).await?.into();
+        }
+        Ok(all)
+    }
+
+    fn open(path: &Path) -> Result<Self, Error> {
         let open = || {
-            let file = File::open(path)?;
-            io::Result::Ok(Self { path: path.into(), was: file.metadata()?, file: file.into() })
+            let (file, (digests, is_spoiled)) = (File::open(path)?, Default::default());
+            let (path, was) = (path.into(), file.metadata()?);
+            io::Result::Ok(Self { path, was, file: file.into(), digests, is_spoiled })
         };
         open().map_err(|error| Error::file(path, error))
+    }
+
+    fn read(&self, piece: u64) -> Result<Bytes, Error> {
+        let at = piece * PIECE_BYTES;
+        let mut bytes = vec![0; PIECE_BYTES.min(self.bytes() - at) as usize];
+        let read = self.file.read_exact_at(&mut bytes, at);
+        self.check_unchanged()?;
+        read.map_err(|error| Error::file(&self.path, error)).and(Ok(bytes.into()))
+    }
+
+    /// The digests of the pieces that hold its first `bytes`.
+    async fn hash(&self, bytes: u64) -> Result<Vec<Digest>, Error> {
+        let hash = |piece| {
+            let source = self.clone();
+            blocking(move || source.read(piece).map(|bytes| Digest::of(&bytes)))
+        };
+        let pieces = 0..bytes.min(self.bytes()).div_ceil(PIECE_BYTES);
+        stream::iter(pieces).map(hash).buffered(HASHES_AT_ONCE).try_collect().await
+    }
+
+    /// For whoever has read its first `bytes` in another way than by [`Self::pieces`].
+    pub async fn check_content(&self, bytes: u64) -> Result<(), Error> {
+        match self.digests.starts_with(&self.hash(bytes).await?) {
+            true => Ok(()),
+            false => Err(self.changed()),
+        }
     }
 
     pub fn bytes(&self) -> u64 {
@@ -41,7 +87,7 @@ impl Source {
         let change = |file: &Metadata| (file.ctime(), file.ctime_nsec());
         let is_touched =
             |now: Metadata| now.ino() == self.was.ino() && change(&now) != change(&self.was);
-        if self.path.metadata().is_ok_and(is_touched) {
+        if self.is_spoiled.load(Relaxed) || self.path.metadata().is_ok_and(is_touched) {
             return Err(self.changed());
         }
         self.compare(self.file.metadata())
@@ -71,11 +117,14 @@ impl Source {
                 return Ok(None);
             }
             let read = move || {
-                let mut piece = vec![0; PIECE_BYTES.min(source.bytes() - at) as usize];
-                let read = source.file.read_exact_at(&mut piece, at);
-                source.check_unchanged()?;
-                read.map_err(|error| Error::file(&source.path, error))?;
-                Ok(Some((piece.into(), (source, at + PIECE_BYTES))))
+                let piece = at / PIECE_BYTES;
+                let bytes = source.read(piece)?;
+                if Digest::of(&bytes) != source.digests[piece as usize] {
+                    source.is_spoiled.store(true, Relaxed);
+                    return Err(source.changed());
+                }
+                let rest = bytes.slice((at % PIECE_BYTES) as usize..);
+                Ok(Some((rest, (source, (piece + 1) * PIECE_BYTES))))
             };
             blocking(read).await
         };
@@ -85,8 +134,6 @@ impl Source {
 
 #[cfg(test)]
 mod tests {
-    use futures::StreamExt;
-
     use super::*;
 
     #[tokio::test]
@@ -94,7 +141,8 @@ mod tests {
         let file = tempfile::NamedTempFile::new().unwrap();
         file.as_file().set_len(PIECE_BYTES + 1).unwrap();
         file.as_file().set_modified(std::time::UNIX_EPOCH).unwrap();
-        let mut pieces = Source::open(file.path()).unwrap().pieces(0).boxed();
+        let mut pieces =
+            Source::open_all(&[file.path()]).await.unwrap().remove(0).pieces(0).boxed();
         pieces.next().await.unwrap().unwrap();
         let change = || file.path().metadata().map(|it| (it.ctime(), it.ctime_nsec())).unwrap();
         let before = change();

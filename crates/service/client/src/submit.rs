@@ -57,10 +57,9 @@ impl Client {
         options: SubmitOptions,
     ) -> Result<Submitted, Error> {
         // First, since any call may take minutes, and the tenant may write its next witness meanwhile.
-        let files =
-            files.iter().map(|file| Source::open(file.as_ref())).collect::<Result<_, _>>()?;
+        let files = Source::open_all(files).await?;
         let key = self.cut_key(circuit).await?;
-        let batch = Batch::open(&key, files)?;
+        let batch = Batch::open(&key, files).await?;
         let new = NewUpload {
             batch: number,
             circuit,

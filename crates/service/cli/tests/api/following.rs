@@ -1,6 +1,9 @@
 //! A caller that goes away and comes back, or outlives the service's state, misses nothing in silence.
 
 use std::fs;
+use std::io::Read;
+use std::process::{Command, Stdio};
+use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, UNIX_EPOCH};
 
@@ -110,6 +113,47 @@ async fn a_witness_that_is_rewritten_while_it_is_sent_is_an_error() {
             fs::write(&file, if is_plain { &other[..] } else { &[] }).unwrap();
             fs::File::open(&file).unwrap().set_modified(UNIX_EPOCH).unwrap();
             is_plain.then_some(Meddling::GiveUp(Duration::ZERO))
+        });
+        let (token, circuit) = (service.token("alice"), service.circuit);
+        let words = format!(
+            "submit --url http://{} --token {token} --circuit {circuit} --batch 0 --cache cache --slicing {slicing} --witness {slicing}",
+            proxy.address,
+        );
+        tokio::task::block_in_place(|| service.folder.run(2, &words));
+        assert_eq!(service.alice.jobs(None, 10).await.unwrap().jobs, []);
+    }
+}
+
+/// The file's times change only at the first write to each page, which is before the call.
+const MAPPER: &str = "
+import mmap, sys
+with open(sys.argv[1], 'r+b') as file, mmap.mmap(file.fileno(), 0) as mapping:
+    for content in mapping[:], open(sys.argv[2], 'rb').read():
+        mapping[:] = content
+        print(flush=True)
+        sys.stdin.read()
+";
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn so_is_one_that_is_rewritten_through_a_mapping() {
+    let service = Service::start(SMALL).await;
+    let proxy = Meddler::before(&service.cluster.urls()[0].replace("http://", "")).await.unwrap();
+    for (slicing, moment) in
+        [("auto", "/v1/circuits/"), ("client", "/v1/uploads"), ("coordinator", "/v1/uploads")]
+    {
+        let file = service.folder.path(slicing);
+        fs::write(&file, service.witness_bytes(0)).unwrap();
+        let mut python = Command::new("python3");
+        python.args(["-c", MAPPER]).args([file, service.witness(1)]);
+        let mut mapper = python.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
+        mapper.stdout.as_mut().unwrap().read_exact(&mut [0]).unwrap();
+        let mapper = Mutex::new(mapper);
+        proxy.meddle(move |request| {
+            if request.contains(moment) {
+                // This closes its input, so it writes the next witness.
+                assert!(mapper.lock().unwrap().wait().unwrap().success());
+            }
+            None
         });
         let (token, circuit) = (service.token("alice"), service.circuit);
         let words = format!(

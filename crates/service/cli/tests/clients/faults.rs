@@ -1,6 +1,7 @@
 //! All three clients against stand-ins for proxies and standbys that answer badly.
 
 use std::os::unix::fs::FileExt;
+use std::process::Stdio;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, UNIX_EPOCH};
 
@@ -289,6 +290,48 @@ async fn check_rewriting(run: impl AsyncFn(Vec<String>, &str) -> String) {
     }
 }
 
+/// The file's times change only at the first write to each page, which is before the call.
+const MAPPER: &str = "
+import mmap, sys
+with open(sys.argv[1], 'r+b') as file, mmap.mmap(file.fileno(), 0) as mapping:
+    mapping[-1] = 0
+    print(flush=True)
+    sys.stdin.read()
+    mapping[-1] = 1
+";
+
+/// The witness's last byte is rewritten through a mapping during the first call.
+async fn check_mapping(run: impl AsyncFn(Vec<String>, &str) -> String) {
+    let file = tempfile::Builder::new().suffix(".wtns").tempfile().unwrap();
+    let (witness, path) = (file.as_file(), file.path().to_str().unwrap());
+    witness.write_all_at(b"wtns", 0).and(witness.set_len(3 << 20)).unwrap();
+    let mut python = Command::new("python3");
+    python.args(["-c", MAPPER, path]).stdin(Stdio::piped()).stdout(Stdio::piped());
+    let mut mapper = python.spawn().unwrap();
+    mapper.stdout.as_mut().unwrap().read_u8().await.unwrap();
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    // An upload that is resumed need not go on at the start of a block.
+    let answer = r#"{"state":"ready","public_inputs":0,"upload":{"id":"a"},"offset":1500000}"#;
+    let serve = async {
+        loop {
+            let (mut socket, mut head) =
+                (BufReader::new(listener.accept().await.unwrap().0), String::new());
+            while socket.read_line(&mut head).await.unwrap() > 2 {}
+            // This closes its input, so it writes.
+            assert!(mapper.wait().await.unwrap().success());
+            let length = header(&head, "content-length").parse().unwrap_or(0);
+            let arrived = copy(&mut (&mut socket).take(length), &mut sink()).await.unwrap_or(0);
+            assert!(!head.starts_with("PUT") || arrived < length, "the last byte would make a job");
+            drop(socket.write_all(ours(200, answer).as_bytes()).await);
+        }
+    };
+    let urls = vec![format!("http://{}", listener.local_addr().unwrap())];
+    tokio::select! {
+        said = run(urls, path) => assert!(said.contains("changed while it was sent"), "{said}"),
+        () = serve => {}
+    }
+}
+
 fn header<'a>(head: &'a str, name: &str) -> &'a str {
     let mut fields = head.lines().filter_map(|line| line.split_once(':'));
     fields.find(|field| field.0.eq_ignore_ascii_case(name)).map_or("", |field| field.1.trim())
@@ -348,6 +391,7 @@ async fn so_does_the_python_client() {
     check_marks(&run).await;
     check_registering(&run).await;
     check_rewriting(&run).await;
+    check_mapping(&run).await;
 }
 
 #[tokio::test]
@@ -367,4 +411,5 @@ async fn so_does_the_typescript_client() {
     check_marks(&run).await;
     check_registering(&run).await;
     check_rewriting(&run).await;
+    check_mapping(&run).await;
 }
