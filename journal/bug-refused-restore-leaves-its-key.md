@@ -5,8 +5,11 @@
 **How it showed.** `restore --from` refused another deployment's backup, and left that deployment's receipt key in `--dir`. The right backup was then refused, with the advice to move the key away.
 From the code, a coordinator would sign with the foreign key after a plain `restore`. That was not run.
 
-**Cause.** `restore` copies the key first, so that a coordinator that is started meanwhile does not make its own. It removes it again if it declines a loss, but not if it ends in an error.
+**Cause.** `restore` copied the key first, so that a coordinator that is started meanwhile does not make its own. It removed it again if it declined a loss, but not if it ended in an error or was killed.
 
-**Still open.** No fix has been tried yet. The key should go after an error that comes before the stores are fenced. After that point it must stay, for the reason above.
+**Fix.** The key is copied once the restore has accepted the backup, and before it writes any record. Until then the file `receipts.key.awaited` keeps a coordinator from making its own.
+Removing the key after an error would not have been enough: a kill skips that, and a coordinator may have read the key by then.
 
-**Test.** `tests/known_issues/bug_refused_restore_leaves_its_key.py`. It is expected to fail.
+**Test.** `a_backup_is_not_restored_over_another_deployment` in `api/backup.rs`, and `a_restore_gives_no_key_before_it_accepts_the_backup_and_no_coordinator_makes_one` in `api/keys.rs`.
+
+**Cost.** After a restore is killed, a coordinator that has no key does not start until `restore` is run again, or that file is removed. Its error says so.

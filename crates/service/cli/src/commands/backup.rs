@@ -8,7 +8,7 @@ use shardproof_local::cluster::credentials::RECEIPT_KEY;
 use shardproof_protocol::{Identity, KeyFile};
 use shardproof_store::Blobs;
 
-use super::coordinator::receipt_key_file;
+use super::coordinator::{KEY_IS_AWAITED, receipt_key_file};
 use crate::options::StoreOptions;
 use crate::output::{Outcome, Output};
 
@@ -68,6 +68,15 @@ pub(super) fn copy_receipt_key(file: &Path, folder: &Path) -> Result<bool> {
         anyhow::Ok(File::open(folder)?.sync_all()?)
     };
     copy().with_context(|| format!("cannot copy {}", file.display())).and(Ok(true))
+}
+
+/// Keeps a coordinator that is started during a restore from making a key of its own.
+pub(super) fn await_receipt_key(backed_up: &Path, folder: &Path) -> Result<()> {
+    Identity::load(backed_up)?;
+    check_no_other_key(backed_up, folder)?;
+    let note = folder.join(KEY_IS_AWAITED);
+    let made = private_folder(folder).and_then(|()| File::create(&note));
+    made.map(drop).with_context(|| format!("cannot write {}", note.display()))
 }
 
 /// A coordinator that starts on an empty disk makes a key, by which no market pays.

@@ -281,12 +281,14 @@ async fn a_restore_that_has_stopped_is_finished_only_from_its_backup() {
 async fn a_backup_is_not_restored_over_another_deployment() {
     let (service, other) = tokio::join!(Service::start(SMALL), Service::start(SMALL));
     let backup = other.folder.path("backup");
+    fs::copy(other.cluster.credentials.file(RECEIPT_KEY), other.disk(RECEIPT_KEY)).unwrap();
     succeeds(&other.stores(), "backup", "--out", &backup).await;
     let before = service.stop().await.records().await;
     let words = ["restore", "--accept-loss", "--from", backup.to_str().unwrap()];
     let output = run_on(&service.stores(), &words).await;
     assert!(String::from_utf8_lossy(&output.stderr).contains("is not empty"), "{output:?}");
     assert!(service.stop().await.records().await == before);
+    assert!(!service.disk(RECEIPT_KEY).exists(), "it has left the other deployment's key");
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -61,6 +61,22 @@ async fn a_coordinator_finds_the_key_that_configure_wrote_and_one_under_the_form
     }
 }
 
+/// The restore waits for an etcd that is not there, and is killed. Its backup may be the wrong one.
+#[tokio::test]
+async fn a_restore_gives_no_key_before_it_accepts_the_backup_and_no_coordinator_makes_one() {
+    let folder = configured();
+    folder.run(0, "identity --create backup/receipts.key");
+    let stores =
+        "--etcd http://127.0.0.1:1 --s3 http://127.0.0.1:1 --s3-access-key a --s3-secret-key b";
+    let restore = start(&folder, &format!("restore --from @backup --dir @data {stores}"));
+    let [key, awaited] = ["", ".awaited"].map(|it| folder.path(&format!("data/receipts.key{it}")));
+    eventually("it has begun", async || key.exists() || awaited.exists()).await;
+    restore.kill();
+    assert!(!key.exists());
+    says(&coordinator(&folder, "--dir @data"), "a restore has yet to put").await;
+    assert!(!key.exists());
+}
+
 #[tokio::test]
 async fn a_worker_with_a_ticket_makes_no_key() {
     let folder = configured();
