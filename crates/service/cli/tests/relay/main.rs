@@ -217,6 +217,28 @@ async fn another_statement_with_the_same_roots_is_not_called_accepted() {
     assert!(said.contains("batch 0: it has taken another") && !said.contains("accepted"), "{said}");
 }
 
+#[tokio::test]
+async fn nothing_is_posted_behind_another_statement_that_is_not_yet_confirmed() {
+    let mut rig = Rig::start().await;
+    rig.allow_idle_steps().await;
+    rig.submit(0, &[0]).await;
+    rig.submit(1, &[2]).await;
+    rig.client.wait(1).await.unwrap();
+    rig.anvil.mine(12).await;
+    rig.post_as_a_stranger(1, 0).await;
+    let relay = rig.relay("relay", 1, "");
+    let has_acted =
+        async || said(&relay).contains("in place of batch 0") || rig.anvil.sent(1).await > 0;
+    eventually("it sees that batch", has_acted).await;
+    assert_eq!(rig.anvil.sent(1).await, 0);
+
+    // The stranger's first batch is confirmed, and its second is not.
+    rig.anvil.mine(10).await;
+    rig.post_as_a_stranger(1, 1).await;
+    eventually("it stops", async || !relay.is_running()).await;
+    assert!(said(&relay).contains("--at 2`"), "{}", said(&relay));
+}
+
 /// With a full queue it reads no page of proofs.
 #[tokio::test]
 async fn after_a_restore_it_posts_the_batch_that_the_service_has_now() {

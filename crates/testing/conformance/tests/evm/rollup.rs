@@ -142,6 +142,7 @@ fn a_backlog_is_taken_whole_or_not_at_all_and_may_overlap_what_is_in() {
     assert_eq!(rollup.root(), roots[0]);
     assert_eq!(rollup.send(honest(0, &[&first, &second])), Ok(roots[2]));
     assert_eq!(rollup.send(honest(0, &[&third, &third])), Ok(roots[2]), "what is in stays");
+    assert_eq!(rollup.send(honest(1, &[&first, &third])), out_of_order(2), "after another batch");
     assert_eq!(rollup.send(honest(1, &[&second, &third])), Ok(roots[3]));
 }
 
