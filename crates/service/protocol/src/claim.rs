@@ -30,8 +30,8 @@ pub struct Shortfall {
     pub cost: u64,
 }
 
-/// A claim on one run that a market has paid.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+/// A claim on one run that a market has paid. Two that are equal are copies of one.
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Deserialize)]
 pub struct Settled {
     /// Who was paid.
     pub worker: Address,
@@ -42,6 +42,22 @@ pub struct Settled {
     /// The run had no receipt, so the claim was for all its work. After a restore one may yet come.
     #[serde(default)]
     pub in_full: bool,
+    /// What earlier claims of this worker had paid for the run, so a later one never equals them.
+    #[serde(default)]
+    pub paid_before: u64,
+    /// As in its [`Shortfall`]. These two tell apart the claims of versions with no `paid_before`.
+    #[serde(default)]
+    pub receipt: u64,
+    /// Likewise.
+    #[serde(default)]
+    pub missing: Vec<(u32, u32)>,
+}
+
+impl Settled {
+    /// What these claims have paid.
+    pub fn total<'a>(claims: impl IntoIterator<Item = &'a Self>) -> u64 {
+        claims.into_iter().fold(0, |sum, claim| claim.cost.saturating_add(sum))
+    }
 }
 
 impl Promised {
@@ -88,11 +104,8 @@ impl Promised {
 impl Shortfall {
     /// What is left of it after these claims, which are of its worker and run. One that was paid in
     /// full is set off against the receipt first, which is `paid`.
-    pub fn after(self, settled: &[Settled], paid: &Payslip) -> Option<Self> {
-        let sum = |in_full| {
-            let claims = settled.iter().filter(|claim| claim.in_full == in_full);
-            claims.fold(0, |sum, claim| claim.cost.saturating_add(sum))
-        };
+    pub fn after(self, settled: &BTreeSet<Settled>, paid: &Payslip) -> Option<Self> {
+        let sum = |in_full| Settled::total(settled.iter().filter(|it| it.in_full == in_full));
         let cost = self.cost.saturating_sub(sum(true).saturating_sub(paid.earned()));
         let cost = cost.saturating_sub(sum(false));
         (cost > 0 || settled.is_empty()).then_some(Self { cost, ..self })

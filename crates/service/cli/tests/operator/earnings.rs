@@ -241,6 +241,13 @@ async fn a_claim_that_was_paid_is_not_paid_again_by_a_later_receipt_or_claim() {
     rig.save("settled.json", settled);
     assert_eq!(earned(&rig.folder.run(0, &words)["proved_cost"]), 7);
     assert_eq!(rig.claim(0, "paid.json settled.json")["owed"][0]["cost"], 7);
+
+    // A file that is given twice counts once, and a second claim that is paid counts too.
+    assert_eq!(earned(&rig.folder.run(0, &format!("{words} settled.json"))["proved_cost"]), 7);
+    let rest = rig.claim(0, "paid.json settled.json settled.json");
+    assert_eq!([&rest["owed"][0]["cost"], &rest["owed"][0]["paid_before"]], [7, cost - 7]);
+    rig.save("rest.json", rest);
+    assert_eq!(earned(&rig.folder.run(0, &format!("{words} rest.json"))["proved_cost"]), 0);
 }
 
 #[tokio::test(flavor = "multi_thread")]
