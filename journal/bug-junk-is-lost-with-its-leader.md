@@ -1,13 +1,18 @@
-# Junk that waits for its replay is lost with its leader
+# Junk that waited for its replay was lost with its leader
 
-**Still open.** No fix has been built.
-
-**How it shows.** A worker signs a malformed answer in a chunk whose key is damaged, and the leader is restarted before the key is mended. Nobody is convicted.
+**How it showed.** A worker signed a malformed answer in a chunk whose key was damaged, and the leader was restarted before the key was mended. Nobody was convicted.
 
 **Found by.** An independent tester of the fixes to blame.
 
-**Cause.** Only replies that go into a barrier are in the journal. A doubted one waits in memory.
+**Cause.** Only replies that go into a barrier are in the journal. A doubted one waited in memory.
 
-**What a fix would take.** A record for each doubted reply, which the next leader replays. Keys can be free, so it needs a bound of its own, or anybody could write to the metadata store at will.
+**Fix.** Each replay of doubted replies gets a record, `doubt/DIGEST`, which is deleted after its verdicts. The record has the request, the signatures and the places of the inputs. So the next leader
+replays it whatever has become of the run, which may have ended, or may be an upload that was never submitted. The witness stays until then. Nothing waits for the write, so junk is lost only if its leader dies within one commit of receiving it.
 
-**Tests.** `junk_convicts_though_the_leader_changes_before_its_replay` in the coordinator's `wiring.rs` is expected to fail.
+Anybody can sign junk. So only a replay that the leader has queued is recorded, and at most 2,048 are, or 512 for one circuit. Beyond that is [a flood](bug-junk-fills-the-leader.md#what-is-still-open).
+
+A first version also recorded a reply that differs from a convict's. Leaders that each died after one commit then wrote and deleted that record for ever. It is no sign of a new lie, and now has none.
+
+**Test.** `junk_convicts_though_the_leader_changes_before_its_replay` in the coordinator's `late_trials.rs`.
+
+**Cost.** Two small commits for each such replay. An earlier version does not lead while such a record exists.

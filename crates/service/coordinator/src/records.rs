@@ -82,6 +82,14 @@ pub mod key {
     pub fn run(id: Id) -> String {
         format!("{RUNS}{id}")
     }
+    /// A run that has its receipt, and keeps its journal until a damaged key is mended.
+    pub fn unsolved(run: Id) -> String {
+        format!("unsolved/{run}")
+    }
+    /// Replies that wait for their replay, by the digest of the record.
+    pub fn doubt(digest: Digest) -> String {
+        format!("doubt/{digest}")
+    }
     /// The folder of all journals.
     pub const ENTRIES: &str = "entry";
     /// The folder of the verdicts.

@@ -174,6 +174,12 @@ impl Computation {
         trial.signers().reduce(|one, other| one.filter(|_| one == other))?
     }
 
+    /// The request and the replies that it judges, if a journal may lack those.
+    pub fn doubted(&self) -> Option<(&Request, &[Testimony])> {
+        let Kind::Settle(request, replies) = &self.kind else { return None };
+        (!replies.is_empty()).then_some((request, replies))
+    }
+
     /// Whether it judges a reply, or is a step of blame.
     pub fn may_convict(&self) -> bool {
         match &self.kind {

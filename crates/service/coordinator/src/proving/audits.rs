@@ -6,14 +6,16 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use rand::RngExt;
+use shardproof_circuit::Digest;
 use shardproof_protocol::{Address, Id};
+use shardproof_store::Write;
 
 use super::{
     Proving,
     tasks::{Audit, Audited, Work},
 };
 use crate::{
-    records::Journal,
+    records::{Journal, key},
     time::{SECOND, Time},
 };
 
@@ -36,6 +38,10 @@ pub struct Audits {
     refilled_at: BTreeMap<String, Time>,
     /// The runs whose blame has met a damaged key, and since when.
     pub lacking: BTreeMap<Id, Time>,
+    /// The runs whose receipts wait no longer, each with the key that its audit lacked.
+    pub adjourned: BTreeMap<Id, Digest>,
+    /// Those of them that have their receipts.
+    pub unsolved: BTreeSet<Id>,
     /// The runs that have failed in this term with nobody to blame.
     pub explained: BTreeSet<Id>,
     /// For each run that waits for its receipt, the workers who passed its audit.
@@ -43,6 +49,10 @@ pub struct Audits {
 }
 
 impl Audits {
+    pub fn new(unsolved: BTreeSet<Id>) -> Self {
+        Self { unsolved, ..Self::default() }
+    }
+
     /// An audit that has stalled holds up no other tenant's.
     pub fn put_off(&mut self, audit: &Audit) {
         self.is_busy = false;
@@ -69,31 +79,28 @@ impl Proving {
     pub fn uploads_in_use(&self) -> impl Iterator<Item = Id> {
         let audited =
             self.journals.iter().filter(|(run, it)| needs_audit(it) || self.has_tasks(**run));
-        audited.map(|(_, journal)| journal.record.inputs.upload)
+        audited.map(|(_, journal)| journal.record.inputs.upload).chain(self.doubted_uploads())
     }
 
     /// Whether the run's receipt must wait for an audit.
     pub(super) fn audit_first(&mut self, run: Id) -> bool {
-        let (journal, Audits { due, passed, .. }) = (&self.journals[&run], &mut self.audits);
-        let own =
-            due.iter().filter(|run| self.journals[run].record.tenant == journal.record.tenant);
-        // A failed proof has cost a key, and may hide another liar. No tenant can cause one alone.
-        let has_room = own.count() < MOST_WAITING || journal.heads().attempt() > 1;
-        let must_wait = needs_audit(journal) && !passed.contains_key(&run) && has_room;
+        let (journal, Audits { due, passed, lacking, unsolved, explained, .. }) =
+            (&self.journals[&run], &mut self.audits);
+        let own = due.iter().filter(|run| {
+            self.journals[run].record.tenant == journal.record.tenant
+                && !lacking.contains_key(run)
+                && !unsolved.contains(run)
+        });
+        // A failed proof has cost a key, and may hide another liar, unless its witness explains it.
+        let heads = journal.heads();
+        let ended_in_blame = heads.barriers_passed() == journal.record.plan().barriers().len();
+        let has_room = own.count() < MOST_WAITING
+            || heads.attempt() > 1
+            || ended_in_blame && !explained.contains(&run);
+        let must_wait = unsolved.contains(&run)
+            || needs_audit(journal) && !passed.contains_key(&run) && has_room;
         due.extend(must_wait.then_some(run));
         must_wait
-    }
-
-    /// How long until the run's damaged key is read again, unless it has waited long enough.
-    /// Evidence holds the chunk's keys, so nobody can be convicted until they are mended.
-    pub(super) fn wait_for_key(&mut self, run: Id) -> Option<Time> {
-        let (tenant, lacking) = (&self.journals.get(&run)?.record.tenant, &mut self.audits.lacking);
-        let own = lacking.keys().filter(|run| self.journals[run].record.tenant == *tenant);
-        if own.count() < MOST_WAITING {
-            lacking.entry(run).or_insert(self.now);
-        }
-        let waited = self.now - lacking.get(&run)?;
-        (waited < self.rules.wait_for_keys).then(|| (waited / 8).clamp(SECOND, 60 * SECOND))
     }
 
     /// An audit takes all that is left of its allowance, and hands back what it did not use.
@@ -130,10 +137,18 @@ impl Proving {
         self.audits.stalled.remove(&journal.record.tenant);
         self.convict(convictions);
         if let Some(key) = lacks.filter(|_| self.wait_for_key(run).is_some()) {
-            self.spawn(run, Work::AwaitKey(key));
-            return self.audits.due.push_back(run);
+            return self.audit_once_mended(run, key);
         }
+        if self.audits.unsolved.remove(&run) {
+            return self.drop_journal(run, vec![Write::Delete(key::unsolved(run))]);
+        }
+        self.audits.adjourned.extend(lacks.map(|key| (run, key)));
         self.audits.passed.insert(run, passed);
         self.account(run);
+    }
+
+    pub(super) fn audit_once_mended(&mut self, run: Id, key: Digest) {
+        self.spawn(run, Work::AwaitKey(key));
+        self.audits.due.push_back(run);
     }
 }

@@ -9,7 +9,8 @@ use shardproof_protocol::{Address, Id};
 use shardproof_store::REBUILT;
 
 use super::{
-    Cut, EntryRecord, FeedHead, JobRecord, Journal, Stored, UploadRecord, Verdicts, decode,
+    Cut, DoubtRecord, EntryRecord, FeedHead, JobRecord, Journal, Stored, UploadRecord, Verdicts,
+    decode,
 };
 use crate::time::Time;
 
@@ -42,8 +43,12 @@ pub struct LedgerRecords {
 /// Proving's part of the records.
 #[derive(Debug, Default)]
 pub struct ProvingRecords {
-    /// Of each run that has no receipt yet.
+    /// Of each run that has no receipt yet, or is unsolved.
     pub journals: BTreeMap<Id, Journal>,
+    /// The runs whose journals have stayed after their receipts, for a damaged key.
+    pub unsolved: BTreeSet<Id>,
+    /// By key.
+    pub doubts: BTreeMap<String, DoubtRecord>,
     /// The keys of entries whose run has its receipt.
     pub strays: Vec<String>,
     /// Without those of the archive, until they are loaded.
@@ -123,7 +128,7 @@ impl Records {
             }
             // Its key keeps its place in the feed, and its worker out.
             ["verdict", ..] => {}
-            ["run" | "upload" | "proven" | "time-left", _] => {}
+            ["run" | "doubt" | "upload" | "proven" | "time-left", _] => {}
             // It keeps its place in the feed, and fails when it is read.
             ["receipt", number] => {
                 let damaged = Stored::Lost(key.into());
@@ -157,6 +162,12 @@ impl Records {
                 self.proving.journals.insert(id.parse()?, journal);
             }
             ["entry", run, number] => self.add_entry(run, number, Some(decode(value)?))?,
+            // All that matters is in the key, which sorts after its run's.
+            ["unsolved", run] => {
+                let run = Some(run.parse()?).filter(|run| self.proving.journals.contains_key(run));
+                self.proving.unsolved.extend(run);
+            }
+            ["doubt", _] => drop(self.proving.doubts.insert(key.into(), decode(value)?)),
             ["verdict", ..] => self.proving.verdicts.add(key, value)?,
             ["verdict-page-count"] => self.proving.verdicts.pages = decode(value)?,
             ["receipt", number] => {

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
-use shardproof_accountable::{self as accountable, Body, Head, Record};
+use shardproof_accountable::{self as accountable, Body, Head, Record, Testimony};
 use shardproof_circuit::Digest;
 use shardproof_protocol::{Address, Id, JobName, Verdict, api::VerdictSummary};
 use shardproof_prover::{Outline, Plan};
@@ -141,6 +141,25 @@ impl Journal {
     fn readable(&self) -> impl Iterator<Item = &EntryRecord> {
         self.entries.iter().map_while(Option::as_ref)
     }
+}
+
+/// Replies to one request that wait for their replay, with all else that it takes.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct DoubtRecord {
+    /// The run, which may have no record yet, or none any more.
+    pub job: JobName,
+    /// The digest of its `CutKey`.
+    pub cut: Digest,
+    /// Whose folder holds the slices.
+    pub upload: Id,
+    /// Encoded.
+    pub request: Bytes,
+    /// With only the digests of their answers.
+    pub replies: Vec<Testimony>,
+    /// For each input that the request reads, its key in the blob store and its length.
+    pub inputs: Vec<(String, u64)>,
+    /// What the replay takes.
+    pub memory_bytes: u64,
 }
 
 /// It is made only from the judge's verdict, or read back, and a worker is banned only by one.

@@ -93,7 +93,7 @@ impl CatchUp {
         let is_superseded = |key: &&String| match key.split('/').collect::<Vec<_>>()[..] {
             ["job", tenant, batch] => batch.parse().is_ok_and(|batch| is_archived(tenant, batch)),
             ["receipt", number] => number.parse().is_ok_and(|number: u64| number < shelved),
-            ["run" | "entry", run, ..] => is_over(run),
+            ["run" | "entry" | "unsolved", run, ..] => is_over(run),
             // Its id may since have named a job, whose folder has been collected.
             ["upload", _] => true,
             _ => false,

@@ -5,6 +5,7 @@ mod alone;
 mod audits;
 mod blame;
 mod hostile;
+mod late_trials;
 mod ledger;
 mod planning;
 mod quota;

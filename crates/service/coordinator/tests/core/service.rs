@@ -78,7 +78,7 @@ impl Service {
         };
         (0..workers).for_each(|worker| service.join(worker));
         service.run(SECOND, truth).await;
-        service.submit().await;
+        service.submit(0).await;
         service
     }
 
@@ -88,12 +88,12 @@ impl Service {
         self.sessions.insert(self.core.join(address(worker), hello).unwrap(), worker);
     }
 
-    async fn submit(&mut self) {
+    pub async fn submit(&mut self, batch: u64) {
         let (public, prior, slices) =
             (self.cut.public.clone(), Prior::default(), slices(&self.cut));
         let statement = Statement::new(CIRCUIT, 1, &public);
         let opened =
-            self.core.ledger(|l| l.open("tenant", 0, statement, public.clone(), None, &prior));
+            self.core.ledger(|l| l.open("tenant", batch, statement, public.clone(), None, &prior));
         let id = opened.unwrap().unwrap();
         for (slice, bytes) in slices.iter().zip(&self.cut.slices) {
             self.shop.blobs.put(&keys::pack(id, slice.pack), bytes.clone().into()).await.unwrap();

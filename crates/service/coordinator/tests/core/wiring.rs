@@ -456,44 +456,12 @@ async fn a_receipt_waits_a_day_for_that() {
     for (hours, receipts) in [(23, 0), (1, 1)] {
         service.now += hours * 3600 * SECOND;
         service.run(SECOND, truth).await;
-        assert_eq!(service.core.keep().journals.len(), 1 - receipts);
+        assert_eq!(service.core.proving(|it| it.feed_head().count), receipts);
     }
-}
-
-#[tokio::test]
-#[should_panic(expected = "known issue")]
-async fn a_liar_is_convicted_however_late_its_key_is_mended() {
-    let mut service = with_damaged_shards().await;
-    service.now += 25 * 3600 * SECOND;
-    service.run(SECOND, truth).await;
-    for shard in service.cut.shards.clone() {
-        service.shop.blobs.put(&keys::key(Digest::of(&shard)), shard.into()).await.unwrap();
-    }
-    service.run(70 * SECOND, truth).await;
-    assert!(service.faulty() == 1, "known issue: the receipt has replaced the journal");
 }
 
 #[tokio::test]
 #[should_panic(expected = "known issue")]
 async fn all_junk_convicts_however_fast_it_comes() {
     assert!(flooded_with_junk().await.faulty() == 400, "known issue: some was dropped unjudged");
-}
-
-#[tokio::test]
-#[should_panic(expected = "known issue")]
-async fn junk_convicts_though_the_leader_changes_before_its_replay() {
-    let mut service = Service::start(0).await;
-    service.run(20 * MILLISECOND, truth).await;
-    let run = service.core.proving(|it| it.demands()[0].workload.job.run);
-    let request = service.core.proving(|it| it.request(run, 0).0.digest());
-    let junk = Reply::sign(&Identity::from_seed([1; 32]), request, "junk".into());
-    let answered = Answered { run, barrier: 0, chunk: 0, rivals: Default::default() };
-    service.core.proving(|it| it.replied(answered, junk));
-    service.holds = |_| true;
-    service.run(SECOND, truth).await;
-    service.core = service.store.elect(service.now, &service.cut).unwrap();
-    service.tasks.clear();
-    service.holds = |_| false;
-    service.run(SECOND, truth).await;
-    assert!(service.faulty() == 1, "known issue: the junk was only in the leader's memory");
 }

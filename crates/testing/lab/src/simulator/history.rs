@@ -231,6 +231,11 @@ impl World {
             "no end in sight. Waiting: {waiting:?}. Not collected: {litter:?}. \
              If there is neither, a last read is refused, or a feed lacks what was recorded"
         );
+        // The operator mends the keys that a liar's trial waits for, once nothing else is left to do.
+        let is_kept = |key: &String| key.starts_with("unsolved/") || key.starts_with("doubt/");
+        if waiting.is_empty() && litter.iter().any(is_kept) {
+            self.put_keys()?;
+        }
         if waiting.is_empty() && litter.is_empty() {
             self.read_everything();
         }

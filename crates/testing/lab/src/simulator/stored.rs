@@ -188,8 +188,11 @@ impl World {
 
     /// What is yet to be collected.
     pub(super) fn litter(&self) -> Result<Vec<String>> {
-        let is_passing =
-            |key: &&String| ["run/", "entry/", "upload/"].iter().any(|kind| key.starts_with(kind));
+        let is_passing = |key: &&String| {
+            ["run/", "entry/", "upload/", "doubt/", "unsolved/"]
+                .iter()
+                .any(|kind| key.starts_with(kind))
+        };
         let mut litter: Vec<_> = self.metadata.records.keys().filter(is_passing).cloned().collect();
         for folder in [keys::UPLOADS, keys::JOURNALS] {
             litter.extend(at_once(self.blobs().list(folder))?);

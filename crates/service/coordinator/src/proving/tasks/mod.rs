@@ -4,6 +4,7 @@
 
 mod account;
 mod audit;
+mod doubt;
 
 use std::{panic::AssertUnwindSafe, sync::Arc};
 
@@ -26,7 +27,7 @@ use crate::{
     Workshop, evidence, keys,
     panics::Panic,
     proofs::Proved,
-    records::{Journal, Manifest, Stored},
+    records::{DoubtRecord, Journal, Manifest, Stored},
     setback::Setback,
     spec::RunSpec,
 };
@@ -48,6 +49,8 @@ pub enum Work {
     Compute(Compute),
     /// Store the evidence of these lies. The run waits with what it has learnt.
     File(Vec<(Verdict, Evidence)>, Box<Computed>),
+    /// Replay doubted replies apart from their run, and store the evidence.
+    Judge(Box<DoubtRecord>),
     /// Store the body of a journal's record.
     Put(String, Bytes),
     /// Store a proof.
@@ -66,6 +69,7 @@ pub enum Done {
     Loaded(Box<(Run, Places)>),
     Computed(Box<Outcome>),
     Filed(Vec<Conviction>),
+    Judged(Vec<Conviction>),
     Put,
     Proved(Proved),
     Audited(Audited),
@@ -102,6 +106,7 @@ impl Work {
             Self::Load(load) => Done::Loaded(Box::new(load.run(shop).await?)),
             Self::Compute(compute) => Done::Computed(Box::new(compute.run(shop).await?)),
             Self::File(lies, _) => Done::Filed(file(shop, lies).await?),
+            Self::Judge(doubt) => Done::Judged(doubt::judge(shop, doubt).await?),
             Self::Put(key, bytes) => {
                 shop.blobs.put(key, bytes.clone()).await.map(|()| Done::Put)?
             }
@@ -125,26 +130,32 @@ impl Compute {
         Self { computation: Arc::new(computation), sources: sources.unwrap_or_default() }
     }
 
-    async fn run(&self, shop: &Workshop) -> Result<Outcome, Setback> {
+    fn memory_bytes(&self) -> Option<u64> {
         let bytes = self.sources.iter().map(|(_, source)| source.bytes).sum();
-        let _memory = match self.computation.reads() {
-            Some(reads) => Some(shop.memory.take(reads.footprint.memory_bytes(bytes)).await),
+        Some(self.computation.reads()?.footprint.memory_bytes(bytes))
+    }
+
+    async fn run(&self, shop: &Workshop) -> Result<Outcome, Setback> {
+        let _memory = match self.memory_bytes() {
+            Some(bytes) => Some(shop.memory.take(bytes).await),
             None => None,
         };
-        // The task is tried again, and holds no memory meanwhile.
-        let inputs = self.sources.iter().map(async |(kind, source)| {
-            let store = if kind.is_key() { &shop.key_blobs } else { &shop.blobs };
-            let read =
-                store.at_most(source.bytes).impatient().get(&source.key, source.digest).await;
-            read.map_err(|error| match kind.is_key() {
-                true => Setback::of_key(source.digest, error),
-                false => error.into(),
-            })
-        });
-        let (inputs, computation) =
-            (try_join_all(inputs.collect::<Vec<_>>()).await?, self.computation.clone());
+        let (inputs, computation) = (fetch(shop, &self.sources).await?, self.computation.clone());
         Ok(shop.compute_for(computation.cost(), move || computation.run(inputs)).await??)
     }
+}
+
+/// It gives up soon: its task is tried again, and holds no memory meanwhile.
+async fn fetch(shop: &Workshop, sources: &[(InputKind, Source)]) -> Result<Vec<Bytes>, Setback> {
+    let inputs = sources.iter().map(async |(kind, source)| {
+        let store = if kind.is_key() { &shop.key_blobs } else { &shop.blobs };
+        let read = store.at_most(source.bytes).impatient().get(&source.key, source.digest).await;
+        read.map_err(|error| match kind.is_key() {
+            true => Setback::of_key(source.digest, error),
+            false => error.into(),
+        })
+    });
+    try_join_all(inputs.collect::<Vec<_>>()).await
 }
 
 impl Load {

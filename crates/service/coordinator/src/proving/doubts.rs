@@ -1,0 +1,60 @@
+//! A doubted reply is in no journal, so it has a record of its own until it has been replayed.
+//!
+//! Nothing waits for that record. The next leader replays it by itself, whatever has become of its run.
+
+use shardproof_circuit::Digest;
+use shardproof_protocol::Id;
+use shardproof_store::Write;
+
+use super::{
+    Event, Proving,
+    tasks::{Task, Work},
+};
+use crate::records::{DoubtRecord, encode, key};
+
+/// Anybody can sign junk, so only so many are on record. Further ones are replayed from memory.
+const MOST_ON_RECORD: usize = 2048;
+/// Those of a cut with a damaged key may stay for good, and must leave room for the others.
+const MOST_OF_A_CUT: usize = 512;
+
+/// A record, as the task that replays it holds it.
+pub struct Doubt {
+    key: String,
+    pub record: DoubtRecord,
+    /// Whether its replay has met a damaged key.
+    pub lacks_key: bool,
+}
+
+impl Proving {
+    pub(super) fn record_doubt(&mut self, task: &Task, record: DoubtRecord) {
+        let of_its_cut = self.doubts.values().filter(|it| it.record.cut == record.cut);
+        // A reply that differs from a convict's is no sign of a new lie.
+        let is_explained = record.replies.iter().any(|it| self.convicts.contains(&it.worker));
+        if !is_explained && self.doubts.len() < MOST_ON_RECORD && of_its_cut.count() < MOST_OF_A_CUT
+        {
+            let value = encode(&record);
+            let key = key::doubt(Digest::of(&value));
+            self.emit(Event::Commit(vec![Write::Put(key.clone(), value)]));
+            self.doubts.insert(task.number, Doubt { key, record, lacks_key: false });
+        }
+    }
+
+    /// An earlier leader has recorded it.
+    pub(super) fn take_over_doubt(&mut self, key: String, record: DoubtRecord) {
+        let task = self.task(record.job.run, Work::Judge(Box::new(record.clone())));
+        self.doubts.insert(task.number, Doubt { key, record, lacks_key: false });
+        self.later.0.push_back(task);
+    }
+
+    /// The task is over, and its verdicts have been committed.
+    pub(super) fn close_doubt(&mut self, task: u64) {
+        if let Some(Doubt { key, .. }) = self.doubts.remove(&task) {
+            self.emit(Event::Commit(vec![Write::Delete(key)]));
+        }
+    }
+
+    /// Those whose slices a replay has yet to read.
+    pub(super) fn doubted_uploads(&self) -> impl Iterator<Item = Id> {
+        self.doubts.values().map(|it| it.record.upload)
+    }
+}

@@ -1,0 +1,170 @@
+//! A lie is judged though its replay must wait: for another leader, or for a damaged key.
+
+use shardproof_accountable::Rivals;
+use shardproof_circuit::Digest;
+use shardproof_coordinator::{
+    keys,
+    proving::Work,
+    time::{MILLISECOND, SECOND},
+};
+use shardproof_protocol::{Identity, Reply, Request};
+use shardproof_scheduler::Answered;
+
+use crate::service::{CHUNKS, Service, truth};
+
+const DAY: u64 = 24 * 3600 * SECOND;
+
+fn first_lies(worker: u8, request: &Request) -> Vec<u32> {
+    vec![(request.place.chunk + u32::from(worker == 0)) % CHUNKS]
+}
+
+impl Service {
+    fn change_leader(&mut self) {
+        self.core = self.store.elect(self.now, &self.cut).unwrap();
+        (self.tasks, self.sessions) = Default::default();
+        self.holds = |_| false;
+    }
+
+    fn dismiss_workers(&mut self) {
+        while let Some((session, _)) = self.sessions.pop_first() {
+            self.core.fleet(|fleet| fleet.leave(session));
+        }
+    }
+
+    async fn set_shards(&self, value: fn(&[u8]) -> &[u8]) {
+        for shard in &self.cut.shards {
+            let value = value(shard).to_vec().into();
+            self.shop.blobs.put(&keys::key(Digest::of(shard)), value).await.unwrap();
+        }
+    }
+
+    async fn damage_shards(&self) {
+        self.set_shards(|_| b"damaged").await
+    }
+
+    /// Until each task that waits for them has been tried again.
+    async fn mend_shards(&mut self) {
+        self.set_shards(|sound| sound).await;
+        self.now += 60 * SECOND;
+        self.run(5 * SECOND, truth).await;
+    }
+
+    fn sign_junk(&mut self, is_one_on_time: bool) {
+        let run = self.core.proving(|it| it.demands()[0].workload.job.run);
+        let request = self.core.proving(|it| it.request(run, 0).0.digest());
+        let junk = Reply::sign(&Identity::from_seed([1; 32]), request, "junk".into());
+        let rivals = Rivals { late: Vec::new(), is_one_on_time };
+        self.core.proving(|it| it.replied(Answered { run, barrier: 0, chunk: 0, rivals }, junk));
+    }
+
+    fn receipts(&mut self) -> u64 {
+        self.core.proving(|it| it.feed_head().count)
+    }
+
+    fn keeps_nothing(&self) -> bool {
+        let kinds = ["run/", "entry/", "doubt/", "unsolved/"];
+        !self.store.0.keys().any(|key| kinds.iter().any(|kind| key.starts_with(kind)))
+    }
+}
+
+#[tokio::test]
+async fn junk_convicts_though_the_leader_changes_before_its_replay() {
+    for is_one_on_time in [false, true] {
+        let mut service = Service::start(0).await;
+        service.run(20 * MILLISECOND, truth).await;
+        service.sign_junk(is_one_on_time);
+        service.holds = |_| true;
+        service.run(SECOND, truth).await;
+        service.change_leader();
+        service.run(SECOND, truth).await;
+        assert_eq!(service.faulty(), 1);
+        service.join(0);
+        service.run(15 * SECOND, truth).await;
+        assert!(service.is_proved() && service.keeps_nothing());
+    }
+}
+
+#[tokio::test]
+async fn a_liar_is_convicted_however_late_its_key_is_mended() {
+    for (is_junk, has_new_leader) in [(false, false), (false, true), (true, false), (true, true)] {
+        let mut service = Service::start(if is_junk { 0 } else { 4 }).await;
+        service.damage_shards().await;
+        service.run(20 * MILLISECOND, first_lies).await;
+        if is_junk {
+            service.sign_junk(false);
+        }
+        service.run(2 * SECOND, first_lies).await;
+        service.core.ledger(|l| l.skip("tenant", 0)).unwrap();
+        for _ in 0..3 {
+            service.now += DAY;
+            service.run(SECOND, truth).await;
+            assert_eq!((service.faulty(), service.receipts()), (0, 1));
+            if has_new_leader {
+                service.change_leader();
+            }
+            assert_eq!(service.core.keep().uploads.len(), 1);
+        }
+        service.mend_shards().await;
+        assert_eq!((service.faulty(), service.receipts()), (1, 1), "{is_junk} {has_new_leader}");
+        assert!(service.keeps_nothing() && service.core.keep().uploads.is_empty());
+    }
+}
+
+/// Each run has one worker, who lies in it.
+#[tokio::test]
+async fn so_are_those_of_many_runs_and_then_the_circuit_gets_no_more_until_it_is_mended() {
+    const KEPT: u8 = 8 + 32;
+    let mut service = Service::start(0).await;
+    service.damage_shards().await;
+    for batch in 0..=KEPT {
+        service.join(batch);
+        service.run(SECOND, |_, it| vec![(it.place.chunk + 1) % CHUNKS]).await;
+        assert_eq!(service.core.overview().failed_attempts, u64::from(KEPT.min(batch + 1)));
+        service.core.ledger(|l| l.skip("tenant", batch.into())).unwrap();
+        service.dismiss_workers();
+        if batch < KEPT {
+            service.submit(u64::from(batch) + 1).await;
+        }
+    }
+    service.change_leader();
+    service.run(5 * SECOND, truth).await;
+    service.mend_shards().await;
+    assert_eq!((service.faulty(), service.receipts()), (KEPT.into(), u64::from(KEPT) + 1));
+    assert!(service.keeps_nothing());
+    service.join(KEPT);
+    service.submit(u64::from(KEPT) + 1).await;
+    service.run(5 * SECOND, truth).await;
+    assert!(service.is_proved());
+}
+
+/// Only so many cancelled runs of a tenant get an audit.
+#[tokio::test]
+async fn blame_that_a_cancel_and_a_crash_cut_short_is_finished_however_many_runs_wait() {
+    const RUNS: u8 = 12;
+    let mut service = Service::start(0).await;
+    service.holds = |task| matches!(task.work, Work::File(..));
+    for batch in 0..RUNS {
+        service.join(batch);
+        service.run(SECOND, |_, it| vec![(it.place.chunk + 1) % CHUNKS]).await;
+        let batch = u64::from(batch);
+        service.core.ledger(|l| l.cancel("tenant", batch).and(l.skip("tenant", batch))).unwrap();
+        service.dismiss_workers();
+        service.submit(batch + 1).await;
+    }
+    service.run(SECOND, truth).await;
+    service.change_leader();
+    service.run(5 * SECOND, truth).await;
+    assert_eq!((service.faulty(), service.receipts()), (RUNS.into(), RUNS.into()));
+}
+
+/// A chunk of a bad witness fails its checks with true answers.
+#[tokio::test]
+async fn a_suspect_whose_trial_waits_for_a_key_is_not_left_idle() {
+    let mut service = Service::start(1).await;
+    service.damage_shards().await;
+    service.run(2 * SECOND, first_lies).await;
+    assert_eq!(service.core.overview().failed_attempts, 1);
+    service.submit(1).await;
+    service.run(5 * SECOND, truth).await;
+    assert!(service.is_proved());
+}
