@@ -77,10 +77,46 @@ impl Promised {
 
     /// `paid` is the worker's part of the run's receipt. Any line but `late` accounts for an answer.
     pub fn shortfall(&self, paid: &Payslip) -> Option<Shortfall> {
-        let mut lines = BTreeMap::<_, usize>::new();
-        for &(chunk, barrier, _) in paid.lines.iter().filter(|line| line.2 != Credit::Late) {
-            *lines.entry((chunk, barrier)).or_default() += 1;
+        self.shortfall_after(paid, &[], &BTreeSet::new())
+    }
+
+    /// The same for a market, which may also hold `later` receipts of the run, and have `settled`
+    /// claims of this worker on it.
+    pub fn shortfall_after(
+        &self,
+        paid: &Payslip,
+        later: &[Payslip],
+        settled: &BTreeSet<Settled>,
+    ) -> Option<Shortfall> {
+        let sum = |in_full| Settled::total(settled.iter().filter(|it| it.in_full == in_full));
+        // What was paid in full is set off against the receipt, so the worker has the greater of them.
+        let advance = sum(true);
+        let beyond = |told| {
+            let measures = worth(told).into_iter().zip(worth(paid));
+            measures.map(|(told, paid)| told.saturating_sub(paid.max(advance)))
+        };
+        let missing = self.missing(paid, later);
+        let cost = paid.cost(missing.iter().map(|it| it.1));
+        let cost = cost.saturating_sub(advance.saturating_sub(paid.earned()));
+        let cost = self.payslips.iter().flat_map(beyond).fold(cost, u64::max);
+        let cost = cost.saturating_sub(sum(false));
+        let stands = cost > 0 || settled.is_empty() && !missing.is_empty();
+        stands.then_some(Shortfall { receipt: paid.receipt, missing, cost })
+    }
+
+    /// Lies are accepted too. So an answer is owed nothing if any receipt of the run leaves it
+    /// unchecked, or forfeits its worker.
+    fn missing(&self, paid: &Payslip, later: &[Payslip]) -> Vec<(u32, u32)> {
+        let all = || self.payslips.iter().chain(later).chain([paid]);
+        if all().flat_map(|it| &it.lines).any(|line| line.2 == Credit::Forfeited) {
+            return Vec::new();
         }
+        let mut lines = count(paid, Credit::is_earned);
+        let mut unchecked = BTreeMap::<_, usize>::new();
+        for (place, count) in all().flat_map(|it| count(it, |it| it == Credit::Unchecked)) {
+            unchecked.entry(place).and_modify(|most| *most = count.max(*most)).or_insert(count);
+        }
+        unchecked.into_iter().for_each(|(place, count)| *lines.entry(place).or_default() += count);
         let mut missing = Vec::new();
         for &Accepted(chunk, barrier, _) in &self.accepted {
             match lines.entry((chunk, barrier)).or_default() {
@@ -88,28 +124,17 @@ impl Promised {
                 left => *left -= 1,
             }
         }
-        let beyond = |told| {
-            worth(told).into_iter().zip(worth(paid)).map(|(told, paid)| told.saturating_sub(paid))
-        };
-        let costs = self.payslips.iter().flat_map(beyond);
-        let cost = costs.fold(paid.cost(missing.iter().map(|it| it.1)), u64::max);
-        (cost > 0 || !missing.is_empty()).then_some(Shortfall {
-            receipt: paid.receipt,
-            missing,
-            cost,
-        })
+        missing
     }
 }
 
-impl Shortfall {
-    /// What is left of it after these claims, which are of its worker and run. One that was paid in
-    /// full is set off against the receipt first, which is `paid`.
-    pub fn after(self, settled: &BTreeSet<Settled>, paid: &Payslip) -> Option<Self> {
-        let sum = |in_full| Settled::total(settled.iter().filter(|it| it.in_full == in_full));
-        let cost = self.cost.saturating_sub(sum(true).saturating_sub(paid.earned()));
-        let cost = cost.saturating_sub(sum(false));
-        (cost > 0 || settled.is_empty()).then_some(Self { cost, ..self })
+/// How many such lines each chunk has at each barrier.
+fn count(payslip: &Payslip, counts: fn(Credit) -> bool) -> BTreeMap<(u32, u32), usize> {
+    let mut lines = BTreeMap::new();
+    for &(chunk, barrier, _) in payslip.lines.iter().filter(|line| counts(line.2)) {
+        *lines.entry((chunk, barrier)).or_default() += 1;
     }
+    lines
 }
 
 /// What a market may pay for, from the most generous to the least: all that is earned, that of a
@@ -154,5 +179,37 @@ mod tests {
         let told = [Says::Payslip(payslip(&[(0, 0, Credit::Used), (0, 1, Credit::Late)]))];
         assert_eq!(shortfall(&told, &[(0, 0, Credit::Used)]), None);
         assert_eq!(shortfall(&told, &[(0, 0, Credit::Unchecked)]), Some((Vec::new(), 100)));
+    }
+
+    fn promised(accepted: &[Accepted], payslips: &[Payslip]) -> Promised {
+        let job = JobName { tenant: "north".into(), batch: 0, run: Id::default() };
+        Promised { job, accepted: accepted.iter().copied().collect(), payslips: payslips.into() }
+    }
+
+    #[test]
+    fn an_accepted_answer_that_another_receipt_of_its_run_does_not_credit_is_owed_nothing() {
+        let (accepted, none) = ([Accepted(5, 1, 1)], BTreeSet::new());
+        for (credit, owed) in
+            [(Credit::Used, Some(10)), (Credit::Forfeited, None), (Credit::Unchecked, None)]
+        {
+            let (first, other) = (payslip(&[]), [payslip(&[(5, 1, credit)])]);
+            let by_receipt = promised(&accepted, &[]).shortfall_after(&first, &other, &none);
+            let by_payslip = promised(&accepted, &other).shortfall(&first);
+            assert_eq!([by_receipt, by_payslip].map(|it| it.map(|it| it.cost)), [owed; 2]);
+        }
+    }
+
+    #[test]
+    fn a_claim_that_was_paid_in_full_does_not_stand_again_however_its_run_ends() {
+        let told = payslip(&[(0, 0, Credit::Used), (0, 1, Credit::Used)]);
+        let promised = promised(&[Accepted(0, 0, 1), Accepted(0, 1, 2)], &[told]);
+        let unproved = Payslip { proved: false, ..payslip(&[(0, 0, Credit::Used)]) };
+        for receipt in [unproved, payslip(&[(0, 0, Credit::Redone)])] {
+            let owed = |cost| {
+                let settled = [Settled { cost, in_full: true, ..Settled::default() }].into();
+                promised.shortfall_after(&receipt, &[], &settled).map(|it| it.cost)
+            };
+            assert_eq!((owed(110), owed(103)), (None, Some(7)));
+        }
     }
 }
