@@ -161,7 +161,7 @@ fn notes(notes: &[SignedNote; 2]) {
     let [accepted, payslip] = notes.each_ref().map(|note| serde_json::to_string(note).unwrap());
     let record =
         format!("{{\"note\":{payslip}}}\n{{\"computed\":1}}\n{{\"next_receipt\":1}}\n{{\"no");
-    let mail = pb::Mail { notes: vec![accepted], next_receipt: Some(2) }.encode_to_vec();
+    let mail = pb::Mail { notes: vec![accepted], next_receipt: Some(2), ..Default::default() }.encode_to_vec();
     seed("notes", [record.as_bytes(), &mail, payslip.as_bytes()].join(SEPARATOR));
 }
 

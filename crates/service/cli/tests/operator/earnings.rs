@@ -12,6 +12,7 @@ use shardproof_protocol::{
 };
 use shardproof_worker::{Entry, RECORD_FILE, read_record};
 
+use crate::restore::copy;
 use crate::rig::{Rig, WORKERS, until};
 
 impl Rig {
@@ -205,6 +206,30 @@ async fn a_claim_stands_against_a_receipt_that_is_worth_less_than_its_payslip() 
         let owed = rig.claim(i32::from(at == 0), "feed.json")["owed"].take();
         assert_eq!(owed.as_array().unwrap().len(), usize::from(at > 0));
     }
+}
+
+/// Its folder is put back to before the restore, as if it had left just before the receipt.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_worker_that_was_away_across_a_restore_gets_the_payslip_of_a_number_that_it_is_past() {
+    let rig = Rig::start(1, "", None).await;
+    copy(&rig, "coordinator-0", "backup").await;
+    rig.submit(0).await;
+    rig.paid(&rig.receipts(1).await).await;
+    let file = |seat, name| rig.folder.path(&format!("workers/{seat}/{name}"));
+    let places = Vec::from_iter((0..WORKERS).map(|seat| fs::read(file(seat, "earnings-place"))));
+
+    copy(&rig, "backup", "coordinator-0").await;
+    rig.submit(0).await;
+    let (feed, workers) = (rig.receipts(1).await, rig.cluster.fleet.workers());
+    rig.paid(&feed).await;
+    for (seat, place) in places.into_iter().enumerate() {
+        let Ok(place) = place else { continue };
+        workers[seat].process.kill();
+        fs::write(file(seat, "earnings-place"), place).unwrap();
+        fs::write(file(seat, RECORD_FILE), "").unwrap();
+        workers[seat].process.restart().unwrap();
+    }
+    rig.paid(&feed).await;
 }
 
 /// After a restore another run takes the number of the payslip's receipt, and its own run ends again.

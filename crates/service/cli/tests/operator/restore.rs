@@ -9,7 +9,7 @@ use shardproof_protocol::{Identity, KeyFile};
 use crate::rig::{Rig, get};
 
 /// Stops the coordinator, and puts a copy of one folder in the place of another.
-async fn copy(rig: &Rig, from: &str, to: &str) {
+pub async fn copy(rig: &Rig, from: &str, to: &str) {
     let (process, to) = (&rig.cluster.coordinators[0].process, rig.folder.path(to));
     process.kill();
     drop(fs::remove_dir_all(&to));

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use shardproof_protocol::api::ApiError;
-use shardproof_protocol::wire::pb::Mail;
+use shardproof_protocol::wire::pb::{Cursor, Mail};
 use shardproof_protocol::{Address, Hello, Order, Report};
 use tokio::sync::{mpsc, watch};
 
@@ -63,7 +63,7 @@ impl Term for Leading {
         Ok(Box::new(self.leader.join(worker, hello, orders).await?))
     }
 
-    fn notes(&self, worker: Address, from: Option<u64>) -> mpsc::Receiver<Mail> {
+    fn notes(&self, worker: Address, from: Cursor) -> mpsc::Receiver<Mail> {
         self.payroll.clone().open(worker, from)
     }
 

@@ -17,7 +17,7 @@ use std::sync::Arc;
 use anyhow::Context;
 use async_trait::async_trait;
 use shardproof_protocol::api::ApiError;
-use shardproof_protocol::wire::pb::Mail;
+use shardproof_protocol::wire::pb::{Cursor, Mail};
 use shardproof_protocol::{Address, Admission, Hello, Order, Report};
 use shardproof_store::Blobs;
 use tokio::net::TcpListener;
@@ -49,7 +49,7 @@ pub trait Term: Send + Sync {
     ) -> Result<Box<dyn Reports>, ApiError>;
 
     /// A worker's notes about its pay, with its payslips from receipt `from` on.
-    fn notes(&self, worker: Address, from: Option<u64>) -> mpsc::Receiver<Mail>;
+    fn notes(&self, worker: Address, from: Cursor) -> mpsc::Receiver<Mail>;
 
     /// Fails if the worker has seen a mark that the stores have lost.
     async fn hear(&self, _worker: Address, _token: &str) -> Result<(), ApiError> {

@@ -63,11 +63,11 @@ impl Session {
     }
 
     /// Passes on the worker's notes about its pay. A coordinator of an earlier build has none.
-    pub fn ask_for_notes(&mut self, next_receipt: Option<u64>, to: mpsc::Sender<pb::Mail>) {
+    pub fn ask_for_notes(&mut self, place: pb::Cursor, to: mpsc::Sender<pb::Mail>) {
         let Line { client, login } = self.line.clone();
         let mut client = client.max_decoding_message_size(MAX_MAIL_BYTES);
         self.notes = Some(AbortOnDropHandle::new(tokio::spawn(async move {
-            let Ok(mail) = client.notes(login.call(pb::Cursor { next_receipt })).await else {
+            let Ok(mail) = client.notes(login.call(place)).await else {
                 return tracing::info!("this coordinator sends no notes about pay");
             };
             let mut mail = mail.into_inner();

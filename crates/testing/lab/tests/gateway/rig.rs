@@ -167,7 +167,7 @@ impl Term for Puppet {
     fn notes(
         &self,
         _: Address,
-        _: Option<u64>,
+        _: shardproof_protocol::wire::pb::Cursor,
     ) -> mpsc::Receiver<shardproof_protocol::wire::pb::Mail> {
         mpsc::channel(1).1
     }
