@@ -10,7 +10,13 @@
 
 **Test.** `a_backups_earlier_job_does_not_take_the_place_of_one_that_format_6_had_lost` in `store/tests/sealed.rs`.
 
-## Still open
+## The same in format 7
 
-The tester of this fix found its twin in format 7. If the bucket's marks are older than a damaged metadata store, `restore --accept-loss` takes their value of each unreadable record, and so can bring back a cancelled job.
-No fix has been tried. Giving up every such job would also drop those that the older mark has as published, so the restore should keep only final ones. `nor_does_the_earlier_job_of_a_bucket_that_was_put_back` is expected to fail.
+**How it showed.** The tester of that fix found its twin. The bucket's marks were older than a damaged metadata store. `restore --accept-loss` took their value of each unreadable record, and so brought back a cancelled job.
+Of two sound copies of a job that differed it took the first, which could do the same.
+
+**Fix.** Where the sum does not vouch for the records, a job that is unreadable, or whose copies differ, is given up and named. But a proved or skipped job never changes. So one that is final in either copy, in the older mark or in the backup is kept, and also replaces an earlier value in the store.
+
+**Tests.** `store/tests/sealed.rs`: `nor_does_the_earlier_job_of_a_bucket_that_was_put_back` and the next. `api/restoring.rs`: `of_jobs_that_only_old_marks_have_a_final_one_is_kept_and_a_replaced_one_is_not`.
+
+**Cost.** The tenant must send such a job again even if the older value was its latest.

@@ -609,7 +609,6 @@ async fn a_backups_earlier_job_does_not_take_the_place_of_one_that_format_6_had_
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue")]
 async fn nor_does_the_earlier_job_of_a_bucket_that_was_put_back() {
     let stores = Stores::new().await;
     stores.commit(vec![put("job/0", "cancelled")]).await;
@@ -624,7 +623,40 @@ async fn nor_does_the_earlier_job_of_a_bucket_that_was_put_back() {
     let (raw, blobs) = (stores.raw.clone(), earlier.blobs.clone());
     let from = Restoring::look(raw, blobs, worth, None, <_>::default(), 1).await.unwrap();
     assert!(from.losses().contains(&"the latest value of job/0".into()));
-    assert!(!from.records().contains_key("job/0"), "known issue: the cancelled job is back");
+    assert!(!from.records().contains_key("job/0"), "the cancelled job is back");
+}
+
+#[tokio::test(start_paused = true)]
+async fn nor_does_the_earlier_of_two_copies_of_a_job() {
+    let stores = Stores::new().await;
+    stores.commit(["job/0", "job/1", "other"].map(|key| put(key, "cancelled")).into()).await;
+    let earlier = [stores.stored("job/0").await, stores.stored("job/1").await];
+    stores.commit(vec![put("job/0", "published"), put("job/1", "live")]).await;
+    let [first, second] = earlier;
+    let blows =
+        [put("job/0", first), put("job/1", second), put("other", ""), put("copy/other", "")];
+    stores.raw.commit(blows.into()).await.unwrap();
+    stores.damage_marks(usize::MAX).await;
+
+    let mut restoring = stores.look().await.unwrap();
+    restoring.keep_final_jobs(|job| job == b"published");
+    assert_eq!(restoring.records()["job/0"], b"published");
+    assert_eq!(restoring.unreadable(), ["other", "job/1"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_backup_mends_a_damaged_record_of_a_later_store_whose_bucket_is_lost() {
+    let stores = Stores::new().await;
+    stores.commit(vec![put("job/0", "live")]).await;
+    let backup = stores.open().await.unwrap().0.snapshot().await.unwrap();
+    stores.commit(vec![put("job/1", "later")]).await;
+    stores.raw.commit(vec![put("job/0", ""), put("copy/job/0", "")]).await.unwrap();
+
+    let (raw, empty) = (stores.raw.clone(), Stores::new().await);
+    let from = Restoring::look(raw, empty.blobs, worth, Some(backup), <_>::default(), 1).await;
+    let from = from.unwrap();
+    assert_eq!(from.losses(), [""; 0]);
+    assert_eq!(Vec::from_iter(from.records().into_values()), [&b"live"[..], b"later"]);
 }
 
 /// The other one is written again after the upgrade, so the sum over both can never hold.

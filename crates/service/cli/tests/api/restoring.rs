@@ -208,6 +208,38 @@ async fn records_that_are_beyond_mending_are_given_up_only_on_request() {
     service.proved(1, 1).await;
 }
 
+/// The marks that are left have batch 0 as skipped, and batch 1 as live with its first statement.
+#[tokio::test]
+async fn of_jobs_that_only_old_marks_have_a_final_one_is_kept_and_a_replaced_one_is_not() {
+    let service = Service::start(Shape { workers: 0, ..SMALL }).await;
+    service.alice.skip(0).await.unwrap();
+    service.submit(1, 1).await.unwrap();
+    let stopped = service.stop().await;
+    let old = stopped.blobs.list("deployment").await.unwrap();
+    stopped.start().await;
+    service.alice.cancel(1).await.unwrap();
+    service.submit(1, 11).await.unwrap();
+    service.submit(2, 2).await.unwrap();
+
+    let stopped = service.stop().await;
+    for job in [0, 1].map(|batch| key::job("alice", batch)) {
+        stopped.set(&format!("copy/{job}"), Some(vec![0])).await;
+        stopped.set(&job, Some(vec![0])).await;
+    }
+    let marks = stopped.blobs.list("deployment").await.unwrap();
+    for mark in marks.iter().filter(|mark| !old.contains(mark)) {
+        stopped.blobs.put(mark, "damaged".into()).await.unwrap();
+    }
+    let restored = restore_with_loss(&service, stopped).await;
+    assert_eq!(code(service.submit(0, 0).await), ErrorCode::Conflict);
+    service.submit(1, 11).await.expect("the cancelled statement is back");
+    let names = |batch| restored["given_up"].to_string().contains(&key::job("alice", batch));
+    assert_eq!([0, 1].map(names), [false, true], "{restored}");
+    service.cluster.fleet.add(vec![Role::Worker]).unwrap();
+    service.proved(1, 11).await;
+    service.proved(2, 2).await;
+}
+
 #[tokio::test]
 async fn a_bucket_whose_marks_are_gone_is_taken_back_with_all_that_it_holds() {
     let service = Service::start(ARCHIVING).await;

@@ -12,6 +12,10 @@ use super::past::{HISTORY, Past, history_of};
 use super::{Pairs, REBUILT, WorthOf, format6};
 use crate::Error;
 
+/// A job that is not final may have been cancelled and replaced since. So its earlier value is worse
+/// than none: another statement would be proved under its number.
+const JOBS: &str = "job/";
+
 /// The records at some moment.
 pub(super) struct State {
     pub(super) head: Head,
@@ -27,6 +31,8 @@ pub(super) struct Choice {
     pub(super) records: Pairs,
     pub(super) losses: Vec<String>,
     pub(super) unreadable: Vec<String>,
+    /// Values that jobs have had, where the records are damaged and may lack the latest.
+    pub(super) other_jobs: Vec<(String, Vec<u8>)>,
     /// Whether the bucket has followed these records to their last mark.
     pub(super) is_in_step: bool,
     /// Whether the bucket has any mark but fences.
@@ -85,21 +91,29 @@ impl State {
         )))
     }
 
-    /// Of the metadata store and a backup.
-    pub(super) fn later(store: Option<Self>, backup: Option<Self>) -> Result<Option<Self>, Error> {
+    /// Of the metadata store and a backup, with the records of the other.
+    pub(super) fn later(
+        store: Option<Self>,
+        backup: Option<Self>,
+    ) -> Result<(Option<Self>, Pairs), Error> {
         let (store, backup) = match (store, backup) {
             (Some(store), Some(backup)) => (store, backup),
-            (store, backup) => return Ok(store.or(backup)),
+            (store, backup) => return Ok((store.or(backup), Pairs::new())),
         };
         let is_later = store.follows(&backup, ["the metadata store", "the backup"])?;
         let is_as_late = store.head.next == backup.head.next;
-        Ok(Some(if is_later && !(is_as_late && store.damage.is_some()) { store } else { backup }))
+        Ok(match is_later && !(is_as_late && store.damage.is_some()) {
+            true => (Some(store), backup.records),
+            false => (Some(backup), store.records),
+        })
     }
 }
 
 /// `given` is the later of the metadata store and the backup, and `found` are the bucket's marks.
+/// `earlier` has the records of the other of those two.
 pub(super) async fn choose(
     mut given: Option<State>,
+    earlier: Pairs,
     marks: &Marks,
     found: &[Mark],
 ) -> Result<Choice, Error> {
@@ -127,9 +141,10 @@ pub(super) async fn choose(
         latest.get_or_insert(mark);
     }
 
-    if let (Some(state), Some(marked)) = (&mut given, &marked)
+    let others = [marked.as_ref().map(|it| it.records.clone()).unwrap_or_default(), earlier];
+    if let Some(state) = &mut given
         && let Some((audit, check)) = &state.damage
-        && let Some(records) = audit.settle_with(check, &marked.records)
+        && let Some(records) = others.iter().find_map(|other| audit.settle_with(check, other))
     {
         (state.records, state.damage) = (records, None);
     }
@@ -137,11 +152,7 @@ pub(super) async fn choose(
         (Some(given), Some(marked)) => {
             let is_later = given.follows(&marked, ["the records", "the bucket's marks"])?;
             let has_all = Some(marked.head.last) == latest && marked.head.last >= given.head.last;
-            if is_later && !(given.damage.is_some() && has_all) {
-                given.with_lost_ones_of(marked)
-            } else {
-                marked
-            }
+            if is_later && !(given.damage.is_some() && has_all) { given } else { marked }
         }
         (Some(only), None) | (None, Some(only)) => only,
         (None, None) => {
@@ -149,47 +160,74 @@ pub(super) async fn choose(
             return Ok(Choice { losses: vec![loss.into()], ..Choice::default() });
         }
     };
-    if let Some((audit, _)) = &chosen.damage {
-        losses.extend(audit.unreadable.iter().map(|key| format!("the latest value of {key}")));
-        losses.push("any record that is gone or old, since the metadata store is damaged".into());
+    let State { head, records, damage } = chosen;
+    let mut choice = Choice { head, records, losses, ..Choice::default() };
+    if let Some((audit, _)) = damage {
+        choice.salvage(&audit, &others);
     }
-    let State { head, mut records, damage } = chosen;
-    let mut unreadable = damage.as_ref().map(|it| it.0.unreadable.clone()).unwrap_or_default();
-    unreadable.retain(|key| !records.contains_key(key));
-    records.extend(damage.map(|_| (REBUILT.into(), Vec::new())));
-    let is_in_step = losses.is_empty() && latest.is_some_and(|latest| latest >= head.last);
-    Ok(Choice { head, records, losses, unreadable, is_in_step, was_used: latest.is_some() })
+    choice.is_in_step = choice.losses.is_empty() && latest.is_some_and(|it| it >= head.last);
+    Ok(Choice { was_used: latest.is_some(), ..choice })
+}
+
+fn loss_of(key: &str) -> String {
+    format!("the latest value of {key}")
 }
 
 /// The kinds of record that format 6 never wrote again.
 const WRITTEN_ONCE: [&str; 3] = ["verdict/", "revoked/", "receipt/"];
 
 impl Choice {
+    /// For records that the sum does not vouch for. `others` are earlier records of their history.
+    fn salvage(&mut self, audit: &Audit, others: &[Pairs]) {
+        let is_job = |key: &str| key.starts_with(JOBS);
+        let mut lost = audit.unreadable.clone();
+        for (key, copy) in audit.differing().filter(|(key, _)| is_job(key)) {
+            self.other_jobs.extend(self.records.remove_entry(key));
+            self.other_jobs.push((key.clone(), copy.clone()));
+            lost.push(key.clone());
+        }
+        let jobs = others.iter().flatten().filter(|(key, _)| is_job(key));
+        self.other_jobs.extend(jobs.map(|(key, job)| (key.clone(), job.clone())));
+        for key in lost {
+            self.losses.push(loss_of(&key));
+            let mut earlier = others.iter().filter_map(|other| other.get(&key));
+            match earlier.find(|value| !value.is_empty() && !is_job(&key)) {
+                Some(value) => drop(self.records.insert(key, value.clone())),
+                None => self.unreadable.push(key),
+            }
+        }
+        self.losses
+            .push("any record that is gone or old, since the metadata store is damaged".into());
+        self.records.insert(REBUILT.into(), Vec::new());
+    }
+
+    /// A final job never changes, so any copy that has it has the latest value.
+    pub(super) fn keep_final_jobs(&mut self, is_final: impl Fn(&[u8]) -> bool) {
+        for (key, job) in std::mem::take(&mut self.other_jobs) {
+            if is_final(&job) && !self.records.get(&key).is_some_and(|ours| is_final(ours)) {
+                self.losses.retain(|loss| *loss != loss_of(&key));
+                self.unreadable.retain(|lost| *lost != key);
+                self.records.insert(key, job);
+            }
+        }
+    }
+
     /// Records that were lost before the upgrade come from the backup, or are given up.
     pub(super) fn end_losses_of_format_6(&mut self, backed_up: &Pairs, worth: WorthOf) {
         let found = |key: &str| backed_up.get(key).filter(|value| !value.is_empty()).cloned();
         format6::put_back(&mut self.records, worth, found);
         self.records.remove(format6::LOST);
         for key in format6::lost(&self.records, worth) {
-            self.losses.push(format!("the latest value of {key}"));
-            // It cannot be shown to be the latest, and an old job could be published over a later one.
+            self.losses.push(loss_of(&key));
             let never_changes = WRITTEN_ONCE.iter().any(|kind| key.starts_with(kind));
             if let Some(earlier) = found(&key).filter(|_| never_changes) {
                 self.records.insert(key, earlier);
             } else {
+                let job = found(&key).filter(|_| key.starts_with(JOBS));
+                self.other_jobs.extend(job.map(|job| (key.clone(), job)));
                 self.records.remove(&key);
                 self.unreadable.push(key);
             }
         }
-    }
-}
-
-impl State {
-    /// An earlier value of a record that cannot be read is better than none.
-    fn with_lost_ones_of(mut self, mut earlier: Self) -> Self {
-        for key in self.damage.iter().flat_map(|(audit, _)| &audit.unreadable) {
-            self.records.extend(earlier.records.remove_entry(key));
-        }
-        self
     }
 }

@@ -1,0 +1,11 @@
+# A restore gave up a damaged record that its backup had
+
+**Found by.** An independent review of the operator's commands.
+
+**How it showed.** The bucket was lost, and both copies of one record in etcd were damaged. `restore --from` asked for `--accept-loss`, and then dropped that circuit, verdict or published batch, although the backup held its latest value.
+
+**Cause.** Once the metadata store was found to be the later, the backup's records were set aside. Only a mark could mend the store.
+
+**Fix.** The backup mends it as a mark does. If the head's sum vouches for the result, nothing is lost. Otherwise its values are taken as [those of an older mark](bug-restore-revives-a-replaced-job.md#the-same-in-format-7) are.
+
+**Test.** `store/tests/sealed.rs`: `a_backup_mends_a_damaged_record_of_a_later_store_whose_bucket_is_lost`.
