@@ -10,8 +10,8 @@
 
 The same tester then broke this in three ways. The founder answered before the others had looked, so it now holds its answers as after a cold start. Empty stores at a new address were not covered, so a coordinator that refuses them remembers its mark for that address too. And a file of format 6, which has no times, raised a false alarm, so its marks count only for their own deployment.
 
-**What stays.** Nothing tells a standby that was never elected on the empty stores that a deployment at a new address was meant to be its own. `a_standby_refuses_a_deployment_that_was_founded_at_its_new_address` shows that, and is expected to fail.
+That left a standby that was never elected on the empty stores, if those had a new address. But a service keeps its receipt key when it moves. So a coordinator now notes each mark under that key as well as under the address, and a later deployment is refused if it shares either. A machine that is given to another service gets another key, and raises no alarm.
 
-**Test.** `store/tests/sealed.rs`: `a_coordinator_refuses_a_deployment_that_was_founded_in_the_place_of_its_own`, and the test after it.
+**Test.** `store/tests/sealed.rs`: `a_coordinator_refuses_a_deployment_that_was_founded_in_the_place_of_its_own`, and the two tests after it.
 
-**Cost.** A new deployment on etcd gives its first answer three seconds later. To start afresh at the same address, run `restore --accept-loss` or delete every coordinator's `--seen-marks`. Deleting one is no longer enough.
+**Cost.** A new deployment on etcd gives its first answer three seconds later. To start afresh at the same address or with the same receipt key, run `restore --accept-loss` or delete every coordinator's `--seen-marks`. Deleting one is no longer enough.

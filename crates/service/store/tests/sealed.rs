@@ -469,7 +469,6 @@ async fn or_at_another_address_if_it_has_refused_those_stores_while_they_were_em
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue")]
 async fn a_standby_refuses_a_deployment_that_was_founded_at_its_new_address() {
     let [lost, emptied] = [Stores::new().await, Stores::new().await];
     lost.open_with(lost.newcomer("old")).await.unwrap();
@@ -479,8 +478,10 @@ async fn a_standby_refuses_a_deployment_that_was_founded_at_its_new_address() {
     assert!(matches!(Stores::new().await.open_with(standby()).await, Err(Error::Refused(_))));
 
     emptied.open_with(emptied.newcomer("new")).await.unwrap();
+    // A machine may be given to another service, which has a key of its own.
+    emptied.open_with(standby().signing_as(b"another")).await.unwrap();
     let is_refused = emptied.open_with(standby()).await.is_err();
-    assert!(is_refused, "known issue: it leads a deployment that has taken the place of its own");
+    assert!(is_refused, "it leads a deployment that has taken the place of its own");
 }
 
 #[tokio::test(start_paused = true)]
@@ -512,7 +513,6 @@ async fn production_may_move_before_a_rehearsal_and_after_one_that_it_has_outliv
 
 /// Which mark is taken goes by the order of the addresses' hashes, so both orders are tried.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue")]
 async fn a_start_on_the_empty_stores_of_a_move_raises_no_alarm_after_a_rehearsal() {
     let mut refusals = Vec::new();
     for (home, spare) in [("first", "second"), ("second", "first")] {
@@ -533,7 +533,7 @@ async fn a_start_on_the_empty_stores_of_a_move_raises_no_alarm_after_a_rehearsal
         ));
         refusals.extend(production.copy().await.open_with(early).await.err());
     }
-    assert!(refusals.is_empty(), "known issue: a sound copy is refused: {refusals:?}");
+    assert!(refusals.is_empty(), "a sound copy is refused: {refusals:?}");
 }
 
 #[tokio::test(start_paused = true)]
