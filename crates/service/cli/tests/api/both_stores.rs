@@ -328,3 +328,27 @@ async fn nor_does_a_single_one_that_has_rehearsed_in_another_folder() {
     service.stop().await.start().await;
     service.alice.skip(0).await.unwrap();
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_client_of_restored_stores_stops_the_former_ones_unless_it_was_a_rehearsal() {
+    let former = Service::start(Shape { workers: 0, ..SMALL }).await;
+    let folder = &former.folder;
+    folder.run(0, "backup --dir cluster/coordinator-0 --out backup");
+    let batches = async |cluster: &Cluster, mark: &str| {
+        let call = reqwest::Client::new().get(format!("{}/v1/batches", cluster.urls()[0]));
+        call.bearer_auth(former.token("alice")).header(MARK_HEADER, mark).send().await.unwrap()
+    };
+    for (name, flag, status) in [("spare", " --rehearsal", 200), ("new", "", 503)] {
+        folder.run(0, &format!("restore --dir {name}/coordinator-0 --from backup{flag}"));
+        let dir = folder.path(name);
+        std::os::unix::fs::symlink(folder.path("cluster/config"), dir.join("config")).unwrap();
+        let plan = ClusterConfig::new(Path::new(OURS), &dir, folder.path("srs"), Vec::new());
+        let restored = Cluster::start(plan).await.unwrap();
+        Client::new(restored.tenant("alice").unwrap()).unwrap().skip(0).await.unwrap();
+        let answer = batches(&restored, "").await;
+        let mark = answer.headers()[MARK_HEADER].to_str().unwrap();
+        former.cluster.leader().await.unwrap();
+        assert_eq!(batches(&former.cluster, mark).await.status(), status, "{name}");
+    }
+    says(&former.cluster.coordinators[0], "older than the bucket").await;
+}

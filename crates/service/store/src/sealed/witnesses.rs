@@ -10,7 +10,7 @@ use super::marks::Mark;
 use crate::Error;
 
 const BEHIND: &str = "a worker or a client has seen later marks than the stores hold, so both \
-    stores have been put back. Give the latest of both, or, if those are lost, run `shardproof \
+    stores have been put back, or a restore has replaced them. Give the latest of both, or, if those are lost, run `shardproof \
     restore`";
 
 impl Sealed {
@@ -22,9 +22,10 @@ impl Sealed {
 
     /// For the latest mark. All coordinators must have the same `secret`.
     pub fn token(&self, secret: &[u8; 32]) -> String {
-        let mark = self.progress().confirmed;
-        let origin = self.origin_digits(secret);
-        self.token_of(&origin, mark, secret)
+        let progress = self.progress();
+        let (mark, origin) = (progress.confirmed, progress.origin);
+        drop(progress);
+        self.token_of(origin, mark, secret)
     }
 
     /// Fails if the token shows that the stores have lost some of their past. No term leads on them
@@ -35,20 +36,17 @@ impl Sealed {
             Some(Mark { number, nonce: u128::from_str_radix(token.get(32..64)?, 16).ok()? })
         };
         let Some(mark) = parse().filter(|&mark| !self.past.explains(mark)) else { return Ok(()) };
-        let origin = token.get(..16).unwrap_or_default();
-        let counts = origin == self.origin_digits(secret) || self.past.was_away_at(mark);
         // Hashes are compared in constant time.
-        let sound = self.token_of(origin, mark, secret);
-        if !counts || blake3::hash(token.as_bytes()) != blake3::hash(sound.as_bytes()) {
-            return Ok(());
-        }
+        let hash = |token: &str| blake3::hash(token.as_bytes());
+        let is_sound = |&origin: &u128| hash(token) == hash(&self.token_of(origin, mark, secret));
+        let Some(origin) = self.past.origins().into_iter().find(is_sound) else { return Ok(()) };
         // It is no news if it is our successor's, or a rival's.
         self.term.commit(Vec::new()).await?;
         self.check_owner().await?;
         let refusal = Error::Refused(BEHIND.into());
         if self.progress().refusal.replace(refusal.clone()).is_none() {
             tracing::error!("{BEHIND}");
-            self.seen.insist(self.deployment(), mark, self.past.origin);
+            self.seen.insist(self.deployment(), mark, origin);
             // The term must not end before the alarm is written.
             let _marking = self.marking.lock().await;
             let next = self.book.lock().await.head.next;
@@ -59,13 +57,10 @@ impl Sealed {
 
     /// 16 digits that tell its origin, and then the number, the nonce and the MAC. So of two tokens
     /// that begin alike, the greater is the later.
-    fn token_of(&self, origin: &str, Mark { number, nonce }: Mark, secret: &[u8; 32]) -> String {
+    fn token_of(&self, origin: u128, Mark { number, nonce }: Mark, secret: &[u8; 32]) -> String {
+        let origin = &self.mac(&origin.to_le_bytes(), secret)[..16];
         let body = format!("{origin}{number:016x}{nonce:032x}");
         format!("{body}{}", &self.mac(body.as_bytes(), secret)[..32])
-    }
-
-    fn origin_digits(&self, secret: &[u8; 32]) -> String {
-        self.mac(&self.past.origin.to_le_bytes(), secret)[..16].into()
     }
 
     fn mac(&self, bytes: &[u8], secret: &[u8; 32]) -> String {
