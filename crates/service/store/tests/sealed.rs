@@ -708,6 +708,29 @@ async fn a_backup_mends_a_damaged_record_of_a_later_store_whose_bucket_is_lost()
     assert_eq!(Vec::from_iter(from.records().into_values()), [&b"live"[..], b"later"]);
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_store_that_has_lost_its_head_is_not_given_up_for_an_earlier_backup() {
+    for (terms_later, has_bucket) in [(0, false), (1, false), (0, true), (1, true)] {
+        let stores = Stores::new().await;
+        let mut term = stores.open().await.unwrap().0;
+        term.commit(vec![put("job/0", "value")]).await.unwrap();
+        let backup = term.snapshot().await.unwrap();
+        for _ in 0..terms_later {
+            term = stores.open().await.unwrap().0;
+        }
+        term.commit(vec![put("job/1", "later")]).await.unwrap();
+        Archive::of(term).put(&[]).await.unwrap();
+        stores.raw.commit(vec![put("deployment", ""), put("copy/deployment", "")]).await.unwrap();
+
+        let (raw, empty) = (stores.raw.clone(), Stores::new().await);
+        let blobs = if has_bucket { stores.blobs.clone() } else { empty.blobs.clone() };
+        let from = Restoring::look(raw, blobs, worth, Some(backup), <_>::default(), 1).await;
+        let from = from.unwrap();
+        assert!(from.records().contains_key("job/1"), "{terms_later} {has_bucket}");
+        assert_eq!(from.losses().is_empty(), has_bucket);
+    }
+}
+
 /// The other one is written again after the upgrade, so the sum over both can never hold.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "known issue")]

@@ -4,12 +4,11 @@
 //! refused, however high its numbers are.
 
 use super::audit::Audit;
-use super::envelope::Deployment;
 use super::head::{Check, Head};
 use super::log::Held;
 use super::marks::{Mark, Marks};
-use super::past::{HISTORY, Past, history_of};
-use super::{Pairs, REBUILT, WorthOf, format6};
+use super::past::{HISTORY, Past, TERMS, history_of};
+use super::{Pairs, REBUILT, Worth, WorthOf, format6};
 use crate::Error;
 
 /// A job that is not final may have been cancelled and replaced since. So its earlier value is worse
@@ -37,6 +36,8 @@ pub(super) struct Choice {
     pub(super) is_in_step: bool,
     /// Whether the bucket has any mark but fences.
     pub(super) was_used: bool,
+    /// Whether they are what is left of a store that has lost its head.
+    pub(super) is_remains: bool,
 }
 
 impl State {
@@ -52,11 +53,6 @@ impl State {
             Some(records) => Self { head, records, damage: None },
             None => Self { head, records: audit.values.clone(), damage: Some((audit, check)) },
         }))
-    }
-
-    /// What is left of a store that has no head.
-    pub(super) fn remains(stored: &Pairs, deployment: Deployment, worth: WorthOf) -> Pairs {
-        Audit::of(stored, deployment, worth).values
     }
 
     fn marked(mark: Mark, mut records: Pairs) -> Self {
@@ -177,6 +173,35 @@ fn loss_of(key: &str) -> String {
 const WRITTEN_ONCE: [&str; 3] = ["verdict/", "revoked/", "receipt/"];
 
 impl Choice {
+    /// Goes on from what is left of a store that has lost its head, if that may be later than these
+    /// records, and has something that they lack.
+    pub(super) fn consider_remains(&mut self, remains: &Audit, worth: WorthOf) {
+        let (terms, past) =
+            (remains.values.get(TERMS), Past::of(&remains.values, &[<_>::default()]));
+        // Within one term only the head tells which is the later. Marks hold all that was told.
+        let is_in_doubt = terms.is_none() || terms == self.records.get(TERMS);
+        let may_be_later = terms.is_some() && past.has(self.head.next)
+            || !self.is_in_step && (is_in_doubt || past.is_too_old(self.head.next));
+        let has_more = remains.values.iter().any(|(key, value)| {
+            key != TERMS
+                && worth(key) == Worth::Irreplaceable
+                && self.records.get(key) != Some(value)
+        });
+        if !may_be_later || !has_more {
+            return;
+        }
+        let earlier = std::mem::replace(&mut self.records, remains.values.clone());
+        if is_in_doubt && !earlier.is_empty() {
+            self.losses.push(
+                "what the backup has beyond the metadata store, which has lost the record that \
+                 tells which is the later. If the backup is, empty the metadata store first"
+                    .into(),
+            );
+        }
+        (self.is_remains, self.is_in_step, self.unreadable) = (true, false, Vec::new());
+        self.salvage(remains, &[earlier]);
+    }
+
     /// For records that the sum does not vouch for. `others` are earlier records of their history.
     fn salvage(&mut self, audit: &Audit, others: &[Pairs]) {
         let is_job = |key: &str| key.starts_with(JOBS);
