@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
 use std::time::{Duration, SystemTime};
 
 use shardproof_store::{
@@ -393,6 +394,78 @@ async fn nobody_leads_on_a_restore_that_was_interrupted() {
     assert!(matches!(stores.open().await, Err(Error::Refused(_))));
     assert_eq!(stores.restore().await, Ok(Vec::new()));
     assert_eq!(stores.records().await, [("job/0".into(), "value".into())].into());
+}
+
+/// A term that ends after so many commits.
+struct Dying(Arc<dyn Term>, AtomicI64);
+
+#[async_trait::async_trait]
+impl Term for Dying {
+    fn epoch(&self) -> u64 {
+        self.0.epoch()
+    }
+
+    async fn commit(&self, writes: Vec<Write>) -> Result<(), Error> {
+        if self.1.fetch_sub(1, Relaxed) > 0 {
+            self.0.commit(writes).await
+        } else {
+            Err(Error::Deposed)
+        }
+    }
+
+    async fn scan(&self, prefix: &str) -> Result<Vec<(String, Vec<u8>)>, Error> {
+        self.0.scan(prefix).await
+    }
+
+    async fn lost(&self) {
+        self.0.lost().await;
+    }
+
+    async fn resign(&self) {}
+}
+
+#[tokio::test(start_paused = true)]
+async fn what_makes_up_for_a_loss_is_written_wherever_the_first_try_is_killed() {
+    for commits in 0..5 {
+        let stores = Stores::new().await;
+        stores.commit(vec![put("verdict/0", "value")]).await;
+        stores.raw.commit(vec![put("verdict/0", ""), put("copy/verdict/0", "")]).await.unwrap();
+        stores.blobs.delete_prefix("deployment").await.unwrap();
+        for commits in [commits, i64::MAX] {
+            let (raw, blobs) = (Dying(stores.raw.clone(), commits.into()), stores.blobs.clone());
+            let looking =
+                Restoring::look(Arc::new(raw), blobs, worth, None, <_>::default(), rand::random());
+            let mut restoring = looking.await.unwrap();
+            restoring.fence(Duration::ZERO).await.unwrap();
+            let bans = restoring.unreadable().iter().map(|key| put(key, "ban")).collect();
+            drop(restoring.finish(bans).await);
+        }
+        assert_eq!(stores.records().await.get("verdict/0"), Some(&"ban".into()), "{commits}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn nor_does_a_second_try_go_on_from_half_of_a_large_backup() {
+    let lost = Stores::new().await;
+    for part in ["job", "verdict"] {
+        lost.commit((0..MAX_WRITES).map(|at| put(&format!("{part}/{at}"), "value")).collect())
+            .await;
+    }
+    let backup = lost.open().await.unwrap().0.snapshot().await.unwrap();
+    let seen = SeenMarks::default();
+    lost.open_with(seen.clone()).await.unwrap();
+    for commits in 0..5 {
+        let stores = Stores::new().await;
+        for commits in [commits, i64::MAX] {
+            let raw = Arc::new(Dying(stores.raw.clone(), commits.into()));
+            let (blobs, backup) = (stores.blobs.clone(), Some(backup.clone()));
+            let looking = Restoring::look(raw, blobs, worth, backup, seen.clone(), rand::random());
+            let mut restoring = looking.await.unwrap();
+            restoring.fence(Duration::ZERO).await.unwrap();
+            drop(restoring.finish(vec![put("history", "new")]).await);
+        }
+        assert_eq!(stores.records().await.len(), 2 * MAX_WRITES + 1, "{commits}");
+    }
 }
 
 #[tokio::test]
