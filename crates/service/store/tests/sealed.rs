@@ -806,7 +806,6 @@ async fn a_store_that_has_lost_its_head_is_not_given_up_for_an_earlier_backup() 
 
 /// The other one is written again after the upgrade, so the sum over both can never hold.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue")]
 async fn a_backup_mends_one_of_two_records_that_format_6_had_lost_with_no_loss() {
     let records = [("verdict/0", "value"), ("receipt-count", "1")];
     let stores = Stores::all_in_format_6(1, &records).await;
@@ -824,7 +823,7 @@ async fn a_backup_mends_one_of_two_records_that_format_6_had_lost_with_no_loss()
     let restoring = look().await;
     assert_eq!(restoring.records()["verdict/0"], b"value");
     assert_eq!(restoring.records()["receipt-count"], b"2");
-    assert!(restoring.losses().is_empty(), "known issue: it names {:?}", restoring.losses());
+    assert!(restoring.losses().is_empty(), "it names {:?}", restoring.losses());
 }
 
 #[tokio::test]

@@ -13,7 +13,8 @@ pub(super) const FORMAT: u8 = 6;
 /// The record that began with Σ h(key, value) modulo 2^128, over the irreplaceable records.
 pub(super) const DIGEST: &str = "digest";
 
-/// Our record of what the values that format 6 had lost must add to that sum.
+/// Our record of what the values that format 6 had lost must add to that sum, and then, in eight
+/// bytes, of how many they are. An earlier version left out their number.
 pub(super) const LOST: &str = "lost-values";
 
 /// Its value for a store that had no digest.
@@ -82,10 +83,17 @@ pub(super) fn put_back(
     let values = lost(records, worth).into_iter().map(|key| found(&key).map(|it| (key, it)));
     let values = values.collect::<Option<Pairs>>().unwrap_or_default();
     let ours: Wrapping<u128> = values.iter().map(|(key, value)| h(key, value)).sum();
-    if !values.is_empty() && (sum == ANY || *sum == ours.0.to_le_bytes()) {
+    if !values.is_empty() && (sum == ANY || sum.starts_with(&ours.0.to_le_bytes())) {
         records.extend(values);
         records.remove(LOST);
     }
+}
+
+/// Whether our sum is over just the records that are still lost. It is not once one of them has been
+/// written again, and it then says nothing of the others.
+pub(super) fn is_summed(records: &Pairs, worth: WorthOf) -> bool {
+    let count = lost(records, worth).len() as u64;
+    records.get(LOST).is_some_and(|sum| sum.get(16..) == Some(&count.to_le_bytes()))
 }
 
 impl Digest {
@@ -146,7 +154,9 @@ impl Checks {
             for key in disbelieved {
                 records.entry(key).and_modify(Vec::clear);
             }
+            let count = self::lost(&records, worth).len() as u64 + u64::from(digest.is_overwritten);
             sum = digest.less(&records, worth)[0].0.to_le_bytes().into();
+            sum.extend(count.to_le_bytes());
         }
         records.insert(LOST.into(), sum);
         Some(records)

@@ -241,13 +241,19 @@ impl Choice {
     pub(super) fn end_losses_of_format_6(&mut self, backed_up: &Pairs, worth: WorthOf) {
         let found = |key: &str| backed_up.get(key).filter(|value| !value.is_empty()).cloned();
         format6::put_back(&mut self.records, worth, found);
+        let lost = format6::lost(&self.records, worth);
+        let kept =
+            |key: &str| found(key).filter(|_| WRITTEN_ONCE.iter().any(|it| key.starts_with(it)));
+        // A record that is written once has its latest value in any backup, unless the sum denies it.
+        let is_denied =
+            format6::is_summed(&self.records, worth) && lost.iter().all(|key| kept(key).is_some());
         self.records.remove(format6::LOST);
-        for key in format6::lost(&self.records, worth) {
-            self.losses.push(loss_of(&key));
-            let never_changes = WRITTEN_ONCE.iter().any(|kind| key.starts_with(kind));
-            if let Some(earlier) = found(&key).filter(|_| never_changes) {
-                self.records.insert(key, earlier);
+        for key in lost {
+            if let Some(value) = kept(&key) {
+                self.losses.extend(is_denied.then(|| loss_of(&key)));
+                self.records.insert(key, value);
             } else {
+                self.losses.push(loss_of(&key));
                 let job = found(&key).filter(|_| key.starts_with(JOBS));
                 self.other_jobs.extend(job.map(|job| (key.clone(), job)));
                 self.records.remove(&key);
