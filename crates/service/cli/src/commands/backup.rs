@@ -6,32 +6,38 @@ use anyhow::{Context, Result, ensure};
 use shardproof_coordinator::back_up;
 use shardproof_local::cluster::credentials::RECEIPT_KEY;
 use shardproof_protocol::{Identity, KeyFile};
-use shardproof_store::Blobs;
+use shardproof_store::{Blobs, SeenMarks};
 
-use super::coordinator::{KEY_IS_AWAITED, receipt_key_file};
+use super::coordinator::{KEY_IS_AWAITED, receipt_key_file, seen_marks_file};
 use crate::options::StoreOptions;
 use crate::output::{Outcome, Output};
 
 /// Copy a deployment into a folder, while it runs. `restore --from` reads it back.
 ///
 /// The backup has all that was acknowledged before the command began, witnesses included.
-/// Exits with 1 if it lacks a blob that is damaged or missing in the bucket: keep the earlier backup too.
+/// Exits with 1 if it lacks a blob that is damaged or missing in the bucket, or if the stores have
+/// been put back: keep the earlier backup too.
 #[derive(clap::Args)]
 #[group(id = "backup")]
 pub struct Args {
     /// A new folder.
     #[arg(long)]
     out: PathBuf,
+    /// What a coordinator on this machine remembers [default: DIR/seen-marks].
+    #[arg(long, env = "SHARDPROOF_SEEN_MARKS", value_name = "FILE")]
+    seen_marks: Option<PathBuf>,
     #[command(flatten)]
     store: StoreOptions,
 }
 
-pub fn run(Args { out, store }: Args, output: Output) -> Result<Outcome> {
+pub fn run(Args { out, seen_marks, store }: Args, output: Output) -> Result<Outcome> {
     let stores = store.for_maintenance()?;
+    let seen = seen_marks_file(seen_marks, &stores.dir);
+    let seen = SeenMarks::load(&seen, &stores.bucket_address());
     let copied = tokio::runtime::Runtime::new()?.block_on(async {
         let (metadata, blobs) = stores.open().await.context("cannot open the stores")?;
         private_folder(&out).with_context(|| format!("cannot make {}", out.display()))?;
-        back_up(&*metadata, &blobs, &Blobs::in_folder(out.clone())?).await
+        back_up(&*metadata, &blobs, &seen, &Blobs::in_folder(out.clone())?).await
     })?;
     let (blobs, mib) = (copied.blobs, copied.bytes as f64 / f64::from(1 << 20));
     let mut lines =
@@ -42,9 +48,13 @@ pub fn run(Args { out, store }: Args, output: Output) -> Result<Outcome> {
     lines.extend(lacking_lines(&copied.spared).map(|line| line + ", which no live job needs"));
     lines.extend(lacking_lines(&copied.given_up).map(|line| line + ", which a restore gave up"));
     lines.extend(lacking_lines(&copied.lacking));
+    let behind = "it lacks whatever came after these records: a coordinator here has seen later \
+                  marks, so both stores have been put back. Keep the earlier backup";
+    lines.extend(copied.behind.then(|| behind.into()));
     // A copy that lacks blobs is finished all the same, and the answer is no.
     let text = lines.join("\n");
-    if copied.lacking.is_empty() { output.yes(&copied, text) } else { output.no(&copied, text) }
+    let is_whole = copied.lacking.is_empty() && !copied.behind;
+    if is_whole { output.yes(&copied, text) } else { output.no(&copied, text) }
 }
 
 pub(super) fn lacking_lines(keys: &BTreeSet<String>) -> impl Iterator<Item = String> {

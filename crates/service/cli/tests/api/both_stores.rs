@@ -82,6 +82,31 @@ async fn a_coordinator_refuses_stores_that_are_behind_what_it_has_seen() {
 }
 
 #[tokio::test]
+async fn a_backup_of_such_stores_says_that_it_is_behind() {
+    let service = Service::start(Shape { workers: 0, ..SMALL }).await;
+    let stopped = service.stop().await;
+    let before = save(&stopped).await;
+    let file = service.disk("seen-marks");
+    drop(fs::remove_file(&file));
+    stopped.start().await;
+    service.alice.skip(0).await.unwrap();
+    let first = fs::read(&file).ok();
+    eventually("a later mark", async || fs::read(&file).ok() != first).await;
+    let second = fs::read(&file).ok();
+    eventually("a mark of this term", async || fs::read(&file).ok() != second).await;
+    service.stop().await.release().await;
+    service.folder.run(0, "backup --dir cluster/coordinator-0 --out latest");
+
+    let stopped = service.stop().await;
+    put_back(&stopped, &before).await;
+    stopped.release().await;
+    assert_eq!(
+        service.folder.run(1, "backup --dir cluster/coordinator-0 --out old")["behind"],
+        true
+    );
+}
+
+#[tokio::test]
 async fn or_empty() {
     let service = Service::start(SMALL).await;
     publish(&service).await;

@@ -41,6 +41,8 @@ pub struct Copied {
     pub spared: BTreeSet<String>,
     /// The same for those whose loss was accepted in an earlier restore.
     pub given_up: BTreeSet<String>,
+    /// Whether a coordinator has seen later marks than the records have.
+    pub behind: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
