@@ -3,11 +3,12 @@
 #[path = "common/lookup_circuit.rs"]
 mod lookup_circuit;
 
+use std::collections::BTreeSet;
 use std::process::Command;
 
 use serde_json::Value;
 use shardproof_circuit::generate::Kind;
-use shardproof_lab::rogue::Behaviour;
+use shardproof_lab::rogue::{Behaviour, Event, read_logs};
 use shardproof_lab::scratch::Scratch;
 use shardproof_prover::Scheme;
 use shardproof_prover::fixture::Fixture;
@@ -117,10 +118,15 @@ fn bench_lookups(jobs: u64, args: &str) -> Value {
 fn every_kind_of_lie_about_lookups_is_blamed_exactly(scheme: Scheme) {
     let lies: Vec<_> = Behaviour::lies_under(scheme).iter().map(ToString::to_string).collect();
     let cheater = format!("--scenario cheater --worker-flags=--lies={}", lies.join(","));
-    let report =
-        bench_lookups(5 * lies.len() as u64, &format!("--workers 4 --scheme {scheme} {cheater}"));
+    let (jobs, dir) = (5 * lies.len() as u64, Scratch::new());
+    let cluster = format!("--workers 4 --scheme {scheme} --dir {}", dir.path().display());
+    let report = bench_lookups(jobs, &format!("{cluster} {cheater}"));
     assert_eq!(struck(&report, "liar"), lies.len() as u64, "{report}");
-    assert_eq!(count(&report, "liars"), lies.len(), "{report}");
+    // A lie that comes after its job has ended convicts nobody, so one worker may lie in two jobs.
+    let records = read_logs(&dir.path().join("logs")).unwrap().into_iter();
+    let told = records.filter(|record| record.event == Event::Lie);
+    let told: BTreeSet<_> = told.map(|lie| (lie.batch, lie.worker)).collect();
+    assert!(told.iter().map(|(batch, _)| *batch).eq((0..jobs).step_by(5)), "{told:?}: {report}");
     assert!(count(&report, "convicted") > 0, "{report}");
 }
 

@@ -15,7 +15,7 @@ use shardproof_protocol::{JobName, Request};
 use shardproof_prover::Step;
 
 use crate::process::kill_self;
-use crate::rogue::Behaviour;
+use crate::rogue::{Behaviour, Script};
 
 /// How long a straggler waits before each reply, and a frozen worker stays frozen.
 pub(crate) const PAUSE: Duration = Duration::from_secs(2);
@@ -38,20 +38,34 @@ pub enum Fault {
     Mute,
 }
 
-/// A fault, in the jobs that its scenario names or in one batch alone: `cheater` or `cheater@3`.
+/// A fault, in the jobs that its scenario names, in one batch alone, or in every one: `cheater`,
+/// `cheater@3` or `cheater@all`.
 #[derive(Clone, Copy, Debug)]
 pub struct Cue {
     fault: Fault,
-    batch: Option<u64>,
+    batches: Batches,
+}
+
+#[derive(Clone, Copy, Debug)]
+enum Batches {
+    ByScenario,
+    One(u64),
+    All,
 }
 
 impl FromStr for Cue {
     type Err = String;
 
     fn from_str(text: &str) -> Result<Self, String> {
-        let (fault, batch) = text.split_once('@').map_or((text, None), |(f, b)| (f, Some(b)));
-        let batch = batch.map(str::parse).transpose().map_err(|_| "write FAULT or FAULT@BATCH")?;
-        Ok(Self { fault: ValueEnum::from_str(fault, false)?, batch })
+        let (fault, batches) = match text.split_once('@') {
+            None => (text, Batches::ByScenario),
+            Some((fault, "all")) => (fault, Batches::All),
+            Some((fault, batch)) => {
+                let batch = batch.parse().map_err(|_| "write FAULT, FAULT@BATCH or FAULT@all")?;
+                (fault, Batches::One(batch))
+            }
+        };
+        Ok(Self { fault: ValueEnum::from_str(fault, false)?, batches })
     }
 }
 
@@ -83,7 +97,7 @@ impl FromStr for Seat {
 pub struct Faults {
     /// Take part in these faults: straggler, cheater, rotating, churn, spoiler, sleeper, rejoin,
     /// staircase (among the colluders of --seat), understate, grab, mute. With @BATCH after one, only
-    /// in that batch. Tenants whose names start with "clean" are spared.
+    /// in that batch, and with @all in every one. Tenants whose names start with "clean" are spared.
     #[arg(long, value_delimiter = ',', requires = "parts")]
     faults: Vec<Cue>,
     /// The kinds of lie that cheaters take turns at [default: all].
@@ -99,6 +113,26 @@ pub struct Faults {
     /// A folder with a file for each part that was played. It must outlast the process.
     #[arg(long)]
     parts: Option<PathBuf>,
+    #[arg(skip)]
+    has_answered: bool,
+}
+
+impl Script for Faults {
+    /// It may first freeze the process, or end it.
+    fn behaviours(&mut self, request: &Request) -> Vec<Behaviour> {
+        let job = &request.job;
+        let is_liar = || self.holds("liar", job, "");
+        let cued = self.faults.iter().filter(|cue| cue.covers(job)).map(|cue| cue.fault);
+        let may_become_liar = cued.clone().any(|fault| fault == Fault::Cheater) && !is_liar();
+        let mut behaviours: Vec<_> = cued.filter_map(|fault| self.play(fault, request)).collect();
+        // Nobody else will take the part, so the request that it came with must be answered.
+        behaviours.extend((may_become_liar && is_liar()).then_some(Behaviour::Insist));
+        behaviours
+    }
+
+    fn answered(&mut self) {
+        self.has_answered = true;
+    }
 }
 
 impl Faults {
@@ -108,11 +142,14 @@ impl Faults {
         ["--faults", faults, "--fault-seed", &seed, "--parts", &parts].map(String::from).into()
     }
 
-    /// How to treat a request that has just come in. It may first freeze the process, or end it.
-    pub fn behaviours(&self, request: &Request) -> Vec<Behaviour> {
-        let job = &request.job;
-        let cued = self.faults.iter().filter(|cue| cue.covers(job)).map(|cue| cue.fault);
-        cued.filter_map(|fault| self.play(fault, request)).collect()
+    /// The tenant, the batch and the process of each liar that has been cast.
+    pub(crate) fn liars(parts: &std::path::Path) -> impl Iterator<Item = (String, u64, u32)> {
+        fs::read_dir(parts).into_iter().flatten().flatten().filter_map(|file| {
+            let name = file.file_name().into_string().ok()?;
+            let (tenant, batch) = name.strip_suffix("..liar")?.rsplit_once('.')?;
+            let process = fs::read_to_string(file.path()).ok()?.parse().ok()?;
+            Some((tenant.into(), batch.parse().ok()?, process))
+        })
     }
 
     fn play(&self, fault: Fault, request: &Request) -> Option<Behaviour> {
@@ -130,6 +167,7 @@ impl Faults {
                 let from = match lie {
                     Behaviour::Lie(step) => step,
                     Behaviour::ZeroHelper => Step::Helper,
+                    Behaviour::Stale if !self.has_answered => return None,
                     _ => Step::Wires,
                 };
                 (request.query.step() >= from && self.is_cast("liar", request)).then_some(lie)
@@ -232,10 +270,14 @@ impl Faults {
 
 impl Cue {
     fn covers(&self, job: &JobName) -> bool {
-        let by_scenario =
-            self.fault != Fault::Cheater || turn(job).is_multiple_of(JOBS_FOR_EACH_LIE);
-        !job.tenant.starts_with(SPARED)
-            && self.batch.map_or(by_scenario, |batch| batch == job.batch)
+        let is_named = match self.batches {
+            Batches::ByScenario => {
+                self.fault != Fault::Cheater || turn(job).is_multiple_of(JOBS_FOR_EACH_LIE)
+            }
+            Batches::One(batch) => batch == job.batch,
+            Batches::All => true,
+        };
+        is_named && !job.tenant.starts_with(SPARED)
     }
 }
 

@@ -11,6 +11,7 @@ use shardproof_protocol::{Order, Reply};
 use shardproof_prover::fixture::Fixture;
 use shardproof_prover::{Answer, Check, History, Progress, Query, Schedule, Scheme, Step};
 use shardproof_verifier::verify;
+use shardproof_worker::Logic;
 use shardproof_worker::fixture::{Harness, ROOMY, Store, core, request};
 
 /// For conduct that no commitment scheme affects.
@@ -199,6 +200,22 @@ fn just_late_creeps_later_until_it_is_cancelled() {
     let [first, second, third] = [0, 1, 2].map(|chunk| time(&mut member, chunk));
     member.order(Order::Cancel { request: request(&CUT, 2, Query::Wires).digest() });
     assert!(first < second && second < third && time(&mut member, 3) < third);
+}
+
+#[test]
+fn one_who_insists_lies_though_its_request_is_cancelled_and_its_run_ends() {
+    let asked = request(&CUT, 0, Query::Wires);
+    for (lie, insists) in [(Behaviour::Lie(Step::Wires), false), (Behaviour::TwoAnswers, true)] {
+        let (log, behaviours) = (Log::in_memory(), [lie, Behaviour::Insist]);
+        let script = behaviours[..=usize::from(insists)].to_vec();
+        let mut member = rogue(&CUT, 0, script, &Pact::in_memory(), &log);
+        member.assign(&asked, 0);
+        member.order(Order::Cancel { request: asked.digest() });
+        member.order(Order::Release { run: asked.job.run });
+        member.settle();
+        assert_eq!(log.take().iter().any(|record| record.event == Event::Lie), insists);
+        assert_eq!(member.logic.hello().chunks, [], "the run is released in the end");
+    }
 }
 
 #[test]

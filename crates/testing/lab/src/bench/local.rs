@@ -1,7 +1,7 @@
 //! A scenario on a local cluster: the processes it needs, and the blows that come from outside.
 //! What workers do wrong by themselves is in [`crate::faults`].
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::path::Path;
 use std::sync::{Arc, Mutex};
@@ -21,9 +21,13 @@ use super::network::{Network, topology};
 use super::observer::Observer;
 use super::options::{Options, Scenario};
 use crate::cluster::{Cluster, ClusterConfig, Worker};
+use crate::faults::Faults;
 use crate::one_machine::OneMachine;
+use crate::rogue::{Event, read_logs};
 
 const TIME_TO_JOIN: Duration = Duration::from_millis(1500);
+/// It is all spent only if a liar can no longer get its inputs.
+const TIME_TO_LIE: Duration = Duration::from_secs(20);
 
 pub struct Local {
     pub cluster: Arc<Cluster>,
@@ -172,6 +176,25 @@ impl Local {
             }
         }
         faults
+    }
+
+    /// A liar that a hedge has overtaken may lie only after its job has ended.
+    pub async fn await_lies(&self) -> Result<()> {
+        let start = Instant::now();
+        while start.elapsed() < TIME_TO_LIE {
+            let records = read_logs(&self.cluster.logs())?;
+            let lies = records.iter().filter(|record| record.event == Event::Lie);
+            let told: BTreeSet<_> = lies.map(|lie| (&*lie.tenant, lie.batch)).collect();
+            let workers = self.cluster.fleet.workers();
+            let living = workers.iter().filter(|worker| worker.process.is_running());
+            let living: BTreeSet<_> = living.filter_map(|worker| worker.process.id()).collect();
+            let mut cast = Faults::liars(&self.cast.parts).filter(|it| living.contains(&it.2));
+            if cast.all(|(tenant, batch, _)| told.contains(&(&tenant, batch))) {
+                break;
+            }
+            sleep(Duration::from_millis(50)).await;
+        }
+        Ok(())
     }
 
     /// Those who hold the attackers' seats now.

@@ -90,6 +90,9 @@ pub async fn run(options: Options, binary: &Path, dir: &Path) -> Result<Report> 
 
     let timings = time(&rig, &tenants[..1], &tenants[tenants.len() - options.tenants()..]).await?;
     let mut report = timings.report(options, &workload, &tenants[0], yardstick_us)?;
+    if let Some(local) = &rig.local {
+        local.await_lies().await?;
+    }
     for verdict in rig.operator.verdicts(earlier_verdicts).await? {
         let config = credentials.operator(&urls)?;
         let checked = match other {
@@ -116,6 +119,10 @@ pub async fn run(options: Options, binary: &Path, dir: &Path) -> Result<Report> 
         let machine = OneMachine::new(binary, dir);
         machine.keygen(&machine.setup_under(options.scheme, workload.gates)?, circuit)?;
         compare_with_one_machine(&mut report, &machine, &tenants, dir)?;
+    }
+    if options.linger {
+        eprintln!("lingering until standard input ends");
+        tokio::task::spawn_blocking(|| std::io::stdin().lines().count()).await?;
     }
     Ok(report)
 }

@@ -105,6 +105,11 @@ pub struct Options {
     /// Afterwards prove every timed batch on this machine alone, and compare the bytes.
     #[arg(long)]
     pub check_local: bool,
+    // It lets `scripts/soak` count the stores' threads at rest. Off, since the command would wait
+    // for its input. See journal/bug-soak-takes-load-for-leaks.md.
+    /// When all is measured, keep the cluster running until standard input ends.
+    #[arg(long)]
+    pub linger: bool,
     /// Save each job's timeline in this folder.
     #[arg(long)]
     pub timelines: Option<PathBuf>,

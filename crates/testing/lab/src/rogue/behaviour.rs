@@ -60,9 +60,11 @@ pub enum Behaviour {
     Anchor,
     /// Answers nothing more of a run once the leader has changed.
     Mute,
+    /// Answers though the request is cancelled, or its run ends. So its lie is told however late.
+    Insist,
 }
 
-const NAMES: [(&str, Behaviour); 25] = [
+const NAMES: [(&str, Behaviour); 26] = [
     ("honest", Behaviour::Honest),
     ("lie:wires", Behaviour::Lie(Step::Wires)),
     ("lie:helper", Behaviour::Lie(Step::Helper)),
@@ -88,6 +90,7 @@ const NAMES: [(&str, Behaviour); 25] = [
     ("anchor", Behaviour::Anchor),
     ("mute", Behaviour::Mute),
     ("just-late", Behaviour::JustLate),
+    ("insist", Behaviour::Insist),
 ];
 
 impl Behaviour {

@@ -3,6 +3,7 @@
 
 mod anchor;
 mod behaviour;
+mod insistence;
 mod just_late;
 mod lies;
 mod log;
@@ -60,6 +61,7 @@ pub struct Rogue {
     pongs: Vec<Duration>,
     anchor: anchor::Anchor,
     mute: mute::Mute,
+    insistence: insistence::Insistence,
     silent: bool,
     past: stale::Past,
     doubles: other_witness::Doubles,
@@ -91,6 +93,7 @@ impl Logic for Rogue {
     fn handle(&mut self, now: Duration, event: worker::Event) -> Vec<Action> {
         let mut out = Vec::new();
         let for_core = match event {
+            worker::Event::Order(order) if self.insistence.withholds(&order) => None,
             worker::Event::Order(order) => {
                 self.observe(now, &order, &mut out).then_some(worker::Event::Order(order))
             }
@@ -117,6 +120,7 @@ impl Logic for Rogue {
         };
         let mut events = Vec::from_iter(for_core.map(|event| (event, Duration::ZERO)));
         let done = self.slowed.extract_if(.., |(due, ..)| *due <= now);
+        let done = done.inspect(|(.., it)| self.insistence.computed(it.request()));
         events.extend(done.map(|(_, started, it)| (worker::Event::Computed(it), now - started)));
         for (event, worked) in events {
             for action in self.core.handle(now, event) {
@@ -134,6 +138,9 @@ impl Logic for Rogue {
         // Replies leave first, or they would be lost with the session.
         let mut out = self.send_what_is_due(now, out);
         out.extend(self.pretence.renewal.take_if(|due| *due <= now).map(|_| Action::Renew));
+        for release in self.insistence.releases(&self.core) {
+            out.extend(self.handle(now, worker::Event::Order(release)));
+        }
         out
     }
 
@@ -161,6 +168,7 @@ impl Rogue {
             pongs: Vec::new(),
             anchor: Default::default(),
             mute: Default::default(),
+            insistence: Default::default(),
             silent: false,
             past: Default::default(),
             doubles: Default::default(),
@@ -255,6 +263,9 @@ impl Rogue {
         if plan.has(Behaviour::Anchor) && self.anchor.sits_on(request) {
             return false;
         }
+        if plan.has(Behaviour::Insist) {
+            self.insistence.on(digest, request.job.run);
+        }
         if plan.has(Behaviour::Mute) {
             self.mute.works_in(request.job.run);
         }
@@ -334,6 +345,7 @@ impl Rogue {
         };
         let (request, step) = (&plan.request, plan.request.query.step());
         self.past.remember(step, &reply);
+        self.script.answered();
         let delays = plan.behaviours.iter().map(|behaviour| match behaviour {
             Behaviour::Wait(pause) | Behaviour::Far(pause) => *pause,
             Behaviour::JustLate => self.nerve.hold(step, now - plan.assigned),

@@ -15,6 +15,9 @@ pub trait Script: Send {
     fn standing(&mut self) -> Vec<Behaviour> {
         Vec::new()
     }
+
+    /// The worker has signed an answer.
+    fn answered(&mut self) {}
 }
 
 impl Script for Vec<Behaviour> {
@@ -37,6 +40,11 @@ impl<A: Script, B: Script> Script for (A, B) {
 
     fn standing(&mut self) -> Vec<Behaviour> {
         [self.0.standing(), self.1.standing()].concat()
+    }
+
+    fn answered(&mut self) {
+        self.0.answered();
+        self.1.answered();
     }
 }
 

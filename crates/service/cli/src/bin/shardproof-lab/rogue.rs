@@ -15,7 +15,7 @@ pub struct Args {
     /// One or more, separated by commas: honest, lie:STEP (wires, helper, rounds, table, fold, open),
     /// other-witness, zero-helper, cancel-up, cancel-down, false-refusal, stale,
     /// two-answers, malformed, lie-then-silent, garbage, grab, spoiler, sleeper, wait:MS, far:MS,
-    /// slow:FACTOR, just-late, staircase:INDEX/FLEET, understate, rejoin, anchor, mute.
+    /// slow:FACTOR, just-late, staircase:INDEX/FLEET, understate, rejoin, anchor, mute, insist.
     #[arg(long, value_delimiter = ',', default_value = "honest")]
     behaviour: Vec<Behaviour>,
     /// A file that replaces --behaviour while it is not empty. It is read for each request.
@@ -61,7 +61,7 @@ pub fn run(args: Args, output: Output) -> Result<Outcome> {
     let circuit = args.circuit.map(Circuit::open).transpose().context("cannot read --circuit")?;
     let relation = circuit.map_or_else(Relation::plain, |circuit| circuit.relation().clone());
     let control = Control { file: args.control, otherwise: args.behaviour };
-    let script = (move |request: &_| args.faults.behaviours(request), control);
+    let script = (args.faults, control);
     worker::run_wrapped(args.worker, output, |core| {
         Rogue::new(core, script, pact, log).expecting(relation)
     })
