@@ -1,9 +1,13 @@
 //! Who is credited with what. `crash_points.rs` checks receipts across a crash at every write.
 
+use std::cell::Cell;
 use std::collections::BTreeSet;
 use std::fs;
+use std::time::{Duration, Instant};
 
+use futures::FutureExt;
 use serde_json::{Value, json};
+use shardproof_lab::cluster::Role;
 use shardproof_lab::cluster::credentials::RECEIPT_KEY;
 use shardproof_protocol::api::{Credit, Receipt, ReceiptLine};
 use shardproof_protocol::{Address, Identity, KeyFile};
@@ -98,30 +102,63 @@ async fn a_liar_forfeits_all_and_the_work_that_it_spoiled_is_credited_as_redone(
     assert!(rig.operator.verdicts(1).await.unwrap().is_empty());
 }
 
+/// The leader marks nobody whose request it moved while that was on time, who had to download, or
+/// whose answer may have waited for the leader itself. The scene rules out the first two. It cannot
+/// keep the leader from standing still, so it is played again if that, and only that, is seen.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_straggler_is_marked_late_and_its_stand_in_is_credited() {
-    let rig = Rig::start(1, "", Some("straggler@1")).await;
-    rig.prove().await;
-    rig.prove().await;
-    let receipts = rig.receipts(2).await;
-    let receipt = &receipts[1].receipt.receipt;
-    let part =
-        fs::read_to_string(rig.folder.path(&format!("parts/{TENANT}.1..straggler"))).unwrap();
-    let workers = rig.cluster.fleet.workers();
-    let straggler = workers.iter().find(|worker| worker.process.id() == part.parse().ok()).unwrap();
-    assert!(
-        lines(receipt).any(|(by, line)| by == straggler.address && line.credit == Credit::Late),
-        "{} in {receipt:?}",
-        straggler.address
-    );
-    for (chunk, barrier) in places(receipt) {
-        match &credits(receipt, chunk, barrier)[..] {
-            [Credit::Used] => {}
-            [Credit::UsedHedge, late @ ..] if late.first() == Some(&Credit::Late) => {}
-            other => panic!("chunk {chunk}, barrier {barrier}: {other:?}"),
+    /// As in the scheduler's `tuning.rs`.
+    const STALL: Duration = Duration::from_millis(200);
+    for _ in 0..10 {
+        // Each worker then gets every key and a share of the chunks, and loses none unless it is late.
+        let rig = Rig::start(1, "--key-copies 1000 --spread", None).await;
+        let (fleet, control) = (&rig.cluster.fleet, rig.folder.path("control"));
+        let role = Role::Rogue(vec![format!("--control={}", control.display())]);
+        fleet.recast(fleet.workers()[0].address, Some(role)).unwrap();
+        let straggler = fleet.workers()[0].address;
+        rig.prove().await;
+        until("the straggler to have each chunk's shard and basis", async || {
+            let workers = rig.operator.workers().await.unwrap();
+            workers.iter().any(|it| it.address == straggler && it.cached_keys == 2 * CHUNKS)
+        })
+        .await;
+
+        fs::write(control, "wait:600000").unwrap();
+        let longest_pause = longest_pause_of_the_leader(&rig, rig.prove()).await;
+        let receipts = rig.receipts(2).await;
+        let receipt = &receipts[1].receipt.receipt;
+        for (chunk, barrier) in places(receipt) {
+            match &credits(receipt, chunk, barrier)[..] {
+                [Credit::Used] => {}
+                [Credit::UsedHedge, late @ ..] if late.first() == Some(&Credit::Late) => {}
+                other => panic!("chunk {chunk}, barrier {barrier}: {other:?}"),
+            }
         }
+        assert!(rig.operator.verdicts(0).await.unwrap().is_empty());
+        if lines(receipt).any(|(by, line)| by == straggler && line.credit == Credit::Late) {
+            return;
+        }
+        assert!(longest_pause > STALL, "{straggler} is not late in {receipt:?}");
     }
-    assert!(rig.operator.verdicts(0).await.unwrap().is_empty());
+    panic!("the straggler was never marked");
+}
+
+/// An upper bound, from the start of one call to its core until the answer to the next.
+async fn longest_pause_of_the_leader(rig: &Rig, during: impl Future) -> Duration {
+    let is_over = Cell::new(false);
+    let watch = async {
+        let (mut longest, mut earlier) = (Duration::ZERO, Instant::now());
+        loop {
+            let (start, is_last) = (Instant::now(), is_over.get());
+            rig.operator.workers().await.unwrap();
+            (longest, earlier) = (longest.max(earlier.elapsed()), start);
+            if is_last {
+                return longest;
+            }
+            tokio::time::sleep(Duration::from_millis(5)).await;
+        }
+    };
+    tokio::join!(watch, during.map(|_| is_over.set(true))).0
 }
 
 #[tokio::test(flavor = "multi_thread")]
