@@ -18,10 +18,14 @@ use crate::FOR_EVER;
 
 const TOP: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../..");
 const SILENCE: &str = "";
+/// How many seconds a client waits for an answer. A call that it repeats gets a script's next answer,
+/// so where the order of answers matters, a busy machine must not make it give one up.
+const SHORT: u64 = 2;
+const LONG: u64 = 60;
 
 const PYTHON: &str = r#"
 import json, sys, shardproof
-client = shardproof.Client(timeout=2)
+client = shardproof.Client(timeout=int(sys.argv[2]))
 try:
     if sys.argv[1].endswith(".wtns"):
         client.submit("circuit", 0, sys.argv[1])
@@ -39,7 +43,7 @@ except shardproof.NotPublished:
 "#;
 const TYPESCRIPT: &str = r#"
 import { Client, NotPublished, Refused } from "./index.js";
-const client = new Client({ timeoutMs: 2000 });
+const client = new Client({ timeoutMs: 1000 * process.argv[2] });
 try {
   if (process.argv[1].endsWith(".wtns")) await client.submit("circuit", 0, [process.argv[1]]);
   if (process.argv[1] === "register") await client.register("/dev/null", { scheme: "pst" });
@@ -112,9 +116,9 @@ impl Script {
     }
 }
 
-async fn in_rust(urls: Vec<String>, task: &str) -> String {
+async fn in_rust(urls: Vec<String>, task: &str, seconds: u64) -> String {
     let config =
-        ClientConfig { silence: Duration::from_secs(2), ..ClientConfig::new(urls, "token") };
+        ClientConfig { silence: Duration::from_secs(seconds), ..ClientConfig::new(urls, "token") };
     let client = Client::new(config).unwrap();
     let outcome = async {
         let mut follower = client.follow(0);
@@ -138,7 +142,7 @@ async fn in_rust(urls: Vec<String>, task: &str) -> String {
     }
 }
 
-async fn check_all(run: impl AsyncFn(Vec<String>, &str) -> String) {
+async fn check_all(run: impl AsyncFn(Vec<String>, &str, u64) -> String) {
     let whole = ours(200, "whole");
     let unframed = whole.replace("content-length: 5\r\n", "").replace("whole", "who");
     let coded = |coding: &str, body: &str| {
@@ -195,12 +199,13 @@ async fn check_all(run: impl AsyncFn(Vec<String>, &str) -> String) {
 
     for (number, (scripts, task, expected)) in cases.into_iter().enumerate() {
         let urls = futures::future::join_all(scripts.into_iter().map(Script::serve)).await;
-        assert_eq!(timeout(FOR_EVER, run(urls, task)).await.unwrap(), expected, "case {number}");
+        let said = timeout(FOR_EVER, run(urls, task, if task == "read" { SHORT } else { LONG }));
+        assert_eq!(said.await.unwrap(), expected, "case {number}");
     }
 }
 
 /// A proxy that has lost its coordinator answers by itself, with any status.
-async fn check_proxies(run: impl AsyncFn(Vec<String>, &str) -> String) {
+async fn check_proxies(run: impl AsyncFn(Vec<String>, &str, u64) -> String) {
     let pages = [
         answer(200, "", "<html>"),
         answer(200, "", r#"{"status":"maintenance"}"#),
@@ -213,7 +218,7 @@ async fn check_proxies(run: impl AsyncFn(Vec<String>, &str) -> String) {
     for page in pages {
         for task in ["skip", "read"] {
             let script = Script::leader(&[page.clone(), refused.clone(), whole.clone()]);
-            let said = run(vec![script.clone().serve().await], task).await;
+            let said = run(vec![script.clone().serve().await], task, LONG).await;
             assert_eq!(said, "conflict", "{task} after {page}");
             assert!(task != "skip" || script.heard.lock().unwrap()[1].starts_with("POST"));
         }
@@ -221,12 +226,15 @@ async fn check_proxies(run: impl AsyncFn(Vec<String>, &str) -> String) {
         let proxy = Script { ready: page.clone(), ..Script::leader(&[page]) };
         let leader = Script::leader(std::slice::from_ref(&whole));
         let leader = Script { delay: Duration::from_millis(600), ..leader };
-        assert_eq!(run(vec![proxy.serve().await, leader.serve().await], "read").await, "whole");
+        assert_eq!(
+            run(vec![proxy.serve().await, leader.serve().await], "read", SHORT).await,
+            "whole"
+        );
     }
 }
 
 /// Each call shows the latest mark, so that a service whose stores have gone back learns of it.
-async fn check_marks(run: impl AsyncFn(Vec<String>, &str) -> String) {
+async fn check_marks(run: impl AsyncFn(Vec<String>, &str, u64) -> String) {
     let [earlier, later, restored] = [("b", 3), ("b", 5), ("a", 1)]
         .map(|(history, number)| format!("{}{number}", history.repeat(16)));
     let page = |mark: &String| {
@@ -235,31 +243,31 @@ async fn check_marks(run: impl AsyncFn(Vec<String>, &str) -> String) {
     };
     let script =
         Script::leader(&[page(&later), page(&earlier), page(&restored), refusal(409, "forked")]);
-    assert_eq!(run(vec![script.clone().serve().await], "follow").await, "forked");
+    assert_eq!(run(vec![script.clone().serve().await], "follow", LONG).await, "forked");
     let heard = script.heard.lock().unwrap();
     let shown = Vec::from_iter(heard.iter().map(|head| header(head, MARK_HEADER)));
     assert_eq!(shown[..4], ["", &later, &later, &restored]);
 }
 
 /// The registration that it waits for is another caller's, under another scheme.
-async fn check_registering(run: impl AsyncFn(Vec<String>, &str) -> String) {
+async fn check_registering(run: impl AsyncFn(Vec<String>, &str, u64) -> String) {
     let script = Script::leader(&[
         ours(200, r#"{"state":"queued","id":"a"}"#),
         ours(200, r#"{"state":"ready","id":"a","scheme":"powers","log_chunk":4}"#),
         refusal(409, "conflict"),
     ]);
     let heard = script.heard.clone();
-    assert_eq!(run(vec![script.serve().await], "register").await, "conflict");
+    assert_eq!(run(vec![script.serve().await], "register", LONG).await, "conflict");
     assert!(heard.lock().unwrap()[2].starts_with("POST /v1/circuits"));
 
     // The leader needs longer for it than the client waits at first.
     let slow =
         Script { delay: Duration::from_secs(3), ..Script::leader(&[refusal(409, "conflict")]) };
-    assert_eq!(run(vec![slow.serve().await], "register").await, "conflict");
+    assert_eq!(run(vec![slow.serve().await], "register", SHORT).await, "conflict");
 }
 
 /// The witness is more than the sockets hold, and its end is rewritten once its start has arrived.
-async fn check_rewriting(run: impl AsyncFn(Vec<String>, &str) -> String) {
+async fn check_rewriting(run: impl AsyncFn(Vec<String>, &str, u64) -> String) {
     const BYTES: u64 = 256 << 20;
     let file = tempfile::Builder::new().suffix(".wtns").tempfile().unwrap();
     let witness = file.as_file();
@@ -285,7 +293,7 @@ async fn check_rewriting(run: impl AsyncFn(Vec<String>, &str) -> String) {
     };
     let urls = vec![format!("http://{}", listener.local_addr().unwrap())];
     tokio::select! {
-        said = run(urls, file.path().to_str().unwrap()) => assert!(said.contains("changed while it was sent"), "{said}"),
+        said = run(urls, file.path().to_str().unwrap(), LONG) => assert!(said.contains("changed while it was sent"), "{said}"),
         () = serve => {}
     }
 }
@@ -301,7 +309,7 @@ with open(sys.argv[1], 'r+b') as file, mmap.mmap(file.fileno(), 0) as mapping:
 ";
 
 /// The witness's last byte is rewritten through a mapping during the first call.
-async fn check_mapping(run: impl AsyncFn(Vec<String>, &str) -> String) {
+async fn check_mapping(run: impl AsyncFn(Vec<String>, &str, u64) -> String) {
     let file = tempfile::Builder::new().suffix(".wtns").tempfile().unwrap();
     let (witness, path) = (file.as_file(), file.path().to_str().unwrap());
     witness.write_all_at(b"wtns", 0).and(witness.set_len(3 << 20)).unwrap();
@@ -327,7 +335,7 @@ async fn check_mapping(run: impl AsyncFn(Vec<String>, &str) -> String) {
     };
     let urls = vec![format!("http://{}", listener.local_addr().unwrap())];
     tokio::select! {
-        said = run(urls, path) => assert!(said.contains("changed while it was sent"), "{said}"),
+        said = run(urls, path, LONG) => assert!(said.contains("changed while it was sent"), "{said}"),
         () = serve => {}
     }
 }
@@ -381,10 +389,10 @@ async fn a_connection_is_not_used_again_when_the_server_may_be_closing_it() {
 
 #[tokio::test]
 async fn so_does_the_python_client() {
-    let run = async |urls, task: &str| {
+    let run = async |urls, task: &str, seconds: u64| {
         let mut python = Command::new("python3");
         python.env("PYTHONPATH", format!("{TOP}/clients/python/src"));
-        said(python.args(["-B", "-c", PYTHON, task]), urls).await
+        said(python.args(["-B", "-c", PYTHON, task, &seconds.to_string()]), urls).await
     };
     check_all(&run).await;
     check_proxies(&run).await;
@@ -401,10 +409,10 @@ async fn so_does_the_typescript_client() {
     tsc.args(["--project", &format!("{TOP}/clients/typescript"), "--outDir"]).arg(built.path());
     assert!(tsc.status().await.unwrap().success());
     std::fs::write(built.path().join("package.json"), r#"{"type":"module"}"#).unwrap();
-    let run = async |urls, task: &str| {
+    let run = async |urls, task: &str, seconds: u64| {
         let mut node = Command::new("node");
-        said(node.args(["--input-type=module", "-e", TYPESCRIPT, task]).current_dir(&built), urls)
-            .await
+        node.args(["--input-type=module", "-e", TYPESCRIPT, task, &seconds.to_string()]);
+        said(node.current_dir(&built), urls).await
     };
     check_all(&run).await;
     check_proxies(&run).await;

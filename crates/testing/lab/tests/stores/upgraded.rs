@@ -59,8 +59,11 @@ async fn stray_disk(stores: &Stores) -> PathBuf {
         ask move-leader "$(ask endpoint status | awk -F', ' '$5 == "false" { print $2; exit }')"
     done"#;
     let endpoints = stores.config().etcd.join(",");
-    let script = format!(r#"ask() {{ etcdctl --endpoints {endpoints} "$@"; }}; {elections}"#);
-    tokio::process::Command::new("bash").args(["-c", &script]).output().await.unwrap();
+    let script = format!(r#"ask() {{ etcdctl --endpoints {endpoints} "$@"; }}; {elections}; true"#);
+    // The limit only turns a hang into a failure.
+    let mut bash = tokio::process::Command::new("timeout");
+    let held = bash.args(["300", "bash", "-c", &script]).output().await.unwrap();
+    assert!(held.status.success(), "no 30 elections: {}", String::from_utf8_lossy(&held.stderr));
     drop(running);
     copy(first.disk(), &earlier);
     earlier
