@@ -1,9 +1,11 @@
 //! Kills a real coordinator before and after every durable write of a job, one write a job, and
 //! reads in the workers' own logs what they were asked and what they computed.
 
+use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::thread;
 use std::time::{Duration, Instant};
 
 use shardproof_circuit::generate::{Generator, Kind};
@@ -21,6 +23,7 @@ use shardproof_lab::tenant::{Proved, Tenant};
 use shardproof_protocol::api::{Credit, ErrorCode, Receipt, WorkerReceipt};
 use shardproof_protocol::{Identity, KeyFile, Tally};
 use shardproof_prover::Scheme;
+use tokio::runtime::Builder;
 use tokio::time::timeout;
 
 /// Slices share blobs: one to four, as their timing falls.
@@ -28,8 +31,11 @@ const GATES: u64 = 1 << 12;
 const GATES_FOR_LONG_SLICES: u64 = 1 << 14;
 const CHUNKS: u64 = 4;
 /// Their tables together are too large for a record, and go to the blob store.
-const CHUNKS_FOR_A_BLOB: u64 = 8;
+const CHUNKS_FOR_A_BLOB: u64 = 16;
 const WORKERS: usize = 3;
+/// So many clusters share a test's crashes. Each crash is mostly a wait: the new leader gives the
+/// frozen workers three seconds to report.
+const LANES: u64 = 3;
 /// Only there to end a test that would hang.
 const FOR_EVER: Duration = Duration::from_secs(180);
 
@@ -37,11 +43,22 @@ struct Rig {
     cluster: Cluster,
     tenant: Tenant,
     fuse: PathBuf,
+    lane: u64,
+    /// Whether a crash has left replies in the blob store.
+    has_stored_replies: Cell<bool>,
     dir: Scratch,
 }
 
+fn in_each_lane(test: impl AsyncFn(u64) + Sync) {
+    let run = &|lane| {
+        let runtime = Builder::new_multi_thread().worker_threads(2).enable_all().build();
+        runtime.unwrap().block_on(test(lane))
+    };
+    thread::scope(|scope| (0..LANES).for_each(|lane| drop(scope.spawn(move || run(lane)))));
+}
+
 impl Rig {
-    async fn start(scheme: Scheme, gates: u64, lie: Option<&str>) -> Self {
+    async fn start(lane: u64, scheme: Scheme, gates: u64, lie: Option<&str>) -> Self {
         let (binary, dir) = (Path::new(env!("CARGO_BIN_EXE_shardproof")), Scratch::new());
         let setup = OneMachine::new(binary, dir.path()).setup_under(scheme, gates).unwrap();
         let mut plan = ClusterConfig::new(binary, dir.path(), setup, vec!["tenant".into()]);
@@ -53,8 +70,7 @@ impl Rig {
         let cluster = Cluster::start(plan).await.unwrap();
         let mut flags = vec!["--log-requests".to_owned()];
         if let Some(lie) = lie {
-            let every_job: Vec<_> = (0..400).map(|batch| format!("cheater@{batch}")).collect();
-            flags.extend(Faults::flags(&every_job.join(","), 1, &dir.path().join("parts")));
+            flags.extend(Faults::flags("cheater@all", 1, &dir.path().join("parts")));
             flags.extend(["--lies", lie].map(String::from));
         }
         cluster.fleet.add(vec![Role::Rogue(flags); WORKERS]).unwrap();
@@ -68,21 +84,28 @@ impl Rig {
         let tenant = Tenant::register("tenant", config, generator, &circuit, Some(gates / chunks))
             .await
             .unwrap();
-        Self { cluster, tenant, fuse, dir }
+        Self { cluster, tenant, fuse, lane, has_stored_replies: Cell::new(false), dir }
     }
 
-    /// Proves a batch for each side of each write whose key starts with `aim`, with a crash there,
-    /// and one more, in which the fuse outlasts the receipt. Returns the number of crashes.
+    /// The sides of the writes whose keys start with `aim` are numbered from 0. This proves a batch
+    /// for each of this lane's, with a crash there, and one more, in which the fuse outlasts the
+    /// receipt. Returns the number of that last one.
     async fn crash_at_each(&self, aim: &str, mut check: impl AsyncFnMut(Proved)) -> u64 {
-        let mut crashes = 0;
+        let mut point = self.lane;
         loop {
-            let (proved, crashed) = self.prove_with_fuse(&format!("{crashes} {aim}")).await;
+            let (proved, crashed) = self.prove_with_fuse(&format!("{point} {aim}")).await;
             check(proved).await;
             if !crashed {
-                return crashes;
+                return point;
             }
-            crashes += 1;
+            point += LANES;
         }
+    }
+
+    /// The same, where a job has exactly so many such writes.
+    async fn crash_at_all(&self, writes: u64, aim: &str, check: impl AsyncFnMut(Proved)) {
+        let beyond = (2 * writes..).find(|point| point % LANES == self.lane);
+        assert_eq!(Some(self.crash_at_each(aim, check).await), beyond, "crashes at {aim}");
     }
 
     /// Returns once the batch's last write, its receipt, is durable, and says if the fuse blew.
@@ -107,6 +130,8 @@ impl Rig {
         };
         // A write that belongs to no job could still burn the fuse, so it is taken from a dead one.
         process.kill();
+        let journals = fs::read_dir(self.dir.path().join("coordinator-0/blobs/_journals"));
+        self.has_stored_replies.update(|it| it || journals.is_ok_and(|all| all.count() > 0));
         let crashed = fs::remove_file(&self.fuse).is_err();
         assert!(crashed || done.is_some(), "it died of something else:\n{}", process.last_words());
         self.restart_and_compare_with_journal(process, batch.number).await;
@@ -171,36 +196,36 @@ impl Rig {
     }
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn no_crash_shows_a_second_challenge_or_redoes_a_chunk() {
-    crash_at_every_write(Scheme::Pst, GATES_FOR_LONG_SLICES).await;
+#[test]
+fn no_crash_shows_a_second_challenge_or_redoes_a_chunk() {
+    in_each_lane(async |lane| crash_at_every_write(lane, Scheme::Pst, GATES_FOR_LONG_SLICES).await);
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn nor_does_one_while_small_slices_share_blobs() {
-    crash_at_every_write(Scheme::Pst, GATES).await;
+#[test]
+fn nor_does_one_while_small_slices_share_blobs() {
+    in_each_lane(async |lane| crash_at_every_write(lane, Scheme::Pst, GATES).await);
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn nor_does_one_under_powers_of_tau() {
-    crash_at_every_write(Scheme::Powers, GATES).await;
+#[test]
+fn nor_does_one_under_powers_of_tau() {
+    in_each_lane(async |lane| crash_at_every_write(lane, Scheme::Powers, GATES).await);
 }
 
-async fn crash_at_every_write(scheme: Scheme, gates: u64) {
-    let rig = Rig::start(scheme, gates, None).await;
-    let (mut jobs, mut barriers) = (0, 0);
+async fn crash_at_every_write(lane: u64, scheme: Scheme, gates: u64) {
+    let rig = Rig::start(lane, scheme, gates, None).await;
+    let (mut jobs, barriers) = (0, Cell::new(0));
     let mut check = async |Proved { status, .. }| {
         assert_eq!((status.tries, status.attempts), (1, 1));
-        (jobs, barriers) = (jobs + 1, u64::from(status.barriers));
+        jobs += 1;
+        barriers.set(u64::from(status.barriers));
     };
     let anywhere = rig.crash_at_each("", &mut check).await;
+    let barriers = barriers.get();
+    assert!(anywhere >= 2 * (barriers + 4), "no crash at point {anywhere}");
     // Other writes come between a job's own, so counting all may pass over one of these.
-    for (aim, writes) in [("upload/", 1), ("run/", 2), ("receipt/", 1)] {
-        assert_eq!(rig.crash_at_each(aim, &mut check).await, 2 * writes, "crashes at {aim}");
+    for (aim, writes) in [("upload/", 1), ("run/", 2), ("receipt/", 1), ("entry/", barriers)] {
+        rig.crash_at_all(writes, aim, &mut check).await;
     }
-    let at_entries = rig.crash_at_each("entry/", &mut check).await;
-    assert_eq!(at_entries, 2 * barriers);
-    assert!(anywhere >= 2 * (barriers + 4), "only {anywhere} crashes");
     assert_eq!(rig.challenges_shown(), (0..jobs).map(|batch| (batch, 1)).collect());
 
     let mut computed = BTreeSet::new();
@@ -219,43 +244,57 @@ async fn crash_at_every_write(scheme: Scheme, gates: u64) {
     assert_eq!(credited.map(|(_, rows)| rows).sum::<u64>(), jobs * barriers * gates);
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn no_crash_during_blame_lets_a_liar_go_or_shows_a_challenge_without_a_verdict() {
-    crash_at_every_write_with_a_liar(Scheme::Pst, "lie:helper").await;
+#[test]
+fn no_crash_during_blame_lets_a_liar_go_or_shows_a_challenge_without_a_verdict() {
+    in_each_lane(async |lane| {
+        crash_at_every_write_with_a_liar(lane, Scheme::Pst, "lie:helper").await
+    });
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn nor_does_one_while_a_false_opening_is_repaired_in_place() {
-    crash_at_every_write_with_a_liar(Scheme::Pst, "lie:open").await;
+#[test]
+fn nor_does_one_while_a_false_opening_is_repaired_in_place() {
+    in_each_lane(async |lane| {
+        crash_at_every_write_with_a_liar(lane, Scheme::Pst, "lie:open").await
+    });
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn nor_does_one_while_a_malformed_answer_is_replayed_at_once() {
-    crash_at_every_write_with_a_liar(Scheme::Pst, "malformed").await;
+#[test]
+fn nor_does_one_while_a_malformed_answer_is_replayed_at_once() {
+    in_each_lane(async |lane| {
+        crash_at_every_write_with_a_liar(lane, Scheme::Pst, "malformed").await
+    });
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn nor_does_one_while_a_false_fold_is_traced() {
-    crash_at_every_write_with_a_liar(Scheme::Powers, "lie:fold").await;
+#[test]
+fn nor_does_one_while_a_false_fold_is_traced() {
+    in_each_lane(async |lane| {
+        crash_at_every_write_with_a_liar(lane, Scheme::Powers, "lie:fold").await
+    });
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn nor_does_one_while_a_false_division_is_repaired_in_place() {
-    crash_at_every_write_with_a_liar(Scheme::Powers, "lie:open").await;
+#[test]
+fn nor_does_one_while_a_false_division_is_repaired_in_place() {
+    in_each_lane(async |lane| {
+        crash_at_every_write_with_a_liar(lane, Scheme::Powers, "lie:open").await
+    });
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn nor_does_one_while_a_false_table_is_stored() {
-    crash_at_every_write_with_a_liar(Scheme::Pst, "lie:table").await;
+#[test]
+fn nor_does_one_while_a_false_table_is_stored() {
+    in_each_lane(async |lane| {
+        crash_at_every_write_with_a_liar(lane, Scheme::Pst, "lie:table").await
+    });
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn nor_does_one_after_a_false_round() {
-    crash_at_every_write_with_a_liar(Scheme::Pst, "lie:rounds").await;
+#[test]
+fn nor_does_one_after_a_false_round() {
+    in_each_lane(async |lane| {
+        crash_at_every_write_with_a_liar(lane, Scheme::Pst, "lie:rounds").await
+    });
 }
 
-async fn crash_at_every_write_with_a_liar(scheme: Scheme, lie: &str) {
-    let rig = Rig::start(scheme, GATES, Some(lie)).await;
+async fn crash_at_every_write_with_a_liar(lane: u64, scheme: Scheme, lie: &str) {
+    let rig = Rig::start(lane, scheme, GATES, Some(lie)).await;
     let (operator, mut verdicts) = (rig.cluster.operator().unwrap(), 0);
     let mut check = async |proved: Proved| {
         let batch = proved.status.batch;
@@ -273,8 +312,9 @@ async fn crash_at_every_write_with_a_liar(scheme: Scheme, lie: &str) {
     };
     rig.crash_at_each("", &mut check).await;
     for aim in ["verdict/", "receipt/"] {
-        assert_eq!(rig.crash_at_each(aim, &mut check).await, 2, "crashes at {aim}");
+        rig.crash_at_all(1, aim, &mut check).await;
     }
+    assert!(rig.has_stored_replies.get() || lie != "lie:table", "the tables fit in a record");
 
     let (receipts, _) = rig.receipts(verdicts).await;
     for (receipt, verdict) in receipts.iter().zip(operator.verdicts(0).await.unwrap()) {

@@ -3,15 +3,28 @@
 use std::collections::BTreeMap;
 use std::fs;
 use std::process::Command;
+use std::thread;
+
+/// Each has one thread, and some hundred megabytes.
+const MOST_PROCESSES: usize = 8;
+/// For each process, since starting the compiler takes longer than compiling a source.
+const FEWEST_SOURCES: usize = 4;
 
 /// Compiles each source, and gives the creation code of its contract called `contract`.
-/// They go to one process, since starting the compiler takes longer than compiling.
 pub fn compile(contract: &str, sources: &[String]) -> Vec<Vec<u8>> {
     compile_all(sources).into_iter().map(|mut all| all.remove(contract).unwrap()).collect()
 }
 
 /// The creation code of every contract of each source, by name.
 pub fn compile_all(sources: &[String]) -> Vec<BTreeMap<String, Vec<u8>>> {
+    let shares = sources.chunks(sources.len().div_ceil(MOST_PROCESSES).max(FEWEST_SOURCES));
+    thread::scope(|scope| {
+        let running: Vec<_> = shares.map(|share| scope.spawn(|| in_one_process(share))).collect();
+        running.into_iter().flat_map(|share| share.join().unwrap()).collect()
+    })
+}
+
+fn in_one_process(sources: &[String]) -> Vec<BTreeMap<String, Vec<u8>>> {
     let solc = concat!(env!("CARGO_MANIFEST_DIR"), "/../../../node_modules/.bin/solcjs");
     let folder = tempfile::tempdir().unwrap();
     let files: BTreeMap<_, _> = (0..).map(|i| format!("{i}.sol")).zip(sources).collect();
