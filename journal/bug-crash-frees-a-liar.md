@@ -9,5 +9,6 @@
 **Fix.** A record is committed only once its replies are stored. If the run ends first, the record is dropped, and its answers are never called accepted.
 
 **Tests.** `no_record_is_committed_and_no_challenge_leaves_before_the_replies_are_stored` in the coordinator's `wiring.rs`. In `crash_points.rs`, `nor_does_one_while_a_false_table_is_stored` crashes at each write, and a blob now takes 100 ms to land at the crash.
+[Two tests in `api/blame.rs`](bug-crash-test-stored-no-replies.md) let the liar leave at the crash.
 
 **Cost.** One write to the blob store for each large barrier, before the next can start.

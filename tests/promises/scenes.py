@@ -300,9 +300,12 @@ class Scenes:
                 leader = self.nemesis.pick(self.random, ["leader"])
                 with self.paused(c.workers + [liar]):
                     self.direct(liar, "lie:table")
-                    has_lied = self.logged(liar, event="lie")
-                    number = self.send(self.large())
-                    undo = self.keep_from_bucket(leader) if when == "before the lie" else None
+                    is_asked, has_lied = self.logged(liar, event="seen", step="table"), self.logged(liar, event="lie")
+                    number, undo = self.send(self.large()), None
+                # No barrier passes without the bucket, so the cut waits for the one with the lie.
+                if when == "before the lie" and self.until(is_asked, 6, 0.002):
+                    with self.paused(c.workers + [liar]):
+                        undo = self.keep_from_bucket(leader)
                 self.until(has_lied, 6, 0.002)
                 if when == "after the lie":
                     undo = self.keep_from_bucket(leader)
