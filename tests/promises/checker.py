@@ -1,7 +1,8 @@
 """Holds a record against docs/promises.md:  scripts/check-promises judge FOLDER [--all]
 
-It reads only what clients sent and got, what the harness did, and the rogues' own logs. Proofs, evidence and signatures
-are checked in separate processes. It prints each broken promise with the lines of record.jsonl that show it, and writes report.json.
+It reads only what clients sent and got, what the harness did, and the rogues' own logs. The coordinators' logs
+give only panics, and verdicts that a disaster destroyed unread. Proofs, evidence and signatures are checked in separate processes.
+It prints each broken promise with the lines of record.jsonl that show it, and writes report.json.
 """
 
 import bisect
@@ -9,8 +10,10 @@ import collections
 import functools
 import json
 import random
+import re
 import sys
 from concurrent.futures import ThreadPoolExecutor
+from datetime import datetime
 from pathlib import Path
 
 from answers import (
@@ -33,6 +36,8 @@ from history import History
 from programs import SLOT_S, blake3, second_verifier, tool
 
 AFTERMATH_S = 15
+VERDICTS_A_PAGE = 1000
+VERDICT_IN_LOG = re.compile(r"(\S+Z) +WARN .* worker=(0x[0-9a-f]{40}) evidence=")
 
 
 class Record:
@@ -54,6 +59,11 @@ class Record:
             if path.name.startswith(("coordinator", "worker"))
             for text in open(path, errors="replace")
             if "panicked" in text
+        ]
+        self.logged_verdicts = [
+            (found[2], 1000 * datetime.fromisoformat(found[1]).timestamp())
+            for path in (folder / "logs").glob("coordinator?.log")
+            for found in filter(None, map(VERDICT_IN_LOG.match, open(path, errors="replace")))
         ]
         self.blobs, self.digest, self.sample = {}, functools.cache(blake3), 12
 
@@ -96,7 +106,9 @@ class Record:
         for _, verdict in self.verdicts.values():
             self.convicted[verdict["worker"]] = min(verdict["at"], self.convicted.get(verdict["worker"], NEVER))
         self.liars, self.lies, self.run_began = collections.defaultdict(set), set(), {}
+        self.jobs_of_runs = {}
         for event in (event for log in self.logs.values() for event in log):
+            self.jobs_of_runs[event["run"]] = event["tenant"], event["batch"]
             self.run_began[event["run"]] = min(event["at_ms"] / 1000, self.run_began.get(event["run"], NEVER))
             if event["event"] == "lie":
                 self.liars[event["tenant"], event["batch"]].add(event["worker"])
@@ -125,10 +137,6 @@ class Record:
         )
 
     def first_write(self, run):
-        if not hasattr(self, "jobs_of_runs"):
-            self.jobs_of_runs = {
-                event["run"]: (event["tenant"], event["batch"]) for log in self.logs.values() for event in log
-            }
         return self.writes.get(self.jobs_of_runs[run], [{"t0": 0}])[0]["t0"]
 
     def was_damaged(self, statement, seen):
@@ -136,6 +144,25 @@ class Record:
         circuit = self.statements.get(statement, {}).get("circuit")
         return any(
             line["hits"] and line.get("loses", "") == circuit and line["t0"] < seen.t1 for line in self.of["damage"]
+        )
+
+    def was_convicted_unseen(self, liars, by):
+        """Whether one of them got a verdict by that time, which a disaster destroyed before the market could read it.
+
+        A leader logs a verdict before it is durable, so the log alone shows nothing. It counts only if the next disaster
+        may lose what was recorded, and nobody had read the feed to its end in between."""
+        cut = next((cut for cut in self.cuts if cut["at"] > by), None)
+        if not cut or cut["how"] not in ("backup", "both-back") or cut.get("bucket_kept"):
+            return False
+        is_read = any(
+            (call["op"], call["who"], call["status"]) == ("verdicts", "market", 200)
+            and len(call["reply"]) < VERDICTS_A_PAGE
+            and by < call["t0"]
+            and call["t1"] < cut["at"]
+            for call in self.of["call"]
+        )
+        return not is_read and any(
+            worker in liars and 1000 * cut["keeps"] < at <= 1000 * by + 50 for worker, at in self.logged_verdicts
         )
 
     def calm(self, t0, t1, own=None):
@@ -404,9 +431,8 @@ class Record:
             if len(firsts) > 1:
                 self.second_challenges.add(run)
                 second = sorted(firsts.values())[1]
-                if run not in told and not any(
-                    self.convicted.get(liar, NEVER) <= second + 50 for liar in self.liars[run]
-                ):
+                is_named = any(self.convicted.get(liar, NEVER) <= second + 50 for liar in self.liars[run])
+                if run not in told and not is_named and not self.was_convicted_unseen(self.liars[run], second / 1000):
                     told.add(run)
                     liars = {
                         liar[:10]: (self.workers[liar]["behaviour"], self.convicted.get(liar))

@@ -1,7 +1,8 @@
 """Shows that the checker can fail:  scripts/check-promises doctor FOLDER [PROMISE...]
 
 It takes the record of a finished run with plain faults or none (a minute is enough), doctors it once for each promise,
-and expects the checker to name that promise. The folder is not changed. It exits with 1 if a doctored record passes.
+and expects the checker to name that promise. The folder is not changed. It exits with 1 if a doctored record passes,
+or if a harmless change gets an alarm.
 """
 
 import copy
@@ -203,6 +204,24 @@ def new_challenge(r):
     log.append(next(e for e in log if e["event"] == "seen" and not r.liars[e["run"]]) | {"challenges": "0" * 64})
 
 
+def challenge_before_a_disaster(is_logged=True, is_read=False, bucket_kept=False):
+    """A lie and a second challenge, and then a backup is restored. With none of the changes, nothing is wrong."""
+
+    def change(r):
+        r.index()
+        liar, log = next((worker, log) for worker, log in r.logs.items() if log and worker not in r.convicted)
+        at = max(each["t1"] for each in r.lines) + 1
+        seen = next(e for e in log if e["event"] == "seen") | {"run": "0" * 32, "at_ms": 1000 * at}
+        log += [seen, seen | {"event": "lie"}, seen | {"challenges": "0" * 64, "at_ms": 1000 * at + 200}]
+        r.logged_verdicts = [(liar, 1000 * at + 100)] * is_logged
+        if is_read:
+            add(r, calls(r, "verdicts", lambda c: c["who"] == "market")[-1], at + 0.3)
+        restore = {"kind": "restore", "how": "backup", "promise": None, "code": 0, "said": ""}
+        add(r, restore, at + 1, keeps=at - 1, bucket_kept=bucket_kept)
+
+    return change
+
+
 def revoked_and_in(r):
     add(r, calls(r, "workers")[0], line(r, "begin")["t0"], op="revoke", worker=honest(r), reply={})
 
@@ -369,6 +388,9 @@ DOCTORS = {
     "P42": lambda r: everywhere(r, simple(r), attempts=50),
     "P43": slow_blame,
     "P44": new_challenge,
+    "P44 before a disaster, with no verdict logged": challenge_before_a_disaster(is_logged=False),
+    "P44 before a disaster, with none in the feed": challenge_before_a_disaster(is_read=True),
+    "P44 before a disaster that may lose nothing": challenge_before_a_disaster(bucket_kept=True),
     "P46": revoked_and_in,
     "P47": lambda r: listed(r, honest(r), connected=False),
     "P48": lambda r: add(r, calls(r, "receipts")[0], start=1, after=None, reply=[]),
@@ -414,6 +436,8 @@ DOCTORS = {
     ),
     "P75": other_scheme,
 }
+# These break no promise, and once got an alarm.
+HARMLESS = {"P44 with a verdict that was destroyed unread": challenge_before_a_disaster()}
 
 
 def main():
@@ -421,8 +445,8 @@ def main():
     original.sample = 0
     frozen, missed = pickle.dumps((original.lines, original.logs)), 0
     before = {(each.promise, each.what) for each in original.check()}
-    for promise, change in DOCTORS.items():
-        if sys.argv[2:] and promise not in sys.argv[2:]:
+    for promise, change in (DOCTORS | HARMLESS).items():
+        if sys.argv[2:] and promise.split()[0] not in sys.argv[2:]:
             continue
         record = copy.copy(original)
         record.lines, record.logs = pickle.loads(frozen)
@@ -437,6 +461,10 @@ def main():
             for each in record.check()
             if each.promise == promise.split()[0] and (each.promise, each.what) not in before
         ]
+        if promise in HARMLESS:
+            print(f"{promise}: FALSE ALARM: {found[0].what[:130]}" if found else f"{promise}: no alarm", flush=True)
+            missed += bool(found)
+            continue
         print(f"{promise}: caught: {found[0].what[:130]}" if found else f"{promise}: MISSED", flush=True)
         missed += not found
     return int(missed > 0)

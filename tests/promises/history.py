@@ -295,7 +295,8 @@ class History(View):
                 self.fail("P42", f"{tenant}/{batch} took {over.job['attempts']} attempts", over)
             if again := next((each for each in seen if each.job and each.job["attempts"] > 1), None):
                 is_true = all(call.get("quality", "good") == "good" for call in record.writes.get((tenant, batch), ()))
-                if is_true and not record.liars[tenant, batch] & set(record.convicted):
+                liars = record.liars[tenant, batch]
+                if is_true and not liars & set(record.convicted) and not record.was_convicted_unseen(liars, again.t1):
                     self.fail(
                         "P41",
                         f"{tenant}/{batch} took {again.job['attempts']} attempts, and none of its liars {[w[:10] for w in record.liars[tenant, batch]]} was named",
