@@ -69,7 +69,13 @@ pub struct Pin([u8; 16]);
 
 impl Pin {
     pub(crate) fn of(answer: &[u8]) -> Self {
-        Self(Digest::of(answer).0.as_chunks().0[0])
+        Digest::of(answer).into()
+    }
+}
+
+impl From<Digest> for Pin {
+    fn from(answer: Digest) -> Self {
+        Self(answer.0.as_chunks().0[0])
     }
 }
 

@@ -87,8 +87,10 @@ pub struct Signatures {
 }
 
 impl EntryRecord {
-    /// Adds the signatures of `record`, whose entry this is. Returns the pieces that must go before it.
+    /// Adds the signatures of `record`, whose entry this is, if its body is a blob. Returns the pieces
+    /// that must go before it.
     pub fn add_signatures(&mut self, record: &Record) -> Vec<Self> {
+        let Stored::Blob { .. } = self.body else { return Vec::new() };
         let Some(signatures) = record.signatures() else { return Vec::new() };
         let (mut rest, mut pieces) = (Bytes::from(encode(&signatures)), Vec::new());
         while rest.len() > INLINE_ENTRY_BYTES {

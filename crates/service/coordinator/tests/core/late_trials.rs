@@ -1,13 +1,18 @@
-//! A lie is judged though its replay must wait: for another leader, or for a damaged key.
+//! A lie is judged, and work is paid, though the leader changes or a blob is damaged first.
 
 use shardproof_accountable::Rivals;
-use shardproof_circuit::Digest;
+use shardproof_circuit::{Digest, generate::Kind};
 use shardproof_coordinator::{
     keys,
     proving::Work,
+    records::{Lookup, ReceiptRecord},
     time::{MILLISECOND, SECOND},
 };
-use shardproof_protocol::{Identity, Reply, Request};
+use shardproof_protocol::{
+    Identity, Reply, Request, SignedReceipt,
+    api::{Credit, Receipt},
+};
+use shardproof_prover::fixture::Fixture;
 use shardproof_scheduler::Answered;
 
 use crate::service::{CHUNKS, Service, truth};
@@ -59,6 +64,22 @@ impl Service {
 
     fn receipts(&mut self) -> u64 {
         self.core.proving(|it| it.feed_head().count)
+    }
+
+    async fn damage_blobs(&self, folder: &str) {
+        let blobs = self.shop.blobs.list(folder).await.unwrap();
+        assert!(!blobs.is_empty());
+        for blob in blobs {
+            self.shop.blobs.put(&blob, "damaged".into()).await.unwrap();
+        }
+    }
+
+    async fn receipt(&mut self, number: u64) -> Receipt {
+        let Some((_, Lookup::Here(stored))) = self.core.proving(|it| it.receipts(number, 1)).pop()
+        else {
+            panic!("there is no receipt {number}")
+        };
+        SignedReceipt::from(stored.load::<ReceiptRecord>(&self.shop.blobs).await.unwrap()).receipt
     }
 
     fn keeps_nothing(&self) -> bool {
@@ -167,4 +188,21 @@ async fn a_suspect_whose_trial_waits_for_a_key_is_not_left_idle() {
     service.submit(1).await;
     service.run(5 * SECOND, truth).await;
     assert!(service.is_proved());
+}
+
+/// With so many chunks, the replies of every barrier are a blob.
+#[tokio::test]
+async fn a_proved_run_pays_for_the_replies_that_are_lost_before_its_receipt() {
+    let mut service = Service::with_cut(4, Fixture::generated(Kind::Random, 3000, 0, 2)).await;
+    service.holds = |task| matches!(task.work, Work::Account(_));
+    while !service.tasks.iter().any(service.holds) {
+        service.run(10 * MILLISECOND, truth).await;
+    }
+    service.damage_blobs(keys::JOURNALS).await;
+    service.change_leader();
+    service.run(SECOND, truth).await;
+    let Receipt { workers, steps, .. } = service.receipt(0).await;
+    let lines = workers.iter().flat_map(|it| &it.lines);
+    let used = lines.filter(|it| matches!(it.credit, Credit::Used | Credit::UsedHedge));
+    assert_eq!(used.count(), steps.len() * service.cut.slices.len());
 }

@@ -39,10 +39,10 @@ impl Account {
     pub(super) async fn run(&self, shop: &Workshop) -> Result<Done, Setback> {
         let (record, journal) = (&self.journal.record, self.journal.load(&shop.blobs).await?);
         let mut lines: BTreeMap<_, Vec<_>> = BTreeMap::new();
-        for Line { worker, chunk, barrier, part, unvouched, is_consistent, .. } in
+        for Line { worker, chunk, barrier, part, unvouched, is_lost, is_consistent, .. } in
             journal.lines(record.is_proved())
         {
-            let needs_sample = unvouched.is_some() && !is_consistent;
+            let needs_sample = is_lost || unvouched.is_some() && !is_consistent;
             let credit = match part {
                 _ if self.liars.contains(&worker) => Credit::Forfeited,
                 _ if needs_sample && !self.audited.contains(&worker) => Credit::Unchecked,
