@@ -219,6 +219,14 @@ impl Journal {
         self.passed.len()
     }
 
+    /// The records of those barriers, unless their replies are lost.
+    pub fn whole_records(&self) -> impl Iterator<Item = Record> {
+        self.passed.iter().enumerate().filter_map(|(barrier, (answers, entry))| {
+            let body = Some(Body::Replies(entry.clone()?));
+            Some(Record { head: Head::Passed { barrier, answers: answers.clone() }, body })
+        })
+    }
+
     /// The size of one chunk's answers at those barriers.
     pub fn reply_bytes(&self) -> u64 {
         let entries = self.passed.iter().filter_map(|(_, entry)| entry.as_deref());

@@ -5,7 +5,7 @@ use shardproof_circuit::{Digest, generate::Kind};
 use shardproof_coordinator::{
     keys,
     proving::Work,
-    records::{Lookup, ReceiptRecord},
+    records::{EntryRecord, Lookup, ReceiptRecord, decode, encode},
     time::{MILLISECOND, SECOND},
 };
 use shardproof_protocol::{
@@ -205,4 +205,46 @@ async fn a_proved_run_pays_for_the_replies_that_are_lost_before_its_receipt() {
     let lines = workers.iter().flat_map(|it| &it.lines);
     let used = lines.filter(|it| matches!(it.credit, Credit::Used | Credit::UsedHedge));
     assert_eq!(used.count(), steps.len() * service.cut.slices.len());
+}
+
+/// A run with a lie in a barrier whose replies are a blob, as format 6 recorded it.
+async fn with_a_lie_and_no_signatures() -> Service {
+    let mut service = Service::start(4).await;
+    service.run(500 * MILLISECOND, lies_in_the_table).await;
+    for (_, entry) in service.store.0.iter_mut().filter(|(key, _)| key.starts_with("entry/")) {
+        *entry = encode(&EntryRecord { signatures: None, ..decode(entry).unwrap() });
+    }
+    service
+}
+
+fn lies_in_the_table(worker: u8, request: &Request) -> Vec<u32> {
+    match request.query.name() {
+        "table" => first_lies(worker, request),
+        "open" => Vec::new(),
+        _ => truth(worker, request),
+    }
+}
+
+async fn convicts_once_the_replies_are_lost(mut service: Service) -> usize {
+    service.damage_blobs(keys::JOURNALS).await;
+    service.change_leader();
+    (0..4).for_each(|worker| service.join(worker));
+    service.run(3 * SECOND, truth).await;
+    assert!(service.is_proved());
+    service.faulty()
+}
+
+#[tokio::test]
+async fn a_run_of_format_6_gets_its_signatures_kept_apart_when_it_is_taken_over() {
+    let mut service = with_a_lie_and_no_signatures().await;
+    service.change_leader();
+    service.run(SECOND, truth).await;
+    assert_eq!(convicts_once_the_replies_are_lost(service).await, 1);
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue")]
+async fn its_liar_is_convicted_though_the_replies_were_lost_before_that() {
+    let convicts = convicts_once_the_replies_are_lost(with_a_lie_and_no_signatures().await).await;
+    assert!(convicts == 1, "known issue: no copy of the signature exists");
 }
