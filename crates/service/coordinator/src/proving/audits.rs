@@ -15,7 +15,7 @@ use super::{
     tasks::{Audit, Audited, Work},
 };
 use crate::{
-    records::{Journal, key},
+    records::{Journal, RunInputs, key},
     time::{SECOND, Time},
 };
 
@@ -38,6 +38,8 @@ pub struct Audits {
     refilled_at: BTreeMap<String, Time>,
     /// The runs whose blame has met a damaged key, and since when.
     pub lacking: BTreeMap<Id, Time>,
+    /// Those of them that lack a slice instead, and wait for their batch to be submitted again.
+    sliceless: BTreeSet<Id>,
     /// The runs whose receipts wait no longer, each with the key that its audit lacked.
     pub adjourned: BTreeMap<Id, Digest>,
     /// Those of them that have their receipts.
@@ -74,11 +76,26 @@ fn needs_audit(journal: &Journal) -> bool {
     journal.heads().attempt() > 1 || !journal.record.is_proved() && !journal.entries.is_empty()
 }
 
+fn batch(journal: &Journal) -> (&str, u64) {
+    (&journal.record.tenant, journal.record.batch)
+}
+
+/// The inputs of the run that has taken the place of one that lacks a slice.
+fn stand_in<'a>(journals: &'a BTreeMap<Id, Journal>, run: &Id) -> Option<&'a RunInputs> {
+    let is_it =
+        |it: &&Journal| it.record.proved != Some(false) && batch(it) == batch(&journals[run]);
+    journals.values().find(is_it).map(|it| &it.record.inputs)
+}
+
 impl Proving {
     /// A run's witness outlives its job, if it may be needed for an audit or a trial.
     pub fn uploads_in_use(&self) -> impl Iterator<Item = Id> {
-        let audited =
-            self.journals.iter().filter(|(run, it)| needs_audit(it) || self.has_tasks(**run));
+        let failed = self.journals.values().filter(|it| it.record.proved == Some(false));
+        let failed: BTreeSet<_> = failed.map(batch).collect();
+        let audited = self.journals.iter().filter(move |(run, it)| {
+            let may_stand_in = it.record.is_proved() && failed.contains(&batch(it));
+            needs_audit(it) || self.has_tasks(**run) || may_stand_in
+        });
         audited.map(|(_, journal)| journal.record.inputs.upload).chain(self.doubted_uploads())
     }
 
@@ -105,13 +122,19 @@ impl Proving {
 
     /// An audit takes all that is left of its allowance, and hands back what it did not use.
     pub(super) fn start_audit(&mut self) {
-        let Audits { due, is_busy: is_busy @ false, refilled_at, stalled, .. } = &mut self.audits
+        let Audits {
+            due, is_busy: is_busy @ false, refilled_at, stalled, sliceless, lacking, ..
+        } = &mut self.audits
         else {
             return;
         };
         // Trials come first, so that no sample is spent on a worker whom they convict.
         let next = due.iter().position(|run| {
-            !stalled.contains(&self.journals[run].record.tenant)
+            let awaits_slices = sliceless.contains(run)
+                && self.now - lacking[run] < self.rules.wait_for_keys
+                && stand_in(&self.journals, run).is_none();
+            !awaits_slices
+                && !stalled.contains(&self.journals[run].record.tenant)
                 && self.tasks.values().all(|(of, _)| of != run)
         });
         let Some(run) = next.and_then(|position| due.remove(position)) else { return };
@@ -122,14 +145,17 @@ impl Proving {
         let left = self.now + ALLOWANCE_ROWS / REFILL_ROWS_A_SECOND * SECOND - *refilled_at;
         let samples = left / price(&journal);
         *refilled_at += samples * price(&journal);
+        let stand_in =
+            sliceless.contains(&run).then(|| stand_in(&self.journals, &run)).flatten().cloned();
         let (liars, seed) = (self.convicts.clone(), self.rng.random());
         let is_explained = self.audits.explained.contains(&run);
-        let audit = Audit { run, journal, liars, samples: samples as usize, is_explained, seed };
+        let audit =
+            Audit { run, journal, liars, samples: samples as usize, is_explained, stand_in, seed };
         self.spawn(run, Work::Audit(Box::new(audit)));
     }
 
     pub(super) fn audited(&mut self, run: Id, audited: Audited) {
-        let Audited { convictions, passed, unused, lacks } = audited;
+        let Audited { convictions, passed, unused, lacks, lacks_slice } = audited;
         let journal = &self.journals[&run];
         let refilled_at = self.audits.refilled_at.entry(journal.record.tenant.clone());
         refilled_at.and_modify(|at| *at -= unused as Time * price(journal));
@@ -141,6 +167,10 @@ impl Proving {
         }
         if self.audits.unsolved.remove(&run) {
             return self.drop_journal(run, vec![Write::Delete(key::unsolved(run))]);
+        }
+        if !self.audits.sliceless.remove(&run) && lacks_slice && self.wait_for_key(run).is_some() {
+            self.audits.sliceless.insert(run);
+            return self.audits.due.push_back(run);
         }
         self.audits.adjourned.extend(lacks.map(|key| (run, key)));
         self.audits.passed.insert(run, passed);

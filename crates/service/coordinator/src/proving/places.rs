@@ -2,7 +2,7 @@
 
 use shardproof_accountable::Assignment;
 use shardproof_circuit::Digest;
-use shardproof_protocol::Source;
+use shardproof_protocol::{Id, Source};
 use shardproof_prover::{BarrierPlan, CutKey, InputKind, Inputs, Plan};
 use shardproof_scheduler::{Key, Keys, Step, Workload};
 use shardproof_verifier::Fr;
@@ -71,6 +71,14 @@ impl Places {
         let keys =
             self.spec.key.chunks[chunk as usize].keys().map(|key| (key.0.kind, key_source(key)));
         keys.chain(slices).filter(|(kind, _)| kinds.contains(kind)).collect()
+    }
+
+    /// Reads from another upload, if that has the same slices.
+    pub fn move_to(&mut self, upload: Id, slices: Vec<SliceRef>) {
+        let own = self.slices.iter().flatten().map(|it| it.digest);
+        if own.eq(slices.iter().map(|it| it.digest)) {
+            (self.spec.upload, self.slices) = (upload, slices.into_iter().map(Some).collect());
+        }
     }
 
     fn of_chunk(&self, chunk: u32) -> Option<Vec<SliceRef>> {

@@ -248,3 +248,49 @@ async fn its_liar_is_convicted_though_the_replies_were_lost_before_that() {
     let convicts = convicts_once_the_replies_are_lost(with_a_lie_and_no_signatures().await).await;
     assert!(convicts == 1, "known issue: no copy of the signature exists");
 }
+
+async fn with_a_lie_and_damaged_slices() -> Service {
+    let mut service = Service::start(4).await;
+    service.damage_blobs(keys::UPLOADS).await;
+    service.run(2 * SECOND, first_lies).await;
+    assert_eq!((service.core.overview().failed_attempts, service.faulty()), (1, 0));
+    service
+}
+
+#[tokio::test]
+async fn a_liar_whose_slice_is_damaged_is_convicted_once_the_witness_is_sent_again() {
+    for has_new_leader in [false, true] {
+        let mut service = with_a_lie_and_damaged_slices().await;
+        if has_new_leader {
+            service.change_leader();
+            (0..4).for_each(|worker| service.join(worker));
+            service.run(SECOND, truth).await;
+        }
+        service.submit(0).await;
+        service.run(5 * SECOND, truth).await;
+        assert!(service.is_proved() && service.keeps_nothing());
+        assert_eq!((service.faulty(), service.receipts()), (1, 2));
+    }
+}
+
+#[tokio::test]
+async fn its_receipt_waits_a_day_for_that() {
+    let mut service = with_a_lie_and_damaged_slices().await;
+    assert_eq!(service.receipts(), 0);
+    service.now += DAY;
+    service.run(SECOND, truth).await;
+    assert!(service.receipts() == 1 && service.keeps_nothing());
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue")]
+async fn it_is_convicted_however_late_the_witness_is_sent_again() {
+    let mut service = with_a_lie_and_damaged_slices().await;
+    service.now += DAY;
+    service.run(SECOND, truth).await;
+    service.core.ledger(|l| l.skip("tenant", 0)).unwrap();
+    service.submit(1).await;
+    service.run(5 * SECOND, truth).await;
+    assert!(service.is_proved());
+    assert!(service.faulty() == 1, "known issue: the receipt has replaced the journal");
+}

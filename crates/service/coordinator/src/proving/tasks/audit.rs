@@ -19,7 +19,7 @@ use shardproof_prover::CutKey;
 use super::{Compute, Conviction, Load, Places, file};
 use crate::{
     Workshop,
-    records::{Journal, RunInputs, RunRecord},
+    records::{Journal, Manifest, RunInputs, RunRecord},
     setback::Setback,
     spec::RunSpec,
 };
@@ -36,6 +36,8 @@ pub struct Audit {
     pub samples: usize,
     /// Whether this leader's blame has found that the run's last proof failed for its witness.
     pub is_explained: bool,
+    /// Those of a later run of its batch, which may have the slices that this one has lost.
+    pub stand_in: Option<RunInputs>,
     /// Drawn after the run has ended, and never shown.
     pub seed: [u8; 32],
 }
@@ -49,6 +51,8 @@ pub struct Audited {
     pub unused: usize,
     /// A damaged key, without which a liar cannot be named.
     pub lacks: Option<Digest>,
+    /// Whether the last proof failed, and a slice that might name its liar is lost.
+    pub lacks_slice: bool,
 }
 
 /// An audit's replays, and what they have shown so far.
@@ -60,6 +64,7 @@ struct Court<'a> {
     /// Those whom a replay might have convicted, if its inputs were not lost.
     untried: BTreeSet<Address>,
     lacks: Option<Digest>,
+    lacks_slice: bool,
 }
 
 impl Court<'_> {
@@ -87,8 +92,9 @@ impl Court<'_> {
             }
             Err(loss @ (Setback::Lost(_) | Setback::LostKey(..))) => {
                 tracing::error!("some answers cannot be replayed: {loss}");
-                if let Setback::LostKey(key, _) = loss {
-                    self.lacks = Some(key);
+                match loss {
+                    Setback::LostKey(key, _) => self.lacks = Some(key),
+                    _ => self.lacks_slice = true,
                 }
                 Ok(None)
             }
@@ -135,7 +141,12 @@ impl Audit {
         let (spec, manifest) =
             (self.spec(shop).await?, self.journal.record.inputs.manifest.clone());
         let load = Load { spec, manifest, journal: self.journal.clone(), max_attempts: u32::MAX };
-        let (run, places) = load.run(shop).await?;
+        let (run, mut places) = load.run(shop).await?;
+        if let Some(RunInputs { upload, manifest, .. }) = &self.stand_in
+            && let Some(manifest) = manifest.salvage::<Manifest>(&shop.blobs).await?
+        {
+            places.move_to(*upload, manifest.slices);
+        }
         let assignment = run.assignment().clone();
         let read = move || {
             let (journal, assignment) = (run.journal(), run.assignment());
@@ -148,7 +159,8 @@ impl Audit {
         let ((disputes, inquiries), queries, run) = shop.compute(read).await?;
 
         let (convicts, convictions, untried) = (self.liars.clone(), Vec::new(), BTreeSet::new());
-        let mut court = Court { shop, places, convicts, convictions, untried, lacks: None };
+        let mut court =
+            Court { shop, places, convicts, convictions, untried, lacks: None, lacks_slice: false };
         for dispute in disputes {
             court.replay(dispute.signers(), dispute.replay(&assignment, &court.convicts)).await?;
         }
@@ -157,7 +169,10 @@ impl Audit {
         }
 
         // An earlier leader may have died in that blame, or a key may have been missing.
-        if ended_in_blame && !self.is_explained && journal.signers().is_disjoint(&court.convicts) {
+        let is_open = |court: &Court| {
+            ended_in_blame && !self.is_explained && journal.signers().is_disjoint(&court.convicts)
+        };
+        if is_open(&court) {
             court.finish_blame(run).await?;
         }
 
@@ -182,7 +197,8 @@ impl Audit {
         passed.retain(|it| !court.convicts.contains(it) && !court.untried.contains(it));
         // If no proof has failed, nothing speaks against anybody, and the receipt does not wait.
         let lacks = court.lacks.filter(|_| has_failed);
-        Ok(Audited { convictions: court.convictions, passed, unused, lacks })
+        let lacks_slice = court.lacks_slice && is_open(&court);
+        Ok(Audited { convictions: court.convictions, passed, unused, lacks, lacks_slice })
     }
 
     /// One line of each worker, in a random order, but first those whose pay depends on it. A step
