@@ -9,7 +9,10 @@ use std::path::Path;
 use anyhow::{Context, Result, ensure};
 use serde::Deserialize;
 use shardproof_local::files;
-use shardproof_protocol::{Settled, SignedNote, api::NumberedReceipt};
+use shardproof_protocol::{
+    Settled, SignedNote,
+    api::{NumberedReceipt, VerdictSummary},
+};
 use shardproof_verifier::{Fr, Proof, VerifyingKey, parse_public};
 
 /// Far above any of these files, and far below a witness or a setup given by mistake.
@@ -33,22 +36,27 @@ pub fn read_public(path: &Path) -> Result<Vec<Vec<Fr>>> {
     })
 }
 
-/// One file of a market's books, which has receipts or else claims.
+/// One file of a market's books, which has receipts, claims or verdicts.
 #[derive(Default, Deserialize)]
 pub struct Books {
     #[serde(skip)]
     pub receipts: Vec<NumberedReceipt>,
+    #[serde(skip)]
+    pub verdicts: Vec<VerdictSummary>,
     #[serde(rename = "owed")]
     pub settled: Vec<Settled>,
 }
 
-/// As `receipts --json` prints it, which may be of any length, or as `claim --json` does.
+/// As `receipts --json` prints it, which may be of any length, or as `claim --json` or `verdicts --json` does.
 pub fn read_books(path: &Path) -> Result<Books> {
     let read = || {
         let bytes = std::fs::read(path)?;
         anyhow::Ok(match bytes.trim_ascii_start().starts_with(b"{") {
             true => serde_json::from_slice(&bytes)?,
-            false => Books { receipts: serde_json::from_slice(&bytes)?, ..Books::default() },
+            false => match serde_json::from_slice(&bytes) {
+                Ok(verdicts) => Books { verdicts, ..Books::default() },
+                Err(_) => Books { receipts: serde_json::from_slice(&bytes)?, ..Books::default() },
+            },
         })
     };
     read().with_context(|| format!("cannot read {}", path.display()))

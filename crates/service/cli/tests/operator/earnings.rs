@@ -6,14 +6,15 @@ use serde_json::{Value, json};
 use shardproof_client::NumberedReceipt;
 use shardproof_lab::cluster::credentials::RECEIPT_KEY;
 use shardproof_lab::operator::await_workers;
-use shardproof_protocol::api::{Credit, Receipt};
+use shardproof_protocol::api::{Credit, Receipt, VerdictSummary};
 use shardproof_protocol::{
-    Address, Id, Identity, KeyFile, Note, Payslip, Says, SignedNote, SignedReceipt,
+    Accepted, Address, Id, Identity, JobName, KeyFile, Note, Payslip, Says, SignedNote,
+    SignedReceipt,
 };
 use shardproof_worker::{Entry, RECORD_FILE, read_record};
 
 use crate::restore::copy;
-use crate::rig::{Rig, WORKERS, until};
+use crate::rig::{Rig, TENANT, WORKERS, until};
 
 impl Rig {
     fn receipt_key(&self) -> Identity {
@@ -230,6 +231,52 @@ async fn a_worker_that_was_away_across_a_restore_gets_the_payslip_of_a_number_th
         workers[seat].process.restart().unwrap();
     }
     rig.paid(&feed).await;
+}
+
+/// A claim on a run that has no payslip, and the receipt of another run of its batch.
+async fn with_a_lost_run(change: fn(&mut Receipt)) -> (Rig, u64) {
+    let rig = Rig::start(1, "", None).await;
+    rig.prove().await;
+    let feed = rig.receipts(1).await;
+    let worker = Address([9; 20]);
+    let mut other = Receipt { run: Id::default(), ..feed[0].receipt.receipt.clone() };
+    let job = JobName { tenant: other.tenant.clone(), batch: 0, run: Id([1; 16]) };
+    let says = Says::Accepted(vec![Accepted(0, 1, 0)]);
+    rig.save("claim.json", [SignedNote::sign(&rig.receipt_key(), Note { worker, job, says })]);
+    change(&mut other);
+    let cost = other.cost(1);
+    rig.save("feed.json", [NumberedReceipt::from(SignedReceipt::sign(&rig.receipt_key(), other))]);
+    (rig, cost)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn accepted_work_of_a_lost_run_is_owed_once_another_run_has_proved_its_batch() {
+    let (rig, cost) = with_a_lost_run(|_| ()).await;
+    let owed = &rig.claim(0, "feed.json")["owed"][0];
+    assert_eq!((&owed["cost"], &owed["in_full"]), (&json!(cost), &json!(true)));
+    let verdict = VerdictSummary {
+        number: 0,
+        worker: Address([9; 20]),
+        tenant: TENANT.into(),
+        batch: 0,
+        chunk: 0,
+        step: "wires".into(),
+        evidence: Default::default(),
+        at: 0,
+    };
+    rig.save("verdicts.json", [verdict]);
+    rig.claim(1, "feed.json verdicts.json");
+    // Its receipt may be among those that the files lack.
+    let (rig, _) = with_a_lost_run(|receipt| receipt.number = 1).await;
+    rig.claim(1, "feed.json");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue")]
+async fn so_it_is_if_its_batch_is_never_proved() {
+    let (rig, _) = with_a_lost_run(|receipt| receipt.batch = 1).await;
+    let unpaid = rig.claim(1, "feed.json")["without_receipt"].take();
+    assert!(unpaid == json!([]), "known issue: the run may be live, for all that the files show");
 }
 
 /// After a restore another run takes the number of the payslip's receipt, and its own run ends again.
