@@ -184,12 +184,11 @@ fn a_new_leader_in_every_job_adds_to_the_targets_only_what_it_costs_a_clean_job(
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
 fn a_new_leader_adds_no_more_beside_one_who_claims_every_chunk() {
     let (scenario, times, seconds) = GRAB;
     let figures = figures(scenario, &format!("{FULL} --failover"));
     let target = times * figures.clean_latency_s + seconds + cost_of_a_failover(FULL);
-    assert!(slowest(&figures) <= target, "known issue: it is over {target} s: {figures:?}");
+    assert!(slowest(&figures) <= target, "it is over {target} s: {figures:?}");
 }
 
 #[test]
