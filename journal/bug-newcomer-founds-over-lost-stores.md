@@ -12,6 +12,8 @@ The same tester then broke this in three ways. The founder answered before the o
 
 That left a standby that was never elected on the empty stores, if those had a new address. But a service keeps its receipt key when it moves. So a coordinator now notes each mark under that key as well as under the address, and a later deployment is refused if it shares either. A machine that is given to another service gets another key, and raises no alarm.
 
-**Test.** `store/tests/sealed.rs`: `a_coordinator_refuses_a_deployment_that_was_founded_in_the_place_of_its_own`, and the two tests after it.
+Reading that fix showed one more case. If every coordinator had lost its disk too, returning workers and clients said nothing, since a token could be checked only by its own deployment. A token now also names its deployment and its time, so it counts by the same rule.
 
-**Cost.** A new deployment on etcd gives its first answer three seconds later. To start afresh at the same address or with the same receipt key, run `restore --accept-loss` or delete every coordinator's `--seen-marks`. Deleting one is no longer enough.
+**Test.** `store/tests/sealed.rs`: `a_coordinator_refuses_a_deployment_that_was_founded_in_the_place_of_its_own`, and the three tests after it.
+
+**Cost.** A new deployment on etcd gives its first answer three seconds later. To start afresh at the same address or with the same receipt key, run `restore --accept-loss`. Deleting every `--seen-marks` is no longer enough: any worker of the earlier deployment could then stop the new one once, at a time of its choice. Tokens have 176 digits in place of 96, and a leader of the earlier version passes over them.

@@ -607,6 +607,27 @@ async fn a_standby_refuses_a_deployment_that_was_founded_at_its_new_address() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn so_does_a_worker_or_a_client_if_no_coordinator_remembers() {
+    let [lost, emptied] = [Stores::new().await, Stores::new().await];
+    let former = lost.open_with(lost.newcomer("old")).await.unwrap();
+    let (token, of_another_key) = (former.token(&SECRET), former.token(&[2; 32]));
+    let term = emptied.open_with(emptied.newcomer("new")).await.unwrap();
+    term.hear(&of_another_key, &SECRET).await.unwrap();
+    for at in (0..token.len()).filter(|&at| &token[at..=at] != "0") {
+        term.hear(&format!("{}0{}", &token[..at], &token[at + 1..]), &SECRET).await.unwrap();
+    }
+    // Two deployments that serve side by side stop neither.
+    Archive::of(former.clone()).put(&[]).await.unwrap();
+    term.hear(&former.token(&SECRET), &SECRET).await.unwrap();
+    former.hear(&term.token(&SECRET), &SECRET).await.unwrap();
+
+    assert!(term.hear(&token, &SECRET).await.is_err());
+    assert!(emptied.open().await.is_err(), "it left no alarm");
+    emptied.restore_at("new", Restoring::accept_loss).await;
+    emptied.open().await.unwrap().0.hear(&token, &SECRET).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_restore_from_the_marks_is_lossless_only_where_the_former_witnesses_are_heard() {
     let lost = Stores::new().await;
     lost.open_with(lost.newcomer("here")).await.unwrap();

@@ -4,14 +4,20 @@
 //! mark that was stored and confirmed, so stores that lack it in [their past](super::past) have been
 //! put back. It has a MAC, and names the origin of the stores. So nobody can stop the service with a
 //! token that is made up, or of a rehearsal.
+//!
+//! A second part names the deployment and the time. It shows that a deployment which was founded
+//! later with the same secret has taken the place of lost stores.
 
-use super::Sealed;
 use super::marks::Mark;
+use super::{Deployment, Sealed};
 use crate::Error;
 
 const BEHIND: &str = "a worker or a client has seen later marks than the stores hold, so both \
     stores have been put back, or a restore has replaced them. Give the latest of both, or, if those are lost, run `shardproof \
     restore`";
+
+/// The digits of a token's first part, which is all that an earlier version handed out.
+const FIRST_PART: usize = 96;
 
 impl Sealed {
     /// Whether the service may have been down just before this term, for all that this process knows.
@@ -25,7 +31,9 @@ impl Sealed {
         let progress = self.progress();
         let (mark, origin) = (progress.confirmed, progress.origin);
         drop(progress);
-        self.token_of(origin, mark, secret)
+        let first = self.token_of(origin, mark, secret);
+        let time = self.seen.time_of_latest(self.deployment());
+        dated(&first, self.deployment(), time, secret)
     }
 
     /// Fails if the token shows that the stores have lost some of their past. No term leads on them
@@ -36,10 +44,12 @@ impl Sealed {
             Some(Mark { number, nonce: u128::from_str_radix(token.get(32..64)?, 16).ok()? })
         };
         let Some(mark) = parse().filter(|&mark| !self.past.explains(mark)) else { return Ok(()) };
-        // Hashes are compared in constant time.
-        let hash = |token: &str| blake3::hash(token.as_bytes());
-        let is_sound = |&origin: &u128| hash(token) == hash(&self.token_of(origin, mark, secret));
-        let Some(origin) = self.past.origins().into_iter().find(is_sound) else { return Ok(()) };
+        let first = token.get(..FIRST_PART).unwrap_or_default();
+        let is_sound = |&origin: &u128| are_equal(first, &self.token_of(origin, mark, secret));
+        let ours = self.past.origins().into_iter().find(is_sound);
+        let Some(origin) = ours.or_else(|| self.origin_if_replaced(token, secret)) else {
+            return Ok(());
+        };
         // It is no news if it is our successor's, or a rival's.
         self.term.commit(Vec::new()).await?;
         self.check_owner().await?;
@@ -55,16 +65,37 @@ impl Sealed {
         Err(refusal)
     }
 
+    /// Our origin, if the token is of a deployment from before ours was founded.
+    fn origin_if_replaced(&self, token: &str, secret: &[u8; 32]) -> Option<u128> {
+        let (first, second) = token.split_at_checked(FIRST_PART)?;
+        let of = Deployment(u128::from_str_radix(second.get(..32)?, 16).ok()?.to_be_bytes());
+        let time = u64::from_str_radix(second.get(32..48)?, 16).ok()?;
+        let is_earlier = of != self.deployment() && (1..self.past.stay.founded).contains(&time);
+        (is_earlier && are_equal(token, &dated(first, of, time, secret)))
+            .then_some(self.past.origin)
+    }
+
     /// 16 digits that tell its origin, and then the number, the nonce and the MAC. So of two tokens
     /// that begin alike, the greater is the later.
     fn token_of(&self, origin: u128, Mark { number, nonce }: Mark, secret: &[u8; 32]) -> String {
-        let origin = &self.mac(&origin.to_le_bytes(), secret)[..16];
+        let origin = &mac(self.deployment(), &origin.to_le_bytes(), secret)[..16];
         let body = format!("{origin}{number:016x}{nonce:032x}");
-        format!("{body}{}", &self.mac(body.as_bytes(), secret)[..32])
+        format!("{body}{}", &mac(self.deployment(), body.as_bytes(), secret)[..32])
     }
+}
 
-    fn mac(&self, bytes: &[u8], secret: &[u8; 32]) -> String {
-        let key = blake3::derive_key("shardproof token of a mark", secret);
-        blake3::keyed_hash(&key, &[&self.deployment().0, bytes].concat()).to_string()
-    }
+/// A whole token: the first part, the deployment, the time of the mark, and a MAC of them all.
+fn dated(first: &str, of: Deployment, time: u64, secret: &[u8; 32]) -> String {
+    let body = format!("{first}{of}{time:016x}");
+    format!("{body}{}", &mac(of, body.as_bytes(), secret)[..32])
+}
+
+fn mac(of: Deployment, bytes: &[u8], secret: &[u8; 32]) -> String {
+    let key = blake3::derive_key("shardproof token of a mark", secret);
+    blake3::keyed_hash(&key, &[&of.0, bytes].concat()).to_string()
+}
+
+/// Hashes are compared in constant time.
+fn are_equal(shown: &str, sound: &str) -> bool {
+    blake3::hash(shown.as_bytes()) == blake3::hash(sound.as_bytes())
 }
