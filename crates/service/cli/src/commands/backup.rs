@@ -1,5 +1,6 @@
 use std::collections::BTreeSet;
 use std::fs::{self, File};
+use std::io::Write;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
@@ -11,6 +12,9 @@ use shardproof_store::{Blobs, SeenMarks};
 use super::coordinator::{KEY_IS_AWAITED, receipt_key_file, seen_marks_file};
 use crate::options::StoreOptions;
 use crate::output::{Outcome, Output};
+
+/// In a backup, the address of its receipt key. Nearly any bytes are a key, so only this shows damage.
+const SIGNER: &str = "receipts.signer";
 
 /// Copy a deployment into a folder, while it runs. `restore --from` reads it back.
 ///
@@ -34,15 +38,19 @@ pub fn run(Args { out, seen_marks, store }: Args, output: Output) -> Result<Outc
     let stores = store.for_maintenance()?;
     let seen = seen_marks_file(seen_marks, &stores.dir);
     let seen = SeenMarks::load(&seen, &stores.bucket_address());
+    let (key, _) = receipt_key_file(None, &stores.dir, false);
     let copied = tokio::runtime::Runtime::new()?.block_on(async {
         let (metadata, blobs) = stores.open().await.context("cannot open the stores")?;
         private_folder(&out).with_context(|| format!("cannot make {}", out.display()))?;
-        back_up(&*metadata, &blobs, &seen, &Blobs::in_folder(out.clone())?).await
+        back_up(&*metadata, &blobs, &seen, &Blobs::in_folder(out.clone())?, || {
+            save_receipt_key(&key, &out)
+        })
+        .await
     })?;
     let (blobs, mib) = (copied.blobs, copied.bytes as f64 / f64::from(1 << 20));
     let mut lines =
         vec![format!("{} has the records, and {blobs} blobs of {mib:.1} MiB", out.display())];
-    if copy_receipt_key(&receipt_key_file(None, &stores.dir, false).0, &out)? {
+    if out.join(RECEIPT_KEY).exists() {
         lines.push(format!("it also has {RECEIPT_KEY}, the key that signs receipts"));
     }
     lines.extend(lacking_lines(&copied.spared).map(|line| line + ", which no live job needs"));
@@ -61,12 +69,37 @@ pub(super) fn lacking_lines(keys: &BTreeSet<String>) -> impl Iterator<Item = Str
     keys.iter().map(|key| format!("found no sound copy of {key}"))
 }
 
+fn save_receipt_key(file: &Path, backup: &Path) -> Result<()> {
+    if file.exists() {
+        let mut signer = File::create(backup.join(SIGNER))?;
+        writeln!(signer, "{}", Identity::load(file)?.address())?;
+        signer.sync_all()?;
+    }
+    copy_receipt_key(file, backup)
+}
+
+/// The backup's receipt key, if it has one. That of an earlier version cannot be checked.
+pub(super) fn backed_up_key(backup: &Path) -> Result<Option<PathBuf>> {
+    let (key, signer) = (backup.join(RECEIPT_KEY), backup.join(SIGNER));
+    if signer.exists() {
+        let named = String::from_utf8_lossy(&fs::read(&signer)?).trim().to_owned();
+        ensure!(
+            Identity::load(&key).is_ok_and(|key| key.address().to_string() == named),
+            "{} is missing, or is not the key of {named}. Put a sound copy of it there, from any \
+             backup. To go on with another key, remove both it and {}",
+            key.display(),
+            signer.display()
+        );
+    }
+    Ok(key.exists().then_some(key))
+}
+
 /// A coordinator that made its own key has the only copy, and markets pay by it. So the key travels
-/// with a backup, and never replaces another. Returns whether it was copied.
-pub(super) fn copy_receipt_key(file: &Path, folder: &Path) -> Result<bool> {
+/// with a backup, and never replaces another.
+pub(super) fn copy_receipt_key(file: &Path, folder: &Path) -> Result<()> {
     let (to, _) = receipt_key_file(None, folder, false);
     if !file.exists() || to.exists() {
-        return Ok(false);
+        return Ok(());
     }
     let copy = || {
         Identity::load(file)?;
@@ -77,7 +110,7 @@ pub(super) fn copy_receipt_key(file: &Path, folder: &Path) -> Result<bool> {
         fs::rename(draft, &to)?;
         anyhow::Ok(File::open(folder)?.sync_all()?)
     };
-    copy().with_context(|| format!("cannot copy {}", file.display())).and(Ok(true))
+    copy().with_context(|| format!("cannot copy {}", file.display()))
 }
 
 /// Keeps a coordinator that is started during a restore from making a key of its own.

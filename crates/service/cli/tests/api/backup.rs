@@ -246,6 +246,23 @@ async fn one_damaged_file_of_records_costs_nothing_and_two_are_never_restored_in
     restores(&service, embedded(&service), 1).await;
 }
 
+#[tokio::test]
+async fn a_backup_whose_receipt_key_is_damaged_or_was_never_written_is_refused() {
+    let service = Service::start(Shape { workers: 0, ..SMALL }).await;
+    let (folder, key) = (&service.folder, service.disk(RECEIPT_KEY));
+    // This stops the backup where it would copy the key.
+    fs::write(&key, "no key").unwrap();
+    folder.run(2, "backup --dir cluster/coordinator-0 --out unfinished");
+    folder.run(2, "restore --dir new --from unfinished");
+
+    fs::write(&key, format!("{:064}", 1)).unwrap();
+    folder.run(0, "backup --dir cluster/coordinator-0 --out backup");
+    for (secret, status) in [(3, 2), (1, 0)] {
+        fs::write(folder.path("backup").join(RECEIPT_KEY), format!("{secret:064}")).unwrap();
+        folder.run(status, "restore --dir new --from backup");
+    }
+}
+
 /// A restore that lacks a blob stops where a kill would: some blobs are there, and no record is.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_restore_that_has_stopped_is_finished_only_from_its_backup() {
