@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::time::Duration;
 
 use shardproof_client::Client;
-use shardproof_coordinator::{keys, records::key};
+use shardproof_coordinator::{keys, opening, records::key};
 use shardproof_lab::cluster::{Cluster, ClusterConfig, Role, credentials::RECEIPT_KEY};
 use shardproof_lab::damage::{Lone, Meddling, Place, RawStores};
 use shardproof_protocol::{Identity, KeyFile, api::JobState};
@@ -261,6 +261,22 @@ async fn a_backup_whose_receipt_key_is_damaged_or_was_never_written_is_refused()
         fs::write(folder.path("backup").join(RECEIPT_KEY), format!("{secret:064}")).unwrap();
         folder.run(status, "restore --dir new --from backup");
     }
+}
+
+#[tokio::test]
+async fn nobody_founds_a_deployment_on_a_restore_that_has_stopped_before_its_first_blob() {
+    let service = Service::start(Shape { workers: 0, ..SMALL }).await;
+    let folder = &service.folder;
+    folder.run(0, "backup --dir cluster/coordinator-0 --out backup");
+    fs::create_dir(folder.path("bare")).unwrap();
+    fs::copy(folder.path("backup/records"), folder.path("bare/records")).unwrap();
+    folder.run(1, "restore --dir new --from bare");
+
+    let (metadata, blobs) = StoreConfig::embedded(folder.path("new")).open().await.unwrap();
+    let refusal = opening::check(&*metadata, &blobs, &<_>::default()).await.unwrap_err();
+    assert!(refusal.to_string().contains("must be run again"), "{refusal}");
+    drop(metadata);
+    folder.run(0, "restore --dir new --from backup");
 }
 
 /// A restore that lacks a blob stops where a kill would: some blobs are there, and no record is.
