@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 
 use anyhow::Context;
 use bytes::Bytes;
-use futures::future::try_join_all;
+use futures::future::{Either, select, try_join_all};
 use shardproof_circuit::Digest;
 use shardproof_protocol::{Bundle, Evidence};
 use shardproof_store::{Blobs, Error, copy_key};
@@ -40,11 +40,23 @@ pub(crate) fn names(digest: Digest) -> [String; 2] {
 /// The very bytes that have this digest. A damaged first copy is mended from the second.
 pub async fn assemble(shop: &Workshop, digest: Digest) -> anyhow::Result<Bytes> {
     let [first, second] = names(digest);
-    let error = match read(&shop.blobs, &shop.key_blobs, &first, digest).await {
+    let hurried = [&shop.blobs, &shop.key_blobs].map(Blobs::impatient);
+    let failure = match read(&hurried[0], &hurried[1], &first, digest).await {
         Ok(whole) => return Ok(whole),
-        Err(error) => error,
+        Err(failure) => failure,
     };
-    let whole = read(&shop.blobs, &shop.key_blobs, &second, digest).await.or(Err(error))?;
+    // Both at once, since each may take long to be found damaged.
+    let patiently = |name| Box::pin(read(&shop.blobs, &shop.key_blobs, name, digest));
+    let again = Box::pin(async {
+        let is_loss = failure.downcast_ref().is_some_and(Error::is_loss);
+        if is_loss { Err(failure) } else { patiently(&first).await }
+    });
+    let whole = match select(again, patiently(&second)).await {
+        Either::Left((Ok(whole), _)) => return Ok(whole),
+        Either::Left((Err(error), second)) => second.await.or(Err(error))?,
+        Either::Right((Ok(whole), _)) => whole,
+        Either::Right((Err(_), first)) => return first.await,
+    };
     let [filed, whole] = copies(whole);
     let mended = shop.blobs.ensure(&first, filed).await.is_ok();
     tracing::warn!(mended, "the blob {first} or a key that it names is lost, so its copy was read");
@@ -84,7 +96,7 @@ pub(crate) async fn copy_singles(blobs: &Blobs) -> Result<(), Error> {
 /// The size of the bundle, which the second copy has. Without that, the first has the rest.
 pub(crate) async fn size(shop: &Workshop, digest: Digest) -> anyhow::Result<u64> {
     let [first, second] = names(digest);
-    if let Ok(size) = shop.blobs.size(&second).await {
+    if let Ok(size) = shop.blobs.impatient().size(&second).await {
         return Ok(size);
     }
     let (blob, mut bundle) = filed(&shop.blobs, &first).await?;

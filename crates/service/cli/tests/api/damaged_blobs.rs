@@ -176,6 +176,32 @@ async fn blobs_that_give_errors_keep_nobody_from_leading_and_are_mended_as_other
 }
 
 #[tokio::test]
+async fn a_sound_copy_is_served_before_the_errors_of_the_other_are_believed() {
+    let service = Service::start(Shape { workers: 0, flags: "--recent-batches 1", ..MIXED }).await;
+    let (fleet, operator) = (&service.cluster.fleet, service.cluster.operator().unwrap());
+    fleet.add(crate::mending::rogue("malformed")).unwrap();
+    service.submit(0, 0).await.unwrap();
+    eventually("a verdict", async || operator.verdicts(0).await.unwrap().len() == 1).await;
+    fleet.add(vec![Role::Worker]).unwrap();
+    let proof = service.proved(0, 0).await;
+    service.alice.skip(1).await.unwrap();
+    let job = shardproof_coordinator::records::key::job("alice", 0);
+    service.await_archive(&job).await;
+
+    let evidence = operator.verdicts(0).await.unwrap()[0].evidence;
+    let copies = [format!("archive/copy/{job}"), keys::evidence(evidence)];
+    copies.iter().for_each(|key| make_unreadable(&service.blob(key)).unwrap());
+    operator.evidence(evidence).await.unwrap();
+    eventually("the mending", async || {
+        assert_eq!(service.proved(0, 0).await, proof);
+        copies.iter().all(|key| fs::read(service.blob(key)).is_ok())
+    })
+    .await;
+    let log = crate::lone::log(&service.cluster.coordinators[0]);
+    assert!(!log.contains("gives errors, and others do not"), "it waited: {log}");
+}
+
+#[tokio::test]
 async fn the_same_witness_again_mends_a_pack() {
     for harm in HARMS {
         let service = Service::start(Shape { workers: 0, ..MIXED }).await;
