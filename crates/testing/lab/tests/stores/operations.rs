@@ -218,6 +218,21 @@ async fn a_node_that_dies_while_it_catches_up_starts_again() {
     stores.ready().await.unwrap();
 }
 
+/// On a full disk, that room is all in which a deletion can be recorded.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_nodes_tables_have_room_that_blocks_cannot_take() {
+    use std::os::unix::fs::MetadataExt;
+    let (_dir, stores) = cluster().await;
+    let tables = stores.garage[0].disk().join("meta/db.lmdb/data.mdb");
+    // Not every file system can keep any.
+    let probe = stores.garage[0].disk().join("probe");
+    fs::write(&probe, "").unwrap();
+    Command::new("fallocate").args(["--keep-size", "--length=8MiB"]).arg(&probe).status().unwrap();
+    let room = fs::metadata(probe).unwrap().blocks() * 512;
+    let has_room = |file: fs::Metadata| room == 0 || file.blocks() * 512 >= file.len() + room;
+    eventually("room", async || has_room(fs::metadata(&tables).unwrap())).await;
+}
+
 /// Its peers fail to read the one block for a while, as on disks that stall.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_node_serves_only_once_it_has_every_block_that_a_peer_has() {
