@@ -825,6 +825,49 @@ async fn a_store_that_has_lost_its_head_is_not_given_up_for_an_earlier_backup() 
     }
 }
 
+/// That head is from just before the backup, from its very moment, or from just after it.
+#[tokio::test(start_paused = true)]
+async fn nor_is_one_whose_head_is_old() {
+    for moment in 0..3 {
+        let stores = Stores::new().await;
+        let (term, mut heads, mut backups) =
+            (stores.open().await.unwrap().0, Vec::new(), Vec::new());
+        term.commit(vec![put("job/0", "cancelled")]).await.unwrap();
+        for _ in 0..3 {
+            Archive::of(term.clone()).put(&[]).await.unwrap();
+            let keys = ["deployment", "copy/deployment"];
+            heads.push([
+                put(keys[0], stores.stored(keys[0]).await),
+                put(keys[1], stores.stored(keys[1]).await),
+            ]);
+            backups.push(term.snapshot().await.unwrap());
+        }
+        term.commit(vec![put("job/0", "published"), put("job/1", "later")]).await.unwrap();
+        stores.raw.commit(heads.remove(moment).into()).await.unwrap();
+
+        let (raw, empty, backup) = (stores.raw.clone(), Stores::new().await, backups.remove(1));
+        let from = Restoring::look(raw, empty.blobs, worth, Some(backup), <_>::default(), 1).await;
+        let from = from.unwrap();
+        assert!(from.records()["job/0"] == b"published" && !from.losses().is_empty(), "{moment}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn records_that_are_gone_from_a_damaged_store_come_from_the_backup() {
+    let (stores, gone) = (Stores::new().await, ["floor/alice", "receipt/1", "verdict/0"]);
+    stores.commit(gone.iter().chain(&["receipt/0"]).map(|key| put(key, "value")).collect()).await;
+    let backup = stores.open().await.unwrap().0.snapshot().await.unwrap();
+    stores.commit(vec![put("job/0", "later")]).await;
+    let keys =
+        gone.iter().chain(&["job/0"]).flat_map(|key| [key.to_string(), format!("copy/{key}")]);
+    stores.raw.commit(keys.map(Write::Delete).collect()).await.unwrap();
+
+    let (raw, empty) = (stores.raw.clone(), Stores::new().await);
+    let from = Restoring::look(raw, empty.blobs, worth, Some(backup), <_>::default(), 1).await;
+    let records = from.unwrap().records();
+    assert!(gone.iter().all(|key| records.contains_key(*key)), "{:?}", records.keys());
+}
+
 /// The other one is written again after the upgrade, so the sum over both can never hold.
 #[tokio::test(start_paused = true)]
 async fn a_backup_mends_one_of_two_records_that_format_6_had_lost_with_no_loss() {

@@ -8,12 +8,16 @@ use super::head::{Check, Head};
 use super::log::Held;
 use super::marks::{Mark, Marks};
 use super::past::{HISTORY, Past, TERMS, history_of};
-use super::{Pairs, REBUILT, Worth, WorthOf, format6};
+use super::{Pairs, REBUILT, WorthOf, format6};
 use crate::Error;
 
 /// A job that is not final may have been cancelled and replaced since. So its earlier value is worse
 /// than none: another statement would be proved under its number.
 const JOBS: &str = "job/";
+
+/// The kinds of record that a damaged store gets from earlier records if it lacks them.
+const KEPT: [&str; 6] =
+    ["circuit/", "floor/", "receipt-count", "revoked/", "verdict/", "verdict-page-count"];
 
 /// The records at some moment.
 pub(super) struct State {
@@ -36,7 +40,7 @@ pub(super) struct Choice {
     pub(super) is_in_step: bool,
     /// Whether the bucket has any mark but fences.
     pub(super) was_used: bool,
-    /// Whether they are what is left of a store that has lost its head.
+    /// Whether they are what is left of a store whose head is lost or old.
     pub(super) is_remains: bool,
 }
 
@@ -53,6 +57,11 @@ impl State {
             Some(records) => Self { head, records, damage: None },
             None => Self { head, records: audit.values.clone(), damage: Some((audit, check)) },
         }))
+    }
+
+    /// Whether it is damaged, and its head is no later than the other's. It may be the head that is old.
+    pub(super) fn seems_no_later_than(&self, other: &Self) -> bool {
+        self.damage.is_some() && self.head.next.number <= other.head.next.number
     }
 
     fn marked(mark: Mark, mut records: Pairs) -> Self {
@@ -140,7 +149,10 @@ pub(super) async fn choose(
     let others = [marked.as_ref().map(|it| it.records.clone()).unwrap_or_default(), earlier];
     if let Some(state) = &mut given
         && let Some((audit, check)) = &state.damage
-        && let Some(records) = others.iter().find_map(|other| audit.settle_with(check, other))
+        && let Some(records) = marked
+            .as_ref()
+            .and_then(|it| audit.settle_with(check, &it.records))
+            .or_else(|| audit.fill_from(check, &others[1]))
     {
         (state.records, state.damage) = (records, None);
     }
@@ -173,28 +185,23 @@ fn loss_of(key: &str) -> String {
 const WRITTEN_ONCE: [&str; 3] = ["verdict/", "revoked/", "receipt/"];
 
 impl Choice {
-    /// Goes on from what is left of a store that has lost its head, if that may be later than these
+    /// Goes on from what is left of a store whose head is lost or may be old, if that may be later than these
     /// records, and has something that they lack.
-    pub(super) fn consider_remains(&mut self, remains: &Audit, worth: WorthOf) {
+    pub(super) fn consider_remains(&mut self, remains: &Audit) {
         let (terms, past) =
             (remains.values.get(TERMS), Past::of(&remains.values, &[<_>::default()]));
         // Within one term only the head tells which is the later. Marks hold all that was told.
         let is_in_doubt = terms.is_none() || terms == self.records.get(TERMS);
         let may_be_later = terms.is_some() && past.has(self.head.next)
             || !self.is_in_step && (is_in_doubt || past.is_too_old(self.head.next));
-        let has_more = remains.values.iter().any(|(key, value)| {
-            key != TERMS
-                && worth(key) == Worth::Irreplaceable
-                && self.records.get(key) != Some(value)
-        });
-        if !may_be_later || !has_more {
+        if !may_be_later || !remains.has_more_than(&self.records) {
             return;
         }
         let earlier = std::mem::replace(&mut self.records, remains.values.clone());
         if is_in_doubt && !earlier.is_empty() {
             self.losses.push(
-                "what the backup has beyond the metadata store, which has lost the record that \
-                 tells which is the later. If the backup is, empty the metadata store first"
+                "what the backup has beyond the metadata store, whose damage hides \
+                 which is the later. If the backup is, empty the metadata store first"
                     .into(),
             );
         }
@@ -220,6 +227,15 @@ impl Choice {
                 Some(value) => drop(self.records.insert(key, value.clone())),
                 None => self.unreadable.push(key),
             }
+        }
+        // A record that is gone leaves no trace, but these kinds are not deleted, or do no harm again.
+        let first_receipt = self.records.keys().find(|key| key.starts_with("receipt/")).cloned();
+        let is_kept = |key: &String| {
+            KEPT.iter().any(|kind| key.starts_with(kind))
+                || key.starts_with("receipt/") && first_receipt.as_ref().is_some_and(|it| it < key)
+        };
+        for (key, value) in others.iter().flatten().filter(|it| is_kept(it.0) && !it.1.is_empty()) {
+            self.records.entry(key.clone()).or_insert_with(|| value.clone());
         }
         self.losses
             .push("any record that is gone or old, since the metadata store is damaged".into());
