@@ -3,18 +3,19 @@
 **Found by.** An independent review.
 
 **How it showed.** A backup was restored onto other stores, which then published batches. The former stores were started again at their own address. They served, and used those batch numbers again, although the coordinators, workers and clients of the restored stores returned.
-By reading, the same held at a new address once the former stores had moved twice, since the records kept only the times of the last move.
+By reading, the same held at a new address once the former stores had moved twice, since the records keep only the times of the last move.
 
-**Cause.** Any restore onto other stores might be a rehearsal, so its witnesses did not count against the former stores. We had argued that no fix exists, since the two cases have the same state and inputs. That holds only while the operator cannot say which is meant.
+**Cause.** Any restore onto other stores may be a rehearsal, so its witnesses did not count against the former stores. The two cases have the same state and inputs, so only the operator can tell them apart.
 
-**Fix.** The operator says so, with `restore --rehearsal`. Other restored stores take the place of the former ones with their first change to a job, a circuit, a verdict or a revocation. The mark that holds this change has a special origin, which counts against all stores of the deployment at any address. So has every later mark.
-Until then the former stores lack nothing that they would not make themselves, so a rehearsal that only reads [stops nobody](bug-rehearsal-stops-production.md), even without the flag.
+**Fix.** The operator says so, with `restore --replace`, which is now part of the procedure. Those stores get a special origin, whose marks count against all stores of the deployment at any address. No format changes.
 
-The change is found by a sum over those records, which the restore stores. A flag in the leader's memory would be lost if it died between the commit and the mark. The rule that compared the times of moves is gone, and with it a use of clocks and a false alarm.
+**Tests.** `store/tests/sealed.rs`: `they_do_at_any_address_if_the_restore_was_told_to_replace_them`. `api/both_stores.rs`: `a_client_of_restored_stores_stops_the_former_ones_unless_it_was_a_rehearsal`.
 
-**Options.** If every restore without the flag counted at once, a rehearsal by the earlier instructions would stop production. If only a restore with a flag counted, an operator who forgot it during a disaster would lose data in silence.
+## Still open without the flag
 
-**Tests.** `store/tests/sealed.rs`: `witnesses_of_a_restore_that_took_a_job_stop_the_former_stores_at_any_address` and the three after it. `api/both_stores.rs`: `a_client_of_restored_stores_stops_the_former_ones_unless_it_was_a_rehearsal`.
+A first fix turned the choice round: a rehearsal needed a flag, and other restored stores replaced the former ones with their first change to a job. An independent review broke it, and it was undone.
 
-**Cost.** A rehearsal that takes or proves a job needs the flag. Without it, one of its witnesses that returns to production stops it until `restore --accept-loss`, which keeps everything. Stores that an earlier version restored count as real from their next change, so mark a rehearsal's with `restore --rehearsal` when you upgrade it.
-The record `terms` has one more field at its end, which the earlier version passes over.
+- A rehearsal by the earlier instructions [stopped production again](bug-rehearsal-stops-production.md) if it proved a job, or even if a deadline from the backup passed.
+- Until their first change, the restored stores replaced each witness's mark with one that stopped nobody, not even stores older than the backup.
+
+The second could be mended, but the first cannot: a real restore and a rehearsal that proves a job do the very same things. `witnesses_know_stores_that_a_restore_has_replaced_at_their_own_address` shows the bug without the flag, and is expected to fail.

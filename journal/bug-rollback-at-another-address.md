@@ -6,8 +6,10 @@
 
 **Cause.** Two rules kept a rehearsal from stopping production, and both were too wide. A token counted only at the address that gave it. A coordinator's mark counted elsewhere only if no restore at all lay between.
 
-**Fix.** All witnesses go by the *origin* of the stores. Only a restore onto other stores gives a new one: into an empty bucket, or at a new address. A mark of the same origin counts anywhere.
+**Fix.** All witnesses go by the *origin* of the stores. Only a restore onto other stores gives a new one: into an empty bucket, or at a new address. A mark of the same origin counts anywhere. The records also say where the stores were last led, and when. If they turn up elsewhere, a mark of another origin counts too, if its restore fell between the last term at the old address and the first at the new.
 
-A first fix for marks of another origin went by the times at which the stores had moved. It missed stores that came back at their own address, and [was replaced](bug-replaced-stores-serve-again.md).
+Stores that came back at their own address [were still missed](bug-replaced-stores-serve-again.md).
 
-**Tests.** `store/tests/sealed.rs`: `witnesses_of_a_restore_that_took_a_job_stop_the_former_stores_at_any_address` and `production_may_move_before_a_rehearsal_and_after_one_that_it_has_outlived`.
+**Tests.** `store/tests/sealed.rs`: `witnesses_know_stores_from_before_a_restore_unless_that_may_have_been_a_rehearsal` and `production_may_move_before_a_rehearsal_and_after_one_that_it_has_outlived`.
+
+**Cost.** A false alarm, if a witness of a rehearsal returns to a production whose address changed in the term after it. `restore --accept-loss` ends that, and keeps everything. The rule trusts clocks, but only to tell these two cases apart.

@@ -363,7 +363,7 @@ async fn a_client_of_restored_stores_stops_the_former_ones_unless_it_was_a_rehea
         let call = reqwest::Client::new().get(format!("{}/v1/batches", cluster.urls()[0]));
         call.bearer_auth(former.token("alice")).header(MARK_HEADER, mark).send().await.unwrap()
     };
-    for (name, flag, status) in [("spare", " --rehearsal", 200), ("new", "", 503)] {
+    for (name, flag, status) in [("spare", "", 200), ("new", " --replace", 503)] {
         folder.run(0, &format!("restore --dir {name}/coordinator-0 --from backup{flag}"));
         let dir = folder.path(name);
         std::os::unix::fs::symlink(folder.path("cluster/config"), dir.join("config")).unwrap();

@@ -4,12 +4,13 @@
 //! lost. But each term has a nonce of its own. So a record keeps the last mark of each term, and a
 //! mark is in the past if its term is there and did not end before it.
 
+use std::ops::Range;
+
 use serde::{Deserialize, Serialize};
 
+use super::Pairs;
 use super::marks::Mark;
 use super::seen::Place;
-use super::sum::Sum;
-use super::{Pairs, Worth};
 
 /// The record. It is in every mark, and no user of a term sees it.
 pub(super) const TERMS: &str = "terms";
@@ -17,15 +18,13 @@ pub(super) const TERMS: &str = "terms";
 pub(super) const HISTORY: &str = "history";
 const TERMS_KEPT: usize = 256;
 /// The origin of restored stores that have taken the place of all others of their deployment.
-const SUCCESSOR: u128 = u128::MAX;
-/// The kinds of record that the former stores would never get. Runs and receipts follow from jobs.
-const NEWS: [&str; 4] = ["circuit/", "job/", "revoked/", "verdict/"];
+pub(super) const SUCCESSOR: u128 = u128::MAX;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(super) struct Past {
     /// Marks with a lower number were left behind by a restore.
     pub(super) excused: u64,
-    /// The nonce of the latest restore onto other stores, or [`SUCCESSOR`].
+    /// The nonce of the latest restore onto other stores, such as a rehearsal's, or [`SUCCESSOR`].
     pub(super) origin: u128,
     pub(super) stay: Stay,
     /// Marks with a lower number are too old to compare.
@@ -33,20 +32,17 @@ pub(super) struct Past {
     ends: Vec<Mark>,
     /// For each restore, the history that it went on from, and the number of that one's last mark.
     pub(super) histories: Vec<(u128, u64)>,
-    /// After a restore onto other stores that is no rehearsal, the [sum of the news](sum_of_news) that
-    /// it left. Until that changes the former stores lack nothing, so no witness stops them. It is
-    /// stored after the other fields, where a version that does not know it passes over it.
-    #[serde(skip)]
-    unchanged: Option<[u8; 32]>,
 }
 
-/// Where the stores are.
+/// Where the stores are, and when they were on their way there. Times are microseconds since 1970.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(super) struct Stay {
     pub(super) place: Option<Place>,
-    /// An earlier version kept the times of a move here.
-    unused: [u64; 3],
-    /// When a coordinator founded the deployment on two empty stores, in microseconds since 1970.
+    /// When the latest term began.
+    pub(super) since: u64,
+    /// From the last term at the place before, until the first at this one.
+    pub(super) away: Range<u64>,
+    /// When a coordinator founded the deployment on two empty stores, if one did.
     pub(super) founded: u64,
 }
 
@@ -56,24 +52,14 @@ pub(super) fn history_of(records: &Pairs) -> u128 {
     hash.and_then(|it| it.first_chunk().copied()).map_or(0, u128::from_le_bytes)
 }
 
-fn sum_of_news(records: &Pairs) -> [u8; 32] {
-    let news = records.iter().filter(|(key, _)| NEWS.iter().any(|kind| key.starts_with(kind)));
-    let terms = news.map(|(key, value)| Sum::of(key, Some(value), |_| Worth::Irreplaceable));
-    terms.fold(Sum::default(), |sum, term| sum ^ term).0
-}
-
 impl Past {
     /// Of records that go with these marks, which are in order.
     pub(super) fn of(records: &Pairs, marks: &[Mark]) -> Self {
         // Format 6 kept no terms. Its history still tells a rehearsal from production.
         let unknown =
             || Self { origin: history_of(records), horizon: marks[0].number, ..Self::default() };
-        let read = records.get(TERMS).and_then(|bytes| postcard::take_from_bytes(bytes).ok());
-        let (mut past, rest) = read.unwrap_or_else(|| (unknown(), &[]));
-        // Earlier versions were not told whether a restore was a rehearsal.
-        let was_restored = ![0, SUCCESSOR].contains(&past.origin);
-        past.unchanged = postcard::from_bytes(rest)
-            .unwrap_or_else(|_| was_restored.then(|| sum_of_news(records)));
+        let read = records.get(TERMS).and_then(|bytes| postcard::from_bytes(bytes).ok());
+        let mut past = read.unwrap_or_else(unknown);
         marks.iter().for_each(|&mark| past.add(mark));
         past
     }
@@ -82,7 +68,7 @@ impl Past {
         let forgotten = self.ends.drain(..self.ends.len().saturating_sub(TERMS_KEPT));
         self.horizon = forgotten.map(|end| end.number + 1).fold(self.horizon, u64::max);
         self.histories.drain(..self.histories.len().saturating_sub(TERMS_KEPT));
-        postcard::to_extend(&(&self, self.unchanged), Vec::new()).expect("it is plain data")
+        postcard::to_extend(&self, Vec::new()).expect("it is plain data")
     }
 
     pub(super) fn add(&mut self, mark: Mark) {
@@ -115,32 +101,14 @@ impl Past {
         self.stay.place.is_none() && self.horizon == 0 && self.excused == 0
     }
 
-    /// These records were restored onto other stores. Those will take the place of the former ones.
-    pub(super) fn branch(&mut self, origin: u128, records: &Pairs) {
-        (self.origin, self.unchanged) = (origin, Some(sum_of_news(records)));
-    }
-
-    /// They never will.
-    pub(super) fn stay_a_rehearsal(&mut self) {
-        self.unchanged = None;
-    }
-
-    pub(super) fn may_succeed(&self) -> bool {
-        self.unchanged.is_some()
-    }
-
-    /// Takes the place of the former stores if these records have anything that those lack. Returns
-    /// whether it did so now.
-    pub(super) fn succeed(&mut self, records: &Pairs) -> bool {
-        let is_due = self.unchanged.take_if(|sum| *sum != sum_of_news(records)).is_some();
-        if is_due {
-            self.origin = SUCCESSOR;
-        }
-        is_due
-    }
-
     /// Those whose marks these stores must have, at any address.
     pub(super) fn origins(&self) -> [u128; 2] {
         [self.origin, SUCCESSOR]
+    }
+
+    /// Whether a mark of another origin may be of the service that took the place of these stores.
+    /// Otherwise it is a rehearsal's. The marks that follow a restore are numbered from its time.
+    pub(super) fn was_away_at(&self, mark: Mark) -> bool {
+        self.stay.away.contains(&mark.number)
     }
 }

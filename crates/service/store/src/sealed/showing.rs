@@ -31,8 +31,6 @@ pub(super) struct Progress {
     unmarked: BTreeMap<String, u64>,
     /// The latest mark that was written, and then seen to have no rival.
     pub(super) confirmed: Mark,
-    /// The [origin](super::past::Past::origin) of that mark.
-    pub(super) origin: u128,
     /// When the latest listing began that showed no rival.
     owned: Option<Instant>,
     /// When the last attempt at a mark ended.
@@ -52,21 +50,10 @@ pub struct Unmarked {
 }
 
 impl Progress {
-    pub(super) fn new(confirmed: Mark, origin: u128) -> Self {
+    pub(super) fn new(confirmed: Mark) -> Self {
         let (marked, awaited, unmarked, owned, failure, refusal) = <_>::default();
         let tried = Instant::now();
-        Self {
-            changes: 1,
-            marked,
-            awaited,
-            unmarked,
-            confirmed,
-            origin,
-            owned,
-            tried,
-            failure,
-            refusal,
-        }
+        Self { changes: 1, marked, awaited, unmarked, confirmed, owned, tried, failure, refusal }
     }
 
     /// A commit has put these keys.
@@ -76,9 +63,8 @@ impl Progress {
     }
 
     /// This mark holds so many changes.
-    pub(super) fn confirm(&mut self, mark: Mark, origin: u128, changes: u64) {
-        (self.confirmed, self.origin) = (mark, origin);
-        (self.marked, self.failure) = (changes, None);
+    pub(super) fn confirm(&mut self, mark: Mark, changes: u64) {
+        (self.confirmed, self.marked, self.failure) = (mark, changes, None);
         self.unmarked.retain(|_, change| *change > changes);
     }
 

@@ -13,8 +13,8 @@ use super::{Deployment, Sealed};
 use crate::Error;
 
 const BEHIND: &str = "a worker or a client has seen later marks than the stores hold, so both \
-    stores have been put back, or a restore has replaced them. Give the latest of both, or, if those are lost, run `shardproof \
-    restore`";
+    stores have been put back, or a restore has replaced them. Give the latest of both, or, if \
+    those are lost, run `shardproof restore`";
 
 /// The digits of a token's first part, which is all that an earlier version handed out.
 const FIRST_PART: usize = 96;
@@ -28,12 +28,9 @@ impl Sealed {
 
     /// For the latest mark. All coordinators must have the same `secret`.
     pub fn token(&self, secret: &[u8; 32]) -> String {
-        let progress = self.progress();
-        let (mark, origin) = (progress.confirmed, progress.origin);
-        drop(progress);
-        let first = self.token_of(origin, mark, secret);
-        let time = self.seen.time_of_latest(self.deployment());
-        dated(&first, self.deployment(), time, secret)
+        let mark = self.progress().confirmed;
+        let first = self.token_of(&self.digits_of(self.past.origin, secret), mark, secret);
+        dated(&first, self.deployment(), self.seen.time_of_latest(self.deployment()), secret)
     }
 
     /// Fails if the token shows that the stores have lost some of their past. No term leads on them
@@ -44,19 +41,20 @@ impl Sealed {
             Some(Mark { number, nonce: u128::from_str_radix(token.get(32..64)?, 16).ok()? })
         };
         let Some(mark) = parse().filter(|&mark| !self.past.explains(mark)) else { return Ok(()) };
-        let first = token.get(..FIRST_PART).unwrap_or_default();
-        let is_sound = |&origin: &u128| are_equal(first, &self.token_of(origin, mark, secret));
-        let ours = self.past.origins().into_iter().find(is_sound);
-        let Some(origin) = ours.or_else(|| self.origin_if_replaced(token, secret)) else {
+        let (origin, first) = (token.get(..16).unwrap_or_default(), token.get(..FIRST_PART));
+        let counts = self.past.origins().iter().any(|&it| origin == self.digits_of(it, secret))
+            || self.past.was_away_at(mark);
+        let is_ours = first.is_some_and(|it| are_equal(it, &self.token_of(origin, mark, secret)));
+        if !(counts && is_ours || self.is_of_a_former_deployment(token, secret) == Some(true)) {
             return Ok(());
-        };
+        }
         // It is no news if it is our successor's, or a rival's.
         self.term.commit(Vec::new()).await?;
         self.check_owner().await?;
         let refusal = Error::Refused(BEHIND.into());
         if self.progress().refusal.replace(refusal.clone()).is_none() {
             tracing::error!("{BEHIND}");
-            self.seen.insist(self.deployment(), mark, origin);
+            self.seen.insist(self.deployment(), mark, self.past.origin);
             // The term must not end before the alarm is written.
             let _marking = self.marking.lock().await;
             let next = self.book.lock().await.head.next;
@@ -65,22 +63,24 @@ impl Sealed {
         Err(refusal)
     }
 
-    /// Our origin, if the token is of a deployment from before ours was founded.
-    fn origin_if_replaced(&self, token: &str, secret: &[u8; 32]) -> Option<u128> {
+    /// Whether the token is of a deployment from before ours was founded, if it names any.
+    fn is_of_a_former_deployment(&self, token: &str, secret: &[u8; 32]) -> Option<bool> {
         let (first, second) = token.split_at_checked(FIRST_PART)?;
         let of = Deployment(u128::from_str_radix(second.get(..32)?, 16).ok()?.to_be_bytes());
         let time = u64::from_str_radix(second.get(32..48)?, 16).ok()?;
         let is_earlier = of != self.deployment() && (1..self.past.stay.founded).contains(&time);
-        (is_earlier && are_equal(token, &dated(first, of, time, secret)))
-            .then_some(self.past.origin)
+        Some(is_earlier && are_equal(token, &dated(first, of, time, secret)))
     }
 
     /// 16 digits that tell its origin, and then the number, the nonce and the MAC. So of two tokens
     /// that begin alike, the greater is the later.
-    fn token_of(&self, origin: u128, Mark { number, nonce }: Mark, secret: &[u8; 32]) -> String {
-        let origin = &mac(self.deployment(), &origin.to_le_bytes(), secret)[..16];
+    fn token_of(&self, origin: &str, Mark { number, nonce }: Mark, secret: &[u8; 32]) -> String {
         let body = format!("{origin}{number:016x}{nonce:032x}");
         format!("{body}{}", &mac(self.deployment(), body.as_bytes(), secret)[..32])
+    }
+
+    fn digits_of(&self, origin: u128, secret: &[u8; 32]) -> String {
+        mac(self.deployment(), &origin.to_le_bytes(), secret)[..16].into()
     }
 }
 
