@@ -6,10 +6,10 @@
 //! token that is made up, or of a rehearsal.
 //!
 //! A second part names the deployment and the time. It shows that a deployment which was founded
-//! later with the same secret has taken the place of lost stores.
+//! later with the same secret may have taken the place of lost stores.
 
 use super::marks::Mark;
-use super::{Deployment, Sealed};
+use super::{Deployment, Sealed, Worth, is_visible};
 use crate::Error;
 
 const BEHIND: &str = "a worker or a client has seen later marks than the stores hold, so both \
@@ -45,7 +45,9 @@ impl Sealed {
         let counts = self.past.origins().iter().any(|&it| origin == self.digits_of(it, secret))
             || self.past.was_away_at(mark);
         let is_ours = first.is_some_and(|it| are_equal(it, &self.token_of(origin, mark, secret)));
-        if !(counts && is_ours || self.is_of_a_former_deployment(token, secret) == Some(true)) {
+        let is_former = self.is_of_a_former_deployment(token, secret) == Some(true);
+        // That deployment may live on beside ours. So it counts only while a stop would hurt nobody.
+        if !(counts && is_ours || is_former && self.is_unused().await) {
             return Ok(());
         }
         // It is no news if it is our successor's, or a rival's.
@@ -61,6 +63,12 @@ impl Sealed {
             self.marks.raise_alarm(mark.max(next)).await;
         }
         Err(refusal)
+    }
+
+    /// Whether no tenant has stored anything yet.
+    async fn is_unused(&self) -> bool {
+        let is_kept = |key: &String| is_visible(key) && (self.worth)(key) == Worth::Irreplaceable;
+        !self.book.lock().await.records.keys().any(is_kept)
     }
 
     /// Whether the token is of a deployment from before ours was founded, if it names any.
