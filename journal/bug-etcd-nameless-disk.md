@@ -12,9 +12,15 @@ If the present cluster was upgraded from 5b42e6e, the stray disk was even let in
 A nameless disk then finds out by itself. If it were of a named member's cluster, and its log as long, it would have heard a name of that member. If it has heard none, it shows itself as empty, and is replaced once the others are a quorum.
 The others cannot decide that for it, since a tenant's text can add a name to their logs, and can take none out of its log.
 
-**What stays.** Until the first start under this version no disk has a name, and the script can tell no more than the earlier one could. A stray disk with the longest log is then let in to vote.
-`a_stray_disk_does_not_vote_at_the_first_start_after_the_upgrade` shows that, and is expected to fail.
+**At the first start,** no disk has a name yet, and a stray one with the longest log was still let in to vote. But etcd makes the ID of each request from the time at which its process started, and the log has those IDs.
+So a nameless member shows the earliest in its log beside its position. A log of the same cluster that is as long has that request too, or a snapshot that was made later. A disk that has neither shows itself as empty.
+A tenant's text can only widen a log's span of time, which makes no disk look stray.
 
-**Test.** `crates/testing/lab/tests/stores/upgraded.rs`.
+The author found a second way in. Beside two members that ran, a nameless disk was kept, since its ID and its name were the right ones. Raft takes two entries with one term and index to be the same, so
+the member's records differed from the cluster's: in the test it never gave a sound answer. A log that has none of the cluster's names is now discarded, once the others have elected a leader without it. The member keeps its ID, so the cluster stays at three.
 
-**Cost.** Members' names in `etcdctl member list` change at the upgrade.
+Like the names, the times need clocks that have not gone back past the earlier founding. And if a stray disk was copied without its files' times, its snapshots look new.
+
+**Test.** `crates/testing/lab/tests/stores/upgraded.rs`, and there `a_stray_disk_does_not_vote_at_the_first_start_after_the_upgrade` and the next.
+
+**Cost.** Members' names in `etcdctl member list` change at the upgrade, and one member fetches the records from the others again.

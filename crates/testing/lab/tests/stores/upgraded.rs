@@ -101,7 +101,6 @@ async fn a_nameless_disk_of_an_earlier_cluster_neither_wins_nor_holds_the_others
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "known issue")]
 async fn a_stray_disk_does_not_vote_at_the_first_start_after_the_upgrade() {
     let (_dir, stores) = cluster().await;
     let (first, second, earlier) = (&stores.etcd[0], &stores.etcd[1], stray_disk(&stores).await);
@@ -115,7 +114,33 @@ async fn a_stray_disk_does_not_vote_at_the_first_start_after_the_upgrade() {
     eventually("it waits", async || second.disk().join("waiting").exists()).await;
     first.restart().unwrap();
     eventually("one goes ahead", async || votes(first) || votes(second)).await;
-    assert!(!votes(first), "known issue: a disk of an earlier cluster votes");
+    assert!(!votes(first), "a disk of an earlier cluster votes");
+    stores.etcd[2].restart().unwrap();
+    stores.ready().await.unwrap();
+    assert_eq!(records(&stores.config_through(0)).await, [record("k", "v")]);
+}
+
+/// Both logs have entries of the same terms and indexes, which Raft takes to be the same entries.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn nor_is_its_log_kept_beside_members_that_are_yet_to_be_upgraded() {
+    let (_dir, stores) = cluster().await;
+    let (first, earlier) = (&stores.etcd[0], stores.etcd[0].disk().with_extension("earlier"));
+    let running = found_without_names(&stores).await;
+    commit(&stores, "earlier").await;
+    records(&stores.config_through(0)).await;
+    drop(running);
+    copy(first.disk(), &earlier);
+
+    let running = found_without_names(&stores).await;
+    commit(&stores, "v").await;
+    running[0].kill();
+    first.wipe().unwrap();
+    copy(&earlier, first.disk());
+    first.restart().unwrap();
+    let metadata = stores.config_through(0).open().await.unwrap().0;
+    eventually("it serves", async || metadata.leader().await.is_ok()).await;
+    assert_eq!(records(&stores.config_through(0)).await, [record("k", "v")]);
+    assert!(!first.disk().join("name").exists(), "it has left the cluster for a moment");
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
