@@ -8,6 +8,9 @@
 
 **A fix that was undone.** Every start went over all blocks before it served, and once more in the background. That is one synced commit for each block. Under load one node then took a minute to return and another over two, and `a_rolling_restart_fails_no_request` failed. The pass was probably the cause: the log does not show which step took the time. A large store would take far longer, with one node less all that time.
 
-**Still open.** Not yet tried: only the pass in the background, or only after a stop that was not clean. `rejoin` looks for every block.
+**Fix.** The patch gives Garage a pass of its own at each start, which queues only the blocks that a row needs and the disk lacks. It writes nothing for the others, and deletes nothing.
+The script waits for that pass, and for the orders that the node had queued before it stopped. The server that then serves makes the pass too, in the background, since the one that caught up is killed.
 
-**Test.** `a_node_fetches_a_block_whose_row_it_has_already` in `crates/testing/lab/tests/stores/operations.rs` is expected to fail.
+**Test.** `a_node_fetches_a_block_whose_row_it_has_already` in `crates/testing/lab/tests/stores/operations.rs`.
+
+**Cost.** One `stat` for each block, twice at each start.

@@ -267,7 +267,6 @@ async fn a_node_serves_only_once_it_has_every_block_that_a_peer_has() {
 
 /// A kill can leave it with a block's row, and with neither the block nor the order to fetch it.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "known issue")]
 async fn a_node_fetches_a_block_whose_row_it_has_already() {
     let (_dir, stores) = cluster().await;
     let node = &stores.garage[0];
@@ -285,7 +284,7 @@ async fn a_node_fetches_a_block_whose_row_it_has_already() {
         node.kill();
         let has_it = !blocks("-print").is_empty();
         assert!(has_it || start > 0, "it has not caught up");
-        assert!(has_it, "known issue: it does not look for the block");
+        assert!(has_it, "it does not look for the block");
         blocks("-delete");
     }
 }
