@@ -289,6 +289,32 @@ async fn a_node_fetches_a_block_whose_row_it_has_already() {
     }
 }
 
+/// As when the service files are enabled before the founding.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_start_before_the_founding_costs_neither_syncs_nor_blobs() {
+    let (_dir, stores) = cluster().await;
+    let unsynced = |node: &Member| node.disk().join("unsynced");
+    stores.garage.iter().for_each(|node| node.wipe().unwrap());
+    stores.garage.iter().for_each(|node| node.restart().unwrap());
+    eventually("they wait", async || stores.garage.iter().all(|it| unsynced(it).exists())).await;
+    stores.garage.iter().for_each(Member::kill);
+    stores.garage.iter().for_each(|node| node.found().unwrap());
+    stores.ready().await.unwrap();
+    let (blobs, bytes) = (stores.config().open().await.unwrap().1, contents("blob", 100_000));
+    blobs.put("blob", bytes.clone()).await.unwrap();
+
+    for node in &stores.garage {
+        node.kill();
+        let settings = fs::read_to_string(node.disk().join("garage.toml")).unwrap();
+        assert!(settings.contains("data_fsync = true"), "{settings}");
+        // Earlier versions left that file.
+        fs::write(unsynced(node), "").unwrap();
+    }
+    stores.garage.iter().for_each(|node| node.resume(None).unwrap());
+    stores.ready().await.unwrap();
+    assert_eq!(raw(&stores.config().open().await.unwrap().1, "blob").await, Ok(bytes));
+}
+
 /// Garage by itself waits half a minute between tries, and would not make so many.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn the_others_keep_dialling_a_node_that_they_have_lost() {
