@@ -1,7 +1,7 @@
 /** What a tenant does: register a circuit, submit batches, and read their proofs. */
 
 import { setTimeout as sleep } from "node:timers/promises";
-import { Files, PAUSE_MS, type Query, Refused, Source, Transport, Unreachable } from "./transport.js";
+import { Files, PASSING, PAUSE_MS, type Query, Refused, Source, Transport, Unreachable } from "./transport.js";
 import type { CircuitInfo, JobStatus, ProofPage, PublishedProof, Registration } from "./types.js";
 import { Upload, publicInputs } from "./upload.js";
 
@@ -140,16 +140,26 @@ export class Client {
 
   /** Fails a job that is not proved yet. */
   cancel(batch: number): Promise<JobStatus> {
-    return this.call("POST", `/v1/batches/${batch}/cancel`);
+    return this.#steer(batch, "cancel");
   }
 
   /** Runs a failed job again. */
   retry(batch: number): Promise<JobStatus> {
-    return this.call("POST", `/v1/batches/${batch}/retry`);
+    return this.#steer(batch, "retry");
   }
 
   /** Gives a batch up, so that later ones can be published. */
   skip(batch: number): Promise<JobStatus> {
-    return this.call("POST", `/v1/batches/${batch}/skip`);
+    return this.#steer(batch, "skip");
+  }
+
+  /** A try that was given up may still arrive, after later calls. So each names the job that it means. */
+  async #steer(batch: number, verb: string): Promise<JobStatus> {
+    const seen = await this.call<Buffer>("GET", `/v1/batches/${batch}/seen`).catch((error) => {
+      // An earlier version has no such route. Any other refusal meets the call too.
+      if (!(error instanceof Refused) || PASSING.includes(error.code)) throw error;
+    });
+    const headers = seen ? { "shardproof-seen": seen.toString() } : {};
+    return this.#transport.repeat(() => this.#transport.once("POST", `/v1/batches/${batch}/${verb}`, {}, undefined, headers));
   }
 }

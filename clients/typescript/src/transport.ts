@@ -16,7 +16,7 @@ const PROBE_MS = 5000;
 const BLOCK_BYTES = 1 << 20;
 /** So many times a write gets twice as long, and uses up no patience. */
 const MAX_OVERRUNS = 5;
-const PASSING = ["not_leader", "unavailable", "queue_full"];
+export const PASSING = ["not_leader", "unavailable", "queue_full"];
 
 export type Query = Record<string, string | number | boolean | undefined>;
 
@@ -184,15 +184,15 @@ export class Transport {
   }
 
   /** Returns the answer's JSON value, or else its bytes. `body` is `Files` or a JSON value. */
-  once<T>(method: string, path: string, query: Query = {}, body?: unknown): Promise<T> {
-    return this.#onceAt(this.#current, method, path, query, body);
+  once<T>(method: string, path: string, query: Query = {}, body?: unknown, more?: object): Promise<T> {
+    return this.#onceAt(this.#current, method, path, query, body, more);
   }
 
   #leads(index: number): Promise<boolean> {
     return this.#onceAt(index, "GET", "/readyz", {}).then(Boolean, () => false);
   }
 
-  async #onceAt<T>(index: number, method: string, path: string, query: Query, body?: unknown): Promise<T> {
+  async #onceAt<T>(index: number, method: string, path: string, query: Query, body?: unknown, more?: object): Promise<T> {
     const url = new URL(this.#urls[index] + path);
     for (const [name, value] of Object.entries(query)) {
       if (value !== undefined) url.searchParams.set(name, String(value));
@@ -200,7 +200,7 @@ export class Transport {
     const json = Buffer.from(body instanceof Files || body === undefined ? "" : JSON.stringify(body));
     const [type, length] = body instanceof Files ? ["octet-stream", body.length] : ["json", json.length];
     const described = body === undefined ? {} : { "content-type": `application/${type}`, "content-length": length };
-    const headers = { authorization: `Bearer ${this.#token}`, "shardproof-mark": this.#mark, ...described };
+    const headers = { authorization: `Bearer ${this.#token}`, "shardproof-mark": this.#mark, ...described, ...more };
     const overruns = method === "GET" ? 0 : (this.#overruns.get(path) ?? 0);
     const timeout = path === "/readyz" ? Math.min(this.timeoutMs, PROBE_MS) : this.timeoutMs * 2 ** overruns;
     // With no agent, each call has its own connection, and so no other client's trust.

@@ -126,7 +126,7 @@ async fn every_operation_succeeds_as_documented() {
     for part in ["sources/0", "best-chunk-size"] {
         service.get("alice", &format!("{circuit}/{part}")).await.ok();
     }
-    for path in ["", "/0", "/0/proof", "/0/timeline"] {
+    for path in ["", "/0", "/0/proof", "/0/timeline", "/0/seen"] {
         service.get("alice", &format!("/v1/batches{path}")).await.ok();
     }
     for path in ["/healthz", "/readyz", "/v1/workers", "/v1/tenants", "/v1/overview"] {

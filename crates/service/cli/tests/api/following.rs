@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, UNIX_EPOCH};
 
 use shardproof_lab::damage::{Meddler, Meddling};
-use shardproof_protocol::api::{FORWARD, JobState};
+use shardproof_protocol::api::{FORWARD, JobState, JobStatus, SEEN};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 
@@ -73,6 +73,41 @@ async fn so_does_one_that_a_standby_forwards() {
         };
         eventually("it knows the leader", is_served).await;
     }
+}
+
+#[tokio::test]
+async fn a_try_that_arrives_after_later_calls_changes_nothing() {
+    let service = Service::start(Shape { workers: 0, ..SMALL }).await;
+    let (alice, url) = (&service.alice, &service.cluster.urls()[0]);
+    let late = async |verb: &str, seen: &str| {
+        let before = alice.status(0).await.unwrap();
+        let call = reqwest::Client::new().post(format!("{url}/v1/batches/0/{verb}"));
+        let answer = call.bearer_auth(service.token("alice")).header(SEEN, seen).send().await;
+        let after = alice.status(0).await.unwrap();
+        let has_failed = |job: &JobStatus| job.state == JobState::Failed;
+        assert_eq!(
+            (after.tries, has_failed(&after)),
+            (before.tries, has_failed(&before)),
+            "{verb}"
+        );
+        answer.unwrap().status().as_u16()
+    };
+    let seen = async || service.get("alice", "/v1/batches/0/seen").await.text().to_string();
+    service.submit(0, 0).await.unwrap();
+    let live = &seen().await;
+    alice.cancel(0).await.unwrap();
+    let failed = &seen().await;
+    assert_eq!(late("cancel", live).await, 200, "a repeated call has the first one's result");
+    assert_eq!(late("retry", live).await, 409);
+    assert_eq!(late("skip", live).await, 409);
+    assert_eq!(alice.retry(0).await.unwrap().tries, 2);
+    let retried = &seen().await;
+    alice.cancel(0).await.unwrap();
+    assert_eq!(late("retry", failed).await, 200);
+    assert_eq!(late("skip", failed).await, 409);
+    service.submit(0, 1).await.unwrap();
+    assert_eq!(late("cancel", retried).await, 409);
+    assert_eq!(late("cancel", "the second").await, 400);
 }
 
 #[tokio::test]

@@ -8,7 +8,7 @@ use std::time::{Duration, UNIX_EPOCH};
 use serde_json::json;
 use shardproof_circuit::Digest;
 use shardproof_client::{Client, ClientConfig};
-use shardproof_protocol::{API_PROTOCOL, MARK_HEADER, VERSION_HEADER};
+use shardproof_protocol::{API_PROTOCOL, MARK_HEADER, VERSION_HEADER, api::SEEN};
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader, copy, sink};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::process::Command;
@@ -217,10 +217,12 @@ async fn check_proxies(run: impl AsyncFn(Vec<String>, &str, u64) -> String) {
     let (refused, whole) = (refusal(409, "conflict"), ours(200, "whole"));
     for page in pages {
         for task in ["skip", "read"] {
-            let script = Script::leader(&[page.clone(), refused.clone(), whole.clone()]);
+            // A skip first asks how the job stands.
+            let calls = [refusal(404, "not_found"), page.clone(), refused.clone(), whole.clone()];
+            let script = Script::leader(&calls[usize::from(task != "skip")..]);
             let said = run(vec![script.clone().serve().await], task, LONG).await;
             assert_eq!(said, "conflict", "{task} after {page}");
-            assert!(task != "skip" || script.heard.lock().unwrap()[1].starts_with("POST"));
+            assert!(task != "skip" || script.heard.lock().unwrap()[2].starts_with("POST"));
         }
         // It says the same of `/readyz`, for ever, beside a leader that takes its time.
         let proxy = Script { ready: page.clone(), ..Script::leader(&[page]) };
@@ -230,6 +232,18 @@ async fn check_proxies(run: impl AsyncFn(Vec<String>, &str, u64) -> String) {
             run(vec![proxy.serve().await, leader.serve().await], "read", SHORT).await,
             "whole"
         );
+    }
+}
+
+/// Every try names the job as it was first read, so that one which arrives late does nothing.
+async fn check_steering(run: impl AsyncFn(Vec<String>, &str, u64) -> String) {
+    // An earlier version has no such route.
+    for (first, seen) in [(ours(200, "2 failed"), "2 failed"), (refusal(404, "not_found"), "")] {
+        let calls = [first, refusal(503, "unavailable"), refusal(409, "conflict")];
+        let script = Script::leader(&calls);
+        assert_eq!(run(vec![script.clone().serve().await], "skip", LONG).await, "conflict");
+        let heard = script.heard.lock().unwrap();
+        assert_eq!(Vec::from_iter(heard.iter().map(|head| header(head, SEEN))), ["", seen, seen]);
     }
 }
 
@@ -355,6 +369,7 @@ async fn said(command: &mut Command, urls: Vec<String>) -> String {
 async fn the_rust_client_gets_the_whole_answer_or_says_why_not() {
     check_all(in_rust).await;
     check_proxies(in_rust).await;
+    check_steering(in_rust).await;
     check_marks(in_rust).await;
 }
 
@@ -396,6 +411,7 @@ async fn so_does_the_python_client() {
     };
     check_all(&run).await;
     check_proxies(&run).await;
+    check_steering(&run).await;
     check_marks(&run).await;
     check_registering(&run).await;
     check_rewriting(&run).await;
@@ -416,6 +432,7 @@ async fn so_does_the_typescript_client() {
     };
     check_all(&run).await;
     check_proxies(&run).await;
+    check_steering(&run).await;
     check_marks(&run).await;
     check_registering(&run).await;
     check_rewriting(&run).await;

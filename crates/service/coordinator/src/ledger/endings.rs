@@ -1,6 +1,7 @@
 //! How a job goes from stage to stage.
 
-use shardproof_protocol::{Id, JobName, api::ApiError};
+use shardproof_protocol::api::{ApiError, Seen};
+use shardproof_protocol::{Id, JobName};
 use shardproof_store::Write;
 
 use super::{Event, Ledger, Prior, tenant::conflict};
@@ -12,6 +13,23 @@ use crate::{
 };
 
 impl Ledger {
+    /// How the job stands, for a call that is about to steer it.
+    pub fn seen(&self, tenant: &str, batch: u64) -> Seen {
+        let has_failed = |job: &JobRecord| matches!(job.stage, Stage::Failed(_));
+        let seen = |job: &JobRecord| Seen { tries: job.runs, has_failed: has_failed(job) };
+        self.unarchived(tenant, batch).map(seen).unwrap_or_default()
+    }
+
+    /// Refuses a call that was meant for the job as it stood earlier.
+    pub fn check_seen(&self, tenant: &str, batch: u64, seen: Option<Seen>) -> Result<(), ApiError> {
+        // The call itself refuses a batch that is archived.
+        match batch < self.floor(tenant) || seen.is_none_or(|seen| seen == self.seen(tenant, batch))
+        {
+            true => Ok(()),
+            false => Err(conflict(batch, "has changed since this call began; read its status")),
+        }
+    }
+
     /// Fails a live job.
     pub fn cancel(&mut self, tenant: &str, batch: u64) -> Result<(), ApiError> {
         match self.unarchived(tenant, batch)?.stage {

@@ -127,9 +127,9 @@ impl Batch {
                 let upload = intake.upload(tenant, id).await?;
                 status(intake.submit_sliced(&upload, SlicedSubmission { public, witness }).await?)
             }
-            Call::Cancel => status(leader.cancel(tenant, batch).await?),
-            Call::Retry => status(leader.retry(tenant, batch).await?),
-            Call::Skip => status(leader.skip(tenant, batch).await?),
+            Call::Cancel => status(leader.cancel(tenant, batch, None).await?),
+            Call::Retry => status(leader.retry(tenant, batch, None).await?),
+            Call::Skip => status(leader.skip(tenant, batch, None).await?),
             Call::Poll => {
                 let job = leader.job(tenant, batch).await?;
                 if !matches!(job.state, JobState::Proved | JobState::Published) {
