@@ -8,4 +8,6 @@
 
 **Fix.** `/readyz` names the term, and two addresses with one term are one coordinator. Those refusals are final only from the leader, or from every address. Each call of a registration has its own patience, and calls that fail together move on once.
 
+An independent review of the clients found that the Rust client lacked the rule for tokens. It finds the leader first, but during an election it calls the standbys in turn, and took the refusal of one for final.
+
 **Test.** `crates/service/cli/tests/clients/faults.rs`, for all three clients.

@@ -169,7 +169,12 @@ async fn check_all(run: impl AsyncFn(Vec<String>, &str, u64) -> String) {
         Script::leader(&[refusal(401, "unauthenticated")]),
     );
     let standby = Script { ready: refusal(503, "not_leader"), ..stale.clone() };
-    cases.push((vec![standby, sound.clone()], "read", "whole"));
+    cases.push((vec![standby.clone(), sound.clone()], "read", "whole"));
+    // Nobody leads when the call begins.
+    let elected = Script::leader(&[refusal(503, "not_leader"), whole.clone()]);
+    let elected = Script { ready: standby.ready.clone(), ..elected };
+    cases.push((vec![standby.clone(), elected], "read", "whole"));
+    cases.push((vec![standby.clone(), standby], "read", "unauthenticated"));
     cases.push((vec![stale], "read", "unauthenticated"));
     let slow = Script { delay: Duration::from_millis(600), ..sound };
     cases.push((vec![slow.clone(), slow], "read", "whole"));
