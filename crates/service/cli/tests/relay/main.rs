@@ -239,6 +239,23 @@ async fn nothing_is_posted_behind_another_statement_that_is_not_yet_confirmed() 
     assert!(said(&relay).contains("--at 2`"), "{}", said(&relay));
 }
 
+#[tokio::test]
+async fn a_reorganization_that_swaps_an_accepted_batch_stops_the_relay() {
+    let mut rig = Rig::start().await;
+    rig.allow_idle_steps().await;
+    let before = rig.anvil.call("evm_snapshot", json!([])).await;
+    rig.submit(0, &[0]).await;
+    let relay = rig.relay("relay", 1, "--confirmations 1 --until 2");
+    eventually("it is accepted", async || said(&relay).contains("batch 0 accepted")).await;
+    relay.freeze();
+    rig.anvil.call("evm_revert", json!([before])).await;
+    rig.submit(1, &[2]).await;
+    rig.post_as_a_stranger(1, 0).await;
+    relay.thaw();
+    eventually("it stops", async || !relay.is_running()).await;
+    assert!(said(&relay).contains("batch 0: it has taken another"), "{}", said(&relay));
+}
+
 /// With a full queue it reads no page of proofs.
 #[tokio::test]
 async fn after_a_restore_it_posts_the_batch_that_the_service_has_now() {
