@@ -39,6 +39,12 @@ impl Batch {
     pub(crate) fn statement(&self) -> B256 {
         keccak256(Vec::from_iter(self.inputs.iter().flat_map(U256::to_be_bytes::<32>)))
     }
+
+    /// What its bytes alone cost a transaction (EIP-7623).
+    pub(crate) fn least_gas(&self) -> u64 {
+        let inputs = self.inputs.iter().flat_map(U256::to_be_bytes::<32>);
+        inputs.chain(self.proof.iter().copied()).map(|byte| if byte == 0 { 10 } else { 40 }).sum()
+    }
 }
 
 /// Batches that each start at the root where the one before ends.

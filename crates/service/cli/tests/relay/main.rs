@@ -348,6 +348,16 @@ async fn a_batch_for_another_key_is_explained_and_costs_no_gas() {
 }
 
 #[tokio::test]
+async fn a_batch_that_no_transaction_can_hold_is_explained() {
+    let rig = Rig::start().await;
+    rig.submit(0, &[0]).await;
+    let node = rig.anvil.underestimating(10_000).await;
+    let relay = rig.relay("relay", 1, &format!("--rpc-url {node} --confirmations 1"));
+    eventually("it has the estimate", async || said(&relay).contains("16777216")).await;
+    assert!(said(&relay).contains("never take batch 0: it needs at least"), "{}", said(&relay));
+}
+
+#[tokio::test]
 async fn an_account_that_cannot_pay_is_named_and_waited_for() {
     let rig = Rig::start().await;
     let account = rig.anvil.call("eth_accounts", json!([])).await[1].take();

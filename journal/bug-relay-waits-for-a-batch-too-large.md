@@ -1,0 +1,11 @@
+# The relay waited for ever at a batch that no transaction can hold
+
+**How it showed.** A batch of 64 witnesses with 256 public inputs each needed 26 million gas. The relay said so again and again, and posted no later batch.
+
+**Found by.** An independent review of the clients.
+
+**Cause.** It took Ethereum's limit of 2^24 gas for a transaction as something that might pass, like a block's limit.
+
+**Fix.** That is now a batch which the contract will never take: the relay says why and how to go on, and exits with 1. If the node gives no estimate, the price of the batch's bytes decides.
+
+**Test.** `a_batch_that_no_transaction_can_hold_is_explained` in `crates/service/cli/tests/relay/main.rs`.
