@@ -7,6 +7,7 @@ use shardproof_circuit::generate::{Generator, Kind};
 use shardproof_circuit::{Circuit, Digest};
 use shardproof_client::{Slicing, SubmitOptions};
 use shardproof_coordinator::{intake::Setups, keys};
+use shardproof_local::process::Launch;
 use shardproof_protocol::api::{ErrorCode, JobState};
 use shardproof_prover::commitment::PowersWriter;
 use shardproof_prover::{CutKey, Place, Scheme, Setup, cut_keys, fixture};
@@ -57,6 +58,26 @@ async fn replacing_a_setup_retires_its_keys_and_registering_again_makes_new_ones
     }
     // What was published stays, with the key that it verifies against.
     assert_eq!(service.proved(0, 0).await, first);
+}
+
+#[tokio::test]
+async fn adding_a_setup_of_the_retired_scheme_changes_no_id() {
+    let service = Service::start(SMALL).await;
+    let Service { alice, folder, .. } = &service;
+    let coordinator = &service.cluster.coordinators[0].process;
+    coordinator.kill();
+    fs::remove_file(folder.path("srs")).unwrap();
+    folder.run(0, "setup --gates 2^9 --insecure-seed 2 --scheme powers --out srs");
+    coordinator.restart().unwrap();
+    let before = alice.register(&folder.path("circuit"), None, |_| {}).await.unwrap();
+
+    folder.run(0, "setup --gates 2^9 --insecure-seed 3 --out added");
+    let line = fs::read_to_string(format!("/proc/{}/cmdline", coordinator.id().unwrap())).unwrap();
+    coordinator.kill();
+    let launch = Launch::new(env!("CARGO_BIN_EXE_shardproof"), folder.path("with-two.log"));
+    let launch = launch.args(line.split_terminator('\0').skip(1));
+    let _with_two = launch.flag("--srs", folder.path("added")).start().unwrap();
+    assert_eq!(alice.register(&folder.path("circuit"), None, |_| {}).await.unwrap(), before);
 }
 
 #[tokio::test]

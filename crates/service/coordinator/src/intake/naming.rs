@@ -96,7 +96,7 @@ async fn under_present_setup(
 ) -> Result<(Digest, Wishes), ApiError> {
     // A forged file shares the true one's name, so a successor may be retired too.
     while let (Some(cut), key) = leader.known_circuit(tenant, id).await? {
-        let (successor, scheme) = setups.successor(id, cut.scheme);
+        let (successor, scheme) = successor_of(leader, setups, tenant, id, cut.scheme).await?;
         let is_retired = match key {
             Some(key) => match setups.vouch_for(&key).await {
                 Err(error) if error.code.is_transient() => return Err(error),
@@ -111,4 +111,21 @@ async fn under_present_setup(
         (id, wishes.scheme) = (successor, Some(scheme));
     }
     Ok((id, wishes))
+}
+
+/// One that the tenant has comes first: the service may have had no setup of the retired scheme then.
+async fn successor_of(
+    leader: &Leader,
+    setups: &Setups,
+    tenant: &str,
+    id: Digest,
+    retired: Scheme,
+) -> Result<(Digest, Scheme), ApiError> {
+    for scheme in [retired].into_iter().chain(Scheme::ALL) {
+        let successor = setups.successor(id, scheme);
+        if leader.known_circuit(tenant, successor.0).await?.0.is_some() {
+            return Ok(successor);
+        }
+    }
+    Ok(setups.successor(id, retired))
 }
