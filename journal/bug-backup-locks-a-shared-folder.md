@@ -8,4 +8,6 @@
 
 **Fix.** Only a coordinator's own folder, or an empty one, is made private.
 
+That left a backup readable by all in a disk's mount point, which has `lost+found`, as an independent review of the operator's commands found. `backup` now makes each of its files private, whatever the folder's mode.
+
 **Test.** `up_starts_again_after_a_token_was_added_and_a_backup_refused` in `crates/service/cli/tests/operator/files.rs`.

@@ -4,6 +4,7 @@ use std::io::Write;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
+use rustix::fs::Mode;
 use shardproof_coordinator::back_up;
 use shardproof_local::cluster::credentials::RECEIPT_KEY;
 use shardproof_protocol::{Identity, KeyFile};
@@ -39,6 +40,8 @@ pub fn run(Args { out, seen_marks, store }: Args, output: Output) -> Result<Outc
     let seen = seen_marks_file(seen_marks, &stores.dir);
     let seen = SeenMarks::load(&seen, &stores.bucket_address());
     let (key, _) = receipt_key_file(None, &stores.dir, false);
+    // A folder that is there already, such as a disk's mount point, may stay open to all.
+    rustix::process::umask(Mode::RWXG | Mode::RWXO);
     let copied = tokio::runtime::Runtime::new()?.block_on(async {
         let (metadata, blobs) = stores.open().await.context("cannot open the stores")?;
         private_folder(&out).with_context(|| format!("cannot make {}", out.display()))?;

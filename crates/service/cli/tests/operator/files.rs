@@ -28,6 +28,12 @@ fn run_unable_to_write(folder: &Folder, words: &str) {
     assert_eq!(output.unwrap().status.code(), Some(2), "{words}");
 }
 
+fn run_with_umask(folder: &Folder, umask: &str, words: &str) {
+    let script = format!("umask {umask}; exec {BINARY} {words}");
+    let output = Command::new("bash").args(["-c", &script]).current_dir(folder.path("")).output();
+    assert!(output.as_ref().unwrap().status.success(), "{output:?}");
+}
+
 #[test]
 fn configure_leaves_nothing_if_it_fails_and_replaces_no_file() {
     let (folder, kept) = (Folder::new(), ["ca.key", "coordinator.pem", "tenants.hashed.toml"]);
@@ -177,6 +183,9 @@ async fn up_starts_again_after_a_token_was_added_and_a_backup_refused() {
     until("its end", async || !up.is_running()).await;
     folder.run(2, "backup --dir up/coordinator-0 --out shared");
     assert_eq!(folder.path("shared").metadata().unwrap().mode() & 0o777, 0o777);
+    fs::create_dir_all(folder.path("disk/lost+found")).unwrap();
+    run_with_umask(&folder, "022", "backup --dir up/coordinator-0 --out disk");
+    assert_eq!(folder.path("disk/records").metadata().unwrap().mode() & 0o077, 0);
 
     for has_new_secrets in [false, true] {
         if has_new_secrets {
