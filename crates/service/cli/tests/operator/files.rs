@@ -64,6 +64,14 @@ fn certify_never_parts_a_certificate_from_its_key() {
 }
 
 #[test]
+fn a_renewed_certificate_can_be_read_by_a_coordinator_of_another_user() {
+    let folder = Folder::new();
+    folder.run(0, CONFIGURE);
+    run_with_umask(&folder, "077", "certify --dir config --hosts localhost");
+    assert_eq!(folder.path("config/coordinator.pem").metadata().unwrap().mode() & 0o777, 0o644);
+}
+
+#[test]
 fn a_setup_is_written_whole_and_never_replaced() {
     let (folder, setup) = (Folder::new(), "setup --gates 2^4 --out srs --insecure-seed");
     run_unable_to_write(&folder, &format!("{setup} 1"));
