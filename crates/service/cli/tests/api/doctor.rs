@@ -58,6 +58,19 @@ async fn it_names_each_file_that_is_wrong() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn it_names_an_authority_with_no_certificate_and_addresses_that_cannot_be_used() {
+    let service = Service::start(SMALL).await;
+    for (flags, name) in [
+        ("--api-ca @cluster/config/coordinator.key", "api-ca"),
+        ("--api 192.0.2.77:7400", "addresses"),
+        ("--api 127.0.0.1:7400 --gateway 127.0.0.1:7400", "addresses"),
+    ] {
+        let flags = format!("{TEST_SETUP} {flags}");
+        assert_eq!(failures(&service, &service.stores(), &flags).await, [name]);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_flipped_bit_in_the_setup_is_found() {
     let service = Service::start(SMALL).await;
     let mut setup = std::fs::read(service.folder.path("srs")).unwrap();
