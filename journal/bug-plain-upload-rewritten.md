@@ -17,6 +17,9 @@ The Rust client, which slices from a mapping of its own, compares the public inp
 Nothing reads a whole file at one instant, but if each block is the same in both passes, the file held just that between them. So a mixture of two witnesses is never sent. A rewrite that is complete
 before the first pass gets to it is like one before the call. A block that is changed and changed back while the Rust client slices it can still fail the job on its witness.
 
+An independent review of that fix found that Python then noted each file's times only after it had hashed the files before it, and so missed a plain write to a later one. It now notes all first
+(`python_notices_a_write_to_one_witness_while_it_hashes_another`).
+
 **Test.** `a_witness_that_is_rewritten_while_it_is_sent_is_an_error` and `so_is_one_that_is_rewritten_through_a_mapping` in `crates/service/cli/tests/api/following.rs`. For Python and TypeScript, `check_rewriting` and `check_mapping` in `crates/service/cli/tests/clients/faults.rs`.
 
 **Cost.** A file is read once more before the first call, and is hashed twice. The Rust client reads it twice more if it slices, on eight threads.

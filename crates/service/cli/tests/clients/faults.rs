@@ -423,6 +423,27 @@ async fn so_does_the_python_client() {
     check_mapping(&run).await;
 }
 
+/// Hashing a gigabyte takes a second, and the tenant may write the batch's next file meanwhile.
+#[tokio::test]
+async fn python_notices_a_write_to_one_witness_while_it_hashes_another() {
+    let program = r#"
+import hashlib, pathlib, shardproof
+first, second = files = [pathlib.Path(name) for name in "ab"]
+for file in files:
+    file.write_text("wtns")
+def sha256(block):
+    if second.read_text() == "wtns":
+        second.write_text("the next")
+    return hashlib.sha256(block)
+shardproof.transport.sha256 = sha256
+shardproof.Client(patience=0).submit("circuit", 0, first, second)
+"#;
+    let (folder, mut python) = (tempfile::tempdir().unwrap(), Command::new("python3"));
+    python.env("PYTHONPATH", format!("{TOP}/clients/python/src")).current_dir(&folder);
+    let said = said(python.args(["-B", "-c", program]), vec!["http://127.0.0.1:1".into()]).await;
+    assert!(said.ends_with("b changed while it was sent"), "{said}");
+}
+
 #[tokio::test]
 async fn so_does_the_typescript_client() {
     let built = tempfile::tempdir().unwrap();
