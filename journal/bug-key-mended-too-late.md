@@ -8,8 +8,14 @@
 
 **Fix.** The receipt comes when it did. If the audit lacked a key, the same commit marks the run as *unsolved*, and its journal and witness stay. The key is read once a minute, and the run is audited again when it is sound. A [doubted reply](bug-junk-is-lost-with-its-leader.md) waits in its own record in the same way.
 
-A key may never be mended, and storage must be bounded. The leader can then forget a lie or take no more of them. So once 32 witnesses of a tenant's circuit are kept, its further jobs fail at once as `witness_lost`, until the circuit is registered again. Its other circuits go on, and these witnesses do not count against its quota.
+These witnesses do not count against the tenant's quota.
 
 **Tests.** `a_liar_is_convicted_however_late_its_key_is_mended` and the next in the coordinator's `late_trials.rs`. The simulator now mends the keys at its end, and requires that no such record is left.
 
-**Cost.** Up to 32 witnesses and journals for each circuit with a damaged key, and those of the jobs that were live, for as long as the key stays damaged. Such a circuit used to go on proving from the workers' caches whenever nobody lied.
+**Cost.** Up to 32 witnesses and journals for each tenant's circuit with a damaged key, for as long as it stays damaged.
+
+## Still open
+
+A key may never be mended, and storage must be bounded. So the leader must in the end forget a lie, or take no more jobs in which one could be told.
+We tried the second: once 32 witnesses were kept, the circuit's further jobs failed. An independent review showed honest jobs failing so, which is worse, and it was undone.
+Now a run is not kept if 32 of its circuit are, beside the eight whose receipts wait. `so_are_those_of_any_number` is expected to fail.

@@ -6,6 +6,11 @@
 
 **Cause.** A suspect gets no work until its trial ends, and the trial waited for the key.
 
-**Fix.** A trial that meets a damaged key no longer has a suspect. A liar gains nothing that a new key would not give it, and is still convicted once the key is mended.
+**Fix.** Without the key nothing can tell a liar from an honest suspect. So once its trial meets a damaged key, the suspect is kept out of that circuit's jobs alone, where another lie would fail the job and convict nobody. So is the signer of junk that cannot be replayed.
+It works for every other circuit. It is let back within a minute of the key's being mended.
 
-**Test.** `a_suspect_whose_trial_waits_for_a_key_is_not_left_idle` in the coordinator's `late_trials.rs`.
+A first version let the suspect work everywhere. An independent review of the fixes showed that one key then failed every job of the circuit.
+
+**Tests.** `a_suspect_whose_trial_waits_for_a_key_works_for_other_circuits` and the next in the coordinator's `late_trials.rs`.
+
+**Cost.** An honest suspect has no work of that circuit until it is registered again, or the leader changes.

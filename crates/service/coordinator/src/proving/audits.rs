@@ -15,7 +15,7 @@ use super::{
     tasks::{Audit, Audited, Work},
 };
 use crate::{
-    records::{Journal, RunInputs, key},
+    records::{Journal, RunInputs, RunRecord, key},
     time::{SECOND, Time},
 };
 
@@ -172,6 +172,8 @@ impl Proving {
             self.audits.sliceless.insert(run);
             return self.audits.due.push_back(run);
         }
+        let RunRecord { tenant, inputs, .. } = &self.journals[&run].record;
+        let lacks = lacks.filter(|_| self.may_keep(tenant, inputs.cut, inputs.upload));
         self.audits.adjourned.extend(lacks.map(|key| (run, key)));
         self.audits.passed.insert(run, passed);
         self.account(run);

@@ -21,8 +21,8 @@ const MOST_OF_A_CUT: usize = 512;
 pub struct Doubt {
     key: String,
     pub record: DoubtRecord,
-    /// Whether its replay has met a damaged key.
-    pub lacks_key: bool,
+    /// Whether it waits for a damaged key, and no receipt waits for it.
+    pub is_kept: bool,
 }
 
 impl Proving {
@@ -35,14 +35,14 @@ impl Proving {
             let value = encode(&record);
             let key = key::doubt(Digest::of(&value));
             self.emit(Event::Commit(vec![Write::Put(key.clone(), value)]));
-            self.doubts.insert(task.number, Doubt { key, record, lacks_key: false });
+            self.doubts.insert(task.number, Doubt { key, record, is_kept: false });
         }
     }
 
     /// An earlier leader has recorded it.
     pub(super) fn take_over_doubt(&mut self, key: String, record: DoubtRecord) {
         let task = self.task(record.job.run, Work::Judge(Box::new(record.clone())));
-        self.doubts.insert(task.number, Doubt { key, record, lacks_key: false });
+        self.doubts.insert(task.number, Doubt { key, record, is_kept: false });
         self.later.0.push_back(task);
     }
 

@@ -89,11 +89,15 @@ impl Service {
     }
 
     pub async fn submit(&mut self, batch: u64) {
+        self.submit_as("tenant", CIRCUIT, batch).await
+    }
+
+    pub async fn submit_as(&mut self, tenant: &str, circuit: Digest, batch: u64) {
         let (public, prior, slices) =
             (self.cut.public.clone(), Prior::default(), slices(&self.cut));
-        let statement = Statement::new(CIRCUIT, 1, &public);
+        let statement = Statement::new(circuit, 1, &public);
         let opened =
-            self.core.ledger(|l| l.open("tenant", batch, statement, public.clone(), None, &prior));
+            self.core.ledger(|l| l.open(tenant, batch, statement, public.clone(), None, &prior));
         let id = opened.unwrap().unwrap();
         for (slice, bytes) in slices.iter().zip(&self.cut.slices) {
             self.shop.blobs.put(&keys::pack(id, slice.pack), bytes.clone().into()).await.unwrap();
@@ -104,7 +108,7 @@ impl Service {
         let manifest = Stored::save(&self.shop.blobs, &keys::upload(id), &manifest).await;
         let witness = Ok((slices, manifest.unwrap()));
         let upload = FinishedUpload { public, digest: Digest::default(), witness };
-        self.core.ledger(|l| l.submit("tenant", id, upload, &prior)).unwrap();
+        self.core.ledger(|l| l.submit(tenant, id, upload, &prior)).unwrap();
     }
 
     pub async fn run(&mut self, time: Time, script: Script) {
