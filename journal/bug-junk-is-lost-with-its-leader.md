@@ -12,7 +12,8 @@ replays it whatever has become of the run, which may have ended, or may be an up
 Anybody can sign junk. So only a replay that the leader has queued is recorded, and at most 2,048 are, or 512 for one circuit. Beyond that is [a flood](bug-junk-fills-the-leader.md#what-is-still-open).
 
 A first version also recorded a reply that differs from a convict's. Leaders that each died after one commit then wrote and deleted that record for ever. It is no sign of a new lie, and now has none.
+An independent review of this fix found that a backup copied the record, and not the slices that only it named. It now copies both.
 
-**Test.** `junk_convicts_though_the_leader_changes_before_its_replay` in the coordinator's `late_trials.rs`.
+**Tests.** `a_slice_that_only_a_doubted_reply_names_is_copied` in `backup/contents.rs`, and `junk_convicts_though_the_leader_changes_before_its_replay` in the coordinator's `late_trials.rs`.
 
 **Cost.** Two small commits for each such replay. An earlier version does not lead while such a record exists.

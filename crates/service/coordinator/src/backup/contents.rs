@@ -114,15 +114,26 @@ impl Copier {
             let need = if job.run().is_some() { Need::Required } else { Need::Wanted };
             uploads.extend(witness.manifest.as_ref().map(|it| (witness.upload, (it, need))));
         }
+        // A doubted reply can outlast its run, and needs only the slices of its chunk.
+        let mut doubted = BTreeMap::<_, Vec<_>>::new();
+        for doubt in records.proving.doubts.values() {
+            doubted.entry(doubt.upload).or_default().extend(&doubt.slices);
+        }
         for (upload, (manifest, need)) in uploads {
             let Some(manifest) = self.stored(manifest, need).await? else { continue };
-            let mut packs = BTreeMap::<_, Vec<_>>::new();
-            for slice in decode::<Manifest>(&manifest)?.slices {
-                packs.entry(slice.pack).or_default().push(slice);
-            }
-            each(packs.values(), async |slices| self.pack(upload, slices, need).await).await?;
+            doubted.remove(&upload);
+            self.slices(upload, decode::<Manifest>(&manifest)?.slices, need).await?;
+        }
+        for (upload, slices) in doubted {
+            self.slices(upload, slices, Need::Wanted).await?;
         }
         Ok(())
+    }
+
+    async fn slices(&self, upload: Id, slices: Vec<SliceRef>, need: Need) -> Result<()> {
+        let mut packs = BTreeMap::<_, Vec<_>>::new();
+        slices.into_iter().for_each(|slice| packs.entry(slice.pack).or_default().push(slice));
+        each(packs.values(), async |slices| self.pack(upload, slices, need).await).await
     }
 
     /// What is kept for good.
@@ -439,5 +450,35 @@ fn unless_lost<T>(read: Result<T, Error>) -> Result<Option<T>, Error> {
     match read {
         Err(loss) if loss.is_loss() => Ok(None),
         read => read.map(Some),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use shardproof_protocol::JobName;
+
+    use super::*;
+    use crate::records::DoubtRecord;
+
+    #[tokio::test]
+    async fn a_slice_that_only_a_doubted_reply_names_is_copied() {
+        let (from, to, upload) = (Blobs::in_memory(), Blobs::in_memory(), Id([1; 16]));
+        let (digest, pack) = (Digest::of(b"cd"), Digest::of(b"abcdef"));
+        let slice = SliceRef { digest, bytes: 2, pack, offset: 2 };
+        from.put(&keys::pack(upload, pack), "abcdef".into()).await.unwrap();
+        let doubt = DoubtRecord {
+            job: JobName { tenant: "north".into(), batch: 0, run: upload },
+            cut: Digest::default(),
+            upload,
+            request: Bytes::new(),
+            replies: Vec::new(),
+            key_bytes: Vec::new(),
+            slices: vec![slice],
+            memory_bytes: 0,
+        };
+        let records = Records::parse(vec![(key::doubt(digest), encode(&doubt))]).unwrap();
+        let copier = Copier::new(Some(from), to.clone(), Deployment::default()).await.unwrap();
+        copier.witnesses_and_journals(&records).await.unwrap();
+        assert_eq!(to.get(&keys::slice(upload, &slice), digest).await.unwrap(), "cd");
     }
 }

@@ -28,6 +28,14 @@ pub fn chunk_keys(cut: Digest, key: &CutKey) -> Keys {
     Keys { cut, chunks: of_chunk.collect() }
 }
 
+/// Where a slice of this upload is read.
+pub fn slice_source(
+    upload: Id,
+    slice @ SliceRef { digest, bytes, .. }: SliceRef,
+) -> (InputKind, Source) {
+    (InputKind::Slice, Source { digest, key: keys::slice(upload, &slice), bytes })
+}
+
 impl Places {
     pub fn assignment(&self, public: Vec<Fr>, plan: Plan) -> Assignment {
         let RunSpec { job, key, .. } = self.spec.clone();
@@ -64,10 +72,7 @@ impl Places {
     pub fn sources(&self, chunk: u32, kinds: &[InputKind]) -> Vec<(InputKind, Source)> {
         let slices =
             self.of_chunk(chunk).expect("a chunk is asked only once its slices are stored");
-        let slices = slices.into_iter().map(|stored @ SliceRef { digest, bytes, .. }| {
-            let key = keys::slice(self.spec.upload, &stored);
-            (InputKind::Slice, Source { digest, key, bytes })
-        });
+        let slices = slices.into_iter().map(|slice| slice_source(self.spec.upload, slice));
         let keys =
             self.spec.key.chunks[chunk as usize].keys().map(|key| (key.0.kind, key_source(key)));
         keys.chain(slices).filter(|(kind, _)| kinds.contains(kind)).collect()
@@ -81,7 +86,8 @@ impl Places {
         }
     }
 
-    fn of_chunk(&self, chunk: u32) -> Option<Vec<SliceRef>> {
+    /// `None` until all of them are stored.
+    pub fn of_chunk(&self, chunk: u32) -> Option<Vec<SliceRef>> {
         let witnesses = self.spec.witnesses;
         let numbers = (0..witnesses).map(|witness| keys::slice_number(chunk, witness, witnesses));
         numbers.map(|number| self.slices[number as usize]).collect()

@@ -11,6 +11,7 @@ use shardproof_store::{Blobs, Error};
 
 use super::{Stored, decode, encode, receipt::none_at_the_end, stored::INLINE_ENTRY_BYTES};
 use crate::{
+    keys::SliceRef,
     spec::RunSpec,
     time::{MILLISECOND, Time},
 };
@@ -158,8 +159,10 @@ pub struct DoubtRecord {
     pub request: Bytes,
     /// With only the digests of their answers.
     pub replies: Vec<Testimony>,
-    /// For each input that the request reads, its key in the blob store and its length.
-    pub inputs: Vec<(String, u64)>,
+    /// The length of each key that the request reads.
+    pub key_bytes: Vec<u64>,
+    /// Those of its chunk.
+    pub slices: Vec<SliceRef>,
     /// What the replay takes.
     pub memory_bytes: u64,
 }

@@ -1,14 +1,18 @@
 //! Replaying a doubted reply from its record alone.
 
 use shardproof_accountable::{Judge, Mistrial, Request, Testimony};
-use shardproof_prover::Input;
 
-use super::{Compute, Conviction, Source, fetch, file};
-use crate::{Workshop, records::DoubtRecord, setback::Setback, spec::RunSpec};
+use super::{Compute, Conviction, Places, fetch, file};
+use crate::{
+    Workshop, keys::key_source, proving::places::slice_source, records::DoubtRecord,
+    setback::Setback, spec::RunSpec,
+};
 
 impl Compute {
     /// What another leader would need to do it, if it judges doubted replies.
-    pub fn doubt(&self, &RunSpec { cut, upload, .. }: &RunSpec) -> Option<DoubtRecord> {
+    pub fn doubt(&self, places: &Places) -> Option<DoubtRecord> {
+        let RunSpec { cut, upload, .. } = places.spec;
+        let keys = self.sources.iter().filter(|(kind, _)| kind.is_key());
         let (request, replies) = self.computation.doubted()?;
         Some(DoubtRecord {
             job: request.job.clone(),
@@ -16,7 +20,8 @@ impl Compute {
             upload,
             request: request.to_bytes().into(),
             replies: replies.iter().cloned().map(Testimony::brief).collect(),
-            inputs: self.sources.iter().map(|(_, it)| (it.key.clone(), it.bytes)).collect(),
+            key_bytes: keys.map(|(_, key)| key.bytes).collect(),
+            slices: places.of_chunk(request.place.chunk)?,
             memory_bytes: self.memory_bytes()?,
         })
     }
@@ -30,8 +35,9 @@ pub(super) async fn judge(
         return Ok(Vec::new());
     }
     let request = Request::from_bytes(&doubt.request).map_err(Setback::lost)?;
-    let source = |(Input { kind, digest }, (key, bytes))| (kind, Source { digest, key, bytes });
-    let sources: Vec<_> = request.reads().zip(doubt.inputs.clone()).map(source).collect();
+    let keys = request.reads().zip(doubt.key_bytes.clone()).map(|it| (it.0.kind, key_source(it)));
+    let slices = doubt.slices.iter().map(|&slice| slice_source(doubt.upload, slice));
+    let sources: Vec<_> = keys.chain(slices).take(request.reads().count()).collect();
     let memory = shop.memory.take(doubt.memory_bytes).await;
     let (inputs, replies) = (fetch(shop, &sources).await?, doubt.replies.clone());
     let replay = move || {
