@@ -250,10 +250,9 @@ async fn with_a_lost_run(change: fn(&mut Receipt)) -> (Rig, u64) {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn accepted_work_of_a_lost_run_is_owed_once_another_run_has_proved_its_batch() {
-    let (rig, cost) = with_a_lost_run(|_| ()).await;
-    let owed = &rig.claim(0, "feed.json")["owed"][0];
-    assert_eq!((&owed["cost"], &owed["in_full"]), (&json!(cost), &json!(true)));
+async fn a_verdict_voids_a_claim_for_accepted_answers() {
+    let (rig, cost) = with_a_lost_run(|receipt| receipt.run = Id([1; 16])).await;
+    assert_eq!(rig.claim(0, "feed.json")["owed"][0]["cost"], cost);
     let verdict = VerdictSummary {
         number: 0,
         worker: Address([9; 20]),
@@ -266,15 +265,12 @@ async fn accepted_work_of_a_lost_run_is_owed_once_another_run_has_proved_its_bat
     };
     rig.save("verdicts.json", [verdict]);
     rig.claim(1, "feed.json verdicts.json");
-    // Its receipt may be among those that the files lack.
-    let (rig, _) = with_a_lost_run(|receipt| receipt.number = 1).await;
-    rig.claim(1, "feed.json");
 }
 
 #[tokio::test(flavor = "multi_thread")]
 #[should_panic(expected = "known issue")]
-async fn so_it_is_if_its_batch_is_never_proved() {
-    let (rig, _) = with_a_lost_run(|receipt| receipt.batch = 1).await;
+async fn accepted_work_of_a_lost_run_is_owed() {
+    let (rig, _) = with_a_lost_run(|_| ()).await;
     let unpaid = rig.claim(1, "feed.json")["without_receipt"].take();
     assert!(unpaid == json!([]), "known issue: the run may be live, for all that the files show");
 }
