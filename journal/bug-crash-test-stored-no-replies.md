@@ -14,3 +14,4 @@ With the cut moved to the barrier of the lie, the script shows the bug on 5b42e6
 **Fix.** `large-lie` cuts when the liar is asked for its table. The test in `crash_points.rs` has 16 chunks, and asserts that a crash left replies in the blob store.
 
 **Tests.** In `api/blame.rs`, the liar leaves for good as the leader dies: `a_liar_that_leaves_at_its_leaders_crash_is_named_if_its_lie_changed_a_challenge` and `a_lie_that_is_lost_with_its_leader_has_changed_no_challenge`.
+With the wait for the replies taken out of the leader, the second fails: workers see two challenges. The test in `crash_points.rs` still passes then, since [a later fix](bug-lost-replies-free-a-liar.md) names the liar all the same.

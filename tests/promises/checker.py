@@ -165,6 +165,14 @@ class Record:
             worker in liars and 1000 * cut["keeps"] < at <= 1000 * by + 50 for worker, at in self.logged_verdicts
         )
 
+    def was_pushed_out(self, call):
+        """Whether it was refused since its upload gave way, and the batch did have three others."""
+        if call["op"] != "submit" or "other uploads for the batch" not in call["reply"]["message"]:
+            return False
+        sent = lambda each: (each["statement"], each["witness"])
+        rivals = (each for each in self.writes[call["who"], call["batch"]] if each["op"] in ("open", "submit"))
+        return len({sent(each) for each in rivals if each["t0"] < call["t1"]} - {sent(call)}) >= 3
+
     def calm(self, t0, t1, own=None):
         """The seconds of that time which no fault or its aftermath touched. A tenant or a sitting worker is no excuse."""
         is_excuse = lambda fault: fault is not own and (not fault.get("staged") or fault.get("disturbs"))
@@ -545,7 +553,10 @@ class Record:
             failed = [
                 call
                 for call in self.of["call"]
-                if fault["t0"] < call["t0"] and call["t1"] < fault["t1"] and code_of(call) == "unavailable"
+                if fault["t0"] < call["t0"]
+                and call["t1"] < fault["t1"]
+                and code_of(call) == "unavailable"
+                and not self.was_pushed_out(call)
             ]
             if failed:
                 view.fail(
