@@ -94,6 +94,27 @@ async fn a_backup_that_was_killed_does_not_stop_collection() {
     eventually("collection", async || blobs.list(keys::UPLOADS).await.unwrap().is_empty()).await;
 }
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_backup_keeps_what_its_records_name_and_later_witnesses_are_collected() {
+    let site = OnS3::start(Shape { workers: 0, ..SMALL }).await;
+    let (service, blobs) = (&site.service, site.config.open().await.unwrap().1);
+    service.submit(0, 0).await.unwrap();
+    let (named, folder) = (blobs.list(keys::UPLOADS).await.unwrap(), "_journals/backup-1");
+    blobs.put(&format!("{folder}/request"), "".into()).await.unwrap();
+    eventually("its answer", async || blobs.size(&format!("{folder}/records")).await.is_ok()).await;
+
+    let mut batch = 0;
+    eventually("a later witness is collected", async || {
+        service.alice.cancel(batch).await.and(service.alice.skip(batch).await).unwrap();
+        batch += 1;
+        service.submit(batch, 0).await.unwrap();
+        blobs.folders(keys::UPLOADS).await.unwrap().len() as u64 <= batch
+    })
+    .await;
+    let left = blobs.list(keys::UPLOADS).await.unwrap();
+    assert!(named.iter().all(|blob| left.contains(blob)));
+}
+
 /// The request is named as by a machine whose clock is in 1970, which must not matter.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_backup_holds_off_collection_though_the_write_of_its_answer_seemed_to_fail() {
