@@ -158,11 +158,7 @@ async fn a_bucket_that_is_at_its_quota_finishes_its_live_jobs_and_so_empties_its
     let (service, blobs) = (&site.service, site.config.open().await.unwrap().1);
     service.submit(0, 0).await.unwrap();
     eventually("the reserve", async || !blobs.list("_reserve").await.unwrap().is_empty()).await;
-    let mut limit = Command::new("shardproof-garage");
-    limit.arg("--config").arg(site.config.dir.join("garage.toml"));
-    limit.args(["bucket", "set-quotas", "shardproof", "--max-size", "16MiB"]);
-    assert!(limit.output().unwrap().status.success());
-    eventually("a full bucket", async || log(site.coordinator()).contains("bucket is full")).await;
+    fill(&site).await;
 
     let refusal = service
         .put_slices(&service.open(1, 1).await, &service.slices(&service.witness(1)).await)
@@ -172,4 +168,32 @@ async fn a_bucket_that_is_at_its_quota_finishes_its_live_jobs_and_so_empties_its
     service.proved(0, 0).await;
     service.submit(1, 1).await.unwrap();
     service.proved(1, 1).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_new_leader_keeps_the_room_of_a_reserve_that_was_given_up_for_the_live_jobs() {
+    let site = OnS3::start(Shape { workers: 0, ..SMALL }).await;
+    let (service, blobs) = (&site.service, site.config.open().await.unwrap().1);
+    service.submit(0, 0).await.unwrap();
+    let (upload, slices) = (service.open(1, 1).await, service.slices(&service.witness(1)).await);
+    eventually("the reserve", async || blobs.list("_reserve").await.unwrap().len() == 2).await;
+    fill(&site).await;
+    eventually("its room", async || blobs.size("_reserve/room").await.is_err()).await;
+
+    site.coordinator().process.restart().unwrap();
+    service.cluster.leader().await.unwrap();
+    let refusal = service.put_slices(&upload, &slices).await;
+    assert!(refusal.text().contains("kept for the live jobs"), "{}", refusal.text());
+    service.cluster.fleet.add(vec![Role::Worker]).unwrap();
+    service.proved(0, 0).await;
+    service.submit(1, 1).await.unwrap();
+}
+
+/// Gives the bucket a quota that its reserve alone fills.
+async fn fill(site: &OnS3) {
+    let mut limit = Command::new("shardproof-garage");
+    limit.arg("--config").arg(site.config.dir.join("garage.toml"));
+    limit.args(["bucket", "set-quotas", "shardproof", "--max-size", "16MiB"]);
+    assert!(limit.output().unwrap().status.success());
+    eventually("a full bucket", async || log(site.coordinator()).contains("bucket is full")).await;
 }
