@@ -6,6 +6,6 @@
 
 **Cause.** The new file got the old one's owner and mode, and not its ACL. A second hard link would have kept the old tokens too.
 
-**Fix.** The ACL is copied, and a file with another hard link is refused.
+**Fix.** The ACL is copied, and a file with another hard link was refused. It now [keeps its inode](bug-mounted-tenants-file.md).
 
 **Test.** `a_changed_tenants_file_reaches_all_who_read_the_old_one` in `crates/service/cli/tests/operator/files.rs`.

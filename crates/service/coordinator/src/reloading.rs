@@ -29,6 +29,10 @@ impl<T: Send + Sync + 'static> Reloading<T> {
             while !latest.is_closed() {
                 std::thread::sleep(PERIOD);
                 let now = read(&paths);
+                // A file that is written in place may have been read half way.
+                if now.as_ref().ok() != read(&paths).as_ref().ok() {
+                    continue;
+                }
                 let bytes = now.as_ref().cloned().unwrap_or([const { Vec::new() }; N]);
                 if std::mem::replace(&mut seen, bytes) == seen {
                     continue;

@@ -133,8 +133,28 @@ fn a_changed_tenants_file_reaches_all_who_read_the_old_one() {
     );
     folder.run(0, CONFIGURE);
     fs::hard_link(&file, folder.path("link")).unwrap();
-    folder.run(2, add);
-    fs::remove_file(folder.path("link")).unwrap();
+    // A mount of the file alone holds on to its inode in the same way.
+    let mounted = fs::File::open(&file).unwrap();
+    let all_agree = || {
+        let through_mount = format!("/proc/self/fd/{}", std::os::fd::AsRawFd::as_raw_fd(&mounted));
+        let all =
+            [&file, &folder.path("link"), &through_mount.into()].map(|it| fs::read(it).unwrap());
+        assert!(all[0] == all[1] && all[0] == all[2]);
+        String::from_utf8(all[0].clone()).unwrap()
+    };
+    let before = all_agree();
+    folder.run(0, add);
+    let added = all_agree();
+    let hash =
+        added.split('"').find(|it| it.starts_with("sha256:") && !before.contains(it)).unwrap();
+    folder.run(0, &format!("token revoke {hash} --tenants link"));
+    assert!(!all_agree().contains(hash));
+
+    // As a command leaves it that was killed half way.
+    fs::rename(&file, file.with_added_extension("rewritten")).unwrap();
+    fs::write(&file, &added).unwrap();
+    folder.run(0, add);
+    assert!(all_agree().contains(hash));
 
     // As `setfacl -m u:1:r` leaves it: a version, and then each entry's tag, rights and user.
     let words = [2, 0x6_0001, !0, 0x4_0002, 1, 0x4, !0, 0x4_0010, !0, 0x20, !0];
