@@ -451,6 +451,32 @@ async fn a_liar_whose_chunk_has_a_damaged_key_is_convicted_once_that_is_mended()
 }
 
 #[tokio::test]
+async fn or_once_either_copy_of_its_cut_key_is_sound() {
+    for has_copy in [true, false] {
+        let mut service = with_damaged_shards().await;
+        let (key, blobs) =
+            (bytes::Bytes::from(service.cut.key.to_bytes()), service.shop.blobs.clone());
+        let digest = Digest::of(&key);
+        blobs.put(&keys::key(digest), "damaged".into()).await.unwrap();
+        if has_copy {
+            blobs.put(&keys::cut_key_copy(digest), key.clone()).await.unwrap();
+        }
+        service.core = service.store.elect(service.now, &service.cut).unwrap();
+        (service.tasks, service.sessions) = Default::default();
+        for shard in service.cut.shards.clone() {
+            blobs.put(&keys::key(Digest::of(&shard)), shard.into()).await.unwrap();
+        }
+        service.run(SECOND, truth).await;
+        if !has_copy {
+            assert_eq!(service.core.proving(|it| it.feed_head().count), 0);
+            blobs.put(&keys::key(digest), key).await.unwrap();
+        }
+        service.run(10 * SECOND, truth).await;
+        assert_eq!((service.faulty(), service.core.proving(|it| it.feed_head().count)), (1, 1));
+    }
+}
+
+#[tokio::test]
 async fn a_receipt_waits_a_day_for_that() {
     let mut service = with_damaged_shards().await;
     for (hours, receipts) in [(23, 0), (1, 1)] {

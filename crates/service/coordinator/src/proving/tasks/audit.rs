@@ -20,6 +20,7 @@ use super::{Compute, Conviction, Load, Places, file};
 use crate::{
     Workshop,
     records::{Journal, Manifest, RunInputs, RunRecord},
+    registrations::read_cut_key,
     setback::Setback,
     spec::RunSpec,
 };
@@ -138,8 +139,12 @@ impl Audit {
         if !has_failed && (lines.is_empty() || unused == 0) {
             return Ok(Audited { unused, ..Audited::default() });
         }
-        let (spec, manifest) =
-            (self.spec(shop).await?, self.journal.record.inputs.manifest.clone());
+        let RunInputs { cut, manifest, .. } = self.journal.record.inputs.clone();
+        let Some(key) = read_cut_key(shop, cut).await? else {
+            tracing::error!(%cut, "no answer can be replayed, since both copies of a cut key are lost");
+            return Ok(Audited { unused, lacks: has_failed.then_some(cut), ..Audited::default() });
+        };
+        let spec = self.spec(&key)?;
         let load = Load { spec, manifest, journal: self.journal.clone(), max_attempts: u32::MAX };
         let (run, mut places) = load.run(shop).await?;
         if let Some(RunInputs { upload, manifest, .. }) = &self.stand_in
@@ -221,10 +226,10 @@ impl Audit {
         drawn
     }
 
-    async fn spec(&self, shop: &Workshop) -> Result<RunSpec, Setback> {
+    fn spec(&self, key: &[u8]) -> Result<RunSpec, Setback> {
         let RunRecord { tenant, batch, inputs, outline, .. } = self.journal.record.clone();
         let RunInputs { circuit, cut, upload, .. } = inputs;
-        let key = Arc::new(CutKey::from_bytes(&shop.key(cut).await?).map_err(Setback::lost)?);
+        let key = Arc::new(CutKey::from_bytes(key).map_err(Setback::lost)?);
         let (job, witnesses) = (JobName { tenant, batch, run: self.run }, outline.witnesses as u8);
         Ok(RunSpec { job, circuit, cut, key, witnesses, upload })
     }
