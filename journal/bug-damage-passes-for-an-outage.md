@@ -16,3 +16,10 @@ It believes after two minutes, where the first rule takes 20 s. Silence and the 
 **Still open: errors that take over 4 s.** The inquest at first waited minutes for each endpoint's own error, however late. An independent tester then ran a sound Garage whose cold blocks took 7 s to read.
 Garage ends such a read at its own timeout, and serves a new blob at once, so sound blobs were called damaged. From outside, that store and one with slow bad sectors give the same answers for as long as the slowness lasts.
 A slow store must never fail a job, so that part was undone. `or_if_each_read_of_it_is_slow_to_fail` is expected to fail.
+No rule can do better. Take any time after which it calls the blob damaged: a sound store that is slow for just that long has given the same answers, and its job has then failed.
+
+**A cut key no longer stops the election.** A new leader read every cut key before it served, and gave up its term at the first error. So one such key kept everybody from leading, and it need not be called damaged to end that.
+The leader now waits ten seconds for the keys, begins without the rest, and goes on reading those. Their live jobs wait, and go on from their journals when the key comes, or fail if it turns out to be lost. Other tenants notice nothing.
+Meanwhile the tenant's calls about that circuit, and its list of circuits, are `unavailable`, and none of its records is archived. Registering the circuit again writes both copies anew.
+The test is `a_cut_key_that_is_slow_to_fail_holds_up_only_its_own_jobs_and_fails_none`, in `api/full_stores.rs`.
+A leader still needs the archived pages of verdicts before it serves, since they say who is banned.

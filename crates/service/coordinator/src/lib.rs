@@ -10,6 +10,7 @@ pub mod certificate;
 mod collector;
 mod connection_limits;
 pub mod core;
+mod cut_keys;
 mod driver;
 pub mod evidence;
 pub mod fleet;

@@ -9,7 +9,7 @@ use shardproof_coordinator::keys;
 use shardproof_lab::cluster::Role;
 use shardproof_lab::damage::{Meddling, Place, RawStores};
 
-use crate::lone::{OnS3, log};
+use crate::lone::{OnS3, log, readiness};
 use crate::service::{SMALL, Shape, eventually};
 
 fn is_mark(request: &str) -> bool {
@@ -196,4 +196,34 @@ async fn fill(site: &OnS3) {
     limit.args(["bucket", "set-quotas", "shardproof", "--max-size", "16MiB"]);
     assert!(limit.output().unwrap().status.success());
     eventually("a full bucket", async || log(site.coordinator()).contains("bucket is full")).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_cut_key_that_is_slow_to_fail_holds_up_only_its_own_jobs_and_fails_none() {
+    let site = OnS3::start(Shape { workers: 0, ..SMALL }).await;
+    let (service, bob) = (&site.service, site.service.cluster.tenant("bob").unwrap());
+    let bob = shardproof_client::Client::new(bob).unwrap();
+    let his = bob.register(&service.folder.path("circuit"), Some(16), |_| {}).await.unwrap();
+    // The second follows the first, which is cancelled while the key cannot be read.
+    for (batch, statement) in [(0, 0), (1, 1), (2, 1)] {
+        service.submit(batch, statement).await.unwrap();
+    }
+    let hers = service.alice.circuits().await.unwrap()[0].cut_key.unwrap();
+    site.coordinator().process.kill();
+    std::fs::remove_dir_all(service.disk("key-cache")).unwrap();
+    let read = format!("GET /shardproof/{}", keys::key(hers));
+    site.bucket.meddle(move |it| {
+        it.starts_with(&read).then_some(Meddling::GiveUp(Duration::from_secs(5)))
+    });
+    site.coordinator().process.restart().unwrap();
+    eventually("a leader", async || readiness(site.coordinator()).await.is_ok()).await;
+
+    service.cluster.fleet.add(vec![Role::Worker]).unwrap();
+    service.alice.cancel(1).await.and(service.alice.skip(1).await).unwrap();
+    bob.submit(his.id, 0, &service.witness(0), <_>::default()).await.unwrap();
+    assert!(bob.wait(0).await.unwrap().failure.is_none());
+    assert_eq!(service.get("alice", "/v1/circuits").await.refusal(), "503 unavailable");
+    site.bucket.meddle(|_| None);
+    service.proved(0, 0).await;
+    service.proved(2, 1).await;
 }

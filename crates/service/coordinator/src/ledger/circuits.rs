@@ -13,7 +13,7 @@ use shardproof_prover::CutKey;
 use super::{Event, KeySize, Ledger};
 use crate::{
     keys,
-    records::{Cut, Statement, key, put},
+    records::{Cut, JobRecord, Statement, key, put},
     spec::RunSpec,
 };
 
@@ -31,6 +31,13 @@ impl From<Arc<CutKey>> for Known {
     fn from(key: Arc<CutKey>) -> Self {
         Self { size: shardproof_prover::Cut::of(&key).into(), key }
     }
+}
+
+fn unread(cut: Digest) -> ApiError {
+    let blob = keys::key(cut);
+    let message =
+        format!("the blob store has yet to give {blob}; if that lasts, register its circuit again");
+    ApiError::new(ErrorCode::Unavailable, message).retry_after(1000)
 }
 
 impl Ledger {
@@ -64,6 +71,9 @@ impl Ledger {
             ApiError::new(ErrorCode::NotFound, format!("circuit {circuit} is not registered"))
         })?;
         self.circuits.get(&cut.key).map(|known| known.key.clone()).ok_or_else(|| {
+            if self.unread_keys.contains_key(&cut.key) {
+                return unread(cut.key);
+            }
             let blob = keys::key(cut.key);
             let message = format!(
                 "the service has lost {blob}; register circuit {circuit} again, in chunks of 2^{}",
@@ -71,6 +81,27 @@ impl Ledger {
             );
             ApiError::new(ErrorCode::Unavailable, message).retry_after(10_000)
         })
+    }
+
+    /// The store has given a cut key, or has lost it. The runs that have waited go on, or fail.
+    pub fn key_read(&mut self, cut: Digest, key: Option<Arc<CutKey>>) {
+        let Some(mut runs) = self.unread_keys.remove(&cut) else { return };
+        self.circuits.extend(key.map(|key| (cut, key.into())));
+        runs.retain(|run| self.live.contains_key(run));
+        runs.into_iter().for_each(|run| self.hand_over(run));
+    }
+
+    /// The cut key of this job, if that has yet to be read.
+    pub(super) fn unread_key_of(&self, tenant: &str, job: &JobRecord) -> Option<Digest> {
+        let cut = self.cut(tenant, job.statement?.circuit)?.key;
+        self.unread_keys.contains_key(&cut).then_some(cut)
+    }
+
+    /// Fails while any of the tenant's cut keys has yet to be read.
+    pub fn check_keys(&self, tenant: &str) -> Result<(), ApiError> {
+        let mut cuts = self.tenants.get(tenant).into_iter().flat_map(|it| it.circuits.values());
+        cuts.find(|cut| self.unread_keys.contains_key(&cut.key))
+            .map_or(Ok(()), |it| Err(unread(it.key)))
     }
 
     /// How the tenant's circuit was cut, even if its key is lost.

@@ -138,8 +138,13 @@ impl Ledger {
     /// For a run that an earlier leader started.
     pub fn hand_over(&mut self, run: Id) {
         let (tenant, batch, job) = self.job_of(run).expect("it is live");
-        if !job.follows
-            && let Some((spec, manifest)) = self.run_or_fail(JobName { tenant, batch, run }, &job)
+        if job.follows {
+            return;
+        }
+        if let Some(cut) = self.unread_key_of(&tenant, &job) {
+            self.unread_keys.entry(cut).or_default().push(run);
+        } else if let Some((spec, manifest)) =
+            self.run_or_fail(JobName { tenant, batch, run }, &job)
         {
             self.events.push_back(Event::Recovered(spec, manifest));
         }

@@ -110,6 +110,8 @@ pub struct Ledger {
     rng: ChaCha12Rng,
     tenants: BTreeMap<String, Tenant>,
     circuits: BTreeMap<Digest, Known>,
+    /// The cut keys that have yet to be read, each with the earlier leader's runs that wait for it.
+    unread_keys: BTreeMap<Digest, Vec<Id>>,
     uploads: BTreeMap<Id, OpenUpload>,
     litter: BTreeMap<String, Litter>,
     /// The tenant and batch of each live job's run.
@@ -131,7 +133,7 @@ impl Ledger {
         now: Time,
         limits: Limits,
         seed: [u8; 32],
-        LedgerRecords { tenants, uploads, revoked }: LedgerRecords,
+        LedgerRecords { tenants, uploads, revoked, unread_keys }: LedgerRecords,
         circuits: Circuits,
     ) -> Self {
         let [deadline, upload_expiry] =
@@ -143,6 +145,7 @@ impl Ledger {
             tenants: tenants.into_iter().map(|(name, t)| (name, Tenant::recover(now, t))).collect(),
             circuits: circuits.into_iter().map(|(cut, key)| (cut, key.into())).collect(),
             uploads: uploads.into_iter().map(|(id, u)| (id, OpenUpload::new(now, u))).collect(),
+            unread_keys: unread_keys.into_iter().map(|cut| (cut, Vec::new())).collect(),
             litter: BTreeMap::new(),
             live: BTreeMap::new(),
             admitted: BTreeSet::new(),

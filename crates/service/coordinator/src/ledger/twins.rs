@@ -40,7 +40,8 @@ impl Ledger {
             let digest = |job: &JobRecord| job.statement.map(|statement| statement.digest);
             let running = tenant.live().filter(|(.., job)| !job.follows);
             let mut running: BTreeSet<_> = running.map(|(.., job)| digest(job)).collect();
-            let first = tenant.live().filter(|(.., job)| running.insert(digest(job)));
+            let ready = tenant.live().filter(|(.., job)| self.unread_key_of(name, job).is_none());
+            let first = ready.filter(|(.., job)| running.insert(digest(job)));
             promoted.extend(first.map(|(run, batch, _)| (name.clone(), batch, run)));
         }
         for (tenant, batch, run) in promoted {

@@ -38,6 +38,8 @@ pub struct LedgerRecords {
     pub uploads: BTreeMap<Id, UploadRecord>,
     /// For each worker, the latest expiry of a revoked ticket.
     pub revoked: BTreeMap<Address, u64>,
+    /// The cut keys that they name, and that the blob store has neither given nor lost.
+    pub unread_keys: BTreeSet<Digest>,
 }
 
 /// Proving's part of the records.
