@@ -18,5 +18,8 @@ A worker whose URL is used up asks the coordinator, as after any failure.
 
 **Cost.** Garage must be built again. A node keeps about 250 bytes for each URL that was used, until it expires. A worker that sends a URL to all three nodes gets twelve uses.
 
-**Other stores** ignore the number. A managed S3 is far faster than a fleet's links, so there the abuse costs money and not time. Any other needs a limit on each address's rate, and `doctor` says so.
-So there the bug is still open. `nor_does_it_on_another_s3` shows it on SeaweedFS, and is expected to fail.
+**Other stores** ignore the number, and S3 has no way to ask for one. So at first the bug stayed open there. Now a coordinator uses one URL of each endpoint repeatedly when it starts, and signs workers' URLs only for an endpoint that refuses it.
+With any other store, workers fetch through the coordinator, which counts each order's downloads itself. `nor_does_it_on_another_s3` shows it on SeaweedFS.
+
+That costs the leader's link every input of every worker: for a random circuit of 2^25 gates, 2 GB a batch, and up to 8.5 GiB of keys for a cold fleet. These follow from the sizes, and were not timed.
+An endpoint that does not count is asked again each minute, with 16 small requests.

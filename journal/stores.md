@@ -56,7 +56,7 @@ only *absence* needs a quorum, and listings are the union of all who answer. It 
 In `consistent` mode a wiped node votes "not found" inside its peers' quorums, whatever we do at its S3
 port. Now a node speaks only for itself, so closing that port is exactly "does not count".
 
-The price: exactly three nodes, each listed; a HEAD before a URL is presigned; and no multipart uploads or
+The price: exactly three nodes, each listed; a presigned URL that fails if its node is behind; and no multipart uploads or
 ranged reads, which one node would assemble from its own, possibly incomplete, list of blocks.
 
 To tell frozen from busy, the client probes every member each 100 ms, and repeats a request elsewhere when a

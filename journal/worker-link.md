@@ -51,8 +51,8 @@ The blob store hands out whole blobs, and 1,000 new workers that each fetch thre
 for 24 GiB. So transfers share a budget. A budget alone lets a few workers that stop reading hold all
 of it, so a transfer keeps its share for two seconds and then queues again.
 
-Presigning asks the store which node has the blob, so each URL is kept for the session and is not made
-again at every barrier.
+Presigning does not ask the store, so each order gets new URLs. One that names a node which is behind fails, and the
+worker then asks the coordinator.
 
 ## The caches
 

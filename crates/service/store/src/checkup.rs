@@ -114,7 +114,8 @@ async fn known_faults(blobs: &Blobs, http: &reqwest::Client, key: &str) -> Resul
     let why =
         "this Garage serves a URL without end; build it again with today's deploy/garage.patch";
     require(!words.contains("Garage"), why)?;
-    Ok("it serves a URL without end, so limit each address's rate unless it is far faster than the fleet".into())
+    Ok("it serves a URL without end, so workers get none, and their inputs pass through the leader"
+        .into())
 }
 
 async fn unsigned(http: &reqwest::Client, url: &str) -> Result<reqwest::Response, Error> {

@@ -1,7 +1,8 @@
 //! How an order's inputs reach its worker. Nothing here waits for a store.
 //!
 //! A slice that is in this coordinator's memory travels inside the order, and costs no round trip.
-//! Any other input gets a URL of the blob store. With no URL, or one that fails, the worker asks us.
+//! Any other input gets a URL of the blob store, if that limits its uses. With no URL, or one that
+//! fails, the worker asks us.
 
 use std::time::Duration;
 
@@ -52,7 +53,7 @@ fn link(blobs: &Blobs, sources: &mut [Source]) {
     // What is held may not be stored yet. Signing waits only while credentials are renewed.
     let url = match blobs.held(&key) {
         Some(_) => None,
-        None => blobs.presign_get(&key, URL_LIFE).now_or_never().flatten(),
+        None => blobs.presign_rationed_get(&key, URL_LIFE).now_or_never().flatten(),
     };
     for source in sources {
         source.key = match (&url, span.clone().zip(split_key(&source.key).1)) {

@@ -127,6 +127,11 @@ impl Gateway {
     /// Dropping the future closes every connection.
     pub async fn serve(self) -> std::convert::Infallible {
         let converse = |socket, pass| connection::converse(self.shared.clone(), socket, pass);
-        sockets::accept(self.listener, &self.limiter, &mut JoinSet::new(), converse).await
+        let accept = async {
+            // Or the first workers would fetch their keys through us.
+            self.shared.blobs.first_rations().await;
+            sockets::accept(self.listener, &self.limiter, &mut JoinSet::new(), converse).await
+        };
+        futures::future::join(accept, self.shared.blobs.find_rations()).await.0
     }
 }

@@ -38,7 +38,7 @@ pub(super) async fn heard<F: Future>(request: F) -> (F::Output, bool) {
 }
 
 #[derive(Clone, Debug)]
-pub(super) struct Link(reqwest::Client);
+pub(super) struct Link(pub(super) reqwest::Client);
 
 impl Link {
     pub(super) fn new(authorities: &[u8]) -> reqwest::Result<Self> {

@@ -12,6 +12,7 @@ mod inquest;
 mod length;
 mod link;
 mod parts;
+mod rations;
 mod reading;
 mod s3;
 mod spare;
@@ -248,7 +249,7 @@ impl Blobs {
     /// serves it only a few times.
     pub async fn presign_get(&self, key: &str, ttl: Duration) -> Option<String> {
         let (blob, range) = split_key(key);
-        self.s3()?.presign_get(&parse(blob).ok()?, range, ttl).await.ok()
+        S3::presign_get(&self.s3()?.best(), &parse(blob).ok()?, range, URL_USES, ttl).await.ok()
     }
 
     /// As `presign_get`, for writing a blob of exactly this length with an HTTP PUT.

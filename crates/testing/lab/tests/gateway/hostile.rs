@@ -290,10 +290,22 @@ async fn slow_downloads_make_nobody_else_wait() {
 
 #[tokio::test]
 async fn an_order_waits_for_no_store_and_brings_its_own_slice_once_and_no_other() {
+    order_beside_a_frozen_store(true).await;
+}
+
+#[tokio::test]
+async fn nor_for_one_that_has_never_answered_and_of_that_it_has_no_url() {
+    order_beside_a_frozen_store(false).await;
+}
+
+async fn order_beside_a_frozen_store(has_answered: bool) {
     patiently(async {
         let site = Site::new();
         let stores = Stores::start(&site.dir.path().join("stores")).await.unwrap();
         let (_, s3) = stores.config().open().await.unwrap();
+        if has_answered {
+            tokio::select! { () = s3.first_rations() => {}, () = s3.find_rations() => {} }
+        }
         stores.garage.iter().for_each(|node| node.freeze());
         let slice = STORE.0[&digests(&wires(0))[2]].to_vec();
         s3.hold("pack", [b"another's", &slice[..], b"another's"].concat().into());
@@ -310,7 +322,8 @@ async fn an_order_waits_for_no_store_and_brings_its_own_slice_once_and_no_other(
             let mut message = raw.orders.message().await.unwrap().unwrap();
             assert_eq!(message.take_enclosed(), [None, None, expected]);
             let Ok(Order::Assign { sources, .. }) = message.into_order() else { panic!() };
-            assert!(sources[0].key.starts_with("http") && sources[2].key.is_empty());
+            assert_eq!(sources[0].key.starts_with("http"), has_answered);
+            assert!(sources[2].key.is_empty());
         }
     })
     .await;
@@ -369,14 +382,13 @@ async fn one_order_does_not_let_a_stranger_download_without_end() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue")]
 async fn nor_does_it_on_another_s3() {
     patiently(async {
         let site = Site::new();
         let s3 = Lone::seaweedfs(site.dir.path()).await.unwrap();
         let stores = Lone::config(site.dir.path(), "unused", &s3.address);
         let downloads = downloads_for_one_order(&site, stores).await;
-        assert!(downloads <= 4, "known issue: one URL served {downloads} downloads");
+        assert!(downloads <= 4, "one URL served {downloads} downloads");
     })
     .await;
 }
