@@ -14,6 +14,11 @@ So a small step waits at most about 10 s for each other tenant.
 
 **Cost.** Up to 2 GiB more for key generation, and 650 MiB for each tenant that is sending plain witnesses. A step that is stopped loses its work.
 
-**Still open.** A large step waits its turn behind one step of each other tenant. Memory is finite, and a step cannot be put aside and resumed.
-Stopping large steps for each other was considered, and loses more than it gains: two honest tenants with large circuits would keep destroying each other's work, and a third could make them.
+**Large steps take turns.** A large step still waited for the whole key generation of each tenant ahead, which can take hours. Stopping such steps for each other would only have destroyed their work.
+Now the step that makes the keys keeps each chunk that it has finished. When another step waits, it is stopped and goes to the back of the queue. In its next turn it reads the circuit again, and makes only the chunks that are left.
+A turn ends no sooner than 10 s after its first new chunk, and no sooner than twice the time that it took to reach that chunk. So every turn makes progress, and reading again takes at most a third of it, whatever other tenants do.
+The tests are `two_of_the_largest_that_make_headway_give_a_third_its_turn_and_then_go_on` in `keygen.rs`, and `key_generation_that_is_stopped_after_each_chunk_…` in the prover's `keys.rs`.
+
+**Still open.** Converting a file, checking it, and reading it up to the first new chunk cannot be put aside: their state is the memory that the other step waits for. So a large step waits for that much of each tenant ahead, which grows with that tenant's file.
+Giving each tenant 6 GiB of its own would end the wait, and let a few tenants kill the leader. Writing that state to disk was not tried.
 `a_large_step_does_not_wait_for_two_of_the_largest` is expected to fail.

@@ -88,7 +88,7 @@ pub(crate) fn cut<E: From<Error>>(
 }
 
 /// The same, before the shards have their derivations.
-fn waves<E: From<Error>>(
+pub(crate) fn waves<E: From<Error>>(
     circuit: &Circuit,
     log_chunk: u8,
     mut each: impl FnMut(u32, Vec<Shard>) -> std::result::Result<(), E>,
@@ -251,7 +251,7 @@ fn define(mut shard: Shard) -> Result<Shard> {
     Ok(shard)
 }
 
-fn finish(shard: Shard) -> Result<Shard> {
+pub(crate) fn finish(shard: Shard) -> Result<Shard> {
     let mut shard = define(shard)?;
     shard.derivation = planner::derivation(&shard);
     Ok(shard.completed().expect("every position was made from a cell"))

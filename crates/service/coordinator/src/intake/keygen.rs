@@ -3,9 +3,11 @@
 //! Each step is priced before it runs. Tenants generate side by side, on threads of their own, so the
 //! system shares the cores out. No step may take over half the memory, so one tenant keeps no other waiting.
 //! Several can, so a small step may meanwhile try a side lane, which nobody keeps from another for long.
+//! And the longest step, which keeps the chunks that it has made, takes turns with those that wait.
 
-use std::{future::pending, pin::pin, time::Duration};
+use std::{future::pending, pin::pin, sync::Arc, time::Duration};
 
+use futures::FutureExt;
 use futures::future::{BoxFuture, Shared, maybe_done};
 use shardproof_circuit::Relation;
 use shardproof_kernels::{Brake, unless_stopped};
@@ -13,6 +15,7 @@ use shardproof_protocol::api::{ApiError, ErrorCode};
 use shardproof_prover::{Appetite, Cut, narrowed};
 use shardproof_slicing::blocking;
 use tokio::sync::{Semaphore, SemaphorePermit, watch};
+use tokio::time::{Instant, sleep};
 
 use super::{bad_request, store_error};
 use crate::Leader;
@@ -25,6 +28,8 @@ const LEAST_MIB: u32 = 1024;
 /// The largest step in the side lane, and how long it may keep another from there.
 const SIDE_MIB: u32 = 2048;
 const SIDE_TIME: Duration = Duration::from_secs(10);
+/// A step keeps its turn for so many times as long as it took to come to new work.
+const USEFUL_SHARE: u32 = 2;
 
 /// Ends when the token that asked for the work is revoked.
 pub type Revoked = Shared<BoxFuture<'static, ()>>;
@@ -34,17 +39,36 @@ pub struct Budget {
     side: Semaphore,
     /// How many steps wait for the side lane.
     waiting: watch::Sender<usize>,
+    /// How many have no hope but the main one.
+    queued: watch::Sender<usize>,
 }
 
 impl Default for Budget {
     fn default() -> Self {
         let (main, side) = (Semaphore::new(BUDGET_MIB as usize), Semaphore::new(1));
-        Self { main, side, waiting: <_>::default() }
+        Self { main, side, waiting: <_>::default(), queued: <_>::default() }
     }
 }
 
 /// Counts a step as waiting until it is dropped.
 struct Waiting<'a>(&'a watch::Sender<usize>);
+
+impl<'a> Waiting<'a> {
+    fn among(count: &'a watch::Sender<usize>) -> Self {
+        count.send_modify(|count| *count += 1);
+        Self(count)
+    }
+}
+
+/// By this a step says that it has done some work which it will not repeat if it is begun again.
+#[derive(Clone, Default)]
+pub struct Headway(Arc<watch::Sender<()>>);
+
+impl Headway {
+    pub fn made(&self) {
+        self.0.send_replace(());
+    }
+}
 
 impl Drop for Waiting<'_> {
     fn drop(&mut self) {
@@ -62,6 +86,19 @@ impl Budget {
         revoked: &Revoked,
         work: impl FnOnce() -> T + Clone + Send + 'static,
     ) -> Result<T, ApiError> {
+        self.run_in_turns(bytes, threads, revoked, &Headway::default(), work).await
+    }
+
+    /// The same for work that makes `headway`. It is stopped whenever it has made enough and
+    /// another waits, and is then begun again behind that one.
+    pub async fn run_in_turns<T: Send + 'static>(
+        &self,
+        bytes: u64,
+        threads: usize,
+        revoked: &Revoked,
+        headway: &Headway,
+        work: impl FnOnce() -> T + Clone + Send + 'static,
+    ) -> Result<T, ApiError> {
         let mib = bytes >> 20;
         if mib > MOST_MIB.into() {
             return Err(bad_request(format!(
@@ -73,15 +110,16 @@ impl Budget {
         // It keeps its place in the main queue throughout.
         let mut main = pin!(maybe_done(self.main.acquire_many(mib)));
         let side = async {
+            (mib <= SIDE_MIB).then_some(())?;
             tokio::select! {
                 biased;
                 () = &mut main => None,
-                place = self.side_lane(), if mib <= SIDE_MIB => Some(place),
+                place = self.side_lane() => Some(place),
             }
         };
         if let mut place @ Some(_) = unless(revoked, side).await? {
             let ousted = async {
-                tokio::select! { biased; () = &mut main => drop(place.take()), () = self.is_wanted() => return }
+                tokio::select! { biased; () = &mut main => drop(place.take()), () = is_wanted(SIDE_TIME, &self.waiting) => return }
                 pending().await
             };
             let stop = async { _ = unless(revoked, ousted).await };
@@ -89,21 +127,37 @@ impl Budget {
                 return Ok(done);
             }
         }
-        unless(revoked, &mut main).await?;
-        until(revoked.clone(), threads, work).await?.ok_or_else(stopped)
+        loop {
+            let queued = async {
+                if (&mut main).now_or_never().is_none() {
+                    let _queued = Waiting::among(&self.queued);
+                    (&mut main).await
+                }
+            };
+            unless(revoked, queued).await?;
+            let (began, mut made) = (Instant::now(), headway.0.subscribe());
+            let turn = async {
+                let _ = made.changed().await;
+                is_wanted(SIDE_TIME.max(USEFUL_SHARE * began.elapsed()), &self.queued).await
+            };
+            let stop = async { _ = unless(revoked, turn).await };
+            if let Some(done) = until(stop, threads, work.clone()).await? {
+                return Ok(done);
+            }
+            main.set(maybe_done(self.main.acquire_many(mib)));
+        }
     }
 
     async fn side_lane(&self) -> SemaphorePermit<'_> {
-        self.waiting.send_modify(|count| *count += 1);
-        let _waiting = Waiting(&self.waiting);
+        let _waiting = Waiting::among(&self.waiting);
         self.side.acquire().await.expect("it is never closed")
     }
+}
 
-    /// Returns once a step has had its time in the side lane, and another waits.
-    async fn is_wanted(&self) {
-        tokio::time::sleep(SIDE_TIME).await;
-        let _ = self.waiting.subscribe().wait_for(|&count| count > 0).await;
-    }
+/// Returns once a step has had its `time`, and another is `waiting`.
+async fn is_wanted(time: Duration, waiting: &watch::Sender<usize>) {
+    sleep(time).await;
+    let _ = waiting.subscribe().wait_for(|&count| count > 0).await;
 }
 
 /// `None` if `work` was stopped. It has ended when this returns.
@@ -161,7 +215,6 @@ pub async fn choose_cut(
 
 #[cfg(test)]
 mod tests {
-    use futures::FutureExt;
     use tokio::sync::oneshot;
 
     use super::*;
@@ -189,6 +242,33 @@ mod tests {
         assert_eq!((ended, done), (vec![Err(stopped()); 3], Ok(Ok(7))));
     }
 
+    #[tokio::test]
+    async fn two_of_the_largest_that_make_headway_give_a_third_its_turn_and_then_go_on() {
+        let (budget, never) = (Budget::default(), pending().boxed().shared());
+        let (most, (finish, finished)) = (u64::from(MOST_MIB) << 20, watch::channel(false));
+        let long = [(); 2].map(async |()| {
+            let (headway, finished) = (Headway::default(), finished.clone());
+            let own = headway.clone();
+            let work = move || {
+                while !*finished.borrow() {
+                    own.made();
+                    shardproof_kernels::checkpoint();
+                    std::thread::sleep(Duration::from_millis(1));
+                }
+            };
+            budget.run_in_turns(most, 1, &never, &headway, work).await
+        });
+        let third = async {
+            let third = budget.run(most, 1, &never, || 7);
+            let done = tokio::time::timeout(Duration::from_secs(90), third).await;
+            finish.send_replace(true);
+            done
+        };
+        let ended = futures::future::join(futures::future::join_all(long), third).await;
+        assert_eq!(ended, (vec![Ok(()); 2], Ok(Ok(7))));
+    }
+
+    /// Those stand for steps that read a file, and so make no headway.
     #[tokio::test(start_paused = true)]
     #[should_panic(expected = "known issue")]
     async fn a_large_step_does_not_wait_for_two_of_the_largest() {

@@ -3,7 +3,7 @@
 use ark_ec::{AffineRepr, CurveGroup};
 use shardproof_circuit::{Circuit, Gate};
 use shardproof_prover::fixture::secure_setup;
-use shardproof_prover::{PstSetup, Scheme, Setup, cut_keys};
+use shardproof_prover::{ChunksMade, PstSetup, Scheme, Setup, cut_keys};
 use shardproof_verifier::{Fr, G1Affine, G2Affine};
 use tempfile::NamedTempFile;
 
@@ -90,4 +90,20 @@ fn a_variable_that_nothing_defines_is_refused() {
     let circuit = Circuit::from_gates(0, 2, [gate]).unwrap();
     let error = cut_keys(&Setup::Pst(setup(0, 1)), &circuit, 0, |_, _, _| Ok(())).unwrap_err();
     assert!(error.to_string().contains("variable 2"), "{error}");
+}
+
+#[test]
+fn key_generation_that_is_stopped_after_each_chunk_makes_each_once_and_the_same_key() {
+    let (sample, setup, made) =
+        (Sample::new(50, 9), Setup::Pst(setup(14, 1)), ChunksMade::default());
+    let (taken, circuit) = (std::sync::Mutex::new(Vec::new()), sample.circuit());
+    let key = (1..10).find_map(|tries| {
+        let sink = |chunk, _: &[u8], _: &[u8]| {
+            let mut taken = taken.lock().unwrap();
+            (taken.len() < tries).then(|| taken.push(chunk)).ok_or(std::io::ErrorKind::Other.into())
+        };
+        made.cut_keys(&setup, &circuit, 4, sink).ok()
+    });
+    assert_eq!(key.unwrap(), *sample.cut(4).key);
+    assert_eq!(taken.lock().unwrap().len(), 4);
 }
