@@ -17,4 +17,6 @@ A `submit` that is refused because the batch is final ends its upload, so a clie
 
 **Still open.** A tenant that leaves 1,536 uploads with slices is refused even its first unpublished batch, until it submits some or they expire. So are its slices, once such uploads hold twice its quota. No fix exists.
 Each upload is a record, so one of three things must give: that a slice which was answered for stays, that the first batch is always let in, or that no tenant can fill the stores.
+They cannot all hold. Let a tenant open upload after upload for its first batch, and send each one slice of fresh random bytes, all within `--upload-expiry`. If each is let in and answered for, the service must be able to give back all those bytes, and no encoding makes that finite.
+Handing back an open upload does not escape this, since its slots are taken and the new slice is then refused ([it was tried](bug-upload-handed-back.md)). 5b42e6e kept the second by giving up the first.
 The second loses nothing, and harms only the tenant that caused it. `the_first_batch_is_let_in_however_many_uploads_it_has_left` is expected to fail.
