@@ -22,14 +22,14 @@ pub struct Incoming {
     held: Vec<Bytes>,
     announced: Option<u64>,
     received: u64,
-    limit: (u64, &'static str),
+    limit: (u64, &'static str, ErrorCode),
     turn: Option<Arc<Turn>>,
 }
 
 impl Incoming {
     /// `announced` is its length, if the caller gave one.
     pub fn new(pieces: impl Pieces + 'static, announced: Option<u64>) -> Self {
-        let limit = (u64::MAX, "a body");
+        let limit = (u64::MAX, "a body", ErrorCode::TooLarge);
         Self {
             pieces: Box::new(pieces),
             held: Vec::new(),
@@ -54,14 +54,23 @@ impl Incoming {
 
     /// Refuses at once if more than `bytes` were announced, and otherwise when they come.
     pub fn limit(&mut self, bytes: u64, what: &'static str) -> Result<(), ApiError> {
-        self.limit = (bytes, what);
+        self.limit_as(bytes, what, ErrorCode::TooLarge)
+    }
+
+    /// The same, with this code.
+    pub(super) fn limit_as(
+        &mut self,
+        bytes: u64,
+        what: &'static str,
+        code: ErrorCode,
+    ) -> Result<(), ApiError> {
+        self.limit = (bytes, what, code);
         self.within_limit(self.announced.unwrap_or(self.received))
     }
 
     fn within_limit(&self, bytes: u64) -> Result<(), ApiError> {
-        let (limit, what) = self.limit;
-        let too_large =
-            || ApiError::new(ErrorCode::TooLarge, format!("{what} may have {limit} bytes"));
+        let (limit, what, code) = self.limit;
+        let too_large = || ApiError::new(code, format!("{what} may have {limit} bytes"));
         (bytes <= limit).then_some(()).ok_or_else(too_large)
     }
 

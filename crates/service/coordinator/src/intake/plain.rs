@@ -154,7 +154,8 @@ impl Intake {
         if offset > upload.status().offset {
             return Ok(Submission::Upload(upload.status()));
         }
-        body.limit(all_bytes(upload) - offset, "the rest of this batch")?;
+        // A longer file is no witness for the circuit, as a client that slices would find too.
+        body.limit_as(all_bytes(upload) - offset, "the rest of this batch", ErrorCode::BadRequest)?;
         let file = match self.file_of(upload, Kind::Witness) {
             Err(full) if full.code == ErrorCode::QueueFull && is_first(upload).await? => {
                 self.file_of(upload, Kind::FirstWitness)?
