@@ -11,7 +11,10 @@ use tokio::sync::mpsc;
 use tonic::{Status, Streaming};
 
 use super::{Shared, Term, delivery, toll::Toll};
-use crate::{connection_limits::Pass, ledger::Revoked};
+use crate::{
+    connection_limits::Pass,
+    ledger::{Revoked, is_revoked},
+};
 
 /// A worker this far behind with its orders is not reading them, and loses its session.
 const MAX_UNSENT_ORDERS: usize = 1 << 14;
@@ -72,7 +75,7 @@ impl Session {
         let (epoch, term) = term.ok_or_else(over)?;
         let (worker, mut revoked) = (self.worker, term.revoked());
         let is_revoked =
-            |all: &Revoked| all.get(&worker).zip(expires).is_some_and(|(&last, own)| own <= last);
+            |all: &Revoked| expires.is_some_and(|expires| is_revoked(all, worker, expires));
         tokio::select! {
             biased;
             true = async { revoked.wait_for(is_revoked).await.is_ok() } => {

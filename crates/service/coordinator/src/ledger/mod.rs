@@ -29,7 +29,7 @@ use shardproof_verifier::Fr;
 pub use self::{
     circuits::Circuits,
     quota::KeySize,
-    revocations::Revoked,
+    revocations::{Revoked, is_revoked},
     submission::{FinishedUpload, Prior, UploadInfo, moved_on},
     views::status_of,
 };

@@ -351,7 +351,7 @@ fn times_and_counts_are_shown_in_their_units() {
 }
 
 #[test]
-fn a_revocation_replaces_an_earlier_one_and_is_kept_for_a_week_after_its_ticket() {
+fn a_revocation_replaces_an_earlier_one_and_is_kept_whatever_the_clock_says() {
     const WEEK: u64 = 7 * 24 * 3600;
     let (mut desk, [one, other]) = (desk(), [1, 2].map(|byte| Address([byte; 20])));
     let mut revoke = |(second, worker, expires)| {
@@ -360,8 +360,24 @@ fn a_revocation_replaces_an_earlier_one_and_is_kept_for_a_week_after_its_ticket(
     };
     assert_eq!([(0, one, 5), (0, one, 9), (0, one, 7)].map(&mut revoke), [[5], [9], [9]]);
     assert_eq!(revoke((9 + WEEK, other, 2 * WEEK)), [9, 2 * WEEK]);
-    assert_eq!(revoke((11 + WEEK, other, 3 * WEEK)), [3 * WEEK]);
+    assert_eq!(revoke((11 + WEEK, other, 3 * WEEK)), [9, 3 * WEEK]);
     let deleted = desk.writes().into_iter().filter(|(_, is_put)| !is_put).map(|(key, _)| key);
-    let ended = [(one, 5), (one, 9), (other, 2 * WEEK)];
+    let ended = [(one, 5), (other, 2 * WEEK)];
     assert!(deleted.eq(ended.map(|(worker, expires)| key::revoked(worker, expires))));
+}
+
+#[test]
+fn revocations_of_expired_tickets_are_bounded_and_none_is_forgotten() {
+    let worker =
+        |number: u64| Address(Digest::of(&number.to_le_bytes()).0[..20].try_into().unwrap());
+    let mut desk = desk();
+    for expires in 0..5000 {
+        desk.ledger.at(10_000_000 * SECOND).revoke(Revocation { worker: worker(expires), expires });
+    }
+    let is_revoked = |number, expires| {
+        shardproof_coordinator::ledger::is_revoked(desk.ledger.revoked(), worker(number), expires)
+    };
+    assert!(desk.ledger.revoked().len() <= 4097);
+    assert!((0..5000).all(|number| is_revoked(number, number)));
+    assert!(!is_revoked(0, 1000) && !is_revoked(5000, 1000));
 }
