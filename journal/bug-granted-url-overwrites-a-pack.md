@@ -16,7 +16,7 @@ An independent tester found that last condition missing (`a_new_leader_prefers_w
 | A copy inside the store | A copy that was given up may be carried out later, and would take whatever is there by then. A late write of ours has the same bytes. |
 
 **A second bug.** A new leader does not know whose URL stored a pack, and it took every such pack when it first read an upload back. So a revoked token's pack took slots that were still empty, and the tenant's own slices got `conflict`.
-Now only `submit` looks at those packs. It has named every slice by then, and a pack is taken only if it holds those very slices, so it does not matter who stored it. No format changed.
+Now a token that asks for the upload's status gets only its own URLs' packs, and only `submit` looks at the others. It has named every slice by then, and a pack is taken only if it holds those very slices, so it does not matter who stored it. No format changed.
 `what_another_tokens_url_has_stored_takes_no_empty_slot` and the next test in `api/uploads.rs` show it.
 
 **Test.** `a_granted_url_can_spoil_no_slice_that_was_answered_for`, in the API tests. It replaces an expected failure that wanted the store to refuse the URL, which no S3 can be told to do.
