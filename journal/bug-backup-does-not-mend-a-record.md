@@ -9,6 +9,7 @@
 **Fix.** The backup mends it as a mark does. If the head's sum vouches for the result, nothing is lost. Otherwise its values are taken as [those of an older mark](bug-restore-revives-a-replaced-job.md#the-same-in-format-7) are.
 
 An independent review broke that fix. If the damage was an old head, the backup fitted its sum, and all later records were dropped in silence. A backup may now undo no record that has a sound copy. A damaged store whose head is no later than the backup's is treated as [one with no head](bug-headless-store-is-dropped.md).
+A job on which the two then differ is given up and named unless it is final, since either may have the one that was replaced.
 The review also found that a floor or a verdict which was gone, and not only unreadable, did not come back, so archived numbers were used again. Such records now come from the backup too, as does all of its archive.
 
 **Tests.** `store/tests/sealed.rs`: `a_backup_mends_a_damaged_record_of_a_later_store_whose_bucket_is_lost`, `nor_is_one_whose_head_is_old` and the next.

@@ -856,7 +856,10 @@ async fn nor_is_one_whose_head_is_old() {
 
         let (raw, empty, backup) = (stores.raw.clone(), Stores::new().await, backups.remove(1));
         let from = Restoring::look(raw, empty.blobs, worth, Some(backup), <_>::default(), 1).await;
-        let from = from.unwrap();
+        let mut from = from.unwrap();
+        // Either value may be the one that was replaced, unless it is final.
+        assert!(!from.records().contains_key("job/0"), "{moment}");
+        from.keep_final_jobs(|job| job == b"published");
         assert!(from.records()["job/0"] == b"published" && !from.losses().is_empty(), "{moment}");
     }
 }

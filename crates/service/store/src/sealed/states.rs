@@ -170,8 +170,10 @@ pub(super) async fn choose(
     };
     let State { head, records, damage } = chosen;
     let mut choice = Choice { head, records, losses, ..Choice::default() };
-    if let Some((audit, _)) = damage {
-        choice.salvage(&audit, &others);
+    if let Some((audit, check)) = damage {
+        // If the backup fits the sum, either the head is old or the records that differ are.
+        let rival = audit.settle_with(&check, &others[1]).unwrap_or_default();
+        choice.salvage(&audit, &others, &rival);
     }
     choice.is_in_step = choice.losses.is_empty() && latest.is_some_and(|it| it >= head.last);
     Ok(Choice { was_used: latest.is_some(), ..choice })
@@ -206,17 +208,24 @@ impl Choice {
             );
         }
         (self.is_remains, self.is_in_step, self.unreadable) = (true, false, Vec::new());
-        self.salvage(remains, &[earlier]);
+        let rival = if is_in_doubt { earlier.clone() } else { Pairs::new() };
+        self.salvage(remains, &[earlier], &rival);
     }
 
-    /// For records that the sum does not vouch for. `others` are earlier records of their history.
-    fn salvage(&mut self, audit: &Audit, others: &[Pairs]) {
+    /// For records that the sum does not vouch for. `others` are earlier records of their history,
+    /// and `rival` are records that may be the later.
+    fn salvage(&mut self, audit: &Audit, others: &[Pairs], rival: &Pairs) {
         let is_job = |key: &str| key.starts_with(JOBS);
         let mut lost = audit.unreadable.clone();
-        for (key, copy) in audit.differing().filter(|(key, _)| is_job(key)) {
-            self.other_jobs.extend(self.records.remove_entry(key));
-            self.other_jobs.push((key.clone(), copy.clone()));
-            lost.push(key.clone());
+        let is_disputed = |&(key, job): &(&String, &Vec<u8>)| {
+            is_job(key) && audit.values.get(key).is_some_and(|ours| ours != job)
+        };
+        for (key, job) in audit.differing().chain(rival).filter(is_disputed) {
+            if let Some(ours) = self.records.remove_entry(key) {
+                self.other_jobs.push(ours);
+                lost.push(key.clone());
+            }
+            self.other_jobs.push((key.clone(), job.clone()));
         }
         let jobs = others.iter().flatten().filter(|(key, _)| is_job(key));
         self.other_jobs.extend(jobs.map(|(key, job)| (key.clone(), job.clone())));
