@@ -8,6 +8,6 @@
 
 **Fix.** `garage-node` keeps 32 MiB allocated beyond the end of the tables' file. It copies the layout only if that has changed. A spare file that the script deletes would not do, since the next block could take its room.
 
-**Test.** `a_nodes_tables_have_room_that_blocks_cannot_take` in the lab's `stores/operations.rs`. It checks the room, since filling a disk needs a mount. With three small disks, the review's own case now deletes the reserve, and a restarted node serves.
+**Test.** `a_nodes_tables_have_room_that_blocks_cannot_take` in the lab's `stores/operations.rs`. It checks the room, since filling a disk needs a mount. With three small disks, the review's own case now deletes the reserve, and a restarted node serves. One that lacks a block still keeps its S3 port shut until it has room to fetch it.
 
 **Cost.** Garage frees the reserve's blocks only after ten minutes, and the jobs wait for that each time the disks fill.

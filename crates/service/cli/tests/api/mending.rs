@@ -48,7 +48,8 @@ async fn service_with_a_past() -> Service {
         let records = stopped.records().await;
         stopped.start().await;
         service.cluster.leader().await.unwrap();
-        [key::job("alice", 1), key::receipt(1)].iter().all(|key| !records.contains_key(key))
+        // The last that go. A kill between a record's two copies would count as one more mending.
+        [key::job("alice", 2), key::receipt(2)].iter().all(|key| !records.contains_key(key))
     })
     .await;
     service
