@@ -10,6 +10,9 @@ From the code, a coordinator would sign with the foreign key after a plain `rest
 **Fix.** The key is copied once the restore has accepted the backup, and before it writes any record. Until then the file `receipts.key.awaited` keeps a coordinator from making its own.
 Removing the key after an error would not have been enough: a kill skips that, and a coordinator may have read the key by then.
 
+An independent review broke the first version, in which every restore removed that file at its end: after one that failed, or one from no backup, a coordinator made its own key. The file now goes only when the key has come.
+It is not written beside a key, since that folder may be read-only.
+
 **Test.** `a_backup_is_not_restored_over_another_deployment` in `api/backup.rs`, and `a_restore_gives_no_key_before_it_accepts_the_backup_and_no_coordinator_makes_one` in `api/keys.rs`.
 
-**Cost.** After a restore is killed, a coordinator that has no key does not start until `restore` is run again, or that file is removed. Its error says so.
+**Cost.** After a `restore --from` that did not go through, a coordinator that has no key does not start until one does, or that file is removed. Its error says so.

@@ -99,7 +99,7 @@ pub(super) fn backed_up_key(backup: &Path) -> Result<Option<PathBuf>> {
 
 /// A coordinator that made its own key has the only copy, and markets pay by it. So the key travels
 /// with a backup, and never replaces another.
-pub(super) fn copy_receipt_key(file: &Path, folder: &Path) -> Result<()> {
+fn copy_receipt_key(file: &Path, folder: &Path) -> Result<()> {
     let (to, _) = receipt_key_file(None, folder, false);
     if !file.exists() || to.exists() {
         return Ok(());
@@ -116,17 +116,26 @@ pub(super) fn copy_receipt_key(file: &Path, folder: &Path) -> Result<()> {
     copy().with_context(|| format!("cannot copy {}", file.display()))
 }
 
-/// Keeps a coordinator that is started during a restore from making a key of its own.
+/// Keeps a coordinator from making a key of its own until the backup's is there, however the restore ends.
 pub(super) fn await_receipt_key(backed_up: &Path, folder: &Path) -> Result<()> {
     Identity::load(backed_up)?;
-    check_no_other_key(backed_up, folder)?;
+    if receipt_key_file(None, folder, false).0.exists() {
+        return check_no_other_key(backed_up, folder);
+    }
     let note = folder.join(KEY_IS_AWAITED);
     let made = private_folder(folder).and_then(|()| File::create(&note));
     made.map(drop).with_context(|| format!("cannot write {}", note.display()))
 }
 
+pub(super) fn put_receipt_key_back(backed_up: &Path, folder: &Path) -> Result<()> {
+    copy_receipt_key(backed_up, folder)?;
+    // Beside a key, that file has no effect.
+    drop(fs::remove_file(folder.join(KEY_IS_AWAITED)));
+    check_no_other_key(backed_up, folder)
+}
+
 /// A coordinator that starts on an empty disk makes a key, by which no market pays.
-pub(super) fn check_no_other_key(backed_up: &Path, folder: &Path) -> Result<()> {
+fn check_no_other_key(backed_up: &Path, folder: &Path) -> Result<()> {
     let (own, _) = receipt_key_file(None, folder, false);
     if backed_up.exists() && own.exists() {
         ensure!(

@@ -73,8 +73,17 @@ async fn a_restore_gives_no_key_before_it_accepts_the_backup_and_no_coordinator_
     eventually("it has begun", async || key.exists() || awaited.exists()).await;
     restore.kill();
     assert!(!key.exists());
+    // Nor does a restore that fails, or one from no backup, end the wait.
+    folder.run(2, "restore --from backup --dir data");
+    folder.run(0, "restore --accept-loss --dir data");
     says(&coordinator(&folder, "--dir @data"), "a restore has yet to put").await;
     assert!(!key.exists());
+
+    // A folder that has the key need not be writable.
+    fs::copy(folder.path("backup/receipts.key"), key).unwrap();
+    fs::remove_file(&awaited).unwrap();
+    folder.run(2, "restore --from backup --dir data");
+    assert!(!awaited.exists());
 }
 
 #[tokio::test]
