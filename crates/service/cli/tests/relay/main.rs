@@ -240,6 +240,29 @@ async fn nothing_is_posted_behind_another_statement_that_is_not_yet_confirmed() 
 }
 
 #[tokio::test]
+async fn nor_does_a_post_land_there_after_a_reorganization() {
+    let mut rig = Rig::start().await;
+    rig.allow_idle_steps().await;
+    rig.anvil.mine(12).await;
+    let (anvil, before) = (&rig.anvil, rig.anvil.call("evm_snapshot", json!([])).await);
+    let relay = rig.relay("relay", 1, "");
+    for (batch, step) in [(0, 0), (1, 2)] {
+        rig.submit(batch, &[step]).await;
+        anvil.await_batches(batch as usize + 1).await;
+    }
+    relay.kill();
+    let block = anvil.call("eth_getBlockByNumber", json!(["latest", true])).await;
+    let post = &block["transactions"][0];
+    let post = json!({ "from": post["from"], "to": post["to"], "input": post["input"], "gas": post["gas"] });
+
+    anvil.call("evm_revert", json!([before])).await;
+    rig.post_as_a_stranger(1, 0).await;
+    anvil.call("eth_sendTransaction", json!([post])).await;
+    eventually("it is mined", async || anvil.sent(1).await == 1).await;
+    assert_eq!(anvil.accepted().await.len(), 1);
+}
+
+#[tokio::test]
 async fn a_reorganization_that_swaps_an_accepted_batch_stops_the_relay() {
     let mut rig = Rig::start().await;
     rig.allow_idle_steps().await;
