@@ -8,7 +8,7 @@ use std::time::{Duration, UNIX_EPOCH};
 use serde_json::json;
 use shardproof_circuit::Digest;
 use shardproof_client::{Client, ClientConfig};
-use shardproof_protocol::{API_PROTOCOL, MARK_HEADER, VERSION_HEADER, api::SEEN};
+use shardproof_protocol::{API_PROTOCOL, MARK_HEADER, VERSION_HEADER, api::FORWARD, api::SEEN};
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader, copy, sink};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::process::Command;
@@ -376,6 +376,17 @@ async fn the_rust_client_gets_the_whole_answer_or_says_why_not() {
     check_proxies(in_rust).await;
     check_steering(in_rust).await;
     check_marks(in_rust).await;
+}
+
+#[tokio::test]
+async fn it_has_a_standby_forward_its_calls_if_the_leaders_proxy_has_lost_it() {
+    let page = answer(502, "", "<html>");
+    let proxy = Script { ready: page.clone(), ..Script::leader(&[page]) };
+    let standby =
+        Script { ready: refusal(503, "not_leader"), ..Script::leader(&[ours(200, "whole")]) };
+    let urls = vec![proxy.serve().await, standby.clone().serve().await];
+    assert_eq!(in_rust(urls, "read", LONG).await, "whole");
+    assert_eq!(header(&standby.heard.lock().unwrap()[0], FORWARD), "yes");
 }
 
 /// A coordinator closes a connection after 30 idle seconds, and a call that is sent just then fails.
