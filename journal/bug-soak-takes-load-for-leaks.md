@@ -13,6 +13,26 @@
 An independent review showed that it is not as strict: it passes a leak in four of every five samples, and up to 512 leaked threads that wait with a timeout. So the old rule is back. By it, that run fails on Garage's threads alone, 51 → 59.
 An earlier start at half the rate was the starved one, and was stopped after 14 minutes.
 
-**Still open.** Not yet tried: stop the load at the end, wait out the pool's ten seconds, and require the idle count of the start.
+**Fix, for Garage's threads.** Two rules take the place of one.
 
-**Test.** `scripts/soak --gates 2^18 --rate 0.5`, which takes 32 minutes and is not part of CI.
+- Under load, the threads that do not wait with a timeout must be level, as all had to be before.
+- After the last job the script stops the coordinators. Within 15 minutes, *all* of Garage's threads must be down to the fewest that were ever in use, and two more. It takes ten, since Garage goes on deleting blocks for that long.
+
+So the only threads that pass are those that are idle under load and end by themselves at rest.
+
+| run | in use, second quarter → last | at rest, and the limit | Garage's threads |
+|---|---|---|---|
+| 25 minutes, `--gates 2^14 --rate 1` | 33 → 33 | 85 at first, and 33 after 617 s; 35 | level |
+| 4 minutes, leaking a thread every 20 s that waits with a timeout | 34 → 34 | 51; 36 | **caught** |
+| the same, with no timeout | 40 → 46 | 55; 37 | **caught** |
+
+The leaks were planted with a preloaded library, and those two runs rested for only 90 s. The first of them is the kind that the withdrawn rule passed.
+
+**Still open.**
+
+- The soak at 2^18 gates has not been run under the new rule.
+- A short-lived worker's memory still follows the load. So may etcd's threads, which went from 14 to 20 in one of the short runs, as the machine's load passed 150.
+- The run of 25 minutes **failed on the leader's memory**, 176 → 261 MiB. It rose steadily from 50 to about 240 MiB over the first 1,050 jobs, and then stayed between 240 and 265.
+  The machine's load was between 50 and 270. We did not find what filled, or whether it stays level.
+
+**Test.** `scripts/soak --gates 2^18 --rate 0.5`, which takes over 40 minutes and is not part of CI.
