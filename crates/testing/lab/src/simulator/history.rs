@@ -233,7 +233,9 @@ impl World {
         );
         // The operator mends the keys that a liar's trial waits for, once nothing else is left to do.
         let is_kept = |key: &String| key.starts_with("unsolved/") || key.starts_with("doubt/");
-        if waiting.is_empty() && litter.iter().any(is_kept) {
+        let is_paid = |run| litter.contains(&format!("unsolved/{run}"));
+        let are_all_paid = litter.iter().filter_map(|key| key.strip_prefix("run/")).all(is_paid);
+        if waiting.is_empty() && are_all_paid && litter.iter().any(is_kept) {
             self.put_keys()?;
         }
         if waiting.is_empty() && litter.is_empty() {
