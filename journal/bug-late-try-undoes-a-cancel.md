@@ -12,6 +12,9 @@ The count alone would not do: a `retry` of a live job succeeds at once, and its 
 
 A first version read the job's status for that. But a status waits for a mark, so a tenant could no longer cancel and skip to free a full bucket. The answer now has a route of its own, which waits for none and promises nothing.
 
-**Test.** `a_try_that_arrives_after_later_calls_changes_nothing` in `api/following.rs`, and `check_steering` in `crates/service/cli/tests/clients/faults.rs`.
+An independent review of the fix found one more such call. A late opening of an upload gave a cancelled batch the proof that its statement had since got in another batch. A cancelled batch now takes that proof
+only when the upload is submitted, which a try that was given up never is.
 
-**Cost.** One more call for each of the three. One that races with another change of the job can now be a `conflict`. The API has the route `/v1/batches/N/seen` and the optional header `Shardproof-Seen`: with an earlier client or leader, the calls work as before.
+**Test.** `a_try_that_arrives_after_later_calls_changes_nothing` and the next in `api/following.rs`, and `check_steering` in `crates/service/cli/tests/clients/faults.rs`.
+
+**Cost.** A cancelled batch that is submitted again needs its witness, even if the statement is proved elsewhere. `retry` needs none. One more call for each of the three. One that races with another change of the job can now be a `conflict`. The API has the route `/v1/batches/N/seen` and the optional header `Shardproof-Seen`: with an earlier client or leader, the calls work as before.

@@ -111,6 +111,20 @@ async fn a_try_that_arrives_after_later_calls_changes_nothing() {
 }
 
 #[tokio::test]
+async fn nor_does_a_late_opening_give_a_cancelled_batch_a_proof() {
+    let service = Service::start(Shape { workers: 0, ..SMALL }).await;
+    service.submit(0, 0).await.unwrap();
+    service.alice.cancel(0).await.unwrap();
+    service.submit(1, 0).await.unwrap();
+    service.cluster.fleet.add(vec![shardproof_lab::cluster::Role::Worker]).unwrap();
+    let state = async |batch| service.alice.status(batch).await.unwrap().state;
+    eventually("its twin is proved", async || state(1).await == JobState::Proved).await;
+    service.open(0, 0).await;
+    assert_eq!(state(0).await, JobState::Failed);
+    assert_eq!(service.submit(0, 0).await.unwrap().state, JobState::Published);
+}
+
+#[tokio::test]
 async fn a_client_follows_a_circuit_that_was_registered_again_with_another_cut() {
     let service = Service::start(SMALL).await;
     service.submit(0, 0).await.unwrap();
