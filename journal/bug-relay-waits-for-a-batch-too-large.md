@@ -7,5 +7,6 @@
 **Cause.** It took Ethereum's limit of 2^24 gas for a transaction as something that might pass, like a block's limit.
 
 **Fix.** That is now a batch which the contract will never take: the relay says why and how to go on, and exits with 1. If the node gives no estimate, the price of the batch's bytes decides.
+An independent review of that found a batch with cheap bytes, and a node that estimates only up to 2^24. So a batch of over 128 KiB, which most nodes refuse anyway, also ends the relay if its estimate runs out of gas.
 
-**Test.** `a_batch_that_no_transaction_can_hold_is_explained` in `crates/service/cli/tests/relay/main.rs`.
+**Test.** `a_batch_that_no_transaction_can_hold_is_explained` and the next in `crates/service/cli/tests/relay/main.rs`.

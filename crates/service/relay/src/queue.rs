@@ -40,6 +40,10 @@ impl Batch {
         keccak256(Vec::from_iter(self.inputs.iter().flat_map(U256::to_be_bytes::<32>)))
     }
 
+    pub(crate) fn bytes(&self) -> usize {
+        self.proof.len() + 32 * self.inputs.len()
+    }
+
     /// What its bytes alone cost a transaction (EIP-7623).
     pub(crate) fn least_gas(&self) -> u64 {
         let inputs = self.inputs.iter().flat_map(U256::to_be_bytes::<32>);

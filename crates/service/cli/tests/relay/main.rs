@@ -381,6 +381,20 @@ async fn a_batch_that_no_transaction_can_hold_is_explained() {
 }
 
 #[tokio::test]
+async fn so_it_is_if_the_node_gives_no_estimate_beyond_its_limit() {
+    let mut rig = Rig::start().await;
+    rig.allow_idle_steps_with(64).await;
+    rig.submit(0, &[0; 64]).await;
+    rig.anvil.call("evm_setBlockGasLimit", json!(["0x200000"])).await;
+    rig.anvil.mine(1).await;
+    let relay = rig.relay("relay", 1, "--confirmations 1");
+    let has_tried =
+        async || ["would fail", "never take"].iter().any(|it| said(&relay).contains(it));
+    eventually("it tries", has_tried).await;
+    assert!(said(&relay).contains("never take batch 0: it has over"), "{}", said(&relay));
+}
+
+#[tokio::test]
 async fn an_account_that_cannot_pay_is_named_and_waited_for() {
     let rig = Rig::start().await;
     let account = rig.anvil.call("eth_accounts", json!([])).await[1].take();

@@ -230,12 +230,18 @@ impl Rig {
     /// From now on the circuit allows any step. Steps 0 and 2 leave the root as it is, and have
     /// different data. Step 1 moves it.
     pub async fn allow_idle_steps(&mut self) {
+        self.allow_idle_steps_with(0).await;
+    }
+
+    /// The same, with so many more public inputs.
+    pub async fn allow_idle_steps_with(&mut self, inputs: usize) {
         for step in 0..3 {
             let (mut builder, old) = (Builder::new(), self.roots[0][0]);
             self.roots[step] = vec![old, old + Fr::from(step as u64 % 2)];
             let [old, new] = [0, 1].map(|at| builder.public_input(self.roots[step][at]));
             let data = builder.public_input(Fr::from(step as u64));
-            let sum = builder.add(old, new);
+            let more = Vec::from_iter((0..inputs).map(|_| builder.public_input(Fr::from(0))));
+            let sum = more.into_iter().fold(builder.add(old, new), |sum, it| builder.add(sum, it));
             builder.add(sum, data);
             let (circuit, witness) = builder.finish().unwrap();
             circuit.write_to(self.path("idle")).unwrap();
