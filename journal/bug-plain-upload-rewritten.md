@@ -15,7 +15,7 @@ An independent tester found that the Rust client first fetched the circuit's key
 The Rust client, which slices from a mapping of its own, compares the public inputs when it has read them, and the whole file before it submits.
 
 Nothing reads a whole file at one instant, but if each block is the same in both passes, the file held just that between them. So a mixture of two witnesses is never sent. A rewrite that is complete
-before the first pass gets to it is like one before the call. A block that is changed and changed back while the Rust client slices it can still fail the job on its witness.
+before the first pass gets to it is like one before the call.
 
 An independent review of that fix found that Python then noted each file's times only after it had hashed the files before it, and so missed a plain write to a later one. It now notes all first
 (`python_notices_a_write_to_one_witness_while_it_hashes_another`).
@@ -23,3 +23,10 @@ An independent review of that fix found that Python then noted each file's times
 **Test.** `a_witness_that_is_rewritten_while_it_is_sent_is_an_error` and `so_is_one_that_is_rewritten_through_a_mapping` in `crates/service/cli/tests/api/following.rs`. For Python and TypeScript, `check_rewriting` and `check_mapping` in `crates/service/cli/tests/clients/faults.rs`.
 
 **Cost.** A file is read once more before the first call, and is hashed twice. The Rust client reads it twice more if it slices, on eight threads.
+
+## Still open
+
+The Rust client slices from a mapping, and compares the file only afterwards. So a block that is changed and changed back meanwhile goes unseen, and the job fails on its witness. Files that are sent as they are
+do not have this bug. No fix has been tried. The slicer could read a private copy, made of blocks that were compared, which costs the witness's size in memory or on disk.
+
+`tests/known_issues/bug_witness_changed_back.py` shows it, and is expected to fail.
