@@ -155,6 +155,12 @@ fn a_changed_tenants_file_reaches_all_who_read_the_old_one() {
     fs::write(&file, &added).unwrap();
     folder.run(0, add);
     assert!(all_agree().contains(hash));
+    fs::rename(&file, file.with_added_extension("rewritten")).unwrap();
+    fs::write(&file, &added).unwrap();
+    fs::File::open(&file).unwrap().set_modified(std::time::UNIX_EPOCH).unwrap();
+    folder.run(0, &format!("token revoke {hash} --tenants link"));
+    folder.run(0, add);
+    assert!(!all_agree().contains(hash), "the killed command's copy undid a revocation");
 
     // As `setfacl -m u:1:r` leaves it: a version, and then each entry's tag, rights and user.
     let words = [2, 0x6_0001, !0, 0x4_0002, 1, 0x4, !0, 0x4_0010, !0, 0x20, !0];
