@@ -16,7 +16,7 @@ const KEPT: usize = 4096;
 /// Beyond those, one is kept for this many seconds after its ticket has expired, in case clocks differ.
 const KEPT_S: u64 = 7 * 24 * 3600;
 /// No key has this address. Its revocation is every worker's, and stands for those that were dropped.
-const EVERYBODY: Address = Address([0; 20]);
+const EVERYBODY: Address = Address(*b"every worker at once");
 
 /// For each worker, the latest expiry of a revoked ticket.
 pub type Revoked = BTreeMap<Address, u64>;
@@ -34,7 +34,12 @@ impl Ledger {
         }
         self.note_revocation(worker, expires);
         tracing::info!(%worker, expires, "a ticket is revoked");
-        // The clock only chooses when to drop one. Its ticket stays refused.
+        // Two for one, so that the count comes down after a burst.
+        (0..2).for_each(|_| self.drop_a_revocation());
+    }
+
+    /// The clock only chooses when to drop one. Its ticket stays refused.
+    fn drop_a_revocation(&mut self) {
         let workers = self.revoked.iter().filter(|(worker, _)| **worker != EVERYBODY);
         if let Some((&oldest, &end)) = workers.min_by_key(|(_, end)| **end)
             && self.revoked.len() > KEPT

@@ -381,3 +381,10 @@ fn revocations_of_expired_tickets_are_bounded_and_none_is_forgotten() {
     assert!((0..5000).all(|number| is_revoked(number, number)));
     assert!(!is_revoked(0, 1000) && !is_revoked(5000, 1000));
 }
+
+/// An earlier version took a revocation of it, to no effect.
+#[test]
+fn the_zero_address_stands_for_no_other_worker() {
+    let stored = [(Address([0; 20]), u64::MAX)].into();
+    assert!(!shardproof_coordinator::ledger::is_revoked(&stored, Address([1; 20]), 5));
+}
