@@ -223,6 +223,8 @@ async fn a_cut_key_that_is_slow_to_fail_holds_up_only_its_own_jobs_and_fails_non
     bob.submit(his.id, 0, &service.witness(0), <_>::default()).await.unwrap();
     assert!(bob.wait(0).await.unwrap().failure.is_none());
     assert_eq!(service.get("alice", "/v1/circuits").await.refusal(), "503 unavailable");
+    let recut = format!("/v1/circuits/{}?check=true&chunk_size=16", service.circuit);
+    assert_eq!(service.get("alice", &recut).await.refusal(), "503 unavailable");
     site.bucket.meddle(|_| None);
     service.proved(0, 0).await;
     service.proved(2, 1).await;

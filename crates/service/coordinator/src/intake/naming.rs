@@ -49,6 +49,8 @@ pub async fn current(
     }
     // Only the lost key could say whether this size is more than the whole circuit.
     if key.is_none() && known(recut(size)).await?.0.is_none() {
+        // This fails if the key is only unread.
+        leader.circuits(tenant).await?;
         return Ok((id, Wishes { chunk_size: None, ..wishes }));
     }
     let wishes = Wishes { scheme: Some(cut.scheme), ..wishes };

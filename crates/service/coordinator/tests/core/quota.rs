@@ -229,3 +229,18 @@ fn what_an_upload_stored_counts_until_the_collector_no_longer_finds_it() {
     core.ledger(|l| l.collected(&BTreeSet::new()));
     assert!(store(&mut core).is_some());
 }
+
+#[test]
+fn no_circuit_is_added_while_a_cut_key_that_counts_is_unread() {
+    let ((mut core, cut), mut store) = (core_with_a_circuit(), Store::default());
+    store.follow(&mut core);
+    let (mut records, digest) = (store.records().unwrap(), Digest::of(&cut.key.to_bytes()));
+    records.ledger.unread_keys.insert(digest);
+    let mut core = Core::recover(0, Policy::default(), [0; 32], records, [].into());
+    let size = KeySize::from(Cut::of(&cut.key));
+    let may_add = |core: &mut Core, id| core.ledger(|l| l.may_add_circuit("tenant", id, size));
+    assert_eq!(may_add(&mut core, Digest([2; 32])).unwrap_err().code, ErrorCode::Unavailable);
+    may_add(&mut core, CIRCUIT).unwrap();
+    core.ledger(|l| l.key_read(digest, Some(cut.key.clone())));
+    may_add(&mut core, Digest([2; 32])).unwrap();
+}
