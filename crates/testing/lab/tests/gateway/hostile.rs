@@ -9,7 +9,7 @@ use shardproof_lab::damage::Lone;
 use shardproof_lab::stores::Stores;
 use shardproof_protocol::wire::{MAX_LISTED, MAX_MESSAGE_BYTES, pb};
 use shardproof_protocol::{Hello, Identity, KeyFile, Order, Reply, Report, Source, Ticket};
-use shardproof_store::{Blobs, StoreConfig, part_key};
+use shardproof_store::{Blobs, part_key};
 use shardproof_worker::fixture::{Line, RUN, digests};
 use tokio::io::AsyncReadExt;
 use tokio::net::TcpStream;
@@ -304,7 +304,7 @@ async fn order_beside_a_frozen_store(has_answered: bool) {
         let stores = Stores::start(&site.dir.path().join("stores")).await.unwrap();
         let (_, s3) = stores.config().open().await.unwrap();
         if has_answered {
-            tokio::select! { () = s3.first_rations() => {}, () = s3.find_rations() => {} }
+            until_it_has_urls(&s3).await;
         }
         stores.garage.iter().for_each(|node| node.freeze());
         let slice = STORE.0[&digests(&wires(0))[2]].to_vec();
@@ -352,9 +352,19 @@ async fn a_key_has_one_place_in_the_queue_for_sessions() {
     .await;
 }
 
+/// On a busy machine a coordinator's first question to the store can time out.
+async fn until_it_has_urls(s3: &shardproof_store::Blobs) {
+    let found = async {
+        while s3.presign_rationed_get("probe", Duration::from_secs(1)).await.is_none() {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+    };
+    tokio::select! { () = found => {}, () = s3.find_rations() => {} }
+}
+
 /// How many of 40 downloads one order's URL serves.
-async fn downloads_for_one_order(site: &Site, stores: StoreConfig) -> usize {
-    let s3 = filled(stores.open().await.unwrap().1).await;
+async fn downloads_for_one_order(site: &Site, s3: shardproof_store::Blobs) -> usize {
+    let s3 = filled(s3).await;
     let coordinator = Coordinator::on(site.open_admission(), s3.clone(), s3);
     let mut joins = coordinator.lead(1);
     let line = site.dial(&coordinator.url, &Identity::generate(), None).await.unwrap();
@@ -375,7 +385,9 @@ async fn one_order_does_not_let_a_stranger_download_without_end() {
     patiently(async {
         let site = Site::new();
         let stores = Stores::start(&site.dir.path().join("stores")).await.unwrap();
-        let downloads = downloads_for_one_order(&site, stores.config()).await;
+        let s3 = stores.config().open().await.unwrap().1;
+        until_it_has_urls(&s3).await;
+        let downloads = downloads_for_one_order(&site, s3).await;
         assert!((1..=4).contains(&downloads), "one URL served {downloads} downloads");
     })
     .await;
@@ -387,7 +399,7 @@ async fn nor_does_it_on_another_s3() {
         let site = Site::new();
         let s3 = Lone::seaweedfs(site.dir.path()).await.unwrap();
         let stores = Lone::config(site.dir.path(), "unused", &s3.address);
-        let downloads = downloads_for_one_order(&site, stores).await;
+        let downloads = downloads_for_one_order(&site, stores.open().await.unwrap().1).await;
         assert!(downloads <= 4, "one URL served {downloads} downloads");
     })
     .await;
