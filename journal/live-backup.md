@@ -10,7 +10,7 @@ It also needed the stores' own tools, which a managed S3 does not offer.
 | An API call that streams a backup | Every witness would pass through the leader, and an operator's token could read them. |
 | **A request in the bucket** | Chosen, and the only one built. |
 
-`backup` copies what is never deleted, and then writes a request among the journals. The collector lists that folder every three seconds anyway. It answers with a snapshot of the records, and deletes nothing while
+`backup` copies what is never deleted, and then writes a request among the journals. The collector lists that folder every three seconds anyway. It answers with a snapshot of the records, and keeps all that was stored by then while
 the request is there. One task does both, so no deletion can fall between them. The same path serves the embedded store, whose files no second process can open.
 
 Marks are left out of a backup, so nobody can lead on a copy until `restore` has run. Each backup is whole: after a restore an archived number can name other bytes, so reusing a folder would not be safe.
