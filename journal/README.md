@@ -100,38 +100,55 @@ are not kept up to date with the code; [`docs/`](../docs) is. Several cite `scri
 Each page says how the bug showed, its cause, the fix and the test. Those that are still open are in the README's [known issues](../README.md#known-issues).
 
 - [A loss that was accepted failed every later backup](bug-accepted-loss-fails-backups.md)
+- [Adding a second setup gave a live circuit another id and key](bug-added-setup-changes-an-id.md)
 - [Unread answers, and one large slice, took more than a tenant's allowance](bug-answers-and-slices-beyond-the-allowance.md)
+- [A damaged first copy of a cut key freed a liar](bug-audit-reads-one-cut-key.md)
+- [A restore gave up a damaged record that its backup had](bug-backup-does-not-mend-a-record.md)
+- [A restore took a damaged receipt key, or none, in silence](bug-backup-key-unchecked.md)
 - [A backup lacked the key that signs receipts](bug-backup-lacks-the-receipt-key.md)
 - [A refused backup locked others out of its folder](bug-backup-locks-a-shared-folder.md)
 - [A backup could lose its hold on collection](bug-backup-loses-its-hold.md)
 - [This version's backup of format 6 was no way back](bug-backup-of-format-6-is-no-way-back.md)
+- [A backup of stores that were put back exited with 0](bug-backup-of-stores-that-were-put-back.md)
 - [`backup` exited with 0 although blobs or records were damaged or gone](bug-backup-passes-over-losses.md)
+- [Storage had no bound while a backup ran](bug-backup-pauses-all-collection.md)
 - [A backup's file of records could be cut short in silence](bug-backup-records-cut-short.md)
+- [One copy that gave errors held back the sound one](bug-bad-copy-holds-the-sound-one.md)
 - [One banned worker blocked every login](bug-banned-worker-blocks-logins.md)
 - [Blame of a run that had ended was lost with its leader](bug-blame-ends-with-its-leader.md)
 - [A blob that gave an error was never taken for lost](bug-blob-errors-never-count-as-damage.md)
 - [After a change of leader, a call deadlocked on its tenant's allowance](bug-call-deadlocks-on-its-own-allowance.md)
 - [The campaign's liars could die out](bug-campaigns-liars-die-out.md)
+- [A run that ended in its first blame got no audit behind eight others](bug-cancelled-blame-gets-no-audit.md)
+- [A renewed certificate could be unreadable to the coordinator](bug-certificate-loses-its-readers.md)
 - [The checker passed eight challenges with one convict](bug-checker-allows-a-challenge-for-each-lie.md)
+- [The check of the promises blamed a store's member for a documented limit](bug-checker-blames-a-member-for-a-limit.md)
 - [Any damaged key let the checker pass a live batch that was replaced](bug-checker-excuses-replaced-batches.md)
 - [The checker passed jobs that outlived their deadlines](bug-checker-ignores-late-deadlines.md)
+- [The check of the promises took a destroyed verdict for none](bug-checker-misses-a-destroyed-verdict.md)
 - [`Circuit::first_failure` refused a true witness](bug-checker-refuses-a-true-witness.md)
 - [A market paid a claim, and then the receipt of the same run](bug-claim-paid-twice.md)
 - [A paid claim that is given twice is set off twice](bug-claim-set-off-twice.md)
 - [The client sent a call on a connection that the server was closing](bug-client-reuses-a-closing-connection.md)
 - [Clients gave up although the leader was sound](bug-clients-give-up.md)
+- [A wrong clock made the leader forget revoked tickets](bug-clock-forgets-revocations.md)
 - [`configure`, `certify` and `setup` destroyed files in use](bug-commands-overwrite-secrets.md)
+- [After a restore, a convict's claim for its garbage stood](bug-convicts-claim-stands.md)
 - [Copying old evidence stopped collection and backups](bug-copying-evidence-stops-collection.md)
 - [A crash let a liar go free](bug-crash-frees-a-liar.md)
+- [No check on real processes reached a lie in a large barrier at a crash](bug-crash-test-stored-no-replies.md)
 - [Three more cut answers passed for whole](bug-cut-answer-behind-a-proxy.md)
 - [Python returned an empty answer as success](bug-cut-answer.md)
 - [Damage could pass for an outage](bug-damage-passes-for-an-outage.md)
 - [One damaged entry of a journal could free a liar](bug-damaged-entry-frees-a-liar.md)
 - [One damaged key kept sound evidence out of every backup](bug-damaged-key-costs-evidence.md)
 - [A liar went free if its chunk's key was damaged](bug-damaged-key-frees-a-liar.md)
+- [A liar went free if its chunk's slice was damaged](bug-damaged-slice-frees-a-liar.md)
+- [The dashboard's test can fail on an overloaded machine](bug-dashboard-test-needs-a-long-straggle.md)
 - [`doctor` passed a damaged setup](bug-doctor-passes-a-damaged-setup.md)
 - [`doctor` passes a metadata store on which nobody can lead](bug-doctor-passes-the-wrong-metadata.md)
 - [`doctor` passed two settings on which a coordinator exits](bug-doctor-passes-two-settings.md)
+- [`doctor` passed options with which a coordinator cannot work](bug-doctor-passes-unusable-options.md)
 - [A worker that had drained could still hold its folder](bug-drained-worker-keeps-its-lock.md)
 - [Any user of the machine could read the witnesses in the embedded store](bug-embedded-witnesses-readable-by-all.md)
 - [Enough keys make the leader compute a whole proof](bug-enough-keys-make-the-leader-prove.md)
@@ -145,7 +162,8 @@ Each page says how the bug showed, its cause, the fix and the test. Those that a
 - [Evidence could still be lost with one blob](bug-evidence-lost-with-one-blob.md)
 - [An export that broke off passed for whole](bug-export-cut-off.md)
 - [One failed write of evidence stopped blame for the rest of the term](bug-failed-filing-stops-blame.md)
-- [A rehearsal's mark raises a false alarm after a move](bug-false-alarm-after-a-move.md)
+- [A coordinator founded a deployment on a restore that had failed](bug-failed-restore-is-founded-over.md)
+- [A rehearsal's mark raised a false alarm after a move](bug-false-alarm-after-a-move.md)
 - [A false slice could stand in for another tenant's input](bug-false-slice-shadows-a-key.md)
 - [Any tenant's field work went before every other's MSM](bug-field-work-outranks-other-tenants.md)
 - [The first tenant to register a file chose its keys for everybody](bug-first-tenant-chooses-the-keys.md)
@@ -159,36 +177,48 @@ Each page says how the bug showed, its cause, the fix and the test. Those that a
 - [A port that had just been found free was taken](bug-free-port-was-taken.md)
 - [An S3 bucket that live witnesses had filled stayed full](bug-full-bucket-stays-full.md)
 - [Nothing brought a full etcd back](bug-full-etcd-stays-full.md)
+- [A Garage whose disks were full could not delete the reserve](bug-full-garage-cannot-delete.md)
 - [A full store was never collected while a job was live](bug-full-store-never-collected.md)
 - [Garage aborted on SIGTERM](bug-garage-aborts-on-sigterm.md)
+- [A start before the founding made Garage's nodes delete the whole bucket](bug-garage-early-start-wipes-the-bucket.md)
 - [A Garage node that was killed can lack blocks for good](bug-garage-forgets-to-fetch.md)
 - [A Garage node served without a block that a peer had](bug-garage-serves-without-a-block.md)
 - [A Garage node was in no quorum for a while after a partition](bug-garage-slow-to-dial-again.md)
 - [A granted URL could overwrite the pack of an acknowledged job](bug-granted-url-overwrites-a-pack.md)
 - [The halo2 import lost a library's constraints in silence](bug-halo2-drops-constraints.md)
 - [One header at a granted URL stopped every tenant](bug-header-at-a-granted-url.md)
+- [A restore deleted a later metadata store that had lost one record](bug-headless-store-is-dropped.md)
 - [A huge deadline wrapped round](bug-huge-deadline-wraps.md)
 - [An interrupted `up` never started again, and left its secrets readable](bug-interrupted-up.md)
 - [Junk filled the leader's memory](bug-junk-fills-the-leader.md)
-- [Junk that waits for its replay is lost with its leader](bug-junk-is-lost-with-its-leader.md)
+- [Junk that waited for its replay was lost with its leader](bug-junk-is-lost-with-its-leader.md)
 - [One tenant held up all key generation, and slow bodies held all the threads](bug-key-generation-and-threads-held.md)
 - [Key generation took the leader's memory](bug-key-generation-takes-the-leaders-memory.md)
+- [A liar went free if its chunk's key was mended too late](bug-key-mended-too-late.md)
 - [One flipped bit in a key's name stopped every leader](bug-key-not-text.md)
 - [`keygen` replaced a folder of keys](bug-keygen-replaces-keys.md)
 - [A backup that was killed could stop collection for good](bug-killed-backup-stops-collection.md)
+- [A restore that was killed and run again unbanned a convict](bug-killed-restore-forgets-a-ban.md)
 - [No new leader could read a large metadata store](bug-large-store-unreadable.md)
+- [A try that arrived late undid a cancel](bug-late-try-undoes-a-cancel.md)
 - [Workers who came back two seconds late had a barrier repeated](bug-late-workers-repeat-a-barrier.md)
 - [A key that was convicted after a rewind kept its answers](bug-later-convict-keeps-its-answers.md)
 - [An upload was gone although a slice of it was answered for](bug-leftover-upload-pushed-out.md)
 - [A liar hid behind a throwaway key](bug-liar-hides-behind-a-convict.md)
 - [One liar could leave honest workers unpaid](bug-liar-uses-up-the-audit.md)
+- [A witness that was too long got another refusal by each way of sending it](bug-long-witness-is-too-large.md)
 - [A liar went free if its run's journal was given up](bug-lost-journal-frees-a-liar.md)
 - [A liar went free if its stored replies were lost](bug-lost-replies-free-a-liar.md)
+- [One damaged blob of a journal dropped a barrier from the receipt](bug-lost-replies-go-unpaid.md)
+- [No claim stands for the accepted work of a run that a restore has lost](bug-lost-run-gives-no-claim.md)
 - [A liar in a large run went free if its journal's blobs were lost](bug-lost-signatures-free-a-liar.md)
 - [A backlog of many chunks dropped every worker, and took the core](bug-many-chunks-drop-every-worker.md)
 - [A false opening can cost a full-size job more than a second](bug-marks-slow-blame.md)
 - [A mended proof was lost again once it was archived](bug-mended-proof-lost-again.md)
+- [A revocation did not reach a container that had the tenants file mounted by itself](bug-mounted-tenants-file.md)
+- [A worker whose record was moved away missed payslips](bug-moved-record-loses-payslips.md)
 - [A trial that had become needless held up a receipt](bug-needless-trial-holds-a-receipt.md)
+- [A new leader let tenants take the room of the bucket's reserve](bug-new-leader-forgets-the-reserve.md)
 - [Coordinators served a new deployment that had taken the place of theirs](bug-newcomer-founds-over-lost-stores.md)
 - [After a restore, an old backup was refused as another history](bug-old-backup-is-another-history.md)
 - [Both copies of an older proof or receipt were one block](bug-old-copies-share-a-block.md)
@@ -201,9 +231,12 @@ Each page says how the bug showed, its cause, the fix and the test. Those that a
 - [One job froze the fleet, even once it was cancelled](bug-one-request-freezes-the-fleet.md)
 - [One verdict that could not be shown hid all before it](bug-one-verdict-hides-the-earlier.md)
 - [An elected coordinator hung for ever, and kept the term](bug-opening-hangs.md)
+- [A claim that was paid in full stood again](bug-paid-claim-stands-again.md)
 - [A panic in early proving would have ended every term](bug-panic-in-early-proving.md)
+- [A worker that was away across a restore missed payslips](bug-payslips-missed-across-a-restore.md)
 - [A plain upload did not notice that its witness was rewritten](bug-plain-upload-rewritten.md)
 - [`proof(job)` returned the proof of another statement](bug-proof-of-another-statement.md)
+- [A proxy's own page passed for the service's answer](bug-proxy-page-passes-for-an-answer.md)
 - [Python and TypeScript never finished a write that took over a minute](bug-python-gives-up-on-a-slow-write.md)
 - [Reading one's own circuits forced elections](bug-reading-circuits-forces-elections.md)
 - [A refused registration stayed refused, and broken uploads kept the first batch out](bug-refusals-outlast-their-cause.md)
@@ -216,10 +249,14 @@ Each page says how the bug showed, its cause, the fix and the test. Those that a
 - [A coordinator that had seen a rehearsal stopped production](bug-rehearsal-stops-production.md)
 - [The relay called a batch accepted that was not on the chain](bug-relay-accepts-another-statement.md)
 - [The relay paid for failing transactions without end](bug-relay-burns-gas.md)
+- [The relay missed a reorganization that swapped a batch](bug-relay-misses-a-swap.md)
+- [The relay posted behind another poster's batch](bug-relay-posts-behind-another-batch.md)
 - [The relay sometimes posted a batch twice](bug-relay-posts-twice.md)
 - [The relay stalled near a block's gas, ended on one 429, and was silent with wrong options](bug-relay-stalls.md)
+- [The relay waited for ever at a batch that no transaction can hold](bug-relay-waits-for-a-batch-too-large.md)
 - [A repeated call reported failure although it had worked](bug-repeated-calls-report-failure.md)
 - [A repeated `retry` said `conflict` although it had worked](bug-repeated-retry-says-conflict.md)
+- [Stores that a restore had replaced could serve again](bug-replaced-stores-serve-again.md)
 - [After the loss of the bucket, a restore dropped proofs that the backup had](bug-restore-drops-what-the-backup-has.md)
 - [A restore kept another receipt key in silence](bug-restore-keeps-another-receipt-key.md)
 - [`restore --from` exited with 0 and left damage](bug-restore-leaves-damage.md)
@@ -242,6 +279,7 @@ Each page says how the bug showed, its cause, the fix and the test. Those that a
 - [A stale try of a plain upload ended the sound one with `conflict`](bug-stale-call-ends-a-sound-one.md)
 - [A long-lived client kept a stale cut key](bug-stale-cut-key.md)
 - [A registration was told that a key was lost, just after it was mended](bug-stale-key-lost.md)
+- [A trial that waited for a key left its suspect idle](bug-stalled-trial-idles-a-suspect.md)
 - [Both stores went back unseen beside a coordinator that remembered](bug-standby-misses-a-rollback.md)
 - [A standby's own refusals lacked the version header](bug-standby-refusals-lack-the-version.md)
 - [Spools, granted URLs and failed registrations escaped the storage quota](bug-storage-beyond-the-quota.md)
@@ -252,10 +290,12 @@ Each page says how the bug showed, its cause, the fix and the test. Those that a
 - [After the key for receipts changed, `tally --paid` never passed again](bug-tally-after-a-new-key.md)
 - [`tally` passed a feed without its first receipts](bug-tally-with-empty-paid.md)
 - [One tenant could fill etcd, or stall the core](bug-tenant-fills-etcd.md)
+- [A test of mending could kill the leader while it archived](bug-test-kills-during-archiving.md)
 - [A test of presigned URLs read from a node that could be behind](bug-test-reads-a-node-that-is-behind.md)
-- [Two tests can fail on an overloaded machine](bug-tests-assume-a-prompt-rogue.md)
+- [Two tests could fail on an overloaded machine](bug-tests-assume-a-prompt-rogue.md)
 - [Tests were skipped in silence, and the worker's crate did not build alone](bug-tests-skipped-in-silence.md)
 - [Tests failed on a busy machine](bug-tests-that-fail-by-chance.md)
+- [Three tests had limits that a busy machine could reach](bug-tests-with-hidden-limits.md)
 - [A revoked token lived on, since the coordinator could not read the new file](bug-token-file-loses-its-readers.md)
 - [A revoked token stayed in the file](bug-token-race.md)
 - [A true claim did not stand](bug-true-claim-does-not-stand.md)
@@ -265,6 +305,7 @@ Each page says how the bug showed, its cause, the fix and the test. Those that a
 - [`up` and `demo` led on production's stores](bug-up-joins-production.md)
 - [`up` never started again after `token add`](bug-up-loses-its-tokens.md)
 - [`up` with another number of coordinators started an empty service](bug-up-starts-empty-stores.md)
+- [A run that 5b42e6e began had no signatures apart from its replies](bug-upgraded-run-has-no-signatures.md)
 - [A ninth upload for a batch was given an earlier one's deadline and slices](bug-upload-handed-back.md)
 - [A tenant could abandon uploads faster than they were collected](bug-uploads-outrun-the-collector.md)
 - [A worker could use a presigned URL without end](bug-url-serves-without-end.md)
