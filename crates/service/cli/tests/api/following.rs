@@ -7,8 +7,10 @@ use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, UNIX_EPOCH};
 
+use shardproof_lab::cluster::credentials::RECEIPT_KEY;
 use shardproof_lab::damage::{Meddler, Meddling};
 use shardproof_protocol::api::{FORWARD, JobState, JobStatus, SEEN};
+use shardproof_protocol::{Identity, KeyFile};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 
@@ -130,9 +132,12 @@ async fn a_client_follows_a_circuit_that_was_registered_again_with_another_cut()
     service.submit(0, 0).await.unwrap();
     let coordinator = &service.cluster.coordinators[0];
     coordinator.process.kill();
-    // Nothing may remember the old service, or the new one would be refused as a rollback.
     service.cluster.fleet.workers().iter().for_each(|worker| worker.process.kill());
     fs::remove_dir_all(&coordinator.disk).unwrap();
+    // With the same key, the client's mark would show that the old stores were lost.
+    let key = service.cluster.credentials.file(RECEIPT_KEY);
+    fs::remove_file(&key).unwrap();
+    Identity::load_or_create(key).unwrap();
     coordinator.process.restart().unwrap();
     let again = service.alice.register(&service.folder.path("circuit"), Some(256), |_| ()).await;
     assert_eq!(again.unwrap().id, service.circuit);
