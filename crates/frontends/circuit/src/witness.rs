@@ -1,6 +1,6 @@
 //! A witness in circom's .wtns format, read in place.
 
-use std::{fs::File, ops::Range, path::Path};
+use std::{fs::File, ops::Range, path::Path, sync::Arc};
 
 use ark_bn254::Fr;
 use ark_ff::Field;
@@ -11,6 +11,7 @@ use crate::{
     Result,
     circom::{Cursor, field_header, scalar_from_bytes, scalar_to_bytes},
     error::{ensure, malformed},
+    pinned::{Block, Fingerprints, Pinned},
 };
 
 const VERSION: u32 = 2;
@@ -22,6 +23,7 @@ const VALUES_SECTION: u32 = 2;
 pub struct Witness {
     values: Bytes,
     declared_len: u32,
+    pinned: Option<Arc<Pinned>>,
 }
 
 impl Witness {
@@ -31,6 +33,19 @@ impl Witness {
     /// Maps the file, which must not be rewritten while the witness is in use.
     pub fn open(path: impl AsRef<Path>) -> Result<Self> {
         Self::from_bytes(Bytes::from_owner(map_file(&File::open(path)?)?))
+    }
+
+    /// Like [`Self::open`], for a file that may be rewritten. [`Self::get`] and [`Self::reader`] give
+    /// a value only as it was when the `fingerprints` were made.
+    pub fn open_pinned(path: impl AsRef<Path>, fingerprints: Fingerprints) -> Result<Self> {
+        let file = Bytes::from_owner(map_file(&File::open(path)?)?);
+        let pinned = Some(Pinned::new(file.clone(), fingerprints).into());
+        Ok(Self { pinned, ..Self::from_bytes(file)? })
+    }
+
+    /// Whether a read has failed because the file differed from its fingerprints.
+    pub fn has_changed(&self) -> bool {
+        self.pinned.as_ref().is_some_and(|pinned| pinned.has_changed())
     }
 
     /// Like [`Self::open`], for one of several files that were laid end to end.
@@ -54,7 +69,7 @@ impl Witness {
     pub fn from_values(values: &[Fr]) -> Self {
         let all = [Fr::ONE].iter().chain(values).flat_map(|value| scalar_to_bytes(*value));
         let declared_len = u32::try_from(values.len() + 1).expect("addresses have 32 bits");
-        Self { values: all.collect(), declared_len }
+        Self { values: all.collect(), declared_len, pinned: None }
     }
 
     /// Reads the start of a .wtns file that is still arriving, which must include the header.
@@ -73,7 +88,7 @@ impl Witness {
             value_bytes == 32 * u64::from(declared_len) && file.0.len() as u64 <= value_bytes,
             "the witness's header claims {declared_len} values, which is not what the file holds"
         );
-        let witness = Self { values: bytes.slice_ref(file.0), declared_len };
+        let witness = Self { values: bytes.slice_ref(file.0), declared_len, pinned: None };
         // Gates take circom's constant to be 1, so no gate would notice another value here.
         ensure!(
             declared_len > 0 && (witness.available() == 0 || witness.get(0)? == Fr::ONE),
@@ -118,10 +133,29 @@ impl Witness {
 
     /// The value at this address. It is an error if there is none.
     pub fn get(&self, address: u32) -> Result<Fr> {
-        let missing = || malformed!("the witness has no value {address}");
-        let unreduced = || malformed!("value {address} of the witness is not below the modulus");
-        let word = self.words().get(address as usize).ok_or_else(missing)?;
-        scalar_from_bytes(word).ok_or_else(unreduced)
+        self.reader(scalar_from_bytes)(address)
+    }
+
+    /// Gives the value at an address as `decode` makes it of its word, which must be below the modulus.
+    #[inline]
+    pub fn reader(
+        &self,
+        decode: impl Fn(&[u8; 32]) -> Option<Fr>,
+    ) -> impl FnMut(u32) -> Result<Fr> {
+        let mut last = Block::NONE;
+        move |address| {
+            let missing = || malformed!("the witness has no value {address}");
+            let changed = || malformed!("the witness has changed at or near value {address}");
+            let unreduced =
+                || malformed!("value {address} of the witness is not below the modulus");
+            let word = self.words().get(address as usize).ok_or_else(missing)?;
+            let at = Self::file_bytes(address) as usize;
+            let value = match &self.pinned {
+                Some(pinned) => decode(&pinned.word(at, &mut last).ok_or_else(changed)?),
+                None => decode(word),
+            };
+            value.ok_or_else(unreduced)
+        }
     }
 
     /// The public inputs of a circuit that has `count` of them.

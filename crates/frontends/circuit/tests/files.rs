@@ -2,12 +2,13 @@
 
 mod common;
 
-use std::fs;
+use std::{fs, os::unix::fs::FileExt};
 
 use ark_bn254::Fr;
 use common::failing_gate;
 use shardproof_circuit::{
-    BlockFile, BlockWriter, Builder, Circuit, Error, Format, Gate, Relation, Result, Witness,
+    BlockFile, BlockWriter, Builder, Circuit, Error, Fingerprints, Format, Gate, Relation, Result,
+    Witness,
 };
 use tempfile::NamedTempFile;
 
@@ -130,4 +131,23 @@ fn the_builder_orders_public_inputs_and_checks_ranges() {
     let (same, too_large) = build(256);
     assert_eq!(same.digest(), circuit.digest());
     assert!(failing_gate(&circuit, &too_large).is_some());
+}
+
+#[test]
+fn a_pinned_witness_gives_each_value_as_it_was_or_not_at_all() {
+    let true_one = Witness::from_values(&Vec::from_iter((1..14u32).map(|at| -Fr::from(at))));
+    let (bytes, file) = (true_one.to_bytes(), NamedTempFile::new().unwrap());
+    fs::write(&file, &bytes).unwrap();
+    for at in Witness::HEADER_BYTES as usize..bytes.len() {
+        let fingerprints = Fingerprints::of(&bytes[..256]).then(Fingerprints::of(&bytes[256..]));
+        let witness = Witness::open_pinned(&file, fingerprints).unwrap();
+        let check_all = || assert_eq!(witness.public(13).unwrap(), true_one.public(13).unwrap());
+        check_all();
+        assert!(!witness.has_changed());
+        file.as_file().write_all_at(&[bytes[at] ^ 1], at as u64).unwrap();
+        assert!(is_malformed(witness.get((at as u32 - Witness::HEADER_BYTES as u32) / 32)));
+        file.as_file().write_all_at(&[bytes[at]], at as u64).unwrap();
+        check_all();
+        assert!(witness.has_changed());
+    }
 }

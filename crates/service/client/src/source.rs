@@ -4,6 +4,7 @@
 //! compared when it is read again. If all agree, the file held just that between the two passes.
 
 use std::fs::{File, Metadata};
+use std::future::ready;
 use std::io;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
@@ -11,8 +12,9 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use bytes::Bytes;
-use futures::{Stream, StreamExt, TryStreamExt, stream};
-use shardproof_circuit::Digest;
+use futures::stream::{self, BoxStream};
+use futures::{Stream, StreamExt, TryStreamExt};
+use shardproof_circuit::{Digest, Fingerprints};
 use shardproof_slicing::blocking;
 
 use crate::Error;
@@ -36,7 +38,8 @@ impl Source {
         let mut all: Vec<_> =
             paths.iter().map(|path| Self::open(path.as_ref())).collect::<Result<_, _>>()?;
         for source in &mut all {
-            source.digests = source.hash(source.bytes()).await?.into();
+            let digests = source.map(source.bytes(), |it, piece| Ok(Digest::of(&it.read(piece)?)));
+            source.digests = digests.try_collect::<Vec<_>>().await?.into();
         }
         Ok(all)
     }
@@ -58,22 +61,40 @@ impl Source {
         read.map_err(|error| Error::file(&self.path, error)).and(Ok(bytes.into()))
     }
 
-    /// The digests of the pieces that hold its first `bytes`.
-    async fn hash(&self, bytes: u64) -> Result<Vec<Digest>, Error> {
-        let hash = |piece| {
-            let source = self.clone();
-            blocking(move || source.read(piece).map(|bytes| Digest::of(&bytes)))
-        };
-        let pieces = 0..bytes.min(self.bytes()).div_ceil(PIECE_BYTES);
-        stream::iter(pieces).map(hash).buffered(HASHES_AT_ONCE).try_collect().await
+    /// A piece as it was when it was hashed.
+    fn compared(&self, piece: u64) -> Result<Bytes, Error> {
+        let bytes = self.read(piece)?;
+        if Digest::of(&bytes) != self.digests[piece as usize] {
+            self.is_spoiled.store(true, Relaxed);
+            return Err(self.changed());
+        }
+        Ok(bytes)
     }
 
-    /// For whoever has read its first `bytes` in another way than by [`Self::pieces`].
-    pub async fn check_content(&self, bytes: u64) -> Result<(), Error> {
-        match self.digests.starts_with(&self.hash(bytes).await?) {
-            true => Ok(()),
-            false => Err(self.changed()),
-        }
+    /// Does `work` for each of the pieces that hold its first `bytes`.
+    fn map<T: Send + 'static>(
+        &self,
+        bytes: u64,
+        work: fn(&Self, u64) -> Result<T, Error>,
+    ) -> BoxStream<'_, Result<T, Error>> {
+        let start = move |piece| {
+            let source = self.clone();
+            blocking(move || work(&source, piece))
+        };
+        let pieces = 0..bytes.min(self.bytes()).div_ceil(PIECE_BYTES);
+        stream::iter(pieces).map(start).buffered(HASHES_AT_ONCE).boxed()
+    }
+
+    /// At least its first `bytes`, if it has so many.
+    pub async fn start(&self, bytes: u64) -> Result<Bytes, Error> {
+        Ok(self.map(bytes, Self::compared).try_collect::<Vec<_>>().await?.concat().into())
+    }
+
+    /// For whoever reads it through a mapping.
+    pub async fn fingerprints(&self) -> Result<Fingerprints, Error> {
+        let of_piece = |source: &Self, piece| Ok(Fingerprints::of(&source.compared(piece)?));
+        let join = |all: Fingerprints, next| ready(Ok(all.then(next)));
+        self.map(self.bytes(), of_piece).try_fold(Fingerprints::default(), join).await
     }
 
     pub fn bytes(&self) -> u64 {
@@ -93,7 +114,7 @@ impl Source {
         self.compare(self.file.metadata())
     }
 
-    fn changed(&self) -> Error {
+    pub fn changed(&self) -> Error {
         Error::file(&self.path, "it changed while it was sent")
     }
 
@@ -118,12 +139,7 @@ impl Source {
             }
             let read = move || {
                 let piece = at / PIECE_BYTES;
-                let bytes = source.read(piece)?;
-                if Digest::of(&bytes) != source.digests[piece as usize] {
-                    source.is_spoiled.store(true, Relaxed);
-                    return Err(source.changed());
-                }
-                let rest = bytes.slice((at % PIECE_BYTES) as usize..);
+                let rest = source.compared(piece)?.slice((at % PIECE_BYTES) as usize..);
                 Ok(Some((rest, (source, (piece + 1) * PIECE_BYTES))))
             };
             blocking(read).await

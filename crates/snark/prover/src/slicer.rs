@@ -212,12 +212,9 @@ impl Carried {
         witness.check_len(shard.context.witness_len)?;
         let mut values = vec![Fr::ZERO; shard.variables.len()];
         let beyond = shard.first_beyond_witness();
+        let mut read = witness.reader(words::held_as);
         for position in (1..beyond).filter(|&position| wanted(position)) {
-            let address = shard.variables[position].address;
-            match witness.words().get(address as usize).and_then(words::held_as) {
-                Some(held) => values[position] = held,
-                None => return Err(witness.get(address).expect_err("missing or unreduced")),
-            }
+            values[position] = read(shard.variables[position].address)?;
         }
         words::convert(&mut values[..beyond]);
         for position in

@@ -1,7 +1,7 @@
 //! A caller that goes away and comes back, or outlives the service's state, misses nothing in silence.
 
 use std::fs;
-use std::io::Read;
+use std::io::{Read, Write};
 use std::process::{Command, Stdio};
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -217,4 +217,45 @@ async fn so_is_one_that_is_rewritten_through_a_mapping() {
         tokio::task::block_in_place(|| service.folder.run(2, &words));
         assert_eq!(service.alice.jobs(None, 10).await.unwrap().jobs, []);
     }
+}
+
+/// Zeroes the file's last values at one line of input, and puts them back at the next.
+const FLICKERER: &str = "
+import mmap, sys
+with open(sys.argv[1], 'r+b') as file, mmap.mmap(file.fileno(), 0) as mapping:
+    true = mapping[:]
+    for content in true, true[:-512] + bytes(512), true:
+        mapping[:] = content
+        print(flush=True)
+        if not sys.stdin.readline():
+            break
+";
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn so_is_one_that_is_changed_under_the_slicer_and_changed_back() {
+    let service = Service::start(SMALL).await;
+    let proxy = Meddler::before(&service.cluster.urls()[0].replace("http://", "")).await.unwrap();
+    let file = service.folder.path("witness");
+    fs::write(&file, service.witness_bytes(0)).unwrap();
+    let mut python = Command::new("python3");
+    python.args(["-c", FLICKERER]).arg(file);
+    let mut mapper = python.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
+    mapper.stdout.as_mut().unwrap().read_exact(&mut [0]).unwrap();
+    // The client asks for the second when it has found a broken gate.
+    let state = Mutex::new((mapper, ["/shards/", "/sources/"].into_iter().peekable()));
+    proxy.meddle(move |request| {
+        let (mapper, moments) = &mut *state.lock().unwrap();
+        if moments.next_if(|moment| request.contains(moment)).is_some() {
+            writeln!(mapper.stdin.as_mut().unwrap()).unwrap();
+            mapper.stdout.as_mut().unwrap().read_exact(&mut [0]).unwrap();
+        }
+        None
+    });
+    let (token, circuit) = (service.token("alice"), service.circuit);
+    let words = format!(
+        "submit --url http://{} --token {token} --circuit {circuit} --batch 0 --cache cache --slicing client --witness witness",
+        proxy.address,
+    );
+    tokio::task::block_in_place(|| service.folder.run(2, &words));
+    assert_eq!(service.alice.jobs(None, 10).await.unwrap().jobs, []);
 }
