@@ -225,6 +225,7 @@ async fn a_cut_key_that_is_slow_to_fail_holds_up_only_its_own_jobs_and_fails_non
     assert_eq!(service.get("alice", "/v1/circuits").await.refusal(), "503 unavailable");
     let recut = format!("/v1/circuits/{}?check=true&chunk_size=16", service.circuit);
     assert_eq!(service.get("alice", &recut).await.refusal(), "503 unavailable");
+    assert!(service.get("alice", &recut).await.text().contains("leave out --chunk-size"));
     site.bucket.meddle(|_| None);
     service.proved(0, 0).await;
     service.proved(2, 1).await;

@@ -35,8 +35,10 @@ impl From<Arc<CutKey>> for Known {
 
 fn unread(cut: Digest) -> ApiError {
     let blob = keys::key(cut);
-    let message =
-        format!("the blob store has yet to give {blob}; if that lasts, register its circuit again");
+    let message = format!(
+        "the blob store has yet to give {blob}; if that lasts, register its circuit again to mend it, \
+         and leave out --chunk-size (chunk_size in the API) unless this key is of a recut to that size"
+    );
     ApiError::new(ErrorCode::Unavailable, message).retry_after(1000)
 }
 
