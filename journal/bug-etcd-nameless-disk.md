@@ -19,8 +19,15 @@ A tenant's text can only widen a log's span of time, which makes no disk look st
 The author found a second way in. Beside two members that ran, a nameless disk was kept, since its ID and its name were the right ones. Raft takes two entries with one term and index to be the same, so
 the member's records differed from the cluster's: in the test it never gave a sound answer. A log that has none of the cluster's names is now discarded, once the others have elected a leader without it. The member keeps its ID, so the cluster stays at three.
 
-Like the names, the times need clocks that have not gone back past the earlier founding. And if a stray disk was copied without its files' times, its snapshots look new.
+Like the names, the times need clocks that have not gone back past the earlier founding.
 
 **Test.** `crates/testing/lab/tests/stores/upgraded.rs`, and there `a_stray_disk_does_not_vote_at_the_first_start_after_the_upgrade` and the next.
 
 **Cost.** Members' names in `etcdctl member list` change at the upgrade, and one member fetches the records from the others again.
+
+## Still open
+
+If a stray disk was copied without its files' times, its snapshots look new. So at the first start after the upgrade it can still vote, and its records can take the place of the cluster's. No fix has been tried.
+The files' times cannot simply be left out: a sound member that caught up by a snapshot lacks the others' earliest request, and would pass for stray. Copy disks with `cp -a`.
+
+`nor_does_one_that_was_copied_without_the_times_of_its_files` in `upgraded.rs` shows it, and is expected to fail.

@@ -16,7 +16,9 @@ Reading that fix showed one more case. If every coordinator had lost its disk to
 An independent review showed that any worker of one service could then stop a second that shared its key. So such a token counts only until the new deployment has its first circuit or batch. Workers return before that, and a client shows its token with the call that would register.
 
 **What stays.** A worker or a client that returns later is not heard, since the new deployment cannot tell it from one of a service that lives on. `a_late_worker_stops_a_deployment_that_has_taken_the_place_of_its_own` shows that, and is expected to fail.
-Nor does a standby know a new address if an earlier version last wrote its `--seen-marks`, since that file names no key.
+Nor does a standby know a new address if an earlier version last wrote its `--seen-marks`, since that file names no key. It does once it has seen one mark under this version, or has refused the empty stores.
+No fix has been tried. Such a file is the same as that of a machine which is given to another service, so counting it under the present key would stop that service.
+`so_does_a_standby_whose_file_an_earlier_version_wrote_last` shows it, and is expected to fail.
 
 **Test.** `store/tests/sealed.rs`: `a_coordinator_refuses_a_deployment_that_was_founded_in_the_place_of_its_own`, and the three tests after it.
 

@@ -594,6 +594,27 @@ async fn a_standby_refuses_a_deployment_that_was_founded_at_its_new_address() {
     assert!(is_refused, "it leads a deployment that has taken the place of its own");
 }
 
+#[tokio::test]
+#[should_panic(expected = "known issue")]
+async fn so_does_a_standby_whose_file_an_earlier_version_wrote_last() {
+    let [lost, emptied] = [Stores::new().await, Stores::new().await];
+    lost.open_with(lost.newcomer("old")).await.unwrap();
+    let file = lost.file_of_a_standby("old").await;
+    // Earlier versions noted a mark under its address alone. Here the signer's place is zeros.
+    let bytes = std::fs::read(&file).unwrap();
+    let sealed = Envelope::open("seen-marks", &bytes).unwrap();
+    let mut entries = Vec::from_iter(sealed.value.chunks(80));
+    entries.retain(|entry| entry[40..56] != [0; 16]);
+    assert_eq!((sealed.value.len(), entries.len()), (160, 1));
+    std::fs::write(&file, Envelope { value: entries[0], ..sealed }.seal("seen-marks")).unwrap();
+    let standby = || SeenMarks::load(&file, "new");
+    assert!(matches!(Stores::new().await.open_with(standby()).await, Err(Error::Refused(_))));
+
+    emptied.open_with(emptied.newcomer("new")).await.unwrap();
+    let is_refused = emptied.open_with(standby()).await.is_err();
+    assert!(is_refused, "known issue: it leads a deployment that has taken the place of its own");
+}
+
 #[tokio::test(start_paused = true)]
 async fn so_does_a_worker_or_a_client_if_no_coordinator_remembers() {
     let [lost, emptied] = [Stores::new().await, Stores::new().await];

@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::path::PathBuf;
+use std::time::SystemTime;
 
 use shardproof_lab::process::{Launch, Process};
 use shardproof_lab::stores::{Member, Stores};
@@ -11,6 +12,10 @@ use crate::{cluster, eventually, put, record, records};
 
 /// Founds the cluster again, as earlier versions did. It runs until the result is dropped.
 async fn found_without_names(stores: &Stores) -> Vec<Process> {
+    found_with_flags(stores, &[]).await
+}
+
+async fn found_with_flags(stores: &Stores, more: &[&str]) -> Vec<Process> {
     let peer_url = |member: &Member| {
         let (host, port) = member.address().split_once(':').unwrap();
         format!("http://{host}:{}", port.parse::<u16>().unwrap() + 1)
@@ -27,7 +32,7 @@ async fn found_without_names(stores: &Stores) -> Vec<Process> {
         );
         let launch = Launch::new("etcd", member.disk().with_extension("log"));
         launch
-            .args(flags.split(' '))
+            .args(flags.split(' ').chain(more.iter().copied()))
             .flag("--data-dir", member.disk().join("data"))
             .start()
             .unwrap()
@@ -53,8 +58,12 @@ async fn start_all(stores: &Stores) {
 
 /// A copy of the first member's disk, from a cluster with no names that has had 30 elections.
 async fn stray_disk(stores: &Stores) -> PathBuf {
+    stray_disk_with_flags(stores, &[]).await
+}
+
+async fn stray_disk_with_flags(stores: &Stores, more: &[&str]) -> PathBuf {
     let (first, earlier) = (&stores.etcd[0], stores.etcd[0].disk().with_extension("earlier"));
-    let running = found_without_names(stores).await;
+    let running = found_with_flags(stores, more).await;
     let elections = r#"until ask endpoint status | awk -F', ' '$7 < 30 { exit 1 } END { if (!NR) exit 1 }'; do
         ask move-leader "$(ask endpoint status | awk -F', ' '$5 == "false" { print $2; exit }')"
     done"#;
@@ -118,6 +127,31 @@ async fn a_stray_disk_does_not_vote_at_the_first_start_after_the_upgrade() {
     stores.etcd[2].restart().unwrap();
     stores.ready().await.unwrap();
     assert_eq!(records(&stores.config_through(0)).await, [record("k", "v")]);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "known issue")]
+async fn nor_does_one_that_was_copied_without_the_times_of_its_files() {
+    let (dir, stores) = cluster().await;
+    let (first, second) = (&stores.etcd[0], &stores.etcd[1]);
+    let earlier = stray_disk_with_flags(&stores, &["--snapshot-count", "5"]).await;
+    let running = found_without_names(&stores).await;
+    commit(&stores, "v").await;
+    drop(running);
+    first.wipe().unwrap();
+    copy(&earlier, first.disk());
+    for file in first.disk().join("data/member/snap").read_dir().unwrap() {
+        fs::File::open(file.unwrap().path()).unwrap().set_modified(SystemTime::now()).unwrap();
+    }
+
+    second.restart().unwrap();
+    eventually("it waits", async || second.disk().join("waiting").exists()).await;
+    first.restart().unwrap();
+    eventually("one goes ahead", async || votes(first) || votes(second)).await;
+    let does_vote = votes(first);
+    // A panic would keep the members' disks.
+    drop((stores, dir));
+    assert!(!does_vote, "known issue: a disk of an earlier cluster votes");
 }
 
 /// Both logs have entries of the same terms and indexes, which Raft takes to be the same entries.
