@@ -669,6 +669,32 @@ async fn a_restore_from_the_marks_is_lossless_only_where_the_former_witnesses_ar
     }
 }
 
+/// The metadata store is lost, and the bucket is put back at its own address.
+#[tokio::test(start_paused = true)]
+async fn a_restore_that_replaces_the_former_stores_still_hears_witnesses_of_an_old_bucket() {
+    for was_a_spare in [false, true] {
+        let stores = Stores::new().await;
+        stores.open_with(stores.newcomer("first")).await.unwrap();
+        let here = if was_a_spare { "second" } else { "first" };
+        stores.restore_at(here, |_| {}).await;
+        let old = stores.copy().await;
+        let (token, _) = stores.witnesses_at(here).await;
+        let (of_a_rehearsal, _) = stores.copy().await.witnesses_of_a_restore("spare").await;
+
+        let restored = Stores { blobs: old.blobs.clone(), ..Stores::new().await };
+        for _ in 0..2 {
+            restored.restore_at(here, Restoring::replace_former_stores).await;
+            restored.open_with(restored.newcomer(here)).await.unwrap();
+        }
+        let term = restored.open_with(restored.newcomer(here)).await.unwrap();
+        term.hear(&of_a_rehearsal, &SECRET).await.unwrap();
+        assert!(term.hear(&token, &SECRET).await.is_err(), "{was_a_spare}");
+
+        restored.restore_at(here, Restoring::accept_loss).await;
+        restored.open().await.unwrap().0.hear(&token, &SECRET).await.unwrap();
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn production_may_move_before_a_rehearsal_and_after_one_that_it_has_outlived() {
     let production = Stores::new().await;

@@ -32,6 +32,10 @@ pub(super) struct Past {
     ends: Vec<Mark>,
     /// For each restore, the history that it went on from, and the number of that one's last mark.
     pub(super) histories: Vec<(u128, u64)>,
+    /// The origin that these very stores had, until a lossless restore made them the [`SUCCESSOR`].
+    /// If there is one it follows the other fields, where an earlier version overlooks it.
+    #[serde(skip)]
+    pub(super) former_origin: Option<u128>,
 }
 
 /// Where the stores are, and when they were on their way there. Times are microseconds since 1970.
@@ -58,7 +62,10 @@ impl Past {
         // Format 6 kept no terms. Its history still tells a rehearsal from production.
         let unknown =
             || Self { origin: history_of(records), horizon: marks[0].number, ..Self::default() };
-        let read = records.get(TERMS).and_then(|bytes| postcard::from_bytes(bytes).ok());
+        let read = records.get(TERMS).and_then(|bytes| {
+            let (past, rest) = postcard::take_from_bytes(bytes).ok()?;
+            Some(Self { former_origin: rest.try_into().ok().map(u128::from_le_bytes), ..past })
+        });
         let mut past = read.unwrap_or_else(unknown);
         marks.iter().for_each(|&mark| past.add(mark));
         past
@@ -68,7 +75,9 @@ impl Past {
         let forgotten = self.ends.drain(..self.ends.len().saturating_sub(TERMS_KEPT));
         self.horizon = forgotten.map(|end| end.number + 1).fold(self.horizon, u64::max);
         self.histories.drain(..self.histories.len().saturating_sub(TERMS_KEPT));
-        postcard::to_extend(&self, Vec::new()).expect("it is plain data")
+        let mut bytes = postcard::to_extend(&self, Vec::new()).expect("it is plain data");
+        bytes.extend(self.former_origin.into_iter().flat_map(u128::to_le_bytes));
+        bytes
     }
 
     pub(super) fn add(&mut self, mark: Mark) {
@@ -102,8 +111,8 @@ impl Past {
     }
 
     /// Those whose marks these stores must have, at any address.
-    pub(super) fn origins(&self) -> [u128; 2] {
-        [self.origin, SUCCESSOR]
+    pub(super) fn origins(&self) -> [u128; 3] {
+        [self.origin, self.former_origin.unwrap_or(self.origin), SUCCESSOR]
     }
 
     /// Whether a mark of another origin may be of the service that took the place of these stores.
