@@ -911,6 +911,67 @@ async fn nor_is_one_whose_head_is_old() {
     }
 }
 
+/// The bucket is lost. The metadata store is a snapshot from before the backup, and from its term.
+async fn look_at_an_older_snapshot_without(damaged: &str) -> Restoring {
+    let stores = Stores::new().await;
+    let term = stores.open().await.unwrap().0;
+    term.commit(vec![put("circuit/0", "value"), put("job/0", "live"), put("count", "1")])
+        .await
+        .unwrap();
+    let old = stores.copy().await;
+    term.commit(vec![put("job/0", "proved"), put("job/1", "live"), put("count", "2")])
+        .await
+        .unwrap();
+    Archive::of(term.clone()).put(&[]).await.unwrap();
+    let (backup, empty) = (term.snapshot().await.unwrap(), Stores::new().await);
+    old.raw.commit(vec![put(damaged, ""), put(&format!("copy/{damaged}"), "")]).await.unwrap();
+    Restoring::look(old.raw, empty.blobs, worth, Some(backup), <_>::default(), 1).await.unwrap()
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_backup_is_not_given_up_for_a_damaged_store_that_it_shows_to_be_older() {
+    let from = look_at_an_older_snapshot_without("circuit/0").await;
+    assert_eq!(from.losses(), [""; 0]);
+    assert_eq!(from.records()["job/1"], b"live");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_job_that_only_the_backup_has_is_named_if_nothing_shows_which_is_the_later() {
+    for damaged in ["count", "deployment"] {
+        let from = look_at_an_older_snapshot_without(damaged).await;
+        let is_named = from.losses().contains(&"the latest value of job/1".into());
+        assert!(is_named || from.records().contains_key("job/1"), "{damaged}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue")]
+async fn a_live_job_of_the_backup_outlasts_any_damage_to_an_older_store() {
+    let from = look_at_an_older_snapshot_without("count").await;
+    assert!(from.records().contains_key("job/1"), "known issue: the job is given up");
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue")]
+async fn a_cancelled_job_stays_away_though_both_copies_and_the_backup_have_it() {
+    let stores = Stores::new().await;
+    stores.commit(vec![put("job/0", "cancelled")]).await;
+    let backup = stores.open().await.unwrap().0.snapshot().await.unwrap();
+    let old = vec![
+        put("job/0", stores.stored("job/0").await),
+        put("copy/job/0", stores.stored("copy/job/0").await),
+    ];
+    stores.commit(vec![put("job/0", "replacement")]).await;
+    stores.raw.commit(old).await.unwrap();
+
+    let (raw, empty) = (stores.raw.clone(), Stores::new().await);
+    let from = Restoring::look(raw, empty.blobs, worth, Some(backup), <_>::default(), 1).await;
+    let from = from.unwrap();
+    assert!(!from.losses().is_empty());
+    let is_back = from.records().get("job/0").is_some_and(|job| job == b"cancelled");
+    assert!(!is_back, "known issue: the cancelled job is back");
+}
+
 #[tokio::test(start_paused = true)]
 async fn records_that_are_gone_from_a_damaged_store_come_from_the_backup() {
     let (stores, gone) = (Stores::new().await, ["floor/alice", "receipt/1", "verdict/0"]);

@@ -61,7 +61,10 @@ impl State {
 
     /// Whether it is damaged, and its head is no later than the other's. It may be the head that is old.
     pub(super) fn seems_no_later_than(&self, other: &Self) -> bool {
-        self.damage.is_some() && self.head.next.number <= other.head.next.number
+        let Some((audit, check)) = &self.damage else { return false };
+        let (ours, theirs) = (self.head.next.number, other.head.next.number);
+        // If the other only fills its gaps and the sum then holds, the head is as late as the records.
+        ours == theirs || ours < theirs && audit.fill_from(check, &other.records).is_none()
     }
 
     fn marked(mark: Mark, mut records: Pairs) -> Self {
@@ -227,6 +230,11 @@ impl Choice {
             }
             self.other_jobs.push((key.clone(), job.clone()));
         }
+        // These may have been archived since, or else be later than our records.
+        let is_lacking = |key: &&String| {
+            is_job(key) && !audit.values.contains_key(*key) && !audit.unreadable.contains(key)
+        };
+        lost.extend(rival.keys().filter(is_lacking).cloned());
         let jobs = others.iter().flatten().filter(|(key, _)| is_job(key));
         self.other_jobs.extend(jobs.map(|(key, job)| (key.clone(), job.clone())));
         for key in lost {
