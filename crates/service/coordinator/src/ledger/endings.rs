@@ -143,6 +143,7 @@ impl Ledger {
         }
         if let Some(cut) = self.unread_key_of(&tenant, &job) {
             self.unread_keys.entry(cut).or_default().push(run);
+            self.events.push_back(Event::AwaitsKey(run));
         } else if let Some((spec, manifest)) =
             self.run_or_fail(JobName { tenant, batch, run }, &job)
         {

@@ -79,6 +79,8 @@ pub enum Event {
     },
     /// An earlier leader started this run.
     Recovered(RunSpec, Stored),
+    /// So it did this one, which must wait until its cut key has been read.
+    AwaitsKey(Id),
     /// An upload of a witness with these public inputs has begun. Work on it may start early.
     Opened(RunSpec, Vec<Fr>),
     /// A slice of an open upload can be read.
