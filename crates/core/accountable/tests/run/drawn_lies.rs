@@ -3,7 +3,7 @@
 
 use std::collections::BTreeSet;
 
-use shardproof_accountable::{Body, Reply};
+use shardproof_accountable::Body;
 use shardproof_circuit::Digest;
 use shardproof_prover::fixture::{Fixture, custom};
 use shardproof_prover::{Answer, Plan, Query, Schedule, Scheme};
@@ -71,12 +71,13 @@ fn attack(seed: u64) {
         assert!(may_be || !is_paid_unsampled, "seed {seed} pays for a lie at {}", line.barrier);
     }
     // Each line is of one request, so none may be missing if the counts agree.
-    let replies = bench.records.iter().filter_map(|record| match &record.body {
-        Some(Body::Replies(entry)) => Some(entry.iter().filter_map(|it| it.reply.as_ref())),
+    // A reply of which only the signature is left was accepted too.
+    let signed = bench.records.iter().filter_map(|it| match it.signatures().or(it.body.clone()) {
+        Some(Body::Signatures(all)) => Some(all.to_vec()),
         _ => None,
     });
-    let name = |reply: &Reply| (reply.worker(), reply.request());
-    let accepted = BTreeSet::from_iter(replies.flatten().map(name));
+    let accepted =
+        BTreeSet::from_iter(signed.flatten().flatten().map(|it| (it.worker, it.request)));
     assert_eq!(journal.lines(true).len(), accepted.len(), "seed {seed} gives a worker a claim");
 }
 
