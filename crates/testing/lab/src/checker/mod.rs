@@ -40,6 +40,9 @@ pub struct Record {
     pub max_attempts: Option<u32>,
     /// Those of the metadata store from the bucket, in order. None may lose anything.
     pub restores: Vec<Restore>,
+    /// For each receipt that was stored after a key had been damaged, how many verdicts were
+    /// stored before it. No call shows that, so only the simulator knows.
+    pub verdicts_before: BTreeMap<u64, u64>,
 }
 
 /// What a restore said.
@@ -59,7 +62,7 @@ impl Record {
             logs.extend(read_logs(folder)?);
         }
         let (entries, evidence) = (history::read(dir)?, history::read_evidence(dir)?);
-        Ok(Self { entries, logs, evidence, max_attempts: None, restores: Vec::new() })
+        Ok(Self { entries, logs, evidence, ..Self::default() })
     }
 
     /// An error is a record that cannot be judged.

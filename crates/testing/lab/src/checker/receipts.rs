@@ -178,6 +178,9 @@ fn pays_fairly(
         let of_job =
             verdicts().any(|each| (&each.tenant, each.batch) == (&receipt.tenant, receipt.batch));
         let lied_here = convicts.contains(&(worker, receipt.run)) || (of_job && receipt.proved);
+        // A trial may wait for a key longer than the receipt does, which can then only withhold pay.
+        let known = view.record.verdicts_before.get(&number);
+        let was_untried = known.is_some_and(|&known| verdicts().all(|each| each.number >= known));
         for line in &earner.lines {
             if matches!(line.credit, Credit::Used | Credit::UsedHedge) {
                 let once = used.insert((line.chunk, line.barrier));
@@ -185,6 +188,7 @@ fn pays_fairly(
             }
             let fair = match line.credit {
                 Credit::Forfeited => verdicts().next().is_some(),
+                Credit::Late | Credit::Unchecked if was_untried => true,
                 Credit::Late => !convicts.contains(&(worker, receipt.run)),
                 _ => !lied_here,
             };

@@ -120,7 +120,13 @@ impl World {
                 let twins = twins.filter(|&other| Some(other) == running(value));
                 ensure!(twins.count() <= 1, "the statement of {key} has two runs at once");
             }
-            ["receipt", _] => ensure!(written.receipts.insert(key.into()), "{key} was used twice"),
+            ["receipt", number] => {
+                ensure!(written.receipts.insert(key.into()), "{key} was used twice");
+                if self.damage.struck_blob_under("keys/") {
+                    let verdicts = written.verdicts.len() as u64;
+                    self.history.record.verdicts_before.insert(number.parse()?, verdicts);
+                }
+            }
             ["floor", _] => self.tally.archived += 1,
             _ => {}
         }
