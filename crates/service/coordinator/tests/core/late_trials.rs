@@ -15,7 +15,10 @@ use shardproof_protocol::{
 use shardproof_prover::fixture::Fixture;
 use shardproof_scheduler::Answered;
 
-use crate::service::{CHUNKS, Service, truth};
+use crate::{
+    service::{CHUNKS, Service, truth},
+    trial::address,
+};
 
 const DAY: u64 = 24 * 3600 * SECOND;
 
@@ -47,6 +50,23 @@ impl Service {
         self.set_shards(|_| b"damaged").await
     }
 
+    async fn damage_shard(&self, chunk: u32) {
+        let key = keys::key(Digest::of(&self.cut.shards[chunk as usize]));
+        self.shop.blobs.put(&key, "damaged".into()).await.unwrap();
+    }
+
+    /// Whether the receipt pays worker 1, whom the mending of a key convicts after that receipt.
+    async fn pays_a_late_convict(&mut self) -> bool {
+        self.now += DAY;
+        self.run(SECOND, truth).await;
+        assert_eq!((self.faulty(), self.receipts()), (0, 1));
+        self.mend_shards().await;
+        assert_eq!(self.faulty(), 1);
+        let workers = self.receipt(0).await.workers;
+        let convict = workers.iter().find(|it| it.worker == address(1)).expect("it has lines");
+        convict.lines.iter().any(|it| it.credit.is_earned())
+    }
+
     /// Until each task that waits for them has been tried again.
     async fn mend_shards(&mut self) {
         self.set_shards(|sound| sound).await;
@@ -55,11 +75,15 @@ impl Service {
     }
 
     fn sign_junk(&mut self, is_one_on_time: bool) {
+        self.sign_junk_at(0, 0, is_one_on_time)
+    }
+
+    fn sign_junk_at(&mut self, barrier: usize, chunk: u32, is_one_on_time: bool) {
         let run = self.core.proving(|it| it.demands()[0].workload.job.run);
-        let request = self.core.proving(|it| it.request(run, 0).0.digest());
+        let request = self.core.proving(|it| it.request(run, chunk).0.digest());
         let junk = Reply::sign(&Identity::from_seed([1; 32]), request, "junk".into());
         let rivals = Rivals { late: Vec::new(), is_one_on_time };
-        self.core.proving(|it| it.replied(Answered { run, barrier: 0, chunk: 0, rivals }, junk));
+        self.core.proving(|it| it.replied(Answered { run, barrier, chunk, rivals }, junk));
     }
 
     fn receipts(&mut self) -> u64 {
@@ -129,6 +153,58 @@ async fn a_liar_is_convicted_however_late_its_key_is_mended() {
         assert_eq!((service.faulty(), service.receipts()), (1, 1), "{is_junk} {has_new_leader}");
         assert!(service.keeps_nothing() && service.core.keep().uploads.is_empty());
     }
+}
+
+/// A chunk of another witness passes every check. Only one of the chunks can be the one sampled.
+#[tokio::test]
+async fn it_is_not_paid_meanwhile_for_a_true_sample_of_another_chunk() {
+    for chunk in 0..3 {
+        let mut service = Service::start(0).await;
+        let other = Fixture::generated(Kind::Random, 256, 1, 5);
+        service.cut.slices[chunk] = other.slices[chunk].clone();
+        service.damage_shard(chunk as u32).await;
+        service.join(1);
+        service.run(2 * SECOND, truth).await;
+        assert_eq!(service.core.overview().failed_attempts, 1);
+        assert!(!service.pays_a_late_convict().await, "{chunk}");
+    }
+}
+
+/// Worker 1 has answered the first barrier truly, and the second with junk that cannot be tried.
+async fn with_true_answers_and_untried_junk(chunk: u32) -> Service {
+    let mut service = Service::start(0).await;
+    service.damage_shard(chunk).await;
+    service.join(1);
+    let only_wires = |worker, it: &Request| match it.query.name() {
+        "wires" => truth(worker, it),
+        _ => Vec::new(),
+    };
+    service.run(500 * MILLISECOND, only_wires).await;
+    service.sign_junk_at(1, chunk, true);
+    service.dismiss_workers();
+    service
+}
+
+#[tokio::test]
+async fn nor_is_a_signer_of_junk() {
+    for chunk in 0..3 {
+        let mut service = with_true_answers_and_untried_junk(chunk).await;
+        service.run(SECOND, truth).await;
+        assert!(!service.pays_a_late_convict().await, "{chunk}");
+    }
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue")]
+async fn a_late_convict_earns_nothing_in_a_run_that_was_proved() {
+    let mut service = with_true_answers_and_untried_junk(0).await;
+    service.holds = |task| matches!(&task.work, Work::Compute(it) if it.computation.is_optional());
+    service.join(2);
+    service.run(15 * SECOND, truth).await;
+    assert!(service.is_proved());
+    service.holds = |_| false;
+    service.run(SECOND, truth).await;
+    assert!(!service.pays_a_late_convict().await, "known issue: the proof vouched for its answers");
 }
 
 /// Each run has one worker, who lies in it. An honest job follows. Returns how many are convicted.
