@@ -14,6 +14,7 @@ The checker accepts `unchecked` or `late` for a run's convict in one case: a key
 Any credit that earns pay is still a violation. Records of the fault campaign do not show that order, so they are checked as before.
 
 **Tests.** `it_is_not_paid_meanwhile_for_a_true_sample_of_another_chunk` and `nor_is_a_signer_of_junk` in the coordinator's `late_trials.rs`. Both fail without the fix.
+An independent review of that fix found the same for a damaged slice, so nobody passes an audit that lacks one either. The test is `and_then_does_not_pay_it`, in the same file.
 The seed is `a_seed_in_which_liars_are_convicted_after_their_receipt_keeps_every_promise` in the simulator.
 
 **Cost.** In a run with a failed proof and a key that is not mended in time, honest workers are not paid for answers that need a sample.

@@ -390,6 +390,27 @@ async fn its_receipt_waits_a_day_for_that() {
     assert!(service.receipts() == 1 && service.keeps_nothing());
 }
 
+/// A chunk of another witness passes every check, and the sample may fall in a sound one.
+#[tokio::test]
+async fn and_then_does_not_pay_it() {
+    for chunk in 0..3 {
+        let mut service = Service::start(0).await;
+        let pack = Digest::of(&service.cut.slices[chunk]).to_string();
+        let blobs = service.shop.blobs.list(keys::UPLOADS).await.unwrap();
+        let blob = blobs.iter().find(|it| it.contains(&pack)).unwrap();
+        service.shop.blobs.put(blob, "damaged".into()).await.unwrap();
+        let other = Fixture::generated(Kind::Random, 256, 1, 5);
+        service.cut.slices[chunk] = other.slices[chunk].clone();
+        service.join(1);
+        service.run(2 * SECOND, truth).await;
+        assert_eq!((service.core.overview().failed_attempts, service.faulty()), (1, 0));
+        service.now += DAY;
+        service.run(SECOND, truth).await;
+        let lines = service.receipt(0).await.workers.into_iter().flat_map(|it| it.lines);
+        assert_eq!(lines.filter(|it| it.credit.is_earned()).count(), 0, "{chunk}");
+    }
+}
+
 #[tokio::test]
 #[should_panic(expected = "known issue")]
 async fn it_is_convicted_however_late_the_witness_is_sent_again() {

@@ -202,11 +202,11 @@ impl Audit {
         passed.retain(|it| !court.convicts.contains(it) && !court.untried.contains(it));
         // If no proof has failed, nothing speaks against anybody, and the receipt does not wait.
         let lacks = court.lacks.filter(|_| has_failed);
+        let lacks_slice = court.lacks_slice && is_open(&court);
         // A true sample in one chunk says nothing of the chunk whose trial is yet to come.
-        if lacks.is_some() {
+        if lacks.is_some() || lacks_slice {
             passed.clear();
         }
-        let lacks_slice = court.lacks_slice && is_open(&court);
         Ok(Audited { convictions: court.convictions, passed, unused, lacks, lacks_slice })
     }
 
