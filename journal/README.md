@@ -200,6 +200,7 @@ Each page says how the bug showed, its cause, the fix and the test. Those that a
 - [A backup that was killed could stop collection for good](bug-killed-backup-stops-collection.md)
 - [A restore that was killed and run again unbanned a convict](bug-killed-restore-forgets-a-ban.md)
 - [No new leader could read a large metadata store](bug-large-store-unreadable.md)
+- [A liar who was convicted after its receipt could be paid by it](bug-late-convict-is-paid.md)
 - [A try that arrived late undid a cancel](bug-late-try-undoes-a-cancel.md)
 - [Workers who came back two seconds late had a barrier repeated](bug-late-workers-repeat-a-barrier.md)
 - [A key that was convicted after a rewind kept its answers](bug-later-convict-keeps-its-answers.md)
@@ -224,6 +225,7 @@ Each page says how the bug showed, its cause, the fix and the test. Those that a
 - [Both copies of an older proof or receipt were one block](bug-old-copies-share-a-block.md)
 - [A single coordinator answered from an old disk](bug-old-disk-answers.md)
 - [Old records were believed](bug-old-records-believed.md)
+- [A restore dropped a backup's live job for an older, damaged store](bug-older-damaged-store-drops-a-job.md)
 - [One job killed every leader in turn](bug-one-job-kills-every-leader.md)
 - [One valid job killed the workers again and again](bug-one-job-kills-the-workers.md)
 - [One key can spoil an attempt of each job in flight](bug-one-key-spoils-every-job-in-flight.md)
@@ -256,6 +258,7 @@ Each page says how the bug showed, its cause, the fix and the test. Those that a
 - [The relay waited for ever at a batch that no transaction can hold](bug-relay-waits-for-a-batch-too-large.md)
 - [A repeated call reported failure although it had worked](bug-repeated-calls-report-failure.md)
 - [A repeated `retry` said `conflict` although it had worked](bug-repeated-retry-says-conflict.md)
+- [`restore --replace` hid the loss of a bucket that was put back](bug-replace-silences-witnesses.md)
 - [Stores that a restore had replaced could serve again](bug-replaced-stores-serve-again.md)
 - [After the loss of the bucket, a restore dropped proofs that the backup had](bug-restore-drops-what-the-backup-has.md)
 - [A restore kept another receipt key in silence](bug-restore-keeps-another-receipt-key.md)
@@ -270,6 +273,7 @@ Each page says how the bug showed, its cause, the fix and the test. Those that a
 - [The client waited for ever on one silent connection](bug-silent-connection.md)
 - [On a busy fleet, one worker held a job without bound](bug-sitter-holds-a-job-on-a-busy-fleet.md)
 - [A worker kept a witness after its job had ended](bug-slices-outlive-their-job.md)
+- [A slow job and a late trial outlast the simulator's limit](bug-slow-job-outlasts-the-simulator.md)
 - [On a slow link to S3, `register` and `backup` never ended](bug-slow-link-fails-transfers.md)
 - [A slow write was sent twice, and brought a deleted blob back](bug-slow-write-sent-twice.md)
 - [Small calls made the leader read without bound](bug-small-calls-read-without-bound.md)
@@ -300,6 +304,7 @@ Each page says how the bug showed, its cause, the fix and the test. Those that a
 - [A revoked token stayed in the file](bug-token-race.md)
 - [A true claim did not stand](bug-true-claim-does-not-stand.md)
 - [Two liars made the leader do most of a proof](bug-two-liars-make-the-leader-prove.md)
+- [A restore revives a cancelled job if both copies of its record are old](bug-two-old-copies-revive-a-job.md)
 - [Two tenants together held everybody's key generation and slicing](bug-two-tenants-hold-keygen-and-slicing.md)
 - [Streams of events that nobody read filled the leader](bug-unread-events-fill-the-leader.md)
 - [`up` and `demo` led on production's stores](bug-up-joins-production.md)
@@ -311,6 +316,7 @@ Each page says how the bug showed, its cause, the fix and the test. Those that a
 - [A worker could use a presigned URL without end](bug-url-serves-without-end.md)
 - [Verdicts were never archived](bug-verdicts-never-archived.md)
 - [`submit --wait` succeeded for a statement that was never proved](bug-wait-for-another-statement.md)
+- [A run that waited for its cut key seemed to have gone back](bug-waiting-run-shows-no-progress.md)
 - [`submit` died when its witness was rewritten](bug-witness-rewritten.md)
 - [Small witnesses held the leader's slicer, or took gigabytes in it](bug-witnesses-hold-the-slicer.md)
 - [A worker fetched deleted slices again with no pause](bug-worker-refetches-deleted-slices.md)
