@@ -190,6 +190,7 @@ Each page says how the bug showed, its cause, the fix and the test. Those that a
 - [A restore deleted a later metadata store that had lost one record](bug-headless-store-is-dropped.md)
 - [A huge deadline wrapped round](bug-huge-deadline-wraps.md)
 - [An interrupted `up` never started again, and left its secrets readable](bug-interrupted-up.md)
+- [A job with a damaged pack stands still in one seed of the simulator](bug-job-stands-still-in-a-seed.md)
 - [Junk filled the leader's memory](bug-junk-fills-the-leader.md)
 - [Junk that waited for its replay was lost with its leader](bug-junk-is-lost-with-its-leader.md)
 - [One tenant held up all key generation, and slow bodies held all the threads](bug-key-generation-and-threads-held.md)
