@@ -12,4 +12,4 @@ An independent review broke that fix. If the damage was an old head, the backup 
 A job on which the two then differ is given up and named unless it is final, since either may have the one that was replaced.
 The review also found that a floor or a verdict which was gone, and not only unreadable, did not come back, so archived numbers were used again. Such records now come from the backup too, as does all of its archive.
 
-**Tests.** `store/tests/sealed.rs`: `a_backup_mends_a_damaged_record_of_a_later_store_whose_bucket_is_lost`, `nor_is_one_whose_head_is_old` and the next.
+**Tests.** `store/tests/sealed/`: `a_backup_mends_a_damaged_record_of_a_later_store_whose_bucket_is_lost`, `nor_is_one_whose_head_is_old` and the next.

@@ -8,4 +8,4 @@
 
 **Fix.** A new leader fills such a record in from the latest mark. For an entry that no mark holds yet, see [the next bug](bug-lost-journal-frees-a-liar.md).
 
-**Tests.** `store/tests/sealed.rs`: `a_damaged_entry_of_a_journal_is_mended_from_the_latest_mark`.
+**Tests.** `store/tests/sealed/`: `a_damaged_entry_of_a_journal_is_mended_from_the_latest_mark`.

@@ -12,6 +12,6 @@ Three things make it safe. A mark holds the records exactly as they were when it
 
 A first version wrote the previous term's last mark again, with later records. A rollback to that mark's commit would then have passed unseen. Now a record keeps the last mark of each term, and a name that may be unused is simply passed over.
 
-**Tests.** `api/restoring.rs`: `an_older_metadata_file_catches_up_from_the_marks` and the two after it. `store/tests/sealed.rs`: `every_mark_gives_all_the_records`, `a_restore_has_what_the_former_owner_acknowledged_while_it_looked`. `api/upgrade.rs` for stores of format 6. The simulator's `so_do_three_hundred_that_lose_the_metadata_store`.
+**Tests.** `api/restoring.rs`: `an_older_metadata_file_catches_up_from_the_marks` and the two after it. `store/tests/sealed/`: `every_mark_gives_all_the_records`, `a_restore_has_what_the_former_owner_acknowledged_while_it_looked`. `api/upgrade.rs` for stores of format 6. The simulator's `so_do_three_hundred_that_lose_the_metadata_store`.
 
 **Cost.** Store format 7, with no way back. Marks are no longer empty, and the leader keeps a second copy of the records in memory. After a restore, live jobs start their runs again.

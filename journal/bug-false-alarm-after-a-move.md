@@ -10,4 +10,4 @@ After one rehearsal that was the rehearsal's mark half the time, and production'
 
 **Fix.** That mark is now noted under the receipt key, and not under the address. There it counts against a later deployment, and against its own only as any mark from elsewhere does.
 
-**Test.** `a_start_on_the_empty_stores_of_a_move_raises_no_alarm_after_a_rehearsal`, in `crates/service/store/tests/sealed.rs`.
+**Test.** `a_start_on_the_empty_stores_of_a_move_raises_no_alarm_after_a_rehearsal`, in `crates/service/store/tests/sealed/`.

@@ -10,4 +10,4 @@
 
 **A loss that was none.** One sum vouches for all lost values together. Once one of them was written again it could vouch for none, and `restore` named a loss even for a verdict that the backup had. The takeover now also keeps how many values the sum covers. A backup's value of a record that is written once is a loss only if the sum covers just such records, and denies them.
 
-**Tests.** `store/tests/sealed.rs`: `a_store_of_format_6_that_has_lost_a_record_is_taken_over` and `a_backup_mends_one_of_two_records_that_format_6_had_lost_with_no_loss`. `api/mending.rs`: `the_feed_stops_at_a_lost_verdict_until_it_is_given_up_and_its_ban_stays`.
+**Tests.** `store/tests/sealed/`: `a_store_of_format_6_that_has_lost_a_record_is_taken_over` and `a_backup_mends_one_of_two_records_that_format_6_had_lost_with_no_loss`. `api/mending.rs`: `the_feed_stops_at_a_lost_verdict_until_it_is_given_up_and_its_ban_stays`.

@@ -8,6 +8,6 @@
 
 **Fix.** It also looks after one that has failed. And a read needs a look that began in the last three seconds, while `restore` waits as long after its fence.
 
-**Tests.** `store/tests/sealed.rs`: `a_restore_has_what_the_former_owner_acknowledged_while_it_looked`.
+**Tests.** `store/tests/sealed/`: `a_restore_has_what_the_former_owner_acknowledged_while_it_looked`.
 
 **Cost.** A leader that cannot list its bucket answers no read. A restore takes three seconds longer.

@@ -9,4 +9,4 @@
 **Fix.** The record `terms` still tells whether the store has passed the backup or the bucket's latest mark. If it has, or may have, and holds anything that they lack, the restore goes on from it as from any damaged store, and names the loss. Within the backup's own term nothing tells which is the later, so the restore says that too.
 A restore that is killed while it fills an empty store also leaves records with no head. It now puts a note in the head's place first, so that the second try does not go on from those.
 
-**Tests.** `store/tests/sealed.rs`: `a_store_that_has_lost_its_head_is_not_given_up_for_an_earlier_backup`, and `nor_does_a_second_try_go_on_from_half_of_a_large_backup`.
+**Tests.** `store/tests/sealed/`: `a_store_that_has_lost_its_head_is_not_given_up_for_an_earlier_backup`, and `nor_does_a_second_try_go_on_from_half_of_a_large_backup`.

@@ -8,4 +8,4 @@
 
 **Fix.** If anything is lost, all that the restore writes is part of the mending, whose last write is the head. A second try finds either all of it, or a store that is still damaged.
 
-**Test.** `store/tests/sealed.rs`: `what_makes_up_for_a_loss_is_written_wherever_the_first_try_is_killed`.
+**Test.** `store/tests/sealed/`: `what_makes_up_for_a_loss_is_written_wherever_the_first_try_is_killed`.

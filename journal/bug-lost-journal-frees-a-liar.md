@@ -12,6 +12,6 @@ Blame and the barrier that it asks again show no new challenge, and do not wait.
 
 We also weighed writing each entry as a blob of its own, which saves a commit and a LIST. But nothing fences a deposed leader's blob, and marks have solved that already.
 
-**Tests.** `api/restoring.rs`: `a_liar_is_convicted_though_the_metadata_store_is_lost_after_its_lie`. `store/tests/sealed.rs`: `so_is_one_that_no_mark_holds_yet` and `with_its_copy_damaged_too_…`. After each restore the simulator checks that every challenge still has its cause on record, and it no longer excuses a fresh run.
+**Tests.** `api/restoring.rs`: `a_liar_is_convicted_though_the_metadata_store_is_lost_after_its_lie`. `store/tests/sealed/`: `so_is_one_that_no_mark_holds_yet` and `with_its_copy_damaged_too_…`. After each restore the simulator checks that every challenge still has its cause on record, and it no longer excuses a fresh run.
 
 **Cost.** One mark for each barrier, which runs share. In the simulator's model that is 0.6 s a job: 2.5 s in place of 1.9 at 2^22 gates, and 3.9 s in place of 3.3 at 2^25. No job passes a barrier while the bucket takes no writes. Entries take twice the room in the metadata store.

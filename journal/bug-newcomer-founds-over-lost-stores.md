@@ -20,6 +20,6 @@ Nor does a standby know a new address if an earlier version last wrote its `--se
 No fix has been tried. Such a file is the same as that of a machine which is given to another service, so counting it under the present key would stop that service.
 `so_does_a_standby_whose_file_an_earlier_version_wrote_last` shows it, and is expected to fail.
 
-**Test.** `store/tests/sealed.rs`: `a_coordinator_refuses_a_deployment_that_was_founded_in_the_place_of_its_own`, and the three tests after it.
+**Test.** `store/tests/sealed/`: `a_coordinator_refuses_a_deployment_that_was_founded_in_the_place_of_its_own`, and the three tests after it.
 
 **Cost.** A new deployment on etcd gives its first answer three seconds later. To start afresh at the same address or with the same receipt key, run `restore --accept-loss`. Deleting every `--seen-marks` is no longer enough, since a worker of the earlier deployment can stop the new one before its first circuit. Tokens have 176 digits in place of 96, and a leader of the earlier version passes over them.

@@ -8,4 +8,4 @@
 
 **Fix.** The records keep, for each restore, the history that it went on from and that history's last mark. A state up to that mark is an ancestor. A later one is not, so a rehearsal still never passes for production. Format 6 kept no such list, so a backup from before one of its own restores is still refused beside later stores.
 
-**Test.** `store/tests/sealed.rs`: `a_backup_from_before_the_upgrade_is_of_the_same_history_after_a_restore`.
+**Test.** `store/tests/sealed/`: `a_backup_from_before_the_upgrade_is_of_the_same_history_after_a_restore`.

@@ -8,7 +8,7 @@
 
 **Fix.** If the head is older than the backup's, and its sum holds once the backup has filled the gaps, then the store is the older. The restore goes on from the backup, and loses nothing. Otherwise each job that only the backup has is named, unless it is final and therefore kept.
 
-**Tests.** `store/tests/sealed.rs`: `a_backup_is_not_given_up_for_a_damaged_store_that_it_shows_to_be_older` and the next.
+**Tests.** `store/tests/sealed/`: `a_backup_is_not_given_up_for_a_damaged_store_that_it_shows_to_be_older` and the next.
 
 ## Still open
 

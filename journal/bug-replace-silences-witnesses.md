@@ -10,4 +10,4 @@
 
 **Cost.** The record `terms` is then 16 bytes longer. ce36935 overlooks those bytes, and drops them if it leads.
 
-**Test.** `a_restore_that_replaces_the_former_stores_still_hears_witnesses_of_an_old_bucket` in `store/tests/sealed.rs`.
+**Test.** `a_restore_that_replaces_the_former_stores_still_hears_witnesses_of_an_old_bucket` in `store/tests/sealed/`.

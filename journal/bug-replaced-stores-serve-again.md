@@ -9,7 +9,7 @@ By reading, the same held at a new address once the former stores had moved twic
 
 **Fix.** The operator says so, with `restore --replace`, which is now part of the procedure. Those stores get a special origin, whose marks count against all stores of the deployment at any address. No format changes.
 
-**Tests.** `store/tests/sealed.rs`: `they_do_at_any_address_if_the_restore_was_told_to_replace_them`. `api/both_stores.rs`: `a_client_of_restored_stores_stops_the_former_ones_unless_it_was_a_rehearsal`.
+**Tests.** `store/tests/sealed/`: `they_do_at_any_address_if_the_restore_was_told_to_replace_them`. `api/both_stores.rs`: `a_client_of_restored_stores_stops_the_former_ones_unless_it_was_a_rehearsal`.
 
 ## Still open without the flag
 

@@ -10,6 +10,6 @@
 
 A restore on two stores that agree still tells of one. It is run after both were put back from snapshots, and nothing in them shows whether any time was lost. Receipts get a new `history` at every restore, as markets were promised.
 
-**Tests.** `api/restoring.rs`: `an_older_metadata_file_catches_up_from_the_marks` and the two after it. `api/both_stores.rs`: `even_after_a_restore_from_an_old_bucket_alone`. `store/tests/sealed.rs`: `a_restore_from_the_marks_is_lossless_only_…`.
+**Tests.** `api/restoring.rs`: `an_older_metadata_file_catches_up_from_the_marks` and the two after it. `api/both_stores.rs`: `even_after_a_restore_from_an_old_bucket_alone`. `store/tests/sealed/`: `a_restore_from_the_marks_is_lossless_only_…`.
 
 **Cost.** After a restore from an old copy of the bucket alone, a follower that sends no token back is told only once some witness returns, or if the operator gave `--accept-loss`.

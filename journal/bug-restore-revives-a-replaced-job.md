@@ -8,7 +8,7 @@
 
 **Fix.** Such a value is taken only for verdicts, revocations and receipts, which are written once. A job is given up, and its tenant sends it again.
 
-**Test.** `a_backups_earlier_job_does_not_take_the_place_of_one_that_format_6_had_lost` in `store/tests/sealed.rs`.
+**Test.** `a_backups_earlier_job_does_not_take_the_place_of_one_that_format_6_had_lost` in `store/tests/sealed/`.
 
 ## The same in format 7
 
@@ -17,6 +17,6 @@ Of two sound copies of a job that differed it took the first, which could do the
 
 **Fix.** Where the sum does not vouch for the records, a job that is unreadable, or whose copies differ, is given up and named. But a proved or skipped job never changes. So one that is final in either copy, in the older mark or in the backup is kept, and also replaces an earlier value in the store.
 
-**Tests.** `store/tests/sealed.rs`: `nor_does_the_earlier_job_of_a_bucket_that_was_put_back` and the next. `api/restoring.rs`: `of_jobs_that_only_old_marks_have_a_final_one_is_kept_and_a_replaced_one_is_not`.
+**Tests.** `store/tests/sealed/`: `nor_does_the_earlier_job_of_a_bucket_that_was_put_back` and the next. `api/restoring.rs`: `of_jobs_that_only_old_marks_have_a_final_one_is_kept_and_a_replaced_one_is_not`.
 
 **Cost.** The tenant must send such a job again even if the older value was its latest.

@@ -10,6 +10,6 @@
 
 Stores that came back at their own address [were still missed](bug-replaced-stores-serve-again.md).
 
-**Tests.** `store/tests/sealed.rs`: `witnesses_know_stores_from_before_a_restore_unless_that_may_have_been_a_rehearsal` and `production_may_move_before_a_rehearsal_and_after_one_that_it_has_outlived`.
+**Tests.** `store/tests/sealed/`: `witnesses_know_stores_from_before_a_restore_unless_that_may_have_been_a_rehearsal` and `production_may_move_before_a_rehearsal_and_after_one_that_it_has_outlived`.
 
 **Cost.** A false alarm, if a witness of a rehearsal returns to a production whose address changed in the term after it. `restore --accept-loss` ends that, and keeps everything. The rule trusts clocks, but only to tell these two cases apart.

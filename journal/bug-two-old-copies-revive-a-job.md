@@ -11,4 +11,4 @@
 - Give up every job that is not final whenever the sum fails. That changes no format, but one damaged record then costs all live jobs. `of_jobs_that_only_old_marks_have_a_final_one_is_kept_and_a_replaced_one_is_not` in `api/restoring.rs` requires that a sound one is kept.
 - Let the head tell which record is wrong, as with a sum for each group of jobs. That is a change of format.
 
-**Test.** `a_cancelled_job_stays_away_though_both_copies_and_the_backup_have_it` in `store/tests/sealed.rs` is expected to fail.
+**Test.** `a_cancelled_job_stays_away_though_both_copies_and_the_backup_have_it` in `store/tests/sealed/` is expected to fail.

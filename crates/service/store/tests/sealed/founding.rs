@@ -1,0 +1,141 @@
+//! Founding a deployment, and refusing one that was founded in the place of another.
+
+use shardproof_store::{Archive, Deployment, Envelope, Error, Restoring, SeenMarks, Term};
+
+use crate::rig::{SECRET, Stores, put};
+
+#[tokio::test(start_paused = true)]
+async fn a_coordinator_refuses_a_deployment_that_was_founded_in_the_place_of_its_own() {
+    let [older, lost, emptied] = [Stores::new().await, Stores::new().await, Stores::new().await];
+    older.open_with(older.newcomer("here")).await.unwrap();
+    let remembering = lost.newcomer("here");
+    lost.open_with(remembering.clone()).await.unwrap();
+    assert!(emptied.open_with(emptied.newcomer("here")).await.unwrap().is_cold());
+    assert!(matches!(emptied.open_with(remembering.clone()).await, Err(Error::Refused(_))));
+    assert!(emptied.open_with(emptied.newcomer("here")).await.is_err(), "it left no alarm");
+
+    assert_eq!(emptied.restore().await.unwrap().len(), 1);
+    emptied.open_with(remembering.clone()).await.unwrap();
+    // A machine may be given to another deployment, whose bucket has the same address.
+    older.open_with(remembering).await.unwrap();
+}
+
+/// The earlier version's file says neither where nor when it saw a mark.
+#[tokio::test]
+async fn or_at_another_address_if_it_has_refused_those_stores_while_they_were_empty() {
+    for has_refused in [false, true] {
+        let stores = Stores::new().await;
+        let (file, value) =
+            (stores._dir.path().join("seen"), &[[7, 0, 0, 0, 0, 0, 0, 0]; 5].concat());
+        let earlier = Envelope { version: 6, deployment: Deployment::default(), value };
+        std::fs::write(&file, earlier.seal("seen-marks")).unwrap();
+        let remembering = SeenMarks::load(&file, "new");
+        if has_refused {
+            assert!(stores.open_with(remembering.clone()).await.is_err());
+        }
+        stores.open_with(stores.newcomer("new")).await.unwrap();
+        assert_eq!(stores.open_with(remembering).await.is_err(), has_refused);
+    }
+}
+
+#[tokio::test]
+async fn a_standby_refuses_a_deployment_that_was_founded_at_its_new_address() {
+    let [lost, emptied] = [Stores::new().await, Stores::new().await];
+    lost.open_with(lost.newcomer("old")).await.unwrap();
+    let file = lost.file_of_a_standby("old").await;
+    let standby = || SeenMarks::load(&file, "new");
+    // It would have refused them, had it been elected first.
+    assert!(matches!(Stores::new().await.open_with(standby()).await, Err(Error::Refused(_))));
+
+    emptied.open_with(emptied.newcomer("new")).await.unwrap();
+    // A machine may be given to another service, which has a key of its own.
+    emptied.open_with(standby().signing_as(b"another")).await.unwrap();
+    let is_refused = emptied.open_with(standby()).await.is_err();
+    assert!(is_refused, "it leads a deployment that has taken the place of its own");
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue")]
+async fn so_does_a_standby_whose_file_an_earlier_version_wrote_last() {
+    let [lost, emptied] = [Stores::new().await, Stores::new().await];
+    lost.open_with(lost.newcomer("old")).await.unwrap();
+    let file = lost.file_of_a_standby("old").await;
+    // Earlier versions noted a mark under its address alone. Here the signer's place is zeros.
+    let bytes = std::fs::read(&file).unwrap();
+    let sealed = Envelope::open("seen-marks", &bytes).unwrap();
+    let mut entries = Vec::from_iter(sealed.value.chunks(80));
+    entries.retain(|entry| entry[40..56] != [0; 16]);
+    assert_eq!((sealed.value.len(), entries.len()), (160, 1));
+    std::fs::write(&file, Envelope { value: entries[0], ..sealed }.seal("seen-marks")).unwrap();
+    let standby = || SeenMarks::load(&file, "new");
+    assert!(matches!(Stores::new().await.open_with(standby()).await, Err(Error::Refused(_))));
+
+    emptied.open_with(emptied.newcomer("new")).await.unwrap();
+    let is_refused = emptied.open_with(standby()).await.is_err();
+    assert!(is_refused, "known issue: it leads a deployment that has taken the place of its own");
+}
+
+#[tokio::test(start_paused = true)]
+async fn so_does_a_worker_or_a_client_if_no_coordinator_remembers() {
+    let [lost, emptied] = [Stores::new().await, Stores::new().await];
+    let former = lost.open_with(lost.newcomer("old")).await.unwrap();
+    let (token, of_another_key) = (former.token(&SECRET), former.token(&[2; 32]));
+    let term = emptied.open_with(emptied.newcomer("new")).await.unwrap();
+    term.hear(&of_another_key, &SECRET).await.unwrap();
+    for at in (0..token.len()).filter(|&at| &token[at..=at] != "0") {
+        term.hear(&format!("{}0{}", &token[..at], &token[at + 1..]), &SECRET).await.unwrap();
+    }
+    // Two deployments that serve side by side stop neither.
+    Archive::of(former.clone()).put(&[]).await.unwrap();
+    term.hear(&former.token(&SECRET), &SECRET).await.unwrap();
+    former.hear(&term.token(&SECRET), &SECRET).await.unwrap();
+
+    assert!(term.hear(&token, &SECRET).await.is_err());
+    assert!(emptied.open().await.is_err(), "it left no alarm");
+    emptied.restore_at("new", Restoring::accept_loss).await;
+    emptied.open().await.unwrap().0.hear(&token, &SECRET).await.unwrap();
+}
+
+/// Whether a token of an earlier deployment stops one that has taken a circuit since.
+async fn a_late_token_stops_a_newer_deployment() -> bool {
+    let [first, second] = [Stores::new().await, Stores::new().await];
+    let token = first.open_with(first.newcomer("old")).await.unwrap().token(&SECRET);
+    let term = second.open_with(second.newcomer("new")).await.unwrap();
+    term.commit(vec![put("circuit/0", "value")]).await.unwrap();
+    term.hear(&token, &SECRET).await.is_err()
+}
+
+#[tokio::test]
+async fn no_worker_of_one_service_stops_a_second_that_is_in_use_with_the_same_key() {
+    assert!(!a_late_token_stops_a_newer_deployment().await);
+}
+
+/// No fix exists: the inputs are those of the test before.
+#[tokio::test]
+#[should_panic(expected = "known issue")]
+async fn a_late_worker_stops_a_deployment_that_has_taken_the_place_of_its_own() {
+    assert!(a_late_token_stops_a_newer_deployment().await, "known issue: it goes on serving");
+}
+
+#[tokio::test]
+async fn two_empty_metadata_stores_never_both_get_one_bucket() {
+    for _ in 0..20 {
+        let (first, second) = (Stores::new().await, Stores::new().await);
+        let second = Stores { blobs: first.blobs.clone(), ..second };
+        let _ = tokio::join!(first.open(), second.open());
+        assert!(first.open().await.is_err() || second.open().await.is_err());
+    }
+}
+
+#[tokio::test]
+async fn a_deployment_with_no_record_yet_outlives_its_marks_but_takes_no_other_bucket() {
+    let (first, second) = (Stores::new().await, Stores::new().await);
+    let second = Stores { blobs: first.blobs.clone(), ..second };
+    let founded = first.open().await.unwrap().0.deployment();
+    first.blobs.delete_prefix("deployment").await.unwrap();
+    assert_eq!(first.open().await.unwrap().0.deployment(), founded);
+
+    first.blobs.delete_prefix("deployment").await.unwrap();
+    second.open().await.unwrap();
+    assert!(matches!(first.open().await, Err(Error::Refused(_))));
+}

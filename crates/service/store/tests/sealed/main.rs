@@ -1,0 +1,9 @@
+//! Sealed terms on the embedded stores, in the cases that a whole service does not reach.
+
+mod format_6;
+mod founding;
+mod marks;
+mod mending;
+mod restoring;
+mod rig;
+mod witnesses;

@@ -1,0 +1,74 @@
+//! The marks and the archive in the bucket.
+
+use shardproof_store::{Archive, REBUILT, Term, Write};
+
+use crate::rig::{Stores, put};
+
+#[tokio::test(start_paused = true)]
+async fn every_mark_gives_all_the_records() {
+    let stores = Stores::new().await;
+    let (term, mut expected) = stores.open().await.unwrap();
+    for number in 0..200 {
+        let (key, gone) = (format!("job/{}", number % 23), format!("job/{}", number * 7 % 23));
+        expected.remove(&gone);
+        expected.insert(key.clone(), vec![number; 100]);
+        term.commit(vec![Write::Delete(gone), put(&key, vec![number; 100])]).await.unwrap();
+        Archive::of(term.clone()).put(&[]).await.unwrap();
+        assert_eq!(term.marked_records().await.unwrap().as_ref(), Some(&expected));
+    }
+    let empty = Stores { blobs: stores.blobs.clone(), ..Stores::new().await };
+    assert_eq!(empty.restore().await, Ok(Vec::new()));
+    expected.insert(REBUILT.into(), Vec::new());
+    assert_eq!(empty.records().await, expected);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_restore_falls_back_to_an_earlier_mark_only_as_a_loss() {
+    let stores = Stores::new().await;
+    for value in ["old", "new"] {
+        stores.commit(vec![put("job/0", value)]).await;
+    }
+    stores.open().await.unwrap();
+    stores.damage_marks(1).await;
+    let empty = Stores { blobs: stores.blobs.clone(), ..Stores::new().await };
+    let restoring = empty.look().await.unwrap();
+    assert_eq!((restoring.losses().len(), &restoring.records()["job/0"][..]), (1, &b"old"[..]));
+    // The metadata store knows that mark, so with it nothing is lost.
+    assert_eq!(stores.restore().await, Ok(Vec::new()));
+    assert_eq!(stores.records().await["job/0"], b"new");
+}
+
+#[tokio::test]
+async fn of_two_copies_of_a_metadata_store_at_most_one_goes_on() {
+    for _ in 0..20 {
+        let (first, second) = (Stores::new().await, Stores::new().await);
+        let second = Stores { blobs: first.blobs.clone(), ..second };
+        first.commit(vec![put("job/0", "value")]).await;
+        let copied = first.raw.scan("").await.unwrap().into_iter();
+        second.raw.commit(copied.map(|(key, value)| put(&key, value)).collect()).await.unwrap();
+        let opened = tokio::join!(first.open(), second.open());
+        assert!(opened.0.is_err() || opened.1.is_err());
+        assert!(first.open().await.is_err() || second.open().await.is_err());
+    }
+}
+
+#[tokio::test]
+async fn an_archived_record_is_never_replaced_by_other_sound_bytes() {
+    let stores = Stores::new().await;
+    let archive = Archive::of(stores.open().await.unwrap().0);
+    let put = async |value: &str| archive.put(&[("job/0".into(), value.into())]).await;
+    assert_eq!((put("first").await, put("first").await), (Ok(Vec::new()), Ok(Vec::new())));
+    assert!(put("second").await.unwrap_err().to_string().contains("job/0"));
+    assert_eq!(archive.get("job/0").await, Ok("first".into()));
+}
+
+#[tokio::test]
+async fn old_marks_are_deleted() {
+    let stores = Stores::new().await;
+    let archive = Archive::of(stores.open().await.unwrap().0);
+    for _ in 0..300 {
+        archive.put(&[]).await.unwrap();
+    }
+    assert!((64..=128).contains(&stores.blobs.list("deployment").await.unwrap().len()));
+    stores.open().await.unwrap();
+}
