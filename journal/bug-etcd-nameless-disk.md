@@ -25,9 +25,16 @@ Like the names, the times need clocks that have not gone back past the earlier f
 
 **Cost.** Members' names in `etcdctl member list` change at the upgrade, and one member fetches the records from the others again.
 
-## Still open
+## A disk that was copied without its files' times
 
-If a stray disk was copied without its files' times, its snapshots look new. So at the first start after the upgrade it can still vote, and its records can take the place of the cluster's. No fix has been tried.
-The files' times cannot simply be left out: a sound member that caught up by a snapshot lacks the others' earliest request, and would pass for stray. Copy disks with `cp -a`.
+Such a disk's snapshots look new, so it did not know itself for a stray, and voted. The mistake was the burden of proof: a disk voted unless something showed that it was foreign.
 
-`nor_does_one_that_was_copied_without_the_times_of_its_files` in `upgraded.rs` shows it, and is expected to fail.
+Now a member goes ahead of a nameless one only if its own log has one of that member's requests. A waiting member shows two IDs: the last in its log, and the first if no record comes before it.
+The last alone would not do, since a leader's last entry may have been dropped. etcd writes a request's ID after its records, so a tenant's text can pass for neither.
+If the logs share neither, the member waits and asks the operator for `rejoin` or `resume`. The files' times now only spare the operator that step.
+
+We also weighed leaving the files' times out. A sound member that had just caught up by a snapshot would then pass for stray, and beside one old disk that loses a write.
+
+**Test.** `nor_does_one_that_was_copied_without_the_times_of_its_files` in `upgraded.rs`. It used to wait for either member to go ahead, which neither may do now. So it waits for the question too, and goes on to check every member's records after `rejoin`.
+
+**Cost.** If all members were down, and one has a nameless disk that shares no such request with the others, the cluster waits for its operator. So it does beside a waiting member with a nameless disk and an earlier script, until that script is replaced.

@@ -83,6 +83,12 @@ fn votes(member: &Member) -> bool {
     line.unwrap().starts_with(b"etcd")
 }
 
+/// How often it has asked the operator whether its disk belongs.
+fn doubts(member: &Member) -> usize {
+    let log = fs::read(member.disk().with_extension("log")).unwrap();
+    String::from_utf8_lossy(&log).matches("cannot tell whether this disk").count()
+}
+
 /// Its log is the longest. The present cluster was founded by either version.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_nameless_disk_of_an_earlier_cluster_neither_wins_nor_holds_the_others_up() {
@@ -130,9 +136,8 @@ async fn a_stray_disk_does_not_vote_at_the_first_start_after_the_upgrade() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "known issue")]
 async fn nor_does_one_that_was_copied_without_the_times_of_its_files() {
-    let (dir, stores) = cluster().await;
+    let (_dir, stores) = cluster().await;
     let (first, second) = (&stores.etcd[0], &stores.etcd[1]);
     let earlier = stray_disk_with_flags(&stores, &["--snapshot-count", "5"]).await;
     let running = found_without_names(&stores).await;
@@ -147,11 +152,21 @@ async fn nor_does_one_that_was_copied_without_the_times_of_its_files() {
     second.restart().unwrap();
     eventually("it waits", async || second.disk().join("waiting").exists()).await;
     first.restart().unwrap();
-    eventually("one goes ahead", async || votes(first) || votes(second)).await;
-    let does_vote = votes(first);
-    // A panic would keep the members' disks.
-    drop((stores, dir));
-    assert!(!does_vote, "known issue: a disk of an earlier cluster votes");
+    eventually("it decides", async || votes(first) || votes(second) || doubts(first) > 0).await;
+    assert!(!votes(first), "a disk of an earlier cluster votes");
+
+    // Nor does it vote once the third is back. The operator's word then costs no record.
+    stores.etcd[2].restart().unwrap();
+    eventually("one goes ahead", async || stores.etcd.iter().any(votes)).await;
+    let so_far = doubts(first);
+    eventually("it looks again", async || votes(first) || doubts(first) > so_far + 2).await;
+    assert!(!votes(first), "a disk of an earlier cluster votes");
+    first.kill();
+    first.rejoin().unwrap();
+    stores.ready().await.unwrap();
+    for index in 0..3 {
+        assert_eq!(records(&stores.config_through(index)).await, [record("k", "v")]);
+    }
 }
 
 /// Both logs have entries of the same terms and indexes, which Raft takes to be the same entries.
