@@ -14,3 +14,12 @@
 
 The replies may be gone before the takeover: their blob is damaged, or the earlier leader was killed before it had stored it. That blob was the only copy of the signatures, and a worker is convicted only on its signature. So no fix exists.
 The job is still proved. `its_liar_is_convicted_though_the_replies_were_lost_before_that` is expected to fail.
+
+The loss happens inside 5b42e6e, at the moment when it stops, so only a step before that moment prevents it. [The upgrade](../docs/operations.md#rolling-upgrade) now has that step: let live runs end first.
+We weighed three ways to enforce it, by reading the code, and built none:
+
+| option | why not |
+|---|---|
+| Refuse stores of format 6 that have a live run. | The refusal comes after the earlier leader has stopped, and so after the loss. 5b42e6e would finish the run and convict nobody either. Every rolling upgrade under load would end with no leader. |
+| Refuse them only if a live run's replies are gone. | It convicts nobody for the same reason. The service would stop for a loss that costs one repeated barrier. |
+| A standby fences the earlier leader at a moment when all its replies are stored. | It would save the signatures, but only on etcd. The first upgraded standby would then change the format for good, before the operator has chosen to. |
