@@ -65,3 +65,46 @@ impl Leader {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use shardproof_protocol::Identity;
+    use shardproof_store::{SeenMarks, StoreConfig, Write};
+    use tokio::time::Instant;
+
+    use super::*;
+    use crate::records::{key, put};
+    use crate::{Node, Policy, Workshop};
+
+    /// How long a restarted coordinator shows nothing, if its stores have these records.
+    async fn hearing_after(mut records: Vec<Write>) -> Duration {
+        let (dir, mut waited) = (tempfile::tempdir().unwrap(), Duration::ZERO);
+        for _ in 0..2 {
+            let (metadata, blobs) = StoreConfig::embedded(dir.path()).open().await.unwrap();
+            let shop = Workshop::new(blobs.clone(), blobs, Identity::from_seed([1; 32]));
+            let seen = SeenMarks::load(&dir.path().join("seen-marks"), "bucket");
+            let node = Node::new(metadata, shop).remembering(seen);
+            let records = std::mem::take(&mut records);
+            let term = async {
+                while node.leader().is_err() {
+                    sleep(Duration::from_millis(1)).await;
+                }
+                let (leader, elected) = (node.leader().unwrap(), Instant::now());
+                leader.heard().await;
+                waited = elected.elapsed();
+                leader.call(|core| core.commit(records)).await.unwrap();
+            };
+            node.run("", Policy::default(), term).await;
+        }
+        waited
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_restart_waits_for_a_proven_worker_unless_it_is_banned() {
+        let worker = Address([7; 20]);
+        let proven = || put(key::proven(worker), &0u64);
+        assert!(hearing_after(vec![proven()]).await > HEARING / 2);
+        let verdict = put(key::verdict(0, worker), &());
+        assert_eq!(hearing_after(vec![proven(), verdict]).await, Duration::ZERO);
+    }
+}
