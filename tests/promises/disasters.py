@@ -52,7 +52,8 @@ class Nemesis(Faults):
         c, node = self.cluster, self.cluster.drill
         env = {key: value for key, value in c.env.items() if not key.startswith("SHARDPROOF_")}
         node.replace_disk(None)
-        restored = sh(SHARDPROOF, "restore", "--from", folder, "--dir", node.dir / "data", check=False, env=env)
+        trial = ["--rehearsal"] * ("--rehearsal" in sh(SHARDPROOF, "restore", "--help").stdout)
+        restored = sh(SHARDPROOF, "restore", *trial, "--from", folder, "--dir", node.dir / "data", check=False, env=env)
         if restored.returncode:
             return {"error": restored.stderr[-600:]}
         commands = [
@@ -218,6 +219,8 @@ class Nemesis(Faults):
         self.cluster.await_stores()
         options = sh(SHARDPROOF, "restore", "--help").stdout  # The check also runs on earlier commits.
         accept = ["--accept-loss"] * ("--accept-loss" in options)
+        if how == "backup" and "--rehearsal" in options:
+            arguments = (*arguments, "--replace")
         if how == "both-back" and accept:
             asked = self.operate("restore", *arguments)
             what = f"restore names the loss and exits with 1, when both stores are back: {asked['said']}"

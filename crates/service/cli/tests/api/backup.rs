@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::path::Path;
+use std::process::Output;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::time::Duration;
 
@@ -18,15 +19,21 @@ use crate::service::{SMALL, Service, Shape, eventually};
 
 const ARCHIVING: Shape = Shape { flags: "--recent-batches 2", ..SMALL };
 
+/// `command` may have flags of its own, and `flag` takes the folder.
+async fn run(stores: &StoreConfig, [command, flag]: [&str; 2], folder: &Path) -> Output {
+    let words = command.split(' ').chain([flag, folder.to_str().unwrap(), "--json"]);
+    run_on(stores, &Vec::from_iter(words)).await
+}
+
 async fn succeeds(stores: &StoreConfig, command: &str, flag: &str, folder: &Path) {
-    let output = run_on(stores, &[command, flag, folder.to_str().unwrap()]).await;
-    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    let output = run(stores, [command, flag], folder).await;
+    assert!(output.status.success(), "{output:?}");
 }
 
 /// Restores the backup, and sees the first `batches` published with the proofs that `service` has.
 async fn restores(service: &Service, stores: StoreConfig, batches: u64) {
     let (folder, dir) = (&service.folder, service.folder.path("new"));
-    succeeds(&stores, "restore", "--from", &folder.path("backup")).await;
+    succeeds(&stores, "restore --rehearsal", "--from", &folder.path("backup")).await;
 
     std::os::unix::fs::symlink(folder.path("cluster/config"), dir.join("config")).unwrap();
     let binary = Path::new(env!("CARGO_BIN_EXE_shardproof"));
@@ -126,8 +133,7 @@ async fn neither_a_backup_nor_its_restore_lacks_a_blob_in_silence() {
     })
     .await;
     let lacks = async |stores, words: [&str; 2], batches: &[u64]| {
-        let output =
-            run_on(&stores, &[words[0], words[1], backup.to_str().unwrap(), "--json"]).await;
+        let output = run(&stores, words, &backup).await;
         let report: serde_json::Value = serde_json::from_slice(&output.stdout).unwrap();
         let names: Vec<_> = batches.iter().map(|&batch| name("", batch)).collect();
         assert_eq!((output.status.code(), &report["lacking"]), (Some(1), &names.into()));
@@ -144,12 +150,12 @@ async fn neither_a_backup_nor_its_restore_lacks_a_blob_in_silence() {
     harm(&bucket, 1, 2);
     lacks(service.stores(), ["backup", "--out"], &[1, 2]).await;
     harm(&backup, 4, 5);
-    lacks(embedded(&service), ["restore", "--from"], &[1, 2, 4, 5]).await;
+    lacks(embedded(&service), ["restore --rehearsal", "--from"], &[1, 2, 4, 5]).await;
 }
 
 /// The status of a command, and the blobs that it says are lacking.
 async fn lacking(stores: &StoreConfig, words: [&str; 2], folder: &Path) -> (i32, Vec<String>) {
-    let output = run_on(stores, &[words[0], words[1], folder.to_str().unwrap(), "--json"]).await;
+    let output = run(stores, words, folder).await;
     let report: serde_json::Value =
         serde_json::from_slice(&output.stdout).unwrap_or_else(|_| panic!("{output:?}"));
     (output.status.code().unwrap(), serde_json::from_value(report["lacking"].clone()).unwrap())
@@ -239,7 +245,8 @@ async fn one_damaged_file_of_records_costs_nothing_and_two_are_never_restored_in
     for cut in job - 10..job - 8 {
         files.iter().for_each(|file| fs::write(backup.join(file), &whole[..cut]).unwrap());
         let stores = StoreConfig::embedded(service.folder.path(&format!("cut-{cut}")));
-        let output = run_on(&stores, &["restore", "--from", backup.to_str().unwrap()]).await;
+        let output =
+            run_on(&stores, &["restore", "--rehearsal", "--from", backup.to_str().unwrap()]).await;
         assert!(!output.status.success(), "{output:?}");
     }
     fs::write(backup.join(files[1]), whole).unwrap();
@@ -253,13 +260,13 @@ async fn a_backup_whose_receipt_key_is_damaged_or_was_never_written_is_refused()
     // This stops the backup where it would copy the key.
     fs::write(&key, "no key").unwrap();
     folder.run(2, "backup --dir cluster/coordinator-0 --out unfinished");
-    folder.run(2, "restore --dir new --from unfinished");
+    folder.run(2, "restore --rehearsal --dir new --from unfinished");
 
     fs::write(&key, format!("{:064}", 1)).unwrap();
     folder.run(0, "backup --dir cluster/coordinator-0 --out backup");
     for (secret, status) in [(3, 2), (1, 0)] {
         fs::write(folder.path("backup").join(RECEIPT_KEY), format!("{secret:064}")).unwrap();
-        folder.run(status, "restore --dir new --from backup");
+        folder.run(status, "restore --rehearsal --dir new --from backup");
     }
 }
 
@@ -270,13 +277,13 @@ async fn nobody_founds_a_deployment_on_a_restore_that_has_stopped_before_its_fir
     folder.run(0, "backup --dir cluster/coordinator-0 --out backup");
     fs::create_dir(folder.path("bare")).unwrap();
     fs::copy(folder.path("backup/records"), folder.path("bare/records")).unwrap();
-    folder.run(1, "restore --dir new --from bare");
+    folder.run(1, "restore --rehearsal --dir new --from bare");
 
     let (metadata, blobs) = StoreConfig::embedded(folder.path("new")).open().await.unwrap();
     let refusal = opening::check(&*metadata, &blobs, &<_>::default()).await.unwrap_err();
     assert!(refusal.to_string().contains("must be run again"), "{refusal}");
     drop(metadata);
-    folder.run(0, "restore --dir new --from backup");
+    folder.run(0, "restore --rehearsal --dir new --from backup");
 }
 
 /// A restore that lacks a blob stops where a kill would: some blobs are there, and no record is.
@@ -292,7 +299,10 @@ async fn a_restore_that_has_stopped_is_finished_only_from_its_backup() {
     succeeds(&service.stores(), "backup", "--out", &backup).await;
     let shard = keys::key(service.cut_key().await.chunks[0].shard);
     fs::rename(backup.join(&shard), service.folder.path("aside")).unwrap();
-    assert_eq!(lacking(&stores, ["restore", "--from"], &backup).await, (1, vec![shard.clone()]));
+    assert_eq!(
+        lacking(&stores, ["restore --rehearsal", "--from"], &backup).await,
+        (1, vec![shard.clone()])
+    );
     assert_eq!(run_on(&stores, &["restore"]).await.status.code(), Some(1));
 
     fs::rename(service.folder.path("aside"), backup.join(shard)).unwrap();
@@ -300,10 +310,11 @@ async fn a_restore_that_has_stopped_is_finished_only_from_its_backup() {
     let other = stores.dir.join(RECEIPT_KEY);
     assert!(!other.exists(), "a restore that was refused has left its key");
     Identity::load_or_create(&other).unwrap();
-    let refusal = run_on(&stores, &["restore", "--from", backup.to_str().unwrap()]).await;
+    let refusal =
+        run_on(&stores, &["restore", "--rehearsal", "--from", backup.to_str().unwrap()]).await;
     assert!(String::from_utf8_lossy(&refusal.stderr).contains("is not the key"), "{refusal:?}");
     fs::remove_file(other).unwrap();
-    succeeds(&stores, "restore", "--from", &backup).await;
+    succeeds(&stores, "restore --rehearsal", "--from", &backup).await;
     let keys = [&stores.dir, &service.disk("")].map(|dir| fs::read(dir.join(RECEIPT_KEY)).unwrap());
     assert!(keys[0] == keys[1], "the key that signs receipts was left behind");
     // Once more, which changes nothing.
@@ -337,7 +348,7 @@ async fn a_loss_that_was_accepted_fails_no_later_backup() {
     let words = ["restore", "--accept-loss", "--from", first.to_str().unwrap()];
     assert!(run_on(&stores, &words).await.status.success());
     assert_eq!(lacking(&stores, ["backup", "--out"], &second).await, (0, Vec::new()));
-    let elsewhere = lacking(&embedded(&service), ["restore", "--from"], &second).await;
+    let elsewhere = lacking(&embedded(&service), ["restore --rehearsal", "--from"], &second).await;
     assert_eq!(elsewhere, (0, Vec::new()));
 
     // Once it has been mended, its loss is a new one.
@@ -371,7 +382,7 @@ async fn a_lost_bucket_gets_back_what_was_archived_only_after_the_backup() {
 
     service.stop().await.release().await;
     fs::remove_dir_all(service.disk("blobs")).unwrap();
-    let words = ["restore", "--accept-loss", "--from", backup.to_str().unwrap()];
+    let words = ["restore", "--replace", "--accept-loss", "--from", backup.to_str().unwrap()];
     assert!(run_on(&service.stores(), &words).await.status.success());
     service.stop().await.start().await;
     assert_eq!(service.get("alice", "/v1/proofs?from=0").await.ok()["next"], 1);

@@ -314,10 +314,11 @@ async fn a_coordinator_that_has_seen_a_rehearsal_does_not_stop_production() {
     fs::create_dir(&dir).unwrap();
     let (etcd, garage) = tokio::try_join!(Lone::etcd(&dir), Lone::garage(&dir)).unwrap();
     let rehearsal = Lone::config(&dir, &etcd.address, &garage.address);
-    for (stores, [verb, flag]) in
-        [(&site.config, ["backup", "--out"]), (&rehearsal, ["restore", "--from"])]
+    for (stores, command) in
+        [(&site.config, "backup --out"), (&rehearsal, "restore --rehearsal --from")]
     {
-        assert!(run_on(stores, &[verb, flag, backup.to_str().unwrap()]).await.status.success());
+        let words = Vec::from_iter(command.split(' ').chain(backup.to_str()));
+        assert!(run_on(stores, &words).await.status.success());
     }
     site.coordinator().process.kill();
     let file = site.service.disk("seen-marks");
@@ -338,10 +339,11 @@ async fn nor_does_a_single_one_that_has_rehearsed_in_another_folder() {
     let (backup, file) = (service.folder.path("backup"), service.disk("seen-marks"));
     let rehearsal = StoreConfig::embedded(service.folder.path("rehearsal"));
     service.stop().await.release().await;
-    for (stores, [verb, flag]) in
-        [(&service.stores(), ["backup", "--out"]), (&rehearsal, ["restore", "--from"])]
+    for (stores, command) in
+        [(&service.stores(), "backup --out"), (&rehearsal, "restore --rehearsal --from")]
     {
-        assert!(run_on(stores, &[verb, flag, backup.to_str().unwrap()]).await.status.success());
+        let words = Vec::from_iter(command.split(' ').chain(backup.to_str()));
+        assert!(run_on(stores, &words).await.status.success());
     }
     let (seen, before) =
         (SeenMarks::load(&file, &rehearsal.bucket_address()), fs::read(&file).ok());
@@ -363,7 +365,7 @@ async fn a_client_of_restored_stores_stops_the_former_ones_unless_it_was_a_rehea
         let call = reqwest::Client::new().get(format!("{}/v1/batches", cluster.urls()[0]));
         call.bearer_auth(former.token("alice")).header(MARK_HEADER, mark).send().await.unwrap()
     };
-    for (name, flag, status) in [("spare", "", 200), ("new", " --replace", 503)] {
+    for (name, flag, status) in [("spare", " --rehearsal", 200), ("new", " --replace", 503)] {
         folder.run(0, &format!("restore --dir {name}/coordinator-0 --from backup{flag}"));
         let dir = folder.path(name);
         std::os::unix::fs::symlink(folder.path("cluster/config"), dir.join("config")).unwrap();

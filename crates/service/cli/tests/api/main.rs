@@ -36,6 +36,7 @@ mod prices;
 mod races;
 mod recutting;
 mod registrations;
+mod restore_doubts;
 mod restoring;
 mod resuming;
 mod revoking;

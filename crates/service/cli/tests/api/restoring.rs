@@ -40,15 +40,24 @@ pub async fn restore(service: &Service, stopped: Stopped<'_>) -> Value {
 
 /// One that must first refuse, and change nothing.
 pub async fn restore_with_loss(service: &Service, stopped: Stopped<'_>) -> Value {
+    restore_with_loss_and(&[], service, stopped).await
+}
+
+pub async fn restore_with_loss_and(
+    flags: &[&str],
+    service: &Service,
+    stopped: Stopped<'_>,
+) -> Value {
     let before = (stopped.records().await, stopped.blobs.list("deployment").await);
     stopped.release().await;
-    let (status, refusal) = run_restore(service, &[]).await;
+    let (status, refusal) = run_restore(service, flags).await;
     assert_eq!(status, Some(1), "{refusal}");
     let stopped = service.stop().await;
     assert!(before == (stopped.records().await, stopped.blobs.list("deployment").await));
     stopped.release().await;
-    let (status, report) = run_restore(service, &["--accept-loss"]).await;
+    let (status, report) = run_restore(service, &[flags, &["--accept-loss"]].concat()).await;
     assert_eq!((status, &report["given_up"]), (Some(0), &refusal["given_up"]));
+    assert_eq!(report["in_doubt"], refusal["in_doubt"]);
     service.stop().await.start().await;
     report
 }
@@ -237,6 +246,9 @@ async fn of_jobs_that_only_old_marks_have_a_final_one_is_kept_and_a_replaced_one
     assert_eq!([0, 1].map(names), [false, true], "{restored}");
     service.cluster.fleet.add(vec![Role::Worker]).unwrap();
     service.proved(1, 11).await;
+    // Nothing shows that batch 2 was not replaced as well.
+    assert_eq!(restored["in_doubt"][1], key::job("alice", 2));
+    service.alice.retry(2).await.unwrap();
     service.proved(2, 2).await;
 }
 
@@ -263,7 +275,8 @@ async fn with_its_marks_and_its_records_gone_a_deployment_is_known_by_its_archiv
     let stopped = service.stop().await;
     fs::remove_dir_all(service.disk("blobs/deployment")).unwrap();
     stopped.set_all(&Contents::new()).await;
-    restore_with_loss(&service, refused(&service, stopped, "shardproof restore").await).await;
+    let stopped = refused(&service, stopped, "shardproof restore").await;
+    restore_with_loss_and(&["--replace"], &service, stopped).await;
     service.alice.register(&service.folder.path("circuit"), Some(64), |_| {}).await.unwrap();
     assert_eq!(service.proved(0, 0).await, proof);
 }

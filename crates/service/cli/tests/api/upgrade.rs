@@ -182,7 +182,7 @@ async fn what_an_earlier_build_stored_outlasts_the_metadata_store_and_its_backup
     for (proof, batch) in proofs.iter().zip(0..) {
         assert_eq!(service.proved(batch, batch).await, *proof);
     }
-    let from = ["restore", "--from", backup.to_str().unwrap()];
+    let from = ["restore", "--rehearsal", "--from", backup.to_str().unwrap()];
     let output = run_on(&StoreConfig::embedded(new), &from).await;
     assert!(output.status.success(), "{output:?}");
 }

@@ -296,7 +296,7 @@ async fn after_a_restore_it_posts_the_batch_that_the_service_has_now() {
     let coordinator = &rig.cluster.coordinators[0];
     coordinator.process.kill();
     std::fs::remove_dir_all(&coordinator.disk).unwrap();
-    rig.maintain("restore --accept-loss --from").await;
+    rig.maintain("restore --replace --accept-loss --from").await;
     coordinator.process.restart().unwrap();
     rig.submit(1, &[1]).await;
     eventually("it notices", async || said(&relay).contains("was restored")).await;

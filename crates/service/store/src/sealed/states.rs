@@ -3,6 +3,8 @@
 //! The latest of them wins. Each knows [its past](super::past), so one of another history is
 //! refused, however high its numbers are.
 
+use std::collections::BTreeMap;
+
 use super::audit::Audit;
 use super::head::{Check, Head};
 use super::log::Held;
@@ -11,8 +13,8 @@ use super::past::{HISTORY, Past, TERMS, history_of};
 use super::{Pairs, REBUILT, WorthOf, format6};
 use crate::Error;
 
-/// A job that is not final may have been cancelled and replaced since. So its earlier value is worse
-/// than none: another statement would be proved under its number.
+/// A job that is not final may have been cancelled and replaced since. So an earlier value must not
+/// run by itself: another statement would be proved under its number.
 const JOBS: &str = "job/";
 
 /// The kinds of record that a damaged store gets from earlier records if it lacks them.
@@ -35,7 +37,7 @@ pub(super) struct Choice {
     pub(super) losses: Vec<String>,
     pub(super) unreadable: Vec<String>,
     /// Values that jobs have had, where the records are damaged and may lack the latest.
-    pub(super) other_jobs: Vec<(String, Vec<u8>)>,
+    other_jobs: Vec<(String, Vec<u8>)>,
     /// Whether the bucket has followed these records to their last mark.
     pub(super) is_in_step: bool,
     /// Whether the bucket has any mark but fences.
@@ -235,7 +237,8 @@ impl Choice {
             is_job(key) && !audit.values.contains_key(*key) && !audit.unreadable.contains(key)
         };
         lost.extend(rival.keys().filter(is_lacking).cloned());
-        let jobs = others.iter().flatten().filter(|(key, _)| is_job(key));
+        // The sum does not say which record is wrong, so even a job whose copies agree may be old.
+        let jobs = self.records.iter().chain(others.iter().flatten()).filter(|it| is_job(it.0));
         self.other_jobs.extend(jobs.map(|(key, job)| (key.clone(), job.clone())));
         for key in lost {
             self.losses.push(loss_of(&key));
@@ -259,15 +262,27 @@ impl Choice {
         self.records.insert(REBUILT.into(), Vec::new());
     }
 
-    /// A final job never changes, so any copy that has it has the latest value.
-    pub(super) fn keep_final_jobs(&mut self, is_final: impl Fn(&[u8]) -> bool) {
-        for (key, job) in std::mem::take(&mut self.other_jobs) {
-            if is_final(&job) && !self.records.get(&key).is_some_and(|ours| is_final(ours)) {
-                self.losses.retain(|loss| *loss != loss_of(&key));
-                self.unreadable.retain(|lost| *lost != key);
-                self.records.insert(key, job);
-            }
+    /// A final job never changes, so any copy that has it has the latest value. Returns the values
+    /// of the other jobs that are in doubt, which leave the records.
+    pub(super) fn keep_final_jobs(
+        &mut self,
+        is_final: impl Fn(&[u8]) -> bool,
+    ) -> BTreeMap<String, Vec<Vec<u8>>> {
+        let mut in_doubt = BTreeMap::<_, Vec<_>>::new();
+        for (key, job) in &self.other_jobs {
+            in_doubt.entry(key.clone()).or_default().push(job.clone());
         }
+        in_doubt.retain(|key, values| {
+            let Some(job) = values.iter().find(|job| is_final(job)) else {
+                self.records.remove(key);
+                return true;
+            };
+            self.losses.retain(|loss| *loss != loss_of(key));
+            self.unreadable.retain(|lost| lost != key);
+            self.records.insert(key.clone(), job.clone());
+            false
+        });
+        in_doubt
     }
 
     /// Records that were lost before the upgrade come from the backup, or are given up.

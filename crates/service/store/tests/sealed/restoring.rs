@@ -270,14 +270,16 @@ async fn a_job_that_only_the_backup_has_is_named_if_nothing_shows_which_is_the_l
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue")]
 async fn a_live_job_of_the_backup_outlasts_any_damage_to_an_older_store() {
-    let from = look_at_an_older_snapshot_without("count").await;
-    assert!(from.records().contains_key("job/1"), "known issue: the job is given up");
+    for damaged in ["count", "deployment"] {
+        let mut from = look_at_an_older_snapshot_without(damaged).await;
+        let in_doubt = from.keep_final_jobs(|job| job == b"proved");
+        assert_eq!(in_doubt["job/1"][0], b"live", "{damaged}");
+        assert_eq!((in_doubt.len(), &from.records()["job/0"][..]), (1, &b"proved"[..]));
+    }
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue")]
 async fn a_cancelled_job_stays_away_though_both_copies_and_the_backup_have_it() {
     let stores = Stores::new().await;
     stores.commit(vec![put("job/0", "cancelled")]).await;
@@ -291,10 +293,11 @@ async fn a_cancelled_job_stays_away_though_both_copies_and_the_backup_have_it() 
 
     let (raw, empty) = (stores.raw.clone(), Stores::new().await);
     let from = Restoring::look(raw, empty.blobs, worth, Some(backup), <_>::default(), 1).await;
-    let from = from.unwrap();
+    let mut from = from.unwrap();
+    assert_eq!(from.keep_final_jobs(|_| false)["job/0"][0], b"cancelled");
     assert!(!from.losses().is_empty());
     let is_back = from.records().get("job/0").is_some_and(|job| job == b"cancelled");
-    assert!(!is_back, "known issue: the cancelled job is back");
+    assert!(!is_back, "the cancelled job is back");
 }
 
 #[tokio::test(start_paused = true)]

@@ -52,17 +52,24 @@ async fn witnesses_know_stores_from_before_a_restore_unless_that_may_have_been_a
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue")]
 async fn witnesses_know_stores_that_a_restore_has_replaced_at_their_own_address() {
     let former = Stores::new().await;
     former.open_with(former.newcomer("first")).await.unwrap();
     let present = former.copy().await;
-    let (token, file) = present.witnesses_of_a_restore("second").await;
+    let (raw, blobs, seen) =
+        (present.raw.clone(), present.blobs.clone(), present.newcomer("second"));
+    let mut restoring = Restoring::look(raw, blobs, worth, None, seen, 1).await.unwrap();
+    assert!(restoring.check_purpose(false).is_err(), "it may be taken for a rehearsal");
+    restoring.replace_former_stores();
+    restoring.check_purpose(false).unwrap();
+    restoring.fence(Duration::ZERO).await.unwrap();
+    restoring.finish(Vec::new()).await.unwrap();
+    let (token, file) = present.witnesses_at("second").await;
 
     let term = former.open_with(former.newcomer("first")).await.unwrap();
     let by_worker = term.hear(&token, &SECRET).await.is_err();
     let by_coordinator = former.open_with(SeenMarks::load(&file, "first")).await.is_err();
-    assert!(by_worker || by_coordinator, "known issue: the former stores serve again");
+    assert!(by_worker && by_coordinator, "the former stores serve again");
 }
 
 /// A spare is told so only when it goes live, after the former stores have had a restore of their own.
