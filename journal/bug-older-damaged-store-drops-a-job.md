@@ -10,9 +10,11 @@
 
 **Tests.** `store/tests/sealed/`: `a_backup_is_not_given_up_for_a_damaged_store_that_it_shows_to_be_older` and the next.
 
-## Still open
+## When nothing shows which is the later
 
-The fix does not help if the head is lost, or if the damaged record changed between the snapshot and the backup. The job is then named and given up. `restore` says beforehand to empty the metadata store if the backup is the later, which keeps the job.
+That fix did not help if the head was lost, or if the damaged record had changed between the snapshot and the backup. The job was then named and given up.
+Within one term only the head dates the records, and keeping the job live could [revive a replaced one](bug-restore-revives-a-replaced-job.md).
 
-No fix of that was tried. Within one term only the head dates the records, so telling the two cases apart in general needs a change of format, such as the number of its commit in each record. Keeping the job regardless could [revive a replaced one](bug-restore-revives-a-replaced-job.md).
-`a_live_job_of_the_backup_outlasts_any_damage_to_an_older_store` shows it, and is expected to fail.
+Such a job is now [in doubt](bug-two-old-copies-revive-a-job.md): it comes back as failed, with the backup's witness, and `retry` runs it.
+
+**Tests.** `a_live_job_of_the_backup_outlasts_any_damage_to_an_older_store`, and `a_live_job_that_only_the_backup_has_is_retried_on_its_own_witness` in `api/restore_doubts.rs`.

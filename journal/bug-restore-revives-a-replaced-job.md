@@ -19,4 +19,4 @@ Of two sound copies of a job that differed it took the first, which could do the
 
 **Tests.** `store/tests/sealed/`: `nor_does_the_earlier_job_of_a_bucket_that_was_put_back` and the next. `api/restoring.rs`: `of_jobs_that_only_old_marks_have_a_final_one_is_kept_and_a_replaced_one_is_not`.
 
-**Cost.** The tenant must send such a job again even if the older value was its latest.
+**Cost.** The tenant had to send such a job again even if the older value was its latest. It now [comes back as failed](bug-two-old-copies-revive-a-job.md), so `retry` is enough.
