@@ -303,7 +303,7 @@ async fn a_restore_that_has_stopped_is_finished_only_from_its_backup() {
         lacking(&stores, ["restore --rehearsal", "--from"], &backup).await,
         (1, vec![shard.clone()])
     );
-    assert_eq!(run_on(&stores, &["restore"]).await.status.code(), Some(1));
+    assert_eq!(run_on(&stores, &["restore", "--rehearsal"]).await.status.code(), Some(1));
 
     fs::rename(service.folder.path("aside"), backup.join(shard)).unwrap();
     // As a coordinator does that is started too soon.

@@ -9,7 +9,7 @@ use shardproof_protocol::api::{CircuitInfo, ErrorCode, JobState};
 use shardproof_store::Blobs;
 
 use crate::lone::run_on;
-use crate::restoring::{restore, restore_with_loss};
+use crate::restoring::{restore, restore_with_loss, restore_with_loss_and};
 use crate::service::{MIXED, SMALL, Service, Shape, code, eventually};
 use crate::stopped::Contents;
 
@@ -111,7 +111,7 @@ async fn a_restore_does_not_give_an_id_the_key_of_another_history() {
     for folder in ["archive", "deployment"] {
         stopped.blobs.delete_prefix(folder).await.unwrap();
     }
-    restore_with_loss(&service, stopped).await;
+    restore_with_loss_and(&["--replace"], &service, stopped).await;
     assert_eq!(service.register(Some(16)).await.id, service.circuit);
     let theirs = key::circuit("alice", service.circuit);
     service.await_archive(&theirs).await;

@@ -67,7 +67,7 @@ async fn a_leader_that_was_frozen_while_a_copy_was_restored_deletes_and_acknowle
     let (service, drill) = (&production.service, Drill::of(&production).await);
     production.coordinator().process.freeze();
     drill.cluster.coordinators[0].process.kill();
-    assert!(run_on(&drill.config, &["restore"]).await.status.success());
+    assert!(run_on(&drill.config, &["restore", "--replace"]).await.status.success());
     drill.cluster.coordinators[0].process.restart().unwrap();
     let alice = Client::new(drill.cluster.tenant("alice").unwrap()).unwrap();
     alice.submit(service.circuit, 0, &service.witness(0), by(<_>::default())).await.unwrap();

@@ -187,7 +187,7 @@ async fn what_an_earlier_build_stored_outlasts_the_metadata_store_and_its_backup
     assert!(output.status.success(), "{output:?}");
 }
 
-fn install_earlier(programs: &Folder) -> PathBuf {
+pub fn install_earlier(programs: &Folder) -> PathBuf {
     let installed = programs.path("shardproof");
     let earlier = env::var("SHARDPROOF_EARLIER").ok().filter(|path| !path.is_empty());
     if earlier.is_none() {
@@ -199,11 +199,11 @@ fn install_earlier(programs: &Folder) -> PathBuf {
     installed
 }
 
-fn install_ours(installed: &Path) {
+pub fn install_ours(installed: &Path) {
     fs::remove_file(installed).and_then(|()| symlink(OURS, installed)).unwrap();
 }
 
-async fn stop_and_start(process: &Process) {
+pub async fn stop_and_start(process: &Process) {
     process.terminate();
     eventually("it stops on SIGTERM", async || !process.is_running()).await;
     process.restart().unwrap();
