@@ -120,3 +120,19 @@ fn a_large_batch_that_waits_for_its_tenants_room_is_not_passed_by_a_small_one() 
     let admitted = rig.commands.iter().filter(|it| matches!(it, Command::Admitted(_)));
     assert_eq!(admitted.count(), 1);
 }
+
+/// A cost that is quadratic in the backlog makes the ratio 1,000, and a linear one about 40.
+#[test]
+fn a_plan_does_not_compare_each_waiting_run_with_every_other() {
+    let [short, long] = [125, 4000].map(|backlog| {
+        let mut rig = Rig::new(Tuning::default(), 1, 0);
+        (0..backlog).for_each(|batch| _ = rig.submit(&format!("tenant-{}", batch % 8), batch));
+        let plans = (0..20).map(|_| {
+            let start = std::time::Instant::now();
+            rig.wait(MILLISECOND);
+            start.elapsed()
+        });
+        plans.min().unwrap()
+    });
+    assert!(long < 200 * short, "{long:?} against {short:?}");
+}
