@@ -9,7 +9,7 @@
 **Fix.** Each replay of doubted replies gets a record, `doubt/DIGEST`, which is deleted after its verdicts. The record has the request, the signatures and the places of the inputs. So the next leader
 replays it whatever has become of the run, which may have ended, or may be an upload that was never submitted. The witness stays until then. Nothing waits for the write, so junk is lost only if its leader dies within one commit of receiving it.
 
-Anybody can sign junk. So only a replay that the leader has queued is recorded, and at most 2,048 are, or 512 for one circuit. Beyond that is [a flood](bug-junk-fills-the-leader.md#what-is-still-open).
+Anybody can sign junk. So only a replay that the leader has queued is recorded, and at most 2,048 are, or 512 for one circuit. Beyond that is [a flood](bug-junk-fills-the-leader.md#delaying-the-stranger).
 
 A first version also recorded a reply that differs from a convict's. Leaders that each died after one commit then wrote and deleted that record for ever. It is no sign of a new lie, and now has none.
 An independent review of this fix found that a backup copied the record, and not the slices that only it named. It now copies both.

@@ -196,13 +196,6 @@ impl Run {
         }
     }
 
-    /// Does without a computation that is optional. Nobody is judged by it.
-    pub fn forgo(&mut self, computation: Computation) {
-        if let Kind::Settle(_, replies) = computation.kind {
-            replies.into_iter().for_each(|reply| self.end_trial(reply.worker));
-        }
-    }
-
     fn end_trial(&mut self, worker: Address) {
         self.on_trial.remove(&worker);
         if !self.convicts.contains(&worker) {

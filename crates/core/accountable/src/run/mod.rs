@@ -72,7 +72,6 @@ pub enum Output {
     /// Run this, record its verdicts, and then call [`Run::computed`].
     Compute(Computation),
     /// The same, but the run does not wait for it. However many liars there are, one at a time will do.
-    /// If too many wait, one that is [optional](Computation::is_optional) may go to [`Run::forgo`].
     ComputeLater(Computation),
     /// The run is over. The record of its last barrier is to be saved with the proof.
     Proved(Box<VerifiedProof>, Record),

@@ -168,6 +168,7 @@ impl Fleet {
 
     /// Has the scheduler read what the runs want.
     pub(crate) fn plan(&mut self, proving: &Proving) {
+        self.scheduler.hold_strangers(proving.is_flooded());
         let suspects = proving.suspects().chain(self.condemned.iter().copied()).collect();
         let plan = || self.scheduler.plan(&proving.demands(), suspects);
         if let Err(panic) = panic::catch_unwind(panic::AssertUnwindSafe(plan)) {

@@ -2,6 +2,7 @@
 //!
 //! Nothing waits for that record. The next leader replays it by itself, whatever has become of its run.
 
+use shardproof_accountable::Computation;
 use shardproof_circuit::Digest;
 use shardproof_protocol::Id;
 use shardproof_store::Write;
@@ -12,6 +13,9 @@ use super::{
 };
 use crate::records::{DoubtRecord, encode, key};
 
+/// Identities can be made faster than they are judged. So while this many replays wait, strangers
+/// get no new request, and only what they owe already can add to the queue.
+const MOST_LATER: usize = 256;
 /// Anybody can sign junk, so only so many are on record. Further ones are replayed from memory.
 const MOST_ON_RECORD: usize = 2048;
 /// Those of a cut with a damaged key may stay for good, and must leave room for the others.
@@ -26,6 +30,21 @@ pub struct Doubt {
 }
 
 impl Proving {
+    /// Whether strangers must wait until more junk has been judged.
+    pub(crate) fn is_flooded(&self) -> bool {
+        self.later.0.len() >= MOST_LATER
+    }
+
+    /// Queues a computation that its run does not wait for. One that may convict is never dropped.
+    pub(super) fn compute_later(&mut self, run: Id, computation: Computation) {
+        if self.is_flooded() && computation.is_optional() && !computation.may_convict() {
+            return;
+        }
+        let task = self.computing(run, computation);
+        self.later.0.push_back(task);
+        self.start_later();
+    }
+
     pub(super) fn record_doubt(&mut self, task: &Task, record: DoubtRecord) {
         let of_its_cut = self.doubts.values().filter(|it| it.record.cut == record.cut);
         // A reply that differs from a convict's is no sign of a new lie.

@@ -415,11 +415,6 @@ async fn flooded_with_junk() -> Service {
     service
 }
 
-#[tokio::test]
-async fn junk_that_comes_faster_than_it_is_judged_waits_in_a_bounded_queue() {
-    assert_eq!(flooded_with_junk().await.faulty(), 1 + 256);
-}
-
 /// A job that has failed for want of the shard of a liar's chunk.
 async fn with_damaged_shards() -> Service {
     let mut service = Service::start(4).await;
@@ -487,7 +482,6 @@ async fn a_receipt_waits_a_day_for_that() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue")]
 async fn all_junk_convicts_however_fast_it_comes() {
-    assert!(flooded_with_junk().await.faulty() == 400, "known issue: some was dropped unjudged");
+    assert_eq!(flooded_with_junk().await.faulty(), 400);
 }
