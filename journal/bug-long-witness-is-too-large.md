@@ -10,8 +10,20 @@
 
 **Test.** `what_is_not_a_witness_for_the_circuit_makes_no_job`, in `api/bad_input.rs`, which used to expect `too_large`.
 
-## Still open
+## Values beyond the modulus
 
-The API also promises a failed job for a value that is not below the modulus, and two such values give none.
-A public one gets `bad_request`. No fix exists, since a job has a statement, and a statement is field elements.
-A private one that no gate reads is in no slice, so it is ignored, and the proof is of a true statement. No fix was tried: every slicer would have to read the whole file once more.
+The API also promises a failed job for a value that is not below the modulus, and two such values gave none.
+
+**A private one that no gate reads** is in no slice, so it was ignored. Both slicers and `prove` now compare every value with the modulus, in one more pass that converts nothing. The client makes that pass beside its slicing.
+
+**A public one** got `bad_request`, since a job has a statement, and a statement is field elements.
+
+| option | outcome |
+|---|---|
+| Reduce the value | Wrong: if the reduced statement has been proved, the bad witness gets its proof. |
+| A job with no statement | It needs another kind of record, and its own rules for repeats and conflicts. |
+| **A stand-in statement, made from a hash of what was sent** | Chosen. The ledger needs no change: the same witness gives the same job, and a live batch is a `conflict`. |
+
+The coordinator does this when the upload is opened, so the Python and TypeScript clients needed no change.
+
+**Tests.** `a_public_value_that_is_not_below_the_modulus_gives_a_failed_job` in `api/bad_input.rs`, and the one after it.

@@ -3,13 +3,13 @@
 use std::{fs::File, ops::Range, path::Path, sync::Arc};
 
 use ark_bn254::Fr;
-use ark_ff::Field;
+use ark_ff::{Field, PrimeField};
 use bytes::Bytes;
 use shardproof_kernels::map_file;
 
 use crate::{
-    Result,
-    circom::{Cursor, field_header, scalar_from_bytes, scalar_to_bytes},
+    Error, Result,
+    circom::{Cursor, field_header, number_from_bytes, scalar_from_bytes, scalar_to_bytes},
     error::{ensure, malformed},
     pinned::{Block, Fingerprints, Pinned},
 };
@@ -146,16 +146,33 @@ impl Witness {
         move |address| {
             let missing = || malformed!("the witness has no value {address}");
             let changed = || malformed!("the witness has changed at or near value {address}");
-            let unreduced =
-                || malformed!("value {address} of the witness is not below the modulus");
             let word = self.words().get(address as usize).ok_or_else(missing)?;
             let at = Self::file_bytes(address) as usize;
             let value = match &self.pinned {
                 Some(pinned) => decode(&pinned.word(at, &mut last).ok_or_else(changed)?),
                 None => decode(word),
             };
-            value.ok_or_else(unreduced)
+            value.ok_or_else(|| Self::unreduced(address))
         }
+    }
+
+    /// Whether every value is below the modulus, also those that no gate reads.
+    pub fn check_values(&self) -> Result<()> {
+        let first = self.words().iter().position(|word| number_from_bytes(word) >= Fr::MODULUS);
+        // Reading it tells a wrong value from a file that has changed.
+        first.map_or(Ok(()), |address| self.get(address as u32).map(drop))
+    }
+
+    /// Says that the value at this address is not below the modulus.
+    pub fn unreduced(address: u32) -> Error {
+        malformed!("value {address} of the witness is not below the modulus")
+    }
+
+    /// Like [`Self::public`], as decimal numbers that need not be below the modulus.
+    pub fn public_as_written(&self, count: u32) -> Result<Vec<String>> {
+        let words = self.words().get(1..=count as usize);
+        let words = words.ok_or_else(|| malformed!("the witness has no value {count}"))?;
+        Ok(words.iter().map(|word| number_from_bytes(word).to_string()).collect())
     }
 
     /// The public inputs of a circuit that has `count` of them.

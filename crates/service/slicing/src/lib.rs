@@ -5,18 +5,21 @@
 
 #![forbid(unsafe_code)]
 
+mod values;
+
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, Weak};
 use std::{num::NonZero, panic};
 
 use bytes::Bytes;
 use futures::{FutureExt, Stream, StreamExt, TryFutureExt, TryStreamExt, future::try_join, stream};
-use shardproof_circuit::{Error, Witness};
+use shardproof_circuit::Witness;
 use shardproof_protocol::api::{Flaw, SliceName};
 use shardproof_prover::{Carried, Cut, CutKey, Shard, SliceError, first_broken_constraint};
-use shardproof_verifier::Fr;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 use tokio::task::{JoinHandle, spawn_blocking};
+
+pub use values::{first_unreduced, public_inputs, stand_in_statement};
 
 /// A larger shard counts as several, so that the number of threads bounds memory too.
 const SHARD_BYTES_A_THREAD: u64 = 32 << 20;
@@ -46,12 +49,6 @@ pub enum Stop<E> {
     },
     /// The caller's own error, from fetching a shard or from handling a slice.
     Other(E),
-}
-
-/// The statement in a witness, of which only the start is needed.
-pub fn public_inputs(key: &CutKey, witness: &Witness) -> Result<Vec<Fr>, Error> {
-    witness.check_len(key.witness_len)?;
-    witness.public(key.verifying.public_inputs as u32)
 }
 
 /// One witness, and what its earlier chunks have left for later ones.

@@ -10,8 +10,13 @@ use crate::{
 
 /// `None` unless the number is below the modulus.
 pub fn scalar_from_bytes(bytes: &[u8; 32]) -> Option<Fr> {
+    Fr::from_bigint(number_from_bytes(bytes))
+}
+
+#[inline]
+pub fn number_from_bytes(bytes: &[u8; 32]) -> BigInt<4> {
     let limbs = bytes.as_chunks().0;
-    Fr::from_bigint(BigInt(std::array::from_fn(|i| u64::from_le_bytes(limbs[i]))))
+    BigInt(std::array::from_fn(|i| u64::from_le_bytes(limbs[i])))
 }
 
 pub fn scalar_to_bytes(scalar: Fr) -> [u8; 32] {

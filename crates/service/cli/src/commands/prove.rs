@@ -41,7 +41,8 @@ pub fn run(args: Args, output: Output) -> Result<Outcome> {
     let keys = Keys::open(&args.keys)
         .with_context(|| format!("cannot read the keys in {}", args.keys.display()))?;
     let open = |path: &PathBuf| {
-        Witness::open(path).with_context(|| format!("cannot read {}", path.display()))
+        let checked = Witness::open(path).and_then(|it| it.check_values().and(Ok(it)));
+        checked.with_context(|| format!("cannot read {}", path.display()))
     };
     let witnesses = args.witness.iter().map(open).collect::<Result<Vec<_>>>()?;
     let (layout, largest) = keys.layout(witnesses.len())?;

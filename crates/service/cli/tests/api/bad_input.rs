@@ -27,9 +27,15 @@ async fn a_wrong_witness_fails_alike_every_way_until_it_is_replaced() {
     let (mut broken, mut unreduced) = (service.witness_bytes(0), service.witness_bytes(0));
     broken[value_at(303)] ^= 1;
     unreduced[value_at(303)..value_at(304)].fill(0xff);
+    // Reduced, it would be the true statement.
+    let (mut public, first) = (service.witness_bytes(0), value_at(1)..value_at(2));
+    let mut beyond = Fr::from_le_bytes_mod_order(&public[first.clone()]).into_bigint();
+    beyond.add_with_carry(&Fr::MODULUS);
+    public[first].copy_from_slice(&beyond.to_bytes_le());
     let cases = [
         (broken, FailureCode::UnsatisfiedWitness, "gate 300"),
         (unreduced, FailureCode::MalformedWitness, "value 303"),
+        (public.clone(), FailureCode::MalformedWitness, "value 1 "),
     ];
     for (tries, (bytes, expected, reason)) in (1..).zip(cases) {
         let file = service.file("bad.wtns", &bytes);
@@ -46,6 +52,10 @@ async fn a_wrong_witness_fails_alike_every_way_until_it_is_replaced() {
     }
     service.submit(0, 0).await.unwrap();
     service.proved(0, 0).await;
+    let file = service.file("bad.wtns", &public);
+    let submit = |batch| service.alice.submit(service.circuit, batch, &file, Default::default());
+    assert_eq!(code(submit(0).await), ErrorCode::Conflict);
+    assert_eq!(submit(1).await.unwrap().state, JobState::Failed);
     nobody_is_blamed(&service).await;
 }
 
@@ -70,14 +80,42 @@ async fn a_tenant_that_slices_dishonestly_fails_its_own_job() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue")]
 async fn a_public_value_that_is_not_below_the_modulus_gives_a_failed_job() {
     let service = Service::start(Shape { workers: 0, ..SMALL }).await;
     let mut bytes = service.witness_bytes(0);
     bytes[value_at(1)..value_at(2)].fill(0xff);
     let whole = format!("PUT /v1/batches/0/witness?circuit={}", service.circuit);
-    let answer = service.call("alice", &whole, bytes).await;
-    assert!(answer.status == 200, "known issue: {}", answer.text());
+    let job = service.call("alice", &whole, bytes).await.ok();
+    assert_eq!(job["failure"]["code"], "malformed_witness");
+}
+
+#[tokio::test]
+async fn so_does_one_that_no_gate_reads_and_the_first_wrong_witness_is_named() {
+    let service = Service::start(Shape { workers: 0, ..SMALL }).await;
+    // Its header is given one more wire, which is in no constraint.
+    let mut sum = r1cs(40, 0);
+    sum[60] += 1;
+    let file = service.file("sum.r1cs", &sum);
+    let circuit = service.alice.register(&file, Some(16), |_| {}).await.unwrap().id;
+    let witness = |total: u64, unread: u8| {
+        let values = [vec![Fr::from(total)], vec![Fr::from(1); 41]].concat();
+        let mut bytes = Witness::from_values(&values).to_bytes();
+        bytes[value_at(42)..].fill(unread);
+        service.file(&format!("{total}-{unread}.wtns"), &bytes)
+    };
+    let (good, broken, unreduced) = (witness(40, 0), witness(41, 0), witness(40, 0xff));
+    let mut batches = 0..;
+    for (files, expected) in [
+        (vec![&unreduced], "value 42 of the witness is not below"),
+        (vec![&good, &unreduced, &broken], "witness 1: value 42 "),
+        (vec![&good, &broken, &unreduced], "witness 1 does not satisfy"),
+    ] {
+        for (slicing, batch) in Slicing::ALL.into_iter().zip(&mut batches) {
+            let sent = service.alice.submit_all(circuit, batch, &files, by(slicing)).await;
+            let reason = sent.unwrap().job.failure.expect("it has failed").reason;
+            assert!(reason.starts_with(expected), "{reason}");
+        }
+    }
 }
 
 #[tokio::test]
@@ -121,8 +159,8 @@ async fn what_is_not_a_witness_for_the_circuit_makes_no_job() {
 #[tokio::test]
 async fn malformed_requests_and_circuits_get_a_code() {
     let service = Service::start(Shape { workers: 0, flags: "--max-circuit-mib 1", ..SMALL }).await;
-    let unreduced =
-        json!({ "batch": 0, "circuit": service.circuit, "public": [Fr::MODULUS.to_string(), "1"] });
+    let no_value =
+        json!({ "batch": 0, "circuit": service.circuit, "public": ["9".repeat(78), "1"] });
     for (request, body, refusal) in [
         ("GET /v1/nothing", String::new(), "404 not_found"),
         ("DELETE /v1/batches", String::new(), "405 bad_request"),
@@ -130,7 +168,7 @@ async fn malformed_requests_and_circuits_get_a_code() {
         ("GET /v1/batches/0?wait_ms=soon", String::new(), "400 bad_request"),
         ("POST /v1/batches/18446744073709551615/skip", String::new(), "429 queue_full"),
         ("POST /v1/uploads", "{".into(), "400 bad_request"),
-        ("POST /v1/uploads", unreduced.to_string(), "400 bad_request"),
+        ("POST /v1/uploads", no_value.to_string(), "400 bad_request"),
         ("POST /v1/uploads", " ".repeat(17 << 20), "413 too_large"),
         ("POST /v1/circuits", " ".repeat(2 << 20), "413 too_large"),
         ("POST /v1/circuits?chunk_size=3", String::new(), "400 bad_request"),

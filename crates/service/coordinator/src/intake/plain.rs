@@ -7,15 +7,18 @@ use std::sync::Arc;
 
 use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt, future::ready, stream};
 use shardproof_circuit::{Digest, Witness};
-use shardproof_protocol::api::{ApiError, ErrorCode, Flaw, JobStatus, SlicedWitness, Submission};
+use shardproof_protocol::api::{
+    ApiError, ErrorCode, Flaw, JobStatus, NewUpload, SlicedWitness, Submission,
+};
 use shardproof_prover::{CutKey, Shard};
-use shardproof_slicing::{Cutting, Stop, blocking, public_inputs};
-use shardproof_verifier::Fr;
+use shardproof_slicing::{Cutting, Stop, blocking, first_unreduced, public_inputs};
+use shardproof_verifier::{Fr, parse_public};
 use tokio::sync::{Mutex, watch};
 
 use super::allowance::CARRIED_BYTES;
 use super::spool::{Kind, Spool, disk_error};
 use super::submission::pushed_out;
+use super::unstated::Unstated;
 use super::upload::{STORES_AT_ONCE, Upload};
 use super::{Incoming, Intake, bad_request, discard, sources, store_error};
 use crate::{leader::Opened, ledger::UploadInfo, records::Statement};
@@ -57,12 +60,27 @@ fn all_bytes(upload: &Upload) -> u64 {
     start_of(&upload.key, upload.witnesses)
 }
 
-fn public_in(key: &CutKey, head: bytes::Bytes) -> Result<Vec<Fr>, ApiError> {
+fn public_in(key: &CutKey, head: bytes::Bytes) -> Result<Vec<String>, ApiError> {
     Witness::from_start(head).and_then(|start| public_inputs(key, &start)).map_err(bad_request)
 }
 
 fn public_of(key: &CutKey, spool: &Spool, witness: u8) -> Result<Vec<Fr>, ApiError> {
-    public_in(key, spool.read(start_of(key, witness), head_bytes(key)).map_err(disk_error)?)
+    let head = spool.read(start_of(key, witness), head_bytes(key)).map_err(disk_error)?;
+    parse_public(&public_in(key, head)?).map_err(bad_request)
+}
+
+fn cut_off(at: u64, expected: u64) -> ApiError {
+    bad_request(format!("the witness is cut off at {at} of {expected} bytes"))
+}
+
+/// Reads a body only to see that it has a whole witness's length.
+async fn check_whole(key: &CutKey, mut body: Incoming) -> Result<(), ApiError> {
+    let (expected, mut bytes) = (start_of(key, 1), 0);
+    body.limit_as(expected, "this batch", ErrorCode::BadRequest)?;
+    while let Some(piece) = body.next().await? {
+        bytes += piece.len() as u64;
+    }
+    (bytes == expected).then_some(()).ok_or_else(|| cut_off(bytes, expected))
 }
 
 fn witness_in(key: &CutKey, spool: &Spool, witness: u8) -> Result<Witness, ApiError> {
@@ -110,8 +128,14 @@ impl Intake {
         let key = leader.circuit(tenant, circuit).await?;
         let head = body.take(head_bytes(&key) as usize).await?;
         let public = public_in(&key, head.clone())?;
-        let statement = Statement::new(circuit, 1, &public);
         body.put_back(head);
+        let new = NewUpload { batch, circuit, witnesses: 1, public, deadline_s };
+        if let Some(unstated) = Unstated::if_unreduced(&new, &key) {
+            check_whole(&key, body).await?;
+            return self.fail_unstated(&leader, tenant, key, unstated).await;
+        }
+        let public = parse_public(&new.public).map_err(bad_request)?;
+        let statement = Statement::new(circuit, 1, &public);
         let info = UploadInfo { batch, statement, key };
         let id = match self.open_under(&leader, tenant, &info, public, deadline_s).await? {
             Opened::Job(job) => return Ok(*job),
@@ -125,10 +149,7 @@ impl Intake {
         discard(&self.node, upload);
         match appended.map_err(pushed_out)? {
             Submission::Job(job) => Ok(job),
-            Submission::Upload(status) => Err(bad_request(format!(
-                "the witness is cut off at {} of {expected} bytes",
-                status.offset
-            ))),
+            Submission::Upload(status) => Err(cut_off(status.offset, expected)),
         }
     }
 
@@ -261,21 +282,23 @@ impl Intake {
         }
         let public = (0..upload.witnesses).map(|witness| public_of(key, spool, witness));
         let public = public.collect::<Result<Vec<_>, _>>()?.concat();
-        let witness = match slicing.flaw.clone() {
+        let sliced = (0..upload.witnesses).take_while(|&witness| witness <= slicing.witness);
+        let sliced = sliced.map(|witness| witness_in(key, spool, witness));
+        let unreduced = first_unreduced(sliced.collect::<Result<_, _>>()?).await;
+        let witness = match unreduced.or(slicing.flaw.clone().map(|it| (slicing.witness, it))) {
             None => SlicedWitness::Slices(upload.stored()),
-            Some(flaw) => {
+            Some((witness, flaw)) => {
                 let sources = |chunk| {
                     let (blobs, circuit, key) = (upload.blobs.clone(), upload.circuit, key.clone());
                     async move { sources::of_chunk(&blobs, circuit, &key, chunk).await }
                 };
-                let (wrong, shard) =
-                    (witness_in(key, spool, slicing.witness)?, |at| shard(upload, at));
+                let (wrong, shard) = (witness_in(key, spool, witness)?, |at| shard(upload, at));
                 let flaw = upload
                     .allowance
                     .slicer
                     .first_flaw(key.clone(), wrong, flaw, shard, sources)
                     .await?;
-                SlicedWitness::Bad { digest: spool.digest(), witness: slicing.witness, flaw }
+                SlicedWitness::Bad { digest: spool.digest(), witness, flaw }
             }
         };
         Ok(Some((public, witness)))
