@@ -22,4 +22,4 @@ No rule can do better. Take any time after which it calls the blob damaged: a so
 The leader now waits ten seconds for the keys, begins without the rest, and goes on reading those. Their live jobs wait, and go on from their journals when the key comes, or fail if it turns out to be lost. Other tenants notice nothing.
 Meanwhile the tenant's calls about that circuit, and its list of circuits, are `unavailable`, and none of its records is archived. Nor can it add a circuit, since only the key says how much of its quota is taken: an independent review found that missing. That circuit's witnesses count meanwhile only by what this term stores. Registering the circuit again writes both copies anew. With another `--chunk-size` that is `unavailable` too, and the message says to leave the size out.
 The test is `a_cut_key_that_is_slow_to_fail_holds_up_only_its_own_jobs_and_fails_none`, in `api/full_stores.rs`.
-A leader still needs the archived pages of verdicts before it serves, since they say who is banned.
+[Nor does a page of verdicts](bug-slow-page-of-verdicts.md).

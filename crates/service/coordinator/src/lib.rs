@@ -38,13 +38,14 @@ mod sockets;
 pub mod spec;
 mod step_down;
 pub mod time;
+mod verdict_pages;
 mod workshop;
 
 pub use self::{
     backup::{Copied, back_up},
     core::Policy,
     driver::recover,
-    leader::{Leader, Session, Witness},
+    leader::{Leader, Opened, Session, Witness},
     node::Node,
     opening::worth,
     restore::{Restore, Restored},

@@ -15,9 +15,11 @@ use crate::{
     time::Time,
 };
 
+/// What the opening of an upload comes to.
 pub enum Opened {
     /// The statement is known, so the job is acknowledged and no witness is needed.
     Job(Box<JobStatus>),
+    /// The witness is to be sent under this id.
     Upload(Id),
 }
 

@@ -2,14 +2,14 @@
 
 use shardproof_accountable::{Computed, Outcome, Verdict};
 use shardproof_circuit::Digest;
-use shardproof_protocol::{Id, JobName, api::VerdictSummary};
+use shardproof_protocol::{Address, Id, JobName, api::VerdictSummary};
 use shardproof_store::{MAX_WRITES, Write};
 
 use super::{
     Event, Proving,
     tasks::{Task, Work},
 };
-use crate::records::{Shelf, VerdictRecord, encode, key, put};
+use crate::records::{Convict, Shelf, VerdictRecord, Verdicts, encode, key};
 
 /// A verdict whose evidence is durable.
 pub struct Conviction {
@@ -81,16 +81,45 @@ impl Proving {
         self.verdicts.sound.range(from..).take(limit).map(|(_, verdict)| verdict.into()).collect()
     }
 
-    /// The oldest verdicts of the metadata store, if they fill a page.
+    pub(crate) fn verdict_feed(&self) -> &Verdicts {
+        &self.verdicts
+    }
+
+    pub(crate) fn is_convict(&self, worker: Address) -> bool {
+        self.convicts.contains(&worker)
+    }
+
+    /// Takes a page that was read after the term began. Returns its convicts, none of whom has been
+    /// let in meanwhile.
+    pub(crate) fn page_read(&mut self, page: u64, bytes: &[u8], is_given_up: bool) -> Vec<Convict> {
+        let convicts = self.verdicts.page_read(page, bytes, is_given_up);
+        self.convicts.extend(convicts.iter().copied().map(Convict::worker));
+        self.record_filter();
+        convicts
+    }
+
+    /// Commits the filter of convicts, if the stored one lacks any.
+    pub(crate) fn record_filter(&mut self) {
+        if self.verdicts.refresh_filter() {
+            self.emit(Event::Commit(vec![self.verdicts.count_record()]));
+        }
+    }
+
+    /// The oldest verdicts of the metadata store, if they fill a page. They stay until the runs that
+    /// began before them have their receipts, so a leader that cannot read the page pays no convict.
     pub fn verdict_shelf(&self) -> Option<Shelf> {
-        self.verdicts.shelf()
+        let earlier = self.verdicts.runs_before_next_page(|| self.journals())?;
+        let is_paid = |run| !self.journals.contains_key(run) || self.audits.unsolved.contains(run);
+        earlier.iter().all(is_paid).then(|| self.verdicts.shelf())
     }
 
     /// That page is in the archive. Verdicts that do not fit in the first commit follow it, or are
     /// deleted by the next leader.
     pub fn verdicts_archived(&mut self, page: u64) {
-        let mut writes = vec![put(key::verdict_page_count(), &(page + 1))];
-        writes.extend(self.verdicts.archived(page).into_iter().map(Write::Delete));
+        let archived = self.verdicts.archived(page);
+        self.verdicts.refresh_filter();
+        let mut writes = vec![self.verdicts.count_record()];
+        writes.extend(archived.into_iter().map(Write::Delete));
         self.events.extend(writes.chunks(MAX_WRITES).map(|writes| Event::Commit(writes.to_vec())));
     }
 }

@@ -171,7 +171,7 @@ impl Records {
             }
             ["doubt", _] => drop(self.proving.doubts.insert(key.into(), decode(value)?)),
             ["verdict", ..] => self.proving.verdicts.add(key, value)?,
-            ["verdict-page-count"] => self.proving.verdicts.pages = decode(value)?,
+            ["verdict-page-count"] => self.proving.verdicts.add_count(value)?,
             ["receipt", number] => {
                 self.proving.receipts.insert(number.parse()?, decode(value)?);
             }

@@ -114,13 +114,17 @@ impl Sealed {
         let unmarked = match failure {
             None => None,
             Some(why @ Error::Unavailable(_)) => {
-                let progress = self.progress();
-                let keys = Vec::from_iter(progress.unmarked.range(keys).map(|it| it.0.clone()));
+                let keys = self.unmarked(keys);
                 (!keys.is_empty()).then_some(Unmarked { keys, why })
             }
             Some(end) => return Err(end),
         };
         self.check_lease(now).await.and(Ok(unmarked))
+    }
+
+    /// Those of these records that no mark holds as they are now, in order. It does not wait.
+    pub fn unmarked(&self, keys: RangeInclusive<String>) -> Vec<String> {
+        self.progress().unmarked.range(keys).map(|(key, _)| key.clone()).collect()
     }
 
     /// The records as a restore would find them now, unless the latest mark cannot be read.

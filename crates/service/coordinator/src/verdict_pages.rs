@@ -1,0 +1,78 @@
+//! A new leader reads every archived page of verdicts. One that the store is slow to give, or to
+//! refuse, holds up only the calls and the workers that it may concern. The term begins, and the page
+//! is read beside it.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::BoxFuture;
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
+use shardproof_store::Error;
+use tokio::sync::Semaphore;
+use tokio::time::{sleep, timeout};
+
+use crate::Workshop;
+use crate::backup::contents::given_up;
+use crate::core::Core;
+use crate::records::{Verdicts, key, verdict_page_blob};
+
+/// For all pages together, before the term begins without the rest.
+const PATIENCE: Duration = Duration::from_secs(3);
+const READS_AT_ONCE: usize = 16;
+const BETWEEN_TRIES: Duration = Duration::from_secs(1);
+
+/// What the store has said of a page.
+pub struct Page {
+    number: u64,
+    /// Empty if it is lost.
+    bytes: Vec<u8>,
+    is_given_up: bool,
+}
+
+/// Reads that end once their page is given, or is known to be lost.
+pub type Reads = FuturesUnordered<BoxFuture<'static, Page>>;
+
+/// Adds the pages that are read in good time to `verdicts`, and returns the reads of the others.
+pub async fn read_all(shop: &Workshop, verdicts: &mut Verdicts) -> Reads {
+    verdicts.expect_pages();
+    let turns = Arc::new(Semaphore::new(READS_AT_ONCE));
+    let begin = |&number: &u64| insist(shop.clone(), turns.clone(), number).boxed();
+    let mut reads: Reads = verdicts.unread.iter().map(begin).collect();
+    let all = async {
+        while let Some(Page { number, bytes, is_given_up }) = reads.next().await {
+            verdicts.page_read(number, &bytes, is_given_up);
+        }
+    };
+    drop(timeout(PATIENCE, all).await);
+    reads
+}
+
+async fn insist(shop: Workshop, turns: Arc<Semaphore>, number: u64) -> Page {
+    loop {
+        let turn = turns.acquire().await;
+        match read(&shop, number).await {
+            Ok(page) => return page,
+            Err(why) => tracing::error!("{} cannot be read yet: {why}", verdict_page_blob(number)),
+        }
+        drop(turn);
+        sleep(BETWEEN_TRIES).await;
+    }
+}
+
+async fn read(shop: &Workshop, number: u64) -> Result<Page, Error> {
+    let (bytes, given_up) = match shop.archive.get(&key::verdict_page(number)).await {
+        Err(error) if error.is_loss() => (Vec::new(), given_up(&shop.blobs).await?),
+        bytes => (bytes?, BTreeSet::new()),
+    };
+    Ok(Page { number, bytes, is_given_up: given_up.contains(&verdict_page_blob(number)) })
+}
+
+impl Page {
+    /// Tells a core that began without it.
+    pub fn tell(&self, core: &mut Core) {
+        let convicts = core.proving(|it| it.page_read(self.number, &self.bytes, self.is_given_up));
+        core.fleet(|fleet| convicts.into_iter().for_each(|convict| fleet.ban(convict)));
+    }
+}

@@ -1,0 +1,6 @@
+//! A real leader in virtual time, on a bucket whose requests the test holds up or refuses.
+
+mod bans;
+mod bucket;
+mod rig;
+mod verdict_pages;
