@@ -147,7 +147,7 @@ fn json() {
     let job = JobName { tenant: receipt.tenant.clone(), batch: receipt.batch, run: RUN };
     let said =
         [Says::Accepted(vec![Accepted(0, 0, 1)]), Says::Payslip(Payslip::of(&receipt, address))];
-    let note = |says| Note { worker: address, job: job.clone(), says };
+    let note = |says| Note { worker: address, job: job.clone(), says, terms: None };
     let claim = said.map(|says| SignedNote::sign(&Identity::from_seed([77; 32]), note(says)));
     seed("json", serde_json::to_vec(&claim).unwrap());
     notes(&claim);

@@ -134,6 +134,7 @@ mod tests {
         let record = |run| RunRecord {
             tenant: "alice".into(),
             batch: 0,
+            first_receipt: 0,
             inputs: RunInputs {
                 circuit: Default::default(),
                 cut: Default::default(),

@@ -4,9 +4,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
+use shardproof_circuit::Digest;
 
 use crate::api::Credit;
-use crate::{Accepted, Address, Id, JobName, Note, Payslip, Says};
+use crate::{Accepted, Address, Closed, Id, JobName, Note, Payslip, Says, Terms};
+
+/// The `previous` of each receipt that a market holds, by its digest.
+pub type Chain = BTreeMap<Digest, Option<Digest>>;
 
 /// All that a worker was told of one run.
 #[derive(Clone, Debug)]
@@ -17,6 +21,10 @@ pub struct Promised {
     pub accepted: BTreeSet<Accepted>,
     /// In the order in which they came. They differ only after a restore from a backup, or a lie.
     pub payslips: Vec<Payslip>,
+    /// Each time that the service said that it has no journal of the run.
+    pub closed: Vec<Closed>,
+    /// The notes of accepted answers that state terms.
+    on_terms: Vec<(Terms, Vec<Accepted>)>,
 }
 
 /// What a receipt lacks.
@@ -26,7 +34,7 @@ pub struct Shortfall {
     pub receipt: u64,
     /// The chunk and the barrier of each accepted answer that has no line.
     pub missing: Vec<(u32, u32)>,
-    /// Their cost, or what a payslip credits beyond the receipt if that is more.
+    /// Their cost and what the receipt takes off the costs that were promised, or what a payslip credits beyond the receipt if that is more.
     pub cost: u64,
 }
 
@@ -61,18 +69,61 @@ impl Settled {
 }
 
 impl Promised {
+    fn new(job: JobName) -> Self {
+        let (accepted, payslips, closed, on_terms) = Default::default();
+        Self { job, accepted, payslips, closed, on_terms }
+    }
+
     /// Sorts notes by worker and run. The caller has checked their signatures.
     pub fn gather<'a>(notes: impl IntoIterator<Item = &'a Note>) -> BTreeMap<(Address, Id), Self> {
         let mut all = BTreeMap::new();
-        for Note { worker, job, says } in notes {
-            let new = || Self { job: job.clone(), accepted: BTreeSet::new(), payslips: Vec::new() };
-            let promised = all.entry((*worker, job.run)).or_insert_with(new);
+        for Note { worker, job, says, terms } in notes {
+            let promised = all.entry((*worker, job.run)).or_insert_with(|| Self::new(job.clone()));
             match says {
-                Says::Accepted(answers) => promised.accepted.extend(answers),
+                Says::Accepted(answers) => {
+                    promised.accepted.extend(answers);
+                    promised.on_terms.extend(terms.clone().map(|it| (it, answers.clone())));
+                }
                 Says::Payslip(payslip) => promised.payslips.push(payslip.clone()),
+                Says::Closed(closed) => {
+                    promised.closed.push(*closed);
+                    continue;
+                }
             }
+            promised.job.clone_from(job);
         }
+        all.retain(|_, it| !it.accepted.is_empty() || !it.payslips.is_empty());
         all
+    }
+
+    /// The cost of each barrier, as it was stated when answers were accepted.
+    pub fn costs(&self) -> Option<&[u64]> {
+        self.on_terms.first().map(|(terms, _)| &terms.costs[..])
+    }
+
+    /// For a liar, whose accepted answers are owed nothing.
+    pub fn void_accepted(&mut self) {
+        self.accepted.clear();
+        self.on_terms.clear();
+    }
+
+    /// For a run of which `chain` has no receipt. If the chain and the notes show that none will
+    /// come, keeps only the answers of which they show it, and returns a payslip with no lines.
+    pub fn write_off(&mut self, chain: &Chain) -> Option<Payslip> {
+        let lost_by = |closed: &Closed| {
+            let links = std::iter::successors(closed.last, |digest| *chain.get(digest)?);
+            let held = links.take(chain.len()).take_while(|it| chain.contains_key(it)).count();
+            let lost = self.on_terms.iter().filter(|(Terms { stamp, first_receipt, .. }, _)| {
+                stamp.deployment == closed.stamp.deployment
+                    && stamp.at < closed.stamp.at
+                    && closed.receipts.saturating_sub(*first_receipt) <= held as u64
+            });
+            (closed.receipts, BTreeSet::from_iter(lost.flat_map(|it| &it.1).copied()))
+        };
+        let most = self.closed.iter().map(lost_by).max_by_key(|(_, lost)| lost.len());
+        let (receipt, lost) = most.filter(|(_, lost)| !lost.is_empty())?;
+        self.accepted = lost;
+        Some(Payslip { receipt, proved: false, costs: self.costs()?.to_vec(), lines: Vec::new() })
     }
 
     /// `paid` is the worker's part of the run's receipt. Any line but `late` accounts for an answer.
@@ -96,7 +147,10 @@ impl Promised {
             measures.map(|(told, paid)| told.saturating_sub(paid.max(advance)))
         };
         let missing = self.missing(paid, later);
-        let cost = paid.cost(missing.iter().map(|it| it.1));
+        let costs = self.costs().unwrap_or(&paid.costs).to_vec();
+        let as_promised = Payslip { costs, ..paid.clone() };
+        let discount = as_promised.earned().saturating_sub(paid.earned());
+        let cost = as_promised.cost(missing.iter().map(|it| it.1)).saturating_add(discount);
         let cost = cost.saturating_sub(advance.saturating_sub(paid.earned()));
         let cost = self.payslips.iter().flat_map(beyond).fold(cost, u64::max);
         let cost = cost.saturating_sub(sum(false));
@@ -148,6 +202,7 @@ fn worth(payslip: &Payslip) -> [u64; 3] {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::Stamp;
 
     fn payslip(lines: &[(u32, u32, Credit)]) -> Payslip {
         Payslip { receipt: 0, proved: true, costs: vec![100, 10], lines: lines.to_vec() }
@@ -155,8 +210,12 @@ mod tests {
 
     fn shortfall(told: &[Says], paid: &[(u32, u32, Credit)]) -> Option<(Vec<(u32, u32)>, u64)> {
         let job = JobName { tenant: "north".into(), batch: 0, run: Id::default() };
-        let note =
-            |says: &Says| Note { worker: Address::default(), job: job.clone(), says: says.clone() };
+        let note = |says: &Says| Note {
+            worker: Address::default(),
+            job: job.clone(),
+            says: says.clone(),
+            terms: None,
+        };
         let (_, promised) = Promised::gather(&Vec::from_iter(told.iter().map(note))).pop_first()?;
         promised.shortfall(&payslip(paid)).map(|it| (it.missing, it.cost))
     }
@@ -183,7 +242,11 @@ mod tests {
 
     fn promised(accepted: &[Accepted], payslips: &[Payslip]) -> Promised {
         let job = JobName { tenant: "north".into(), batch: 0, run: Id::default() };
-        Promised { job, accepted: accepted.iter().copied().collect(), payslips: payslips.into() }
+        Promised {
+            accepted: accepted.iter().copied().collect(),
+            payslips: payslips.into(),
+            ..Promised::new(job)
+        }
     }
 
     #[test]
@@ -196,6 +259,41 @@ mod tests {
             let by_receipt = promised(&accepted, &[]).shortfall_after(&first, &other, &none);
             let by_payslip = promised(&accepted, &other).shortfall(&first);
             assert_eq!([by_receipt, by_payslip].map(|it| it.map(|it| it.cost)), [owed; 2]);
+        }
+    }
+
+    /// One answer, accepted at time 50 in a run that began when the feed had 3 receipts.
+    fn on_terms() -> Promised {
+        let (answers, stamp) = (vec![Accepted(5, 1, 1)], Stamp { at: 50, ..Stamp::default() });
+        let terms = Terms { stamp, first_receipt: 3, costs: vec![100, 30] };
+        Promised { on_terms: vec![(terms, answers.clone())], ..promised(&answers, &[]) }
+    }
+
+    #[test]
+    fn a_receipt_may_not_state_lower_costs_than_an_answer_was_accepted_at() {
+        let short = |credit| on_terms().shortfall(&payslip(&[(5, 1, credit)])).map(|it| it.cost);
+        assert_eq!([Credit::Used, Credit::Forfeited].map(short), [Some(20), None]);
+    }
+
+    #[test]
+    fn a_run_is_lost_only_if_it_was_closed_later_and_the_market_has_every_receipt_between() {
+        let digest = |number| Digest([number; 32]);
+        let is_lost = |closed, held: &[u8]| {
+            let chain = held.iter().map(|&it| (digest(it), Some(digest(it - 1)))).collect();
+            Promised { closed: vec![closed], ..on_terms() }.write_off(&chain).is_some()
+        };
+        let stamp = Stamp { at: 51, ..Stamp::default() };
+        let closed = Closed { stamp, receipts: 6, last: Some(digest(5)) };
+        assert!(is_lost(closed, &[3, 4, 5]));
+        assert!(is_lost(Closed { receipts: 2, last: Some(digest(1)), ..closed }, &[]));
+        for held in [[4, 5], [3, 5], [3, 4]] {
+            assert!(!is_lost(closed, &held), "the one that it lacks may be the run's");
+        }
+        let of_another_branch = Closed { last: Some(digest(9)), ..closed };
+        let earlier = Closed { stamp: Stamp { at: 50, ..stamp }, ..closed };
+        let elsewhere = Closed { stamp: Stamp { deployment: Id([1; 16]), ..stamp }, ..closed };
+        for closed in [of_another_branch, earlier, elsewhere] {
+            assert!(!is_lost(closed, &[3, 4, 5]), "{closed:?}");
         }
     }
 

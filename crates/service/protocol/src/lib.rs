@@ -14,10 +14,10 @@ mod version;
 pub mod wire;
 
 pub use admission::{Admission, Admitted, Binding, Login, NotAdmitted, Ticket};
-pub use claim::{Promised, Settled, Shortfall};
+pub use claim::{Chain, Promised, Settled, Shortfall};
 pub use key_file::{KeyError, KeyFile};
 pub use latest_mark::{LatestMark, MARK_HEADER};
-pub use note::{Accepted, Note, Payslip, Says, SignedNote};
+pub use note::{Accepted, Closed, Note, Payslip, Says, SignedNote, Stamp, Terms};
 pub use receipt::SignedReceipt;
 pub use session::{Dropped, Hello, Order, Report, Source};
 pub use shardproof_accountable::{

@@ -6,7 +6,7 @@ use shardproof_circuit::Digest;
 
 use crate::api::{Credit, Receipt};
 use crate::receipt::canonical;
-use crate::{Address, Identity, JobName, Signature};
+use crate::{Address, Id, Identity, JobName, Signature};
 
 /// A statement about one worker's part in one run.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -17,6 +17,40 @@ pub struct Note {
     pub job: JobName,
     /// What is stated.
     pub says: Says,
+    /// With accepted answers. Earlier versions stated none.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub terms: Option<Terms>,
+}
+
+/// What a claim for accepted answers needs, if their run never gets a receipt.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Terms {
+    /// When the answers were accepted, and by which deployment.
+    pub stamp: Stamp,
+    /// The length of the feed when the run began. Its receipt has no lower number, even after a restore.
+    pub first_receipt: u64,
+    /// The [cost](Receipt::cost) of each barrier.
+    pub costs: Vec<u64>,
+}
+
+/// Where and when a note was written.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Stamp {
+    /// Deployments may share a key, and know nothing of each other's runs.
+    pub deployment: Id,
+    /// In milliseconds since 1970.
+    pub at: u64,
+}
+
+/// The service has no journal of the run. So if these receipts have none of it, none will come.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Closed {
+    /// It says nothing of answers that are accepted later, as another restore may revive the run.
+    pub stamp: Stamp,
+    /// The length of the feed.
+    pub receipts: u64,
+    /// The digest of its last receipt.
+    pub last: Option<Digest>,
 }
 
 /// The kinds of note.
@@ -27,6 +61,8 @@ pub enum Says {
     Accepted(Vec<Accepted>),
     /// The run has its receipt.
     Payslip(Payslip),
+    /// The run is over or lost. The service then knows only its id, so the note names no tenant.
+    Closed(Closed),
 }
 
 /// A chunk, a barrier, and the first four bytes of the request's digest. Those tell apart the
@@ -36,8 +72,13 @@ pub struct Accepted(pub u32, pub u32, pub u32);
 
 impl Accepted {
     /// The answer to this request.
-    pub fn new(chunk: u32, barrier: u32, Digest([a, b, c, d, ..]): Digest) -> Self {
-        Self(chunk, barrier, u32::from_be_bytes([a, b, c, d]))
+    pub fn new(chunk: u32, barrier: u32, request: Digest) -> Self {
+        Self(chunk, barrier, Self::name(request))
+    }
+
+    /// How a note names this request.
+    pub fn name(Digest([a, b, c, d, ..]): Digest) -> u32 {
+        u32::from_be_bytes([a, b, c, d])
     }
 }
 

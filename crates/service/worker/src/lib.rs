@@ -15,6 +15,6 @@ mod task;
 
 pub use crate::core::{Core, Limits};
 pub use logic::{Action, Event, Item, Logic};
-pub use record::{Entry, RECORD_FILE, read_record};
+pub use record::{Answered, Entry, RECORD_FILE, read_record};
 pub use shell::{Config, Departure, IDENTITY_FILE, run, run_process};
 pub use task::{Computed, Task, Work};

@@ -2,13 +2,14 @@
 //!
 //! The worker checks nothing that it writes here. `shardproof earnings` does.
 
+use std::collections::{BTreeMap, VecDeque};
 use std::fs::{self, File};
 use std::io::{self, BufRead, BufReader, Seek, SeekFrom, Write};
 use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
-use shardproof_protocol::wire::pb::{Cursor, Mail};
-use shardproof_protocol::{Id, SignedNote};
+use shardproof_protocol::wire::pb::{Cursor, Inquiry, Mail};
+use shardproof_protocol::{Id, Note, Says, SignedNote};
 
 /// The record's name in a worker's folder.
 pub const RECORD_FILE: &str = "earnings.jsonl";
@@ -16,6 +17,10 @@ pub const RECORD_FILE: &str = "earnings.jsonl";
 const PLACE_FILE: &str = "earnings-place";
 /// Earlier versions kept that in the record, and it is looked for in so much of its end.
 const TAIL_BYTES: u64 = 1 << 20;
+/// The runs that have accepted answers and no payslip. Each new session asks whether they are lost.
+const AWAITED_FILE: &str = "earnings-awaited";
+/// Beyond so many, the oldest is no longer asked about.
+const MOST_AWAITED: usize = 1024;
 
 /// One line of the record.
 #[derive(Serialize, Deserialize)]
@@ -23,11 +28,18 @@ const TAIL_BYTES: u64 = 1 << 20;
 pub enum Entry {
     /// From a coordinator.
     Note(Box<SignedNote>),
-    /// By the worker's own count, it has computed so many more answers.
+    /// The worker's own list of what it has computed for a run.
+    Answered(Id, Vec<Answered>),
+    /// It has computed so many more answers. Only earlier versions wrote it.
     Computed(u64),
     /// It has been sent its payslips of all earlier receipts. Only earlier versions wrote it.
     NextReceipt(u64),
 }
+
+/// A chunk, the request [as notes name it](shardproof_protocol::Accepted::name), and what the worker
+/// reckons that the step costs, by the formula of receipts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Answered(pub u32, pub u32, pub u64);
 
 /// The entries of a record, from so many bytes before its end. A line that a crash cut short is left out.
 pub fn read_record(path: &Path, bytes: u64) -> io::Result<Vec<Entry>> {
@@ -42,7 +54,9 @@ pub(crate) struct Record {
     path: PathBuf,
     pub place: Cursor,
     /// Answers that are not in the file yet.
-    pub computed: u64,
+    answered: BTreeMap<Id, Vec<Answered>>,
+    /// Oldest first, each with the history in which it was said to be closed.
+    awaited: VecDeque<(Id, Option<Id>)>,
     /// The file may end in half a line.
     may_be_torn: bool,
 }
@@ -58,25 +72,60 @@ impl Record {
         let place = fs::read(dir.join(PLACE_FILE)).ok();
         let place = place.and_then(|place| serde_json::from_slice(&place).ok());
         let (next_receipt, history) = place.unwrap_or_else(in_record);
-        let place = Cursor { next_receipt, history };
-        let record = Self { may_be_torn: path.exists(), path, place, computed: 0 };
+        let place = Cursor { next_receipt, history, keeps_terms: true };
+        let awaited = fs::read(dir.join(AWAITED_FILE)).unwrap_or_default();
+        let awaited = serde_json::from_slice(&awaited).unwrap_or_default();
+        let record =
+            Self { may_be_torn: path.exists(), path, place, answered: BTreeMap::new(), awaited };
         record.save_place();
         record
     }
 
+    /// It is written with the next mail.
+    pub fn answered(&mut self, run: Id, answer: Answered) {
+        self.answered.entry(run).or_default().push(answer);
+    }
+
+    /// What to ask a new leader, the latest run first.
+    pub fn inquiries(&self) -> Vec<Inquiry> {
+        let inquiry = |(run, history): &(Id, Option<Id>)| Inquiry {
+            run: run.0.to_vec(),
+            history: history.map(|it| it.0.to_vec()).unwrap_or_default(),
+        };
+        self.awaited.iter().rev().map(inquiry).collect()
+    }
+
     /// The file is opened each time, so that its owner can move it away.
     pub fn add(&mut self, Mail { notes, next_receipt, history }: Mail) {
-        let notes =
-            notes.iter().filter_map(|note| serde_json::from_str(note).ok()).map(Entry::Note);
-        let computed = (self.computed > 0).then_some(Entry::Computed(self.computed));
-        if let Err(error) = self.append(notes.chain(computed)) {
+        let notes: Vec<Box<SignedNote>> =
+            notes.iter().filter_map(|note| serde_json::from_str(note).ok()).collect();
+        self.track(notes.iter().map(|it| &it.note), history[..].try_into().ok().map(Id));
+        let answered = std::mem::take(&mut self.answered).into_iter();
+        let answered = answered.map(|(run, answers)| Entry::Answered(run, answers));
+        if let Err(error) = self.append(answered.chain(notes.into_iter().map(Entry::Note))) {
             return tracing::warn!(%error, "cannot add to {}", self.path.display());
         }
-        self.computed = 0;
-        let place = Cursor { next_receipt, history };
+        let place = Cursor { next_receipt, history, keeps_terms: true };
         if next_receipt.is_some() && place != self.place && place.history.len() <= size_of::<Id>() {
             self.place = place;
             self.save_place();
+        }
+    }
+
+    fn track<'a>(&mut self, notes: impl Iterator<Item = &'a Note>, history: Option<Id>) {
+        let before = self.awaited.clone();
+        for Note { job, says, .. } in notes {
+            match (says, self.awaited.iter().position(|it| it.0 == job.run)) {
+                (Says::Accepted(_), None) => self.awaited.push_back((job.run, None)),
+                (Says::Accepted(_), Some(at)) => self.awaited[at].1 = None,
+                (Says::Closed(_), Some(at)) => self.awaited[at].1 = history,
+                (Says::Payslip(_), Some(at)) => drop(self.awaited.remove(at)),
+                (_, None) => {}
+            }
+        }
+        self.awaited.drain(..self.awaited.len().saturating_sub(MOST_AWAITED));
+        if self.awaited != before {
+            self.save(AWAITED_FILE, &self.awaited);
         }
     }
 
@@ -94,11 +143,15 @@ impl Record {
     }
 
     fn save_place(&self) {
-        let Cursor { next_receipt: Some(next), history } = &self.place else { return };
-        let place = serde_json::to_vec(&(next, &history[..])).expect("it is plain data");
-        let path = self.path.with_file_name(PLACE_FILE);
+        let Cursor { next_receipt: Some(next), history, .. } = &self.place else { return };
+        self.save(PLACE_FILE, &(next, &history[..]));
+    }
+
+    fn save(&self, name: &str, value: &impl Serialize) {
+        let bytes = serde_json::to_vec(value).expect("it is plain data");
+        let path = self.path.with_file_name(name);
         let new = path.with_extension("new");
-        if let Err(error) = fs::write(&new, place).and_then(|()| fs::rename(&new, &path)) {
+        if let Err(error) = fs::write(&new, bytes).and_then(|()| fs::rename(&new, &path)) {
             tracing::warn!(%error, "cannot write {}", path.display());
         }
     }
@@ -114,20 +167,20 @@ mod tests {
         std::fs::write(dir.path().join(RECORD_FILE), "{\"next_receipt\":7}\n{\"next_rec").unwrap();
         let mut record = Record::open(dir.path());
         assert_eq!(record.place.next_receipt, Some(7));
-        record.computed = 9;
+        record.answered(Id::default(), Answered(0, 0, 9));
         record.add(Mail::default());
         let entries = read_record(&record.path, u64::MAX).unwrap();
-        assert!(matches!(entries[..], [Entry::NextReceipt(7), Entry::Computed(9)]));
+        assert!(matches!(entries[..], [Entry::NextReceipt(7), Entry::Answered(..)]));
     }
 
     #[test]
     fn the_place_in_the_feed_stays_when_the_record_is_moved_away() {
         let dir = tempfile::tempdir().unwrap();
         let mut record = Record::open(dir.path());
-        record.computed = 1;
+        record.answered(Id::default(), Answered(0, 0, 1));
         record.add(Mail { notes: Vec::new(), next_receipt: Some(9), history: vec![3; 16] });
         fs::remove_file(&record.path).unwrap();
-        let Cursor { next_receipt, history } = Record::open(dir.path()).place;
+        let Cursor { next_receipt, history, .. } = Record::open(dir.path()).place;
         assert_eq!((next_receipt, &history[..]), (Some(9), &[3; 16][..]));
     }
 }

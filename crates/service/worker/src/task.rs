@@ -6,10 +6,10 @@ use std::sync::Arc;
 use bytes::Bytes;
 use shardproof_circuit::Digest;
 use shardproof_kernels::unless_stopped;
-use shardproof_protocol::{Identity, Reply, Request, Workbench, WrongInput};
+use shardproof_protocol::{Accepted, Id, Identity, Reply, Request, Workbench, WrongInput};
 use shardproof_prover::Answer;
 
-use crate::Item;
+use crate::{Answered, Item};
 
 /// One request to answer.
 pub struct Task {
@@ -46,6 +46,11 @@ impl Computed {
     pub fn request(&self) -> Digest {
         self.0.request
     }
+
+    /// The run and the work, unless the task was stopped or its inputs were refused.
+    pub(crate) fn answered(&self) -> Option<(Id, Answered)> {
+        self.0.answered
+    }
 }
 
 pub(crate) struct Outcome {
@@ -53,6 +58,7 @@ pub(crate) struct Outcome {
     pub bench: Workbench,
     /// `None` if it was stopped.
     pub reply: Option<Result<Reply, WrongInput>>,
+    pub answered: Option<(Id, Answered)>,
 }
 
 impl Task {
@@ -84,8 +90,13 @@ impl Task {
         let answer =
             unless_stopped(|| encode(&mut Work { request: &request, bench: &mut bench, read }));
         let bench = if answer.is_some() { *bench } else { Workbench::default() };
-        let sign = |bytes| Reply::sign(&identity, request.digest(), bytes);
+        let digest = request.digest();
+        let sign = |bytes| Reply::sign(&identity, digest, bytes);
         let reply = answer.map(|answer| answer.map(sign));
-        Computed(Box::new(Outcome { request: request.digest(), bench, reply }))
+        let chunk = bench.chunk.as_ref().filter(|_| matches!(reply, Some(Ok(_))));
+        let cost = chunk.and_then(|chunk| chunk.usual_cost(request.scheme, &request.query));
+        let answered = cost.map(|cost| Answered(request.place.chunk, Accepted::name(digest), cost));
+        let answered = answered.map(|it| (request.job.run, it));
+        Computed(Box::new(Outcome { request: digest, bench, reply, answered }))
     }
 }

@@ -78,6 +78,11 @@ impl Query {
         }
     }
 
+    /// Its kind, and for rounds how many variables are bound before them.
+    pub(crate) fn step_and_bound(&self) -> (Step, usize) {
+        (self.step(), if let Self::Rounds { r, .. } = self { r.len() } else { 0 })
+    }
+
     /// The name of its step, as in the [`Plan`](crate::Plan).
     pub fn name(&self) -> &'static str {
         self.step().name()

@@ -62,8 +62,7 @@ impl Schedule {
 
     /// The barrier at which this schedule asks such a query, if it ever does.
     pub fn barrier_of(&self, scheme: Scheme, query: &Query) -> Option<usize> {
-        let bound = if let Query::Rounds { r, .. } = query { r.len() } else { 0 };
-        self.steps(scheme).position(|planned| planned == (query.step(), bound))
+        self.steps(scheme).position(|planned| planned == query.step_and_bound())
     }
 
     /// Whether chunks of `2^log_chunk` rows would answer every query of this schedule.

@@ -3,15 +3,18 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result};
 use serde::Serialize;
-use shardproof_protocol::{Address, Id, Identity, KeyFile, Promised, Shortfall, api::Credit};
-use shardproof_worker::{Entry, IDENTITY_FILE, RECORD_FILE, read_record};
+use shardproof_protocol::{
+    Accepted, Address, Id, Identity, KeyFile, Promised, Shortfall, api::Credit,
+};
+use shardproof_worker::{Answered, Entry, IDENTITY_FILE, RECORD_FILE, read_record};
 
 use crate::files;
 use crate::output::{Outcome, Output};
 
 /// Show what a worker has earned, from the record in its folder. It works offline.
 ///
-/// Exits with 1 if a payslip lacks work that the service had accepted.
+/// Exits with 1 if a payslip lacks work that the service had accepted, or if notes state a lower cost
+/// for an answer than the step that the worker computed has.
 #[derive(clap::Args)]
 pub struct Args {
     /// The worker's folder.
@@ -40,6 +43,11 @@ struct Earnings {
     /// By the worker's own count.
     computed: u64,
     accepted: usize,
+    /// The cost of the steps that the worker has listed, and of those of them that were accepted.
+    computed_cost: u64,
+    accepted_cost: u64,
+    /// Accepted answers that are not on that list, and so count in neither.
+    unlisted: usize,
     payslips: usize,
     /// In microseconds of one core, as `tally` has them.
     proved_cost: BTreeMap<Credit, u64>,
@@ -47,8 +55,15 @@ struct Earnings {
     earned: u64,
     /// Runs with accepted work and no payslip.
     awaited: BTreeSet<Id>,
+    /// Those of them that will get none: the service lost the run, or the worker missed the payslip.
+    closed: BTreeSet<Id>,
     underpaid: BTreeMap<Id, Shortfall>,
+    /// By how much each run's notes state less than the cost of the steps that they accept.
+    understated: BTreeMap<Id, u64>,
 }
+
+/// The worker's own cost of each answer of one run, by its chunk and request.
+type OwnCosts = BTreeMap<(u32, u32), u64>;
 
 pub fn run(Args { dir, signer, claim, all }: Args, output: Output) -> Result<Outcome> {
     let path = dir.join(RECORD_FILE);
@@ -56,6 +71,7 @@ pub fn run(Args { dir, signer, claim, all }: Args, output: Output) -> Result<Out
     let record = record.with_context(|| format!("cannot read {}; check --dir", path.display()))?;
     let worker = Identity::load(dir.join(IDENTITY_FILE))?.address();
     let (mut earnings, mut notes) = (Earnings::default(), Vec::new());
+    let mut own = BTreeMap::<Id, OwnCosts>::new();
     let is_trusted = |by| signer.is_empty() || signer.contains(&by);
     for entry in record {
         match entry {
@@ -64,30 +80,58 @@ pub fn run(Args { dir, signer, claim, all }: Args, output: Output) -> Result<Out
                 notes.push(note)
             }
             Entry::Note(_) => earnings.worthless_notes += 1,
+            Entry::Answered(run, answers) => {
+                earnings.computed += answers.len() as u64;
+                let costs = answers
+                    .into_iter()
+                    .map(|Answered(chunk, request, cost)| ((chunk, request), cost));
+                own.entry(run).or_default().extend(costs);
+            }
             Entry::Computed(answers) => earnings.computed += answers,
             Entry::NextReceipt(_) => {}
         }
     }
     earnings.signers.extend(notes.iter().map(|note| note.signer));
-    Promised::gather(notes.iter().map(|it| &it.note)).values().for_each(|run| earnings.add(run));
+    earnings.computed_cost = own.values().flat_map(OwnCosts::values).sum();
+    for ((_, run), promised) in Promised::gather(notes.iter().map(|it| &it.note)) {
+        earnings.compare(&promised, &own.remove(&run).unwrap_or_default());
+        earnings.add(&promised);
+    }
     if let Some(path) = claim {
         let is_open =
             |run| earnings.awaited.contains(&run) || earnings.underpaid.contains_key(&run);
         notes.retain(|signed| all || is_open(signed.note.job.run));
         files::write(&path, &serde_json::to_vec(&notes)?)?;
     }
-    match earnings.underpaid.is_empty() {
+    match earnings.underpaid.is_empty() && earnings.understated.is_empty() {
         true => output.yes(&earnings, earnings.text()),
         false => output.no(&earnings, earnings.text()),
     }
 }
 
 impl Earnings {
+    /// Holds the steps that the notes name against those that the worker computed.
+    fn compare(&mut self, promised: &Promised, own: &OwnCosts) {
+        let costs = promised.costs().or(promised.payslips.first().map(|it| &it.costs[..]));
+        for &Accepted(chunk, barrier, request) in &promised.accepted {
+            let Some(&cost) = own.get(&(chunk, request)) else {
+                self.unlisted += 1;
+                continue;
+            };
+            let stated = costs.map_or(cost, |it| it.get(barrier as usize).copied().unwrap_or(0));
+            self.accepted_cost += cost.min(stated);
+            if stated < cost {
+                *self.understated.entry(promised.job.run).or_default() += cost - stated;
+            }
+        }
+    }
+
     /// A run is paid once, by its first receipt.
     fn add(&mut self, promised: &Promised) {
         self.accepted += promised.accepted.len();
         let Some(payslip) = promised.payslips.first() else {
             self.awaited.insert(promised.job.run);
+            self.closed.extend(promised.closed.first().map(|_| promised.job.run));
             return;
         };
         (self.payslips, self.earned) =
@@ -111,9 +155,18 @@ impl Earnings {
             lines.extend(costs.iter().map(line));
         }
         lines.push(format!(
-            "{} answers were computed, and {} accepted",
-            self.computed, self.accepted
+            "{} answers were computed, worth {}, and {} accepted, worth {}",
+            self.computed,
+            seconds(self.computed_cost),
+            self.accepted,
+            seconds(self.accepted_cost)
         ));
+        if self.unlisted > 0 {
+            lines.push(format!(
+                "{} accepted answers are not on the worker's own list, and count as worth nothing there",
+                self.unlisted
+            ));
+        }
         lines.extend(self.signers.iter().map(|signer| format!("notes are signed by {signer}")));
         if self.worthless_notes > 0 {
             lines.push(format!(
@@ -121,7 +174,18 @@ impl Earnings {
                 self.worthless_notes
             ));
         }
-        lines.extend(self.awaited.iter().map(|run| format!("run {run} has no payslip yet")));
+        lines.extend(self.awaited.iter().map(|run| match self.closed.contains(run) {
+            true => {
+                format!("run {run} was lost, or its payslip was missed; --claim writes a claim")
+            }
+            false => format!("run {run} has no payslip yet"),
+        }));
+        for (run, &cost) in &self.understated {
+            let cost = seconds(cost);
+            lines.push(format!(
+                "the notes of run {run} understate this worker's steps by {cost}; tell the market, and leave"
+            ));
+        }
         for (run, Shortfall { receipt, cost, .. }) in &self.underpaid {
             let cost = seconds(*cost);
             lines.push(format!(

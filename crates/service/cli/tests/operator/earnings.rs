@@ -4,11 +4,12 @@ use std::fs;
 
 use serde_json::{Value, json};
 use shardproof_client::NumberedReceipt;
+use shardproof_lab::cluster::Role;
 use shardproof_lab::cluster::credentials::RECEIPT_KEY;
 use shardproof_lab::operator::await_workers;
 use shardproof_protocol::api::{Credit, Receipt, VerdictSummary};
 use shardproof_protocol::{
-    Accepted, Address, Id, Identity, JobName, KeyFile, Note, Payslip, Says, SignedNote,
+    Accepted, Address, Id, Identity, JobName, KeyFile, Note, Payslip, Promised, Says, SignedNote,
     SignedReceipt,
 };
 use shardproof_worker::{Entry, RECORD_FILE, read_record};
@@ -23,6 +24,12 @@ impl Rig {
 
     fn save(&self, name: &str, value: impl serde::Serialize) {
         fs::write(self.folder.path(name), json!(value).to_string()).unwrap();
+    }
+
+    fn notes(&self, seat: usize) -> Vec<Note> {
+        let path = self.folder.path(&format!("workers/{seat}/{RECORD_FILE}"));
+        let note = |entry| if let Entry::Note(signed) = entry { Some(signed.note) } else { None };
+        read_record(&path, u64::MAX).unwrap_or_default().into_iter().filter_map(note).collect()
     }
 
     /// Once each worker has all its payslips: the seats and addresses of those that have any.
@@ -242,7 +249,10 @@ async fn with_a_lost_run(change: fn(&mut Receipt)) -> (Rig, u64) {
     let mut other = Receipt { run: Id::default(), ..feed[0].receipt.receipt.clone() };
     let job = JobName { tenant: other.tenant.clone(), batch: 0, run: Id([1; 16]) };
     let says = Says::Accepted(vec![Accepted(0, 1, 0)]);
-    rig.save("claim.json", [SignedNote::sign(&rig.receipt_key(), Note { worker, job, says })]);
+    rig.save(
+        "claim.json",
+        [SignedNote::sign(&rig.receipt_key(), Note { worker, job, says, terms: None })],
+    );
     change(&mut other);
     let cost = other.cost(1);
     rig.save("feed.json", [NumberedReceipt::from(SignedReceipt::sign(&rig.receipt_key(), other))]);
@@ -267,12 +277,98 @@ async fn a_verdict_voids_a_claim_for_accepted_answers() {
     rig.claim(1, "feed.json verdicts.json");
 }
 
+/// The run may be live, with lies in it that nobody has checked yet.
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "known issue")]
-async fn accepted_work_of_a_lost_run_is_owed() {
+async fn the_receipt_of_another_run_of_its_batch_does_not_show_that_a_run_is_lost() {
     let (rig, _) = with_a_lost_run(|_| ()).await;
-    let unpaid = rig.claim(1, "feed.json")["without_receipt"].take();
-    assert!(unpaid == json!([]), "known issue: the run may be live, for all that the files show");
+    assert_eq!(rig.claim(1, "feed.json")["without_receipt"][0]["run"], json!(Id([1; 16])));
+}
+
+/// The only worker holds each reply back, so the run is live at both restores.
+#[tokio::test(flavor = "multi_thread")]
+async fn accepted_work_of_a_lost_run_is_owed() {
+    let rig = Rig::start(1, "", None).await;
+    rig.prove().await;
+    let feed = rig.receipts(1).await;
+    rig.save("feed.json", &feed);
+    copy(&rig, "coordinator-0", "before").await;
+    rig.cluster.fleet.workers().iter().for_each(|worker| worker.process.kill());
+    let slow = Role::Rogue(vec!["--behaviour".into(), "wait:2000".into()]);
+    rig.cluster.fleet.add(vec![slow]).unwrap();
+    rig.submit(1).await;
+    let told = |kind: fn(&Says) -> bool| rig.notes(WORKERS).iter().any(|it| kind(&it.says));
+    until("an accepted answer", async || told(|it| matches!(it, Says::Accepted(_)))).await;
+
+    // A restore that keeps the run gives no claim.
+    copy(&rig, "coordinator-0", "backup").await;
+    copy(&rig, "backup", "coordinator-0").await;
+    let notes = rig.notes(WORKERS).len();
+    until("the run to go on", async || rig.notes(WORKERS).len() > notes).await;
+    assert_eq!(rig.earnings(0, WORKERS, "")["closed"], json!([]));
+    assert_eq!(rig.claim(1, "feed.json")["without_receipt"][0]["batch"], 1);
+
+    // The worker is away during the one that loses it.
+    let worker = &rig.cluster.fleet.workers()[WORKERS];
+    worker.process.kill();
+    fs::remove_dir_all(rig.folder.path("backup")).unwrap();
+    fs::rename(rig.folder.path("before"), rig.folder.path("backup")).unwrap();
+    copy(&rig, "backup", "coordinator-0").await;
+    worker.process.restart().unwrap();
+    until("the run to be closed", async || told(|it| matches!(it, Says::Closed(_)))).await;
+
+    let (_, promised) = Promised::gather(&rig.notes(WORKERS)).pop_first().unwrap();
+    let cost: u64 = promised.accepted.iter().map(|it| feed[0].receipt.receipt.cost(it.1)).sum();
+    assert_eq!(rig.earnings(0, WORKERS, "")["closed"], json!([promised.job.run]));
+    let claim = rig.claim(0, "feed.json");
+    let owed = ["worker", "tenant", "batch", "cost", "lost"].map(|it| &claim["owed"][0][it]);
+    assert_eq!(json!(owed), json!([worker.address, TENANT, 1, cost, true]));
+    assert_eq!(claim["without_receipt"], json!([]));
+    rig.save("settled.json", claim);
+    rig.claim(1, "feed.json settled.json");
+}
+
+/// The coordinator's notes agree with each other, and call each `wires` the cheapest step.
+#[tokio::test(flavor = "multi_thread")]
+async fn notes_that_name_cheaper_steps_than_were_answered_are_shown_up() {
+    let rig = Rig::start(1, "", None).await;
+    rig.prove().await;
+    let feed = rig.receipts(1).await;
+    let receipt = &feed[0].receipt.receipt;
+    let cheapest = (0..receipt.steps.len() as u32).min_by_key(|&it| receipt.cost(it)).unwrap();
+    let cheapen = |barrier: &mut u32| *barrier = if *barrier == 0 { cheapest } else { *barrier };
+    let mut understated = 0;
+    for (seat, worker) in rig.paid(&feed).await {
+        let lines = Payslip::of(receipt, worker).lines;
+        let answers = Vec::from_iter(lines.iter().filter(|it| it.2.is_earned()));
+        until("every note", async || rig.earnings(0, seat, "")["accepted"] == answers.len()).await;
+        let honest = rig.earnings(0, seat, "");
+        assert_eq!((&honest["accepted_cost"], &honest["unlisted"]), (&honest["earned"], &json!(0)));
+        if answers.iter().all(|it| it.1 != 0) {
+            continue;
+        }
+
+        rig.cluster.fleet.workers()[seat].process.kill();
+        let path = rig.folder.path(&format!("workers/{seat}/{RECORD_FILE}"));
+        let mut record = read_record(&path, u64::MAX).unwrap();
+        for entry in &mut record {
+            let Entry::Note(signed) = entry else { continue };
+            match &mut signed.note.says {
+                Says::Accepted(answers) => answers.iter_mut().for_each(|it| cheapen(&mut it.1)),
+                Says::Payslip(slip) => slip.lines.iter_mut().for_each(|it| cheapen(&mut it.1)),
+                Says::Closed(_) => {}
+            }
+            **signed = SignedNote::sign(&rig.receipt_key(), signed.note.clone());
+        }
+        fs::write(&path, String::from_iter(record.iter().map(|it| format!("{}\n", json!(it)))))
+            .unwrap();
+        let earnings = rig.earnings(1, seat, "");
+        assert_eq!(earnings["underpaid"], json!({}));
+        understated += earnings["understated"][receipt.run.to_string()].as_u64().unwrap();
+    }
+    let wires = receipt.workers.iter().flat_map(|it| &it.lines);
+    let wires = wires.filter(|it| it.barrier == 0 && it.credit.is_earned()).count() as u64;
+    assert!(wires > 0);
+    assert_eq!(understated, wires * (receipt.cost(0) - receipt.cost(cheapest)));
 }
 
 /// After a restore another run takes the number of the payslip's receipt, and its own run ends again.

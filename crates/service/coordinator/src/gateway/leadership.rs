@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use shardproof_protocol::api::ApiError;
-use shardproof_protocol::wire::pb::{Cursor, Mail};
+use shardproof_protocol::wire::pb::{Cursor, Inquiry, Mail};
 use shardproof_protocol::{Address, Hello, Order, Report};
 use tokio::sync::{mpsc, watch};
 
@@ -65,6 +65,10 @@ impl Term for Leading {
 
     fn notes(&self, worker: Address, from: Cursor) -> mpsc::Receiver<Mail> {
         self.payroll.clone().open(worker, from)
+    }
+
+    async fn inquire(&self, worker: Address, inquiry: Inquiry) -> Result<Mail, ApiError> {
+        self.payroll.inquire(worker, inquiry).await
     }
 
     async fn hear(&self, worker: Address, token: &str) -> Result<(), ApiError> {

@@ -17,7 +17,7 @@ use std::sync::Arc;
 use anyhow::Context;
 use async_trait::async_trait;
 use shardproof_protocol::api::ApiError;
-use shardproof_protocol::wire::pb::{Cursor, Mail};
+use shardproof_protocol::wire::pb::{Cursor, Inquiry, Mail};
 use shardproof_protocol::{Address, Admission, Hello, Order, Report};
 use shardproof_store::Blobs;
 use tokio::net::TcpListener;
@@ -50,6 +50,11 @@ pub trait Term: Send + Sync {
 
     /// A worker's notes about its pay, with its payslips from receipt `from` on.
     fn notes(&self, worker: Address, from: Cursor) -> mpsc::Receiver<Mail>;
+
+    /// A note that says so, if the run will get no receipt beyond those in the feed.
+    async fn inquire(&self, _worker: Address, _inquiry: Inquiry) -> Result<Mail, ApiError> {
+        Ok(Mail::default())
+    }
 
     /// Fails if the worker has seen a mark that the stores have lost.
     async fn hear(&self, _worker: Address, _token: &str) -> Result<(), ApiError> {

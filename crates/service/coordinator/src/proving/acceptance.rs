@@ -8,9 +8,11 @@
 use std::sync::Arc;
 
 use shardproof_accountable::{Body, Entry, Head, Record};
-use shardproof_protocol::JobName;
+use shardproof_protocol::{Id, JobName};
+use shardproof_prover::Outline;
 
 use super::Proving;
+use crate::records::RunRecord;
 use crate::time::{SECOND, Time};
 
 /// They are taken every second, unless the coordinator has no gateway.
@@ -24,14 +26,23 @@ pub struct Acceptance {
     pub barrier: usize,
     /// By chunk.
     pub entry: Arc<Entry>,
+    /// What the costs of the run's barriers follow from.
+    pub outline: Outline,
+    /// The length of the feed of receipts when the run began.
+    pub first_receipt: u64,
 }
 
 impl Acceptance {
-    pub(super) fn of(job: &JobName, Record { head, body }: &Record) -> Option<Self> {
+    pub(super) fn of(
+        job: &JobName,
+        run: &RunRecord,
+        Record { head, body }: &Record,
+    ) -> Option<Self> {
         let (&Head::Passed { barrier, .. }, Some(Body::Replies(entry))) = (head, body) else {
             return None;
         };
-        Some(Self { job: job.clone(), barrier, entry: entry.clone() })
+        let (outline, first_receipt) = (run.outline.clone(), run.first_receipt);
+        Some(Self { job: job.clone(), barrier, entry: entry.clone(), outline, first_receipt })
     }
 }
 
@@ -44,6 +55,11 @@ impl Proving {
     /// Whether there are any to take.
     pub fn has_acceptances(&self) -> bool {
         !self.acceptances.is_empty()
+    }
+
+    /// Whether this run may still get a receipt.
+    pub fn owes_receipt(&self, run: Id) -> bool {
+        self.journals.contains_key(&run)
     }
 
     /// To be called as the record is committed.

@@ -31,6 +31,9 @@ pub struct RunRecord {
     pub proved: Option<bool>,
     /// For the terms that ended in a panic while it was live.
     pub strikes: u8,
+    /// The length of the feed of receipts when it began. It is zero in a record from before format 8.
+    #[serde(deserialize_with = "none_at_the_end")]
+    pub first_receipt: u64,
 }
 
 /// Enough to replay a run's requests once its job has moved on.
@@ -48,11 +51,11 @@ pub struct RunInputs {
 
 impl RunRecord {
     /// Of a run that is about to begin.
-    pub fn new(spec: &RunSpec, manifest: Stored, plan: &Plan) -> Self {
+    pub fn new(spec: &RunSpec, manifest: Stored, plan: &Plan, first_receipt: u64) -> Self {
         let RunSpec { job: JobName { tenant, batch, .. }, circuit, cut, upload, .. } = spec.clone();
         let (inputs, outline) =
             (RunInputs { circuit, cut, upload, manifest }, plan.outline().clone());
-        Self { tenant, batch, inputs, outline, proved: None, strikes: 0 }
+        Self { tenant, batch, inputs, outline, proved: None, strikes: 0, first_receipt }
     }
 
     /// The barriers of each attempt.

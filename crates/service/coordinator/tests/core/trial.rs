@@ -193,7 +193,7 @@ impl Trial {
             }
         }
         if let Some(notes) = &mut self.notes {
-            notes.extend(payroll::accepted(proving.take_acceptances()));
+            notes.extend(payroll::accepted(proving.take_acceptances(), Default::default()));
             while let Some(event) = proving.next_event() {
                 if let Event::Commit(writes) = event {
                     self.store.apply(writes);

@@ -22,6 +22,8 @@ const REDIAL_MS: std::ops::Range<u64> = 50..150;
 const REFUSED_PAUSE: Duration = Duration::from_secs(2);
 /// One worker may have every line of several receipts.
 const MAX_MAIL_BYTES: usize = 32 << 20;
+/// Before an inquiry is repeated that the leader could not answer.
+const INQUIRY_PAUSE: Duration = Duration::from_secs(1);
 
 /// A session that a leader has offered. Dropping it ends it.
 pub(super) struct Session {
@@ -63,7 +65,12 @@ impl Session {
     }
 
     /// Passes on the worker's notes about its pay. A coordinator of an earlier build has none.
-    pub fn ask_for_notes(&mut self, place: pb::Cursor, to: mpsc::Sender<pb::Mail>) {
+    pub fn ask_for_notes(
+        &mut self,
+        place: pb::Cursor,
+        inquiries: Vec<pb::Inquiry>,
+        to: mpsc::Sender<pb::Mail>,
+    ) {
         let Line { client, login } = self.line.clone();
         let mut client = client.max_decoding_message_size(MAX_MAIL_BYTES);
         self.notes = Some(AbortOnDropHandle::new(tokio::spawn(async move {
@@ -71,9 +78,25 @@ impl Session {
                 return tracing::info!("this coordinator sends no notes about pay");
             };
             let mut mail = mail.into_inner();
-            while let Ok(Some(mail)) = mail.message().await
-                && to.send(mail).await.is_ok()
-            {}
+            let notes = async {
+                while let Ok(Some(mail)) = mail.message().await
+                    && to.send(mail).await.is_ok()
+                {}
+            };
+            let answers = async {
+                for inquiry in inquiries {
+                    loop {
+                        match client.inquire(login.call(inquiry.clone())).await {
+                            Ok(mail) => break drop(to.send(mail.into_inner()).await),
+                            Err(error) if error.code() == Code::Unavailable => {
+                                tokio::time::sleep(INQUIRY_PAUSE).await
+                            }
+                            Err(_) => return,
+                        }
+                    }
+                }
+            };
+            tokio::join!(notes, answers);
         })));
     }
 
