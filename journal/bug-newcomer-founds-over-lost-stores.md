@@ -15,11 +15,18 @@ That left a standby that was never elected on the empty stores, if those had a n
 Reading that fix showed one more case. If every coordinator had lost its disk too, returning workers and clients said nothing, since a token could be checked only by its own deployment. A token now also names its deployment and its time, so it counts by the same rule.
 An independent review showed that any worker of one service could then stop a second that shared its key. So such a token counts only until the new deployment has its first circuit or batch. Workers return before that, and a client shows its token with the call that would register.
 
-**What stays.** A worker or a client that returns later is not heard, since the new deployment cannot tell it from one of a service that lives on. `a_late_worker_stops_a_deployment_that_has_taken_the_place_of_its_own` shows that, and is expected to fail.
-Nor does a standby know a new address if an earlier version last wrote its `--seen-marks`, since that file names no key. It does once it has seen one mark under this version, or has refused the empty stores.
-No fix has been tried. Such a file is the same as that of a machine which is given to another service, so counting it under the present key would stop that service.
-`so_does_a_standby_whose_file_an_earlier_version_wrote_last` shows it, and is expected to fail.
+**The root cause.** Two cases outlasted all those fixes. A worker or a client that returned after the first circuit was not heard, and a standby did not know a new address if an earlier version had last written its `--seen-marks`.
+We had written that no fix exists, since a second service gives the same inputs. That was the wrong conclusion: an input was missing. Only the operator knows whether empty stores are new or lost.
+So a coordinator now founds a deployment only with `--found` or `SHARDPROOF_FOUND=true`. A metadata store that has a head and no record, beside a bucket with no mark, needs the flag too. It may be a founding that was cut short, but it may also be a snapshot from the first day.
 
-**Test.** `store/tests/sealed/`: `a_coordinator_refuses_a_deployment_that_was_founded_in_the_place_of_its_own`, and the three tests after it.
+| option | why not |
+|---|---|
+| Let `configure` leave a file that allows one founding | Coordinators get that folder read-only, from a Secret or a copy, so nobody could use the file up. |
+| Refuse to start with `--found` on stores that have a deployment, so that it cannot be left on | All members of a new group start with the same options, and a supervisor restarts a process with the same ones. Only the first would start. |
+| A command of its own, which founds and exits | It would need a job or a hook in each way of deploying. The flag needs a variable. |
 
-**Cost.** A new deployment on etcd gives its first answer three seconds later. To start afresh at the same address or with the same receipt key, run `restore --accept-loss`. Deleting every `--seen-marks` is no longer enough, since a worker of the earlier deployment can stop the new one before its first circuit. Tokens have 176 digits in place of 96, and a leader of the earlier version passes over them.
+The witnesses stay, for an operator who leaves the flag on. With the flag on, the two cases remain.
+
+**Tests.** The store's `tests/sealed/founding.rs`, and `a_coordinator_that_has_lost_everything_founds_no_second_deployment` in `api/wrong_stores.rs`.
+
+**Cost.** A first start needs the flag. A new deployment on etcd gives its first answer three seconds later. To start afresh at the same address or with the same receipt key, run `restore --accept-loss`. Deleting every `--seen-marks` is no longer enough, since a worker of the earlier deployment can stop the new one before its first circuit. Tokens have 176 digits in place of 96, and a leader of the earlier version passes over them.

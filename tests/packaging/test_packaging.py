@@ -87,7 +87,9 @@ class Packaging(unittest.TestCase):
 
     def test_compose(self):
         parse = [TOOLS / "podman-compose", "--dry-run", "--file", DEPLOY / "compose.yaml", "config"]
-        services = yaml.safe_load(run(*parse, env=os.environ | {"GATES": "2^8"}))["services"]
+        later = yaml.safe_load(run(*parse))["services"]["coordinator"]
+        self.assertEqual(later["environment"]["SHARDPROOF_FOUND"], "false")
+        services = yaml.safe_load(run(*parse, env=os.environ | {"GATES": "2^8", "FOUND": "true"}))["services"]
         for name in ["configure", "configure", "coordinator", "worker"]:
             service = services[name]
             volumes = [volume.split(":") for volume in service["volumes"]]
@@ -105,6 +107,8 @@ class Packaging(unittest.TestCase):
             unit = dict(re.findall(r"(?m)^(\w+)=(.*)", unit))
             text = (DEPLOY / "systemd" / Path(unit["EnvironmentFile"]).name).read_text()
             variables = dict(re.findall(r"(?m)^(\w+)=(.*)", text.replace("#SHARDPROOF_OPEN", "SHARDPROOF_OPEN")))
+            self.assertNotIn("SHARDPROOF_FOUND", variables)
+            variables["SHARDPROOF_FOUND"] = "true"  # from `systemctl set-environment`
             mounts = {"/etc/shardproof": config, f"/var/lib/{unit['StateDirectory']}": self.folder(name)}
             self.start(shlex.split(unit["ExecStart"].removeprefix("/usr/local/bin/")), variables, mounts)
             if name == "coordinator":
@@ -121,7 +125,8 @@ class Packaging(unittest.TestCase):
 
     def test_helm(self):
         config = self.configure()
-        for each in render(openAdmission=True, worker={"replicas": 1}):
+        self.assertNotIn("SHARDPROOF_FOUND", str(render(openAdmission=True)))
+        for each in render(found=True, openAdmission=True, worker={"replicas": 1}):
             for container in each["spec"].get("template", {}).get("spec", {}).get("containers", []):
                 folders = {"config": config, "setup": config, "data": self.folder(container["name"])}
                 mounts = {it["mountPath"]: folders.get(it["name"]) for it in container["volumeMounts"]}

@@ -37,6 +37,9 @@ spec:
             - { name: SHARDPROOF_TLS_CERT, value: /etc/shardproof/coordinator.pem }
             - { name: SHARDPROOF_TLS_KEY, value: /etc/shardproof/coordinator.key }
             - { name: SHARDPROOF_LOG_FORMAT, value: json }
+            {{- if and .Values.found (not .Release.IsUpgrade) }}
+            - { name: SHARDPROOF_FOUND, value: "true" }
+            {{- end }}
             {{- if .Values.market }}
             - { name: SHARDPROOF_MARKET, value: {{ .Values.market | quote }} }
             {{- else }}

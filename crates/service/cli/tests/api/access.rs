@@ -121,7 +121,7 @@ async fn tls_is_checked_and_an_insecure_setup_must_be_asked_for() {
     eventually("the coordinator stops", async || !refused.is_running()).await;
     assert!(refused.last_words().contains("--allow-insecure-setup"), "{}", refused.last_words());
 
-    let _running = launch().args(["--allow-insecure-setup"]).start().unwrap();
+    let _running = launch().args(["--allow-insecure-setup", "--found"]).start().unwrap();
     let config = ClientConfig::new(vec![url.clone()], service.token("alice"));
     let trusting = Client::new(ClientConfig { ca: Some(file(CA)), ..config.clone() }).unwrap();
     assert!(

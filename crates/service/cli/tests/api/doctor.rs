@@ -145,7 +145,8 @@ async fn it_passes_stores_that_a_coordinator_would_mend_or_found_and_fails_old_o
     assert_eq!(failures(&service, &stores, TEST_SETUP).await, [""; 0]);
     assert_eq!(std::fs::read(&files(&service)[0]).unwrap(), b"rubbish");
     let empty = StoreConfig::embedded(service.folder.path("empty"));
-    assert_eq!(failures(&service, &empty, TEST_SETUP).await, [""; 0]);
+    assert_eq!(failures(&service, &empty, &format!("{TEST_SETUP} --found")).await, [""; 0]);
+    assert_eq!(failures(&service, &empty, TEST_SETUP).await, ["records"]);
 
     process.restart().unwrap();
     service.alice.skip(0).await.unwrap();

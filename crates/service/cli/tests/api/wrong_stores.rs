@@ -7,7 +7,7 @@ use shardproof_lab::cluster::{Cluster, ClusterConfig};
 use shardproof_store::{Envelope, FORMAT};
 
 use crate::common::Folder;
-use crate::lone::run_on;
+use crate::lone::{run_on, says};
 use crate::metadata_files::files;
 use crate::service::{SMALL, Service, Shape, eventually};
 use crate::stopped::{Contents, Stopped};
@@ -93,6 +93,22 @@ async fn no_other_bucket_is_used() {
     service.proved(0, 0).await;
 }
 
+/// No witness is left: the coordinator's memory was on the disk that is lost.
+#[tokio::test]
+async fn a_coordinator_that_has_lost_everything_founds_no_second_deployment() {
+    let service = Service::start(Shape { workers: 0, ..SMALL }).await;
+    service.alice.skip(0).await.unwrap();
+    service.stop().await.release().await;
+    fs::remove_dir_all(service.disk("")).unwrap();
+    refused(&service, service.stop().await, "--found").await.release().await;
+
+    // Nor does `up`, in a folder that it has used.
+    fs::remove_dir_all(service.disk("")).unwrap();
+    let (binary, path) = (env!("CARGO_BIN_EXE_shardproof"), |name| service.folder.path(name));
+    let plan = ClusterConfig::new(binary.as_ref(), &path("cluster"), path("srs"), Vec::new());
+    says(&Cluster::launch(plan).await.unwrap().coordinators[0], "both stores are empty").await;
+}
+
 #[tokio::test]
 async fn a_snapshot_that_was_taken_in_mid_term_is_known_to_be_older() {
     let service = Service::start(SMALL).await;
@@ -158,7 +174,7 @@ async fn one_record_of_another_format_stops_the_leader_and_restore_before_they_w
     let mut records = stopped.records().await;
     for (key, bytes) in records.iter_mut().filter(|(key, _)| key.contains("run/")) {
         let envelope = Envelope::open(key, bytes).unwrap();
-        *bytes = Envelope { version: envelope.version - 2, ..envelope }.seal(key);
+        *bytes = Envelope { version: 5, ..envelope }.seal(key);
     }
     stopped.set_all(&records).await;
     refused(&service, stopped, "is in format").await.release().await;

@@ -82,7 +82,7 @@ mod tests {
         for _ in 0..2 {
             let (metadata, blobs) = StoreConfig::embedded(dir.path()).open().await.unwrap();
             let shop = Workshop::new(blobs.clone(), blobs, Identity::from_seed([1; 32]));
-            let seen = SeenMarks::load(&dir.path().join("seen-marks"), "bucket");
+            let seen = SeenMarks::load(&dir.path().join("seen-marks"), "bucket").founding(true);
             let node = Node::new(metadata, shop).remembering(seen);
             let records = std::mem::take(&mut records);
             let term = async {

@@ -16,6 +16,7 @@ use anyhow::{Context, Result, bail};
 use shardproof_client::{Client, ClientConfig};
 
 use crate::binaries::with_command;
+use crate::files;
 use crate::process::{Launch, Process, Usage, free_port};
 use crate::stores::Stores;
 use credentials::{CA, CERTIFICATE, CERTIFICATE_KEY, Credentials, RECEIPT_KEY, TOKENS};
@@ -27,6 +28,8 @@ pub use link::{Cut, Link};
 pub use network::{Access, Topology};
 
 const HOST: &str = "127.0.0.1";
+/// This file is in a new folder until a coordinator has led, so a first start can be tried again.
+const FOUNDING: &str = "founding";
 
 /// What a cluster is to be made of.
 pub struct ClusterConfig {
@@ -124,6 +127,10 @@ impl Cluster {
             leader = cluster.leader() => leader?,
             stopped = cluster.first_to_stop() => bail!("a coordinator stopped:\n{}", stopped.process.last_words()),
         };
+        if cluster.dir.join(FOUNDING).exists() {
+            fs::remove_file(cluster.dir.join(FOUNDING))?;
+            fs::File::open(&cluster.dir)?.sync_all()?;
+        }
         Ok(cluster)
     }
 
@@ -138,6 +145,10 @@ impl Cluster {
         };
         let credentials = credentials.remembered_in(&plan.dir.join("own-tokens.toml"))?;
         fs::create_dir_all(plan.dir.join("logs"))?;
+        let traces = ["coordinator-0", "logs/coordinator-0.log", "workers"];
+        if !traces.iter().any(|trace| plan.dir.join(trace).exists()) {
+            files::write(&plan.dir.join(FOUNDING), [], files::SECRET)?;
+        }
         let stores = match plan.coordinators {
             1 => None,
             _ => Some(Stores::start(&plan.dir.join("stores")).await?),
@@ -295,10 +306,11 @@ impl Coordinator {
             launch = behind(&proxy, launch);
             on_network = Some((Endpoint { machine, port }, proxy));
         }
+        let is_new = plan.dir.join(FOUNDING).exists();
         let process = store_env
             .iter()
             .fold(launch, |launch, (name, value)| launch.env(name, value))
-            .start()?;
+            .start_once_with(|launch| launch.env("SHARDPROOF_FOUND", is_new.to_string()))?;
         Ok(Self {
             process,
             api,

@@ -1,7 +1,7 @@
 //! Whether a term could begin on two stores, asked beside a service that may be running.
 
 use super::marks::{self, Marks};
-use super::opening::{find_head, judge};
+use super::opening::{find_head, is_bare, judge};
 use super::{Pairs, Sealed, SeenMarks, WorthOf, visible};
 use crate::{Blobs, Error, Metadata};
 
@@ -31,6 +31,9 @@ impl Sealed {
         match stored.is_empty() {
             true => seen.admit_empty()?,
             false => seen.would_admit(deployment, &past)?,
+        }
+        if is_bare(&stored) && marks.ours(&found).is_empty() {
+            seen.admit_founding()?;
         }
         Ok(Some(visible(records)))
     }

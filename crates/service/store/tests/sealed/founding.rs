@@ -29,7 +29,7 @@ async fn or_at_another_address_if_it_has_refused_those_stores_while_they_were_em
             (stores._dir.path().join("seen"), &[[7, 0, 0, 0, 0, 0, 0, 0]; 5].concat());
         let earlier = Envelope { version: 6, deployment: Deployment::default(), value };
         std::fs::write(&file, earlier.seal("seen-marks")).unwrap();
-        let remembering = SeenMarks::load(&file, "new");
+        let remembering = SeenMarks::load(&file, "new").founding(true);
         if has_refused {
             assert!(stores.open_with(remembering.clone()).await.is_err());
         }
@@ -43,7 +43,7 @@ async fn a_standby_refuses_a_deployment_that_was_founded_at_its_new_address() {
     let [lost, emptied] = [Stores::new().await, Stores::new().await];
     lost.open_with(lost.newcomer("old")).await.unwrap();
     let file = lost.file_of_a_standby("old").await;
-    let standby = || SeenMarks::load(&file, "new");
+    let standby = || SeenMarks::load(&file, "new").founding(true);
     // It would have refused them, had it been elected first.
     assert!(matches!(Stores::new().await.open_with(standby()).await, Err(Error::Refused(_))));
 
@@ -55,8 +55,7 @@ async fn a_standby_refuses_a_deployment_that_was_founded_at_its_new_address() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue")]
-async fn so_does_a_standby_whose_file_an_earlier_version_wrote_last() {
+async fn nobody_founds_one_beside_a_standby_whose_file_an_earlier_version_wrote_last() {
     let [lost, emptied] = [Stores::new().await, Stores::new().await];
     lost.open_with(lost.newcomer("old")).await.unwrap();
     let file = lost.file_of_a_standby("old").await;
@@ -70,9 +69,9 @@ async fn so_does_a_standby_whose_file_an_earlier_version_wrote_last() {
     let standby = || SeenMarks::load(&file, "new");
     assert!(matches!(Stores::new().await.open_with(standby()).await, Err(Error::Refused(_))));
 
-    emptied.open_with(emptied.newcomer("new")).await.unwrap();
+    assert!(emptied.open_with(emptied.newcomer("new").founding(false)).await.is_err());
     let is_refused = emptied.open_with(standby()).await.is_err();
-    assert!(is_refused, "known issue: it leads a deployment that has taken the place of its own");
+    assert!(is_refused, "it leads a deployment that has taken the place of its own");
 }
 
 #[tokio::test(start_paused = true)]
@@ -110,11 +109,24 @@ async fn no_worker_of_one_service_stops_a_second_that_is_in_use_with_the_same_ke
     assert!(!a_late_token_stops_a_newer_deployment().await);
 }
 
-/// No fix exists: the inputs are those of the test before.
+/// As the test before shows, a witness that returns late could not stop it.
 #[tokio::test]
-#[should_panic(expected = "known issue")]
-async fn a_late_worker_stops_a_deployment_that_has_taken_the_place_of_its_own() {
-    assert!(a_late_token_stops_a_newer_deployment().await, "known issue: it goes on serving");
+async fn none_is_founded_without_the_operators_word() {
+    let stores = Stores::new().await;
+    let unasked = || stores.newcomer("here").founding(false);
+    let refusal = stores.open_with(unasked()).await.map(drop).unwrap_err();
+    assert!(matches!(refusal, Error::Refused(why) if why.contains("--found")));
+    assert_eq!(stores.raw.scan("").await.unwrap(), []);
+    assert_eq!(stores.blobs.list("").await.unwrap(), [""; 0]);
+
+    let founder = stores.newcomer("here");
+    stores.open_with(founder.clone()).await.unwrap();
+    stores.open_with(unasked()).await.unwrap();
+    assert!(Stores::new().await.open_with(founder).await.is_err(), "it founds twice");
+
+    // So looks a metadata store that is put back to its first day, beside a bucket that is lost.
+    stores.blobs.delete_prefix("deployment").await.unwrap();
+    assert!(stores.open_with(unasked()).await.is_err());
 }
 
 #[tokio::test]

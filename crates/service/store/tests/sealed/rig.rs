@@ -111,9 +111,9 @@ impl Stores {
         Ok(Sealed::open(raw, blobs, worth, rand::random(), seen).await?.0)
     }
 
-    /// A coordinator that remembers nothing, and knows the bucket by this address.
+    /// A coordinator that remembers nothing, has `--found`, and knows the bucket by this address.
     pub fn newcomer(&self, address: &str) -> SeenMarks {
-        SeenMarks::load(&self._dir.path().join("absent"), address)
+        SeenMarks::load(&self._dir.path().join("absent"), address).founding(true)
     }
 
     pub async fn restore_at(&self, address: &str, ask: fn(&mut Restoring)) {
