@@ -3,7 +3,7 @@
 //! Neither is a deadline, since a link may be slow and is shared. Each byte that moves earns time,
 //! and the request is late once it has used what it earned and its patience besides.
 
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
@@ -34,6 +34,8 @@ pub(crate) struct Progress {
     traffic: Arc<Traffic>,
     write_bytes: u64,
     earned: Mutex<Earned>,
+    /// Whether the store's latest answer to it was to slow down.
+    pub(crate) is_throttled: AtomicBool,
 }
 
 struct Earned {
@@ -49,7 +51,7 @@ impl Progress {
         traffic.requests.fetch_add(1, Relaxed);
         traffic.write_bytes.fetch_add(write_bytes, Relaxed);
         let earned = Mutex::new(Earned { bytes: 0, alive: Instant::now(), brisk: Instant::now() });
-        Self { patience, traffic: traffic.clone(), write_bytes, earned }
+        Self { patience, traffic: traffic.clone(), write_bytes, earned, is_throttled: false.into() }
     }
 
     pub(crate) fn received(&self, bytes: usize) {

@@ -3,6 +3,7 @@
 
 use std::cell::Cell;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
@@ -78,6 +79,10 @@ impl HttpService for Link {
         let request = self.0.request(head.method, head.uri.to_string());
         let response = request.headers(headers).body(body).send().await;
         let _ = IS_ABOUT_THE_BLOB.try_with(|it| it.set(is_about_the_blob(&response)));
+        // Amazon's S3 says 503 to a caller that should slow down, and most others say 429.
+        let is_throttled =
+            response.as_ref().is_ok_and(|it| matches!(it.status().as_u16(), 429 | 503));
+        progress.iter().for_each(|progress| progress.is_throttled.store(is_throttled, Relaxed));
         let (mut head, body) = http::Response::from(response.map_err(broken)?).into_parts();
         head.headers = legible(&head.headers);
         let pieces = body.into_data_stream().map_err(broken).map_ok(move |piece| {

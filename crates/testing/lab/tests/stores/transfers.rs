@@ -327,3 +327,29 @@ async fn an_earlier_versions_copies_are_parted_once_and_then_outlive_a_bad_block
     site.spoil_block(&bytes[100..]);
     assert!(site.blobs.get_either(key, hash(&bytes)).await.unwrap() == bytes);
 }
+
+/// A busy machine only lengthens pauses, so this holds them to their least.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_store_that_says_to_slow_down_is_asked_ever_less_often() {
+    const REFUSALS: usize = 6;
+    let (site, asked) =
+        (Site::start().await, Arc::new(std::sync::Mutex::new([const { Vec::new() }; 3])));
+    let (blob, seen) = (site.put("slow/read", MIDDLING).await, asked.clone());
+    site.proxies[0].meddle(move |request| {
+        let kind = ["slow/written", "slow/read", "list-type"]
+            .iter()
+            .position(|it| request.contains(it))?;
+        let times = &mut seen.lock().unwrap()[kind];
+        times.push(Instant::now());
+        (times.len() <= REFUSALS).then_some(Meddling::Answer([503, 429, 503][kind]))
+    });
+    let write = site.blobs.put("slow/written", blob.clone());
+    let (read, list) = (site.blobs.get("slow/read", hash(&blob)), site.blobs.list("slow"));
+    tokio::try_join!(write, read, list).unwrap();
+    for times in asked.lock().unwrap().iter() {
+        assert_eq!(times.len(), REFUSALS + 1);
+        for (number, pair) in times.windows(2).enumerate() {
+            assert!(pair[1] - pair[0] >= Duration::from_millis(50 << number), "pause {number}");
+        }
+    }
+}
