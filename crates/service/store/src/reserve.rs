@@ -14,7 +14,7 @@ use crate::Error;
 
 pub(crate) const BYTES: u64 = 16 << 20;
 /// The folders of the blobs whose number and size tenants choose.
-const TENANTS: [&str; 3] = ["_uploads/", "keys/", "sources/"];
+const TENANTS: [&str; 4] = ["_uploads/", "_waiting/", "keys/", "sources/"];
 
 #[derive(Clone)]
 pub(crate) struct Reserve(PathBuf);

@@ -1,16 +1,19 @@
 //! A circuit's id keeps its key, and its published proofs, whatever is lost.
 
 use std::fs;
+use std::time::Duration;
 
 use shardproof_circuit::Digest;
+use shardproof_circuit::generate::{Generator, Kind};
 use shardproof_client::SubmitOptions;
 use shardproof_coordinator::{keys, records::key};
+use shardproof_lab::damage::Meddling;
 use shardproof_protocol::api::{CircuitInfo, ErrorCode, JobState};
 use shardproof_store::Blobs;
 
-use crate::lone::run_on;
+use crate::lone::{OnS3, run_on};
 use crate::restoring::{restore, restore_with_loss, restore_with_loss_and};
-use crate::service::{MIXED, SMALL, Service, Shape, code, eventually};
+use crate::service::{MIXED, Reply, SMALL, Service, Shape, code, eventually};
 use crate::stopped::Contents;
 
 const ARCHIVING: Shape = Shape { flags: "--recent-batches 1", ..SMALL };
@@ -186,4 +189,55 @@ async fn a_circuit_stays_ready_while_it_is_mended() {
     })
     .await;
     assert!(shard.exists());
+}
+
+/// Bob sends a circuit whose keys the bucket never takes, and the leader is killed.
+async fn cut_short() -> (OnS3, String) {
+    let site = OnS3::start(Shape { workers: 0, ..SMALL }).await;
+    let (service, file) = (&site.service, site.service.folder.path("other"));
+    Generator::new(Kind::Bits, 1 << 9, 2).unwrap().write_circuit(&file).unwrap();
+    site.bucket.meddle(|request| {
+        request
+            .starts_with("PUT /shardproof/keys/")
+            .then_some(Meddling::GiveUp(Duration::from_secs(600)))
+    });
+    let sent =
+        service.call("bob", "POST /v1/circuits?chunk_size=32", fs::read(file).unwrap()).await;
+    eventually("its copy", async || waiting(&site).await.iter().any(|it| it.ends_with("note")))
+        .await;
+    site.coordinator().process.kill();
+    site.bucket.meddle(|_| None);
+    (site, format!("/v1/circuits/{}?wait_ms=1000", sent.ok()["id"].as_str().unwrap()))
+}
+
+async fn waiting(site: &OnS3) -> Vec<String> {
+    site.config.open().await.unwrap().1.list("_waiting").await.unwrap()
+}
+
+/// Starts the next leader, and follows the registration to its end without sending anything.
+async fn outcome(site: &OnS3, path: &str) -> Reply {
+    site.coordinator().process.restart().unwrap();
+    site.service.cluster.leader().await.unwrap();
+    let has_ended = async || {
+        let reply = site.service.get("bob", path).await;
+        reply.status != 200 || reply.ok()["state"] == "ready"
+    };
+    eventually("its end", has_ended).await;
+    assert_eq!(waiting(site).await, [""; 0]);
+    site.service.get("bob", path).await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_next_leader_finishes_a_registration_with_the_cut_that_was_asked_for() {
+    let (site, path) = cut_short().await;
+    assert_eq!(outcome(&site, &path).await.ok()["log_chunk"], 5);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn it_asks_for_the_file_again_if_the_copy_is_damaged() {
+    let (site, path) = cut_short().await;
+    let part = waiting(&site).await.into_iter().find(|it| it.ends_with("part-0")).unwrap();
+    let another = fs::read(site.service.folder.path("circuit")).unwrap();
+    site.config.open().await.unwrap().1.put(&part, another.into()).await.unwrap();
+    assert_eq!(outcome(&site, &path).await.refusal(), "404 not_found");
 }

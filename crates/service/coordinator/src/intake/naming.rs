@@ -13,7 +13,7 @@ use super::setups::Setups;
 use crate::{Leader, ledger::Ledger};
 
 /// What a tenant asks of a circuit's keys.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Copy, Debug, Default, serde::Serialize, serde::Deserialize)]
 pub struct Wishes {
     /// The commitment scheme, if the tenant chose one.
     pub scheme: Option<Scheme>,
