@@ -11,8 +11,8 @@ A new leader finds the same chunk in its audit, which goes on with the other chu
 
 The simulator's seed 281 then showed the liar paid for the batch's next run, which was proved before the trial was tried again. So a proof's receipt now follows those of its batch's failed runs.
 
-A key may never be mended, and each run that waits holds a witness. So the wait ends after a day, and eight runs of a tenant wait at most. Without the key no evidence can exist. Such a run now [keeps its journal after its receipt](bug-key-mended-too-late.md).
+A key may never be mended, and each run that waits holds a witness. So at first the wait ended after a day, and eight runs of a tenant waited at most. It now has no limit, and [the circuit is paused](bug-key-mended-too-late.md) instead.
 
-**Tests.** `a_liar_whose_chunk_has_a_damaged_key_is_convicted_once_that_is_mended` and `a_receipt_waits_a_day_for_that` in the coordinator's `wiring.rs`. The simulator waits a minute, and mends a key that no job needs only after that.
+**Tests.** `a_liar_whose_chunk_has_a_damaged_key_is_convicted_once_that_is_mended` and `a_receipt_waits_for_that_however_long` in the coordinator's `wiring.rs`. The simulator waits a minute, and mends a key that no job needs only after that.
 
 **Cost.** That run's workers wait for their pay. If the key is mended they get it, where their lines used to be `unchecked`.

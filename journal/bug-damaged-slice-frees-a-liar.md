@@ -6,13 +6,24 @@
 
 **Cause.** Only [a damaged key](bug-damaged-key-frees-a-liar.md) made the receipt wait. A slice is never mended in place.
 
-**Fix.** If a run's last proof failed, nobody is convicted for it, and its audit lacks a slice, the receipt waits for the batch's next run. The audit is then repeated with that run's slices, if they have the same digests. The new run's receipt follows it.
+**The first fix** made the receipt wait for the batch's next run, and repeated the audit with that run's slices. The wait ended after a day, or at once for a tenant's ninth run, and the receipt then replaced the journal.
+So a witness that came later, or under another batch number, convicted nobody. Junk did not wait at all. And nobody in such a run was paid.
 
-**Tests.** `a_liar_whose_slice_is_damaged_is_convicted_once_the_witness_is_sent_again` and the next in the coordinator's `late_trials.rs`.
+**Fix.** If a trial is still open at the receipt, the run is marked *unsolved*, and its journal and its doubted replies stay. Its damaged witness is collected.
+A run's record now has its statement, and each later run of that statement is tried once as a *stand-in*. The signed requests name their slices by digest, so they show whether it is the same witness, even if the manifest is lost too.
 
-**Cost.** That receipt waits for up to a day.
+The receipt pays nobody whom that trial might convict. To keep those few, the audit's blame takes the lost chunk's answers as true, and goes on through the other chunks.
+Had it stopped there, a false helper in any other chunk could have come to light after its worker was paid.
 
-## Still open
+| option | why not |
+|---|---|
+| Let the receipt wait for good, as for a key | A tenant that skips the batch will never send the witness, so every honest worker of the run would go unpaid. |
+| Try every later run of the circuit | Each job would pay for an audit of each unsolved run, for good. |
+| Forget the oldest journal at some bound | That frees a liar. Unsolved runs count towards [the pause](bug-key-mended-too-late.md) instead. |
 
-Evidence holds the slice, so none can exist unless the tenant sends the same witness again. Nothing says whether it ever will, so the wait must end: after a day, or at once for a tenant's ninth run to wait.
-Keeping the journal longer, as for a key, was not tried. Nor does junk wait for a slice. `it_is_convicted_however_late_the_witness_is_sent_again` is expected to fail.
+**Tests.** From `a_liar_whose_slice_is_damaged_is_convicted_once_the_witness_is_sent_again` to `a_lost_slice_costs_only_the_signers_of_its_chunk_their_pay` in the coordinator's `late_trials.rs`.
+The simulator lets a journal outlast a seed only if that run's own witness was damaged.
+
+**Cost.** The receipt waits for up to a day, unless the batch becomes final. The audit may test every chunk, as blame does for an inconsistent witness.
+
+**What no fix can do.** Evidence holds the slice, so none can exist unless the tenant sends the same witness again. It never does for a statement that is proved.

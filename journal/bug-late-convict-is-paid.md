@@ -8,19 +8,24 @@ Keys were damaged, the receipt had stopped waiting for them, and [the late trial
 Reading that code showed a real bug. An audit draws one answer of each worker. If that was a true one from a chunk with sound keys, the worker was paid, though its trial in another chunk was still to come.
 The liar needed a chunk of another witness, which passes every check, or junk, which is in no journal.
 
-**Fix.** If a proof has failed and the audit lacks a key, nobody passes it. Nor does the signer of a doubted reply that still waits for a key.
+**The first fix** let nobody pass an audit that lacked a key or a slice. That left honest workers unpaid. It also missed the answers that a proof vouches for, which need no sample:
+a proved run paid for those, though their worker was convicted for another reply afterwards. And the checker had to accept `unchecked` for a convict whenever any key had been damaged.
 
-The checker accepts `unchecked` or `late` for a run's convict in one case: a key had been damaged, and the simulator saw the receipt stored before every verdict on that worker.
-Any credit that earns pay is still a violation. Records of the fault campaign do not show that order, so they are checked as before.
+| option | why not |
+|---|---|
+| Withhold all of a suspect's pay in the receipt | A suspect may be honest, and a receipt cannot be amended. |
+| Pay the suspect in a second receipt | Markets pay each run once, and would drop it. Under a new run id it would break claims, and the rule of one paid proof for each statement. |
+| **Let the receipt wait until the trial ends** | Chosen. |
 
-**Tests.** `it_is_not_paid_meanwhile_for_a_true_sample_of_another_chunk` and `nor_is_a_signer_of_junk` in the coordinator's `late_trials.rs`. Both fail without the fix.
-An independent review of that fix found the same for a damaged slice, so nobody passes an audit that lacks one either. The test is `and_then_does_not_pay_it`, in the same file.
-The seed is `a_seed_in_which_liars_are_convicted_after_their_receipt_keeps_every_promise` in the simulator.
+Only the last was built.
 
-**Cost.** In a run with a failed proof and a key that is not mended in time, honest workers are not paid for answers that need a sample.
+**Fix.** A receipt already waited for every task of its run. A task that lacks a key is now no exception, however long it waits. The proof is published as before, and
+[the circuit is paused](bug-key-mended-too-late.md) before such runs pile up. Receipts keep their form, and each run still has one.
 
-## Still open
+A lost slice may never come back, so [that wait must end](bug-damaged-slice-frees-a-liar.md). There we take the first option, for the suspects alone.
 
-Answers that a proof vouches for need no sample. So a proved run pays for them, even if their worker is convicted for another reply after the receipt.
-The receipt could withhold a suspect's pay for those too, but a suspect may be honest, and a receipt cannot be amended. That was not tried.
-`a_late_convict_earns_nothing_in_a_run_that_was_proved` is expected to fail. The simulator still reports such a receipt, if a seed meets one.
+A damaged key no longer excuses anything in the checker: its convict must be `forfeited`. `unchecked` is accepted only if that run's own witness was damaged, and the receipt was stored before the verdict.
+
+**Tests.** `a_late_convict_earns_nothing_in_a_run_that_was_proved`, `it_is_not_paid_meanwhile_for_a_true_sample_of_another_chunk`, `nor_is_a_signer_of_junk` and `and_then_does_not_pay_it` in the coordinator's `late_trials.rs`.
+
+**Cost.** The honest workers of such a run wait for their pay as long as the suspect does. If nobody ever mends the key, the run never has a receipt.

@@ -149,6 +149,7 @@ mod tests {
                 schedule: Default::default(),
             },
             proved: (run == over).then_some(true),
+            statement: Default::default(),
             strikes: 0,
         };
         term.commit([outer, inner, over].map(|run| put(key::run(run), &record(run))).into())

@@ -19,6 +19,8 @@ pub struct RunSpec {
     pub key: Arc<CutKey>,
     /// How many are proved together.
     pub witnesses: u8,
+    /// The digest of the statement that it proves.
+    pub statement: Digest,
     /// Whose folder holds the slices.
     pub upload: Id,
 }

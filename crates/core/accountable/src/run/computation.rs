@@ -206,6 +206,19 @@ impl Computation {
             && trial.signers().flatten().any(|signer| convicts.contains(&signer)))
     }
 
+    /// What this step of blame finds if the replies are true. With that, blame can pass over a chunk
+    /// whose inputs are lost, and examine the others.
+    pub fn presumed_true(&self) -> Option<Computed> {
+        Some(Computed(match &self.kind {
+            &Kind::Test(chunk, _) => Learnt::Tested { chunk, passes: true },
+            &Kind::Trial(Trial { chunk, purpose: Purpose::Repair, .. }) => {
+                Learnt::Tried { chunk, liars: Vec::new(), wrong: None }
+            }
+            Kind::Trial(_) | Kind::Read(_) => Learnt::Nothing,
+            Kind::Combine(..) | Kind::Diagnose(_) | Kind::Settle(..) => return None,
+        }))
+    }
+
     /// `inputs` are those that it [reads](Self::reads). They are checked against their digests.
     pub fn run(&self, inputs: Vec<Bytes>) -> Result<Outcome, Mistrial> {
         let (key, mut lies) = (&self.assignment.key, Vec::new());

@@ -35,7 +35,7 @@ fn places(receipt: &Receipt) -> impl Iterator<Item = (u32, u32)> {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_liar_forfeits_all_and_the_work_that_it_spoiled_is_credited_as_redone() {
-    use Credit::{Forfeited, Redone, Unchecked, Used};
+    use Credit::{Forfeited, Redone, Used};
     let rig = Rig::start(1, "--no-hedging", Some("cheater@1")).await;
     rig.prove().await;
     assert_eq!(rig.prove().await.status.attempts, 2);
@@ -49,18 +49,13 @@ async fn a_liar_forfeits_all_and_the_work_that_it_spoiled_is_credited_as_redone(
     assert!(lines(spoiled).all(|(by, line)| (by == verdict.worker) == (line.credit == Forfeited)));
     assert_eq!(credits(spoiled, verdict.chunk, 1), [Forfeited]);
     assert!(lines(spoiled).any(|(_, line)| line.credit == Redone));
-    let of_liar = lines(spoiled).filter(|(by, _)| *by == verdict.worker);
-    let (touched, mut replayed): (BTreeSet<_>, _) =
-        (of_liar.map(|(_, line)| line.chunk).collect(), BTreeSet::new());
-    // Honest work goes unpaid only if the audit's one sample was spent on another worker.
-    let was_sampled = lines(spoiled).any(|(_, l)| l.credit == Redone && touched.contains(&l.chunk));
+    let mut replayed = BTreeSet::new();
     for (chunk, barrier) in places(spoiled) {
         // The lie was at barrier 1, so all later ones were asked twice. So were the liar's other chunks.
         match (barrier, &credits(spoiled, chunk, barrier)[..]) {
             (..=1, [Forfeited]) => drop(replayed.insert(chunk)),
             (..=1, [Used]) | (2.., [Used, Redone | Forfeited]) => {}
             (..=1, [Used, Forfeited]) if chunk != verdict.chunk => {}
-            (2.., [Used, Unchecked]) if touched.contains(&chunk) && was_sampled => {}
             other => panic!("chunk {chunk}: {other:?}"),
         }
     }

@@ -132,11 +132,11 @@ impl Ledger {
     pub(super) fn spec(
         &self,
         job: JobName,
-        Statement { circuit, witnesses, .. }: Statement,
+        Statement { circuit, witnesses, digest: statement }: Statement,
         upload: Id,
     ) -> Result<RunSpec, ApiError> {
         let key = self.circuit(&job.tenant, circuit)?;
         let cut = self.tenants[&job.tenant].circuits[&circuit].key;
-        Ok(RunSpec { job, circuit, cut, key, witnesses, upload })
+        Ok(RunSpec { job, circuit, cut, key, witnesses, statement, upload })
     }
 }

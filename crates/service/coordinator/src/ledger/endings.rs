@@ -59,6 +59,7 @@ impl Ledger {
             return Err(conflict(batch, "has no usable witness; submit another"));
         }
         self.check_price(tenant, statement)?;
+        self.check_pause(tenant, statement)?;
         self.check_queue(tenant, batch)?;
         let run = self.fresh_id();
         self.start(JobName { tenant: tenant.into(), batch, run }, job, Vec::new())

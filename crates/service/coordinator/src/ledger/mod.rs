@@ -5,6 +5,7 @@ mod circuits;
 mod endings;
 mod housekeeping;
 mod litter;
+mod pauses;
 mod quota;
 mod revocations;
 mod submission;
@@ -28,6 +29,7 @@ use shardproof_verifier::Fr;
 
 pub use self::{
     circuits::Circuits,
+    pauses::{Pause, Pauses},
     quota::KeySize,
     revocations::{Revoked, is_revoked},
     submission::{FinishedUpload, Prior, UploadInfo, moved_on},
@@ -124,6 +126,7 @@ pub struct Ledger {
     short_of_workers: bool,
     /// The tenants whose runs end faster than they get receipts.
     held_back: BTreeSet<String>,
+    pauses: Pauses,
     counts: Overview,
     events: VecDeque<Event>,
     next_noting: Time,
@@ -154,6 +157,7 @@ impl Ledger {
             revoked,
             short_of_workers: false,
             held_back: BTreeSet::new(),
+            pauses: Pauses::new(),
             counts: Overview::default(),
             events: VecDeque::new(),
             next_noting: now + housekeeping::NOTING_PERIOD,

@@ -1,8 +1,8 @@
-//! Evidence holds the chunk's keys, so nobody can be convicted in a chunk until they are mended.
+//! Evidence holds the chunk's keys, so nobody can be convicted or cleared in a chunk until they are mended.
 //!
-//! The job fails at once, and its receipt waits for a while. After the receipt the run is *unsolved*:
-//! its journal and its witness stay, and it is audited again once the key can be read. A key may
-//! never be mended, so only so many runs are kept.
+//! The task that lacks a key is tried again for as long as that takes. The run's receipt waits for
+//! it as for any task, and so its journal and its witness stay. A key may never be mended, so a
+//! circuit with too many such runs is paused.
 
 use std::collections::BTreeSet;
 
@@ -14,62 +14,70 @@ use super::{
     tasks::{Task, Work},
 };
 use crate::{
+    ledger::Pauses,
     setback::Setback,
     time::{SECOND, Time},
 };
 
-/// So many receipts of one tenant may wait.
-const MOST_WAITING: usize = 8;
-/// So many witnesses of one tenant's circuit are kept after their receipts.
-const MOST_KEPT: usize = 32;
-const LONGEST_PAUSE: Time = 60 * SECOND;
+/// Once so many runs of a tenant wait for damaged data, each circuit that has one is paused.
+const MOST_WAITING: usize = 64;
+const LONGEST_DELAY: Time = 60 * SECOND;
+
+/// A task that waits for a damaged key.
+pub struct KeyWait {
+    key: Digest,
+    since: Time,
+    run: Id,
+    tenant: String,
+    cut: Digest,
+    upload: Id,
+}
 
 impl Proving {
-    pub(super) fn lacks_key(&mut self, task: Task, error: Setback) {
+    pub(super) fn lacks_key(&mut self, task: Task, key: Digest, error: Setback) {
         self.fail_unless_spared(&task, error);
         let may_convict = !matches!(&task.work, Work::Compute(it) if !it.computation.may_convict());
-        self.bench_suspect(&task);
-        if let Some(pause) = may_convict.then(|| self.wait_for_key(task.run)).flatten() {
-            return self.stall(task, pause);
-        }
+        let (run, since) = (task.run, self.now);
+        let record = self.journals.get(&run).map(|it| &it.record);
+        let of_run = record.map(|it| (it.tenant.clone(), it.inputs.cut, it.inputs.upload));
         let doubt = self.doubts.get(&task.number).map(|it| &it.record);
-        let Some(doubt) = doubt.filter(|it| self.may_keep(&it.job.tenant, it.cut, it.upload))
-        else {
+        let of_doubt = doubt.map(|it| (it.job.tenant.clone(), it.cut, it.upload));
+        let Some((tenant, cut, upload)) = of_run.or(of_doubt).filter(|_| may_convict) else {
             return self.retire(task.number);
         };
-        // It goes on apart from its run, whose receipt no longer waits for it.
-        let work = Work::Judge(Box::new(doubt.clone()));
-        self.doubts.entry(task.number).and_modify(|doubt| doubt.is_kept = true);
-        self.tasks.remove(&task.number);
-        self.forget_if_over(task.run);
-        self.stall(Task { work, ..task }, LONGEST_PAUSE);
+        self.bench_suspect(&task, cut);
+        let wait = KeyWait { key, since, run, tenant, cut, upload };
+        let waited = self.now - self.key_waits.entry(task.number).or_insert(wait).since;
+        self.stall(task, (waited / 8).clamp(SECOND, LONGEST_DELAY));
+    }
+
+    /// A registration has stored this cut's keys, so the tasks that wait for them need no delay.
+    pub(crate) fn keys_stored(&mut self, cut: Digest) {
+        for (at, task, _) in &mut self.stalled {
+            if self.key_waits.get(&task.number).is_some_and(|wait| wait.cut == cut) {
+                *at = self.now;
+            }
+        }
+        self.stalled.make_contiguous().sort_by_key(|(at, ..)| *at);
     }
 
     /// Only its trial could tell whether a suspect is honest. Until then it may work for other cuts,
     /// where a lie would convict it, and not for this one, where a lie would fail the job.
-    fn bench_suspect(&mut self, task: &Task) {
+    fn bench_suspect(&mut self, task: &Task, cut: Digest) {
         let suspect = self.tasks.get_mut(&task.number).and_then(|(_, suspect)| suspect.take());
-        let cut = self.journals.get(&task.run).map(|it| it.record.inputs.cut);
-        let benched =
-            match self.doubts.get(&task.number).map(|it| (&it.record.replies[..], it.record.cut)) {
-                Some(([only], cut)) => Some((only.worker, cut)),
-                _ => suspect.zip(cut),
-            };
-        if let Some((worker, cut)) = benched
-            && self.benched.entry(cut).or_default().insert(worker)
-        {
+        let benched = match self.doubts.get(&task.number).map(|it| &it.record.replies[..]) {
+            Some([only]) => Some(only.worker),
+            _ => suspect,
+        };
+        if benched.is_some_and(|worker| self.benched.entry(cut).or_default().insert(worker)) {
             self.review_runs();
         }
     }
 
     /// Once no trial waits for a cut's keys, each of its suspects has been convicted or cleared.
     pub(super) fn release_suspects(&mut self) {
-        if self.benched.is_empty() {
-            return;
-        }
-        let waiting = self.audits.lacking.keys().map(|run| self.journals[run].record.inputs.cut);
-        let damaged: BTreeSet<_> = self.kept().map(|(_, cut, _)| cut).chain(waiting).collect();
-        if self.benched.extract_if(.., |cut, _| !damaged.contains(cut)).count() > 0 {
+        let is_mended = |cut: &Digest| self.key_waits.values().all(|wait| wait.cut != *cut);
+        if self.benched.extract_if(.., |cut, _| is_mended(cut)).count() > 0 {
             self.review_runs();
         }
     }
@@ -81,37 +89,28 @@ impl Proving {
         }
     }
 
-    /// How long until the run's damaged key is read again, unless its receipt has waited long enough.
-    pub(super) fn wait_for_key(&mut self, run: Id) -> Option<Time> {
-        if self.audits.unsolved.contains(&run) {
-            return Some(LONGEST_PAUSE);
-        }
-        let (tenant, lacking) = (&self.journals.get(&run)?.record.tenant, &mut self.audits.lacking);
-        let own = lacking.keys().filter(|run| self.journals[run].record.tenant == *tenant);
-        if own.count() < MOST_WAITING {
-            lacking.entry(run).or_insert(self.now);
-        }
-        let waited = self.now - lacking.get(&run)?;
-        (waited < self.rules.wait_for_keys).then(|| (waited / 8).clamp(SECOND, LONGEST_PAUSE))
-    }
-
     /// The witnesses that stay for a damaged key. That is no tenant's fault.
     pub fn uploads_kept_for_keys(&self) -> BTreeSet<Id> {
-        self.kept().map(|(.., upload)| upload).collect()
+        self.key_waits.values().map(|wait| wait.upload).collect()
     }
 
-    /// Whether there is room for this witness among them.
-    pub(super) fn may_keep(&self, tenant: &str, cut: Digest, upload: Id) -> bool {
-        let others = self.kept().filter(|it| (it.0, it.1) == (tenant, cut) && it.2 != upload);
-        others.map(|(.., upload)| upload).collect::<BTreeSet<_>>().len() < MOST_KEPT
-    }
-
-    /// The tenant, the cut and the upload of each.
-    fn kept(&self) -> impl Iterator<Item = (&str, Digest, Id)> {
-        let runs = self.audits.unsolved.iter().chain(self.audits.adjourned.keys());
-        let runs = runs.map(|run| &self.journals[run].record);
-        let doubts = self.doubts.values().filter(|it| it.is_kept).map(|it| &it.record);
-        (runs.map(|it| (&*it.tenant, it.inputs.cut, it.inputs.upload)))
-            .chain(doubts.map(|it| (&*it.job.tenant, it.cut, it.upload)))
+    /// The circuits that must take no new job. Nothing else bounds what waits for their damaged
+    /// keys and witnesses without forgetting a lie.
+    pub(crate) fn pauses(&self) -> Pauses {
+        let (mut pauses, mut runs) = (Pauses::new(), BTreeSet::new());
+        for KeyWait { key, run, tenant, cut, .. } in self.key_waits.values() {
+            if runs.insert((tenant, *run)) {
+                pauses.entry((tenant.clone(), *cut)).or_default().key = Some(*key);
+            }
+        }
+        for (run, record) in self.trials_without_slices() {
+            runs.insert((&record.tenant, run));
+            let pause = pauses.entry((record.tenant.clone(), record.inputs.cut)).or_default();
+            pause.witnesses.insert((record.batch, record.statement));
+        }
+        pauses.retain(|(tenant, _), _| {
+            runs.iter().filter(|it| it.0 == tenant).count() >= MOST_WAITING
+        });
+        pauses
     }
 }

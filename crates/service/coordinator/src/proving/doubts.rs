@@ -25,8 +25,6 @@ const MOST_OF_A_CUT: usize = 512;
 pub struct Doubt {
     key: String,
     pub record: DoubtRecord,
-    /// Whether it waits for a damaged key, and no receipt waits for it.
-    pub is_kept: bool,
 }
 
 impl Proving {
@@ -54,14 +52,14 @@ impl Proving {
             let value = encode(&record);
             let key = key::doubt(Digest::of(&value));
             self.emit(Event::Commit(vec![Write::Put(key.clone(), value)]));
-            self.doubts.insert(task.number, Doubt { key, record, is_kept: false });
+            self.doubts.insert(task.number, Doubt { key, record });
         }
     }
 
     /// An earlier leader has recorded it.
     pub(super) fn take_over_doubt(&mut self, key: String, record: DoubtRecord) {
         let task = self.task(record.job.run, Work::Judge(Box::new(record.clone())));
-        self.doubts.insert(task.number, Doubt { key, record, is_kept: false });
+        self.doubts.insert(task.number, Doubt { key, record });
         self.later.0.push_back(task);
     }
 
@@ -70,6 +68,30 @@ impl Proving {
         if let Some(Doubt { key, .. }) = self.doubts.remove(&task) {
             self.emit(Event::Commit(vec![Write::Delete(key)]));
         }
+    }
+
+    /// The task lacks a slice. Its record stays with the run's journal, in case the witness is sent again.
+    pub(super) fn leave_doubt_to_audit(&mut self, task: &Task) {
+        if self.journals.contains_key(&task.run)
+            && let Some(doubt) = self.doubts.remove(&task.number)
+        {
+            self.sliceless_doubts.entry(task.run).or_default().push(doubt);
+        }
+    }
+
+    pub(super) fn sliceless_doubts_of(&self, run: Id) -> Vec<DoubtRecord> {
+        self.sliceless_doubts.get(&run).into_iter().flatten().map(|it| it.record.clone()).collect()
+    }
+
+    /// Forgets those of a run whose journal is dropped. Returns what deletes their records.
+    pub(super) fn drop_sliceless_doubts(&mut self, run: Id) -> Vec<Write> {
+        let doubts = self.sliceless_doubts.remove(&run).into_iter().flatten();
+        doubts.map(|doubt| Write::Delete(doubt.key)).collect()
+    }
+
+    pub(super) fn has_doubts(&self, run: Id) -> bool {
+        self.sliceless_doubts.contains_key(&run)
+            || self.doubts.values().any(|it| it.record.job.run == run)
     }
 
     /// Those whose slices a replay has yet to read.

@@ -47,7 +47,7 @@ pub struct LedgerRecords {
 pub struct ProvingRecords {
     /// Of each run that has no receipt yet, or is unsolved.
     pub journals: BTreeMap<Id, Journal>,
-    /// The runs whose journals have stayed after their receipts, for a damaged key.
+    /// The runs whose journals have stayed after their receipts, for a trial that lacks its inputs.
     pub unsolved: BTreeSet<Id>,
     /// By key.
     pub doubts: BTreeMap<String, DoubtRecord>,

@@ -34,6 +34,9 @@ pub struct RunRecord {
     /// The length of the feed of receipts when it began. It is zero in a record from before format 8.
     #[serde(deserialize_with = "none_at_the_end")]
     pub first_receipt: u64,
+    /// The digest of its statement. It is zero in a record from before format 8.
+    #[serde(deserialize_with = "none_at_the_end")]
+    pub statement: Digest,
 }
 
 /// Enough to replay a run's requests once its job has moved on.
@@ -55,7 +58,16 @@ impl RunRecord {
         let RunSpec { job: JobName { tenant, batch, .. }, circuit, cut, upload, .. } = spec.clone();
         let (inputs, outline) =
             (RunInputs { circuit, cut, upload, manifest }, plan.outline().clone());
-        Self { tenant, batch, inputs, outline, proved: None, strikes: 0, first_receipt }
+        Self {
+            tenant,
+            batch,
+            inputs,
+            outline,
+            proved: None,
+            strikes: 0,
+            first_receipt,
+            statement: spec.statement,
+        }
     }
 
     /// The barriers of each attempt.

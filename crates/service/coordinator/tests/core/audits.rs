@@ -6,11 +6,11 @@ use shardproof_accountable::{Commits, Head};
 use shardproof_coordinator::{
     Workshop,
     proving::{Done, Event, Proving, Task, Work},
-    records::{EntryRecord, Journal, ProvingRecords, Stored},
+    records::{EntryRecord, Journal, Lookup, ProvingRecords, ReceiptRecord, Stored},
     setback::Setback,
     time::{MILLISECOND, SECOND},
 };
-use shardproof_protocol::{Id, Identity, Reply, Request, api::Credit};
+use shardproof_protocol::{Id, Identity, Reply, Request, SignedReceipt, api::Credit};
 use shardproof_scheduler::Answered;
 use shardproof_store::Blobs;
 
@@ -52,7 +52,7 @@ async fn no_answer_is_safe_from_the_sample() {
 #[tokio::test]
 async fn what_cannot_be_sampled_is_not_paid() {
     let mut trial = Trial::new([]).await;
-    trial.cancelled_at = Some(1);
+    (trial.cancelled_at, trial.is_skipped) = (Some(1), true);
     let receipt = trial.run(|_| (1, Says::Garbage)).await;
     assert_eq!(credits(&receipt, 1), [(Credit::Unchecked, CHUNKS as usize)].into());
 }
@@ -96,11 +96,18 @@ async fn honest_work_in_a_suspects_chunk_is_sampled_and_paid_though_the_run_is_p
 }
 
 #[tokio::test]
-async fn a_tenant_that_cancels_again_and_again_uses_up_its_own_allowance() {
-    let allowed = allowances(Some(Setback::Bug)).await;
-    let [first, ref rest @ .., other] = allowed[..] else { panic!("{allowed:?}") };
+async fn a_tenant_that_cancels_again_and_again_uses_up_its_own_allowance_and_goes_last() {
+    let uses_all = |audit: usize| {
+        let mut done = Done::Audited(Default::default());
+        if let Done::Audited(audited) = &mut done {
+            audited.samples = audit + 1;
+        }
+        Ok(done)
+    };
+    let allowed = allowances(Some(uses_all)).await;
+    let [first, other, ref rest @ ..] = allowed[..] else { panic!("{allowed:?}") };
     assert!(first == other && (1 << 23..=1 << 24).contains(&first), "{allowed:?}");
-    assert_eq!(rest, [0; 8], "no more wait for an audit, or hold their witness for one");
+    assert_eq!(rest, [0; 19]);
 }
 
 #[tokio::test]
@@ -111,27 +118,77 @@ async fn an_audit_hands_back_the_allowance_that_it_did_not_use() {
 
 #[tokio::test]
 async fn an_audit_that_waits_for_the_store_holds_up_no_other_tenants() {
-    let allowed = allowances(Some(Setback::Passing)).await;
+    let allowed = allowances(Some(|_| Err(Setback::Passing("it is the test's".into())))).await;
     assert_eq!(allowed, [allowed[0]; 2]);
+}
+
+fn only_wires(worker: u8, request: &Request) -> Vec<u32> {
+    if request.query.name() == "wires" { truth(worker, request) } else { Vec::new() }
+}
+
+/// Four workers have answered the first barrier of each. The audits are held.
+async fn with_cancelled_runs(runs: u64) -> Service {
+    let mut service = Service::start(4).await;
+    service.holds = |task| matches!(task.work, Work::Audit(_));
+    for batch in 0..runs {
+        if batch > 0 {
+            service.submit(batch).await;
+        }
+        service.run(100 * MILLISECOND, only_wires).await;
+        service.core.ledger(|l| l.cancel("tenant", batch)).unwrap();
+        service.run(100 * MILLISECOND, only_wires).await;
+    }
+    service
+}
+
+async fn paid_lines(service: &mut Service) -> usize {
+    let mut paid = 0;
+    for (_, found) in service.core.proving(|it| it.receipts(0, 100)) {
+        let Lookup::Here(stored) = found else { panic!("it is archived") };
+        let record: ReceiptRecord = stored.load(&service.shop.blobs).await.unwrap();
+        let lines = SignedReceipt::from(record).receipt.workers.into_iter().flat_map(|it| it.lines);
+        paid += lines.filter(|it| it.credit.is_earned()).count();
+    }
+    paid
+}
+
+#[tokio::test]
+async fn honest_work_is_paid_however_many_runs_wait_and_with_no_allowance_left() {
+    let mut service = with_cancelled_runs(12).await;
+    while let Some(mut task) = service.tasks.pop_front() {
+        let Work::Audit(audit) = &mut task.work else { unreachable!() };
+        audit.allowance = 0;
+        let done = task.run(&service.shop).await;
+        service.core.proving(|it| it.finished(task, done));
+        service.run(100 * MILLISECOND, truth).await;
+    }
+    assert_eq!(paid_lines(&mut service).await, 12 * CHUNKS as usize);
+}
+
+#[tokio::test]
+async fn an_audit_that_panics_holds_up_no_other_and_is_left_to_the_next_leader() {
+    let mut service = with_cancelled_runs(2).await;
+    let task = service.tasks.pop_front().unwrap();
+    service.holds = |_| false;
+    service.core.proving(|it| it.finished(task, Err(Setback::Bug("it is the test's".into()))));
+    service.run(SECOND, truth).await;
+    assert_eq!(paid_lines(&mut service).await, CHUNKS as usize);
+    service.core = service.store.elect(service.now, &service.cut).unwrap();
+    service.sessions.clear();
+    service.run(SECOND, truth).await;
+    assert_eq!(paid_lines(&mut service).await, 2 * CHUNKS as usize);
 }
 
 #[tokio::test]
 async fn an_audit_keeps_one_sample_of_its_allowance_for_each_replay() {
     let mut service = Service::start(4).await;
     service.holds = |task| matches!(task.work, Work::Audit(_));
-    let only_wires = |worker, request: &_| match request {
-        Request { query, .. } if query.name() == "wires" => truth(worker, request),
-        _ => Vec::new(),
-    };
     service.run(SECOND, only_wires).await;
     service.core.ledger(|l| l.cancel("tenant", 0)).unwrap();
     service.run(SECOND, only_wires).await;
     let task = service.tasks.pop_front().expect("the run is audited");
-    let (Work::Audit(audit), Ok(Done::Audited(done))) = (&task.work, task.run(&service.shop).await)
-    else {
-        panic!("the audit failed")
-    };
-    assert_eq!((done.passed.len(), done.unused), (4, audit.samples - 4));
+    let Ok(Done::Audited(done)) = task.run(&service.shop).await else { panic!("the audit failed") };
+    assert_eq!((done.clearance.passed.len(), done.samples), (4, 4));
 }
 
 /// The liar spoils the opening of nearly every chunk, and the job is cancelled during its blame.
@@ -159,9 +216,9 @@ async fn one_liar_cannot_use_up_the_audit_of_an_unproved_run() {
     service.run(SECOND, lies).await;
     let mut task = service.tasks.pop_front().expect("the run is audited");
     let Work::Audit(audit) = &mut task.work else { unreachable!() };
-    audit.samples = 3;
+    audit.allowance = 3;
     let Ok(Done::Audited(done)) = task.run(&service.shop).await else { panic!("it failed") };
-    assert_eq!((service.faulty(), done.passed), (1, [1, 2, 3].map(address).into()));
+    assert_eq!((service.faulty(), done.clearance.passed), (1, [1, 2, 3].map(address).into()));
 }
 
 #[tokio::test]
@@ -180,8 +237,8 @@ async fn every_honest_worker_is_paid_for_a_spoiled_attempt_and_a_second_liar_is_
 }
 
 /// The rows that each audit may replay, of twenty runs of one tenant and then one of another.
-/// Each ends in `setback`, if there is one. A bug uses all of the allowance.
-async fn allowances(setback: Option<fn(String) -> Setback>) -> Vec<usize> {
+/// Each has the `outcome` of its allowance, if there is one.
+async fn allowances(outcome: Option<fn(usize) -> Result<Done, Setback>>) -> Vec<usize> {
     let shop = Workshop::new(Blobs::in_memory(), Blobs::in_memory(), Identity::from_seed([1; 32]));
     let ((mut core, cut), mut store) = (core_with_a_circuit(), Store::default());
     let run = submit(&mut core, &cut, 0);
@@ -208,9 +265,9 @@ async fn allowances(setback: Option<fn(String) -> Setback>) -> Vec<usize> {
             }
             Event::Run(task @ Task { work: Work::Audit(_), .. }) => {
                 let Work::Audit(audit) = &task.work else { unreachable!() };
-                allowed.push(audit.samples << record.outline.log_chunk);
-                let done = match setback {
-                    Some(setback) => Err(setback("it is the test's".into())),
+                allowed.push(audit.allowance << record.outline.log_chunk);
+                let done = match outcome {
+                    Some(outcome) => outcome(audit.allowance),
                     None => task.run(&shop).await,
                 };
                 proving.finished(task, done);

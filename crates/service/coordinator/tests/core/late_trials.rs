@@ -4,20 +4,22 @@ use shardproof_accountable::Rivals;
 use shardproof_circuit::{Digest, generate::Kind};
 use shardproof_coordinator::{
     keys,
+    ledger::Prior,
     proving::Work,
-    records::{EntryRecord, Lookup, ReceiptRecord, decode, encode},
+    records::{EntryRecord, Lookup, ReceiptRecord, Statement, decode, encode, key},
     time::{MILLISECOND, SECOND},
 };
 use shardproof_protocol::{
     Identity, Reply, Request, SignedReceipt,
-    api::{Credit, Receipt},
+    api::{ApiError, Credit, ErrorCode, Receipt},
 };
 use shardproof_prover::fixture::Fixture;
 use shardproof_scheduler::Answered;
 
 use crate::{
+    rig::CIRCUIT,
     service::{CHUNKS, Service, truth},
-    trial::address,
+    trial::credits,
 };
 
 const DAY: u64 = 24 * 3600 * SECOND;
@@ -55,16 +57,35 @@ impl Service {
         self.shop.blobs.put(&key, "damaged".into()).await.unwrap();
     }
 
-    /// Whether the receipt pays worker 1, whom the mending of a key convicts after that receipt.
+    /// Whether the receipt fails to forfeit worker 1, whom the mending of a key convicts a week late.
     async fn pays_a_late_convict(&mut self) -> bool {
-        self.now += DAY;
+        self.now += 7 * DAY;
         self.run(SECOND, truth).await;
-        assert_eq!((self.faulty(), self.receipts()), (0, 1));
+        assert_eq!(self.faulty(), 0);
         self.mend_shards().await;
-        assert_eq!(self.faulty(), 1);
-        let workers = self.receipt(0).await.workers;
-        let convict = workers.iter().find(|it| it.worker == address(1)).expect("it has lines");
-        convict.lines.iter().any(|it| it.credit.is_earned())
+        assert_eq!((self.faulty(), self.receipts()), (1, 1));
+        self.kinds_of_credit(0, 1).await != [Credit::Forfeited]
+    }
+
+    async fn kinds_of_credit(&mut self, receipt: u64, worker: u8) -> Vec<Credit> {
+        credits(&self.receipt(receipt).await, worker).into_keys().collect()
+    }
+
+    /// Why the batch would be refused, if it would.
+    fn refusal(&mut self, tenant: &str, batch: u64) -> Option<ApiError> {
+        let (public, prior) = (self.cut.public.clone(), Prior::default());
+        let statement = Statement::new(CIRCUIT, 1, &public);
+        self.core.ledger(|l| {
+            let opened = l.open(tenant, batch, statement, public, None, &prior);
+            opened.map(|upload| l.abandon(upload.unwrap())).err()
+        })
+    }
+
+    async fn damage_slice(&self, chunk: usize) {
+        let pack = Digest::of(&self.cut.slices[chunk]).to_string();
+        let blobs = self.shop.blobs.list(keys::UPLOADS).await.unwrap();
+        let blob = blobs.iter().find(|it| it.contains(&pack)).unwrap();
+        self.shop.blobs.put(blob, "damaged".into()).await.unwrap();
     }
 
     /// Until each task that waits for them has been tried again.
@@ -106,6 +127,15 @@ impl Service {
         SignedReceipt::from(stored.load::<ReceiptRecord>(&self.shop.blobs).await.unwrap()).receipt
     }
 
+    /// The batch's only worker lies, and nothing can convict it. The tenant then skips the batch.
+    async fn fail_with_a_lie(&mut self, batch: u8) {
+        self.join(batch);
+        self.run(SECOND, |_, it| first_lies(0, it)).await;
+        assert_eq!(self.core.overview().failed_attempts, u64::from(batch) + 1);
+        self.core.ledger(|l| l.skip("tenant", batch.into())).unwrap();
+        self.dismiss_workers();
+    }
+
     fn keeps_nothing(&self) -> bool {
         let kinds = ["run/", "entry/", "doubt/", "unsolved/"];
         !self.store.0.keys().any(|key| kinds.iter().any(|kind| key.starts_with(kind)))
@@ -143,7 +173,7 @@ async fn a_liar_is_convicted_however_late_its_key_is_mended() {
         for _ in 0..3 {
             service.now += DAY;
             service.run(SECOND, truth).await;
-            assert_eq!((service.faulty(), service.receipts()), (0, 1));
+            assert_eq!((service.faulty(), service.receipts()), (0, 0));
             if has_new_leader {
                 service.change_leader();
             }
@@ -195,7 +225,6 @@ async fn nor_is_a_signer_of_junk() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue")]
 async fn a_late_convict_earns_nothing_in_a_run_that_was_proved() {
     let mut service = with_true_answers_and_untried_junk(0).await;
     service.holds = |task| matches!(&task.work, Work::Compute(it) if it.computation.is_optional());
@@ -204,7 +233,9 @@ async fn a_late_convict_earns_nothing_in_a_run_that_was_proved() {
     assert!(service.is_proved());
     service.holds = |_| false;
     service.run(SECOND, truth).await;
-    assert!(!service.pays_a_late_convict().await, "known issue: the proof vouched for its answers");
+    assert!(!service.pays_a_late_convict().await);
+    let honest = service.kinds_of_credit(0, 2).await;
+    assert!(!honest.is_empty() && honest.into_iter().all(Credit::is_earned));
 }
 
 /// Each run has one worker, who lies in it. An honest job follows. Returns how many are convicted.
@@ -212,11 +243,7 @@ async fn convicts_of_runs_with_damaged_keys(runs: u8) -> usize {
     let mut service = Service::start(0).await;
     service.damage_shards().await;
     for batch in 0..runs {
-        service.join(batch);
-        service.run(SECOND, |_, it| first_lies(0, it)).await;
-        assert_eq!(service.core.overview().failed_attempts, u64::from(batch) + 1);
-        service.core.ledger(|l| l.skip("tenant", batch.into())).unwrap();
-        service.dismiss_workers();
+        service.fail_with_a_lie(batch).await;
         service.submit(u64::from(batch) + 1).await;
     }
     service.join(runs);
@@ -235,13 +262,55 @@ async fn so_are_those_of_forty_runs_and_no_honest_job_fails_for_them() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue")]
-async fn so_are_those_of_any_number() {
-    let convicts = convicts_of_runs_with_damaged_keys(41).await;
-    assert!(convicts == 41, "known issue: the last run was not kept");
+async fn so_are_those_of_any_number_since_their_circuit_is_paused() {
+    let (mut service, mut runs) = (Service::start(0).await, 0);
+    let (key, cut) = (service.cut.key.clone(), Digest::of(&service.cut.key.to_bytes()));
+    service.core.ledger(|l| l.add_circuit("other", CIRCUIT, cut, key.clone())).unwrap();
+    service.damage_shards().await;
+    let refusal = loop {
+        service.fail_with_a_lie(runs).await;
+        runs += 1;
+        assert!(runs < 100, "nothing bounds the witnesses that are kept");
+        match service.refusal("tenant", runs.into()) {
+            Some(refusal) => break refusal,
+            None => service.submit(runs.into()).await,
+        }
+    };
+    assert_eq!((runs, refusal.code), (64, ErrorCode::Unavailable));
+    let is_named = |shard: &Vec<u8>| refusal.message.contains(&keys::key(Digest::of(shard)));
+    assert!(service.cut.shards.iter().any(is_named), "{refusal}");
+    assert!(service.refusal("other", 0).is_none());
+
+    service.change_leader();
+    service.run(5 * SECOND, truth).await;
+    service.now += 7 * DAY;
+    service.run(SECOND, truth).await;
+    assert!(service.refusal("tenant", runs.into()).is_some());
+
+    service.set_shards(|sound| sound).await;
+    service.core.ledger(|l| l.add_circuit("tenant", CIRCUIT, cut, key)).unwrap();
+    service.run(5 * SECOND, truth).await;
+    assert!(service.refusal("tenant", runs.into()).is_none() && service.keeps_nothing());
+    assert_eq!((service.faulty(), service.receipts()), (runs.into(), runs.into()));
 }
 
-/// Only so many cancelled runs of a tenant get an audit.
+/// Before format 8, a run that waited for a key could have its receipt already.
+#[tokio::test]
+async fn an_unsolved_run_of_format_7_convicts_its_liar_and_gets_no_second_receipt() {
+    let mut service = Service::start(0).await;
+    service.damage_shards().await;
+    service.fail_with_a_lie(0).await;
+    let run = service.core.keep().journals.pop_first().unwrap();
+    let record = service.store.0.get_mut(&key::run(run)).unwrap();
+    record.truncate(record.len() - size_of::<Digest>());
+    service.store.0.insert(key::unsolved(run), encode(&()));
+    service.change_leader();
+    service.run(SECOND, truth).await;
+    assert_eq!(service.core.keep().uploads.len(), 1);
+    service.mend_shards().await;
+    assert!((service.faulty(), service.receipts()) == (1, 0) && service.keeps_nothing());
+}
+
 #[tokio::test]
 async fn blame_that_a_cancel_and_a_crash_cut_short_is_finished_however_many_runs_wait() {
     const RUNS: u8 = 12;
@@ -387,7 +456,10 @@ async fn its_receipt_waits_a_day_for_that() {
     assert_eq!(service.receipts(), 0);
     service.now += DAY;
     service.run(SECOND, truth).await;
-    assert!(service.receipts() == 1 && service.keeps_nothing());
+    assert_eq!(service.receipts(), 1);
+    service.core.ledger(|l| l.skip("tenant", 0)).unwrap();
+    let kept = service.core.keep();
+    assert_eq!((kept.journals.len(), kept.uploads.len()), (1, 0));
 }
 
 /// A chunk of another witness passes every check, and the sample may fall in a sound one.
@@ -395,10 +467,7 @@ async fn its_receipt_waits_a_day_for_that() {
 async fn and_then_does_not_pay_it() {
     for chunk in 0..3 {
         let mut service = Service::start(0).await;
-        let pack = Digest::of(&service.cut.slices[chunk]).to_string();
-        let blobs = service.shop.blobs.list(keys::UPLOADS).await.unwrap();
-        let blob = blobs.iter().find(|it| it.contains(&pack)).unwrap();
-        service.shop.blobs.put(blob, "damaged".into()).await.unwrap();
+        service.damage_slice(chunk).await;
         let other = Fixture::generated(Kind::Random, 256, 1, 5);
         service.cut.slices[chunk] = other.slices[chunk].clone();
         service.join(1);
@@ -412,14 +481,147 @@ async fn and_then_does_not_pay_it() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue")]
 async fn it_is_convicted_however_late_the_witness_is_sent_again() {
+    for (is_junk, has_new_leader) in [(false, false), (false, true), (true, false), (true, true)] {
+        let mut service = Service::start(if is_junk { 0 } else { 4 }).await;
+        service.damage_blobs(keys::UPLOADS).await;
+        service.run(20 * MILLISECOND, first_lies).await;
+        if is_junk {
+            service.sign_junk(false);
+        }
+        service.run(2 * SECOND, first_lies).await;
+        service.now += DAY;
+        service.run(SECOND, truth).await;
+        assert_eq!((service.faulty(), service.receipts()), (0, 1));
+        service.core.ledger(|l| l.skip("tenant", 0)).unwrap();
+        service.run(SECOND, truth).await;
+        if has_new_leader {
+            service.change_leader();
+        }
+        service.join(9);
+        service.submit(1).await;
+        service.run(15 * SECOND, truth).await;
+        assert!(service.is_proved() && service.keeps_nothing(), "{is_junk} {has_new_leader}");
+        assert_eq!((service.faulty(), service.receipts()), (1, 2), "{is_junk} {has_new_leader}");
+    }
+}
+
+#[tokio::test]
+async fn another_witness_of_its_statement_convicts_nobody_and_ends_no_trial() {
     let mut service = with_a_lie_and_damaged_slices().await;
-    service.now += DAY;
+    service.dismiss_workers();
+    let other = Fixture::generated(Kind::Random, 256, 1, 5).slices;
+    let own = std::mem::replace(&mut service.cut.slices, other);
+    service.submit(0).await;
     service.run(SECOND, truth).await;
-    service.core.ledger(|l| l.skip("tenant", 0)).unwrap();
+    service.core.ledger(|l| l.cancel("tenant", 0).and(l.skip("tenant", 0))).unwrap();
+    service.run(SECOND, truth).await;
+    assert_eq!((service.faulty(), service.receipts()), (0, 2));
+    service.cut.slices = own;
     service.submit(1).await;
+    service.run(SECOND, truth).await;
+    assert_eq!(service.faulty(), 1);
+}
+
+#[tokio::test]
+async fn a_circuit_with_too_many_such_runs_takes_only_their_witnesses() {
+    let mut service = Service::start(0).await;
+    for batch in 0..64 {
+        if batch > 0 {
+            service.submit(batch.into()).await;
+        }
+        service.damage_blobs(keys::UPLOADS).await;
+        service.fail_with_a_lie(batch).await;
+    }
+    let own = std::mem::replace(&mut service.cut, Fixture::generated(Kind::Random, 256, 1, 5));
+    let refusal = service.refusal("tenant", 65).expect("it is paused");
+    assert!(refusal.message.contains("witnesses of batches [0, 1, "), "{refusal}");
+    let other = std::mem::replace(&mut service.cut, own);
+    service.submit(64).await;
     service.run(5 * SECOND, truth).await;
-    assert!(service.is_proved());
-    assert!(service.faulty() == 1, "known issue: the receipt has replaced the journal");
+    service.cut = other;
+    assert!(service.faulty() == 64 && service.refusal("tenant", 65).is_none());
+}
+
+/// A chunk of another witness passes every check, so only a search of all chunks clears the others.
+#[tokio::test]
+async fn a_lost_slice_costs_only_the_signers_of_its_chunk_their_pay() {
+    let mut service = Service::start(4).await;
+    service.damage_slice(0).await;
+    service.cut.slices[0] = Fixture::generated(Kind::Random, 256, 1, 5).slices[0].clone();
+    service.run(2 * SECOND, truth).await;
+    service.core.ledger(|l| l.skip("tenant", 0)).unwrap();
+    service.run(SECOND, truth).await;
+    let signer = service.asked.iter().find(|it| it.2 == 0).unwrap().0;
+    for worker in 0..4 {
+        let due = if worker == signer { Credit::Unchecked } else { Credit::Used };
+        assert_eq!(service.kinds_of_credit(0, worker).await, [due]);
+    }
+}
+
+/// Four honest workers have answered every barrier but the last.
+async fn before_the_opening(mut service: Service) -> Service {
+    let answers = |worker, it: &Request| match it.query.name() {
+        "open" => Vec::new(),
+        _ => truth(worker, it),
+    };
+    service.run(500 * MILLISECOND, answers).await;
+    service
+}
+
+impl Service {
+    async fn cancel(&mut self) {
+        self.core.ledger(|l| l.cancel("tenant", 0)).unwrap();
+        self.run(SECOND, truth).await;
+    }
+
+    async fn assert_that_all_are_paid(&mut self) {
+        for worker in 0..4 {
+            assert_eq!(self.kinds_of_credit(0, worker).await, [Credit::Used]);
+        }
+    }
+}
+
+#[tokio::test]
+async fn honest_work_is_paid_once_the_key_for_its_sample_is_mended() {
+    let mut service = before_the_opening(Service::start(4).await).await;
+    service.damage_shards().await;
+    service.cancel().await;
+    service.now += 7 * DAY;
+    service.run(SECOND, truth).await;
+    service.mend_shards().await;
+    service.assert_that_all_are_paid().await;
+}
+
+#[tokio::test]
+async fn honest_work_is_paid_once_the_witness_for_its_sample_is_sent_again() {
+    let mut service = before_the_opening(Service::start(4).await).await;
+    service.damage_blobs(keys::UPLOADS).await;
+    service.cancel().await;
+    // The same witness would not replace a cancelled job, so it goes under another number.
+    service.submit(1).await;
+    service.run(SECOND, truth).await;
+    assert!(!service.receipt(0).await.proved);
+    service.assert_that_all_are_paid().await;
+}
+
+#[tokio::test]
+async fn a_sample_whose_slice_is_lost_is_drawn_again() {
+    let mut service = before_the_opening(Service::start(4).await).await;
+    for worker in 0..4 {
+        let chunk = service.asked.iter().find(|it| it.0 == worker).unwrap().2;
+        service.damage_slice(chunk as usize).await;
+    }
+    service.cancel().await;
+    service.assert_that_all_are_paid().await;
+}
+
+/// With so many chunks, the replies of every barrier are a blob.
+#[tokio::test]
+async fn a_reply_that_is_lost_is_sampled_by_its_signature() {
+    let service = Service::with_cut(4, Fixture::generated(Kind::Random, 3000, 0, 2)).await;
+    let mut service = before_the_opening(service).await;
+    service.damage_blobs(keys::JOURNALS).await;
+    service.cancel().await;
+    service.assert_that_all_are_paid().await;
 }

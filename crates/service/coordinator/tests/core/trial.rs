@@ -66,6 +66,8 @@ pub struct Trial {
     pub cancelled_at: Option<usize>,
     /// Or when its first proof has failed.
     pub is_cancelled_in_blame: bool,
+    /// Whether the tenant skips the batch, once nothing else is left to happen.
+    pub is_skipped: bool,
     pub seed: [u8; 32],
     /// Whether each verdict's record is destroyed when its leader dies.
     pub loses_verdicts: bool,
@@ -99,6 +101,7 @@ impl Trial {
                 cut: Digest::of(&cut_key),
                 key,
                 witnesses: 1,
+                statement: Digest::of(b"statement"),
                 upload: run,
             },
             manifest: Stored::save(&blobs, &keys::upload(run), &manifest).await.unwrap(),
@@ -108,6 +111,7 @@ impl Trial {
             lifetime: usize::MAX,
             cancelled_at: None,
             is_cancelled_in_blame: false,
+            is_skipped: false,
             seed: [0; 32],
             loses_verdicts: false,
             convicts: BTreeSet::new(),
@@ -187,6 +191,8 @@ impl Trial {
                 }
                 let outcome = task.run(&self.shop).await;
                 proving.finished(task, outcome);
+            } else if std::mem::take(&mut self.is_skipped) {
+                proving.review_lost_slices(|_, _| true);
             } else {
                 assert_eq!(proving.feed_head().count, 1, "the run is stuck");
                 break;

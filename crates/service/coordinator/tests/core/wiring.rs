@@ -472,12 +472,12 @@ async fn or_once_either_copy_of_its_cut_key_is_sound() {
 }
 
 #[tokio::test]
-async fn a_receipt_waits_a_day_for_that() {
+async fn a_receipt_waits_for_that_however_long() {
     let mut service = with_damaged_shards().await;
-    for (hours, receipts) in [(23, 0), (1, 1)] {
+    for hours in [23, 1, 1000] {
         service.now += hours * 3600 * SECOND;
         service.run(SECOND, truth).await;
-        assert_eq!(service.core.proving(|it| it.feed_head().count), receipts);
+        assert_eq!(service.core.proving(|it| it.feed_head().count), 0);
     }
 }
 

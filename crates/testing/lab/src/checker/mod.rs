@@ -40,9 +40,9 @@ pub struct Record {
     pub max_attempts: Option<u32>,
     /// Those of the metadata store from the bucket, in order. None may lose anything.
     pub restores: Vec<Restore>,
-    /// For each receipt that was stored after a key had been damaged, how many verdicts were
-    /// stored before it. No call shows that, so only the simulator knows.
-    pub verdicts_before: BTreeMap<u64, u64>,
+    /// For each run whose receipt came while a trial lacked its damaged witness, how many verdicts
+    /// were stored before that. No call shows it, so only the simulator knows.
+    pub unsolved: BTreeMap<Id, u64>,
 }
 
 /// What a restore said.

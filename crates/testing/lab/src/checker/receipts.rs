@@ -178,8 +178,8 @@ fn pays_fairly(
         let of_job =
             verdicts().any(|each| (&each.tenant, each.batch) == (&receipt.tenant, receipt.batch));
         let lied_here = convicts.contains(&(worker, receipt.run)) || (of_job && receipt.proved);
-        // A trial may wait for a key longer than the receipt does, which can then only withhold pay.
-        let known = view.record.verdicts_before.get(&number);
+        // A trial may wait for a lost witness longer than the receipt, which can then only withhold pay.
+        let known = view.record.unsolved.get(&receipt.run);
         let was_untried = known.is_some_and(|&known| verdicts().all(|each| each.number >= known));
         for line in &earner.lines {
             if matches!(line.credit, Credit::Used | Credit::UsedHedge) {

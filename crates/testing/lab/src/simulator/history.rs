@@ -231,11 +231,8 @@ impl World {
             "no end in sight. Waiting: {waiting:?}. Not collected: {litter:?}. \
              If there is neither, a last read is refused, or a feed lacks what was recorded"
         );
-        // The operator mends the keys that a liar's trial waits for, once nothing else is left to do.
-        let is_kept = |key: &String| key.starts_with("unsolved/") || key.starts_with("doubt/");
-        let is_paid = |run| litter.contains(&format!("unsolved/{run}"));
-        let are_all_paid = litter.iter().filter_map(|key| key.strip_prefix("run/")).all(is_paid);
-        if waiting.is_empty() && are_all_paid && litter.iter().any(is_kept) {
+        // The operator mends the keys that receipts and trials wait for, once every job has ended.
+        if waiting.is_empty() && !litter.is_empty() && self.damage.struck_blob_under("keys/") {
             self.put_keys()?;
         }
         if waiting.is_empty() && litter.is_empty() {

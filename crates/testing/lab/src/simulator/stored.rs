@@ -11,7 +11,9 @@ use object_store::memory::InMemory;
 use shardproof_accountable::{Head, Pin};
 use shardproof_circuit::Digest;
 use shardproof_coordinator::intake::sources;
-use shardproof_coordinator::records::{EntryRecord, FeedHead, JobRecord, RunRecord, decode, key};
+use shardproof_coordinator::records::{
+    DoubtRecord, EntryRecord, FeedHead, JobRecord, RunRecord, decode, key,
+};
 use shardproof_coordinator::{Workshop, evidence, keys};
 use shardproof_protocol::api::Pack;
 use shardproof_protocol::{Id, Identity, Request};
@@ -120,12 +122,18 @@ impl World {
                 let twins = twins.filter(|&other| Some(other) == running(value));
                 ensure!(twins.count() <= 1, "the statement of {key} has two runs at once");
             }
-            ["receipt", number] => {
+            ["receipt", _] => {
                 ensure!(written.receipts.insert(key.into()), "{key} was used twice");
-                if self.damage.struck_blob_under("keys/") {
-                    let verdicts = written.verdicts.len() as u64;
-                    self.history.record.verdicts_before.insert(number.parse()?, verdicts);
-                }
+            }
+            // It is committed with the run's receipt.
+            ["unsolved", id] => {
+                let (run, verdicts) = (id.parse()?, written.verdicts.len() as u64);
+                let RunRecord { inputs, proved, .. } = decode(&written.intact[&key::run(run)])?;
+                ensure!(
+                    proved == Some(false) && self.is_damaged(inputs.upload),
+                    "the receipt of {id} did not wait for a trial, and no lost witness explains that"
+                );
+                self.history.record.unsolved.insert(run, verdicts);
             }
             ["floor", _] => self.tally.archived += 1,
             _ => {}
@@ -200,9 +208,18 @@ impl World {
                 .any(|kind| key.starts_with(kind))
         };
         let mut litter: Vec<_> = self.metadata.records.keys().filter(is_passing).cloned().collect();
-        for folder in [keys::UPLOADS, keys::JOURNALS] {
-            litter.extend(at_once(self.blobs().list(folder))?);
+        litter.extend(at_once(self.blobs().list(keys::JOURNALS))?);
+        // The journal and the doubts of a run whose witness was lost wait for that to be sent again.
+        let records = &self.metadata.records;
+        for run in records.keys().filter_map(|key| key.strip_prefix("unsolved/")) {
+            let is_its_doubt = |key: &String| {
+                let doubt = self.written.intact.get(key).filter(|_| key.starts_with("doubt/"));
+                let doubt = doubt.and_then(|it| decode::<DoubtRecord>(it).ok());
+                doubt.is_some_and(|it| it.job.run.to_string() == run)
+            };
+            litter.retain(|key| !key.contains(run) && !is_its_doubt(key));
         }
+        litter.extend(at_once(self.blobs().list(keys::UPLOADS))?);
         Ok(litter)
     }
 

@@ -11,7 +11,7 @@ use shardproof_protocol::{
     api::{Credit, Receipt, ReceiptLine, WorkerReceipt},
 };
 
-use super::Done;
+use super::{Clearance, Done};
 use crate::{
     Workshop,
     host::Instruments,
@@ -25,8 +25,8 @@ pub struct Account {
     pub run: Id,
     pub journal: Journal,
     pub liars: BTreeSet<Address>,
-    /// Those who passed the run's audit.
-    pub audited: BTreeSet<Address>,
+    /// What the run's audit found.
+    pub clearance: Clearance,
     pub history: Id,
     pub head: FeedHead,
     /// The last receipt, which gives its digest if the head's record was lost.
@@ -39,17 +39,14 @@ impl Account {
     pub(super) async fn run(&self, shop: &Workshop) -> Result<Done, Setback> {
         let (record, journal) = (&self.journal.record, self.journal.load(&shop.blobs).await?);
         let mut lines: BTreeMap<_, Vec<_>> = BTreeMap::new();
-        for Line { worker, chunk, barrier, part, unvouched, is_lost, is_consistent, .. } in
-            journal.lines(record.is_proved())
-        {
-            let needs_sample = is_lost || unvouched.is_some() && !is_consistent;
+        for line @ Line { worker, chunk, barrier, part, .. } in journal.lines(record.is_proved()) {
             let credit = match part {
                 _ if self.liars.contains(&worker) => Credit::Forfeited,
-                _ if needs_sample && !self.audited.contains(&worker) => Credit::Unchecked,
+                Part::Late => Credit::Late,
+                _ if !self.clearance.covers(&line) => Credit::Unchecked,
                 Part::Used => Credit::Used,
                 Part::UsedHedge => Credit::UsedHedge,
                 Part::Redone => Credit::Redone,
-                Part::Late => Credit::Late,
             };
             lines.entry(worker).or_default().push(ReceiptLine {
                 chunk,

@@ -4,6 +4,7 @@
 
 mod account;
 mod audit;
+mod court;
 mod doubt;
 
 use std::{panic::AssertUnwindSafe, sync::Arc};
@@ -20,7 +21,8 @@ use shardproof_verifier::{VerifiedProof, parse_public};
 
 pub use self::{
     account::Account,
-    audit::{Audit, Audited},
+    audit::{Audit, Audited, Clearance},
+    court::Lack,
 };
 use super::{places::Places, verdicts::Conviction};
 use crate::{

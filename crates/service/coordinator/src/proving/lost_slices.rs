@@ -1,0 +1,104 @@
+//! Evidence holds the chunk's slice, and only the tenant can replace a lost one. So an audit that
+//! lacks a slice is repeated with the witness of each later run of its statement, a *stand-in*.
+//!
+//! The tenant may never send one. So the receipt waits only until the batch is final, or for a day.
+//! If a trial is still open then, its suspects are not paid, and the run is *unsolved*: its journal
+//! stays after the receipt, for as long as it takes.
+
+use std::collections::BTreeSet;
+
+use shardproof_circuit::Digest;
+use shardproof_protocol::Id;
+
+use super::{Proving, tasks::Clearance};
+use crate::{records::RunRecord, time::Time};
+
+/// An unproved run whose audit has lacked a slice.
+pub struct SliceWait {
+    since: Time,
+    /// What the audit found without it.
+    clearance: Clearance,
+    /// The stand-ins that did not have it either.
+    tried: BTreeSet<Id>,
+    /// Whether the audit is being repeated.
+    is_resumed: bool,
+}
+
+/// Whether `other` may have the same witness.
+fn is_alike(own: &RunRecord, other: &RunRecord) -> bool {
+    let is_unknown = own.statement == Digest::default();
+    (own.statement == other.statement || is_unknown && own.batch == other.batch)
+        && own.tenant == other.tenant
+        && (own.inputs.cut, own.outline.witnesses) == (other.inputs.cut, other.outline.witnesses)
+}
+
+impl Proving {
+    pub(super) fn await_witness(&mut self, run: Id, clearance: Clearance, tried: Option<Id>) {
+        let first = SliceWait { since: self.now, clearance, tried: [].into(), is_resumed: false };
+        let wait = self.slice_waits.entry(run).or_insert(first);
+        wait.tried.extend(tried);
+        wait.is_resumed = false;
+    }
+
+    /// A run whose witness this one's audit has yet to try.
+    pub(super) fn stand_in(&self, run: Id) -> Option<Id> {
+        let (wait, own) = (self.slice_waits.get(&run)?, &self.journals[&run].record);
+        let alike = self.journals.iter().filter(|(_, other)| is_alike(own, &other.record));
+        alike.map(|(&other, _)| other).find(|other| {
+            !wait.tried.contains(other)
+                && !self.slice_waits.contains_key(other)
+                && !self.audits.unsolved.contains(other)
+        })
+    }
+
+    /// Repeats the audits that have a stand-in, and lets the receipts go that can expect none.
+    pub fn review_lost_slices(&mut self, is_final: impl Fn(&str, u64) -> bool) {
+        let idle = self
+            .slice_waits
+            .iter()
+            .filter(|(run, wait)| !wait.is_resumed && !self.audits.cleared.contains_key(run));
+        for run in Vec::from_iter(idle.map(|(&run, _)| run)) {
+            let has_stand_in = self.stand_in(run).is_some();
+            let RunRecord { tenant, batch, .. } = &self.journals[&run].record;
+            let wait = self.slice_waits.get_mut(&run).expect("it was just listed");
+            if has_stand_in {
+                wait.is_resumed = true;
+                self.audits.enqueue(run);
+            } else if !self.audits.unsolved.contains(&run)
+                && (is_final(tenant, *batch)
+                    || self.now - wait.since >= self.rules.wait_for_witness)
+            {
+                self.audits.cleared.insert(run, wait.clearance.clone());
+                self.account(run);
+            }
+        }
+    }
+
+    /// The runs that have ended with no proof.
+    pub(super) fn failures(&self) -> Vec<(Id, &RunRecord)> {
+        let all = self.journals.iter().map(|(&run, journal)| (run, &journal.record));
+        all.filter(|(_, record)| record.proved == Some(false)).collect()
+    }
+
+    /// Whether this run is proved, and must wait for the audit of one of those. That may need its
+    /// witness, and may convict its workers.
+    pub(super) fn follows(&self, run: Id, failures: &[(Id, &RunRecord)]) -> bool {
+        let own = &self.journals[&run].record;
+        own.is_proved()
+            && failures.iter().any(|(failed, other)| {
+                (is_alike(other, own) || (other.batch, &other.tenant) == (own.batch, &own.tenant))
+                    && self.slice_waits.get(failed).is_none_or(|wait| !wait.tried.contains(&run))
+            })
+    }
+
+    /// Whether the run has its receipt, and what is left of its witness can convict nobody.
+    pub(super) fn is_done_with_its_witness(&self, run: Id) -> bool {
+        self.audits.unsolved.contains(&run) && self.slice_waits.contains_key(&run)
+    }
+
+    /// The runs in which a stand-in may yet convict somebody.
+    pub(super) fn trials_without_slices(&self) -> impl Iterator<Item = (Id, &RunRecord)> {
+        let open = self.slice_waits.iter().filter(|(_, wait)| !wait.clearance.untried.is_empty());
+        open.map(|(run, _)| (*run, &self.journals[run].record))
+    }
+}
