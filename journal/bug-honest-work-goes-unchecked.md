@@ -24,7 +24,7 @@ The two limits protected the leader from a tenant that keeps cancelling. We weig
 The queue needs no bound of its own. A tenant is already held back when too many of its runs lack receipts, or too many of its witnesses have yet to be deleted.
 
 **Tests.** `honest_work_is_paid_however_many_runs_wait_and_with_no_allowance_left` and the next in the coordinator's `audits.rs`, and the last four in `late_trials.rs`.
-The test of a liar's receipt in `operator/receipts.rs` no longer accepts `unchecked`.
+The test of a liar's receipt in `operator/receipts.rs` no longer accepts `unchecked`. Nor does the checker, unless a witness or the run's journal was damaged.
 
 **Cost.** A tenant that keeps cancelling can keep one replay running on the leader, where it had about a tenth of a core.
 

@@ -170,6 +170,10 @@ fn pays_fairly(
     receipt: &Receipt,
     report: &mut Report,
 ) {
+    // Only the loss of a witness or of the run's replies excuses work that is neither paid nor forfeited.
+    let mut damaged = view.damage().flat_map(|damage| &damage.places);
+    let may_lack_data = damaged.any(|place| place.key().starts_with("_uploads/"))
+        || view.damaged_journal(receipt.run, u64::MAX);
     let mut used = BTreeSet::new();
     for earner in &receipt.workers {
         let worker = earner.worker;
@@ -188,6 +192,7 @@ fn pays_fairly(
             }
             let fair = match line.credit {
                 Credit::Forfeited => verdicts().next().is_some(),
+                Credit::Unchecked if !may_lack_data => false,
                 Credit::Late | Credit::Unchecked if was_untried => true,
                 Credit::Late => !convicts.contains(&(worker, receipt.run)),
                 _ => !lied_here,
