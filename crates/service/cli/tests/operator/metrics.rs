@@ -71,6 +71,9 @@ async fn metrics_and_logs_tell_what_happened() {
     ] {
         assert_eq!(sample(&page, series), expected, "{series}");
     }
+    let marks = sample(&page, r#"bucket_requests_total{folder="deployment",verb="put"}"#);
+    let marked_bytes = sample(&page, r#"bucket_written_bytes_total{folder="deployment"}"#);
+    assert!(marks >= 4.0 && marked_bytes > 49.0 * marks, "each mark has an envelope");
     assert!((sample(&page, "job_duration_seconds_sum") - times[0] - times[1]).abs() < 0.005);
     let allowance =
         sample(&page, "oldest_job_age_seconds") + sample(&page, "next_deadline_seconds");

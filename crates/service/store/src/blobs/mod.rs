@@ -17,6 +17,7 @@ mod reading;
 mod s3;
 mod spare;
 mod suspicions;
+mod usage;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
@@ -43,6 +44,8 @@ use s3::S3;
 pub(crate) use s3::URL_USES;
 pub(crate) use spare::RESERVE;
 use suspicions::Suspicions;
+use usage::Counters;
+pub use usage::Usage;
 
 /// Garage deletes one after the other, and a request should take well under a second.
 const DELETES_AT_ONCE: usize = 32;
@@ -59,6 +62,7 @@ pub struct Blobs {
     held: Arc<Held>,
     suspicions: Arc<Suspicions>,
     inquests: Arc<Inquests>,
+    counters: Arc<Counters>,
     inquest_length: Duration,
     watcher: Option<Arc<dyn Fn() + Send + Sync>>,
     longest: u64,
@@ -105,6 +109,7 @@ impl Blobs {
             held: Arc::new(Held::new()),
             suspicions: Arc::new(Suspicions::new()),
             inquests: Arc::default(),
+            counters: Arc::default(),
             inquest_length: inquest::BELIEVED_AFTER,
             watcher: None,
             longest: u64::MAX,
@@ -165,6 +170,7 @@ impl Blobs {
                 Err(error) => Err(error),
             }
         };
+        self.counters.add("get", "probe", 0);
         self.gather(ask).await.map(drop)
     }
 
@@ -180,6 +186,7 @@ impl Blobs {
         let write = |objects: Objects, name: Key| async move {
             Ok(objects.put(&name, bytes.clone().into()).await.map(drop)?)
         };
+        self.counters.add("put", key, bytes.len());
         self.watcher.iter().for_each(|watcher| watcher());
         let written = match &*self.backend {
             Backend::Memory(objects) => write(objects.clone(), name).await,
@@ -209,6 +216,7 @@ impl Blobs {
 
     /// The bare names of the folders directly under `prefix`, sorted.
     pub async fn folders(&self, prefix: &str) -> Result<Vec<String>, Error> {
+        self.counters.add("list", prefix, 0);
         let prefix = &parse(prefix)?;
         let folders = self.gather(|objects| async move {
             Ok(objects.list_with_delimiter(Some(prefix)).await?.common_prefixes)
@@ -225,6 +233,7 @@ impl Blobs {
             return Err(Error::Invalid("refusing to delete the whole blob store".into()));
         }
         let delete = |objects: Objects, names: &[Key]| {
+            self.counters.add("delete", prefix.as_ref(), 0);
             let names = futures::stream::iter(Vec::from(names)).map(Ok).boxed();
             objects.delete_stream(names).try_collect::<Vec<_>>().map_ok(drop).err_into()
         };
@@ -282,6 +291,7 @@ impl Blobs {
         F: Future<Output = Result<T, Miss>>,
     {
         let name = parse(key)?;
+        self.counters.add("get", key, 0);
         let read = match &*self.backend {
             Backend::Memory(objects) | Backend::Folder(Folder { objects, .. }) => {
                 ask(objects.clone(), name).await
@@ -307,6 +317,7 @@ impl Blobs {
     ) -> Result<BTreeMap<Key, u64>, Error> {
         let (page, mut names) = (self.s3().map_or(usize::MAX, |_| PAGE), BTreeMap::new());
         loop {
+            self.counters.add("list", prefix.as_ref(), 0);
             let views = self.gather(|objects| {
                 let blobs = match &after {
                     Some(after) => objects.list_with_offset(Some(prefix), after),
