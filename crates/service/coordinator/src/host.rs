@@ -36,6 +36,12 @@ pub trait Instruments: std::fmt::Debug + Send + Sync {
     /// Called after each step of the core.
     fn observe(&self, _now: Time, _scheduler: &Scheduler) {}
 
+    /// How long the core is kept from its next step, after one that took so many calls. In virtual
+    /// time it would otherwise work for free.
+    fn cost_of_step(&self, _calls: usize) -> Option<Duration> {
+        None
+    }
+
     /// Called with each commit that the core asks for, before any is merged with another.
     fn committing(&self, _writes: &[shardproof_store::Write]) {}
 
@@ -57,5 +63,14 @@ impl Host for OperatingSystem {
 
     fn spawn_blocking(&self, _: Duration, work: Work) {
         tokio::task::spawn_blocking(work);
+    }
+}
+
+/// The usual soft limit of 1,024 open files would stop at about 500 workers.
+pub fn raise_file_limit() {
+    use rustix::process::{Resource::Nofile, Rlimit, getrlimit, setrlimit};
+    let maximum = getrlimit(Nofile).maximum;
+    if let Err(error) = setrlimit(Nofile, Rlimit { current: maximum, maximum }) {
+        tracing::debug!(%error, "cannot raise the limit on open files");
     }
 }

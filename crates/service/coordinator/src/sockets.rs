@@ -6,6 +6,7 @@ use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::task::JoinSet;
 
 use crate::connection_limits::{Limiter, Pass};
+use crate::host::raise_file_limit;
 
 /// A whole fleet may connect in the same instant.
 const BACKLOG: u32 = 4096;
@@ -48,14 +49,5 @@ where
             }
         }
         while connections.try_join_next().is_some() {}
-    }
-}
-
-/// The usual soft limit of 1,024 open files would stop at about 500 workers.
-fn raise_file_limit() {
-    use rustix::process::{Resource::Nofile, Rlimit, getrlimit, setrlimit};
-    let maximum = getrlimit(Nofile).maximum;
-    if let Err(error) = setrlimit(Nofile, Rlimit { current: maximum, maximum }) {
-        tracing::debug!(%error, "cannot raise the limit on open files");
     }
 }
