@@ -1,5 +1,5 @@
 //! The circuits of `circuits/`. Compiling one and making its witnesses is slow, so both are done
-//! once, at a small size. A large circuit is copies of that, each with a witness from the pool.
+//! once, at a small size. A large circuit is linked copies of that, each with a witness from the pool.
 
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -34,14 +34,17 @@ pub(super) fn prepare(
     let kept = options.compiled.clone().unwrap_or_else(|| Path::new(SOURCES).join("compiled"));
     let folder = compile(name, &kept)?;
     let r1cs = fs::read(folder.join("circuit.r1cs"))?;
-    let gates_each = Circuit::from_r1cs(&r1cs)?.gates();
+    // With its links.
+    Copies::new(&r1cs, 1)?.write_r1cs(&circuit)?;
+    let gates_each = Circuit::from_r1cs(&fs::read(&circuit)?)?.gates();
+    fs::remove_file(&circuit)?;
     let count = (options.circuit_gates() / gates_each).max(1);
     let copies = Copies::new(&r1cs, count.try_into()?)?;
     let witnesses = witness_files(&folder.join("witnesses"))?.into_iter().map(Witness::open);
     let witnesses = witnesses.collect::<Result<_, _>>()?;
 
     let whole = match &options.keep {
-        Some(keep) => keep.join(format!("{name}-x{count}.r1cs")),
+        Some(keep) => keep.join(format!("{name}-linked-x{count}.r1cs")),
         None => circuit.with_extension("r1cs"),
     };
     if !whole.exists() {
