@@ -40,6 +40,23 @@ fn struck(report: &Value, fault: &str) -> u64 {
 }
 
 #[test]
+fn hives_serve_a_market_of_uneven_tenants_and_circuits_and_their_liars_are_replaced() {
+    let market = "--tenants 6 --zipf 1 --circuits 3 --size-ratio 64 --rate 8 --witness-gib 0.002";
+    let report = bench(24, &format!("--workers 25 --hive 10 --scenario cheater {market}"));
+    let jobs = report["each_job"].as_array().unwrap().iter();
+    let sizes: BTreeSet<_> = jobs.map(|job| job["gates"].as_u64().unwrap()).collect();
+    assert_eq!(sizes, [1 << 8, 1 << 11, 1 << 14].into());
+    assert!(count(&report, "convicted") > 0 && report["witnesses_made_late"] != 0, "{report}");
+    assert!(report["leader_core_ms_per_job"].as_f64().unwrap() > 0.0);
+}
+
+#[test]
+fn a_job_waits_for_a_distant_bucket() {
+    let report = bench(2, "--workers 2 --in-flight 2 --bucket-delay-ms 100 --clean-jobs 1");
+    assert!(report["upload_s"]["p50"].as_f64().unwrap() >= 0.1, "{report}");
+}
+
+#[test]
 fn the_demo_proves_its_chain_and_names_one_liar() {
     let summary = lab("demo");
     assert_eq!((&summary["verified"], count(&summary, "convicted")), (&6.into(), 1));

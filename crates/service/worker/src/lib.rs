@@ -16,5 +16,5 @@ mod task;
 pub use crate::core::{Core, Limits};
 pub use logic::{Action, Event, Item, Logic};
 pub use record::{Answered, Entry, RECORD_FILE, read_record};
-pub use shell::{Config, Departure, IDENTITY_FILE, run, run_process};
+pub use shell::{Config, Departure, IDENTITY_FILE, Machine, run, run_on, run_process};
 pub use task::{Computed, Task, Work};

@@ -6,6 +6,7 @@ use std::io::Write;
 use std::path::PathBuf;
 use std::process::Command;
 use std::str::FromStr;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use clap::ValueEnum;
@@ -115,6 +116,9 @@ pub struct Faults {
     parts: Option<PathBuf>,
     #[arg(skip)]
     has_answered: bool,
+    /// Tells apart the rogues of one process.
+    #[arg(skip)]
+    player: u64,
 }
 
 impl Script for Faults {
@@ -136,6 +140,12 @@ impl Script for Faults {
 }
 
 impl Faults {
+    /// The same parts, for another rogue of this process to compete for.
+    pub(crate) fn for_next_player(&self) -> Self {
+        static PLAYERS: AtomicU64 = AtomicU64::new(0);
+        Self { player: PLAYERS.fetch_add(1, Relaxed), ..self.clone() }
+    }
+
     /// The flags for the rogues of one machine.
     pub fn flags(faults: &str, seed: u64, parts: &std::path::Path) -> Vec<String> {
         let (seed, parts) = (seed.to_string(), parts.display().to_string());
@@ -147,7 +157,7 @@ impl Faults {
         fs::read_dir(parts).into_iter().flatten().flatten().filter_map(|file| {
             let name = file.file_name().into_string().ok()?;
             let (tenant, batch) = name.strip_suffix("..liar")?.rsplit_once('.')?;
-            let process = fs::read_to_string(file.path()).ok()?.parse().ok()?;
+            let process = fs::read_to_string(file.path()).ok()?.split('-').next()?.parse().ok()?;
             Some((tenant.into(), batch.parse().ok()?, process))
         })
     }
@@ -208,7 +218,7 @@ impl Faults {
         Some(behaviour)
     }
 
-    /// Whether this process has the part for the whole of the request's job.
+    /// Whether this rogue has the part for the whole of the request's job.
     fn is_cast(&self, part: &str, request: &Request) -> bool {
         let draw = self.draw(part, &request.job);
         let called = match self.seat {
@@ -253,13 +263,17 @@ impl Faults {
     fn claim(&self, part: &str, job: &JobName, detail: &str) -> bool {
         self.file(part, job, detail).is_some_and(|path| {
             let file = fs::create_dir_all(path.with_file_name("")).and(File::create_new(path));
-            file.and_then(|mut file| write!(file, "{}", std::process::id())).is_ok()
+            file.and_then(|mut file| file.write_all(self.name().as_bytes())).is_ok()
         })
     }
 
     fn holds(&self, part: &str, job: &JobName, detail: &str) -> bool {
         let holder = self.file(part, job, detail).and_then(|path| fs::read_to_string(path).ok());
-        holder == Some(std::process::id().to_string())
+        holder == Some(self.name())
+    }
+
+    fn name(&self) -> String {
+        format!("{}-{}", std::process::id(), self.player)
     }
 
     fn file(&self, part: &str, job: &JobName, detail: &str) -> Option<PathBuf> {

@@ -70,7 +70,12 @@ impl Batches {
 
     /// Generates the next batch, with its witnesses in `dir`. It blocks.
     pub fn next(&self, witnesses: u8, dir: &Path) -> Result<Batch> {
-        self.numbered(self.next.fetch_add(1, Ordering::Relaxed), witnesses, dir)
+        self.numbered(self.take_number(), witnesses, dir)
+    }
+
+    /// The number of the next batch, for a caller who will generate it.
+    pub fn take_number(&self) -> u64 {
+        self.next.fetch_add(1, Ordering::Relaxed)
     }
 
     /// Generates any batch, perhaps again.

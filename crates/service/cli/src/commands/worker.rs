@@ -37,6 +37,19 @@ pub struct Args {
     memory_size: u64,
 }
 
+impl Args {
+    /// Sets up this process's heaps for so many workers, and returns the settings of each.
+    pub fn prepare_process(self, workers: u32) -> Config {
+        let Args { dir, coordinators, ca, ticket, threads, cache_size, memory_size } = self;
+        let cores = std::thread::available_parallelism().map_or(1, |cores| cores.get() as u32);
+        let threads = threads.map_or(cores, NonZeroU32::get);
+        shardproof_kernels::keep_heaps(threads.max(workers.min(cores)));
+        crate::trimming::start();
+        let limits = Limits { threads, cache_bytes: cache_size, memory_bytes: memory_size };
+        Config { dir, coordinators, ca, ticket, limits }
+    }
+}
+
 /// Runs until the worker has drained or is banned.
 pub fn run(args: Args, output: Output) -> Result<Outcome> {
     run_wrapped(args, output, |core| core)
@@ -48,13 +61,7 @@ pub fn run_wrapped<L: Logic>(
     output: Output,
     wrap: impl FnOnce(Core) -> L,
 ) -> Result<Outcome> {
-    let Args { dir, coordinators, ca, ticket, threads, cache_size, memory_size } = args;
-    let cores = || std::thread::available_parallelism().map_or(1, |cores| cores.get() as u32);
-    let threads = threads.map_or_else(cores, NonZeroU32::get);
-    shardproof_kernels::keep_heaps(threads);
-    crate::trimming::start();
-    let limits = Limits { threads, cache_bytes: cache_size, memory_bytes: memory_size };
-    match run_process(Config { dir, coordinators, ca, ticket, limits }, wrap)? {
+    match run_process(args.prepare_process(1), wrap)? {
         Departure::Drained => output.yes(json!({ "banned": false }), "the worker has left"),
         Departure::Banned(reason) => {
             output.no(json!({ "banned": true, "reason": reason }), &reason)

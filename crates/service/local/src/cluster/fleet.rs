@@ -23,6 +23,8 @@ pub enum Role {
     Worker,
     /// With these flags of `shardproof-lab rogue`.
     Rogue(Vec<String>),
+    /// Many workers, with these flags of `shardproof-lab hive`. None has the seat's own identity.
+    Hive(Vec<String>),
 }
 
 /// One member of a fleet.
@@ -138,6 +140,7 @@ impl Fleet {
         let launch = match &role {
             Role::Worker => launch("worker"),
             Role::Rogue(flags) => launch("rogue").args(flags).flag("--log", log(ROGUE_LOG_SUFFIX)),
+            Role::Hive(flags) => launch("hive").args(flags).flag("--log", log(ROGUE_LOG_SUFFIX)),
         };
         let launch = launch.flag("--dir", home).args(&self.flags);
         let (launch, _links) = self.gateways.connect(seat, launch)?;

@@ -49,6 +49,8 @@ pub struct ClusterConfig {
     pub worker_flags: Vec<String>,
     /// Added to every round trip between a worker and a coordinator.
     pub link_delay: Duration,
+    /// Added to every round trip to S3.
+    pub bucket_delay: Duration,
     // It lets a test partition a coordinator. Off, since every byte then passes a proxy, at a cost
     // that was not measured. Turn it on for tests of cuts. See journal/coordinator.md.
     /// Gives each coordinator links of its own to workers and stores, so that it can be cut off.
@@ -74,6 +76,7 @@ impl ClusterConfig {
             coordinator_command: vec!["coordinator".into()],
             worker_flags: Vec::new(),
             link_delay: Duration::ZERO,
+            bucket_delay: Duration::ZERO,
             cuttable: false,
             cuttable_api: false,
             topology: None,
@@ -156,11 +159,16 @@ impl Cluster {
         let mut store_env = stores.as_ref().map(Stores::environment).unwrap_or_default();
         let network = plan.topology.clone().map(Network::new).map(Arc::new);
         let mut _to_storage = Vec::new();
-        if let Some(network) = &network
+        if (network.is_some() || !plan.bucket_delay.is_zero())
             && let Some((_, urls)) = store_env.iter_mut().find(|(name, _)| *name == "SHARDPROOF_S3")
         {
-            let publish = |port| network.publish(Endpoint { machine: network.new_server(), port });
-            _to_storage = reroute(urls, publish)?;
+            _to_storage = reroute(urls, |port| match &network {
+                Some(network) => {
+                    let machine = network.new_distant_server(plan.bucket_delay);
+                    network.publish(Endpoint { machine, port })
+                }
+                None => Link::to(port, plan.bucket_delay),
+            })?;
         }
         let start =
             |number| Coordinator::start(&plan, number, &credentials, &store_env, network.as_ref());

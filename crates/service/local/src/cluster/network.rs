@@ -60,6 +60,12 @@ impl Network {
         Interface::new(self.topology.servers)
     }
 
+    /// One that is so much further from everybody.
+    pub fn new_distant_server(&self, further: Duration) -> Arc<Interface> {
+        let access = self.topology.servers;
+        Interface::new(Access { round_trip: access.round_trip + further, ..access })
+    }
+
     pub fn new_worker(&self, seat: usize) -> Arc<Interface> {
         Interface::new(self.topology.workers[seat % self.topology.workers.len()])
     }

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use rand::distr::weighted::WeightedIndex;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -9,8 +10,8 @@ const FIRST_OF_A_BURST: Duration = Duration::from_millis(150);
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Arrivals {
-    /// Each job is due when the one before has ended.
-    OneAtATime,
+    /// So many jobs are under way, and the next is due when one has ended.
+    InFlight(usize),
     Backlog,
     /// A backlog whose first job comes a little after the others.
     Burst,
@@ -24,7 +25,7 @@ impl Arrivals {
     pub fn times(self, jobs: usize, seed: u64) -> Option<Vec<Duration>> {
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
         let mut gap = || match self {
-            Self::OneAtATime => None,
+            Self::InFlight(_) => None,
             Self::Backlog | Self::Burst => Some(0.0),
             Self::Even(rate) => Some(1.0 / rate),
             Self::Poisson(rate) => Some(-(1.0 - rng.random::<f64>()).ln() / rate),
@@ -53,9 +54,30 @@ pub fn ideal_latencies(due_s: impl Iterator<Item = f64>, capacity: f64, alone_s:
     due_s.scan(0.0, serve).collect()
 }
 
-/// The tenant of each job. The first sends the share `skew`, and the others take turns.
-pub fn senders(jobs: usize, tenants: usize, skew: Option<f64>) -> Vec<usize> {
-    let share = skew.unwrap_or(1.0 / tenants as f64);
+/// How the jobs are divided among the tenants.
+#[derive(Clone, Copy)]
+pub enum Shares {
+    /// The first sends this share, and the others take turns.
+    First(f64),
+    /// Each job's tenant is drawn, the Kth with a weight of 1/K to this power.
+    Zipf(f64),
+}
+
+impl Shares {
+    /// The tenant of each job.
+    pub fn senders(self, jobs: usize, tenants: usize, seed: u64) -> Vec<usize> {
+        match self {
+            Self::First(share) => in_turn(jobs, tenants, share),
+            Self::Zipf(power) => {
+                let weights = WeightedIndex::new((1..=tenants).map(|k| (k as f64).powf(-power)));
+                let weights = weights.expect("the first tenant's is 1");
+                ChaCha8Rng::seed_from_u64(!seed).sample_iter(weights).take(jobs).collect()
+            }
+        }
+    }
+}
+
+fn in_turn(jobs: usize, tenants: usize, share: f64) -> Vec<usize> {
     let mut others = (1..tenants).cycle();
     let sent_by_first = |jobs: usize| (jobs as f64 * share - 1e-9).ceil();
     let sender = |job| match sent_by_first(job + 1) > sent_by_first(job) {
@@ -71,9 +93,13 @@ mod tests {
 
     #[test]
     fn tenants_get_their_shares() {
-        assert_eq!(senders(7, 3, None), [0, 1, 2, 0, 1, 2, 0]);
-        assert_eq!(senders(8, 4, Some(0.5)), [0, 1, 0, 2, 0, 3, 0, 1]);
-        assert_eq!(senders(3, 1, Some(0.5)), [0, 0, 0]);
+        assert_eq!(in_turn(7, 3, 1.0 / 3.0), [0, 1, 2, 0, 1, 2, 0]);
+        assert_eq!(in_turn(8, 4, 0.5), [0, 1, 0, 2, 0, 3, 0, 1]);
+        assert_eq!(in_turn(3, 1, 0.5), [0, 0, 0]);
+
+        let drawn = Shares::Zipf(1.0).senders(100_000, 64, 1);
+        let sent_by = |tenant| drawn.iter().filter(|&&it| it == tenant).count();
+        assert!((20_500..21_700).contains(&sent_by(0)) && (260..400).contains(&sent_by(63)));
     }
 
     #[test]
@@ -87,6 +113,6 @@ mod tests {
         let last = |arrivals: Arrivals| arrivals.times(10_001, 1).unwrap()[10_000].as_secs_f64();
         assert_eq!(last(Arrivals::Even(4.0)), 2500.0);
         assert!((last(Arrivals::Poisson(4.0)) - 2500.0).abs() < 100.0);
-        assert_eq!(Arrivals::OneAtATime.times(3, 1), None);
+        assert_eq!(Arrivals::InFlight(1).times(3, 1), None);
     }
 }

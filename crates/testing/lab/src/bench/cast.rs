@@ -63,6 +63,12 @@ impl Cast {
         if speed < 1.0 {
             flags.push(format!("--behaviour=slow:{}", 1.0 / speed));
         }
+        if options.cluster.hive.is_some() {
+            flags.push(format!("--workers={}", (options.workers + seat) / options.seats()));
+            flags.extend(options.lifetime_s().map(|seconds| format!("--lifetime-s={seconds}")));
+            flags.extend(self.circuit());
+            return Role::Hive(flags);
+        }
         if flags.is_empty() { Role::Worker } else { self.rogue(flags) }
     }
 
@@ -98,8 +104,11 @@ impl Cast {
     }
 
     fn rogue(&self, mut flags: Vec<String>) -> Role {
-        let circuit = self.options.workload.circuit.iter();
-        flags.extend(circuit.map(|file| format!("--circuit={}", file.display())));
+        flags.extend(self.circuit());
         Role::Rogue(flags)
+    }
+
+    fn circuit(&self) -> Option<String> {
+        Some(format!("--circuit={}", self.options.workload.circuit.as_ref()?.display()))
     }
 }

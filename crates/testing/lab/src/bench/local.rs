@@ -7,7 +7,7 @@ use std::path::Path;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Result, bail};
 use futures::future::FusedFuture;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
@@ -56,17 +56,15 @@ impl Local {
         let mut plan = ClusterConfig::new(binary, dir, setup, tenants);
         let asked = &options.cluster;
         plan.coordinators = options.coordinators();
-        ensure!(
-            options.scenario != Scenario::Failover || plan.coordinators > 1,
-            "failover needs several coordinators"
-        );
         plan.coordinator_command.extend(asked.coordinator_flags.clone());
         let cache = ((u64::from(asked.cache_gib) << 30) / options.workers as u64).max(256 << 20);
         plan.worker_flags =
             ["--threads", "1", "--cache-size", &cache.to_string()].map(String::from).into();
         plan.worker_flags.extend(asked.worker_flags.clone());
         plan.link_delay = Duration::from_secs_f64(asked.link_delay_ms.unwrap_or(0.0) / 1e3);
-        plan.topology = (asked.network == Network::Internet).then(|| topology(options.workers));
+        plan.bucket_delay = Duration::from_secs_f64(asked.bucket_delay_ms.unwrap_or(0.0) / 1e3);
+        plan.topology = (asked.network == Network::Internet)
+            .then(|| topology(options.seats(), asked.hive.unwrap_or(1)));
 
         let cluster = Arc::new(Cluster::launch(plan).await?);
         let operator = Observer::new(cluster.credentials.operator(&cluster.urls())?)?;
@@ -75,7 +73,7 @@ impl Local {
             stopped = cluster.first_to_stop() => bail!("a coordinator stopped:\n{}", stopped.process.last_words()),
         };
         let cast = Cast::new(options, dir);
-        cluster.fleet.add((0..options.workers).map(|seat| cast.role(seat)).collect())?;
+        cluster.fleet.add((0..options.seats()).map(|seat| cast.role(seat)).collect())?;
         let mut keeper = JoinSet::new();
         keeper.spawn(replace_convicts(cluster.clone(), operator.clone()));
         let (blows, leader_down, escaped_in) = Default::default();
@@ -131,7 +129,7 @@ impl Local {
         let start = Instant::now();
         let moment = sleep(within.mul_f64(rng.random_range(0.0..0.9)));
         match self.options.scenario {
-            Scenario::Churn | Scenario::Market => {
+            Scenario::Churn | Scenario::Market if self.options.cluster.hive.is_none() => {
                 moment.await;
                 self.kill_a_tenth(number, &mut rng).await
             }
@@ -165,6 +163,16 @@ impl Local {
             }
             _ => Ok(()),
         }
+    }
+
+    /// Kills the leader at the time that was asked for, if any, counted from `start`.
+    pub async fn kill_leader(&self, start: Instant) -> Result<()> {
+        let Some(seconds) = self.options.cluster.kill_leader_at_s else { return Ok(()) };
+        sleep(Duration::try_from_secs_f64(seconds)?.saturating_sub(start.elapsed())).await;
+        let _down = self.leader_down.lock().await;
+        let leader = &self.cluster.coordinators[self.operator.leader().await?];
+        self.count("leader_killed", 1);
+        leader.process.restart()
     }
 
     /// How often each fault really happened.

@@ -16,13 +16,14 @@ mod observer;
 mod options;
 mod phase;
 mod report;
+mod roster;
 mod sender;
 mod yardstick;
 
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use shardproof_circuit::Digest;
@@ -41,16 +42,21 @@ use commands::Commands;
 use local::Local;
 use meter::{Meter, Reading, Readings};
 use observer::Observer;
-use phase::{Measured, Phase, Rig};
+use phase::{Measured, Phase, Planned, Rig};
 use report::Sample;
+use roster::Roster;
 use sender::Sender;
 
 pub use network::Network;
 pub use options::{Options, Scenario};
 pub use report::Report;
 
+/// So many circuits are warmed up at once.
+const WARMING: usize = 4;
+
 /// `dir` is an empty folder with an absolute path.
 pub async fn run(options: Options, binary: &Path, dir: &Path) -> Result<Report> {
+    options.check()?;
     let yardstick_us = yardstick::measure(options.yardstick_runs);
     let other = options.binaries.as_ref().map(|folder| folder.join("shardproof"));
     let missing = |path: &PathBuf| format!("--binaries has no {}", path.display());
@@ -58,10 +64,15 @@ pub async fn run(options: Options, binary: &Path, dir: &Path) -> Result<Report> 
         other.map(|path| path.canonicalize().with_context(|| missing(&path))).transpose()?;
     let (other, binary) = (other.as_deref(), other.as_deref().unwrap_or(binary));
     let format = if other.is_some() { Format::Source } else { Format::Converted };
-    let workload = Workload::prepare(&options.workload, format, options.seed, dir)?;
+    let workloads = Workload::prepare(&options.workload, format, options.seed, dir)?;
+    let workload = &workloads[0];
     let names = tenant_names(options.tenants());
     let (mut rig, credentials, urls) =
         connect(options, workload.gates, binary, dir, &names).await?;
+    let started = Instant::now();
+    rig.operator.await_workers(rig.options.workers).await?;
+    let joined_s = started.elapsed().as_secs_f64();
+    tracing::info!("the workers have joined, after {joined_s:.1} s");
     if rig.options.scenario == Scenario::Anchor {
         let config = credentials.tenant(&urls, ACCOMPLICE)?;
         let config = ClientConfig { cache: Some(dir.join("tiny-shards")), ..config };
@@ -69,27 +80,28 @@ pub async fn run(options: Options, binary: &Path, dir: &Path) -> Result<Report> 
     }
     let (rig, circuit) = (Arc::new(rig), &workload.circuit);
     let options = &rig.options;
-    rig.operator.await_workers(options.workers).await?;
     let earlier_verdicts = rig.operator.verdicts(0).await?.len() as u64;
 
-    tracing::info!("registering the circuit");
-    let timed_names =
-        &names[if options.has_faults() { options.tenants() } else { 0 }..][..options.tenants()];
-    let mut tenants = Vec::new();
+    tracing::info!("registering the circuits");
     let shards = format!("shards-{}", Digest::of(binary.as_os_str().as_encoded_bytes()));
     let cache = Some(options.workload.keep.as_deref().unwrap_or(dir).join(shards));
-    for name in names[..1].iter().chain(timed_names.iter().filter(|&name| *name != names[0])) {
-        let config = ClientConfig { cache: cache.clone(), ..credentials.tenant(&urls, name)? };
-        tenants.push(Arc::new(
-            Sender::register(name, config, other, &workload, options.chunk_size).await?,
-        ));
-    }
-    if !options.check_local && circuit.starts_with(dir) {
-        fs::remove_file(circuit)?;
+    // A job that an overloaded service refuses is sent again, for as long as it may take.
+    let patience = Duration::from_secs(options.deadline_s);
+    let config = |name: &str| {
+        let config = credentials.tenant(&urls, name)?;
+        Ok(ClientConfig { cache: cache.clone(), patience: patience.max(config.patience), ..config })
+    };
+    let roster = Roster::register(options, &workloads, other, config).await?;
+    for workload in &workloads {
+        if !options.check_local && workload.circuit.starts_with(dir) {
+            fs::remove_file(&workload.circuit)?;
+        }
     }
 
-    let timings = time(&rig, &tenants[..1], &tenants[tenants.len() - options.tenants()..]).await?;
-    let mut report = timings.report(options, &workload, &tenants[0], yardstick_us)?;
+    let timings = time(&rig, &roster).await?;
+    let mut report = timings.report(options, workload, &roster.spared[0], yardstick_us)?;
+    report.joined_s = joined_s;
+    report.sum_up_jobs();
     if let Some(local) = &rig.local {
         local.await_lies().await?;
     }
@@ -118,7 +130,7 @@ pub async fn run(options: Options, binary: &Path, dir: &Path) -> Result<Report> 
     if options.check_local {
         let machine = OneMachine::new(binary, dir);
         machine.keygen(&machine.setup_under(options.scheme, workload.gates)?, circuit)?;
-        compare_with_one_machine(&mut report, &machine, &tenants, dir)?;
+        compare_with_one_machine(&mut report, &machine, &roster, dir)?;
     }
     if options.linger {
         eprintln!("lingering until standard input ends");
@@ -174,24 +186,28 @@ struct Timings {
     timed: Measured,
 }
 
-async fn time(rig: &Arc<Rig>, spared: &[Arc<Sender>], tenants: &[Arc<Sender>]) -> Result<Timings> {
+async fn time(rig: &Arc<Rig>, roster: &Roster) -> Result<Timings> {
     let (options, load) = (&rig.options, &rig.options.load);
-    let calm = async |name, jobs, arrivals| {
-        rig.run(Phase { name, tenants: spared, jobs, arrivals, strike_within: None })
-            .await?
-            .all_verified()
+    let calm = async |name, tenants: &[Arc<Sender>], each: usize, arrivals| {
+        let due = (arrivals == Arrivals::Backlog).then_some(Duration::ZERO);
+        let senders = tenants.iter().cycle().take(each * tenants.len()).cloned();
+        let jobs = senders.map(|tenant| Planned { tenant, due }).collect();
+        let phase = Phase { name, jobs, is_timed: false, arrivals, strike_within: None };
+        rig.run(phase).await?.all_verified()
     };
     // Each phase ends only when the workers have stopped fetching keys.
-    calm("warm-up", options.warmups, Arrivals::OneAtATime).await?;
+    let (all, first) = (&roster.spared[..], &roster.spared[..1]);
+    calm("warm-up", all, options.warmups, Arrivals::InFlight(all.len().min(WARMING))).await?;
 
     let is_burst = options.scenario == Scenario::Burst;
-    let overlapping = is_burst || load.backlog || load.rate.or(load.load).is_some();
+    let overlapping =
+        is_burst || load.backlog || load.rate.or(load.load).is_some() || load.in_flight.is_some();
     let (mut clean, mut capacity) = (None, None);
     if options.has_faults() || overlapping {
-        clean = Some(calm("clean", options.clean_jobs, Arrivals::OneAtATime).await?);
+        clean = Some(calm("clean", first, options.clean_jobs, Arrivals::InFlight(1)).await?);
     }
     if load.load.is_some() {
-        let backlog = calm("capacity", load.capacity_jobs, Arrivals::Backlog).await?;
+        let backlog = calm("capacity", first, load.capacity_jobs, Arrivals::Backlog).await?;
         capacity = Some(load.capacity_jobs as f64 / backlog.elapsed.as_secs_f64());
     }
     let rate = load.rate.or(load.load.zip(capacity).map(|(share, capacity)| share * capacity));
@@ -200,16 +216,24 @@ async fn time(rig: &Arc<Rig>, spared: &[Arc<Sender>], tenants: &[Arc<Sender>]) -
         Some(rate) => Arrivals::Poisson(rate),
         None if is_burst => Arrivals::Burst,
         None if load.backlog => Arrivals::Backlog,
-        None => Arrivals::OneAtATime,
+        None => Arrivals::InFlight(load.in_flight.unwrap_or(1)),
     };
     if let Some(local) = &rig.local {
         local.unleash().await?;
     }
     let strike_within =
         clean.as_ref().map(median_latency).transpose()?.map(Duration::from_secs_f64);
-    let timed = rig
-        .run(Phase { name: "job", tenants, jobs: options.jobs, arrivals, strike_within })
-        .await?;
+    // Every part draws the whole market's jobs, and sends those of its own tenants.
+    let times = arrivals.times(options.jobs, options.seed);
+    let senders = options.shares().senders(options.jobs, options.tenants(), options.seed);
+    let plan = |(number, sender): (usize, &usize)| {
+        let due = times.as_ref().map(|times| times[number]);
+        Some(Planned { tenant: roster.timed.get(sender)?.clone(), due })
+    };
+    let jobs: Vec<_> = senders.iter().enumerate().filter_map(plan).collect();
+    ensure!(!jobs.is_empty(), "no job falls to this part; raise --jobs");
+    let timed =
+        rig.run(Phase { name: "job", jobs, is_timed: true, arrivals, strike_within }).await?;
     Ok(Timings { clean, capacity, rate, timed })
 }
 
@@ -234,16 +258,12 @@ impl Timings {
         let gates = u64::from(witnesses) * tenant.submitter.circuit().gates;
         let per_gate = |phase: &Measured, usage: fn(&Reading) -> Option<u64>| {
             let spent = usage(&phase.after)? - usage(&phase.before)?;
-            Some(spent as f64 / (phase.jobs.len() as u64 * gates) as f64)
+            Some(spent as f64 / phase.jobs.iter().map(|job| job.gates).sum::<u64>() as f64)
         };
         let workers =
             |phase| per_gate(phase, |reading| Some(reading.workers.cpu_us)).unwrap_or_default();
         let (jobs, peaks) = (&timed.jobs, timed.after);
         let mib = |bytes: u64| bytes as f64 / f64::from(1 << 20);
-        let latency_of = |name: &String| {
-            let own = jobs.iter().filter(|job| job.tenant == *name);
-            Some((name.clone(), Sample::of(own, |job| job.latency_s)?.quantiles()))
-        };
         let coordinators = |phase| per_gate(phase, |reading| Some(reading.coordinators?.cpu_us));
         let blamed =
             jobs.iter().flat_map(|job| &job.outcome).filter(|job| job.attempts > 1).count();
@@ -256,7 +276,7 @@ impl Timings {
             Some(Sample::new(ideal_latencies(due, capacity, clean_latency_s))?.quantiles())
         };
         let worked_s = (timed.after.workers.cpu_us - timed.before.workers.cpu_us) as f64 / 1e6;
-        let outcomes = || jobs.iter().flat_map(|job| &job.outcome);
+        let counts = &timed.counts;
         Ok(Report {
             scenario: options.scenario,
             network: options.network(),
@@ -267,18 +287,7 @@ impl Timings {
             slice_bytes: sample.slice_bytes,
             chunks: tenant.submitter.circuit().chunks,
             workers: options.workers,
-            jobs: jobs.len(),
-            verified: outcomes().count(),
-            latency_s: Sample::of(jobs, |job| job.latency_s).map(Sample::spread),
-            upload_s: Sample::of(jobs, |job| job.upload_s).map(Sample::spread),
-            ack_to_proof_s: Sample::of(jobs, |job| job.latency_s - job.upload_s)
-                .map(Sample::spread),
             clean_latency_s,
-            first_proof_s: jobs
-                .iter()
-                .filter_map(|job| Some(job.due_s + job.outcome.as_ref()?.latency_s))
-                .min_by(f64::total_cmp),
-            tenants: tenant_names(options.tenants()).iter().filter_map(latency_of).collect(),
             capacity_jobs_per_s: self.capacity,
             offered_jobs_per_s: self.rate,
             elapsed_s: timed.elapsed.as_secs_f64(),
@@ -287,11 +296,9 @@ impl Timings {
             coordinator_cpu_us_per_gate: coordinators(timed),
             fleet_use: if timed.fleet_s > 0.0 { worked_s / timed.fleet_s } else { 0.0 },
             blame_cpu_share: blame_cpu_share(),
-            hedged_share: timed.hedged_share,
+            hedged_share: counts.hedges as f64 / counts.requests.max(1) as f64,
+            leader_core_ms_per_job: 1e3 * counts.core_busy_s / counts.proofs.max(1) as f64,
             ideal_latency_s: self.capacity.and_then(ideal),
-            attackers: Vec::new(),
-            attackers_share: None,
-            found_late: Vec::new(),
             yardstick_us,
             worker_peak_mib: mib(peaks.workers.peak_bytes),
             coordinator_peak_mib: peaks.coordinators.map(|usage| mib(usage.peak_bytes)),
@@ -302,21 +309,14 @@ impl Timings {
             barriers: sample.barriers,
             reply_bytes_per_chunk: sample.reply_bytes_per_chunk,
             proof_bytes: sample.proof_bytes,
-            attempts_max: outcomes().map(|job| job.attempts).max().unwrap_or(0),
-            blame_s_max: outcomes().map(|job| job.blame_s).fold(0.0, f64::max),
             repeated_work_share: workers(timed) / workers(clean).max(f64::MIN_POSITIVE) - 1.0,
-            faults: Default::default(),
-            liars: None,
-            spoilers: None,
-            blame_exact: None,
-            convicted: Vec::new(),
-            equal_to_local: None,
             errors: jobs
                 .iter()
                 .filter(|job| job.error.is_some())
                 .map(ToString::to_string)
                 .collect(),
             each_job: self.timed.jobs,
+            ..Report::default()
         })
     }
 }
@@ -324,12 +324,12 @@ impl Timings {
 fn compare_with_one_machine(
     report: &mut Report,
     machine: &OneMachine,
-    tenants: &[Arc<Sender>],
+    roster: &Roster,
     dir: &Path,
 ) -> Result<()> {
     tracing::info!("proving each batch again on one machine");
     let mut equal = 0;
-    for tenant in tenants {
+    for tenant in roster.timed.values() {
         for job in report.each_job.iter().filter(|job| job.tenant == tenant.name) {
             let Some(outcome) = &job.outcome else { continue };
             let batch = tenant.submitter.batches().numbered(job.batch, report.witnesses, dir)?;

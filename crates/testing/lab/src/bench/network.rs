@@ -32,9 +32,11 @@ pub enum Network {
     Real,
 }
 
-/// The links of a fleet on the internet.
-pub(super) fn topology(workers: usize) -> Topology {
-    Topology { servers: SERVERS, tenants: TENANTS, workers: deal(&LINKS, workers) }
+/// The links of a fleet on the internet. A seat has the bandwidth of all its workers.
+pub(super) fn topology(seats: usize, workers_each: usize) -> Topology {
+    let links =
+        LINKS.map(|(share, it)| (share, Access { mbit_s: it.mbit_s * workers_each as f64, ..it }));
+    Topology { servers: SERVERS, tenants: TENANTS, workers: deal(&links, seats) }
 }
 
 /// The speed of each seat on the internet. Every distance gets its share of each speed.
@@ -66,7 +68,7 @@ mod tests {
 
     #[test]
     fn classes_get_their_shares_whatever_the_distance() {
-        let fleet: Vec<_> = topology(200).workers.into_iter().zip(speeds(200)).collect();
+        let fleet: Vec<_> = topology(200, 1).workers.into_iter().zip(speeds(200)).collect();
         for (link_share, link) in LINKS {
             for (speed_share, speed) in SPEEDS {
                 let count = fleet.iter().filter(|&&worker| worker == (link, speed)).count();

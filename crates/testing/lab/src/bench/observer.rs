@@ -21,6 +21,8 @@ use tokio::time::sleep;
 const QUIET: Duration = Duration::from_millis(700);
 /// A coordinator that takes longer may be frozen, so the leader is looked for again.
 const CALL_TIMEOUT: Duration = Duration::from_secs(10);
+/// For each worker, since listing a large fleet takes the leader's own time.
+const BETWEEN_LISTINGS: Duration = Duration::from_micros(50);
 
 #[derive(Deserialize)]
 pub struct Worker {
@@ -41,6 +43,26 @@ pub struct Counts {
     pub epoch: u64,
     pub requests: u64,
     pub hedges: u64,
+    pub proofs: u64,
+    /// For how long its core thread has been at work, by the wall clock.
+    #[serde(skip)]
+    pub core_busy_s: f64,
+}
+
+impl Counts {
+    /// What was added since `earlier`, or since the term began if that is later.
+    pub fn since(self, earlier: &Self) -> Self {
+        if self.epoch != earlier.epoch {
+            return self;
+        }
+        Self {
+            epoch: self.epoch,
+            requests: self.requests - earlier.requests,
+            hedges: self.hedges - earlier.hedges,
+            proofs: self.proofs - earlier.proofs,
+            core_busy_s: self.core_busy_s - earlier.core_busy_s,
+        }
+    }
 }
 
 #[derive(Clone)]
@@ -107,7 +129,13 @@ impl Observer {
     }
 
     pub async fn counts(&self) -> Result<Counts> {
-        self.get("/v1/overview").await
+        // A standby forwards the overview, but serves its own metrics.
+        self.leader().await?;
+        let (counts, metrics) = (self.get("/v1/overview").await?, self.bytes("/metrics").await?);
+        let busy =
+            |line: &str| line.strip_prefix("shardproof_core_busy_seconds_total ")?.parse().ok();
+        let core_busy_s = str::from_utf8(&metrics)?.lines().find_map(busy).unwrap_or_default();
+        Ok(Counts { core_busy_s, ..counts })
     }
 
     /// Every verdict from number `from` on.
@@ -129,7 +157,7 @@ impl Observer {
             && ready < wanted
         {
             ensure!(start.elapsed() < PATIENCE, "{ready} of {wanted} workers joined; see the logs");
-            sleep(POLL).await;
+            sleep(POLL + BETWEEN_LISTINGS * ready as u32).await;
         }
         Ok(())
     }

@@ -2,20 +2,27 @@
 
 use std::path::PathBuf;
 
+use anyhow::{Result, ensure};
 use clap::ValueEnum;
 use serde::{Deserialize, Serialize};
 use shardproof_circuit::size;
 use shardproof_client::Slicing;
 use shardproof_prover::Scheme;
 
+use super::arrivals::Shares;
 use super::network::{self, Network};
+use crate::faults::Seat;
 use crate::workload;
 
+/// How long a worker of a hive lasts on average, in the scenarios with churn.
+const LIFETIME_S: u32 = 1000;
+
 /// What is wrong with the fleet, or special about the load.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, ValueEnum, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Scenario {
     /// Nothing goes wrong.
+    #[default]
     Clean,
     /// In each job a worker in good standing starts waiting 2 s before every reply.
     Straggler,
@@ -138,6 +145,12 @@ pub struct Options {
     /// The folder that `shardproof configure` wrote for it.
     #[arg(long, requires = "join", help_heading = "Separate machines")]
     pub credentials: Option<PathBuf>,
+    /// Play only every Nth tenant, from number I on. Give each of N machines the same other options.
+    #[arg(long, value_name = "I/N", requires_all = ["join", "start_at"], conflicts_with = "load", help_heading = "Separate machines")]
+    pub part: Option<Seat>,
+    /// Start the timed jobs at this time, in seconds since 1970.
+    #[arg(long, value_name = "SECONDS", help_heading = "Separate machines")]
+    pub start_at: Option<u32>,
 }
 
 #[derive(Clone, Debug, clap::Args)]
@@ -149,6 +162,12 @@ pub struct LoadOptions {
     /// The share of jobs that the first tenant sends [default: an equal one, and 0.5 in market].
     #[arg(long, value_parser = positive)]
     pub skew: Option<f64>,
+    /// Draw each job's tenant by Zipf's law: the share of the Kth is as 1/K to this power.
+    #[arg(long, conflicts_with = "skew", value_parser = positive)]
+    pub zipf: Option<f64>,
+    /// Keep so many jobs under way: each is due when another has ended.
+    #[arg(long, group = "arrivals", value_parser = size::parse::<usize>)]
+    pub in_flight: Option<usize>,
     /// Jobs a second in all, sent whether or not earlier ones have ended.
     #[arg(long, group = "arrivals", value_parser = positive)]
     pub rate: Option<f64>,
@@ -190,6 +209,19 @@ pub struct ClusterOptions {
     /// Milliseconds added to each round trip between a worker and a coordinator.
     #[arg(long, value_parser = positive)]
     pub link_delay_ms: Option<f64>,
+    /// Milliseconds added to each round trip to S3. The coordinators are then 3 by default.
+    #[arg(long, value_parser = positive)]
+    pub bucket_delay_ms: Option<f64>,
+    /// Run up to so many workers in each process. They have one speed and one distance.
+    #[arg(long, value_name = "WORKERS", value_parser = size::parse::<usize>)]
+    pub hive: Option<usize>,
+    /// Seconds that a worker of a hive lasts on average. It takes the place of a scenario's churn
+    /// [default: 1000 in churn and market, and else for ever].
+    #[arg(long, requires = "hive", value_parser = clap::value_parser!(u32).range(1..))]
+    pub lifetime_s: Option<u32>,
+    /// Kill the leader so many seconds into the timed jobs, and start it again.
+    #[arg(long, value_parser = positive)]
+    pub kill_leader_at_s: Option<f64>,
     /// How many of the workers attack, in the scenarios from spoilers to mute.
     #[arg(long)]
     pub attackers: Option<usize>,
@@ -215,12 +247,53 @@ impl Options {
         self.load.tenants.unwrap_or(if self.scenario == Scenario::Market { 8 } else { 1 })
     }
 
-    pub(super) fn skew(&self) -> Option<f64> {
-        self.load.skew.or((self.scenario == Scenario::Market).then_some(0.5))
+    /// Refuses those that do not go together.
+    pub(super) fn check(&self) -> Result<()> {
+        use Scenario::*;
+        ensure!(
+            self.coordinators() > 1 || !self.needs_group(),
+            "failover and --bucket-delay-ms need several coordinators"
+        );
+        let for_hives = [Clean, Straggler, Churn, Cheater, Crash, Failover, Market, Burst];
+        ensure!(
+            self.cluster.hive.is_none() || for_hives.contains(&self.scenario),
+            "that scenario needs a process for each worker; leave out --hive"
+        );
+        let parts = self.part.map_or(1, |part| part.fleet as usize);
+        ensure!(
+            self.workload.circuits.max(parts) <= self.tenants(),
+            "each circuit and each part needs a tenant; raise --tenants"
+        );
+        Ok(())
+    }
+
+    /// Whether this machine sends the jobs of the tenant with this number.
+    pub(super) fn plays(&self, tenant: usize) -> bool {
+        self.part.is_none_or(|part| tenant as u64 % part.fleet == part.index)
+    }
+
+    pub(super) fn shares(&self) -> Shares {
+        let usual =
+            if self.scenario == Scenario::Market { 0.5 } else { 1.0 / self.tenants() as f64 };
+        self.load.zipf.map_or(Shares::First(self.load.skew.unwrap_or(usual)), Shares::Zipf)
+    }
+
+    /// How many processes the workers are.
+    pub(super) fn seats(&self) -> usize {
+        self.workers.div_ceil(self.cluster.hive.unwrap_or(1))
+    }
+
+    pub(super) fn lifetime_s(&self) -> Option<u32> {
+        let has_churn = matches!(self.scenario, Scenario::Churn | Scenario::Market);
+        self.cluster.lifetime_s.or(has_churn.then_some(LIFETIME_S))
+    }
+
+    fn needs_group(&self) -> bool {
+        self.scenario == Scenario::Failover || self.cluster.bucket_delay_ms.is_some()
     }
 
     pub(super) fn coordinators(&self) -> usize {
-        self.cluster.coordinators.unwrap_or(if self.scenario == Scenario::Failover { 3 } else { 1 })
+        self.cluster.coordinators.unwrap_or(if self.needs_group() { 3 } else { 1 })
     }
 
     pub(super) fn network(&self) -> Network {
@@ -229,7 +302,7 @@ impl Options {
 
     pub(super) fn speed(&self, seat: usize) -> f64 {
         let speeds = match (&self.cluster.speeds[..], self.network(), self.scenario) {
-            ([], Network::Internet, _) => &network::speeds(self.workers)[..],
+            ([], Network::Internet, _) => &network::speeds(self.seats())[..],
             ([], _, Scenario::Market) => &[1.0, 1.0, 1.0 / 3.0],
             ([], ..) => &[1.0],
             (speeds, ..) => speeds,

@@ -3,20 +3,21 @@
 use std::fs;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use anyhow::{Context, Result, ensure};
-use futures::FutureExt;
+use futures::{FutureExt, StreamExt, stream};
 use shardproof_client::SubmitOptions;
 use tokio::sync::{Semaphore, mpsc};
 use tokio::task::{JoinSet, spawn_blocking};
 
 use super::accomplice::Accomplice;
-use super::arrivals::{Arrivals, senders};
+use super::arrivals::Arrivals;
 use super::barriers;
 use super::local::Local;
 use super::meter::{Meter, Reading};
-use super::observer::Observer;
+use super::observer::{Counts, Observer};
 use super::options::Options;
 use super::report::Job;
 use super::sender::Sender;
@@ -24,6 +25,10 @@ use crate::tenant::Batch;
 
 /// With more jobs than this, timelines are read only when they are needed.
 const JOBS_WITH_BARRIERS: usize = 50;
+/// So many witnesses are made at once.
+const MAKERS: usize = 4;
+/// At a set rate, a witness is begun at least so long before it is due.
+const HEAD_START: Duration = Duration::from_secs(1);
 
 /// What all phases of a run share.
 pub struct Rig {
@@ -35,10 +40,17 @@ pub struct Rig {
     pub accomplice: Option<Accomplice>,
 }
 
-pub struct Phase<'a> {
+#[derive(Clone)]
+pub struct Planned {
+    pub tenant: Arc<Sender>,
+    /// From the phase's start. `None` if it depends on the service.
+    pub due: Option<Duration>,
+}
+
+pub struct Phase {
     pub name: &'static str,
-    pub tenants: &'a [Arc<Sender>],
-    pub jobs: usize,
+    pub jobs: Vec<Planned>,
+    pub is_timed: bool,
     pub arrivals: Arrivals,
     /// T, if the scenario's blows are to fall in this phase.
     pub strike_within: Option<Duration>,
@@ -52,7 +64,7 @@ pub struct Measured {
     pub elapsed: Duration,
     /// Thread-seconds that the fleet had. Between jobs that follow each other it has none.
     pub fleet_s: f64,
-    pub hedged_share: f64,
+    pub counts: Counts,
     /// Witnesses that did not fit on the disk beforehand, and were made while other jobs ran.
     pub witnesses_made_late: usize,
 }
@@ -67,52 +79,77 @@ impl Measured {
 }
 
 impl Rig {
-    pub async fn run(self: &Arc<Self>, phase: Phase<'_>) -> Result<Measured> {
+    pub async fn run(self: &Arc<Self>, phase: Phase) -> Result<Measured> {
         let options = &self.options;
-        let times = phase.arrivals.times(phase.jobs, options.seed);
         let witnesses = options.workload.witnesses;
-        let witness_bytes = 32 * u64::from(witnesses) * phase.tenants[0].submitter.circuit().gates;
-        let fitting = options.load.witness_gib * f64::from(1 << 30) / witness_bytes as f64;
-        let ahead = times.as_ref().map_or(1, |_| (fitting as usize).min(phase.jobs).max(1));
-
-        let senders = senders(phase.jobs, phase.tenants.len(), options.skew());
-        let senders: Vec<_> =
-            senders.into_iter().map(|index| phase.tenants[index].clone()).collect();
+        let bytes = phase.jobs.iter().scan(0, |sum, job| {
+            *sum += 32 * self.gates(&job.tenant);
+            Some(*sum as f64)
+        });
+        let fitting = bytes.take_while(|&sum| sum <= options.load.witness_gib * f64::from(1 << 30));
+        let count = phase.jobs.len();
+        let ahead = match phase.arrivals {
+            Arrivals::InFlight(jobs) => jobs,
+            _ => fitting.count().max(1),
+        };
         let (made, mut stock) = mpsc::unbounded_channel();
         let (room, dir, mut maker) =
             (Arc::new(Semaphore::new(ahead)), self.dir.clone(), JoinSet::new());
-        maker.spawn(async move {
-            for tenant in senders {
-                let (place, dir) = (room.clone().acquire_owned().await?, dir.clone());
-                let make = move || {
-                    tenant
-                        .submitter
-                        .batches()
-                        .next(witnesses, &dir)
-                        .map(|batch| (tenant, batch, place))
-                };
-                let _ = made.send(spawn_blocking(make).await?);
+        let ended = Arc::new(AtomicUsize::new(0));
+        let (places, planned) = (room.clone(), phase.jobs.clone());
+        let make = move |job: Planned| {
+            let (places, dir) = (places.clone(), dir.clone());
+            let number = job.tenant.submitter.batches().take_number();
+            async move {
+                let place = places.acquire_owned().await?;
+                let tenant = job.tenant.clone();
+                let make = move || tenant.submitter.batches().numbered(number, witnesses, &dir);
+                anyhow::Ok((job, spawn_blocking(make).await??, place))
             }
-            anyhow::Ok(())
-        });
+        };
+        let making = stream::iter(planned).map(make).buffered(MAKERS);
+        maker.spawn(making.map(move |batch| drop(made.send(batch))).collect::<()>());
         while stock.len() < ahead && !stock.is_closed() {
             tokio::time::sleep(Duration::from_millis(5)).await;
+        }
+
+        if let Some(at) = options.start_at.filter(|_| phase.is_timed) {
+            let left = Duration::from_secs(at.into()).checked_sub(UNIX_EPOCH.elapsed()?);
+            tokio::time::sleep(
+                left.context("--start-at passed during the set-up; give a later one")?,
+            )
+            .await;
         }
 
         let ready = self.operator.workers().await?.into_iter().filter(|worker| worker.connected);
         let threads: u32 = ready.map(|worker| worker.threads).sum();
         let earlier = self.operator.counts().await?;
         let (before, start) = (self.meter.read().await?, Instant::now());
+        // At a set rate, a job that is due gets its witness though earlier ones still fill the disk.
+        if let Arrivals::Even(_) | Arrivals::Poisson(_) = phase.arrivals {
+            let later: Vec<_> = phase.jobs.iter().skip(ahead).flat_map(|job| job.due).collect();
+            let ended = ended.clone();
+            maker.spawn(async move {
+                let mut added = 0;
+                for (needed, due) in (1..).zip(later) {
+                    tokio::time::sleep_until((start + due.saturating_sub(HEAD_START)).into()).await;
+                    if ended.load(Relaxed) + added < needed {
+                        room.add_permits(1);
+                        added += 1;
+                    }
+                }
+            });
+        }
         let send_all = async {
             let mut running = JoinSet::new();
-            for number in 0..phase.jobs {
-                let (tenant, batch, place) =
+            for number in 0..count {
+                let (Planned { tenant, due }, batch, place) =
                     stock.recv().await.context("generating a witness panicked")??;
                 if let (Some(local), Some(_)) = (&self.local, phase.strike_within) {
                     local.before_job(number).await?;
                 }
-                let due = times.as_ref().map_or_else(Instant::now, |times| start + times[number]);
-                let rig = self.clone();
+                let due = due.map_or_else(Instant::now, |due| start + due);
+                let (rig, ended) = (self.clone(), ended.clone());
                 running.spawn(async move {
                     if due > Instant::now() {
                         tokio::time::sleep_until(due.into()).await;
@@ -127,36 +164,49 @@ impl Rig {
                         }
                     };
                     let (job, struck) = tokio::join!(job.clone(), strike);
-                    tracing::info!("{} {}/{}: {job}", phase.name, number + 1, phase.jobs);
+                    tracing::info!("{} {}/{count}: {job}", phase.name, number + 1);
                     let job = rig.with_timeline(&tenant, job).await;
                     drop(place);
+                    ended.fetch_add(1, Relaxed);
                     struck.and(job).map(|job| (number, job))
                 });
             }
             running.join_all().await.into_iter().collect::<Result<Vec<_>>>()
+        };
+        let kill = async {
+            match &self.local {
+                Some(local) if phase.is_timed => local.kill_leader(start).await,
+                _ => Ok(()),
+            }
+        };
+        let send_all = async {
+            tokio::select! { jobs = send_all => jobs, Err(error) = kill => Err(error) }
         };
         let mut jobs = match &self.accomplice {
             Some(accomplice) => accomplice.beside(send_all).await??,
             None => send_all.await?,
         };
         let elapsed = start.elapsed();
+        let counts = self.operator.counts().await?.since(&earlier);
         jobs.sort_by_key(|&(number, _)| number);
         // Work that is still running was caused by these jobs, and is theirs to pay for.
         self.operator.await_quiet().await?;
-        let later = self.operator.counts().await?;
-        let since = if later.epoch == earlier.epoch { earlier } else { Default::default() };
         let latencies = jobs.iter().flat_map(|(_, job)| &job.outcome).map(|job| job.latency_s);
-        let busy_s = if times.is_some() { elapsed.as_secs_f64() } else { latencies.sum() };
+        let is_alone = phase.arrivals == Arrivals::InFlight(1);
+        let busy_s = if is_alone { latencies.sum() } else { elapsed.as_secs_f64() };
         Ok(Measured {
             fleet_s: f64::from(threads) * busy_s,
-            hedged_share: (later.hedges - since.hedges) as f64
-                / (later.requests - since.requests).max(1) as f64,
+            counts,
             jobs: jobs.into_iter().map(|(_, job)| job).collect(),
             before,
             after: self.meter.read().await?,
             elapsed,
-            witnesses_made_late: times.map_or(0, |_| phase.jobs - ahead),
+            witnesses_made_late: phase.jobs.iter().skip(ahead).flat_map(|job| job.due).count(),
         })
+    }
+
+    fn gates(&self, tenant: &Sender) -> u64 {
+        u64::from(self.options.workload.witnesses) * tenant.submitter.circuit().gates
     }
 
     async fn prove(&self, tenant: &Sender, batch: Batch, due: Instant, start: Instant) -> Job {
@@ -164,6 +214,7 @@ impl Rig {
             slicing: self.options.slicing.unwrap_or_default(),
             deadline: Some(Duration::from_secs(self.options.deadline_s)),
         };
+        let sent_late_s = due.elapsed().as_secs_f64();
         let proved = tenant.submitter.prove(&batch, options, due).await.and_then(|proved| {
             ensure!(proved.attempts > 0, "its statement had been proved before");
             Ok(proved)
@@ -175,6 +226,8 @@ impl Rig {
             tenant: tenant.name.clone(),
             batch: batch.number,
             due_s: (due - start).as_secs_f64(),
+            sent_late_s,
+            gates: self.gates(tenant),
             error: proved.as_ref().err().map(|error| format!("{error:#}")),
             outcome: proved.ok(),
             time: Vec::new(),

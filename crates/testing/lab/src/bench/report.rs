@@ -1,6 +1,6 @@
 //! What a run measured. docs/benchmark.md says how.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
@@ -16,9 +16,11 @@ use crate::tenant::Proved;
 
 /// With fewer, the 99th percentile would rest on one or two jobs.
 const JOBS_FOR_P99: usize = 300;
+/// The text names so many tenants, the slowest first.
+const TENANTS_SHOWN: usize = 8;
 
 /// What one run measured.
-#[derive(Serialize, Deserialize)]
+#[derive(Default, Serialize, Deserialize)]
 #[allow(missing_docs, reason = "docs/benchmark.md defines each figure")]
 pub struct Report {
     pub scenario: Scenario,
@@ -46,7 +48,19 @@ pub struct Report {
     pub capacity_jobs_per_s: Option<f64>,
     pub offered_jobs_per_s: Option<f64>,
     pub elapsed_s: f64,
+    /// Verified proofs over `elapsed_s`.
+    #[serde(default)]
+    pub jobs_per_s: f64,
+    /// From the start of the workers' processes until all were ready.
+    #[serde(default)]
+    pub joined_s: f64,
     pub witnesses_made_late: usize,
+    /// The longest that the benchmark itself kept a job waiting. It is part of the latency.
+    #[serde(default)]
+    pub sent_late_s_max: f64,
+    /// The time of the last leader's core thread, for each proof that it made.
+    #[serde(default)]
+    pub leader_core_ms_per_job: f64,
     pub worker_cpu_us_per_gate: f64,
     pub coordinator_cpu_us_per_gate: Option<f64>,
     #[serde(default)]
@@ -91,6 +105,10 @@ pub struct Job {
     pub tenant: String,
     pub batch: u64,
     pub due_s: f64,
+    #[serde(default)]
+    pub sent_late_s: f64,
+    #[serde(default)]
+    pub gates: u64,
     #[serde(flatten)]
     pub outcome: Option<Outcome>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -210,6 +228,52 @@ impl Report {
         timed.get(timed.len() / 2).map(|&(_, job)| job)
     }
 
+    fn all_gates(&self) -> f64 {
+        self.each_job.iter().map(|job| job.gates as f64).sum()
+    }
+
+    /// Fills in the figures that follow from the jobs alone.
+    pub(super) fn sum_up_jobs(&mut self) {
+        let jobs = &self.each_job;
+        let outcomes = || jobs.iter().flat_map(|job| &job.outcome);
+        let ends = jobs.iter().filter_map(|job| Some(job.due_s + job.outcome.as_ref()?.latency_s));
+        let latency_of = |name: &String| {
+            let own = jobs.iter().filter(|job| job.tenant == *name);
+            Some((name.clone(), Sample::of(own, |job| job.latency_s)?.quantiles()))
+        };
+        let names: BTreeSet<_> = jobs.iter().map(|job| &job.tenant).collect();
+        self.tenants = names.into_iter().filter_map(latency_of).collect();
+        (self.jobs, self.verified) = (jobs.len(), outcomes().count());
+        self.jobs_per_s = self.verified as f64 / self.elapsed_s;
+        self.latency_s = Sample::of(jobs, |job| job.latency_s).map(Sample::spread);
+        self.upload_s = Sample::of(jobs, |job| job.upload_s).map(Sample::spread);
+        self.ack_to_proof_s =
+            Sample::of(jobs, |job| job.latency_s - job.upload_s).map(Sample::spread);
+        self.first_proof_s = ends.min_by(f64::total_cmp);
+        self.sent_late_s_max = jobs.iter().map(|job| job.sent_late_s).fold(0.0, f64::max);
+        self.attempts_max = outcomes().map(|job| job.attempts).max().unwrap_or(0);
+        self.blame_s_max = outcomes().map(|job| job.blame_s).fold(0.0, f64::max);
+    }
+
+    /// Adds the report of another machine, which played other tenants at the same time.
+    pub fn merge(mut self, mut part: Self) -> Self {
+        // Each has metered the whole service. The one that ended last has seen all of the run.
+        if part.elapsed_s > self.elapsed_s {
+            std::mem::swap(&mut self, &mut part);
+        }
+        let share = self.all_gates() / (self.all_gates() + part.all_gates());
+        self.worker_cpu_us_per_gate *= share;
+        self.repeated_work_share = (self.repeated_work_share + 1.0) * share - 1.0;
+        self.witnesses_made_late += part.witnesses_made_late;
+        self.errors.append(&mut part.errors);
+        self.convicted =
+            BTreeSet::from_iter([self.convicted, part.convicted].concat()).into_iter().collect();
+        self.each_job.append(&mut part.each_job);
+        self.each_job.sort_by(|a, b| a.due_s.total_cmp(&b.due_s));
+        self.sum_up_jobs();
+        self
+    }
+
     /// Names those who hold the attackers' seats.
     pub(super) fn set_attackers(&mut self, attackers: Vec<Address>) {
         let answers = || self.each_job.iter().flat_map(|job| &job.answers);
@@ -275,9 +339,9 @@ impl fmt::Display for Report {
             row("a median job", job.to_string())?;
             job.time.iter().try_for_each(|barrier| row("", barrier.to_string()))?;
         }
-        for (name, Quantiles { jobs, p50, p99 }) in
-            self.tenants.iter().filter(|_| self.tenants.len() > 1)
-        {
+        let mut tenants = Vec::from_iter(self.tenants.iter().filter(|_| self.tenants.len() > 1));
+        tenants.sort_by(|a, b| b.1.p99.total_cmp(&a.1.p99));
+        for (name, Quantiles { jobs, p50, p99 }) in tenants.into_iter().take(TENANTS_SHOWN) {
             row(name, format!("p50 {p50:.3} s, p99 {p99:.3} s of {jobs} jobs"))?;
         }
         if let Some(capacity) = self.capacity_jobs_per_s {
@@ -294,6 +358,10 @@ impl fmt::Display for Report {
                 self.elapsed_s
             ),
         )?;
+        let (rate, late) = (self.jobs_per_s, self.sent_late_s_max);
+        row("rate", format!("{rate:.3} jobs a second, each sent within {late:.3} s of its time"))?;
+        row("leader", format!("{:.1} ms of its core thread a job", self.leader_core_ms_per_job))?;
+        row("joining", format!("{:.1} s for all workers", self.joined_s))?;
         let (cpu, peak) = (self.worker_cpu_us_per_gate, self.worker_peak_mib);
         row("workers", format!("{cpu:.2} µs a gate, peak {peak:.0} MiB"))?;
         if let Some(unit) = self.yardstick_us {

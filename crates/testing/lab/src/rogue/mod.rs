@@ -13,6 +13,7 @@ mod script;
 mod spoiler;
 mod staircase;
 mod swarm;
+mod troupe;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -36,6 +37,7 @@ pub use script::{Control, Script};
 pub use spoiler::Pact;
 use staircase::Climber;
 pub use swarm::{Swarm, Tactic};
+pub use troupe::Troupe;
 
 /// A sleeper is honest in so many runs.
 const RUNS_ASLEEP: u32 = 2;

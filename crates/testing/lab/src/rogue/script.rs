@@ -49,6 +49,7 @@ impl<A: Script, B: Script> Script for (A, B) {
 }
 
 /// Behaviours that can be switched while the rogue runs.
+#[derive(Clone)]
 pub struct Control {
     /// Names separated by commas. It is read for each request, so replace it by renaming.
     pub file: Option<PathBuf>,

@@ -11,6 +11,9 @@ use anyhow::Result;
 use shardproof_circuit::generate::{self, Generator};
 use shardproof_circuit::{Witness, size};
 
+/// Several circuits have so many sizes, at equal ratios.
+const SIZES: usize = 5;
+
 /// Which circuit is proved.
 #[derive(Clone, Debug, clap::Args)]
 #[group(id = "workload")]
@@ -22,6 +25,12 @@ pub struct Options {
     /// Those of a whole batch. A circom circuit is copied as often as fits, and at least once.
     #[arg(long, default_value = "2^20", value_parser = size::parse::<u64>)]
     gates: u64,
+    /// How many circuits, dealt to the tenants in turn. They have up to five sizes, from --gates down.
+    #[arg(long, default_value = "1", conflicts_with_all = ["circuit", "check_local"], value_parser = size::parse::<usize>)]
+    pub circuits: usize,
+    /// The largest of several circuits is so many times the smallest.
+    #[arg(long, default_value = "256", value_parser = size::parse::<u32>)]
+    size_ratio: u32,
     /// How many witnesses a batch has. The circuit has that share of the gates.
     #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u8).range(1..=64))]
     pub witnesses: u8,
@@ -107,9 +116,20 @@ pub struct Workload {
 }
 
 impl Workload {
-    /// Writes the circuit into `dir`. It blocks.
-    pub fn prepare(options: &Options, format: Format, seed: u64, dir: &Path) -> Result<Self> {
-        let circuit = dir.join("circuit");
+    /// Writes each circuit into `dir`. The first is of the largest size. It blocks.
+    pub fn prepare(options: &Options, format: Format, seed: u64, dir: &Path) -> Result<Vec<Self>> {
+        let steps = (options.circuits.min(SIZES) - 1).max(1) as f64;
+        let each = |number: usize| {
+            let ratio = f64::from(options.size_ratio).powf((number % SIZES) as f64 / steps);
+            let gates = (options.gates as f64 / ratio).round() as u64;
+            let (seed, file) =
+                (seed ^ (number as u64) << 32, dir.join(format!("circuit-{number}")));
+            Self::prepare_one(&Options { gates, ..options.clone() }, format, seed, file)
+        };
+        (0..options.circuits).map(each).collect()
+    }
+
+    fn prepare_one(options: &Options, format: Format, seed: u64, circuit: PathBuf) -> Result<Self> {
         match (options.circuit.as_ref().zip(options.witness_dir.as_ref()), options.kind) {
             (Some((file, witness_dir)), _) => folder::prepare(file, witness_dir, format, circuit),
             (None, Kind::Circom(name)) => circom::prepare(name, options, format, seed, circuit),

@@ -6,6 +6,7 @@ mod campaign;
 mod demo;
 mod folder;
 mod fused_coordinator;
+mod hive;
 mod pact;
 mod rogue;
 mod sibling;
@@ -23,6 +24,7 @@ enum Command {
     Bench(bench::Args),
     BenchBlame(bench_blame::Args),
     Rogue(Box<rogue::Args>),
+    Hive(Box<hive::Args>),
     Pact(pact::Args),
     Simulate(simulate::Args),
     SimulateFleet(simulate_fleet::Args),
@@ -40,6 +42,7 @@ fn main() -> ExitCode {
         Command::Bench(args) => bench::run(args, output),
         Command::BenchBlame(args) => bench_blame::run(args, output),
         Command::Rogue(args) => rogue::run(*args, output),
+        Command::Hive(args) => hive::run(*args),
         Command::Pact(args) => pact::run(args),
         Command::Simulate(args) => simulate::run(args, output),
         Command::SimulateFleet(args) => simulate_fleet::run(args, output),

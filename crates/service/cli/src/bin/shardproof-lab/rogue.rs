@@ -5,13 +5,25 @@ use shardproof::commands::worker;
 use shardproof::output::{Outcome, Output};
 use shardproof_circuit::{Circuit, Relation};
 use shardproof_lab::faults::Faults;
-use shardproof_lab::rogue::{Behaviour, Control, Log, Pact, Rogue, Swarm, Tactic};
+use shardproof_lab::rogue::{Behaviour, Control, Log, Pact, Swarm, Tactic, Troupe};
 
 /// Run a worker that misbehaves as told, and logs each lie that it signs.
 #[derive(clap::Args)]
 pub struct Args {
     #[command(flatten)]
     worker: worker::Args,
+    /// Compute nothing, and attack the first coordinator in this way instead.
+    #[arg(long)]
+    swarm: Option<Tactic>,
+    /// How many identities the swarm has at a time.
+    #[arg(long, default_value_t = 1, requires = "swarm")]
+    members: usize,
+    #[command(flatten)]
+    conduct: Conduct,
+}
+
+#[derive(clap::Args)]
+pub struct Conduct {
     /// One or more, separated by commas: honest, lie:STEP (wires, helper, rounds, table, fold, open),
     /// other-witness, zero-helper, cancel-up, cancel-down, false-refusal, stale,
     /// two-answers, malformed, lie-then-silent, garbage, grab, spoiler, sleeper, wait:MS, far:MS,
@@ -39,30 +51,34 @@ pub struct Args {
     /// The circuit whose shape of answers garbage, grab and two-answers imitate [default: one of plain gates].
     #[arg(long)]
     circuit: Option<PathBuf>,
-    /// Compute nothing, and attack the first coordinator in this way instead.
-    #[arg(long)]
-    swarm: Option<Tactic>,
-    /// How many identities the swarm has at a time.
-    #[arg(long, default_value_t = 1, requires = "swarm")]
-    members: usize,
     #[command(flatten)]
     faults: Faults,
 }
 
+impl Conduct {
+    fn log(&self) -> Result<Log> {
+        Log::open(self.log.as_deref(), self.log_requests).context("cannot open --log")
+    }
+
+    pub fn troupe(self) -> Result<Troupe> {
+        let log = self.log()?;
+        let pact = self.pact.map(Pact::in_folder).transpose().context("cannot use --pact")?;
+        let pact = pact.or(self.pact_host.map(Pact::hosted_at)).unwrap_or_else(Pact::in_memory);
+        let circuit =
+            self.circuit.map(Circuit::open).transpose().context("cannot read --circuit")?;
+        let relation = circuit.map_or_else(Relation::plain, |circuit| circuit.relation().clone());
+        let control = Control { file: self.control, otherwise: self.behaviour };
+        Ok(Troupe { faults: self.faults, control, pact, log, relation })
+    }
+}
+
 pub fn run(args: Args, output: Output) -> Result<Outcome> {
-    let log = Log::open(args.log.as_deref(), args.log_requests).context("cannot open --log")?;
     if let Some(tactic) = args.swarm {
+        let log = args.conduct.log()?;
         let swarm = Swarm { gateway: args.worker.coordinators[0].clone(), ca: args.worker.ca, log };
         tokio::runtime::Runtime::new()?.block_on(swarm.run(tactic, args.members));
         anyhow::bail!("a swarm needs at least one member");
     }
-    let pact = args.pact.map(Pact::in_folder).transpose().context("cannot use --pact")?;
-    let pact = pact.or(args.pact_host.map(Pact::hosted_at)).unwrap_or_else(Pact::in_memory);
-    let circuit = args.circuit.map(Circuit::open).transpose().context("cannot read --circuit")?;
-    let relation = circuit.map_or_else(Relation::plain, |circuit| circuit.relation().clone());
-    let control = Control { file: args.control, otherwise: args.behaviour };
-    let script = (args.faults, control);
-    worker::run_wrapped(args.worker, output, |core| {
-        Rogue::new(core, script, pact, log).expecting(relation)
-    })
+    let troupe = args.conduct.troupe()?;
+    worker::run_wrapped(args.worker, output, |core| troupe.cast(core))
 }
