@@ -5,6 +5,7 @@
 //! A [`Node`] runs the core for as long as it leads, and its
 //! [`Leader`] is what the servers call.
 
+mod archiving;
 mod backup;
 pub mod certificate;
 mod collector;

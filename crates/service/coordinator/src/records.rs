@@ -177,9 +177,11 @@ pub enum Shelved {
 }
 
 impl Shelf {
-    /// How many of `held` records may go now, if `keep` are to stay. One shelf is archived at a
-    /// time, so shelves are large only when the archive is behind.
+    /// The most batches or receipts that one has.
+    pub const FULL: u64 = 32;
+
+    /// How many of `held` records may go now, if `keep` are to stay.
     pub fn size(held: u64, keep: u64) -> Option<u64> {
-        Some(held.saturating_sub(keep).min(32)).filter(|&size| size > 0)
+        Some(held.saturating_sub(keep).min(Self::FULL)).filter(|&size| size > 0)
     }
 }

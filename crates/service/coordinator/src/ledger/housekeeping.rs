@@ -74,7 +74,7 @@ impl Ledger {
     /// it has enough of them. So no proof is archived before the record of its key.
     pub fn shelves(&self) -> impl Iterator<Item = Shelf> {
         self.tenants.iter().filter_map(|(name, tenant)| {
-            // Archiving reads the keys, and takes one shelf at a time.
+            // Archiving reads the keys, and must not hold up the next turn.
             self.check_keys(name).ok()?;
             if !tenant.unarchived_circuits.is_empty() {
                 let ids = Vec::from_iter(tenant.unarchived_circuits.iter().copied());

@@ -27,6 +27,7 @@ use shardproof_prover::CutKey;
 use shardproof_store::Write;
 use shardproof_verifier::Fr;
 
+pub use self::quota::Unpaid;
 pub use self::{
     circuits::Circuits,
     pauses::{Pause, Pauses},
@@ -124,8 +125,7 @@ pub struct Ledger {
     admitted: BTreeSet<Id>,
     revoked: Revoked,
     short_of_workers: bool,
-    /// The tenants whose runs end faster than they get receipts.
-    held_back: BTreeSet<String>,
+    unpaid: BTreeMap<String, Unpaid>,
     pauses: Pauses,
     counts: Overview,
     events: VecDeque<Event>,
@@ -156,7 +156,7 @@ impl Ledger {
             admitted: BTreeSet::new(),
             revoked,
             short_of_workers: false,
-            held_back: BTreeSet::new(),
+            unpaid: BTreeMap::new(),
             pauses: Pauses::new(),
             counts: Overview::default(),
             events: VecDeque::new(),
@@ -189,9 +189,9 @@ impl Ledger {
         self.short_of_workers = is_short;
     }
 
-    /// These tenants start nothing new, until the next call.
-    pub fn hold_back(&mut self, tenants: BTreeSet<String>) {
-        self.held_back = tenants;
+    /// Each tenant's runs that wait for their receipts. A tenant with too many is held back.
+    pub fn hold_back(&mut self, unpaid: BTreeMap<String, Unpaid>) {
+        self.unpaid = unpaid;
     }
 
     /// The run of each live job.

@@ -6,7 +6,7 @@ use shardproof_circuit::{Digest, generate::Kind};
 use shardproof_coordinator::{
     Policy,
     core::Core,
-    ledger::{KeySize, Limits},
+    ledger::{KeySize, Limits, Unpaid},
 };
 use shardproof_protocol::Id;
 use shardproof_protocol::api::{ApiError, CircuitInfo, ErrorCode};
@@ -162,6 +162,14 @@ fn a_tenant_is_held_back_while_its_runs_wait_for_receipts() {
         core.ledger(|l| l.retry("tenant", 0, &Default::default())).err()
     });
     assert_eq!(refusal.expect("it was never held back").code, ErrorCode::QueueFull);
+}
+
+#[test]
+fn the_first_unpublished_batch_is_let_in_however_far_the_receipts_of_proofs_lag() {
+    let (mut core, cut) = core_with_a_circuit();
+    core.ledger(|l| l.hold_back([("tenant".into(), Unpaid { runs: 1000, unproved: 0 })].into()));
+    assert_eq!(try_open(&mut core, &cut, 1).unwrap_err().code, ErrorCode::QueueFull);
+    submit(&mut core, &cut, 0);
 }
 
 /// Opens an upload, is told that a slice of it is durable, and skips its batch.

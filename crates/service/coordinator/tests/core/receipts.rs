@@ -19,20 +19,29 @@ fn shop() -> Workshop {
     Workshop::new(Blobs::in_memory(), Blobs::in_memory(), Identity::from_seed([1; 32]))
 }
 
-/// The one receipt that is being drawn up.
-fn drawing(core: &mut Core) -> Task {
-    let mut tasks = core.actions().into_iter().filter_map(|action| match action {
-        Action::Run(task @ Task { work: Work::Account(_), .. }) => Some(task),
+/// The tasks that have begun to draft or sign receipts, which must be so many.
+fn drawing<const N: usize>(core: &mut Core) -> [Task; N] {
+    let tasks = core.actions().into_iter().filter_map(|action| match action {
+        Action::Run(task @ Task { work: Work::Account(_) | Work::Sign(_), .. }) => Some(task),
         _ => None,
     });
-    let (Some(task), None) = (tasks.next(), tasks.next()) else { panic!("there is not one") };
-    task
+    Vec::from_iter(tasks).try_into().unwrap_or_else(|all: Vec<_>| panic!("{} tasks", all.len()))
 }
 
-async fn finish(core: &mut Core) {
-    let task = drawing(core);
+async fn run(core: &mut Core, task: Task) {
     let outcome = task.run(&shop()).await.unwrap();
     core.proving(|p| p.finished(task, Ok(outcome)));
+}
+
+/// Drafts a receipt, and signs it.
+async fn finish(core: &mut Core, draft: Task) {
+    run(core, draft).await;
+    let [sign] = drawing(core);
+    run(core, sign).await;
+}
+
+fn unavailable() -> Setback {
+    Error::Unavailable("a test".into()).into()
 }
 
 /// The batches of the feed, which must be a chain.
@@ -48,9 +57,9 @@ async fn batches(core: &mut Core) -> Vec<u64> {
     batches
 }
 
-fn two_cancelled_jobs() -> (Store, shardproof_prover::fixture::Fixture) {
+fn cancelled_jobs(count: u64) -> (Store, shardproof_prover::fixture::Fixture) {
     let ((mut core, cut), mut store) = (core_with_a_circuit(), Store::default());
-    for batch in 0..2 {
+    for batch in 0..count {
         submit(&mut core, &cut, batch);
         core.ledger(|l| l.cancel("tenant", batch)).unwrap();
     }
@@ -60,26 +69,59 @@ fn two_cancelled_jobs() -> (Store, shardproof_prover::fixture::Fixture) {
 
 #[tokio::test]
 async fn a_receipt_that_stalls_holds_up_no_other_and_takes_a_later_number() {
-    let (store, cut) = two_cancelled_jobs();
+    let (store, cut) = cancelled_jobs(2);
     let mut core = store.elect(0, &cut).unwrap();
-    let stalled = drawing(&mut core);
+    let [stalled, other] = drawing(&mut core);
     let Work::Account(account) = &stalled.work else { unreachable!() };
     let late = account.journal.record.batch;
-    core.proving(|p| p.finished(stalled, Err(Error::Unavailable("a test".into()).into())));
-    finish(&mut core).await;
-    finish(core.at(SECOND)).await;
+    core.proving(|p| p.finished(stalled, Err(unavailable())));
+    finish(&mut core, other).await;
+    let [again] = drawing(core.at(SECOND));
+    finish(&mut core, again).await;
     assert_eq!(batches(&mut core).await, [1 - late, late]);
 }
 
 #[tokio::test]
-async fn the_chain_goes_on_from_its_last_receipt_if_its_head_is_lost() {
-    let (mut store, cut) = two_cancelled_jobs();
+async fn so_does_one_that_is_signed_and_cannot_be_stored() {
+    let (store, cut) = cancelled_jobs(2);
     let mut core = store.elect(0, &cut).unwrap();
-    finish(&mut core).await;
+    let [first, other] = drawing(&mut core);
+    run(&mut core, first).await;
+    let [stalled] = drawing(&mut core);
+    let Work::Sign(sign) = &stalled.work else { unreachable!() };
+    let late = sign.drafts[0].batch;
+    core.proving(|p| p.finished(stalled, Err(unavailable())));
+    finish(&mut core, other).await;
+    let [again] = drawing(core.at(SECOND));
+    finish(&mut core, again).await;
+    assert_eq!(batches(&mut core).await, [1 - late, late]);
+}
+
+#[tokio::test]
+async fn receipts_are_drafted_side_by_side_and_those_that_are_ready_are_signed_together() {
+    let (store, cut) = cancelled_jobs(8);
+    let mut core = store.elect(0, &cut).unwrap();
+    for draft in drawing::<8>(&mut core) {
+        run(&mut core, draft).await;
+    }
+    for signed in [1, 8] {
+        let [sign] = drawing(&mut core);
+        run(&mut core, sign).await;
+        assert_eq!(batches(&mut core).await.len(), signed);
+    }
+}
+
+#[tokio::test]
+async fn the_chain_goes_on_from_its_last_receipt_if_its_head_is_lost() {
+    let (mut store, cut) = cancelled_jobs(2);
+    let mut core = store.elect(0, &cut).unwrap();
+    let [first, _] = drawing(&mut core);
+    finish(&mut core, first).await;
     store.follow(&mut core);
     store.0.remove(&key::receipt_count()).unwrap();
     let mut core = store.elect(0, &cut).unwrap();
-    finish(&mut core).await;
+    let [last] = drawing(&mut core);
+    finish(&mut core, last).await;
     assert_eq!(batches(&mut core).await.len(), 2);
 }
 
@@ -89,15 +131,16 @@ fn panic() -> anyhow::Error {
 
 #[tokio::test]
 async fn a_receipt_that_panics_holds_up_no_other_and_is_left_to_the_next_leader() {
-    let (mut store, cut) = two_cancelled_jobs();
+    let (mut store, cut) = cancelled_jobs(2);
     let mut core = store.elect(0, &cut).unwrap();
-    let task = drawing(&mut core);
+    let [task, other] = drawing(&mut core);
     core.proving(|p| p.finished(task, Err(Setback::Bug("a test".into()))));
-    finish(&mut core).await;
+    finish(&mut core, other).await;
     store.follow(&mut core);
     assert!(core.at(60 * SECOND).actions().is_empty());
     let mut core = store.elect(0, &cut).unwrap();
-    finish(&mut core).await;
+    let [last] = drawing(&mut core);
+    finish(&mut core, last).await;
     assert_eq!(batches(&mut core).await.len(), 2);
 }
 
@@ -139,6 +182,33 @@ fn tenants_and_receipts_take_turns_at_an_archive_that_is_behind() {
         }
     }
     assert_eq!(turns, ["north", "south", "receipt"].repeat(2));
+}
+
+/// Turns alone would come round every ten seconds, and move 32 records each time.
+#[test]
+fn receipts_and_a_busy_tenant_are_archived_promptly_among_many_tenants() {
+    let ((mut core, cut), mut store) = (core_with_a_circuit(), Store::default());
+    let recent = core.ledger(|l| l.limits().recent_batches);
+    for (tenant, batches) in
+        (0..100).map(|it| (format!("t{it}"), recent + 1)).chain([("busy".into(), 1000)])
+    {
+        (0..batches).for_each(|batch| core.ledger(|l| l.skip(&tenant, batch)).unwrap());
+    }
+    store.follow(&mut core);
+    let filler = encode(&Stored::Inline(Default::default()));
+    store.0.extend((0..1000).map(|number| (key::receipt(number), filler.clone())));
+    store.0.insert(key::receipt_count(), encode(&FeedHead { count: 1000, last: None }));
+    let mut core = store.elect(0, &cut).unwrap();
+    for tick in 0..40 {
+        for action in core.at(tick * SECOND / 10).actions() {
+            let Action::Archive(shelf) = action else { continue };
+            core.archived(shelf.shelved, Ok(()));
+        }
+        store.follow(&mut core);
+    }
+    let held = |folder| store.0.keys().filter(|key| key.starts_with(folder)).count() as u64;
+    assert!(held("receipt/") < recent + 32 && held("job/busy/") < recent + 32);
+    assert_eq!(held("job/t30/"), recent, "the others still have their turns");
 }
 
 #[test]

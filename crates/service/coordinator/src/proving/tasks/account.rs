@@ -5,9 +5,11 @@ use std::{
     sync::Arc,
 };
 
+use futures::future::try_join_all;
 use shardproof_accountable::{Line, Part};
+use shardproof_circuit::Digest;
 use shardproof_protocol::{
-    Address, Id, SignedReceipt,
+    Address, Id, Identity, SignedReceipt,
     api::{Credit, Receipt, ReceiptLine, WorkerReceipt},
 };
 
@@ -20,28 +22,21 @@ use crate::{
     setback::Setback,
 };
 
-/// Work that draws up one receipt.
+/// Work that drafts one receipt: all but its place in the feed, and what convicts forfeit.
 pub struct Account {
     pub run: Id,
     pub journal: Journal,
-    pub liars: BTreeSet<Address>,
     /// What the run's audit found.
     pub clearance: Clearance,
-    pub history: Id,
-    pub head: FeedHead,
-    /// The last receipt, which gives its digest if the head's record was lost.
-    pub last: Option<Stored>,
-    pub instruments: Option<Arc<dyn Instruments>>,
 }
 
 impl Account {
-    /// It needs only the journal and the verdicts, so any later leader can draw it up as well.
+    /// It needs only the journal and its audit, so any later leader can draw it up as well.
     pub(super) async fn run(&self, shop: &Workshop) -> Result<Done, Setback> {
         let (record, journal) = (&self.journal.record, self.journal.load(&shop.blobs).await?);
         let mut lines: BTreeMap<_, Vec<_>> = BTreeMap::new();
         for line @ Line { worker, chunk, barrier, part, .. } in journal.lines(record.is_proved()) {
             let credit = match part {
-                _ if self.liars.contains(&worker) => Credit::Forfeited,
                 Part::Late => Credit::Late,
                 _ if !self.clearance.covers(&line) => Credit::Unchecked,
                 Part::Used => Credit::Used,
@@ -54,17 +49,7 @@ impl Account {
                 credit,
             });
         }
-        let previous = match (self.head.last, &self.last) {
-            (None, Some(last)) => {
-                let last = last.salvage::<ReceiptRecord>(&shop.blobs).await?;
-                last.map(|last| SignedReceipt::from(last).digest)
-            }
-            (digest, _) => digest,
-        };
-        let mut receipt = Receipt {
-            number: self.head.count,
-            previous,
-            history: self.history,
+        Ok(Done::Drafted(Box::new(Receipt {
             tenant: record.tenant.clone(),
             batch: record.batch,
             run: self.run,
@@ -76,11 +61,60 @@ impl Account {
                 .into_iter()
                 .map(|(worker, lines)| WorkerReceipt { worker, lines })
                 .collect(),
+            ..Receipt::default()
+        })))
+    }
+}
+
+/// Work that gives drafts their places at the end of the feed, and signs and stores them.
+#[derive(Clone)]
+pub struct Sign {
+    pub drafts: Vec<Receipt>,
+    pub liars: BTreeSet<Address>,
+    pub history: Id,
+    pub head: FeedHead,
+    /// The last receipt, which gives its digest if the head's record was lost.
+    pub last: Option<Stored>,
+    pub instruments: Option<Arc<dyn Instruments>>,
+}
+
+/// A receipt that is ready to be committed.
+pub struct Issued {
+    pub run: Id,
+    pub receipt: Stored,
+    pub digest: Digest,
+}
+
+impl Sign {
+    pub(super) async fn run(&self, shop: &Workshop) -> Result<Done, Setback> {
+        let mut work = self.clone();
+        if let (None, Some(last)) = (self.head.last, &self.last) {
+            let last = last.salvage::<ReceiptRecord>(&shop.blobs).await?;
+            work.head.last = last.map(|last| SignedReceipt::from(last).digest);
+        }
+        let save = async |signed: SignedReceipt| {
+            let (run, digest, record) =
+                (signed.receipt.run, signed.digest, ReceiptRecord::from(signed));
+            let receipt = Stored::save(&shop.blobs, keys::RECEIPTS, &record).await;
+            receipt.map(|receipt| Issued { run, receipt, digest })
         };
-        self.instruments.iter().for_each(|instruments| instruments.amend(&mut receipt));
-        let signed = SignedReceipt::sign(&shop.identity, receipt);
-        let (digest, record) = (signed.digest, ReceiptRecord::from(signed));
-        let receipt = Stored::save(&shop.blobs, keys::RECEIPTS, &record).await?;
-        Ok(Done::Accounted { receipt, digest })
+        let identity = shop.identity.clone();
+        let signed = shop.compute(move || work.chain(&identity)).await?;
+        let saves = Vec::from_iter(signed.into_iter().map(save));
+        Ok(Done::Signed(try_join_all(saves).await?))
+    }
+
+    fn chain(self, identity: &Identity) -> Vec<SignedReceipt> {
+        let mut previous = self.head.last;
+        let sign = |(draft, number)| {
+            let mut receipt = Receipt { number, previous, history: self.history, ..draft };
+            let convicts = receipt.workers.iter_mut().filter(|it| self.liars.contains(&it.worker));
+            convicts.flat_map(|it| &mut it.lines).for_each(|line| line.credit = Credit::Forfeited);
+            self.instruments.iter().for_each(|instruments| instruments.amend(&mut receipt));
+            let signed = SignedReceipt::sign(identity, receipt);
+            previous = Some(signed.digest);
+            signed
+        };
+        self.drafts.into_iter().zip(self.head.count..).map(sign).collect()
     }
 }

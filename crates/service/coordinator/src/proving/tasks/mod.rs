@@ -15,12 +15,12 @@ use shardproof_accountable::{
     Assignment, Computation, Computed, Evidence, Outcome, Reads, Run, Verdict,
 };
 use shardproof_circuit::Digest;
-use shardproof_protocol::{Id, Source};
+use shardproof_protocol::{Id, Source, api::Receipt};
 use shardproof_prover::InputKind;
 use shardproof_verifier::{VerifiedProof, parse_public};
 
 pub use self::{
-    account::Account,
+    account::{Account, Issued, Sign},
     audit::{Audit, Audited, Clearance},
     court::Lack,
 };
@@ -61,8 +61,10 @@ pub enum Work {
     Audit(Box<Audit>),
     /// Read a key that an audit lacked.
     AwaitKey(Digest),
-    /// Draw up a receipt.
+    /// Draft a receipt.
     Account(Box<Account>),
+    /// Number, sign and store drafts. The task counts as the first one's.
+    Sign(Box<Sign>),
 }
 
 /// The result of each kind of [`Work`].
@@ -76,7 +78,8 @@ pub enum Done {
     Proved(Proved),
     Audited(Audited),
     KeyMended,
-    Accounted { receipt: Stored, digest: Digest },
+    Drafted(Box<Receipt>),
+    Signed(Vec<Issued>),
 }
 
 /// What a run is taken up from.
@@ -121,6 +124,7 @@ impl Work {
                 read.map(|_| Done::KeyMended).map_err(|error| Setback::of_key(key, error))?
             }
             Self::Account(account) => account.run(shop).await?,
+            Self::Sign(sign) => sign.run(shop).await?,
         })
     }
 }

@@ -1,0 +1,94 @@
+//! Which shelves go to the archive, and when.
+//!
+//! Each shelf costs a mark, so tenants and feeds take turns, one at a tick. That is too slow for the
+//! receipts of many tenants, and for a busy tenant among many. So a full shelf does not wait for its turn.
+
+use std::collections::BTreeSet;
+
+use crate::records::{Shelf, Shelved};
+
+/// No shelf goes out of turn while so many are on their way.
+const AT_ONCE: usize = 4;
+
+/// Records that must be archived in order, and so one shelf at a time. They take turns in this order.
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
+enum Series {
+    Tenant(String),
+    Verdicts,
+    Receipts,
+}
+
+impl From<&Shelved> for Series {
+    fn from(shelved: &Shelved) -> Self {
+        match shelved {
+            Shelved::Batches { tenant, .. } | Shelved::Circuits { tenant, .. } => {
+                Self::Tenant(tenant.clone())
+            }
+            Shelved::Verdicts { .. } => Self::Verdicts,
+            Shelved::Receipts { .. } => Self::Receipts,
+        }
+    }
+}
+
+#[derive(Default)]
+pub struct Archiving {
+    on_their_way: BTreeSet<Series>,
+    last_turn: Option<Series>,
+    /// Those whose last shelf failed. They go only in their turns.
+    failing: BTreeSet<Series>,
+    /// Nothing goes out of turn until the archive has taken a shelf in this term.
+    has_worked: bool,
+    given_up: Vec<Shelved>,
+}
+
+impl Archiving {
+    /// The shelf whose turn it is, once the last turn is over. `due` is in the order of turns.
+    pub fn next_in_turn(&mut self, due: impl Iterator<Item = Shelf>) -> Option<Shelf> {
+        if self.last_turn.as_ref().is_some_and(|it| self.on_their_way.contains(it)) {
+            return None;
+        }
+        let mut due = due.filter(|shelf| self.may_go(shelf));
+        let is_next = |shelf: &Shelf| self.last_turn < Some((&shelf.shelved).into());
+        let first = due.next()?;
+        let shelf = if is_next(&first) { first } else { due.find(is_next).unwrap_or(first) };
+        drop(due);
+        self.last_turn = Some((&shelf.shelved).into());
+        self.on_their_way.extend(self.last_turn.clone());
+        Some(shelf)
+    }
+
+    /// The full shelves that there is room for. Receipts come first, since every tenant waits for those.
+    pub fn out_of_turn(&mut self, due: impl Iterator<Item = Shelf>) -> Vec<Shelf> {
+        let room =
+            if self.has_worked { AT_ONCE.saturating_sub(self.on_their_way.len()) } else { 0 };
+        let is_urgent = |shelf: &Shelf| {
+            shelf.records.len() as u64 >= Shelf::FULL
+                && self.may_go(shelf)
+                && !self.failing.contains(&(&shelf.shelved).into())
+        };
+        let full = Vec::from_iter(due.filter(is_urgent));
+        let full = Vec::from_iter(full.into_iter().rev().take(room));
+        self.on_their_way.extend(full.iter().map(|shelf| Series::from(&shelf.shelved)));
+        full
+    }
+
+    /// A shelf has arrived, or failed.
+    pub fn ended(&mut self, shelved: &Shelved, has_arrived: bool) {
+        let series = Series::from(shelved);
+        self.on_their_way.remove(&series);
+        self.has_worked |= has_arrived;
+        match has_arrived {
+            true => self.failing.remove(&series),
+            false => self.failing.insert(series),
+        };
+    }
+
+    /// These records are not tried again in this term.
+    pub fn give_up(&mut self, shelved: Shelved) {
+        self.given_up.push(shelved);
+    }
+
+    fn may_go(&self, Shelf { shelved, .. }: &Shelf) -> bool {
+        !self.given_up.contains(shelved) && !self.on_their_way.contains(&shelved.into())
+    }
+}
