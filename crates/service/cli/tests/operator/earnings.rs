@@ -15,7 +15,7 @@ use shardproof_protocol::{
 use shardproof_worker::{Entry, RECORD_FILE, read_record};
 
 use crate::restore::copy;
-use crate::rig::{Rig, TENANT, WORKERS, until};
+use crate::rig::{Rig, TENANT, WORKERS, in_repository, until};
 
 impl Rig {
     fn receipt_key(&self) -> Identity {
@@ -429,4 +429,19 @@ async fn a_tally_goes_on_across_a_change_of_key_and_empty_files_hide_no_gap() {
     rig.folder.run(0, &format!("tally new.json {old} {new} --paid paid.json"));
     rig.folder.run(1, &format!("tally new.json {new} --paid none.json"));
     rig.folder.run(0, &format!("tally paid.json {old} --paid none.json"));
+}
+
+#[test]
+fn the_notes_that_a_worker_of_80150ee_stored_are_still_well_signed() {
+    let path = in_repository("crates/service/cli/tests/operator/earnings-80150ee.jsonl");
+    let record = read_record(&path, u64::MAX).unwrap();
+    let [Entry::Note(accepted), Entry::Computed(14), Entry::Note(payslip)] = &record[..] else {
+        panic!("a line was left out");
+    };
+    assert!(accepted.is_by(accepted.signer) && payslip.is_by(accepted.signer));
+    let (_, promised) = Promised::gather([&accepted.note, &payslip.note]).pop_first().unwrap();
+    let mut paid = promised.payslips[0].clone();
+    assert_eq!(promised.shortfall(&paid), None);
+    paid.lines.remove(0);
+    assert_eq!(promised.shortfall(&paid).unwrap().cost, paid.costs[0]);
 }
