@@ -3,9 +3,9 @@
 use shardproof_accountable::Rivals;
 use shardproof_circuit::{Digest, generate::Kind};
 use shardproof_coordinator::{
-    keys,
+    Workshop, keys,
     ledger::Prior,
-    proving::Work,
+    proving::{Done, Work},
     records::{EntryRecord, Lookup, ReceiptRecord, Statement, decode, encode, key},
     time::{MILLISECOND, SECOND},
 };
@@ -15,6 +15,7 @@ use shardproof_protocol::{
 };
 use shardproof_prover::fixture::Fixture;
 use shardproof_scheduler::Answered;
+use shardproof_store::Blobs;
 
 use crate::{
     rig::CIRCUIT,
@@ -365,6 +366,28 @@ async fn it_cannot_fail_the_next_job_of_its_own() {
         service.run(5 * SECOND, truth).await;
         assert!(service.is_proved() && service.asked.iter().all(|it| it.0 == 2), "{is_junk}");
     }
+}
+
+#[tokio::test]
+async fn a_receipt_from_memory_reads_nothing_and_is_what_a_later_leader_would_draw_up() {
+    let mut service = Service::start(4).await;
+    service.holds = |task| matches!(task.work, Work::Account(_));
+    let empty =
+        Workshop::new(Blobs::in_memory(), Blobs::in_memory(), service.shop.identity.clone());
+    let mut drafts = Vec::new();
+    for shop in [empty, service.shop.clone()] {
+        while !service.tasks.iter().any(service.holds) {
+            service.run(10 * MILLISECOND, truth).await;
+        }
+        let task = service.tasks.iter().find(|task| (service.holds)(task)).unwrap();
+        let Work::Account(account) = &task.work else { unreachable!() };
+        assert_eq!(account.in_memory.is_some(), drafts.is_empty());
+        let Ok(Done::Drafted(draft)) = task.run(&shop).await else { panic!("there is no draft") };
+        drafts.push(draft);
+        service.change_leader();
+        service.holds = |task| matches!(task.work, Work::Account(_));
+    }
+    assert_eq!(drafts[0], drafts[1]);
 }
 
 /// With so many chunks, the replies of every barrier are a blob.

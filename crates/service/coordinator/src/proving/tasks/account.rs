@@ -6,7 +6,7 @@ use std::{
 };
 
 use futures::future::try_join_all;
-use shardproof_accountable::{Line, Part};
+use shardproof_accountable::{self as accountable, Line, Part};
 use shardproof_circuit::Digest;
 use shardproof_protocol::{
     Address, Id, Identity, SignedReceipt,
@@ -26,6 +26,8 @@ use crate::{
 pub struct Account {
     pub run: Id,
     pub journal: Journal,
+    /// The same with its bodies, if the leader still has them.
+    pub in_memory: Option<accountable::Journal>,
     /// What the run's audit found.
     pub clearance: Clearance,
 }
@@ -33,7 +35,11 @@ pub struct Account {
 impl Account {
     /// It needs only the journal and its audit, so any later leader can draw it up as well.
     pub(super) async fn run(&self, shop: &Workshop) -> Result<Done, Setback> {
-        let (record, journal) = (&self.journal.record, self.journal.load(&shop.blobs).await?);
+        let record = &self.journal.record;
+        let journal = match &self.in_memory {
+            Some(journal) => journal.clone(),
+            None => self.journal.load(&shop.blobs).await?,
+        };
         let mut lines: BTreeMap<_, Vec<_>> = BTreeMap::new();
         for line @ Line { worker, chunk, barrier, part, .. } in journal.lines(record.is_proved()) {
             let credit = match part {
