@@ -17,7 +17,7 @@ use shardproof_lab::cluster::credentials::RECEIPT_KEY;
 use shardproof_lab::operator::{await_workers, is_ready};
 use shardproof_lab::process::Process;
 use shardproof_protocol::{Identity, KeyFile, Tally};
-use shardproof_store::{Envelope, FORMAT, StoreConfig};
+use shardproof_store::{Envelope, StoreConfig};
 
 use crate::common::Folder;
 use crate::lone::run_on;
@@ -167,7 +167,8 @@ async fn what_an_earlier_build_stored_outlasts_the_metadata_store_and_its_backup
     let stopped = service.stop().await;
     let head = stopped.records().await.remove("deployment").unwrap();
     install_ours(&installed);
-    if Envelope::open("deployment", &head).unwrap().version < FORMAT {
+    if Envelope::open("deployment", &head).unwrap().version == 6 {
+        // Only that format had provisional restores.
         stopped.blobs.put("provisional/1", "".into()).await.unwrap();
         refused(&service, stopped, "is provisional").await.start().await;
         assert!(run_on(&stores, &["restore", "--confirm"]).await.status.success());
