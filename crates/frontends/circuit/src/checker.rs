@@ -8,7 +8,9 @@ use ark_bn254::Fr;
 use ark_ff::{AdditiveGroup, Field};
 use shardproof_relation::{Entry, Values};
 
-use crate::{Circuit, Result, Row, Witness, error::malformed};
+use crate::{
+    Circuit, KeptConstraints, Result, Row, Witness, error::malformed, row_block::BLOCK_ROWS,
+};
 
 /// A row that a witness does not satisfy.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -73,6 +75,11 @@ pub enum Constraint {
     /// `entry` is the tag of a table, and then the values that it lacks.
     #[allow(missing_docs, reason = "the fields are named")]
     Lookup { name: String, entry: Vec<Fr> },
+    /// One that the row [keeps](crate::KeptConstraints). The failure's cells are its highest wires.
+    Kept {
+        /// Its place in the .r1cs file.
+        number: u32,
+    },
 }
 
 impl Failure {
@@ -85,7 +92,15 @@ impl Failure {
 impl fmt::Display for Failure {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Self { row, constraint, fixed, cells } = self;
+        let list_cells = || Vec::from_iter(cells.iter().map(Cell::to_string)).join(", ");
         match constraint {
+            Constraint::Kept { number } => {
+                return write!(
+                    f,
+                    "the check from constraint {number} of the R1CS fails, with [{}]",
+                    list_cells()
+                );
+            }
             Constraint::Gate { name, .. } => write!(f, "gate `{name}` fails on row {row}")?,
             Constraint::Lookup { name, entry } => {
                 let (tag, values) = entry.split_at(1);
@@ -96,8 +111,7 @@ impl fmt::Display for Failure {
         if cells.is_empty() {
             return Ok(());
         }
-        let cells = Vec::from_iter(cells.iter().map(Cell::to_string)).join(", ");
-        write!(f, "; its cells are [{cells}] and its fixed values [{}]", listed(fixed))
+        write!(f, "; its cells are [{}] and its fixed values [{}]", list_cells(), listed(fixed))
     }
 }
 
@@ -111,9 +125,25 @@ pub fn signed(value: Fr) -> String {
 }
 
 impl Circuit {
+    /// The first of the constraints that the circuit [keeps](crate::KeptConstraints) which `witness` breaks.
+    pub fn first_broken_kept(&self, witness: &Witness) -> Result<Option<Failure>> {
+        let rows = if KeptConstraints::go_with(self.relation()) { self.gates() } else { 0 };
+        let mut first = None;
+        for start in (0..rows).step_by(BLOCK_ROWS) {
+            for (row, kept) in self.read_with_kept(start..start + BLOCK_ROWS as u64)?.1 {
+                first =
+                    first.into_iter().chain(kept.first_broken(witness, row)?).min_by_key(|it| it.0);
+            }
+        }
+        Ok(first.map(|(_, failure)| failure))
+    }
+
     /// The first row that `witness` does not satisfy, or `None` if it satisfies the circuit.
     pub fn first_failure(&self, witness: &Witness) -> Result<Option<Failure>> {
         witness.check_len(self.witness_len())?;
+        if let Some(failure) = self.first_broken_kept(witness)? {
+            return Ok(Some(failure));
+        }
         let mut variables = vec![None; self.variables() as usize];
         variables[0] = Some(Fr::ZERO);
         for address in 1..self.witness_len() {

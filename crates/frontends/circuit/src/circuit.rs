@@ -8,8 +8,9 @@ use shardproof_kernels::{checkpoint, map_file};
 use shardproof_relation::Relation;
 
 use crate::{
-    BlockFile, BlockWriter, CircuitWriter, Digest, Format, Gate, Result, Rows, Width,
-    circom::{R1CS_MAGIC, R1csChoice, R1csLayout, conversion_bytes, convert},
+    BlockFile, BlockWriter, CircuitWriter, Digest, Format, Gate, KeptConstraints, Result, Rows,
+    Width,
+    circom::{Conversion, R1CS_MAGIC, R1csChoice, R1csLayout, conversion_bytes},
     error::{ensure, malformed},
     row_block::{BLOCK_ROWS, RowBlock},
     unused,
@@ -22,6 +23,8 @@ pub const MAX_GATES: u64 = 1 << 30;
 /// Key generation keeps a counter for each variable, so a header may not claim many that no gate
 /// could use.
 const MAX_UNUSED_VARIABLES: u64 = 1 << 24;
+/// The wires that a quintic row may stand for, beside its cells. One of Poseidon stands for six.
+const ELIMINATED_A_ROW: u64 = 32;
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct Shape {
@@ -58,10 +61,10 @@ impl Circuit {
     }
 
     /// The same, with a say in the layout of a .r1cs file. One of our own files has its layout already.
-    pub fn open_with(path: impl AsRef<Path>, choice: R1csChoice) -> Result<Self> {
+    pub fn open_with<'a>(path: impl AsRef<Path>, how: impl Into<Conversion<'a>>) -> Result<Self> {
         let file = File::open(path)?;
         if is_r1cs(&file)? {
-            return convert(map_file(&file)?.as_ref(), choice);
+            return how.into().run(map_file(&file)?.as_ref());
         }
         Self::from_blocks(BlockFile::from_file(file, FORMAT)?)
     }
@@ -85,21 +88,25 @@ impl Circuit {
     /// file holds: a byte can stand for a number of eight.
     pub fn reading_bytes(relation: &Relation) -> u64 {
         10 * RowBlock::most_bytes(relation.columns().into())
+            + 3 * KeptConstraints::max_bytes(relation, 1)
     }
 
     /// Converts the content of a .r1cs file, to the layout that is cheapest for it.
     pub fn from_r1cs(bytes: &[u8]) -> Result<Self> {
-        convert(bytes, R1csChoice::default())
+        Conversion::from(R1csChoice::default()).run(bytes)
     }
 
     /// Like [`Self::open_with`], but it refuses one of our own files.
-    pub fn from_r1cs_file(path: impl AsRef<Path>, choice: R1csChoice) -> Result<Self> {
-        convert(map_file(&File::open(path)?)?.as_ref(), choice)
+    pub fn from_r1cs_file<'a>(
+        path: impl AsRef<Path>,
+        how: impl Into<Conversion<'a>>,
+    ) -> Result<Self> {
+        how.into().run(map_file(&File::open(path)?)?.as_ref())
     }
 
     /// Converts the content of a .r1cs file to this layout.
     pub fn from_r1cs_in(bytes: &[u8], layout: R1csLayout) -> Result<Self> {
-        convert(bytes, R1csChoice::Given(layout))
+        Conversion::from(R1csChoice::Given(layout)).run(bytes)
     }
 
     /// The given plain gates in a temporary file, followed by a cell for each public input that has none.
@@ -119,6 +126,8 @@ impl Circuit {
         let relation = Relation::from_bytes(&relation)?;
         let (columns, width) = (relation.columns(), Width::from(relation.columns()));
         let Shape { gates, public_inputs, witness_len, variables } = shape;
+        let most_block_bytes =
+            RowBlock::most_bytes(width) + KeptConstraints::max_bytes(&relation, 1);
         ensure!(
             (1..=MAX_GATES).contains(&gates),
             "a circuit has from 1 to {MAX_GATES} gates, and this one has {gates}"
@@ -126,14 +135,16 @@ impl Circuit {
         ensure!(
             gates.div_ceil(BLOCK_ROWS as u64) == file.blocks() as u64
                 && gates * RowBlock::least_row_bytes(width) <= file.block_bytes().sum()
-                && file.block_bytes().all(|bytes| bytes <= RowBlock::most_bytes(width)),
+                && file.block_bytes().all(|bytes| bytes <= most_block_bytes),
             "the circuit's header claims {gates} gates, which is not what the file holds"
         );
+        let eliminated = if KeptConstraints::go_with(&relation) { ELIMINATED_A_ROW } else { 0 };
         ensure!(
             public_inputs < witness_len
                 && witness_len <= variables
                 && u64::from(public_inputs) <= columns.wired as u64 * gates
-                && u64::from(variables) <= width.cells as u64 * gates + MAX_UNUSED_VARIABLES,
+                && u64::from(variables)
+                    <= (width.cells as u64 + eliminated) * gates + MAX_UNUSED_VARIABLES,
             "{gates} gates cannot have {public_inputs} public inputs, {witness_len} witness values \
              and {variables} variables"
         );
@@ -173,15 +184,24 @@ impl Circuit {
 
     /// The rows in `range`, which is cut short at the last.
     pub fn read(&self, range: Range<u64>) -> Result<Rows> {
+        Ok(self.read_with_kept(range)?.0)
+    }
+
+    /// The same, and the constraints that those rows keep, each run with its row.
+    pub fn read_with_kept(&self, range: Range<u64>) -> Result<(Rows, Vec<(u64, KeptConstraints)>)> {
         let (mut next, end) = (range.start as usize, range.end.min(self.gates()) as usize);
-        let mut rows = Rows::with_capacity(self.width(), end.saturating_sub(next));
+        let (mut rows, mut kept) =
+            (Rows::with_capacity(self.width(), end.saturating_sub(next)), Vec::new());
         while next < end {
-            let block = self.block(next / BLOCK_ROWS)?.rows;
-            let wanted = next % BLOCK_ROWS..block.len().min(next % BLOCK_ROWS + end - next);
+            let block = self.block(next / BLOCK_ROWS)?;
+            let wanted = next % BLOCK_ROWS..block.rows.len().min(next % BLOCK_ROWS + end - next);
             next += wanted.len();
-            wanted.for_each(|at| rows.push(block.row(at)));
+            if wanted.end == block.rows.len() {
+                kept.extend(block.kept.into_iter().map(|it| (next as u64 - 1, it)));
+            }
+            wanted.for_each(|at| rows.push(block.rows.row(at)));
         }
-        Ok(rows)
+        Ok((rows, kept))
     }
 
     /// All the rows in order, a few thousand at a time.
@@ -246,8 +266,12 @@ impl Circuit {
         checkpoint();
         let bytes = self.file.read(number)?;
         let expected = BLOCK_ROWS.min(self.gates() as usize - number * BLOCK_ROWS);
+        let may_keep = |kept: &KeptConstraints| {
+            KeptConstraints::go_with(&self.relation) && kept.last_wire() < self.witness_len()
+        };
         RowBlock::from_bytes(&bytes, self.width(), expected)
             .filter(|block| block.rows.cells().iter().all(|&cell| cell < self.variables()))
+            .filter(|block| block.kept.iter().all(may_keep))
             .ok_or_else(|| malformed!("block {number} of the circuit does not match its header"))
     }
 }

@@ -11,7 +11,7 @@ use ark_ff::{AdditiveGroup, Field};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Rows, Width,
+    KeptConstraints, Rows, Width,
     circom::{scalar_from_bytes, scalar_to_bytes},
     gate::MINUS_ONE,
 };
@@ -38,11 +38,13 @@ struct Packed<'a> {
 pub struct RowBlock {
     pub rows: Rows,
     pub sources: Vec<u32>,
+    /// They count as its last row's.
+    pub kept: Vec<KeptConstraints>,
 }
 
 impl RowBlock {
     pub fn new(width: Width) -> Self {
-        Self { rows: Rows::with_capacity(width, BLOCK_ROWS), sources: Vec::new() }
+        Self { rows: Rows::with_capacity(width, BLOCK_ROWS), sources: Vec::new(), kept: Vec::new() }
     }
 
     /// A byte for each fixed value and each cell.
@@ -74,12 +76,16 @@ impl RowBlock {
         let before = std::iter::once(&0).chain(&self.sources);
         let sources = self.sources.iter().zip(before).map(|(s, b)| s.wrapping_sub(*b)).collect();
         let packed = Packed { values: &values, fixed, cells, sources };
-        postcard::to_stdvec(&packed).expect("writing to memory cannot fail")
+        let mut bytes = postcard::to_stdvec(&packed).expect("writing to memory cannot fail");
+        KeptConstraints::write_all(&self.kept, &mut bytes);
+        bytes
     }
 
     /// `None` unless the bytes hold exactly `len` rows of that width.
     pub fn from_bytes(bytes: &[u8], width: Width, len: usize) -> Option<Self> {
-        let (packed, []) = postcard::take_from_bytes::<Packed>(bytes).ok()? else { return None };
+        let (packed, rest) = postcard::take_from_bytes::<Packed>(bytes).ok()?;
+        let kept =
+            KeptConstraints::read_all(rest).filter(|it| KeptConstraints::fit_a_block(it.iter()))?;
         let (written, []) = packed.values.as_chunks() else { return None };
         if (packed.fixed.len(), packed.cells.len()) != (len * width.fixed, len * width.cells) {
             return None;
@@ -99,7 +105,7 @@ impl RowBlock {
         for i in 1..sources.len() {
             sources[i] = sources[i].wrapping_add(sources[i - 1]);
         }
-        Some(Self { rows: Rows::from_parts(width, len, fixed, cells), sources })
+        Some(Self { rows: Rows::from_parts(width, len, fixed, cells), sources, kept })
     }
 }
 
@@ -136,9 +142,12 @@ mod tests {
             let width = Width { fixed, cells };
             let number = || prop_oneof![0..4u32, any::<u32>(), Just(1 << 31), Just(u32::MAX)];
             let parts = (vec(scalar(), len * fixed), vec(number(), len * cells));
-            let blocks = (parts, vec(number(), 0..12)).prop_map(|((fixed, cells), sources)| {
-                RowBlock { rows: Rows::from_parts(width, len, fixed, cells), sources }
-            });
+            let blocks =
+                (parts, vec(number(), 0..12)).prop_map(|((fixed, cells), sources)| RowBlock {
+                    rows: Rows::from_parts(width, len, fixed, cells),
+                    sources,
+                    kept: Vec::new(),
+                });
             Codec::new(RowBlock::to_bytes, |bytes| RowBlock::from_bytes(bytes, width, len))
                 .round_trips(blocks);
         }

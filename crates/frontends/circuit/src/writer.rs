@@ -5,7 +5,7 @@ use ark_ff::AdditiveGroup;
 use shardproof_relation::Relation;
 
 use crate::{
-    BlockWriter, Circuit, MAX_GATES, Result, Row, Width,
+    BlockWriter, Circuit, KeptConstraints, MAX_GATES, Result, Row, Width,
     circuit::{FORMAT, Shape},
     error::ensure,
     row_block::{BLOCK_ROWS, RowBlock},
@@ -38,6 +38,10 @@ impl CircuitWriter {
     /// If the row does not have the relation's width.
     pub fn push(&mut self, row: Row) -> Result<()> {
         ensure!(self.shape.gates < MAX_GATES, "the circuit has more than {MAX_GATES} gates");
+        if self.block.rows.len() == BLOCK_ROWS {
+            self.writer.push(&self.block.to_bytes())?;
+            self.block = RowBlock::new(row.width());
+        }
         self.block.rows.push(row);
         self.shape.gates += 1;
         for cell in row.cells {
@@ -48,18 +52,24 @@ impl CircuitWriter {
                 *wired = true;
             }
         }
-        if self.block.rows.len() == BLOCK_ROWS {
-            self.writer.push(&self.block.to_bytes())?;
-            self.block = RowBlock::new(row.width());
-        }
         Ok(())
     }
 
     /// Rows that come from R1CS constraints must precede all that do not. `sources` has a
     /// constraint for each of the relation's gates.
     pub(crate) fn push_from(&mut self, sources: &[u32], row: Row) -> Result<()> {
-        self.block.sources.extend(sources);
-        self.push(row)
+        self.push(row).map(|()| self.block.sources.extend(sources))
+    }
+
+    /// Keeps constraints with the latest row's block. If that has no room, idle rows lead to the next.
+    pub(crate) fn keep(&mut self, kept: KeptConstraints) -> Result<()> {
+        while self.block.rows.is_empty()
+            || !KeptConstraints::fit_a_block(self.block.kept.iter().chain([&kept]))
+        {
+            self.push_idle(&[])?;
+        }
+        self.block.kept.push(kept);
+        Ok(())
     }
 
     /// Adds a cell for each public input that has none: the verifier reads every one, and only a
@@ -78,9 +88,7 @@ impl CircuitWriter {
         if self.shape.gates == 0 {
             self.push_idle(&[])?;
         }
-        if !self.block.rows.is_empty() {
-            self.writer.push(&self.block.to_bytes())?;
-        }
+        self.writer.push(&self.block.to_bytes())?;
         Circuit::from_blocks(self.writer.finish(&self.shape.with(&self.relation))?)
     }
 

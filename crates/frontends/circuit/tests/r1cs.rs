@@ -1,6 +1,7 @@
 //! The conversion against the meaning of R1CS, on files made here, honest and hostile.
 
 mod common;
+mod quintic;
 
 use std::collections::BTreeMap;
 
@@ -61,8 +62,11 @@ impl R1cs {
         [preamble, section(1, &header), section(2, &body), section(3, &labels)].concat()
     }
 
+    /// But the quintic one, which has tests of its own.
     fn in_every_layout(&self) -> impl Iterator<Item = Circuit> {
-        R1csLayout::ALL.into_iter().map(|it| Circuit::from_r1cs_in(&self.to_bytes(), it).unwrap())
+        R1csLayout::ROW_BY_ROW
+            .into_iter()
+            .map(|it| Circuit::from_r1cs_in(&self.to_bytes(), it).unwrap())
     }
 
     /// Those in which a row comes from one constraint.

@@ -5,12 +5,7 @@ use shardproof_verifier::{ContractForm, G1Affine, Relation, VerifyingKey};
 
 /// As `--layout` has it, or "custom".
 pub fn layout_name(relation: &Relation) -> &'static str {
-    match R1csLayout::ALL.into_iter().find(|layout| layout.relation() == *relation) {
-        Some(R1csLayout::Plain) => "plain",
-        Some(R1csLayout::Six) => "six",
-        Some(R1csLayout::Bits) => "bits",
-        None => "custom",
-    }
+    R1csLayout::of(relation).map_or("custom", R1csLayout::name)
 }
 
 /// The gas of a proof, and what the plain layout would save if the key has another of an R1CS's.

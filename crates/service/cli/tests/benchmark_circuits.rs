@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::process::{Command, Output};
 
 use serde_json::Value;
-use shardproof_circuit::{Circuit, Witness};
+use shardproof_circuit::{Circuit, R1csChoice, R1csLayout, Witness};
 use shardproof_prover::fixture::Fixture;
 use tempfile::TempDir;
 
@@ -53,7 +53,9 @@ fn little_of_a_witness_travels() {
         let folder = make(name, &kept);
         let circuit = Circuit::open(folder.join("circuit.r1cs")).unwrap();
         let witness = Witness::open(folder.join("witnesses/0000.wtns")).unwrap();
-        let constraints = circuit.source_constraints(0..circuit.gates()).unwrap().into_iter().max();
+        let plain = R1csChoice::Given(R1csLayout::Plain);
+        let plain = Circuit::open_with(folder.join("circuit.r1cs"), plain).unwrap();
+        let constraints = plain.source_constraints(0..plain.gates()).unwrap().into_iter().max();
         let bytes = Fixture::new(&circuit, &witness, 13).slices.concat().len();
         assert!(bytes as f64 <= most * f64::from(constraints.unwrap()), "{name}: {bytes} bytes");
     }

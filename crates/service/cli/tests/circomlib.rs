@@ -75,7 +75,7 @@ fn prove(name: &str, optimization: &str, input: &Value) -> Value {
     let reason = named["reason"].as_str().unwrap();
     assert!(reason.contains("main.") && !reason.contains("wire "), "{reason}");
 
-    for layout in ["plain", "six", "bits"] {
+    for layout in ["plain", "six", "bits", "quintic"] {
         let made =
             folder.run(0, &format!("convert --circuit {name}.r1cs --layout {layout} --out c"));
         println!("{name} {optimization}: {} gates as {layout}", made["gates"]);

@@ -202,7 +202,7 @@ fn inspect_shows_every_layout_of_a_r1cs_file() {
     fs::write(folder.0.path().join("r1cs"), r1cs).unwrap();
     let table = folder.run("inspect --circuit r1cs", 0);
     let layouts = Vec::from_iter(table.lines().next().unwrap().split_whitespace());
-    assert_eq!(layouts, ["layout", "plain", "six", "bits"], "{table}");
+    assert_eq!(layouts, ["layout", "plain", "six", "bits", "quintic"], "{table}");
 }
 
 #[test]

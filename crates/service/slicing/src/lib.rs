@@ -13,7 +13,7 @@ use std::{num::NonZero, panic};
 
 use bytes::Bytes;
 use futures::{FutureExt, Stream, StreamExt, TryFutureExt, TryStreamExt, future::try_join, stream};
-use shardproof_circuit::Witness;
+use shardproof_circuit::{KeptConstraints, Witness};
 use shardproof_protocol::api::{Flaw, SliceName};
 use shardproof_prover::{Carried, Cut, CutKey, Shard, SliceError, first_broken_constraint};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
@@ -222,7 +222,9 @@ impl Slicer {
         G: Future<Output = Result<Bytes, E>> + Send + 'static,
     {
         let Flaw::Unsatisfied { gate: row, .. } = found else { return Ok(found) };
-        if sources((row >> key.log_chunk) as u32).await?.is_empty() {
+        if !KeptConstraints::go_with(&key.verifying.relation)
+            && sources((row >> key.log_chunk) as u32).await?.is_empty()
+        {
             return Ok(found);
         }
         let (cuttings, chunks) = (vec![Cutting::new(0, witness)], 0..key.chunks.len() as u32);

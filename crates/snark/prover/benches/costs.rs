@@ -1,6 +1,6 @@
 //! What each barrier costs a worker, beside the weight that receipts give it.
 //!
-//! `cargo bench -p shardproof-prover --bench costs -- [SCHEME] [xWITNESSES] [LOG_CHUNK] CIRCUIT...`
+//! `cargo bench -p shardproof-prover --bench costs -- [SCHEME] [LAYOUT] [xWITNESSES] [LOG_CHUNK] CIRCUIT...`
 //!
 //! A circuit is a generator's name, or a folder that `circuits/make.mjs` made. It prints a line of
 //! JSON for each, in nanoseconds a row of one thread's CPU time: the least of a few runs, added
@@ -10,14 +10,19 @@ use std::{error::Error, path::Path, sync::Arc, time::Duration};
 
 use rustix::time::{ClockId, clock_gettime};
 use shardproof_circuit::generate::Generator;
-use shardproof_circuit::{Circuit, R1csChoice, Witness};
+use shardproof_circuit::{Circuit, R1csChoice, R1csLayout, Witness};
 use shardproof_prover::{Chunk, Grouping, Plan, Scheme, Shard, fixture::Fixture};
 
 const RUNS: usize = 3;
 
 type Result<T> = std::result::Result<T, Box<dyn Error>>;
 
-fn open(name: &str, witnesses: u8, scratch: &Path) -> Result<(Circuit, Vec<Witness>)> {
+fn open(
+    name: &str,
+    witnesses: u8,
+    layout: Option<R1csLayout>,
+    scratch: &Path,
+) -> Result<(Circuit, Vec<Witness>)> {
     if let Ok(kind) = name.parse() {
         let generator = Generator::new(kind, 1 << 17, 1)?;
         let witness = |n: u8| generator.write_witness(n.into(), scratch.join(n.to_string()));
@@ -26,7 +31,10 @@ fn open(name: &str, witnesses: u8, scratch: &Path) -> Result<(Circuit, Vec<Witne
     }
     let witness = |n| Witness::open(format!("{name}/witnesses/{n:04}.wtns"));
     Ok((
-        Circuit::open_with(format!("{name}/circuit.r1cs"), R1csChoice::Cheapest { witnesses })?,
+        Circuit::open_with(
+            format!("{name}/circuit.r1cs"),
+            layout.map_or(R1csChoice::Cheapest { witnesses }, R1csChoice::Given),
+        )?,
         (0..witnesses).map(witness).collect::<std::result::Result<_, _>>()?,
     ))
 }
@@ -56,17 +64,19 @@ fn measure(cut: &Fixture, plan: &Plan) -> Vec<Duration> {
 }
 
 fn main() -> Result<()> {
-    let (mut scheme, mut witnesses, mut log_chunk) = (Scheme::Pst, 1, 14);
+    let (mut scheme, mut witnesses, mut log_chunk, mut layout) = (Scheme::Pst, 1, 14, None);
     for word in std::env::args().skip(1).filter(|word| word != "--bench") {
         if let Ok(given) = word.parse() {
             scheme = given;
+        } else if let Some(given) = R1csLayout::ALL.into_iter().find(|it| it.name() == word) {
+            layout = Some(given);
         } else if let Some(Ok(given)) = word.strip_prefix('x').map(str::parse) {
             witnesses = given;
         } else if let Ok(given) = word.parse() {
             log_chunk = given;
         } else {
             let scratch = tempfile::tempdir()?;
-            let (circuit, batch) = open(&word, witnesses, scratch.path())?;
+            let (circuit, batch) = open(&word, witnesses, layout, scratch.path())?;
             let cut = Fixture::under(scheme, &circuit, &batch[0], log_chunk).with_witnesses(&batch);
             let plan = Plan::new(&cut.key, witnesses.into(), Grouping::Several);
             let a_row = |time: &Duration| time.as_nanos() / u128::from(circuit.gates());
@@ -76,8 +86,12 @@ fn main() -> Result<()> {
                 plan.usual_costs().iter().map(|micros| (1000 * micros) >> log_chunk).collect();
             let (name, outline) = (word.rsplit('/').next().unwrap_or_default(), plan.outline());
             println!(
-                r#"{{"circuit":"{name}","scheme":"{scheme}","witnesses":{witnesses},"log_chunk":{log_chunk},"row":"{:?}","widths":{:?},"steps":{steps:?},"measured":{measured:?},"weights":{weights:?}}}"#,
-                outline.row, outline.schedule.0
+                r#"{{"circuit":"{name}","scheme":"{scheme}","witnesses":{witnesses},"log_chunk":{log_chunk},"rows":{},"slice_bytes":{},"shard_bytes":{},"row":"{:?}","widths":{:?},"steps":{steps:?},"measured":{measured:?},"weights":{weights:?}}}"#,
+                circuit.gates(),
+                cut.slices.concat().len(),
+                cut.shards.concat().len(),
+                outline.row,
+                outline.schedule.0
             );
         }
     }

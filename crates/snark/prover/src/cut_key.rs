@@ -1,6 +1,6 @@
 //! What a coordinator keeps of a circuit: a kilobyte for each chunk.
 
-use shardproof_circuit::Digest;
+use shardproof_circuit::{Digest, KeptConstraints};
 use shardproof_verifier::encoding::{Reader, write_g1};
 use shardproof_verifier::{DecodeError, G1Affine, Layout, Relation, VerifyingKey};
 
@@ -60,6 +60,7 @@ impl CutKey {
         (KEY_BYTES_A_ROW + (32 * columns.fixed + 12 * columns.cells() + steps + sources) as u64)
             * rows
             + repeated * chunks.min(rows)
+            + KeptConstraints::max_bytes(relation, gates)
     }
 
     /// The same for this cut.

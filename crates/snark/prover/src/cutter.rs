@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
 
 use ark_ff::{AdditiveGroup, Field};
 use rayon::prelude::*;
-use shardproof_circuit::{Circuit, Error, Result, Row, Rows};
+use shardproof_circuit::{Circuit, Error, KeptConstraints, Result, Row, Rows};
 use shardproof_verifier::{Fr, Relation};
 
 use crate::derivation::{planner, run};
@@ -107,18 +107,20 @@ pub(crate) fn waves<E: From<Error>>(
     for start in (0..circuit.gates()).step_by(wave_rows as usize) {
         // Reading a circuit decodes thousands of gates at a time, however few are wanted.
         let read_rows = rows.max(1 << narrowed(LOG_COUNTING_ROWS, layout));
-        let shard = |first_row: u64, own: &[Row]| {
+        let shard = |first_row: u64, own: &[Row], kept: &[(u64, KeptConstraints)]| {
             let rows_after = (circuit.gates() - first_row - own.len() as u64) as u32;
             let context = Context { witness_len: circuit.witness_len(), table_rows, rows_after };
-            Shard::unwired(relation, first_row, context, own)
+            let kept = kept.iter().filter(|it| (first_row..first_row + rows).contains(&it.0));
+            let kept = kept.map(|it| it.1.clone()).collect();
+            Shard { kept, ..Shard::unwired(relation, first_row, context, own) }
         };
         let read = |start: u64| {
-            let part = circuit.read(start..start + read_rows)?;
+            let (part, kept) = circuit.read_with_kept(start..start + read_rows)?;
             let part: Vec<_> = part.iter().collect();
             Ok((start..)
                 .step_by(rows as usize)
                 .zip(part.chunks(rows as usize))
-                .map(|(row, own)| shard(row, own))
+                .map(|(row, own)| shard(row, own, &kept))
                 .collect())
         };
         let starts: Vec<_> =

@@ -170,7 +170,7 @@ impl Keys {
     ) -> std::result::Result<Option<Failure>, SliceError> {
         let (mut carried, mut first) = (Carried::default(), None);
         if self.circuit.source_constraint(0, 0)?.is_none() {
-            return Ok(None);
+            return Ok(self.circuit.first_broken_kept(witness)?);
         }
         cut(&self.circuit, KEYGEN_LOG_CHUNK, |_, shards| {
             for shard in shards {

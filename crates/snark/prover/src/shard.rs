@@ -3,7 +3,7 @@
 
 use std::collections::HashMap;
 
-use shardproof_circuit::Row;
+use shardproof_circuit::{KeptConstraints, Row};
 use shardproof_relation::{Columns, Relation};
 use shardproof_verifier::Fr;
 
@@ -53,6 +53,8 @@ pub struct Shard {
     pub(crate) derivation: Derivation,
     /// How the slicer works out those that a .wtns file lacks, and that no earlier chunk has.
     pub(crate) definitions: Derivation,
+    /// The slicer checks these too. The chunk function reads none of them.
+    pub(crate) kept: Vec<KeptConstraints>,
 
     // The rest follows from the above.
     /// For each row, those of its wired cells.
@@ -80,6 +82,7 @@ impl Shard {
             cells: Vec::new(),
             derivation: Derivation::default(),
             definitions: Derivation::default(),
+            kept: Vec::new(),
             mults: Vec::new(),
             given: Vec::new(),
             wired: Vec::new(),
@@ -186,6 +189,9 @@ impl Shard {
         (shard.kinds, shard.cells) = (positions(1)?, positions(shard.columns.cells())?);
         shard.derivation = Derivation::read(&mut bytes, &shard.relation, rows)?;
         shard.definitions = Derivation::read(&mut bytes, &shard.relation, rows)?;
+        if KeptConstraints::go_with(&shard.relation) {
+            shard.kept = KeptConstraints::read_all(std::mem::take(&mut bytes))?;
+        }
         let well_formed = bytes.is_empty()
             && rows > 0
             && kinds as usize == shard.kind_count()
@@ -213,6 +219,7 @@ impl Shard {
         put(&mut out, &self.cells);
         self.derivation.write(&mut out);
         self.definitions.write(&mut out);
+        KeptConstraints::write_all(&self.kept, &mut out);
         out
     }
 
@@ -228,6 +235,7 @@ impl Shard {
             + 4 * (self.mults.len() + lists.map(Vec::len).iter().sum::<usize>())
             + self.derivation.memory_bytes()
             + self.definitions.memory_bytes()
+            + self.kept.iter().map(KeptConstraints::bytes).sum::<usize>()
             + size_of_val(self.relation.polynomials().nodes())
     }
 
@@ -237,7 +245,8 @@ impl Shard {
 
     /// The last value of the .wtns file that slicing this chunk reads.
     pub fn last_variable(&self) -> u32 {
-        self.variables[self.first_beyond_witness().saturating_sub(1)].address
+        let in_rows = self.variables[self.first_beyond_witness().saturating_sub(1)].address;
+        self.kept.iter().map(KeptConstraints::last_wire).fold(in_rows, u32::max)
     }
 
     /// The position of the first variable that the .wtns file does not have.

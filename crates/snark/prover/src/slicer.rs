@@ -7,7 +7,7 @@ use std::collections::HashMap;
 
 use ark_ff::AdditiveGroup;
 use rayon::prelude::*;
-use shardproof_circuit::{Cell, Constraint, Error, Failure, Witness};
+use shardproof_circuit::{Cell, Constraint, Error, Failure, KeptConstraints, Witness};
 use shardproof_verifier::Fr;
 
 use crate::derivation::{Step, run};
@@ -30,6 +30,9 @@ pub enum SliceError {
 /// `carried` must have absorbed the earlier chunks and, if there are lookups, this one.
 pub fn slice(shard: &Shard, witness: &Witness, carried: &Carried) -> Result<Vec<u8>, SliceError> {
     let values = carried.all_values(shard, witness)?;
+    if let Some((_, failure)) = first_broken_kept(shard, witness)? {
+        return Err(SliceError::Unsatisfied(failure.into()));
+    }
     if let Some(row) = gates::failures(shard, &values).next() {
         let index = failed_gates(shard, &values, row).next().expect("the row fails");
         return Err(SliceError::Unsatisfied(failure(shard, &values, row, index).into()));
@@ -52,6 +55,9 @@ pub fn first_broken_constraint(
     carried: &Carried,
     sources: &[u32],
 ) -> Result<Option<(u32, Failure)>, Error> {
+    if KeptConstraints::go_with(&shard.relation) {
+        return first_broken_kept(shard, witness);
+    }
     let values = carried.all_values(shard, witness)?;
     let (each, mut first) = (shard.relation.gates().len(), None::<(u32, u32, usize)>);
     for row in gates::failures(shard, &values) {
@@ -62,6 +68,13 @@ pub fn first_broken_constraint(
         }
     }
     Ok(first.map(|(source, row, index)| (source, failure(shard, &values, row, index))))
+}
+
+fn first_broken_kept(shard: &Shard, witness: &Witness) -> Result<Option<(u32, Failure)>, Error> {
+    let row = shard.number(shard.rows() as u32 - 1);
+    shard.kept.iter().try_fold(None, |first, kept| {
+        Ok(first.into_iter().chain(kept.first_broken(witness, row)?).min_by_key(|it| it.0))
+    })
 }
 
 /// Their places among the relation's gates.

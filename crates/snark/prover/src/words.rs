@@ -1,15 +1,8 @@
 //! Scalars from little-endian bytes, converted a vector at a time instead of one by one.
 
-use ark_ff::{BigInt, PrimeField};
+pub(crate) use shardproof_circuit::held_as;
 use shardproof_kernels::{Kernel, Packed, Pass};
 use shardproof_verifier::Fr;
-
-/// The scalar that is *held* as these bytes, which is their number over `2^256`. `None` if the
-/// number is not below the modulus.
-pub(crate) fn held_as(bytes: &[u8; 32]) -> Option<Fr> {
-    let number = BigInt(std::array::from_fn(|i| u64::from_le_bytes(bytes.as_chunks().0[i])));
-    (number < Fr::MODULUS).then_some(Fr::new_unchecked(number))
-}
 
 /// Turns each result of [`held_as`] into the number that its bytes spell.
 pub(crate) fn convert(values: &mut [Fr]) {

@@ -12,9 +12,9 @@ use ark_ff::{AdditiveGroup, Field};
 
 use super::{
     bits::WaitingBits,
-    choice::{R1csChoice, Survey, choose},
+    columns::Homes,
     layout::{BITS_A_ROW, R1csLayout, WideGate},
-    order::for_locality,
+    quintic,
     r1cs::{Combination, Located, R1cs, Term},
 };
 use crate::{
@@ -26,20 +26,33 @@ use crate::{
 /// Bounds the memory of remembered sums, and how far back a gate may reach for one.
 const REMEMBERED_TERMS: usize = 1 << 16;
 
-pub fn convert(bytes: &[u8], choice: R1csChoice) -> Result<Circuit> {
-    let r1cs = R1cs::parse(bytes)?;
-    let order = for_locality(&r1cs)?;
-    let Survey { layout, mut homes, .. } = choose(&r1cs, &order, choice)?;
+/// Progress is told once for so many constraints.
+const PROGRESS_STEP: u64 = 1 << 16;
+
+/// `homes` has the columns that the products need.
+pub(super) fn write_rows(
+    r1cs: &R1cs,
+    order: &[Located],
+    layout: R1csLayout,
+    mut homes: Homes,
+    progress: &(dyn Fn(R1csLayout, u64, u64) + Sync),
+) -> Result<Circuit> {
     let mut writer = CircuitWriter::new(layout.relation(), r1cs.public, r1cs.wires)?;
-    for_each_gate(&r1cs, &order, layout, |constraint, mut gate| {
+    let told = order.iter().zip(0..).map(|(&constraint, done)| {
+        if done % PROGRESS_STEP == 0 {
+            progress(layout, done, order.len() as u64);
+        }
+        constraint
+    });
+    for_each_gate(r1cs, told, layout, |constraint, mut gate| {
         let columns = homes.place(&mut gate);
         gate.with_row(columns, constraint, |sources, row| writer.push_from(sources, row))
     })?;
     writer.finish()
 }
 
-/// The most memory that [`convert`] takes: a place for each constraint, a byte for each variable, and
-/// the longest constraint, which each layout holds several times over.
+/// The most memory that a conversion takes: a place for each constraint, a byte for each variable,
+/// the longest constraint, which each layout holds several times over, and the quintic layout's windows.
 pub fn conversion_bytes(bytes: &[u8], most_terms: u64) -> Result<u64> {
     let r1cs = R1cs::parse(bytes)?;
     let (number, terms) = r1cs.longest()?;
@@ -51,13 +64,14 @@ pub fn conversion_bytes(bytes: &[u8], most_terms: u64) -> Result<u64> {
     let variables = u64::from(r1cs.wires) + bytes.len() as u64 / 36;
     Ok(size_of::<Located>() as u64 * u64::from(r1cs.constraints)
         + 2 * variables
+        + quintic::most_bytes(&r1cs, bytes.len() as u64)
         + 512 * (terms + REMEMBERED_TERMS as u64))
 }
 
 /// Gives `each` the gates in order, and the number of the constraint that each comes from.
 pub(super) fn for_each_gate(
     r1cs: &R1cs,
-    order: &[Located],
+    order: impl Iterator<Item = Located>,
     layout: R1csLayout,
     each: impl FnMut(u32, WideGate) -> Result<()>,
 ) -> Result<()> {
@@ -71,7 +85,7 @@ pub(super) fn for_each_gate(
         waiting: WaitingBits::default(),
         overdue: Vec::new(),
     };
-    for &constraint in order {
+    for constraint in order {
         shardproof_kernels::checkpoint();
         converter.source = constraint.number;
         converter.constraint(r1cs.read(constraint)?)?;

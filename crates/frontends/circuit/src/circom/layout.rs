@@ -10,7 +10,7 @@
 //! The layout with bit checks has one more fixed column `s`, and the gates `s·wᵢ·(wᵢ − 1) = 0` for
 //! the four cells between the first and the last.
 
-use std::ops::Range;
+use std::{ops::Range, sync::LazyLock};
 
 use ark_bn254::Fr;
 use ark_ff::AdditiveGroup;
@@ -19,7 +19,7 @@ use shardproof_relation::{Columns, Definition, Expr, Relation};
 use super::r1cs::Term;
 use crate::Row;
 
-/// The rows of a converted circuit. Each has more columns than the one before, so its proofs take more gas.
+/// The rows of a converted circuit. A proof of plain rows takes the least gas.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum R1csLayout {
     /// Three cells.
@@ -28,6 +28,8 @@ pub enum R1csLayout {
     Six,
     /// Six cells, and a row can also check that four of them are bits.
     Bits,
+    /// Five cells, with their fifth powers and a product of three. A row often does several constraints.
+    Quintic,
 }
 
 pub(super) const MAX_CELLS: usize = 6;
@@ -35,7 +37,21 @@ pub(super) const BITS_A_ROW: usize = MAX_CELLS - 2;
 
 impl R1csLayout {
     /// Every layout, for trying each.
-    pub const ALL: [Self; 3] = [Self::Plain, Self::Six, Self::Bits];
+    pub const ALL: [Self; 4] = [Self::Plain, Self::Six, Self::Bits, Self::Quintic];
+    /// Those with the gate above, in which each gate of a row comes from one constraint.
+    pub const ROW_BY_ROW: [Self; 3] = [Self::Plain, Self::Six, Self::Bits];
+
+    /// The layout that has this relation, if any has.
+    pub fn of(relation: &Relation) -> Option<Self> {
+        static RELATIONS: LazyLock<[Relation; 4]> =
+            LazyLock::new(|| R1csLayout::ALL.map(R1csLayout::relation));
+        RELATIONS.iter().position(|it| it == relation).map(|at| Self::ALL[at])
+    }
+
+    /// As commands spell it.
+    pub fn name(self) -> &'static str {
+        ["plain", "six", "bits", "quintic"][self as usize]
+    }
 
     pub(super) fn cells(self) -> usize {
         if self == Self::Plain { 3 } else { MAX_CELLS }
@@ -52,10 +68,11 @@ impl R1csLayout {
 
     /// The relation of a circuit in this layout.
     pub fn relation(self) -> Relation {
-        if self == Self::Plain {
-            return Relation::plain();
-        }
-        let n = self.cells();
+        let n = match self {
+            Self::Plain => return Relation::plain(),
+            Self::Quintic => return super::quintic::relation(),
+            Self::Six | Self::Bits => self.cells(),
+        };
         let linear: Expr = (0..n).map(|i| Expr::fixed(i) * Expr::cell(i)).sum();
         let factor: Expr = (1..n - 1).map(|i| Expr::fixed(n - 1 + i) * Expr::cell(i)).sum();
         let mut definition =

@@ -40,6 +40,15 @@ impl Combination {
         Self { constant, terms }
     }
 
+    /// Its terms, after the constant unless that is zero.
+    pub fn with_constant(mut self) -> Vec<Term> {
+        if self.constant != Fr::ZERO {
+            self.terms.insert(0, (0, self.constant));
+        }
+        self.terms.shrink_to_fit();
+        self.terms
+    }
+
     /// The terms of `factor·self`, the constant among them.
     pub fn times(&self, factor: Fr) -> impl Iterator<Item = Term> {
         let all = self.terms.iter().copied().chain([(0, self.constant)]);
@@ -133,6 +142,17 @@ impl<'a> R1cs<'a> {
             longest = if terms > longest.1 { (number, terms) } else { longest };
         }
         Ok(longest)
+    }
+
+    /// Gives `each` the wire of every term of a constraint.
+    pub fn wires_of(&self, at: Located, mut each: impl FnMut(u32)) -> Result<()> {
+        let mut unread = Cursor(&self.section[at.offset..]);
+        (0..3).try_for_each(|_| {
+            self.side(at.number, &mut unread, |wire, _| {
+                each(wire);
+                Ok(())
+            })
+        })
     }
 
     /// A constraint's `[A, B, C]`.

@@ -2,9 +2,8 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result};
 use serde_json::json;
-use shardproof_circuit::Circuit;
 
-use crate::layout::LayoutOptions;
+use crate::layout::{self, LayoutOptions};
 use crate::output::{Outcome, Output};
 
 /// Convert a .r1cs file to one of our circuit files. `keygen` and `register` do that themselves.
@@ -21,8 +20,7 @@ pub struct Args {
 }
 
 pub fn run(args: Args, output: Output) -> Result<Outcome> {
-    let circuit = Circuit::from_r1cs_file(&args.circuit, args.layout.choice())
-        .with_context(|| format!("cannot read {}", args.circuit.display()))?;
+    let circuit = layout::convert(&args.circuit, args.layout.choice())?;
     circuit.write_to(&args.out).with_context(|| format!("cannot write {}", args.out.display()))?;
     let gates = circuit.gates();
     output.yes(

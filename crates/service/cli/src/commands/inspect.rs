@@ -11,7 +11,7 @@ use shardproof_verifier::{
 };
 
 use crate::costs::{deployment, layout_name};
-use crate::layout::LayoutOptions;
+use crate::layout::{self, LayoutOptions};
 use crate::output::{Outcome, Output};
 use crate::size;
 
@@ -70,19 +70,23 @@ struct Costs {
 }
 
 pub fn run(args: Args, output: Output) -> Result<Outcome> {
-    let unreadable = || format!("cannot read {}", args.circuit.display());
     ensure!(args.chunk_size.is_power_of_two(), "--chunk-size must be a power of two");
     let open = |path: &PathBuf| {
         Witness::open(path).with_context(|| format!("cannot read {}", path.display()))
     };
     let sample = args.witness.as_ref().map(open).transpose()?;
-    let circuit =
-        Circuit::open_with(&args.circuit, args.layout.choice()).with_context(unreadable)?;
+    let circuit = layout::open(&args.circuit, args.layout.choice())?;
     let chosen = Costs::of(&circuit, sample.as_ref(), &args)?;
     let mut other_layouts = Vec::new();
     for layout in R1csLayout::ALL.into_iter().filter(|it| it.relation() != *circuit.relation()) {
         let choice = R1csChoice::Given(layout);
-        let other = Circuit::open_with(&args.circuit, choice).with_context(unreadable)?;
+        let other = match layout::open(&args.circuit, choice) {
+            Ok(other) => other,
+            Err(error) => {
+                tracing::warn!("the layout `{}` is left out: {error:#}", layout.name());
+                continue;
+            }
+        };
         // One of our own files has only the layout that it was written in.
         if other.relation() != circuit.relation() {
             other_layouts.push(Costs::of(&other, sample.as_ref(), &args)?);
@@ -184,6 +188,11 @@ impl Display for Report {
                 f,
                 "The first layout is the one that is chosen. `--layout` takes another, in `keygen` and `register` too."
             )?;
+        }
+        let least_gas = self.other_layouts.iter().min_by_key(|it| it.gas);
+        if let Some(other) = least_gas.filter(|it| it.gas < self.chosen.gas) {
+            let (more, name) = (self.chosen.gas - other.gas, other.layout);
+            writeln!(f, "A proof in it takes {more} more gas than with `--layout {name}`.")?;
         }
         if self.chosen.gas > MAX_TRANSACTION_GAS {
             write!(

@@ -2,11 +2,11 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result};
 use serde_json::json;
-use shardproof_circuit::Circuit;
+use shardproof_circuit::{Conversion, R1csChoice, R1csLayout};
 use shardproof_prover::{Keys, Setup};
 
 use crate::costs::describe_gas;
-use crate::layout::LayoutOptions;
+use crate::layout::{self, LayoutOptions};
 use crate::output::{Outcome, Output};
 use crate::progress;
 use crate::provenance::{Provenance, key_digest};
@@ -30,8 +30,16 @@ pub struct Args {
 pub fn run(args: Args, output: Output) -> Result<Outcome> {
     let unreadable = |path: &PathBuf| format!("cannot read {}", path.display());
     let setup = Setup::open(&args.srs).with_context(|| unreadable(&args.srs))?;
-    let circuit = Circuit::open_with(&args.circuit, args.layout.choice())
-        .with_context(|| unreadable(&args.circuit))?;
+    // A repeated command must find its own keys, though they are from before a cheaper layout existed.
+    let earlier = Keys::open(&args.out).ok().and_then(|it| R1csLayout::of(&it.verifying.relation));
+    let choice = match (args.layout.choice(), earlier) {
+        (R1csChoice::Cheapest { witnesses }, Some(layout)) if layout != R1csLayout::Quintic => {
+            R1csChoice::CheapestRowByRow { witnesses }
+        }
+        (choice, _) => choice,
+    };
+    let most_rows = 1 << setup.log_rows();
+    let circuit = layout::open(&args.circuit, Conversion { most_rows, ..choice.into() })?;
     let bar = progress::bar("making the keys", circuit.gates());
     let key = Keys::generate(&setup, &circuit, &args.out, |rows| bar.inc(rows))
         .with_context(|| format!("cannot make keys in {}", args.out.display()))?

@@ -2,7 +2,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use serde_json::json;
-use shardproof_circuit::Witness;
+use shardproof_circuit::{Constraint, Witness};
 use shardproof_prover::{Keys, ProveError, Proved, Schedule, Scheme, SliceError, narrowed};
 use shardproof_verifier::format_public;
 
@@ -67,9 +67,14 @@ pub fn run(args: Args, output: Output) -> Result<Outcome> {
             // A malformed value further on does not make this failure less worth telling.
             let first = keys.first_broken_constraint(&witnesses[number]).unwrap_or_default();
             let failure = first.as_ref().unwrap_or(failure);
-            let (gate, constraint) =
-                (failure.row, keys.circuit.source_constraint(failure.row, failure.gate_index())?);
-            let source = constraint.map(|number| format!(", which comes from constraint {number}"));
+            let gate = failure.row;
+            let (constraint, source) = match failure.constraint {
+                Constraint::Kept { number } => (Some(number), None),
+                _ => {
+                    let number = keys.circuit.source_constraint(gate, failure.gate_index())?;
+                    (number, number.map(|it| format!(", which comes from constraint {it}")))
+                }
+            };
             let which = if witnesses.len() > 1 {
                 format!("witness {number} ({path})")
             } else {

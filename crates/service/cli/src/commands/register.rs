@@ -1,13 +1,13 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
-use shardproof_circuit::{Circuit, R1csChoice};
-use shardproof_client::Registration;
+use shardproof_circuit::{Circuit, Digest, R1csChoice, R1csLayout};
+use shardproof_client::{Client, Registration};
 use shardproof_prover::Scheme;
 use tempfile::{NamedTempFile, TempPath};
 
 use crate::costs::describe_gas;
-use crate::layout::LayoutOptions;
+use crate::layout::{self, LayoutOptions};
 use crate::output::{Outcome, Output};
 use crate::provenance::Provenance;
 use crate::{files, progress, service::Service, size};
@@ -49,9 +49,9 @@ pub struct Args {
 }
 
 pub fn run(args: Args, output: Output) -> Result<Outcome> {
-    let converted = converted(&args.circuit, args.layout.choice())?;
-    let file = converted.as_deref().unwrap_or(&args.circuit);
     let (info, key) = args.service.call(async |client| {
+        let converted = converted(&client, &args.circuit, args.layout.choice()).await?;
+        let file = converted.as_deref().unwrap_or(&args.circuit);
         let bar = progress::bar("registering", 1);
         let show = |registration: &Registration| {
             if let Registration::Generating { chunks_done, chunks, .. } = *registration {
@@ -89,13 +89,26 @@ pub fn run(args: Args, output: Output) -> Result<Outcome> {
 
 /// The service converts a .r1cs file in the default way. Any other choice is made here, so that a
 /// circuit's id still tells its verifying key.
-fn converted(file: &Path, choice: R1csChoice) -> Result<Option<TempPath>> {
+async fn converted(client: &Client, file: &Path, choice: R1csChoice) -> Result<Option<TempPath>> {
     if choice == R1csChoice::default() {
         return Ok(None);
     }
-    let circuit = Circuit::open_with(file, choice)
-        .with_context(|| format!("cannot read {}", file.display()))?;
+    let circuit = layout::open(file, choice)?;
+    // The same command may have registered it before there was a quintic layout.
+    if let R1csChoice::Cheapest { witnesses } = choice
+        && R1csLayout::of(circuit.relation()) == Some(R1csLayout::Quintic)
+    {
+        let earlier = written(&layout::open(file, R1csChoice::CheapestRowByRow { witnesses })?)?;
+        let id = Digest::of_files([&earlier])?;
+        if client.circuits().await?.iter().any(|it| it.id == id) {
+            return Ok(Some(earlier));
+        }
+    }
+    written(&circuit).map(Some)
+}
+
+fn written(circuit: &Circuit) -> Result<TempPath> {
     let path = NamedTempFile::new()?.into_temp_path();
     circuit.write_to(&path).with_context(|| format!("cannot write {}", path.display()))?;
-    Ok(Some(path))
+    Ok(path)
 }

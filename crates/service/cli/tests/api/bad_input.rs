@@ -176,9 +176,11 @@ async fn malformed_requests_and_circuits_get_a_code() {
         assert_eq!(service.call("alice", request, body).await.refusal(), refusal, "{request}");
     }
     let circuit = std::fs::read(service.folder.path("circuit")).unwrap();
-    for (bytes, reason) in
-        [(&circuit[..circuit.len() - 9], "cut off"), (b"text", "neither"), (&r1cs(600, 1), "setup")]
-    {
+    for (bytes, reason) in [
+        (&circuit[..circuit.len() - 9], "cut off"),
+        (b"text", "neither"),
+        (&r1cs(1200, 1), "setup"),
+    ] {
         let refused =
             service.alice.register(&service.file("bad", bytes), None, |_| {}).await.unwrap_err();
         assert_eq!(refused.code(), Some(ErrorCode::BadRequest));
@@ -284,7 +286,7 @@ async fn the_first_broken_constraint_is_named_though_its_row_is_later_and_so_are
         service.folder.run(status, &format!("{command} --cache cache {at}"))
     };
     let mut batches = 0..;
-    for layout in ["", "--layout six", "--layout bits"] {
+    for layout in ["", "--layout six", "--layout bits", "--layout quintic"] {
         let info = run(0, &format!("register --circuit sum.r1cs --chunk-size 256 {layout}"));
         let submit =
             format!("submit --circuit {} --witness bad.wtns", info["id"].as_str().unwrap());

@@ -22,6 +22,7 @@ mod following;
 mod full_stores;
 mod jobs;
 mod keys;
+mod layouts;
 mod lone;
 #[path = "../common/lookup_circuit.rs"]
 mod lookup_circuit;

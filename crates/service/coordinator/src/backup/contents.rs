@@ -208,7 +208,7 @@ impl Copier {
             Ok(self.blob(&names, bytes, Need::Required, is_sound).await.map(drop)?)
         })
         .await?;
-        each(sources::blobs(id, key.gates), async |name| {
+        each(sources::blobs(id, sources::rows(&key.verifying.relation, key.gates)), async |name| {
             let is_sound = |bytes: &Bytes| sources::unseal(&name, bytes).is_some();
             let names = [name.clone()];
             Ok(self.blob(&names, u64::MAX, Need::Required, is_sound).await.map(drop)?)

@@ -29,5 +29,5 @@ pub async fn audit(
     };
     let blobs: Vec<_> = key.chunks.iter().flat_map(|chunk| chunk.keys()).map(key_source).collect();
     stream::iter(blobs).map(Ok).try_for_each_concurrent(READS_AT_ONCE, check).await?;
-    sources::check(&shop.blobs, circuit, key.gates).await
+    sources::check(&shop.blobs, circuit, sources::rows(&key.verifying.relation, key.gates)).await
 }

@@ -5,9 +5,11 @@
 //! *successor* once its setup is [replaced](super::setups), and a *recut* for each other chunk size.
 //! A recut has the same verifying key, and gives the same proofs.
 
-use shardproof_circuit::Digest;
+use std::sync::Arc;
+
+use shardproof_circuit::{Digest, R1csLayout};
 use shardproof_protocol::api::ApiError;
-use shardproof_prover::{Cut, MAX_LOG_CHUNK, Scheme};
+use shardproof_prover::{Cut, CutKey, MAX_LOG_CHUNK, Scheme};
 
 use super::setups::Setups;
 use crate::{Leader, ledger::Ledger};
@@ -57,6 +59,41 @@ pub async fn current(
     under_present_setup(leader, setups, tenant, recut(size), wishes).await
 }
 
+/// The layout of the keys that the tenant has for this file, under `id` or else under another of the
+/// file's ids. Its contract may be deployed, so every cut of the file must have that layout.
+pub async fn settled_layout(
+    leader: &Leader,
+    setups: &Setups,
+    tenant: &str,
+    file: Digest,
+    id: Digest,
+) -> Result<Option<R1csLayout>, ApiError> {
+    let tenant = tenant.to_owned();
+    let own = leader.peek(move |driver| driver.core.ledger(|l| l.circuits(&tenant))).await?;
+    let with_successors =
+        |id| [id].into_iter().chain(Scheme::ALL.map(|it| setups.successor(id, it).0));
+    let with_recuts =
+        |id| [id].into_iter().chain((0..=MAX_LOG_CHUNK).map(move |log| recut(id, 1 << log)));
+    let kin = with_successors(file)
+        .flat_map(with_successors)
+        .flat_map(with_recuts)
+        .flat_map(with_successors);
+    for id in Vec::from_iter([id].into_iter().chain(kin)) {
+        let Some((.., key)) = own.iter().find(|it| it.0 == id) else { continue };
+        if !is_retired(setups, key).await? {
+            return Ok(R1csLayout::of(&key.verifying.relation));
+        }
+    }
+    Ok(None)
+}
+
+async fn is_retired(setups: &Setups, key: &Arc<CutKey>) -> Result<bool, ApiError> {
+    match setups.vouch_for(key).await {
+        Err(error) if error.code.is_transient() => Err(error),
+        vouched => Ok(vouched.is_err()),
+    }
+}
+
 fn recut(id: Digest, size: u64) -> Digest {
     Digest::of(format!("{id} in chunks of {size}").as_bytes())
 }
@@ -100,10 +137,7 @@ async fn under_present_setup(
     while let (Some(cut), key) = leader.known_circuit(tenant, id).await? {
         let (successor, scheme) = successor_of(leader, setups, tenant, id, cut.scheme).await?;
         let is_retired = match key {
-            Some(key) => match setups.vouch_for(&key).await {
-                Err(error) if error.code.is_transient() => return Err(error),
-                vouched => vouched.is_err(),
-            },
+            Some(key) => is_retired(setups, &key).await?,
             // Making a lost key again shows whether it was of this setup, and leaves a successor if not.
             None => leader.known_circuit(tenant, successor).await?.0.is_some(),
         };

@@ -1,7 +1,7 @@
 //! Which R1CS constraint each gate came from, kept so that a failure can name it.
 
 use bytes::Bytes;
-use shardproof_circuit::{Circuit, Digest, Error};
+use shardproof_circuit::{Circuit, Digest, Error, KeptConstraints, Relation};
 use shardproof_protocol::api::ApiError;
 use shardproof_prover::CutKey;
 use shardproof_store::Blobs;
@@ -19,7 +19,13 @@ fn blob(circuit: Digest, gate: u64) -> String {
     format!("sources/{circuit}/{}", gate / GATES_A_BLOB)
 }
 
-/// The keys of all that a circuit of so many gates has.
+/// The rows that blobs are stored for. A circuit that keeps its constraints in its shards has none, so
+/// it leaves alone those of a tenant who has the same file in another layout.
+pub fn rows(relation: &Relation, gates: u64) -> u64 {
+    if KeptConstraints::go_with(relation) { 0 } else { gates }
+}
+
+/// The keys of all that a circuit of so many [`rows`] has.
 pub fn blobs(circuit: Digest, gates: u64) -> impl Iterator<Item = String> {
     (0..gates).step_by(GATES_A_BLOB as usize).map(move |first| blob(circuit, first))
 }
@@ -41,7 +47,7 @@ pub fn store(
     circuit: &Circuit,
     put: impl Fn(&str, &[u8]) -> std::io::Result<()>,
 ) -> Result<(), Error> {
-    for first in (0..circuit.gates()).step_by(GATES_A_BLOB as usize) {
+    for first in (0..rows(circuit.relation(), circuit.gates())).step_by(GATES_A_BLOB as usize) {
         let has_sources = circuit.relation().gates().len() <= MAX_GATES;
         let rows = first..if has_sources { first + GATES_A_BLOB } else { first };
         let sources = circuit.source_constraints(rows)?;
@@ -79,7 +85,8 @@ pub async fn of_chunk(
 ) -> Result<Bytes, ApiError> {
     let (rows, row_bytes) = (1u64 << key.log_chunk, 4 * key.verifying.relation.gates().len());
     let (start, mut all) = (u64::from(chunk) * rows, Vec::new());
-    for first in (start..key.gates.min(start + rows)).step_by(GATES_A_BLOB as usize) {
+    let end = self::rows(&key.verifying.relation, key.gates).min(start + rows);
+    for first in (start..end).step_by(GATES_A_BLOB as usize) {
         let Some(numbers) = unless_lost(read(blobs, &blob(circuit, first)).await)? else { break };
         let rest = numbers.get((first % GATES_A_BLOB) as usize * row_bytes..).unwrap_or_default();
         all.extend(&rest[..rest.len().min(rows as usize * row_bytes)]);

@@ -3,6 +3,7 @@
 use std::num::Wrapping;
 
 use ark_ff::{AdditiveGroup, Field};
+use shardproof_circuit::R1csLayout;
 use shardproof_relation::limits::MAX_CELLS;
 use shardproof_relation::{Node, NodeId, Relation, Ring};
 use shardproof_verifier::Fr;
@@ -19,21 +20,47 @@ pub(super) struct Solver<'a> {
     relation: &'a Relation,
     /// For each node, the cells that it reads.
     reads: Vec<CellSet>,
+    /// The same, without the [powers](Self::power_selector) that are left out.
+    reads_outside_powers: Vec<CellSet>,
+    /// Each such power, with its fixed column.
+    powers: Vec<(NodeId, NodeId)>,
 }
 
 impl<'a> Solver<'a> {
     pub fn new(relation: &'a Relation) -> Self {
-        let mut reads: Vec<CellSet> = Vec::new();
-        for node in relation.polynomials().nodes() {
-            reads.push(match *node {
-                Node::Constant(_) | Node::Fixed(_) => CellSet::default(),
-                Node::Cell(cell) => CellSet::from_iter([cell]),
-                Node::Add(a, b) | Node::Sub(a, b) | Node::Mul(a, b) => {
-                    reads[a.index()].union(&reads[b.index()])
+        let polynomials = relation.polynomials();
+        let mut powers = Vec::new();
+        // Shards of any other relation were cut without this, and must come out the same.
+        if R1csLayout::of(relation) == Some(R1csLayout::Quintic) {
+            let degrees = polynomials.degrees_in_cells();
+            powers.extend(polynomials.ids().filter_map(|id| {
+                match polynomials.nodes()[id.index()] {
+                    Node::Mul(a, b) if [degrees[a], degrees[b]] == [0, 4] => Some((id, a)),
+                    _ => None,
                 }
-            });
+            }));
         }
-        Self { relation, reads }
+        let [reads, reads_outside_powers] = [&[][..], &powers].map(|left_out| {
+            let mut reads: Vec<CellSet> = Vec::new();
+            for (id, node) in polynomials.ids().zip(polynomials.nodes()) {
+                reads.push(match *node {
+                    _ if left_out.iter().any(|power| power.0 == id) => CellSet::default(),
+                    Node::Constant(_) | Node::Fixed(_) => CellSet::default(),
+                    Node::Cell(cell) => CellSet::from_iter([cell]),
+                    Node::Add(a, b) | Node::Sub(a, b) | Node::Mul(a, b) => {
+                        reads[a.index()].union(&reads[b.index()])
+                    }
+                });
+            }
+            reads
+        });
+        Self { relation, reads, reads_outside_powers, powers }
+    }
+
+    /// A step leaves out the power of the cell that it solves for. So it is right only on rows where
+    /// this fixed column is zero.
+    pub fn power_selector(&self, cell: u16) -> Option<NodeId> {
+        self.powers.iter().find(|power| self.reads[power.0.index()].has(cell)).map(|power| power.1)
     }
 
     pub fn read_by(&self, gate: u16) -> &CellSet {
@@ -78,6 +105,10 @@ impl<'a> Solver<'a> {
         if !depends(at) {
             return Some([value(at), constant(Fr::ZERO)]);
         }
+        if self.powers.iter().any(|power| power.0 == at) {
+            return Some([Fr::ZERO; 2].map(constant));
+        }
+        let is_flat = |node: NodeId| !self.reads_outside_powers[node.index()].has(cell);
         *budget = budget.checked_sub(1)?;
         let mut split = |node| self.split_node(node, cell, value, constant, budget);
         Some(match self.relation.polynomials().nodes()[at.index()] {
@@ -85,6 +116,10 @@ impl<'a> Solver<'a> {
             Node::Sub(a, b) => zip(split(a)?, split(b)?, T::sub),
             Node::Mul(a, b) if !depends(a) => split(b)?.map(|part| value(a) * part),
             Node::Mul(a, b) if !depends(b) => split(a)?.map(|part| part * value(b)),
+            Node::Mul(a, b) if is_flat(b) => {
+                let [factor, _] = split(b)?;
+                split(a)?.map(|part| part * factor.clone())
+            }
             Node::Mul(..) => return None,
             _ => [Fr::ZERO, Fr::ONE].map(constant),
         })

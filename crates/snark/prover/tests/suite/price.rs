@@ -17,7 +17,8 @@ fn every_layout_of_an_r1cs_takes_eight_witnesses_at_the_largest_sizes() {
             assert!(Cut::sizes(relation, gates).unwrap().contains(&USUAL_LOG_CHUNK));
             let cut = Cut { relation, gates, log_chunk: USUAL_LOG_CHUNK };
             cut.batch(relation.layout(8).unwrap()).check().unwrap();
-            assert!(cut.held_bytes() < 8 << 20 && cut.stored_bytes() < 200 << 30);
+            let gib = if *relation == R1csLayout::Quintic.relation() { 280 } else { 200 };
+            assert!(cut.held_bytes() < 8 << 20 && cut.stored_bytes() < gib << 30);
             // `bigint` has 2.6 variables a gate.
             let appetite = Appetite::of(relation, gates, 3 * gates as u32, 256);
             assert!(appetite.bytes <= Appetite::MOST_BYTES && appetite.threads >= 16);

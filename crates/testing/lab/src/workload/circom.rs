@@ -10,7 +10,7 @@ use anyhow::{Context, Result, ensure};
 use rand::SeedableRng;
 use rand::seq::IndexedRandom;
 use rand_chacha::ChaCha8Rng;
-use shardproof_circuit::{Circuit, Copies, Digest, Witness};
+use shardproof_circuit::{Circuit, Copies, Digest, R1csChoice, Witness};
 
 use super::folder::witness_files;
 use super::{Format, Options, Witnesses, Workload};
@@ -36,7 +36,9 @@ pub(super) fn prepare(
     let r1cs = fs::read(folder.join("circuit.r1cs"))?;
     // With its links.
     Copies::new(&r1cs, 1)?.write_r1cs(&circuit)?;
-    let gates_each = Circuit::from_r1cs(&fs::read(&circuit)?)?.gates();
+    // A better layout must not make the job larger.
+    let counted = R1csChoice::CheapestRowByRow { witnesses: 1 };
+    let gates_each = Circuit::from_r1cs_file(&circuit, counted)?.gates();
     fs::remove_file(&circuit)?;
     let count = (options.circuit_gates() / gates_each).max(1);
     let copies = Copies::new(&r1cs, count.try_into()?)?;
@@ -59,7 +61,7 @@ pub(super) fn prepare(
             let converted = Circuit::open(&whole)?;
             fs::remove_file(whole)?;
             converted.write_to(&circuit)?;
-            (circuit, converted.gates())
+            (circuit, converted.gates().max(count * gates_each))
         }
     };
     Ok(Workload {
