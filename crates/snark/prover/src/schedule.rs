@@ -12,6 +12,8 @@ use crate::{Query, Scheme, Step};
 const POINTS_A_ROW: f64 = 3.2;
 /// A wider grid would be most of a chunk's replies.
 const USUAL_WIDTH: u8 = 3;
+/// Up to this degree, grids are a small part of a job.
+const CHEAP_DEGREE: usize = 4;
 /// The table is sent once it has at most so many rows, and so many values.
 const SENT_ROWS: usize = 32;
 const SENT_VALUES: usize = 1024;
@@ -27,22 +29,32 @@ impl Schedule {
     }
 
     /// Grids that widen as the table shrinks, the more slowly the higher the degree, until the table
-    /// is small enough to send. The last is narrowed only if it must be: a round more costs fewer
-    /// bytes than the half of the table that it saves.
+    /// is small enough to send. A round more costs fewer bytes than the half of the table that it
+    /// saves, so spare rounds are left out only at a high degree.
     pub fn few_barriers(log_chunk: u8, layout: Layout) -> Self {
         let sent = (SENT_VALUES / layout.width()).clamp(1, SENT_ROWS).ilog2() as u8;
         let (mut bound, mut widths) = (0, Vec::new());
         while bound + sent < log_chunk {
-            let is_cheap = |&width: &u8| {
-                let points = Shape { degree: layout.degree(), width: width.into() }.points();
-                points as f64 <= POINTS_A_ROW * f64::from(bound + width).exp2()
-            };
+            let is_cheap = |&width: &u8| points_a_row(layout, bound, width) <= POINTS_A_ROW;
             let widest = USUAL_WIDTH.min(max_width(layout)).min(log_chunk - bound);
             let width = (1..=widest).rfind(is_cheap).unwrap_or(1);
             widths.push(width);
             bound += width;
         }
-        Self(widths)
+        let spare = if layout.degree() > CHEAP_DEGREE { bound + sent - log_chunk } else { 0 };
+        (0..spare).fold(Self(widths), |schedule, _| schedule.narrowed(layout))
+    }
+
+    /// With the round left to the table whose loss saves the most work, if a grid has one to spare.
+    fn narrowed(self, layout: Layout) -> Self {
+        let without = |at: usize| {
+            let mut widths = self.0.clone();
+            widths[at] -= 1;
+            let work = |at| points_a_row(layout, widths[..at].iter().sum(), widths[at]);
+            ((0..widths.len()).map(work).sum::<f64>(), widths)
+        };
+        let options = (0..self.0.len()).filter(|&at| self.0[at] > 1).map(without);
+        options.min_by(|a, b| a.0.total_cmp(&b.0)).map_or(self, |(_, widths)| Self(widths))
     }
 
     /// How many an attempt passes, those of the opening included.
@@ -71,4 +83,10 @@ impl Schedule {
         self.0.iter().all(|width| (1..=max_width(layout)).contains(width))
             && (bound..=bound + usize::from(max_log_table(layout))).contains(&log_chunk.into())
     }
+}
+
+/// How often a grid evaluates the constraints for each of a chunk's rows, once so many variables are bound.
+fn points_a_row(layout: Layout, bound: u8, width: u8) -> f64 {
+    let points = Shape { degree: layout.degree(), width: width.into() }.points();
+    points as f64 / f64::from(bound + width).exp2()
 }
