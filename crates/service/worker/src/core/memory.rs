@@ -2,8 +2,11 @@
 //!
 //! Decoding a chunk's keys costs a twentieth of its work, and they are half of its memory. So keys
 //! that no chunk is using give way when others must be decoded, unless they keep being wanted.
+//!
+//! A run asks for its chunks in turn at every barrier. If they do not all fit, the one that was used
+//! longest ago is the one that is needed next, so the one that was used last gives way instead.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeSet, HashMap, VecDeque};
 use std::sync::Arc;
 
 use shardproof_circuit::Digest;
@@ -43,11 +46,18 @@ pub(super) struct Memory {
     limit: u64,
     /// The keys that each of the last runs used, the oldest first.
     runs: VecDeque<(Id, BTreeSet<Digest>)>,
+    /// Counts requests.
+    clock: u64,
+    /// When each chunk of a live run was last asked for, whether or not it is kept.
+    asked: HashMap<Name, u64>,
+    /// When the latest request's chunk was asked for before that, if it was.
+    last_round: Option<u64>,
 }
 
 impl Memory {
     pub fn new(limit: u64) -> Self {
-        Self { parts: Weighed::new(), limit, runs: VecDeque::new() }
+        let (runs, clock, asked, last_round) = Default::default();
+        Self { parts: Weighed::new(), limit, runs, clock, asked, last_round }
     }
 
     /// What answering it takes, with all that it would be lent.
@@ -63,14 +73,35 @@ impl Memory {
 
     /// Keeps only what leaves so much of the limit to the requests in hand.
     pub fn make_room(&mut self, in_hand: u64) {
-        self.parts.shrink_to(self.limit.saturating_sub(in_hand));
+        while self.parts.bytes() > self.limit.saturating_sub(in_hand)
+            && let Some(name) = self.least_needed()
+        {
+            self.parts.remove(&name);
+        }
+    }
+
+    /// A key that no chunk uses goes first. Then a basis, which is quick to decode and which few
+    /// steps read. Then a chunk that a whole round has passed over, and only then the latest.
+    fn least_needed(&self) -> Option<Name> {
+        let (names, in_use) = (|| self.parts.iter().map(|(name, _)| name), self.keys_in_use());
+        let chunks = || names().filter(|name| matches!(name, Name::Chunk { .. }));
+        let is_idle = |name: &Name| matches!(name, Name::Shard(key) | Name::Basis(key, ..) if !in_use.contains(key));
+        let is_passed_over =
+            |name: &Name| self.last_round.is_none_or(|round| self.asked.get(name) < Some(&round));
+        (names().find(is_idle))
+            .or_else(|| names().rfind(|name| matches!(name, Name::Basis(..))))
+            .or_else(|| chunks().next().filter(is_passed_over))
+            .or_else(|| chunks().next_back())
     }
 
     /// Whatever is decoded already for `request`. Keys are shared, since another job's step on the
     /// same chunk may run meanwhile.
     pub fn lend(&mut self, request: &Request) -> Workbench {
         let mut bench = Workbench::default();
-        if let Some(Part::Chunk(chunk, _)) = self.parts.remove(&chunk_of(request)) {
+        let name = chunk_of(request);
+        self.clock += 1;
+        self.last_round = self.asked.insert(name, self.clock);
+        if let Some(Part::Chunk(chunk, _)) = self.parts.remove(&name) {
             bench.chunk = Some(*chunk);
         }
         if let Some(Part::Shard(shard)) = self.parts.get(&shard_of(request)) {
@@ -99,12 +130,16 @@ impl Memory {
         }
     }
 
-    fn drop_idle_keys(&mut self) {
+    fn keys_in_use(&self) -> BTreeSet<Digest> {
         let in_use = self.parts.iter().filter_map(|(_, part)| match part {
             Part::Chunk(_, inputs) => Some(inputs.keys()),
             _ => None,
         });
-        let in_use: BTreeSet<_> = in_use.flatten().collect();
+        in_use.flatten().collect()
+    }
+
+    fn drop_idle_keys(&mut self) {
+        let in_use = self.keys_in_use();
         let uses = |key| self.runs.iter().filter(|(_, used)| used.contains(&key)).count();
         self.parts.remove_if(|name, _| match name {
             Name::Shard(key) | Name::Basis(key, ..) => {
@@ -114,7 +149,6 @@ impl Memory {
         });
     }
 
-    /// A chunk keeps its shard alive, so it goes in first, to be evicted first.
     pub fn take_back(&mut self, request: &Request, mut bench: Workbench) {
         if let Some(chunk) = bench.chunk.take() {
             let bytes = (chunk.memory_bytes() + size_of::<Chunk>()) as u64;
@@ -133,7 +167,9 @@ impl Memory {
     }
 
     pub fn release(&mut self, released: Id) {
-        self.parts.remove_if(|name, _| matches!(name, Name::Chunk { run, .. } if run == released));
+        let is_released = |name| matches!(name, Name::Chunk { run, .. } if run == released);
+        self.parts.remove_if(|name, _| is_released(name));
+        self.asked.retain(|&name, _| !is_released(name));
     }
 
     pub fn chunks(&self) -> impl Iterator<Item = (Id, u32)> {
@@ -195,6 +231,39 @@ mod tests {
     fn keys_that_were_used_in_passing_make_room() {
         assert_eq!(serve((0..16).map(|run| vec![run % 8])), (16, 1));
         assert_eq!(serve((1..8).map(|hedge| vec![0, hedge])), (8, 2));
+    }
+
+    /// Asks for so many chunks of each run in turn, with room for six. Returns how many were built each time.
+    fn builds(barriers: &[(u8, u32)]) -> Vec<usize> {
+        let cut = Fixture::generated(Kind::Random, 128, 0, 4);
+        let (state, first) = (cut.chunk(0), cut.combiner(Schedule::single(4)));
+        let bytes = (state.memory_bytes() + size_of::<Chunk>()) as u64;
+        let mut memory = Memory::new(6 * bytes);
+        let mut is_built = |run, chunk| {
+            let mut request = request(&cut, chunk, first.query().clone());
+            request.job.run = Id([run; 16]);
+            let mut bench = memory.lend(&request);
+            memory.make_room(bytes);
+            let is_built = bench.chunk.replace(state.clone()).is_none();
+            memory.take_back(&request, bench);
+            assert!(memory.parts.bytes() <= memory.limit);
+            is_built
+        };
+        barriers
+            .iter()
+            .map(|&(run, chunks)| (0..chunks).filter(|&it| is_built(run, it)).count())
+            .collect()
+    }
+
+    #[test]
+    fn only_the_chunks_that_do_not_fit_are_built_again() {
+        let built = builds(&[(1, 8); 10]);
+        assert!(built[1..].iter().all(|&count| count <= 3), "{built:?}");
+    }
+
+    #[test]
+    fn the_chunks_of_a_run_that_stands_still_give_way() {
+        assert_eq!(builds(&[(1, 5), (2, 6), (2, 6), (1, 5), (1, 5), (1, 5)])[5], 0);
     }
 
     #[test]
