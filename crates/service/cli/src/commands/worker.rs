@@ -6,6 +6,7 @@ use std::path::PathBuf;
 use anyhow::Result;
 use serde_json::json;
 use shardproof_worker::{Config, Core, Departure, Limits, Logic, run_process};
+use sysinfo::{ProcessRefreshKind, ProcessesToUpdate, System};
 
 use crate::output::{Outcome, Output};
 use crate::size;
@@ -32,9 +33,10 @@ pub struct Args {
     /// Bytes of disk for keys and slices.
     #[arg(long, env = "SHARDPROOF_CACHE_SIZE", default_value = "2^34", value_parser = size::parse::<u64>)]
     cache_size: u64,
-    /// Bytes of memory for the requests in hand, and then for decoded keys and the state of other chunks.
-    #[arg(long, env = "SHARDPROOF_MEMORY_SIZE", default_value = "1610612736", value_parser = size::parse::<u64>)]
-    memory_size: u64,
+    /// Bytes of memory for the requests in hand, and then for decoded keys and the state of other chunks
+    /// [default: half of its threads' share of the machine, from 1.5 GiB up to 2 GiB a thread].
+    #[arg(long, env = "SHARDPROOF_MEMORY_SIZE", value_parser = size::parse::<u64>)]
+    memory_size: Option<u64>,
 }
 
 impl Args {
@@ -45,7 +47,9 @@ impl Args {
         let threads = threads.map_or(cores, NonZeroU32::get);
         shardproof_kernels::keep_heaps(threads.max(workers.min(cores)));
         crate::trimming::start();
-        let limits = Limits { threads, cache_bytes: cache_size, memory_bytes: memory_size };
+        let memory_bytes = memory_size
+            .unwrap_or_else(|| default_memory(threads, cores, machine_memory().unwrap_or(0)));
+        let limits = Limits { threads, cache_bytes: cache_size, memory_bytes };
         Config { dir, coordinators, ca, ticket, limits }
     }
 }
@@ -66,5 +70,36 @@ pub fn run_wrapped<L: Logic>(
         Departure::Banned(reason) => {
             output.no(json!({ "banned": true, "reason": reason }), &reason)
         }
+    }
+}
+
+/// Other workers may have the other cores, and as much memory for each.
+fn default_memory(threads: u32, cores: u32, machine_bytes: u64) -> u64 {
+    let each_thread = (machine_bytes / 2 / u64::from(cores.max(threads))).min(2 << 30);
+    (u64::from(threads) * each_thread).max(3 << 29)
+}
+
+/// That of the machine, or the limit of this process's container or service if that is less.
+fn machine_memory() -> Option<u64> {
+    let (mut system, own) = (System::new().ok()?, sysinfo::get_current_pid().ok()?);
+    system.refresh_memory();
+    system.refresh_processes_specifics(
+        ProcessesToUpdate::Some(&[own]),
+        false,
+        ProcessRefreshKind::nothing(),
+    );
+    Some(system.process(own)?.cgroup_limits().map_or(system.total_memory(), |it| it.total_memory))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_default_memory_follows_the_workers_share_of_its_machine() {
+        let mib = |threads, cores, gib: u64| default_memory(threads, cores, gib << 30) >> 20;
+        assert_eq!([mib(2, 2, 2), mib(8, 8, 16), mib(4, 8, 16)], [1536, 8192, 4096]);
+        assert_eq!([mib(64, 8, 16), mib(1, 1, 512)], [8192, 2048]);
+        assert!(machine_memory().is_some_and(|bytes| bytes > 0));
     }
 }
