@@ -106,7 +106,8 @@ impl Stores {
     }
 }
 
-fn environment(config: &StoreConfig) -> Vec<(&'static str, String)> {
+/// The variables that give a process these stores.
+pub fn environment(config: &StoreConfig) -> Vec<(&'static str, String)> {
     let list = |urls: &[String]| (!urls.is_empty()).then(|| urls.join(","));
     let file = |path: &Option<PathBuf>| path.as_ref().map(|path| path.display().to_string());
     let variables = [

@@ -62,6 +62,8 @@ pub struct ClusterConfig {
     pub cuttable_api: bool,
     /// Puts every process on a machine of its own, in effect. It does not go with `cuttable`.
     pub topology: Option<Topology>,
+    /// Variables that replace those of the cluster's own stores, to try another S3.
+    pub store_variables: Vec<(&'static str, String)>,
 }
 
 impl ClusterConfig {
@@ -80,6 +82,7 @@ impl ClusterConfig {
             cuttable: false,
             cuttable_api: false,
             topology: None,
+            store_variables: Vec::new(),
         }
     }
 }
@@ -157,6 +160,8 @@ impl Cluster {
             _ => Some(Stores::start(&plan.dir.join("stores")).await?),
         };
         let mut store_env = stores.as_ref().map(Stores::environment).unwrap_or_default();
+        store_env.retain(|(name, _)| plan.store_variables.iter().all(|(other, _)| other != name));
+        store_env.extend(plan.store_variables.clone());
         let network = plan.topology.clone().map(Network::new).map(Arc::new);
         let mut _to_storage = Vec::new();
         if (network.is_some() || !plan.bucket_delay.is_zero())

@@ -21,6 +21,7 @@ use super::network::{Network, topology};
 use super::observer::Observer;
 use super::options::{Options, Scenario};
 use crate::cluster::{Cluster, ClusterConfig, Worker};
+use crate::damage::Lone;
 use crate::faults::Faults;
 use crate::one_machine::OneMachine;
 use crate::rogue::{Event, read_logs};
@@ -40,6 +41,7 @@ pub struct Local {
     /// How long the last job took, if it ended before its blow.
     escaped_in: Mutex<Option<Duration>>,
     _keeper: JoinSet<()>,
+    _seaweedfs: Option<Lone>,
 }
 
 impl Local {
@@ -66,6 +68,15 @@ impl Local {
         plan.topology = (asked.network == Network::Internet)
             .then(|| topology(options.seats(), asked.hive.unwrap_or(1)));
 
+        let mut seaweedfs = None;
+        if asked.seaweedfs {
+            std::fs::create_dir_all(dir.join("logs"))?;
+            let mut config =
+                Lone::config(dir, "unused", &seaweedfs.insert(Lone::seaweedfs(dir).await?).address);
+            config.s3 = vec![config.s3[0].clone(); 3];
+            plan.store_variables = crate::stores::environment(&config);
+            plan.store_variables.retain(|(name, _)| name.starts_with("SHARDPROOF_S3"));
+        }
         let cluster = Arc::new(Cluster::launch(plan).await?);
         let operator = Observer::new(cluster.credentials.operator(&cluster.urls())?)?;
         tokio::select! {
@@ -87,6 +98,7 @@ impl Local {
             leader_down,
             escaped_in,
             _keeper: keeper,
+            _seaweedfs: seaweedfs,
         })
     }
 

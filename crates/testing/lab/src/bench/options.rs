@@ -203,6 +203,11 @@ pub struct ClusterOptions {
     /// More than one run on etcd and S3 [default: 1, and 3 in failover].
     #[arg(long, value_parser = size::parse::<usize>)]
     pub coordinators: Option<usize>,
+    // It shows what an S3 costs that does not limit a URL's uses. Off, since Garage is the usual
+    // store. Turn it on after a change to how inputs travel. See journal/inputs-from-standbys.md.
+    /// Keep the bucket in SeaweedFS, as an ordinary S3, behind as many links as Garage has.
+    #[arg(long, requires = "coordinators")]
+    pub seaweedfs: bool,
     /// Speeds up to 1, dealt to the workers in turn [default: the network's, and 1,1,0.333 in market on loopback].
     #[arg(long, value_delimiter = ',', value_parser = positive)]
     pub speeds: Vec<f64>,
