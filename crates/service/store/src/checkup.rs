@@ -114,7 +114,7 @@ async fn known_faults(blobs: &Blobs, http: &reqwest::Client, key: &str) -> Resul
     let why =
         "this Garage serves a URL without end; build it again with today's deploy/garage.patch";
     require(!words.contains("Garage"), why)?;
-    Ok("it serves a URL without end, so workers get none, and their inputs pass through the leader"
+    Ok("it serves a URL without end, so workers get none, and their inputs pass through the coordinators"
         .into())
 }
 

@@ -1,16 +1,18 @@
 //! How an order's inputs reach its worker. Nothing here waits for a store.
 //!
 //! A slice that is in this coordinator's memory travels inside the order, and costs no round trip.
-//! Any other input gets a URL of the blob store, if that limits its uses. With no URL, or one that
-//! fails, the worker asks us.
+//! Any other input gets a URL of the blob store, if that limits its uses, and otherwise a voucher for
+//! the other coordinators. With neither, or if that fails, the worker asks us.
 
 use std::time::Duration;
 
 use futures::FutureExt;
 use shardproof_protocol::api::SliceHeader;
 use shardproof_protocol::wire::{MAX_MESSAGE_BYTES, RangeLink, pb};
-use shardproof_protocol::{Order, Source};
-use shardproof_store::{Blobs, part_key, split_key};
+use shardproof_protocol::{Address, Order, Source};
+use shardproof_store::{part_key, split_key};
+
+use super::{Shared, connection::unix_seconds};
 
 /// A URL cannot be revoked, so it is short-lived.
 const URL_LIFE: Duration = Duration::from_secs(600);
@@ -19,17 +21,22 @@ const ENCLOSED_BYTES: u64 = MAX_MESSAGE_BYTES as u64 / 2;
 
 /// The order as the worker may see it. `is_new` says of each source whether this session is told
 /// of it for the first time.
-pub(super) fn message(blobs: &Blobs, mut order: Order, is_new: &[bool]) -> pb::ToWorker {
+pub(super) fn message(
+    shared: &Shared,
+    worker: Address,
+    mut order: Order,
+    is_new: &[bool],
+) -> pb::ToWorker {
     let mut enclosed = Vec::new();
     if let Order::Assign { sources, .. } | Order::Prefetch { sources } = &mut order {
         let mut room = ENCLOSED_BYTES;
         let enclose = |(source, &is_new): (&Source, _)| {
             let fits = is_new && source.bytes <= room;
-            let data = fits.then(|| blobs.held(&source.key)).flatten();
+            let data = fits.then(|| shared.blobs.held(&source.key)).flatten();
             data.inspect(|_| room -= source.bytes).map(|data| data.to_vec())
         };
         enclosed = sources.iter().zip(is_new).map(enclose).collect();
-        sources.chunk_by_mut(are_neighbours).for_each(|sources| link(blobs, sources));
+        sources.chunk_by_mut(are_neighbours).for_each(|sources| link(shared, worker, sources));
     }
     pb::ToWorker::from(order).enclosing(enclosed)
 }
@@ -45,22 +52,26 @@ fn are_neighbours(first: &Source, second: &Source) -> bool {
 }
 
 /// Replaces the keys of one blob, or of neighbours, with a URL that reads those bytes and no others.
-fn link(blobs: &Blobs, sources: &mut [Source]) {
+fn link(Shared { blobs, vouchers, .. }: &Shared, worker: Address, sources: &mut [Source]) {
     let (blob, first) = split_key(&sources[0].key);
     let (_, last) = split_key(&sources[sources.len() - 1].key);
     let span = first.zip(last).map(|(first, last)| first.start..last.end);
     let key = span.clone().map_or(blob.to_owned(), |span| part_key(blob, span));
     // What is held may not be stored yet. Signing waits only while credentials are renewed.
-    let url = match blobs.held(&key) {
-        Some(_) => None,
-        None => blobs.presign_rationed_get(&key, URL_LIFE).now_or_never().flatten(),
-    };
+    if blobs.held(&key).is_some() {
+        return sources.iter_mut().for_each(|source| source.key.clear());
+    }
+    let url = blobs.presign_rationed_get(&key, URL_LIFE).now_or_never().flatten();
     for source in sources {
         source.key = match (&url, span.clone().zip(split_key(&source.key).1)) {
             (Some(url), Some((range, own))) => {
                 RangeLink { url, skip: own.start - range.start, range }.to_string()
             }
-            _ => url.clone().unwrap_or_default(),
+            (Some(url), None) => url.clone(),
+            (None, _) => vouchers
+                .as_ref()
+                .map(|it| it.sign(worker, source, unix_seconds()))
+                .unwrap_or_default(),
         };
     }
 }

@@ -40,6 +40,8 @@ struct Entry {
 pub(super) struct Grant {
     pub source: Source,
     pub is_slice: bool,
+    /// Whether the worker may have tried elsewhere first, and found the blob damaged.
+    pub is_last_resort: bool,
     /// Shared by all of the session's transfers.
     pub transfers: Arc<Semaphore>,
     /// Cancelled when the session ends.
@@ -71,7 +73,13 @@ impl Registry {
         let ((_, run), entry) = usable.max_by_key(|((_, of), it)| (of.is_none(), it.named))?;
         entry.fetches_left -= 1;
         let (transfers, ended) = (grants.transfers.clone(), grants.ended.clone());
-        Some(Grant { source: entry.source.clone(), is_slice: run.is_some(), transfers, ended })
+        Some(Grant {
+            source: entry.source.clone(),
+            is_slice: run.is_some(),
+            is_last_resort: true,
+            transfers,
+            ended,
+        })
     }
 }
 

@@ -22,7 +22,9 @@ pub async fn serve(
     shutdown: impl Future<Output = ()>,
 ) -> anyhow::Result<()> {
     let (announce, terms) = watch::channel(None);
-    let gateway = Gateway::bind(&config, node.blobs().clone(), node.key_blobs().clone(), terms)?;
+    let secret = node.metadata.has_standbys().then(|| node.shop.identity.secret());
+    let gateway =
+        Gateway::bind(&config, node.blobs().clone(), node.key_blobs().clone(), secret, terms)?;
     tracing::info!(address = %gateway.address()?, "listening for workers");
     tokio::select! {
         never = gateway.serve() => match never {},

@@ -10,6 +10,7 @@ mod leadership;
 mod relay;
 mod session;
 mod toll;
+mod vouchers;
 
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -30,6 +31,7 @@ pub use config::GatewayConfig;
 use grants::Registry;
 pub use leadership::serve;
 use relay::Relay;
+use vouchers::Vouchers;
 
 use crate::connection_limits::{Limiter, Limits};
 use crate::{ledger::Revoked, sockets};
@@ -92,17 +94,20 @@ struct Shared {
     admission: Admission,
     budget: Arc<Budget>,
     grants: Registry,
+    vouchers: Option<Vouchers>,
     blobs: Blobs,
     relay: Relay,
     terms: Terms,
 }
 
 impl Gateway {
-    /// Slices are read from `blobs`, and shards and bases from `key_blobs`.
+    /// Slices are read from `blobs`, and shards and bases from `key_blobs`. Coordinators with the
+    /// same `group_secret` serve inputs for each other.
     pub fn bind(
         config: &GatewayConfig,
         blobs: Blobs,
         key_blobs: Blobs,
+        group_secret: Option<[u8; 32]>,
         terms: Terms,
     ) -> anyhow::Result<Self> {
         let shared = Arc::new(Shared {
@@ -110,6 +115,7 @@ impl Gateway {
             tls: config.acceptor()?,
             budget: Arc::new(Budget::new(config.max_workers)),
             grants: Registry::default(),
+            vouchers: group_secret.as_ref().map(Vouchers::new),
             blobs: blobs.clone(),
             relay: Relay::new(blobs, key_blobs),
             terms,

@@ -57,7 +57,7 @@ impl Relay {
                 tracing::warn!("cannot read a worker's input: {error:#}");
                 let _ =
                     out.send(Err(Status::unavailable("the blob store could not supply it"))).await;
-            } else if !grant.is_slice {
+            } else if grant.is_last_resort && !grant.is_slice {
                 drop(out);
                 relay.mend(&grant.source).await;
             }
@@ -172,7 +172,13 @@ mod tests {
         let mut stalled = Vec::new();
         for _ in 0..12 {
             let (source, transfers) = (source.clone(), Arc::new(Semaphore::new(1)));
-            let grant = Grant { source, is_slice: true, transfers, ended: ended.clone() };
+            let grant = Grant {
+                source,
+                is_slice: true,
+                is_last_resort: true,
+                transfers,
+                ended: ended.clone(),
+            };
             let mut pieces = relay.start(grant);
             pieces.recv().await.unwrap().unwrap();
             stalled.push(pieces);

@@ -123,7 +123,7 @@ impl Session {
                 }
                 toll.ordered(&order);
                 let is_new = grants.apply(&order);
-                let message = delivery::message(&shared.blobs, order, &is_new);
+                let message = delivery::message(shared, *worker, order, &is_new);
                 if outbox.send(Ok(pb::ToWorker { mark: news(), ..message })).await.is_err() || last
                 {
                     break;

@@ -27,6 +27,8 @@ pub const MAX_REPORT_BYTES: usize = 64 * shardproof_relation::limits::MAX_COLUMN
 pub const MAX_LISTED: usize = 1 << 11;
 /// The name by which TLS agrees on HTTP/2.
 pub const ALPN: &[u8] = b"h2";
+/// A source whose URL begins so has a voucher, which any coordinator honours.
+pub const VOUCHER_PREFIX: &str = "voucher:";
 
 /// A header, and not a first message, so that a stranger is refused before any body is read.
 const LOGIN_HEADER: &str = "shardproof-login-bin";
@@ -70,7 +72,8 @@ impl From<Incompatible> for Status {
 impl pb::Wanted {
     /// A slice is wanted for a run, and a key for none.
     pub fn new(digest: Digest, run: Option<Id>) -> Self {
-        Self { digest: digest.0.into(), run: run.map(|run| run.0.into()).unwrap_or_default() }
+        let run = run.map(|run| run.0.into()).unwrap_or_default();
+        Self { digest: digest.0.into(), run, voucher: String::new() }
     }
 
     /// Refuses any other lengths. Earlier workers name no run, even for a slice.

@@ -21,12 +21,12 @@ use crate::patiently;
 use crate::rig::{Coordinator, Joined, STORE, Site, filled, wires};
 
 /// A worker's end of a session, without a worker.
-struct Raw {
+pub struct Raw {
     reports: futures::channel::mpsc::UnboundedSender<pb::FromWorker>,
-    orders: Streaming<pb::ToWorker>,
+    pub orders: Streaming<pb::ToWorker>,
 }
 
-async fn join(line: &Line) -> Result<Raw, Code> {
+pub async fn join(line: &Line) -> Result<Raw, Code> {
     let (reports, outbound) = futures::channel::mpsc::unbounded();
     reports.unbounded_send(Hello::default().into()).unwrap();
     let call = line.client.clone().session(line.login.call(outbound)).await;

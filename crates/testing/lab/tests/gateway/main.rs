@@ -3,6 +3,7 @@
 mod honest;
 mod hostile;
 mod rig;
+mod standbys;
 
 /// Only so that a hang fails: no test here is about speed.
 async fn patiently(test: impl Future<Output = ()>) {

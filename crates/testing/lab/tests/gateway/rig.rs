@@ -106,8 +106,17 @@ impl Coordinator {
     }
 
     pub fn on(config: GatewayConfig, blobs: Blobs, key_blobs: Blobs) -> Self {
+        Self::in_group(config, blobs, key_blobs, None)
+    }
+
+    pub fn in_group(
+        config: GatewayConfig,
+        blobs: Blobs,
+        key_blobs: Blobs,
+        secret: Option<[u8; 32]>,
+    ) -> Self {
         let (terms, watched) = watch::channel(None);
-        let gateway = Gateway::bind(&config, blobs, key_blobs, watched).unwrap();
+        let gateway = Gateway::bind(&config, blobs, key_blobs, secret, watched).unwrap();
         let url = format!("https://{}", gateway.address().unwrap());
         tokio::spawn(gateway.serve());
         Self { url, terms }

@@ -1,0 +1,90 @@
+//! Fetching inputs from the coordinators that do not lead, so that the leader's link stays free.
+//!
+//! An input's digest decides which standby is asked. So each standby reads only its share of the keys
+//! from the bucket, and keeps only those on its disk.
+
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicUsize, Ordering::Relaxed};
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use bytes::Bytes;
+use shardproof_circuit::Digest;
+use shardproof_protocol::Source;
+
+use super::dial::Dialer;
+use super::fetch::Relay;
+
+/// A standby that fails is left alone for this long, and twice as long after each further failure.
+const FIRST_REST: Duration = Duration::from_secs(2);
+const MOST_DOUBLINGS: u32 = 6;
+
+pub(super) struct Standbys {
+    /// Every coordinator, since any may come to stand by.
+    all: Vec<Arc<Standby>>,
+    /// The place of the one that led at the last fetch.
+    last_leader: AtomicUsize,
+}
+
+struct Standby {
+    relay: Relay,
+    is_resting: AtomicBool,
+    /// Since it last served an input.
+    rests: AtomicU32,
+}
+
+impl Standbys {
+    pub fn new(dialers: Vec<Arc<Dialer>>) -> Self {
+        let standby = |dialer| {
+            Arc::new(Standby {
+                relay: Relay::new(dialer),
+                is_resting: false.into(),
+                rests: 0.into(),
+            })
+        };
+        Self { all: dialers.into_iter().map(standby).collect(), last_leader: usize::MAX.into() }
+    }
+
+    /// `source` must have a voucher. With `None`, the leader should be asked.
+    pub async fn read(&self, source: &Source, leader: &Arc<Dialer>) -> Option<Bytes> {
+        let leader = self.all.iter().position(|it| Arc::ptr_eq(&it.relay.dialer, leader))?;
+        let former = self.last_leader.swap(leader, Relaxed);
+        // A leader is usually replaced because it has stopped answering.
+        self.all.get(former).filter(|_| former != leader).into_iter().for_each(Standby::rest);
+        let usable = (0..self.all.len())
+            .filter(|&at| at != leader && !self.all[at].is_resting.load(Relaxed));
+        let rank = |at: &usize| Digest::of(&[&source.digest.0[..], &at.to_le_bytes()].concat());
+        let standby = &self.all[usable.max_by_key(rank)?];
+        match standby.relay.redeem(source).await {
+            Ok(bytes) => {
+                standby.rests.store(0, Relaxed);
+                Some(bytes)
+            }
+            Err(error) => {
+                let coordinator = &standby.relay.dialer.url;
+                tracing::warn!(%coordinator, "cannot fetch from a standby: {error:#}");
+                standby.rest();
+                None
+            }
+        }
+    }
+}
+
+impl Standby {
+    /// It is asked for nothing until it has rested, and has then completed a handshake.
+    fn rest(self: &Arc<Self>) {
+        if !self.is_resting.swap(true, Relaxed) {
+            let pause = FIRST_REST * (1 << self.rests.fetch_add(1, Relaxed).min(MOST_DOUBLINGS));
+            tokio::spawn(Self::wake(Arc::downgrade(self), pause));
+        }
+    }
+
+    async fn wake(standby: Weak<Self>, pause: Duration) {
+        loop {
+            tokio::time::sleep(pause).await;
+            let Some(standby) = standby.upgrade() else { return };
+            if standby.relay.dialer.dial().await.is_ok() {
+                return standby.is_resting.store(false, Relaxed);
+            }
+        }
+    }
+}
