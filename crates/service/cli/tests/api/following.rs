@@ -138,7 +138,7 @@ async fn a_client_follows_a_circuit_that_was_registered_again_with_another_cut()
     let key = service.cluster.credentials.file(RECEIPT_KEY);
     fs::remove_file(&key).unwrap();
     Identity::load_or_create(key).unwrap();
-    coordinator.process.restart().unwrap();
+    coordinator.process.restart_once_with(|launch| launch.args(["--found"])).unwrap();
     let again = service.alice.register(&service.folder.path("circuit"), Some(256), |_| ()).await;
     assert_eq!(again.unwrap().id, service.circuit);
     assert_eq!(service.submit(0, 0).await.unwrap().state, JobState::Proving);
