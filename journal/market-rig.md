@@ -1,0 +1,28 @@
+# A rig that shows the leader's limits
+
+**The problem.** A leader with 1,000 workers was five times slower than with 64, and nothing in the repository showed it. The benchmark had a process for each worker, one circuit and eight tenants, and planning was free in the simulator.
+
+## Many workers
+
+| option | |
+|---|---|
+| A process for each | It reaches about 1,000, and stays the default, since attacks and kills need it. |
+| Imitations that send canned replies | Not built. The leader combines and verifies replies, so no job would end. |
+| Whole workers that share one proving thread, as in a first trial | One worker's MSM then makes all its neighbours late, and a cancelled step cannot be stopped. That would distort the hedges that we wanted to count. |
+| Whole workers with two threads each, as deployed | 10,000 would need 20,000 threads, of the 32,768 that our machine allows. |
+| **Whole workers that borrow threads while they compute** | Chosen. An idle worker holds none, and 10,000 took 1.7 GiB in 20 processes. A deployed worker runs the same code, alone on its `Machine`. |
+
+A rogue's part in a job used to be held by its process's number, so a whole hive would have lied at once. It is now held by one of its workers.
+
+## A market
+
+Each machine draws the whole schedule from the seed, and sends its own tenants' jobs. So the machines need only a common time to start, and nothing directs them.
+A witness used to wait for room on the disk, which only a finished job frees. Under overload, that would have slowed the arrivals to the service's pace. At a set rate it is now made when it is due.
+
+As a check, two parts played 64 tenants and five circuits against a hive of 40 with stragglers, liars and churn. All 100 proofs verified, and the 13 spoilers were convicted.
+
+## A connected circuit
+
+A connected circuit of 13.5 million constraints takes ten minutes and 20 GB to compile, and over 20 s for each witness. So the large circuit is still copies.
+Chaining the copies' roots would need a pool of witnesses as long as the circuit, and would suit only `payments`. A chain of extra constraints suits any circuit and any pool, and adds 0.2% to the constraints.
+It does not hide that the copies have one shape. A gain that rests on that must be checked on a real circuit, with `--circuit`.
