@@ -15,6 +15,33 @@ pub enum Error {
     Malformed(String),
 }
 
+/// How the files begin that are most often given in place of another.
+const KINDS: [(&[u8], &str); 12] = [
+    (b"r1cs", "a .r1cs file"),
+    (b"wtns", "a .wtns file"),
+    (b"ptau", "a .ptau file"),
+    (b"zkey", "a .zkey file of snarkjs"),
+    (b"\0asm", "WebAssembly"),
+    (b"{", "a JSON object"),
+    (b"[", "a JSON array"),
+    (b"<", "a web page: download the file again"),
+    (b"\x1f\x8b", "compressed with gzip: unpack it"),
+    (b"PK\x03\x04", "a zip archive: unpack it"),
+    (b"vers", "a pointer of Git LFS: run `git lfs pull`"),
+    (b"prag", "circom's source: compile it"),
+];
+
+impl Error {
+    /// The `refusal` of a file with this `start`, which adds what the file seems to be instead.
+    pub fn wrong_kind(refusal: impl std::fmt::Display, start: &[u8]) -> Self {
+        Self::Malformed(match KINDS.iter().find(|(magic, _)| start.starts_with(magic)) {
+            Some((_, kind)) => format!("{refusal}; it seems to be {kind}"),
+            None if start.is_empty() => format!("{refusal}; it is empty"),
+            None => refusal.to_string(),
+        })
+    }
+}
+
 /// With this crate's [`Error`].
 pub type Result<T> = std::result::Result<T, Error>;
 

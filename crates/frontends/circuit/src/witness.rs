@@ -185,6 +185,16 @@ impl Witness {
         [&header(self.declared_len)[..], &self.values].concat()
     }
 
+    /// How a .wtns file of so many values begins.
+    pub fn header(values: u32) -> Vec<u8> {
+        header(values)
+    }
+
+    /// Whether this prime, little-endian, is the one whose witnesses can be proved.
+    pub fn check_prime(prime: &[u8]) -> Result<()> {
+        Cursor(prime).check_prime()
+    }
+
     /// Writes it as a .wtns file.
     pub fn write_to(&self, path: impl AsRef<Path>) -> Result<()> {
         Ok(std::fs::write(path, self.to_bytes())?)

@@ -363,12 +363,24 @@ fn lying_headers_are_refused() {
 }
 
 #[test]
+fn another_prime_or_kind_of_file_is_named() {
+    let mut bytes = sample();
+    bytes[MODULUS_AT + 24..][..8].copy_from_slice(&0x73ed_a753_299d_7d48u64.to_le_bytes());
+    assert!(refusal(&bytes).contains("BLS12-381"), "{}", refusal(&bytes));
+    assert!(refusal(b"\x1f\x8b\x08").contains("gzip") && refusal(b"").contains("empty"));
+}
+
+#[test]
 fn only_sections_that_carry_no_constraints_are_skipped() {
-    let with_section = |kind| {
-        let mut bytes = [sample(), section(kind, &[0; 4])].concat();
+    let with_count = |kind, count| {
+        let mut bytes = [sample(), section(kind, &[count, 0, 0, 0])].concat();
         bytes[8] += 1;
         bytes
     };
+    let with_section = |kind| with_count(kind, 1);
+    // circom 2.0.6 writes the sections of custom gates even if there are none.
+    assert!([4, 5].iter().all(|&kind| Circuit::from_r1cs(&with_count(kind, 0)).is_ok()));
+    assert!(refusal(&with_section(5)).contains("custom gates"));
     assert!(refusal(&with_section(2)).contains("two sections"));
     assert!(refusal(&with_section(4)).contains("custom gates"));
     assert!(Circuit::from_r1cs(&with_section(99)).is_ok());

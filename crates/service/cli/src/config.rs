@@ -11,7 +11,8 @@ pub fn expand(mut args: Vec<OsString>) -> Result<Vec<OsString>> {
     let joined = words.iter().find_map(|word| word.strip_prefix("--config="));
     let apart = words.iter().skip_while(|word| *word != "--config").nth(1).map(String::as_str);
     let Some(path) = joined.or(apart) else { return Ok(args) };
-    let text = std::fs::read_to_string(path).with_context(|| format!("cannot read {path}"))?;
+    let bytes = std::fs::read(path).with_context(|| format!("cannot read {path}"))?;
+    let text = encoding_rs::UTF_8.decode(&bytes).0;
     let table: toml::Table = text.parse().with_context(|| format!("{path} is not TOML"))?;
     for (name, value) in table {
         let flag = format!("--{}", name.replace('_', "-"));

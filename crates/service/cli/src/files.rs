@@ -7,7 +7,9 @@ use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
-use serde::Deserialize;
+use encoding_rs::UTF_8;
+use serde::{Deserialize, de::DeserializeOwned};
+use serde_json::Value;
 use shardproof_local::files;
 use shardproof_protocol::{
     Settled, SignedNote,
@@ -26,14 +28,22 @@ pub fn read_proof(key: &VerifyingKey, path: &Path) -> Result<Proof> {
     read(path, |bytes| Ok(Proof::from_bytes(key, bytes)?))
 }
 
-/// The inputs of each witness.
+/// The inputs of each witness, or one list of them all.
 pub fn read_public(path: &Path) -> Result<Vec<Vec<Fr>>> {
     read(path, |bytes| {
-        let lists: Vec<Vec<String>> = (serde_json::from_slice(bytes).map(|only| vec![only]))
-            .or_else(|_| serde_json::from_slice(bytes))
+        let lists: Vec<Vec<String>> = json(bytes)
+            .and_then(|all: Value| match all[0].is_array() {
+                true => json(bytes),
+                false => json(bytes).map(|only| vec![only]),
+            })
             .context("not a JSON array of decimal strings, or an array of such arrays")?;
         lists.iter().map(|strings| Ok(parse_public(strings)?)).collect()
     })
+}
+
+/// Windows' editors and shells write a byte order mark, or UTF-16.
+pub fn json<T: DeserializeOwned>(bytes: &[u8]) -> serde_json::Result<T> {
+    serde_json::from_str(&UTF_8.decode(bytes).0)
 }
 
 /// One file of a market's books, which has receipts, claims or verdicts.
@@ -51,11 +61,12 @@ pub struct Books {
 pub fn read_books(path: &Path) -> Result<Books> {
     let read = || {
         let bytes = std::fs::read(path)?;
-        anyhow::Ok(match bytes.trim_ascii_start().starts_with(b"{") {
-            true => serde_json::from_slice(&bytes)?,
-            false => match serde_json::from_slice(&bytes) {
+        let text = UTF_8.decode(&bytes).0;
+        anyhow::Ok(match text.trim_start().starts_with('{') {
+            true => serde_json::from_str(&text)?,
+            false => match serde_json::from_str(&text) {
                 Ok(verdicts) => Books { verdicts, ..Books::default() },
-                Err(_) => Books { receipts: serde_json::from_slice(&bytes)?, ..Books::default() },
+                Err(_) => Books { receipts: serde_json::from_str(&text)?, ..Books::default() },
             },
         })
     };
@@ -64,7 +75,7 @@ pub fn read_books(path: &Path) -> Result<Books> {
 
 /// As `earnings --claim` writes it.
 pub fn read_claim(path: &Path) -> Result<Vec<SignedNote>> {
-    read(path, |bytes| Ok(serde_json::from_slice(bytes)?))
+    read(path, |bytes| Ok(json(bytes)?))
 }
 
 /// Whole or not at all, where the file can be replaced. A pipe, a link such as /dev/stdout, or a file

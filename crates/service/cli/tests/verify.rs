@@ -56,6 +56,15 @@ fn a_bad_file_gets_one_clear_line() {
     assert_unreadable(KEY, "not a Shardproof verifying key", |key| key.clear());
     assert_unreadable(KEY, "number of rows", |key| key[63] = 200);
     assert_unreadable(PUBLIC, "decimal strings", |json| *json = b"[1, 2]".into());
+    assert_unreadable(PUBLIC, "expected a string", |json| *json = b"[[1, 2]]".into());
+    assert_unreadable(PUBLIC, "trailing comma", |json| *json = br#"["1","2",]"#.into());
     assert_unreadable(PUBLIC, "expects 2 public inputs", |json| *json = b"[]".into());
     assert_unreadable(PUBLIC, "input 1", |json| *json = format!(r#"["1","{ORDER}"]"#).into());
+}
+
+#[test]
+fn public_inputs_may_be_saved_as_windows_saves_text() {
+    assert_eq!(verify(PUBLIC, |json| *json = [b"\xef\xbb\xbf", &json[..]].concat()).0, 0);
+    let utf16 = |json: &[u8]| Vec::from_iter(json.iter().flat_map(|&byte| [byte, 0]));
+    assert_eq!(verify(PUBLIC, |json| *json = [vec![0xff, 0xfe], utf16(json)].concat()).0, 0);
 }

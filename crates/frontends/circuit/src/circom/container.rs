@@ -4,9 +4,20 @@ use ark_bn254::Fr;
 use ark_ff::{BigInt, BigInteger, PrimeField};
 
 use crate::{
-    Result,
+    Error, Result,
     error::{ensure, malformed},
 };
+
+/// The top 64 bits of each other prime that circom offers.
+const OTHER_PRIMES: [(u64, &str); 7] = [
+    (0x73ed_a753_299d_7d48, "BLS12-381, which is the default since circom 2.3"),
+    (0x12ab_655e_9a2c_a556, "BLS12-377"),
+    (0xffff_ffff_0000_0001, "Goldilocks"),
+    (0x3064_4e72_e131_a029, "Grumpkin"),
+    (0x4000_0000_0000_0000, "Pallas"),
+    (0x4000_0000_0000_0000, "Vesta"),
+    (0xffff_ffff_0000_0001, "secq256r1"),
+];
 
 /// `None` unless the number is below the modulus.
 pub fn scalar_from_bytes(bytes: &[u8; 32]) -> Option<Fr> {
@@ -54,7 +65,9 @@ impl<'a> Cursor<'a> {
 
     /// Reads the start of a file, and returns its number of sections.
     pub fn preamble(&mut self, magic: &str, version: u32) -> Result<u32> {
-        ensure!(self.0.starts_with(magic.as_bytes()), "not a .{magic} file");
+        if !self.0.starts_with(magic.as_bytes()) {
+            return Err(Error::wrong_kind(format_args!("not a .{magic} file"), self.0));
+        }
         self.take(4)?;
         let found = self.u32()?;
         ensure!(found == version, "a .{magic} file of version {found}; only {version} is read");
@@ -68,11 +81,19 @@ impl<'a> Cursor<'a> {
     }
 
     pub fn field_header(&mut self) -> Result<()> {
-        let ours = field_header();
+        let bytes = self.u32()?;
+        Self(self.take(bytes.into()).unwrap_or_default()).check_prime()
+    }
+
+    /// Whether these bytes are our modulus.
+    pub fn check_prime(self) -> Result<()> {
+        let top = self.0.last_chunk().copied().map(u64::from_le_bytes);
+        let known = OTHER_PRIMES.iter().find(|(bits, _)| Some(*bits) == top);
+        let name = known.map(|(_, name)| format!(", that of {name}")).unwrap_or_default();
         ensure!(
-            self.0.starts_with(&ours),
-            "the file is for another field than BN254's: compile with circom's `--prime bn128`"
+            self.0 == Fr::MODULUS.to_bytes_le(),
+            "the file is for another field than BN254's{name}: compile with circom's `--prime bn128`"
         );
-        self.take(ours.len() as u64).map(drop)
+        Ok(())
     }
 }

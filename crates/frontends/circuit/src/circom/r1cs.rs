@@ -80,7 +80,11 @@ impl<'a> R1cs<'a> {
         for _ in 0..file.preamble(MAGIC, 1)? {
             let (kind, section) = file.section()?;
             // Skipping them, as the format asks for unknown sections, would drop constraints.
-            ensure!(!CUSTOM_GATE_SECTIONS.contains(&kind), "custom gates are not supported");
+            // circom 2.0.6 to 2.0.8 write them even with a count of zero.
+            ensure!(
+                !CUSTOM_GATE_SECTIONS.contains(&kind) || section.0 == [0; 4],
+                "custom gates are not supported: write the circuit without `template custom`"
+            );
             let slot = match kind {
                 HEADER_SECTION => &mut header,
                 CONSTRAINTS_SECTION => &mut constraints,

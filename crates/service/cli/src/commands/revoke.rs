@@ -20,7 +20,7 @@ pub struct Args {
 }
 
 pub fn run(args: Args, output: Output) -> Result<Outcome> {
-    let read = || anyhow::Ok(serde_json::from_slice(&std::fs::read(&args.ticket)?)?);
+    let read = || anyhow::Ok(crate::files::json(&std::fs::read(&args.ticket)?)?);
     let Ticket { worker, expires, .. } =
         read().with_context(|| format!("cannot read the ticket {}", args.ticket.display()))?;
     let revocation = Revocation { worker, expires };

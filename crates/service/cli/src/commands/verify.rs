@@ -18,7 +18,7 @@ pub struct Args {
     #[arg(long)]
     proof: PathBuf,
     /// The public inputs: a JSON array of decimal strings, as snarkjs writes it. With several
-    /// witnesses, an array of those.
+    /// witnesses, an array of those, or one array of all their inputs in order.
     #[arg(long)]
     public: PathBuf,
 }
@@ -26,8 +26,15 @@ pub struct Args {
 pub fn run(args: Args, output: Output) -> Result<Outcome> {
     let key = read_key(&args.key)?;
     let proof = read_proof(&key, &args.proof)?;
-    let public = read_public(&args.public)?;
+    let mut public = read_public(&args.public)?;
     let witnesses = proof.layout(&key).map_or(0, |layout| layout.witnesses());
+    // The API and its clients give the inputs of all the witnesses as one list.
+    if let ([all], each) = (&public[..], key.public_inputs)
+        && witnesses > 1
+        && all.len() == witnesses * each
+    {
+        public = (0..witnesses).map(|at| all[at * each..][..each].to_vec()).collect();
+    }
     ensure!(
         public.len() == witnesses,
         "the proof is about {witnesses} witnesses, but there are public inputs for {}",

@@ -185,6 +185,9 @@ async fn the_commands_take_several_witnesses_and_write_their_inputs_apart() {
     let public = std::fs::read_to_string(service.folder.path("public")).unwrap();
     assert_eq!(public, json!([service.public(0), service.public(1)]).to_string());
     service.folder.run(0, "verify --key key --proof proof --public public");
+    let flat = json!(service.alice.proof(0).await.unwrap().public);
+    service.file("flat", flat.to_string().as_bytes());
+    service.folder.run(0, "verify --key key --proof proof --public flat");
 }
 
 /// On a store that never syncs, since a slow write rightly goes through the leader.

@@ -105,7 +105,7 @@ pub async fn count_answer(State(api): State<Api>, call: Request, next: Next) -> 
 pub async fn strict_json<T: DeserializeOwned>(mut body: Incoming, most: u64) -> Answer<T> {
     body.limit(most, "a JSON body")?;
     let json = body.take(most as usize + 1).await?;
-    parse_strictly(&json)
+    parse_strictly(encoding_rs::UTF_8.decode(&json).0.as_bytes())
         .map_err(|error| refuse(ErrorCode::BadRequest, format!("bad JSON body: {error}")))
 }
 

@@ -129,7 +129,9 @@ impl Dialer {
     /// Read for each connection, so that a ticket can be renewed without a restart.
     fn read_ticket(&self) -> Result<Option<Ticket>> {
         let Some(path) = &self.ticket else { return Ok(None) };
-        let read = || anyhow::Ok(serde_json::from_slice(&std::fs::read(path)?)?);
+        let read = || {
+            anyhow::Ok(serde_json::from_str(&encoding_rs::UTF_8.decode(&std::fs::read(path)?).0)?)
+        };
         read().map(Some).with_context(|| format!("cannot read the ticket {}", path.display()))
     }
 }

@@ -41,7 +41,11 @@ impl<'a, R: Read> Stream<'a, R> {
     /// Also gives the number of sections. `progress` is told of each run of bytes read.
     pub fn open(source: R, progress: &'a dyn Fn(u64)) -> Result<(Self, u32)> {
         let mut stream = Self { source, hasher: blake2b_simd::State::new(), position: 0, progress };
-        if stream.bytes(4)? != b"ptau" || stream.u32()? != 1 {
+        let magic = stream.bytes(4)?;
+        if magic != b"ptau" {
+            return Err(Error::wrong_kind("it is not a .ptau file", &magic));
+        }
+        if stream.u32()? != 1 {
             return Err(malformed("it is not a .ptau file of version 1, as snarkjs writes them"));
         }
         stream.u32().map(|sections| (stream, sections))
