@@ -1,0 +1,90 @@
+//! Calculating a batch's witnesses side by side.
+
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock, Weak};
+
+use shardproof_circuit::Witness;
+use wasmtime::Trap;
+
+use crate::{Calculator, Error, Input, instance::Instance, module::ENGINE};
+
+/// Held by whoever waits for witnesses. Dropping it stops their calculation.
+pub struct Interest(Arc<()>);
+
+/// Lasts as long as its [`Interest`].
+#[derive(Clone)]
+pub struct Wanted(Weak<()>);
+
+impl Default for Interest {
+    fn default() -> Self {
+        Self(Arc::new(()))
+    }
+}
+
+impl Interest {
+    /// For the thread that calculates.
+    pub fn wanted(&self) -> Wanted {
+        Wanted(Arc::downgrade(&self.0))
+    }
+}
+
+impl Drop for Interest {
+    fn drop(&mut self) {
+        self.0 = Arc::new(());
+        // Every calculator that is running then asks whether it is still wanted.
+        ENGINE.increment_epoch();
+    }
+}
+
+impl Wanted {
+    pub(crate) fn is_still(&self) -> bool {
+        self.0.strong_count() > 0
+    }
+}
+
+impl Calculator {
+    /// The witness of each input, calculated on at most so many `threads`. `progress` is called
+    /// after each.
+    pub fn calculate(
+        &self,
+        inputs: &[Input],
+        threads: usize,
+        wanted: &Wanted,
+        progress: impl Fn() + Sync,
+    ) -> Result<Vec<Witness>, Error> {
+        let (next, results) = (AtomicUsize::new(0), vec![OnceLock::new(); inputs.len()]);
+        let work = || {
+            while let number = next.fetch_add(1, Relaxed)
+                && let Some(input) = inputs.get(number)
+            {
+                // All earlier inputs have been begun, so the first failure is found all the same.
+                if results[number].get_or_init(|| self.one(number, input, wanted)).is_err() {
+                    next.store(inputs.len(), Relaxed);
+                }
+                progress();
+            }
+        };
+        std::thread::scope(|scope| {
+            (1..threads.min(inputs.len())).for_each(|_| drop(scope.spawn(work)));
+            work();
+        });
+        results.into_iter().filter_map(OnceLock::into_inner).collect()
+    }
+
+    fn one(&self, number: usize, input: &Input, wanted: &Wanted) -> Result<Witness, Error> {
+        // It has started once before, so it is the machine's fault if it does not now.
+        let instance = Instance::new(self, self.fuel(), wanted.clone())
+            .map_err(|error| Error::Interrupted(format!("{error:#}")))?;
+        instance.calculate(input, self.witness_len).map_err(|error| {
+            let reason = match error.downcast_ref() {
+                Some(Trap::Interrupt) => return Error::Interrupted("nobody waits for it".into()),
+                Some(Trap::OutOfFuel) => {
+                    format!("the calculator did not end within {} instructions", self.fuel())
+                }
+                Some(trap) => format!("the calculator stopped at a {trap}"),
+                None => format!("{error:#}"),
+            };
+            Error::Failed { input: number, reason }
+        })
+    }
+}

@@ -1,0 +1,116 @@
+//! Compiling a calculator, and checking that it is one of circom's.
+
+use std::sync::LazyLock;
+
+use shardproof_circuit::Witness;
+use wasmtime::wasmparser::{BinaryReaderError, Parser, Payload, WasmFeatures};
+use wasmtime::{Config, Engine, InstancePre, Module};
+
+use crate::instance::{Host, Instance, linker};
+use crate::{Error, Interest};
+
+/// The largest .wasm file. It has four bytes for each value of the witness, beside its code.
+pub const MAX_BYTES: u64 = 256 << 20;
+/// circom's functions have under forty. Compiling takes memory for each in each block of code.
+const MAX_LOCALS: u64 = 128;
+/// circom declares the memory for its signals at the start. Only its stack of variables grows.
+const GROWTH_BYTES: u64 = 128 << 20;
+/// A unit of fuel is about one instruction. journal/calculators.md says what real circuits use.
+const BASE_FUEL: u64 = 1 << 35;
+const FUEL_A_VALUE: u64 = 1 << 21;
+/// Enough to say its prime and its size.
+const FUEL_TO_DESCRIBE: u64 = 1 << 30;
+/// The compiler's memory for each byte of all the code, and of a function that it has in hand.
+const COMPILED_GROWTH: u64 = 64;
+const COMPILING_GROWTH: u64 = 512;
+
+pub(crate) static ENGINE: LazyLock<Engine> = LazyLock::new(|| {
+    let unused = WasmFeatures::FLOATS
+        | WasmFeatures::SIMD
+        | WasmFeatures::RELAXED_SIMD
+        | WasmFeatures::MULTI_MEMORY
+        | WasmFeatures::MEMORY64;
+    let mut config = Config::new();
+    config.wasm_features(unused, false).consume_fuel(true).epoch_interruption(true);
+    config.wasm_backtrace_max_frames(None).generate_address_map(false);
+    Engine::new(&config).expect("the configuration is constant")
+});
+
+/// A compiled calculator. Clones share it.
+#[derive(Clone)]
+pub struct Calculator {
+    pub(crate) module: InstancePre<Host>,
+    pub(crate) witness_len: u32,
+}
+
+impl Calculator {
+    /// Compiles the content of a .wasm file, on rayon's threads. It takes seconds.
+    pub fn compile(wasm: &[u8]) -> Result<Self, Error> {
+        Self::compiling_bytes(wasm, 1)?;
+        Self::of(&Module::from_binary(&ENGINE, wasm).map_err(unusable)?)
+    }
+
+    /// About the most memory that compiling takes on so many threads. It refuses at once a file that
+    /// circom would not write.
+    pub fn compiling_bytes(wasm: &[u8], threads: usize) -> Result<u64, Error> {
+        if !Parser::is_core_wasm(wasm) {
+            return Err(unusable("it is not WebAssembly"));
+        }
+        let mut functions = functions(wasm).map_err(unusable)?;
+        if functions.iter().any(|&(_, locals)| locals > MAX_LOCALS) {
+            return Err(unusable(format_args!("a function has over {MAX_LOCALS} variables")));
+        }
+        functions.sort_unstable();
+        let lengths = functions.iter().rev().map(|&(bytes, _)| bytes);
+        let in_hand = COMPILING_GROWTH * lengths.clone().take(threads).sum::<u64>();
+        Ok(3 * wasm.len() as u64 + COMPILED_GROWTH * lengths.sum::<u64>() + in_hand)
+    }
+
+    pub(crate) fn of(module: &Module) -> Result<Self, Error> {
+        let module = linker().instantiate_pre(module).map_err(unusable)?;
+        let (calculator, interest) = (Self { module, witness_len: 0 }, Interest::default());
+        let instance = Instance::new(&calculator, FUEL_TO_DESCRIBE, interest.wanted());
+        let (prime, witness_len) = instance.and_then(Instance::describe).map_err(unusable)?;
+        Witness::check_prime(&prime).map_err(|error| Error::Unusable(error.to_string()))?;
+        Ok(Self { witness_len, ..calculator })
+    }
+
+    /// Whether its witnesses have as many values as a circuit takes.
+    pub fn check_len(&self, needs: u32) -> Result<(), Error> {
+        match self.witness_len {
+            gives if gives == needs => Ok(()),
+            gives => Err(Error::Unusable(format!(
+                "the calculator gives {gives} values and the circuit takes {needs}: both must come \
+                 from one run of circom"
+            ))),
+        }
+    }
+
+    /// The most memory that it has while it runs, beside the witness that it makes.
+    pub fn memory_bytes(&self) -> u64 {
+        let pages = self.module.module().resources_required().max_initial_memory_size;
+        ((pages.unwrap_or(0) << 16) + GROWTH_BYTES).min(1 << 32)
+    }
+
+    /// How many instructions it may run for one witness.
+    pub fn fuel(&self) -> u64 {
+        BASE_FUEL + FUEL_A_VALUE * u64::from(self.witness_len)
+    }
+}
+
+/// The length of each, and its number of variables.
+fn functions(wasm: &[u8]) -> Result<Vec<(u64, u64)>, BinaryReaderError> {
+    let mut all = Vec::new();
+    for payload in Parser::new(0).parse_all(wasm) {
+        if let Payload::CodeSectionEntry(body) = payload? {
+            let groups = body.get_locals_reader()?.into_iter();
+            let locals = groups.map(|group| group.map(|(count, _)| u64::from(count)));
+            all.push((body.as_bytes().len() as u64, locals.sum::<Result<_, _>>()?));
+        }
+    }
+    Ok(all)
+}
+
+fn unusable(why: impl std::fmt::Display) -> Error {
+    Error::Unusable(format!("not a calculator as `circom --wasm` writes them since 2.0.4: {why:#}"))
+}
