@@ -23,6 +23,13 @@ if (task === "register") {
   await fails(NotPublished, "another statement", client.proof({ ...job, statement: "0".repeat(64) }));
   writeFileSync("proof.bin", Buffer.from(published.proof, "hex"));
   writeFileSync("public.json", JSON.stringify(witnesses.map((_, at) => published.public.slice(2 * at, 2 * at + 2))));
+} else if (task === "inputs") {
+  const { id } = await client.register("unused_inputs.r1cs", { calculator: "unused_inputs_js/unused_inputs.wasm" });
+  await fails(Error, "not an exact integer", client.submitInputs(id, 3, [{ secret: 2 ** 60 }]));
+  const wrong = await client.submitInputs(id, 3, [{ secret: [1, 2] }]);
+  await fails(NotPublished, "Too many values for input signal secret", client.proof(wrong));
+  const job = await client.submitInputs(id, 3, ["inputs", { recipient: 2n ** 70n, secret: 1, fee: 2, nonce: 3 }]);
+  console.log((await client.proof(job)).public.filter((_, at) => at % 4 === 1).join(" "));
 } else if (task === "follow") {
   let left = Number(rest[0]);
   for await (const published of client.proofs()) {

@@ -35,6 +35,12 @@ match sys.argv[1:]:
         Path("proof.bin").write_bytes(bytes.fromhex(published["proof"]))
         inputs = published["public"]
         Path("public.json").write_text(json.dumps([inputs[at : at + 2] for at in range(0, len(inputs), 2)]))
+    case ["inputs"]:
+        circuit = client.register("unused_inputs.r1cs", calculator="unused_inputs_js/unused_inputs.wasm")["id"]
+        job = client.submit_inputs(circuit, 3, {"secret": [1, 2]})
+        fails(NotPublished, "Too many values for input signal secret", lambda: client.proof(job))
+        job = client.submit_inputs(circuit, 3, "inputs", {"recipient": 2**70, "secret": 1, "fee": 2, "nonce": 3})
+        print(*client.proof(job)["public"][1::4])
     case ["follow", count]:
         for published in itertools.islice(client.proofs(), int(count)):
             print(published["batch"], flush=True)

@@ -1,7 +1,8 @@
 /** What a tenant does: register a circuit, submit batches, and read their proofs. */
 
 import { setTimeout as sleep } from "node:timers/promises";
-import { Files, PASSING, PAUSE_MS, type Query, Refused, Source, Transport, Unreachable } from "./transport.js";
+import { type Input, readInputs } from "./inputs.js";
+import { Files, JsonText, PASSING, PAUSE_MS, type Query, Refused, Source, Transport, Unreachable } from "./transport.js";
 import type { CircuitInfo, JobStatus, ProofPage, PublishedProof, Registration } from "./types.js";
 import { Upload, publicInputs } from "./upload.js";
 
@@ -52,9 +53,13 @@ export class Client {
     return this.#transport.repeat(() => this.#transport.once(method, path, query, body));
   }
 
-  /** Registers a .r1cs file or a generated circuit, and waits for its keys. */
-  async register(file: string, { chunkSize, scheme }: { chunkSize?: number; scheme?: string } = {}): Promise<CircuitInfo> {
+  /** Registers a .r1cs file or a generated circuit, and waits for its keys. `submitInputs` needs a `calculator`, the .wasm file of `circom --wasm`. */
+  async register(
+    file: string,
+    { chunkSize, scheme, calculator }: { chunkSize?: number; scheme?: string; calculator?: string } = {},
+  ): Promise<CircuitInfo> {
     const body = new Files([await Source.open(file)]);
+    const wasm = calculator && new Files([await Source.open(calculator)]);
     const send = () => this.call<Registration>("POST", "/v1/circuits", { chunk_size: chunkSize, scheme }, body);
     const isAsAsked = (info: CircuitInfo) => (!scheme || scheme === info.scheme) && (!chunkSize || chunkSize === 2 ** info.log_chunk);
     let [circuit, sends] = [await send(), 1];
@@ -72,6 +77,7 @@ export class Client {
       await sleep(PAUSE_MS * sends++);
       circuit = await send();
     }
+    if (wasm) await this.call("PUT", `/v1/circuits/${circuit.id}/calculator`, {}, wasm);
     return circuit;
   }
 
@@ -93,6 +99,12 @@ export class Client {
       const job = await this.#transport.repeat(() => upload.goOn());
       if (job) return job;
     }
+  }
+
+  /** Like `submit`, but the service calculates the witnesses. */
+  async submitInputs(circuit: string, batch: number, inputs: Input[], { deadlineS }: { deadlineS?: number } = {}): Promise<JobStatus> {
+    const body = new JsonText(`[${await readInputs(inputs)}]`);
+    return this.call("PUT", `/v1/batches/${batch}/inputs`, { circuit, deadline_s: deadlineS }, body);
   }
 
   /** How the batch stands now. */

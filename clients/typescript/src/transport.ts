@@ -124,6 +124,11 @@ export class Files {
   }
 }
 
+/** A body that is JSON already. */
+export class JsonText {
+  constructor(readonly text: string) {}
+}
+
 export class Transport {
   readonly #urls: string[];
   readonly #token: string;
@@ -197,7 +202,8 @@ export class Transport {
     for (const [name, value] of Object.entries(query)) {
       if (value !== undefined) url.searchParams.set(name, String(value));
     }
-    const json = Buffer.from(body instanceof Files || body === undefined ? "" : JSON.stringify(body));
+    const text = () => (body instanceof JsonText ? body.text : JSON.stringify(body));
+    const json = Buffer.from(body instanceof Files || body === undefined ? "" : text());
     const [type, length] = body instanceof Files ? ["octet-stream", body.length] : ["json", json.length];
     const described = body === undefined ? {} : { "content-type": `application/${type}`, "content-length": length };
     const headers = { authorization: `Bearer ${this.#token}`, "shardproof-mark": this.#mark, ...described, ...more };

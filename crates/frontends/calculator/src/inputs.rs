@@ -43,10 +43,12 @@ impl Input {
         Ok(all)
     }
 
-    /// Tells one batch of inputs from another, however its JSON is spaced.
-    pub fn digest(all: &[Self]) -> Digest {
+    /// Tells apart what a `calculator` makes of batches, however their JSON is spaced.
+    pub fn digest(calculator: Digest, all: &[Self]) -> Digest {
         let bytes = all.iter().flat_map(|input| input.json().bytes());
-        Digest::of(&Vec::from_iter(bytes.filter(|byte| !byte.is_ascii_whitespace())))
+        Digest::of(&Vec::from_iter(
+            bytes.filter(|byte| !byte.is_ascii_whitespace()).chain(calculator.0),
+        ))
     }
 
     pub(crate) fn json(&self) -> &str {

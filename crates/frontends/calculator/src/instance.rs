@@ -134,7 +134,9 @@ impl Instance {
             let value = self.memory.data(&self.store).get(shared..shared + 32);
             file.extend_from_slice(value.ok_or(Trap::MemoryOutOfBounds)?);
         }
-        Ok(Witness::from_bytes(file)?)
+        let witness = Witness::from_bytes(file)?;
+        witness.check_values()?;
+        Ok(witness)
     }
 
     fn set(&mut self, shared: usize, signal: Signal) -> Result<()> {

@@ -46,13 +46,13 @@ pub struct Calculator {
 impl Calculator {
     /// Compiles the content of a .wasm file, on rayon's threads. It takes seconds.
     pub fn compile(wasm: &[u8]) -> Result<Self, Error> {
-        Self::compiling_bytes(wasm, 1)?;
+        Self::compiling_bytes(wasm).map(drop)?;
         Self::of(&Module::from_binary(&ENGINE, wasm).map_err(unusable)?)
     }
 
-    /// About the most memory that compiling takes on so many threads. It refuses at once a file that
+    /// About the most memory that compiling takes, by its number of threads. It refuses at once a file that
     /// circom would not write.
-    pub fn compiling_bytes(wasm: &[u8], threads: usize) -> Result<u64, Error> {
+    pub fn compiling_bytes(wasm: &[u8]) -> Result<impl Fn(usize) -> u64 + use<>, Error> {
         if !Parser::is_core_wasm(wasm) {
             return Err(unusable("it is not WebAssembly"));
         }
@@ -61,9 +61,12 @@ impl Calculator {
             return Err(unusable(format_args!("a function has over {MAX_LOCALS} variables")));
         }
         functions.sort_unstable();
-        let lengths = functions.iter().rev().map(|&(bytes, _)| bytes);
-        let in_hand = COMPILING_GROWTH * lengths.clone().take(threads).sum::<u64>();
-        Ok(3 * wasm.len() as u64 + COMPILED_GROWTH * lengths.sum::<u64>() + in_hand)
+        let code: u64 = functions.iter().map(|(bytes, _)| bytes).sum();
+        let compiled = 3 * wasm.len() as u64 + COMPILED_GROWTH * code;
+        Ok(move |threads| {
+            let longest = functions.iter().rev().take(threads).map(|(bytes, _)| bytes);
+            compiled + COMPILING_GROWTH * longest.sum::<u64>()
+        })
     }
 
     pub(crate) fn of(module: &Module) -> Result<Self, Error> {
@@ -86,8 +89,14 @@ impl Calculator {
         }
     }
 
-    /// The most memory that it has while it runs, beside the witness that it makes.
-    pub fn memory_bytes(&self) -> u64 {
+    /// The most memory that so many witnesses take, while they are calculated on so many threads.
+    pub fn calculating_bytes(&self, witnesses: usize, threads: usize) -> u64 {
+        witnesses as u64 * Witness::file_bytes(self.witness_len)
+            + threads as u64 * self.memory_bytes()
+    }
+
+    /// The most memory that it may have while it runs.
+    pub(crate) fn memory_bytes(&self) -> u64 {
         let pages = self.module.module().resources_required().max_initial_memory_size;
         ((pages.unwrap_or(0) << 16) + GROWTH_BYTES).min(1 << 32)
     }

@@ -10,6 +10,7 @@ use anyhow::{Context, Result, ensure};
 use encoding_rs::UTF_8;
 use serde::{Deserialize, de::DeserializeOwned};
 use serde_json::Value;
+use shardproof_calculator::Calculator;
 use shardproof_local::files;
 use shardproof_protocol::{
     Settled, SignedNote,
@@ -26,6 +27,15 @@ pub fn read_key(path: &Path) -> Result<VerifyingKey> {
 
 pub fn read_proof(key: &VerifyingKey, path: &Path) -> Result<Proof> {
     read(path, |bytes| Ok(Proof::from_bytes(key, bytes)?))
+}
+
+/// The content of a .wasm file, if that looks like one of circom's.
+pub fn read_calculator(path: &Path) -> Result<Vec<u8>> {
+    let read = || {
+        let wasm = std::fs::read(path)?;
+        anyhow::Ok(Calculator::compiling_bytes(&wasm).and(Ok(wasm))?)
+    };
+    read().with_context(|| format!("cannot read {}", path.display()))
 }
 
 /// The inputs of each witness, or one list of them all.

@@ -23,7 +23,7 @@ pub struct Service {
     /// Seconds to keep trying while the service is unreachable, has no leader, or is full.
     #[arg(long, env = "SHARDPROOF_PATIENCE", default_value_t = 60)]
     patience: u64,
-    /// Where circuits' shards are kept for slicing [default: ~/.cache/shardproof].
+    /// Where circuits' shards and calculators are kept [default: ~/.cache/shardproof].
     #[arg(long, env = "SHARDPROOF_CACHE")]
     cache: Option<PathBuf>,
 }
@@ -31,7 +31,7 @@ pub struct Service {
 impl Service {
     pub fn call<T>(self, call: impl AsyncFnOnce(Client) -> Result<T>) -> Result<T> {
         let Self { url: urls, token, ca, patience, cache } = self;
-        let cache = cache.or_else(|| Some(std::env::home_dir()?.join(".cache/shardproof")));
+        let cache = cache.or_else(default_cache);
         let patience = Duration::from_secs(patience);
         let config = ClientConfig { ca, cache, patience, ..ClientConfig::new(urls, token) };
         let runtime = tokio::runtime::Runtime::new()?;
@@ -39,6 +39,10 @@ impl Service {
         runtime.shutdown_background();
         answer
     }
+}
+
+pub fn default_cache() -> Option<PathBuf> {
+    Some(std::env::home_dir()?.join(".cache/shardproof"))
 }
 
 /// The arguments of a command that acts on one batch.

@@ -62,6 +62,10 @@ fn prove(name: &str, optimization: &str, input: &Value) -> Value {
     let count = number_after("Outputs: ", &info) + number_after("Public Inputs: ", &info);
     assert_eq!(public.as_array().unwrap()[..], values.as_array().unwrap()[1..=count as usize]);
 
+    let from_input = format!("--calculator {name}_js/{name}.wasm --input input --cache cache");
+    folder.run(0, &format!("prove --keys keys {from_input} --proof same --public public"));
+    assert!(fs::read(folder.path("same")).unwrap() == fs::read(folder.path("proof")).unwrap());
+
     let mut bad = fs::read(folder.path("good.wtns")).unwrap();
     let changed = values.as_array().unwrap().len() * 3 / 4;
     bad[Witness::HEADER_BYTES as usize + 32 * changed] ^= 2;
@@ -119,4 +123,29 @@ fn no_public_input_and_thousands_of_terms() {
 fn public_inputs_that_no_constraint_mentions() {
     let input = json!({ "recipient": 11, "secret": 12, "fee": 13, "nonce": 14 });
     assert_eq!(prove("unused_inputs", "--O1", &input), json!(["0", "11", "13", "14"]));
+}
+
+#[test]
+fn inputs_may_be_buses_and_wrong_ones_get_circoms_message() {
+    let folder = Folder::new();
+    npm_tool("circom2", &folder, "tests/circom/buses.circom --r1cs --wasm -o @");
+    folder.run(0, "setup --gates 16 --insecure-seed 1 --out srs");
+    folder.run(0, "keygen --srs srs --circuit buses.r1cs --out keys");
+    let prove = |status, second: Value| {
+        let input = json!({ "points": [{ "x": 3, "y": [0, 0] }, second] });
+        fs::write(folder.path("input"), input.to_string()).unwrap();
+        let from = "--calculator buses_js/buses.wasm --input input --cache cache";
+        folder.run(status, &format!("prove --keys keys {from} --proof proof --public public"))
+    };
+    prove(0, json!({ "x": 5, "y": [0, 7] }));
+    assert_eq!(read_json(&folder, "public"), json!(["21"]));
+    for (second, expected) in [
+        (json!({ "x": 6, "y": [0, 7] }), "Assert Failed. Error in template Buses_0 line: 12"),
+        (json!({ "x": 5, "y": 7 }), "Not enough values for input signal points[1].y"),
+        (json!({ "x": 5, "z": 7 }), "Signal points[1].z not found"),
+        (json!({ "x": 5 }), "Not all inputs have been set. Only 4 out of 6"),
+    ] {
+        let reason = prove(1, second)["reason"].take();
+        assert!(reason.as_str().unwrap().starts_with(expected), "{reason}");
+    }
 }

@@ -139,6 +139,18 @@ async fn install_and_use(install: &str, program: &str) {
     tenant.prove(program, &format!("{circuit} 2 2.wtns"), &public[2..]).await;
     assert_eq!(next().await.as_deref(), Some("2"));
     assert!(follower.wait().await.unwrap().success());
+
+    let compile = r#"
+        here=$PWD && cd "$TOP"
+        node_modules/.bin/circom2 tests/circom/unused_inputs.circom --r1cs --wasm -l node_modules -o "$here"
+        mkdir "$here/inputs"
+        for number in 10 9; do
+            echo '{"recipient": '$number'00000000000000000001, "secret": 1, "fee": 2, "nonce": 3}' > "$here/inputs/$number.json"
+        done
+    "#;
+    tenant.run(compile).await;
+    let recipients = tenant.run(&format!("{program} inputs")).await;
+    assert_eq!(recipients, format!("900000000000000000001 1000000000000000000001 {}", 1u128 << 70));
 }
 
 #[tokio::test]

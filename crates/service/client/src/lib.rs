@@ -19,6 +19,7 @@ mod circuits;
 mod coordinators;
 mod error;
 mod fleet;
+mod inputs;
 mod jobs;
 mod plain;
 mod shards;
@@ -33,6 +34,7 @@ use std::{path::PathBuf, sync::Arc, time::Duration};
 
 pub use error::Error;
 pub use jobs::Follower;
+pub use shardproof_calculator::Input;
 pub use shardproof_protocol::api::{CircuitInfo, NumberedReceipt, Registration};
 pub use submit::{SubmitOptions, Submitted};
 pub use way::Slicing;

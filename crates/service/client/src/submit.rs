@@ -2,8 +2,10 @@
 
 use std::{path::Path, sync::Arc, time::Duration};
 
+use reqwest::Method;
 use shardproof_circuit::Digest;
-use shardproof_protocol::api::{ErrorCode, JobStatus, NewUpload, Submission};
+use shardproof_protocol::Id;
+use shardproof_protocol::api::{ErrorCode, JobStatus, NewUpload, OpenUpload, Submission};
 use shardproof_prover::CutKey;
 
 use crate::batch::Batch;
@@ -21,6 +23,12 @@ pub struct SubmitOptions {
     pub slicing: Slicing,
     /// The job fails if it is not proved this long after it is acknowledged.
     pub deadline: Option<Duration>,
+}
+
+impl SubmitOptions {
+    pub(crate) fn deadline_s(self) -> Option<u64> {
+        self.deadline.map(|deadline| deadline.as_secs_f64().ceil() as u64)
+    }
 }
 
 /// A batch that the service has acknowledged.
@@ -60,12 +68,37 @@ impl Client {
         let files = Source::open_all(files).await?;
         let key = self.cut_key(circuit).await?;
         let batch = Batch::open(&key, files).await?;
+        self.send(circuit, number, key, batch, options).await
+    }
+
+    /// The tenant's uploads that have been neither submitted nor deleted, the stalest first.
+    pub async fn open_uploads(&self) -> Result<Vec<OpenUpload>, Error> {
+        self.transport.get("/v1/uploads").await
+    }
+
+    /// Deletes one of those, with its slices. One that is not open is left alone.
+    pub async fn delete_upload(&self, id: Id) -> Result<(), Error> {
+        let path = format!("/v1/uploads/{id}");
+        self.transport
+            .repeat(|| self.transport.once(Method::DELETE, &path, |it| it))
+            .await
+            .map(drop)
+    }
+
+    pub(crate) async fn send(
+        &self,
+        circuit: Digest,
+        number: u64,
+        key: Arc<CutKey>,
+        batch: Batch,
+        options: SubmitOptions,
+    ) -> Result<Submitted, Error> {
         let new = NewUpload {
             batch: number,
             circuit,
-            witnesses: batch.files.len() as u8,
+            witnesses: batch.count,
             public: batch.public.clone(),
-            deadline_s: options.deadline.map(|deadline| deadline.as_secs_f64().ceil() as u64),
+            deadline_s: options.deadline_s(),
         };
         let mut openings = 0;
         loop {
@@ -75,7 +108,7 @@ impl Client {
                 Submission::Upload(upload) => upload,
             };
             batch.check_unchanged()?;
-            let slicing = self.choose(options.slicing, circuit, &key, &batch).await?;
+            let slicing = self.choose(options.slicing, circuit, &key, batch.bytes()).await?;
             let send = async {
                 let is_auto = options.slicing == Slicing::Auto;
                 if slicing == Slicing::Coordinator
@@ -93,15 +126,16 @@ impl Client {
         }
     }
 
-    async fn choose(
+    /// For a batch that is so many `bytes` long as it is.
+    pub(crate) async fn choose(
         &self,
         asked: Slicing,
         circuit: Digest,
         key: &Arc<CutKey>,
-        batch: &Batch,
+        bytes: u64,
     ) -> Result<Slicing, Error> {
         if asked == Slicing::Auto
-            && Slicing::is_plain_quicker(batch.bytes(), self.keys.missing_bytes(key).await?)
+            && Slicing::is_plain_quicker(bytes, self.keys.missing_bytes(key).await?)
         {
             // The shards come down while the witness goes up, so they cost this batch nothing.
             self.prepare_in_background(circuit);

@@ -1,5 +1,6 @@
 //! Everything that outlives a leader, and its keys in the metadata store.
 
+mod calculator;
 mod job;
 mod reading;
 mod receipt;
@@ -12,7 +13,10 @@ use serde::{Serialize, de::DeserializeOwned};
 use shardproof_circuit::Digest;
 use shardproof_store::Write;
 
-pub use self::{job::*, reading::*, receipt::ReceiptRecord, run::*, stored::Stored, verdicts::*};
+pub use self::{
+    calculator::CalculatorRecord, job::*, reading::*, receipt::ReceiptRecord, run::*,
+    stored::Stored, verdicts::*,
+};
 
 /// Leads every value. It is the last [format](shardproof_store::FORMAT) that changed their shapes.
 /// Digests are taken of these bytes, so it stays when only the stores change.

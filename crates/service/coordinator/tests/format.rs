@@ -34,6 +34,7 @@ fn no_record_changes_its_shape_unless_the_format_changes_its_number() {
         Stage,
         Step,
         Stored, //
+        CalculatorRecord,
         Cut,
         EntryRecord,
         FeedHead,

@@ -31,6 +31,7 @@ mod tally;
 mod ticket;
 mod token;
 mod up;
+mod uploads;
 mod verdicts;
 mod verify;
 pub mod worker;
@@ -66,6 +67,7 @@ pub enum Command {
     Register(register::Args),
     Submit(submit::Args),
     Status(status::Args),
+    Uploads(uploads::Args),
     Proof(proof::Args),
     Relay(Box<relay::Args>),
     #[command(flatten)]
@@ -109,6 +111,7 @@ impl Command {
             Self::Register(args) => register::run(args, output),
             Self::Submit(args) => submit::run(args, output),
             Self::Status(args) => status::run(args, output),
+            Self::Uploads(args) => uploads::run(args, output),
             Self::Proof(args) => proof::run(args, output),
             Self::Relay(args) => relay::run(*args, output),
             Self::Steer(args) => steer::run(args, output),

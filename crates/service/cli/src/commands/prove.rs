@@ -2,11 +2,13 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use serde_json::json;
+use shardproof_calculator::{Calculator, Error, Input, Interest};
 use shardproof_circuit::{Constraint, Witness};
 use shardproof_prover::{Keys, ProveError, Proved, Schedule, Scheme, SliceError, narrowed};
 use shardproof_verifier::format_public;
 
 use crate::output::{Outcome, Output};
+use crate::service::default_cache;
 use crate::symbols::SymbolsOption;
 use crate::{files, progress, size};
 
@@ -20,8 +22,17 @@ pub struct Args {
     #[arg(long)]
     keys: PathBuf,
     /// A .wtns file. Give up to 64, in the order of their statements.
-    #[arg(long, required = true)]
+    #[arg(long, required_unless_present = "input")]
     witness: Vec<PathBuf>,
+    /// In place of --witness: circom's input.json, or a folder of such files.
+    #[arg(long, conflicts_with = "witness", requires = "calculator", num_args = 1..)]
+    input: Vec<PathBuf>,
+    /// The .wasm file of `circom --wasm`, which makes a witness of each --input.
+    #[arg(long, requires = "input")]
+    calculator: Option<PathBuf>,
+    /// Where compiled calculators are kept [default: ~/.cache/shardproof].
+    #[arg(long, env = "SHARDPROOF_CACHE")]
+    cache: Option<PathBuf>,
     /// A power of two. More chunks take less memory, and give the same proof.
     /// [default: chunks of 2^16 rows, and fewer if they are wide]
     #[arg(long, value_parser = size::parse::<u64>)]
@@ -36,7 +47,7 @@ pub struct Args {
     symbols: SymbolsOption,
 }
 
-pub fn run(args: Args, output: Output) -> Result<Outcome> {
+pub fn run(mut args: Args, output: Output) -> Result<Outcome> {
     ensure!(args.chunks.is_none_or(u64::is_power_of_two), "--chunks must be a power of two");
     let keys = Keys::open(&args.keys)
         .with_context(|| format!("cannot read the keys in {}", args.keys.display()))?;
@@ -44,7 +55,24 @@ pub fn run(args: Args, output: Output) -> Result<Outcome> {
         let checked = Witness::open(path).and_then(|it| it.check_values().and(Ok(it)));
         checked.with_context(|| format!("cannot read {}", path.display()))
     };
-    let witnesses = args.witness.iter().map(open).collect::<Result<Vec<_>>>()?;
+    let witnesses = if let Some(calculator) = &args.calculator {
+        let inputs: Vec<_>;
+        (args.witness, inputs) = Input::read(&args.input)?.into_iter().unzip();
+        keys.layout(inputs.len())?;
+        let (wasm, cache) =
+            (files::read_calculator(calculator)?, args.cache.or_else(default_cache));
+        match calculate(&keys, &wasm, cache, &inputs) {
+            Err(Error::Failed { input, reason }) => {
+                return output.no(
+                    json!({ "satisfied": false, "witness": input, "reason": reason }),
+                    format_args!("{} gives no witness: {reason}", args.witness[input].display()),
+                );
+            }
+            witnesses => witnesses?,
+        }
+    } else {
+        args.witness.iter().map(open).collect::<Result<_>>()?
+    };
     let (layout, largest) = keys.layout(witnesses.len())?;
     let log_chunk = largest.min(match args.chunks {
         Some(chunks) => keys.verifying.log_rows.saturating_sub(chunks.ilog2() as u8),
@@ -100,4 +128,20 @@ pub fn run(args: Args, output: Output) -> Result<Outcome> {
         json!({ "satisfied": true, "chunks": chunks, "proof_bytes": proof.len(), "slice_bytes": slice_bytes }),
         format_args!("wrote a proof of {} bytes to {}", proof.len(), args.proof.display()),
     )
+}
+
+fn calculate(
+    keys: &Keys,
+    wasm: &[u8],
+    cache: Option<PathBuf>,
+    inputs: &[Input],
+) -> Result<Vec<Witness>, Error> {
+    let (bar, interest) = (progress::bar("calculating", inputs.len() as u64), Interest::default());
+    let calculator = match cache {
+        Some(folder) => Calculator::compile_once(wasm, &folder)?,
+        None => Calculator::compile(wasm)?,
+    };
+    calculator.check_len(keys.circuit.witness_len())?;
+    let threads = std::thread::available_parallelism().map_or(1, Into::into);
+    calculator.calculate(inputs, threads, &interest.wanted(), || bar.inc(1))
 }

@@ -34,6 +34,9 @@ pub struct Args {
     scheme: Option<Scheme>,
     #[command(flatten)]
     layout: LayoutOptions,
+    /// The .wasm file of `circom --wasm`. With it, a batch can be submitted as its JSON inputs.
+    #[arg(long)]
+    calculator: Option<PathBuf>,
     /// Where to write the verifying key.
     #[arg(long)]
     key: Option<PathBuf>,
@@ -49,6 +52,8 @@ pub struct Args {
 }
 
 pub fn run(args: Args, output: Output) -> Result<Outcome> {
+    // Keys can take minutes, so a wrong file is refused first.
+    args.calculator.as_deref().map(files::read_calculator).transpose()?;
     let (info, key) = args.service.call(async |client| {
         let converted = converted(&client, &args.circuit, args.layout.choice()).await?;
         let file = converted.as_deref().unwrap_or(&args.circuit);
@@ -65,6 +70,14 @@ pub fn run(args: Args, output: Output) -> Result<Outcome> {
             info = client.register_under(args.scheme, file, Some(best), show).await?;
         } else if best != 1 << info.log_chunk && args.chunk_size.is_none() {
             tracing::info!("chunks of 2^{} would suit the fleet now: see --recut", best.ilog2());
+        }
+        if let Some(file) = &args.calculator {
+            tracing::info!("compiling the calculator");
+            let stored = client.set_calculator(info.id, file).await;
+            stored.context("the circuit is registered, but not its calculator")?;
+            if !args.no_shards {
+                client.prepare_calculator(info.id).await?;
+            }
         }
         let key = client.verifying_key(info.id).await?;
         if let Some(path) = &args.key {

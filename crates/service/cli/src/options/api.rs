@@ -55,9 +55,13 @@ struct IntakeOptions {
     /// Most public inputs of a circuit; each upload and proof holds them all in memory
     #[arg(long, default_value_t = 4096)]
     max_public_inputs: u32,
-    /// Most threads that slice one tenant's plain .wtns uploads; all tenants have half as many again
+    /// Most threads that slice one tenant's plain .wtns uploads; all tenants have half as many again.
+    /// As many run one tenant's calculators
     #[arg(long, default_value = "16")]
     slicing_threads: NonZero<u16>,
+    /// Memory for calculating witnesses from tenants' inputs; one tenant may take half
+    #[arg(long, default_value_t = 8192)]
+    calculator_memory_mib: u32,
     /// Seconds that the received part of a broken .wtns upload is kept
     #[arg(long, default_value_t = 600)]
     spool_expiry: u64,
@@ -71,6 +75,7 @@ impl From<IntakeOptions> for IntakeConfig {
             max_circuit_mib: options.max_circuit_mib,
             max_public_inputs: options.max_public_inputs,
             slicing_threads: options.slicing_threads,
+            calculator_memory_mib: options.calculator_memory_mib,
             spool_expiry: options.spool_expiry,
         }
     }

@@ -137,6 +137,14 @@ async fn every_operation_succeeds_as_documented() {
     service.call("market", "POST /v1/revocations", revocation).await.ok();
     check_feeds(&service).await;
 
+    let sum = service.register_sum("alice").await;
+    for part in ["calculator", "calculator/wasm"] {
+        service.get("alice", &format!("/v1/circuits/{sum}/{part}")).await.ok();
+    }
+    service.call("alice", &format!("PUT /v1/batches/4/inputs?circuit={sum}"), "{}").await.ok();
+    service.get("alice", "/v1/uploads").await.ok();
+    service.call("alice", &format!("DELETE {upload}"), "").await.ok();
+
     let mut exercised = service.exercised.lock().unwrap().clone();
     // It never ends, so `jobs` reads it by itself.
     exercised.insert("GET /v1/events".into());

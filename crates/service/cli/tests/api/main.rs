@@ -20,6 +20,9 @@ mod exhaustion;
 mod floods;
 mod following;
 mod full_stores;
+#[path = "../../../../frontends/calculator/tests/imitation/mod.rs"]
+mod imitation;
+mod inputs;
 mod jobs;
 mod keys;
 mod layouts;

@@ -218,3 +218,21 @@ async fn a_granted_url_takes_only_its_pack() {
         assert!(grant(pack(&others).0).await.is_null());
     }
 }
+
+#[tokio::test]
+async fn a_tenant_lists_and_deletes_its_own_open_uploads() {
+    let service = Service::start(Shape { workers: 0, ..SMALL }).await;
+    let (first, second) = (service.open(0, 0).await, service.open(1, 1).await);
+    service.put_slices(&first, &service.slices(&service.witness(0)).await).await.ok();
+    assert_eq!(service.call("bob", &format!("DELETE {first}"), "").await.text(), "[]");
+    let open = service.alice.open_uploads().await.unwrap();
+    assert_eq!(Vec::from_iter(open.iter().map(|upload| upload.batch)), [1, 0]);
+
+    let at = format!("--url {} --token {}", service.cluster.urls()[0], service.token("alice"));
+    for _repeat in 0..2 {
+        let left = service.folder.run(0, &format!("uploads --delete {} {at}", open[1].id));
+        assert_eq!(left.as_array().unwrap().len(), 1);
+    }
+    assert_eq!(service.get("alice", &first).await.status, 404);
+    service.get("alice", &second).await.ok();
+}

@@ -127,6 +127,10 @@ impl Copier {
         for (upload, slices) in doubted {
             self.slices(upload, slices, Need::Wanted).await?;
         }
+        // A calculator is collected once it is replaced.
+        for it in records.ledger.tenants.values().flat_map(|tenant| tenant.calculators.values()) {
+            self.blob(&it.blobs(), u64::MAX, Need::Required, hashes_to(it.digest)).await?;
+        }
         Ok(())
     }
 

@@ -75,13 +75,25 @@ impl<T: DeserializeOwned> FromRequest<Api> for JsonBody<T> {
     type Rejection = Refused;
 
     async fn from_request(request: Request, api: &Api) -> Answer<Self> {
+        let JsonText(json, memory) = JsonText::from_request(request, api).await?;
+        Ok(Self(parsed(&json)?, memory))
+    }
+}
+
+/// The same, before it is parsed.
+pub struct JsonText(pub Bytes, pub OwnedSemaphorePermit);
+
+impl FromRequest<Api> for JsonText {
+    type Rejection = Refused;
+
+    async fn from_request(request: Request, api: &Api) -> Answer<Self> {
         let (mut parts, body) = request.into_parts();
         let Tenant(tenant) = Tenant::from_request_parts(&mut parts, api).await?;
         let bytes = body.size_hint().exact().unwrap_or(MAX_JSON_BYTES);
         let Ok(mut body) = Incoming::from_request(Request::from_parts(parts, body), api).await;
         body.limit(MAX_JSON_BYTES, "a JSON body")?;
         let memory = api.intake.allowances.of(&tenant).memory(bytes * PARSED_GROWTH).await;
-        Ok(Self(strict_json(body, MAX_JSON_BYTES).await?, memory))
+        Ok(Self(body.take(MAX_JSON_BYTES as usize + 1).await?, memory))
     }
 }
 
@@ -104,8 +116,11 @@ pub async fn count_answer(State(api): State<Api>, call: Request, next: Next) -> 
 /// Reads a JSON body of at most so many bytes.
 pub async fn strict_json<T: DeserializeOwned>(mut body: Incoming, most: u64) -> Answer<T> {
     body.limit(most, "a JSON body")?;
-    let json = body.take(most as usize + 1).await?;
-    parse_strictly(encoding_rs::UTF_8.decode(&json).0.as_bytes())
+    parsed(&body.take(most as usize + 1).await?)
+}
+
+fn parsed<T: DeserializeOwned>(json: &[u8]) -> Answer<T> {
+    parse_strictly(encoding_rs::UTF_8.decode(json).0.as_bytes())
         .map_err(|error| refuse(ErrorCode::BadRequest, format!("bad JSON body: {error}")))
 }
 

@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt, future::ready, stream};
+use futures::{FutureExt, StreamExt, stream};
 use shardproof_circuit::{Digest, Witness};
 use shardproof_protocol::api::{
     ApiError, ErrorCode, Flaw, JobStatus, NewUpload, SlicedWitness, Submission,
@@ -19,7 +19,7 @@ use super::allowance::CARRIED_BYTES;
 use super::spool::{Kind, Spool, disk_error};
 use super::submission::pushed_out;
 use super::unstated::Unstated;
-use super::upload::{STORES_AT_ONCE, Upload};
+use super::upload::Upload;
 use super::{Incoming, Intake, bad_request, discard, sources, store_error};
 use crate::{leader::Opened, ledger::UploadInfo, records::Statement};
 
@@ -88,12 +88,29 @@ fn witness_in(key: &CutKey, spool: &Spool, witness: u8) -> Result<Witness, ApiEr
     Witness::open_part(spool.path(), start..end).map_err(|error| disk_error(error.into()))
 }
 
-fn shard(upload: &Upload, chunk: u32) -> impl Future<Output = Result<Shard, ApiError>> + use<> {
+pub(super) fn shard(
+    upload: &Upload,
+    chunk: u32,
+) -> impl Future<Output = Result<Shard, ApiError>> + use<> {
     let (shop, shard) = (upload.leader.shop.clone(), upload.key.chunks[chunk as usize].shard);
     async move {
         let bytes = shop.key(shard).await.map_err(store_error)?;
         blocking(move || Shard::from_bytes(&bytes)).await.map_err(store_error)
     }
+}
+
+/// See [`Slicer::first_flaw`](shardproof_slicing::Slicer::first_flaw).
+pub(super) async fn first_flaw(
+    upload: &Upload,
+    wrong: Witness,
+    found: Flaw,
+) -> Result<Flaw, ApiError> {
+    let (key, shard) = (&upload.key, |chunk| shard(upload, chunk));
+    let sources = |chunk| {
+        let (blobs, circuit, key) = (upload.blobs.clone(), upload.circuit, key.clone());
+        async move { sources::of_chunk(&blobs, circuit, &key, chunk).await }
+    };
+    upload.allowance.slicer.first_flaw(key.clone(), wrong, found, shard, sources).await
 }
 
 /// Whether its batch is the one that all its tenant's later ones wait for.
@@ -103,7 +120,7 @@ async fn is_first(upload: &Upload) -> Result<bool, ApiError> {
     Ok(next.await? == upload.batch)
 }
 
-fn outgrown(alone: bool) -> ApiError {
+pub(super) fn outgrown(alone: bool) -> ApiError {
     let what = format!("over {} MiB from chunk to chunk", CARRIED_BYTES >> 20);
     if alone {
         let message =
@@ -288,16 +305,7 @@ impl Intake {
         let witness = match unreduced.or(slicing.flaw.clone().map(|it| (slicing.witness, it))) {
             None => SlicedWitness::Slices(upload.stored()),
             Some((witness, flaw)) => {
-                let sources = |chunk| {
-                    let (blobs, circuit, key) = (upload.blobs.clone(), upload.circuit, key.clone());
-                    async move { sources::of_chunk(&blobs, circuit, &key, chunk).await }
-                };
-                let (wrong, shard) = (witness_in(key, spool, witness)?, |at| shard(upload, at));
-                let flaw = upload
-                    .allowance
-                    .slicer
-                    .first_flaw(key.clone(), wrong, flaw, shard, sources)
-                    .await?;
+                let flaw = first_flaw(upload, witness_in(key, spool, witness)?, flaw).await?;
                 SlicedWitness::Bad { digest: spool.digest(), witness, flaw }
             }
         };
@@ -317,21 +325,9 @@ impl Intake {
             .take_while(|&chunk| has_arrived(end_of(keys[chunk as usize].last_variable)))
             .boxed();
         let shard = |chunk| shard(upload, chunk);
-        let stored = upload
-            .allowance
-            .slicer
-            .slices(upload.key.clone(), vec![slicing.cutting(&upload.key, spool)?], chunks, shard)
-            .boxed()
-            .and_then(|slice| async {
-                Ok((upload.allowance.storing.take(slice.name.bytes).await, slice))
-            })
-            .map_ok(|(memory, slice)| upload.store(slice, memory).map_err(Stop::Other))
-            .try_buffered(STORES_AT_ONCE)
-            .boxed()
-            .try_for_each(|name| {
-                slicing.next = name.chunk + 1;
-                ready(Ok(()))
-            });
+        let cuttings = vec![slicing.cutting(&upload.key, spool)?];
+        let slices = upload.allowance.slicer.slices(upload.key.clone(), cuttings, chunks, shard);
+        let stored = upload.store_all(slices.boxed(), |name| slicing.next = name.chunk + 1);
         match stored.await {
             Ok(()) => {}
             Err(Stop::Flawed { flaw, .. }) => slicing.flaw = Some(flaw),

@@ -56,11 +56,12 @@ impl Ledger {
         }
     }
 
-    /// Those that are open, and those whose witness a job may still need.
+    /// Those that are open, those whose witness a job may still need, and those of calculators.
     pub fn uploads_in_use(&self) -> BTreeSet<Id> {
         let jobs = self.tenants.values().flat_map(|tenant| tenant.jobs.values());
         let witnesses = jobs.filter(|job| job.has_witness()).flat_map(|job| &job.witness);
-        self.uploads.keys().copied().chain(witnesses.map(|witness| witness.upload)).collect()
+        let kept = self.uploads.keys().copied().chain(self.calculator_folders());
+        kept.chain(witnesses.map(|witness| witness.upload)).collect()
     }
 
     /// Those whose job its tenant has skipped.

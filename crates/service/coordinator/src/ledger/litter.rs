@@ -47,6 +47,18 @@ impl Ledger {
         url_life: Time,
     ) -> Result<(), ApiError> {
         let largest = self.witness_bytes(tenant, self.upload(tenant, upload)?.statement);
+        self.count_blob(tenant, upload, bytes, largest, url_life)
+    }
+
+    /// The same for any blob of a folder that may have `largest` bytes in all.
+    pub(super) fn count_blob(
+        &mut self,
+        tenant: &str,
+        upload: Id,
+        bytes: u64,
+        largest: u64,
+        url_life: Time,
+    ) -> Result<(), ApiError> {
         let (most, now) = (QUOTAS * self.quota(), self.now);
         let litter = self.litter.entry(tenant.into()).or_default();
         let own = litter.folders.get(&upload).copied().unwrap_or_default();

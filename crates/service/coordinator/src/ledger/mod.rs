@@ -1,6 +1,7 @@
 //! Tenants, their circuits and their jobs: what is let in, how it ends, and in which order it is
 //! published. It knows a run only by its id, and of workers only whose tickets are revoked.
 
+mod calculators;
 mod circuits;
 mod endings;
 mod housekeeping;

@@ -13,7 +13,7 @@ use shardproof_protocol::{
 
 use super::KeySize;
 use crate::{
-    records::{Cut, JobRecord, TenantRecords},
+    records::{CalculatorRecord, Cut, JobRecord, TenantRecords},
     time::Time,
 };
 
@@ -24,6 +24,9 @@ pub struct Tenant {
     pub unarchived_circuits: BTreeSet<Digest>,
     /// Those whose keys this term has begun to store. They count until they are registered.
     pub unfinished_circuits: BTreeMap<Digest, KeySize>,
+    pub calculators: BTreeMap<Digest, CalculatorRecord>,
+    /// The folder of the calculator that is being stored.
+    pub arriving_calculator: Option<Id>,
     pub jobs: BTreeMap<u64, JobRecord>,
     /// The first batch that is not archived.
     pub floor: u64,
@@ -34,7 +37,8 @@ pub struct Tenant {
 
 impl Tenant {
     pub fn recover(now: Time, records: TenantRecords) -> Self {
-        let TenantRecords { circuits, mut jobs, floor, time_left, unreadable } = records;
+        let TenantRecords { circuits, calculators, mut jobs, floor, time_left, unreadable } =
+            records;
         for job in jobs.values_mut() {
             let Some(run) = job.run() else { continue };
             // Our clock may be hours from the last leader's, so only spans of time carry over.
@@ -45,6 +49,8 @@ impl Tenant {
             circuits,
             unarchived_circuits,
             unfinished_circuits: BTreeMap::new(),
+            calculators,
+            arriving_calculator: None,
             jobs,
             floor,
             next_batch: floor,

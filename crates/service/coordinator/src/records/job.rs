@@ -139,6 +139,8 @@ pub enum Cause {
     Cancelled,
     /// A bug in the service.
     Internal,
+    /// The circuit's calculator made no witness of an input.
+    CalculatorFailed,
 }
 
 impl Cause {
@@ -158,6 +160,7 @@ impl From<&FailureRecord> for Failure {
             Cause::TooManyAttempts => FailureCode::TooManyAttempts,
             Cause::DeadlinePassed => FailureCode::DeadlinePassed,
             Cause::Cancelled => FailureCode::Cancelled,
+            Cause::CalculatorFailed => FailureCode::CalculatorFailed,
             Cause::Internal => FailureCode::Internal,
         };
         Self { code, reason: reason.clone() }

@@ -9,8 +9,8 @@ use shardproof_protocol::{Address, Id};
 use shardproof_store::REBUILT;
 
 use super::{
-    Cut, DoubtRecord, EntryRecord, FeedHead, JobRecord, Journal, Stored, UploadRecord, Verdicts,
-    decode,
+    CalculatorRecord, Cut, DoubtRecord, EntryRecord, FeedHead, JobRecord, Journal, Stored,
+    UploadRecord, Verdicts, decode,
 };
 use crate::time::Time;
 
@@ -19,6 +19,8 @@ use crate::time::Time;
 pub struct TenantRecords {
     /// Those that it has registered.
     pub circuits: BTreeMap<Digest, Cut>,
+    /// By circuit.
+    pub calculators: BTreeMap<Digest, CalculatorRecord>,
     /// By batch, from `floor` on.
     pub jobs: BTreeMap<u64, JobRecord>,
     /// Its first batch that is not archived.
@@ -98,8 +100,9 @@ impl Records {
             let Err(error) = records.add(key, value) else { continue };
             let error = error.context(format!("cannot read the record {key}"));
             records.unreadable += 1;
-            records.may_name_blobs |=
-                ["circuit/", "floor/", "job/", "run/"].iter().any(|kind| key.starts_with(kind));
+            records.may_name_blobs |= ["calculator/", "circuit/", "floor/", "job/", "run/"]
+                .iter()
+                .any(|kind| key.starts_with(kind));
             if !records.set_aside(key, has_receipts) {
                 return Err(error);
             }
@@ -131,6 +134,8 @@ impl Records {
             // Its key keeps its place in the feed, and its worker out.
             ["verdict", ..] => {}
             ["run" | "doubt" | "upload" | "proven" | "time-left", _] => {}
+            // Its tenant is told to register it again.
+            ["calculator", _, _] => {}
             // It keeps its place in the feed, and fails when it is read.
             ["receipt", number] => {
                 let damaged = Stored::Lost(key.into());
@@ -146,6 +151,9 @@ impl Records {
         match key.split('/').collect::<Vec<_>>()[..] {
             ["circuit", tenant, id] => {
                 self.tenant(tenant).circuits.insert(id.parse()?, decode(value)?);
+            }
+            ["calculator", tenant, id] => {
+                self.tenant(tenant).calculators.insert(id.parse()?, decode(value)?);
             }
             ["job", tenant, batch] => {
                 self.tenant(tenant).jobs.insert(batch.parse()?, decode(value)?);

@@ -60,6 +60,21 @@ pub struct UploadStatus {
     pub held: bool,
 }
 
+/// An upload that has been neither submitted nor deleted.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct OpenUpload {
+    /// Names it in other calls.
+    #[schema(value_type = String)]
+    pub id: Id,
+    /// The number that its job would have.
+    pub batch: u64,
+    /// The id of its circuit.
+    #[schema(value_type = String)]
+    pub circuit: Digest,
+    /// Seconds until it is abandoned, unless it is used meanwhile.
+    pub expires_in_s: u64,
+}
+
 /// One chunk's part of one witness.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct SliceName {
@@ -238,6 +253,11 @@ pub enum Flaw {
     /// It cannot be read as a witness of this circuit.
     Malformed {
         /// What is wrong.
+        reason: String,
+    },
+    /// The circuit's calculator made no witness of its input.
+    Uncalculated {
+        /// The calculator's message.
         reason: String,
     },
 }

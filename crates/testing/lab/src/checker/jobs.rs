@@ -169,7 +169,7 @@ fn has_causes(
                 view.record.max_attempts.is_some_and(|most| job.attempts >= most)
             }
             FailureCode::WitnessLost => is_loss(&failure.reason),
-            FailureCode::Internal => false,
+            FailureCode::Internal | FailureCode::CalculatorFailed => false,
         });
         hold!(report, Survival, earned, "{name} failed for no cause on {line}: {:?}", job.failure);
     }

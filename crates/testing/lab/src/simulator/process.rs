@@ -112,6 +112,7 @@ impl Process {
             max_circuit_mib: 1,
             max_public_inputs: 64,
             slicing_threads: std::num::NonZero::<u16>::MIN,
+            calculator_memory_mib: 0,
             spool_expiry: 2,
         };
         let intake = Arc::new(Intake::open(node.clone(), config, world.disk.path().join("spool"))?);

@@ -1,0 +1,199 @@
+//! The threads and memory with which the leader compiles and runs tenants' calculators.
+//!
+//! A calculator may use all its fuel, so no tenant waits for another's threads. The operating
+//! system shares the cores among them, at a priority below that of the leader's own work.
+
+use std::collections::{HashMap, VecDeque};
+use std::num::NonZero;
+use std::sync::{Arc, Mutex};
+
+use bytes::Bytes;
+use shardproof_calculator::{Calculator, Error, Input, Interest};
+use shardproof_circuit::{Digest, Witness};
+use shardproof_protocol::api::{ApiError, ErrorCode};
+use shardproof_slicing::blocking;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
+
+use super::{IntakeConfig, bad_request};
+use crate::panics::contain;
+
+/// Each tenant has so much beside what all share, so a small batch never waits for other tenants.
+const RESERVED_BYTES: u64 = 512 << 20;
+/// The calculators that stay compiled have at most so many bytes of .wasm, which take a few times that.
+const KEPT_BYTES: usize = 384 << 20;
+const KEPT: usize = 256;
+
+pub struct Calculators {
+    threads: usize,
+    /// In MiB. One tenant may take half of it.
+    memory: Arc<Semaphore>,
+    share_mib: u32,
+    shares: Mutex<HashMap<String, Arc<Share>>>,
+    /// The one that was used last is at the back.
+    compiled: Mutex<VecDeque<Compiled>>,
+}
+
+struct Share {
+    threads: Semaphore,
+    memory: Arc<Semaphore>,
+    reserved: Arc<Semaphore>,
+    compiling: Arc<tokio::sync::Mutex<()>>,
+}
+
+struct Compiled {
+    tenant: String,
+    digest: Digest,
+    bytes: usize,
+    calculator: Calculator,
+}
+
+/// Memory for work on so many threads.
+pub struct Room {
+    threads: usize,
+    _memory: [OwnedSemaphorePermit; 2],
+}
+
+impl Calculators {
+    pub fn new(config: &IntakeConfig) -> Arc<Self> {
+        let cores = std::thread::available_parallelism().map_or(1, NonZero::get);
+        Arc::new(Self {
+            threads: cores.min(config.slicing_threads.get().into()),
+            memory: Semaphore::new(config.calculator_memory_mib as usize).into(),
+            share_mib: config.calculator_memory_mib / 2,
+            shares: Mutex::default(),
+            compiled: Mutex::default(),
+        })
+    }
+
+    /// The calculator with this digest. `wasm` is read only if it is not compiled yet.
+    pub async fn compiled(
+        self: &Arc<Self>,
+        tenant: &str,
+        digest: Digest,
+        wasm: impl Future<Output = Result<Bytes, ApiError>>,
+    ) -> Result<Calculator, ApiError> {
+        if let Some(known) = self.known(tenant, digest) {
+            return Ok(known);
+        }
+        let share = self.share(tenant);
+        let turn = share.compiling.clone().lock_owned().await;
+        if let Some(known) = self.known(tenant, digest) {
+            return Ok(known);
+        }
+        let (wasm, threads) = (wasm.await?, self.threads);
+        let (appetite, wasm) = blocking(|| (Calculator::compiling_bytes(&wasm), wasm)).await;
+        let room = self.room(&share, threads, appetite.map_err(refusal)?).await?;
+        let (this, tenant) = (self.clone(), tenant.to_owned());
+        // Compiling cannot be stopped, so its thread holds the room, and keeps the result.
+        let compile = move || {
+            let (room, _turn) = (room, turn);
+            let pool = rayon::ThreadPoolBuilder::new().num_threads(room.threads).build();
+            let pool = pool.map_err(|error| Error::Interrupted(error.to_string()))?;
+            let calculator = pool.install(|| Calculator::compile(&wasm))?;
+            this.keep(Compiled {
+                tenant,
+                digest,
+                bytes: wasm.len(),
+                calculator: calculator.clone(),
+            });
+            Ok(calculator)
+        };
+        humbly(compile).await.flatten().map_err(refusal)
+    }
+
+    /// The witnesses count against the tenant until their [`Room`] is dropped.
+    pub async fn calculate(
+        &self,
+        tenant: &str,
+        calculator: Calculator,
+        inputs: Vec<Input>,
+    ) -> Result<Result<(Vec<Witness>, Room), Error>, ApiError> {
+        let (share, wished) = (self.share(tenant), self.threads.min(inputs.len()));
+        let _threads = share.threads.acquire_many(wished as u32).await;
+        let appetite = |threads| calculator.calculating_bytes(inputs.len(), threads);
+        let (room, interest) = (self.room(&share, wished, appetite).await?, Interest::default());
+        let wanted = interest.wanted();
+        let work = move || Ok((calculator.calculate(&inputs, room.threads, &wanted, || ())?, room));
+        Ok(humbly(work).await.flatten())
+    }
+
+    /// For as many of the `wished` threads as fit, where `bytes` is what so many of them take.
+    async fn room(
+        &self,
+        share: &Share,
+        wished: usize,
+        bytes: impl Fn(usize) -> u64,
+    ) -> Result<Room, ApiError> {
+        let (mib, most) = (|threads| bytes(threads).div_ceil(1 << 20), self.share_mib);
+        let threads = (1..=wished).rfind(|&it| mib(it) <= most.into()).ok_or_else(|| {
+            let message = format!(
+                "the calculator would take {} MiB of the coordinator, and a tenant may have {most}, \
+                 half of --calculator-memory-mib: calculate the witnesses on your own machine",
+                mib(1)
+            );
+            ApiError::new(ErrorCode::TooLarge, message)
+        })?;
+        let own = share.memory.clone().acquire_many_owned(mib(threads) as u32).await;
+        let is_small = bytes(1) <= RESERVED_BYTES;
+        let (threads, taken) = tokio::select! {
+            biased;
+            shared = self.memory.clone().acquire_many_owned(mib(threads) as u32) => (threads, shared),
+            reserved = share.reserved.clone().acquire_owned(), if is_small => (1, reserved),
+        };
+        Ok(Room { threads, _memory: [own, taken].map(|it| it.expect("it is never closed")) })
+    }
+
+    fn share(&self, tenant: &str) -> Arc<Share> {
+        let new = || {
+            let [memory, reserved] =
+                [self.share_mib as usize, 1].map(|it| Semaphore::new(it).into());
+            let threads = Semaphore::new(self.threads);
+            Arc::new(Share { threads, memory, reserved, compiling: Arc::default() })
+        };
+        self.shares
+            .lock()
+            .expect("no holder panics")
+            .entry(tenant.into())
+            .or_insert_with(new)
+            .clone()
+    }
+
+    fn known(&self, tenant: &str, digest: Digest) -> Option<Calculator> {
+        let mut all = self.compiled.lock().expect("no holder panics");
+        let at = all.iter().position(|it| it.digest == digest && it.tenant == tenant)?;
+        let used = all.remove(at)?;
+        all.push_back(used);
+        all.back().map(|it| it.calculator.clone())
+    }
+
+    fn keep(&self, new: Compiled) {
+        let mut all = self.compiled.lock().expect("no holder panics");
+        all.push_back(new);
+        while all.len() > KEPT || all.iter().map(|it| it.bytes).sum::<usize>() > KEPT_BYTES {
+            all.pop_front();
+        }
+    }
+}
+
+/// Runs `work` on a thread of low priority, which the threads that it starts inherit.
+async fn humbly<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> Result<T, Error> {
+    let (result, done) = oneshot::channel();
+    let started = std::thread::Builder::new().name("calculator".into()).spawn(|| {
+        // Elsewhere it would apply to the whole process.
+        #[cfg(target_os = "linux")]
+        let _ = rustix::process::nice(5);
+        drop(result.send(contain(work)));
+    });
+    let interrupted = |why: &dyn std::fmt::Display| Error::Interrupted(why.to_string());
+    started.map_err(|error| interrupted(&error))?;
+    done.await.map_err(|error| interrupted(&error))?.map_err(|panic| interrupted(&panic))
+}
+
+pub(super) fn refusal(error: Error) -> ApiError {
+    match error {
+        Error::Unusable(_) | Error::Failed { .. } => bad_request(error),
+        Error::Interrupted(_) => {
+            ApiError::new(ErrorCode::Unavailable, error.to_string()).retry_after(1000)
+        }
+    }
+}
