@@ -15,7 +15,7 @@ A `submit` that is refused because the batch is final ends its upload, so a clie
 
 **Cost.** Such uploads count against the quota for up to `--upload-expiry`.
 
-**Still open.** A tenant that leaves 1,536 uploads with slices is refused even its first unpublished batch, until it submits some or they expire. So are its slices, once such uploads hold twice its quota. No fix exists.
+**Still open.** A tenant that leaves 1,536 uploads with slices is refused even its first unpublished batch, until it submits or deletes some, or they expire. So are its slices, once such uploads hold twice its quota. No fix exists.
 Each upload is a record, so one of three things must give: that a slice which was answered for stays, that the first batch is always let in, or that no tenant can fill the stores.
 They cannot all hold. Let a tenant open upload after upload for its first batch, and send each one slice of fresh random bytes, all within `--upload-expiry`. If each is let in and answered for, the service must be able to give back all those bytes, and no encoding makes that finite.
 Handing back an open upload does not escape this, since its slots are taken and the new slice is then refused ([it was tried](bug-upload-handed-back.md)). 5b42e6e kept the second by giving up the first.

@@ -87,8 +87,23 @@ pub enum Command {
 }
 
 impl Command {
+    /// What it is doing, if it can take minutes and has an end.
+    fn long_work(&self) -> Option<&'static str> {
+        Some(match self {
+            Self::Setup(_) | Self::Ceremony(_) => "working on the setup",
+            Self::Generate(_) => "generating",
+            Self::Convert(_) | Self::Inspect(_) | Self::Keygen(_) => "reading the circuit",
+            Self::Prove(_) => "proving",
+            Self::Register(_) => "registering",
+            Self::Submit(_) => "at work on the batch",
+            Self::Backup(_) | Self::Restore(_) => "copying",
+            _ => return None,
+        })
+    }
+
     /// Runs the command to its end.
     pub fn run(self, output: Output) -> Result<Outcome> {
+        self.long_work().into_iter().for_each(crate::progress::keep_reporting);
         match self {
             Self::Setup(args) => setup::run(args, output),
             Self::Generate(args) => generate::run(args, output),
