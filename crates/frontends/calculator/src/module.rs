@@ -121,5 +121,5 @@ fn functions(wasm: &[u8]) -> Result<Vec<(u64, u64)>, BinaryReaderError> {
 }
 
 fn unusable(why: impl std::fmt::Display) -> Error {
-    Error::Unusable(format!("not a calculator as `circom --wasm` writes them since 2.0.4: {why:#}"))
+    Error::Unusable(format!("not a calculator as `circom --wasm` writes them since 2.0.5: {why:#}"))
 }

@@ -3,7 +3,7 @@
 //! Each read is from a private copy of a small block, which is first compared with its fingerprint.
 //! The writer is the file's owner and no adversary, so 32 bits are enough.
 
-use std::hash::{DefaultHasher, Hasher};
+use std::hash::BuildHasher;
 use std::hint::black_box;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
@@ -13,7 +13,7 @@ use bytes::Bytes;
 const BLOCK_BYTES: usize = 128;
 
 /// What a file must hold. They take a 32nd of its length.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Fingerprints(Vec<u32>);
 
 impl Fingerprints {
@@ -30,9 +30,7 @@ impl Fingerprints {
 }
 
 fn fingerprint(block: &[u8]) -> u32 {
-    let mut hasher = DefaultHasher::new();
-    hasher.write(block);
-    hasher.finish() as u32
+    foldhash::quality::FixedState::default().hash_one(block) as u32
 }
 
 pub(crate) struct Pinned {

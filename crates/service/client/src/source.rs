@@ -4,7 +4,6 @@
 //! compared when it is read again. If all agree, the file held just that between the two passes.
 
 use std::fs::{File, Metadata};
-use std::future::ready;
 use std::io;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
@@ -22,6 +21,9 @@ use crate::Error;
 const PIECE_BYTES: u64 = 1 << 20;
 const HASHES_AT_ONCE: usize = 8;
 
+/// What is done with one piece of a file, given its number.
+type Work<T> = fn(&Source, u64) -> Result<T, Error>;
+
 #[derive(Clone)]
 pub(crate) struct Source {
     pub path: PathBuf,
@@ -29,26 +31,45 @@ pub(crate) struct Source {
     was: Metadata,
     /// That of each piece.
     digests: Arc<[Digest]>,
+    /// For whoever reads a witness through a mapping.
+    pub fingerprints: Arc<Fingerprints>,
     /// Set once a piece has differed. The request that it breaks reports only a broken connection.
     is_spoiled: Arc<AtomicBool>,
 }
 
 impl Source {
     pub async fn open_all(paths: &[impl AsRef<Path> + Sync]) -> Result<Vec<Self>, Error> {
+        Self::hash_all(paths, |it, piece| Ok((Digest::of(&it.read(piece)?), <_>::default()))).await
+    }
+
+    /// The same for files that may also be read through a mapping.
+    pub async fn open_witnesses(paths: &[impl AsRef<Path> + Sync]) -> Result<Vec<Self>, Error> {
+        let hash =
+            |it: &Self, piece| it.read(piece).map(|it| (Digest::of(&it), Fingerprints::of(&it)));
+        Self::hash_all(paths, hash).await
+    }
+
+    async fn hash_all(
+        paths: &[impl AsRef<Path> + Sync],
+        hash: Work<(Digest, Fingerprints)>,
+    ) -> Result<Vec<Self>, Error> {
         let mut all: Vec<_> =
             paths.iter().map(|path| Self::open(path.as_ref())).collect::<Result<_, _>>()?;
         for source in &mut all {
-            let digests = source.map(source.bytes(), |it, piece| Ok(Digest::of(&it.read(piece)?)));
-            source.digests = digests.try_collect::<Vec<_>>().await?.into();
+            let (digests, pieces): (Vec<_>, Vec<_>) =
+                source.map(source.bytes(), hash).try_collect().await?;
+            let fingerprints = pieces.into_iter().fold(Fingerprints::default(), Fingerprints::then);
+            (source.digests, source.fingerprints) = (digests.into(), fingerprints.into());
         }
         Ok(all)
     }
 
     fn open(path: &Path) -> Result<Self, Error> {
         let open = || {
-            let (file, (digests, is_spoiled)) = (File::open(path)?, Default::default());
+            let (file, (digests, fingerprints, is_spoiled)) =
+                (File::open(path)?, Default::default());
             let (path, was) = (path.into(), file.metadata()?);
-            io::Result::Ok(Self { path, was, file: file.into(), digests, is_spoiled })
+            io::Result::Ok(Self { path, was, file: file.into(), digests, fingerprints, is_spoiled })
         };
         open().map_err(|error| Error::file(path, error))
     }
@@ -72,11 +93,7 @@ impl Source {
     }
 
     /// Does `work` for each of the pieces that hold its first `bytes`.
-    fn map<T: Send + 'static>(
-        &self,
-        bytes: u64,
-        work: fn(&Self, u64) -> Result<T, Error>,
-    ) -> BoxStream<'_, Result<T, Error>> {
+    fn map<T: Send + 'static>(&self, bytes: u64, work: Work<T>) -> BoxStream<'_, Result<T, Error>> {
         let start = move |piece| {
             let source = self.clone();
             blocking(move || work(&source, piece))
@@ -88,13 +105,6 @@ impl Source {
     /// At least its first `bytes`, if it has so many.
     pub async fn start(&self, bytes: u64) -> Result<Bytes, Error> {
         Ok(self.map(bytes, Self::compared).try_collect::<Vec<_>>().await?.concat().into())
-    }
-
-    /// For whoever reads it through a mapping.
-    pub async fn fingerprints(&self) -> Result<Fingerprints, Error> {
-        let of_piece = |source: &Self, piece| Ok(Fingerprints::of(&source.compared(piece)?));
-        let join = |all: Fingerprints, next| ready(Ok(all.then(next)));
-        self.map(self.bytes(), of_piece).try_fold(Fingerprints::default(), join).await
     }
 
     pub fn bytes(&self) -> u64 {
