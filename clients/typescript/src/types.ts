@@ -26,6 +26,16 @@ export interface components {
          * @description Bytes in a format of their own, for the OpenAPI document.
          */
         Binary: string;
+        /** @description The .wasm file of `circom --wasm`, with which a circuit's witnesses are calculated from inputs. */
+        CalculatorInfo: {
+            /**
+             * Format: int64
+             * @description Its length.
+             */
+            bytes: number;
+            /** @description The BLAKE3 hash of the file. */
+            digest: string;
+        };
         /** @description A registered circuit. */
         CircuitInfo: {
             /** @description A known public ceremony, if the service has compared the keys with a checked file of it. */
@@ -95,7 +105,7 @@ export interface components {
          * @description Why a job failed.
          * @enum {string}
          */
-        FailureCode: "unsatisfied_witness" | "malformed_witness" | "inconsistent_witness" | "witness_lost" | "too_many_attempts" | "deadline_passed" | "cancelled" | "internal";
+        FailureCode: "unsatisfied_witness" | "malformed_witness" | "inconsistent_witness" | "witness_lost" | "too_many_attempts" | "deadline_passed" | "cancelled" | "internal" | "calculator_failed";
         /** @description What slicing found wrong with a witness. */
         Flaw: {
             /** @description The lowest row where a gate fails, or else a lookup. For an R1CS, the row of its first constraint that fails. */
@@ -117,6 +127,12 @@ export interface components {
             /** @description It cannot be read as a witness of this circuit. */
             malformed: {
                 /** @description What is wrong. */
+                reason: string;
+            };
+        } | {
+            /** @description The circuit's calculator made no witness of its input. */
+            uncalculated: {
+                /** @description The calculator's message. */
                 reason: string;
             };
         };
@@ -254,6 +270,23 @@ export interface components {
             number: number;
             /** @description With the service's signature. */
             receipt: components["schemas"]["SignedReceipt"];
+        };
+        /** @description An upload that has been neither submitted nor deleted. */
+        OpenUpload: {
+            /**
+             * Format: int64
+             * @description The number that its job would have.
+             */
+            batch: number;
+            /** @description The id of its circuit. */
+            circuit: string;
+            /**
+             * Format: int64
+             * @description Seconds until it is abandoned, unless it is used meanwhile.
+             */
+            expires_in_s: number;
+            /** @description Names it in other calls. */
+            id: string;
         };
         /** @description Counts for metrics. Those that only grow start from zero with each term of leadership. */
         Overview: {
@@ -726,6 +759,7 @@ export interface components {
 }
 export type ApiError = components['schemas']['ApiError'];
 export type Binary = components['schemas']['Binary'];
+export type CalculatorInfo = components['schemas']['CalculatorInfo'];
 export type CircuitInfo = components['schemas']['CircuitInfo'];
 export type Credit = components['schemas']['Credit'];
 export type ErrorCode = components['schemas']['ErrorCode'];
@@ -739,6 +773,7 @@ export type JobStatus = components['schemas']['JobStatus'];
 export type Latency = components['schemas']['Latency'];
 export type NewUpload = components['schemas']['NewUpload'];
 export type NumberedReceipt = components['schemas']['NumberedReceipt'];
+export type OpenUpload = components['schemas']['OpenUpload'];
 export type Overview = components['schemas']['Overview'];
 export type Pack = components['schemas']['Pack'];
 export type ProofPage = components['schemas']['ProofPage'];

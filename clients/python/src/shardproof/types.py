@@ -12,6 +12,21 @@ Bytes in a format of their own, for the OpenAPI document.
 """
 
 
+class CalculatorInfo(TypedDict):
+    """
+    The .wasm file of `circom --wasm`, with which a circuit's witnesses are calculated from inputs.
+    """
+
+    bytes: int
+    """
+    Its length.
+    """
+    digest: str
+    """
+    The BLAKE3 hash of the file.
+    """
+
+
 class CircuitInfo(TypedDict):
     """
     A registered circuit.
@@ -80,7 +95,7 @@ Stable codes. [`ErrorCode::is_transient`] separates "try again" from bad input.
 """
 
 
-FailureCode: TypeAlias = Literal["unsatisfied_witness", "malformed_witness", "inconsistent_witness", "witness_lost", "too_many_attempts", "deadline_passed", "cancelled", "internal"]
+FailureCode: TypeAlias = Literal["unsatisfied_witness", "malformed_witness", "inconsistent_witness", "witness_lost", "too_many_attempts", "deadline_passed", "cancelled", "internal", "calculator_failed"]
 """
 Why a job failed.
 """
@@ -138,7 +153,29 @@ class Flaw2(TypedDict):
     """
 
 
-Flaw: TypeAlias = Flaw1 | Flaw2
+class Uncalculated(TypedDict):
+    """
+    The circuit's calculator made no witness of its input.
+    """
+
+    reason: str
+    """
+    The calculator's message.
+    """
+
+
+class Flaw3(TypedDict):
+    """
+    The circuit's calculator made no witness of its input.
+    """
+
+    uncalculated: Uncalculated
+    """
+    The circuit's calculator made no witness of its input.
+    """
+
+
+Flaw: TypeAlias = Flaw1 | Flaw2 | Flaw3
 """
 What slicing found wrong with a witness.
 """
@@ -204,6 +241,29 @@ class NewUpload(TypedDict, closed=True):
     witnesses: NotRequired[int]
     """
     How many witnesses the batch has. One by default.
+    """
+
+
+class OpenUpload(TypedDict):
+    """
+    An upload that has been neither submitted nor deleted.
+    """
+
+    batch: int
+    """
+    The number that its job would have.
+    """
+    circuit: str
+    """
+    The id of its circuit.
+    """
+    expires_in_s: int
+    """
+    Seconds until it is abandoned, unless it is used meanwhile.
+    """
+    id: str
+    """
+    Names it in other calls.
     """
 
 

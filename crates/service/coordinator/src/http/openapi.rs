@@ -38,7 +38,9 @@ pub fn finish(routes: OpenApiRouter<Api>, holders: Arc<Holders>) -> Router<Api> 
         .content("application/json", Content::new(Some(Ref::from_schema_name("ApiError"))))
         .build();
     for path in document.paths.paths.values_mut() {
-        for operation in [&mut path.get, &mut path.put, &mut path.post].into_iter().flatten() {
+        for operation in
+            [&mut path.get, &mut path.put, &mut path.post, &mut path.delete].into_iter().flatten()
+        {
             operation.responses.responses.insert("default".into(), refusal.clone().into());
         }
     }
