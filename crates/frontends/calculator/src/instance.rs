@@ -85,12 +85,14 @@ impl Instance {
         let limits = limits.tables(1).table_elements(MAX_TABLE_ELEMENTS).build();
         let mut store = Store::new(&ENGINE, Host { limits, memory_bytes, message: Vec::new() });
         store.limiter(|host| &mut host.limits);
-        store.set_fuel(fuel)?;
+        // It has no start function, so this only copies its data.
+        store.set_fuel(u64::MAX)?;
         store.epoch_deadline_callback(move |_| match wanted.is_still() {
             true => Ok(UpdateDeadline::Continue(1)),
             false => Ok(UpdateDeadline::Interrupt),
         });
         let exports = calculator.module.instantiate(&mut store)?;
+        store.set_fuel(fuel)?;
         let memory = exports.get_memory(&mut store, "memory");
         Ok(Self {
             memory: memory.ok_or_else(|| format_err!("it exports no memory"))?,

@@ -3,8 +3,8 @@
 use std::sync::LazyLock;
 
 use shardproof_circuit::Witness;
-use wasmtime::wasmparser::{BinaryReaderError, Parser, Payload, WasmFeatures};
-use wasmtime::{Config, Engine, InstancePre, Module};
+use wasmtime::wasmparser::{Parser, Payload, WasmFeatures};
+use wasmtime::{Config, Engine, InstancePre, Module, ensure};
 
 use crate::instance::{Host, Instance, linker};
 use crate::{Error, Interest};
@@ -18,8 +18,8 @@ const GROWTH_BYTES: u64 = 128 << 20;
 /// A unit of fuel is about one instruction. journal/calculators.md says what real circuits use.
 const BASE_FUEL: u64 = 1 << 35;
 const FUEL_A_VALUE: u64 = 1 << 21;
-/// Enough to say its prime and its size.
-const FUEL_TO_DESCRIBE: u64 = 1 << 30;
+/// Enough to say its prime and its size, and too little to touch much of its memory.
+const FUEL_TO_DESCRIBE: u64 = 1000;
 /// The compiler's memory for each byte of all the code, and of a function that it has in hand.
 const COMPILED_GROWTH: u64 = 64;
 const COMPILING_GROWTH: u64 = 512;
@@ -57,14 +57,11 @@ impl Calculator {
             return Err(unusable("it is not WebAssembly"));
         }
         let mut functions = functions(wasm).map_err(unusable)?;
-        if functions.iter().any(|&(_, locals)| locals > MAX_LOCALS) {
-            return Err(unusable(format_args!("a function has over {MAX_LOCALS} variables")));
-        }
         functions.sort_unstable();
-        let code: u64 = functions.iter().map(|(bytes, _)| bytes).sum();
+        let code: u64 = functions.iter().sum();
         let compiled = 3 * wasm.len() as u64 + COMPILED_GROWTH * code;
         Ok(move |threads| {
-            let longest = functions.iter().rev().take(threads).map(|(bytes, _)| bytes);
+            let longest = functions.iter().rev().take(threads);
             compiled + COMPILING_GROWTH * longest.sum::<u64>()
         })
     }
@@ -107,14 +104,18 @@ impl Calculator {
     }
 }
 
-/// The length of each, and its number of variables.
-fn functions(wasm: &[u8]) -> Result<Vec<(u64, u64)>, BinaryReaderError> {
+/// The length of each.
+fn functions(wasm: &[u8]) -> wasmtime::Result<Vec<u64>> {
     let mut all = Vec::new();
     for payload in Parser::new(0).parse_all(wasm) {
-        if let Payload::CodeSectionEntry(body) = payload? {
+        let payload = payload?;
+        ensure!(!matches!(payload, Payload::StartSection { .. }), "it has a start function");
+        if let Payload::CodeSectionEntry(body) = payload {
             let groups = body.get_locals_reader()?.into_iter();
             let locals = groups.map(|group| group.map(|(count, _)| u64::from(count)));
-            all.push((body.as_bytes().len() as u64, locals.sum::<Result<_, _>>()?));
+            let locals = locals.sum::<Result<u64, _>>()?;
+            ensure!(locals <= MAX_LOCALS, "a function has over {MAX_LOCALS} variables");
+            all.push(body.as_bytes().len() as u64);
         }
     }
     Ok(all)

@@ -66,6 +66,7 @@ fn what_is_no_calculator_or_no_input_is_refused() {
         (wat::parse_str(reads_files).unwrap(), "fd_read"),
         (wat::parse_str(many_locals).unwrap(), "variables"),
         (wat::parse_str("(module)").unwrap(), "no memory"),
+        (wat::parse_str("(module (func) (start 0))").unwrap(), "start function"),
         (other_prime, "--prime bn128"),
     ] {
         let Err(Error::Unusable(why)) = Calculator::compile(&wasm) else { panic!("{expected}") };

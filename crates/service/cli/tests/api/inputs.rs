@@ -112,6 +112,7 @@ async fn what_is_no_calculator_or_no_batch_of_inputs_changes_nothing() {
         ("alice", send(circuit), b"{\"in\": [1,]}".into(), 400, "not JSON"),
         ("alice", send(circuit), b"[]".into(), 400, "not 0"),
         ("alice", send(circuit), text(json!(vec![json!({}); 5000])), 400, "not 5000"),
+        ("alice", send(circuit).replace("/0/", "/5000/"), text(input(0)), 429, "too far ahead"),
         ("alice", send(circuit), text(input(0)), 413, "--calculator-memory-mib"),
     ] {
         let reply = service.call(who, &request, body).await;

@@ -94,6 +94,7 @@ impl Intake {
         record: CalculatorRecord,
         inputs: Vec<Input>,
     ) -> Result<JobStatus, ApiError> {
+        leader.may_calculate(tenant, batch).await?;
         let (count, file) = (inputs.len() as u8, leader.calculator_file(record));
         let calculator = self.calculators.compiled(tenant, record.digest, file).await?;
         let (witnesses, room) = match self.calculators.calculate(tenant, calculator, inputs).await?

@@ -16,7 +16,12 @@ impl Leader {
         self.show(record.clone()..=record).await.and(found)
     }
 
-    /// Its .wasm file. One copy is mended from the other.
+    /// See [`Ledger::may_calculate`].
+    pub async fn may_calculate(&self, tenant: &str, batch: u64) -> Result<()> {
+        self.read(tenant, move |l, t| l.may_calculate(t, batch)).await
+    }
+
+    /// A calculator's .wasm file. One copy is mended from the other.
     pub async fn calculator_file(&self, record: CalculatorRecord) -> Result<Bytes> {
         let read = self.shop.blobs.get_either(&record.blobs()[0], record.digest).await;
         read.map_err(|error| match error.is_loss() {

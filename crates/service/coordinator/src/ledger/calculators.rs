@@ -20,6 +20,12 @@ impl Ledger {
         })
     }
 
+    /// Refuses a new batch that no upload would be opened for, before its witnesses are calculated.
+    pub fn may_calculate(&self, tenant: &str, batch: u64) -> Result<(), ApiError> {
+        self.check_window(tenant, batch)?;
+        self.job(tenant, batch).map(drop).or_else(|_| self.check_queue(tenant, batch))
+    }
+
     /// Names the folder for a calculator that is about to be stored. A tenant has one at a time.
     pub fn begin_calculator(&mut self, tenant: &str, bytes: u64) -> Result<Id, ApiError> {
         self.check_storage(tenant, "this calculator", 2 * bytes, ErrorCode::Forbidden)?;
