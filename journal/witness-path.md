@@ -123,3 +123,8 @@ a resend on the rare failover, for a way that is not the default.
 - On a real 20 MB tmpfs, 13 batches were acknowledged and 9 refused, and after a kill and more room
   exactly those 13 were published. But the refused uploads' spool files kept the disk full, and the
   metadata store with it. A spool whose write fails is now deleted at once.
+
+## Reading a witness once
+
+The client read a witness three times: to hash each piece, to take the fingerprints of its blocks, and to slice it. In a profile of 64 witnesses of `payments`, deriving and field arithmetic took about 55% of the CPU,
+SipHash 5%, BLAKE3 4%, and copying from the page cache 6%. The fingerprints are now taken in the first pass, with foldhash. Each value that is used is still compared with that pass, so a file that changes is noticed.
