@@ -3,7 +3,17 @@
 ## The problem
 
 Tried as a rollup would use it, the longest wait was outside the service. circom's WebAssembly took 22 to 29 s under Node for one batch of Hermez's circuit, and the Python and TypeScript clients
-then uploaded the whole witness, which is 650 MB for 2^25 gates. So a circuit can now be registered with its calculator, and a batch can be its JSON inputs. [docs/inputs.md](../docs/inputs.md) has the present figures.
+then uploaded the whole witness, which is 650 MB for 2^25 gates. So a circuit can now be registered with its calculator, and a batch can be its JSON inputs.
+
+## What it gains
+
+This is the tenant's CPU time in seconds, for a batch of 16 witnesses of `payments`, which is 6.6 million gates. `scripts/time-inputs` ran 80150ee and this version in turn, with four workers, and with Node and Python not pinned to cores.
+The machine had four times more runnable threads than cores, so wall times meant little, and we have none from a quiet one. One run met our limit of 90 s before its last step.
+
+| | 80150ee | now |
+|---|---|---|
+| Python, from inputs to a proof | 36.5, 35.1 and 27.4, nearly all in `generate_witness.js` | 0.46 and 0.32. The leader calculates instead. |
+| The command, from inputs to the acknowledgement | 37.3, 35.7 and 28.0, likewise | 14.6, 11.5 and 8.5 |
 
 ## The engine
 

@@ -128,3 +128,5 @@ a resend on the rare failover, for a way that is not the default.
 
 The client read a witness three times: to hash each piece, to take the fingerprints of its blocks, and to slice it. In a profile of 64 witnesses of `payments`, deriving and field arithmetic took about 55% of the CPU,
 SipHash 5%, BLAKE3 4%, and copying from the page cache 6%. The fingerprints are now taken in the first pass, with foldhash. Each value that is used is still compared with that pass, so a file that changes is noticed.
+For 16 such witnesses, `submit` took 1.85, 1.62 and 1.38 core-seconds at 80150ee, and 1.62, 1.63 and 0.93 after this, in turn on an overloaded machine. The later version also compares each value with the modulus.
+The gain is within the noise. Most of what is left is in deriving values.
