@@ -8,8 +8,8 @@ use shardproof_kernels::{checkpoint, map_file};
 use shardproof_relation::Relation;
 
 use crate::{
-    BlockFile, BlockWriter, CircuitWriter, Digest, Format, Gate, KeptConstraints, Result, Rows,
-    Width,
+    BlockFile, BlockWriter, CircuitWriter, Digest, Error, Format, Gate, KeptConstraints, Result,
+    Rows, Width,
     circom::{Conversion, R1CS_MAGIC, R1csChoice, R1csLayout, conversion_bytes},
     error::{ensure, malformed},
     row_block::{BLOCK_ROWS, RowBlock},
@@ -281,6 +281,8 @@ fn is_r1cs(file: &File) -> Result<bool> {
     let mut magic = Vec::new();
     file.take(FORMAT.magic.len() as u64).read_to_end(&mut magic)?;
     let is_r1cs = magic.starts_with(R1CS_MAGIC.as_bytes());
-    ensure!(is_r1cs || magic == FORMAT.magic, "neither a .r1cs file nor a Shardproof circuit");
+    if !is_r1cs && magic != FORMAT.magic {
+        return Err(Error::wrong_kind("neither a .r1cs file nor a Shardproof circuit", &magic));
+    }
     Ok(is_r1cs)
 }
