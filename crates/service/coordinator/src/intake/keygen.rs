@@ -30,8 +30,6 @@ const SIDE_MIB: u32 = 2048;
 const SIDE_TIME: Duration = Duration::from_secs(10);
 /// A step keeps its turn for so many times as long as it took to come to new work.
 const USEFUL_SHARE: u32 = 2;
-/// On a core that running jobs want too, key generation gets about a tenth of the time.
-const NICENESS: i32 = 10;
 
 /// Ends when the token that asked for the work is revoked.
 pub type Revoked = Shared<BoxFuture<'static, ()>>;
@@ -170,13 +168,7 @@ async fn until<T: Send + 'static>(
 ) -> Result<Option<T>, ApiError> {
     let brake = Brake::default();
     let pool = brake.pool(threads).map_err(store_error)?;
-    let mut done = pin!(blocking(move || {
-        // Only on Linux does each thread have a priority of its own.
-        if cfg!(target_os = "linux") {
-            pool.broadcast(|_| rustix::process::nice(NICENESS));
-        }
-        unless_stopped(|| pool.install(work))
-    }));
+    let mut done = pin!(blocking(move || unless_stopped(|| pool.install(work))));
     tokio::select! {
         biased;
         () = stop => brake.pull(),
