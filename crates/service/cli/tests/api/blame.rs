@@ -68,7 +68,8 @@ async fn a_liar_that_leaves_at_its_leaders_crash_is_named_if_its_lie_changed_a_c
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_lie_that_is_lost_with_its_leader_has_changed_no_challenge() {
-    assert_eq!(crash_after_a_false_table(false).await, (1, 0));
+    // Its signature was committed beside the write that never landed, and convicts all the same.
+    assert_eq!(crash_after_a_false_table(false).await, (1, 1));
 }
 
 /// The only worker lies in a barrier whose replies go to the bucket. Once they are on their way, or

@@ -62,7 +62,7 @@ impl Proving {
         self.journals.contains_key(&run)
     }
 
-    /// To be called as the record is committed.
+    /// To be called once the record's body is stored, and no sooner than the record is committed.
     pub(super) fn accept(&mut self, acceptance: Option<Acceptance>) {
         let now = self.now;
         while self.acceptances.pop_front_if(|(at, _)| *at + KEPT_FOR < now).is_some() {}

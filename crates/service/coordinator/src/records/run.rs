@@ -81,7 +81,7 @@ impl RunRecord {
     }
 }
 
-/// One [`Record`] of a run's journal. It is committed only once its body is stored.
+/// One [`Record`] of a run's journal. No challenge follows it until its body is stored too.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct EntryRecord {
     /// What fixes the next challenge.

@@ -91,8 +91,20 @@ impl Stored {
         };
         match copy_of(key) {
             Some(_) => blobs.get_either(key, digest).await,
-            None => blobs.get(key, digest).await,
+            None => get_body(blobs, key, digest).await,
         }
+    }
+}
+
+/// A leader may die between a journal's entry and its body. So the body's absence is believed at
+/// once if the listing agrees, and the next leader does not spend seconds on looking for it.
+async fn get_body(blobs: &Blobs, key: &str, digest: Digest) -> Result<Bytes, Error> {
+    let folder = key.rsplit_once('/').map_or(key, |(folder, _)| folder);
+    match blobs.hasty().get(key, digest).await {
+        Err(Error::NotFound(_)) if blobs.list(folder).await?.iter().any(|it| it == key) => {
+            blobs.get(key, digest).await
+        }
+        read => read,
     }
 }
 

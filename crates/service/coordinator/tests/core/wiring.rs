@@ -81,31 +81,59 @@ fn journal_entries(service: &Service) -> usize {
 }
 
 #[tokio::test]
-async fn no_record_is_committed_and_no_challenge_leaves_before_the_replies_are_stored() {
+async fn no_answer_is_accepted_and_no_challenge_leaves_before_the_replies_are_stored() {
     let mut service = Service::start(4).await;
     service.holds = |task| matches!(task.work, Work::Put(..));
     service.run(SECOND, truth).await;
     assert!(service.asked.last().unwrap().1 == "table" && !service.tasks.is_empty());
-    assert_eq!(service.asked.len(), (journal_entries(&service) + 1) * CHUNKS as usize);
+    // The table's record is committed already, with the signatures.
+    assert_eq!(service.asked.len(), journal_entries(&service) * CHUNKS as usize);
     let accepted = service.core.proving(|it| it.take_acceptances());
-    assert_eq!(accepted.len(), journal_entries(&service));
+    assert_eq!(accepted.len(), journal_entries(&service) - 1);
     service.holds = |_| false;
     service.run(SECOND, truth).await;
     assert!(service.is_proved());
+    let later = service.core.proving(|it| it.take_acceptances());
+    assert_eq!((accepted.len() + later.len()) * CHUNKS as usize, service.asked.len());
 }
 
 #[tokio::test]
-async fn a_run_that_ends_while_its_replies_are_being_stored_records_and_accepts_none_of_them() {
+async fn a_record_whose_replies_were_never_stored_convicts_its_liar_before_the_next_challenge() {
     let mut service = Service::start(4).await;
+    service.holds = |task| matches!(task.work, Work::Put(..));
+    let lies = |worker, request: &Request| match (worker, request.query.name()) {
+        (0, "table") => vec![(request.place.chunk + 1) % CHUNKS],
+        _ => truth(worker, request),
+    };
+    service.run(SECOND, lies).await;
+
+    service.core = service.store.elect(service.now, &service.cut).unwrap();
+    service.holds = |_| false;
+    (service.tasks, service.asked, service.sessions) = ([].into(), Vec::new(), [].into());
+    (1..4).for_each(|worker| service.join(worker));
+    while service.asked.iter().all(|(_, step, _)| *step == "table") {
+        service.run(10 * MILLISECOND, truth).await;
+    }
+    assert!(service.store.0.contains_key(&key::verdict(0, address(0))));
+    service.run(SECOND, truth).await;
+    assert!(service.is_proved() && service.faulty() == 1);
+}
+
+#[tokio::test]
+async fn a_run_that_ends_while_its_replies_are_being_stored_accepts_none_and_has_no_receipt_yet() {
+    let mut service = Service::start(4).await;
+    service.holds = |task| matches!(task.work, Work::Put(..));
+    service.run(SECOND, truth).await;
+    service.core.proving(|it| it.take_acceptances());
+    service.core.ledger(|l| l.cancel("tenant", 0)).unwrap();
     service.holds = |task| matches!(task.work, Work::Put(..) | Work::Audit(_));
     service.run(SECOND, truth).await;
-    let before = service.core.proving(|it| it.take_acceptances()).len();
-    service.core.ledger(|l| l.cancel("tenant", 0)).unwrap();
-    service.holds = |task| matches!(task.work, Work::Audit(_));
+    // An audit that began now would take the replies for lost, and sample other answers.
+    assert!(service.tasks.iter().all(|task| matches!(task.work, Work::Put(..))));
+    assert!(service.core.proving(|it| !it.has_acceptances() && it.feed_head().count == 0));
+    service.holds = |_| false;
     service.run(SECOND, truth).await;
-    assert!(
-        journal_entries(&service) == before && !service.core.proving(|it| it.has_acceptances())
-    );
+    assert_eq!(service.core.proving(|it| it.feed_head().count), 1);
 }
 
 #[tokio::test]
