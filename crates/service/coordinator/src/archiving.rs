@@ -1,7 +1,8 @@
 //! Which shelves go to the archive, and when.
 //!
-//! Each shelf costs a mark, so tenants and feeds take turns, one at a tick. That is too slow for the
-//! receipts of many tenants, and for a busy tenant among many. So a full shelf does not wait for its turn.
+//! Shelves compete with marks for the bucket, so tenants and feeds take turns, one at a tick. That is
+//! too slow for the receipts of many tenants, and for a busy tenant among many. So a full shelf
+//! does not wait for its turn.
 
 use std::collections::BTreeSet;
 

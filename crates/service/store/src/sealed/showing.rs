@@ -12,6 +12,7 @@ use tokio::time::Instant;
 
 use super::log::Held;
 use super::marks::{self, Mark};
+use super::pace::Pace;
 use super::{Pairs, Sealed, visible};
 use crate::Error;
 
@@ -23,8 +24,13 @@ pub(super) const LEASE: Duration = Duration::from_secs(3);
 pub(super) struct Progress {
     /// Counts the commits. What earlier terms left counts as the first.
     pub(super) changes: u64,
+    /// When the latest was made.
+    pub(super) changed: Instant,
     /// A mark holds so many of them.
     marked: u64,
+    /// So does one that is on its way.
+    pub(super) expected: u64,
+    pub(super) pace: Pace,
     /// The most for which somebody waits.
     awaited: u64,
     /// For each record that no mark holds as it is now, the change that put it.
@@ -52,19 +58,33 @@ pub struct Unmarked {
 impl Progress {
     pub(super) fn new(confirmed: Mark) -> Self {
         let (marked, awaited, unmarked, owned, failure, refusal) = <_>::default();
-        let tried = Instant::now();
-        Self { changes: 1, marked, awaited, unmarked, confirmed, owned, tried, failure, refusal }
+        let (tried, changed, pace) = (Instant::now(), Instant::now(), Pace::new());
+        Self {
+            changes: 1,
+            changed,
+            marked,
+            expected: 0,
+            pace,
+            awaited,
+            unmarked,
+            confirmed,
+            owned,
+            tried,
+            failure,
+            refusal,
+        }
     }
 
     /// A commit has put these keys.
     pub(super) fn note(&mut self, keys: Vec<String>) {
-        self.changes += 1;
+        (self.changes, self.changed) = (self.changes + 1, Instant::now());
         self.unmarked.extend(keys.into_iter().map(|key| (key, self.changes)));
     }
 
-    /// This mark holds so many changes.
+    /// This mark holds so many changes. A later one may have been confirmed already.
     pub(super) fn confirm(&mut self, mark: Mark, changes: u64) {
-        (self.confirmed, self.marked, self.failure) = (mark, changes, None);
+        (self.confirmed, self.marked) = (self.confirmed.max(mark), self.marked.max(changes));
+        (self.tried, self.failure) = (Instant::now(), None);
         self.unmarked.retain(|_, change| *change > changes);
     }
 
@@ -72,8 +92,19 @@ impl Progress {
         self.owned = self.owned.max(Some(time));
     }
 
+    /// All who wait give up, so no mark is awaited until somebody asks again. Returns the failure before.
+    pub(super) fn fail(&mut self, error: Error) -> Option<Error> {
+        (self.tried, self.awaited, self.expected) = (Instant::now(), 0, 0);
+        self.failure.replace(error)
+    }
+
+    /// Whether somebody waits for a mark that has not begun.
     pub(super) fn is_awaited(&self) -> bool {
-        self.marked < self.awaited
+        self.marked.max(self.expected) < self.awaited
+    }
+
+    pub(super) fn has_marked(&self) -> bool {
+        self.marked > 0
     }
 }
 
@@ -92,8 +123,20 @@ impl Sealed {
 
     /// The same, for a caller that has something else to do if the last mark has failed.
     pub async fn await_mark_unless_failing(&self) -> Result<(), Error> {
-        let failure = self.progress().failure.clone();
-        if let Some(failure) = failure { Err(failure) } else { self.await_mark().await }
+        self.await_mark_through(self.changes()).await
+    }
+
+    /// Counts this term's commits.
+    pub fn changes(&self) -> u64 {
+        self.progress().changes
+    }
+
+    /// As [`Self::await_mark_unless_failing`], for the first so many [`Self::changes`] alone.
+    pub async fn await_mark_through(&self, changes: u64) -> Result<(), Error> {
+        let now = Instant::now();
+        self.progress().failure.clone().map_or(Ok(()), Err)?;
+        self.await_changes(changes).await?;
+        self.check_lease(now).await
     }
 
     /// The same for these records alone. If the bucket takes no mark, it returns those that wait.

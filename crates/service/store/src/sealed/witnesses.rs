@@ -54,11 +54,11 @@ impl Sealed {
         self.term.commit(Vec::new()).await?;
         self.check_owner().await?;
         let refusal = Error::Refused(BEHIND.into());
+        // The term must not end before the alarm is written.
+        let _alarming = self.alarming.lock().await;
         if self.progress().refusal.replace(refusal.clone()).is_none() {
             tracing::error!("{BEHIND}");
             self.seen.insist(self.deployment(), mark, self.past.origin);
-            // The term must not end before the alarm is written.
-            let _marking = self.marking.lock().await;
             let next = self.book.lock().await.head.next;
             self.marks.raise_alarm(mark.max(next)).await;
         }

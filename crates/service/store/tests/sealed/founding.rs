@@ -1,6 +1,6 @@
 //! Founding a deployment, and refusing one that was founded in the place of another.
 
-use shardproof_store::{Archive, Deployment, Envelope, Error, Restoring, SeenMarks, Term};
+use shardproof_store::{Deployment, Envelope, Error, Restoring, SeenMarks, Term};
 
 use crate::rig::{SECRET, Stores, put};
 
@@ -85,7 +85,7 @@ async fn so_does_a_worker_or_a_client_if_no_coordinator_remembers() {
         term.hear(&format!("{}0{}", &token[..at], &token[at + 1..]), &SECRET).await.unwrap();
     }
     // Two deployments that serve side by side stop neither.
-    Archive::of(former.clone()).put(&[]).await.unwrap();
+    former.mark().await.unwrap();
     term.hear(&former.token(&SECRET), &SECRET).await.unwrap();
     former.hear(&term.token(&SECRET), &SECRET).await.unwrap();
 

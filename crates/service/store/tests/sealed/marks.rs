@@ -13,7 +13,7 @@ async fn every_mark_gives_all_the_records() {
         expected.remove(&gone);
         expected.insert(key.clone(), vec![number; 100]);
         term.commit(vec![Write::Delete(gone), put(&key, vec![number; 100])]).await.unwrap();
-        Archive::of(term.clone()).put(&[]).await.unwrap();
+        term.mark().await.unwrap();
         assert_eq!(term.marked_records().await.unwrap().as_ref(), Some(&expected));
     }
     let empty = Stores { blobs: stores.blobs.clone(), ..Stores::new().await };
@@ -65,9 +65,9 @@ async fn an_archived_record_is_never_replaced_by_other_sound_bytes() {
 #[tokio::test]
 async fn old_marks_are_deleted() {
     let stores = Stores::new().await;
-    let archive = Archive::of(stores.open().await.unwrap().0);
+    let (term, _) = stores.open().await.unwrap();
     for _ in 0..300 {
-        archive.put(&[]).await.unwrap();
+        term.mark().await.unwrap();
     }
     assert!((64..=128).contains(&stores.blobs.list("deployment").await.unwrap().len()));
     stores.open().await.unwrap();

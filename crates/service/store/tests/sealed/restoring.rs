@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
 use std::time::Duration;
 
-use shardproof_store::{Archive, Error, MAX_WRITES, REBUILT, Restoring, SeenMarks, Term, Write};
+use shardproof_store::{Error, MAX_WRITES, REBUILT, Restoring, SeenMarks, Term, Write};
 
 use crate::rig::{Stores, put, worth};
 
@@ -15,13 +15,13 @@ async fn a_restore_has_what_the_former_owner_acknowledged_while_it_looked() {
     let new = Stores { blobs: former.blobs.clone(), ..Stores::new().await };
     let mut restoring = new.look().await.unwrap();
     term.commit(vec![put("job/0", "in time")]).await.unwrap();
-    Archive::of(term.clone()).put(&[]).await.unwrap();
+    term.mark().await.unwrap();
     assert_eq!(restoring.fence(Duration::ZERO).await, Ok(true));
 
     // It neither acknowledges anything more, nor shows what it has.
     assert!(term.await_mark_of("a".to_owned()..="b".to_owned()).await.is_err());
     term.commit(vec![put("job/1", "too late")]).await.unwrap();
-    assert!(matches!(Archive::of(term).put(&[]).await, Err(Error::Refused(_))));
+    assert!(matches!(term.mark().await, Err(Error::Refused(_))));
     restoring.finish(Vec::new()).await.unwrap();
     assert_eq!(Vec::from_iter(new.records().await.keys()), ["job/0", REBUILT]);
 }
@@ -194,7 +194,7 @@ async fn a_store_that_has_lost_its_head_is_not_given_up_for_an_earlier_backup() 
             term = stores.open().await.unwrap().0;
         }
         term.commit(vec![put("job/1", "later")]).await.unwrap();
-        Archive::of(term).put(&[]).await.unwrap();
+        term.mark().await.unwrap();
         stores.raw.commit(vec![put("deployment", ""), put("copy/deployment", "")]).await.unwrap();
 
         let (raw, empty) = (stores.raw.clone(), Stores::new().await);
@@ -215,7 +215,7 @@ async fn nor_is_one_whose_head_is_old() {
             (stores.open().await.unwrap().0, Vec::new(), Vec::new());
         term.commit(vec![put("job/0", "cancelled")]).await.unwrap();
         for _ in 0..3 {
-            Archive::of(term.clone()).put(&[]).await.unwrap();
+            term.mark().await.unwrap();
             let keys = ["deployment", "copy/deployment"];
             heads.push([
                 put(keys[0], stores.stored(keys[0]).await),
@@ -247,7 +247,7 @@ async fn look_at_an_older_snapshot_without(damaged: &str) -> Restoring {
     term.commit(vec![put("job/0", "proved"), put("job/1", "live"), put("count", "2")])
         .await
         .unwrap();
-    Archive::of(term.clone()).put(&[]).await.unwrap();
+    term.mark().await.unwrap();
     let (backup, empty) = (term.snapshot().await.unwrap(), Stores::new().await);
     old.raw.commit(vec![put(damaged, ""), put(&format!("copy/{damaged}"), "")]).await.unwrap();
     Restoring::look(old.raw, empty.blobs, worth, Some(backup), <_>::default(), 1).await.unwrap()

@@ -1,0 +1,67 @@
+//! When the next mark may begin.
+//!
+//! Marks are written side by side, so nobody waits for one that lacks their commit. But a store takes
+//! only so many writes a second. So marks begin a fraction of their usual time apart: a store that is
+//! slow, or overloaded, gets fewer of them, each with more commits.
+//!
+//! A mark repeats all that is in the others on their way. Once that is much, the repeats cost a busy
+//! store more time than they save, so the next mark waits for them unless they are late.
+
+use std::time::Duration;
+
+use tokio::time::Instant;
+
+/// About so many marks are on their way at once under load.
+const OVERLAP: u32 = 3;
+/// And never more than these, however long they take.
+const MOST_AT_ONCE: u32 = 6;
+/// Doubled for each mark on its way, so that a store which suddenly slows down gets no burst.
+const SHORTEST_GAP: Duration = Duration::from_millis(2);
+/// One very slow mark must not hold back those after it.
+const LONGEST_GAP: Duration = Duration::from_millis(250);
+
+/// Beyond this, a write's time depends on its size.
+pub(super) const QUICK_BYTES: usize = 256 << 10;
+
+pub(super) struct Pace {
+    running: u32,
+    /// Of the marks on their way, but for large checkpoints, which no other mark repeats.
+    pub(super) bytes: usize,
+    began: Instant,
+    /// A running mean of how long a mark takes.
+    usual: Duration,
+}
+
+impl Pace {
+    pub(super) fn new() -> Self {
+        Self { running: 0, bytes: 0, began: Instant::now(), usual: Duration::ZERO }
+    }
+
+    /// How long the next mark must wait, unless all others end first. `None` if one must end.
+    pub(super) fn delay(&self) -> Option<Duration> {
+        let shortest = SHORTEST_GAP * (1 << self.running.min(MOST_AT_ONCE));
+        let gap = match self.bytes > QUICK_BYTES {
+            true => (2 * self.usual).max(shortest),
+            false => (self.usual / OVERLAP).clamp(shortest, LONGEST_GAP),
+        };
+        match self.running {
+            0 => Some(Duration::ZERO),
+            MOST_AT_ONCE.. => None,
+            _ => Some(gap.saturating_sub(self.began.elapsed())),
+        }
+    }
+
+    pub(super) fn is_idle(&self) -> bool {
+        self.running == 0
+    }
+
+    pub(super) fn begin(&mut self) -> Instant {
+        (self.running, self.began) = (self.running + 1, Instant::now());
+        self.began
+    }
+
+    pub(super) fn end(&mut self, began: Instant, bytes: usize) {
+        (self.running, self.bytes) = (self.running - 1, self.bytes - bytes);
+        self.usual = (7 * self.usual + began.elapsed()) / 8;
+    }
+}
