@@ -6,22 +6,29 @@ use std::{collections::BTreeSet, time::Duration};
 
 use futures::{StreamExt, TryStreamExt, stream};
 use shardproof_prover::CutKey;
-use shardproof_store::Blobs;
+use shardproof_store::{Blobs, SeenMarks};
+use tokio::time::{Instant, sleep};
 
 use crate::keys;
 
 const PERIOD: Duration = Duration::from_secs(2);
+/// A registration ends the service's idleness, so this matters only after a failure.
+const IDLE_PERIOD: Duration = Duration::from_secs(60);
 /// Few, because workers want the same store at the same time.
 const FETCHES_AT_ONCE: usize = 2;
 
 /// Runs for as long as it is polled.
-pub async fn prefetch(key_blobs: &Blobs) -> ! {
+pub async fn prefetch(key_blobs: &Blobs, marks: &SeenMarks) -> ! {
     let mut seen = BTreeSet::new();
     loop {
         if let Err(error) = prefetch_new(key_blobs, &mut seen).await {
             tracing::debug!("shards will be copied later: {error:#}");
         }
-        tokio::time::sleep(PERIOD).await;
+        let looked = Instant::now();
+        sleep(PERIOD).await;
+        while marks.is_idle() && looked.elapsed() < IDLE_PERIOD {
+            sleep(PERIOD).await;
+        }
     }
 }
 
