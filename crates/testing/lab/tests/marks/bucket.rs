@@ -18,6 +18,8 @@ use tokio::time::sleep;
 #[derive(Clone, Copy)]
 pub enum Fate {
     Served,
+    /// It takes effect after so many milliseconds.
+    Delayed(u64),
     /// It fails after so many milliseconds.
     Refused(u64),
 }
@@ -36,6 +38,10 @@ impl Bucket {
         *self.rule.lock().unwrap() = Some(Box::new(rule));
     }
 
+    pub fn blobs(&self) -> Blobs {
+        Blobs::simulated(Arc::new(self.clone()))
+    }
+
     /// Its blobs, past the rule.
     pub fn contents(&self) -> Blobs {
         Blobs::simulated(self.objects.clone())
@@ -51,6 +57,10 @@ impl Bucket {
             let fate = bucket.rule.lock().unwrap().as_mut().map(|rule| rule(&request));
             match fate.unwrap_or(Fate::Served) {
                 Fate::Served => Ok(bucket.objects),
+                Fate::Delayed(by) => {
+                    sleep(Duration::from_millis(by)).await;
+                    Ok(bucket.objects)
+                }
                 Fate::Refused(after) => {
                     sleep(Duration::from_millis(after)).await;
                     Err(Error::Generic { store: "test", source: "refused".into() })

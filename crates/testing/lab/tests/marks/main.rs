@@ -2,5 +2,8 @@
 
 mod bans;
 mod bucket;
+mod chain;
+mod idle;
+mod overlap;
 mod rig;
 mod verdict_pages;

@@ -10,7 +10,7 @@ use shardproof_coordinator::{Leader, Node, Opened, Policy, Witness, Workshop, op
 use shardproof_protocol::api::{ErrorCode, JobState};
 use shardproof_protocol::{Address, Hello, Identity, Order, Reply, Report, Request};
 use shardproof_prover::fixture::Fixture;
-use shardproof_store::{Blobs, MAX_WRITES, Metadata, StoreConfig, Term, Write};
+use shardproof_store::{MAX_WRITES, Metadata, Sealed, StoreConfig, Term, Write};
 use tempfile::TempDir;
 use tokio::sync::mpsc;
 use tokio::time::{sleep, timeout};
@@ -67,10 +67,15 @@ impl Site {
         Self { bucket: Bucket::default(), metadata, cut, _dir: dir }
     }
 
+    /// A term with no coordinator.
+    pub async fn open(&self) -> Arc<Sealed> {
+        let (term, blobs) = (self.metadata.lead("").await.unwrap(), self.bucket.blobs());
+        opening::open(term, blobs, rand::random(), <_>::default()).await.unwrap().0
+    }
+
     /// As an earlier leader would have.
     pub async fn commit(&self, writes: Vec<Write>) {
-        let (term, blobs) = (self.metadata.lead("").await.unwrap(), self.bucket.contents());
-        let (term, _) = opening::open(term, blobs, rand::random(), <_>::default()).await.unwrap();
+        let term = self.open().await;
         for writes in writes.chunks(MAX_WRITES) {
             term.commit(writes.to_vec()).await.unwrap();
         }
@@ -79,7 +84,7 @@ impl Site {
 
     /// Runs a coordinator until `test` is over.
     pub async fn lead(&self, test: impl AsyncFnOnce(Leader)) {
-        let blobs = Blobs::simulated(Arc::new(self.bucket.clone()));
+        let blobs = self.bucket.blobs();
         let shop = Workshop::new(blobs.clone(), blobs, Identity::from_seed([99; 32]));
         let node = Node::new(self.metadata.clone(), shop);
         let term = async {
