@@ -15,7 +15,7 @@
 **Fix.** The leader waits three seconds for the pages, begins without the rest, and goes on reading those. Meanwhile it lets in every worker that the filter rules out. The others are told `unavailable`, as are readers of that part of the feed and of the list of workers. The metrics still answer.
 By the usual formula, the filter keeps out 1% of honest workers at 5,000 verdicts, and 20% at 20,000.
 
-Such a leader does not know the page's convicts, and could pay one. So a full page is archived only once the runs that began before it filled have their receipts.
+Such a leader does not know the page's convicts, and could pay one. So a full page is archived only once the runs that began before it filled have their receipts. A receipt that waits for a damaged key therefore keeps later verdicts in the metadata store, at a few hundred bytes each, until the key is mended.
 
 Format 7 has no filter, and a restore that moves the count of pages drops it. The first leader that reads all pages writes it. Until then an unread page keeps every worker waiting, though proofs are served.
 

@@ -34,6 +34,9 @@ So marks now overlap only while those on their way weigh under 256 KB, or are la
 
 The first pace went by the mean time of a mark alone. When the store slowed suddenly, six marks left at once and the seventh waited for them: 108 ms in that test. The gap now doubles with each mark on its way.
 
+In the simulator's model (`simulate-fleet`, seed 0), a clean full-size job went from 3.84 s at a44c9d3 to 3.42 s, and one of 2^22 gates from 2.50 to 2.13 s. A few unrelated commits lie between those builds.
+With a false opening the slowest full-size job went from 4.94 to 4.58 s. That is 1.09 and 1.17 s more than a clean one, so `a_false_opening_costs_at_most_a_second` misses its limit both before and after.
+
 ## What is left
 
 Such a job makes about 17 PUTs of 6 MB together: five for its upload, three for replies (2.4 MB), five for the archive and three marks. Garage makes several synced writes for each object over 3 KB, and more to delete it.
