@@ -32,6 +32,8 @@ const WORKERS: usize = 3;
 async fn a_rolling_upgrade_fails_no_job_and_blames_nobody() {
     let programs = Folder::new();
     let installed = install_earlier(&programs);
+    // Earlier builds speak an older worker protocol, so jobs wait for the first upgraded worker.
+    let has_older_workers = fs::read_link(&installed).unwrap() != Path::new(OURS);
     // So that the new build also reads what the earlier one archived.
     let shape = Shape { coordinators: 3, workers: WORKERS, flags: "--recent-batches 2", ..MIXED };
     let service = Service::of(&installed, shape).await;
@@ -66,10 +68,13 @@ async fn a_rolling_upgrade_fails_no_job_and_blames_nobody() {
             let health = format!("{}/healthz", coordinator.api);
             eventually("it answers", async || reqwest::get(&health).await.is_ok()).await;
         }
-        for worker in cluster.fleet.workers() {
-            progress().await;
+        for (upgraded, worker) in cluster.fleet.workers().into_iter().enumerate() {
+            if upgraded > 0 || !has_older_workers {
+                progress().await;
+            }
             stop_and_start(&worker.process).await;
-            await_workers(&operator, WORKERS).await.unwrap();
+            let admitted = if has_older_workers { upgraded + 1 } else { WORKERS };
+            await_workers(&operator, admitted).await.unwrap();
         }
         progress().await;
         stop.set(true);
