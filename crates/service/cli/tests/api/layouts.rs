@@ -83,6 +83,15 @@ async fn a_file_that_an_earlier_build_registered_keeps_its_verifying_key() {
     let bob = service.impatient("bob");
     assert_eq!(bob.register(&file, None, |_| {}).await.unwrap().id, first);
     assert_eq!(layout(&bob, first).await, R1csLayout::Quintic);
+    let mut values = vec![Fr::ONE; 36_001];
+    values[31] = Fr::from(7);
+    let wrong = service.file("wrong", &Witness::from_values(&values).to_bytes());
+    for tenant in [alice, &bob] {
+        let job = tenant.submit(first, 0, &wrong, by(Slicing::ALL[0])).await.unwrap();
+        let reason = job.failure.unwrap().reason;
+        assert!(reason.contains("constraint 30 of"), "{reason}");
+        assert_eq!(reason.matches("from constraint").count(), 1, "{reason}");
+    }
 
     let recut = register(Some(1 << 11)).await;
     assert!(recut.id != first && alice.verifying_key(recut.id).await.unwrap() == key);

@@ -101,14 +101,19 @@ pub fn most_bytes(key: &CutKey) -> u64 {
 }
 
 /// A failure is still worth telling without its constraint, so a lost blob gives none.
-/// The relation has `each` gates, of which number `index` failed on the row `gate`.
+/// The relation's gate number `index` failed on the row `gate`.
 pub async fn constraint(
     blobs: &Blobs,
     circuit: Digest,
     gate: u64,
     index: usize,
-    each: usize,
+    relation: &Relation,
 ) -> Result<Option<u32>, ApiError> {
+    // The flaw names its own, and any blob is of another tenant's layout.
+    if KeptConstraints::go_with(relation) {
+        return Ok(None);
+    }
+    let each = relation.gates().len();
     let numbers = unless_lost(read(blobs, &blob(circuit, gate)).await)?.unwrap_or_default();
     let of_row = numbers.as_chunks().0.chunks(each.max(1)).nth((gate % GATES_A_BLOB) as usize);
     Ok(of_row.and_then(|all| all.get(index)).copied().map(u32::from_le_bytes))
