@@ -1,0 +1,86 @@
+# Fewer rows for a circom circuit
+
+**The problem.** A job of `payments` took 135 to 160 core-seconds. The kernels already ran at half of the multiplier's limit, so tuning could not reach a quarter of that. Proving fewer rows could.
+Each row pays for a helper term and an opening term whatever it does, and a plain row does one product. At degree 6, five cells share one helper, and a gate can hold fifth powers. [The manual](../docs/quintic.md) describes the result.
+
+A prototype showed the gain, at 0.30 of the CPU. It took 30 s and 0.5 GB for a million constraints, had no check of its output, missed a wrong value in an eliminated wire, and gave `--O2` files 3.3 times the rows.
+
+## What each pass gains
+
+| `payments` with 16 payments, 982,497 constraints | rows |
+|---|---:|
+| `plain` | 1,641,796 |
+| the prototype: five cells, and nothing else | 1,044,000 |
+| with fifth powers | 817,000 |
+| with shortest spans | 424,000 |
+| with shared words | 406,000 |
+| with inlining | 325,000 |
+| this converter: in windows, with XORs worked out in the rows that add them, and inlining that only saves cells | 301,577 |
+| with constants folded | **243,977** |
+
+The last was found by accident: `--O2` gave a fifth fewer rows than `--O1`. Under `--O1`, circom leaves the table of a fixed point's multiples to be worked out by constraints.
+
+`--O2` needed no pass of its own. Its long factors get variables, and elimination may combine their definitions, provided that each variable still has one afterwards.
+
+| rows | `--O1`, before | now | `--O2`, before | now |
+|---|---:|---:|---:|---:|
+| `payments`, 4 | 409,456 | 60,687 | 325,755 | 60,465 |
+| `poseidon` | 152,576 | 20,344 | 185,850 | 20,483 |
+| `sha256` | 124,220 | 61,389 | 120,598 | 62,808 |
+| `curve`, which stays `six` | 83,583 | 75,972 | | |
+| `bigint`, which stays `bits` | 86,720 | 113,705 | 133,732 | 173,659 |
+
+FIGURES
+
+## Checking the converter
+
+| option | verdict |
+|---|---|
+| Count variables less equations, or change each variable in turn, as the prototype did. | Neither notices a wrong coefficient. |
+| Solve the R1CS from a random solution of the rows. | Rows with bit checks have no random solutions. |
+| Eliminate again in the checker. | It would share the converter's method, and double its time. |
+| **Follow the moves on each equation's value at a secret point.** | Kept. It is about 100 lines with no polynomial algebra, and reads the finished rows through the real relation. |
+
+The check caught one mistake while the converter was written: folding constants used an equation that had been given up.
+
+The forger's test compares tangent spaces at a solution. Its first form noticed only half of the gates that we took away on purpose. A bit cannot move at all, so every sum of bits looked redundant. It now also runs without the bit checks. 10,000 systems passed.
+
+## Eliminated wires
+
+A row cannot name a constraint that it has merged with fifty others, nor see a wire that it lacks. So the slicer checks the file's own constraints.
+They could have been blobs of their own, which workers would not fetch. But then backups, audits and the client's cache would each have had a new kind of blob. They are in the shards, stored by shape. A shard of `payments` has 76 bytes a row with them.
+Checking them is 4% of `shardproof prove`.
+
+## Slices
+
+| `payments`, 4, in chunks of 2^13 | bytes |
+|---|---:|
+| solving past a power whose coefficient is zero | 187,713 |
+| and giving values in the order of the rows, with constants folded | 21,447 |
+
+A chunk that began in the middle of a hash was given values by rising address, which is not the order of the computation.
+
+Both changes apply to this relation alone, so that a lost shard of any other comes out the same. An older worker would refuse the new shards and be convicted, so the worker protocol changed.
+Keeping quintic chunks from older workers would have avoided that, with a rule in the scheduler that serves only old programs.
+
+## What failed or was left
+
+- The first bound on elimination, 256 products a term, silently left Poseidon's partial rounds alone: 99 rows a hash. Width 7 hit the next bound too, at 352 rows in place of 226, until each line was cleared of all its hidden variables at once.
+- A selector for a square would merge one row in nine of curve arithmetic. By a count, that is 4% of `payments` for 1.3% more gas. It was not built.
+- Seating is greedy. Curve arithmetic has each variable in two columns on average, and so does not gain.
+- A tenant's wish for a layout could have been a parameter of the API. It would have needed another kind of id. `register` converts the file itself, as it did.
+
+## The sum-check
+
+Nanoseconds a row of `payments` in chunks of 2^16, with both versions sharing one busy core:
+
+| | before | after |
+|---|---:|---:|
+| the first two grids, with each piece compiled without its zero columns | 1,063 | 980 |
+| the later grids, with that and with spare rounds left to the table | 1,530 | 1,166 |
+| the opening, with the fold's mixed column kept | 972 | 760 |
+| the job | 6,351 | 5,610 |
+
+The table that a chunk sends is then up to four times as large, and at most 32 KB.
+
+`shardproof prove` still spends about 30% of its time on reading, cutting, planning and slicing. It plans only in order to report the size of the slices. That was left as it is.
