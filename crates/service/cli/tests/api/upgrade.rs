@@ -116,6 +116,9 @@ async fn damage_to_the_keys_of_an_earlier_build_costs_no_proof_and_no_verifying_
     let (proof, cut) = (service.proved(0, 0).await, service.cut_key().await);
     install_ours(&installed);
     stop_and_start(coordinator).await;
+    for worker in service.cluster.fleet.workers() {
+        stop_and_start(&worker.process).await;
+    }
     service.await_archive(&key::circuit("alice", service.circuit)).await;
 
     coordinator.kill();
