@@ -179,7 +179,7 @@ async fn malformed_requests_and_circuits_get_a_code() {
     for (bytes, reason) in [
         (&circuit[..circuit.len() - 9], "cut off"),
         (b"text", "neither"),
-        (&r1cs(1200, 1), "setup"),
+        (&r1cs(2400, 1), "setup"),
     ] {
         let refused =
             service.alice.register(&service.file("bad", bytes), None, |_| {}).await.unwrap_err();
