@@ -33,6 +33,7 @@ from answers import (
     version,
 )
 from history import History
+from pace import Pace
 from programs import SLOT_S, blake3, second_verifier, tool
 
 AFTERMATH_S = 15
@@ -183,6 +184,10 @@ class Record:
             seconds, t0 = seconds + max(0, min(begin, t1) - t0), max(t0, end)
         return seconds + max(0, t1 - t0)
 
+    def overloaded(self, t0, t1):
+        """The calm seconds of that time in which a hundred tenants asked for more than the fleet can do. P89 judges those."""
+        return sum(self.calm(max(t0, line["flood"][0]), min(t1, line["backlog"][1])) for line in self.of["overload"])
+
     def staged(self, view):
         scenes = [fault for fault in self.of["fault"] if fault.get("staged") and not fault["nodes"]]
         scene_of = lambda line: next((scene for scene in scenes if scene["t0"] <= line["t0"] <= scene["t1"]), None)
@@ -231,7 +236,7 @@ class Record:
                 runs[each.tries].append(each)
             for live in runs.values():
                 a, b = min(live, key=lambda each: each.t1), max(live, key=lambda each: each.t0)
-                if b.t0 - a.t1 > SLOT_S and (calm := self.calm(a.t1, b.t0)) > SLOT_S:
+                if b.t0 - a.t1 > SLOT_S and (calm := self.calm(a.t1, b.t0) - self.overloaded(a.t1, b.t0)) > SLOT_S:
                     view.fail("P71", f"{tenant}/{batch} stayed live for {calm:.0f} s that no fault touched", a, b)
 
     def era_of(self, line):
@@ -274,6 +279,7 @@ class Record:
             self.nodes(whole),
             self.staged(whole),
         )
+        self.figures = Pace(self, whole).judge()
         return sorted(set(broken + whole.broken), key=lambda each: (int(each.promise[1:]), each.lines))
 
     def across(self, cut, spanning, earlier, view):
@@ -662,6 +668,7 @@ class Record:
             ],
             "blobs damaged": sum(line["hits"] > 0 for line in self.of["damage"]),
             "most memory, MiB": [line.get("peak_mib") for line in self.of["end"]],
+            **self.figures,
             "errors of the harness": len(self.of["harness-error"]),
         }
 

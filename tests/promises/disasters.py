@@ -276,9 +276,22 @@ class Nemesis(Faults):
                 for node in c.garage + c.coordinators:
                     node.replace_disk(None)
                 self.release(c.garage, ["found"])
+                if c.found:
+                    self.start_on_nothing()
             self.restore(
                 "backup", done["t0"], "P65" if keep_bucket else None, "--from", folder, bucket_kept=keep_bucket
             )
+
+    def start_on_nothing(self):
+        """A service manager starts the coordinators on empty stores, before the operator has restored them."""
+        c = self.cluster
+        c.await_stores()
+        t0 = now()
+        self.release(c.coordinators)
+        time.sleep(8)
+        is_refused = not c.leader() and self.world.answered < t0 + 1
+        self.hold(c.coordinators)
+        self.record.add("observed", promise="P92", what="nobody leads on empty stores without --found", held=is_refused)
 
     def etcd_lost(self, rng, variant):
         """All of the metadata store is lost, and the bucket is whole. It comes back empty, or from a snapshot."""

@@ -1,6 +1,6 @@
 """Shows that the checker can fail:  scripts/check-promises doctor FOLDER [PROMISE...]
 
-It takes the record of a finished run with plain faults or none (a minute is enough), doctors it once for each promise,
+It takes the record of a finished run with `--faults load`, doctors it once for each promise,
 and expects the checker to name that promise. The folder is not changed. It exits with 1 if a doctored record passes,
 or if a harmless change gets an alarm.
 """
@@ -13,6 +13,7 @@ import sys
 
 from answers import LIVE, job_of
 from checker import Record
+from slowdowns import SLOWDOWNS
 
 
 def calls(r, op=None, test=lambda call: True, status=200):
@@ -435,6 +436,10 @@ DOCTORS = {
         r, {"kind": "observed", "promise": "P74", "what": "a revoked token makes no job", "held": False}
     ),
     "P75": other_scheme,
+    **SLOWDOWNS,
+    "P90": lambda r: receipt(r, lambda receipt, _: receipt["workers"][0]["lines"][0].update(credit="unchecked")),
+    "P91": lambda r: line(r, "observed").update(promise="P91", held=False),
+    "P92": lambda r: add(r, {"kind": "observed", "promise": "P92", "what": "nobody leads", "held": False}),
 }
 # These break no promise, and once got an alarm.
 HARMLESS = {"P44 with a verdict that was destroyed unread": challenge_before_a_disaster()}

@@ -86,7 +86,7 @@ class History(View):
                     self.fail("P15", f"{name} is cancelled, and nobody asked", end)
                 if run["code"] and (
                     not end.job["failure"]["reason"]
-                    or run["code"] in ("internal", "too_many_attempts")
+                    or run["code"] in ("internal", "too_many_attempts", "calculator_failed")
                     or run["code"] == "witness_lost"
                     and not record.was_damaged(run["statement"], end)
                 ):
@@ -222,7 +222,7 @@ class History(View):
                 and call.get("quality") != "truncated"
             ):
                 self.fail("P21", f"a sound {op} of {name} got {call['reply']}", call)
-            if code == "not_found" and (op == "open" or call.get("way") == "one"):
+            if code == "not_found" and (op == "open" or call.get("way") in ("one", "inputs")):
                 reads = self.circuits.get((call["who"], record.statements[call["statement"]]["circuit"]), ())
                 if any(read.what and read.t1 < call["t0"] for read in reads) and (
                     not record.cuts or "circuit" not in call["reply"]["message"]
@@ -411,6 +411,8 @@ class History(View):
                 address, credits = worker["worker"], {line["credit"] for line in worker["lines"]}
                 if "forfeited" in credits and address not in record.convicted and not record.cuts:
                     self.fail("P38", f"receipt {number} forfeits {address[:10]}, who has no verdict", call)
+                if "unchecked" in credits and not record.of["damage"] and not record.cuts:
+                    self.fail("P90", f"receipt {number} leaves {address[:10]} unchecked, and no data was lost", call)
                 if credits - {"forfeited", "late"} and any(
                     record.judged.get(v["evidence"], {}).get("run") == receipt["run"]
                     and v["worker"] == address

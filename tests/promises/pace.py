@@ -1,0 +1,71 @@
+"""The promises about time, P87 to P89. A proof counts from the moment at which a client first had it."""
+
+from answers import NEVER, code_of, job_of
+
+MARKED_WITHIN_S = 30
+STREAM_GAP_S, ONE_IN = 2, 5
+IN_FLIGHT = 48  # Batches that keep the fleet busy.
+NOISE = 0.25  # The share by which two measurements of one rate may differ.
+RAMP_S, SHORTEST_S = 4, 10
+
+
+class Pace:
+    def __init__(self, record, view):
+        self.record, self.view = record, view
+        self.had = {job: min(line["t1"] for line, _ in reads) for job, reads in record.view.proofs.items()}
+
+    def judge(self):
+        """Returns the figures of each scene, for the report."""
+        judges = {"slowed": self.slowed, "stream": self.stream, "overload": self.overload}
+        return {kind: list(map(judge, self.record.of[kind])) for kind, judge in judges.items() if self.record.of[kind]}
+
+    def slowed(self, line):
+        marks = (
+            call["t0"]
+            for call in self.record.view.calls["workers"]
+            if call["status"] == 200 and line["t0"] <= call["t0"] and call["t1"] <= line["t1"]
+            for worker in call["reply"]
+            if (worker["address"], worker["state"]) == (line["address"], "unresponsive")
+        )
+        marked = min(marks, default=None)
+        if (calm := self.record.calm(line["t0"], marked or line["t1"])) > MARKED_WITHIN_S:
+            self.view.fail("P87", f"a worker ({line['how']}) was not shown as unresponsive for {calm:.0f} s", line)
+        return {line["how"]: marked and round(marked - line["t0"], 1)}
+
+    def stream(self, line):
+        waits, spoiled = [], 0
+        for index in range(line["count"]):
+            job, due = (line["who"], line["first"] + index), line["t0"] + index * STREAM_GAP_S
+            waits.append(self.record.calm(due, min(self.had.get(job, NEVER), line["t1"])))
+            spoiled += any(each.job and each.job["attempts"] > 1 for each in self.record.view.seen.get(job, ()))
+            if waits[-1] > ONE_IN * STREAM_GAP_S:
+                self.view.fail("P88", f"{job[0]}/{job[1]} had no proof {waits[-1]:.0f} s after it was due", line)
+        return {"batches": line["count"], "spoiled": spoiled, "longest calm wait, s": round(max(waits), 1)}
+
+    def rate(self, times, t0, t1):
+        """Proofs a second of calm time, or None if too little of the span was calm."""
+        calm = self.record.calm
+        seconds = calm(t0, t1)
+        count = sum(t0 < at <= t1 and calm(at, at + 0.001) > 0 for at in times)
+        return round(count / seconds, 1) if seconds >= SHORTEST_S else None
+
+    def overload(self, line):
+        tenants, (peak, end) = set(line["tenants"]), line["backlog"]
+        times = sorted(at for (tenant, _), at in self.had.items() if tenant in tenants)
+        calls = [call for call in self.record.view.calls["submit"] if call["who"] in tenants and call["t0"] < end]
+        acknowledged = len({(call["who"], call["batch"]) for call in calls if job_of(call)})
+        # The backlog is over once what is left no longer keeps the fleet busy.
+        end = min([end, *times[max(0, acknowledged - IN_FLIGHT) :][:1]])
+        busy = [self.rate(times, t0 + RAMP_S, t1) for t0, t1 in line["busy"]]
+        usual = min((rate for rate in busy if rate is not None), default=None)
+        rates = {"flood": self.rate(times, *line["flood"]), "backlog": self.rate(times, peak, end)}
+        for phase, rate in rates.items():
+            if rate == 0 or None not in (rate, usual) and rate < (1 - NOISE) * usual:
+                self.view.fail("P89", f"{rate} proofs a second during the {phase}, and {busy} with less to do", line)
+        return {
+            "proofs a second": {"busy": busy, **rates},
+            "offered": line["offered"],
+            "refused": sum(code_of(call) == "queue_full" and call["t0"] > line["flood"][0] for call in calls),
+            "peak": acknowledged - sum(at <= peak for at in times),
+            "leader killed": line["killed"],
+        }
