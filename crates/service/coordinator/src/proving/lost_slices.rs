@@ -81,13 +81,16 @@ impl Proving {
     }
 
     /// Whether this run is proved, and must wait for the audit of one of those. That may need its
-    /// witness, and may convict its workers.
+    /// witness, and may convict its workers. One that waits for another witness may never end.
     pub(super) fn follows(&self, run: Id, failures: &[(Id, &RunRecord)]) -> bool {
         let own = &self.journals[&run].record;
         own.is_proved()
             && failures.iter().any(|(failed, other)| {
-                (is_alike(other, own) || (other.batch, &other.tenant) == (own.batch, &own.tenant))
-                    && self.slice_waits.get(failed).is_none_or(|wait| !wait.tried.contains(&run))
+                let is_same_batch = (other.batch, &other.tenant) == (own.batch, &own.tenant);
+                match self.slice_waits.get(failed) {
+                    Some(wait) => is_alike(other, own) && !wait.tried.contains(&run),
+                    None => is_alike(other, own) || is_same_batch,
+                }
             })
     }
 

@@ -547,6 +547,18 @@ async fn another_witness_of_its_statement_convicts_nobody_and_ends_no_trial() {
 }
 
 #[tokio::test]
+async fn the_proof_of_another_statement_for_that_batch_gets_its_receipt() {
+    let mut service = with_a_lie_and_damaged_slices().await;
+    service.cut = Fixture::generated(Kind::Random, 256, 1, 5);
+    service.submit(0).await;
+    service.run(5 * SECOND, truth).await;
+    assert!(service.is_proved());
+    assert_eq!(service.receipts(), 2);
+    let kept = service.core.keep();
+    assert_eq!((kept.journals.len(), kept.uploads.len()), (1, 0));
+}
+
+#[tokio::test]
 async fn a_circuit_with_too_many_such_runs_takes_only_their_witnesses() {
     let mut service = Service::start(0).await;
     for batch in 0..64 {
