@@ -3,9 +3,10 @@
 use std::fs;
 
 use serde_json::json;
-use shardproof_coordinator::records::key;
+use shardproof_coordinator::records::{RunRecord, decode, key};
 use shardproof_lab::cluster::Role;
 use shardproof_protocol::api::{FailureCode, JobState};
+use shardproof_store::Envelope;
 
 use crate::restoring::restore_with_loss_and;
 use crate::service::{SMALL, Service, Shape};
@@ -82,6 +83,13 @@ async fn a_live_job_that_only_the_backup_has_is_retried_on_its_own_witness() {
         service.proved(batch, witness).await;
     }
     assert_eq!(service.settled(2).await.failure.unwrap().code, FailureCode::Cancelled);
+
+    // The snapshot had the first run of batch 0 as live, and no job that came back names that run.
+    let records = service.stop().await.records().await;
+    for (key, bytes) in records.iter().filter(|(key, _)| key.starts_with(key::RUNS)) {
+        let run: RunRecord = decode(Envelope::open(key, bytes).unwrap().value).unwrap();
+        assert!(run.proved.is_some(), "{key} never ends");
+    }
 }
 
 #[tokio::test]

@@ -8,7 +8,9 @@ use std::collections::BTreeMap;
 
 use shardproof_store::{Restoring, Write};
 
-use crate::records::{Cause, JobRecord, Records, RunRecord, Stage, decode, encode, key, put};
+use crate::records::{
+    Cause, JobRecord, Journal, Records, RunRecord, Stage, decode, encode, key, put,
+};
 
 const REASON: &str = "a restore found this job in damaged records, and cannot tell whether it was \
     cancelled or replaced later; retry it if this is still the batch's statement, or submit the right one";
@@ -53,12 +55,15 @@ impl InDoubt {
         })
     }
 
-    /// Stores those records, and ends the runs that the jobs had, so that their workers are paid.
+    /// Stores those records, and ends each run that no live job names, so that its workers are paid.
     pub fn writes(&self, records: &Records) -> Vec<Write> {
-        let ends = self.0.values().filter_map(|job| {
-            let (&run, journal) = records.proving.journals.get_key_value(&job.run()?)?;
-            let proved = Some(journal.record.is_proved());
-            Some(put(key::run(run), &RunRecord { proved, ..journal.record.clone() }))
+        let ends = records.proving.journals.iter().filter_map(|(&run, Journal { record, .. })| {
+            let may_have_job = records.ledger.tenants.get(&record.tenant).is_some_and(|tenant| {
+                let job = tenant.jobs.get(&record.batch);
+                tenant.unreadable.is_some() || job.is_some_and(|job| job.run() == Some(run))
+            });
+            (record.proved.is_none() && !may_have_job)
+                .then(|| put(key::run(run), &RunRecord { proved: Some(false), ..record.clone() }))
         });
         self.records().map(|(key, value)| Write::Put(key, value)).chain(ends).collect()
     }
