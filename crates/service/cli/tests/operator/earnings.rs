@@ -327,6 +327,31 @@ async fn accepted_work_of_a_lost_run_is_owed() {
     rig.claim(1, "feed.json settled.json");
 }
 
+/// A rehearsal has production's key and deployment, and knows nothing of its later runs.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_rehearsal_gives_no_claim_for_a_run_that_is_live_in_production() {
+    let rig = Rig::start(1, "", None).await;
+    rig.save("feed.json", json!([]));
+    rig.folder.run(0, "backup --dir coordinator-0 --out backup");
+    rig.cluster.fleet.workers().iter().for_each(|worker| worker.process.kill());
+    let slow = Role::Rogue(vec!["--behaviour".into(), "wait:2000".into()]);
+    rig.cluster.fleet.add(vec![slow]).unwrap();
+    let runs = || Promised::gather(&rig.notes(WORKERS)).len();
+    rig.submit(0).await;
+    until("an accepted answer", async || runs() == 1).await;
+
+    // The rehearsal takes production's ports, so that the worker dials it.
+    let process = &rig.cluster.coordinators[0].process;
+    process.kill();
+    fs::rename(rig.folder.path("coordinator-0"), rig.folder.path("production")).unwrap();
+    rig.folder.run(0, "restore --rehearsal --dir coordinator-0 --from backup");
+    process.restart().unwrap();
+    rig.submit(1).await;
+    until("an answer in the rehearsal", async || runs() == 2).await;
+    rig.earnings(0, WORKERS, "");
+    rig.claim(1, "feed.json");
+}
+
 /// The coordinator's notes agree with each other, and call each `wires` the cheapest step.
 #[tokio::test(flavor = "multi_thread")]
 async fn notes_that_name_cheaper_steps_than_were_answered_are_shown_up() {

@@ -110,6 +110,11 @@ impl Past {
         self.stay.place.is_none() && self.horizon == 0 && self.excused == 0
     }
 
+    /// Whether a restore made these stores, and was not told that they replace the former ones.
+    pub(super) fn may_be_rehearsal(&self) -> bool {
+        ![0, SUCCESSOR].contains(&self.origin)
+    }
+
     /// Those whose marks these stores must have, at any address.
     pub(super) fn origins(&self) -> [u128; 3] {
         [self.origin, self.former_origin.unwrap_or(self.origin), SUCCESSOR]
