@@ -24,7 +24,7 @@ The roofline is the gateway's own budget of 2,000 handshakes a second, and the q
 
 **Options that lost.** More places are quicker on a busy machine, but each stranger can make the gateway buffer 256 KiB, and a larger fleet would livelock again. Accepting no connection while the places are full would let a flood from one address keep out all others.
 
-**Cost.** With open admission, a flood can now open eight times as many sessions, and hold eight times as many. With long hellos it kept the core 20% busy, so the entries of all hellos are held to their former rate. A flood that holds every shelter leaves newcomers half as many places.
+**Cost.** With open admission, a flood can now open eight times as many sessions, and hold eight times as many. With long hellos it kept the core 20% busy, so the entries of all hellos are held to their former rate, and it now takes 4%. A flood that holds every shelter leaves newcomers half as many places.
 
 **Still open.** A worker's connection for fetching is a stranger too. When a circuit was registered just after 10,000 had joined, many first fetches failed, and the first job had not ended a minute later. That was on eight busy cores, and with the old scheduler.
 

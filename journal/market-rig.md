@@ -26,3 +26,9 @@ As a check, two parts played 64 tenants and five circuits against a hive of 40 w
 A connected circuit of 13.5 million constraints takes ten minutes and 20 GB to compile, and over 20 s for each witness. So the large circuit is still copies.
 Chaining the copies' roots would need a pool of witnesses as long as the circuit, and would suit only `payments`. A chain of extra constraints suits any circuit and any pool, and adds 0.2% to the constraints.
 It does not hide that the copies have one shape. A gain that rests on that must be checked on a real circuit, with `--circuit`.
+
+## Charging the simulated leader
+
+This is not turned on yet. The driver asks `Instruments::cost_of_step` how long to wait after each step. A trial charged 6 µs for each call, which is what a heartbeat costs, and 150 ns for each item that a draft of the new scheduler looked at.
+That gave 43 ms for a clean full-size job on 128 workers. Two of the 25 timed tests then changed: a job with one liar took 8.0 s against its limit of 7.87, and the known issue of a false opening no longer showed.
+We have not separated the charge's effect from the scheduler's, nor fitted the charge to a real leader.
