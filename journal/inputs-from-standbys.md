@@ -21,7 +21,7 @@ On an overloaded machine, `bench --workers 16 --coordinators 3 --gates 2^21` gav
 
 | 80150ee, `--seaweedfs` | vouchers, `--seaweedfs` | Garage |
 |---|---|---|
-| 51.9 and 24.9 s | 19.0 and 31.4 s | 37.2 and 13.9 s |
+| 51.9, 24.9 and 11.8 s | 19.0 and 31.4 s | 37.2 and 13.9 s |
 
 **Tests.** The lab's `gateway/standbys.rs`, one of them on SeaweedFS.
 
