@@ -48,6 +48,8 @@ pub(crate) enum Kind {
     /// Add a barrier's answers, and after the last one verify the proof. With the last come the
     /// barrier of the helpers and the one after it, since no proof vouches for the helpers' sums.
     Combine(Passed, Option<Box<[Passed; 2]>>),
+    /// Verify the proof that this last barrier would give, as if to combine it. It is no attempt.
+    Verify(Passed, Box<[Passed; 2]>),
     /// Check each chunk's answers against each other.
     Diagnose(Vec<Passed>),
     /// Compare one answer with the chunk's inputs.
@@ -65,7 +67,7 @@ pub(crate) struct Trial {
     /// Each with its barrier.
     pub replies: Vec<(usize, Request, Reply)>,
     pub purpose: Purpose,
-    /// If it holds, the replies are not replayed.
+    /// If it holds, the replies are not replayed, except that a repair judges the opening.
     pub alibi: Option<Alibi>,
 }
 
@@ -118,6 +120,13 @@ pub(crate) enum Learnt {
         liars: Vec<Address>,
         wrong: Option<(usize, Bytes)>,
     },
+    /// The chunk's opening was false, and with the true one the chunk passes its checks.
+    Opened {
+        chunk: u32,
+        liar: Address,
+        truth: Bytes,
+    },
+    Verified(bool),
     /// The true answer is a refusal, so the tenant's input is at fault.
     Refused(u32, Refusal),
     Nothing,
@@ -141,7 +150,7 @@ impl Computation {
     pub fn reads(&self) -> Option<Reads> {
         let replay = self.assignment.plan.replay();
         let (chunk, kinds, footprint) = match &self.kind {
-            Kind::Combine(..) | Kind::Diagnose(_) => return None,
+            Kind::Combine(..) | Kind::Verify(..) | Kind::Diagnose(_) => return None,
             Kind::Test(chunk, test) => (*chunk, test.footprint().reads, test.footprint()),
             Kind::Settle(request, _) | Kind::Read(request) => {
                 (request.place.chunk, request.query.reads(), replay)
@@ -156,7 +165,9 @@ impl Computation {
         let barriers = self.assignment.plan.barriers();
         let rebuilding = barriers[0].cost / 4;
         match &self.kind {
-            Kind::Combine(..) | Kind::Diagnose(_) | Kind::Read(_) => Duration::ZERO,
+            Kind::Combine(..) | Kind::Verify(..) | Kind::Diagnose(_) | Kind::Read(_) => {
+                Duration::ZERO
+            }
             Kind::Test(..) => rebuilding,
             Kind::Settle(request, _) if request.query.has_msm() => rebuilding + barriers[0].cost,
             Kind::Settle(..) => 2 * rebuilding,
@@ -185,7 +196,7 @@ impl Computation {
         match &self.kind {
             Kind::Combine(..) | Kind::Read(_) => false,
             Kind::Settle(_, replies) => !replies.is_empty(),
-            Kind::Diagnose(_) | Kind::Test(..) | Kind::Trial(_) => true,
+            Kind::Verify(..) | Kind::Diagnose(_) | Kind::Test(..) | Kind::Trial(_) => true,
         }
     }
 
@@ -215,7 +226,9 @@ impl Computation {
                 Learnt::Tried { chunk, liars: Vec::new(), wrong: None }
             }
             Kind::Trial(_) | Kind::Read(_) => Learnt::Nothing,
-            Kind::Combine(..) | Kind::Diagnose(_) | Kind::Settle(..) => return None,
+            Kind::Combine(..) | Kind::Verify(..) | Kind::Diagnose(_) | Kind::Settle(..) => {
+                return None;
+            }
         }))
     }
 
@@ -229,6 +242,9 @@ impl Computation {
                 let stand = if do_fit { self.combine(passed) } else { Stand::Rejected };
                 Learnt::Combined(passed.clone(), pins, stand)
             }
+            Kind::Verify(last, summed) => Learnt::Verified(
+                self.sums_fit(summed) && matches!(self.combine(last), Stand::Proved(_)),
+            ),
             Kind::Diagnose(passed) => {
                 let history = passed.iter().map(|p| (p.combiner.query().clone(), p.answers(key)));
                 Learnt::Diagnosed(diagnose(key, history.collect()))
@@ -291,7 +307,18 @@ impl Computation {
             if let Some(alibi) = alibi
                 && alibi.holds(&self.assignment.key, &mut judge)?
             {
-                return Ok(Learnt::Nothing);
+                if purpose != Purpose::Repair {
+                    return Ok(Learnt::Nothing);
+                }
+                if let Some((barrier, request, reply)) = replies.last()
+                    && alibi.barriers == [*barrier]
+                    && let Some(lie) = judge.convict(request, reply)?
+                    && let truth @ Answer::Opening(_) = judge.truth(request)?
+                {
+                    lies.push(lie);
+                    let truth = truth.to_bytes().into();
+                    return Ok(Learnt::Opened { chunk, liar: reply.worker(), truth });
+                }
             }
             for (barrier, request, reply) in replies {
                 if !liars.contains(&reply.worker())

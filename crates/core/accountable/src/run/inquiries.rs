@@ -179,6 +179,12 @@ impl Inquiry {
 }
 
 impl Alibi {
+    /// That only this chunk's opening is false, in an attempt that passed every barrier.
+    pub fn of_opening(assignment: &Assignment, chunk: u32, passed: &[Passed]) -> Option<Self> {
+        let inquiry = Inquiry::new(assignment, chunk, passed, None, &BTreeMap::new())?;
+        Some(Self { inquiry, barriers: vec![passed.len() - 1] })
+    }
+
     /// It also holds if the chunk's inputs are bad, since true answers fail the checks then.
     pub fn holds(&self, key: &CutKey, judge: &mut Judge) -> Result<bool, Mistrial> {
         let mut inquiry = self.inquiry.clone();

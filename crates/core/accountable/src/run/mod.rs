@@ -189,6 +189,11 @@ impl Run {
                 self.set_aside.extend(&liars);
                 blame.tried(chunk, liars, wrong);
             }
+            (Learnt::Opened { chunk, liar, truth }, Some(blame)) => {
+                self.set_aside.insert(liar);
+                blame.opened(chunk, liar, truth);
+            }
+            (Learnt::Verified(verifies), Some(blame)) => blame.verified(verifies),
         }
         self.pursue_blame();
     }

@@ -70,6 +70,8 @@ pub struct Bench {
     /// The chunk of each computation that read one, and of each that the run did not wait for.
     pub read: Vec<u32>,
     pub read_later: Vec<u32>,
+    /// Of all the computations that the run waited for.
+    pub cost: Duration,
     /// The different queries that workers saw at each barrier.
     pub shown: BTreeMap<usize, BTreeSet<Vec<u8>>>,
     pub later: VecDeque<Computation>,
@@ -105,6 +107,7 @@ impl Bench {
             asked: Vec::new(),
             read: Vec::new(),
             read_later: Vec::new(),
+            cost: Duration::ZERO,
             shown: BTreeMap::new(),
             later: VecDeque::new(),
             life: 0,
@@ -210,6 +213,7 @@ impl Bench {
                     if self.trials_end_in_blame && run.is_blaming() {
                         self.catch_up(run);
                     }
+                    self.cost += computation.cost();
                     self.read.extend(computation.reads().map(|reads| reads.chunk));
                     self.compute(run, &computation);
                 }

@@ -6,4 +6,5 @@ mod crashes;
 mod doubts;
 mod drawn_lies;
 mod false_helper;
+mod false_openings;
 mod known_challenges;
