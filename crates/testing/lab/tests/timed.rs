@@ -126,11 +126,10 @@ fn a_false_opening_costs_at_most_a_second() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
 fn a_false_opening_costs_at_most_a_second_with_any_seed() {
     let figures = figures(Scenario::Cheater, &format!("{FULL} --lie lie:open --seed 3"));
     let is_in_time = slowest(&figures) <= figures.clean_latency_s + 1.0;
-    assert!(is_in_time, "known issue: it costs more: {figures:?}");
+    assert!(is_in_time, "it costs more: {figures:?}");
 }
 
 #[test]
