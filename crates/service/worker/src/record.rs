@@ -72,7 +72,7 @@ impl Record {
         let place = fs::read(dir.join(PLACE_FILE)).ok();
         let place = place.and_then(|place| serde_json::from_slice(&place).ok());
         let (next_receipt, history) = place.unwrap_or_else(in_record);
-        let place = Cursor { next_receipt, history, keeps_terms: true };
+        let place = Cursor { next_receipt, history };
         let awaited = fs::read(dir.join(AWAITED_FILE)).unwrap_or_default();
         let awaited = serde_json::from_slice(&awaited).unwrap_or_default();
         let record =
@@ -105,7 +105,7 @@ impl Record {
         if let Err(error) = self.append(answered.chain(notes.into_iter().map(Entry::Note))) {
             return tracing::warn!(%error, "cannot add to {}", self.path.display());
         }
-        let place = Cursor { next_receipt, history, keeps_terms: true };
+        let place = Cursor { next_receipt, history };
         if next_receipt.is_some() && place != self.place && place.history.len() <= size_of::<Id>() {
             self.place = place;
             self.save_place();
