@@ -1,6 +1,7 @@
 //! The quintic layout against the meaning of R1CS. These tests share nothing with its own check.
 
 mod drawn;
+mod tangled;
 
 use std::ops::{Add, Mul, Sub};
 
@@ -9,6 +10,8 @@ use ark_ff::{AdditiveGroup, Field};
 use drawn::{Drawn, sum};
 use rayon::prelude::*;
 use shardproof_circuit::{Circuit, Constraint, Conversion, R1csChoice, R1csLayout, Row, Witness};
+
+use tangled::Tangled;
 
 use crate::{R1cs, Side};
 
@@ -162,6 +165,27 @@ fn a_forger_who_chooses_our_variables_has_no_freedom_that_the_constraints_lack()
     });
     let noticed = noticed.count();
     assert!(noticed > seeds().count() * 8 / 10, "a lost gate was noticed only {noticed} times");
+}
+
+/// The converter's own check does not show that a prover can work out the new variables.
+#[test]
+fn tangled_systems_keep_their_meaning_and_contradictory_ones_are_converted() {
+    seeds().for_each(|seed| {
+        let (mut r1cs, values) = Tangled::system(seed);
+        let circuit = quintic(&r1cs);
+        assert_eq!(blamed(&circuit, &values), None, "seed {seed}");
+        let rows = circuit.read(0..u64::MAX).unwrap();
+        let wires = (1..r1cs.wires).filter(|wire| rows.cells().contains(wire));
+        let wires = Vec::from_iter(wires.map(|wire| wire as usize));
+        let expected = required_of(&wires, constraint_derivatives(&r1cs, &values, true));
+        let found = required_of(&wires, gate_derivatives(&circuit, &values, true));
+        assert!(found == expected, "seed {seed}");
+
+        let count = r1cs.constraints.len();
+        r1cs.constraints.push(r1cs.constraints[seed as usize % count].clone());
+        r1cs.constraints[count][2].push((0, 1));
+        assert_eq!(blamed(&quintic(&r1cs), &values), Some(count), "seed {seed}");
+    });
 }
 
 /// A verifying key follows from the rows, and its contract may be deployed. So none of these digests
