@@ -46,9 +46,13 @@ impl Input {
     /// Tells apart what a `calculator` makes of batches, however their JSON is spaced.
     pub fn digest(calculator: Digest, all: &[Self]) -> Digest {
         let bytes = all.iter().flat_map(|input| input.json().bytes());
-        Digest::of(&Vec::from_iter(
-            bytes.filter(|byte| !byte.is_ascii_whitespace()).chain(calculator.0),
-        ))
+        let (mut in_string, mut is_escaped) = (false, false);
+        let matters = |&byte: &u8| {
+            in_string ^= byte == b'"' && !is_escaped;
+            is_escaped = byte == b'\\' && !is_escaped;
+            in_string || !byte.is_ascii_whitespace()
+        };
+        Digest::of(&Vec::from_iter(bytes.filter(matters).chain(calculator.0)))
     }
 
     pub(crate) fn json(&self) -> &str {

@@ -86,6 +86,15 @@ fn a_calculation_that_nobody_wants_is_stopped_and_is_no_failure() {
 }
 
 #[test]
+fn batches_are_the_same_however_they_are_spaced_but_for_spaces_in_strings() {
+    let digest =
+        |json: &str| Input::digest(Default::default(), &Input::parse(json.as_bytes()).unwrap());
+    assert_eq!(digest(r#"{"a\"": 1, "b\\": [2, 3]}"#), digest(r#"{"a\"":1,"b\\":[2,3]}"#));
+    assert_ne!(digest(r#"{"in": "1 000"}"#), digest(r#"{"in": "1000"}"#));
+    assert_ne!(digest(r#"{"in ": 1}"#), digest(r#"{"in": 1}"#));
+}
+
+#[test]
 fn a_folder_is_read_in_the_order_of_its_numbers() {
     let folder = tempfile::tempdir().unwrap();
     assert!(Input::read(&[&folder]).unwrap_err().to_string().contains("no .json file"));
