@@ -34,7 +34,7 @@ The client could save 15% by counting no fuel, but then an endless calculator wo
 **A wrong guess.** We expected circom's field multiplication, with its 32-bit limbs, to dominate, and meant to replace it. In a profile it was 11%. Inversion was 20%, copying 17%, and the rest was spread thinly.
 So no one replacement gains much, and we tried none. A native inversion is the first to try.
 
-Compiling takes about 4 core-seconds, which is eight witnesses. So the commands keep the machine code on disk. Loading it is the one `unsafe` call outside `kernels`: the file must be the user's own, and match its seal.
+Compiling takes about 4 core-seconds, which is eight witnesses. So the commands keep the machine code on disk. Loading it is `unsafe`: the file must be the user's own, and match its seal.
 Wasmtime's own cache would spare us that call, but adds zstd and more to a build that already grows by about forty crates.
 
 ## The bounds
@@ -47,8 +47,8 @@ Fuel and memory follow from the calculator alone, so that an input fails alike i
 
 The margin is wide since `--O2` removes values and not work. Its cost is that an endless loop in a circuit of this size runs for about a minute. It holds only its own tenant's threads, which have a low priority, and stops when nobody waits for it.
 
-Compiling cannot be stopped. We refuse functions with many variables, and charge an estimate of the memory, which is fitted to circom's output. A module that is built to make Cranelift slow is not otherwise bounded.
-Each tenant compiles one at a time. Compiling in a child process would bound it, and has not been built.
+Compiling cannot be stopped. We refuse functions with many variables, and charge an estimate of the memory, which is fitted to circom's output. Each tenant compiles one at a time.
+That did not bound a hostile module, so the leader now [compiles in a child process](review-rows-and-inputs.md#one-calculator-could-exhaust-the-leaders-memory).
 
 ## In the service
 

@@ -6,12 +6,14 @@
 
 mod batch;
 mod cache;
+mod compiler;
 mod inputs;
 mod instance;
 mod module;
 mod signals;
 
 pub use batch::{Interest, Wanted};
+pub use compiler::serve_as_compiler;
 pub use inputs::Input;
 pub use module::{Calculator, MAX_BYTES};
 

@@ -50,8 +50,8 @@ impl Calculator {
         Self::of(&Module::from_binary(&ENGINE, wasm).map_err(unusable)?)
     }
 
-    /// About the most memory that compiling takes, by its number of threads. It refuses at once a file that
-    /// circom would not write.
+    /// About the most memory that compiling takes, by its number of threads, if circom wrote the file.
+    /// It refuses some other files at once.
     pub fn compiling_bytes(wasm: &[u8]) -> Result<impl Fn(usize) -> u64 + use<>, Error> {
         if !Parser::is_core_wasm(wasm) {
             return Err(unusable("it is not WebAssembly"));
@@ -92,6 +92,12 @@ impl Calculator {
             + threads as u64 * self.memory_bytes()
     }
 
+    /// The memory that its machine code and its data take.
+    pub fn compiled_bytes(&self) -> usize {
+        let image = self.module.module().image_range();
+        image.end.addr() - image.start.addr()
+    }
+
     /// The most memory that it may have while it runs.
     pub(crate) fn memory_bytes(&self) -> u64 {
         let pages = self.module.module().resources_required().max_initial_memory_size;
@@ -121,6 +127,6 @@ fn functions(wasm: &[u8]) -> wasmtime::Result<Vec<u64>> {
     Ok(all)
 }
 
-fn unusable(why: impl std::fmt::Display) -> Error {
+pub(crate) fn unusable(why: impl std::fmt::Display) -> Error {
     Error::Unusable(format!("not a calculator as `circom --wasm` writes them since 2.0.5: {why:#}"))
 }

@@ -58,6 +58,9 @@ pub fn main<C: Subcommand>(
     about: &'static str,
     run: impl FnOnce(C, Output) -> Result<Outcome>,
 ) -> ExitCode {
+    if let Some(status) = shardproof_calculator::serve_as_compiler() {
+        return status;
+    }
     let outcome = config::expand(std::env::args_os().collect()).and_then(|args| {
         let matches = Cli::<C>::command().name(name).about(about).try_get_matches_from(args);
         let cli = matches.and_then(|matches| Cli::from_arg_matches(&matches)).or_else(bad_usage)?;

@@ -6,6 +6,11 @@ use ark_ff::{BigInteger, PrimeField};
 /// The witness is 1, the sum of the low 64 bits of the signal `in`, and its `terms` values.
 /// If the first of those is 13 an assertion fails, with 14 it loops, and with 15 it takes ever more memory.
 pub fn summing(terms: u32) -> Vec<u8> {
+    summing_with(terms, "")
+}
+
+/// The same, with `more` in its module.
+pub fn summing_with(terms: u32, more: &str) -> Vec<u8> {
     let prime = String::from_iter(Fr::MODULUS.to_bytes_le().iter().map(|it| format!("\\{it:02x}")));
     // These use fuel, and compile to nothing.
     let waste = "(drop (i32.const 0))".repeat(20_000);
@@ -17,6 +22,7 @@ pub fn summing(terms: u32) -> Vec<u8> {
         (data (i32.const 32) "{prime}")
         (data (i32.const 64) "Error in template Sum_0 line: 7")
         (data (i32.const 128) "\01")
+        {more}
         (global $read (mut i32) (i32.const 63))
         (func (export "getMessageChar") (result i32)
             (global.set $read (i32.add (global.get $read) (i32.const 1)))

@@ -9,8 +9,9 @@ use shardproof_client::{Input, Slicing};
 use shardproof_protocol::api::{FailureCode, JobState, JobStatus};
 use shardproof_verifier::{Proof, parse_public, verify};
 
+use crate::bad_input::r1cs;
+use crate::imitation::{summing, summing_with};
 use crate::service::{SMALL, Service, Shape, by, eventually};
-use crate::{bad_input::r1cs, imitation::summing};
 
 const TERMS: u32 = 100;
 
@@ -120,6 +121,21 @@ async fn what_is_no_calculator_or_no_batch_of_inputs_changes_nothing() {
     }
     assert_eq!(service.get("alice", "/v1/batches/0").await.status, 404);
     assert!(service.get("alice", &format!("{calculator}/wasm")).await.body == summing(TERMS));
+}
+
+/// A byte of a table's content takes the compiler over two kilobytes, which no estimate foresees.
+#[tokio::test]
+async fn a_calculator_is_compiled_within_its_tenants_memory_or_refused() {
+    let dear = summing_with(TERMS, &format!("(elem func {})", "0 ".repeat(250_000)));
+    for (flags, status) in [("--calculator-memory-mib 300", 413), ("", 200)] {
+        let service = Service::start(Shape { flags, ..SMALL }).await;
+        let circuit = service.register_sum("alice").await;
+        let request = format!("PUT /v1/circuits/{circuit}/calculator");
+        let reply = service.call("alice", &request, dear.clone()).await;
+        assert_eq!(reply.status, status, "{}", reply.text());
+        service.send(circuit, 0, &input(0), Slicing::Coordinator).await;
+        assert_eq!(service.settled(0).await.state, JobState::Published);
+    }
 }
 
 #[tokio::test]

@@ -5,6 +5,7 @@
 
 use std::collections::{HashMap, VecDeque};
 use std::num::NonZero;
+use std::process::Child;
 use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
@@ -19,8 +20,10 @@ use crate::panics::contain;
 
 /// Each tenant has so much beside what all share, so a small batch never waits for other tenants.
 const RESERVED_BYTES: u64 = 512 << 20;
-/// The calculators that stay compiled have at most so many bytes of .wasm, which take a few times that.
-const KEPT_BYTES: usize = 384 << 20;
+/// Of CPU. circom's code takes about two for each megabyte.
+const COMPILING_SECONDS: u64 = 600;
+/// For the calculators that stay compiled.
+const KEPT_BYTES: usize = 1536 << 20;
 const KEPT: usize = 256;
 
 pub struct Calculators {
@@ -43,13 +46,13 @@ struct Share {
 struct Compiled {
     tenant: String,
     digest: Digest,
-    bytes: usize,
     calculator: Calculator,
 }
 
 /// Memory for work on so many threads.
 pub struct Room {
     threads: usize,
+    bytes: u64,
     _memory: [OwnedSemaphorePermit; 2],
 }
 
@@ -76,29 +79,36 @@ impl Calculators {
             return Ok(known);
         }
         let share = self.share(tenant);
-        let turn = share.compiling.clone().lock_owned().await;
+        let turn = Arc::new(share.compiling.clone().lock_owned().await);
         if let Some(known) = self.known(tenant, digest) {
             return Ok(known);
         }
-        let (wasm, threads) = (wasm.await?, self.threads);
+        let wasm = wasm.await?;
         let (appetite, wasm) = blocking(|| (Calculator::compiling_bytes(&wasm), wasm)).await;
-        let room = self.room(&share, threads, appetite.map_err(refusal)?).await?;
-        let (this, tenant) = (self.clone(), tenant.to_owned());
-        // Compiling cannot be stopped, so its thread holds the room, and keeps the result.
-        let compile = move || {
-            let (room, _turn) = (room, turn);
-            let pool = rayon::ThreadPoolBuilder::new().num_threads(room.threads).build();
-            let pool = pool.map_err(|error| Error::Interrupted(error.to_string()))?;
-            let calculator = pool.install(|| Calculator::compile(&wasm))?;
-            this.keep(Compiled {
-                tenant,
-                digest,
-                bytes: wasm.len(),
-                calculator: calculator.clone(),
-            });
-            Ok(calculator)
-        };
-        humbly(compile).await.flatten().map_err(refusal)
+        let (appetite, whole) = (appetite.map_err(refusal)?, u64::from(self.share_mib) << 20);
+        // If the estimate is too low, the second try has all that the tenant may have.
+        for (threads, least) in [(self.threads, RESERVED_BYTES.min(whole)), (1, whole)] {
+            let room = self.room(&share, threads, |threads| appetite(threads).max(least)).await?;
+            let (this, tenant, wasm) = (self.clone(), tenant.to_owned(), wasm.clone());
+            let turn = turn.clone();
+            // The caller may leave and come again, so the thread holds the room, and keeps the result.
+            let compile = move || {
+                let (room, _turn) = (room, turn);
+                let confine = |child: &Child| confine(child, room.bytes);
+                let compiled = Calculator::compile_in_child(&wasm, room.threads, confine)?;
+                Ok(compiled
+                    .inspect(|it| this.keep(Compiled { tenant, digest, calculator: it.clone() })))
+            };
+            if let Some(calculator) = humbly(compile).await.flatten().map_err(refusal)? {
+                return Ok(calculator);
+            }
+        }
+        let message = format!(
+            "the calculator does not compile within {COMPILING_SECONDS} s of CPU and {} MiB, half of \
+             --calculator-memory-mib: calculate the witnesses on your own machine",
+            self.share_mib
+        );
+        Err(ApiError::new(ErrorCode::TooLarge, message))
     }
 
     /// The witnesses count against the tenant until their [`Room`] is dropped.
@@ -140,7 +150,8 @@ impl Calculators {
             shared = self.memory.clone().acquire_many_owned(mib(threads) as u32) => (threads, shared),
             reserved = share.reserved.clone().acquire_owned(), if is_small => (1, reserved),
         };
-        Ok(Room { threads, _memory: [own, taken].map(|it| it.expect("it is never closed")) })
+        let _memory = [own, taken].map(|it| it.expect("it is never closed"));
+        Ok(Room { threads, bytes: bytes(threads), _memory })
     }
 
     fn share(&self, tenant: &str) -> Arc<Share> {
@@ -169,10 +180,31 @@ impl Calculators {
     fn keep(&self, new: Compiled) {
         let mut all = self.compiled.lock().expect("no holder panics");
         all.push_back(new);
-        while all.len() > KEPT || all.iter().map(|it| it.bytes).sum::<usize>() > KEPT_BYTES {
+        let bytes = |it: &Compiled| it.calculator.compiled_bytes();
+        while all.len() > KEPT || all.iter().map(bytes).sum::<usize>() > KEPT_BYTES {
             all.pop_front();
         }
     }
+}
+
+/// Bounds a compiler's memory and CPU time.
+#[cfg(target_os = "linux")]
+fn confine(child: &Child, bytes: u64) -> std::io::Result<()> {
+    use rustix::process::{Pid, Resource, Rlimit, getrlimit, prlimit};
+    for (resource, most) in
+        [(Resource::Data, bytes), (Resource::Cpu, COMPILING_SECONDS), (Resource::Core, 0)]
+    {
+        let Rlimit { current, maximum } = getrlimit(resource);
+        let current = Some(current.map_or(most, |it| it.min(most)));
+        prlimit(Some(Pid::from_child(child)), resource, Rlimit { current, maximum })?;
+    }
+    Ok(())
+}
+
+/// Only Linux lets one process set another's limits.
+#[cfg(not(target_os = "linux"))]
+fn confine(_: &Child, _: u64) -> std::io::Result<()> {
+    Ok(())
 }
 
 /// Runs `work` on a thread of low priority, which the threads that it starts inherit.

@@ -1,0 +1,83 @@
+//! Compiling in a child process, which the operating system can bound.
+//!
+//! A few kilobytes of WebAssembly can make the compiler take gigabytes, in more ways than screening
+//! could refuse. `journal/review-rows-and-inputs.md` lists some.
+
+use std::io::{self, Read, Write};
+use std::os::unix::process::ExitStatusExt;
+use std::process::{Child, Command, ExitCode, Output, Stdio};
+
+use wasmtime::Module;
+
+use crate::module::{ENGINE, unusable};
+use crate::{Calculator, Error};
+
+const ARGUMENT: &str = "compile-calculator";
+/// The child's exit status if its output says why the file is invalid.
+const INVALID: u8 = 65;
+/// SIGHUP, SIGINT, SIGKILL and SIGTERM come from outside, and say nothing about the file.
+const OUTSIDE_SIGNALS: [i32; 4] = [1, 2, 9, 15];
+
+/// Does the work of [`Calculator::compile_in_child`], if that has started this process.
+pub fn serve_as_compiler() -> Option<ExitCode> {
+    let compile = || -> wasmtime::Result<_> {
+        let (mut wasm, mut out) = (Vec::new(), io::stdout());
+        io::stdin().read_to_end(&mut wasm)?;
+        let (output, status) = match Module::validate(&ENGINE, &wasm) {
+            Ok(()) => (ENGINE.precompile_module(&wasm)?, ExitCode::SUCCESS),
+            Err(why) => (format!("{why:#}").into_bytes(), INVALID.into()),
+        };
+        Ok(out.write_all(&output).and_then(|()| out.flush()).and(Ok(status))?)
+    };
+    (std::env::args_os().nth(1)? == ARGUMENT).then(|| compile().unwrap_or(ExitCode::FAILURE))
+}
+
+impl Calculator {
+    /// Like [`Self::compile`], in a copy of this program, whose `main` must begin with
+    /// [`serve_as_compiler`]. `confine` sets the child's limits before it gets the file. The result
+    /// is `None` if it did not finish within them.
+    #[expect(unsafe_code, reason = "wasmtime cannot check machine code")]
+    pub fn compile_in_child(
+        wasm: &[u8],
+        threads: usize,
+        confine: impl FnOnce(&Child) -> io::Result<()>,
+    ) -> Result<Option<Self>, Error> {
+        Self::compiling_bytes(wasm).map(drop)?;
+        let interrupted = |why: String| Error::Interrupted(format!("its compiler failed: {why}"));
+        let Output { status, stdout, .. } =
+            run_child(wasm, threads, confine).map_err(|error| interrupted(error.to_string()))?;
+        if status.success() {
+            // SAFETY: this very program has made it with `precompile_module`, and written all of it
+            // to a pipe that only the two processes have.
+            let module = unsafe { Module::deserialize(&ENGINE, stdout) };
+            Self::of(&module.map_err(|error| interrupted(format!("{error:#}")))?).map(Some)
+        } else if status.code() == Some(INVALID.into()) {
+            Err(unusable(String::from_utf8_lossy(&stdout)))
+        } else if status.signal().is_some_and(|it| OUTSIDE_SIGNALS.contains(&it)) {
+            Err(interrupted(status.to_string()))
+        } else {
+            Ok(None)
+        }
+    }
+}
+
+fn run_child(
+    wasm: &[u8],
+    threads: usize,
+    confine: impl FnOnce(&Child) -> io::Result<()>,
+) -> io::Result<Output> {
+    // An upgrade may have replaced the program's file.
+    let program =
+        if cfg!(target_os = "linux") { "/proc/self/exe".into() } else { std::env::current_exe()? };
+    let mut command = Command::new(program);
+    command.arg(ARGUMENT).env("RAYON_NUM_THREADS", threads.to_string());
+    // A backtrace takes memory, just when there is none.
+    command.env("RUST_BACKTRACE", "0").stderr(Stdio::null());
+    let mut child = command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn()?;
+    let confined = confine(&child);
+    if confined.is_ok() {
+        // This fails only if the child has ended, and its status says why.
+        let _ = child.stdin.take().expect("it is piped").write_all(wasm);
+    }
+    confined.and(child.wait_with_output())
+}
