@@ -16,7 +16,7 @@ They may have more constraints than wires, shuffled wires, repeated and empty si
 | 1,500 of them through `keygen` and `prove --chunks 4` | All were proved. |
 | Windows of 7 constraints, in a build of our own, so that many wires are shared. 2,000 systems of each kind. | The witnesses passed, and the forger gained no freedom. |
 | 2 million empty constraints, on one thread and on seven | The files were the same. No pass depends on the order of a hash table. |
-| Four hostile files of 24 to 36 MB: dense, with long products, with long sums, and empty | They took at most 28 s of CPU and 467 MB. That is near what the service charges for a window, and the manual now says so. |
+| Four hostile files of 24 to 36 MB: dense, with long products, with long sums, and empty | They took at most 28 s of CPU and 467 MB. That is near what the service charges for a window, and what the manual says. |
 | `keygen` into a folder of 80150ee's, and into a new one with `--layout plain` | Both gave 80150ee's verifying key. |
 
 For registered circuits we only read the code and its test, `api/layouts.rs`.
