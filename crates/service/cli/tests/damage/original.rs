@@ -42,6 +42,8 @@ impl Original {
         let dir = site.dir.path();
         batches::write_files(dir)?;
         let setup = OneMachine::new(Path::new(BINARY), dir).setup(Shape::MOST_GATES)?;
+        // The raw stores made this folder, empty. A cluster is founded only where there is none.
+        drop(fs::remove_dir_all(site.path("coordinator-0")));
         let cluster = site.serve(&setup).await?;
         let client = |shape: Shape| anyhow::Ok(Client::new(cluster.tenant(shape.tenant())?)?);
         let mut keys = BTreeMap::new();
