@@ -15,6 +15,7 @@ are not kept up to date with the code; [`docs/`](../docs) is. Several cite `scri
 | [trusting-a-setup](trusting-a-setup.md) | How is a leaked setup replaced, a ceremony recognised, and an import that constrains nothing refused? |
 | [circom-import](circom-import.md) | How does R1CS become few gates that accept exactly the same witnesses? |
 | [r1cs-layouts](r1cs-layouts.md) | How wide should a row of a circom circuit be, what else can it check, and how is gas weighed against CPU? |
+| [quintic-rows](quintic-rows.md) | How does a circom circuit get fewer rows, and how is that conversion checked? |
 | [large-verifiers](large-verifiers.md) | What does a contract do with a relation that is too large for it: interpret it, or split it? |
 | [foretelling-costs](foretelling-costs.md) | How are gas, size, upload and CPU known before there is a key, and how wrong are they? |
 | [another-cut](another-cut.md) | How does a circuit's cut follow the fleet, and how is an R1CS's first broken constraint found in rows that are out of order? |
@@ -70,6 +71,13 @@ are not kept up to date with the code; [`docs/`](../docs) is. Several cite `scri
 | [receipt-chain](receipt-chain.md) | How does a market miss no payment, and make none twice, after a restore that the service cannot see? |
 | [relay](relay.md) | How do proofs reach a chain through drops, reorganizations and crashes, with no state kept? |
 | [clients](clients.md) | How much of a client can be generated from the OpenAPI document? |
+| [calculators](calculators.md) | How is a witness calculated from a batch's inputs, by code that may be hostile? |
+| [short-barriers](short-barriers.md) | What does a barrier wait for, and which writes can go side by side? |
+| [idle-cost](idle-cost.md) | What does an idle service ask of S3? |
+| [s3-backoff](s3-backoff.md) | What happens when S3 says to slow down? |
+| [inputs-from-standbys](inputs-from-standbys.md) | How do keys reach workers from an ordinary S3 without crossing the leader's link? |
+| [registration-handover](registration-handover.md) | How does a registration outlast its leader? |
+| [worker-memory](worker-memory.md) | Which chunks does a worker keep when they do not all fit? |
 | [strict-calls](strict-calls.md) | How are unknown parameters, other versions and mistyped key paths refused? |
 
 ## Testing and measuring
@@ -92,6 +100,9 @@ are not kept up to date with the code; [`docs/`](../docs) is. Several cite `scri
 | [damage-test](damage-test.md) | What did damaging every kind of record and blob do, before and after they were checked? |
 | [fleet-simulator](fleet-simulator.md) | How is a scheduler tried against 256 workers in seconds, and what is the worst attack that a search finds? |
 | [simulator](simulator.md) | How does the real coordinator run in virtual time, and still replay a seed exactly? |
+| [market-rig](market-rig.md) | How do thousands of workers and 64 tenants run on one machine? |
+| [suite-time](suite-time.md) | Where does the time of the tests and of the edit loop go? |
+| [undoing-the-stores-fixes](undoing-the-stores-fixes.md) | Do the tests of the stores' fixes fail without them? |
 | [mutants](mutants.md) | Which changes to the core, the ledger and the verifier does no test notice? |
 | [fault-campaign](fault-campaign.md) | What did checking every promise against a record of calls find? |
 
@@ -114,6 +125,7 @@ Each page says how the bug showed, its cause, the fix and the test. Those that a
 - [Storage had no bound while a backup ran](bug-backup-pauses-all-collection.md)
 - [A backup's file of records could be cut short in silence](bug-backup-records-cut-short.md)
 - [One copy that gave errors held back the sound one](bug-bad-copy-holds-the-sound-one.md)
+- [A ban was shown before a mark held its verdict](bug-ban-shown-before-its-mark.md)
 - [One banned worker blocked every login](bug-banned-worker-blocks-logins.md)
 - [Blame of a run that had ended was lost with its leader](bug-blame-ends-with-its-leader.md)
 - [A blob that gave an error was never taken for lost](bug-blob-errors-never-count-as-damage.md)
@@ -137,8 +149,8 @@ Each page says how the bug showed, its cause, the fix and the test. Those that a
 - [Copying old evidence stopped collection and backups](bug-copying-evidence-stops-collection.md)
 - [A crash let a liar go free](bug-crash-frees-a-liar.md)
 - [No check on real processes reached a lie in a large barrier at a crash](bug-crash-test-stored-no-replies.md)
-- [Three more cut answers passed for whole](bug-cut-answer-behind-a-proxy.md)
 - [Python returned an empty answer as success](bug-cut-answer.md)
+- [Three more cut answers passed for whole](bug-cut-answer-behind-a-proxy.md)
 - [Damage could pass for an outage](bug-damage-passes-for-an-outage.md)
 - [One damaged entry of a journal could free a liar](bug-damaged-entry-frees-a-liar.md)
 - [One damaged key kept sound evidence out of every backup](bug-damaged-key-costs-evidence.md)
@@ -188,6 +200,7 @@ Each page says how the bug showed, its cause, the fix and the test. Those that a
 - [The halo2 import lost a library's constraints in silence](bug-halo2-drops-constraints.md)
 - [One header at a granted URL stopped every tenant](bug-header-at-a-granted-url.md)
 - [A restore deleted a later metadata store that had lost one record](bug-headless-store-is-dropped.md)
+- [Honest work went unpaid as `unchecked`](bug-honest-work-goes-unchecked.md)
 - [A huge deadline wrapped round](bug-huge-deadline-wraps.md)
 - [An interrupted `up` never started again, and left its secrets readable](bug-interrupted-up.md)
 - [A job with a damaged pack stands still in one seed of the simulator](bug-job-stands-still-in-a-seed.md)
@@ -208,6 +221,7 @@ Each page says how the bug showed, its cause, the fix and the test. Those that a
 - [An upload was gone although a slice of it was answered for](bug-leftover-upload-pushed-out.md)
 - [A liar hid behind a throwaway key](bug-liar-hides-behind-a-convict.md)
 - [One liar could leave honest workers unpaid](bug-liar-uses-up-the-audit.md)
+- [A fleet that dialled at once never got in](bug-logins-livelock.md)
 - [A witness that was too long got another refusal by each way of sending it](bug-long-witness-is-too-large.md)
 - [A liar went free if its run's journal was given up](bug-lost-journal-frees-a-liar.md)
 - [A liar went free if its stored replies were lost](bug-lost-replies-free-a-liar.md)
@@ -221,7 +235,9 @@ Each page says how the bug showed, its cause, the fix and the test. Those that a
 - [A worker whose record was moved away missed payslips](bug-moved-record-loses-payslips.md)
 - [A trial that had become needless held up a receipt](bug-needless-trial-holds-a-receipt.md)
 - [A new leader let tenants take the room of the bucket's reserve](bug-new-leader-forgets-the-reserve.md)
+- [A leader that took over a backlog published nothing for a minute](bug-new-leader-plans-for-each-task.md)
 - [Coordinators served a new deployment that had taken the place of theirs](bug-newcomer-founds-over-lost-stores.md)
+- [Notes could name cheaper steps than a worker had answered, unseen](bug-notes-understate-steps.md)
 - [After a restore, an old backup was refused as another history](bug-old-backup-is-another-history.md)
 - [Both copies of an older proof or receipt were one block](bug-old-copies-share-a-block.md)
 - [A single coordinator answered from an old disk](bug-old-disk-answers.md)
@@ -242,6 +258,7 @@ Each page says how the bug showed, its cause, the fix and the test. Those that a
 - [A proxy's own page passed for the service's answer](bug-proxy-page-passes-for-an-answer.md)
 - [Python and TypeScript never finished a write that took over a minute](bug-python-gives-up-on-a-slow-write.md)
 - [Reading one's own circuits forced elections](bug-reading-circuits-forces-elections.md)
+- [With many tenants, receipts fell behind and first batches were refused](bug-receipts-fall-behind.md)
 - [A refused registration stayed refused, and broken uploads kept the first batch out](bug-refusals-outlast-their-cause.md)
 - [A restore that ends in an error leaves the backup's receipt key](bug-refused-restore-leaves-its-key.md)
 - [A refused `submit` stored 32 MB outside the quota](bug-refused-submit-stores-a-manifest.md)
@@ -261,6 +278,7 @@ Each page says how the bug showed, its cause, the fix and the test. Those that a
 - [A repeated `retry` said `conflict` although it had worked](bug-repeated-retry-says-conflict.md)
 - [`restore --replace` hid the loss of a bucket that was put back](bug-replace-silences-witnesses.md)
 - [Stores that a restore had replaced could serve again](bug-replaced-stores-serve-again.md)
+- [A restart waited three seconds for a banned worker](bug-restart-waits-for-a-convict.md)
 - [After the loss of the bucket, a restore dropped proofs that the backup had](bug-restore-drops-what-the-backup-has.md)
 - [A restore kept another receipt key in silence](bug-restore-keeps-another-receipt-key.md)
 - [`restore --from` exited with 0 and left damage](bug-restore-leaves-damage.md)
@@ -276,6 +294,7 @@ Each page says how the bug showed, its cause, the fix and the test. Those that a
 - [A worker kept a witness after its job had ended](bug-slices-outlive-their-job.md)
 - [A slow job and a late trial outlast the simulator's limit](bug-slow-job-outlasts-the-simulator.md)
 - [On a slow link to S3, `register` and `backup` never ended](bug-slow-link-fails-transfers.md)
+- [A damaged page of verdicts left no leader](bug-slow-page-of-verdicts.md)
 - [A slow write was sent twice, and brought a deleted blob back](bug-slow-write-sent-twice.md)
 - [Small calls made the leader read without bound](bug-small-calls-read-without-bound.md)
 - [The soak at 2^18 gates has never passed](bug-soak-takes-load-for-leaks.md)
