@@ -12,7 +12,7 @@ fn work_of(rig: &mut Rig, scene: impl FnOnce(&mut Rig)) -> u64 {
 
 #[test]
 fn a_job_with_stragglers_costs_little_more_on_a_fleet_ten_times_as_large() {
-    let [small, large] = [100, 1000].map(|workers| {
+    let [small, large] = [200, 2000].map(|workers| {
         work_of(&mut Rig::warm(Tuning::default(), 32, workers), |rig| {
             rig.submit("north", 0);
             rig.wait(MILLISECOND);
