@@ -1,0 +1,87 @@
+# A scheduler whose cost follows what changed
+
+## The problem
+
+More workers made the service slower: 9.1 tiny jobs a second with 64 workers, and 1.7 with 1,000. Every look read every live run, sorted the fleet, made every worker's forecast again,
+and priced every worker for every late or queued request. A slow look made more requests late, and so the next look slower.
+
+## How it was measured
+
+`cargo bench -p shardproof-scheduler` plays the scheduler alone, in virtual time, against the scale model's mixed and distant workers. A job has 256 chunks of 2^17 rows and ten barriers, with 100 ms between them.
+Every fleet starts with no keys, and the second half of each run is counted. Rates, latencies and shares are exact for the seed, which is 0.
+Scheduling time is wall time on a machine that ran at two to ten times its cores. Like runs differed up to fivefold, so it shows only the order of magnitude. The model does not charge that time to the jobs.
+
+| scene | | before | after |
+|---|---|---:|---:|
+| one job at a time, 128 workers | median | 3.1 s | 3.2 s |
+| | scheduling, for a job | 261 to 317 ms | 22 to 96 ms |
+| 32 jobs in flight, 128 workers | busy, hedged | 87%, 1.4% | 96%, 1.0% |
+| | keys downloaded, for a job | 44 | 15 |
+| 0.55 jobs a second, with stragglers and churn | median, 99% | 93 s, 155 s | 5.5 s, 9.2 s |
+| | hedged, keys for a job | 10%, 303 | 0.9%, 19 |
+| 1,000 live jobs of 64 tenants, 128 workers | jobs a second | 1.24 | 1.13 to 1.15 |
+| | scheduling, for a job | 1,024 ms | 29 to 41 ms |
+| 5 jobs a second, 1,000 workers | median, 99% | did not end in 30 minutes | 4.0 s, 5.3 s |
+| | scheduling, for a job | | 34 to 76 ms |
+
+The "after" column was taken before the last change below, which touches only lone jobs, and its two rows for 1,000 live jobs come from the trials of admission.
+No run on real processes has compared the two on a quiet machine.
+
+## What was built, and what each part gains
+
+[The manual](../docs/scheduling.md#what-scheduling-costs) has the rules.
+
+**The agenda, the rosters, the index of key holders and sampled offers** went in together, since each replaces one of the passes of a look. They give the fall in scheduling time.
+A worker's lateness and its expected answers are now functions of the time, from two numbers for each lane, so a forecast stays true until the worker's books change.
+The hedging budget and the shared slack went in with them, and were not measured by themselves.
+
+**A census remains.** Exact running sums of speeds would need an event for every fading of a measurement. A pass whose period grows with the fleet is simpler, and costs a fixed share of the thread.
+
+**Admission by idle time** gives the 96%. Two other designs lost:
+
+| 32 jobs in flight | busy |
+|---|---:|
+| The work of the open barriers, against a mark that follows the idle share | 95% |
+| Counting a share of the later barriers too, with each backstop copy lowering the mark | 90% |
+| The same, lowering it three times as much | 89% |
+
+**Downloads fed on themselves.** That is why the old scheduler never recovered from a cold start under faults. A busy store made workers late, each lateness was a miss, and each miss restarted the fading of the sum.
+The mean penalty reached 28 s of a possible 30. Differences in penalties then outweighed the charge for a download, so chunks left their keys. Meanwhile the backstop drew workers who lacked the keys.
+
+| 16 circuits on 250 workers, from cold | median | 99% | keys for a job |
+|---|---:|---:|---:|
+| The agenda alone | 16.6 s | 174 s | 205 |
+| Penalties fade all the time, and the backstop's open places go to key holders | 5.2 s | 13.2 s | 23 |
+| And a wait for a download is no miss on a shared fleet (chosen) | 3.9 s | 6.6 s | 3.6 |
+| And a charge for downloads that rises with the store's load | 4.0 s | 6.7 s | 2.7 |
+| And also counting a cold run's downloads at admission | 3.9 s | 7.6 s | 2.9 |
+
+The last two were trials of a few lines. They gained nothing, and were left out.
+
+**One liar.** The first version failed two timed tests: a false opening cost 1.4 s against a limit of 1, and one job in ten with a garbage liar took 2.04 times a clean one.
+In the first, the job had been laid out on 62 near workers in place of 92, so the liar held more chunks. A close call now goes to the wider plan. That left 1.17 s, and 2.12 times.
+A lost or late chunk was still charged a second for a download, though the store was idle. A lone job may now make eight such moves at a sixteenth of that charge.
+
+## Wrong guesses
+
+The benchmark's first workers downloaded everything that they had ever been asked for, cancelled or not. A real worker has three downloads at a time. That made the store's overload look permanent, and led to the admission rules that lost.
+
+## The leader's roofline
+
+For one reply, of which a job of 256 chunks has 2,560:
+
+| | for a reply | for a job | the limit that it sets |
+|---|---:|---:|---|
+| Recovering the signer, which is 32% of the 304 µs measured at 80150ee | 100 µs | 0.25 core-seconds | 4 jobs a second for each core, off the core thread |
+| Bytes in, and out, measured with chunks of 2^15 rows | 3.9 kB, 1.9 kB | 9.9 MB, 4.8 MB | |
+| The journal, written and read back | 3.7 kB each way | 9.4 MB each way | with the replies, 6 jobs a second on a gigabit link |
+| Decisions: an estimated 15 lookups and two changes to a tree | 2 µs | 5 ms | 200 jobs a second on one thread |
+| The scheduler, at its best above | 9 to 13 µs | 22 to 34 ms | 30 to 45 jobs a second |
+
+So the link comes first, then signatures, and the scheduler last. Fifteen jobs a second need 2.3 Gbit/s and four cores for signatures.
+
+## What is left
+
+- A visit reads all of a run's wanted requests, not only the changed ones.
+- 64 circuits that all start cold at full load on 1,000 workers overload the store for about three minutes, mostly with the backstop's copies. The backlog then drains.
+- Admission takes each thread to have 1 GiB, since workers do not report their memory. Nothing yet keeps a worker with too little from rebuilding its chunks.
