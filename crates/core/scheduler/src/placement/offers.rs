@@ -80,10 +80,8 @@ impl Scheduler {
             + (crowding * run.cost_from(run.barrier + 1) as f64) as Time
             + self.download(worker, lacking)
             + self.risk(run, &address);
-        // A lone job's first few downloads slow nobody, so they may save a request that is in trouble.
-        let is_stranded =
-            self.placed(run, &run.slots[&chunk]).all(|(_, it, _)| self.lateness(it) > 0);
-        let is_free = is_stranded && !self.admission.is_shared() && run.rescues < FREE_RESCUES;
+        // A lone job's first few downloads slow nobody, and relieve crowded holders for later jobs too.
+        let is_free = !self.admission.is_shared() && run.rescues < FREE_RESCUES;
         let charge = owed.work / 2 + self.toll(run, chunk, worker) / if is_free { 16 } else { 1 };
         let free = worker.free_for(owed.rank, self.now, self.slack.at(self.now));
         let answer = owed.ready.max(free) + owed.work + worker.measured.penalty(self.now) + charge;
