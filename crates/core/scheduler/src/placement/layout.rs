@@ -183,7 +183,8 @@ impl Scheduler {
         let (fleet, chunks) = (&self.fleet, run.homes.len());
         // A new leader does not know which strangers an earlier one had chosen.
         let size = if self.tuning.spread || run.is_resumed { usize::MAX } else { chunks };
-        let drawn = chunks * self.thoroughness() + SMALL_POOL;
+        // A lone job leaves the leader time to look further for the best workers.
+        let drawn = chunks * if self.admission.is_shared() { 1 } else { 4 } + SMALL_POOL;
         let considered = if fleet.census.pool_size(size) <= drawn || self.tuning.spread {
             fleet.in_pool(size, fleet.pool(size))
         } else {

@@ -10,7 +10,7 @@ use crate::{
     Scheduler, Time,
     runs::Run,
     table::shuffled,
-    tuning::{DRAWN, FREE_RESCUES, LONE_THOROUGHNESS, SMALL_POOL},
+    tuning::{DRAWN, SMALL_POOL},
     worker::Worker,
 };
 
@@ -47,11 +47,6 @@ impl Scheduler {
         best
     }
 
-    /// A lone job leaves the leader time to consider more workers.
-    pub(super) fn thoroughness(&self) -> usize {
-        if self.admission.is_shared() { 1 } else { LONE_THOROUGHNESS }
-    }
-
     fn candidates(&self, run: &Run, chunk: u32, lot: u64) -> Vec<(Address, &Worker)> {
         let (fleet, chunks) =
             (&self.fleet, if self.tuning.spread { usize::MAX } else { run.homes.len() });
@@ -59,7 +54,7 @@ impl Scheduler {
             return fleet.in_pool(chunks, fleet.pool(chunks));
         }
         let holders = fleet.listed(&run.workload.keys.chunks[chunk as usize]).take(2 * DRAWN);
-        let idle = fleet.proven.draw_idle(lot).take(DRAWN * self.thoroughness());
+        let idle = fleet.proven.draw_idle(lot).take(DRAWN);
         let crew = shuffled(run.homes.len(), lot).take(DRAWN / 2).filter_map(|at| run.homes[at]);
         let others = fleet.draw_from_pool(chunks, lot).take(DRAWN / 2);
         let own = run.homes[chunk as usize].into_iter().chain(run.slots[&chunk].signer);
@@ -80,9 +75,7 @@ impl Scheduler {
             + (crowding * run.cost_from(run.barrier + 1) as f64) as Time
             + self.download(worker, lacking)
             + self.risk(run, &address);
-        // A lone job's first few downloads slow nobody, and relieve crowded holders for later jobs too.
-        let is_free = !self.admission.is_shared() && run.rescues < FREE_RESCUES;
-        let charge = owed.work / 2 + self.toll(run, chunk, worker) / if is_free { 16 } else { 1 };
+        let charge = owed.work / 2 + self.toll(run, chunk, worker);
         let free = worker.free_for(owed.rank, self.now, self.slack.at(self.now));
         let answer = owed.ready.max(free) + owed.work + worker.measured.penalty(self.now) + charge;
         Offer { worker: address, answer, afterwards: if run.is_repeat { 0 } else { afterwards } }
