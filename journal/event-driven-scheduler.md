@@ -74,7 +74,7 @@ We guessed that the charge for a download was the cause, and let a lone job make
 | none | 20 | passes | fails, at 15.8 s for 14.9 |
 | none (chosen, for a lone job) | 10 | passes | passes |
 
-So the liar's slow jobs came with the longer period between visits, and a lone job now has the old scheduler's 10 µs again. We did not trace how the longer period makes them slow.
+So the liar's slow jobs came with the longer period between visits, and a lone job now has the old scheduler's 10 µs again. That may be chance: the old scheduler has since shown such a job too, with every barrier a quarter slower, as if one worker had a chunk too many. The cause is not traced.
 The colluding third's test is close to its limit, and small changes move it either way. So was the false opening's at 80150ee: 0.90, 1.00 and 0.86 s with seeds 0 to 2.
 
 ## Wrong guesses
