@@ -3,6 +3,7 @@
 mod bans;
 mod bucket;
 mod chain;
+mod closed_runs;
 mod idle;
 mod overlap;
 mod rig;

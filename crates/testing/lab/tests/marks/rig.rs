@@ -18,7 +18,7 @@ use tokio::time::{sleep, timeout};
 use crate::bucket::Bucket;
 
 pub const TENANT: &str = "tenant";
-const CIRCUIT: Digest = Digest([1; 32]);
+pub const CIRCUIT: Digest = Digest([1; 32]);
 
 /// The chunk whose true answer a worker sends for a request, if it answers.
 pub type Script = fn(&Request) -> Option<u32>;
