@@ -57,6 +57,22 @@ After other lies, blame takes about 290 ms, and the fleet then needs about 200 m
 
 **Tests.** `a_false_opening_costs_at_most_a_second_with_any_seed` in the lab's `timed.rs` runs seed 3, and is no longer expected to fail. `false_openings.rs` in `accountable` holds the cost, the single attempt and the conviction of a second liar.
 
+## A liar can more than double a full-size job
+
+**Not fixed.** `one_liar_at_most_doubles_a_full_size_job` fails: with `garbage`, the last job takes 7.21 s, and 7.08 s are allowed. The fix above changes none of its times.
+Blame is 0.28 s of that job. Its heavy barriers are about a quarter slower than usual in both attempts, which fits one chunk on the fleet's slowest kind of machine.
+
+We tried offering one chunk elsewhere when its home is measured to have 1.25 times the most work that the layout gave to any.
+
+| when a chunk may move | clean job | slowest job, seed 0 | mean spoiled job, two lies, seeds 0 to 3 |
+|---|---:|---:|---:|
+| never | 3.54 s | 7.21 s | 6.25 s |
+| after a failed proof | 3.54 s | 6.59 s | 6.24 s |
+| in every attempt | 3.34 s | 6.74 s | not run |
+
+The second row passes every timed test, but by chance: the slow job is still there, and the liar happens not to spoil it. With seed 2 and `lie:wires`, the slowest job went from 6.88 to 7.05 s.
+The third row is faster in this one run, but its limit falls to 6.69 s with the clean job's time. Together with asking for the liar's wires during blame, it might leave a real margin.
+
 ## A colluding third
 
 Ten keys spoil ten attempts of one job, which takes 32.1 to 34.5 s over seeds 0 to 4. The target is 30 s. The first table shows that it is missed even with no marks at all. It was met while blame kept a convict's other answers unchecked, which let one key spoil many attempts.
