@@ -26,4 +26,8 @@ The simulator lets a journal outlast a seed only if that run's own witness was d
 
 **Cost.** The receipt waits for up to a day, unless the batch becomes final. The audit may test every chunk, as blame does for an inconsistent witness.
 
-**What no fix can do.** Evidence holds the slice, so none can exist unless the tenant sends the same witness again. It never does for a statement that is proved.
+## Still open
+
+A liar goes free if its slice is damaged in a run that was proved. Evidence holds the slice, so none can exist unless the tenant sends the same witness again. It never does for a statement that is proved.
+
+`a_liar_in_a_proved_run_is_convicted_though_its_slice_is_damaged`, in the coordinator's `late_trials.rs`, is expected to fail. It first shows that the same liar is convicted if the damage is in another chunk's slice.

@@ -17,3 +17,10 @@ An independent review of this fix found that a backup copied the record, and not
 **Tests.** `a_slice_that_only_a_doubted_reply_names_is_copied` in `backup/contents.rs`, and `junk_convicts_though_the_leader_changes_before_its_replay` in the coordinator's `late_trials.rs`.
 
 **Cost.** Two small commits for each such replay. An earlier version does not lead while such a record exists.
+
+## Still open
+
+Junk beyond 512 recorded replays of a circuit, or 2,048 in all, waits only in the leader's memory. Its signers go free if that leader dies before it has replayed their junk.
+The bounds keep a flood from filling the metadata store. No stranger is asked once 256 replays wait, so the rest must come from requests that were already out, or from proven workers.
+
+`junk_beyond_512_replays_convicts_though_the_leader_dies`, in the coordinator's `flood.rs`, is expected to fail. In it 513 keys sign junk, and the next leader convicts 512.

@@ -20,3 +20,9 @@ Such a leader does not know the page's convicts, and could pay one. So a full pa
 Format 7 has no filter, and a restore that moves the count of pages drops it. The first leader that reads all pages writes it. Until then an unread page keeps every worker waiting, though proofs are served.
 
 **Tests.** `marks/verdict_pages.rs` in the lab.
+
+## Still open
+
+A receipt waits for a damaged key without limit, and pages are archived in order. So one key that nobody mends keeps all later pages out of the archive, and the metadata store grows with each verdict. Nothing is lost.
+
+`later_verdicts_are_archived_though_a_key_is_not_mended`, in the coordinator's `late_trials.rs`, is expected to fail. A full page still waits after a week, though its convicts had no part in the waiting run. It is due once the key is mended.

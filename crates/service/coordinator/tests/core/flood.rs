@@ -3,11 +3,11 @@
 use shardproof_accountable::Rivals;
 use shardproof_circuit::Digest;
 use shardproof_coordinator::{
-    proving::Work,
+    proving::{Task, Work},
     records::key,
     time::{MILLISECOND, SECOND},
 };
-use shardproof_protocol::{Identity, Reply};
+use shardproof_protocol::{Identity, Reply, Report};
 use shardproof_scheduler::Answered;
 
 use crate::{
@@ -57,4 +57,64 @@ async fn proven_workers_go_on_meanwhile() {
     service.holds = |_| false;
     service.run(10 * SECOND, truth).await;
     assert_eq!(service.faulty(), 400);
+}
+
+/// Of 400 keys, the last 150 log in, so many at a time, and send junk whether or not they are asked.
+/// No replay ends meanwhile, and each convicts one key. So the verdicts count the queue at its longest.
+async fn longest_queue(at_once: usize) -> usize {
+    let mut service = with_junk_of(250).await;
+    let run = service.core.proving(|it| it.demands()[0].workload.job.run);
+    for strangers in Vec::from_iter(0..150).chunks(at_once) {
+        strangers.iter().for_each(|&worker| service.join(worker));
+        // The same rate in each case, since a new leader asks nobody until its fleet has gathered.
+        service.run(at_once as u64 * 50 * MILLISECOND, |_, _| Vec::new()).await;
+        while let Some((session, worker)) = service.sessions.pop_first() {
+            let asked = service.asked.iter().find(|it| it.0 == worker).map(|it| it.2);
+            let chunk = asked.unwrap_or(0);
+            let request = service.core.proving(|it| it.request(run, chunk).0.digest());
+            let junk = Reply::sign(&Identity::from_seed([worker; 32]), request, "junk".into());
+            if asked.is_some() {
+                // Junk is queued only if a rival is on time. Otherwise its chunk waits for the replay.
+                let rivals = Rivals { late: Vec::new(), is_one_on_time: true };
+                let answered = Answered { run, barrier: 0, chunk, rivals };
+                service.core.proving(|it| it.replied(answered, junk));
+            } else {
+                service.core.report(session, Report::Reply(junk));
+            }
+            service.core.fleet(|fleet| fleet.leave(session));
+        }
+    }
+    assert_eq!(service.faulty(), 0);
+    // One replay has left the queue, and is under way.
+    let is_replay =
+        |it: &&Task| matches!(&it.work, Work::Compute(it) if it.computation.doubted().is_some());
+    assert_eq!(service.tasks.iter().filter(is_replay).count(), 1);
+    service.holds = |_| false;
+    service.run(10 * SECOND, truth).await;
+    assert_eq!(replays_on_record(&service), 0);
+    service.faulty() - 1
+}
+
+fn replays_on_record(service: &Service) -> usize {
+    service.store.0.keys().filter(|key| key.starts_with("doubt/")).count()
+}
+
+#[tokio::test]
+async fn junk_that_comes_faster_than_it_is_judged_waits_in_a_bounded_queue() {
+    assert_eq!(longest_queue(1).await, 256);
+    // When one of five fills the queue, the other four may hold a request already.
+    let longest = longest_queue(5).await;
+    assert!((256..=256 + 4).contains(&longest), "{longest}");
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue")]
+async fn junk_beyond_512_replays_convicts_though_the_leader_dies() {
+    let mut service = with_junk_of(513).await;
+    service.run(SECOND, truth).await;
+    assert!(service.faulty() == 0 && replays_on_record(&service) >= 512);
+    service.change_leader();
+    service.run(15 * SECOND, truth).await;
+    assert!(service.faulty() >= 512 && replays_on_record(&service) == 0);
+    assert!(service.faulty() == 513, "known issue: the last junk was only in the leader's memory");
 }

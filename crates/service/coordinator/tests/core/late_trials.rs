@@ -6,11 +6,13 @@ use shardproof_coordinator::{
     Workshop, keys,
     ledger::Prior,
     proving::{Done, Work},
-    records::{EntryRecord, Lookup, ReceiptRecord, Statement, decode, encode, key},
+    records::{
+        EntryRecord, Lookup, ReceiptRecord, Statement, VERDICTS_A_PAGE, decode, encode, key,
+    },
     time::{MILLISECOND, SECOND},
 };
 use shardproof_protocol::{
-    Identity, Reply, Request, SignedReceipt,
+    Address, Identity, Reply, Request, SignedReceipt,
     api::{ApiError, Credit, ErrorCode, Receipt},
 };
 use shardproof_prover::fixture::Fixture;
@@ -18,7 +20,7 @@ use shardproof_scheduler::Answered;
 use shardproof_store::Blobs;
 
 use crate::{
-    rig::CIRCUIT,
+    rig::{CIRCUIT, job},
     service::{CHUNKS, Service, truth},
     trial::credits,
 };
@@ -30,7 +32,7 @@ fn first_lies(worker: u8, request: &Request) -> Vec<u32> {
 }
 
 impl Service {
-    fn change_leader(&mut self) {
+    pub fn change_leader(&mut self) {
         self.core = self.store.elect(self.now, &self.cut).unwrap();
         (self.tasks, self.sessions) = Default::default();
         self.holds = |_| false;
@@ -295,6 +297,34 @@ async fn so_are_those_of_any_number_since_their_circuit_is_paused() {
     assert_eq!((service.faulty(), service.receipts()), (runs.into(), runs.into()));
 }
 
+#[tokio::test]
+#[should_panic(expected = "known issue")]
+async fn later_verdicts_are_archived_though_a_key_is_not_mended() {
+    let mut service = Service::start(0).await;
+    service.damage_shard(0).await;
+    service.run(20 * MILLISECOND, truth).await;
+    service.sign_junk(false);
+    service.run(2 * SECOND, truth).await;
+    service.core.ledger(|l| l.skip("tenant", 0)).unwrap();
+    service.run(SECOND, truth).await;
+    // A full page, whose convicts had no part in that run.
+    for number in 0..VERDICTS_A_PAGE {
+        let mut worker = Address([0; 20]);
+        worker.0[..8].copy_from_slice(&number.to_le_bytes());
+        let fields = (number, worker, job(), 0u32, "wires", Digest::default(), 0u64);
+        service.store.0.insert(key::verdict(number, worker), encode(&fields));
+    }
+    service.change_leader();
+    service.run(SECOND, truth).await;
+    service.now += 7 * DAY;
+    service.run(SECOND, truth).await;
+    // This rig archives nothing, so a page that is due stays due.
+    let was_due = service.core.proving(|it| it.verdict_shelf().is_some());
+    service.mend_shards().await;
+    assert!(service.receipts() == 1 && service.core.proving(|it| it.verdict_shelf().is_some()));
+    assert!(was_due, "known issue: the page waits for a receipt that waits for the key");
+}
+
 /// Before format 8, a run that waited for a key could have its receipt already.
 #[tokio::test]
 async fn an_unsolved_run_of_format_7_convicts_its_liar_and_gets_no_second_receipt() {
@@ -527,6 +557,31 @@ async fn it_is_convicted_however_late_the_witness_is_sent_again() {
         assert!(service.is_proved() && service.keeps_nothing(), "{is_junk} {has_new_leader}");
         assert_eq!((service.faulty(), service.receipts()), (1, 2), "{is_junk} {has_new_leader}");
     }
+}
+
+/// Worker 1 signs junk for chunk 0, and worker 2 proves the run before that junk is replayed.
+async fn convicts_of_a_proved_run(damaged_slice: usize) -> usize {
+    let mut service = Service::start(0).await;
+    service.run(20 * MILLISECOND, truth).await;
+    service.holds = |task| matches!(&task.work, Work::Compute(it) if it.computation.may_convict());
+    service.sign_junk(true);
+    service.join(2);
+    service.run(15 * SECOND, truth).await;
+    assert!(service.is_proved() && service.faulty() == 0);
+    service.damage_slice(damaged_slice).await;
+    service.holds = |_| false;
+    service.run(SECOND, truth).await;
+    service.now += 7 * DAY;
+    service.run(SECOND, truth).await;
+    service.faulty()
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue")]
+async fn a_liar_in_a_proved_run_is_convicted_though_its_slice_is_damaged() {
+    assert_eq!(convicts_of_a_proved_run(1).await, 1);
+    let convicts = convicts_of_a_proved_run(0).await;
+    assert!(convicts == 1, "known issue: nobody sends a proved statement's witness again");
 }
 
 #[tokio::test]
