@@ -78,6 +78,7 @@ are not kept up to date with the code; [`docs/`](../docs) is. Several cite `scri
 | [inputs-from-standbys](inputs-from-standbys.md) | How do keys reach workers from an ordinary S3 without crossing the leader's link? |
 | [registration-handover](registration-handover.md) | How does a registration outlast its leader? |
 | [worker-memory](worker-memory.md) | Which chunks does a worker keep when they do not all fit? |
+| [event-driven-scheduler](event-driven-scheduler.md) | What does a scheduler that is driven by events gain, and why is it not in use yet? |
 | [strict-calls](strict-calls.md) | How are unknown parameters, other versions and mistyped key paths refused? |
 
 ## Testing and measuring
@@ -103,6 +104,9 @@ are not kept up to date with the code; [`docs/`](../docs) is. Several cite `scri
 | [market-rig](market-rig.md) | How do thousands of workers and 64 tenants run on one machine? |
 | [suite-time](suite-time.md) | Where does the time of the tests and of the edit loop go? |
 | [undoing-the-stores-fixes](undoing-the-stores-fixes.md) | Do the tests of the stores' fixes fail without them? |
+| [promise-runs](promise-runs.md) | What did each run of the check of the promises find? |
+| [review-known-bugs](review-known-bugs.md) | What did an independent review find in the fixes since 80150ee, and in the tests that changed? |
+| [review-rows-and-inputs](review-rows-and-inputs.md) | What did another find in the quintic layout and the calculators? |
 | [mutants](mutants.md) | Which changes to the core, the ledger and the verifier does no test notice? |
 | [fault-campaign](fault-campaign.md) | What did checking every promise against a record of calls find? |
 
