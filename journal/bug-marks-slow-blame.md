@@ -60,6 +60,7 @@ After other lies, blame takes about 290 ms, and the fleet then needs about 200 m
 ## A liar can more than double a full-size job
 
 **Not fixed.** `one_liar_at_most_doubles_a_full_size_job` fails: with `garbage`, the last job takes 7.21 s, and 7.08 s are allowed. The fix above changes none of its times.
+It passed at 80150ee, with 7.38 s against 7.54. Since then a clean job has gained more than the slowest spoiled one. The test keeps its limit and seed, and is expected to fail. It also fails outright beyond 7.38 s, and false wires have a test of their own, which passes.
 Blame is 0.28 s of that job. Its heavy barriers are about a quarter slower than usual in both attempts, which fits one chunk on the fleet's slowest kind of machine.
 
 We tried offering one chunk elsewhere when its home is measured to have 1.25 times the most work that the layout gave to any.
@@ -70,7 +71,7 @@ We tried offering one chunk elsewhere when its home is measured to have 1.25 tim
 | after a failed proof | 3.54 s | 6.59 s | 6.24 s |
 | in every attempt | 3.34 s | 6.74 s | not run |
 
-The second row passes every timed test, but by chance: the slow job is still there, and the liar happens not to spoil it. With seed 2 and `lie:wires`, the slowest job went from 6.88 to 7.05 s.
+The second row, which is commit 39fa8d2, passes every timed test, but by chance: the slow job is still there, and the liar happens not to spoil it. With seed 2 and `lie:wires`, the slowest job went from 6.88 to 7.05 s.
 The third row is faster in this one run, but its limit falls to 6.69 s with the clean job's time. Together with asking for the liar's wires during blame, it might leave a real margin.
 
 ## A colluding third
