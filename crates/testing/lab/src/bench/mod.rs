@@ -297,7 +297,7 @@ impl Timings {
             fleet_use: if timed.fleet_s > 0.0 { worked_s / timed.fleet_s } else { 0.0 },
             blame_cpu_share: blame_cpu_share(),
             hedged_share: counts.hedges as f64 / counts.requests.max(1) as f64,
-            leader_core_ms_per_job: 1e3 * counts.core_busy_s / counts.proofs.max(1) as f64,
+            leader_core_ms_per_job: counts.core_busy_us as f64 / 1e3 / counts.proofs.max(1) as f64,
             ideal_latency_s: self.capacity.and_then(ideal),
             yardstick_us,
             worker_peak_mib: mib(peaks.workers.peak_bytes),

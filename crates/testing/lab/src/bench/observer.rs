@@ -45,8 +45,8 @@ pub struct Counts {
     pub hedges: u64,
     pub proofs: u64,
     /// For how long its core thread has been at work, by the wall clock.
-    #[serde(skip)]
-    pub core_busy_s: f64,
+    #[serde(default)]
+    pub core_busy_us: u64,
 }
 
 impl Counts {
@@ -60,7 +60,7 @@ impl Counts {
             requests: self.requests - earlier.requests,
             hedges: self.hedges - earlier.hedges,
             proofs: self.proofs - earlier.proofs,
-            core_busy_s: self.core_busy_s - earlier.core_busy_s,
+            core_busy_us: self.core_busy_us - earlier.core_busy_us,
         }
     }
 }
@@ -129,13 +129,7 @@ impl Observer {
     }
 
     pub async fn counts(&self) -> Result<Counts> {
-        // A standby forwards the overview, but serves its own metrics.
-        self.leader().await?;
-        let (counts, metrics) = (self.get("/v1/overview").await?, self.bytes("/metrics").await?);
-        let busy =
-            |line: &str| line.strip_prefix("shardproof_core_busy_seconds_total ")?.parse().ok();
-        let core_busy_s = str::from_utf8(&metrics)?.lines().find_map(busy).unwrap_or_default();
-        Ok(Counts { core_busy_s, ..counts })
+        self.get("/v1/overview").await
     }
 
     /// Every verdict from number `from` on.
