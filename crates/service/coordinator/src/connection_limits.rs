@@ -1,5 +1,8 @@
 //! Bounds on connections. When a bound is reached somebody who is inside goes, and not the
 //! newcomer: otherwise a few idle sockets would lock everybody else out.
+//!
+//! By that rule alone, each of a crowd that dials at once would be pushed out before it had logged
+//! in. So some strangers are *sheltered* for a few seconds, and these get through.
 
 use std::collections::BTreeMap;
 use std::net::{IpAddr, Ipv6Addr};
@@ -11,7 +14,8 @@ use tokio_util::sync::CancellationToken;
 
 #[derive(Clone, Copy)]
 pub struct Limits {
-    /// Connections that have not logged in. The oldest goes, of the network that has the most.
+    /// Connections that have not logged in. Of the unsheltered, the oldest goes, of the network that
+    /// has the most.
     pub strangers: usize,
     /// One that is not protected goes, drawn at random.
     pub members: usize,
@@ -57,11 +61,13 @@ impl<Member: Ord> Limiter<Member> {
         let Inside { arrivals, strangers, limits, .. } = &mut *self.inside();
         *arrivals += 1;
         let (number, network, evicted) = (*arrivals, network(peer), CancellationToken::new());
-        let connection = Connection { evicted: evicted.clone(), protected_until: Instant::now() };
+        let now = Instant::now();
+        let connection = Connection { evicted: evicted.clone(), protected_until: now };
         strangers.entry(network).or_default().insert(number, connection);
         if strangers.values().map(BTreeMap::len).sum::<usize>() > limits.strangers {
             let oldest = strangers.iter().filter_map(|(&network, own)| {
-                Some((std::cmp::Reverse(own.len()), *own.keys().next()?, network))
+                let (&oldest, _) = own.iter().find(|(_, it)| it.protected_until <= now)?;
+                Some((std::cmp::Reverse(own.len()), oldest, network))
             });
             if let Some((_, oldest, network)) = oldest.min() {
                 remove(strangers, &network, oldest).inspect(|gone| gone.evicted.cancel());
@@ -86,13 +92,26 @@ impl<Member: Ord + Clone> Pass<Member> {
             && let Some(connection) = remove(strangers, &self.network, self.number)
         {
             let own = members.entry(member.clone()).or_default();
-            own.insert(self.number, connection);
+            own.insert(self.number, Connection { protected_until: Instant::now(), ..connection });
             if own.len() > limits.each_member {
                 own.pop_first().inspect(|(_, oldest)| oldest.evicted.cancel());
             }
             self.member.get_or_init(|| member.clone());
         }
         self.member.get() == Some(member)
+    }
+
+    /// No newcomer takes this stranger's place for `time`, unless half of the places are sheltered
+    /// already. So whoever holds every shelter still leaves others the second half.
+    pub fn shelter(&self, time: Duration) {
+        let (Inside { strangers, limits, .. }, now) = (&mut *self.limiter.inside(), Instant::now());
+        let all = strangers.values().flat_map(BTreeMap::values);
+        if all.filter(|it| it.protected_until > now).count() < limits.strangers / 2
+            && let Some(own) =
+                strangers.get_mut(&self.network).and_then(|own| own.get_mut(&self.number))
+        {
+            own.protected_until = now + time;
+        }
     }
 
     /// No newcomer takes this member's place for `time`, counted from now.
@@ -161,6 +180,17 @@ mod tests {
         let evicted: Vec<_> = flood.iter().map(|pass| pass.evicted.is_cancelled()).collect();
         assert_eq!(evicted, [true, true, true, false, false]);
         assert!(!worker.evicted.is_cancelled());
+    }
+
+    #[test]
+    fn some_of_a_crowd_have_time_to_log_in_and_keep_no_newcomer_out() {
+        let limiter = Limiter::new(Limits { strangers: 4, ..LIMITS });
+        let arrivals = (0..7).map(|_| limiter.enter(HERE));
+        let crowd: Vec<_> = arrivals.inspect(|it| it.shelter(Duration::from_secs(600))).collect();
+        let evicted: Vec<_> = crowd.iter().map(|pass| pass.evicted.is_cancelled()).collect();
+        assert_eq!(evicted, [false, false, true, true, true, false, false]);
+        // A shelter is no tenure among the members.
+        assert!(crowd[0].log_in(&0) && crowd[1].log_in(&1) && crowd[0].evicted.is_cancelled());
     }
 
     #[test]

@@ -41,7 +41,7 @@ impl Default for GatewayConfig {
             tls_key: None,
             market: None,
             open_admission: false,
-            max_workers: 2048,
+            max_workers: 16_384,
             max_strangers: 1024,
         }
     }

@@ -14,8 +14,6 @@ use super::budget::{Budget, Credit};
 
 /// Three lists at their longest.
 const HELLO_BYTES: u64 = 100 * MAX_LISTED as u64;
-/// So many entries in a hello cost the core about as much as the rest of a session.
-const LISTED_A_SESSION: usize = 256;
 /// An input may be gained, push another out, and be lost. Each is a report that lists one key.
 const ITEMS_AN_INPUT: u64 = 6;
 /// Enough for a short report, or for the headers of a fetch.
@@ -46,7 +44,7 @@ impl Toll {
     /// A long hello counts as several sessions, once the core has taken it: a banned worker's costs
     /// no more than its refusal. It does not wait, since a failover waits for it.
     pub fn joined(&self, listed: usize) {
-        self.budget.sessions.charge((listed / LISTED_A_SESSION) as u64);
+        self.budget.sessions.charge((listed / self.budget.listed_a_session) as u64);
     }
 
     pub fn ordered(&self, order: &Order) {

@@ -13,13 +13,10 @@ use tokio_stream::wrappers::UnboundedReceiverStream;
 use tokio_util::task::AbortOnDropHandle;
 use tonic::{Code, Status, Streaming};
 
+use super::backoff::Backoff;
 use super::dial::{Dialer, Line};
 use super::fetch::Relay;
 
-/// Random, so that a fleet does not knock all at once.
-const REDIAL_MS: std::ops::Range<u64> = 50..150;
-/// After two refusals in a row, which another try is unlikely to change.
-const REFUSED_PAUSE: Duration = Duration::from_secs(2);
 /// One worker may have every line of several receipts.
 const MAX_MAIL_BYTES: usize = 32 << 20;
 /// Before an inquiry is repeated that the leader could not answer.
@@ -126,9 +123,10 @@ pub(super) async fn keep_linked(
     mark: Arc<LatestMark>,
     offers: mpsc::Sender<Session>,
 ) {
-    let (mut last_trouble, mut was_refused) = (String::new(), false);
+    let (mut last_trouble, mut backoff) = (String::new(), Backoff::default());
     loop {
-        let Err(error) = link(&dialer, mark.clone(), &offers, &mut last_trouble).await;
+        let Err(error) =
+            link(&dialer, mark.clone(), &offers, &mut last_trouble, &mut backoff).await;
         let status = error.downcast_ref::<Status>();
         if status.is_some_and(|status| status.code() == Code::Ok) {
             continue;
@@ -138,11 +136,7 @@ pub(super) async fn keep_linked(
             tracing::warn!(coordinator = %dialer.url, "{trouble}");
             last_trouble = trouble;
         }
-        let refusals = [Code::Unauthenticated, Code::Aborted, Code::ResourceExhausted];
-        let refused = status.is_some_and(|status| refusals.contains(&status.code()));
-        let again = std::mem::replace(&mut was_refused, refused) && refused;
-        let pause = if again { REFUSED_PAUSE } else { Duration::ZERO };
-        tokio::time::sleep(pause + Duration::from_millis(rand::random_range(REDIAL_MS))).await;
+        tokio::time::sleep(backoff.after(&error)).await;
     }
 }
 
@@ -151,11 +145,13 @@ async fn link(
     mark: Arc<LatestMark>,
     offers: &mpsc::Sender<Session>,
     last_trouble: &mut String,
+    backoff: &mut Backoff,
 ) -> Result<std::convert::Infallible> {
     let mut line = dialer.dial().await.context("cannot connect")?;
     let (reports, outbound) = mpsc::unbounded_channel();
     let call = line.login.call(UnboundedReceiverStream::new(outbound));
     let mut orders = line.client.session(call).await?.into_inner();
+    backoff.logged_in();
     let epoch = orders.message().await?.context("the coordinator hung up")?.into_welcome()?;
     last_trouble.clear();
     let (ended, why) = oneshot::channel();
