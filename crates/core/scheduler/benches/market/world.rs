@@ -150,8 +150,8 @@ impl World {
             }
             if !self.news.is_empty() || self.now >= self.scheduler.next_plan() {
                 let start = Instant::now();
-                let demands: Vec<_> = self.jobs.values().map(Job::demand).collect();
-                self.scheduler.plan(&demands, BTreeSet::new());
+                let demand = |run| self.jobs.get(&run).map(Job::demand);
+                self.scheduler.plan(&self.news, demand, BTreeSet::new());
                 self.news.clear();
                 self.tally.scheduling += start.elapsed();
             }
