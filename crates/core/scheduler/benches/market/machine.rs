@@ -4,7 +4,7 @@ use std::collections::HashMap;
 
 use shardproof_accountable::{Address, Id};
 use shardproof_circuit::Digest;
-use shardproof_scheduler::{MILLISECOND, Time};
+use shardproof_scheduler::{Key, MILLISECOND, Time};
 
 /// A request that a machine has received.
 pub struct Task {
@@ -13,8 +13,7 @@ pub struct Task {
     pub chunk: u32,
     pub barrier: usize,
     pub priority: u64,
-    /// When its keys are there.
-    pub ready: Time,
+    pub keys: Vec<Key>,
 }
 
 #[derive(Default)]
@@ -25,8 +24,10 @@ pub struct Machine {
     pub link_bytes_per_s: u64,
     pub link_free: Time,
     pub frozen_until: Time,
-    /// When each arrives.
-    pub keys: HashMap<Digest, Time>,
+    /// With whether each has arrived.
+    pub keys: HashMap<Digest, bool>,
+    pub fetches: usize,
+    pub prefetch: Vec<Key>,
     pub warm: HashMap<Id, Vec<u32>>,
     pub queue: Vec<Task>,
     /// For field work and for MSMs, each with its end.

@@ -43,11 +43,12 @@ const STREAM: Scene =
     Scene { name: "stream-1000", workers: 1000, tenants: 64, in_flight: 0, rate: 5.0, ..LONE };
 const MARKET: Scene =
     Scene { name: "market-1000", circuits: 64, rate: 8.0, length: 600 * SECOND, ..STREAM };
-const SCENES: [Scene; 10] = [
+const SCENES: [Scene; 11] = [
     LONE,
     BACKLOG,
     Scene { name: "faults-128", in_flight: 0, rate: 0.55, fault_gap: Some(4 * SECOND), ..BACKLOG },
     Scene { name: "overload-128", tenants: 64, in_flight: 1000, ..LONE },
+    Scene { name: "market-250", workers: 250, tenants: 16, circuits: 16, rate: 2.0, ..STREAM },
     Scene { name: "lone-1000", workers: 1000, ..LONE },
     Scene { name: "backlog-1000", workers: 1000, tenants: 64, in_flight: 256, ..LONE },
     STREAM,

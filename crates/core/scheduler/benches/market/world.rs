@@ -38,6 +38,7 @@ const KEY_BYTES: u64 = 46 << 17;
 const STORE_BYTES_PER_S: u64 = 7_000_000;
 /// From a barrier's last answer until the next is asked.
 const GAP: Time = 100 * MILLISECOND;
+const FETCHES_AT_ONCE: usize = 3;
 const PAUSE: Time = 10 * SECOND;
 
 type Event = Box<dyn FnOnce(&mut World)>;
@@ -278,10 +279,10 @@ impl World {
                 let reads = 1 + usize::from(STEPS[barrier].1);
                 let keys = workload.keys.chunks[chunk as usize][..reads].to_vec();
                 self.post(worker, move |world, number| {
-                    let ready = world.fetch(number, &keys);
-                    let task = Task { request, run, chunk, barrier, priority, ready };
-                    world.machines[number].queue.push(task);
-                    world.on(worker, ready, Self::work);
+                    let task = Task { request, run, chunk, barrier, priority, keys };
+                    let queue = &mut world.machines[number].queue;
+                    queue.insert(queue.partition_point(|it| it.priority <= priority), task);
+                    world.work(number);
                 });
             }
             Command::Cancel { worker, request } => self.post(worker, move |world, number| {
@@ -296,8 +297,8 @@ impl World {
                 self.machines[Machine::number(worker)].warm.remove(&run);
             }
             Command::Prefetch { worker, keys } => self.post(worker, move |world, number| {
-                let done = world.fetch(number, &keys);
-                world.on(worker, done, move |world, _| world.tell(|it| it.prefetched(worker)));
+                world.machines[number].prefetch = keys;
+                world.work(number);
             }),
             Command::Ping(worker) => self.post(worker, move |world, _| {
                 world.post(worker, move |world, _| world.tell(|it| it.pong(worker)));
@@ -306,39 +307,51 @@ impl World {
         }
     }
 
-    /// Returns when the machine has all these keys.
-    fn fetch(&mut self, number: usize, keys: &[Key]) -> Time {
-        for &Key { digest, bytes } in keys {
+    /// Begins to download what its requests need, and then what it was told to prefetch.
+    fn fetch(&mut self, number: usize) {
+        let Machine { address, keys, prefetch, .. } = &mut self.machines[number];
+        if !prefetch.is_empty() && prefetch.iter().all(|it| keys.get(&it.digest) == Some(&true)) {
+            prefetch.clear();
+            self.scheduler.prefetched(*address);
+        }
+        while self.machines[number].fetches < FETCHES_AT_ONCE {
             let machine = &mut self.machines[number];
-            if machine.keys.contains_key(&digest) {
-                continue;
-            }
+            let mut wanted = machine.queue.iter().flat_map(|it| &it.keys).chain(&machine.prefetch);
+            let lacking = wanted.find(|key| !machine.keys.contains_key(&key.digest));
+            let Some(&Key { digest, bytes }) = lacking else { return };
             let store = STORE_BYTES_PER_S * self.scene.workers as u64;
             self.store_free = self.store_free.max(self.now) + bytes * SECOND / store;
             machine.link_free = machine.link_free.max(self.now + machine.round_trip)
                 + bytes * SECOND / machine.link_bytes_per_s;
             let (worker, done) = (machine.address, machine.link_free.max(self.store_free));
-            machine.keys.insert(digest, done);
+            machine.keys.insert(digest, false);
+            machine.fetches += 1;
             self.tally.downloads += 1;
-            self.on(worker, done, move |world, _| {
+            self.on(worker, done, move |world, number| {
+                world.machines[number].keys.insert(digest, true);
+                world.machines[number].fetches -= 1;
                 world.tell(|it| it.cache_changed(worker, &[digest], &[]));
+                world.work(number);
             });
         }
-        keys.iter().map(|key| self.machines[number].keys[&key.digest]).fold(self.now, Time::max)
     }
 
     /// Ends what is done, and begins what can be begun.
     fn work(&mut self, number: usize) {
         let (now, worker) = (self.now, self.machines[number].address);
+        self.fetch(number);
         for lane in 0..2 {
             let done = self.machines[number].running[lane].take_if(|(_, end)| *end <= now);
             if let Some((request, _)) = done {
                 self.post(worker, move |world, _| world.answered(worker, request));
             }
-            let Machine { queue, running, warm, speed, .. } = &mut self.machines[number];
-            let fits = |it: &Task| usize::from(STEPS[it.barrier].1) == lane && it.ready <= now;
-            let next = (0..queue.len()).filter(|&at| running[lane].is_none() && fits(&queue[at]));
-            let Some(next) = next.min_by_key(|&at| queue[at].priority) else { continue };
+            let Machine { queue, running, warm, speed, keys, .. } = &mut self.machines[number];
+            let fits = |it: &Task| {
+                usize::from(STEPS[it.barrier].1) == lane
+                    && running[lane].is_none()
+                    && it.keys.iter().all(|key| keys.get(&key.digest) == Some(&true))
+            };
+            let Some(next) = queue.iter().position(fits) else { continue };
             let Task { request, run, chunk, barrier, .. } = queue.remove(next);
             let warm = warm.entry(run).or_default();
             let rebuilds = barrier > 0 && !warm.contains(&chunk);
