@@ -139,7 +139,11 @@ impl Scheduler {
             tenths.filter_map(|tenth| reaches.get((reaches.len() * tenth).div_ceil(10).max(1) - 1));
         let plans = reaches.map(|&reach| job.quotas(&lanes, chunks, reach));
         let plans = plans.map(|quotas| (job.duration(&lanes, &quotas), quotas));
-        let (duration, quotas) = plans.min_by_key(|(duration, _)| *duration).unwrap_or_default();
+        // A worker that is late or lies costs more the more chunks it has, so a close call goes to the wider plan.
+        let exposure =
+            |quotas: &[usize]| quotas.iter().max().map_or(0, |&it| it as Time) * job.chunk / 4;
+        let best = plans.min_by_key(|(duration, quotas)| duration + exposure(quotas));
+        let (duration, quotas) = best.unwrap_or_default();
 
         let mut layout = Layout { duration, ..Layout::default() };
         let mut level = 0;
