@@ -2,6 +2,7 @@
 //! its way out, and the grant of a slice ends when its run is released.
 
 use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard, Weak};
 use std::time::{Duration, Instant};
 
@@ -20,6 +21,8 @@ const TRANSFERS_PER_SESSION: usize = 4;
 #[derive(Default)]
 pub(super) struct Registry {
     sessions: Mutex<BTreeMap<Address, Weak<Grants>>>,
+    /// Since those that have ended were last swept out.
+    opened: AtomicUsize,
 }
 
 /// The grants of one session.
@@ -55,7 +58,11 @@ impl Registry {
             ended: CancellationToken::new(),
         });
         let mut sessions = lock(&self.sessions);
-        sessions.retain(|_, grants| grants.strong_count() > 0);
+        // A sweep for each session would make a fleet's joining quadratic.
+        if self.opened.fetch_add(1, Relaxed) >= sessions.len() / 2 {
+            self.opened.store(0, Relaxed);
+            sessions.retain(|_, grants| grants.strong_count() > 0);
+        }
         sessions.insert(worker, Arc::downgrade(&grants));
         grants
     }
