@@ -118,7 +118,7 @@ impl Process {
 
         let (standing, collecting, mut policy) =
             (node.clone(), intake.clone(), world.policy.clone());
-        let watch = Watch::new(world.model, world.overdue.clone(), world.history.failures.clone());
+        let watch = Watch::new(world);
         policy.rules.instruments = Some(Arc::new(watch));
         let main: LocalBoxFuture<_> = match world.is_restoring {
             true => Box::pin(restore),
