@@ -59,6 +59,11 @@ impl Answer {
         out
     }
 
+    /// Whether this is a chunk's share of an opening.
+    pub fn is_opening(&self) -> bool {
+        self.share().is_some()
+    }
+
     pub(crate) fn share(&self) -> Option<&Share> {
         if let Self::Opening(share) = self { Some(share) } else { None }
     }

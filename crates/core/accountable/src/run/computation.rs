@@ -313,7 +313,8 @@ impl Computation {
                 if let Some((barrier, request, reply)) = replies.last()
                     && alibi.barriers == [*barrier]
                     && let Some(lie) = judge.convict(request, reply)?
-                    && let truth @ Answer::Opening(_) = judge.truth(request)?
+                    && let truth = judge.truth(request)?
+                    && truth.is_opening()
                 {
                     lies.push(lie);
                     let truth = truth.to_bytes().into();
