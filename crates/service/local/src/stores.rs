@@ -2,6 +2,7 @@
 //!
 //! Members run under the scripts in `deploy/`, so what is tested here is what an operator runs.
 
+use std::net::SocketAddr;
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
@@ -14,7 +15,7 @@ use tokio::net::TcpStream;
 use tokio::time::{Instant, sleep};
 
 use crate::files::{self, SECRET};
-use crate::process::{Launch, Process, free_port};
+use crate::process::{Launch, Process, await_release, free_port};
 
 const ETCD_MEMBER: &str = include_str!("../../../../deploy/etcd-member");
 const GARAGE_NODE: &str = include_str!("../../../../deploy/garage-node");
@@ -274,6 +275,8 @@ impl Member {
     fn relaunch(&self, verb: &str, snapshot: Option<&Path>, preload: Option<&Path>) -> Result<()> {
         let mut process = self.process.lock().expect("no holder panics");
         process.kill();
+        // A server that the script had started dies a moment after the script.
+        await_release(self.address().parse::<SocketAddr>()?.port() + 1);
         *process = self.seat.launch(verb, snapshot, preload)?;
         Ok(())
     }
