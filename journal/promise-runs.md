@@ -1,10 +1,77 @@
 # Runs of the check of the promises
 
-These are all the runs that the independent review made of [the check](../tests/promises/README.md) since it joined the project, failures included. [The promises](promises.md) are named by their numbers.
+These are all the runs that the independent review made of [the check](../tests/promises/README.md) since it joined the project, failures included. [The promises](../docs/promises.md) are named by their numbers.
 The machine had 32 cores, and was busy with other work. A run with no `--faults` has the plain ones.
 
 Every commit that this page names under "With the fixes", but for 1d2e3f7, was a step on the way to 1d2e3f7 and is **not in the history**. So those runs cannot be repeated on the same code.
 7702f26+ is that step with the `deploy/` scripts of 51f2683.
+
+## With overload, from 80150ee to 38a6c7d
+
+A reviewer who wrote none of the service made these 15 runs, in this order. They had 435,845 calls, 25,876 jobs, 405 faults, 22,044 verified proofs and 716 verdicts.
+The machine's load was between 40 and 560, so the rates below compare only within a run.
+
+| commit | `scripts/check-promises` | calls | jobs | faults | terms | proofs verified | verdicts | broken (cases) |
+|---|---|---|---|---|---|---|---|---|
+| 80150ee | `--seed 728246 --minutes 0.1 --faults overload` | 22,796 | 1,895 | 1 | 1 | 1,803 | 44 | none |
+| 80150ee | `--seed 347065 --minutes 3 --faults load` | 45,810 | 2,348 | 9 | 1 | 823 | 42 | P8 (1), P71 (69), P89 (2); stopped by hand |
+| 6e39667 | `--seed 441198 --minutes 5 --faults bucket-rollback,etcd-lost,backup,both-back` | 31,651 | 552 | 5 | 5 | 426 | 53 | none |
+| 6e39667 | `--seed 100728 --minutes 5 --faults plain,staged` | 31,125 | 597 | 108 | 22 | 489 | 64 | none |
+| 6e39667 | `--seed 256502 --minutes 4.5 --faults load` | 47,905 | 3,446 | 3 | 1 | 3,301 | 57 | P8 (1), P60 (5), P71 (2) |
+| 6e39667 | `--seed 639289 --minutes 5 --faults plain,backup,bucket-rollback,etcd-lost,both-back --embedded --pace 2` | 18,654 | 578 | 74 | 15 | 486 | 74 | none |
+| 6e39667 | `--seed 609746 --minutes 5.5 --faults load` | 66,926 | 3,643 | 9 | 1 | 3,549 | 61 | P8 (1), P71 (1), P88 (2) |
+| 6e39667 | `--seed 189690 --minutes 1 --seaweedfs --pace 2` | 8,307 | 221 | 24 | 6 | 183 | 20 | none |
+| 5d58f12 | `--seed 256502 --minutes 4.5 --faults load` | 33,022 | 3,956 | 9 | 1 | 3,836 | 62 | none |
+| 5d58f12 | `--seed 639059 --minutes 3 --seaweedfs --pace 2` | 17,212 | 339 | 69 | 11 | 286 | 52 | none |
+| 5d58f12 | `--seed 574878 --minutes 5 --faults plain,bucket-rollback,etcd-lost,backup,both-back` | 34,036 | 544 | 42 | 13 | 441 | 55 | none |
+| 5d58f12 | `--seed 241407 --minutes 4 --faults overload` | 46,154 | 7,015 | 2 | 2 | 5,802 | 72 | P71 (1); stopped by hand |
+| 5d58f12 | `--seed 231748 --minutes 3 --faults plain,staged --embedded --pace 2` | | | | | | | stopped in its set-up, to free the machine |
+| 5d58f12 | `--seed 171080 --minutes 1.3 --faults large-lie,sitter,bad-blobs` | 11,813 | 306 | 17 | 5 | 261 | 17 | none |
+| 38a6c7d | `--seed 343759 --minutes 2.7 --faults plain,backup,etcd-lost --pace 2` | 20,434 | 436 | 33 | 7 | 358 | 43 | none |
+
+The clients now draw a circom circuit too, so a seed of an older section no longer gives the same batches. They sent JSON inputs from 5d58f12 on.
+
+### Marks fill a small Garage
+
+This is still open. It is the cause of all three failures after 80150ee: seed 256502 at 6e39667, and seeds 609746 and 241407. Nothing was lost, and no answer was wrong.
+
+Each Garage node of the check has a disk of 1.5 GB. In each of those runs the disks were full after about five minutes, and proofs stopped.
+The machine's load was not the cause. In seed 609746, Garage logged `No space left on device` for 331 s, and the batch that broke P88 took 332 s and ended in the same second.
+
+| commit, seed | jobs | blocks on one node | of which marks | of which packs |
+|---|---|---|---|---|
+| 6e39667, 609746 | about 3,000 | 1,141 MiB | at least 683 MiB | 24 MiB |
+| 5d58f12, 256502 | about 3,500 | 953 MiB | at least 574 MiB | 32 MiB |
+| 5d58f12, 241407 | 7,015 | 1,347 MiB | at least 813 MiB | 56 MiB |
+
+Blocks were sorted by their first bytes, so the count for marks leaves out each large mark's later blocks. Garage frees a deleted mark only after ten minutes.
+Seed 256502 was repeated once, after the change to smaller marks, and held. Seed 241407 has two overloads in a row, and shows that this change only delays the failure. The check's disks were not enlarged.
+
+### The rate under overload
+
+These are proofs a second. Each backlog peaked at about 1,500 jobs.
+
+| commit, seed | busy, before | flood | backlog | busy, after |
+|---|---|---|---|---|
+| 80150ee, 347065 | 14.1 | 3.4 | 0.5 | not reached |
+| 6e39667, 256502 | 16.2 | 12.2 | 21.0 | 15.7 |
+| 6e39667, 609746 | 22.4 | 19.1 | 19.8 | 13.6 |
+| 5d58f12, 256502 | 24.2 | 20.3 | 22.6 | 14.2 |
+| 5d58f12, 241407 | 18.8 | 17.6 | 24.0 | 15.9 |
+
+So P89 finds the collapse at 80150ee, and holds afterwards. But in all four later runs the flood's rate was 6% to 25% below the rate before it, and the last phase was slower than the first.
+P89 compares with the lower busy rate, so it would miss a slowdown that outlasts the backlog. A quiet machine must show whether these are noise.
+
+The scene's first version, in seed 728246, passed at 80150ee. It offered three times the busy rate for 20 s, and the backlog reached only 347 jobs.
+Its busy rate was also a third below the fleet's, because batches queued behind the busiest tenant's own calls. The flood now lasts until 1,500 jobs wait, and from 6e39667 on the busy phases offer only to tenants that are not sending.
+P71's limit of 90 s leaves out the flood and its backlog, since overload may delay jobs. That was decided before any run had failed.
+
+### What was not shown
+
+- No flood filled a tenant's queue, so only delay was seen, and no refusal.
+- The leader was killed at the peak only in seed 241407. Proofs resumed within ten seconds, but the disks filled before that scene could be judged.
+- 38a6c7d had one short run, with no staged or `load` faults. The embedded stores were checked only at 6e39667.
+- `doctor` caught all seven new cases, for P87 to P92. A pass over the older cases was stopped after P64, and had missed none.
 
 ## With the fixes
 
@@ -84,7 +151,7 @@ Those that refuse writes spared evidence, so that the first failure below would 
 |---|---|---|
 | seed 81003 | P8, P50, P54, P60, P71 | New. One write of evidence failed on a full disk, and blame and receipts stood still for the rest of the term. Fixed in a03a4f7. |
 | seed 82004 | P57 | One of the lab's rogues ran out of file descriptors, and panicked. No coordinator or honest worker did. |
-| seed 82010 | P44 | The checker's mistake, [since mended](../journal/bug-checker-misses-a-destroyed-verdict.md). The leader's log has the verdict before the second challenge, but every disk was destroyed before a client had read it. |
+| seed 82010 | P44 | The checker's mistake, [since mended](bug-checker-misses-a-destroyed-verdict.md). The leader's log has the verdict before the second challenge, but every disk was destroyed before a client had read it. |
 
 Another tester ran the check three times with etcd over TLS (86,172 calls), and every promise held. Three runs across the upgrade from 5b42e6e (35,748 calls) broke P34 before the coordinators were upgraded, and P31 for the setup's id, whose change is in the changelog.
 
