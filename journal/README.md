@@ -104,6 +104,7 @@ are not kept up to date with the code; [`docs/`](../docs) is. Several cite `scri
 | [market-rig](market-rig.md) | How do thousands of workers and 64 tenants run on one machine? |
 | [suite-time](suite-time.md) | Where does the time of the tests and of the edit loop go? |
 | [undoing-the-stores-fixes](undoing-the-stores-fixes.md) | Do the tests of the stores' fixes fail without them? |
+| [against-80150ee](against-80150ee.md) | What has the service gained since 80150ee? |
 | [promise-runs](promise-runs.md) | What did each run of the check of the promises find? |
 | [review-known-bugs](review-known-bugs.md) | What did an independent review find in the fixes since 80150ee, and in the tests that changed? |
 | [review-rows-and-inputs](review-rows-and-inputs.md) | What did another find in the quintic layout and the calculators? |
