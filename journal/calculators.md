@@ -53,7 +53,7 @@ That did not bound a hostile module, so the leader now [compiles in a child proc
 ## In the service
 
 - **The acknowledgement still means durable slices.** Acknowledging the inputs alone would shorten the call, but needs a new stage of a job, which has no statement yet. The call can outlast a timeout, so a repeated call joins the calculation that is under way.
-- **Wrong inputs have no statement,** since circom's outputs are part of it. Their job gets [a stand-in](bug-long-witness-is-too-large.md#values-beyond-the-modulus).
+- **Wrong inputs have no statement,** since circom's outputs are part of it. Their job gets [a stand-in](bugs/long-witness-is-too-large.md#values-beyond-the-modulus).
 - **A calculator lies in a folder of `_uploads/`.** Under `keys/` nothing is ever deleted, so replacing a wrong calculator would have needed a limit for life. Here the collector, its accounts and a backup's hold all apply unchanged.
 - **A missing signal cannot be named.** The WebAssembly has only the hashes of names, so the message lists the signals that were given.
 

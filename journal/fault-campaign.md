@@ -37,7 +37,7 @@ Each replacement was run on the first record, and still finds the two real bugs 
    holds only for a market that does not pay for unproved tries. On its first run the added half
    found a third real bug, the work on a rival upload.
 
-An [independent review](../docs/reviews.md#the-promises-after-the-last-fix) found that 2 and 3 had given up more than they had to, and
+An [independent review](reviews.md#the-promises-after-the-last-fix) found that 2 and 3 had given up more than they had to, and
 added a rule to each.
 
 ## A wrong guess

@@ -1,6 +1,6 @@
 # Inputs from the standbys, on an ordinary S3
 
-**The problem.** Only our Garage [limits how often a URL is used](bug-url-serves-without-end.md). On any other S3 workers got no URLs, so every key crossed the leader's link, beside the orders and slices of running jobs.
+**The problem.** Only our Garage [limits how often a URL is used](bugs/url-serves-without-end.md). On any other S3 workers got no URLs, so every key crossed the leader's link, beside the orders and slices of running jobs.
 A cold fleet wants up to 8.5 GiB of keys for one circuit of 2^25 gates. By arithmetic that is 73 s of one gigabit link, 37 s of two, and 24 s of Garage's three.
 
 | option | why not |

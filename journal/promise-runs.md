@@ -151,7 +151,7 @@ Those that refuse writes spared evidence, so that the first failure below would 
 |---|---|---|
 | seed 81003 | P8, P50, P54, P60, P71 | New. One write of evidence failed on a full disk, and blame and receipts stood still for the rest of the term. Fixed in a03a4f7. |
 | seed 82004 | P57 | One of the lab's rogues ran out of file descriptors, and panicked. No coordinator or honest worker did. |
-| seed 82010 | P44 | The checker's mistake, [since mended](bug-checker-misses-a-destroyed-verdict.md). The leader's log has the verdict before the second challenge, but every disk was destroyed before a client had read it. |
+| seed 82010 | P44 | The checker's mistake, [since mended](bugs/checker-misses-a-destroyed-verdict.md). The leader's log has the verdict before the second challenge, but every disk was destroyed before a client had read it. |
 
 Another tester ran the check three times with etcd over TLS (86,172 calls), and every promise held. Three runs across the upgrade from 5b42e6e (35,748 calls) broke P34 before the coordinators were upgraded, and P31 for the setup's id, whose change is in the changelog.
 

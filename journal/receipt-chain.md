@@ -32,7 +32,7 @@ A receipt needs the digest of the one before, so they can no longer be drawn up 
 - Signing in the core would put up to half a megabyte of JSON on the one thread that decides.
 - Signing when the feed is read would sign whatever the store had become.
 - **One task at a time** was built. One that stalls goes to the back and takes a later number, so a journal that
-  cannot be read holds up no other receipt. Since [receipts fell behind](bug-receipts-fall-behind.md), only numbering and signing are serial.
+  cannot be read holds up no other receipt. Since [receipts fell behind](bugs/receipts-fall-behind.md), only numbering and signing are serial.
 
 Only the last was built and measured, against the unchained code. This is the time from a job's end until a market that
 polls every 5 ms has its receipt, with 8 jobs in flight, on 32 cores that other work kept at a load of 45 to 105.

@@ -52,7 +52,7 @@ Garage's memory did not change with the step. We did not cap the pool: that take
 **A short-lived worker cannot grow with the run,** since it lives for 20 s on average. Its memory follows the jobs' latency (a correlation of 0.47), presumably because slower jobs overlap.
 In the last quarter the median job took 1.53 s, against 1.15 s in the second, with the machine's load near 58. Where jobs took under 1.3 s, the median sample was 22.6 MiB in the first half and 22.2 in the second.
 
-**So the larger soak has not passed,** though we know of no leak. We changed no limit. [A later run](bug-soak-takes-load-for-leaks.md) looked at each of Garage's threads.
+**So the larger soak has not passed,** though we know of no leak. We changed no limit. [A later run](bugs/soak-takes-load-for-leaks.md) looked at each of Garage's threads.
 
 ## A bucket that stayed overloaded
 
@@ -121,5 +121,5 @@ every 15 s. The rule cannot see a leak below about 4 KiB a job, or 25 in the lar
 - *A slope tells what is level.* The first rule fitted a line to the second half, and read etcd's sawtooth as growth of 52 MB. It was
   replaced by a comparison of ninth deciles before the next two runs. At 5% a quarter, that allows twice the drift: the first rule also
   flagged the leader's and Garage's memory, which still crept by 2 to 3% a quarter. Its fifth complaint was etcd's log, for which
-  our cap was 96 KiB short of seven files. An [independent review](../docs/reviews.md#the-changes-for-operation-and-speed) put the first rule's strictness back, by comparing
+  our cap was 96 KiB short of seven files. An [independent review](reviews.md#the-changes-for-operation-and-speed) put the first rule's strictness back, by comparing
   the last quarter with the second. The two records of that time were judged again from their samples, and the default run no longer passed.

@@ -22,7 +22,7 @@ commitments, those were the true ones. Only the other chunks are sampled. That [
 A run's record now names its key and its witness, and the witness is kept until the receipt. So a new leader can audit a run whose batch has since been skipped.
 At first that was a way round the storage quota, as a test of the quota showed. Now only a run that needs an audit keeps its witness, and at most eight of a tenant wait.
 
-Both limits left honest workers unpaid, and were [removed later](bug-honest-work-goes-unchecked.md).
+Both limits left honest workers unpaid, and were [removed later](bugs/honest-work-goes-unchecked.md).
 
 **What is left.** The fleet could do the replays. A step's share of the cost comes from the plan's guess, and not from the fleet's timings.
 

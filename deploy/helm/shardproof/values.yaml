@@ -7,7 +7,7 @@ configSecret: ""
 setupClaim: ""
 
 # found: lets a new service begin on empty stores; there is no gain to measure. Off, since lost stores look like new ones,
-# and a second founding uses batch and receipt numbers again (journal/bug-newcomer-founds-over-lost-stores.md).
+# and a second founding uses batch and receipt numbers again (journal/bugs/newcomer-founds-over-lost-stores.md).
 # Give `helm install` --set found=true, and then run `helm upgrade`, which turns it off. Never put it in a file.
 found: false
 

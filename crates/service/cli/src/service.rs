@@ -127,7 +127,7 @@ pub struct Feed {
     #[arg(long, default_value_t = 0)]
     pub from: u64,
     // It exports a whole feed as a table; there is no gain to measure. Off, since people read the
-    // default. Turn it on for a spreadsheet or a market's books. See journal/bug-export-cut-off.md.
+    // default. Turn it on for a spreadsheet or a market's books. See journal/bugs/export-cut-off.md.
     /// Print CSV.
     #[arg(long, conflicts_with = "json")]
     pub csv: bool,

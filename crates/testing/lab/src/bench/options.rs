@@ -113,7 +113,7 @@ pub struct Options {
     #[arg(long)]
     pub check_local: bool,
     // It lets `scripts/soak` count the stores' threads at rest. Off, since the command would wait
-    // for its input. See journal/bug-soak-takes-load-for-leaks.md.
+    // for its input. See journal/bugs/soak-takes-load-for-leaks.md.
     /// When all is measured, keep the cluster running until standard input ends.
     #[arg(long)]
     pub linger: bool,

@@ -1,0 +1,235 @@
+# Bugs
+
+Each page says how the bug showed, its cause, the fix and the test. Those that are still open are in the [known issues](../../docs/known-issues.md).
+
+- [A loss that was accepted failed every later backup](accepted-loss-fails-backups.md)
+- [Adding a second setup gave a live circuit another id and key](added-setup-changes-an-id.md)
+- [Unread answers, and one large slice, took more than a tenant's allowance](answers-and-slices-beyond-the-allowance.md)
+- [A damaged first copy of a cut key freed a liar](audit-reads-one-cut-key.md)
+- [A restore gave up a damaged record that its backup had](backup-does-not-mend-a-record.md)
+- [A restore took a damaged receipt key, or none, in silence](backup-key-unchecked.md)
+- [A backup lacked the key that signs receipts](backup-lacks-the-receipt-key.md)
+- [A refused backup locked others out of its folder](backup-locks-a-shared-folder.md)
+- [A backup could lose its hold on collection](backup-loses-its-hold.md)
+- [This version's backup of format 6 was no way back](backup-of-format-6-is-no-way-back.md)
+- [A backup of stores that were put back exited with 0](backup-of-stores-that-were-put-back.md)
+- [`backup` exited with 0 although blobs or records were damaged or gone](backup-passes-over-losses.md)
+- [Storage had no bound while a backup ran](backup-pauses-all-collection.md)
+- [A backup's file of records could be cut short in silence](backup-records-cut-short.md)
+- [One copy that gave errors held back the sound one](bad-copy-holds-the-sound-one.md)
+- [A ban was shown before a mark held its verdict](ban-shown-before-its-mark.md)
+- [One banned worker blocked every login](banned-worker-blocks-logins.md)
+- [Blame of a run that had ended was lost with its leader](blame-ends-with-its-leader.md)
+- [A blob that gave an error was never taken for lost](blob-errors-never-count-as-damage.md)
+- [After a change of leader, a call deadlocked on its tenant's allowance](call-deadlocks-on-its-own-allowance.md)
+- [The campaign's liars could die out](campaigns-liars-die-out.md)
+- [A run that ended in its first blame got no audit behind eight others](cancelled-blame-gets-no-audit.md)
+- [A renewed certificate could be unreadable to the coordinator](certificate-loses-its-readers.md)
+- [The checker passed eight challenges with one convict](checker-allows-a-challenge-for-each-lie.md)
+- [The check of the promises blamed a store's member for a documented limit](checker-blames-a-member-for-a-limit.md)
+- [Any damaged key let the checker pass a live batch that was replaced](checker-excuses-replaced-batches.md)
+- [The checker passed jobs that outlived their deadlines](checker-ignores-late-deadlines.md)
+- [The check of the promises took a destroyed verdict for none](checker-misses-a-destroyed-verdict.md)
+- [`Circuit::first_failure` refused a true witness](checker-refuses-a-true-witness.md)
+- [A market paid a claim, and then the receipt of the same run](claim-paid-twice.md)
+- [A paid claim that is given twice is set off twice](claim-set-off-twice.md)
+- [The client sent a call on a connection that the server was closing](client-reuses-a-closing-connection.md)
+- [Clients gave up although the leader was sound](clients-give-up.md)
+- [A wrong clock made the leader forget revoked tickets](clock-forgets-revocations.md)
+- [`configure`, `certify` and `setup` destroyed files in use](commands-overwrite-secrets.md)
+- [After a restore, a convict's claim for its garbage stood](convicts-claim-stands.md)
+- [Copying old evidence stopped collection and backups](copying-evidence-stops-collection.md)
+- [A crash let a liar go free](crash-frees-a-liar.md)
+- [No check on real processes reached a lie in a large barrier at a crash](crash-test-stored-no-replies.md)
+- [Python returned an empty answer as success](cut-answer.md)
+- [Three more cut answers passed for whole](cut-answer-behind-a-proxy.md)
+- [Damage could pass for an outage](damage-passes-for-an-outage.md)
+- [One damaged entry of a journal could free a liar](damaged-entry-frees-a-liar.md)
+- [One damaged key kept sound evidence out of every backup](damaged-key-costs-evidence.md)
+- [A liar went free if its chunk's key was damaged](damaged-key-frees-a-liar.md)
+- [A liar went free if its chunk's slice was damaged](damaged-slice-frees-a-liar.md)
+- [The dashboard's test can fail on an overloaded machine](dashboard-test-needs-a-long-straggle.md)
+- [`doctor` passed a damaged setup](doctor-passes-a-damaged-setup.md)
+- [`doctor` passes a metadata store on which nobody can lead](doctor-passes-the-wrong-metadata.md)
+- [`doctor` passed two settings on which a coordinator exits](doctor-passes-two-settings.md)
+- [`doctor` passed options with which a coordinator cannot work](doctor-passes-unusable-options.md)
+- [A worker that had drained could still hold its folder](drained-worker-keeps-its-lock.md)
+- [Any user of the machine could read the witnesses in the embedded store](embedded-witnesses-readable-by-all.md)
+- [Enough keys make the leader compute a whole proof](enough-keys-make-the-leader-prove.md)
+- [One lost etcd disk stopped the service for good](etcd-discards-a-sound-disk.md)
+- [Losing etcd lost published proofs, although the bucket was whole](etcd-loss-loses-published-proofs.md)
+- [An etcd disk of an earlier version and an earlier cluster stopped the others](etcd-nameless-disk.md)
+- [etcd listened everywhere, with no credential](etcd-open-to-all.md)
+- [Two etcd members waited for each other after a full disk](etcd-waits-after-a-full-disk.md)
+- [The event stream could miss `published`](events-miss-published.md)
+- [Evidence had one copy](evidence-has-one-copy.md)
+- [Evidence could still be lost with one blob](evidence-lost-with-one-blob.md)
+- [An export that broke off passed for whole](export-cut-off.md)
+- [One failed write of evidence stopped blame for the rest of the term](failed-filing-stops-blame.md)
+- [A coordinator founded a deployment on a restore that had failed](failed-restore-is-founded-over.md)
+- [A rehearsal's mark raised a false alarm after a move](false-alarm-after-a-move.md)
+- [A false slice could stand in for another tenant's input](false-slice-shadows-a-key.md)
+- [Any tenant's field work went before every other's MSM](field-work-outranks-other-tenants.md)
+- [The first tenant to register a file chose its keys for everybody](first-tenant-chooses-the-keys.md)
+- [After a restore, followers missed proofs in silence](followers-after-a-restore.md)
+- [A key with a trapdoor was called Hermez's](forged-key-is-named.md)
+- [A setup with a trapdoor passed for the Hermez ceremony](forged-setup.md)
+- [With many uploads open, granted URLs escaped the quota](forgotten-upload-is-granted-again.md)
+- [A store of format 6 that had lost a record was not taken over](format-6-with-a-lost-record.md)
+- [A bucket's former owner went on serving stale answers](former-owner-serves-stale.md)
+- [A fourth upload for a batch dropped one that had durable slices](fourth-upload-drops-durable-slices.md)
+- [A port that had just been found free was taken](free-port-was-taken.md)
+- [An S3 bucket that live witnesses had filled stayed full](full-bucket-stays-full.md)
+- [Nothing brought a full etcd back](full-etcd-stays-full.md)
+- [A Garage whose disks were full could not delete the reserve](full-garage-cannot-delete.md)
+- [A full store was never collected while a job was live](full-store-never-collected.md)
+- [Garage aborted on SIGTERM](garage-aborts-on-sigterm.md)
+- [A start before the founding made Garage's nodes delete the whole bucket](garage-early-start-wipes-the-bucket.md)
+- [A Garage node that was killed can lack blocks for good](garage-forgets-to-fetch.md)
+- [A Garage node served without a block that a peer had](garage-serves-without-a-block.md)
+- [A Garage node was in no quorum for a while after a partition](garage-slow-to-dial-again.md)
+- [A granted URL could overwrite the pack of an acknowledged job](granted-url-overwrites-a-pack.md)
+- [The halo2 import lost a library's constraints in silence](halo2-drops-constraints.md)
+- [One header at a granted URL stopped every tenant](header-at-a-granted-url.md)
+- [A restore deleted a later metadata store that had lost one record](headless-store-is-dropped.md)
+- [Honest work went unpaid as `unchecked`](honest-work-goes-unchecked.md)
+- [A huge deadline wrapped round](huge-deadline-wraps.md)
+- [An interrupted `up` never started again, and left its secrets readable](interrupted-up.md)
+- [A job with a damaged pack stands still in one seed of the simulator](job-stands-still-in-a-seed.md)
+- [Junk filled the leader's memory](junk-fills-the-leader.md)
+- [Junk that waited for its replay was lost with its leader](junk-is-lost-with-its-leader.md)
+- [One tenant held up all key generation, and slow bodies held all the threads](key-generation-and-threads-held.md)
+- [Key generation took the leader's memory](key-generation-takes-the-leaders-memory.md)
+- [A liar went free if its chunk's key was mended too late](key-mended-too-late.md)
+- [One flipped bit in a key's name stopped every leader](key-not-text.md)
+- [`keygen` replaced a folder of keys](keygen-replaces-keys.md)
+- [A backup that was killed could stop collection for good](killed-backup-stops-collection.md)
+- [A restore that was killed and run again unbanned a convict](killed-restore-forgets-a-ban.md)
+- [No new leader could read a large metadata store](large-store-unreadable.md)
+- [A liar who was convicted after its receipt could be paid by it](late-convict-is-paid.md)
+- [A try that arrived late undid a cancel](late-try-undoes-a-cancel.md)
+- [Workers who came back two seconds late had a barrier repeated](late-workers-repeat-a-barrier.md)
+- [A key that was convicted after a rewind kept its answers](later-convict-keeps-its-answers.md)
+- [An upload was gone although a slice of it was answered for](leftover-upload-pushed-out.md)
+- [A liar hid behind a throwaway key](liar-hides-behind-a-convict.md)
+- [One liar could leave honest workers unpaid](liar-uses-up-the-audit.md)
+- [A fleet that dialled at once never got in](logins-livelock.md)
+- [A witness that was too long got another refusal by each way of sending it](long-witness-is-too-large.md)
+- [A liar went free if its run's journal was given up](lost-journal-frees-a-liar.md)
+- [A liar went free if its stored replies were lost](lost-replies-free-a-liar.md)
+- [One damaged blob of a journal dropped a barrier from the receipt](lost-replies-go-unpaid.md)
+- [No claim stands for the accepted work of a run that a restore has lost](lost-run-gives-no-claim.md)
+- [A liar in a large run went free if its journal's blobs were lost](lost-signatures-free-a-liar.md)
+- [A backlog of many chunks dropped every worker, and took the core](many-chunks-drop-every-worker.md)
+- [A false opening can cost a full-size job more than a second](marks-slow-blame.md)
+- [A mended proof was lost again once it was archived](mended-proof-lost-again.md)
+- [A revocation did not reach a container that had the tenants file mounted by itself](mounted-tenants-file.md)
+- [A worker whose record was moved away missed payslips](moved-record-loses-payslips.md)
+- [A trial that had become needless held up a receipt](needless-trial-holds-a-receipt.md)
+- [A new leader let tenants take the room of the bucket's reserve](new-leader-forgets-the-reserve.md)
+- [A leader that took over a backlog published nothing for a minute](new-leader-plans-for-each-task.md)
+- [Coordinators served a new deployment that had taken the place of theirs](newcomer-founds-over-lost-stores.md)
+- [Notes could name cheaper steps than a worker had answered, unseen](notes-understate-steps.md)
+- [After a restore, an old backup was refused as another history](old-backup-is-another-history.md)
+- [Both copies of an older proof or receipt were one block](old-copies-share-a-block.md)
+- [A single coordinator answered from an old disk](old-disk-answers.md)
+- [Old records were believed](old-records-believed.md)
+- [A restore dropped a backup's live job for an older, damaged store](older-damaged-store-drops-a-job.md)
+- [One job killed every leader in turn](one-job-kills-every-leader.md)
+- [One valid job killed the workers again and again](one-job-kills-the-workers.md)
+- [One key can spoil an attempt of each job in flight](one-key-spoils-every-job-in-flight.md)
+- [Three keys spoiled nine attempts](one-key-spoils-many-attempts.md)
+- [One job froze the fleet, even once it was cancelled](one-request-freezes-the-fleet.md)
+- [One verdict that could not be shown hid all before it](one-verdict-hides-the-earlier.md)
+- [An elected coordinator hung for ever, and kept the term](opening-hangs.md)
+- [A claim that was paid in full stood again](paid-claim-stands-again.md)
+- [A panic in early proving would have ended every term](panic-in-early-proving.md)
+- [A worker that was away across a restore missed payslips](payslips-missed-across-a-restore.md)
+- [A plain upload did not notice that its witness was rewritten](plain-upload-rewritten.md)
+- [`proof(job)` returned the proof of another statement](proof-of-another-statement.md)
+- [A proxy's own page passed for the service's answer](proxy-page-passes-for-an-answer.md)
+- [Python and TypeScript never finished a write that took over a minute](python-gives-up-on-a-slow-write.md)
+- [Reading one's own circuits forced elections](reading-circuits-forces-elections.md)
+- [With many tenants, receipts fell behind and first batches were refused](receipts-fall-behind.md)
+- [A refused registration stayed refused, and broken uploads kept the first batch out](refusals-outlast-their-cause.md)
+- [A restore that ends in an error leaves the backup's receipt key](refused-restore-leaves-its-key.md)
+- [A refused `submit` stored 32 MB outside the quota](refused-submit-stores-a-manifest.md)
+- [Python and TypeScript registered with other options than were asked for](register-returns-other-options.md)
+- [Registrations filled every leader](registrations-fill-every-leader.md)
+- [A single coordinator's rehearsal stopped production](rehearsal-in-another-folder.md)
+- [A confirmed rehearsal replaced production's results](rehearsal-replaces-production.md)
+- [A coordinator that had seen a rehearsal stopped production](rehearsal-stops-production.md)
+- [The relay called a batch accepted that was not on the chain](relay-accepts-another-statement.md)
+- [The relay paid for failing transactions without end](relay-burns-gas.md)
+- [The relay missed a reorganization that swapped a batch](relay-misses-a-swap.md)
+- [The relay posted behind another poster's batch](relay-posts-behind-another-batch.md)
+- [The relay sometimes posted a batch twice](relay-posts-twice.md)
+- [The relay stalled near a block's gas, ended on one 429, and was silent with wrong options](relay-stalls.md)
+- [The relay waited for ever at a batch that no transaction can hold](relay-waits-for-a-batch-too-large.md)
+- [A repeated call reported failure although it had worked](repeated-calls-report-failure.md)
+- [A repeated `retry` said `conflict` although it had worked](repeated-retry-says-conflict.md)
+- [`restore --replace` hid the loss of a bucket that was put back](replace-silences-witnesses.md)
+- [Stores that a restore had replaced could serve again](replaced-stores-serve-again.md)
+- [A restart waited three seconds for a banned worker](restart-waits-for-a-convict.md)
+- [After the loss of the bucket, a restore dropped proofs that the backup had](restore-drops-what-the-backup-has.md)
+- [A restore kept another receipt key in silence](restore-keeps-another-receipt-key.md)
+- [`restore --from` exited with 0 and left damage](restore-leaves-damage.md)
+- [A restore that lost nothing told followers of a fork](restore-reports-a-false-fork.md)
+- [A restore could publish a cancelled job over a published batch](restore-revives-a-replaced-job.md)
+- [A revoked token went on reading and writing](revoked-token-lives-on.md)
+- [Stores that came back old at another address went unseen](rollback-at-another-address.md)
+- [A second liar in a spoiled attempt was not named, and could be paid](second-liar-goes-free.md)
+- [Some seeds of the simulator did not replay](seeds-do-not-replay.md)
+- [Reads showed what no mark covered](shown-without-a-mark.md)
+- [The client waited for ever on one silent connection](silent-connection.md)
+- [On a busy fleet, one worker held a job without bound](sitter-holds-a-job-on-a-busy-fleet.md)
+- [A worker kept a witness after its job had ended](slices-outlive-their-job.md)
+- [A slow job and a late trial outlast the simulator's limit](slow-job-outlasts-the-simulator.md)
+- [On a slow link to S3, `register` and `backup` never ended](slow-link-fails-transfers.md)
+- [A damaged page of verdicts left no leader](slow-page-of-verdicts.md)
+- [A slow write was sent twice, and brought a deleted blob back](slow-write-sent-twice.md)
+- [Small calls made the leader read without bound](small-calls-read-without-bound.md)
+- [The soak at 2^18 gates has never passed](soak-takes-load-for-leaks.md)
+- [A spool that was cut short killed the leader](spool-cut-short-kills-the-leader.md)
+- [Answers about uploads were stale](stale-answers-about-uploads.md)
+- [A stale try of a plain upload ended the sound one with `conflict`](stale-call-ends-a-sound-one.md)
+- [A long-lived client kept a stale cut key](stale-cut-key.md)
+- [A registration was told that a key was lost, just after it was mended](stale-key-lost.md)
+- [A trial that waited for a key left its suspect idle](stalled-trial-idles-a-suspect.md)
+- [Both stores went back unseen beside a coordinator that remembered](standby-misses-a-rollback.md)
+- [A standby's own refusals lacked the version header](standby-refusals-lack-the-version.md)
+- [Spools, granted URLs and failed registrations escaped the storage quota](storage-beyond-the-quota.md)
+- [Strangers who downloaded their copies exhausted the store](strangers-exhaust-the-store.md)
+- [Strangers made the leader compute a first job](strangers-make-the-leader-prove.md)
+- [`submit` was refused a witness that an earlier version took](submit-does-not-fall-back.md)
+- [`submit` failed while its circuit was mended](submit-while-mending.md)
+- [After the key for receipts changed, `tally --paid` never passed again](tally-after-a-new-key.md)
+- [`tally` passed a feed without its first receipts](tally-with-empty-paid.md)
+- [One tenant could fill etcd, or stall the core](tenant-fills-etcd.md)
+- [A test of mending could kill the leader while it archived](test-kills-during-archiving.md)
+- [A test of presigned URLs read from a node that could be behind](test-reads-a-node-that-is-behind.md)
+- [Two tests could fail on an overloaded machine](tests-assume-a-prompt-rogue.md)
+- [Tests were skipped in silence, and the worker's crate did not build alone](tests-skipped-in-silence.md)
+- [Tests failed on a busy machine](tests-that-fail-by-chance.md)
+- [Three tests had limits that a busy machine could reach](tests-with-hidden-limits.md)
+- [A revoked token lived on, since the coordinator could not read the new file](token-file-loses-its-readers.md)
+- [A revoked token stayed in the file](token-race.md)
+- [A true claim did not stand](true-claim-does-not-stand.md)
+- [Two liars made the leader do most of a proof](two-liars-make-the-leader-prove.md)
+- [A restore revives a cancelled job if both copies of its record are old](two-old-copies-revive-a-job.md)
+- [Two tenants together held everybody's key generation and slicing](two-tenants-hold-keygen-and-slicing.md)
+- [Streams of events that nobody read filled the leader](unread-events-fill-the-leader.md)
+- [`up` and `demo` led on production's stores](up-joins-production.md)
+- [`up` never started again after `token add`](up-loses-its-tokens.md)
+- [`up` with another number of coordinators started an empty service](up-starts-empty-stores.md)
+- [A run that 5b42e6e began had no signatures apart from its replies](upgraded-run-has-no-signatures.md)
+- [A ninth upload for a batch was given an earlier one's deadline and slices](upload-handed-back.md)
+- [A tenant could abandon uploads faster than they were collected](uploads-outrun-the-collector.md)
+- [A worker could use a presigned URL without end](url-serves-without-end.md)
+- [Verdicts were never archived](verdicts-never-archived.md)
+- [`submit --wait` succeeded for a statement that was never proved](wait-for-another-statement.md)
+- [A run that waited for its cut key seemed to have gone back](waiting-run-shows-no-progress.md)
+- [`submit` died when its witness was rewritten](witness-rewritten.md)
+- [Small witnesses held the leader's slicer, or took gigabytes in it](witnesses-hold-the-slicer.md)
+- [A worker fetched deleted slices again with no pause](worker-refetches-deleted-slices.md)
+- [A worker stopped for good, and looked healthy](worker-stops-for-good.md)
