@@ -123,3 +123,30 @@ every 15 s. The rule cannot see a leak below about 4 KiB a job, or 25 in the lar
   flagged the leader's and Garage's memory, which still crept by 2 to 3% a quarter. Its fifth complaint was etcd's log, for which
   our cap was 96 KiB short of seven files. An [independent review](reviews.md#the-changes-for-operation-and-speed) put the first rule's strictness back, by comparing
   the last quarter with the second. The two records of that time were judged again from their samples, and the default run no longer passed.
+
+## The run on b5fd84c
+
+[This run](../results/soak-larger.json) was of b5fd84c, with `--gates 2^18 --rate 0.5` and the stores' files in memory. It had priority on 8 cores of a busy machine. All 960 proofs verified, and blame was exact over 81 convictions.
+It **failed** on one quantity, Garage's threads (51 → 59), when idle ones were still counted under load. [A smaller run since](bugs/soak-takes-load-for-leaks.md) passed on those, and failed on the leader's memory. The verdicts in its file are those of a looser rule, since withdrawn.
+The default size, 2^16 gates, [passed on 44cb50c](../results/soak.json) and has not been run since.
+
+| second quarter → last | memory, MiB | open files | disk, MiB |
+|---|---|---|---|
+| the leader | 387 → 391 | 106 → 99 | 64 → 65 |
+| a standby | 10 → 11 | 42 → 43 | 50 → 50 |
+| a long-lived worker | 107 → 107 | 23 → 23 | 67 → 70 |
+| an etcd member | 110 → 113 | 33 → 33 | database 4.2 → 4.2; log 183 → 244, of at most 434 |
+| a Garage node | 28 → 29 | 71 → 65 | deleted blocks 4,545 → 4,570 |
+
+The rule does not judge latency. Its median, by sixths of the run, stayed between 1.2 and 1.4 s.
+
+These **grow with the jobs**, and the script only reports them:
+
+| | in that run | until |
+|---|---|---|
+| the archive of jobs, proofs and receipts | 25 KiB a job | kept |
+| evidence | about 900 KiB a conviction: one slice, in two copies | kept |
+| verdicts, in etcd and the leader's memory | two keys a conviction | kept |
+| Garage's tables | 74 KiB a job on each node | rows of deleted blobs go after a day, which no run has reached |
+| a listing of uploads, which walks over those rows | 14 ms in the second quarter, 16 ms in the last | the same |
+| logs | 1 KiB a job | you rotate them |
