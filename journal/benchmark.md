@@ -58,3 +58,34 @@ six moments more than the old formula for the same number of blobs.
 `failover` once struck nothing: T came from two clean jobs that took 0.57 s on a busy machine, and the jobs that
 followed ended in 0.33 s, before their moments. The test noticed, and is unchanged. The benchmark now aims the next blow at the
 first half of the job that escaped. Striking at the last barrier at the latest was not built: no kill would ever fall inside the opening.
+
+## Each scenario, exactly
+
+| scenario | what happens |
+|---|---|
+| `straggler` | In each job, the first worker that is given a chunk drawn by lot waits 2 s before every reply of that job. |
+| `rotating` | For each step of each job, the first worker to receive it that has not yet been frozen in that job gets SIGSTOP for 2 s. |
+| `churn` | In each job a tenth of the workers (at least one) get SIGKILL, and new identities with empty disks start. |
+| `cheater` | In one job in five, the first included, the first worker that is given a drawn chunk lies. The kinds of lie take turns; `--seed` shifts the turn. |
+| `spoilers` | A fifth of the workers collude, lying one at a time. |
+| `sleepers` | As `spoilers`, but each identity is honest until it has worked in two runs. |
+| `rejoin` | A third of the workers never answer. From its first request on, each opens a new session every 50 ms, before the last has ended, and claims the chunk in it. |
+| `staircase` | A third of the workers answer truly, in groups of eight. Each group is 2.8 times as late as the one before, up to a limit that grows 2.5 times with each job and falls when a request is cancelled. With fewer than three groups, each further reply of a worker is a stair too. |
+| `understated` | A third of the workers hold each reply back for as long as it took. The name is from when workers reported their time. |
+| `grab` | In each job one worker, once a request has told it the run, opens a new session that claims every chunk, and answers garbage at once. Its successor waits for the next job. |
+| `claims` | A third of the workers give way to four identities each. These take no work, and report 16,384 keys gained and lost every 0.67 s. |
+| `anchor` | A colluding tenant keeps eight tiny jobs in flight, also while T is measured. One worker holds its latest light reply until the next light request comes, and behind it sits on the other tenant's heavy requests. |
+| `ring` | Two workers in nine hold replies and pongs for 1.4 s. A throwaway key answers one malformed byte, and is renewed once convicted. Before each job a sixth of the honest workers are replaced. |
+| `crowd` | Ten fresh identities for each worker sit on their first request for 0.3 s, and come back under new keys. |
+| `hog` | A third of the workers give way to identities that each keep 28 downloads open, and read a piece of each every half second. |
+| `mute` | As `crash`, with the same moments, and one worker answers nothing more of a run once the leader has changed. |
+| `burst` | A tenant sends all its batches at once, the first 0.15 s after the others. |
+| `crash` | In each job the coordinator gets SIGKILL and is restarted at once. |
+| `failover` | Three coordinators on etcd and S3. The leader is killed in even jobs and frozen in odd ones, and comes back when the job has ended. |
+| `market` | Straggler, churn and cheater at once. By default 8 tenants of which one sends half, and on loopback every third worker at a third of the speed. |
+
+Kills fall at a moment drawn between 0 and 0.9 T. If a job ends before the coordinator's, the next is struck
+in its first half; `faults` counts those that fell. A convict is replaced at once by a new identity
+with the same role, so a fifth of the fleet are colluders all the time. `--attackers N` sets how many attack, from `spoilers` to `mute`, and `--members N` how many identities each has that computes nothing. `--flood N` adds N fresh
+identities that answer garbage, to any scenario.
+`--link-delay-ms` adds to every round trip between a worker and a coordinator.
