@@ -56,7 +56,7 @@ On 32 two-core machines in three sites, with 8.2 million gates of `payments`. Th
 | a clean job | 7.0 to 7.2 s | 2.7 to 3.4 s |
 | five at once: the first proof, and the last | 12.9, 22 to 25 s | 4.2, 8.3 s |
 
-[The results](../docs/results.md) have each attack. With placement in the attackers' hands, the model's full-size job takes 31 to 36 s.
+[The results](results.md) have each attack. With placement in the attackers' hands, the model's full-size job takes 31 to 36 s.
 
 ## What is left
 

@@ -439,3 +439,56 @@ With the new planner its idle load is 0.7% of a core at 256 workers, and 1.5 to 
 that is up to 30% at 10,000, where the old planner's would have nearly filled the core. At 1,000 the core could carry about three jobs a second
 in the default cut, and a job's cost to it still grows with the fleet. `--max-workers` is 2,048 by default.
 So 10,000 workers, enough for several times as many jobs, would need tenants divided among several leaders.
+
+## Full-size runs before the quintic layout
+
+The circuit is [`payments`](../circuits/README.md), at 33 million gates. There are 128 workers of two cores and mixed speed, 20 to 180 ms away, and three coordinators on etcd and Garage.
+All tenants share one machine of eight cores. Times run from a batch's first byte until its proof is fetched. Every proof verified.
+
+| | measured | aim | |
+|---|---|---|---|
+| One witness, no faults | 4.2 to 4.5 s | 4 s | **missed** |
+| About the same work as eight witnesses | 2.9 s, and 6.9 s before that for circom to make them | 4 s | met |
+| Ten at once: the first proof | 5.0 to 5.3 s, or 1.1 to 1.2 clean jobs | 1.5 clean jobs | met |
+| Ten at once: the last proof | 17.2 to 17.6 s | 18 s | met |
+| Ten at once: the fleet's use | 35% | 70% | **missed** |
+| One witness, while another circuit's keys are written to the store | 4.5 to 11.5 s | | |
+| † One witness, run in turn with the design before this one | 4.1 to 4.3 s, against 7.2 to 9.9 s | | |
+| † 300 jobs under `market`, one every 4 s, with the leader killed twice and a store member once | median 6.9 s, 90% within 10.8 s, **99% within 18.0 s** | 99% within 10 s | **missed** |
+| † A third answer later and later | slowest 6.3 s | 14.7 s | met |
+| † A fifth collude, with verified work at first (7 jobs) | median 12.9 s, slowest 25.2 s | median 10 s | **missed** |
+| † A third collude, all with verified work | slowest 27.4 s, in 11 attempts | 30 s | met |
+| † Blame for one liar | 0.2 to 0.8 s, and once 1.8 s | 1 s | met in 22 of 23 |
+| † 2^28 gates as eight witnesses, with stragglers and a liar | 16.6 to 19.6 s; no worker or coordinator above 0.9 GiB | 30 s, 4 GiB | met |
+
+† Measured before workers had [two lanes](two-lanes.md), and not repeated. The slowest 15% of workers were then slowed by waiting. In the other rows they use no AVX-512.
+
+![Where the time went](results/1-full-size.svg)
+
+In the runs marked †, a clean job spent 0.55 s before its first request, 1.2 s in the first barrier while the tenant slices, 2.1 s in the other nine, 0.15 s between them, and 0.2 s on publishing.
+In `market` each job also replaces a tenth of the fleet. Most of its slowest jobs came in two bursts, one of eight jobs in six seconds and one that met a liar and the leader's death.
+[Results](results.md#attacks-on-one-machine) has a dozen more attacks, on a smaller fleet. The fleet's use counts CPU, and includes a backlog's filling and draining. One tenant machine slices only 1.3 jobs a second, and no run had several.
+
+## What did the fixes cost?
+
+The full-size figures above are from before [the fixes to 5b42e6e](README.md#bugs), and the [changelog of that time](changes-to-80150ee.md) lists what each of those costs.
+
+These are from real processes on one machine of 32 cores, with the embedded stores and the imitated internet. The two commits ran in turn, three times each. A run's figure is the median of its ten jobs.
+
+| median (range) | 5b42e6e | 61c72ef | `shardproof-lab bench --kind random --gates 2^20 --workers 24 --jobs 10 --yardstick-runs 0` |
+|---|---|---|---|
+| No faults | 4.15 s (3.88 to 4.25) | 4.38 s (3.92 to 4.48) | `--scenario clean` |
+| A liar in two jobs of ten | 3.92 s (3.80 to 4.05) | 3.92 s (3.81 to 4.22) | `--scenario cheater --clean-jobs 3` |
+| Each job there that took a second attempt | 6.41 s (6.27 to 7.31) | 6.48 s (5.67 to 7.48) | |
+| The upload, in all six runs | 0.62 s (0.62 to 0.64) | 0.65 s (0.64 to 0.66) | |
+
+Three runs cannot tell the 5.5% of the first row from noise: the two slow runs also waited longest for the host's CPUs. CPU for each gate is unchanged.
+**That comparison left out etcd and S3,** where the fixes cost most: in 61c72ef each barrier waits for a mark in the bucket, which adds about 0.6 s a job in the model, and all slices pass through the leader.
+
+These are from before that wait, and from [the simulator's model](../docs/benchmark.md#the-simulator-as-a-model)
+of 2^25 gates on 128 workers, and not from real processes. b301047 was a step on the way to 1d2e3f7, and is not in the history.
+
+| | 5b42e6e | b301047 | `shardproof-lab simulate-fleet` |
+|---|---|---|---|
+| No faults, the median of ten jobs | 3.23 s | 3.33 s | `--scenario clean --jobs 10` |
+| A third collude, all with verified work | 26 s | 30.3 s | as in the lab's `timed.rs` |

@@ -30,7 +30,7 @@ Barriers agree. Whatever waits for the store does not: the real stores had two c
 
 **A wrong guess:** that the loss of 1.4 would show at a size that fits one machine. At 2^22 gates, medians were 3.5 s for b28f2c6 and 4.0 s for 7abaf52 on the embedded stores,
 and 4.0 and 4.1 s on etcd and Garage. On 32 real machines they were 6.6 and 7.0 s, and 7.0 and 7.2 s. What did show is the cause that both share: every light barrier waits
-0.2 s for the far workers, though half of its answers are in after 0.03 s. So did the cost of colluders, 28 s against 39 s. [The records](../docs/results.md) have the rest.
+0.2 s for the far workers, though half of its answers are in after 0.03 s. So did the cost of colluders, 28 s against 39 s. [The records](results.md) have the rest.
 
 ## Running another commit
 

@@ -160,7 +160,7 @@ The one binary carried the lab, rogues included. It has [since been split](two-b
 ## The promises, after the last fix
 
 The promises were listed afresh from the requirements and the documents, and compared with the [campaign](../docs/fault-campaign.md)'s checker.
-Then the campaign and the simulator ran once more, and [found nothing](../docs/fault-campaign.md#on-one-machine). The run on separate machines was not repeated.
+Then the campaign and the simulator ran once more, and [found nothing](campaign-runs.md#on-one-machine). The run on separate machines was not repeated.
 
 Three promises had no check, and now have one: a convict forfeits every run that ends after its verdict; a proof with no work comes from
 a batch that did the work; and no job fails before its deadline. Each fires on a forged record, and none on seven earlier ones, those of
@@ -220,7 +220,7 @@ On 0b92904, which has later changes to placement too, the campaign (seed 1928212
 
 ## Checked storage, and the three state machines
 
-An independent review of b28f2c6 to 192cb5d, with [two records on separate machines](../docs/fault-campaign.md#with-damage-on-separate-machines). **It saw no wrong proof, and no honest worker blamed.**
+An independent review of b28f2c6 to 192cb5d, with [two records on separate machines](campaign-runs.md#with-damage-on-separate-machines). **It saw no wrong proof, and no honest worker blamed.**
 
 | # | finding | weight | what became of it |
 |---|---|---|---|
@@ -294,7 +294,7 @@ The argument of section 11 was compared with the code, and not derived again. Wh
 
 ## The promises, under the new scheduler
 
-An independent review of a5e22c6 to 8858a62, with [records on separate machines and simulator seeds](../docs/fault-campaign.md#with-the-new-scheduler-under-both-schemes).
+An independent review of a5e22c6 to 8858a62, with [records on separate machines and simulator seeds](campaign-runs.md#with-the-new-scheduler-under-both-schemes).
 **It saw no wrong proof, no lost job, and no honest worker blamed.** The reviewer wrote the fixes of 1 and 2, so those have had no second reader.
 
 | # | finding | weight | what became of it |
@@ -419,7 +419,7 @@ Solving on workers was not attacked, and a recut only by its id. Nothing ran on 
 
 ## The promises, with pay and the new placement
 
-An independent review of 7831083 to 9a609b1, with [records on separate machines and simulator seeds](../docs/fault-campaign.md#with-pay-events-and-a-second-checker).
+An independent review of 7831083 to 9a609b1, with [records on separate machines and simulator seeds](campaign-runs.md#with-pay-events-and-a-second-checker).
 **It saw no wrong proof, no lost job, and no honest worker blamed. But a liar can go free when it shares a chunk with a convict.** About one seed in 20,000 still fails, for the reasons 2, 4 and 5.
 Findings 1 and 5 were each traced in one seed. Finding 2 was inferred from the logs and the code, and the other seeds were matched to a cause by their symptoms.
 
@@ -475,7 +475,7 @@ Not tried: damage to etcd's or Garage's own files, hand-made slices, and anythin
 
 ## Restore, the digest and two lanes
 
-An internal independent review of 69b0563 to e342fde, with [records on separate machines and simulator seeds](../docs/fault-campaign.md#with-backups-and-the-loss-of-etcd) on later commits.
+An internal independent review of 69b0563 to e342fde, with [records on separate machines and simulator seeds](campaign-runs.md#with-backups-and-the-loss-of-etcd) on later commits.
 Its attacks ran against real processes, with one etcd member and one Garage node. **It saw no wrong proof, and no honest worker blamed. But damage to records could still cost published proofs, and a rehearsal can stop production.**
 The reviewer wrote the fixes of 2, 3 and 8.
 

@@ -1,7 +1,7 @@
 # Results
 
 `scripts/results` generates this page from [the records](../results/compare) of `scripts/compare`; do not edit it.
-[The benchmark](benchmark.md) explains the runs. Commits took turns on the same machines, so compare within a table.
+[The benchmark](../docs/benchmark.md) explains the runs. Commits took turns on the same machines, so compare within a table.
 
 Times are seconds from a batch's first byte until its proof is fetched. **T** is the median clean job of the same run, and
 **CPU** the workers' core-seconds for a job. A cell has a figure for each repeat. Each drawing shows a median job and a slowest one.
