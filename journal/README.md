@@ -111,6 +111,9 @@ are not kept up to date with the code; [`docs/`](../docs) is. Several cite `scri
 | [review-rows-and-inputs](review-rows-and-inputs.md) | What did another find in the quintic layout and the calculators? |
 | [mutants](mutants.md) | Which changes to the core, the ledger and the verifier does no test notice? |
 | [fault-campaign](fault-campaign.md) | What did checking every promise against a record of calls find? |
+| [campaign-runs](campaign-runs.md) | What did each run of the campaign do, and which planted bugs did it catch? |
+| [results](results.md) | What did each recorded comparison of commits measure? |
+| [changes-to-80150ee](changes-to-80150ee.md) | What did each fix up to 80150ee change, and cost? |
 
 ## Bugs
 
