@@ -18,7 +18,7 @@ use shardproof_protocol::{
 use shardproof_prover::PstSetup;
 use shardproof_verifier::format_public;
 
-#[path = "../../crates/service/coordinator/src/records/receipt.rs"]
+#[path = "../../crates/core/state/src/records/receipt.rs"]
 mod stored;
 
 fn seed(target: &str, bytes: Vec<u8>) {

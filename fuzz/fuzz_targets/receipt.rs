@@ -5,7 +5,7 @@ use libfuzzer_sys::fuzz_target;
 use shardproof_fuzz::{receipt, worker};
 use shardproof_protocol::{Payslip, SignedReceipt};
 
-#[path = "../../crates/service/coordinator/src/records/receipt.rs"]
+#[path = "../../crates/core/state/src/records/receipt.rs"]
 mod stored;
 use stored::ReceiptRecord;
 

@@ -14,6 +14,7 @@ use crate::ledger::Ledger;
 use crate::proofs::Proved;
 use crate::records::{JobRecord, LedgerRecords, Statement, Stored};
 use crate::registrations::read_cut_key;
+use crate::storing::find_proof;
 
 /// For all keys together, before the term begins without the rest.
 const PATIENCE: Duration = Duration::from_secs(10);
@@ -83,7 +84,7 @@ impl Wanted {
             return Ok(Found { cut, key: None, unshared });
         };
         for (tenant, statement, proofs) in &self.twins {
-            let proved = Proved::find(shop, &key, *statement, proofs).await?;
+            let proved = find_proof(shop, &key, *statement, proofs).await?;
             unshared.extend(proved.map(|proved| (tenant.clone(), proved)));
         }
         Ok(Found { cut, key: Some(key), unshared })

@@ -5,8 +5,7 @@
 
 use std::time::{Duration, SystemTime};
 
-use shardproof_protocol::api::Receipt;
-use shardproof_scheduler::{Scheduler, Time, Workload};
+pub use shardproof_state::instruments::Instruments;
 
 /// A computation that must not hold up the runtime.
 pub type Work = Box<dyn FnOnce() + Send>;
@@ -26,27 +25,6 @@ pub trait Host: Send + Sync {
     fn group_writes(&self) -> usize {
         shardproof_store::MAX_WRITES
     }
-}
-
-/// How the lab looks into the core.
-pub trait Instruments: std::fmt::Debug + Send + Sync {
-    /// Lets a small circuit stand for a large one.
-    fn rescale(&self, _workload: &mut Workload) {}
-
-    /// Called after each step of the core.
-    fn observe(&self, _now: Time, _scheduler: &Scheduler) {}
-
-    /// How long the core is kept from its next step, after one that took so many calls. In virtual
-    /// time it would otherwise work for free.
-    fn cost_of_step(&self, _calls: usize) -> Option<Duration> {
-        None
-    }
-
-    /// Called with each commit that the core asks for, before any is merged with another.
-    fn committing(&self, _writes: &[shardproof_store::Write]) {}
-
-    /// Called before a receipt is signed.
-    fn amend(&self, _receipt: &mut Receipt) {}
 }
 
 /// The real [`Host`].

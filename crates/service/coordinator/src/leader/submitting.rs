@@ -12,6 +12,7 @@ use crate::{
     keys::{self, SliceRef},
     ledger::{FinishedUpload, Ledger, UploadInfo},
     records::{FailureRecord, Manifest, Statement, Stored, encode},
+    storing::StoredValue,
     time::Time,
 };
 

@@ -13,6 +13,7 @@ use crate::records::{
     FeedHead, JobRecord, ReceiptRecord, Records, Stored, VERDICTS_A_PAGE, decode, encode, key, put,
 };
 use crate::registrations;
+use crate::storing::StoredValue;
 
 /// What is to be done. Working it out writes nothing.
 #[derive(Default)]

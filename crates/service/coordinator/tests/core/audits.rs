@@ -8,6 +8,7 @@ use shardproof_coordinator::{
     proving::{Done, Event, Proving, Task, Work},
     records::{EntryRecord, Journal, Lookup, ProvingRecords, ReceiptRecord, Stored},
     setback::Setback,
+    storing::StoredValue,
     time::{MILLISECOND, SECOND},
 };
 use shardproof_protocol::{Id, Identity, Reply, Request, SignedReceipt, api::Credit};
@@ -158,7 +159,7 @@ async fn honest_work_is_paid_however_many_runs_wait_and_with_no_allowance_left()
     while let Some(mut task) = service.tasks.pop_front() {
         let Work::Audit(audit) = &mut task.work else { unreachable!() };
         audit.allowance = 0;
-        let done = task.run(&service.shop).await;
+        let done = service.shop.perform(&task).await;
         service.core.proving(|it| it.finished(task, done));
         service.run(100 * MILLISECOND, truth).await;
     }
@@ -187,7 +188,9 @@ async fn an_audit_keeps_one_sample_of_its_allowance_for_each_replay() {
     service.core.ledger(|l| l.cancel("tenant", 0)).unwrap();
     service.run(SECOND, only_wires).await;
     let task = service.tasks.pop_front().expect("the run is audited");
-    let Ok(Done::Audited(done)) = task.run(&service.shop).await else { panic!("the audit failed") };
+    let Ok(Done::Audited(done)) = service.shop.perform(&task).await else {
+        panic!("the audit failed")
+    };
     assert_eq!((done.clearance.passed.len(), done.samples), (4, 4));
 }
 
@@ -217,7 +220,7 @@ async fn one_liar_cannot_use_up_the_audit_of_an_unproved_run() {
     let mut task = service.tasks.pop_front().expect("the run is audited");
     let Work::Audit(audit) = &mut task.work else { unreachable!() };
     audit.allowance = 3;
-    let Ok(Done::Audited(done)) = task.run(&service.shop).await else { panic!("it failed") };
+    let Ok(Done::Audited(done)) = service.shop.perform(&task).await else { panic!("it failed") };
     assert_eq!((service.faulty(), done.clearance.passed), (1, [1, 2, 3].map(address).into()));
 }
 
@@ -268,7 +271,7 @@ async fn allowances(outcome: Option<fn(usize) -> Result<Done, Setback>>) -> Vec<
                 allowed.push(audit.allowance << record.outline.log_chunk);
                 let done = match outcome {
                     Some(outcome) => outcome(audit.allowance),
-                    None => task.run(&shop).await,
+                    None => shop.perform(&task).await,
                 };
                 proving.finished(task, done);
             }

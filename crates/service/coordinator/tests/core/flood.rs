@@ -40,7 +40,7 @@ async fn no_stranger_is_asked_while_256_replays_wait_and_a_newcomer_gets_the_fir
     assert_eq!(service.asked, []);
 
     let replay = service.tasks.pop_front().unwrap();
-    let done = replay.run(&service.shop).await;
+    let done = service.shop.perform(&replay).await;
     service.core.proving(|it| it.finished(replay, done));
     service.run(SECOND, truth).await;
     assert_eq!(service.faulty(), 1);

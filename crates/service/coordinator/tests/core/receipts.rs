@@ -8,6 +8,7 @@ use shardproof_coordinator::{
     proving::{Task, Work},
     records::{FeedHead, Lookup, Shelved, Stored, encode, key},
     setback::Setback,
+    storing::StoredValue,
     time::SECOND,
 };
 use shardproof_protocol::{Identity, SignedReceipt};
@@ -29,7 +30,7 @@ fn drawing<const N: usize>(core: &mut Core) -> [Task; N] {
 }
 
 async fn run(core: &mut Core, task: Task) {
-    let outcome = task.run(&shop()).await.unwrap();
+    let outcome = shop().perform(&task).await.unwrap();
     core.proving(|p| p.finished(task, Ok(outcome)));
 }
 

@@ -12,6 +12,7 @@ use shardproof_coordinator::{
     ledger::{FinishedUpload, Prior},
     proving::Task,
     records::{Manifest, Statement, Stored},
+    storing::StoredValue,
     time::{MILLISECOND, SECOND, Time},
 };
 use shardproof_protocol::{Hello, Id, Identity, Order, Reply, Report, Request, api::WorkerState};
@@ -137,7 +138,7 @@ impl Service {
             if (self.holds)(&task) {
                 self.tasks.push_back(task);
             } else {
-                let done = task.run(&self.shop).await;
+                let done = self.shop.perform(&task).await;
                 self.core.proving(|proving| proving.finished(task, done));
             }
         }

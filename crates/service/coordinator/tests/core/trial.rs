@@ -10,6 +10,7 @@ use shardproof_coordinator::{
     proving::{Event, Next, Proving, Rules, Task},
     records::{Lookup, Manifest, ReceiptRecord, Stored},
     spec::RunSpec,
+    storing::StoredValue,
 };
 use shardproof_protocol::{
     Address, Identity, Note, Reply, Request, SignedReceipt, Workbench,
@@ -189,7 +190,7 @@ impl Trial {
                 if overview.failed_attempts > 0 && std::mem::take(&mut self.is_cancelled_in_blame) {
                     commit(proving.end(run));
                 }
-                let outcome = task.run(&self.shop).await;
+                let outcome = self.shop.perform(&task).await;
                 proving.finished(task, outcome);
             } else if std::mem::take(&mut self.is_skipped) {
                 proving.review_lost_slices(|_, _| true);

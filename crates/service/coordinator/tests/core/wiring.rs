@@ -7,10 +7,10 @@ use shardproof_circuit::{Digest, generate::Kind};
 use shardproof_coordinator::{
     keys,
     ledger::Prior,
-    proofs::Proved,
     proving::Work,
     records::{Lookup, Statement, Stored, key},
     setback::Setback,
+    storing::load_proof,
     time::{MILLISECOND, SECOND},
 };
 use shardproof_protocol::{
@@ -329,7 +329,7 @@ async fn an_earlier_proof_serves_its_own_statement_and_only_a_search_that_saw_it
     };
     let (key, public) = (service.cut.key.clone(), service.cut.public.clone());
     let statement = Statement::new(CIRCUIT, 1, &public);
-    let proof = Some(Proved::load(&service.shop, &key, statement, &stored).await.unwrap());
+    let proof = Some(load_proof(&service.shop, &key, statement, &stored).await.unwrap());
     let mut needs_a_witness = |batch, public: Vec<_>, prior: &Prior| {
         let statement = Statement::new(CIRCUIT, 1, &public);
         let opened =

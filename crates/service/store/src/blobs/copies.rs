@@ -11,13 +11,9 @@ use futures::future::{Either, select};
 use super::{Blobs, parse};
 use crate::Error;
 
-pub(super) const SUFFIX: &str = ".copy";
-const TAG: &[u8; 16] = b"inverted copy v1";
+pub use shardproof_writes::{COPY_SUFFIX as SUFFIX, copy_key};
 
-/// Where the second copy of a blob is.
-pub fn copy_key(key: &str) -> String {
-    format!("{key}{SUFFIX}")
-}
+const TAG: &[u8; 16] = b"inverted copy v1";
 
 /// How much longer than its plain bytes a blob may be.
 pub(super) fn overhead(key: &str) -> u64 {

@@ -14,35 +14,7 @@ use crate::Error;
 pub(crate) use embedded::Embedded;
 pub(crate) use etcd::Etcd;
 
-/// The most writes in one commit. etcd allows 128 operations, and fencing takes one.
-pub const STORE_WRITES: usize = 127;
-/// The most [`Write::bytes`] in one commit. etcd allows 1.5 MiB, with framing and key prefixes.
-pub const STORE_COMMIT_BYTES: usize = 1 << 20;
-
-/// One change in a commit.
-#[derive(Debug, Clone, PartialEq, Eq)]
-pub enum Write {
-    /// Sets a key's value.
-    Put(String, Vec<u8>),
-    /// Removes a key, if it is there.
-    Delete(String),
-}
-
-impl Write {
-    /// The key that it changes.
-    pub fn key(&self) -> &str {
-        let (Self::Put(key, _) | Self::Delete(key)) = self;
-        key
-    }
-
-    /// What this write counts towards the size of a commit.
-    pub fn bytes(&self) -> usize {
-        match self {
-            Self::Put(key, value) => key.len() + value.len(),
-            Self::Delete(key) => key.len(),
-        }
-    }
-}
+pub use shardproof_writes::{STORE_COMMIT_BYTES, STORE_WRITES, Write};
 
 /// A metadata store. It is read and written only by whoever leads.
 #[async_trait]

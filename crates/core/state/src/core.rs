@@ -1,0 +1,405 @@
+//! The leader's decisions: three state machines, and the wiring between them. It has no sockets, no
+//! disk and no clock. Calls and the time go in, and [`Action`]s come out.
+//!
+//! Whoever drives it owes it three things.
+//! - Commits are applied in order, and reported by [`Core::committed`]. If one fails, the core is
+//!   thrown away, and a new one recovers from the store. A challenge waits for more: the commits
+//!   before it must be in the bucket too, so that no loss of the metadata store frees a liar.
+//! - What a call returned is shown to nobody until a commit issued after the call has succeeded,
+//!   if need be an empty one. So no answer is stale, or ahead of the disk.
+//! - [`Core::actions`] is called after each batch of calls, and at [`Core::next_wake`].
+
+use std::{collections::BTreeSet, mem::take, sync::Arc};
+
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha12Rng;
+use shardproof_accountable::Commits;
+use shardproof_protocol::{
+    Address, Hello, Id, Order, Report,
+    api::{ApiError, Overview},
+};
+use shardproof_scheduler::{Scheduler, Standing, Tuning, Vouched};
+use shardproof_writes::{MAX_WRITES, Write};
+
+use crate::{
+    archiving::Archiving,
+    fleet::{self, Fleet, SessionId},
+    instruments::Instruments,
+    ledger::{self, Circuits, Ledger, Limits},
+    panics::{Handling, Panic},
+    proving::{self, Next, Proving, Rules, Task},
+    records::{Records, Shelf, Shelved, key, put},
+    setback::Setback,
+    time::{MILLISECOND, Time},
+};
+
+const TICK: Time = 100 * MILLISECOND;
+
+/// The choices that an operator may change.
+#[derive(Clone, Debug, Default)]
+pub struct Policy {
+    /// On tenants.
+    pub limits: Limits,
+    /// Of the scheduler.
+    pub tuning: Tuning,
+    /// Of proving.
+    pub rules: Rules,
+}
+
+/// What the driver must do.
+pub enum Action {
+    /// Apply these atomically, after all earlier commits, and only if still the leader.
+    Commit {
+        /// For [`Core::committed`].
+        number: u64,
+        /// All or none of them are applied.
+        writes: Vec<Write>,
+    },
+    /// Send this to a worker.
+    Order(SessionId, Order),
+    /// Run this, and pass the result to [`Proving::finished`].
+    Run(Task),
+    /// Put these in the archive, and then call [`Core::archived`].
+    Archive(Shelf),
+    /// One of this tenant's jobs changed its state.
+    Changed(String),
+}
+
+/// The folders of the blob store that are in use. An id that is missing here, but had a folder
+/// before this was asked for, will never be in use again.
+#[derive(Default)]
+pub struct Keep {
+    /// Those that hold a witness or a calculator.
+    pub uploads: BTreeSet<Id>,
+    /// Those that hold a run's replies.
+    pub journals: BTreeSet<Id>,
+    /// A record that could not be read may name any other folder that the term began with.
+    pub is_doubtful: bool,
+}
+
+impl Keep {
+    /// What the jobs and runs of these records need. An open upload is not acknowledged.
+    pub fn of_jobs(records: &Records) -> Self {
+        let jobs = records.ledger.tenants.values().flat_map(|tenant| tenant.jobs.values());
+        let witnesses = jobs.filter(|job| job.has_witness()).flat_map(|job| &job.witness);
+        let runs = records.proving.journals.values().map(|journal| journal.record.inputs.upload);
+        let doubts = records.proving.doubts.values().map(|doubt| doubt.upload);
+        let calculators = records.ledger.tenants.values().flat_map(|it| it.calculators.values());
+        let kept = witnesses.map(|it| it.upload).chain(calculators.map(|it| it.upload));
+        Self {
+            uploads: kept.chain(runs).chain(doubts).collect(),
+            journals: records.proving.journals.keys().copied().collect(),
+            is_doubtful: records.may_name_blobs,
+        }
+    }
+}
+
+/// All that one leader knows.
+pub struct Core {
+    ledger: Ledger,
+    fleet: Fleet,
+    proving: Proving,
+    instruments: Option<Arc<dyn Instruments>>,
+    moves: Commits<Next>,
+    /// The moves that send a new challenge.
+    challenges: Commits<Next>,
+    /// Convicts who are yet to be told. A ban is never shown before a mark holds its verdict.
+    dismissals: Commits<Address>,
+    issued: u64,
+    awaited: u64,
+    effects: Commits<Action>,
+    actions: Vec<Action>,
+    now: Time,
+    next_tick: Time,
+    archiving: Archiving,
+    unreadable_records: u64,
+    unreadable_may_name_blobs: bool,
+}
+
+impl Core {
+    /// Goes on from what earlier leaders recorded.
+    pub fn recover(
+        now: Time,
+        Policy { limits, tuning, rules }: Policy,
+        seed: [u8; 32],
+        records: Records,
+        circuits: Circuits,
+    ) -> Self {
+        let mut rng = ChaCha12Rng::from_seed(seed);
+        let proofs = records.proven.values().copied().fold(records.proving.feed.count, u64::max);
+        let standing = Standing { proven: records.proven, proofs };
+        let mut fleet = Fleet::new(now, Scheduler::new(now, tuning, rng.random(), standing));
+        records.proving.verdicts.convicts.iter().for_each(|&convict| fleet.ban(convict));
+        let mut core = Self {
+            ledger: Ledger::recover(now, limits, rng.random(), records.ledger, circuits),
+            fleet,
+            instruments: rules.instruments.clone(),
+            proving: Proving::recover(now, rules, rng.random(), records.proving),
+            moves: Commits::default(),
+            challenges: Commits::default(),
+            dismissals: Commits::default(),
+            issued: 0,
+            awaited: 0,
+            effects: Commits::default(),
+            actions: Vec::new(),
+            now,
+            next_tick: now,
+            archiving: Archiving::default(),
+            unreadable_records: records.unreadable,
+            unreadable_may_name_blobs: records.may_name_blobs,
+        };
+        for run in core.ledger.live_runs() {
+            let _handling = Handling(run);
+            match core.proving.has_struck_out(run) {
+                true => core
+                    .ledger
+                    .fail(run, Setback::Bug("leader after leader panicked".into()).failure()),
+                false => core.ledger.hand_over(run),
+            }
+        }
+        core.route();
+        core
+    }
+
+    /// Sets the time of the calls that follow.
+    pub fn at(&mut self, now: Time) -> &mut Self {
+        self.now = self.now.max(now);
+        self.ledger.at(self.now);
+        self.fleet.at(self.now);
+        self.proving.at(self.now);
+        self
+    }
+
+    /// Calls the ledger, and carries out all that follows from that.
+    pub fn ledger<T>(&mut self, call: impl FnOnce(&mut Ledger) -> T) -> T {
+        self.ledger.set_short_of_workers(self.fleet.scheduler.is_short_of_workers());
+        let answer = call(&mut self.ledger);
+        self.route();
+        answer
+    }
+
+    /// Calls the fleet, likewise.
+    pub fn fleet<T>(&mut self, call: impl FnOnce(&mut Fleet) -> T) -> T {
+        let answer = call(&mut self.fleet);
+        self.route();
+        answer
+    }
+
+    /// Calls proving, likewise.
+    pub fn proving<T>(&mut self, call: impl FnOnce(&mut Proving) -> T) -> T {
+        let answer = call(&mut self.proving);
+        self.route();
+        answer
+    }
+
+    /// Starts a worker's session, in place of any that it has.
+    pub fn join(&mut self, address: Address, hello: Hello) -> Result<SessionId, ApiError> {
+        let session = self.fleet.join(address, hello, |run| self.ledger.wants(run));
+        self.route();
+        session
+    }
+
+    /// Takes what a worker says. That of a session which is over is ignored.
+    pub fn report(&mut self, session: SessionId, report: Report) {
+        self.fleet.report(session, report, &mut self.proving);
+        self.route();
+    }
+
+    /// Does whatever is due, and hands over all that is to be done.
+    pub fn actions(&mut self) -> Vec<Action> {
+        if self.now >= self.next_tick {
+            self.next_tick = self.now + TICK;
+            self.ledger(Ledger::tick);
+            self.proving.review_lost_slices(|tenant, batch| self.ledger.is_final(tenant, batch));
+            self.ledger.pause(self.proving.pauses());
+            self.proving(Proving::tick);
+            self.archive();
+            let held = self.proving.hold_back(self.ledger.limits().recent_batches);
+            self.ledger.hold_back(held);
+        }
+        while self.proving.take_news() | (self.now >= self.fleet.scheduler.next_plan()) {
+            self.fleet.plan(&self.proving);
+            self.route();
+        }
+        self.instruments.iter().for_each(|it| it.observe(self.now, &self.fleet.scheduler));
+        take(&mut self.actions)
+    }
+
+    /// When [`Self::actions`] is next due, if no call comes first.
+    pub fn next_wake(&self) -> Time {
+        self.fleet.scheduler.next_plan().min(self.next_tick)
+    }
+
+    /// All commits up to this one are in the metadata store, and a mark in the bucket holds them.
+    pub fn committed(&mut self, number: u64) {
+        self.applied(number);
+        self.marked(number);
+    }
+
+    /// The first half of [`Self::committed`].
+    pub fn applied(&mut self, number: u64) {
+        self.moves.confirm(number);
+        self.effects.confirm(number);
+        self.route();
+    }
+
+    /// The second half.
+    pub fn marked(&mut self, number: u64) {
+        self.challenges.confirm(number);
+        self.dismissals.confirm(number);
+        self.route();
+    }
+
+    /// The latest commit whose mark a challenge or a dismissal has had to wait for.
+    pub fn awaited(&self) -> u64 {
+        self.awaited
+    }
+
+    /// Final records move to the blob store, so that the metadata store does not grow with time.
+    /// A deposed leader may still write them there, as they never change.
+    fn archive(&mut self) {
+        let recent = self.ledger.limits().recent_batches;
+        let due = || {
+            let feeds = self.proving.verdict_shelf().into_iter().chain(self.proving.shelf(recent));
+            self.ledger.shelves().chain(feeds)
+        };
+        let in_turn = self.archiving.next_in_turn(due());
+        for shelf in in_turn.into_iter().chain(self.archiving.out_of_turn(due())) {
+            self.effects.once_durable(Action::Archive(shelf));
+        }
+        self.route();
+    }
+
+    /// After an error they are archived again, unless it was a panic, which would only come again.
+    pub fn archived(&mut self, shelved: Shelved, outcome: anyhow::Result<()>) {
+        self.archiving.ended(&shelved, outcome.is_ok());
+        match (shelved, outcome) {
+            (Shelved::Circuits { tenant, ids }, Ok(())) => {
+                self.ledger(|l| l.circuits_archived(&tenant, &ids));
+                // Each term begins with these, and even a short one should get further.
+                self.archive();
+            }
+            (Shelved::Batches { tenant, end }, Ok(())) => self.ledger(|l| l.archived(&tenant, end)),
+            (Shelved::Receipts { end }, Ok(())) => self.proving(|proving| proving.archived(end)),
+            (Shelved::Verdicts { page }, Ok(())) => self.proving(|it| it.verdicts_archived(page)),
+            (shelved, Err(error)) if error.is::<Panic>() => {
+                tracing::error!("{shelved:?} stay out of the archive for this term: {error:#}");
+                self.archiving.give_up(shelved);
+            }
+            (_, Err(error)) => tracing::warn!("cannot archive: {error:#}"),
+        }
+    }
+
+    /// What the collector must spare.
+    pub fn keep(&self) -> Keep {
+        Keep {
+            uploads: self.proving.uploads_in_use().chain(self.ledger.uploads_in_use()).collect(),
+            journals: self.proving.journals(),
+            is_doubtful: self.unreadable_may_name_blobs,
+        }
+    }
+
+    /// The counts that an operator is shown.
+    pub fn overview(&self) -> Overview {
+        let mut overview =
+            Overview { unreadable_records: self.unreadable_records, ..self.ledger.overview() };
+        self.fleet.count(&mut overview);
+        self.proving.count(&mut overview);
+        overview
+    }
+
+    /// Passes events on until none is left.
+    fn route(&mut self) {
+        loop {
+            self.fleet.obey(&mut self.proving);
+            if let Some(event) = self.ledger.next_event() {
+                self.ledger_said(event);
+            } else if let Some(event) = self.proving.next_event() {
+                self.proving_said(event);
+            } else if let Some(event) = self.fleet.next_event() {
+                self.fleet_said(event);
+            } else if let Some(next) =
+                self.moves.next_durable().or_else(|| self.challenges.next_durable())
+            {
+                self.proving.proceed(next);
+            } else if let Some(convict) = self.dismissals.next_durable() {
+                self.fleet.dismiss(*convict, "convicted of a lie, and banned");
+            } else if let Some(action) = self.effects.next_durable() {
+                self.actions.push(action.into_inner());
+            } else {
+                return;
+            }
+        }
+    }
+
+    fn ledger_said(&mut self, event: ledger::Event) {
+        use ledger::Event::*;
+        match event {
+            Commit { mut writes, ends, starts } => {
+                writes.extend(ends.into_iter().flat_map(|run| self.proving.end(run)));
+                writes.extend(starts.map(|(spec, manifest)| self.proving.start(spec, manifest)));
+                self.commit(writes);
+            }
+            Recovered(spec, manifest) => self.proving.take_over(spec, manifest),
+            AwaitsKey(run) => self.proving.recall_progress(run),
+            Opened(spec, public) => self.proving.start_early(spec, public),
+            SliceStored { upload, number, slice } => self.proving.add_slice(upload, number, slice),
+            Abandoned(upload) => self.proving.release(upload),
+            Registered { cut, key } => {
+                self.proving.keys_stored(cut);
+                self.fleet.scheduler.expect(&proving::chunk_keys(cut, &key))
+            }
+            Changed(tenant) => self.actions.push(Action::Changed(tenant)),
+        }
+    }
+
+    fn proving_said(&mut self, event: proving::Event) {
+        use proving::Event::*;
+        match event {
+            Commit(writes) => self.commit(writes),
+            OnceDurable(next) if next.is_challenge() => {
+                self.awaited = self.issued;
+                self.challenges.once_durable(next)
+            }
+            OnceDurable(next) => self.moves.once_durable(next),
+            Run(task) => self.actions.push(Action::Run(task)),
+            Progress(run, effort) => self.ledger.progress(run, effort),
+            Proved(run, proved, signers) => {
+                self.ledger.prove(run, &proved);
+                self.vouch_for(signers);
+            }
+            Failed(run, failure) => self.ledger.fail(run, failure),
+            JournalLost(run) => self.ledger.rerun(run),
+            Lied { run, worker, request } => self.fleet.timelines.mark_lie(run, worker, request),
+            Convicted(verdict) => {
+                self.fleet.ban((&verdict).into());
+                self.awaited = self.issued;
+                self.dismissals.once_durable(verdict.worker());
+            }
+        }
+    }
+
+    fn fleet_said(&mut self, event: fleet::Event) {
+        use fleet::Event::*;
+        match event {
+            Order(session, order) => self.actions.push(Action::Order(session, order)),
+            LaterOrder(session, order) => self.effects.once_durable(Action::Order(session, order)),
+            Admitted(run) => self.ledger.admitted(run),
+        }
+    }
+
+    fn vouch_for(&mut self, workers: BTreeSet<Address>) {
+        let Vouched { added, forgotten } = self.fleet.scheduler.vouch_for(workers);
+        let added = added.into_iter().map(|(worker, since)| put(key::proven(worker), &since));
+        let writes = added.chain(forgotten.into_iter().map(key::proven).map(Write::Delete));
+        writes.collect::<Vec<_>>().chunks(MAX_WRITES).for_each(|some| self.commit(some.to_vec()));
+    }
+
+    /// Queues these writes behind all earlier ones.
+    pub fn commit(&mut self, writes: Vec<Write>) {
+        self.effects.issue();
+        self.issued = self.challenges.issue();
+        self.dismissals.issue();
+        self.actions.push(Action::Commit { number: self.moves.issue(), writes });
+    }
+}

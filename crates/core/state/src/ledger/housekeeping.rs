@@ -1,0 +1,115 @@
+//! Everything has an end: deadlines, expiry, the archive, and what may be collected.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use shardproof_circuit::Digest;
+use shardproof_protocol::Id;
+use shardproof_writes::Write;
+
+use super::Ledger;
+use crate::{
+    records::{Cause, Shelf, Shelved, Stage, encode, key, put},
+    time::{SECOND, Time},
+};
+
+/// A change of leader gives a job back this much of its allowance, at most.
+pub const NOTING_PERIOD: Time = SECOND;
+
+impl Ledger {
+    /// To be called several times a second.
+    pub fn tick(&mut self) {
+        let now = self.now;
+        let live = self.tenants.values().flat_map(|tenant| tenant.live());
+        let expired = live.filter(|(.., job)| now > job.deadline).map(|(run, ..)| run);
+        for run in expired.collect::<Vec<_>>() {
+            let cause = if self.short_of_workers { ", with too few workers" } else { "" };
+            let reason = format!("its deadline passed{cause}; retry or skip it");
+            self.fail(run, Cause::DeadlinePassed.with(reason));
+        }
+
+        self.promote_followers();
+
+        if now >= self.next_noting {
+            self.next_noting = now + NOTING_PERIOD;
+            self.note_time_left();
+        }
+
+        let expiry = self.limits.upload_expiry * SECOND;
+        let abandoned = self.uploads.iter().filter(|(_, upload)| now > upload.touched + expiry);
+        for upload in abandoned.map(|(&id, _)| id).collect::<Vec<_>>() {
+            self.abandon(upload);
+        }
+    }
+
+    /// So that jobs end even if no leader lasts. One that is soon proved costs no write.
+    fn note_time_left(&mut self) {
+        let notes = self.tenants.iter().filter_map(|(name, tenant)| {
+            let left = tenant.live().filter_map(|(run, _, job)| {
+                let left = job.deadline.saturating_sub(self.now);
+                (left + NOTING_PERIOD <= job.allowance).then_some((run, left))
+            });
+            let left: BTreeMap<_, _> = left.collect();
+            (!left.is_empty()).then(|| put(key::time_left(name), &left))
+        });
+        for note in notes.collect::<Vec<_>>() {
+            self.commit(vec![note]);
+        }
+    }
+
+    /// Those that are open, those whose witness a job may still need, and those of calculators.
+    pub fn uploads_in_use(&self) -> BTreeSet<Id> {
+        let jobs = self.tenants.values().flat_map(|tenant| tenant.jobs.values());
+        let witnesses = jobs.filter(|job| job.has_witness()).flat_map(|job| &job.witness);
+        let kept = self.uploads.keys().copied().chain(self.calculator_folders());
+        kept.chain(witnesses.map(|witness| witness.upload)).collect()
+    }
+
+    /// Those whose job its tenant has skipped.
+    pub fn skipped_uploads(&self) -> BTreeSet<Id> {
+        let jobs = self.tenants.values().flat_map(|tenant| tenant.jobs.values());
+        let skipped = jobs.filter(|job| matches!(job.stage, Stage::Skipped));
+        skipped.flat_map(|job| &job.witness).map(|witness| witness.upload).collect()
+    }
+
+    /// For each tenant, its circuits that are not archived, or else its oldest published batches if
+    /// it has enough of them. So no proof is archived before the record of its key.
+    pub fn shelves(&self) -> impl Iterator<Item = Shelf> {
+        self.tenants.iter().filter_map(|(name, tenant)| {
+            // Archiving reads the keys, and must not hold up the next turn.
+            self.check_keys(name).ok()?;
+            if !tenant.unarchived_circuits.is_empty() {
+                let ids = Vec::from_iter(tenant.unarchived_circuits.iter().copied());
+                let record = |&id| (key::circuit(name, id), encode(&tenant.circuits[&id]));
+                let records = ids.iter().map(record).collect();
+                return Some(Shelf {
+                    shelved: Shelved::Circuits { tenant: name.clone(), ids },
+                    records,
+                });
+            }
+            let published = tenant.next_batch - tenant.floor;
+            let end = tenant.floor + Shelf::size(published, self.limits.recent_batches)?;
+            let mut records = Vec::new();
+            for (&batch, job) in tenant.jobs.range(..end) {
+                records.push((key::job(name, batch), encode(job)));
+                if let (Some(statement), Some(proof)) = (job.statement, job.proof()) {
+                    records.push((key::statement(name, statement.digest), encode(proof)));
+                }
+            }
+            Some(Shelf { shelved: Shelved::Batches { tenant: name.clone(), end }, records })
+        })
+    }
+
+    /// The tenant's registrations of these circuits are in the archive.
+    pub fn circuits_archived(&mut self, name: &str, ids: &[Digest]) {
+        self.tenant(name).unarchived_circuits.retain(|id| !ids.contains(id));
+    }
+
+    /// The tenant's batches below `end` are in the archive.
+    pub fn archived(&mut self, name: &str, end: u64) {
+        let tenant = self.tenant(name);
+        let batches = std::mem::replace(&mut tenant.floor, end)..end;
+        tenant.jobs = tenant.jobs.split_off(&end);
+        let deletes = batches.map(|batch| Write::Delete(key::job(name, batch)));
+        self.commit(deletes.chain([put(key::floor(name), &end)]).collect());
+    }
+}

@@ -1,0 +1,19 @@
+//! Every decision of a leader, with no sockets, disk, clock or async.
+//!
+//! [`ledger`], [`proving`] and [`fleet`] are state machines, and [`core`] passes events among them.
+//! The last two drive the accountable core and the scheduler. [`records`] has what they store. The
+//! coordinator carries out the commits, tasks and orders that come out.
+
+mod archiving;
+pub mod core;
+pub mod fleet;
+pub mod instruments;
+pub mod keys;
+pub mod ledger;
+pub mod panics;
+pub mod proofs;
+pub mod proving;
+pub mod records;
+pub mod setback;
+pub mod spec;
+pub mod time;

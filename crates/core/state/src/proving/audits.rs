@@ -1,0 +1,161 @@
+//! Answers that no verified proof vouches for are sampled before they are paid.
+//!
+//! Every worker whose pay depends on a sample gets one. Whoever ends a run decides that it needs an
+//! audit, so audits run one at a time, and the tenant with the most allowance left goes first. The
+//! allowance also limits the samples on which no pay depends.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use rand::RngExt;
+use shardproof_protocol::Id;
+use shardproof_writes::Write;
+
+use super::{
+    Proving,
+    tasks::{Audit, Audited, Clearance, Lack, Work},
+};
+use crate::{
+    records::{Journal, key},
+    time::{SECOND, Time},
+};
+
+/// A sample replays one step of one chunk, and counts as the chunk's rows. This many are enough for
+/// each of 256 workers with chunks of 2^16.
+const ALLOWANCE_ROWS: u64 = 1 << 24;
+/// About a tenth of a core, if every sample is of the dearest step.
+const REFILL_ROWS_A_SECOND: u64 = 1 << 15;
+const TIME_TO_REFILL: Time = ALLOWANCE_ROWS / REFILL_ROWS_A_SECOND * SECOND;
+
+#[derive(Default)]
+pub struct Audits {
+    due: VecDeque<Id>,
+    is_busy: bool,
+    /// Tenants whose audit waits for the store.
+    stalled: BTreeSet<String>,
+    /// For each tenant, when its allowance will be whole again.
+    refilled_at: BTreeMap<String, Time>,
+    /// The runs that have their receipts, and a trial that is still open.
+    pub unsolved: BTreeSet<Id>,
+    /// The runs that have failed in this term with nobody to blame.
+    pub explained: BTreeSet<Id>,
+    /// For each audited run that waits for its receipt, whom that may pay.
+    pub cleared: BTreeMap<Id, Clearance>,
+}
+
+impl Audits {
+    pub fn new(unsolved: BTreeSet<Id>) -> Self {
+        Self { unsolved, ..Self::default() }
+    }
+
+    pub fn enqueue(&mut self, run: Id) {
+        self.due.push_back(run);
+    }
+
+    /// An audit that has stalled holds up no other tenant's.
+    pub fn put_off(&mut self, audit: &Audit) {
+        self.is_busy = false;
+        self.stalled.insert(audit.journal.record.tenant.clone());
+    }
+
+    /// Whether one of those may go on now.
+    pub fn resume(&mut self) -> bool {
+        !std::mem::replace(&mut self.is_busy, true)
+    }
+
+    /// Makes way for the next.
+    pub fn end(&mut self, audit: &Audit) {
+        self.is_busy = false;
+        self.stalled.remove(&audit.journal.record.tenant);
+    }
+
+    /// The time until the allowance of this run's tenant is whole again.
+    fn spent(&self, journal: &Journal, now: Time) -> Time {
+        self.refilled_at.get(&journal.record.tenant).map_or(0, |at| at.saturating_sub(now))
+    }
+}
+
+/// How long it takes to earn one sample of this run.
+fn price(journal: &Journal) -> Time {
+    (SECOND << journal.record.outline.log_chunk).div_ceil(REFILL_ROWS_A_SECOND)
+}
+
+impl Proving {
+    /// A run's witness outlives its job, if it may be needed for an audit or a trial.
+    pub fn uploads_in_use(&self) -> impl Iterator<Item = Id> {
+        let failures = self.failures();
+        let audited = self.journals.iter().filter(move |&(&run, _)| {
+            !self.is_done_with_its_witness(run)
+                && (self.needs_audit(run) || self.has_tasks(run) || self.follows(run, &failures))
+        });
+        audited.map(|(_, journal)| journal.record.inputs.upload).chain(self.doubted_uploads())
+    }
+
+    fn needs_audit(&self, run: Id) -> bool {
+        let journal = &self.journals[&run];
+        match journal.record.is_proved() {
+            true => journal.heads().attempt() > 1,
+            false => !journal.entries.is_empty() || self.has_doubts(run),
+        }
+    }
+
+    /// Whether the run's receipt must wait for an audit.
+    pub(super) fn audit_first(&mut self, run: Id) -> bool {
+        let must_wait = self.audits.unsolved.contains(&run)
+            || self.needs_audit(run) && !self.audits.cleared.contains_key(&run);
+        self.audits.due.extend(must_wait.then_some(run));
+        must_wait
+    }
+
+    pub(super) fn start_audit(&mut self) {
+        let audits @ Audits { is_busy: false, .. } = &self.audits else { return };
+        // Trials come first, so that no sample is spent on a worker whom they convict.
+        let ready = audits.due.iter().enumerate().filter(|&(_, run)| {
+            !audits.stalled.contains(&self.journals[run].record.tenant) && !self.has_tasks(*run)
+        });
+        let next = ready.map(|(at, run)| (audits.spent(&self.journals[run], self.now), at, *run));
+        let Some((spent, position, run)) = next.min() else { return };
+        self.audits.due.remove(position);
+        self.audits.is_busy = true;
+        let journal = self.journals[&run].clone();
+        let audit = Audit {
+            run,
+            liars: self.convicts.clone(),
+            doubts: self.sliceless_doubts_of(run),
+            allowance: ((TIME_TO_REFILL - spent) / price(&journal)) as usize,
+            is_paid: self.audits.unsolved.contains(&run),
+            is_explained: self.audits.explained.contains(&run),
+            stand_in: self.stand_in(run).map(|it| (it, self.journals[&it].record.inputs.clone())),
+            seed: self.rng.random(),
+            journal,
+        };
+        self.spawn(run, Work::Audit(Box::new(audit)));
+    }
+
+    pub(super) fn audited(&mut self, audit: &Audit, audited: Audited) {
+        let Audited { convictions, clearance, samples, lacks } = audited;
+        let &Audit { run, ref journal, ref stand_in, .. } = audit;
+        let spent = self.audits.spent(journal, self.now) + samples as Time * price(journal);
+        let refilled_at = self.now + spent.min(TIME_TO_REFILL);
+        self.audits.refilled_at.insert(journal.record.tenant.clone(), refilled_at);
+        self.audits.end(audit);
+        self.convict(convictions);
+        match lacks {
+            Some(Lack::Key(key)) => {
+                self.spawn(run, Work::AwaitKey(key));
+                self.audits.enqueue(run);
+            }
+            // Nobody sends a witness for a statement that is proved.
+            Some(Lack::Slice) if !journal.record.is_proved() => {
+                self.await_witness(run, clearance, stand_in.as_ref().map(|(run, _)| *run));
+            }
+            _ if self.audits.unsolved.remove(&run) => {
+                self.drop_journal(run, vec![Write::Delete(key::unsolved(run))]);
+            }
+            _ => {
+                self.slice_waits.remove(&run);
+                self.audits.cleared.insert(run, Clearance { untried: [].into(), ..clearance });
+                self.account(run);
+            }
+        }
+    }
+}

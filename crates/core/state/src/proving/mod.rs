@@ -1,0 +1,435 @@
+//! Carries out what each [`Run`](shardproof_accountable::Run) asks for: its records become commits,
+//! its computations become tasks, and its verdicts become bans. A run's journal ends as a receipt.
+//!
+//! It has no I/O of its own. It describes that as [`tasks`], which the driver runs.
+
+mod acceptance;
+mod audits;
+mod damaged_keys;
+mod doubts;
+mod lost_slices;
+mod places;
+mod receipts;
+mod runs;
+pub mod tasks;
+mod verdicts;
+
+use std::{
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    sync::Arc,
+};
+
+use rand::SeedableRng;
+use rand_chacha::ChaCha12Rng;
+use shardproof_accountable::{self as accountable, Durable};
+use shardproof_circuit::Digest;
+use shardproof_protocol::{Address, Id, api::Overview};
+use shardproof_prover::Grouping;
+use shardproof_writes::{MAX_WRITES, Write};
+
+pub use self::{
+    acceptance::Acceptance,
+    places::{Places, chunk_keys, slice_source},
+    tasks::{Done, Task, Work},
+    verdicts::Conviction,
+};
+use self::{
+    audits::Audits, damaged_keys::KeyWait, doubts::Doubt, lost_slices::SliceWait, receipts::Feed,
+    runs::Live,
+};
+use crate::{
+    instruments::Instruments,
+    panics::{Handling, STRIKES_ALLOWED},
+    proofs::Proved,
+    records::{
+        Convict, Effort, FailureRecord, Journal, ProvingRecords, Stored, VerdictRecord, Verdicts,
+    },
+    setback::Setback,
+    spec::RunSpec,
+    time::{MILLISECOND, SECOND, Time},
+};
+
+const TASK_RETRY_DELAY: Time = 250 * MILLISECOND;
+
+/// How runs are proved.
+#[derive(Clone, Debug)]
+pub struct Rules {
+    /// A job fails after this many failed proofs. Liars cannot cause more than one for each
+    /// barrier, and one besides, and each costs them a key.
+    pub max_attempts: u32,
+    /// How many rounds of the sum-check a message carries.
+    pub grouping: Grouping,
+    /// Whether the first barrier is asked while the witness is still arriving.
+    pub starts_early: bool,
+    /// How long a receipt waits for the tenant to send a witness again, if its audit lacks a slice.
+    pub wait_for_witness: Time,
+    /// For the lab.
+    pub instruments: Option<Arc<dyn Instruments>>,
+}
+
+impl Default for Rules {
+    fn default() -> Self {
+        Self {
+            max_attempts: 40,
+            grouping: Grouping::Several,
+            starts_early: true,
+            wait_for_witness: 24 * 3600 * SECOND,
+            instruments: None,
+        }
+    }
+}
+
+/// What proving passes to the core.
+#[allow(missing_docs, reason = "the fields are named")]
+pub enum Event {
+    /// To be applied atomically, in order.
+    Commit(Vec<Write>),
+    /// To be handed to [`Proving::proceed`].
+    OnceDurable(Next),
+    /// Its result is for [`Proving::finished`].
+    Run(Task),
+    /// For the run's status.
+    Progress(Id, Effort),
+    /// With those whose answers went into it. This and the next two are answered by [`Proving::end`].
+    Proved(Id, Proved, BTreeSet<Address>),
+    /// The run has no proof, for this reason.
+    Failed(Id, FailureRecord),
+    /// The run cannot be taken up, though its witness may be whole.
+    JournalLost(Id),
+    /// For the run's timeline.
+    Lied { run: Id, worker: Address, request: Digest },
+    /// Its record has been committed.
+    Convicted(VerdictRecord),
+}
+
+/// A run's next move, which must wait for what has been committed so far.
+pub struct Next(Id, Move);
+
+impl Next {
+    /// Whether it shows the workers a new challenge.
+    pub(crate) fn is_challenge(&self) -> bool {
+        matches!(&self.1, Move::Proceed(next) if next.is_challenge())
+    }
+}
+
+enum Move {
+    /// The run is on record, so it may have a journal.
+    TakeUp(Box<RunSpec>, Stored),
+    Proceed(accountable::Next),
+    /// The run is on record as over, so its receipt can be drawn up.
+    Account,
+}
+
+/// Every run that is live or waits for its receipt, and the feeds of verdicts and receipts.
+pub struct Proving {
+    rules: Rules,
+    now: Time,
+    rng: ChaCha12Rng,
+    journals: BTreeMap<Id, Journal>,
+    runs: BTreeMap<Id, Live>,
+    has_news: bool,
+    verdicts: Verdicts,
+    convicts: BTreeSet<Address>,
+    /// Liars whose evidence a task is storing, and the tasks that found the same liars meanwhile.
+    filing: BTreeMap<Address, u64>,
+    behind_filing: Vec<(Task, accountable::Outcome)>,
+    acceptances: VecDeque<(Time, Acceptance)>,
+    audits: Audits,
+    /// By the task that waits.
+    key_waits: BTreeMap<u64, KeyWait>,
+    /// By run.
+    slice_waits: BTreeMap<Id, SliceWait>,
+    /// For each cut with a damaged key, the suspects whose trials wait for it.
+    benched: BTreeMap<Digest, BTreeSet<Address>>,
+    feed: Feed,
+    failed_attempts: u64,
+    /// Each task that is not over, with its run and the worker whom it probably convicts.
+    tasks: BTreeMap<u64, (Id, Option<Address>)>,
+    tasks_so_far: u64,
+    /// By the task that replays it.
+    doubts: BTreeMap<u64, Doubt>,
+    /// Those whose slices are lost, by run. Its audit replays them.
+    sliceless_doubts: BTreeMap<Id, Vec<Doubt>>,
+    /// Replays that no run waits for. They run one at a time, and the number is of the one that does.
+    later: (VecDeque<Task>, Option<u64>),
+    /// When each is tried again, and whether it is one of those replays.
+    stalled: VecDeque<(Time, Task, bool)>,
+    events: VecDeque<Event>,
+}
+
+impl Proving {
+    /// Goes on from what earlier leaders recorded.
+    pub fn recover(now: Time, rules: Rules, seed: [u8; 32], records: ProvingRecords) -> Self {
+        let ProvingRecords {
+            journals,
+            unsolved,
+            doubts,
+            mut strays,
+            mut verdicts,
+            receipts,
+            feed,
+            history,
+            fork,
+        } = records;
+        let ended = journals.iter().filter(|(_, journal)| journal.record.proved.is_some());
+        let ended = ended.map(|(&run, _)| Event::OnceDurable(Next(run, Move::Account)));
+        strays.append(&mut verdicts.strays);
+        let strays = strays.chunks(MAX_WRITES).map(|keys| keys.iter().cloned().map(Write::Delete));
+        let mut proving = Self {
+            rules,
+            now,
+            rng: ChaCha12Rng::from_seed(seed),
+            events: strays.map(|deletes| Event::Commit(deletes.collect())).chain(ended).collect(),
+            journals,
+            runs: BTreeMap::new(),
+            has_news: false,
+            convicts: verdicts.convicts.iter().copied().map(Convict::worker).collect(),
+            filing: BTreeMap::new(),
+            behind_filing: Vec::new(),
+            verdicts,
+            acceptances: VecDeque::new(),
+            audits: Audits::new(unsolved),
+            feed: Feed::new(history, fork, feed, receipts),
+            failed_attempts: 0,
+            tasks: BTreeMap::new(),
+            tasks_so_far: 0,
+            key_waits: BTreeMap::new(),
+            slice_waits: BTreeMap::new(),
+            benched: BTreeMap::new(),
+            doubts: BTreeMap::new(),
+            sliceless_doubts: BTreeMap::new(),
+            later: Default::default(),
+            stalled: VecDeque::new(),
+        };
+        doubts.into_iter().for_each(|(key, doubt)| proving.take_over_doubt(key, doubt));
+        proving.start_later();
+        proving
+    }
+
+    pub(crate) fn at(&mut self, now: Time) {
+        self.now = now;
+    }
+
+    /// The oldest event that has not been taken.
+    pub fn next_event(&mut self) -> Option<Event> {
+        self.events.pop_front()
+    }
+
+    /// Whether the scheduler should read the runs again at once.
+    pub(crate) fn take_news(&mut self) -> bool {
+        std::mem::take(&mut self.has_news)
+    }
+
+    /// Makes a move whose wait is over.
+    pub fn proceed(&mut self, next: Durable<Next>) {
+        let Next(id, _) = *next;
+        let _handling = Handling(id);
+        match next
+            .narrow(|Next(_, next)| if let Move::Proceed(it) = next { Ok(it) } else { Err(next) })
+        {
+            Ok(next) => self.proceed_if_saved(id, next),
+            Err(Move::TakeUp(spec, manifest)) => self.take_up(*spec, manifest),
+            Err(_) => self.account(id),
+        }
+    }
+
+    /// Takes the result of a task. One that could not reach the blob store is tried again.
+    pub fn finished(&mut self, task: Task, result: Result<Done, Setback>) {
+        let (id, _handling) = (task.run, Handling(task.run));
+        match (result, &task.work) {
+            (Ok(Done::Computed(outcome)), _) => return self.computed(task, *outcome),
+            (Ok(Done::Filed(convictions)), _) => return self.filed(task, convictions),
+            (Ok(Done::Judged(convictions)), _) => self.convict(convictions),
+            (Ok(Done::Loaded(loaded)), _) => self.loaded(loaded.0, loaded.1),
+            (Ok(Done::Put), _) => self.body_saved(id),
+            (Ok(Done::Proved(it)), _) => {
+                self.runs.entry(id).and_modify(|live| live.proved = Some(it));
+            }
+            (Ok(Done::Audited(audited)), work) => {
+                let Work::Audit(audit) = work else { unreachable!("only an audit gives that") };
+                self.audited(audit, audited);
+            }
+            (Ok(Done::Drafted(draft)), _) => self.feed.drafted(*draft),
+            (Ok(Done::Signed(receipts)), _) => self.signed(receipts),
+            // Its journal stays, for a leader whose code is mended.
+            (Err(Setback::Bug(error)), work @ (Work::Account(_) | Work::Sign(_))) => {
+                tracing::error!(run = %id, "its receipt is left to the next leader: {error}");
+                self.feed.put_off(work);
+            }
+            (Err(error), Work::Account(_) | Work::Sign(_))
+            | (Err(error @ Setback::Passing(_)), _) => {
+                tracing::warn!(run = %id, "a task will be tried again: {error}");
+                return self.stall(task, TASK_RETRY_DELAY);
+            }
+            (Ok(Done::KeyMended), _) => {}
+            (Err(error @ Setback::LostKey(key, _)), _) => return self.lacks_key(task, key, error),
+            // Without its audit the receipt would pay a liar, or leave honest workers unpaid.
+            (Err(error), Work::Audit(audit)) => {
+                tracing::error!(run = %id, "its audit is left to the next leader: {error}");
+                self.audits.end(audit);
+            }
+            (Err(error @ Setback::Lost(_)), _) => {
+                self.leave_doubt_to_audit(&task);
+                self.fail_unless_spared(&task, error);
+            }
+            (Err(error), _) => self.fail_unless_spared(&task, error),
+        }
+        self.publish_if_saved(id);
+        self.retire(task.number);
+    }
+
+    fn fail_unless_spared(&mut self, task: &Task, error: Setback) {
+        let is_spared = match &task.work {
+            Work::Compute(it) => it.computation.is_only_for_evidence(),
+            work => matches!(work, Work::AwaitKey(_) | Work::Judge(_)),
+        };
+        match is_spared {
+            true => {
+                tracing::error!(run = %task.run, "some of its answers cannot be checked: {error}")
+            }
+            false => self.emit(Event::Failed(task.run, error.failure())),
+        }
+    }
+
+    /// A task that waits to be tried again gives up its place, so that it holds up no other run's.
+    fn stall(&mut self, task: Task, delay: Time) {
+        match &task.work {
+            work @ (Work::Account(_) | Work::Sign(_)) => self.feed.put_off(work),
+            Work::Audit(audit) => self.audits.put_off(audit),
+            _ => {}
+        }
+        let had_place = self.later.1.take_if(|running| *running == task.number).is_some();
+        // Evidence does not queue again: the next replay may find the same liar, and wait for it.
+        let is_later = match task.work {
+            Work::File(..) => false,
+            Work::Judge(_) => true,
+            _ => had_place,
+        };
+        self.try_again(delay, task, is_later);
+        self.start_what_waits();
+    }
+
+    fn try_again(&mut self, delay: Time, task: Task, is_later: bool) {
+        let at = self.now + delay;
+        self.stalled.insert(self.stalled.partition_point(|it| it.0 <= at), (at, task, is_later));
+    }
+
+    /// To be called several times a second.
+    pub(crate) fn tick(&mut self) {
+        self.start_audit();
+        self.release_suspects();
+        while let Some((_, task, is_later)) = self.stalled.pop_front_if(|it| it.0 <= self.now) {
+            if let Work::Account(_) = task.work {
+                self.retire(task.number);
+                self.account(task.run);
+            } else if let Work::Sign(sign) = &task.work {
+                // They take whatever numbers are next.
+                self.retire(task.number);
+                sign.drafts.iter().for_each(|draft| self.account(draft.run));
+            } else if let Work::Audit(_) = task.work {
+                if self.audits.resume() {
+                    self.emit(Event::Run(task));
+                } else {
+                    self.try_again(TASK_RETRY_DELAY, task, false);
+                }
+            } else if !self.runs.contains_key(&task.run)
+                && !self.journals.contains_key(&task.run)
+                && !self.doubts.contains_key(&task.number)
+            {
+                self.retire(task.number);
+            } else if is_later {
+                self.later.0.push_back(task);
+                self.start_what_waits();
+            } else {
+                self.emit(Event::Run(task));
+            }
+        }
+    }
+
+    /// Workers who alone answered for a chunk that failed a check, and await their trials.
+    pub(crate) fn suspects(&self) -> impl Iterator<Item = Address> {
+        self.tasks.values().filter_map(|(_, suspect)| *suspect)
+    }
+
+    /// Whether too many terms have ended in a panic while this run was handled.
+    pub(crate) fn has_struck_out(&self, run: Id) -> bool {
+        self.journals.get(&run).is_some_and(|journal| journal.record.strikes > STRIKES_ALLOWED)
+    }
+
+    pub(crate) fn journals(&self) -> BTreeSet<Id> {
+        self.journals.keys().copied().collect()
+    }
+
+    /// Fills in its counts.
+    pub fn count(&self, overview: &mut Overview) {
+        (overview.verdicts, overview.failed_attempts) = (self.verdicts.count, self.failed_attempts);
+        overview.unreadable_records += self.verdicts.lost_pages;
+    }
+
+    fn is_live(&self, run: Id) -> bool {
+        self.journals.get(&run).is_some_and(|journal| journal.record.proved.is_none())
+    }
+
+    fn has_tasks(&self, run: Id) -> bool {
+        self.tasks.values().any(|(of, _)| *of == run)
+    }
+
+    fn emit(&mut self, event: Event) {
+        self.events.push_back(event);
+    }
+
+    fn once_durable(&mut self, run: Id, next: Move) {
+        self.emit(Event::OnceDurable(Next(run, next)));
+    }
+
+    fn task(&mut self, run: Id, work: Work) -> Task {
+        let suspect = if let Work::Compute(it) = &work { it.computation.suspect() } else { None };
+        self.tasks_so_far += 1;
+        self.tasks.insert(self.tasks_so_far, (run, suspect));
+        Task { number: self.tasks_so_far, run, work }
+    }
+
+    fn spawn(&mut self, run: Id, work: Work) {
+        let task = self.task(run, work);
+        self.emit(Event::Run(task));
+    }
+
+    /// In this order, since a replay that has become needless may be all that the others wait for.
+    fn start_what_waits(&mut self) {
+        self.start_later();
+        self.start_audit();
+        self.draw_up_receipts();
+    }
+
+    fn start_later(&mut self) {
+        while self.later.1.is_none()
+            && let Some(mut task) = self.later.0.pop_front()
+        {
+            if matches!(&task.work, Work::Compute(it) if it.computation.is_needless(&self.convicts))
+            {
+                self.tasks.remove(&task.number);
+                self.key_waits.remove(&task.number);
+                self.forget_if_over(task.run);
+            } else {
+                if let Work::Judge(doubt) = &mut task.work {
+                    // One bundle for each liar is enough.
+                    doubt.replies.retain(|it| !self.convicts.contains(&it.worker));
+                }
+                self.later.1 = Some(task.number);
+                self.emit(Event::Run(task));
+            }
+        }
+    }
+
+    fn retire(&mut self, task: u64) {
+        self.tasks.remove(&task).into_iter().for_each(|(run, _)| self.forget_if_over(run));
+        self.key_waits.remove(&task);
+        self.close_doubt(task);
+        self.filing.retain(|_, filer| *filer != task);
+        for (task, outcome) in std::mem::take(&mut self.behind_filing) {
+            self.computed(task, outcome);
+        }
+        self.later.1.take_if(|running| *running == task);
+        self.start_what_waits();
+    }
+}

@@ -1,0 +1,437 @@
+//! Each [`Run`] from its start to its end: what it is given, and what is done with its outputs.
+
+use std::{collections::BTreeSet, mem::take, sync::Arc};
+
+use shardproof_accountable::{Computation, Durable, Failure, Head, Next, Output, Record, Run};
+use shardproof_protocol::{Address, Id, Reply, Request, Source};
+use shardproof_prover::{Plan, Refusal};
+use shardproof_scheduler::{Answered, Demand, Workload};
+use shardproof_verifier::Fr;
+use shardproof_writes::Write;
+
+use super::{
+    Acceptance, Event, Move, Proving,
+    places::Places,
+    tasks::{Compute, Load, Task, Work},
+};
+use crate::{
+    keys::{self, SliceRef, slice_origin},
+    panics::Handling,
+    proofs::Proved,
+    records::{Cause, Effort, EntryRecord, Journal, RunRecord, Stored, key, put},
+    spec::RunSpec,
+    time::Time,
+};
+
+/// A record as it is committed.
+struct Saved {
+    /// These go first, and mean nothing without it.
+    pieces: Vec<EntryRecord>,
+    entry: EntryRecord,
+    /// What its workers may then be told.
+    acceptance: Option<Acceptance>,
+}
+
+impl Saved {
+    /// Whether the entry alone would convict a liar, if its body never reached the blob store.
+    fn stands_alone(&self) -> bool {
+        matches!(self.entry.body, Stored::Inline(_)) || self.entry.signatures.is_some()
+    }
+}
+
+/// A run that has not ended, or whose blame has not.
+pub struct Live {
+    pub run: Run,
+    /// Higher for each run that begins.
+    arrival: u64,
+    places: Places,
+    workload: Workload,
+    slice_bytes: Vec<u64>,
+    /// Those whom it has set aside, and the suspects of its cut, if that has any.
+    excluded: Option<BTreeSet<Address>>,
+    /// Whether workers may have answered its open barrier for an earlier leader.
+    is_resumed: bool,
+    /// Bodies of its records that are on their way to the blob store.
+    pub unsaved: usize,
+    /// The records that wait for those, and the move that waits for the records.
+    held: Option<(Vec<Saved>, Next)>,
+    /// What waits for those bodies alone, since their records are committed.
+    unaccepted: Vec<Acceptance>,
+    parked: Option<Durable<Next>>,
+    /// Its last record, once it has a proof.
+    last: Option<Saved>,
+    pub proved: Option<Proved>,
+    /// Whether its job has moved on, and only blame is left.
+    is_over: bool,
+    blaming_since: Option<Time>,
+    longest_blame: Time,
+}
+
+impl Proving {
+    /// The first barrier has no challenge, so it can run while the witness is still arriving.
+    pub fn start_early(&mut self, spec: RunSpec, public: Vec<Fr>) {
+        if !self.rules.starts_early {
+            return;
+        }
+        let plan = Plan::new(&spec.key, spec.witnesses.into(), self.rules.grouping);
+        let slices = vec![None; spec.key.chunks.len() * usize::from(spec.witnesses)];
+        let places = Places { spec, slices };
+        let assignment = places.assignment(public, plan);
+        self.insert(Run::new(assignment, Default::default(), self.rules.max_attempts), places);
+    }
+
+    /// Once for each slice of an early run.
+    pub fn add_slice(&mut self, id: Id, number: u32, slice: SliceRef) {
+        let Some(Live { run, places, slice_bytes, .. }) = self.runs.get_mut(&id) else { return };
+        places.slices[number as usize] = Some(slice);
+        let (chunk, _) = slice_origin(number, places.spec.witnesses);
+        if let Some(inputs) = places.inputs(chunk) {
+            slice_bytes[chunk as usize] = places.slice_bytes(chunk);
+            run.add_inputs(chunk, inputs);
+            self.drain(id);
+        }
+    }
+
+    /// Returns what must be committed with the job's own record.
+    pub fn start(&mut self, spec: RunSpec, manifest: Stored) -> Write {
+        let plan = Plan::new(&spec.key, spec.witnesses.into(), self.rules.grouping);
+        let record = RunRecord::new(&spec, manifest.clone(), &plan, self.feed_head().count);
+        let write = put(key::run(spec.job.run), &record);
+        self.journals.insert(spec.job.run, Journal { record, entries: Vec::new() });
+        self.take_over(spec, manifest);
+        write
+    }
+
+    /// Carries on with a run that is, or is about to be, on record.
+    pub fn take_over(&mut self, spec: RunSpec, manifest: Stored) {
+        let (id, _handling) = (spec.job.run, Handling(spec.job.run));
+        if !self.has_whole_journal(id) {
+            return self.emit(Event::JournalLost(id));
+        }
+        self.report_progress(id);
+        self.once_durable(id, Move::TakeUp(Box::new(spec), manifest));
+    }
+
+    /// A run that cannot be taken over yet must still show the barriers that it has passed.
+    pub fn recall_progress(&mut self, id: Id) {
+        let _handling = Handling(id);
+        if self.has_whole_journal(id) {
+            self.report_progress(id);
+        }
+    }
+
+    fn has_whole_journal(&self, id: Id) -> bool {
+        self.journals.get(&id).is_some_and(|journal| !journal.entries.contains(&None))
+    }
+
+    /// Returns what must be committed with the job's own record. A proof's last entry is among it.
+    pub fn end(&mut self, id: Id) -> Vec<Write> {
+        let last = self.runs.get_mut(&id).and_then(|live| live.last.take());
+        self.remember_journal(id);
+        self.release(id);
+        let Some(Journal { record, entries }) = self.journals.get_mut(&id) else {
+            return Vec::new();
+        };
+        let is_proved = *record.proved.get_or_insert(false);
+        let (last, acceptance) =
+            last.filter(|_| is_proved).map(|it| (it.entry, it.acceptance)).unzip();
+        let mut writes: Vec<_> =
+            last.iter().map(|it| put(key::entry(id, entries.len()), it)).collect();
+        entries.extend(last.map(Some));
+        writes.push(put(key::run(id), record));
+        self.accept(acceptance.flatten());
+        self.once_durable(id, Move::Account);
+        writes
+    }
+
+    /// Stops the workers' part in a run. Blame that has begun is finished, or a liar could escape
+    /// by the job's being cancelled.
+    pub fn release(&mut self, id: Id) {
+        self.has_news = true;
+        self.runs.entry(id).and_modify(|live| live.is_over = true);
+        self.with_run(id, |_| ());
+        self.forget_if_over(id);
+    }
+
+    pub(super) fn forget_if_over(&mut self, id: Id) {
+        let is_done = |live: &Live| live.is_over && !(live.run.is_blaming() && self.has_tasks(id));
+        if self.runs.get(&id).is_some_and(is_done) {
+            self.runs.remove(&id);
+        }
+    }
+
+    /// What every run wants of the workers, in the order in which they began.
+    pub fn demands(&self) -> Vec<Demand<'_>> {
+        let mut runs: Vec<_> = self.runs.values().filter(|live| !live.is_over).collect();
+        runs.sort_unstable_by_key(|live| live.arrival);
+        let demands = runs.into_iter().map(
+            |Live { run, workload, slice_bytes, is_resumed, excluded, .. }| Demand {
+                workload,
+                slice_bytes,
+                is_acknowledged: run.is_acknowledged(),
+                is_resumed: *is_resumed,
+                attempt: run.journal().attempt(),
+                question: run.question(),
+                set_aside: excluded.as_ref().unwrap_or(run.set_aside()),
+            },
+        );
+        demands.collect()
+    }
+
+    /// A wanted request, with its sources, attempt and barrier.
+    pub fn request(&self, id: Id, chunk: u32) -> (Arc<Request>, Vec<Source>, u32, usize) {
+        let Live { run, places, .. } = &self.runs[&id];
+        let (barrier, request) = run.request(chunk).expect("only what is wanted is asked");
+        let sources = places.sources(chunk, request.query.reads()).into_iter().map(|(_, at)| at);
+        (request.clone(), sources.collect(), run.journal().attempt(), barrier)
+    }
+
+    /// Returns whether it was the first reply to a wanted request.
+    pub fn replied(
+        &mut self,
+        Answered { run, barrier, chunk, rivals }: Answered,
+        reply: Reply,
+    ) -> bool {
+        self.with_run(run, |run| run.replied(barrier, chunk, reply, rivals)).unwrap_or(false)
+    }
+
+    /// The workers cannot answer this chunk's request.
+    pub fn give_up(&mut self, id: Id, chunk: u32) {
+        self.with_run(id, |run| run.give_up(chunk));
+    }
+
+    /// Some workers say that they cannot get this chunk's inputs.
+    pub fn check_inputs(&mut self, id: Id, chunk: u32) {
+        self.with_run(id, |run| run.check_inputs(chunk));
+    }
+
+    pub(super) fn take_up(&mut self, spec: RunSpec, manifest: Stored) {
+        let id = spec.job.run;
+        if self.is_live(id) && self.with_run(id, Run::acknowledge).is_none() {
+            let (journal, max_attempts) = (self.journals[&id].clone(), self.rules.max_attempts);
+            self.spawn(id, Work::Load(Box::new(Load { spec, manifest, journal, max_attempts })));
+        }
+    }
+
+    pub(super) fn loaded(&mut self, run: Run, places: Places) {
+        let id = places.spec.job.run;
+        if self.is_live(id) {
+            let signers = &run.journal().signers() | &run.journal().earlier_signers();
+            let convicts = &signers & &self.convicts;
+            run.journal().whole_records().for_each(|record| self.keep_signatures(id, &record));
+            self.insert(run, places).is_resumed = true;
+            self.with_run(id, |run| {
+                run.acknowledge();
+                convicts.into_iter().for_each(|convict| run.strike(convict));
+            });
+        }
+    }
+
+    /// Format 6 kept none apart from their replies.
+    fn keep_signatures(&mut self, id: Id, record: &Record) {
+        let latest = self.journals[&id].entries.iter().flatten().rfind(|it| it.head == record.head);
+        if let Some(mut entry) = latest.filter(|it| it.signatures.is_none()).cloned() {
+            let pieces = entry.add_signatures(record);
+            self.append(id, Saved { pieces, entry, acceptance: None });
+        }
+    }
+
+    /// Calls a run, unless it has ended, and carries out what it then asks for.
+    pub(super) fn with_run<T>(&mut self, id: Id, call: impl FnOnce(&mut Run) -> T) -> Option<T> {
+        let _handling = Handling(id);
+        let result = call(&mut self.runs.get_mut(&id)?.run);
+        self.drain(id);
+        Some(result)
+    }
+
+    /// A proof is published only once its journal is whole, since the receipt is drawn from that.
+    pub(super) fn publish_if_saved(&mut self, id: Id) {
+        let Some(live) = self.runs.get_mut(&id).filter(|live| live.unsaved == 0 && !live.is_over)
+        else {
+            return;
+        };
+        let Some(proved) = live.proved.take() else { return };
+        let mut signers = live.run.journal().signers();
+        signers.retain(|signer| !self.convicts.contains(signer));
+        self.journals.entry(id).and_modify(|journal| journal.record.proved = Some(true));
+        self.report_progress(id);
+        self.emit(Event::Proved(id, proved, signers));
+    }
+
+    fn insert(&mut self, run: Run, places: Places) -> &mut Live {
+        let assignment = run.assignment();
+        let mut workload = places.workload(&assignment.plan);
+        self.rules.instruments.iter().for_each(|instruments| instruments.rescale(&mut workload));
+        let live = Live {
+            slice_bytes: (0..assignment.chunks()).map(|chunk| places.slice_bytes(chunk)).collect(),
+            run,
+            arrival: self.runs.values().map(|other| other.arrival + 1).max().unwrap_or(0),
+            places,
+            workload,
+            excluded: None,
+            is_resumed: false,
+            unsaved: 0,
+            held: None,
+            unaccepted: Vec::new(),
+            parked: None,
+            last: None,
+            proved: None,
+            is_over: false,
+            blaming_since: None,
+            longest_blame: 0,
+        };
+        self.has_news = true;
+        self.runs.entry(live.workload.job.run).insert_entry(live).into_mut()
+    }
+
+    fn drain(&mut self, id: Id) {
+        let live = self.runs.get_mut(&id).expect("it was just called");
+        let repeat = live.is_over.then(|| live.run.question()).flatten().filter(|it| it.is_repeat);
+        repeat.into_iter().flat_map(|it| it.wanted).for_each(|want| live.run.give_up(want.chunk));
+        self.has_news |= live.run.take_news();
+        live.excluded = self.benched.get(&live.places.spec.cut).map(|it| it | live.run.set_aside());
+        match (live.run.is_blaming(), live.blaming_since) {
+            (true, None) => {
+                let job = &live.workload.job;
+                tracing::warn!(tenant = job.tenant, batch = job.batch, run = %id, "the proof failed; looking for the cause");
+                (live.blaming_since, self.failed_attempts) =
+                    (Some(self.now), self.failed_attempts + 1);
+            }
+            (false, Some(since)) => {
+                (live.blaming_since, live.longest_blame) =
+                    (None, live.longest_blame.max(self.now - since));
+            }
+            _ => {}
+        }
+        while let Some(Live { run, places, is_over, .. }) = self.runs.get_mut(&id)
+            && let Some(output) = run.next_output()
+        {
+            if matches!(output, Output::Failed(_)) && self.journals.contains_key(&id) {
+                self.audits.explained.insert(id);
+            }
+            match output {
+                Output::Compute(it) => {
+                    let task = self.computing(id, it);
+                    self.emit(Event::Run(task));
+                }
+                Output::ComputeLater(it) => self.compute_later(id, it),
+                _ if *is_over => {}
+                Output::Save(records, next) => {
+                    let saved = records.into_iter().map(|it| self.save(id, &it)).collect();
+                    self.runs.entry(id).and_modify(|live| live.held = Some((saved, next)));
+                    self.commit_if_saved(id);
+                }
+                Output::Proved(proof, record) => {
+                    let work = Work::Prove(places.spec.clone(), run.assignment().clone(), proof);
+                    self.spawn(id, work);
+                    // Its entry is committed with the proof.
+                    let mut last = self.save(id, &record);
+                    take(&mut last.pieces).into_iter().for_each(|it| self.commit_entry(id, it));
+                    self.runs.entry(id).and_modify(|live| live.last = Some(last));
+                }
+                Output::Failed(failure) => {
+                    self.emit(Event::Failed(id, cause(failure).with(failure.to_string())))
+                }
+            }
+        }
+    }
+
+    pub(super) fn computing(&mut self, id: Id, computation: Computation) -> Task {
+        let places = &self.runs[&id].places;
+        let compute = Compute::new(computation, places);
+        let doubt = compute.doubt(places);
+        let task = self.task(id, Work::Compute(compute));
+        doubt.into_iter().for_each(|doubt| self.record_doubt(&task, doubt));
+        task
+    }
+
+    /// A record that has its replies' signatures is committed while the replies are being stored. Any
+    /// other waits for its body. If the run ends first, it is dropped, and nobody has seen it.
+    fn commit_if_saved(&mut self, id: Id) {
+        let Some(live) = self.runs.get_mut(&id).filter(|live| !live.is_over) else { return };
+        let is_saved = live.unsaved == 0;
+        let held = live.held.take_if(|(all, _)| is_saved || all.iter().all(Saved::stands_alone));
+        let Some((mut saved, next)) = held else { return };
+        if !is_saved {
+            live.unaccepted.extend(saved.iter_mut().filter_map(|it| it.acceptance.take()));
+        }
+        saved.into_iter().for_each(|saved| self.append(id, saved));
+        self.report_progress(id);
+        self.once_durable(id, Move::Proceed(next));
+    }
+
+    /// The records before this move are durable. It also waits until their bodies are stored.
+    pub(super) fn proceed_if_saved(&mut self, id: Id, next: Durable<Next>) {
+        match self.runs.get_mut(&id).filter(|live| live.unsaved > 0) {
+            Some(live) => live.parked = Some(next),
+            None => drop(self.with_run(id, |run| run.proceed(next))),
+        }
+    }
+
+    /// The body of one of the run's records is in the blob store.
+    pub(super) fn body_saved(&mut self, id: Id) {
+        self.runs.entry(id).and_modify(|live| live.unsaved -= 1);
+        let Some(live) = self.runs.get_mut(&id).filter(|live| live.unsaved == 0) else { return };
+        let (unaccepted, parked) = (take(&mut live.unaccepted), live.parked.take());
+        unaccepted.into_iter().for_each(|acceptance| self.accept(Some(acceptance)));
+        self.commit_if_saved(id);
+        parked.into_iter().for_each(|next| self.proceed_if_saved(id, next));
+    }
+
+    fn append(&mut self, id: Id, Saved { pieces, entry, acceptance }: Saved) {
+        self.accept(acceptance);
+        let entries = &self.journals[&id].entries;
+        // A body that was lost, and has come back the same from the workers, needs only its blob.
+        // Only a barrier's latest record counts.
+        let barrier = |it: &EntryRecord| match it.head {
+            Head::Passed { barrier, .. } => Some(barrier),
+            Head::Rewound { .. } | Head::Piece => None,
+        };
+        let records = entries.iter().rev().flatten().filter(|it| it.head != Head::Piece);
+        let mut attempt = records.take_while(|it| barrier(it).is_some());
+        if attempt.find(|earlier| barrier(earlier) == barrier(&entry)) == Some(&entry) {
+            return;
+        }
+        pieces.into_iter().chain([entry]).for_each(|entry| self.commit_entry(id, entry));
+    }
+
+    fn commit_entry(&mut self, id: Id, entry: EntryRecord) {
+        let entries = &mut self.journals.get_mut(&id).expect("only a run on record saves").entries;
+        self.events.push_back(Event::Commit(vec![put(key::entry(id, entries.len()), &entry)]));
+        entries.push(Some(entry));
+    }
+
+    /// A large body goes to the blob store. Its signatures are then kept apart, in case it is lost.
+    fn save(&mut self, id: Id, record: &Record) -> Saved {
+        let (body, blob) = Stored::name(&keys::journal(id), &record.body);
+        let live = self.runs.get_mut(&id).expect("it has just spoken");
+        let acceptance = Acceptance::of(&live.workload.job, &self.journals[&id].record, record);
+        (live.is_resumed, live.unsaved) = (false, live.unsaved + usize::from(blob.is_some()));
+        blob.into_iter().for_each(|(key, bytes)| self.spawn(id, Work::Put(key, bytes)));
+        let mut entry = EntryRecord { head: record.head.clone(), body, signatures: None };
+        Saved { pieces: entry.add_signatures(record), entry, acceptance }
+    }
+
+    fn report_progress(&mut self, id: Id) {
+        let (journal, live) = (&self.journals[&id], self.runs.get(&id));
+        let heads = journal.heads();
+        let so_far = live.map_or(&heads, |live| live.run.journal());
+        let effort = Effort {
+            attempts: so_far.attempt(),
+            barriers_passed: so_far.barriers_passed() as u32,
+            barriers: journal.record.plan().barriers().len() as u32,
+            reply_bytes_per_chunk: so_far.reply_bytes(),
+            blame: live.map_or(0, |live| live.longest_blame),
+        };
+        self.emit(Event::Progress(id, effort));
+    }
+}
+
+fn cause(failure: Failure) -> Cause {
+    match failure {
+        Failure::Refused(_, Refusal::Unsatisfied { .. }) => Cause::UnsatisfiedWitness,
+        Failure::Refused(..) => Cause::MalformedWitness,
+        Failure::Inconsistent => Cause::InconsistentWitness,
+        Failure::TooManyAttempts(_) => Cause::TooManyAttempts,
+    }
+}

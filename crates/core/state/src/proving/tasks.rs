@@ -1,0 +1,198 @@
+//! The work that proving hands off: whatever computes for long, or touches the blob store.
+//!
+//! A task's result depends only on the task and on immutable blobs, so it can be run again.
+#![allow(missing_docs, reason = "most fields are named after their types")]
+
+use std::{collections::BTreeSet, sync::Arc};
+
+use bytes::Bytes;
+use shardproof_accountable::{
+    self as accountable, Assignment, Computation, Computed, Evidence, Line, Outcome, Reads, Run,
+    Testimony, Verdict,
+};
+use shardproof_circuit::Digest;
+use shardproof_protocol::{Address, Id, Source, api::Receipt};
+use shardproof_prover::InputKind;
+use shardproof_verifier::VerifiedProof;
+
+use super::{Conviction, Places};
+use crate::{
+    instruments::Instruments,
+    proofs::Proved,
+    records::{DoubtRecord, FeedHead, Journal, RunInputs, Stored},
+    spec::RunSpec,
+};
+
+/// Work for one run.
+pub struct Task {
+    pub(super) number: u64,
+    /// The run that it is for.
+    pub run: Id,
+    /// What is to be done.
+    pub work: Work,
+}
+
+/// The kinds of task.
+pub enum Work {
+    /// Read a run's journal and the list of its slices.
+    Load(Box<Load>),
+    /// Fetch a chunk's inputs if need be, and compute.
+    Compute(Compute),
+    /// Store the evidence of these lies. The run waits with what it has learnt.
+    File(Vec<(Verdict, Evidence)>, Box<Computed>),
+    /// Replay doubted replies apart from their run, and store the evidence.
+    Judge(Box<DoubtRecord>),
+    /// Store the body of a journal's record.
+    Put(String, Bytes),
+    /// Store a proof.
+    Prove(RunSpec, Arc<Assignment>, Box<VerifiedProof>),
+    /// Sample the answers that no proof vouches for.
+    Audit(Box<Audit>),
+    /// Read a key that an audit lacked.
+    AwaitKey(Digest),
+    /// Draft a receipt.
+    Account(Box<Account>),
+    /// Number, sign and store drafts. The task counts as the first one's.
+    Sign(Box<Sign>),
+}
+
+/// The result of each kind of [`Work`].
+pub enum Done {
+    Loaded(Box<(Run, Places)>),
+    Computed(Box<Outcome>),
+    Filed(Vec<Conviction>),
+    Judged(Vec<Conviction>),
+    Put,
+    Proved(Proved),
+    Audited(Audited),
+    KeyMended,
+    Drafted(Box<Receipt>),
+    Signed(Vec<Issued>),
+}
+
+/// What a run is taken up from.
+pub struct Load {
+    pub spec: RunSpec,
+    /// The list of its slices.
+    pub manifest: Stored,
+    pub journal: Journal,
+    pub max_attempts: u32,
+}
+
+/// A computation, with the places of its inputs.
+pub struct Compute {
+    pub computation: Arc<Computation>,
+    pub sources: Vec<(InputKind, Source)>,
+}
+
+impl Compute {
+    pub fn new(computation: Computation, places: &Places) -> Self {
+        let sources =
+            computation.reads().map(|Reads { chunk, kinds, .. }| places.sources(chunk, kinds));
+        Self { computation: Arc::new(computation), sources: sources.unwrap_or_default() }
+    }
+
+    /// What it takes, if it reads any inputs.
+    pub fn memory_bytes(&self) -> Option<u64> {
+        let bytes = self.sources.iter().map(|(_, source)| source.bytes).sum();
+        Some(self.computation.reads()?.footprint.memory_bytes(bytes))
+    }
+
+    /// What another leader would need to do it, if it judges doubted replies.
+    pub fn doubt(&self, places: &Places) -> Option<DoubtRecord> {
+        let RunSpec { cut, upload, .. } = places.spec;
+        let keys = self.sources.iter().filter(|(kind, _)| kind.is_key());
+        let (request, replies) = self.computation.doubted()?;
+        Some(DoubtRecord {
+            job: request.job.clone(),
+            cut,
+            upload,
+            request: request.to_bytes().into(),
+            replies: replies.iter().cloned().map(Testimony::brief).collect(),
+            key_bytes: keys.map(|(_, key)| key.bytes).collect(),
+            slices: places.of_chunk(request.place.chunk)?,
+            memory_bytes: self.memory_bytes()?,
+        })
+    }
+}
+
+/// Work that drafts one receipt: all but its place in the feed, and what convicts forfeit.
+pub struct Account {
+    pub run: Id,
+    pub journal: Journal,
+    /// The same with its bodies, if the leader still has them.
+    pub in_memory: Option<accountable::Journal>,
+    /// What the run's audit found.
+    pub clearance: Clearance,
+}
+
+/// Work that gives drafts their places at the end of the feed, and signs and stores them.
+#[derive(Clone)]
+pub struct Sign {
+    pub drafts: Vec<Receipt>,
+    pub liars: BTreeSet<Address>,
+    pub history: Id,
+    pub head: FeedHead,
+    /// The last receipt, which gives its digest if the head's record was lost.
+    pub last: Option<Stored>,
+    pub instruments: Option<Arc<dyn Instruments>>,
+}
+
+/// A receipt that is ready to be committed.
+pub struct Issued {
+    pub run: Id,
+    pub receipt: Stored,
+    pub digest: Digest,
+}
+
+/// Work that holds the trials of a run that has ended, and takes its samples.
+pub struct Audit {
+    pub run: Id,
+    pub journal: Journal,
+    pub liars: BTreeSet<Address>,
+    /// Replies that are not in the journal, and whose replay has lacked a slice.
+    pub doubts: Vec<DoubtRecord>,
+    /// After so many samples, it takes only those on which a worker's pay depends.
+    pub allowance: usize,
+    /// Whether the run has its receipt. It then holds its trials, and takes no samples.
+    pub is_paid: bool,
+    /// Whether this leader's blame has found that the run's last proof failed for its witness.
+    pub is_explained: bool,
+    /// Another run, whose witness is read in place of the one that this run has lost.
+    pub stand_in: Option<(Id, RunInputs)>,
+    /// Drawn after the run has ended, and never shown.
+    pub seed: [u8; 32],
+}
+
+#[derive(Default)]
+pub struct Audited {
+    pub convictions: Vec<Conviction>,
+    pub clearance: Clearance,
+    /// How many it took.
+    pub samples: usize,
+    /// What a trial lacked, or every possible sample of some worker.
+    pub lacks: Option<Lack>,
+}
+
+/// Whom an audit lets the receipt pay.
+#[derive(Clone, Default)]
+pub struct Clearance {
+    /// Those whose unvouched answers may be paid.
+    pub passed: BTreeSet<Address>,
+    /// Those whom a trial may yet convict. None of their answers may be paid.
+    pub untried: BTreeSet<Address>,
+}
+
+impl Clearance {
+    pub fn covers(&self, line: &Line) -> bool {
+        !self.untried.contains(&line.worker)
+            && (!line.needs_sample() || self.passed.contains(&line.worker))
+    }
+}
+
+/// What a replay could not read. A key is the greater, since its receipt waits however long it takes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Lack {
+    Slice,
+    Key(Digest),
+}

@@ -1,0 +1,129 @@
+//! From the judge's verdicts to records, evidence and bans.
+
+use shardproof_accountable::{Computed, Outcome, Verdict};
+use shardproof_circuit::Digest;
+use shardproof_protocol::{Address, Id, JobName, api::VerdictSummary};
+use shardproof_writes::{MAX_WRITES, Write};
+
+use super::{
+    Event, Proving,
+    tasks::{Task, Work},
+};
+use crate::records::{Convict, Shelf, VerdictRecord, Verdicts, encode, key};
+
+/// A verdict whose evidence is durable.
+pub struct Conviction {
+    /// The judge's.
+    pub verdict: Verdict,
+    /// The digest of its bundle.
+    pub evidence: Digest,
+}
+
+impl Proving {
+    /// The run learns the outcome only once its verdicts are recorded. So no challenge changes, and
+    /// no doubted answer is replaced, before the lie that caused it is on record.
+    pub(super) fn computed(&mut self, task: Task, Outcome { mut lies, computed }: Outcome) {
+        for (verdict, _) in &lies {
+            self.emit(Event::Lied {
+                run: task.run,
+                worker: verdict.worker(),
+                request: verdict.request(),
+            });
+        }
+        // One bundle for each liar is enough.
+        lies.retain(|(verdict, _)| !self.convicts.contains(&verdict.worker()));
+        if lies.iter().any(|(verdict, _)| self.filing.contains_key(&verdict.worker())) {
+            return self.behind_filing.push((task, Outcome { lies, computed }));
+        }
+        self.filing.extend(lies.iter().map(|(verdict, _)| (verdict.worker(), task.number)));
+        match lies.is_empty() {
+            true => self.conclude(task.run, task.number, computed),
+            false => {
+                self.emit(Event::Run(Task { work: Work::File(lies, Box::new(computed)), ..task }))
+            }
+        }
+    }
+
+    pub(super) fn filed(&mut self, Task { number, run, work }: Task, convictions: Vec<Conviction>) {
+        let Work::File(_, computed) = work else { unreachable!("only filing gives convictions") };
+        self.convict(convictions);
+        self.conclude(run, number, *computed);
+    }
+
+    fn conclude(&mut self, id: Id, task: u64, computed: Computed) {
+        self.with_run(id, |run| run.computed(computed));
+        self.retire(task);
+    }
+
+    pub(super) fn convict(&mut self, convictions: Vec<Conviction>) {
+        for Conviction { verdict, evidence } in convictions {
+            let (worker, JobName { tenant, batch, run }) = (verdict.worker(), verdict.job());
+            if !self.convicts.insert(worker) {
+                continue;
+            }
+            tracing::warn!(tenant, batch, %run, %worker, %evidence, "{verdict}");
+            let record = VerdictRecord::new(self.verdicts.count, &verdict, evidence, self.now);
+            let (key, value) = (key::verdict(record.number(), worker), encode(&record));
+            self.verdicts.add(&key, &value).expect("it was just encoded");
+            self.emit(Event::Commit(vec![Write::Put(key, value)]));
+            self.emit(Event::Convicted(record));
+            for id in self.runs.keys().copied().collect::<Vec<_>>() {
+                self.with_run(id, |run| run.strike(worker));
+            }
+        }
+    }
+
+    /// The number and the key of the first verdict from this number on that cannot be read.
+    pub fn lost_verdict(&self, from: u64) -> Option<(u64, String)> {
+        self.verdicts.lost.range(from..).next().map(|(&number, key)| (number, key.clone()))
+    }
+
+    /// At most `limit` entries of the feed, from this number on.
+    pub fn verdicts(&self, from: u64, limit: usize) -> Vec<VerdictSummary> {
+        self.verdicts.sound.range(from..).take(limit).map(|(_, verdict)| verdict.into()).collect()
+    }
+
+    /// The verdicts that this leader has read.
+    pub fn verdict_feed(&self) -> &Verdicts {
+        &self.verdicts
+    }
+
+    /// Whether one of them names this worker.
+    pub fn is_convict(&self, worker: Address) -> bool {
+        self.convicts.contains(&worker)
+    }
+
+    /// Takes a page that was read after the term began. Returns its convicts, none of whom has been
+    /// let in meanwhile.
+    pub fn page_read(&mut self, page: u64, bytes: &[u8], is_given_up: bool) -> Vec<Convict> {
+        let convicts = self.verdicts.page_read(page, bytes, is_given_up);
+        self.convicts.extend(convicts.iter().copied().map(Convict::worker));
+        self.record_filter();
+        convicts
+    }
+
+    /// Commits the filter of convicts, if the stored one lacks any.
+    pub fn record_filter(&mut self) {
+        if self.verdicts.refresh_filter() {
+            self.emit(Event::Commit(vec![self.verdicts.count_record()]));
+        }
+    }
+
+    /// The oldest verdicts of the metadata store, if they fill a page. They stay until the runs that
+    /// began before them have their receipts, so a leader that cannot read the page pays no convict.
+    pub fn verdict_shelf(&self) -> Option<Shelf> {
+        let earlier = self.verdicts.runs_before_next_page(|| self.journals())?;
+        let is_paid = |run| !self.journals.contains_key(run) || self.audits.unsolved.contains(run);
+        earlier.iter().all(is_paid).then(|| self.verdicts.shelf())
+    }
+
+    /// That page is in the archive. Verdicts that do not fit in the first commit follow it, or are
+    /// deleted by the next leader.
+    pub fn verdicts_archived(&mut self, page: u64) {
+        let archived = self.verdicts.archived(page);
+        self.verdicts.refresh_filter();
+        let mut writes = vec![self.verdicts.count_record()];
+        writes.extend(archived.into_iter().map(Write::Delete));
+        self.events.extend(writes.chunks(MAX_WRITES).map(|writes| Event::Commit(writes.to_vec())));
+    }
+}

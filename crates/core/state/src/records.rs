@@ -1,0 +1,196 @@
+//! Everything that outlives a leader, and its keys in the metadata store.
+
+mod calculator;
+mod job;
+mod reading;
+mod receipt;
+mod run;
+mod stored;
+mod verdicts;
+
+use anyhow::bail;
+use serde::{Serialize, de::DeserializeOwned};
+use shardproof_circuit::Digest;
+use shardproof_writes::Write;
+
+pub use self::{
+    calculator::CalculatorRecord,
+    job::*,
+    reading::*,
+    receipt::ReceiptRecord,
+    run::*,
+    stored::{Stored, copy_of},
+    verdicts::*,
+};
+
+/// Leads every value. It is the last format of the stores that changed their shapes.
+/// Digests are taken of these bytes, so it stays when only the stores change.
+const FORMAT: u8 = 6;
+
+/// The bytes that are stored for a value.
+pub fn encode(value: &impl Serialize) -> Vec<u8> {
+    postcard::to_extend(value, vec![FORMAT]).expect("records hold only plain data")
+}
+
+/// The inverse of [`encode`]. It refuses any other format.
+pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> anyhow::Result<T> {
+    match bytes.split_first() {
+        Some((&FORMAT, value)) => Ok(postcard::from_bytes(value)?),
+        None => bail!("it is lost"),
+        _ => bail!("a record is not in format {FORMAT}; run the version that wrote it"),
+    }
+}
+
+/// The write that stores this value.
+pub fn put(key: String, value: &impl Serialize) -> Write {
+    Write::Put(key, encode(value))
+}
+
+/// The keys of the metadata store. Numbers are padded so that keys sort by them.
+pub mod key {
+    use shardproof_circuit::Digest;
+    use shardproof_protocol::{Address, Id};
+
+    /// The folder of all registrations.
+    pub const CIRCUITS: &str = "circuit";
+    /// That of one tenant's.
+    pub fn circuits(tenant: &str) -> String {
+        format!("{CIRCUITS}/{tenant}")
+    }
+    /// A tenant's registration of a circuit. It is in the archive too.
+    pub fn circuit(tenant: &str, circuit: Digest) -> String {
+        format!("{}/{circuit}", circuits(tenant))
+    }
+    /// A batch that is not archived.
+    pub fn job(tenant: &str, batch: u64) -> String {
+        format!("job/{tenant}/{batch:020}")
+    }
+    /// In the archive only: a job that proved this statement.
+    pub fn statement(tenant: &str, statement: Digest) -> String {
+        format!("statement/{tenant}/{statement}")
+    }
+    /// The tenant's first batch that is not archived.
+    pub fn floor(tenant: &str) -> String {
+        format!("floor/{tenant}")
+    }
+    /// How long each of the tenant's live runs had left, when last noted.
+    pub fn time_left(tenant: &str) -> String {
+        format!("time-left/{tenant}")
+    }
+    /// All that matters is in the key, so that a revocation outlasts its value.
+    pub fn revoked(worker: Address, expires: u64) -> String {
+        format!("revoked/{worker}/{expires:020}")
+    }
+    /// An upload that is open.
+    pub fn upload(id: Id) -> String {
+        format!("upload/{id}")
+    }
+    /// What the keys of all runs begin with.
+    pub const RUNS: &str = "run/";
+    /// A run that has no receipt yet.
+    pub fn run(id: Id) -> String {
+        format!("{RUNS}{id}")
+    }
+    /// A run that has its receipt, and keeps its journal until a damaged key is mended.
+    pub fn unsolved(run: Id) -> String {
+        format!("unsolved/{run}")
+    }
+    /// Replies that wait for their replay, by the digest of the record.
+    pub fn doubt(digest: Digest) -> String {
+        format!("doubt/{digest}")
+    }
+    /// The folder of all journals.
+    pub const ENTRIES: &str = "entry";
+    /// The folder of the verdicts.
+    pub const VERDICTS: &str = "verdict";
+    /// One record of a run's journal.
+    pub fn entry(run: Id, number: usize) -> String {
+        format!("{ENTRIES}/{run}/{number:05}")
+    }
+    /// It names the worker, so that the ban outlasts the value.
+    pub fn verdict(number: u64, worker: Address) -> String {
+        format!("{VERDICTS}/{number:020}/{worker}")
+    }
+    /// The inverse of [`verdict`].
+    pub fn parse_verdict(key: &str) -> Option<(u64, Address)> {
+        let (number, worker) = key.strip_prefix("verdict/")?.split_once('/')?;
+        number.parse().ok().zip(worker.parse().ok())
+    }
+    /// The folder of the archive's pages of verdicts.
+    pub const VERDICT_PAGES: &str = "verdict-page";
+    /// In the archive only: the keys and values of many verdicts.
+    pub fn verdict_page(number: u64) -> String {
+        format!("{VERDICT_PAGES}/{number:020}")
+    }
+    /// How many of those there are.
+    pub fn verdict_page_count() -> String {
+        "verdict-page-count".into()
+    }
+    /// One entry of the feed.
+    pub fn receipt(number: u64) -> String {
+        format!("receipt/{number:020}")
+    }
+    /// Holds a `FeedHead`.
+    pub fn receipt_count() -> String {
+        "receipt-count".into()
+    }
+    /// The `history` of new receipts. Only a restore writes it; before one it is the deployment's id.
+    pub fn history() -> String {
+        "history".into()
+    }
+    /// The `history` of the latest restore after which numbers may be used again, if there was one.
+    pub fn fork() -> String {
+        "fork".into()
+    }
+    /// A worker with verified work.
+    pub fn proven(worker: Address) -> String {
+        format!("proven/{worker}")
+    }
+    /// The inverse of [`proven`].
+    pub fn parse_proven(key: &str) -> Option<Address> {
+        key.strip_prefix("proven/")?.parse().ok()
+    }
+}
+
+/// A record that is in the metadata store, or else in the archive.
+pub enum Lookup<T> {
+    /// It is in the metadata store.
+    Here(T),
+    /// It is in the archive, under this number.
+    Archived(u64),
+}
+
+/// Final records that move to the archive together.
+pub struct Shelf {
+    /// Which they are.
+    pub shelved: Shelved,
+    /// Each key with its value.
+    pub records: Vec<(String, Vec<u8>)>,
+}
+
+/// Which records a shelf has.
+#[derive(Debug, PartialEq, Eq)]
+pub enum Shelved {
+    /// A tenant's registrations of these circuits. They stay in the metadata store as well.
+    #[allow(missing_docs, reason = "the fields are named")]
+    Circuits { tenant: String, ids: Vec<Digest> },
+    /// A tenant's batches below `end`.
+    #[allow(missing_docs, reason = "the fields are named")]
+    Batches { tenant: String, end: u64 },
+    /// The receipts below `end`.
+    #[allow(missing_docs, reason = "the fields are named")]
+    Receipts { end: u64 },
+    /// One page of verdicts.
+    #[allow(missing_docs, reason = "the fields are named")]
+    Verdicts { page: u64 },
+}
+
+impl Shelf {
+    /// The most batches or receipts that one has.
+    pub const FULL: u64 = 32;
+
+    /// How many of `held` records may go now, if `keep` are to stay.
+    pub fn size(held: u64, keep: u64) -> Option<u64> {
+        Some(held.saturating_sub(keep).min(Self::FULL)).filter(|&size| size > 0)
+    }
+}

@@ -1,0 +1,38 @@
+//! The calculator that a tenant has given one of its circuits.
+
+use serde::{Deserialize, Serialize};
+use shardproof_circuit::Digest;
+use shardproof_protocol::{Id, api::CalculatorInfo};
+use shardproof_writes::copy_key;
+
+use crate::keys;
+
+/// A calculator can be replaced, so it lies in a folder that is collected like a witness's.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CalculatorRecord {
+    /// Of its .wasm file.
+    pub digest: Digest,
+    /// That file's length.
+    pub bytes: u64,
+    /// Names its folder.
+    pub upload: Id,
+}
+
+impl CalculatorRecord {
+    /// Its key in the metadata store.
+    pub fn key(tenant: &str, circuit: Digest) -> String {
+        format!("calculator/{tenant}/{circuit}")
+    }
+
+    /// The keys of the file's two copies in the blob store.
+    pub fn blobs(self) -> [String; 2] {
+        let first = format!("{}/calculator", keys::upload(self.upload));
+        [first.clone(), copy_key(&first)]
+    }
+}
+
+impl From<CalculatorRecord> for CalculatorInfo {
+    fn from(CalculatorRecord { digest, bytes, .. }: CalculatorRecord) -> Self {
+        Self { digest, bytes }
+    }
+}

@@ -1,0 +1,217 @@
+//! Reading the metadata store back. The store mends or refuses what is damaged, so only a bug
+//! leaves a record that cannot be read. It costs only whom it concerns.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use anyhow::bail;
+use shardproof_circuit::Digest;
+use shardproof_protocol::{Address, Id};
+use shardproof_writes::REBUILT;
+
+use super::{
+    CalculatorRecord, Cut, DoubtRecord, EntryRecord, FeedHead, JobRecord, Journal, Stored,
+    UploadRecord, Verdicts, decode,
+};
+use crate::time::Time;
+
+/// All that is stored of one tenant.
+#[derive(Debug, Default)]
+pub struct TenantRecords {
+    /// Those that it has registered.
+    pub circuits: BTreeMap<Digest, Cut>,
+    /// By circuit.
+    pub calculators: BTreeMap<Digest, CalculatorRecord>,
+    /// By batch, from `floor` on.
+    pub jobs: BTreeMap<u64, JobRecord>,
+    /// Its first batch that is not archived.
+    pub floor: u64,
+    /// For live runs, as last noted.
+    pub time_left: BTreeMap<Id, Time>,
+    /// A key of this tenant's that cannot be read. Any batch might then be anything, so `jobs` is empty.
+    pub unreadable: Option<String>,
+}
+
+/// The ledger's part of the records.
+#[derive(Debug, Default)]
+pub struct LedgerRecords {
+    /// By name.
+    pub tenants: BTreeMap<String, TenantRecords>,
+    /// Those that are open.
+    pub uploads: BTreeMap<Id, UploadRecord>,
+    /// For each worker, the latest expiry of a revoked ticket.
+    pub revoked: BTreeMap<Address, u64>,
+    /// The cut keys that they name, and that the blob store has neither given nor lost.
+    pub unread_keys: BTreeSet<Digest>,
+}
+
+/// Proving's part of the records.
+#[derive(Debug, Default)]
+pub struct ProvingRecords {
+    /// Of each run that has no receipt yet, or is unsolved.
+    pub journals: BTreeMap<Id, Journal>,
+    /// The runs whose journals have stayed after their receipts, for a trial that lacks its inputs.
+    pub unsolved: BTreeSet<Id>,
+    /// By key.
+    pub doubts: BTreeMap<String, DoubtRecord>,
+    /// The keys of entries whose run has its receipt.
+    pub strays: Vec<String>,
+    /// Without those of the archive, until they are loaded.
+    pub verdicts: Verdicts,
+    /// Those not yet archived. Each holds a `ReceiptRecord`.
+    pub receipts: BTreeMap<u64, Stored>,
+    /// Where the feed of receipts ends.
+    pub feed: FeedHead,
+    /// What new receipts name as their `history`.
+    pub history: Id,
+    /// That of the latest restore which may have lost something.
+    pub fork: Option<Id>,
+}
+
+/// The whole metadata store, as a new leader finds it.
+#[derive(Debug, Default)]
+pub struct Records {
+    /// Tenants, jobs and uploads.
+    pub ledger: LedgerRecords,
+    /// Journals, verdicts and receipts.
+    pub proving: ProvingRecords,
+    /// See [`Standing`](shardproof_scheduler::Standing).
+    pub proven: BTreeMap<Address, u64>,
+    /// How many were set aside. They stay in the store, where they can be mended.
+    pub unreadable: u64,
+    /// Whether one of those may be all that names a witness or a journal.
+    pub may_name_blobs: bool,
+}
+
+impl Records {
+    /// From every key and value of the metadata store. A key of an unknown kind is an error.
+    pub fn parse(mut pairs: Vec<(String, Vec<u8>)>) -> anyhow::Result<Self> {
+        // A run's record must come before its entries.
+        pairs.sort_by(|(a, _), (b, _)| {
+            (a.starts_with("entry/"), a).cmp(&(b.starts_with("entry/"), b))
+        });
+        let mut records = Self::default();
+        let runs: BTreeSet<_> =
+            pairs.iter().filter_map(|(key, _)| key.strip_prefix("run/")).collect();
+        let is_stray = |key: &&String| matches!(key.split('/').collect::<Vec<_>>()[..], ["entry", run, _] if !runs.contains(run));
+        records.proving.strays =
+            pairs.iter().map(|(key, _)| key).filter(is_stray).cloned().collect();
+        let has_receipts = pairs.iter().any(|(key, _)| key.starts_with("receipt/"));
+        for (key, value) in &pairs {
+            let Err(error) = records.add(key, value) else { continue };
+            let error = error.context(format!("cannot read the record {key}"));
+            records.unreadable += 1;
+            records.may_name_blobs |= ["calculator/", "circuit/", "floor/", "job/", "run/"]
+                .iter()
+                .any(|kind| key.starts_with(kind));
+            if !records.set_aside(key, has_receipts) {
+                return Err(error);
+            }
+            tracing::error!("{error:#}");
+        }
+        for tenant in
+            records.ledger.tenants.values_mut().filter(|tenant| tenant.unreadable.is_some())
+        {
+            tenant.jobs.clear();
+        }
+        if let Some((&last, _)) =
+            records.proving.receipts.range(records.proving.feed.count..).next_back()
+        {
+            records.proving.feed = FeedHead { count: last + 1, last: None };
+        }
+        Ok(records)
+    }
+
+    /// Whether the service can go on without this record, and give no wrong answer.
+    fn set_aside(&mut self, key: &str, has_receipts: bool) -> bool {
+        match key.split('/').collect::<Vec<_>>()[..] {
+            ["circuit" | "job" | "floor", tenant, ..] => {
+                self.tenant(tenant).unreadable = Some(key.into())
+            }
+            // It keeps its place. Going on from a shorter journal would be a rewind with no verdict.
+            ["entry", run, number] => {
+                return self.add_entry(run, number, None).is_ok();
+            }
+            // Its key keeps its place in the feed, and its worker out.
+            ["verdict", ..] => {}
+            ["run" | "doubt" | "upload" | "proven" | "time-left", _] => {}
+            // Its tenant is told to register it again.
+            ["calculator", _, _] => {}
+            // It keeps its place in the feed, and fails when it is read.
+            ["receipt", number] => {
+                let damaged = Stored::Lost(key.into());
+                self.proving.receipts.extend(number.parse().ok().map(|number| (number, damaged)));
+            }
+            ["receipt-count"] if has_receipts => {}
+            _ => return false,
+        }
+        true
+    }
+
+    fn add(&mut self, key: &str, value: &[u8]) -> anyhow::Result<()> {
+        match key.split('/').collect::<Vec<_>>()[..] {
+            ["circuit", tenant, id] => {
+                self.tenant(tenant).circuits.insert(id.parse()?, decode(value)?);
+            }
+            ["calculator", tenant, id] => {
+                self.tenant(tenant).calculators.insert(id.parse()?, decode(value)?);
+            }
+            ["job", tenant, batch] => {
+                self.tenant(tenant).jobs.insert(batch.parse()?, decode(value)?);
+            }
+            ["floor", tenant] => self.tenant(tenant).floor = decode(value)?,
+            ["time-left", tenant] => self.tenant(tenant).time_left = decode(value)?,
+            // Keys come in order, so the latest stays.
+            ["revoked", worker, expires] => {
+                self.ledger.revoked.insert(worker.parse()?, expires.parse()?);
+            }
+            ["upload", id] => {
+                self.ledger.uploads.insert(id.parse()?, decode(value)?);
+            }
+            ["run", id] => {
+                let journal = Journal { record: decode(value)?, entries: Vec::new() };
+                self.proving.journals.insert(id.parse()?, journal);
+            }
+            ["entry", run, number] => self.add_entry(run, number, Some(decode(value)?))?,
+            // All that matters is in the key, which sorts after its run's.
+            ["unsolved", run] => {
+                let run = Some(run.parse()?).filter(|run| self.proving.journals.contains_key(run));
+                self.proving.unsolved.extend(run);
+            }
+            ["doubt", _] => drop(self.proving.doubts.insert(key.into(), decode(value)?)),
+            ["verdict", ..] => self.proving.verdicts.add(key, value)?,
+            ["verdict-page-count"] => self.proving.verdicts.add_count(value)?,
+            ["receipt", number] => {
+                self.proving.receipts.insert(number.parse()?, decode(value)?);
+            }
+            ["receipt-count"] => self.proving.feed = decode(value)?,
+            [REBUILT] => {}
+            ["history"] => self.proving.history = decode(value)?,
+            ["fork"] => self.proving.fork = Some(decode(value)?),
+            ["proven", worker] => {
+                self.proven.insert(worker.parse()?, decode(value)?);
+            }
+            _ => bail!("it is of an unknown kind"),
+        }
+        Ok(())
+    }
+
+    fn add_entry(
+        &mut self,
+        run: &str,
+        number: &str,
+        entry: Option<EntryRecord>,
+    ) -> anyhow::Result<()> {
+        let (run, number) = (run.parse()?, number.parse()?);
+        // If its run was set aside, so is it.
+        let Some(Journal { entries, .. }) = self.proving.journals.get_mut(&run) else {
+            return Ok(());
+        };
+        entries.resize(number, None);
+        entries.push(entry);
+        Ok(())
+    }
+
+    fn tenant(&mut self, name: &str) -> &mut TenantRecords {
+        self.ledger.tenants.entry(name.into()).or_default()
+    }
+}

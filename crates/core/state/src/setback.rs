@@ -1,0 +1,70 @@
+//! Why work outside the core did not succeed, told apart by what becomes of its job.
+
+use shardproof_accountable::Mistrial;
+use shardproof_circuit::Digest;
+use shardproof_writes::StoreFailure;
+
+use crate::{
+    panics::Panic,
+    records::{Cause, FailureRecord},
+};
+
+/// An error of the service's own.
+#[derive(Debug, thiserror::Error)]
+pub enum Setback {
+    /// A store is out of reach, or the process is stopping. It is worth another try.
+    #[error("{0}")]
+    Passing(String),
+    /// Something that was stored is missing or damaged. What is stored never changes, so another
+    /// try would end the same way.
+    #[error("{0}")]
+    Lost(String),
+    /// The same of the shard or basis with this digest, which registering its circuit again mends.
+    #[error("{1}")]
+    LostKey(Digest, String),
+    /// The code is at fault.
+    #[error("{0}")]
+    Bug(String),
+}
+
+impl Setback {
+    /// For stored bytes that cannot be used.
+    pub fn lost(error: impl std::fmt::Display) -> Self {
+        Self::Lost(format!("{error:#}"))
+    }
+
+    /// For a failed read of the shard or basis with this digest.
+    pub fn of_key(digest: Digest, error: impl StoreFailure) -> Self {
+        if error.is_loss() { Self::LostKey(digest, format!("{error:#}")) } else { error.into() }
+    }
+
+    /// Inputs are checked as they are read, and replies as they arrive, so the judge has no cause to refuse.
+    pub fn of_mistrial(mistrial: Mistrial) -> Self {
+        Self::Bug(mistrial.to_string())
+    }
+
+    /// What the tenant is told of a job that ends for it.
+    pub fn failure(&self) -> FailureRecord {
+        match self {
+            Self::Lost(what) | Self::LostKey(_, what) => Cause::WitnessLost.with(format!(
+                "the service has lost data that this job needs: {what}; register the circuit \
+                 again, and submit the witness again"
+            )),
+            Self::Passing(what) | Self::Bug(what) => Cause::Internal.with(format!(
+                "a bug in the service stopped this job ({what}); tell the operator, and retry"
+            )),
+        }
+    }
+}
+
+impl<E: StoreFailure> From<E> for Setback {
+    fn from(error: E) -> Self {
+        if error.is_loss() { Self::lost(error) } else { Self::Passing(error.to_string()) }
+    }
+}
+
+impl From<Panic> for Setback {
+    fn from(panic: Panic) -> Self {
+        Self::Bug(panic.to_string())
+    }
+}

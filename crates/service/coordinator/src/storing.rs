@@ -1,0 +1,168 @@
+//! Saving and loading what records keep in the blob store: large values, journals and proofs.
+#![allow(async_fn_in_trait, reason = "each trait has one implementation, which callers name")]
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::future::try_join_all;
+use serde::{Serialize, de::DeserializeOwned};
+use shardproof_accountable::{self as accountable, Body, Head, Record};
+use shardproof_circuit::Digest;
+use shardproof_prover::CutKey;
+use shardproof_store::{Blobs, Error};
+use shardproof_verifier::{Fr, VerifiedProof};
+
+use crate::{
+    Workshop, keys,
+    proofs::Proved,
+    records::{EntryRecord, Journal, Statement, Stored, copy_of, decode},
+    setback::Setback,
+    spec::RunSpec,
+};
+
+/// The I/O of a [`Stored`].
+pub trait StoredValue: Sized {
+    /// The value is durable once the record that holds the result is.
+    async fn save(blobs: &Blobs, folder: &str, value: &impl Serialize) -> Result<Self, Error>;
+
+    /// Reads it, and checks a blob against its digest.
+    async fn load<T: DeserializeOwned>(&self, blobs: &Blobs) -> Result<T, Setback>;
+
+    /// For a value that the caller can do without: `None` if it is lost.
+    async fn salvage<T: DeserializeOwned>(&self, blobs: &Blobs) -> Result<Option<T>, Error>;
+}
+
+impl StoredValue for Stored {
+    async fn save(blobs: &Blobs, folder: &str, value: &impl Serialize) -> Result<Self, Error> {
+        let (stored, blob) = Self::name(folder, value);
+        let Some((key, bytes)) = blob else { return Ok(stored) };
+        let copy = copy_of(&key);
+        let puts = copy.iter().chain([&key]).map(|key| blobs.put(key, bytes.clone()));
+        try_join_all(puts).await?;
+        Ok(stored)
+    }
+
+    async fn load<T: DeserializeOwned>(&self, blobs: &Blobs) -> Result<T, Setback> {
+        decode(&bytes(self, blobs).await?).map_err(Setback::lost)
+    }
+
+    async fn salvage<T: DeserializeOwned>(&self, blobs: &Blobs) -> Result<Option<T>, Error> {
+        let value = match bytes(self, blobs).await {
+            Err(error) if !error.is_loss() => return Err(error),
+            bytes => bytes.map_err(Into::into).and_then(|bytes| decode(&bytes)),
+        };
+        Ok(value.inspect_err(|error| tracing::error!("carrying on without a value: {error}")).ok())
+    }
+}
+
+async fn bytes(stored: &Stored, blobs: &Blobs) -> Result<Bytes, Error> {
+    let (key, digest) = match stored {
+        Stored::Inline(bytes) => return Ok(bytes.clone()),
+        Stored::Lost(key) => return Err(Error::Damaged(key.clone())),
+        Stored::Blob { key, digest } => (key, *digest),
+    };
+    match copy_of(key) {
+        Some(_) => blobs.get_either(key, digest).await,
+        None => get_body(blobs, key, digest).await,
+    }
+}
+
+/// A leader may die between a journal's entry and its body. So the body's absence is believed at
+/// once if the listing agrees, and the next leader does not spend seconds on looking for it.
+async fn get_body(blobs: &Blobs, key: &str, digest: Digest) -> Result<Bytes, Error> {
+    let folder = key.rsplit_once('/').map_or(key, |(folder, _)| folder);
+    match blobs.hasty().get(key, digest).await {
+        Err(Error::NotFound(_)) if blobs.list(folder).await?.iter().any(|it| it == key) => {
+            blobs.get(key, digest).await
+        }
+        read => read,
+    }
+}
+
+/// The I/O of a [`Journal`].
+pub trait StoredJournal: Sized {
+    /// With the bodies that are not lost.
+    async fn load(&self, blobs: &Blobs) -> Result<accountable::Journal, Error>;
+}
+
+impl StoredJournal for Journal {
+    async fn load(&self, blobs: &Blobs) -> Result<accountable::Journal, Error> {
+        let entries: Vec<_> = self.readable().collect();
+        let whole = entries.iter().enumerate().filter(|(_, entry)| entry.head != Head::Piece);
+        let records: Vec<_> =
+            whole.map(|(at, entry)| load_entry(entry, &entries[..at], blobs)).collect();
+        Ok(try_join_all(records).await?.into_iter().collect())
+    }
+}
+
+async fn load_entry(
+    entry: &EntryRecord,
+    before: &[&EntryRecord],
+    blobs: &Blobs,
+) -> Result<Record, Error> {
+    let body = entry.body.salvage::<Option<Body>>(blobs).await?.flatten();
+    Ok(Record { head: entry.head.clone(), body: body.or_else(|| entry.signatures(before)) })
+}
+
+pub(crate) async fn save_proof(
+    shop: &Workshop,
+    spec: &RunSpec,
+    public: &[Fr],
+    proof: &VerifiedProof,
+) -> Result<Proved, Setback> {
+    let (record, saved) = Proved::once_saved(spec, public, proof);
+    Ok(saved(Stored::save(&shop.blobs, keys::PROOFS, &record).await?))
+}
+
+/// Reads a proof and verifies it again. `key` must be that of the statement's circuit.
+pub async fn load_proof(
+    shop: &Workshop,
+    key: &Arc<CutKey>,
+    statement: Statement,
+    stored: &Stored,
+) -> Result<Proved, Setback> {
+    let (key, stored) = (key.clone(), stored.clone());
+    let record = stored.load(&shop.blobs).await?;
+    let check = move || Proved::verify(&key, statement, stored, record);
+    shop.compute(check).await?.map_err(Setback::lost)
+}
+
+/// The first of `candidates` that is a proof of the statement.
+pub async fn find_proof(
+    shop: &Workshop,
+    key: &Arc<CutKey>,
+    statement: Statement,
+    candidates: &[Stored],
+) -> Result<Option<Proved>, Setback> {
+    for stored in candidates {
+        match load_proof(shop, key, statement, stored).await {
+            Err(error @ (Setback::Lost(_) | Setback::Bug(_))) => {
+                tracing::error!(statement = %statement.digest, "a stored proof is damaged: {error:#}");
+            }
+            proved => return proved.map(Some),
+        }
+    }
+    Ok(None)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::records::encode;
+
+    #[tokio::test]
+    async fn a_damaged_blob_is_mended_from_its_copy_or_else_refused() {
+        let (blobs, value) = (Blobs::in_memory(), vec![7u8; 8 << 10]);
+        let stored = Stored::save(&blobs, "folder", &value).await.unwrap();
+        let Stored::Blob { key, .. } = &stored else { panic!("it is inline") };
+        let (copy, other) = (copy_of(key).unwrap(), Bytes::from(encode(&vec![8u8; 8 << 10])));
+        for damaged in [key, &copy] {
+            blobs.put(damaged, other.clone()).await.unwrap();
+            assert!(stored.load::<Vec<u8>>(&blobs).await.unwrap() == value);
+        }
+        blobs.put(key, other).await.unwrap();
+        let error = stored.load::<Vec<u8>>(&blobs).await.map(drop).unwrap_err();
+        assert!(error.to_string().contains(key), "{error}");
+        assert_eq!(stored.salvage::<Vec<u8>>(&blobs).await.unwrap(), None);
+    }
+}

@@ -1,0 +1,85 @@
+//! What is left to do once a run is over: its receipt.
+
+use std::collections::BTreeMap;
+
+use futures::future::try_join_all;
+use shardproof_accountable::{Line, Part};
+use shardproof_protocol::{
+    Identity, SignedReceipt,
+    api::{Credit, Receipt, ReceiptLine, WorkerReceipt},
+};
+
+use crate::{
+    Workshop, keys,
+    proving::tasks::{Account, Done, Issued, Sign},
+    records::{ReceiptRecord, Stored},
+    setback::Setback,
+    storing::{StoredJournal, StoredValue},
+};
+
+/// It needs only the journal and its audit, so any later leader can draw it up as well.
+pub(super) async fn draft(task: &Account, shop: &Workshop) -> Result<Done, Setback> {
+    let record = &task.journal.record;
+    let journal = match &task.in_memory {
+        Some(journal) => journal.clone(),
+        None => task.journal.load(&shop.blobs).await?,
+    };
+    let mut lines: BTreeMap<_, Vec<_>> = BTreeMap::new();
+    for line @ Line { worker, chunk, barrier, part, .. } in journal.lines(record.is_proved()) {
+        let credit = match part {
+            Part::Late => Credit::Late,
+            _ if !task.clearance.covers(&line) => Credit::Unchecked,
+            Part::Used => Credit::Used,
+            Part::UsedHedge => Credit::UsedHedge,
+            Part::Redone => Credit::Redone,
+        };
+        lines.entry(worker).or_default().push(ReceiptLine {
+            chunk,
+            barrier: barrier as u32,
+            credit,
+        });
+    }
+    Ok(Done::Drafted(Box::new(Receipt {
+        tenant: record.tenant.clone(),
+        batch: record.batch,
+        run: task.run,
+        proved: record.is_proved(),
+        chunk_rows: (record.outline.witnesses as u64) << record.outline.log_chunk,
+        steps: record.plan().barriers().iter().map(|barrier| barrier.name.into()).collect(),
+        costs: record.plan().usual_costs(),
+        workers: lines.into_iter().map(|(worker, lines)| WorkerReceipt { worker, lines }).collect(),
+        ..Receipt::default()
+    })))
+}
+
+pub(super) async fn sign(task: &Sign, shop: &Workshop) -> Result<Done, Setback> {
+    let mut work = task.clone();
+    if let (None, Some(last)) = (task.head.last, &task.last) {
+        let last = last.salvage::<ReceiptRecord>(&shop.blobs).await?;
+        work.head.last = last.map(|last| SignedReceipt::from(last).digest);
+    }
+    let save = async |signed: SignedReceipt| {
+        let (run, digest, record) =
+            (signed.receipt.run, signed.digest, ReceiptRecord::from(signed));
+        let receipt = Stored::save(&shop.blobs, keys::RECEIPTS, &record).await;
+        receipt.map(|receipt| Issued { run, receipt, digest })
+    };
+    let identity = shop.identity.clone();
+    let signed = shop.compute(move || chain(work, &identity)).await?;
+    let saves = Vec::from_iter(signed.into_iter().map(save));
+    Ok(Done::Signed(try_join_all(saves).await?))
+}
+
+fn chain(task: Sign, identity: &Identity) -> Vec<SignedReceipt> {
+    let mut previous = task.head.last;
+    let sign = |(draft, number)| {
+        let mut receipt = Receipt { number, previous, history: task.history, ..draft };
+        let convicts = receipt.workers.iter_mut().filter(|it| task.liars.contains(&it.worker));
+        convicts.flat_map(|it| &mut it.lines).for_each(|line| line.credit = Credit::Forfeited);
+        task.instruments.iter().for_each(|instruments| instruments.amend(&mut receipt));
+        let signed = SignedReceipt::sign(identity, receipt);
+        previous = Some(signed.digest);
+        signed
+    };
+    task.drafts.into_iter().zip(task.head.count..).map(sign).collect()
+}

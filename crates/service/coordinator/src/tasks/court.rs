@@ -1,0 +1,116 @@
+//! An audit's replays, and what they have shown so far. The loss of one chunk's inputs spares nobody
+//! in the others.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use shardproof_accountable::{Commits, Computation, Computed, Output, Run};
+use shardproof_protocol::Address;
+
+use super::file;
+use crate::{
+    Workshop,
+    proving::{
+        Conviction, Places,
+        tasks::{Compute, Lack},
+    },
+    setback::Setback,
+};
+
+pub struct Court<'a> {
+    shop: &'a Workshop,
+    places: Places,
+    pub convicts: BTreeSet<Address>,
+    pub convictions: Vec<Conviction>,
+    /// Those whom a trial might have convicted, if it had not lacked this.
+    pub untried: BTreeMap<Address, Lack>,
+}
+
+impl<'a> Court<'a> {
+    pub fn new(shop: &'a Workshop, places: Places, convicts: BTreeSet<Address>) -> Self {
+        Self { shop, places, convicts, convictions: Vec::new(), untried: BTreeMap::new() }
+    }
+
+    /// Holds a trial of these workers, if there is one to hold.
+    pub async fn judge(
+        &mut self,
+        signers: BTreeSet<Address>,
+        trial: Option<Computation>,
+    ) -> Result<(), Setback> {
+        if let Some(trial) = trial
+            && let Some(lack) = self.replay(trial).await?
+        {
+            self.adjourn(signers, lack);
+        }
+        Ok(())
+    }
+
+    /// Returns what it lacked, if anything.
+    pub async fn replay(&mut self, computation: Computation) -> Result<Option<Lack>, Setback> {
+        Ok(self.compute(&Compute::new(computation, &self.places)).await?.err())
+    }
+
+    /// Takes a run whose last proof has failed as far as its rewind, with no worker's help. It passes
+    /// over a chunk whose slice is lost, so that only that chunk's signers stay in doubt.
+    pub async fn finish_blame(&mut self, mut run: Run) -> Result<(), Setback> {
+        let (journal, mut passed_over) = (run.journal().clone(), BTreeSet::new());
+        run.acknowledge();
+        loop {
+            let repeat = run.question().filter(|it| it.is_repeat);
+            repeat.into_iter().flat_map(|it| it.wanted).for_each(|want| run.give_up(want.chunk));
+            match run.next_output() {
+                Some(Output::Compute(it) | Output::ComputeLater(it)) => {
+                    let step = Compute::new(it, &self.places);
+                    match (self.compute(&step).await?, step.computation.presumed_true()) {
+                        (Ok(computed), _) => run.computed(computed),
+                        (Err(Lack::Slice), Some(presumed)) => {
+                            passed_over.extend(step.computation.reads().map(|it| it.chunk));
+                            run.computed(presumed);
+                        }
+                        (Err(lack), _) => {
+                            self.adjourn(journal.signers(), lack);
+                            return Ok(());
+                        }
+                    }
+                }
+                // These barriers are on record already.
+                Some(Output::Save(records, next)) if records.is_empty() => {
+                    let mut commits = Commits::default();
+                    commits.once_durable(next);
+                    run.proceed(commits.next_durable().expect("it waits for no commit"));
+                }
+                _ => break,
+            }
+        }
+        if journal.signers().is_disjoint(&self.convicts) {
+            let lines = journal.lines(false).into_iter().filter(|it| it.needs_sample());
+            let in_doubt = lines.filter(|it| passed_over.contains(&it.chunk));
+            self.adjourn(in_doubt.map(|it| it.worker).collect(), Lack::Slice);
+        }
+        Ok(())
+    }
+
+    fn adjourn(&mut self, workers: BTreeSet<Address>, lack: Lack) {
+        for worker in workers {
+            self.untried.entry(worker).and_modify(|it| *it = lack.max(*it)).or_insert(lack);
+        }
+    }
+
+    async fn compute(&mut self, compute: &Compute) -> Result<Result<Computed, Lack>, Setback> {
+        match super::compute(compute, self.shop).await {
+            Ok(outcome) => {
+                self.convicts.extend(outcome.lies.iter().map(|(verdict, _)| verdict.worker()));
+                self.convictions.extend(file(self.shop, &outcome.lies).await?);
+                Ok(Ok(outcome.computed))
+            }
+            Err(loss @ (Setback::Lost(_) | Setback::LostKey(..))) => {
+                tracing::error!("some answers cannot be replayed: {loss}");
+                Ok(Err(if let Setback::LostKey(key, _) = loss {
+                    Lack::Key(key)
+                } else {
+                    Lack::Slice
+                }))
+            }
+            Err(setback) => Err(setback),
+        }
+    }
+}

@@ -1,0 +1,100 @@
+//! Doing the core's [tasks](crate::proving::tasks), with a workshop's stores and threads.
+
+mod account;
+mod audit;
+mod court;
+mod doubt;
+
+use std::panic::AssertUnwindSafe;
+
+use bytes::Bytes;
+use futures::{FutureExt, future::try_join_all};
+use shardproof_accountable::{Evidence, Outcome, Run, Verdict};
+use shardproof_protocol::Source;
+use shardproof_prover::InputKind;
+use shardproof_verifier::parse_public;
+
+use crate::{
+    Workshop, evidence, keys,
+    panics::Panic,
+    proving::{
+        Conviction, Places,
+        tasks::{Compute, Done, Load, Task, Work},
+    },
+    records::Manifest,
+    setback::Setback,
+    storing::{StoredJournal, StoredValue, save_proof},
+};
+
+impl Workshop {
+    /// Does a task of the core. A panic becomes an error.
+    pub async fn perform(&self, task: &Task) -> Result<Done, Setback> {
+        let done = AssertUnwindSafe(perform(&task.work, self)).catch_unwind().await;
+        done.unwrap_or_else(|panic| Err(Panic::caught(panic).into()))
+    }
+}
+
+async fn perform(task: &Work, shop: &Workshop) -> Result<Done, Setback> {
+    Ok(match task {
+        Work::Load(it) => Done::Loaded(Box::new(load(it, shop).await?)),
+        Work::Compute(it) => Done::Computed(Box::new(compute(it, shop).await?)),
+        Work::File(lies, _) => Done::Filed(file(shop, lies).await?),
+        Work::Judge(doubt) => Done::Judged(doubt::judge(shop, doubt).await?),
+        Work::Put(key, bytes) => shop.blobs.put(key, bytes.clone()).await.map(|()| Done::Put)?,
+        Work::Prove(spec, assignment, proof) => {
+            Done::Proved(save_proof(shop, spec, &assignment.public, proof).await?)
+        }
+        Work::Audit(it) => Done::Audited(audit::audit(it, shop).await?),
+        &Work::AwaitKey(key) => {
+            let read = shop.key_blobs.impatient().get(&keys::key(key), key).await;
+            read.map(|_| Done::KeyMended).map_err(|error| Setback::of_key(key, error))?
+        }
+        Work::Account(it) => account::draft(it, shop).await?,
+        Work::Sign(it) => account::sign(it, shop).await?,
+    })
+}
+
+async fn compute(task: &Compute, shop: &Workshop) -> Result<Outcome, Setback> {
+    let _memory = match task.memory_bytes() {
+        Some(bytes) => Some(shop.memory.take(bytes).await),
+        None => None,
+    };
+    let (inputs, computation) = (fetch(shop, &task.sources).await?, task.computation.clone());
+    shop.compute_for(computation.cost(), move || computation.run(inputs))
+        .await?
+        .map_err(Setback::of_mistrial)
+}
+
+/// It gives up soon: its task is tried again, and holds no memory meanwhile.
+async fn fetch(shop: &Workshop, sources: &[(InputKind, Source)]) -> Result<Vec<Bytes>, Setback> {
+    let inputs = sources.iter().map(async |(kind, source)| {
+        let store = if kind.is_key() { &shop.key_blobs } else { &shop.blobs };
+        let read = store.at_most(source.bytes).impatient().get(&source.key, source.digest).await;
+        read.map_err(|error| match kind.is_key() {
+            true => Setback::of_key(source.digest, error),
+            false => error.into(),
+        })
+    });
+    try_join_all(inputs.collect::<Vec<_>>()).await
+}
+
+async fn load(task: &Load, shop: &Workshop) -> Result<(Run, Places), Setback> {
+    let Manifest { public, log_chunk, slices } = task.manifest.load(&shop.blobs).await?;
+    if log_chunk != task.spec.key.log_chunk {
+        return Err(Setback::Lost(format!(
+            "the witness was sliced for chunks of 2^{log_chunk}, and the keys of that cut are gone"
+        )));
+    }
+    let public = parse_public(&public).map_err(Setback::lost)?;
+    let places = Places { spec: task.spec.clone(), slices: slices.into_iter().map(Some).collect() };
+    let assignment = places.assignment(public, task.journal.record.plan());
+    Ok((Run::new(assignment, task.journal.load(&shop.blobs).await?, task.max_attempts), places))
+}
+
+async fn file(shop: &Workshop, lies: &[(Verdict, Evidence)]) -> Result<Vec<Conviction>, Setback> {
+    let mut convictions = Vec::new();
+    for (verdict, evidence) in lies.iter().cloned() {
+        convictions.push(Conviction { verdict, evidence: evidence::file(shop, evidence).await? });
+    }
+    Ok(convictions)
+}
