@@ -42,7 +42,8 @@ impl Certificate {
         self.0.get().expiry
     }
 
-    pub(crate) fn acceptor(
+    /// Accepts TLS with whichever certificate is current.
+    pub fn acceptor(
         self: Arc<Self>,
         versions: &[&'static SupportedProtocolVersion],
         protocol: &[u8],

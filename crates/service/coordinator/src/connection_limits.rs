@@ -12,6 +12,7 @@ use std::time::{Duration, Instant};
 use rand::seq::IteratorRandom;
 use tokio_util::sync::CancellationToken;
 
+/// How many connections a listener keeps.
 #[derive(Clone, Copy)]
 pub struct Limits {
     /// Connections that have not logged in. Of the unsheltered, the oldest goes, of the network that
@@ -52,11 +53,13 @@ pub struct Pass<Member: Ord> {
 }
 
 impl<Member: Ord> Limiter<Member> {
+    /// With no connections yet.
     pub fn new(limits: Limits) -> Self {
         let (strangers, members) = Default::default();
         Self(Arc::new(Mutex::new(Inside { arrivals: 0, strangers, members, limits })))
     }
 
+    /// Counts a connection for as long as its pass lives.
     pub fn enter(&self, peer: IpAddr) -> Pass<Member> {
         let Inside { arrivals, strangers, limits, .. } = &mut *self.inside();
         *arrivals += 1;

@@ -94,7 +94,7 @@ pub(crate) async fn copy_singles(blobs: &Blobs) -> Result<(), Error> {
 }
 
 /// The size of the bundle, which the second copy has. Without that, the first has the rest.
-pub(crate) async fn size(shop: &Workshop, digest: Digest) -> anyhow::Result<u64> {
+pub async fn size(shop: &Workshop, digest: Digest) -> anyhow::Result<u64> {
     let [first, second] = names(digest);
     if let Ok(size) = shop.blobs.impatient().size(&second).await {
         return Ok(size);

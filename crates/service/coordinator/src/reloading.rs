@@ -49,6 +49,7 @@ impl<T: Send + Sync + 'static> Reloading<T> {
         Ok(Self(receiver))
     }
 
+    /// The value that was last read without an error.
     pub fn get(&self) -> Arc<T> {
         self.0.borrow().clone()
     }

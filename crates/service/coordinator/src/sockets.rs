@@ -12,6 +12,7 @@ use crate::host::raise_file_limit;
 const BACKLOG: u32 = 4096;
 const ACCEPT_PAUSE: Duration = Duration::from_millis(50);
 
+/// Binds the address.
 pub fn listen(address: SocketAddr) -> io::Result<TcpListener> {
     raise_file_limit();
     let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;

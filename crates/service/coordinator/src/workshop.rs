@@ -53,7 +53,7 @@ impl Workshop {
     }
 
     /// Computes off the async threads.
-    pub(crate) async fn compute<T: Send + 'static>(
+    pub async fn compute<T: Send + 'static>(
         &self,
         work: impl FnOnce() -> T + Send + 'static,
     ) -> Result<T, Setback> {
@@ -73,7 +73,7 @@ impl Workshop {
     }
 
     /// A shard or a basis.
-    pub(crate) async fn key(&self, digest: Digest) -> Result<Bytes, Error> {
+    pub async fn key(&self, digest: Digest) -> Result<Bytes, Error> {
         self.key_blobs.get(&keys::key(digest), digest).await
     }
 }

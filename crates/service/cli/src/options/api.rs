@@ -2,7 +2,7 @@ use std::net::SocketAddr;
 use std::num::NonZero;
 use std::path::PathBuf;
 
-use shardproof_coordinator::http::{HttpConfig, IntakeConfig};
+use shardproof_api::http::{HttpConfig, IntakeConfig};
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "API")]

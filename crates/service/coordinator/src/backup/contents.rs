@@ -17,10 +17,10 @@ use shardproof_prover::CutKey;
 use shardproof_store::{Archive, Blobs, Deployment, Error, FORMAT, Worth, part_key};
 
 use crate::evidence;
-use crate::intake::sources;
 use crate::keys::{self, SliceRef};
 use crate::opening::worth;
 use crate::records::{JobRecord, Manifest, Records, Stored, Verdicts, decode, encode, key};
+use crate::sources;
 
 const AT_ONCE: usize = 16;
 /// Has a folder under the name of each blob that an operator has given up, in a backup too.

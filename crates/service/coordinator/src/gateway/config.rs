@@ -58,7 +58,7 @@ impl GatewayConfig {
     }
 
     /// TLS 1.3 only, where the secret that a login signs is sure to be one connection's alone.
-    pub(super) fn acceptor(&self) -> Result<TlsAcceptor> {
+    pub fn acceptor(&self) -> Result<TlsAcceptor> {
         let (Some(chain), Some(key)) = (&self.tls_cert, &self.tls_key) else {
             bail!("workers connect over TLS: give --tls-cert and --tls-key");
         };

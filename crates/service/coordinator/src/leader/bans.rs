@@ -60,7 +60,7 @@ impl Leader {
     }
 
     /// The same, without the convicts of any page of verdicts that cannot be read yet.
-    pub(crate) async fn known_workers(&self) -> Result<Vec<WorkerStatus>> {
+    pub async fn known_workers(&self) -> Result<Vec<WorkerStatus>> {
         let mut all = self.call(|core| core.fleet(|fleet| fleet.workers())).await?;
         if let Some(Unmarked { keys, .. }) = self.unmarked(folder(key::VERDICTS)).await? {
             all.retain(|worker| !names(&keys, worker.address));

@@ -59,7 +59,7 @@ impl Leader {
     }
 
     /// Returns once the hearing is over.
-    pub(crate) async fn heard(&self) {
+    pub async fn heard(&self) {
         if self.awaited.borrow().is_some() {
             drop(self.awaited.subscribe().wait_for(Option::is_none).await);
         }

@@ -5,9 +5,9 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use shardproof_api::intake::{Incoming, Intake, Pieces};
 use shardproof_circuit::Digest;
 use shardproof_coordinator::Leader;
-use shardproof_coordinator::intake::{Incoming, Intake, Pieces};
 use shardproof_protocol::Id;
 use shardproof_protocol::api::{
     ApiError, JobState, JobStatus, NewUpload, Pack, PublishedProof, SliceName, SlicedSubmission,

@@ -10,10 +10,10 @@ use bytes::Bytes;
 use object_store::memory::InMemory;
 use shardproof_accountable::{Head, Pin};
 use shardproof_circuit::Digest;
-use shardproof_coordinator::intake::sources;
 use shardproof_coordinator::records::{
     DoubtRecord, EntryRecord, FeedHead, JobRecord, RunRecord, decode, key,
 };
+use shardproof_coordinator::sources;
 use shardproof_coordinator::{Workshop, evidence, keys};
 use shardproof_protocol::api::Pack;
 use shardproof_protocol::{Id, Identity, Request};

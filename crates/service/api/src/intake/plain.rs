@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use futures::{FutureExt, StreamExt, stream};
 use shardproof_circuit::{Digest, Witness};
+use shardproof_coordinator::{Opened, ledger::UploadInfo, records::Statement};
 use shardproof_protocol::api::{
     ApiError, ErrorCode, Flaw, JobStatus, NewUpload, SlicedWitness, Submission,
 };
@@ -21,7 +22,6 @@ use super::submission::pushed_out;
 use super::unstated::Unstated;
 use super::upload::Upload;
 use super::{Incoming, Intake, bad_request, discard, sources, store_error};
-use crate::{leader::Opened, ledger::UploadInfo, records::Statement};
 
 pub struct PlainFile {
     pub spool: Arc<Spool>,
@@ -108,7 +108,7 @@ pub(super) async fn first_flaw(
     let (key, shard) = (&upload.key, |chunk| shard(upload, chunk));
     let sources = |chunk| {
         let (blobs, circuit, key) = (upload.blobs.clone(), upload.circuit, key.clone());
-        async move { sources::of_chunk(&blobs, circuit, &key, chunk).await }
+        async move { sources::of_chunk(&blobs, circuit, &key, chunk).await.map_err(store_error) }
     };
     upload.allowance.slicer.first_flaw(key.clone(), wrong, found, shard, sources).await
 }

@@ -11,12 +11,12 @@ use std::sync::{Arc, Mutex};
 use bytes::Bytes;
 use shardproof_calculator::{Calculator, Error, Input, Interest};
 use shardproof_circuit::{Digest, Witness};
+use shardproof_coordinator::panics::contain;
 use shardproof_protocol::api::{ApiError, ErrorCode};
 use shardproof_slicing::blocking;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 
 use super::{IntakeConfig, bad_request};
-use crate::panics::contain;
 
 /// Each tenant has so much beside what all share, so a small batch never waits for other tenants.
 const RESERVED_BYTES: u64 = 512 << 20;

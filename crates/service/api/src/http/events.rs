@@ -11,6 +11,7 @@ use axum::response::IntoResponse;
 use axum::response::sse::{Event, KeepAlive, Sse};
 use futures::{StreamExt, stream};
 use serde::Deserialize;
+use shardproof_coordinator::Leader;
 use shardproof_protocol::api::{ApiError, ErrorCode, JobList, JobState, JobStatus};
 use tokio::sync::watch;
 use utoipa::IntoParams;
@@ -18,7 +19,7 @@ use utoipa_axum::{router::OpenApiRouter, routes};
 
 use super::auth::{Viewed, Whose};
 use super::{Api, batches::MAX_JOBS, body::SMALL_ANSWER, error::Answer, error::refuse};
-use crate::{Leader, intake::Allowance};
+use crate::intake::Allowance;
 
 /// Of an event that waits to be sent, without the reason of a failure.
 const EVENT_BYTES: usize = 512;
@@ -137,11 +138,12 @@ impl Follower {
 
 #[cfg(test)]
 mod tests {
+    use shardproof_coordinator::ledger::status_of;
+    use shardproof_coordinator::records::{Cause, JobRecord, Stage};
     use shardproof_slicing::Slicer;
 
     use super::*;
-    use crate::records::{Cause, JobRecord, Stage};
-    use crate::{intake::Allowances, ledger::status_of};
+    use crate::intake::Allowances;
 
     #[test]
     fn events_count_against_their_tenant_until_they_are_read() {

@@ -10,6 +10,7 @@ use std::{future::pending, pin::pin, sync::Arc, time::Duration};
 use futures::FutureExt;
 use futures::future::{BoxFuture, Shared, maybe_done};
 use shardproof_circuit::Relation;
+use shardproof_coordinator::Leader;
 use shardproof_kernels::{Brake, unless_stopped};
 use shardproof_protocol::api::{ApiError, ErrorCode};
 use shardproof_prover::{Appetite, Cut, narrowed};
@@ -18,7 +19,6 @@ use tokio::sync::{Semaphore, SemaphorePermit, watch};
 use tokio::time::{Instant, sleep};
 
 use super::{bad_request, store_error};
-use crate::Leader;
 
 /// For all tenants together, and for one step of one.
 const BUDGET_MIB: u32 = 2 * MOST_MIB;

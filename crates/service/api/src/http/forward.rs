@@ -1,7 +1,7 @@
 //! A standby carries the calls of tenants who reach it and not the leader.
 //!
 //! That takes no election, so a tenant's word is enough. Only if the standby cannot reach the
-//! leader either does it object, and the leader may then [make way](crate::step_down).
+//! leader either does it object, and the leader may then [make way](shardproof_coordinator::step_down).
 
 use std::{convert::Infallible, path::Path, time::Duration};
 
@@ -11,13 +11,13 @@ use axum::http::header;
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use reqwest::{Certificate, Url, redirect};
+use shardproof_coordinator::Node;
 use shardproof_protocol::api::{ApiError, ErrorCode, FORWARD};
 use tokio::net::TcpStream;
 use tokio::sync::{Notify, watch};
 use tokio::time::{sleep, timeout};
 
 use super::{Api, error::Refused};
-use crate::Node;
 
 const PROBE_EVERY: Duration = Duration::from_millis(500);
 const SILENCE: Duration = Duration::from_secs(2);

@@ -4,6 +4,8 @@ use std::sync::Arc;
 
 use ark_ff::{BigInt, PrimeField};
 use shardproof_circuit::{Digest, Witness};
+use shardproof_coordinator::records::{FailureRecord, Statement, encode};
+use shardproof_coordinator::{Leader, Opened, ledger::UploadInfo};
 use shardproof_protocol::api::{ApiError, JobStatus, NewUpload};
 use shardproof_prover::CutKey;
 use shardproof_slicing::stand_in_statement;
@@ -11,8 +13,6 @@ use shardproof_verifier::Fr;
 
 use super::Intake;
 use super::submission::{malformed, pushed_out};
-use crate::records::{FailureRecord, Statement, encode};
-use crate::{Leader, leader::Opened, ledger::UploadInfo};
 
 /// 2^256 has so many.
 const MAX_DIGITS: usize = 78;
@@ -60,7 +60,7 @@ impl Intake {
         match self.open_under(leader, tenant, &info, public.clone(), deadline_s).await? {
             Opened::Job(job) => Ok(*job),
             Opened::Upload(id) => {
-                let witness = crate::Witness::Bad { digest, failure };
+                let witness = shardproof_coordinator::Witness::Bad { digest, failure };
                 leader.submit(tenant, id, public, witness).await.map_err(pushed_out)
             }
         }

@@ -7,6 +7,8 @@ use bytes::Bytes;
 use futures::{StreamExt, TryFutureExt, TryStreamExt, future::ready, stream};
 use shardproof_calculator::{Error, Input, MAX_BYTES};
 use shardproof_circuit::{Digest, Witness};
+use shardproof_coordinator::records::{CalculatorRecord, Statement};
+use shardproof_coordinator::{Leader, Opened, ledger::UploadInfo};
 use shardproof_protocol::api::{
     ApiError, CalculatorInfo, CircuitInfo, ErrorCode, JobStatus, SlicedWitness,
 };
@@ -19,8 +21,6 @@ use super::submission::{pushed_out, uncalculated};
 use super::unstated::Unstated;
 use super::upload::Upload;
 use super::{Incoming, Intake, bad_request, discard};
-use crate::records::{CalculatorRecord, Statement};
-use crate::{Leader, leader::Opened, ledger::UploadInfo};
 
 /// All that tells one call from another.
 #[derive(Clone, PartialEq, Eq, Hash)]

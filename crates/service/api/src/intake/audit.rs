@@ -4,13 +4,13 @@ use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use shardproof_circuit::Digest;
+use shardproof_coordinator::{Workshop, keys::key_source, registrations::store_cut_key};
 use shardproof_protocol::Source;
 use shardproof_prover::CutKey;
 use shardproof_slicing::blocking;
 use shardproof_store::Error;
 
 use super::{Memory, sources};
-use crate::{Workshop, keys::key_source, registrations::store_cut_key};
 
 const READS_AT_ONCE: usize = 8;
 

@@ -14,6 +14,7 @@ use bytes::Bytes;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use shardproof_circuit::Digest;
+use shardproof_coordinator::{Leader, evidence, records::FeedHead};
 use shardproof_protocol::api::{
     ApiError, ErrorCode, NumberedReceipt, ReceiptCursor, VerdictSummary,
 };
@@ -23,7 +24,7 @@ use utoipa_axum::{router::OpenApiRouter, routes};
 use super::auth::{Caller, Overseer};
 use super::error::{Answer, refuse};
 use super::{Api, body::Binary};
-use crate::{Leader, evidence, intake::store_error, records::FeedHead};
+use crate::intake::store_error;
 
 const VERDICTS_A_PAGE: usize = 1000;
 /// A receipt has a line for each chunk and barrier, so it can be half a megabyte.

@@ -10,13 +10,13 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::{FutureExt, future::BoxFuture, future::Shared};
 use shardproof_circuit::Digest;
+use shardproof_coordinator::keys::SliceRef;
 use shardproof_protocol::api::{ApiError, Pack, SliceHeader, SliceName};
 use shardproof_slicing::Slice;
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
 use tokio::time::{Instant, sleep_until};
 
 use super::store_error;
-use crate::keys::SliceRef;
 
 /// Writes of packs that are not full. With one, the last slice would wait for two writes.
 const PARTIAL_WRITES: usize = 2;

@@ -28,9 +28,9 @@ use std::{net::SocketAddr, path::Path, path::PathBuf, sync::Arc};
 use anyhow::Context;
 use axum::{Router, middleware};
 use futures::FutureExt;
+use shardproof_coordinator::Node;
+use shardproof_coordinator::certificate::Certificate;
 
-use crate::Node;
-use crate::certificate::Certificate;
 use crate::intake::Intake;
 pub use crate::intake::IntakeConfig;
 pub use auth::Holders;

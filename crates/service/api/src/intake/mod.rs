@@ -18,7 +18,6 @@ mod plain;
 mod reader;
 mod registrar;
 mod setups;
-pub mod sources;
 mod spool;
 mod submission;
 mod unstated;
@@ -33,11 +32,12 @@ use std::sync::{Arc, Mutex, atomic::Ordering};
 use std::time::Duration;
 
 use anyhow::Context;
+use shardproof_coordinator::sources;
+use shardproof_coordinator::{Node, ledger::Ledger};
 use shardproof_protocol::Id;
 use shardproof_protocol::api::{ApiError, ErrorCode, JobStatus};
 use shardproof_slicing::{Slicer, blocking};
 
-use crate::{Node, ledger::Ledger};
 use allowance::Memory;
 pub(crate) use allowance::{Allowance, Allowances};
 pub use incoming::{Incoming, Pieces};

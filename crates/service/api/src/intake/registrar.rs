@@ -15,6 +15,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::FutureExt;
 use shardproof_circuit::{Circuit, Digest, Error, KeptConstraints, R1csChoice, Relation};
+use shardproof_coordinator::{Leader, Node, keys};
 use shardproof_protocol::api::{ApiError, CircuitInfo, ErrorCode, Registration};
 use shardproof_prover::{
     Appetite, ChunksMade, Cut, CutKey, MAX_LOG_CHUNK, Scheme, Setup, check_cut, log_rows,
@@ -30,7 +31,6 @@ use super::reader::Reader;
 use super::setups::Setups;
 use super::spool::{Kind, Spool, Spools};
 use super::{Incoming, IntakeConfig, Memory, bad_request, sources, store_error};
-use crate::{Leader, Node, keys};
 
 const FAILURES_KEPT: usize = 16;
 /// A call can fail just before its term is seen to end.

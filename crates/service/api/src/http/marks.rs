@@ -1,4 +1,4 @@
-//! Callers as [witnesses](crate::leader): an answer has a token, which the next call may show.
+//! Callers as [witnesses](shardproof_coordinator::leader): an answer has a token, which the next call may show.
 
 use axum::extract::{Request, State};
 use axum::middleware::Next;

@@ -8,11 +8,11 @@
 use std::sync::Arc;
 
 use shardproof_circuit::{Digest, R1csLayout};
+use shardproof_coordinator::{Leader, ledger::Ledger};
 use shardproof_protocol::api::ApiError;
 use shardproof_prover::{Cut, CutKey, MAX_LOG_CHUNK, Scheme};
 
 use super::setups::Setups;
-use crate::{Leader, ledger::Ledger};
 
 /// What a tenant asks of a circuit's keys.
 #[derive(Clone, Copy, Debug, Default, serde::Serialize, serde::Deserialize)]

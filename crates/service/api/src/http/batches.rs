@@ -5,6 +5,7 @@ use axum::extract::{Path, Query, State};
 use axum::http::{HeaderMap, HeaderValue};
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::Deserialize;
+use shardproof_coordinator::Leader;
 use shardproof_protocol::api::{
     ApiError, ErrorCode, JobList, JobState, JobStatus, ProofPage, PublishedProof, SEEN, Seen,
     Timeline,
@@ -18,7 +19,6 @@ use super::{
     error::{Answer, refuse},
     poll::Wait,
 };
-use crate::Leader;
 
 pub const MAX_JOBS: usize = 1000;
 const DEFAULT_JOBS: usize = 100;

@@ -11,6 +11,7 @@ use bytes::Bytes;
 use futures::FutureExt;
 use serde::{Deserialize, Serialize};
 use shardproof_circuit::Digest;
+use shardproof_coordinator::Leader;
 use shardproof_protocol::Id;
 use shardproof_protocol::api::{ApiError, Registration};
 use shardproof_slicing::blocking;
@@ -20,7 +21,6 @@ use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
 use super::{Order, Registrar};
-use crate::Leader;
 use crate::intake::keygen::Revoked;
 use crate::intake::spool::{Kind, Spool};
 use crate::intake::{Incoming, Pieces, Wishes, discard, sources, store_error, unless_lost};

@@ -7,6 +7,7 @@ use bytes::Bytes;
 use futures::{FutureExt, TryFutureExt};
 use serde::Deserialize;
 use shardproof_circuit::Digest;
+use shardproof_coordinator::sources;
 use shardproof_protocol::api::{CircuitInfo, ErrorCode, Registration};
 use shardproof_prover::{ChunkKey, CutKey, Scheme};
 use utoipa::IntoParams;
@@ -14,7 +15,7 @@ use utoipa_axum::{router::OpenApiRouter, routes};
 
 use super::error::{Answer, refuse};
 use super::{Api, auth::Tenant, body::Binary, poll::Wait};
-use crate::intake::{Incoming, Wishes, choose_cut, sources, store_error};
+use crate::intake::{Incoming, Wishes, choose_cut, store_error};
 
 pub fn routes() -> OpenApiRouter<Api> {
     OpenApiRouter::new()
@@ -190,7 +191,9 @@ async fn get_sources(
 ) -> Answer<Bytes> {
     let key = api.node.leader()?.circuit(&tenant, circuit).await?;
     chunk_key(&key, chunk)?;
-    let read = sources::of_chunk(api.node.blobs(), circuit, &key, chunk);
+    let read = async {
+        sources::of_chunk(api.node.blobs(), circuit, &key, chunk).await.map_err(store_error)
+    };
     Ok(api.intake.allowances.of(&tenant).answer(sources::most_bytes(&key), read).await?)
 }
 

@@ -1,5 +1,11 @@
 //! The two ends of an upload: opening it, and handing it to the leader as a job.
 
+use shardproof_coordinator::{
+    Leader, Opened, Witness,
+    keys::slice_origin,
+    ledger::UploadInfo,
+    records::{Cause, FailureRecord, Statement},
+};
 use shardproof_protocol::Id;
 use shardproof_protocol::api::{
     ApiError, ErrorCode, Flaw, JobState, JobStatus, NewUpload, SlicedSubmission, SlicedWitness,
@@ -10,13 +16,6 @@ use shardproof_verifier::{Fr, parse_public};
 use super::unstated::Unstated;
 use super::upload::Upload;
 use super::{Intake, bad_request, sources};
-use crate::{
-    Leader, Witness,
-    keys::slice_origin,
-    leader::Opened,
-    ledger::UploadInfo,
-    records::{Cause, FailureRecord, Statement},
-};
 
 /// The reason is the tenant's own text, and it is kept with the job. Six cells of full size fit.
 const MAX_REASON_CHARS: usize = 700;
@@ -155,7 +154,9 @@ async fn explain(upload: &Upload, witness: u8, flaw: Flaw) -> Result<FailureReco
         Flaw::Unsatisfied { gate, index, reason } => {
             let (relation, index) = (&upload.key.verifying.relation, index.unwrap_or(0).into());
             let constraint =
-                sources::constraint(&upload.blobs, upload.circuit, gate, index, relation).await?;
+                sources::constraint(&upload.blobs, upload.circuit, gate, index, relation)
+                    .await
+                    .map_err(super::store_error)?;
             let source = constraint.map(|number| format!(", from constraint {number} of the R1CS"));
             let detail = reason.map(|reason| format!(": {}", printable(&reason)));
             let (source, detail) = (source.unwrap_or_default(), detail.unwrap_or_default());

@@ -7,6 +7,9 @@ use axum::{Extension, Router};
 use hyper::server::conn::http1;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
+use shardproof_coordinator::certificate::Certificate;
+use shardproof_coordinator::connection_limits::{Limiter, Limits, Pass};
+use shardproof_coordinator::sockets;
 use tokio::net::TcpStream;
 use tokio::task::JoinSet;
 use tokio::time::timeout;
@@ -16,9 +19,6 @@ use tokio_util::sync::CancellationToken;
 use tower::Layer;
 
 use super::auth::{Caller, Holders, LatestToken};
-use crate::certificate::Certificate;
-use crate::connection_limits::{Limiter, Limits, Pass};
-use crate::sockets;
 
 /// A connection is a stranger's until a call on it has a valid token.
 const CONNECTIONS: Limits = Limits { strangers: 1024, members: usize::MAX, each_member: 1024 };

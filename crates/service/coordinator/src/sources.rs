@@ -2,11 +2,8 @@
 
 use bytes::Bytes;
 use shardproof_circuit::{Circuit, Digest, Error, KeptConstraints, Relation};
-use shardproof_protocol::api::ApiError;
 use shardproof_prover::CutKey;
 use shardproof_store::Blobs;
-
-use super::unless_lost;
 
 /// A blob has a little-endian 32-bit number for each of the relation's gates on each of this many
 /// rows, and then its [`seal`].
@@ -82,7 +79,7 @@ pub async fn of_chunk(
     circuit: Digest,
     key: &CutKey,
     chunk: u32,
-) -> Result<Bytes, ApiError> {
+) -> Result<Bytes, shardproof_store::Error> {
     let (rows, row_bytes) = (1u64 << key.log_chunk, 4 * key.verifying.relation.gates().len());
     let (start, mut all) = (u64::from(chunk) * rows, Vec::new());
     let end = self::rows(&key.verifying.relation, key.gates).min(start + rows);
@@ -108,7 +105,7 @@ pub async fn constraint(
     gate: u64,
     index: usize,
     relation: &Relation,
-) -> Result<Option<u32>, ApiError> {
+) -> Result<Option<u32>, shardproof_store::Error> {
     // The flaw names its own, and any blob is of another tenant's layout.
     if KeptConstraints::go_with(relation) {
         return Ok(None);
@@ -117,4 +114,10 @@ pub async fn constraint(
     let numbers = unless_lost(read(blobs, &blob(circuit, gate)).await)?.unwrap_or_default();
     let of_row = numbers.as_chunks().0.chunks(each.max(1)).nth((gate % GATES_A_BLOB) as usize);
     Ok(of_row.and_then(|all| all.get(index)).copied().map(u32::from_le_bytes))
+}
+
+fn unless_lost<T>(
+    read: Result<T, shardproof_store::Error>,
+) -> Result<Option<T>, shardproof_store::Error> {
+    read.map(Some).or_else(|error| if error.is_loss() { Ok(None) } else { Err(error) })
 }

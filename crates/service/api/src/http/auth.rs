@@ -6,14 +6,14 @@ use axum::extract::{FromRequestParts, Query};
 use axum::http::{HeaderMap, header::AUTHORIZATION, request::Parts};
 use serde::Deserialize;
 use shardproof_circuit::Digest;
+use shardproof_coordinator::connection_limits::Pass;
+use shardproof_coordinator::reloading::Reloading;
 use shardproof_protocol::api::{ErrorCode, Tokens};
 use tokio::sync::watch;
 use utoipa::IntoParams;
 
 use super::Api;
 use super::error::{Answer, Refused, refuse};
-use crate::connection_limits::Pass;
-use crate::reloading::Reloading;
 
 /// Anyone with a valid token.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
