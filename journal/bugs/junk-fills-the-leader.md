@@ -28,4 +28,4 @@ A reply that was not asked for is ignored, so junk needs a request. While 256 re
 **Tests.** `all_junk_convicts_however_fast_it_comes` in the coordinator's `wiring.rs`, `flood.rs` beside it, and `long_junk_is_not_kept_and_convicts_by_its_digest` in `accountable`'s `doubts.rs`.
 In `flood.rs`, `junk_that_comes_faster_than_it_is_judged_waits_in_a_bounded_queue` measures the queue: exactly 256 if strangers come one at a time, and at most 260 if five come at once.
 
-**Cost.** During a flood, strangers are tried only as fast as junk is judged. Only 2,048 replays are [on record](junk-is-lost-with-its-leader.md), and 512 for one circuit. If one burst goes beyond that and the leader dies before it has worked it off, the rest is lost with it.
+**Cost.** During a flood, strangers are tried only as fast as junk is judged. Each replay that waits is [on record](junk-is-lost-with-its-leader.md).

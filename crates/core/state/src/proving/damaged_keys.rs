@@ -21,6 +21,8 @@ use crate::{
 
 /// Once so many runs of a tenant wait for damaged data, each circuit that has one is paused.
 const MOST_WAITING: usize = 64;
+/// Or so many of its replays. Each has a record, and anybody can sign junk.
+const MOST_REPLAYS_WAITING: usize = 512;
 const LONGEST_DELAY: Time = 60 * SECOND;
 
 /// A task that waits for a damaged key.
@@ -110,6 +112,8 @@ impl Proving {
         }
         pauses.retain(|(tenant, _), _| {
             runs.iter().filter(|it| it.0 == tenant).count() >= MOST_WAITING
+                || self.key_waits.values().filter(|it| it.tenant == *tenant).count()
+                    >= MOST_REPLAYS_WAITING
         });
         pauses
     }

@@ -16,10 +16,9 @@ use crate::records::{DoubtRecord, encode, key};
 /// Identities can be made faster than they are judged. So while this many replays wait, strangers
 /// get no new request, and only what they owe already can add to the queue.
 const MOST_LATER: usize = 256;
-/// Anybody can sign junk, so only so many are on record. Further ones are replayed from memory.
+/// Nor while this many are on record, as when the store fails each replay. Those that wait for a
+/// damaged key do not count: they may stay for good, and pause their own circuit instead.
 const MOST_ON_RECORD: usize = 2048;
-/// Those of a cut with a damaged key may stay for good, and must leave room for the others.
-const MOST_OF_A_CUT: usize = 512;
 
 /// A record, as the task that replays it holds it.
 pub struct Doubt {
@@ -31,6 +30,7 @@ impl Proving {
     /// Whether strangers must wait until more junk has been judged.
     pub(crate) fn is_flooded(&self) -> bool {
         self.later.0.len() >= MOST_LATER
+            || self.doubts.len() >= MOST_ON_RECORD + self.key_waits.len()
     }
 
     /// Queues a computation that its run does not wait for. One that may convict is never dropped.
@@ -44,11 +44,9 @@ impl Proving {
     }
 
     pub(super) fn record_doubt(&mut self, task: &Task, record: DoubtRecord) {
-        let of_its_cut = self.doubts.values().filter(|it| it.record.cut == record.cut);
         // A reply that differs from a convict's is no sign of a new lie.
         let is_explained = record.replies.iter().any(|it| self.convicts.contains(&it.worker));
-        if !is_explained && self.doubts.len() < MOST_ON_RECORD && of_its_cut.count() < MOST_OF_A_CUT
-        {
+        if !is_explained {
             let value = encode(&record);
             let key = key::doubt(Digest::of(&value));
             self.emit(Event::Commit(vec![Write::Put(key.clone(), value)]));

@@ -3,14 +3,17 @@
 use shardproof_accountable::Rivals;
 use shardproof_circuit::Digest;
 use shardproof_coordinator::{
+    keys,
+    ledger::Prior,
     proving::{Task, Work},
-    records::key,
+    records::{Statement, key},
     time::{MILLISECOND, SECOND},
 };
 use shardproof_protocol::{Identity, Reply, Report};
 use shardproof_scheduler::Answered;
 
 use crate::{
+    rig::CIRCUIT,
     service::{Service, truth},
     trial::address,
 };
@@ -108,7 +111,6 @@ async fn junk_that_comes_faster_than_it_is_judged_waits_in_a_bounded_queue() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue")]
 async fn junk_beyond_512_replays_convicts_though_the_leader_dies() {
     let mut service = with_junk_of(513).await;
     service.run(SECOND, truth).await;
@@ -116,5 +118,32 @@ async fn junk_beyond_512_replays_convicts_though_the_leader_dies() {
     service.change_leader();
     service.run(15 * SECOND, truth).await;
     assert!(service.faulty() >= 512 && replays_on_record(&service) == 0);
-    assert!(service.faulty() == 513, "known issue: the last junk was only in the leader's memory");
+    assert!(service.faulty() == 513, "the last junk was only in the leader's memory");
+}
+
+#[tokio::test]
+async fn so_does_junk_beyond_2048() {
+    let mut service = with_junk_of(2049).await;
+    service.run(SECOND, truth).await;
+    service.change_leader();
+    service.run(45 * SECOND, truth).await;
+    assert_eq!((service.faulty(), replays_on_record(&service)), (2049, 0));
+}
+
+/// Such replays are in no queue, so only the pause bounds their records.
+#[tokio::test]
+async fn a_circuit_is_paused_while_512_replays_wait_for_its_damaged_key() {
+    for (signers, is_paused) in [(511, false), (512, true)] {
+        let mut service = with_junk_of(signers).await;
+        let shard = keys::key(Digest::of(&service.cut.shards[0]));
+        service.shop.blobs.put(&shard, "damaged".into()).await.unwrap();
+        service.holds = |_| false;
+        service.run(10 * SECOND, truth).await;
+        assert_eq!(replays_on_record(&service), signers as usize);
+
+        let (public, prior) = (service.cut.public.clone(), Prior::default());
+        let statement = Statement::new(CIRCUIT, 1, &public);
+        let opened = service.core.ledger(|l| l.open("tenant", 1, statement, public, None, &prior));
+        assert_eq!(opened.is_err_and(|error| error.message.contains("is paused")), is_paused);
+    }
 }
