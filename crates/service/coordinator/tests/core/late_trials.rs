@@ -413,7 +413,7 @@ async fn a_receipt_from_memory_reads_nothing_and_is_what_a_later_leader_would_dr
         let task = service.tasks.iter().find(|task| (service.holds)(task)).unwrap();
         let Work::Account(account) = &task.work else { unreachable!() };
         assert_eq!(account.in_memory.is_some(), drafts.is_empty());
-        let Ok(Done::Drafted(draft)) = shop.perform(&task).await else {
+        let Ok(Done::Drafted(draft)) = shop.perform(task).await else {
             panic!("there is no draft")
         };
         drafts.push(draft);
