@@ -8,7 +8,7 @@
 use std::sync::Arc;
 
 use shardproof_circuit::{Digest, R1csLayout};
-use shardproof_coordinator::{Leader, ledger::Ledger};
+use shardproof_coordinator::{Leader, ledger::Ledger, records};
 use shardproof_protocol::api::ApiError;
 use shardproof_prover::{Cut, CutKey, MAX_LOG_CHUNK, Scheme};
 
@@ -59,6 +59,14 @@ pub async fn current(
     under_present_setup(leader, setups, tenant, recut(size), wishes).await
 }
 
+/// What decides the layout of a file that a tenant has registered before.
+pub enum Settled {
+    /// That of its keys, if it is one of an R1CS's.
+    Layout(Option<R1csLayout>),
+    /// Only this is left of its cut key.
+    Lost(records::Cut),
+}
+
 /// The layout of the keys that the tenant has for this file, under `id` or else under another of the
 /// file's ids. Its contract may be deployed, so every cut of the file must have that layout.
 pub async fn settled_layout(
@@ -67,9 +75,7 @@ pub async fn settled_layout(
     tenant: &str,
     file: Digest,
     id: Digest,
-) -> Result<Option<R1csLayout>, ApiError> {
-    let tenant = tenant.to_owned();
-    let own = leader.peek(move |driver| driver.core.ledger(|l| l.circuits(&tenant))).await?;
+) -> Result<Settled, ApiError> {
     let with_successors =
         |id| [id].into_iter().chain(Scheme::ALL.map(|it| setups.successor(id, it).0));
     let with_recuts =
@@ -78,13 +84,18 @@ pub async fn settled_layout(
         .flat_map(with_successors)
         .flat_map(with_recuts)
         .flat_map(with_successors);
-    for id in Vec::from_iter([id].into_iter().chain(kin)) {
-        let Some((.., key)) = own.iter().find(|it| it.0 == id) else { continue };
-        if !is_retired(setups, key).await? {
-            return Ok(R1csLayout::of(&key.verifying.relation));
+    let (ids, tenant) = (Vec::from_iter([id].into_iter().chain(kin)), tenant.to_owned());
+    let find = move |ledger: &mut Ledger| {
+        let own = |id| Some((ledger.cut(&tenant, id)?, ledger.circuit(&tenant, id).ok()));
+        Vec::from_iter(ids.into_iter().filter_map(own))
+    };
+    for (cut, key) in leader.peek(|driver| driver.core.ledger(find)).await? {
+        let Some(key) = key else { return Ok(Settled::Lost(cut)) };
+        if !is_retired(setups, &key).await? {
+            return Ok(Settled::Layout(R1csLayout::of(&key.verifying.relation)));
         }
     }
-    Ok(None)
+    Ok(Settled::Layout(None))
 }
 
 async fn is_retired(setups: &Setups, key: &Arc<CutKey>) -> Result<bool, ApiError> {

@@ -2,8 +2,8 @@
 
 use std::path::Path;
 
-use shardproof_circuit::{Circuit, Conversion, Digest, KeptConstraints, R1csChoice};
-use shardproof_protocol::api::ApiError;
+use shardproof_circuit::{Circuit, Conversion, Digest, Error, R1csChoice, R1csLayout};
+use shardproof_protocol::api::{ApiError, ErrorCode};
 use shardproof_prover::{Appetite, Setup, cut_keys};
 
 use super::keygen::{Budget, Revoked};
@@ -32,22 +32,40 @@ impl Reader<'_> {
             .map_err(refusal)
     }
 
-    /// For a circuit whose cut key is lost, and had this digest. It may be from before the quintic
-    /// layout, and only making that key again can tell.
+    /// In the layout of a cut key that is lost, and had this digest. The layout that would be chosen
+    /// depends on the version and on the setup's size, so only making the key again can tell.
+    /// If no layout gives that key, it was from another setup, and the usual choice is as good as any.
     pub async fn as_for_key(&self, lost: Digest, log_chunk: u8) -> Result<Circuit, ApiError> {
         let usual = self.open(R1csChoice::default()).await?;
-        if !KeptConstraints::go_with(usual.relation()) {
+        let Some(chosen) = R1csLayout::of(usual.relation()) else { return Ok(usual) };
+        if self.key_of(&usual, log_chunk).await? == Some(lost) {
             return Ok(usual);
         }
-        let earlier = self.open(R1csChoice::CheapestRowByRow { witnesses: 1 }).await?;
+        for layout in R1csLayout::ALL.into_iter().filter(|&layout| layout != chosen) {
+            let other = match self.open(R1csChoice::Given(layout)).await {
+                Err(error) if error.code == ErrorCode::BadRequest => continue,
+                other => other?,
+            };
+            // A file that is not an R1CS has one layout, whichever is asked for.
+            if other.relation() != usual.relation()
+                && self.key_of(&other, log_chunk).await? == Some(lost)
+            {
+                return Ok(other);
+            }
+        }
+        Ok(usual)
+    }
+
+    /// The digest of the circuit's cut key, unless it can have none with this setup.
+    async fn key_of(&self, circuit: &Circuit, log_chunk: u8) -> Result<Option<Digest>, ApiError> {
         let Appetite { threads, bytes } =
-            Appetite::of(earlier.relation(), earlier.gates(), earlier.variables(), cores());
-        let (setup, circuit) = (self.setup.clone(), earlier.clone());
+            Appetite::of(circuit.relation(), circuit.gates(), circuit.variables(), cores());
+        let (setup, circuit) = (self.setup.clone(), circuit.clone());
         let make = move || cut_keys(&setup, &circuit, log_chunk, |_, _, _| Ok(()));
         match self.budget.run(bytes, threads, self.revoked, make).await? {
-            Ok(key) if Digest::of(&key.to_bytes()) == lost => Ok(earlier),
-            Err(error @ shardproof_circuit::Error::Io(_)) => Err(refusal(error)),
-            _ => Ok(usual),
+            Ok(key) => Ok(Some(Digest::of(&key.to_bytes()))),
+            Err(Error::Malformed(_)) => Ok(None),
+            Err(error) => Err(refusal(error)),
         }
     }
 }

@@ -26,7 +26,7 @@ use tokio::sync::{OwnedMutexGuard, watch};
 
 use super::audit::audit;
 use super::keygen::{self, Budget, Headway, Revoked, choose_cut};
-use super::naming::{Wishes, current, settled_layout};
+use super::naming::{Settled, Wishes, current, settled_layout};
 use super::reader::Reader;
 use super::setups::Setups;
 use super::spool::{Kind, Spool, Spools};
@@ -319,11 +319,10 @@ impl Registrar {
         setup: &Setup,
     ) -> Result<Circuit, ApiError> {
         let reader = Reader { budget: &self.budget, revoked, path: spool.path(), setup };
-        let circuit = match leader.known_circuit(tenant, *id).await? {
-            (Some(lost), None) => reader.as_for_key(lost.key, lost.log_chunk).await?,
-            _ => {
-                let settled = settled_layout(leader, &self.setups, tenant, *file, *id).await?;
-                reader.open(settled.map(R1csChoice::Given).unwrap_or_default()).await?
+        let circuit = match settled_layout(leader, &self.setups, tenant, *file, *id).await? {
+            Settled::Lost(lost) => reader.as_for_key(lost.key, lost.log_chunk).await?,
+            Settled::Layout(it) => {
+                reader.open(it.map(R1csChoice::Given).unwrap_or_default()).await?
             }
         };
         // From here on `circuit` checks each block that it reads, against digests in memory.

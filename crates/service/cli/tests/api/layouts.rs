@@ -102,3 +102,27 @@ async fn a_file_that_an_earlier_build_registered_keeps_its_verifying_key() {
     coordinator.restart().unwrap();
     assert_eq!(register(Some(1 << 11)).await, recut);
 }
+
+/// With a larger setup the service would choose another layout, as it may after an upgrade.
+#[tokio::test]
+async fn a_lost_cut_key_comes_back_in_its_layout_whichever_would_be_chosen_now() {
+    let service = Service::start(Shape { workers: 0, ..SMALL }).await;
+    let (alice, coordinator) = (&service.alice, &service.cluster.coordinators[0].process);
+    let file = service.file("powers.r1cs", &powers(1 << (SMALL.log_gates - 1)));
+    let first = alice.register(&file, None, |_| {}).await.unwrap();
+    let key = alice.verifying_key(first.id).await.unwrap();
+    assert_eq!(layout(alice, first.id).await, R1csLayout::Quintic);
+
+    coordinator.kill();
+    for blob in [keys::key, keys::cut_key_copy].map(|name| name(first.cut_key.unwrap())) {
+        std::fs::remove_file(service.blob(&blob)).unwrap();
+    }
+    std::fs::remove_file(service.folder.path("srs")).unwrap();
+    let larger =
+        format!("setup --gates 2^11 --insecure-seed 1 --scheme {} --out srs", first.scheme);
+    service.folder.run(0, &larger);
+    coordinator.restart().unwrap();
+
+    assert_eq!(alice.register(&file, None, |_| {}).await.unwrap(), first);
+    assert!(alice.verifying_key(first.id).await.unwrap() == key);
+}
