@@ -28,7 +28,6 @@ services:
     <<: *shardproof
     command: [coordinator, --open-admission] # only this file's workers can reach port 7401
     environment:
-      SHARDPROOF_FOUND: ${FOUND:-false} # for the first start only
       SHARDPROOF_DIR: /var/lib/shardproof
       SHARDPROOF_API: 0.0.0.0:7400
       SHARDPROOF_GATEWAY: 0.0.0.0:7401

@@ -27,6 +27,10 @@ So a coordinator now founds a deployment only with `--found` or `SHARDPROOF_FOUN
 
 The witnesses stay, for an operator who leaves the flag on. With the flag on, the two cases remain.
 
+**The deploy files kept it on.** Helm and Compose held the variable until the operator ran a second command, and `helm rollback` to the first revision brought it back. So the third option won after all.
+We had rejected it on a wrong guess: it needs no job or hook. A coordinator that refuses empty stores resigns between its tries, so `shardproof found` can run beside it, through `kubectl exec` or `docker compose exec`, with its variables and its volume.
+A Helm hook would have been worse, since it runs at each new install and cannot mount the volume of the embedded stores. No deploy file can now found anything. `tests/packaging` gives the files their former settings, and requires each coordinator to refuse its stores until the command has run.
+
 **Tests.** The store's `tests/sealed/founding.rs`, and `a_coordinator_that_has_lost_everything_founds_no_second_deployment` in `api/wrong_stores.rs`.
 
 **Cost.** A first start needs the flag. A new deployment on etcd gives its first answer three seconds later. To start afresh at the same address or with the same receipt key, run `restore --accept-loss`. Deleting every `--seen-marks` is no longer enough, since a worker of the earlier deployment can stop the new one before its first circuit. Tokens have 176 digits in place of 96, and a leader of the earlier version passes over them.

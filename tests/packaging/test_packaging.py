@@ -14,6 +14,7 @@ import socket
 import subprocess
 import sys
 import tempfile
+import time
 import unittest
 from pathlib import Path
 
@@ -53,7 +54,7 @@ class Packaging(unittest.TestCase):
         (self.dir / name).mkdir(parents=True, exist_ok=True)
         return self.dir / name
 
-    def start(self, words, variables, mounts):
+    def start(self, words, variables, mounts, **options):
         """`mounts` has a folder here for each that the command may use."""
 
         def localize(text):
@@ -63,7 +64,7 @@ class Packaging(unittest.TestCase):
 
         variables = {name: localize(value) for name, value in variables.items()}
         folder = mounts.get("/var/lib/shardproof", self.dir)
-        process = subprocess.Popen(map(localize, words), env=os.environ | variables, cwd=folder)
+        process = subprocess.Popen(map(localize, words), env=os.environ | variables, cwd=folder, **options)
         self.addCleanup(lambda: (process.kill(), process.wait()))
         return process
 
@@ -77,6 +78,18 @@ class Packaging(unittest.TestCase):
             run("shardproof", *command.split(), cwd=self.dir)
         return self.dir / "config"
 
+    def found(self, words, variables, mounts):
+        """Starts a coordinator, which must refuse its empty stores until the operator founds them."""
+        log = self.dir / "coordinator.log"
+        with log.open("w") as file:
+            coordinator = self.start(words, variables, mounts, stderr=file)
+        while "both stores are empty" not in (text := log.read_text()):
+            self.assertNotIn("founding deployment", text)
+            self.assertIsNone(coordinator.poll(), text)
+            time.sleep(0.05)
+        for _ in range(2):  # the second changes nothing
+            self.assertEqual(self.start(["shardproof", "found"], variables, mounts).wait(), 0)
+
     def prove(self, scheme, config):
         token = re.search(r'tollgate = \["(\w+)', (config / "tenants.toml").read_text())[1]
         url, ca = f"{scheme}://localhost:{self.ports['7400']}", config / "ca.pem"
@@ -87,15 +100,14 @@ class Packaging(unittest.TestCase):
 
     def test_compose(self):
         parse = [TOOLS / "podman-compose", "--dry-run", "--file", DEPLOY / "compose.yaml", "config"]
-        later = yaml.safe_load(run(*parse))["services"]["coordinator"]
-        self.assertEqual(later["environment"]["SHARDPROOF_FOUND"], "false")
         services = yaml.safe_load(run(*parse, env=os.environ | {"GATES": "2^8", "FOUND": "true"}))["services"]
         for name in ["configure", "configure", "coordinator", "worker"]:
             service = services[name]
             volumes = [volume.split(":") for volume in service["volumes"]]
             mounts = {"/var/lib/shardproof": self.folder(name)} | {it[1]: self.folder(it[0]) for it in volumes}
             words = service.get("entrypoint", ["shardproof"]) + service["command"]
-            process = self.start(words, service.get("environment", {}), mounts)
+            start = self.found if name == "coordinator" else self.start
+            process = start(words, service.get("environment", {}), mounts)
             if name == "configure":
                 self.assertEqual(process.wait(), 0)
         self.prove("http", self.dir / "secrets/config")
@@ -108,9 +120,9 @@ class Packaging(unittest.TestCase):
             text = (DEPLOY / "systemd" / Path(unit["EnvironmentFile"]).name).read_text()
             variables = dict(re.findall(r"(?m)^(\w+)=(.*)", text.replace("#SHARDPROOF_OPEN", "SHARDPROOF_OPEN")))
             self.assertNotIn("SHARDPROOF_FOUND", variables)
-            variables["SHARDPROOF_FOUND"] = "true"  # from `systemctl set-environment`
             mounts = {"/etc/shardproof": config, f"/var/lib/{unit['StateDirectory']}": self.folder(name)}
-            self.start(shlex.split(unit["ExecStart"].removeprefix("/usr/local/bin/")), variables, mounts)
+            start = self.found if name == "coordinator" else self.start
+            start(shlex.split(unit["ExecStart"].removeprefix("/usr/local/bin/")), variables, mounts)
             if name == "coordinator":
                 self.assertEqual(self.start(["shardproof", "doctor"], variables, mounts).wait(), 0)
         self.prove("https", config)
@@ -125,13 +137,14 @@ class Packaging(unittest.TestCase):
 
     def test_helm(self):
         config = self.configure()
-        self.assertNotIn("SHARDPROOF_FOUND", str(render(openAdmission=True)))
+        self.assertNotIn("SHARDPROOF_FOUND", str(render(found=True, openAdmission=True)))
         for each in render(found=True, openAdmission=True, worker={"replicas": 1}):
             for container in each["spec"].get("template", {}).get("spec", {}).get("containers", []):
                 folders = {"config": config, "setup": config, "data": self.folder(container["name"])}
                 mounts = {it["mountPath"]: folders.get(it["name"]) for it in container["volumeMounts"]}
                 variables = {it["name"]: it["value"] for it in container["env"] if "value" in it}
-                self.start(["shardproof", *container["args"]], variables, mounts)
+                start = self.found if container["name"] == "coordinator" else self.start
+                start(["shardproof", *container["args"]], variables, mounts)
         self.prove("https", config)
 
     def test_kubernetes_accepts_the_chart(self):

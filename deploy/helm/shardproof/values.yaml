@@ -6,11 +6,6 @@ configSecret: ""
 # A PersistentVolumeClaim that every coordinator can read, with the setup as the file `srs`. Required.
 setupClaim: ""
 
-# found: lets a new service begin on empty stores; there is no gain to measure. Off, since lost stores look like new ones,
-# and a second founding uses batch and receipt numbers again (journal/bugs/newcomer-founds-over-lost-stores.md).
-# Give `helm install` --set found=true, and then run `helm upgrade`, which turns it off. Never put it in a file.
-found: false
-
 # Who may join: a market's address, or else anybody who reaches the gateway.
 market: ""
 # openAdmission: workers then need no market and no ticket; that gain was not measured. Off, since anybody who reaches

@@ -22,7 +22,7 @@ spec:
         - name: coordinator
           {{- include "shardproof.container" . | nindent 10 }}
           args: {{ prepend .Values.coordinator.extraArgs "coordinator" | toJson }}
-          # Variables rather than flags, so that `kubectl exec` can run doctor and backup with no options.
+          # Variables rather than flags, so that `kubectl exec` can run found, doctor and backup with no options.
           env:
             - { name: POD_NAME, valueFrom: { fieldRef: { fieldPath: metadata.name } } }
             - { name: SHARDPROOF_ADVERTISE, value: {{ .Values.coordinator.advertise | default "https://$(POD_NAME):7400" | quote }} }
@@ -37,9 +37,6 @@ spec:
             - { name: SHARDPROOF_TLS_CERT, value: /etc/shardproof/coordinator.pem }
             - { name: SHARDPROOF_TLS_KEY, value: /etc/shardproof/coordinator.key }
             - { name: SHARDPROOF_LOG_FORMAT, value: json }
-            {{- if and .Values.found (not .Release.IsUpgrade) }}
-            - { name: SHARDPROOF_FOUND, value: "true" }
-            {{- end }}
             {{- if .Values.market }}
             - { name: SHARDPROOF_MARKET, value: {{ .Values.market | quote }} }
             {{- else }}

@@ -12,6 +12,7 @@ pub mod coordinator;
 mod doctor;
 mod earnings;
 mod evidence;
+mod found;
 mod generate;
 mod identity;
 mod inspect;
@@ -56,6 +57,7 @@ pub enum Command {
     Ceremony(ceremony::Args),
     Contract(contract::Args),
     Coordinator(Box<coordinator::Args>),
+    Found(Box<found::Args>),
     Doctor(Box<doctor::Args>),
     Backup(Box<backup::Args>),
     Restore(Box<restore::Args>),
@@ -115,6 +117,7 @@ impl Command {
             Self::Ceremony(args) => ceremony::run(args, output),
             Self::Contract(args) => contract::run(args, output),
             Self::Coordinator(args) => coordinator::run(*args, output),
+            Self::Found(args) => found::run(*args, output),
             Self::Doctor(args) => doctor::run(*args, output),
             Self::Backup(args) => backup::run(*args, output),
             Self::Restore(args) => restore::run(*args, output),
