@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use shardproof_circuit::Digest;
-use shardproof_protocol::Identity;
+use shardproof_protocol::{Id, Identity};
 use shardproof_store::{Archive, Blobs, Error};
 use tokio::sync::OwnedSemaphorePermit;
 
@@ -29,6 +29,10 @@ pub struct Workshop {
     pub identity: Identity,
     /// The clock, the randomness and the threads.
     pub host: Arc<dyn Host>,
+    /// The cell whose stores these are.
+    pub cell: u32,
+    /// The id under which cell 0 lists it, unless it is cell 0.
+    pub(crate) listed: Option<Id>,
     pub(crate) memory: MemoryBudget,
     pub(crate) turn: Option<Arc<OwnedSemaphorePermit>>,
 }
@@ -42,9 +46,19 @@ impl Workshop {
             key_blobs,
             identity,
             host: Arc::new(OperatingSystem),
+            cell: 0,
+            listed: None,
             memory: MemoryBudget::new(),
             turn: None,
         }
+    }
+
+    /// For the MACs of tokens and vouchers. Each cell has its own, or a token of an older cell would
+    /// look like that of a lost deployment, and stop a new one.
+    pub(crate) fn secret(&self) -> [u8; 32] {
+        let secret = self.identity.secret();
+        let own = |id: Id| blake3::derive_key("shardproof cell", &[&secret[..], &id.0].concat());
+        self.listed.map_or(secret, own)
     }
 
     /// One that keeps `turn` until its computations have ended, even if their caller has hung up.

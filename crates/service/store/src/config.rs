@@ -34,6 +34,11 @@ pub struct StoreConfig {
     pub s3_access_key: Option<String>,
     /// Its secret.
     pub s3_secret_key: Option<Secret>,
+
+    /// The file that gives some cells stores of their own.
+    pub cell_stores: Option<PathBuf>,
+    /// Whose part of the stores is meant. [`Self::of_cell`] sets it.
+    pub cell: u32,
 }
 
 /// A string that stays out of logs.
@@ -66,6 +71,8 @@ impl StoreConfig {
             s3_ca: None,
             s3_access_key: None,
             s3_secret_key: None,
+            cell_stores: None,
+            cell: 0,
         }
     }
 
@@ -75,7 +82,7 @@ impl StoreConfig {
             let dir = self.dir.canonicalize().or_else(|_| std::path::absolute(&self.dir));
             return dir.unwrap_or_default().display().to_string();
         };
-        format!("{url}/{}", self.s3_bucket)
+        format!("{url}/{}/{}", self.s3_bucket, self.prefix()).trim_end_matches('/').into()
     }
 
     /// Connects lazily, so that a coordinator can start while its stores are down.

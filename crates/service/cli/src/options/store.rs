@@ -76,6 +76,8 @@ impl From<StoreOptions> for StoreConfig {
             s3_ca: options.s3_ca,
             s3_access_key: options.s3_access_key,
             s3_secret_key: options.s3_secret_key.map(Secret),
+            cell_stores: None,
+            cell: 0,
         }
     }
 }

@@ -20,13 +20,13 @@ pub(super) type Awaited = Option<BTreeSet<Address>>;
 impl Leader {
     /// What a worker or a client is to remember, and show when it returns.
     pub fn token(&self) -> Option<String> {
-        Some(self.shop.archive.term()?.token(&self.shop.identity.secret()))
+        Some(self.shop.archive.term()?.token(&self.shop.secret()))
     }
 
     /// Fails, and soon ends the term, if the token shows that the stores were put back.
     pub async fn hear(&self, token: &str, worker: Option<Address>) -> Result<()> {
         if let Some(term) = self.shop.archive.term() {
-            term.hear(token, &self.shop.identity.secret()).await.map_err(unavailable)?;
+            term.hear(token, &self.shop.secret()).await.map_err(unavailable)?;
         }
         self.awaited.send_if_modified(|awaited| {
             awaited.as_mut().zip(worker).is_some_and(|(awaited, worker)| awaited.remove(&worker))

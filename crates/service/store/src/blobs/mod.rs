@@ -128,6 +128,11 @@ impl Blobs {
         Ok(Self { cache, ..self.clone() })
     }
 
+    /// The same blobs, through the cache of `other`. Keys are named by their digests, so cells share one.
+    pub fn through_cache_of(&self, other: &Self) -> Self {
+        Self { cache: other.cache.clone(), ..self.clone() }
+    }
+
     /// The size of the cache, if `get` reads through one.
     pub fn cache_bytes(&self) -> Option<u64> {
         self.cache.as_ref().map(|cache| cache.max_bytes)

@@ -1,5 +1,6 @@
 //! Metadata in a folder. To lead is to hold the lock on a file there.
 
+use std::collections::BTreeMap;
 use std::fs::{File, TryLockError};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, Weak};
@@ -17,15 +18,20 @@ use crate::reserve::Reserve;
 const LOCK: &str = "metadata.lock";
 const LOCK_POLL: Duration = Duration::from_millis(50);
 
+/// Only this process can read them, so they stay in memory.
+type Notices = watch::Sender<BTreeMap<String, Vec<u8>>>;
+
 pub(crate) struct Embedded {
     dir: PathBuf,
     reserve: Reserve,
     latest: watch::Sender<Weak<EmbeddedTerm>>,
+    notices: Notices,
 }
 
 impl Embedded {
     pub(crate) fn new(dir: PathBuf) -> Self {
-        Self { reserve: Reserve::in_folder(&dir), dir, latest: watch::Sender::default() }
+        let (latest, notices) = <_>::default();
+        Self { reserve: Reserve::in_folder(&dir), dir, latest, notices }
     }
 }
 
@@ -57,6 +63,7 @@ impl Metadata for Embedded {
             held: Arc::new(Mutex::new(Some(held))),
             reserve: self.reserve.clone(),
             over: watch::Sender::new(false),
+            notices: self.notices.clone(),
         });
         self.latest.send_replace(Arc::downgrade(&term));
         Ok(term)
@@ -65,6 +72,10 @@ impl Metadata for Embedded {
     async fn leader(&self) -> Result<Option<String>, Error> {
         let term = self.latest.borrow().upgrade();
         Ok(term.filter(|term| !*term.over.borrow()).map(|term| term.advertise.clone()))
+    }
+
+    async fn notice(&self, name: &str) -> Result<Vec<u8>, Error> {
+        Ok(self.notices.borrow().get(name).cloned().unwrap_or_default())
     }
 
     async fn peek(&self) -> Result<Option<Vec<(String, Vec<u8>)>>, Error> {
@@ -97,6 +108,7 @@ struct EmbeddedTerm {
     held: Arc<Mutex<Option<Held>>>,
     reserve: Reserve,
     over: watch::Sender<bool>,
+    notices: Notices,
 }
 
 impl EmbeddedTerm {
@@ -137,6 +149,12 @@ impl Term for EmbeddedTerm {
     async fn scan(&self, prefix: &str) -> Result<Vec<(String, Vec<u8>)>, Error> {
         let prefix = prefix.to_owned();
         self.run(move |mirror| mirror.scan(&prefix)).await
+    }
+
+    async fn post(&self, name: &str, notice: Vec<u8>) -> Result<(), Error> {
+        self.commit(Vec::new()).await?;
+        self.notices.send_modify(|all| drop(all.insert(name.into(), notice)));
+        Ok(())
     }
 
     async fn lost(&self) {

@@ -6,6 +6,7 @@ mod mirror;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use async_trait::async_trait;
 
@@ -15,6 +16,9 @@ pub(crate) use embedded::Embedded;
 pub(crate) use etcd::Etcd;
 
 pub use shardproof_writes::{STORE_COMMIT_BYTES, STORE_WRITES, Write};
+
+/// The one notice that a standby writes.
+pub const BID: &str = "bid";
 
 /// A metadata store. It is read and written only by whoever leads.
 #[async_trait]
@@ -45,6 +49,19 @@ pub trait Metadata: Send + Sync {
     async fn objections(&self) -> Result<u64, Error> {
         Ok(0)
     }
+
+    /// What a leader last [posted](Term::post) under this name, or nothing.
+    async fn notice(&self, _name: &str) -> Result<Vec<u8>, Error> {
+        Ok(Vec::new())
+    }
+
+    /// A standby's offer to lead, which the leader reads as the notice [`BID`].
+    async fn bid(&self, _offer: Vec<u8>) -> Result<(), Error> {
+        Ok(())
+    }
+
+    /// From now on, leaves each election to the other candidates for so long.
+    fn defer(&self, _by: Duration) {}
 }
 
 /// One spell of leadership. Nothing that it writes can apply once a later term has begun.
@@ -63,6 +80,12 @@ pub trait Term: Send + Sync {
 
     /// The records whose keys start with `prefix`, in key order, as of one moment of this term.
     async fn scan(&self, prefix: &str) -> Result<Vec<(String, Vec<u8>)>, Error>;
+
+    /// Leaves a notice for every coordinator, if this term still leads. It is no record: no mark or
+    /// backup holds it. It has at most [`STORE_COMMIT_BYTES`].
+    async fn post(&self, _name: &str, _notice: Vec<u8>) -> Result<(), Error> {
+        Err(Error::Invalid("this metadata store keeps no notices".into()))
+    }
 
     /// Returns once this term is known to be over. It may be over sooner: only `commit` can tell.
     async fn lost(&self);

@@ -16,6 +16,8 @@ const TXN: &str = "/etcdserverpb.KV/Txn";
 const COMPACT: &str = "/etcdserverpb.KV/Compact";
 const DEFRAGMENT: &str = "/etcdserverpb.Maintenance/Defragment";
 const ALARM: &str = "/etcdserverpb.Maintenance/Alarm";
+/// For a read whose result does not matter.
+const ANY_KEY: &str = "shardproof/leader";
 const LONGEST_DEFRAGMENTATION: Duration = Duration::from_secs(60);
 
 /// etcd drops a proposal that meets an election and says so only seconds later, so repeat early.
@@ -57,7 +59,7 @@ impl Client {
     /// is dropped, each member's file is shrunk and its alarm is ended. If it is still full then, it
     /// raises the alarm again.
     pub(super) async fn make_room(&self) -> Result<(), Error> {
-        let look = Txn { then: vec![Op::get(super::LEADER)], ..Txn::default() };
+        let look = Txn { then: vec![Op::get(ANY_KEY)], ..Txn::default() };
         // This fails if it was done before.
         drop(self.compact(self.txn(look).await?.header.revision).await);
         for channel in &self.1 {
@@ -90,7 +92,7 @@ fn tls(config: &StoreConfig) -> Result<ClientTlsConfig, Error> {
 }
 
 async fn probe(channel: Channel) -> bool {
-    let read = Range { key: super::LEADER.into(), serializable: true, ..Range::default() };
+    let read = Range { key: ANY_KEY.into(), serializable: true, ..Range::default() };
     let txn = Txn { then: vec![Op::range(read)], ..Txn::default() };
     call::<_, Outcome>(channel, TXN, txn).await.is_ok()
 }

@@ -13,27 +13,49 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
+use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 
-use super::{Metadata, Term};
+use super::{BID, Metadata, Term};
 use crate::{Error, StoreConfig};
 use client::Client;
-use term::EtcdTerm;
+use term::{EtcdTerm, Revision};
 use wire::{Compare, Op, Txn};
 
-/// Holds a [`Claim::badge`], written once a term. The revision of that write is the epoch.
-const LEADER: &str = "shardproof/leader";
-const PULSE: &str = "shardproof/pulse";
-/// Holds a [`Claim::fence`], which every commit advances.
-const FENCE: &str = "shardproof/fence";
-const OBJECTION: &str = "shardproof/objection";
-const RECORDS: &str = "shardproof/records/";
+/// One cell's keys.
+struct Keys {
+    /// Holds a [`Claim::badge`], written once a term. The revision of that write is the epoch.
+    leader: String,
+    pulse: String,
+    /// Holds a [`Claim::fence`], which every commit advances.
+    fence: String,
+    objection: String,
+    records: String,
+    notices: String,
+}
+
+impl Keys {
+    fn under(prefix: &str) -> Self {
+        let [leader, pulse, fence, objection, records, notices] =
+            ["leader", "pulse", "fence", "objection", "records/", "notices/"]
+                .map(|name| format!("shardproof/{prefix}{name}"));
+        Self { leader, pulse, fence, objection, records, notices }
+    }
+
+    fn notice(&self, name: &str) -> String {
+        format!("{}{name}", self.notices)
+    }
+}
 
 const PULSE_EVERY: Duration = Duration::from_millis(250);
 const TAKE_OVER_AFTER: Duration = Duration::from_secs(2);
 const POLL: Duration = Duration::from_millis(100);
 
-pub(crate) struct Etcd(Arc<Client>);
+pub(crate) struct Etcd {
+    client: Arc<Client>,
+    keys: Arc<Keys>,
+    deference: watch::Sender<Duration>,
+}
 
 /// One bid for leadership. Unlike a revision, its nonce does not recur after a restore.
 struct Claim {
@@ -71,28 +93,35 @@ impl Vigil {
 
 impl Etcd {
     pub(crate) fn new(config: &StoreConfig) -> Result<Self, Error> {
-        Ok(Self(Arc::new(Client::new(config)?)))
+        let (client, keys) = (Client::new(config)?.into(), Keys::under(&config.prefix()).into());
+        Ok(Self { client, keys, deference: <_>::default() })
     }
 
     /// The epoch, if the claim has won. Winning is always learnt by reading, since the answer to
     /// a takeover may be lost.
     async fn campaign(&self, claim: &Claim, vigil: &mut Vigil) -> Result<Option<u64>, Error> {
-        let look = Txn { then: vec![Op::get(LEADER), Op::get(PULSE)], ..Txn::default() };
-        let seen = self.0.txn(look).await?;
+        let look = Txn {
+            then: vec![Op::get(&self.keys.leader), Op::get(&self.keys.pulse)],
+            ..Txn::default()
+        };
+        let seen = self.client.txn(look).await?;
         let pulse = seen.found(1).map_or(0, |pulse| pulse.written_at);
+        let deference = *self.deference.borrow();
         match seen.found(0) {
             Some(leader) if leader.value == claim.badge() => {
                 return Ok(Some(leader.written_at as u64));
             }
-            Some(_) if vigil.observe(pulse) < TAKE_OVER_AFTER => sleep(POLL).await,
+            Some(_) if vigil.observe(pulse) < TAKE_OVER_AFTER + deference => sleep(POLL).await,
+            // A vacancy is timed from when it is first seen, and not from the last pulse.
+            None if vigil.observe(!pulse) < deference => sleep(POLL).await,
             _ => {
-                let when = vec![Compare::written_at(PULSE, pulse)];
+                let when = vec![Compare::written_at(&self.keys.pulse, pulse)];
                 let then = vec![
-                    Op::put(LEADER, claim.badge()),
-                    Op::put(FENCE, claim.fence(0)),
-                    Op::put(PULSE, Vec::new()),
+                    Op::put(&self.keys.leader, claim.badge()),
+                    Op::put(&self.keys.fence, claim.fence(0)),
+                    Op::put(&self.keys.pulse, Vec::new()),
                 ];
-                self.0.txn(Txn { when, then, ..Txn::default() }).await?;
+                self.client.txn(Txn { when, then, ..Txn::default() }).await?;
             }
         }
         Ok(None)
@@ -107,12 +136,12 @@ impl Metadata for Etcd {
         let mut has_made_room = false;
         loop {
             match self.campaign(&claim, &mut vigil).await {
-                Ok(Some(epoch)) => return Ok(EtcdTerm::begin(self.0.clone(), claim, epoch)),
+                Ok(Some(epoch)) => return Ok(EtcdTerm::begin(self, claim, epoch)),
                 Ok(None) => {}
                 Err(error @ Error::Unavailable(_)) => tracing::warn!(%error, "waiting for etcd"),
                 Err(error @ Error::Full(_)) if !std::mem::replace(&mut has_made_room, true) => {
                     tracing::error!(%error, "making room in etcd");
-                    self.0.make_room().await?;
+                    self.client.make_room().await?;
                 }
                 // Members serve nothing while they shrink their files, so that is not done often.
                 Err(error @ Error::Full(_)) => {
@@ -125,8 +154,8 @@ impl Metadata for Etcd {
     }
 
     async fn peek(&self) -> Result<Option<Vec<(String, Vec<u8>)>>, Error> {
-        let read = |op| self.0.txn(Txn { then: vec![op], ..Txn::default() });
-        match term::scan("", read).await {
+        let read = |op| self.client.txn(Txn { then: vec![op], ..Txn::default() });
+        match term::scan(&self.keys.records, "", Revision::First, read).await {
             // Only a leader compacts, and it does not wait for our scan.
             Err(error) if error.to_string().contains("has been compacted") => Ok(None),
             records => records.map(Some),
@@ -138,17 +167,38 @@ impl Metadata for Etcd {
     }
 
     async fn object(&self) -> Result<(), Error> {
-        let then = vec![Op::put(OBJECTION, Vec::new())];
-        self.0.txn(Txn { then, ..Txn::default() }).await.map(drop)
+        let then = vec![Op::put(&self.keys.objection, Vec::new())];
+        self.client.txn(Txn { then, ..Txn::default() }).await.map(drop)
     }
 
     async fn objections(&self) -> Result<u64, Error> {
-        let seen = self.0.txn(Txn { then: vec![Op::get(OBJECTION)], ..Txn::default() }).await?;
+        let seen = self
+            .client
+            .txn(Txn { then: vec![Op::get(&self.keys.objection)], ..Txn::default() })
+            .await?;
         Ok(seen.found(0).map_or(0, |objection| objection.written_at as u64))
     }
 
+    async fn notice(&self, name: &str) -> Result<Vec<u8>, Error> {
+        let then = vec![Op::get(&self.keys.notice(name))];
+        let seen = self.client.txn(Txn { then, ..Txn::default() }).await?;
+        Ok(seen.found(0).map(|notice| notice.value.clone()).unwrap_or_default())
+    }
+
+    async fn bid(&self, offer: Vec<u8>) -> Result<(), Error> {
+        let then = vec![Op::put(&self.keys.notice(BID), offer)];
+        self.client.txn(Txn { then, ..Txn::default() }).await.map(drop)
+    }
+
+    fn defer(&self, by: Duration) {
+        self.deference.send_replace(by);
+    }
+
     async fn leader(&self) -> Result<Option<String>, Error> {
-        let seen = self.0.txn(Txn { then: vec![Op::get(LEADER)], ..Txn::default() }).await?;
+        let seen = self
+            .client
+            .txn(Txn { then: vec![Op::get(&self.keys.leader)], ..Txn::default() })
+            .await?;
         let badge = seen.found(0).map(|leader| String::from_utf8_lossy(&leader.value));
         Ok(badge.and_then(|badge| Some(badge.split_once(' ')?.1.to_owned())))
     }
