@@ -28,4 +28,4 @@ A damaged key no longer excuses anything in the checker: its convict must be `fo
 
 **Tests.** `a_late_convict_earns_nothing_in_a_run_that_was_proved`, `it_is_not_paid_meanwhile_for_a_true_sample_of_another_chunk`, `nor_is_a_signer_of_junk` and `and_then_does_not_pay_it` in the coordinator's `late_trials.rs`.
 
-**Cost.** The honest workers of such a run wait for their pay as long as the suspect does. If nobody ever mends the key, the run never has a receipt.
+**Cost.** The honest workers of such a run waited for their pay as long as the suspect did, and for ever if nobody mended the key. [That wait now ends after a day](unmended-key-holds-up-pay.md).

@@ -15,14 +15,8 @@
 **Fix.** The leader waits three seconds for the pages, begins without the rest, and goes on reading those. Meanwhile it lets in every worker that the filter rules out. The others are told `unavailable`, as are readers of that part of the feed and of the list of workers. The metrics still answer.
 By the usual formula, the filter keeps out 1% of honest workers at 5,000 verdicts, and 20% at 20,000.
 
-Such a leader does not know the page's convicts, and could pay one. So a full page is archived only once the runs that began before it filled have their receipts. A receipt that waits for a damaged key therefore keeps later verdicts in the metadata store, at a few hundred bytes each, until the key is mended.
+Such a leader does not know the page's convicts, and could pay one. So a full page is archived only once the runs that began before it filled have their receipts. A run that waits for a damaged key [is the exception](unmended-key-holds-up-pay.md).
 
 Format 7 has no filter, and a restore that moves the count of pages drops it. The first leader that reads all pages writes it. Until then an unread page keeps every worker waiting, though proofs are served.
 
 **Tests.** `marks/verdict_pages.rs` in the lab.
-
-## Still open
-
-A receipt waits for a damaged key without limit, and pages are archived in order. So one key that nobody mends keeps all later pages out of the archive, and the metadata store grows with each verdict. Nothing is lost.
-
-`later_verdicts_are_archived_though_a_key_is_not_mended`, in the coordinator's `late_trials.rs`, is expected to fail. A full page still waits after a week, though its convicts had no part in the waiting run. It is due once the key is mended.

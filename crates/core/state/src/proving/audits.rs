@@ -110,7 +110,7 @@ impl Proving {
         let audits @ Audits { is_busy: false, .. } = &self.audits else { return };
         // Trials come first, so that no sample is spent on a worker whom they convict.
         let ready = audits.due.iter().enumerate().filter(|&(_, run)| {
-            !audits.stalled.contains(&self.journals[run].record.tenant) && !self.has_tasks(*run)
+            !audits.stalled.contains(&self.journals[run].record.tenant) && !self.awaits_tasks(*run)
         });
         let next = ready.map(|(at, run)| (audits.spent(&self.journals[run], self.now), at, *run));
         let Some((spent, position, run)) = next.min() else { return };
@@ -142,6 +142,10 @@ impl Proving {
         match lacks {
             Some(Lack::Key(key)) => {
                 self.spawn(run, Work::AwaitKey(key));
+                if self.overdue.contains(&run) {
+                    self.audits.cleared.insert(run, clearance);
+                    return self.account(run);
+                }
                 self.audits.enqueue(run);
             }
             // Nobody sends a witness for a statement that is proved.

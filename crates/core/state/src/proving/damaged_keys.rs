@@ -1,13 +1,16 @@
 //! Evidence holds the chunk's keys, so nobody can be convicted or cleared in a chunk until they are mended.
 //!
-//! The task that lacks a key is tried again for as long as that takes. The run's receipt waits for
-//! it as for any task, and so its journal and its witness stay. A key may never be mended, so a
-//! circuit with too many such runs is paused.
+//! The task that lacks a key is tried again for as long as that takes, and the run's journal and
+//! witness stay. A key may never be mended, so a circuit with too many such runs is paused.
+//!
+//! The run's receipt waits for a day. The run is then *overdue*: its receipt pays all whom no open
+//! trial could convict, and the run stays as unsolved. A receipt cannot be amended, so one that would
+//! pay nobody waits for another day.
 
 use std::collections::BTreeSet;
 
 use shardproof_circuit::Digest;
-use shardproof_protocol::Id;
+use shardproof_protocol::{Address, Id, api::Receipt};
 
 use super::{
     Proving,
@@ -24,15 +27,30 @@ const MOST_WAITING: usize = 64;
 /// Or so many of its replays. Each has a record, and anybody can sign junk.
 const MOST_REPLAYS_WAITING: usize = 512;
 const LONGEST_DELAY: Time = 60 * SECOND;
+/// How long a receipt waits for a key.
+const PATIENCE: Time = 24 * 3600 * SECOND;
 
 /// A task that waits for a damaged key.
 pub struct KeyWait {
     key: Digest,
     since: Time,
+    /// When the run's receipt next tries to do without it.
+    overdue_at: Time,
+    /// The signers of the doubted replies that the task judges. An audit finds all other suspects.
+    doubted: Vec<Address>,
     run: Id,
     tenant: String,
     cut: Digest,
     upload: Id,
+}
+
+fn doubted(work: &Work) -> Vec<Address> {
+    let replies = match work {
+        Work::Compute(it) => it.computation.doubted().map(|(_, replies)| replies),
+        Work::Judge(doubt) => Some(&doubt.replies[..]),
+        _ => None,
+    };
+    replies.into_iter().flatten().map(|reply| reply.worker).collect()
 }
 
 impl Proving {
@@ -48,9 +66,60 @@ impl Proving {
             return self.retire(task.number);
         };
         self.bench_suspect(&task, cut);
-        let wait = KeyWait { key, since, run, tenant, cut, upload };
-        let waited = self.now - self.key_waits.entry(task.number).or_insert(wait).since;
+        let (overdue_at, doubted) = (since + PATIENCE, doubted(&task.work));
+        let wait = KeyWait { key, since, overdue_at, doubted, run, tenant, cut, upload };
+        let wait = self.key_waits.entry(task.number).or_insert(wait);
+        let waited = self.now - wait.since;
+        if wait.overdue_at <= self.now {
+            self.stop_waiting(run);
+        }
         self.stall(task, (waited / 8).clamp(SECOND, LONGEST_DELAY));
+    }
+
+    fn stop_waiting(&mut self, run: Id) {
+        for wait in self.key_waits.values_mut().filter(|wait| wait.run == run) {
+            wait.overdue_at = self.now + PATIENCE;
+        }
+        let has_ended = self.journals.contains_key(&run) && !self.is_live(run);
+        if has_ended && !self.audits.unsolved.contains(&run) {
+            self.overdue.insert(run);
+        }
+    }
+
+    /// Whether the run has a task that its audit and its receipt must wait for.
+    pub(super) fn awaits_tasks(&self, run: Id) -> bool {
+        let is_excused = |task| self.overdue.contains(&run) && self.key_waits.contains_key(task);
+        self.tasks.iter().any(|(task, (of, _))| *of == run && !is_excused(task))
+    }
+
+    fn key_waits_of(&self, run: Id) -> impl Iterator<Item = &KeyWait> {
+        self.key_waits.values().filter(move |wait| wait.run == run)
+    }
+
+    pub(super) fn lacks_a_key(&self, run: Id) -> bool {
+        self.key_waits_of(run).next().is_some()
+    }
+
+    /// Whether it has lacked one for so long that no other run's receipt waits for its audit.
+    pub(super) fn has_long_lacked_a_key(&self, run: Id) -> bool {
+        self.key_waits_of(run).any(|wait| wait.since + PATIENCE <= self.now)
+    }
+
+    /// Those whose doubted replies in this run cannot be judged until a key is mended.
+    pub(super) fn doubted_without_key(&self, run: Id) -> Vec<Address> {
+        self.key_waits_of(run).flat_map(|wait| &wait.doubted).copied().collect()
+    }
+
+    /// Whether this is an overdue run's draft that pays nobody. The run then waits again.
+    pub(super) fn waits_again(&mut self, draft: &Receipt) -> bool {
+        let honest = draft.workers.iter().filter(|it| !self.convicts.contains(&it.worker));
+        let pays = honest.flat_map(|it| &it.lines).any(|line| line.credit.is_earned());
+        let waits = !pays && self.overdue.remove(&draft.run);
+        if waits {
+            self.audits.cleared.remove(&draft.run);
+            self.account(draft.run);
+        }
+        waits
     }
 
     /// A registration has stored this cut's keys, so the tasks that wait for them need no delay.

@@ -88,6 +88,7 @@ impl Proving {
             && failures.iter().any(|(failed, other)| {
                 let is_same_batch = (other.batch, &other.tenant) == (own.batch, &own.tenant);
                 match self.slice_waits.get(failed) {
+                    _ if self.has_long_lacked_a_key(*failed) => false,
                     Some(wait) => is_alike(other, own) && !wait.tried.contains(&run),
                     None => is_alike(other, own) || is_same_batch,
                 }

@@ -137,6 +137,8 @@ pub struct Proving {
     audits: Audits,
     /// By the task that waits.
     key_waits: BTreeMap<u64, KeyWait>,
+    /// The runs whose receipts no longer wait for those tasks.
+    overdue: BTreeSet<Id>,
     /// By run.
     slice_waits: BTreeMap<Id, SliceWait>,
     /// For each cut with a damaged key, the suspects whose trials wait for it.
@@ -194,6 +196,7 @@ impl Proving {
             tasks: BTreeMap::new(),
             tasks_so_far: 0,
             key_waits: BTreeMap::new(),
+            overdue: BTreeSet::new(),
             slice_waits: BTreeMap::new(),
             benched: BTreeMap::new(),
             doubts: BTreeMap::new(),
@@ -249,7 +252,7 @@ impl Proving {
                 let Work::Audit(audit) = work else { unreachable!("only an audit gives that") };
                 self.audited(audit, audited);
             }
-            (Ok(Done::Drafted(draft)), _) => self.feed.drafted(*draft),
+            (Ok(Done::Drafted(draft)), _) => self.drafted(*draft),
             (Ok(Done::Signed(receipts)), _) => self.signed(receipts),
             // Its journal stays, for a leader whose code is mended.
             (Err(Setback::Bug(error)), work @ (Work::Account(_) | Work::Sign(_))) => {

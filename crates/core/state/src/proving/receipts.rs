@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use shardproof_accountable as accountable;
-use shardproof_protocol::{Id, api::Receipt};
+use shardproof_protocol::{Address, Id, api::Receipt};
 use shardproof_writes::{MAX_WRITES, Write};
 
 use super::{
@@ -34,6 +34,8 @@ pub struct Feed {
     /// Receipts that lack only their numbers and signatures.
     drafts: Vec<Receipt>,
     is_signing: bool,
+    /// Runs with a worker whom an unread page of verdicts may convict.
+    behind_pages: Vec<Id>,
     /// The most that `recent` may have.
     room: u64,
 }
@@ -55,6 +57,7 @@ impl Feed {
             drafting: 0,
             drafts: Vec::new(),
             is_signing: false,
+            behind_pages: Vec::new(),
             room: u64::MAX,
         }
     }
@@ -65,11 +68,6 @@ impl Feed {
             Work::Sign(_) => self.is_signing = false,
             _ => self.drafting -= 1,
         }
-    }
-
-    pub fn drafted(&mut self, draft: Receipt) {
-        self.drafting -= 1;
-        self.drafts.push(draft);
     }
 }
 
@@ -106,17 +104,39 @@ impl Proving {
             return;
         }
         let failures = self.failures();
-        let is_ready = |&run: &Id| !self.has_tasks(run) && !self.follows(run, &failures);
+        let is_ready = |&run: &Id| !self.awaits_tasks(run) && !self.follows(run, &failures);
         let ready = Vec::from_iter(self.feed.due.iter().copied().filter(is_ready).take(free));
         self.feed.due.retain(|run| !ready.contains(run));
         self.feed.drafting += ready.len();
         for run in ready {
+            for suspect in self.doubted_without_key(run) {
+                self.audits.cleared.entry(run).or_default().untried.insert(suspect);
+            }
             let clearance = self.audits.cleared.get(&run).cloned().unwrap_or_default();
             let in_memory = self.feed.in_memory.remove(&run);
             let account =
                 Account { run, journal: self.journals[&run].clone(), in_memory, clearance };
             self.spawn(run, Work::Account(Box::new(account)));
         }
+    }
+
+    pub(super) fn drafted(&mut self, draft: Receipt) {
+        self.feed.drafting -= 1;
+        if draft.workers.iter().any(|it| self.may_be_an_unread_convict(it.worker)) {
+            self.feed.behind_pages.push(draft.run);
+        } else if !self.waits_again(&draft) {
+            self.feed.drafts.push(draft);
+        }
+    }
+
+    fn may_be_an_unread_convict(&self, worker: Address) -> bool {
+        self.verdicts.unread_page_of(worker).is_some() && !self.convicts.contains(&worker)
+    }
+
+    /// A page of verdicts has been read.
+    pub(super) fn draft_again_for_a_page(&mut self) {
+        self.feed.due.extend(self.feed.behind_pages.drain(..));
+        self.draw_up_receipts();
     }
 
     /// One task takes all that are ready, so a slow bucket makes the groups larger, and no fewer receipts.
@@ -151,12 +171,16 @@ impl Proving {
         let mut writes =
             vec![put(key::receipt(number), &receipt), put(key::receipt_count(), &feed.head)];
         feed.recent.insert(number, receipt);
+        let was_overdue = self.overdue.remove(&run);
         if self.audits.cleared.remove(&run).is_none_or(|it| it.untried.is_empty()) {
             return self.drop_journal(run, writes);
         }
         writes.push(put(key::unsolved(run), &()));
         self.emit(Event::Commit(writes));
         self.audits.unsolved.insert(run);
+        if was_overdue {
+            self.audits.enqueue(run);
+        }
     }
 
     /// In one commit with `writes`. Entries that do not fit follow it, or are deleted by the next leader.

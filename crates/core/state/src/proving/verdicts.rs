@@ -99,6 +99,7 @@ impl Proving {
         let convicts = self.verdicts.page_read(page, bytes, is_given_up);
         self.convicts.extend(convicts.iter().copied().map(Convict::worker));
         self.record_filter();
+        self.draft_again_for_a_page();
         convicts
     }
 
@@ -110,11 +111,15 @@ impl Proving {
     }
 
     /// The oldest verdicts of the metadata store, if they fill a page. They stay until the runs that
-    /// began before them have their receipts, so a leader that cannot read the page pays no convict.
+    /// began before them have their receipts, so that those runs need no page to know their convicts.
+    /// A run that lacks a key may never have one, and is not waited for.
     pub fn verdict_shelf(&self) -> Option<Shelf> {
         let earlier = self.verdicts.runs_before_next_page(|| self.journals())?;
         let is_paid = |run| !self.journals.contains_key(run) || self.audits.unsolved.contains(run);
-        earlier.iter().all(is_paid).then(|| self.verdicts.shelf())
+        let mut keyless = self.failures();
+        keyless.retain(|(failed, _)| self.lacks_a_key(*failed));
+        let awaits_key = |run| self.lacks_a_key(run) || self.follows(run, &keyless);
+        earlier.iter().all(|run| is_paid(run) || awaits_key(*run)).then(|| self.verdicts.shelf())
     }
 
     /// That page is in the archive. Verdicts that do not fit in the first commit follow it, or are

@@ -50,9 +50,9 @@ impl<'a> Court<'a> {
     }
 
     /// Takes a run whose last proof has failed as far as its rewind, with no worker's help. It passes
-    /// over a chunk whose slice is lost, so that only that chunk's signers stay in doubt.
+    /// over a chunk whose slice or key is lost, so that only that chunk's signers stay in doubt.
     pub async fn finish_blame(&mut self, mut run: Run) -> Result<(), Setback> {
-        let (journal, mut passed_over) = (run.journal().clone(), BTreeSet::new());
+        let (journal, mut passed_over) = (run.journal().clone(), BTreeMap::new());
         run.acknowledge();
         loop {
             let repeat = run.question().filter(|it| it.is_repeat);
@@ -62,8 +62,8 @@ impl<'a> Court<'a> {
                     let step = Compute::new(it, &self.places);
                     match (self.compute(&step).await?, step.computation.presumed_true()) {
                         (Ok(computed), _) => run.computed(computed),
-                        (Err(Lack::Slice), Some(presumed)) => {
-                            passed_over.extend(step.computation.reads().map(|it| it.chunk));
+                        (Err(lack), Some(presumed)) => {
+                            passed_over.extend(step.computation.reads().map(|it| (it.chunk, lack)));
                             run.computed(presumed);
                         }
                         (Err(lack), _) => {
@@ -82,9 +82,11 @@ impl<'a> Court<'a> {
             }
         }
         if journal.signers().is_disjoint(&self.convicts) {
-            let lines = journal.lines(false).into_iter().filter(|it| it.needs_sample());
-            let in_doubt = lines.filter(|it| passed_over.contains(&it.chunk));
-            self.adjourn(in_doubt.map(|it| it.worker).collect(), Lack::Slice);
+            for line in journal.lines(false).into_iter().filter(|it| it.needs_sample()) {
+                if let Some(&lack) = passed_over.get(&line.chunk) {
+                    self.adjourn([line.worker].into(), lack);
+                }
+            }
         }
         Ok(())
     }

@@ -61,9 +61,9 @@ impl Service {
         self.shop.blobs.put(&key, "damaged".into()).await.unwrap();
     }
 
-    /// Whether the receipt fails to forfeit worker 1, whom the mending of a key convicts a week late.
-    async fn pays_a_late_convict(&mut self) -> bool {
-        self.now += 7 * DAY;
+    /// Whether the receipt fails to forfeit worker 1, whom the mending of a key convicts so late.
+    async fn pays_a_late_convict(&mut self, delay: u64) -> bool {
+        self.now += delay;
         self.run(SECOND, truth).await;
         assert_eq!(self.faulty(), 0);
         self.mend_shards().await;
@@ -200,7 +200,7 @@ async fn it_is_not_paid_meanwhile_for_a_true_sample_of_another_chunk() {
         service.join(1);
         service.run(2 * SECOND, truth).await;
         assert_eq!(service.core.overview().failed_attempts, 1);
-        assert!(!service.pays_a_late_convict().await, "{chunk}");
+        assert!(!service.pays_a_late_convict(7 * DAY).await, "{chunk}");
     }
 }
 
@@ -224,12 +224,12 @@ async fn nor_is_a_signer_of_junk() {
     for chunk in 0..3 {
         let mut service = with_true_answers_and_untried_junk(chunk).await;
         service.run(SECOND, truth).await;
-        assert!(!service.pays_a_late_convict().await, "{chunk}");
+        assert!(!service.pays_a_late_convict(7 * DAY).await, "{chunk}");
     }
 }
 
-#[tokio::test]
-async fn a_late_convict_earns_nothing_in_a_run_that_was_proved() {
+/// The same, and worker 2 has then proved the run.
+async fn proved_with_untried_junk() -> Service {
     let mut service = with_true_answers_and_untried_junk(0).await;
     service.holds = |task| matches!(&task.work, Work::Compute(it) if it.computation.is_optional());
     service.join(2);
@@ -237,9 +237,73 @@ async fn a_late_convict_earns_nothing_in_a_run_that_was_proved() {
     assert!(service.is_proved());
     service.holds = |_| false;
     service.run(SECOND, truth).await;
-    assert!(!service.pays_a_late_convict().await);
+    service
+}
+
+#[tokio::test]
+async fn a_late_convict_earns_nothing_in_a_run_that_was_proved() {
+    let mut service = proved_with_untried_junk().await;
+    assert!(!service.pays_a_late_convict(DAY - 600 * SECOND).await);
     let honest = service.kinds_of_credit(0, 2).await;
     assert!(!honest.is_empty() && honest.into_iter().all(Credit::is_earned));
+}
+
+impl Service {
+    /// The key is mended long after these receipts, which must stay the only ones.
+    async fn convict_after_the_receipts(&mut self, receipts: u64, has_new_leader: bool) {
+        if has_new_leader {
+            self.change_leader();
+        }
+        for _ in 0..3 {
+            self.now += 7 * DAY;
+            self.run(SECOND, truth).await;
+        }
+        assert_eq!((self.faulty(), self.receipts()), (0, receipts));
+        assert_eq!(self.core.keep().uploads.len(), 1);
+        self.mend_shards().await;
+        assert_eq!((self.faulty(), self.receipts()), (1, receipts));
+        assert!(self.keeps_nothing() && self.core.keep().uploads.is_empty());
+    }
+}
+
+#[tokio::test]
+async fn its_honest_workers_are_paid_after_a_day_though_the_key_is_not_mended() {
+    for (leaves_before, leaves_after) in [(false, false), (false, true), (true, false)] {
+        let mut service = proved_with_untried_junk().await;
+        if leaves_before {
+            service.change_leader();
+            service.run(SECOND, truth).await;
+        }
+        service.now += DAY;
+        service.run(SECOND, truth).await;
+        let honest = service.kinds_of_credit(0, 2).await;
+        assert!(!honest.is_empty() && honest.into_iter().all(Credit::is_earned));
+        assert_eq!(service.kinds_of_credit(0, 1).await, [Credit::Unchecked]);
+        service.convict_after_the_receipts(1, leaves_after).await;
+    }
+}
+
+#[tokio::test]
+async fn so_are_those_of_a_run_that_the_lie_failed_and_of_the_next_proof_of_its_batch() {
+    for has_new_leader in [false, true] {
+        let mut service = Service::start(4).await;
+        service.damage_shard(0).await;
+        service.run(2 * SECOND, |_, it| vec![it.place.chunk.max(1)]).await;
+        assert_eq!(service.core.overview().failed_attempts, 1);
+        let liar = service.asked.iter().find(|it| it.2 == 0).unwrap().0;
+        service.submit(0).await;
+        service.run(5 * SECOND, truth).await;
+        assert!(service.is_proved() && service.receipts() == 0);
+        service.now += DAY;
+        service.run(SECOND, truth).await;
+        let failed = u64::from(service.receipt(0).await.proved);
+        assert_eq!(service.kinds_of_credit(failed, liar).await, [Credit::Unchecked]);
+        for honest in (0..4).filter(|&it| it != liar) {
+            assert_eq!(service.kinds_of_credit(0, honest).await, [Credit::Used]);
+            assert_eq!(service.kinds_of_credit(1, honest).await, [Credit::Used]);
+        }
+        service.convict_after_the_receipts(2, has_new_leader).await;
+    }
 }
 
 /// Each run has one worker, who lies in it. An honest job follows. Returns how many are convicted.
@@ -298,8 +362,21 @@ async fn so_are_those_of_any_number_since_their_circuit_is_paused() {
     assert_eq!((service.faulty(), service.receipts()), (runs.into(), runs.into()));
 }
 
+impl Service {
+    async fn fill_a_page_of_verdicts(&mut self, first: Address) {
+        for number in 0..VERDICTS_A_PAGE {
+            let mut worker = Address([0; 20]);
+            worker.0[..8].copy_from_slice(&number.to_le_bytes());
+            let worker = if number == 0 { first } else { worker };
+            let fields = (number, worker, job(), 0u32, "wires", Digest::default(), 0u64);
+            self.store.0.insert(key::verdict(number, worker), encode(&fields));
+        }
+        self.change_leader();
+        self.run(SECOND, truth).await;
+    }
+}
+
 #[tokio::test]
-#[should_panic(expected = "known issue")]
 async fn later_verdicts_are_archived_though_a_key_is_not_mended() {
     let mut service = Service::start(0).await;
     service.damage_shard(0).await;
@@ -308,22 +385,30 @@ async fn later_verdicts_are_archived_though_a_key_is_not_mended() {
     service.run(2 * SECOND, truth).await;
     service.core.ledger(|l| l.skip("tenant", 0)).unwrap();
     service.run(SECOND, truth).await;
-    // A full page, whose convicts had no part in that run.
-    for number in 0..VERDICTS_A_PAGE {
-        let mut worker = Address([0; 20]);
-        worker.0[..8].copy_from_slice(&number.to_le_bytes());
-        let fields = (number, worker, job(), 0u32, "wires", Digest::default(), 0u64);
-        service.store.0.insert(key::verdict(number, worker), encode(&fields));
-    }
-    service.change_leader();
-    service.run(SECOND, truth).await;
+    // Its convicts had no part in that run.
+    service.fill_a_page_of_verdicts(Address([0; 20])).await;
     service.now += 7 * DAY;
     service.run(SECOND, truth).await;
     // This rig archives nothing, so a page that is due stays due.
     let was_due = service.core.proving(|it| it.verdict_shelf().is_some());
     service.mend_shards().await;
     assert!(service.receipts() == 1 && service.core.proving(|it| it.verdict_shelf().is_some()));
-    assert!(was_due, "known issue: the page waits for a receipt that waits for the key");
+    assert!(was_due, "the page waits for a receipt that waits for the key");
+}
+
+#[tokio::test]
+async fn a_leader_that_has_yet_to_read_that_page_pays_none_of_its_convicts() {
+    let mut service = proved_with_untried_junk().await;
+    service.fill_a_page_of_verdicts(Identity::from_seed([2; 32]).address()).await;
+    let (_, page) = service.core.proving(|it| it.verdict_shelf()).unwrap().records.remove(0);
+    service.core.proving(|it| it.verdicts_archived(0));
+    service.run(SECOND, truth).await;
+    service.change_leader();
+    service.mend_shards().await;
+    assert_eq!(service.receipts(), 0);
+    service.core.proving(|it| it.page_read(0, &page, false));
+    service.run(SECOND, truth).await;
+    assert_eq!(service.kinds_of_credit(0, 2).await, [Credit::Forfeited]);
 }
 
 /// Before format 8, a run that waited for a key could have its receipt already.

@@ -116,9 +116,10 @@ impl Store {
         Records::parse(self.0.clone().into_iter().collect())
     }
 
-    /// Its circuit is in the archive already.
+    /// Its circuit is in the archive already. It has read no archived page of verdicts.
     pub fn elect(&self, now: Time, cut: &Fixture) -> anyhow::Result<Core> {
-        let records = self.records()?;
+        let mut records = self.records()?;
+        records.proving.verdicts.expect_pages();
         let keys = [(name(cut), cut.key.clone())].into();
         let mut core = Core::recover(now, Policy::default(), [1; 32], records, keys);
         core.ledger(|ledger| ledger.circuits_archived("tenant", &[CIRCUIT]));
