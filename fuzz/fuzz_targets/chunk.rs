@@ -11,6 +11,7 @@ fuzz_target!(|bytes: &[u8]| {
     let Ok(Request { scheme, place, query, .. }) = Request::from_bytes(request) else { return };
     let answer = replay(scheme, place, shard, &[slice, slice], Some(basis), &query);
     let Ok(shard) = Shard::from_bytes(shard) else { return };
-    let layout = shard.relation().layout(2).expect("every relation allows two witnesses");
+    let width = if place.log_lanes() == 0 { 2 } else { 1 };
+    let layout = shard.relation().layout(width).expect("every relation allows two witnesses");
     assert_eq!(Answer::from_bytes(place, layout, &query, &answer.to_bytes()), Ok(answer));
 });

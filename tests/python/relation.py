@@ -102,7 +102,8 @@ class Layout:
         self.allowed = self.width <= 2**13 and witnesses * len(relation.nodes) <= 2**17
         self.constraints = len(relation.gates) + self.helpers
 
-    def summand(self, evals, e, alpha, beta, gamma, delta):
+    def terms(self, evals, theta, alpha, beta, gamma, delta):
+        """The summand's three, without their factors eq."""
         relation, row = self.relation, iter(evals)
 
         def take(count):
@@ -124,7 +125,8 @@ class Layout:
             selector, *tuple_ = (own[at] for at in entry)
             return helper * (beta + mix(tuple_, gamma)) - selector * count
 
-        constraints = [mix([own[gate] for own in values], delta) for gate in relation.gates]
+        gates = [mix([own[gate] for own in values], delta) for gate in relation.gates]
+        constraints = []
         for h, group in zip(hs, self.groups):
             constraints.append(h * product(group) - sum(mult[j] * product(group, j) for j in group))
         for t, table, count in zip(ts, relation.tables, counts):
@@ -132,4 +134,5 @@ class Layout:
         for helpers, own in zip(gs, values):
             constraints += [fraction(g, lookup, own) for g, lookup in zip(helpers, relation.lookups)]
         balance = sum(hs) + alpha * (sum(map(sum, gs)) - sum(ts))
-        return (e * mix(constraints, alpha) + pow(alpha, self.constraints, P) * balance) % P
+        others = pow(alpha, len(gates), P) * mix(constraints, alpha)
+        return mix(gates, theta), others, pow(alpha, self.constraints, P) * balance

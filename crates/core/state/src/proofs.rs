@@ -39,7 +39,7 @@ impl Proved {
     ) -> anyhow::Result<Self> {
         let public = parse_public(&record.public)?;
         let proof = Proof::from_bytes(&key.verifying, &record.proof)?;
-        let witnesses = proof.layout(&key.verifying).map_or(0, |layout| layout.witnesses());
+        let witnesses = proof.witnesses(&key.verifying);
         let is_stated = Statement::new(statement.circuit, witnesses as u8, &public) == statement;
         ensure!(is_stated, "it is the proof of another statement");
         verify(&key.verifying, &public, &proof).context("it does not verify")?;

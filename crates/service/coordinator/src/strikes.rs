@@ -103,7 +103,7 @@ mod tests {
             outline: Outline {
                 scheme: Scheme::Pst,
                 log_chunk: 0,
-                witnesses: 1,
+                stacking: shardproof_verifier::Stacking { witnesses: 1, width: 1, log_lanes: 0 },
                 row: Default::default(),
                 schedule: Default::default(),
             },

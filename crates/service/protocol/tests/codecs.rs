@@ -47,6 +47,7 @@ fn request() -> impl Strategy<Value = Request> {
         log_rows,
         log_chunk,
         chunk,
+        stack: None,
     });
     let inputs = uniform::<_, 3>(digest()).prop_map(|digests| {
         let kinds = [InputKind::Shard, InputKind::Basis, InputKind::Slice].into_iter();

@@ -307,8 +307,14 @@ fn degenerate_challenges_and_impossible_places_have_one_answer() {
         let wiring = Wiring { beta: value, gamma: value, delta: value };
         for length in [0, 1, 3, 4, 32] {
             let (r, z) = (vec![value; length], vec![value; 5]);
-            let rounds =
-                |width| Query::Rounds { wiring, alpha: value, z: z.clone(), r: r.clone(), width };
+            let rounds = |width| Query::Rounds {
+                wiring,
+                alpha: value,
+                z: z.clone(),
+                r: r.clone(),
+                width,
+                gates: None,
+            };
             for query in [0, 1, 2, 255].map(rounds).into_iter().chain([
                 Query::Table { wiring, r: r.clone() },
                 Query::Open {
@@ -323,7 +329,7 @@ fn degenerate_challenges_and_impossible_places_have_one_answer() {
         }
     }
     for (log_rows, log_chunk, chunk) in [(0, 0, 0), (5, 6, 0), (255, 255, 0), (5, 3, u32::MAX)] {
-        let place = Place { log_rows, log_chunk, chunk };
+        let place = Place { log_rows, log_chunk, chunk, stack: None };
         let answer =
             try_to_frame(&mut worker, &Request { place, ..request(&CUT, 0, Query::Wires) });
         assert!(matches!(answer, Answer::Refusal(_)));
@@ -334,8 +340,10 @@ fn degenerate_challenges_and_impossible_places_have_one_answer() {
 fn a_tenant_cannot_frame_with_a_bad_witness_or_bad_keys() {
     let cut = Fixture::generated(Kind::Bits, 256, 0, 5);
     let mut worker = Harness::new(core(1, ROOMY), Store::of(&cut));
-    let helper =
-        Query::Helper { wiring: Wiring { beta: 0.into(), gamma: 0.into(), delta: 0.into() } };
+    let helper = Query::Helper {
+        wiring: Wiring { beta: 0.into(), gamma: 0.into(), delta: 0.into() },
+        rho: vec![],
+    };
     let mut refusals = Vec::new();
     for chunk in 0..cut.slices.len() {
         for (input, bytes) in [&cut.shards, &cut.bases, &cut.slices].into_iter().enumerate() {

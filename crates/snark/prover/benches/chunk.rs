@@ -67,7 +67,7 @@ fn measure(scheme: Scheme, kind: Kind, log_chunk: u8, witnesses: u64) {
         }
         others.time("slice", || slice(&shard, &batch[0], &Carried::default()).unwrap());
         others.time("takeover", || load().answer(own[1 + schedule.0.len()].0, None));
-        others.time("check", || check_chunk(&cut.key, &own, &mut load()));
+        others.time("check", || check_chunk(&cut.key, cut.array(), &own, &mut load()));
     };
     let pool = |threads| rayon::ThreadPoolBuilder::new().num_threads(threads).build().unwrap();
     let one_thread = pool(1);

@@ -39,7 +39,7 @@ fn main() {
     let any = Fixture::generated(Kind::Random, 4, 0, 0);
     let open = |_| {
         let start = Instant::now();
-        let transcript = Transcript::new(&any.key.verifying, 1, &any.public);
+        let transcript = Transcript::new(&any.key.verifying, any.key.stacking(1), &any.public);
         let mut opener = Opener::new(&key, transcript, &point, Vec::new());
         for shares in &barriers {
             if let Opened::Next(next) = opener.absorb(&shares.iter().collect::<Vec<_>>()) {

@@ -19,7 +19,7 @@ fn main() -> Result<(), Box<dyn Error>> {
         let (circuit, folder) = (Circuit::from_r1cs_in(&r1cs, layout)?, tempfile::tempdir()?);
         let setup =
             Setup::insecure(Scheme::Pst, folder.path().join("srs"), log_rows(&circuit), 1, drop)?;
-        all.push((layout, Keys::generate(&setup, &circuit, &folder, drop)?, Vec::new(), 0));
+        all.push((layout, Keys::generate(&setup, &circuit, 0, &folder, drop)?, Vec::new(), 0));
     }
     let thread = rayon::ThreadPoolBuilder::new().num_threads(1).build()?;
     let cpu = || Duration::try_from(clock_gettime(ClockId::ProcessCPUTime));

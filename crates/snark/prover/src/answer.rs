@@ -18,7 +18,7 @@ pub enum Answer {
         /// By column.
         sums: Vec<Fr>,
     },
-    /// `(degree + 1)^width` sums of the constraints, then `2^width` sums of the balance.
+    /// Sums of the gates, of the other constraints and of the balance, as far as the query has them apart.
     Grid(Vec<Fr>),
     /// The rows that are left after binding, one after another.
     Table(Vec<Fr>),
@@ -32,7 +32,7 @@ pub enum Answer {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[allow(missing_docs, reason = "each message is the documentation")]
 pub enum Refusal {
-    /// The first witness that fails, counted from 0, and its lowest failing row in the whole array.
+    /// The first witness that fails, counted from 0 among the chunk's, and its lowest failing row in the circuit.
     #[error("witness {witness} does not satisfy gate {row}")]
     Unsatisfied { witness: u8, row: u64 },
     #[error("the wiring challenges make a denominator zero")]
@@ -104,8 +104,9 @@ impl Answer {
     pub fn is_share(place: Place, layout: Layout, query: &Query, bytes: &[u8]) -> bool {
         let scalars = match query {
             _ if !query.fits(place, layout) => return false,
-            Query::Rounds { width, .. } => grid_length(layout, *width),
-            Query::Table { r, .. } => layout.width() << (usize::from(place.log_chunk) - r.len()),
+            Query::Lanes { width, .. } => Shape::of_lanes(layout, *width).points(),
+            Query::Rounds { width, .. } => grid_length(place, layout, *width),
+            Query::Table { r, .. } => layout.width() << (place.variables() - r.len()),
             _ => {
                 return !matches!(
                     Self::from_bytes(place, layout, query, bytes),
@@ -125,15 +126,18 @@ impl Answer {
         query: &Query,
         from: &mut Reader,
     ) -> Result<Self, DecodeError> {
-        let variables = usize::from(place.log_chunk);
+        let variables = place.variables();
         Ok(match query {
             Query::Wires => Self::Wires(from.list(layout.wires().len(), Reader::g1)?),
+            Query::Lanes { width, .. } => {
+                Self::Grid(from.list(Shape::of_lanes(layout, *width).points(), Reader::scalar)?)
+            }
             Query::Helper { .. } => Self::Helper {
                 commitments: from.list(layout.helpers().len(), Reader::g1)?,
                 sums: from.list(layout.helpers().len(), Reader::scalar)?,
             },
             Query::Rounds { width, .. } => {
-                Self::Grid(from.list(grid_length(layout, *width), Reader::scalar)?)
+                Self::Grid(from.list(grid_length(place, layout, *width), Reader::scalar)?)
             }
             Query::Table { r, .. } => {
                 Self::Table(from.list(layout.width() << (variables - r.len()), Reader::scalar)?)
@@ -143,8 +147,8 @@ impl Answer {
     }
 }
 
-pub(crate) fn grid_length(layout: Layout, width: u8) -> usize {
-    Shape { degree: layout.degree(), width: width.into() }.length()
+fn grid_length(place: Place, layout: Layout, width: u8) -> usize {
+    Shape { degree: layout.degree(), width: width.into() }.length(place.log_lanes() > 0)
 }
 
 impl Refusal {

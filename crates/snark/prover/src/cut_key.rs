@@ -2,11 +2,14 @@
 
 use shardproof_circuit::{Digest, KeptConstraints};
 use shardproof_verifier::encoding::{Reader, write_g1};
-use shardproof_verifier::{DecodeError, G1Affine, Layout, Relation, VerifyingKey};
+use shardproof_verifier::{
+    DecodeError, G1Affine, Layout, MAX_STACKED_WITNESSES, Relation, Stacking, VerifyingKey,
+};
 
+use crate::array::most_log_lanes;
 use crate::commitment::CombiningKey;
 use crate::derivation::Derivation;
-use crate::{Input, InputKind, Inputs, Place, Scheme, limits, packing};
+use crate::{Array, Input, InputKind, Inputs, Place, Scheme, choose_stacking, limits, packing};
 
 const MAGIC: [u8; 8] = *b"SPcutky3";
 /// Beside its columns: a row's kind, its point of the basis, and its share of headers.
@@ -25,22 +28,24 @@ pub struct CutKey {
     pub gates: u64,
     /// The number of values in a .wtns file.
     pub witness_len: u32,
-    /// The chunks that hold gates. The others answer zero to everything, and are never asked.
+    /// One for each range that holds gates. A proof has so many chunks for each of its groups.
     pub chunks: Vec<ChunkKey>,
     /// For joining the chunks' shares of an opening.
     pub combining: CombiningKey,
 }
 
-/// The names of one chunk's inputs, and its share of the verifying key.
+/// The names of one range's keys, and its share of the verifying key.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct ChunkKey {
     /// Names the chunk's rows of the circuit.
     pub shard: Digest,
-    /// Names the chunk's part of the setup.
+    /// Names its part of the setup in slot 0.
     pub basis: Digest,
+    /// The same for each other slot.
+    pub later_bases: Vec<Digest>,
     /// The shard's length.
     pub shard_bytes: u64,
-    /// The basis's length.
+    /// Each basis's length.
     pub basis_bytes: u64,
     /// The shard's [`last_variable`](crate::Shard::last_variable).
     pub last_variable: u32,
@@ -49,7 +54,7 @@ pub struct ChunkKey {
 }
 
 impl CutKey {
-    /// The most that all the stored keys of a circuit of so many gates can take, in at most so many
+    /// The most that all the stored keys of a circuit of so many gates can take for one slot, in at most so many
     /// chunks: each row may have fixed values and variables of its own, and each shard has the relation.
     pub fn max_key_bytes(relation: &Relation, gates: u64, chunks: u64) -> u64 {
         let (columns, rows) = (relation.columns(), gates.next_power_of_two());
@@ -65,23 +70,37 @@ impl CutKey {
 
     /// The same for this cut.
     pub fn max_bytes(&self) -> u64 {
-        Self::max_key_bytes(&self.verifying.relation, self.gates, self.chunks.len() as u64)
+        crate::Cut::of(self).stored_bytes()
     }
 
     /// The most witnesses that a batch can have with this cut. It is at least 1.
     pub fn max_witnesses(&self) -> usize {
-        let rows = self.gates.min(1 << self.log_chunk);
-        self.verifying.relation.layouts().take_while(|&layout| limits::holds(layout, rows)).count()
+        let (VerifyingKey { relation, log_slots, .. }, rows) =
+            (&self.verifying, self.gates.min(1 << self.log_chunk));
+        let holds = |&layout: &Layout| {
+            limits::holds(layout, rows << most_log_lanes(relation, *log_slots, layout.witnesses()))
+        };
+        let widths = relation.layouts().take_while(holds).count();
+        (widths << log_slots).clamp(1, MAX_STACKED_WITNESSES.into())
     }
 
-    /// The columns of a proof about so many witnesses.
+    /// How a batch of so many witnesses is stacked.
     ///
     /// # Panics
-    /// If there are none, or more than the relation allows.
-    pub fn layout(&self, witnesses: usize) -> Layout {
-        self.verifying
-            .layout(witnesses)
+    /// If there are none, or more than the key allows.
+    pub fn stacking(&self, witnesses: usize) -> Stacking {
+        choose_stacking(&self.verifying.relation, self.verifying.log_slots, witnesses)
             .expect("a batch's witnesses are counted when it is accepted")
+    }
+
+    /// The chunks of a batch with a stacking that the key allows.
+    pub fn array(&self, stacking: Stacking) -> Array {
+        Array::new(&self.verifying, self.log_chunk, self.chunks.len() as u32, stacking)
+    }
+
+    /// The columns of a batch of so many witnesses, which must have a [stacking](Self::stacking).
+    pub fn layout(&self, witnesses: usize) -> Layout {
+        self.array(self.stacking(witnesses)).layout()
     }
 
     /// That of the setup that it was made from.
@@ -89,16 +108,29 @@ impl CutKey {
         self.combining.scheme()
     }
 
-    /// The inputs of a chunk whose parts of the witnesses have these digests.
-    pub fn inputs(&self, chunk: u32, slices: impl IntoIterator<Item = Digest>) -> Inputs {
-        let keys = self.chunks[chunk as usize].keys().map(|(key, _)| key);
+    /// A chunk's shard, and then the basis of each of its lanes, each with its size in bytes.
+    pub fn keys_at(&self, place: Place) -> impl Iterator<Item = (Input, u64)> {
+        let keys = || self.chunks[place.range() as usize].keys();
+        keys()
+            .take(1)
+            .chain(keys().skip(1 + place.slots().start as usize).take(place.slots().len()))
+    }
+
+    /// The inputs of a chunk whose parts of [its witnesses](Array::witnesses) have these digests.
+    pub fn inputs_at(&self, place: Place, slices: impl IntoIterator<Item = Digest>) -> Inputs {
+        let keys = self.keys_at(place).map(|(key, _)| key);
         let slices = slices.into_iter().map(|digest| Input { kind: InputKind::Slice, digest });
         Inputs::new(keys.chain(slices).collect()).expect("a chunk has its keys and 1 to 64 slices")
     }
 
-    /// Which rows that chunk holds.
+    /// The same in a batch that uses one slot.
+    pub fn inputs(&self, chunk: u32, slices: impl IntoIterator<Item = Digest>) -> Inputs {
+        self.inputs_at(self.place(chunk), slices)
+    }
+
+    /// Where that chunk lies in a batch that uses one slot.
     pub fn place(&self, chunk: u32) -> Place {
-        Place { log_rows: self.verifying.log_rows, log_chunk: self.log_chunk, chunk }
+        self.array(Stacking { witnesses: 1, width: 1, log_lanes: 0 }).place(chunk)
     }
 
     /// No slice that a chunk of this cut accepts is longer.
@@ -124,6 +156,7 @@ impl CutKey {
             out.extend([chunk.shard_bytes, chunk.basis_bytes].map(u64::to_be_bytes).as_flattened());
             out.extend(chunk.last_variable.to_be_bytes());
             chunk.fixed.iter().for_each(|point| write_g1(&mut out, point));
+            out.extend(chunk.later_bases.iter().flat_map(|basis| basis.0));
         }
         self.combining.write(&mut out);
         out
@@ -138,7 +171,7 @@ impl CutKey {
         let [log_rows, log_chunk] = reader.bytes()?;
         let gates = u64::from_be_bytes(reader.bytes()?);
         let witness_len = u32::from_be_bytes(reader.bytes()?);
-        if !(Place { log_rows, log_chunk, chunk: 0 }.exists()
+        if !(Place { log_rows, log_chunk, chunk: 0, stack: None }.exists()
             && (1..=1 << log_rows).contains(&gates))
         {
             return Err(DecodeError::Header("size"));
@@ -150,30 +183,41 @@ impl CutKey {
         if verifying.log_rows != log_rows {
             return Err(DecodeError::Header("number of rows"));
         }
-        let (count, fixed) = (gates.div_ceil(1 << log_chunk) as usize, verifying.fixed.len());
-        let chunks = reader.list(count, |from| ChunkKey::read(from, fixed))?;
-        let combining = CombiningKey::read(&mut reader, &verifying.opening, log_rows, log_chunk)?;
+        let count = gates.div_ceil(1 << log_chunk) as usize;
+        let chunks = reader.list(count, |from| ChunkKey::read(from, &verifying))?;
+        let combining = CombiningKey::read(
+            &mut reader,
+            &verifying.opening,
+            verifying.log_entries(),
+            log_chunk,
+        )?;
         reader.finish()?;
         Ok(Self { verifying, log_chunk, gates, witness_len, chunks, combining })
     }
 }
 
 impl ChunkKey {
-    /// Those of the chunk's inputs that are keys, in order, each with its size in bytes.
-    pub fn keys(&self) -> impl Iterator<Item = (Input, u64)> + use<> {
-        let shard = Input { kind: InputKind::Shard, digest: self.shard };
-        let basis = Input { kind: InputKind::Basis, digest: self.basis };
-        [(shard, self.shard_bytes), (basis, self.basis_bytes)].into_iter()
+    /// Its shard, and then its basis in every slot, each with its size in bytes.
+    pub fn keys(&self) -> impl Iterator<Item = (Input, u64)> {
+        let shard = (Input { kind: InputKind::Shard, digest: self.shard }, self.shard_bytes);
+        let basis = |digest| (Input { kind: InputKind::Basis, digest }, self.basis_bytes);
+        [shard].into_iter().chain(self.bases().map(basis))
     }
 
-    fn read(from: &mut Reader, fixed: usize) -> Result<Self, DecodeError> {
+    /// By slot.
+    pub fn bases(&self) -> impl Iterator<Item = Digest> {
+        [self.basis].into_iter().chain(self.later_bases.iter().copied())
+    }
+
+    fn read(from: &mut Reader, key: &VerifyingKey) -> Result<Self, DecodeError> {
         Ok(Self {
             shard: Digest(from.bytes()?),
             basis: Digest(from.bytes()?),
             shard_bytes: u64::from_be_bytes(from.bytes()?),
             basis_bytes: u64::from_be_bytes(from.bytes()?),
             last_variable: u32::from_be_bytes(from.bytes()?),
-            fixed: from.list(fixed, Reader::g1)?,
+            fixed: from.list(key.fixed.len(), Reader::g1)?,
+            later_bases: from.list((1 << key.log_slots) - 1, |from| from.bytes().map(Digest))?,
         })
     }
 }

@@ -1,16 +1,13 @@
 //! Which chunks of a failed proof must be replayed. Only replay convicts, and it costs as much as
 //! proving, so each chunk first gets the cheapest test that could clear it.
 
-use shardproof_verifier::{Argument, Fr, Layout, public_reads};
+use shardproof_verifier::{Argument, Fr, public_reads};
 
-use crate::localize::{Check, check_answers, has_true_wires, layout_of};
-use crate::{Answer, Chunk, CutKey, Footprint, InputKind, Place, Query, Refusal, RowSize};
+use crate::localize::{Check, check_answers, has_true_columns};
+use crate::{Answer, Array, Chunk, CutKey, Footprint, InputKind, Place, Query, Refusal, RowSize};
 
 /// Each barrier's query, with every chunk's answer.
 pub type History = Vec<(Query, Vec<Answer>)>;
-
-/// The first barrier whose answers depend on each chunk's sums of the helper columns.
-const FIRST_ROUND: usize = 2;
 
 /// Examine all chunks of one pass, and stop after the first pass in which replay finds a lie. If
 /// none does, the workers are honest and the witness is inconsistent.
@@ -38,27 +35,27 @@ pub struct Test {
 
 #[derive(Clone, Copy)]
 enum Scope {
-    Wires,
+    Columns,
     WholeAnswer,
 }
 
 /// Runs the checks that need no chunk's inputs, on the whole history of an attempt.
-pub fn diagnose(key: &CutKey, mut history: History) -> Diagnosis {
-    let layout = layout_of(key, &history[0].1[0]);
-    let row = RowSize::new(&key.verifying.relation, layout);
-    let failed = check_answers(key, layout, &history);
+pub fn diagnose(key: &CutKey, array: Array, mut history: History) -> Diagnosis {
+    let row = RowSize::new(&key.verifying.relation, array.layout());
+    let failed = check_answers(key, array, &history);
     let tests = |(query, answers): (Query, Vec<Answer>), scope| {
         (0..).zip(answers).map(move |(chunk, answer)| {
-            let (place, query) = (key.place(chunk), query.clone());
+            let (place, query) = (array.place(chunk), query.clone());
             (chunk, Examination::Test(Box::new(Test { place, row, query, answer, scope })))
         })
     };
     // If each chunk is consistent, it is their sums of the helper columns that do not cancel.
     // The job does not fail on the workers' word for that, so the round after is computed again.
-    let sums = tests(history[FIRST_ROUND].clone(), Scope::WholeAnswer).collect();
+    let after = history.windows(2).find(|pair| matches!(pair[0].0, Query::Helper { .. }));
+    let sums = tests(after.expect("the history is whole")[1].clone(), Scope::WholeAnswer).collect();
 
     let table = history.swap_remove(history.len() - 1 - key.scheme().steps().len());
-    let mut first: Vec<_> = tests(table, Scope::Wires)
+    let mut first: Vec<_> = tests(table, Scope::Columns)
         .zip(failed)
         .map(|((chunk, test), failed)| (chunk, failed.map_or(test, Examination::Replay)))
         .collect();
@@ -67,18 +64,21 @@ pub fn diagnose(key: &CutKey, mut history: History) -> Diagnosis {
 }
 
 /// Whether the helper sums that the chunks claim add up to what the public inputs call for. If they
-/// do, and each chunk passes its checks, then every helper column is the true one.
+/// do, and each chunk passes its checks, then every helper column is the true one where the lanes
+/// are folded. Its commitment may still have other terms, which only its own opening can account for.
 pub fn helper_sums_cancel(
     key: &CutKey,
-    layout: Layout,
+    array: Array,
     public: &[Fr],
     query: &Query,
     answers: &[Answer],
 ) -> bool {
-    let &Query::Helper { wiring } = query else { return false };
+    let (layout, &Query::Helper { wiring, ref rho }) = (array.layout(), query) else {
+        return false;
+    };
     let total = |helper| answers.iter().map(|answer| answer.scalars()[helper]).sum();
     let sums: Vec<Fr> = (0..layout.helpers().len()).map(total).collect();
-    let reads = public_reads(&wiring, public, key.verifying.public_inputs);
+    let reads = public_reads(&wiring, array.stacking(), rho, public, key.verifying.public_inputs);
     // The balance is linear in α, so two values test the wiring and the lookups apart.
     [0, 1].map(Fr::from).into_iter().all(|alpha| {
         let argument = Argument { relation: &key.verifying.relation, layout, wiring, alpha };
@@ -94,11 +94,10 @@ impl Test {
 
     /// What it reads and the memory that it takes.
     pub fn footprint(&self) -> Footprint {
+        let size = [self.place.log_chunk, self.place.log_lanes()];
         match self.scope {
-            Scope::Wires => Footprint::evaluation(self.place.log_chunk, self.row),
-            Scope::WholeAnswer => {
-                Footprint::replay(self.place.log_chunk, self.row, self.query.reads())
-            }
+            Scope::Columns => Footprint::evaluation(size, self.row),
+            Scope::WholeAnswer => Footprint::replay(size, self.row, self.query.reads()),
         }
     }
 
@@ -110,7 +109,7 @@ impl Test {
     ) -> Result<bool, Refusal> {
         let mut truth = Chunk::from_inputs(self.place, inputs)?;
         Ok(match self.scope {
-            Scope::Wires => has_true_wires(&self.query, &self.answer, &mut truth),
+            Scope::Columns => has_true_columns(&self.query, &self.answer, &mut truth),
             Scope::WholeAnswer => truth.answer(&self.query, None) == self.answer,
         })
     }

@@ -1,20 +1,22 @@
-//! Several rounds of the sum-check in one message, with the factor `eq` split off.
+//! Several rounds of the sum-check in one message, with the factors `eq` split off.
 //!
-//! With `r` bound so far, the next `k` variables `X` and the remaining ones `y`, a grid holds
+//! With `r` bound so far, the next `k` variables `X` and the remaining ones `x`, a grid holds
 //!
 //! ```text
-//! Q(X) = Σ_y eq(z_y, y)·constraints(r, X, y)    on {0..=degree}^k
-//! H(X) = Σ_y balance(r, X, y)                   on {0,1}^k
+//! G(X) = Σ_x eq(y_x, x)·gates(r, X, x)          on {0..=degree}^k, in a proof with lanes
+//! Q(X) = Σ_x eq(z_x, x)·constraints(r, X, x)    on {0..=degree}^k, the gates too if there is no G
+//! H(X) = Σ_x balance(r, X, x)                   on {0,1}^k
 //! ```
 //!
 //! each with the first variable varying fastest. The partial sum is then
-//! `eq(z_r, r)·eq(z_X, X)·Q(X) + weight·H(X)`. Grids of different chunks add up.
+//! `eq(y, (r, X))·G(X) + eq(z, (r, X))·Q(X) + weight·H(X)`. A grid over lanes has `G` alone.
+//! Grids of different chunks add up.
 
-use ark_ff::AdditiveGroup;
+use ark_ff::{AdditiveGroup, Field};
 use shardproof_relation::Argument;
-use shardproof_verifier::{Fr, eq, interpolate};
+use shardproof_verifier::{Fr, GateChallenges, Layout, eq, interpolate};
 
-use crate::multilinear::{bind, eq_at};
+use crate::multilinear::eq_at;
 
 /// A grid of `width` rounds, for constraints of this degree.
 #[derive(Clone, Copy)]
@@ -24,14 +26,19 @@ pub(crate) struct Shape {
 }
 
 impl Shape {
-    /// The values of `Q`.
+    /// That of a grid over lanes, along which the fixed columns are constant.
+    pub fn of_lanes(layout: Layout, width: u8) -> Self {
+        Self { degree: layout.degree_in_cells(), width: width.into() }
+    }
+
+    /// The values of `Q`, or of `G`.
     pub fn points(self) -> usize {
         (self.degree + 1).pow(self.width as u32)
     }
 
-    /// All its values.
-    pub fn length(self) -> usize {
-        self.points() + (1 << self.width)
+    /// All the values of a grid over rows.
+    pub fn length(self, has_lanes: bool) -> usize {
+        (self.points() << u8::from(has_lanes)) + (1 << self.width)
     }
 }
 
@@ -41,60 +48,107 @@ pub(crate) fn add(mut sum: Vec<Fr>, other: &[Fr]) -> Vec<Fr> {
     sum
 }
 
+/// The index of a corner of the cube, in a grid with `line` points along each variable.
+pub(crate) fn corner(line: usize, bits: usize) -> usize {
+    if bits == 0 { 0 } else { bits % 2 + line * corner(line, bits / 2) }
+}
+
 /// A grid from which round polynomials are taken one by one.
 pub(crate) struct Grid<'a> {
-    /// The points along one variable.
-    line: usize,
-    constraints: Vec<Fr>,
-    /// Already weighted.
-    balances: Vec<Fr>,
-    /// The coordinates of `z` for the grid's unbound variables.
-    z: &'a [Fr],
-    /// `eq(z, r)` over the bound variables.
-    bound: Fr,
+    /// The values of a round.
+    nodes: usize,
+    /// `G`, `Q` and `H`.
+    parts: [Option<Part<'a>>; 3],
+}
+
+struct Part<'a> {
+    shape: Shape,
+    values: Vec<Fr>,
+    /// The coordinates of its `eq` for the unbound variables. `H` has none.
+    point: &'a [Fr],
+    /// Its `eq` over the bound variables, or the weight of `H`.
+    scale: Fr,
 }
 
 impl<'a> Grid<'a> {
-    /// `values` are those of the `width` rounds that follow `r`.
-    pub fn new(argument: &Argument, values: &[Fr], z: &'a [Fr], r: &[Fr], width: usize) -> Self {
-        let (shape, weight) =
-            (Shape { degree: argument.layout.degree(), width }, argument.balance_weight());
-        assert_eq!(values.len(), shape.length());
-        let (constraints, balances) = values.split_at(shape.points());
-        Self {
-            line: shape.degree + 1,
-            constraints: constraints.to_vec(),
-            balances: balances.iter().map(|balance| weight * balance).collect(),
-            z: &z[r.len()..][..width],
-            bound: eq(z, r),
-        }
+    /// `values` are those of the `width` rounds over lanes that follow `rho`.
+    pub fn of_lanes(layout: Layout, values: &[Fr], y: &'a [Fr], rho: &[Fr], width: u8) -> Self {
+        let gates = Part::under(y, rho, Shape::of_lanes(layout, width), values);
+        Self { nodes: layout.nodes(), parts: [Some(gates), None, None] }
+    }
+
+    /// `values` are those of the `width` rounds that follow `r`, which binds the lanes first.
+    pub fn of_rows(
+        argument: &Argument,
+        values: &[Fr],
+        (gates, z): (Option<&'a GateChallenges>, &'a [Fr]),
+        r: &[Fr],
+        width: u8,
+    ) -> Self {
+        let shape = Shape { degree: argument.layout.degree(), width: width.into() };
+        assert_eq!(values.len(), shape.length(gates.is_some()));
+        let (values, balances) = values.split_at(values.len() - (1 << width));
+        let (of_gates, others) = values.split_at(values.len() - shape.points());
+        let log_lanes = gates.map_or(0, |gates| gates.y.len() - z.len());
+        let (values, scale) = (balances.to_vec(), argument.balance_weight());
+        let parts = [
+            gates.map(|gates| Part::under(&gates.y, r, shape, of_gates)),
+            Some(Part::under(z, &r[log_lanes..], shape, others)),
+            Some(Part { shape: Shape { degree: 1, ..shape }, values, point: &[], scale }),
+        ];
+        Self { nodes: argument.layout.nodes(), parts }
     }
 
     /// The polynomial of the first unbound variable, the others summed over the cube.
     pub fn round(&self) -> Vec<Fr> {
-        let (mut q, mut h) = (vec![Fr::ZERO; self.line], [Fr::ZERO; 2]);
-        for (rest, pair) in self.balances.chunks(2).enumerate() {
-            let weight = self.bound * eq_at(&self.z[1..], rest as u64);
-            let line = &self.constraints[self.line * self.corner(rest)..];
-            q.iter_mut().zip(line).for_each(|(sum, value)| *sum += weight * value);
-            h = [h[0] + pair[0], h[1] + pair[1]];
-        }
-        q.push(interpolate(&q, Fr::from(self.line as u64)));
-        let at = |(x, q): (Fr, Fr)| eq(self.z, &[x]) * q + h[0] + x * (h[1] - h[0]);
-        (0u64..).map(Fr::from).zip(q).map(at).collect()
+        let rounds = self.parts.iter().flatten().map(|part| part.round(self.nodes));
+        rounds.fold(vec![Fr::ZERO; self.nodes], |sum, round| add(sum, &round))
+    }
+
+    /// Each part's term of the partial sum, over the cube of the unbound variables.
+    pub fn sums(&self) -> [Fr; 3] {
+        self.parts.each_ref().map(|part| match part {
+            Some(part) if part.shape.width == 0 => part.scale * part.values[0],
+            Some(part) => part.round(2).iter().sum(),
+            None => Fr::ZERO,
+        })
     }
 
     /// Binds the first unbound variable.
     pub fn bind(&mut self, r: Fr) {
-        self.constraints =
-            self.constraints.chunks(self.line).map(|line| interpolate(line, r)).collect();
-        self.balances = bind(std::mem::take(&mut self.balances), &[r]);
-        self.bound *= eq(self.z, &[r]);
-        self.z = &self.z[1..];
+        for part in self.parts.iter_mut().flatten() {
+            let lines = part.values.chunks(part.shape.degree + 1);
+            part.values = lines.map(|line| interpolate(line, r)).collect();
+            part.scale *= eq(part.point, &[r]);
+            part.point = part.later_point();
+            part.shape.width -= 1;
+        }
+    }
+}
+
+impl<'a> Part<'a> {
+    fn under(point: &'a [Fr], r: &[Fr], shape: Shape, values: &[Fr]) -> Self {
+        let (own, scale) = (&point[r.len()..][..shape.width], eq(point, r));
+        Self { shape, values: values.to_vec(), point: own, scale }
     }
 
-    /// The index in `Q` of a corner of the cube.
-    fn corner(&self, bits: usize) -> usize {
-        if bits == 0 { 0 } else { bits % 2 + self.line * self.corner(bits / 2) }
+    fn later_point(&self) -> &'a [Fr] {
+        self.point.get(1..).unwrap_or_default()
+    }
+
+    fn round(&self, nodes: usize) -> Vec<Fr> {
+        let mut sums = vec![Fr::ZERO; self.shape.degree + 1];
+        for rest in 0..1 << (self.shape.width - 1) {
+            let weight = self.scale * eq_at(self.later_point(), rest as u64);
+            let line = &self.values[corner(sums.len(), 2 * rest)..];
+            sums.iter_mut().zip(line).for_each(|(sum, value)| *sum += weight * value);
+        }
+        let at = |(node, x): (usize, Fr)| {
+            eq(self.point, &[x]) * sums.get(node).copied().unwrap_or_else(|| interpolate(&sums, x))
+        };
+        (0..nodes)
+            .zip(std::iter::successors(Some(Fr::ZERO), |&x| Some(x + Fr::ONE)))
+            .map(at)
+            .collect()
     }
 }

@@ -7,18 +7,20 @@ use ark_ff::AdditiveGroup;
 use rayon::prelude::*;
 use shardproof_kernels::{Kernel, Packed, Pass, invert_all};
 use shardproof_relation::{Entry, Layout};
-use shardproof_verifier::{Fr, Wiring};
+use shardproof_verifier::{Fr, Wiring, address_shift};
 
 use crate::Shard;
 use crate::multilinear::GRAIN;
 use crate::rows::{ChunkRows, WitnessRows, map};
 use crate::symbolic::Graph;
 
-/// From the rows without their helpers. `None` if a used cell or a selected entry has a zero
+/// From a group's rows without their helpers. `None` if a used cell or a selected entry has a zero
 /// denominator.
-pub(crate) fn columns(rows: &ChunkRows, wiring: &Wiring) -> Option<Vec<Vec<Fr>>> {
+pub(crate) fn columns(rows: &ChunkRows, wiring: &Wiring, group: u32) -> Option<Vec<Vec<Fr>>> {
     let ChunkRows { shard, layout, values, counts, .. } = *rows;
-    let mut columns = of_wiring(shard, layout, values, wiring)?;
+    // Lookups are not shifted: one group could then read another's entry plus the shift.
+    let beta = wiring.beta + wiring.gamma * address_shift(group.into());
+    let mut columns = of_wiring(shard, layout, values, &Wiring { beta, ..*wiring })?;
     if let (Some(table), [counts]) = (shard.relation.table(), counts) {
         let mut column = of_entry(
             table,

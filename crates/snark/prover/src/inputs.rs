@@ -4,21 +4,24 @@ use std::ops::{Deref, RangeInclusive};
 
 use shardproof_circuit::Digest;
 use shardproof_relation::limits::MAX_WITNESSES;
-use shardproof_verifier::DecodeError;
 use shardproof_verifier::encoding::Reader;
+use shardproof_verifier::{DecodeError, MAX_LOG_LANES};
 
 /// How many inputs of each kind a chunk has, in the order in which they are listed.
-const LAYOUT: [(InputKind, RangeInclusive<usize>); 3] =
-    [(InputKind::Shard, 1..=1), (InputKind::Basis, 1..=1), (InputKind::Slice, 1..=MAX_WITNESSES)];
+const LAYOUT: [(InputKind, RangeInclusive<usize>); 3] = [
+    (InputKind::Shard, 1..=1),
+    (InputKind::Basis, 1..=1 << MAX_LOG_LANES),
+    (InputKind::Slice, 1..=MAX_WITNESSES),
+];
 
 /// The discriminant is the kind's byte in a request.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum InputKind {
     /// The chunk's gates and wiring.
     Shard = 0,
-    /// The chunk's points of the setup.
+    /// The chunk's points of the setup. There is one for each lane, and they are read joined.
     Basis = 1,
-    /// The chunk's part of a witness. There is one for each witness of the batch, in order.
+    /// The chunk's part of a witness. There is one for each witness of the group, in order.
     Slice = 2,
 }
 

@@ -12,6 +12,7 @@
 #![forbid(unsafe_code)]
 
 mod answer;
+mod array;
 mod chunk;
 mod combiner;
 pub mod commitment;
@@ -28,9 +29,11 @@ mod grid;
 mod helper;
 mod inputs;
 mod keygen;
+mod lanes;
 mod limits;
 mod local;
 mod localize;
+mod monomials;
 mod multilinear;
 mod packing;
 mod place;
@@ -41,6 +44,7 @@ mod query;
 mod reads;
 mod rows;
 mod schedule;
+mod scratch;
 mod selectors;
 mod shard;
 mod slicer;
@@ -51,6 +55,7 @@ mod wires;
 mod words;
 
 pub use answer::{Answer, Refusal};
+pub use array::{Array, choose_stacking};
 pub use chunk::{Chunk, replay};
 pub use combiner::{Combiner, Progress};
 pub use commitment::{Basis, PstSetup, Scheme, Setup, Share, Stage};
@@ -63,7 +68,7 @@ pub use keygen::{ChunksMade, cut_keys};
 pub use limits::{MAX_CHUNK_VALUES, MAX_LOG_TABLE, MAX_WIDTH, narrowed};
 pub use local::{Keys, ProveError, Proved};
 pub use localize::{Check, check_chunks, sums_fit};
-pub use place::Place;
+pub use place::{Place, Stack};
 pub use plan::{BarrierPlan, Footprint, Grouping, Outline, Plan, RowSize};
 pub use price::{Cut, Excess, MAX_CHUNK_BYTES, MAX_LOG_CHUNK, MAX_SLICE_BYTES, Price, work_bytes};
 pub use query::{Query, Step};

@@ -8,7 +8,7 @@ use crate::grid::Shape;
 pub const MAX_WIDTH: u8 = 4;
 /// A table that is sent has at most `2^MAX_LOG_TABLE` rows.
 pub const MAX_LOG_TABLE: u8 = 8;
-/// A chunk's rows, without padding, times the columns of its layout.
+/// A chunk's rows in all its lanes, without padding, times the columns of its layout.
 pub const MAX_CHUNK_VALUES: u64 = 1 << 28;
 /// The table's rows, times the length of its entries. The slicer may hold as much.
 pub(crate) const MAX_TABLE_VALUES: u64 = 1 << 23;
@@ -27,6 +27,12 @@ pub(crate) fn max_width(layout: Layout) -> u8 {
         Shape { degree: layout.degree(), width: width.into() }.points() <= MAX_GRID_POINTS
             && layout.width() << width <= MAX_GROUP_VALUES
     };
+    (1..=MAX_WIDTH).take_while(fits).count() as u8
+}
+
+/// The most rounds in one grid over lanes. It is at least 3.
+pub(crate) fn max_lanes_width(layout: Layout) -> u8 {
+    let fits = |&width: &u8| Shape::of_lanes(layout, width).points() <= MAX_GRID_POINTS;
     (1..=MAX_WIDTH).take_while(fits).count() as u8
 }
 

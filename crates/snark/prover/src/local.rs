@@ -1,20 +1,20 @@
 //! Proving on one machine, from a folder of keys that serves any number of chunks.
 
 use std::fs::{self, File};
-use std::io::{self, Seek, Write};
-use std::os::unix::fs::FileExt;
+use std::io;
 use std::path::Path;
 use std::sync::Arc;
 
 use rayon::prelude::*;
 use shardproof_circuit::{Circuit, Digest, Error, Failure, Result, Witness};
-use shardproof_verifier::{Fr, Layout, VerifiedProof, VerifyingKey, verify};
+use shardproof_verifier::{Fr, Layout, Stacking, VerifiedProof, VerifyingKey, verify};
 
 use crate::cutter::{cut, log_rows};
+use crate::scratch::{Gathered, Sliced};
 use crate::slicer::first_broken_constraint;
 use crate::{
-    Answer, Basis, Carried, Chunk, Combiner, Place, Progress, Query, Schedule, Setup, Shard,
-    SliceError, cut_keys, limits, narrowed, slice_in_order,
+    Answer, Array, Basis, Carried, Chunk, ChunksMade, Combiner, InputKind, Progress, Query,
+    Schedule, Setup, Shard, SliceError, choose_stacking, limits, narrowed, slice_in_order,
 };
 
 const VERIFYING_KEY: &str = "verifying.key";
@@ -57,26 +57,31 @@ pub struct Proved {
 }
 
 impl Keys {
-    /// Writes the keys into `folder`, unless that has others. `progress` is told of each run of rows done.
+    /// Writes the keys into `folder`, unless that has others. They have `2^log_slots`
+    /// [slots](Setup::log_slots). `progress` is told of each run of the circuit's rows done.
     pub fn generate(
         setup: &Setup,
         circuit: &Circuit,
+        log_slots: u8,
         folder: impl AsRef<Path>,
         progress: impl Fn(u64) + Sync,
     ) -> Result<Self> {
         circuit.check_gates()?;
         let log_chunk = narrowed(KEYGEN_LOG_CHUNK, circuit.relation().alone());
-        let report = |_, _: &[u8], _: &[u8]| {
-            progress(1 << log_chunk);
+        let report = |_, kind, _: &[u8]| {
+            if kind == InputKind::Shard {
+                progress(1 << log_chunk);
+            }
             Ok(())
         };
-        let key = cut_keys(setup, circuit, log_chunk, report)?.verifying;
+        let key =
+            ChunksMade::default().cut_keys(setup, circuit, log_slots, log_chunk, report)?.verifying;
         // Files are renamed into place, since the inputs may be the very files being replaced.
         let folder = folder.as_ref();
         fs::create_dir_all(folder)?;
         let draft = tempfile::tempdir_in(folder)?;
         circuit.write_to(draft.path().join(CIRCUIT))?;
-        setup.write_for(key.log_rows, draft.path().join(SETUP))?;
+        setup.write_for(key.log_entries(), draft.path().join(SETUP))?;
         fs::write(draft.path().join(VERIFYING_KEY), key.to_bytes())?;
         let turn = File::open(folder)?;
         turn.lock()?;
@@ -96,21 +101,31 @@ impl Keys {
             .map_err(|error| Error::Malformed(format!("{VERIFYING_KEY}: {error}")))?;
         let (circuit, setup) =
             (Circuit::open(folder.join(CIRCUIT))?, Setup::open(folder.join(SETUP))?);
-        if [log_rows(&circuit), setup.log_rows()] != [verifying.log_rows; 2]
-            || setup.opening_key(verifying.log_rows) != verifying.opening
+        if [log_rows(&circuit), setup.log_rows()] != [verifying.log_rows, verifying.log_entries()]
+            || setup.opening_key(verifying.log_entries()) != verifying.opening
         {
             return Err(mismatch("their sizes or setups differ"));
         }
         Ok(Self { verifying, circuit, setup })
     }
 
+    /// How a proof about so many witnesses is stacked.
+    pub fn stacking(&self, witnesses: usize) -> Result<Stacking> {
+        let (key, most) = (&self.verifying, self.verifying.max_witnesses());
+        choose_stacking(&key.relation, key.log_slots, witnesses).ok_or_else(|| {
+            Error::Malformed(format!(
+                "a proof for this circuit has 1 to {most} witnesses: `keygen --witnesses` sets the most"
+            ))
+        })
+    }
+
     /// The columns of a proof about so many witnesses, and the largest chunk that it can be made in.
     pub fn layout(&self, witnesses: usize) -> Result<(Layout, u8)> {
-        let most = self.verifying.max_witnesses();
-        let wrong =
-            || Error::Malformed(format!("a proof for this circuit has 1 to {most} witnesses"));
-        let layout = self.verifying.layout(witnesses).ok_or_else(wrong)?;
-        Ok((layout, self.verifying.log_rows.min(limits::max_rows(layout).ilog2() as u8)))
+        let stacking = self.stacking(witnesses)?;
+        let layout =
+            self.verifying.layout(stacking.width.into()).expect("it was chosen for this key");
+        let largest = limits::max_rows(layout).ilog2() as u8 - stacking.log_lanes;
+        Ok((layout, self.verifying.log_rows.min(largest)))
     }
 
     /// Proves in chunks of `2^log_chunk` rows, which `schedule` must fit, and verifies the proof.
@@ -125,25 +140,25 @@ impl Keys {
         schedule: Schedule,
         progress: impl Fn(u64) + Sync,
     ) -> std::result::Result<Proved, ProveError> {
-        let (layout, _) = self.layout(witnesses.len())?;
-        let inputs = self.slice(witnesses, log_chunk, &progress)?;
-        let (log_rows, count) = (self.verifying.log_rows, inputs.chunks());
+        let stacking = self.stacking(witnesses.len())?;
+        let sliced = self.slice(witnesses, log_chunk, &progress)?;
+        let array = Array::new(&self.verifying, log_chunk, sliced.ranges(), stacking);
+        let inputs = Inputs { array, sliced, bases: Gathered::new(&self.setup, array)? };
         let statements =
             witnesses.iter().map(|witness| witness.public(self.circuit.public_inputs()));
         let statements = statements.collect::<Result<Vec<_>>>()?;
         let public = statements.concat();
-        let combining = self.setup.combining_key(log_rows, log_chunk)?;
-        let mut combiner =
-            Combiner::start(&self.verifying, combining, count, layout, &public, schedule);
+        let combining = self.setup.combining_key(self.verifying.log_entries(), log_chunk)?;
+        let mut combiner = Combiner::start(&self.verifying, combining, array, &public, schedule);
 
-        let threads = rayon::current_num_threads();
-        let keeps = threads.max(1 << narrowed(LOG_KEPT_ROWS, layout) >> log_chunk).min(count);
+        let (threads, count) = (rayon::current_num_threads(), array.chunks() as usize);
+        let kept_rows = 1 << narrowed(LOG_KEPT_ROWS, array.layout());
+        let keeps = threads.max(kept_rows >> (log_chunk + stacking.log_lanes)).min(count);
         let mut kept: Vec<Loaded> = (0..keeps).map(|_| Loaded::default()).collect();
         let proof = loop {
             let mut answers = Vec::with_capacity(count);
             let ask = |chunk: usize, loaded: &mut Loaded| {
-                let place = Place { log_rows, log_chunk, chunk: chunk as u32 };
-                self.ask(&inputs, place, loaded, combiner.query()).inspect(|_| progress(1))
+                self.ask(&inputs, chunk as u32, loaded, combiner.query()).inspect(|_| progress(1))
             };
             let warm = kept.par_iter_mut().enumerate().map(|(chunk, kept)| ask(chunk, kept));
             answers.extend(warm.collect::<Result<Vec<_>>>()?);
@@ -158,7 +173,7 @@ impl Keys {
             }
         };
         let verified = verify(&self.verifying, &public, &proof).map_err(mismatch)?;
-        Ok(Proved { verified, public: statements, slice_bytes: inputs.slice_bytes })
+        Ok(Proved { verified, public: statements, slice_bytes: inputs.sliced.slice_bytes })
     }
 
     /// Rows are not in the order of an R1CS's constraints, so this reads the whole circuit to find
@@ -191,9 +206,8 @@ impl Keys {
         witnesses: &[Witness],
         log_chunk: u8,
         progress: impl Fn(u64),
-    ) -> std::result::Result<Scratch, ProveError> {
-        let file = tempfile::tempfile().map_err(Error::Io)?;
-        let mut inputs = Scratch { file, each: 1 + witnesses.len(), ends: vec![0], slice_bytes: 0 };
+    ) -> std::result::Result<Sliced, ProveError> {
+        let mut inputs = Sliced::new(witnesses.len()).map_err(Error::Io)?;
         let mut carried = vec![Carried::default(); witnesses.len()];
         cut(&self.circuit, log_chunk, |_, shards| {
             let slice = |(number, (witness, carried))| {
@@ -212,18 +226,22 @@ impl Keys {
 
     fn ask(
         &self,
-        inputs: &Scratch,
-        place: Place,
+        Inputs { array, sliced, bases }: &Inputs,
+        chunk: u32,
         loaded: &mut Loaded,
         query: &Query,
     ) -> Result<Answer> {
+        let place = array.place(chunk);
         if query.has_msm() && loaded.basis.is_none() {
-            loaded.basis = Some(self.setup.basis(place)?);
+            loaded.basis = Some(match bases {
+                Some(bases) => self.setup.decode_basis(place, &bases.read(place)?)?,
+                None => self.setup.basis(place)?,
+            });
         }
         let chunk = match &mut loaded.chunk {
             Some(chunk) => chunk,
             absent => {
-                let pieces = inputs.read(place.chunk as usize)?;
+                let pieces = sliced.read(*array, chunk)?;
                 let shard = Shard::from_bytes(&pieces[0]).map_err(mismatch)?;
                 let chunk = Chunk::new(place, Arc::new(shard), &pieces[1..]);
                 absent.insert(chunk.map_err(mismatch)?)
@@ -236,40 +254,10 @@ impl Keys {
     }
 }
 
-/// Each chunk's shard and then its slices, in a file with no name.
-struct Scratch {
-    file: File,
-    /// How many pieces a chunk has.
-    each: usize,
-    ends: Vec<u64>,
-    slice_bytes: u64,
-}
-
-impl Scratch {
-    /// `slices` has a list for each witness.
-    fn append(&mut self, shards: &[Shard], slices: &[Vec<Vec<u8>>]) -> io::Result<()> {
-        let shards: Vec<_> = shards.par_iter().map(Shard::to_bytes).collect();
-        for (chunk, shard) in shards.iter().enumerate() {
-            for piece in [shard].into_iter().chain(slices.iter().map(|own| &own[chunk])) {
-                self.file.write_all(piece)?;
-                self.ends.push(self.file.stream_position()?);
-            }
-        }
-        self.slice_bytes += slices.iter().flatten().map(|slice| slice.len() as u64).sum::<u64>();
-        Ok(())
-    }
-
-    fn chunks(&self) -> usize {
-        self.ends.len() / self.each
-    }
-
-    fn read(&self, chunk: usize) -> io::Result<Vec<Vec<u8>>> {
-        let piece = |ends: &[u64]| {
-            let mut bytes = vec![0; (ends[1] - ends[0]) as usize];
-            self.file.read_exact_at(&mut bytes, ends[0]).map(|()| bytes)
-        };
-        self.ends[chunk * self.each..][..=self.each].windows(2).map(piece).collect()
-    }
+struct Inputs {
+    array: Array,
+    sliced: Sliced,
+    bases: Option<Gathered>,
 }
 
 #[derive(Default)]

@@ -9,14 +9,12 @@ use std::fmt;
 use ark_ff::{AdditiveGroup, Field};
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
-use shardproof_verifier::opening::mix_values;
-use shardproof_verifier::{Argument, Fr, Layout, eq, interpolate};
+use shardproof_verifier::{Argument, Fr, address_shift, column_weights, dot, eq, origin};
 
-use crate::answer::grid_length;
 use crate::commitment::{Claim, false_claims};
-use crate::grid::Grid;
-use crate::multilinear::{bind, eq_at, eq_table};
-use crate::{Answer, Chunk, CutKey, History, Query};
+use crate::grid::{Grid, Shape};
+use crate::multilinear::{bind, eq_at};
+use crate::{Answer, Array, Chunk, CutKey, History, Query};
 
 /// The first check that a chunk fails.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -43,36 +41,28 @@ impl fmt::Display for Check {
 /// One chunk's answer at each barrier of a whole attempt.
 type Own<'a> = [(&'a Query, &'a Answer)];
 
-/// The layout of an attempt, from any chunk's answer at its first barrier.
-pub(crate) fn layout_of(key: &CutKey, wires: &Answer) -> Layout {
-    let mut layouts = key.verifying.relation.layouts();
-    layouts
-        .find(|layout| layout.wires().len() == wires.points().len())
-        .expect("the answer was decoded")
-}
-
 /// For each chunk, the checks that need none of its inputs. They catch all but a flawless run on
-/// other values, which is left to [`has_true_wires`].
-pub(crate) fn check_answers(key: &CutKey, layout: Layout, history: &History) -> Vec<Option<Check>> {
+/// other values, which is left to [`has_true_columns`].
+pub(crate) fn check_answers(key: &CutKey, array: Array, history: &History) -> Vec<Option<Check>> {
     let own = |chunk| history.iter().map(|(query, all)| (query, &all[chunk as usize])).collect();
-    let chunks = (0..key.chunks.len() as u32).map(|chunk| (chunk, own(chunk)));
-    check_chunks(key, layout, &chunks.collect::<Vec<_>>())
+    let chunks = (0..array.chunks()).map(|chunk| (chunk, own(chunk)));
+    check_chunks(key, array, &chunks.collect::<Vec<_>>())
 }
 
 /// The first check that each of these chunks fails. Each comes with its answer to every query of one attempt.
 pub fn check_chunks(
     key: &CutKey,
-    layout: Layout,
+    array: Array,
     chunks: &[(u32, Vec<(&Query, &Answer)>)],
 ) -> Vec<Option<Check>> {
     let claims: Vec<_> =
-        chunks.par_iter().filter_map(|(chunk, own)| claim(key, layout, *chunk, own)).collect();
+        chunks.par_iter().filter_map(|(chunk, own)| claim(key, array, *chunk, own)).collect();
     let mut opened: BTreeSet<_> = claims.iter().map(|claim| claim.chunk).collect();
-    for chunk in false_claims(&key.combining, &claims) {
+    for chunk in false_claims(&key.combining.clone().for_array(array), &claims) {
         opened.remove(&chunk);
     }
     let check = |(chunk, own): &(u32, Vec<_>)| match opened.contains(chunk) {
-        true => (!sum_check_holds(key, layout, *chunk, own)).then_some(Check::SumCheck),
+        true => (!sum_check_holds(key, array, *chunk, own)).then_some(Check::SumCheck),
         false => Some(Check::Opening),
     };
     chunks.par_iter().map(check).collect()
@@ -84,22 +74,23 @@ pub(crate) fn split_opening<'a, 'b>(history: &'b Own<'a>) -> (&'b Own<'a>, &'b O
 }
 
 /// `None` unless `history` is that of a whole attempt.
-fn claim<'a>(key: &CutKey, layout: Layout, chunk: u32, history: &Own<'a>) -> Option<Claim<'a>> {
+fn claim<'a>(key: &CutKey, array: Array, chunk: u32, history: &Own<'a>) -> Option<Claim<'a>> {
     let (
-        [
-            (_, Answer::Wires(wires)),
-            (_, Answer::Helper { commitments, .. }),
-            ..,
-            (Query::Table { r: bound, .. }, Answer::Table(rows)),
-        ],
+        [(_, Answer::Wires(wires)), .., (Query::Table { r: bound, .. }, Answer::Table(rows))],
         opening @ [(Query::Open { r: point, lambda, .. }, _), ..],
     ) = split_opening(history)
     else {
         return None;
     };
-    let commitments = key.chunks[chunk as usize].fixed.iter().chain(wires).chain(commitments);
-    let weights = std::iter::successors(Some(Fr::ONE), |weight| Some(*weight * lambda));
-    let mixed = rows.chunks(layout.width()).map(|row| mix_values(row, *lambda)).collect();
+    let (place, layout) = (array.place(chunk), array.layout());
+    let (rho, r) = point.split_at(place.log_lanes().into());
+    let fixed = &key.chunks[place.range() as usize].fixed;
+    let commitments = fixed.iter().chain(wires).chain(helper_answer(history)?.points());
+    // The key is committed in slot 0 alone, and the helpers in lane 0.
+    let has_key = Fr::from(place.group() == 0);
+    let [weights, of_values] =
+        [Fr::ONE, origin(rho)].map(|scale| column_weights(layout, *lambda, has_key * scale, scale));
+    let mixed = rows.chunks(layout.width()).map(|row| dot(row, &of_values)).collect();
     let value = bind(mixed, &point[bound.len()..]).iter().sum();
     let shares = opening.iter().map(|&(query, answer)| match query {
         Query::Open { stage, .. } => Some((stage, answer.share()?)),
@@ -107,18 +98,58 @@ fn claim<'a>(key: &CutKey, layout: Layout, chunk: u32, history: &Own<'a>) -> Opt
     });
     let (terms, shares) =
         (commitments.copied().zip(weights).collect(), shares.collect::<Option<_>>()?);
-    Some(Claim { chunk, point, terms, value, shares })
+    Some(Claim { chunk, point: [r, rho].concat(), terms, value, shares })
+}
+
+fn helper_answer<'a>(history: &Own<'a>) -> Option<&'a Answer> {
+    history.iter().map(|step| step.1).find(|answer| matches!(answer, Answer::Helper { .. }))
+}
+
+/// A grid, and the number of the first variable after it.
+fn grid<'a>(key: &CutKey, array: Array, step: (&'a Query, &Answer)) -> Option<(Grid<'a>, usize)> {
+    let (layout, Answer::Grid(values)) = (array.layout(), step.1) else { return None };
+    match *step.0 {
+        Query::Lanes { ref gates, ref rho, width, .. } => {
+            (values.len() == Shape::of_lanes(layout, width).points()).then_some(())?;
+            Some((
+                Grid::of_lanes(layout, values, &gates.y, rho, width),
+                rho.len() + usize::from(width),
+            ))
+        }
+        Query::Rounds { wiring, alpha, ref z, ref r, width, ref gates } => {
+            let shape = Shape { degree: layout.degree(), width: width.into() };
+            (values.len() == shape.length(gates.is_some())).then_some(())?;
+            let argument = Argument { relation: &key.verifying.relation, layout, wiring, alpha };
+            Some((
+                Grid::of_rows(&argument, values, (gates.as_ref(), z), r, width),
+                r.len() + shape.width,
+            ))
+        }
+        _ => None,
+    }
+}
+
+/// Whether two sums of the summand's three terms are the same. With lanes each term is compared by
+/// itself, or a lie in the rounds over lanes could hide in the sums of the helpers.
+fn agree(array: Array, one: [Fr; 3], other: [Fr; 3]) -> bool {
+    one == other
+        || array.stacking().log_lanes == 0 && one.iter().sum::<Fr>() == other.iter().sum::<Fr>()
 }
 
 /// Whether a chunk's sums of its helpers are those from which its next answer starts. The sums are
 /// not in the proof, so a proof that verifies says nothing of them.
-pub fn sums_fit(key: &CutKey, layout: Layout, helper: &Answer, next: (&Query, &Answer)) -> bool {
-    let sums = helper.scalars();
+pub fn sums_fit(key: &CutKey, array: Array, helper: &Answer, next: (&Query, &Answer)) -> bool {
+    let (sums, layout) = (helper.scalars(), array.layout());
     match next {
-        (&Query::Rounds { wiring, alpha, ref z, ref r, width }, Answer::Grid(values)) => {
-            let argument = Argument { relation: &key.verifying.relation, layout, wiring, alpha };
-            let round = Grid::new(&argument, values, z, r, width.into()).round();
-            round[0] + round[1] == argument.balance_weight() * argument.balance(sums, Fr::from)
+        (&Query::Rounds { wiring, alpha, .. }, _) => {
+            grid(key, array, next).is_some_and(|(grid, _)| {
+                let argument =
+                    Argument { relation: &key.verifying.relation, layout, wiring, alpha };
+                let balance = argument.balance_weight() * argument.balance(sums, Fr::from);
+                // The gates' term goes on from the lanes, whatever the helpers are.
+                let found @ [gates, ..] = grid.sums();
+                agree(array, found, [gates, Fr::ZERO, balance])
+            })
         }
         (_, Answer::Table(rows)) => {
             let sum = |column| rows.chunks(layout.width()).map(|row| row[column]).sum::<Fr>();
@@ -128,57 +159,68 @@ pub fn sums_fit(key: &CutKey, layout: Layout, helper: &Answer, next: (&Query, &A
     }
 }
 
-fn sum_check_holds(key: &CutKey, layout: Layout, chunk: u32, history: &Own) -> bool {
-    let [
-        _,
-        (_, helper @ Answer::Helper { sums, .. }),
-        grids @ ..,
-        table @ (Query::Table { wiring, r: point }, Answer::Table(rows)),
-    ] = split_opening(history).0
+fn sum_check_holds(key: &CutKey, array: Array, chunk: u32, history: &Own) -> bool {
+    let (
+        Some(helper),
+        [_, steps @ .., table @ (Query::Table { wiring, r: point }, Answer::Table(rows))],
+    ) = (helper_answer(history), split_opening(history).0)
     else {
         return false;
     };
-    let rows = rows.chunks(layout.width());
-    let Some((Query::Rounds { alpha, z, .. }, _)) = grids.first() else {
-        // With no rounds the table is the chunk itself, which `has_true_wires` compares in full.
-        return sums_fit(key, layout, helper, *table);
-    };
-    let argument =
-        Argument { relation: &key.verifying.relation, layout, wiring: *wiring, alpha: *alpha };
-    let mut claim = argument.balance_weight() * argument.balance(sums, Fr::from);
-    for step in grids {
-        let (Query::Rounds { r, width, .. }, Answer::Grid(values)) = step else { return false };
-        if values.len() != grid_length(layout, *width) {
-            return false;
-        }
-        let width = usize::from(*width);
-        let mut grid = Grid::new(&argument, values, z, r, width);
-        for &challenge in &point[r.len()..][..width] {
-            let round = grid.round();
-            if round[0] + round[1] != claim {
-                return false;
+    let (relation, layout) = (&key.verifying.relation, array.layout());
+    let mut argument = Argument { relation, layout, wiring: *wiring, alpha: Fr::ZERO };
+    let (mut claims, mut bound, mut of_gates, mut z) = ([Fr::ZERO; 3], 0, None, None);
+    for &step in steps {
+        match step.0 {
+            Query::Lanes { gates, .. } => of_gates = Some((gates.theta, &gates.y)),
+            Query::Rounds { alpha, z: own, .. } if z.is_none() => {
+                (argument.alpha, z) = (*alpha, Some(own));
+                claims[2] =
+                    argument.balance_weight() * argument.balance(helper.scalars(), Fr::from);
+                of_gates = of_gates.or(Some((*alpha, own)));
             }
-            claim = interpolate(&round, challenge);
-            grid.bind(challenge);
+            Query::Rounds { .. } => {}
+            _ => continue,
+        }
+        let follows = |(grid, _): &(Grid, _)| agree(array, grid.sums(), claims);
+        let Some((mut grid, end)) = grid(key, array, step).filter(follows) else { return false };
+        point[bound..end].iter().for_each(|&challenge| grid.bind(challenge));
+        (claims, bound) = (grid.sums(), end);
+    }
+
+    let (place, mut found) = (array.place(chunk), [Fr::ZERO; 3]);
+    if let Some((theta, y)) = of_gates {
+        let (r, rows) = (&point[place.log_lanes().into()..], rows.chunks(layout.width()));
+        let scales = [eq(y, point), z.map_or(Fr::ZERO, |z| eq(z, r))];
+        for (corner, row) in (place.corner() * rows.len() as u64..).zip(rows) {
+            let [gates, others, balance] = argument.parts(&shifted(array, chunk, row), theta);
+            found[0] += scales[0] * eq_at(&y[point.len()..], corner) * gates;
+            found[1] += z.map_or(Fr::ZERO, |z| scales[1] * eq_at(&z[r.len()..], corner) * others);
+            found[2] += balance;
         }
     }
-    let (near, far) = z.split_at(key.log_chunk.into());
-    let scale = eq(near, point) * eq_at(far, chunk.into());
-    let weights = eq_table(&near[point.len()..], scale, rows.len());
-    claim == rows.zip(weights).map(|(row, eq)| argument.summand(row, eq)).sum()
+    match z {
+        Some(_) => agree(array, found, claims),
+        // With no rounds over rows the table is the folded chunk, which `has_true_columns` compares in full.
+        None => found[0] == claims[0] && sums_fit(key, array, helper, *table),
+    }
 }
 
-/// Whether the wires in the answer to the table step are the true ones. The sum-check has tied the
-/// helpers to them.
-pub(crate) fn has_true_wires(query: &Query, answer: &Answer, truth: &mut Chunk) -> bool {
+/// A row of a chunk's table, with the addresses that its group has.
+fn shifted(array: Array, chunk: u32, row: &[Fr]) -> Vec<Fr> {
+    let (mut row, shift) = (row.to_vec(), address_shift(array.place(chunk).group().into()));
+    row[array.layout().addresses()].iter_mut().for_each(|address| *address += shift);
+    row
+}
+
+/// Whether the wires and the key's columns in the answer to the table step are the true ones. The
+/// sum-check has tied the helpers to them. Outside group 0, no commitment binds the key's columns.
+pub(crate) fn has_true_columns(query: &Query, answer: &Answer, truth: &mut Chunk) -> bool {
     let (Query::Table { r, .. }, Answer::Table(rows)) = (query, answer) else { return false };
-    if r.is_empty() {
+    if r.len() == usize::from(truth.place().log_lanes()) {
         return truth.answer(query, None) == *answer;
     }
-    let rows = rows.chunks(truth.layout().width());
-    truth.layout().wires().zip(truth.wires()).all(|(column, wire)| {
-        let mut wire = bind(wire, r);
-        wire.resize(rows.len(), Fr::ZERO);
-        rows.clone().map(|row| row[column]).eq(wire)
-    })
+    let (width, own) = (truth.layout().width(), truth.layout().helpers().start);
+    let true_rows = truth.without_helpers(r).rows(rows.len() / width);
+    rows.chunks(width).zip(true_rows.chunks(width)).all(|(row, truth)| row[..own] == truth[..own])
 }

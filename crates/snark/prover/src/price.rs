@@ -7,11 +7,19 @@
 use std::ops::RangeInclusive;
 
 use shardproof_relation::limits::MAX_LOOKUPS;
-use shardproof_verifier::{G1Affine, Layout, Relation};
+use shardproof_verifier::encoding::G1_BYTES;
+use shardproof_verifier::{
+    G1Affine, Layout, MAX_LOG_LANES, MAX_STACKED_WITNESSES, Relation, Stacking,
+};
 
+use crate::array::most_log_lanes;
+use crate::commitment::{combiner_powers, stride};
 use crate::limits::MAX_TABLE_VALUES;
 use crate::multilinear::GRAIN;
-use crate::{CutKey, Footprint, InputKind, Place, Query, RowSize, Shard, Step, packing};
+use crate::{
+    CutKey, Footprint, InputKind, Place, Query, RowSize, Shard, Step, choose_stacking, monomials,
+    packing,
+};
 
 /// The memory of one chunk with all its witnesses, in a replay. A worker needs less.
 pub const MAX_CHUNK_BYTES: u64 = 1536 << 20;
@@ -36,6 +44,8 @@ const THREADS: u64 = 8;
 const REGISTER_BYTES: u64 = 640;
 /// The names and sizes of a chunk's keys, in the cut key and again in the scheduler.
 const NAME_BYTES: u64 = 256;
+/// The same for its basis in one more slot.
+const BASIS_NAME_BYTES: u64 = 96;
 const POINT_BYTES: u64 = size_of::<G1Affine>() as u64;
 
 /// What one batch costs, at the worst witnesses.
@@ -45,6 +55,8 @@ pub struct Price {
     pub chunk_bytes: u64,
     /// In one round of one chunk.
     pub operations: u64,
+    /// Of all its groups.
+    pub chunks: u64,
     /// Of all its witnesses.
     pub slices: u64,
     /// What its replies have for each column, in one attempt.
@@ -71,10 +83,20 @@ fn within_mib(bytes: u64, limit: u64, what: &'static str) -> Result<(), Excess> 
 impl Price {
     /// For each number of witnesses that the chunk function takes with this cut, from one up.
     pub fn of_batches(key: &CutKey) -> impl Iterator<Item = Self> {
-        let sizes = key.chunks.iter().map(|chunk| chunk.shard_bytes + chunk.basis_bytes);
-        let (key_bytes, relation) = (sizes.max().unwrap_or(0), &key.verifying.relation);
-        let cut = Cut { relation, gates: key.gates, log_chunk: key.log_chunk };
-        relation.layouts().take(key.max_witnesses()).map(move |it| cut.price(it, key_bytes))
+        let (cut, key_bytes) = (Cut::of(key), largest_keys(key));
+        (1..=key.max_witnesses())
+            .map(move |witnesses| cut.price(key.stacking(witnesses), key_bytes))
+    }
+
+    /// The same for one number of witnesses, if the chunk function takes so many.
+    pub fn of_batch(key: &CutKey, witnesses: usize) -> Option<Self> {
+        let price = || Cut::of(key).price(key.stacking(witnesses), largest_keys(key));
+        (1..=key.max_witnesses()).contains(&witnesses).then(price)
+    }
+
+    /// A service takes every batch of up to so many witnesses.
+    pub fn most_witnesses(key: &CutKey) -> usize {
+        Self::of_batches(key).take_while(|price| price.check().is_ok()).count()
     }
 
     /// Whether a service takes it.
@@ -88,9 +110,15 @@ impl Price {
     }
 
     fn check_whole(&self) -> Result<(), Excess> {
+        within(self.chunks, MAX_CHUNKS, "chunks")?;
         within(self.slices, MAX_SLICES, "slices")?;
         within_mib(self.reply_bytes, MAX_REPLY_BYTES, "MiB of commitments and values in replies")
     }
+}
+
+/// The bytes of the largest shard, and of a basis.
+fn largest_keys(key: &CutKey) -> [u64; 2] {
+    key.chunks.iter().map(|chunk| [chunk.shard_bytes, chunk.basis_bytes]).max().unwrap_or_default()
 }
 
 /// A circuit in chunks of one size. Its keys need not exist, so they count at their largest.
@@ -100,21 +128,32 @@ pub struct Cut<'a> {
     pub relation: &'a Relation,
     /// Before padding.
     pub gates: u64,
-    /// A chunk has `2^log_chunk` rows.
+    /// The key has `2^log_slots` slots.
+    pub log_slots: u8,
+    /// A chunk has `2^log_chunk` rows in each lane.
     pub log_chunk: u8,
 }
 
 impl<'a> Cut<'a> {
     /// That of a key which exists.
     pub fn of(key: &'a CutKey) -> Self {
-        Self { relation: &key.verifying.relation, gates: key.gates, log_chunk: key.log_chunk }
+        Self {
+            relation: &key.verifying.relation,
+            gates: key.gates,
+            log_slots: key.verifying.log_slots,
+            log_chunk: key.log_chunk,
+        }
     }
 
     /// The logarithms of the chunk sizes with which a service takes the circuit. If there are none,
     /// what is wrong with the largest chunks that a worker could hold.
-    pub fn sizes(relation: &'a Relation, gates: u64) -> Result<RangeInclusive<u8>, Excess> {
+    pub fn sizes(
+        relation: &'a Relation,
+        gates: u64,
+        log_slots: u8,
+    ) -> Result<RangeInclusive<u8>, Excess> {
         let whole = gates.next_power_of_two().ilog2() as u8;
-        let cut = |log_chunk| Self { relation, gates, log_chunk };
+        let cut = |log_chunk| Self { relation, gates, log_slots, log_chunk };
         let is_light = |&size: &u8| cut(size).check_chunk().is_ok();
         let largest = (0..=whole.min(MAX_LOG_CHUNK)).rfind(is_light).unwrap_or(0);
         cut(largest).check()?;
@@ -122,12 +161,17 @@ impl<'a> Cut<'a> {
         Ok(smallest.unwrap_or(largest)..=largest)
     }
 
-    /// Whether a service takes it, for batches of one witness at least.
+    /// Whether a service takes it, for batches of one witness in each slot at least.
     pub fn check(&self) -> Result<(), Excess> {
         self.check_chunk().and(self.check_whole())
     }
 
-    /// Those that hold gates.
+    /// A batch that fills the slots has chunks of `2^log_lanes` lanes.
+    pub fn log_lanes(&self) -> u8 {
+        most_log_lanes(self.relation, self.log_slots, 1)
+    }
+
+    /// Those of one group that hold gates.
     pub fn chunks(&self) -> u64 {
         self.gates.div_ceil(1 << self.log_chunk)
     }
@@ -135,15 +179,35 @@ impl<'a> Cut<'a> {
     /// The most that its keys take in the blob store.
     pub fn stored_bytes(&self) -> u64 {
         CutKey::max_key_bytes(self.relation, self.gates, self.chunks())
+            + self.later_bases() * self.basis_bytes()
+    }
+
+    /// Those of the slots after the first.
+    fn later_bases(&self) -> u64 {
+        (self.chunks() << self.log_slots) - self.chunks()
+    }
+
+    fn log_entries(&self) -> u8 {
+        self.gates.next_power_of_two().ilog2() as u8 + self.log_slots
+    }
+
+    fn basis_bytes(&self) -> u64 {
+        (G1_BYTES as u64) << self.log_chunk.max(stride(self.log_entries()))
     }
 
     /// The most that its cut key takes in memory, under either scheme.
     pub fn held_bytes(&self) -> u64 {
         let each = NAME_BYTES + POINT_BYTES * (self.relation.alone().key().len() as u64 + 2);
-        let powers = 2 * self.gates.next_power_of_two().isqrt();
+        let powers = match self.log_slots {
+            0 => 2 * self.gates.next_power_of_two().isqrt(),
+            _ => combiner_powers(self.log_entries()) as u64,
+        };
         let relation =
             size_of_val(self.relation.polynomials().nodes()) + 128 * self.relation.gates().len();
-        self.chunks() * each + POINT_BYTES * powers + relation as u64
+        self.chunks() * each
+            + self.later_bases() * BASIS_NAME_BYTES
+            + POINT_BYTES * powers
+            + relation as u64
     }
 
     /// The most that slicing one chunk of one witness takes to count its lookups.
@@ -153,37 +217,52 @@ impl<'a> Cut<'a> {
         reads.min(self.gates).min(MAX_TABLE_VALUES / tuple) * (128 + 32 * tuple)
     }
 
-    /// That of a batch with this layout.
-    pub fn batch(&self, layout: Layout) -> Price {
-        self.price(layout, CutKey::max_key_bytes(self.relation, 1 << self.log_chunk, 1))
+    /// That of a batch of so many witnesses, if the key would have room for them.
+    pub fn batch(&self, witnesses: usize) -> Option<Price> {
+        let both = CutKey::max_key_bytes(self.relation, 1 << self.log_chunk, 1);
+        let key_bytes = [both.saturating_sub(self.basis_bytes()), self.basis_bytes()];
+        Some(self.price(choose_stacking(self.relation, self.log_slots, witnesses)?, key_bytes))
+    }
+
+    fn full_batch(&self) -> Price {
+        let witnesses = usize::from(MAX_STACKED_WITNESSES).min(1 << self.log_slots);
+        self.batch(witnesses).expect("a slot has room for a witness")
     }
 
     fn check_chunk(&self) -> Result<(), Excess> {
-        self.batch(self.relation.alone()).check_chunk()?;
+        self.full_batch().check_chunk()?;
         within_mib(self.slice_bytes(), MAX_SLICE_BYTES, "MiB in one slice")
     }
 
     fn check_whole(&self) -> Result<(), Excess> {
         within(self.chunks(), MAX_CHUNKS, "chunks")?;
         within_mib(self.held_bytes(), MAX_CUT_KEY_BYTES, "MiB of the leader's memory for its key")?;
-        self.batch(self.relation.alone()).check_whole()
+        self.full_batch().check_whole()
     }
 
     fn slice_bytes(&self) -> u64 {
         packing::max_bytes((self.relation.alone().wires().len() as u64) << self.log_chunk)
     }
 
-    /// `key_bytes` are those of one chunk's shard and basis.
-    fn price(&self, layout: Layout, key_bytes: u64) -> Price {
-        let (row, witnesses) = (RowSize::new(self.relation, layout), layout.witnesses() as u64);
-        let [key, wires, helpers, operations] = row.parts();
-        let replay = Footprint::replay(self.log_chunk, row, InputKind::ALL);
+    fn price(&self, stacking: Stacking, [shard_bytes, basis_bytes]: [u64; 2]) -> Price {
+        let layout =
+            stacking.layout(self.relation, self.log_slots).expect("it was chosen for this key");
+        let (row, log_lanes) = (RowSize::new(self.relation, layout), stacking.log_lanes);
+        let ([key, wires, helpers, operations], slices) =
+            (row.parts(), stacking.group_size() as u64);
+        let replay = Footprint::replay([self.log_chunk, log_lanes], row, InputKind::ALL);
+        let inputs = shard_bytes + (basis_bytes << log_lanes) + slices * self.slice_bytes();
+        // A round over lanes multiplies out each monomial at each point, for every other witness.
+        let monomials = (log_lanes > 0).then(|| monomials::count(self.relation)).flatten();
+        let degree = layout.degree_in_cells();
+        let over_lanes = (monomials.unwrap_or(0) * degree * (degree + 1) / 2) as u64 * slices;
+        let chunks = self.chunks() * stacking.groups() as u64;
         Price {
-            chunk_bytes: replay.memory_bytes(key_bytes + witnesses * self.slice_bytes())
-                + THREADS * registers(self.relation, layout),
-            operations: operations << self.log_chunk,
-            slices: self.chunks() * witnesses,
-            reply_bytes: self.chunks() * (32 * key + 96 * wires + 128 * helpers),
+            chunk_bytes: replay.memory_bytes(inputs) + THREADS * registers(self.relation, layout),
+            operations: operations.max(over_lanes) << self.log_chunk,
+            chunks,
+            slices: self.chunks() * u64::from(stacking.witnesses),
+            reply_bytes: chunks * (32 * key + 96 * wires + 128 * helpers),
         }
     }
 }
@@ -199,8 +278,9 @@ pub fn work_bytes(
     shard: Result<&Shard, u64>,
 ) -> u64 {
     let (rows, each) = (1u64 << place.log_chunk.min(32), witnesses as u64);
+    let log_lanes = place.log_lanes().min(MAX_LOG_LANES);
     let threads = rows.div_ceil(GRAIN as u64).min(threads.into());
-    let known = shard.ok().and_then(|it| Some((it, it.relation.layout(witnesses)?)));
+    let known = shard.ok().and_then(|it| Some((it, it.relation.layout(witnesses >> log_lanes)?)));
     let (variables, columns) = match known {
         Some((shard, layout)) => {
             let columns = 96 * layout.helpers().len() + 4 * layout.width();
@@ -218,7 +298,9 @@ pub fn work_bytes(
         }
     };
     // Each value is held, and decoded before that. An MSM and an opening have room for each row.
-    input_bytes.saturating_mul(2).saturating_add(64 * each * variables + columns + 512 * rows)
+    input_bytes
+        .saturating_mul(2)
+        .saturating_add(64 * each * variables + columns + ((512 * rows) << log_lanes))
 }
 
 /// Those of one thread: two for each node, and a grid of eight rows holds three copies of two parts for each column.

@@ -5,21 +5,31 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 use shardproof_verifier::encoding::{Reader, write_scalar};
-use shardproof_verifier::{DecodeError, Fr, Layout, MAX_LOG_ROWS, Wiring};
+use shardproof_verifier::{DecodeError, Fr, GateChallenges, Layout, MAX_LOG_ROWS, Wiring};
 
-use crate::limits::{max_log_table, max_width};
+use crate::limits::{max_lanes_width, max_log_table, max_width};
 use crate::{InputKind, Place, Refusal, Stage};
 
 /// One step's question. `r` is the sum-check's point so far, lowest variable first.
+/// It starts with `rho`, the coordinates of the lanes.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 #[allow(missing_docs, reason = "the fields are the challenges of docs/protocol.md")]
 pub enum Query {
     /// Commit to the witnesses' cells, and to the counts of their lookups.
     Wires,
-    /// Commit to the helper columns, and sum each.
-    Helper { wiring: Wiring },
-    /// The next `width` rounds of the sum-check, as one grid.
-    Rounds { wiring: Wiring, alpha: Fr, z: Vec<Fr>, r: Vec<Fr>, width: u8 },
+    /// The next `width` rounds over the lanes, as one grid.
+    Lanes { delta: Fr, gates: GateChallenges, rho: Vec<Fr>, width: u8 },
+    /// Commit to the helper columns of the lanes folded at `rho`, and sum each.
+    Helper { wiring: Wiring, rho: Vec<Fr> },
+    /// The next `width` rounds of the sum-check, as one grid. It has `gates` if there are lanes.
+    Rounds {
+        wiring: Wiring,
+        alpha: Fr,
+        z: Vec<Fr>,
+        r: Vec<Fr>,
+        width: u8,
+        gates: Option<GateChallenges>,
+    },
     /// All columns bound at `r`: the evaluations, when `r` binds the whole chunk.
     Table { wiring: Wiring, r: Vec<Fr> },
     /// One stage of opening the columns, mixed by powers of `lambda`, at `r`.
@@ -37,12 +47,14 @@ pub enum Step {
     Table,
     Fold,
     Open,
+    Lanes,
 }
 
 impl Step {
     pub(crate) fn name(self) -> &'static str {
         match self {
             Self::Wires => "wires",
+            Self::Lanes => "lanes",
             Self::Helper => "helper",
             Self::Rounds => "rounds",
             Self::Table => "table",
@@ -52,7 +64,7 @@ impl Step {
     }
 
     pub(crate) fn has_msm(self) -> bool {
-        !matches!(self, Self::Rounds | Self::Table | Self::Fold)
+        !matches!(self, Self::Lanes | Self::Rounds | Self::Table | Self::Fold)
     }
 
     pub(crate) fn reads(self) -> &'static [InputKind] {
@@ -71,6 +83,7 @@ impl Query {
     pub fn step(&self) -> Step {
         match self {
             Self::Wires => Step::Wires,
+            Self::Lanes { .. } => Step::Lanes,
             Self::Helper { .. } => Step::Helper,
             Self::Rounds { .. } => Step::Rounds,
             Self::Table { .. } => Step::Table,
@@ -78,9 +91,12 @@ impl Query {
         }
     }
 
-    /// Its kind, and for rounds how many variables are bound before them.
+    /// Its kind, and for a grid how many variables are bound before it.
     pub(crate) fn step_and_bound(&self) -> (Step, usize) {
-        (self.step(), if let Self::Rounds { r, .. } = self { r.len() } else { 0 })
+        match self {
+            Self::Lanes { rho: r, .. } | Self::Rounds { r, .. } => (self.step(), r.len()),
+            _ => (self.step(), 0),
+        }
     }
 
     /// The name of its step, as in the [`Plan`](crate::Plan).
@@ -100,45 +116,72 @@ impl Query {
 
     /// Whether the lengths suit a chunk at `place`. A query that does not fit is refused.
     pub fn fits(&self, place: Place, layout: Layout) -> bool {
-        let variables = usize::from(place.log_chunk);
+        let (lanes, variables) = (usize::from(place.log_lanes()), place.variables());
+        let is_whole =
+            |gates: &GateChallenges| lanes > 0 && gates.y.len() == lanes + place.later_rounds();
         place.exists()
             && match self {
-                Self::Wires | Self::Helper { .. } => true,
-                Self::Rounds { z, r, width, .. } => {
-                    z.len() == usize::from(place.log_rows)
+                Self::Wires => true,
+                Self::Lanes { gates, rho, width, .. } => {
+                    is_whole(gates)
+                        && (1..=max_lanes_width(layout)).contains(width)
+                        && rho.len() + usize::from(*width) <= lanes
+                }
+                Self::Helper { rho, .. } => rho.len() == lanes,
+                Self::Rounds { z, r, width, gates, .. } => {
+                    z.len() == place.later_rounds()
+                        && gates.as_ref().map_or(lanes == 0, is_whole)
                         && (1..=max_width(layout)).contains(width)
+                        && r.len() >= lanes
                         && r.len() + usize::from(*width) <= variables
                 }
                 Self::Table { r, .. } => {
-                    (r.len()..=r.len() + usize::from(max_log_table(layout))).contains(&variables)
+                    (lanes..=variables).contains(&r.len())
+                        && variables - r.len() <= max_log_table(layout).into()
                 }
                 Self::Open { r, .. } => r.len() == variables,
             }
     }
 
-    /// The query's one encoding.
+    /// The query's one encoding. What only a proof with lanes has comes last, and else takes no bytes.
     pub fn to_bytes(&self) -> Vec<u8> {
-        let (tag, wiring, scalar, points): (u8, _, _, &[&Vec<Fr>]) = match self {
-            Self::Wires => (0, None, None, &[]),
-            Self::Helper { wiring } => (1, Some(wiring), None, &[]),
-            Self::Rounds { wiring, alpha, z, r, .. } => (2, Some(wiring), Some(alpha), &[z, r]),
-            Self::Table { wiring, r } => (3, Some(wiring), None, &[r]),
-            Self::Open { wiring, r, lambda, .. } => (4, Some(wiring), Some(lambda), &[r]),
-        };
-        let mut out = vec![tag];
-        let scalars =
-            wiring.into_iter().flat_map(|wiring| [&wiring.beta, &wiring.gamma, &wiring.delta]);
-        scalars.chain(scalar).for_each(|scalar| write_scalar(&mut out, scalar));
-        for point in points {
-            out.push(point.len().try_into().unwrap_or(u8::MAX));
-            point.iter().for_each(|coordinate| write_scalar(&mut out, coordinate));
-        }
+        let mut bytes = Vec::new();
+        let out = &mut bytes;
         match self {
-            Self::Rounds { width, .. } => out.push(*width),
-            Self::Open { stage, .. } => stage.write(&mut out),
-            _ => {}
+            Self::Wires => out.push(0),
+            Self::Helper { wiring, rho } => {
+                write_start(out, 1, wiring);
+                if !rho.is_empty() {
+                    write_point(out, rho);
+                }
+            }
+            Self::Rounds { wiring, alpha, z, r, width, gates } => {
+                write_start(out, 2, wiring);
+                write_scalar(out, alpha);
+                write_point(out, z);
+                write_point(out, r);
+                out.push(*width);
+                gates.iter().for_each(|gates| write_gates(out, gates));
+            }
+            Self::Table { wiring, r } => {
+                write_start(out, 3, wiring);
+                write_point(out, r);
+            }
+            Self::Open { wiring, r, lambda, stage } => {
+                write_start(out, 4, wiring);
+                write_scalar(out, lambda);
+                write_point(out, r);
+                stage.write(out);
+            }
+            Self::Lanes { delta, gates, rho, width } => {
+                out.push(5);
+                write_scalar(out, delta);
+                write_gates(out, gates);
+                write_point(out, rho);
+                out.push(*width);
+            }
         }
-        out
+        bytes
     }
 
     /// Accepts exactly what [`Self::to_bytes`] writes.
@@ -152,13 +195,22 @@ impl Query {
     fn read(from: &mut Reader) -> Result<Self, DecodeError> {
         Ok(match from.bytes()? {
             [0] => Self::Wires,
-            [1] => Self::Helper { wiring: read_wiring(from)? },
+            [1] => Self::Helper {
+                wiring: read_wiring(from)?,
+                // A point of no coordinates is left over, and so refused.
+                rho: if matches!(from.rest(), [] | [0, ..]) {
+                    Vec::new()
+                } else {
+                    read_point(from)?
+                },
+            },
             [2] => Self::Rounds {
                 wiring: read_wiring(from)?,
                 alpha: from.scalar()?,
                 z: read_point(from)?,
                 r: read_point(from)?,
                 width: u8::from_be_bytes(from.bytes()?),
+                gates: if from.rest().is_empty() { None } else { Some(read_gates(from)?) },
             },
             [3] => Self::Table { wiring: read_wiring(from)?, r: read_point(from)? },
             [4] => Self::Open {
@@ -167,9 +219,34 @@ impl Query {
                 r: read_point(from)?,
                 stage: Stage::read(from)?,
             },
+            [5] => Self::Lanes {
+                delta: from.scalar()?,
+                gates: read_gates(from)?,
+                rho: read_point(from)?,
+                width: u8::from_be_bytes(from.bytes()?),
+            },
             _ => return Err(DecodeError::Header("step")),
         })
     }
+}
+
+fn write_start(out: &mut Vec<u8>, tag: u8, Wiring { beta, gamma, delta }: &Wiring) {
+    out.push(tag);
+    [beta, gamma, delta].into_iter().for_each(|scalar| write_scalar(out, scalar));
+}
+
+fn write_point(out: &mut Vec<u8>, point: &[Fr]) {
+    out.push(point.len().try_into().unwrap_or(u8::MAX));
+    point.iter().for_each(|coordinate| write_scalar(out, coordinate));
+}
+
+fn write_gates(out: &mut Vec<u8>, GateChallenges { theta, y }: &GateChallenges) {
+    write_scalar(out, theta);
+    write_point(out, y);
+}
+
+fn read_gates(from: &mut Reader) -> Result<GateChallenges, DecodeError> {
+    Ok(GateChallenges { theta: from.scalar()?, y: read_point(from)? })
 }
 
 fn read_wiring(from: &mut Reader) -> Result<Wiring, DecodeError> {

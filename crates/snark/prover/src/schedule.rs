@@ -18,6 +18,15 @@ const CHEAP_DEGREE: usize = 4;
 const SENT_ROWS: usize = 32;
 const SENT_VALUES: usize = 1024;
 
+/// The rounds in a grid over lanes. Four in one grid save a barrier, for a seventh more CPU on quintic rows.
+const LANES_WIDTH: u8 = 2;
+
+/// For each grid over lanes, the variables that are bound before it, and its width.
+pub(crate) fn lane_grids(log_lanes: u8) -> impl Iterator<Item = (usize, u8)> {
+    let starts = (0..log_lanes).step_by(LANES_WIDTH.into());
+    starts.map(move |bound| (bound.into(), LANES_WIDTH.min(log_lanes - bound)))
+}
+
 /// The widths of the `Rounds` steps. The variables that they leave unbound go as a `Table`.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Schedule(pub Vec<u8>);
@@ -58,23 +67,28 @@ impl Schedule {
     }
 
     /// How many an attempt passes, those of the opening included.
-    pub fn barriers(&self, scheme: Scheme) -> usize {
-        self.steps(scheme).count()
+    pub fn barriers(&self, scheme: Scheme, log_lanes: u8) -> usize {
+        self.steps(scheme, log_lanes).count()
     }
 
-    /// The step of each barrier, and for rounds how many variables are bound before them.
-    pub(crate) fn steps(&self, scheme: Scheme) -> impl Iterator<Item = (Step, usize)> {
-        let rounds = self.0.iter().scan(0, |bound, &width| {
+    /// The step of each barrier, and for a grid how many variables are bound before it.
+    pub(crate) fn steps(
+        &self,
+        scheme: Scheme,
+        log_lanes: u8,
+    ) -> impl Iterator<Item = (Step, usize)> {
+        let rounds = self.0.iter().scan(usize::from(log_lanes), |bound, &width| {
             Some((Step::Rounds, std::mem::replace(bound, *bound + usize::from(width))))
         });
-        let before = [Step::Wires, Step::Helper].map(|step| (step, 0));
+        let lanes = lane_grids(log_lanes).map(|(bound, _)| (Step::Lanes, bound));
+        let before = [(Step::Wires, 0)].into_iter().chain(lanes).chain([(Step::Helper, 0)]);
         let after = [Step::Table].iter().chain(scheme.steps()).map(|&step| (step, 0));
-        before.into_iter().chain(rounds).chain(after)
+        before.chain(rounds).chain(after)
     }
 
     /// The barrier at which this schedule asks such a query, if it ever does.
-    pub fn barrier_of(&self, scheme: Scheme, query: &Query) -> Option<usize> {
-        self.steps(scheme).position(|planned| planned == query.step_and_bound())
+    pub fn barrier_of(&self, scheme: Scheme, log_lanes: u8, query: &Query) -> Option<usize> {
+        self.steps(scheme, log_lanes).position(|planned| planned == query.step_and_bound())
     }
 
     /// Whether chunks of `2^log_chunk` rows would answer every query of this schedule.

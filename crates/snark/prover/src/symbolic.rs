@@ -66,11 +66,12 @@ impl Graph {
         Symbol { graph: self, id }
     }
 
-    /// The terms of degree 1 from which the rest of `root` is computed.
-    pub fn linear_parts(&self, root: Symbol) -> Vec<Symbol<'_>> {
+    /// The terms of degree 1 from which the rest of `roots` is computed.
+    pub fn linear_parts(&self, roots: &[Symbol]) -> Vec<Symbol<'_>> {
         let terms = self.0.borrow();
         let is_linear = |id: usize| terms.degrees[id] == 1;
-        let needed = terms.needed(&[root.id], is_linear).into_iter();
+        let roots = Vec::from_iter(roots.iter().map(|root| root.id));
+        let needed = terms.needed(&roots, is_linear).into_iter();
         needed.filter(|&id| is_linear(id)).map(|id| Symbol { graph: self, id }).collect()
     }
 

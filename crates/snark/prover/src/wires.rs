@@ -17,18 +17,22 @@ const ONES: u32 = 0;
 /// Beyond every group, which leaves out the rows that hold 0.
 const NO_GROUP: u32 = u32::MAX;
 
-/// One column of a witness's cells. A variable repeats only in a wired one.
+/// One column of cells, of a witness in each lane. A variable repeats only in a wired one.
 pub(crate) fn commit_cells(
     shard: &Shard,
-    values: &[Fr],
+    lanes: &[&Vec<Fr>],
     cell: usize,
     bases: &Bases,
 ) -> G1Projective {
-    let column = shard.column(cell).map(|position| (position, values[position]));
+    let (variables, padding) = (shard.variables.len(), bases.len() / lanes.len() - shard.rows());
+    let column = lanes.iter().enumerate().flat_map(|(lane, values)| {
+        let own = shard.column(cell).map(move |at| (lane * variables + at, values[at]));
+        std::iter::repeat_n((0, Fr::ZERO), if lane == 0 { 0 } else { padding }).chain(own)
+    });
     if cell >= shard.columns.wired {
         return commit(column, bases, |_, next| next);
     }
-    let mut groups = vec![NO_GROUP; values.len()];
+    let mut groups = vec![NO_GROUP; lanes.len() * variables];
     commit(column, bases, |position, next| {
         groups[position] = groups[position].min(next);
         groups[position]
@@ -59,6 +63,7 @@ fn commit<Key>(
             group
         }
     };
-    let groups: Vec<u32> = column.map(place).collect();
+    let mut groups = Vec::with_capacity(bases.len());
+    column.map(place).for_each(|group| groups.push(group));
     bases.sum_groups(&groups, scalars.len()).msm(&scalars)
 }

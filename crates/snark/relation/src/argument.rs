@@ -68,16 +68,27 @@ pub struct Argument<'a> {
 }
 
 impl Argument<'_> {
-    /// One row's term of the sum, where `eq` is `eq(z, x)` for that row.
+    /// One row's term of the sum, where `eq` is `eq(z, x)` for that row. It is for a proof without
+    /// lanes, in which the gates have no challenges of their own.
     pub fn summand(&self, row: &[Fr], eq: Fr) -> Fr {
+        let [gates, helpers, balance] = self.parts(row, self.alpha);
+        eq * (gates + helpers) + balance
+    }
+
+    /// The summand's three terms, without their factors `eq`: the gates mixed by `theta`, the
+    /// helpers' constraints, and the balance. The last two have their powers of `α`.
+    pub fn parts(&self, row: &[Fr], theta: Fr) -> [Fr; 3] {
         let lift = |scalar| scalar;
         let witnesses = self.witnesses(row, lift);
         let gates = self.relation.gates().iter().map(|gate| {
             mix(witnesses.iter().map(|values| values[gate.polynomial]), self.wiring.delta, lift)
         });
-        let constraints = gates.chain(self.helper_constraints(row, &witnesses, lift));
-        eq * mix(constraints, self.alpha, lift)
-            + self.balance_weight() * self.balance(&row[self.layout.helpers()], lift)
+        let helpers = mix(self.helper_constraints(row, &witnesses, lift), self.alpha, lift);
+        [
+            mix(gates, theta, lift),
+            self.alpha.pow([self.relation.gates().len() as u64]) * helpers,
+            self.balance_weight() * self.balance(&row[self.layout.helpers()], lift),
+        ]
     }
 
     /// The relation's polynomials, for each witness.

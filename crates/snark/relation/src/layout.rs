@@ -17,6 +17,7 @@ pub struct Layout {
     columns: Columns,
     lookups: usize,
     degree: usize,
+    degree_in_cells: usize,
     witnesses: usize,
 }
 
@@ -33,7 +34,7 @@ impl Relation {
     /// The layout for one witness, which every relation has.
     pub fn alone(&self) -> Layout {
         let (columns, lookups, degree) = (self.columns(), self.lookups().len(), self.degree());
-        Layout { columns, lookups, degree, witnesses: 1 }
+        Layout { columns, lookups, degree, degree_in_cells: self.degree_in_cells(), witnesses: 1 }
     }
 
     /// The layouts for one witness, two, and so on.
@@ -43,7 +44,7 @@ impl Relation {
 }
 
 impl Layout {
-    /// At least one.
+    /// How many lie side by side. At least one.
     pub fn witnesses(&self) -> usize {
         self.witnesses
     }
@@ -51,6 +52,11 @@ impl Layout {
     /// The relation's [degree](Relation::degree).
     pub fn degree(&self) -> usize {
         self.degree
+    }
+
+    /// The relation's [degree in the cells](Relation::degree_in_cells).
+    pub fn degree_in_cells(&self) -> usize {
+        self.degree_in_cells
     }
 
     /// A round's polynomial has one degree more, for `eq`, and is sent as its values at `0..nodes`.

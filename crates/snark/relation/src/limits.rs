@@ -19,7 +19,7 @@ pub const MAX_DEGREE: usize = 9;
 /// The bytes of a name, all printable ASCII.
 pub const MAX_NAME: usize = 64;
 
-/// Witnesses in one proof.
+/// Witnesses side by side in one proof, each with columns of its own.
 pub const MAX_WITNESSES: usize = 64;
 /// All the columns of one proof. With more than about 120 cells a row, it limits the witnesses.
 pub const MAX_COLUMNS: usize = 1 << 13;

@@ -68,6 +68,7 @@ pub(crate) struct Parts {
 pub struct Relation {
     parts: Arc<Parts>,
     degree: usize,
+    degree_in_cells: usize,
 }
 
 /// Why a definition or some bytes are not a relation.
@@ -122,7 +123,10 @@ impl Relation {
         parts.check_meaning()?;
         let degree = parts.degree();
         InvalidRelation::at_most("columns multiplied together", degree, MAX_DEGREE)?;
-        Ok(Self { parts: Arc::new(parts), degree })
+        let degrees = parts.polynomials.degrees_in_cells();
+        let degree_in_cells =
+            parts.gates.iter().map(|it| degrees[it.polynomial]).fold(1, usize::max);
+        Ok(Self { parts: Arc::new(parts), degree, degree_in_cells })
     }
 
     /// How many there are of each kind.
@@ -153,6 +157,17 @@ impl Relation {
     /// The highest degree of a gate, or of the constraint on a helper column. At least 4.
     pub fn degree(&self) -> usize {
         self.degree
+    }
+
+    /// The highest degree of a gate in the cells alone, counted without cancellation. At least 1.
+    pub fn degree_in_cells(&self) -> usize {
+        self.degree_in_cells
+    }
+
+    /// Whether a proof may fold its witnesses before it checks their wiring. Lookups are not linear
+    /// in a witness, and with no gate nothing would tie the rounds over lanes to those after them.
+    pub fn allows_lanes(&self) -> bool {
+        self.lookups().is_empty() && !self.gates().is_empty()
     }
 
     /// Every polynomial on one row of scalars, which must have all the columns.

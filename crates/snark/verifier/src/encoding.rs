@@ -35,7 +35,7 @@ pub enum DecodeError {
     OffCurve,
     #[error("a point is outside the prime-order subgroup")]
     OutsideSubgroup,
-    #[error("not a Shardproof verifying key of version 2")]
+    #[error("not a Shardproof verifying key of version 2 or 3")]
     NotAKey,
     #[error("the relation is invalid: {0}")]
     Relation(#[from] InvalidRelation),

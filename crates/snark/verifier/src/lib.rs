@@ -21,6 +21,7 @@ mod proof;
 mod public;
 mod setup_id;
 mod solidity;
+mod stacking;
 mod sum_check;
 mod transcript;
 mod verify;
@@ -35,6 +36,10 @@ pub use shardproof_relation::{Argument, Layout, Relation, Wiring};
 pub use solidity::{
     ContractForm, MAX_CONTRACT_BYTES, MAX_TRANSACTION_GAS, solidity_verifier, solidity_verifier_as,
 };
+pub use stacking::{
+    MAX_LOG_ENTRIES, MAX_LOG_LANES, MAX_STACKED_WITNESSES, Stacking, address_shift, column_weights,
+    dot, origin,
+};
 pub use sum_check::{eq, interpolate, public_reads};
-pub use transcript::{TRANSCRIPT_TAG, Transcript};
+pub use transcript::{GateChallenges, TRANSCRIPT_TAG, Transcript};
 pub use verify::{Rejection, VerifiedProof, verify};

@@ -4,9 +4,8 @@ use std::sync::LazyLock;
 
 use ark_ff::{AdditiveGroup, Field, batch_inversion};
 use shardproof_relation::limits::MAX_DEGREE;
-use shardproof_relation::mix;
 
-use crate::{Fr, Wiring};
+use crate::{Fr, Stacking, Wiring, address_shift};
 
 /// `Π (a_i·b_i + (1 − a_i)·(1 − b_i))` over the coordinates that both points have.
 pub fn eq(a: &[Fr], b: &[Fr]) -> Fr {
@@ -41,17 +40,34 @@ pub fn interpolate(values: &[Fr], r: Fr) -> Fr {
     sum
 }
 
-/// `Σ 1 / (β + public_i + γ·(i + 1))`: the verifier as one more reader of each public variable.
-/// `public` has `each` inputs for every witness, which `δ` mixes. `None` if a denominator is zero.
-pub fn public_reads(wiring: &Wiring, public: &[Fr], each: usize) -> Option<Fr> {
+/// `Σ 1 / (β + public_i + γ·address)` over every group: the verifier as one more reader of each public
+/// variable. `public` has `each` inputs for every witness. Those of one group are folded at `rho`,
+/// and mixed by `δ`. `None` if a denominator is zero, or an input is missing.
+pub fn public_reads(
+    wiring: &Wiring,
+    stacking: Stacking,
+    rho: &[Fr],
+    public: &[Fr],
+    each: usize,
+) -> Option<Fr> {
+    let deltas = std::iter::successors(Some(Fr::ONE), |&power| Some(power * wiring.delta));
+    let weights = rho.iter().fold(Vec::from_iter(deltas.take(stacking.width.into())), |all, &x| {
+        [Fr::ONE - x, x].into_iter().flat_map(|by| all.iter().map(move |&it| by * it)).collect()
+    });
     // Added as fractions, so that any number of inputs costs one inversion.
-    let (mut numerator, mut denominator, mut address) = (Fr::ZERO, Fr::ONE, Fr::ONE);
-    for input in 0..each {
-        let values = public.iter().skip(input).step_by(each).copied();
-        let read = wiring.denominator([mix(values, wiring.delta, Fr::from), address], Fr::from);
-        numerator = numerator * read + denominator;
-        denominator *= read;
-        address += Fr::ONE;
+    let (mut numerator, mut denominator) = (Fr::ZERO, Fr::ONE);
+    for (group, number) in (0..stacking.groups()).zip(0u64..) {
+        let mut address = address_shift(number.into());
+        for input in 0..each {
+            let term = |(witness, &weight): (usize, &Fr)| {
+                Some(weight * *public.get(witness.checked_mul(each)?.checked_add(input)?)?)
+            };
+            let value = stacking.members(group).zip(&weights).map(term).sum::<Option<Fr>>()?;
+            address += Fr::ONE;
+            let read = wiring.denominator([value, address], Fr::from);
+            numerator = numerator * read + denominator;
+            denominator *= read;
+        }
     }
     Some(numerator * denominator.inverse()?)
 }

@@ -2,7 +2,7 @@
 //! precedes it, so no caller can draw one too early.
 //!
 //! ```text
-//! state       = keccak(tag ‖ key digest ‖ number of witnesses ‖ public inputs)
+//! state       = keccak(tag ‖ key digest ‖ header, or the width if there is none ‖ public inputs)
 //! state       = keccak(state ‖ message)
 //! challenge k = keccak(state ‖ k) mod the group's order
 //! ```
@@ -11,7 +11,8 @@ use ark_ff::PrimeField;
 use sha3::{Digest, Keccak256};
 
 use crate::encoding::{Word, integer_word, write_g1, write_scalar};
-use crate::{Fr, G1Affine, VerifyingKey, Wiring};
+use crate::proof::header_bytes;
+use crate::{Fr, G1Affine, Stacking, VerifyingKey, Wiring};
 
 /// The first word hashed, which sets this protocol apart from any other.
 pub const TRANSCRIPT_TAG: Word = *b"shardproof transcript v2\0\0\0\0\0\0\0\0";
@@ -20,30 +21,56 @@ pub const TRANSCRIPT_TAG: Word = *b"shardproof transcript v2\0\0\0\0\0\0\0\0";
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Transcript {
     state: Word,
-    log_rows: u8,
+    log_lanes: u8,
+    /// The rounds that follow those over the lanes.
+    later_rounds: u8,
+}
+
+/// What the gates are tested with in a proof that has lanes. The rounds over lanes reveal these
+/// before the helpers are committed, so the helpers' constraints must not share them.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct GateChallenges {
+    /// Mixes the gates.
+    pub theta: Fr,
+    /// A coordinate for every round.
+    pub y: Vec<Fr>,
 }
 
 impl Transcript {
     /// Starts from the whole statement. `public` has the witnesses' inputs one after another.
-    pub fn new(key: &VerifyingKey, witnesses: usize, public: &[Fr]) -> Self {
-        let mut transcript = Self { state: TRANSCRIPT_TAG, log_rows: key.log_rows };
-        let mut statement =
-            [key.digest(), integer_word(witnesses.try_into().unwrap_or(u64::MAX))].concat();
+    pub fn new(key: &VerifyingKey, stacking: Stacking, public: &[Fr]) -> Self {
+        let mut transcript = Self {
+            state: TRANSCRIPT_TAG,
+            log_lanes: stacking.log_lanes,
+            later_rounds: key.log_rows.saturating_add(stacking.log_groups()),
+        };
+        let mut statement = key.digest().to_vec();
+        match key.log_slots {
+            0 => statement.extend(integer_word(stacking.width.into())),
+            _ => statement.extend(header_bytes(stacking)),
+        }
         public.iter().for_each(|value| write_scalar(&mut statement, value));
         transcript.state = transcript.hash(&statement);
         transcript
     }
 
-    /// Absorbs the wire commitments and draws `β, γ, δ`.
-    pub fn wires(&mut self, wires: &[G1Affine]) -> Wiring {
+    /// Absorbs the wire commitments and draws `β, γ, δ`, and with lanes `θ` and the point `y`.
+    pub fn wires(&mut self, wires: &[G1Affine]) -> (Wiring, Option<GateChallenges>) {
         self.absorb(wires, write_g1);
-        Wiring { beta: self.challenge(0), gamma: self.challenge(1), delta: self.challenge(2) }
+        let [beta, gamma, delta] = [0, 1, 2].map(|index| self.challenge(index));
+        let gates = (self.log_lanes > 0).then(|| {
+            let indices =
+                (4..=u8::MAX).take(self.log_lanes.saturating_add(self.later_rounds).into());
+            let y = indices.map(|index| self.challenge(index)).collect();
+            GateChallenges { theta: self.challenge(3), y }
+        });
+        (Wiring { beta, gamma, delta }, gates)
     }
 
     /// Absorbs the helpers' commitments and draws `α` and the point `z`.
     pub fn helpers(&mut self, helpers: &[G1Affine]) -> (Fr, Vec<Fr>) {
         self.absorb(helpers, write_g1);
-        (self.challenge(0), (1..=self.log_rows).map(|index| self.challenge(index)).collect())
+        (self.challenge(0), (1..=self.later_rounds).map(|index| self.challenge(index)).collect())
     }
 
     /// Absorbs a round polynomial and draws the next coordinate of `r`.

@@ -44,6 +44,7 @@ fn verifying_keys() {
             relation: Relation::plain(),
             fixed,
             opening: OpeningKey::Pst(tau),
+            log_slots: 0,
         },
     );
     Codec::new(VerifyingKey::to_bytes, |bytes| VerifyingKey::from_bytes(bytes).ok())
@@ -58,7 +59,7 @@ fn proofs() {
     });
     let proofs = proofs.prop_map(|(wires, helpers, evals, variables)| {
         let (rounds, opening) = variables.into_iter().unzip();
-        Proof { wires, helpers, rounds, evals, opening: Opening::Pst(opening) }
+        Proof { wires, helpers, rounds, evals, opening: Opening::Pst(opening), header: None }
     });
     let decode = |Proof { rounds, .. }: &Proof, bytes: &[u8]| {
         let key = VerifyingKey {
@@ -68,6 +69,7 @@ fn proofs() {
             relation: Relation::plain(),
             fixed: Default::default(),
             opening: OpeningKey::Pst(vec![Default::default(); rounds.len()]),
+            log_slots: 0,
         };
         Proof::from_bytes(&key, bytes).ok()
     };

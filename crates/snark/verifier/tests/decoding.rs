@@ -19,6 +19,7 @@ fn key() -> VerifyingKey {
         relation: shardproof_verifier::Relation::plain(),
         fixed,
         opening,
+        log_slots: 0,
     }
 }
 

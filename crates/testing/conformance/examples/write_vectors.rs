@@ -4,5 +4,6 @@ use shardproof_conformance::{circuits, vectors};
 
 fn main() {
     circuits::valid().iter().chain(&circuits::padded()).for_each(vectors::write);
+    circuits::stacked().iter().for_each(|stacked| vectors::write(&stacked.prove()));
     vectors::all().iter().for_each(vectors::write);
 }

@@ -83,14 +83,53 @@ pub fn under_each_scheme() -> Vec<(String, Scheme, Batch)> {
         .collect()
 }
 
+/// A known answer under a key with several slots.
+pub struct Stacked {
+    /// That of its vector.
+    pub name: &'static str,
+    /// What is proved.
+    pub batch: Batch,
+    /// The key has `2^log_slots` slots.
+    pub log_slots: u8,
+    /// The width, and the logarithm of the lanes.
+    pub lanes: [u8; 2],
+}
+
+impl Stacked {
+    /// With the reference prover.
+    pub fn prove(&self) -> Case {
+        Instance::stacked(&self.batch.0, &self.batch.1, self.log_slots, self.lanes).prove(self.name)
+    }
+}
+
+/// The first has spare places, a dead group and unused slots.
+pub fn stacked() -> [Stacked; 7] {
+    let transitions = |count: u64| {
+        (
+            transition(Fr::ONE).0,
+            (1..=count).map(|old_state| transition(old_state.into()).1).collect(),
+        )
+    };
+    let customs = (0..5).map(|seed| custom::witness(CUSTOM_STEPS, seed)).collect();
+    [
+        ("stacked-lanes", transitions(5), 4, [1, 1]),
+        ("stacked-alone", transitions(1), 4, [1, 0]),
+        ("stacked-groups", transitions(3), 4, [1, 0]),
+        ("stacked-sixteen", transitions(16), 4, [1, 4]),
+        ("stacked-wide", transitions(19), 4, [2, 2]),
+        ("stacked-lookups", (custom::circuit(CUSTOM_STEPS), customs), 2, [2, 0]),
+        ("stacked-one-gate", (one_gate().0, vec![one_gate().1; 2]), 3, [1, 1]),
+    ]
+    .map(|(name, batch, log_slots, lanes)| Stacked { name, batch, log_slots, lanes })
+}
+
 /// The cases that tampering starts from.
 pub fn valid() -> Vec<Case> {
-    let cases = under_each_scheme().into_iter();
-    cases
-        .map(|(name, scheme, (circuit, witnesses))| {
-            Instance::new(scheme, &circuit, &witnesses).prove(&name)
-        })
-        .collect()
+    let [lanes, .., one_gate] = stacked();
+    let cases = under_each_scheme().into_iter().map(|(name, scheme, (circuit, witnesses))| {
+        Instance::new(scheme, &circuit, &witnesses).prove(&name)
+    });
+    cases.chain([lanes.prove(), one_gate.prove()]).collect()
 }
 
 /// Proofs of the sizes at which gas is measured, which depends on the rows and not on what is in them.

@@ -9,7 +9,7 @@ pub mod tampered;
 pub mod vectors;
 
 use shardproof_verifier::encoding::{Reader, Word, scalar_word};
-use shardproof_verifier::{DecodeError, Fr, Layout, Proof, VerifyingKey};
+use shardproof_verifier::{DecodeError, Fr, Layout, Proof, Stacking, VerifyingKey};
 
 /// What a verifier is given. The proof and the inputs are bytes, so that they can be malformed.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -31,16 +31,27 @@ impl Case {
         Self { name: name.to_owned(), key: key.clone(), public, proof: proof.to_bytes() }
     }
 
-    /// The one that the proof's length gives, if any does.
+    /// The one that the proof's header or its length gives, if the key allows it.
+    pub fn stacking(&self) -> Option<Stacking> {
+        let mut blank = self.proof.clone();
+        blank.get_mut(self.header_bytes()..)?.fill(0);
+        Some(Proof::from_bytes(&self.key, &blank).ok()?.shape(&self.key)?.0)
+    }
+
+    /// The columns that go with that stacking.
     pub fn layout(&self) -> Option<Layout> {
-        let fits = |&layout: &Layout| Proof::encoded_len(&self.key, layout) == self.proof.len();
-        self.key.relation.layouts().find(fits)
+        self.key.layout(self.stacking()?.width.into())
+    }
+
+    /// The length of the header of a proof for its key.
+    pub fn header_bytes(&self) -> usize {
+        if self.key.log_slots == 0 { 0 } else { 96 }
     }
 
     /// The inputs as a file has them: with several witnesses, an array for each.
     pub fn public_json(&self, decimal: impl Fn(&Word) -> String) -> serde_json::Value {
         let inputs: Vec<_> = self.public.iter().map(decimal).collect();
-        match self.layout().map_or(1, |layout| layout.witnesses()) {
+        match self.stacking().map_or(1, |stacking| stacking.witnesses) {
             1 => inputs.into(),
             _ => inputs.chunks(self.key.public_inputs).collect(),
         }

@@ -20,6 +20,13 @@ pub fn fields(valid: &Case) -> Vec<Case> {
             increment(&mut case.proof[at.clone()]);
         }));
     }
+    // The highest byte of each word of the header, and its lowest three.
+    for at in (0..valid.header_bytes()).filter(|at| !(1..29).contains(&(at % SCALAR_BYTES))) {
+        for bit in [1, 2] {
+            cases
+                .push(changed(valid, format!("byte {at} xor {bit}"), |case| case.proof[at] ^= bit));
+        }
+    }
     for at in points(valid) {
         let point = Reader::new(&valid.proof[at.clone()]).g1().expect("the case is valid");
         let next = (point + G1Affine::generator()).into_affine();
@@ -35,8 +42,10 @@ pub fn fields(valid: &Case) -> Vec<Case> {
     for i in 0..valid.public.len() {
         cases.push(changed(valid, format!("input {i} plus one"), |c| increment(&mut c.public[i])));
     }
-    if valid.public.len() > 1 {
+    if valid.public.len() > 1 && valid.public[0] != valid.public[1] {
         cases.push(changed(valid, "inputs swapped".into(), |case| case.public.swap(0, 1)));
+    }
+    if valid.public.len() > 1 {
         cases.push(changed(valid, "an input fewer".into(), |case| _ = case.public.pop()));
     }
     cases.push(changed(valid, "an input more".into(), |case| case.public.push(Word::default())));
@@ -70,6 +79,12 @@ pub fn keys(valid: &Case) -> Vec<Case> {
         cases.push(changed(valid, "a gate changed".into(), |case| {
             case.key.relation = changed_gate(&case.key.relation)
         }));
+    }
+    if valid.key.log_slots > 0 {
+        cases.push(changed(valid, "a key with twice the slots".into(), |c| c.key.log_slots += 1));
+    }
+    if valid.key.log_slots > 0 && valid.key.log_rows > 0 {
+        cases.push(changed(valid, "a key with one slot".into(), |c| c.key.log_slots = 0));
     }
     for k in 0..valid.key.fixed.len() {
         cases.push(changed(valid, format!("fixed column {k} moved"), |case| {
@@ -140,10 +155,10 @@ fn changed(valid: &Case, how: String, change: impl FnOnce(&mut Case)) -> Case {
     case
 }
 
-/// A proof is points, then scalars, then points.
+/// After its header, a proof is points, then scalars, then points.
 fn scalar_bytes(case: &Case) -> Range<usize> {
     let layout = case.layout().expect("the case is valid");
-    (layout.width() - layout.key().len()) * G1_BYTES
+    case.header_bytes() + (layout.width() - layout.key().len()) * G1_BYTES
         ..case.proof.len() - opening::point_bytes(&case.key.opening)
 }
 
@@ -153,7 +168,10 @@ fn scalars(case: &Case) -> impl Iterator<Item = Range<usize>> {
 
 fn points(case: &Case) -> impl Iterator<Item = Range<usize>> {
     let Range { start, end } = scalar_bytes(case);
-    (0..start).chain(end..case.proof.len()).step_by(G1_BYTES).map(|start| start..start + G1_BYTES)
+    (case.header_bytes()..start)
+        .chain(end..case.proof.len())
+        .step_by(G1_BYTES)
+        .map(|start| start..start + G1_BYTES)
 }
 
 fn increment(word: &mut [u8]) {

@@ -55,17 +55,30 @@ pub fn write(case: &Case) {
 /// What the transcript draws, in decimal.
 pub fn challenges(case: &Case) -> Value {
     let (public, proof) = case.decode().unwrap();
-    let mut transcript = Transcript::new(&case.key, case.layout().unwrap().witnesses(), &public);
-    let wiring = transcript.wires(&proof.wires);
+    let stacking = case.stacking().unwrap();
+    let mut transcript = Transcript::new(&case.key, stacking, &public);
+    let (wiring, gates) = transcript.wires(&proof.wires);
+    let (of_lanes, later) = proof.rounds.split_at(stacking.log_lanes.into());
+    let rho: Vec<_> = of_lanes.iter().map(|values| transcript.round(values)).collect();
     let (alpha, z) = transcript.helpers(&proof.helpers);
-    let r: Vec<_> = proof.rounds.iter().map(|values| transcript.round(values)).collect();
-    json!({
+    let r: Vec<_> = later.iter().map(|values| transcript.round(values)).collect();
+    let (r, u) = r.split_at(case.key.log_rows.into());
+    let mut drawn = json!({
         "beta": wiring.beta.to_string(),
         "gamma": wiring.gamma.to_string(),
         "delta": wiring.delta.to_string(),
         "alpha": alpha.to_string(),
         "z": format_public(&z),
-        "r": format_public(&r),
+        "r": format_public(r),
         "lambda": transcript.evals(&proof.evals).to_string(),
-    })
+    });
+    if let Some(gates) = gates {
+        drawn["theta"] = gates.theta.to_string().into();
+        drawn["y"] = format_public(&gates.y).into();
+        drawn["rho"] = format_public(&rho).into();
+    }
+    if !u.is_empty() {
+        drawn["u"] = format_public(u).into();
+    }
+    drawn
 }

@@ -128,7 +128,7 @@ fn the_verifier_accepts_exactly_the_tables_that_satisfy_the_relation() {
         }
         let ((circuit, witnesses), setup) = (drawn.circuit(rng), setups.choose(rng).unwrap());
         let keys =
-            Keys::generate(setup, &circuit, folder.path().join(seed.to_string()), drop).unwrap();
+            Keys::generate(setup, &circuit, 0, folder.path().join(seed.to_string()), drop).unwrap();
         let honest = Instance::new(setup.scheme(), &circuit, &witnesses);
         assert_eq!(honest.key, keys.verifying, "seed {seed}");
         let log_chunk = rng.random_range(0..=honest.key.log_rows);

@@ -28,7 +28,8 @@ impl Attack {
         let prover = Prover { stride, ..Prover::new(log_rows, cheat) };
         let (commitment, claimed) =
             (prover.commit(&column), evaluate(&column, &point) + Fr::from(error));
-        let transcript = Transcript::new(&vectors::read("one-gate").key, 1, &[claimed]);
+        let any = vectors::read("one-gate");
+        let transcript = Transcript::new(&any.key, any.stacking().unwrap(), &[claimed]);
         Self { prover, column, point, commitment, claimed, transcript }
     }
 
@@ -106,4 +107,13 @@ fn exceptional_challenges_change_no_verdict_except_that_a_zero_zeta_is_rejected(
         assert_eq!(Attack::new(SHAPES[0], None, error).verdicts_with(force), [error == 0; 2]);
     }
     assert_eq!(Attack::new(SHAPES[0], None, 0).verdicts_with(|c| c.zeta = Fr::ZERO), [false; 2]);
+}
+
+/// That is why a verifier must refuse a proof that uses more slots than its key has.
+#[test]
+fn a_column_longer_than_the_key_opens_to_anything() {
+    let mut attack = Attack::new((5, 2), Some(Cheat::BeyondTheSlots), 1);
+    attack.prover.log_rows = 4;
+    attack.commitment = attack.prover.commit(&attack.column);
+    assert_eq!(attack.verdicts(), [true, true]);
 }

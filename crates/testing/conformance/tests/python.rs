@@ -10,7 +10,7 @@ use shardproof_verifier::Rejection;
 const ROOT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../..");
 
 /// Each case's outcome must start with the text beside it. They go to one run, which uses all cores.
-fn check(cases: impl IntoIterator<Item = (Case, &'static str)>) {
+fn check(cases: impl IntoIterator<Item = (Case, impl AsRef<str>)>) {
     let cases: Vec<_> = cases.into_iter().collect();
     let scratch = tempfile::tempdir().unwrap();
     let mut python = Command::new(format!("{ROOT}/.tools/python/bin/python"));
@@ -30,7 +30,7 @@ fn check(cases: impl IntoIterator<Item = (Case, &'static str)>) {
     let outcomes = String::from_utf8(output.stdout).unwrap();
     assert_eq!(outcomes.lines().count(), cases.len());
     for (outcome, (case, expected)) in outcomes.lines().zip(&cases) {
-        assert!(outcome.starts_with(expected), "{}: {outcome}", case.name);
+        assert!(outcome.starts_with(expected.as_ref()), "{}: {outcome}", case.name);
     }
 }
 
@@ -48,10 +48,12 @@ fn any_change_to_a_proof_its_inputs_or_its_key_is_rejected() {
 #[test]
 fn each_forgery_is_stopped_by_the_step_meant_for_it() {
     check(forged::all().into_iter().map(|(case, rejection)| match rejection {
-        Rejection::PublicCount { .. } => (case, "rejected: step 1"),
-        Rejection::Round(0) => (case, "rejected: step 4: round 0 "),
-        Rejection::Relation => (case, "rejected: step 5"),
-        Rejection::Opening => (case, "rejected: step 6"),
+        Rejection::PublicCount { .. } | Rejection::Shape { .. } => {
+            (case, "rejected: step 1".into())
+        }
+        Rejection::Round(round) => (case, format!("rejected: step 4: round {round} ")),
+        Rejection::Relation => (case, "rejected: step 5".into()),
+        Rejection::Opening => (case, "rejected: step 6".into()),
         other => panic!("say which step of the specification gives {other:?}"),
     }));
 }

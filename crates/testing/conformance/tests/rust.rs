@@ -8,7 +8,9 @@ use shardproof_verifier::{DecodeError, Fr, G1Affine, G2Affine, Rejection, verify
 fn verdict(case: &Case) -> Result<(), Rejection> {
     match case.decode() {
         Ok((public, proof)) => verify(&case.key, &public, &proof).map(drop),
-        Err(DecodeError::ProofLength(_)) => Err(Rejection::Shape { log_rows: case.key.log_rows }),
+        Err(DecodeError::ProofLength(_) | DecodeError::Header(_)) => {
+            Err(Rejection::Shape { log_rows: case.key.log_rows })
+        }
         Err(error) => panic!("{}: {error}", case.name),
     }
 }
@@ -69,14 +71,13 @@ fn a_proof_with_a_part_of_the_wrong_length_has_no_layout() {
     let proofs = valid.iter().map(|case| (&case.key, case.decode().unwrap().1));
     for (key, proof) in proofs.filter(|(_, proof)| !proof.rounds.is_empty()) {
         assert!(
-            proof.layout(key).unwrap().witnesses() <= key.max_witnesses()
-                && key.max_witnesses() > 1
+            (1..=key.max_witnesses()).contains(&proof.witnesses(key)) && key.max_witnesses() > 1
         );
         let mut changed = [(); 3].map(|()| proof.clone());
         changed[0].rounds.pop();
         changed[1].rounds[0].pop();
         changed[2].opening = Opening::Pst(Vec::new());
-        assert!(changed.iter().all(|proof| proof.layout(key).is_none()));
+        assert!(changed.iter().all(|proof| proof.shape(key).is_none()));
     }
 }
 

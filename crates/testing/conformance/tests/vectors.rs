@@ -34,3 +34,21 @@ fn the_transcript_draws_the_known_challenges() {
         assert_eq!(vectors::challenges(&case), serde_json::from_slice::<Value>(&known).unwrap());
     }
 }
+
+#[test]
+fn both_provers_give_the_stacked_ones_at_every_cut() {
+    for stacked in circuits::stacked() {
+        let (known, (circuit, witnesses)) = (vectors::read(stacked.name), &stacked.batch);
+        assert_eq!(stacked.prove(), known);
+        // Key generation gives a circuit of one row no second slot.
+        for log_chunk in (0..=log_rows(circuit)).filter(|_| circuit.gates() > 1) {
+            let cut = Fixture::stacked(circuit, witnesses, stacked.log_slots, log_chunk)
+                .with_lanes(stacked.lanes[0], stacked.lanes[1]);
+            for schedule in [Schedule::single(log_chunk), cut.few_barriers()] {
+                let (proof, _) = cut.attempt(schedule, |_, _, _| ());
+                let case = Case::new(stacked.name, &cut.key.verifying, &cut.public, &proof);
+                assert!(case == known, "{} in chunks of 2^{log_chunk}", stacked.name);
+            }
+        }
+    }
+}

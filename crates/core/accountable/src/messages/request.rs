@@ -3,7 +3,7 @@
 use alloc::{borrow::ToOwned, string::String, vec::Vec};
 use serde::{Deserialize, Serialize};
 use shardproof_circuit::Digest;
-use shardproof_prover::{Input, Inputs, Place, Query, Scheme};
+use shardproof_prover::{Input, Inputs, Place, Query, Scheme, Stack};
 use shardproof_verifier::DecodeError;
 use shardproof_verifier::encoding::Reader;
 
@@ -12,6 +12,8 @@ use crate::messages::fields::{read_field, write_field};
 
 /// Names the version of the chunk function too. A judge of another version must not replay it.
 const TAG: [u8; 21] = *b"shardproof/4/request\0";
+/// Of a request whose key has several slots. For the others, the chunk function is that of version 4.
+const STACKED_TAG: [u8; 21] = *b"shardproof/5/request\0";
 
 /// One run of one of a tenant's batches.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -43,12 +45,13 @@ impl Request {
     /// The request's one encoding.
     pub fn to_bytes(&self) -> Vec<u8> {
         let Self { job, scheme, place, inputs, query } = self;
-        let mut out = TAG.to_vec();
+        let mut out = if place.stack.is_some() { STACKED_TAG } else { TAG }.to_vec();
         write_field(&mut out, job.tenant.as_bytes());
         out.extend(job.batch.to_be_bytes());
         out.extend(job.run.0);
         out.extend([*scheme as u8, place.log_rows, place.log_chunk]);
         out.extend(place.chunk.to_be_bytes());
+        place.stack.iter().for_each(|stack| stack.write(&mut out));
         inputs.write(&mut out);
         out.extend(query.to_bytes());
         out
@@ -57,17 +60,20 @@ impl Request {
     /// Accepts exactly what [`Self::to_bytes`] writes.
     pub fn from_bytes(bytes: &[u8]) -> Result<Self, DecodeError> {
         let from = &mut Reader::new(bytes);
-        if from.bytes()? != TAG {
-            return Err(DecodeError::Header("version"));
-        }
+        let is_stacked = match from.bytes()? {
+            TAG => false,
+            STACKED_TAG => true,
+            _ => return Err(DecodeError::Header("version")),
+        };
         let tenant = str::from_utf8(read_field(from)?).or(Err(DecodeError::Header("tenant")))?;
         let (batch, run) = (u64::from_be_bytes(from.bytes()?), Id(from.bytes()?));
         let [scheme, log_rows, log_chunk] = from.bytes()?;
         let chunk = u32::from_be_bytes(from.bytes()?);
+        let stack = is_stacked.then(|| Stack::read(from)).transpose()?;
         Ok(Self {
             job: JobName { tenant: tenant.to_owned(), batch, run },
             scheme: Scheme::from_byte(scheme)?,
-            place: Place { log_rows, log_chunk, chunk },
+            place: Place { log_rows, log_chunk, chunk, stack },
             inputs: Inputs::read(from)?,
             query: Query::from_bytes(from.rest()).or(Err(DecodeError::Header("query")))?,
         })

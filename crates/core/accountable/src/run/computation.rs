@@ -247,7 +247,7 @@ impl Computation {
             ),
             Kind::Diagnose(passed) => {
                 let history = passed.iter().map(|p| (p.combiner.query().clone(), p.answers(key)));
-                Learnt::Diagnosed(diagnose(key, history.collect()))
+                Learnt::Diagnosed(diagnose(key, passed[0].combiner.array(), history.collect()))
             }
             Kind::Test(chunk, test) => {
                 let inputs = self.named(inputs);
@@ -292,7 +292,7 @@ impl Computation {
     fn sums_fit(&self, [helper, next]: &[Passed; 2]) -> bool {
         let (key, asked) = (&self.assignment.key, &next.combiner);
         let answers = helper.answers(key).into_par_iter().zip(next.answers(key)).with_min_len(32);
-        answers.all(|(sums, next)| sums_fit(key, asked.layout(), &sums, (asked.query(), &next)))
+        answers.all(|(sums, next)| sums_fit(key, asked.array(), &sums, (asked.query(), &next)))
     }
 
     fn try_chunk(

@@ -17,8 +17,7 @@ use core::time::Duration;
 
 use bytes::Bytes;
 use shardproof_circuit::Digest;
-use shardproof_prover::{Answer, CutKey, check_chunks};
-use shardproof_verifier::Layout;
+use shardproof_prover::{Answer, Array, CutKey, check_chunks};
 
 use super::{
     Assignment, Computation, Finding, Findings, Journal,
@@ -41,7 +40,7 @@ pub struct Inquiries {
 #[derive(Clone)]
 pub struct Inquiry {
     chunk: u32,
-    layout: Layout,
+    array: Array,
     /// By barrier.
     steps: Vec<Step>,
     /// Whether it fails a check, with the true answers that are known.
@@ -102,7 +101,7 @@ fn check(key: &CutKey, all: &mut [Inquiry]) {
     let chunks = all.iter().map(|it| {
         (it.chunk, it.steps.iter().map(|step| (&step.request.query, &step.answer)).collect())
     });
-    let failed = check_chunks(key, first.layout, &chunks.collect::<Vec<_>>());
+    let failed = check_chunks(key, first.array, &chunks.collect::<Vec<_>>());
     all.iter_mut().zip(failed).for_each(|(inquiry, failed)| inquiry.fails = failed.is_some());
 }
 
@@ -130,10 +129,10 @@ impl Inquiry {
             let reply = answered.reply.clone().filter(|it| truth != Some(it.answer()));
             Step { request, answer, is_known: truth.is_some(), reply }
         };
-        let layout = passed.last()?.combiner.layout();
+        let array = passed.last()?.combiner.array();
         is_doubtful.then(|| Self {
             chunk,
-            layout,
+            array,
             steps: passed.iter().map(step).collect(),
             fails: false,
         })

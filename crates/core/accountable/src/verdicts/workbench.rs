@@ -57,22 +57,24 @@ impl Workbench {
         Request { scheme, place, inputs, query, .. }: &Request,
         read: impl Fn(Digest) -> Result<Bytes, Stop>,
     ) -> Result<Answer, Stop> {
-        let slices = || inputs.among(&[InputKind::Slice]).map(|slice| read(slice.digest));
-        let read = |kind| read(inputs.digest(kind));
+        let all =
+            |kind| inputs.among(&[kind]).map(|it| read(it.digest)).collect::<Result<Vec<_>, _>>();
         let chunk = once(&mut self.chunk, || {
             let shard = once(&mut self.shard, || {
-                Shard::from_bytes(&read(InputKind::Shard)?).map(Arc::new).map_err(Stop::Refused)
+                Shard::from_bytes(&all(InputKind::Shard)?[0]).map(Arc::new).map_err(Stop::Refused)
             })?;
-            let slices = slices().collect::<Result<Vec<_>, _>>()?;
+            let slices = all(InputKind::Slice)?;
             Chunk::new(*place, shard.clone(), &slices).map_err(Stop::Refused)
         })?;
         if !query.reads().contains(&InputKind::Basis) {
             return Ok(chunk.answer(query, None));
         }
         let basis = once(&mut self.basis, || {
-            Basis::from_bytes(*scheme, *place, &read(InputKind::Basis)?)
-                .map(Arc::new)
-                .map_err(Stop::Refused)
+            let basis = match &all(InputKind::Basis)?[..] {
+                [only] => Basis::from_bytes(*scheme, *place, only),
+                lanes => Basis::from_bytes(*scheme, *place, &lanes.concat()),
+            };
+            basis.map(Arc::new).map_err(Stop::Refused)
         })?;
         Ok(chunk.answer(query, Some(basis)))
     }

@@ -29,7 +29,8 @@ fn is_alike(own: &RunRecord, other: &RunRecord) -> bool {
     let is_unknown = own.statement == Digest::default();
     (own.statement == other.statement || is_unknown && own.batch == other.batch)
         && own.tenant == other.tenant
-        && (own.inputs.cut, own.outline.witnesses) == (other.inputs.cut, other.outline.witnesses)
+        && (own.inputs.cut, own.outline.stacking.witnesses)
+            == (other.inputs.cut, other.outline.stacking.witnesses)
 }
 
 impl Proving {

@@ -8,12 +8,12 @@ use shardproof_prover::{
 pub fn keys(circuit: &Circuit) -> Keys {
     // A service would take it too, and a hundred times as much of it.
     for gates in [circuit.gates(), 100 * circuit.gates()] {
-        Cut::sizes(circuit.relation(), gates).unwrap();
+        Cut::sizes(circuit.relation(), gates, 0).unwrap();
     }
     let folder = tempfile::tempdir().unwrap();
     let setup =
         Setup::insecure(Scheme::Powers, folder.path().join("srs"), log_rows(circuit), 1, drop);
-    Keys::generate(&setup.unwrap(), circuit, &folder, drop).unwrap()
+    Keys::generate(&setup.unwrap(), circuit, 0, &folder, drop).unwrap()
 }
 
 /// A wide relation gets smaller chunks than `log_chunk` says. The proof has been verified.

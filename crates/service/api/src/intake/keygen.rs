@@ -198,7 +198,7 @@ pub async fn choose_cut(
     gates: u64,
     wish: Option<u64>,
 ) -> Result<u8, ApiError> {
-    let sizes = Cut::sizes(relation, gates).map_err(|excess| {
+    let sizes = Cut::sizes(relation, gates, 0).map_err(|excess| {
         bad_request(format!("no chunk size fits this circuit: at best it takes {excess}"))
     })?;
     let (&least, &most) = (sizes.start(), sizes.end());
@@ -207,7 +207,7 @@ pub async fn choose_cut(
         return Ok(usual.clamp(least, most));
     };
     let log_chunk = most.min(size.ilog2() as u8);
-    let checked = Cut { relation, gates, log_chunk }.check();
+    let checked = Cut { relation, gates, log_slots: 0, log_chunk }.check();
     checked.and(Ok(log_chunk)).map_err(|excess| {
         bad_request(format!("that makes {excess}: use a chunk size of 2^{least} or more"))
     })

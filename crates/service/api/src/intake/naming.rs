@@ -42,7 +42,7 @@ pub async fn current(
         size = size.min(1 << key.verifying.log_rows);
         // An earlier version may have cut it to a size that is too dear now.
         if size != 1 << cut.log_chunk && known(recut(size)).await?.0.is_none() {
-            let sizes = Cut::sizes(&key.verifying.relation, key.gates);
+            let sizes = Cut::sizes(&key.verifying.relation, key.gates, key.verifying.log_slots);
             size = sizes.map_or(size, |sizes| size.min(1 << sizes.end()));
         }
     }

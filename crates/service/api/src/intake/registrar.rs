@@ -290,7 +290,8 @@ impl Registrar {
     async fn add(self: &Arc<Self>, order: &Order, spool: &Arc<Spool>) -> Result<(), ApiError> {
         let (leader, Order { tenant, wishes, .. }) = (self.node.leader()?, order);
         // Its size is not known until its turn, but even the least may be too much.
-        let least = Cut { relation: &Relation::plain(), gates: 1, log_chunk: 0 }.into();
+        let least =
+            Cut { relation: &Relation::plain(), gates: 1, log_slots: 0, log_chunk: 0 }.into();
         leader.may_add_circuit(tenant, order.id, least).await?;
         // The id of a recut or a successor is the hash of a text, which must not pass for their file.
         let path = spool.path().to_owned();
@@ -389,13 +390,14 @@ impl Registrar {
             Some(cut) => cut.log_chunk,
             None => choose_cut(leader, relation, gates, order.wishes.chunk_size).await?,
         };
-        let size = Cut { relation, gates, log_chunk }.into();
+        let size = Cut { relation, gates, log_slots: 0, log_chunk }.into();
         leader.may_add_circuit(&order.tenant, order.id, size).await?;
         let turn = self.making((order.id, setup.scheme() as u8, log_chunk)).lock_owned();
         *making = Some(keygen::unless(&order.revoked, turn).await?);
         if earlier.is_none()
-            && let Some(key) =
-                self.shared_key(leader, order, &setup, Cut { relation, gates, log_chunk }).await?
+            && let Some(key) = self
+                .shared_key(leader, order, &setup, Cut { relation, gates, log_slots: 0, log_chunk })
+                .await?
         {
             return Ok((order.id, key));
         }
@@ -449,11 +451,12 @@ impl Registrar {
         };
         let done = AtomicU32::new(made.count());
         report(made.count());
-        made.cut_keys(setup, circuit, log_chunk, |_, shard, basis| {
-            put(&keys::key(Digest::of(shard)), shard)?;
-            put(&keys::key(Digest::of(basis)), basis)?;
-            report(done.fetch_add(1, Relaxed) + 1);
-            headway.made();
+        made.cut_keys(setup, circuit, 0, log_chunk, |_, kind, bytes| {
+            put(&keys::key(Digest::of(bytes)), bytes)?;
+            if kind == shardproof_prover::InputKind::Basis {
+                report(done.fetch_add(1, Relaxed) + 1);
+                headway.made();
+            }
             Ok(())
         })
     }

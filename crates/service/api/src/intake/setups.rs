@@ -123,7 +123,7 @@ impl Setups {
         let own = self.points.lock().expect("no holder panics").entry(shape).or_default().clone();
         let (setup, source) = (setup.clone(), setup.clone());
         let basis = move |chunk| {
-            let bytes = setup.basis_bytes(Place { log_rows, log_chunk, chunk });
+            let bytes = setup.basis_bytes(Place { log_rows, log_chunk, chunk, stack: None });
             bytes.ok().map(|bytes| Digest::of(&bytes))
         };
         let combining = || blocking(move || source.combining_key(log_rows, log_chunk));

@@ -121,7 +121,11 @@ impl Costs {
             ptau_power: key.log_rows.max(1),
             cpu_s: forecast.cpu.as_secs_f64(),
             upload_bytes: forecast.slice_bytes,
-            proof_bytes: Proof::encoded_len(&key, columns),
+            proof_bytes: Proof::encoded_len(
+                &key,
+                shardproof_verifier::Stacking::side_by_side(columns),
+            )
+            .unwrap_or(0),
             gas: form.gas(&key, columns),
             contract_bytes: form.bytes(&key),
             parts_to_deploy_first: form.parts(&key),
@@ -134,6 +138,7 @@ fn key_without_points(circuit: &Circuit, scheme: Scheme) -> VerifyingKey {
     let (log_rows, relation, tau) = (log_rows(circuit), circuit.relation(), G2Affine::identity());
     VerifyingKey {
         log_rows,
+        log_slots: 0,
         public_inputs: circuit.public_inputs() as usize,
         insecure: true,
         relation: relation.clone(),

@@ -41,7 +41,7 @@ pub fn run(args: Args, output: Output) -> Result<Outcome> {
     let most_rows = 1 << setup.log_rows();
     let circuit = layout::open(&args.circuit, Conversion { most_rows, ..choice.into() })?;
     let bar = progress::bar("making the keys", circuit.gates());
-    let key = Keys::generate(&setup, &circuit, &args.out, |rows| bar.inc(rows))
+    let key = Keys::generate(&setup, &circuit, 0, &args.out, |rows| bar.inc(rows))
         .with_context(|| format!("cannot make keys in {}", args.out.display()))?
         .verifying;
     drop(bar);

@@ -74,14 +74,16 @@ pub fn run(mut args: Args, output: Output) -> Result<Outcome> {
         args.witness.iter().map(open).collect::<Result<_>>()?
     };
     let (layout, largest) = keys.layout(witnesses.len())?;
+    let stacking = keys.stacking(witnesses.len())?;
     let log_chunk = largest.min(match args.chunks {
         Some(chunks) => keys.verifying.log_rows.saturating_sub(chunks.ilog2() as u8),
-        None => narrowed(DEFAULT_LOG_CHUNK, layout),
+        None => narrowed(DEFAULT_LOG_CHUNK - stacking.log_lanes.saturating_sub(1), layout),
     });
     let schedule = Schedule::few_barriers(log_chunk, layout);
-    let chunks = keys.circuit.gates().div_ceil(1 << log_chunk);
-    let barriers = schedule.barriers(Scheme::of(&keys.verifying.opening));
-    let bar = progress::bar("proving", chunks * (1 + barriers as u64));
+    let ranges = keys.circuit.gates().div_ceil(1 << log_chunk);
+    let chunks = ranges * stacking.groups() as u64;
+    let barriers = schedule.barriers(Scheme::of(&keys.verifying.opening), stacking.log_lanes);
+    let bar = progress::bar("proving", ranges + chunks * barriers as u64);
     let proved = keys.prove(&witnesses, log_chunk, schedule, |steps| bar.inc(steps));
     drop(bar);
 

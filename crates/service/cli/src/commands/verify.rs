@@ -27,7 +27,7 @@ pub fn run(args: Args, output: Output) -> Result<Outcome> {
     let key = read_key(&args.key)?;
     let proof = read_proof(&key, &args.proof)?;
     let mut public = read_public(&args.public)?;
-    let witnesses = proof.layout(&key).map_or(0, |layout| layout.witnesses());
+    let witnesses = proof.witnesses(&key);
     // The API and its clients give the inputs of all the witnesses as one list.
     if let ([all], each) = (&public[..], key.public_inputs)
         && witnesses > 1

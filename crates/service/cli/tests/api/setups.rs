@@ -210,8 +210,12 @@ async fn a_key_with_a_planted_point_is_not_named_after_a_ceremony() {
         Setup::Powers(forged.finish(powers.squares(), insecure).unwrap())
     };
     let mut in_basis = key.clone();
-    let basis =
-        forge("forged", 15, false).basis_bytes(Place { log_rows: 4, log_chunk: 4, chunk: 0 });
+    let basis = forge("forged", 15, false).basis_bytes(Place {
+        log_rows: 4,
+        log_chunk: 4,
+        chunk: 0,
+        stack: None,
+    });
     in_basis.chunks[0].basis = Digest::of(&basis.unwrap());
     assert_eq!(named(HERMEZ.as_ref(), &in_basis).await, None);
     assert_eq!(named(&folder.path("forged"), &in_basis).await, None);

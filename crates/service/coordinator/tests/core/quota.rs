@@ -39,7 +39,8 @@ fn by_default_a_full_queue_of_the_largest_witnesses_fits() {
         l.may_add_circuit(
             "tenant",
             Digest([2; 32]),
-            Cut { relation: &Relation::plain(), gates: 1 << 25, log_chunk: 17 }.into(),
+            Cut { relation: &Relation::plain(), gates: 1 << 25, log_slots: 0, log_chunk: 17 }
+                .into(),
         )
     })
     .unwrap();

@@ -25,7 +25,8 @@ const RUNS_RECALLED: usize = 32;
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 enum Name {
     Shard(Digest),
-    Basis(Digest, Scheme, Place),
+    /// With the first lane's digest, and then one of all the lanes'.
+    Basis(Digest, Digest, Scheme, Place),
     /// `inputs` is one digest of those that the chunk is made from.
     Chunk {
         run: Id,
@@ -185,7 +186,9 @@ fn shard_of(request: &Request) -> Name {
 }
 
 fn basis_of(request: &Request) -> Name {
-    Name::Basis(request.inputs.digest(InputKind::Basis), request.scheme, request.place)
+    let Request { inputs, scheme, place, .. } = request;
+    let lanes = Vec::from_iter(inputs.among(&[InputKind::Basis]).flat_map(|it| it.digest.0));
+    Name::Basis(inputs.digest(InputKind::Basis), Digest::of(&lanes), *scheme, place.of_basis())
 }
 
 fn chunk_of(Request { job, scheme, place, inputs, .. }: &Request) -> Name {

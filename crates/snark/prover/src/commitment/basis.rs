@@ -7,7 +7,7 @@ use super::powers::Layout;
 use super::{Scheme, pst};
 use crate::{Place, Refusal};
 
-/// One point for each of a chunk's rows, and whatever else its share of an opening needs.
+/// One point for each of a chunk's rows, lane after lane, and whatever else its share of an opening needs.
 pub struct Basis {
     rows: Bases,
     pub(super) extra: Extra,
@@ -16,12 +16,13 @@ pub struct Basis {
 pub(super) enum Extra {
     /// The basis of each quotient.
     Pst(Vec<Bases>),
-    /// The whole block, if the chunk is only a part of one.
+    /// Each lane's whole block, if the chunk is only a part of one.
     Powers(Option<Bases>),
 }
 
 impl Basis {
-    /// Accepts points on the curve, encoded as in a proof, and as many as a chunk at `place` has.
+    /// Accepts points on the curve, encoded as in a proof, and as many as a chunk at `place` has
+    /// in all its lanes.
     pub fn from_bytes(scheme: Scheme, place: Place, bytes: &[u8]) -> Result<Self, Refusal> {
         Bases::from_bytes(Kernel::current(), bytes)
             .filter(|points| points.len().is_power_of_two())
@@ -31,17 +32,20 @@ impl Basis {
 
     fn new(scheme: Scheme, place: Place, points: Bases) -> Option<Self> {
         match scheme {
-            Scheme::Pst => (points.len().ilog2() == place.log_chunk.into())
-                .then(|| Self { extra: Extra::Pst(pst::quotient_bases(&points)), rows: points }),
+            Scheme::Pst => (points.len().ilog2() == place.log_chunk.into()
+                && place.stack.is_none())
+            .then(|| Self { extra: Extra::Pst(pst::quotient_bases(&points)), rows: points }),
             Scheme::Powers => {
                 let layout = Layout::of(place);
-                (points.len().ilog2() == (layout.stride + layout.log_blocks()).into())
-                    .then_some(())?;
+                let sizes = [layout.stride, layout.log_blocks(), place.log_lanes()];
+                (points.len().ilog2() == sizes.map(u32::from).iter().sum::<u32>()).then_some(())?;
                 if place.log_chunk >= layout.stride {
                     return Some(Self { rows: points, extra: Extra::Powers(None) });
                 }
+                let own = |block: &[_]| block[layout.offset()..][..1 << place.log_chunk].to_vec();
                 let rows =
-                    Bases::new(&points.to_affine()[layout.offset()..][..1 << place.log_chunk]);
+                    Vec::from_iter(points.to_affine().chunks(1 << layout.stride).flat_map(own));
+                let rows = Bases::new(&rows);
                 Some(Self { rows, extra: Extra::Powers(Some(points)) })
             }
         }

@@ -22,8 +22,8 @@ const SPLIT: usize = 8;
 pub struct Claim<'a> {
     /// The chunk whose share it is.
     pub chunk: u32,
-    /// Where the chunk's polynomial is opened.
-    pub point: &'a [Fr],
+    /// Where the chunk's polynomial is opened: the coordinates of its rows, and then of its lanes.
+    pub point: Vec<Fr>,
     /// The chunk's commitments, each with its weight in the mixed column.
     pub terms: Vec<(G1Affine, Fr)>,
     /// What it is said to be there.

@@ -7,14 +7,17 @@ use shardproof_verifier::opening::OpeningKey;
 use shardproof_verifier::{DecodeError, G1Affine};
 
 use super::{Scheme, powers};
-use crate::Place;
+use crate::{Array, Place, Stack};
 
 /// For one size of circuit, and one cut. Cheap to clone.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct CombiningKey {
     pub(super) opening: OpeningKey,
+    /// In all the slots.
     pub(super) log_rows: u8,
     pub(super) log_chunk: u8,
+    /// That of the proof that it is being used for. It is no part of what is stored.
+    pub(super) stack: Option<Stack>,
     /// Under PST, the sum of each chunk's basis, those of the padding included.
     /// Under powers of tau, the first powers.
     pub(super) points: Arc<[G1Affine]>,
@@ -31,8 +34,14 @@ impl CombiningKey {
         self.log_chunk
     }
 
+    /// For the chunks of this array.
+    pub(crate) fn for_array(self, array: Array) -> Self {
+        Self { stack: array.place(0).stack, ..self }
+    }
+
     pub(super) fn place(&self, chunk: u32) -> Place {
-        Place { log_rows: self.log_rows, log_chunk: self.log_chunk, chunk }
+        let log_rows = self.log_rows - self.stack.map_or(0, |stack| stack.log_slots);
+        Place { log_rows, log_chunk: self.log_chunk, chunk, stack: self.stack }
     }
 
     /// How much [`Self::write`] appends.
@@ -59,6 +68,6 @@ impl CombiningKey {
             OpeningKey::Powers(_) => return Err(DecodeError::Header("stride")),
         };
         let points = from.list(count, Reader::g1)?.into();
-        Ok(Self { opening: opening.clone(), log_rows, log_chunk, points })
+        Ok(Self { opening: opening.clone(), log_rows, log_chunk, stack: None, points })
     }
 }

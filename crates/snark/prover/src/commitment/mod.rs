@@ -22,6 +22,7 @@ pub use basis::Basis;
 pub use claims::{Claim, false_claims};
 pub use combining_key::CombiningKey;
 pub use opener::{Opened, Opener};
+pub(crate) use powers::combiner_powers;
 pub use powers::{PowersSetup, PowersWriter, stride};
 pub use pst::PstSetup;
 pub use ratio::{Forgery, all_scaled};

@@ -74,7 +74,7 @@ impl Stage {
         match self {
             Self::Quotients => (place.log_chunk.into(), 0),
             Self::Fold => (0, 1 << Layout::of(place).log_width()),
-            Self::Divide { .. } => (1, 1 << Layout::of(place).log_blocks()),
+            Self::Divide { .. } => (1, 1 << (Layout::of(place).log_blocks() + place.log_lanes())),
         }
     }
 
@@ -85,7 +85,7 @@ impl Stage {
     }
 
     /// The share of a chunk whose `column` is to be opened at its own `point`.
-    /// The column continues with zeros.
+    /// The column continues with zeros. It has every lane for a division, and else they are folded.
     pub fn answer(
         &self,
         place: Place,

@@ -31,7 +31,7 @@ pub fn queries(place: Place, count: usize, rng: &mut ChaCha8Rng) -> Vec<Query> {
         let (bound, challenge) = (rng.random_range(0..=variables), scalar(rng));
         match rng.random_range(0..10) {
             0 => Query::Wires,
-            1 => Query::Helper { wiring },
+            1 => Query::Helper { wiring, rho: vec![] },
             2 => {
                 Query::Open { wiring, r: point.clone(), lambda: challenge, stage: Stage::Quotients }
             }
@@ -41,6 +41,7 @@ pub fn queries(place: Place, count: usize, rng: &mut ChaCha8Rng) -> Vec<Query> {
                 z: (0..place.log_rows).map(|_| scalar(rng)).collect(),
                 r: point[..bound].to_vec(),
                 width: rng.random_range(1..=(variables - bound).min(4)) as u8,
+                gates: None,
             },
             _ => {
                 Query::Table { wiring, r: point[..bound.max(variables.saturating_sub(8))].to_vec() }
@@ -99,6 +100,7 @@ fn the_other_kernels_pass_the_same_tests() {
                 "hostile::",
                 "derivation::",
                 "slicing::",
+                "stacked::",
                 "its_definition",
                 "the_proof_has_not_changed",
             ])
@@ -116,7 +118,10 @@ fn only_the_denominator_of_a_used_cell_is_refused() {
     let cut = sample.cut(4);
     let (mut chunk, basis, gamma) = (cut.chunk(0), cut.basis(0), Fr::from(987_654_321));
     let mut helper = |beta| {
-        chunk.answer(&Query::Helper { wiring: Wiring { beta, gamma, delta: gamma } }, Some(&basis))
+        chunk.answer(
+            &Query::Helper { wiring: Wiring { beta, gamma, delta: gamma }, rho: vec![] },
+            Some(&basis),
+        )
     };
     assert_eq!(helper(-sample.values[1] - gamma), Answer::Refusal(Refusal::ZeroDenominator));
     assert!(matches!(helper(Fr::ZERO), Answer::Helper { .. }));

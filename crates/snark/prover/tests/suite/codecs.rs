@@ -53,7 +53,7 @@ fn bases() {
         points.iter().for_each(|point| write_g1(&mut bytes, point));
         bytes
     });
-    let place = Place { log_rows: 4, log_chunk: 2, chunk: 1 };
+    let place = Place { log_rows: 4, log_chunk: 2, chunk: 1, stack: None };
     for scheme in Scheme::ALL {
         never_panics(bases.clone(), |bytes| Basis::from_bytes(scheme, place, bytes).is_ok());
     }
@@ -85,9 +85,17 @@ fn queries_whether_or_not_they_fit() {
     let point = || prop_oneof![vec(scalar(), 0..3), vec(scalar(), 0..=usize::from(MAX_LOG_ROWS))];
     let queries = prop_oneof![
         Just(Query::Wires),
-        wiring().prop_map(|wiring| Query::Helper { wiring }),
-        (wiring(), scalar(), point(), point(), any::<u8>())
-            .prop_map(|(wiring, alpha, z, r, width)| Query::Rounds { wiring, alpha, z, r, width }),
+        wiring().prop_map(|wiring| Query::Helper { wiring, rho: vec![] }),
+        (wiring(), scalar(), point(), point(), any::<u8>()).prop_map(
+            |(wiring, alpha, z, r, width)| Query::Rounds {
+                wiring,
+                alpha,
+                z,
+                r,
+                width,
+                gates: None
+            }
+        ),
         (wiring(), point()).prop_map(|(wiring, r)| Query::Table { wiring, r }),
         (wiring(), point(), scalar()).prop_map(|(wiring, r, lambda)| Query::Open {
             wiring,

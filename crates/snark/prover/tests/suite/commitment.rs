@@ -50,7 +50,7 @@ impl Column {
             setup: Setup::insecure(scheme, file.path(), log_rows as u8, 1, |_| ()).unwrap(),
             values: (0..rows).map(|_| scalar(rng)).collect(),
             point: (0..log_rows).map(|_| scalar(rng)).collect(),
-            transcript: Transcript::new(&any.key.verifying, 1, &any.public),
+            transcript: Transcript::new(&any.key.verifying, any.key.stacking(1), &any.public),
         }
     }
 
@@ -63,11 +63,16 @@ impl Column {
         let key = self.setup.combining_key(self.log_rows(), log_chunk).unwrap();
         let point = &self.point[..log_chunk.into()];
         let chunks = (0..).zip(self.values.chunks(1 << log_chunk)).map(|(chunk, values)| {
-            let place = Place { log_rows: self.log_rows(), log_chunk, chunk };
+            let place = Place { log_rows: self.log_rows(), log_chunk, chunk, stack: None };
             let basis = self.setup.basis(place).unwrap();
             let terms = vec![(basis.rows().msm(values).into_affine(), Fr::ONE)];
-            let claim =
-                Claim { chunk, point, terms, value: evaluate(values, point), shares: vec![] };
+            let claim = Claim {
+                chunk,
+                point: point.into(),
+                terms,
+                value: evaluate(values, point),
+                shares: vec![],
+            };
             ((place, values, basis), claim)
         });
         let (chunks, mut claims): (Vec<_>, Vec<_>) = chunks.unzip();
@@ -196,7 +201,8 @@ fn a_larger_setup_and_its_trimmed_copy_give_the_same_keys() {
         let large = Setup::insecure(scheme, large.path(), 9, 1, |_| ()).unwrap();
         large.write_for(log_rows, trimmed.path()).unwrap();
         let keys = |setup: &Setup| {
-            let basis = setup.basis_bytes(Place { log_rows, log_chunk: log_rows, chunk: 0 });
+            let basis =
+                setup.basis_bytes(Place { log_rows, log_chunk: log_rows, chunk: 0, stack: None });
             (setup.combining_key(log_rows, 0).unwrap(), basis.unwrap(), setup.is_insecure())
         };
         for setup in [large, Setup::open(trimmed.path()).unwrap()] {

@@ -139,11 +139,17 @@ fn refusals_come_in_the_specified_order() {
 fn a_huge_place_costs_only_what_its_shard_holds() {
     let cut = ones();
     let shard = Arc::new(Shard::from_bytes(&cut.shards[0]).unwrap());
-    let place = Place { log_rows: 32, log_chunk: 32, chunk: 0 };
+    let place = Place { log_rows: 32, log_chunk: 32, chunk: 0, stack: None };
     let mut chunk = Chunk::new(place, shard, &cut.slices_of(0)).unwrap();
     let point = |length| vec![Fr::from(5); length];
-    let rounds =
-        |width| Query::Rounds { wiring: WIRING, alpha: Fr::ONE, z: point(32), r: point(0), width };
+    let rounds = |width| Query::Rounds {
+        wiring: WIRING,
+        alpha: Fr::ONE,
+        z: point(32),
+        r: point(0),
+        width,
+        gates: None,
+    };
     let table = |length| Query::Table { wiring: WIRING, r: point(length) };
     assert!(matches!(chunk.answer(&rounds(4), None), Answer::Grid(_)));
     assert!(

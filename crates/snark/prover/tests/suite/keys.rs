@@ -98,11 +98,14 @@ fn key_generation_that_is_stopped_after_each_chunk_makes_each_once_and_the_same_
         (Sample::new(50, 9), Setup::Pst(setup(14, 1)), ChunksMade::default());
     let (taken, circuit) = (std::sync::Mutex::new(Vec::new()), sample.circuit());
     let key = (1..10).find_map(|tries| {
-        let sink = |chunk, _: &[u8], _: &[u8]| {
+        let sink = |chunk, kind, _: &[u8]| {
+            if kind == shardproof_prover::InputKind::Shard {
+                return Ok(());
+            }
             let mut taken = taken.lock().unwrap();
             (taken.len() < tries).then(|| taken.push(chunk)).ok_or(std::io::ErrorKind::Other.into())
         };
-        made.cut_keys(&setup, &circuit, 4, sink).ok()
+        made.cut_keys(&setup, &circuit, 0, 4, sink).ok()
     });
     assert_eq!(key.unwrap(), *sample.cut(4).key);
     assert_eq!(taken.lock().unwrap().len(), 4);

@@ -16,3 +16,5 @@ mod relations;
 mod same_proof;
 mod sample;
 mod slicing;
+mod stacked;
+mod stacked_blame;

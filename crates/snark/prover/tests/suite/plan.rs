@@ -19,7 +19,7 @@ fn a_plan_describes_each_barrier_of_an_attempt() {
             {
                 let Progress::Next(combiner) = progress else { panic!("the plan is too long") };
                 assert_eq!(
-                    (combiner.barrier(), schedule.barrier_of(outline.scheme, query)),
+                    (combiner.barrier(), schedule.barrier_of(outline.scheme, 0, query)),
                     (number, Some(number))
                 );
                 assert_eq!((planned.name, planned.has_msm), (query.name(), query.has_msm()));

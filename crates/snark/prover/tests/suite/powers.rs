@@ -111,7 +111,7 @@ fn cut_keys_and_setups_obey_the_laws_of_a_codec() {
     never_panics(select([0, 1, 5].map(setup).to_vec()), |bytes| {
         Setup::open(resealed(bytes)).is_ok_and(|setup| {
             (0..=setup.log_rows()).all(|log_rows| {
-                let place = Place { log_rows, log_chunk: log_rows, chunk: 0 };
+                let place = Place { log_rows, log_chunk: log_rows, chunk: 0, stack: None };
                 setup.combining_key(log_rows, 0).is_ok() && setup.basis(place).is_ok()
             })
         })

@@ -14,9 +14,9 @@ const USUAL_LOG_CHUNK: u8 = 17;
 fn every_layout_of_an_r1cs_takes_eight_witnesses_at_the_largest_sizes() {
     for relation in &R1csLayout::ALL.map(R1csLayout::relation) {
         for gates in [1 << 20, 1 << 25, 1 << 28] {
-            assert!(Cut::sizes(relation, gates).unwrap().contains(&USUAL_LOG_CHUNK));
-            let cut = Cut { relation, gates, log_chunk: USUAL_LOG_CHUNK };
-            cut.batch(relation.layout(8).unwrap()).check().unwrap();
+            assert!(Cut::sizes(relation, gates, 0).unwrap().contains(&USUAL_LOG_CHUNK));
+            let cut = Cut { relation, gates, log_slots: 0, log_chunk: USUAL_LOG_CHUNK };
+            cut.batch(8).unwrap().check().unwrap();
             let gib = if *relation == R1csLayout::Quintic.relation() { 280 } else { 200 };
             assert!(cut.held_bytes() < 8 << 20 && cut.stored_bytes() < gib << 30);
             // `bigint` has 2.6 variables a gate.
@@ -35,9 +35,9 @@ fn a_chunk_is_the_smaller_the_more_its_rows_hold_or_compute() {
             definition.gate(format!("gate {gate}"), (0..64).map(term).sum());
         }
         let relation = &definition.finish().unwrap();
-        let log_chunk = *Cut::sizes(relation, 1 << 20).unwrap().end();
-        let cut = Cut { relation, gates: 1 << 20, log_chunk };
-        assert!(cut.batch(relation.alone()).chunk_bytes <= MAX_CHUNK_BYTES);
+        let log_chunk = *Cut::sizes(relation, 1 << 20, 0).unwrap().end();
+        let cut = Cut { relation, gates: 1 << 20, log_slots: 0, log_chunk };
+        assert!(cut.batch(1).unwrap().chunk_bytes <= MAX_CHUNK_BYTES);
         log_chunk
     };
     let narrow = Columns { fixed: 1, wired: 1, local: 0 };
@@ -45,7 +45,7 @@ fn a_chunk_is_the_smaller_the_more_its_rows_hold_or_compute() {
     assert!(largest(narrow, 16_000) <= 14);
     assert!(largest(Columns { local: 511, ..narrow }, 0) <= 12);
     assert!(largest(Columns { fixed: 256, ..narrow }, 0) <= 15);
-    assert!(Cut::sizes(&Relation::plain(), 1 << 30).is_ok());
+    assert!(Cut::sizes(&Relation::plain(), 1 << 30, 0).is_ok());
 }
 
 /// Its last row has a variable that nothing defines.

@@ -110,8 +110,8 @@ impl Reference {
 
     pub fn answer(&self, query: &Query) -> Answer {
         let wiring = match query {
-            Query::Wires => None,
-            Query::Helper { wiring }
+            Query::Wires | Query::Lanes { .. } => None,
+            Query::Helper { wiring, .. }
             | Query::Rounds { wiring, .. }
             | Query::Table { wiring, .. }
             | Query::Open { wiring, .. } => Some(wiring),
@@ -133,6 +133,7 @@ impl Reference {
             Query::Wires => Answer::Wires(
                 self.layout.wires().map(|k| commit(&self.basis, &column(k))).collect(),
             ),
+            Query::Lanes { .. } => Answer::Refusal(Refusal::MalformedQuery),
             Query::Helper { .. } => Answer::Helper {
                 commitments: self
                     .layout
@@ -141,7 +142,7 @@ impl Reference {
                     .collect(),
                 sums: self.layout.helpers().map(|k| column(k).iter().sum()).collect(),
             },
-            Query::Rounds { wiring, alpha, z, r, width } => {
+            Query::Rounds { wiring, alpha, z, r, width, .. } => {
                 Answer::Grid(self.grid(&bind(&rows, r), wiring, *alpha, &z[r.len()..], *width))
             }
             Query::Table { r, .. } => Answer::Table(bind(&rows, r).concat()),

@@ -159,7 +159,7 @@ fn keygen_refusal(rows: &[[u64; 6]], cells: [u32; 6]) -> Option<String> {
     }
     let folder = tempfile::tempdir().unwrap();
     let setup = Setup::insecure(Scheme::Pst, folder.path().join("srs"), 1, 1, |_| ()).unwrap();
-    Keys::generate(&setup, &writer.finish().unwrap(), &folder, |_| ())
+    Keys::generate(&setup, &writer.finish().unwrap(), 0, &folder, |_| ())
         .err()
         .map(|error| error.to_string())
 }

@@ -41,7 +41,7 @@ fn one_proof_for_1_2_16_and_1024_chunks(kind: Kind, log_rows: u8) {
     let circuit = generator.write_circuit(path("circuit")).unwrap();
     let witness = generator.write_witness(0, path("witness")).unwrap();
     let setup = Setup::insecure(Scheme::Pst, path("setup"), log_rows, 1, |_| ()).unwrap();
-    let keys = Keys::generate(&setup, &circuit, path("keys"), |_| ()).unwrap();
+    let keys = Keys::generate(&setup, &circuit, 0, path("keys"), |_| ()).unwrap();
     let proofs = [0, 1, 4, 10].map(|log_chunks| {
         let log_chunk = log_rows - log_chunks;
         let proof = keys.prove(
@@ -84,12 +84,12 @@ fn few_barriers_keeps_within_its_budget() {
             |t| [Schedule::few_barriers(t, layout), Schedule::single(t)].map(|s| s.fits(t, layout));
         assert!((0..=32).all(|t| fit(t) == [true; 2]));
     }
-    let barriers = |layout| Schedule::few_barriers(20, layout).barriers(Scheme::Pst);
+    let barriers = |layout| Schedule::few_barriers(20, layout).barriers(Scheme::Pst, 0);
     assert!(Relation::plain().layouts().all(|layout| barriers(layout) <= 12));
     let schedule = Schedule::few_barriers(17, Relation::plain().alone());
     let cut = Fixture::generated(Kind::Bits, 1 << 17, 0, 17);
     let (_, history) = cut.attempt(schedule.clone(), |_, _, _| ());
     let bytes: usize = history.iter().map(|(_, answers)| answers[0].to_bytes().len()).sum();
-    assert_eq!(history.len(), schedule.barriers(Scheme::Pst));
+    assert_eq!(history.len(), schedule.barriers(Scheme::Pst, 0));
     assert!(history.len() <= 10 && bytes <= 48 << 10, "{} barriers, {bytes} bytes", history.len());
 }

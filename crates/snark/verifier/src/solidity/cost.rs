@@ -77,7 +77,9 @@ impl ContractForm {
             + 590 * key.public_inputs;
 
         let inputs = layout.witnesses() * key.public_inputs;
-        let calldata = ABI_BYTES + Proof::encoded_len(key, layout) + SCALAR_BYTES * inputs;
+        let calldata = ABI_BYTES
+            + Proof::encoded_len(key, crate::Stacking::side_by_side(layout)).unwrap_or(0)
+            + SCALAR_BYTES * inputs;
         let gas = opening + columns + loading + layout.witnesses() * witness + 16 * calldata;
         // EIP-7623 has a floor for transactions that are mostly data.
         gas.max(21_000 + 40 * calldata)

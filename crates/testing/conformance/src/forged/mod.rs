@@ -2,6 +2,7 @@
 //! particular check, and a verifier without that check would accept it.
 
 mod batches;
+mod stacks;
 
 use ark_ff::{AdditiveGroup, Field};
 use shardproof_prover::Scheme;
@@ -28,6 +29,7 @@ pub fn all() -> Vec<(Case, Rejection)> {
         of_the_opening(&powers),
         carried(batches::lies()),
         batches::changed_statements(),
+        stacks::all(),
     ]
     .concat()
 }
@@ -62,7 +64,7 @@ fn carried(lies: Vec<(&str, Helped)>) -> Vec<(Case, Rejection)> {
         let plain = helped.clone().sum_check(|_, _| ());
         let bent = || helped.clone().sum_check(meet_claim);
         all.extend([
-            (plain.open(lie), Rejection::Round(0)),
+            (plain.open(lie), Rejection::Round(helped.wired.rho.len())),
             (bent().open(&format!("{lie}, claiming the right sum")), Rejection::Relation),
             (false_evals(bent()).open(&format!("{lie}, with evals to fit")), Rejection::Opening),
             (late_evals(bent()).open(&format!("{lie}, with evals after λ")), Rejection::Opening),
@@ -163,7 +165,7 @@ fn fit_evals(mut summed: Summed, step: impl Fn(&mut Row, Fr)) -> Summed {
     let shift = solve(summed.claim, |shift| {
         let mut evals = summed.evals.clone();
         step(&mut evals, shift);
-        summed.helped.summand(&evals, &summed.point)
+        summed.helped.summand(&summed.helped.row(&evals, &summed.point), &summed.point)
     });
     step(&mut summed.evals, shift);
     summed

@@ -34,6 +34,8 @@ pub enum Cheat {
     KappaIsXi,
     /// `g` is too long, and `D` is what it would be otherwise. For a verifier that believed `D(ζ)`.
     LongRemainder,
+    /// `g` has a multiple of `X^b − ξ` added, which a point with more blocks than the key allows.
+    BeyondTheSlots,
     /// A term far beyond the degree of `F`, `q`, `S` or `D`, by its place in that list.
     Excess(usize),
     /// `Q` is moved so that the pairing equation is off by just this, which a partner may cancel.
@@ -61,7 +63,7 @@ impl Cheat {
 pub struct Prover {
     /// The secret.
     pub tau: Fr,
-    /// The logarithm of a column's rows.
+    /// The logarithm of the rows in all the key's slots. A column may use fewer.
     pub log_rows: u8,
     /// As in its key.
     pub stride: u8,
@@ -86,8 +88,11 @@ impl Prover {
     }
 
     fn polynomial(&self, column: &[Fr]) -> Vec<Fr> {
-        let b = self.blocks();
-        (0..column.len()).map(|e| column[e / b + ((e % b) << self.stride)]).collect()
+        let mut terms = vec![Fr::ZERO; column.len().max(1 << self.log_rows)];
+        for (row, value) in column.iter().enumerate() {
+            terms[(row >> self.stride) + self.blocks() * (row % (1 << self.stride))] += value;
+        }
+        terms
     }
 
     /// By evaluating the column at tau.
@@ -111,7 +116,7 @@ impl Prover {
         use Cheat::*;
         let is = |cheats: &[Cheat]| self.cheat.is_some_and(|cheat| cheats.contains(&cheat));
         let excess = |f: Vec<Fr>, place| match is(&[Excess(place)]) {
-            true => plus(&f, Fr::ONE, &monomial(column.len() + 8)),
+            true => plus(&f, Fr::ONE, &monomial((1 << self.log_rows) + 8)),
             false => f,
         };
         let (c, b, (lo, hi)) =
@@ -119,9 +124,11 @@ impl Prover {
         let (eq_lo, eq_hi, error) = (eq_table(lo), eq_table(hi), claimed - evaluate(column, point));
         let mut opening = Opening::default();
 
-        let mut fold = excess(c.chunks(b).map(|run| dot(run, &eq_hi)).collect(), 0);
+        let blocks = column.chunks(1 << self.stride);
+        let fold = blocks.clone().zip(&eq_hi).fold(Vec::new(), |sum, (it, &by)| plus(&sum, by, it));
+        let mut fold = excess(fold, 0);
         match self.cheat {
-            Some(LongRemainder | ReversedAfterZeta) => fold[0] += error / eq_lo[0],
+            Some(LongRemainder | ReversedAfterZeta | BeyondTheSlots) => fold[0] += error / eq_lo[0],
             Some(KappaIsOne) => fold[0] += error / (eq_lo[0] - Fr::ONE),
             Some(KappaIsXi) => fold[1] += error / (eq_lo[1] - Fr::ONE),
             _ => {}
@@ -133,10 +140,11 @@ impl Prover {
             opening.fold = self.point(&fold);
         }
 
-        let (mut q, mut g) = divide(&c, b, xi);
+        let mut g = Vec::from_iter(blocks.map(|block| at(block, xi)));
+        let (mut q, _) = divide(&plus(&c, -Fr::ONE, &g), b, xi);
         let divisor = plus(&monomial(b), -xi, &[Fr::ONE]);
-        if is(&[LongRemainder, ReversedAfterZeta]) {
-            let by = (dot(&g, &eq_hi) - at(&fold, xi)) / (eq_hi[0] * xi);
+        if is(&[LongRemainder, ReversedAfterZeta, BeyondTheSlots]) {
+            let by = (at(&fold, xi) - dot(&g, &eq_hi)) / dot(&divisor, &eq_hi);
             (g, q) = (plus(&g, by, &divisor), plus(&q, -by, &[Fr::ONE]));
         }
         if let Some(Residue(residue)) = self.cheat {
@@ -152,7 +160,7 @@ impl Prover {
 
         let kernel: Vec<_> = (0..).zip(&eq_lo).map(|(j, eq)| kappa * eq - xi.pow([j])).collect();
         let mut s = excess(plus(&tail(&g, &eq_hi), Fr::ONE, &tail(&fold, &kernel)), 2);
-        let mut d = excess(g[..b].iter().rev().copied().collect(), 3);
+        let mut d = excess(g[..eq_hi.len()].iter().rev().copied().collect(), 3);
         opening.identities = [self.point(&s), self.point(&d)];
         let zeta = draw(&opening).zeta;
         let inverse = zeta.inverse().unwrap_or_default();
@@ -160,7 +168,9 @@ impl Prover {
         let gap = -(kappa * error).double();
         match self.cheat {
             Some(SymmetricAfterZeta) => s[0] += gap / (zeta + inverse),
-            Some(ReversedAfterZeta) => d = vec![zeta.pow([b as u64 - 1]) * at(&g, inverse)],
+            Some(ReversedAfterZeta) => {
+                d = vec![zeta.pow([eq_hi.len() as u64 - 1]) * at(&g, inverse)]
+            }
             _ => {}
         }
         opening.identities = [self.point(&s), self.point(&d)];

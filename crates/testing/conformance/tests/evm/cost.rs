@@ -63,7 +63,7 @@ fn sha256() -> Case {
     digest.into_iter().for_each(|word| builder.publish(word));
     let ((circuit, witness), folder) = (builder.finish().unwrap(), tempfile::tempdir().unwrap());
     let setup = Setup::insecure(Scheme::Powers, folder.path().join("srs"), 18, 1, drop).unwrap();
-    let keys = Keys::generate(&setup, &circuit, folder.path().join("keys"), drop).unwrap();
+    let keys = Keys::generate(&setup, &circuit, 0, folder.path().join("keys"), drop).unwrap();
     let schedule = Schedule::few_barriers(14, circuit.relation().alone());
     let proved = keys.prove(&[witness], 14, schedule, drop).unwrap();
     Case::new("SHA-256", &keys.verifying, &proved.public.concat(), proved.verified.proof())

@@ -57,9 +57,7 @@ fn verifies(key: &VerifyingKey, published: &PublishedProof) -> bool {
     match (parse_public(&published.public), Proof::from_bytes(key, &published.proof)) {
         (Ok(public), Ok(proof)) => {
             verify(key, &public, &proof).is_ok()
-                && proof
-                    .layout(key)
-                    .is_some_and(|layout| layout.witnesses() == usize::from(published.witnesses))
+                && proof.witnesses(key) == usize::from(published.witnesses)
         }
         _ => false,
     }

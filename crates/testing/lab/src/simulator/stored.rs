@@ -172,10 +172,15 @@ impl World {
     pub(super) fn check_request(&mut self, request: &Request) -> Result<()> {
         let run = request.job.run;
         let Journal { schedule, passes, asked, .. } = self.written.journals.entry(run).or_default();
-        let barrier = (schedule.barrier_of(request.scheme, &request.query))
-            .with_context(|| format!("{run} was asked a step that is not in its recorded plan"))?;
+        let barrier =
+            (schedule.barrier_of(request.scheme, request.place.log_lanes(), &request.query))
+                .with_context(|| {
+                    format!("{run} was asked a step that is not in its recorded plan")
+                })?;
         let asked = asked.entry(barrier).or_default();
-        if asked.is_empty() && barrier + 1 == schedule.barriers(request.scheme) {
+        if asked.is_empty()
+            && barrier + 1 == schedule.barriers(request.scheme, request.place.log_lanes())
+        {
             schedule.0.iter().for_each(|&width| self.tally.grids[width as usize - 1] += 1);
         }
         asked.insert(Digest::of(&request.query.to_bytes()));

@@ -26,11 +26,19 @@ pub fn fold(layout: Layout, column: &[Fr], point: &[Fr]) -> Share {
 }
 
 /// One commitment to the quotients of all the blocks by `Y − ξ`, and each block's remainder.
+/// The column has one lane after another.
 pub fn divide(layout: Layout, mut column: Vec<Fr>, xi: Fr, blocks: &Bases) -> Share {
-    column.splice(..0, std::iter::repeat_n(Fr::ZERO, layout.offset()));
+    if layout.log_width() < layout.stride {
+        let own = std::mem::replace(&mut column, vec![Fr::ZERO; blocks.len()]);
+        for (block, rows) in
+            column.chunks_mut(1 << layout.stride).zip(own.chunks(1 << layout.log_width()))
+        {
+            block[layout.offset()..][..rows.len()].copy_from_slice(rows);
+        }
+    }
     let mut scalars: Vec<_> =
         column.par_chunks_mut(1 << layout.stride).map(|block| divide_by_root(block, xi)).collect();
-    scalars.resize(1 << layout.log_blocks(), Fr::ZERO);
+    scalars.resize(blocks.len() >> layout.stride, Fr::ZERO);
     Share { points: vec![blocks.msm(&column).into_affine()], scalars }
 }
 
@@ -51,7 +59,7 @@ pub fn hold_together(Key { tau_b, .. }: &Key, key: &CombiningKey, group: &[Weigh
         return false;
     }
     let remainder = sum(group.iter().flat_map(|&(claim, by)| {
-        let powers = key.points[layout(claim).first_block()..].iter().copied();
+        let powers = layout(claim).lanes().flatten().map(|block| key.points[block]);
         powers.zip(claim.shares[1].1.scalars.iter().map(move |g| by * g))
     }));
     let quotient: G1Affine =

@@ -38,9 +38,13 @@ impl Folding {
         let (lo, hi) = self.halves();
         let mut fold = vec![Fr::ZERO; 1 << lo.len()];
         for (chunk, share) in (0..).zip(shares) {
-            let layout = Layout::of(self.key.place(chunk));
+            let place = self.key.place(chunk);
+            let layout = Layout::of(place);
+            // The chunk has bound the variables of its own blocks, and of its lanes.
+            let (blocks, slots) = hi.split_at((place.log_rows - layout.stride).into());
             let bound = usize::from(layout.log_blocks());
-            let weight = eq_at(&hi[bound..], layout.first_block() as u64 >> bound);
+            let weight = eq_at(&blocks[bound..], layout.first_block() as u64 >> bound)
+                * eq_at(&slots[place.log_lanes().into()..], place.group().into());
             add_multiple(&mut fold[layout.offset()..], weight, &share.scalars);
         }
         let fold_commitment = Bases::new(&self.key.points[..fold.len()]).msm(&fold).into_affine();
@@ -54,8 +58,8 @@ impl Dividing {
     pub fn absorb(&self, shares: &[&Share]) -> Opening {
         let mut remainder = vec![Fr::ZERO; 1 << self.start.halves().1.len()];
         for (chunk, share) in (0..).zip(shares) {
-            let own = &mut remainder[Layout::of(self.start.key.place(chunk)).first_block()..];
-            own.iter_mut().zip(&share.scalars).for_each(|(sum, term)| *sum += term);
+            let blocks = Layout::of(self.start.key.place(chunk)).lanes().flatten();
+            blocks.zip(&share.scalars).for_each(|(block, term)| remainder[block] += term);
         }
         finish(self, &remainder, Share::add_points(shares)[0])
     }

@@ -14,7 +14,8 @@ use crate::multilinear::GRAIN;
 
 pub(super) fn finish(dividing: &Dividing, g: &[Fr], quotient: G1Affine) -> Opening {
     let Dividing { start, fold, fold_commitment, xi } = dividing;
-    let (powers, mut transcript) = (Bases::new(&start.key.points), start.transcript.clone());
+    let powers = Bases::new(&start.key.points[..g.len().max(fold.len())]);
+    let mut transcript = start.transcript.clone();
     let commit = |polynomial: &[Fr]| powers.msm(polynomial).into_affine();
     let (lo, hi) = start.halves();
 

@@ -30,13 +30,13 @@ pub fn stride(log_rows: u8) -> u8 {
 }
 
 /// How many consecutive powers the combiner commits with.
-pub(super) fn combiner_powers(log_rows: u8) -> usize {
+pub(crate) fn combiner_powers(log_rows: u8) -> usize {
     1 << stride(log_rows).max(log_rows - stride(log_rows))
 }
 
 impl Layout {
     pub fn of(place: Place) -> Self {
-        Self { stride: stride(place.log_rows), place }
+        Self { stride: stride(place.log_entries()), place }
     }
 
     /// The chunk has `2^log_width` rows in each of its blocks.
@@ -44,10 +44,21 @@ impl Layout {
         self.place.log_chunk.min(self.stride)
     }
 
+    /// It has `2^log_blocks` blocks in each lane.
     pub fn log_blocks(&self) -> u8 {
         self.place.log_chunk.saturating_sub(self.stride)
     }
 
+    /// The numbers of its blocks in the whole array, for each lane.
+    pub fn lanes(self) -> impl Iterator<Item = std::ops::Range<usize>> {
+        self.place.slots().map(move |slot| {
+            let first =
+                self.first_block() + ((slot as usize) << (self.place.log_rows - self.stride));
+            first..first + (1 << self.log_blocks())
+        })
+    }
+
+    /// Counted within a slot.
     pub fn first_block(&self) -> usize {
         (self.place.first_row() >> self.stride) as usize
     }

@@ -40,7 +40,7 @@ pub(super) fn far_quotients(units: &[G1Affine], values: Vec<Fr>, far: &[Fr]) -> 
 
 /// The verifier's equation, with each chunk's unit for the generator.
 pub(super) fn hold_together(tau: &[G2Affine], units: &[G1Affine], group: &[Weighted]) -> bool {
-    let point = group[0].0.point;
+    let point = &group[0].0.point;
     let value =
         sum(group.iter().map(|&(claim, by)| (units[claim.chunk as usize], by * claim.value)));
     let quotient = |i| sum(group.iter().map(|&(claim, by)| (claim.shares[0].1.points[i], by)));

@@ -76,8 +76,12 @@ fn answers(seed: u64) -> Vec<Answer> {
     let rng = &mut ChaCha8Rng::seed_from_u64(seed);
     let (log_chunk, scheme) = (rng.random_range(1..6), *Scheme::ALL.choose(rng).unwrap());
     let log_rows = log_chunk + *[0, 1, 2, 15].choose(rng).unwrap();
-    let place =
-        Place { log_rows, log_chunk, chunk: rng.random_range(0..1 << (log_rows - log_chunk)) };
+    let place = Place {
+        log_rows,
+        log_chunk,
+        chunk: rng.random_range(0..1 << (log_rows - log_chunk)),
+        stack: None,
+    };
     let log_points =
         if scheme == Scheme::Pst { log_chunk } else { log_chunk.max(stride(log_rows)) };
     let ((shard, slices), basis) = (shard_and_slices(place, rng), basis(log_points, rng));

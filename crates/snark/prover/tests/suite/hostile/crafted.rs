@@ -123,13 +123,14 @@ pub fn queries(place: Place, rng: &mut ChaCha8Rng) -> Vec<Query> {
         let before_rounds = r[..rng.random_range(0..=variables - width)].to_vec();
         let left = rng.random_range(0..=variables.min(MAX_LOG_TABLE.into()));
         all.extend([
-            Query::Helper { wiring },
+            Query::Helper { wiring, rho: vec![] },
             Query::Rounds {
                 wiring,
                 alpha: scalar,
                 z: z.clone(),
                 r: before_rounds,
                 width: width as u8,
+                gates: None,
             },
             Query::Table { wiring, r: r[..variables - left].to_vec() },
             Query::Open { wiring, r: r.clone(), lambda: scalar, stage: Stage::Quotients },
@@ -146,7 +147,8 @@ fn crafted_inputs_get_the_same_answers_with_any_history_and_threads() {
     let answers = (0..240).flat_map(|seed| {
         let rng = &mut ChaCha8Rng::seed_from_u64(seed);
         let log_chunk = if seed % 40 == 0 { 12 } else { rng.random_range(1..9) };
-        let place = Place { log_rows: 32, log_chunk, chunk: rng.random::<u32>() >> log_chunk };
+        let place =
+            Place { log_rows: 32, log_chunk, chunk: rng.random::<u32>() >> log_chunk, stack: None };
         let ((shard, slice), basis) = (shard_and_slice(place, rng), basis(log_chunk, rng));
         let queries = queries(place, rng);
 

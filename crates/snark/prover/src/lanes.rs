@@ -1,0 +1,225 @@
+//! The rounds over a chunk's lanes, and folding those into one.
+//!
+//! The fixed columns are the same in every lane. So the gates of many rows, each times its `eq`, are
+//! one polynomial in the shard's variables, and a fifth power that four rows read is one monomial.
+
+use std::collections::BTreeMap;
+
+use ark_ff::{AdditiveGroup, Field};
+use rayon::prelude::*;
+use shardproof_kernels::{Kernel, Packed, Pass, checkpoint};
+use shardproof_verifier::{Fr, GateChallenges, interpolate};
+
+use crate::monomials::Monomials;
+use crate::multilinear::{GRAIN, eq_at, eq_table};
+use crate::table::Table;
+use crate::{Place, Shard, grid, rows};
+
+/// Monomials are merged among so many rows, which are one thread's work.
+const PIECE_ROWS: usize = 1 << 11;
+
+/// Binds the lowest variables of the lanes to `point`. `values` has `width` witnesses for each lane.
+pub(crate) fn fold(values: &[Vec<Fr>], width: usize, point: &[Fr]) -> Vec<Vec<Fr>> {
+    let weights = &eq_table(point, Fr::ONE, 1 << point.len());
+    let folded = |at: usize| {
+        let first = at / width * width * weights.len() + at % width;
+        let lists = &Vec::from_iter(values[first..].iter().step_by(width).take(weights.len()));
+        let mut all = vec![Fr::ZERO; values[0].len()];
+        all.par_chunks_mut(GRAIN).enumerate().for_each(|(piece, out)| {
+            Kernel::current().run(Combine { lists, weights, first: piece * GRAIN, out })
+        });
+        all
+    };
+    (0..values.len() >> point.len()).into_par_iter().map(folded).collect()
+}
+
+/// `Σ eq(y, ·)·mix(gates, θ)` on `{0..=d}^width`, for the next `width` variables of the lanes.
+/// `values` are those of the lanes that are left once `bound` variables are bound.
+pub(crate) fn grid(
+    (place, shard): (Place, &Shard),
+    values: &[Vec<Fr>],
+    (delta, GateChallenges { theta, y }): (Fr, &GateChallenges),
+    bound: usize,
+    width: usize,
+) -> Vec<Fr> {
+    let (log_lanes, degree) = (usize::from(place.log_lanes()), shard.relation.degree_in_cells());
+    let (side_by_side, rest) = (values.len() >> (log_lanes - bound), &y[bound + width..log_lanes]);
+    let lanes_of = |witness| values[witness..].iter().step_by(side_by_side);
+    let scales_of = |witness| eq_table(rest, delta.pow([witness as u64]), 1 << rest.len());
+    let lanes = &Vec::from_iter((0..side_by_side).flat_map(lanes_of));
+    let scales = &Vec::from_iter((0..side_by_side).flat_map(scales_of));
+
+    let (own, far) = y.split_at(place.variables());
+    let weights = eq_table(&own[log_lanes..], eq_at(far, place.corner()), shard.rows());
+    let monomials = Monomials::new(&shard.relation, *theta);
+    let zeros = || vec![Fr::ZERO; (degree + 1).pow(width as u32)];
+    let sum = |(piece, weights)| {
+        let classes = classes(shard, &monomials, piece * PIECE_ROWS, weights);
+        classes.iter().fold(zeros(), |total, (exponents, class)| {
+            let side = exponents.iter().sum::<usize>().max(1) + 1;
+            let own = Kernel::current().run(Sum { exponents, class, side, width, lanes, scales });
+            // Each step extends the fastest variable to the full degree, and makes it the slowest.
+            let extended = (0..width).fold(own, |grid, _| {
+                let at = |x: u64| grid.chunks(side).map(move |line| interpolate(line, x.into()));
+                (0..=degree as u64).flat_map(at).collect()
+            });
+            grid::add(total, &extended)
+        })
+    };
+    weights.par_chunks(PIECE_ROWS).enumerate().map(sum).reduce(zeros, |a, b| grid::add(a, &b))
+}
+
+/// Monomials that have the same exponents.
+#[derive(Default)]
+struct Class {
+    /// For each monomial, the position of the variable under each exponent.
+    positions: Vec<u32>,
+    coefficients: Vec<Fr>,
+    /// For powers of one variable, by its position: the monomial's number, counted from 1.
+    numbers: Vec<u32>,
+}
+
+/// The monomials of the rows from `first` on, which have these weights, by their exponents.
+fn classes(
+    shard: &Shard,
+    Monomials { factors, coefficients }: &Monomials,
+    first: usize,
+    weights: &[Fr],
+) -> BTreeMap<Vec<usize>, Class> {
+    let mut table = Table { width: shard.columns.fixed + 1, values: Vec::new() };
+    for (row, weight) in (first..).zip(weights) {
+        table.values.extend(shard.fixed(row).iter().chain([weight]));
+    }
+    let (all, mut classes) = (rows::map(&table, coefficients), BTreeMap::<_, Class>::new());
+    for (at, own) in factors.iter().enumerate() {
+        let class = classes.entry(own.iter().map(|factor| factor.1).collect()).or_default();
+        if own.len() == 1 && class.numbers.is_empty() {
+            class.numbers = vec![0; shard.variables.len()];
+        }
+        let sites = (first..).zip(all[at..].iter().step_by(factors.len()));
+        for (row, &coefficient) in sites.filter(|site| *site.1 != Fr::ZERO) {
+            let cells = shard.cells(row);
+            if let [(cell, _)] = own[..] {
+                let number = &mut class.numbers[cells[cell] as usize];
+                if *number > 0 {
+                    class.coefficients[*number as usize - 1] += coefficient;
+                    continue;
+                }
+                *number = class.coefficients.len() as u32 + 1;
+            }
+            class.positions.extend(own.iter().map(|&(cell, _)| cells[cell]));
+            class.coefficients.push(coefficient);
+        }
+    }
+    classes.retain(|_, class| !class.coefficients.is_empty());
+    classes
+}
+
+/// One class's sum on `{0..side}^width`, with a monomial in each element of a vector.
+struct Sum<'a> {
+    exponents: &'a [usize],
+    class: &'a Class,
+    side: usize,
+    width: usize,
+    /// Each `2^width` of them make one term, which has one of the scales.
+    lanes: &'a [&'a Vec<Fr>],
+    scales: &'a [Fr],
+}
+
+impl Pass for Sum<'_> {
+    type Output = Vec<Fr>;
+
+    #[inline(always)]
+    fn run<P: Packed>(self) -> Vec<Fr> {
+        let Self { exponents, class, side, width, lanes, scales } = self;
+        let size = side.pow(width as u32);
+        let corners = Vec::from_iter((0..1 << width).map(|bits| grid::corner(side, bits)));
+        let mut sums = vec![P::zero(); size * scales.len()];
+        let mut factors = vec![P::zero(); size * exponents.len()];
+        for (first, own) in (0..).step_by(P::LANES).zip(class.coefficients.chunks(P::LANES)) {
+            checkpoint();
+            let start = |element: usize| (first + element.min(own.len() - 1)) * exponents.len();
+            let coefficient = P::load(own);
+            for (lanes, sums) in lanes.chunks(1 << width).zip(sums.chunks_mut(size)) {
+                for (at, factor) in factors.chunks_mut(size).enumerate() {
+                    for (values, &corner) in lanes.iter().zip(&corners) {
+                        factor[corner] =
+                            P::gather(|i| &values[class.positions[start(i) + at] as usize]);
+                    }
+                    extend(factor, side, &corners);
+                }
+                for (point, sum) in sums.iter_mut().enumerate() {
+                    let mut product = coefficient;
+                    for (at, &exponent) in exponents.iter().enumerate() {
+                        product = times_power(product, factors[at * size + point], exponent);
+                    }
+                    *sum += product;
+                }
+            }
+        }
+        let mut totals = Vec::with_capacity(size);
+        for point in 0..size {
+            let mut total = P::zero();
+            for (sums, &scale) in sums.chunks(size).zip(scales) {
+                total += sums[point] * P::splat(scale);
+            }
+            totals.push(total.sum());
+        }
+        totals
+    }
+}
+
+/// Fills in a grid of something that is linear in each variable, from its corners.
+#[inline(always)]
+fn extend<P: Packed>(grid: &mut [P], side: usize, corners: &[usize]) {
+    for variable in 0..if side > 2 { corners.len().ilog2() } else { 0 } {
+        let step = side.pow(variable);
+        for &high in corners.iter().step_by(2 << variable) {
+            for start in high..high + step {
+                let slope = grid[start + step] - grid[start];
+                for node in 2..side {
+                    grid[start + node * step] = grid[start + (node - 1) * step] + slope;
+                }
+            }
+        }
+    }
+}
+
+/// `product·base^exponent`, for an exponent of at least 1.
+#[inline(always)]
+fn times_power<P: Packed>(mut product: P, mut base: P, exponent: usize) -> P {
+    for bit in 0..exponent.ilog2() {
+        if exponent >> bit & 1 == 1 {
+            product *= base;
+        }
+        base = base.square();
+    }
+    product * base
+}
+
+/// `Σ weight·list`, from the position `first` on.
+struct Combine<'a> {
+    lists: &'a [&'a Vec<Fr>],
+    weights: &'a [Fr],
+    first: usize,
+    out: &'a mut [Fr],
+}
+
+impl Pass for Combine<'_> {
+    type Output = ();
+
+    #[inline(always)]
+    fn run<P: Packed>(self) {
+        let mut weights = Vec::with_capacity(self.weights.len());
+        for &weight in self.weights {
+            weights.push(P::splat(weight));
+        }
+        for (at, out) in (self.first..).step_by(P::LANES).zip(self.out.chunks_mut(P::LANES)) {
+            let mut sum = P::zero();
+            for (list, &weight) in self.lists.iter().zip(&weights) {
+                sum += weight * P::load(&list[at..]);
+            }
+            sum.store(out);
+        }
+    }
+}
