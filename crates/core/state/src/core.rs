@@ -210,7 +210,7 @@ impl Core {
         if self.now >= self.next_tick {
             self.next_tick = self.now + TICK;
             self.ledger(Ledger::tick);
-            self.proving.review_lost_slices(|tenant, batch| self.ledger.is_final(tenant, batch));
+            self.proving.review_lost_slices(|tenant, batch| self.ledger.gets_no_run(tenant, batch));
             self.ledger.pause(self.proving.pauses());
             self.proving(Proving::tick);
             self.archive();

@@ -77,6 +77,7 @@ impl Ledger {
             Some(Stage::Proved(_)) => return Err(conflict(batch, "is already proved")),
             Some(Stage::Live { .. }) => return Err(conflict(batch, "is live; cancel it first")),
             Some(Stage::Failed(_)) | None => {
+                self.check_archive(tenant, batch)?;
                 let job = known.unwrap_or(JobRecord::blank(None, self.now, 0));
                 self.conclude(tenant, batch, job, Stage::Skipped, Vec::new());
             }
@@ -173,7 +174,7 @@ impl Ledger {
         let JobName { tenant, batch, run } = name;
         (job.stage, job.runs) = (Stage::Live { run }, job.runs + 1);
         let statement = job.statement.expect("a job with a witness has a statement");
-        job.follows = self.live_twin(&tenant, statement).is_some();
+        job.follows = self.live_twin(&tenant, statement).is_some() || self.is_held_back(&tenant);
         job.effort = Effort::default();
         let starts = (!job.follows).then_some(starts);
         (job.deadline, job.finished_at) = (self.now + job.allowance, None);
@@ -228,7 +229,12 @@ impl Ledger {
         for rival in rivals.map(|(id, _)| id).collect::<Vec<_>>() {
             self.drop_early(rival);
         }
-        self.tenant(tenant).publish();
+        self.publish(tenant);
+    }
+
+    pub(super) fn publish(&mut self, tenant: &str) {
+        let limit = self.publication_limit(tenant);
+        self.tenant(tenant).publish(limit);
         self.events.push_back(Event::Changed(tenant.into()));
     }
 

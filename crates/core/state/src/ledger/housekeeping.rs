@@ -111,5 +111,8 @@ impl Ledger {
         tenant.jobs = tenant.jobs.split_off(&end);
         let deletes = batches.map(|batch| Write::Delete(key::job(name, batch)));
         self.commit(deletes.chain([put(key::floor(name), &end)]).collect());
+        if self.is_final(name, self.next_batch(name)) {
+            self.publish(name);
+        }
     }
 }

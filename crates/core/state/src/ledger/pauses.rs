@@ -31,6 +31,12 @@ impl Ledger {
         self.tenants.get(tenant).is_some_and(|tenant| tenant.is_final(batch))
     }
 
+    /// Whether a receipt would wait in vain for a later run of this batch. A tenant that is held
+    /// back starts no run until receipts have come.
+    pub fn gets_no_run(&self, tenant: &str, batch: u64) -> bool {
+        self.is_final(tenant, batch) || self.is_held_back(tenant)
+    }
+
     /// A witness that a run waits for is let in, since that is what ends the pause.
     pub(super) fn check_pause(&self, tenant: &str, statement: Statement) -> Result<(), ApiError> {
         let Statement { circuit, digest, .. } = statement;

@@ -24,7 +24,7 @@ const ARCHIVE_LAG: u64 = 64;
 /// A tenant is held back while so many of its runs wait for their receipts.
 const UNPAID_RUNS: usize = 256;
 
-/// A tenant's runs that are over, and still have their journals.
+/// A tenant's runs that are over, and have no receipts yet.
 #[derive(Clone, Copy, Default)]
 pub struct Unpaid {
     /// All of them.
@@ -144,23 +144,37 @@ impl Ledger {
                 format!("batch {batch} is too far ahead: supply or skip batch {next} first");
             return Err(ApiError::new(ErrorCode::QueueFull, message).retry_after(10_000));
         }
-        // So the metadata store holds a bounded number of each tenant's batches, however fast they end.
+        match batch == next || self.unarchived(tenant, batch).is_ok() {
+            true => Ok(()),
+            false => self.check_archive(tenant, batch),
+        }
+    }
+
+    /// No batch from this one on is published until the archive has caught up. So the metadata store
+    /// holds a bounded number of each tenant's batches, though its first unpublished one is let in.
+    pub(super) fn publication_limit(&self, tenant: &str) -> u64 {
         let held = self.limits.recent_batches.saturating_add(WINDOW + ARCHIVE_LAG);
-        if batch >= self.floor(tenant).saturating_add(held)
-            && self.unarchived(tenant, batch).is_err()
-        {
+        self.floor(tenant).saturating_add(held)
+    }
+
+    pub(super) fn check_archive(&self, tenant: &str, batch: u64) -> Result<(), ApiError> {
+        if batch >= self.publication_limit(tenant) {
             let message = format!("batch {batch} must wait until earlier ones are archived");
             return Err(ApiError::new(ErrorCode::QueueFull, message).retry_after(500));
         }
         Ok(())
     }
 
+    /// Whether the tenant's new jobs stay queued with no run, and so with no journal. Cancelling and
+    /// retrying its first unpublished batch would otherwise fill the metadata store.
+    pub fn is_held_back(&self, tenant: &str) -> bool {
+        self.unpaid.get(tenant).is_some_and(|unpaid| unpaid.unproved >= UNPAID_RUNS)
+    }
+
     /// The first unpublished batch is always let in, or a queue full of later ones would jam.
     pub(super) fn check_queue(&self, name: &str, batch: u64) -> Result<(), ApiError> {
-        // But cancelling and retrying that one batch must not fill the metadata store with journals.
-        let Unpaid { runs, unproved } = self.unpaid.get(name).copied().unwrap_or_default();
-        let waiting = if batch == self.next_batch(name) { unproved } else { runs };
-        if waiting >= UNPAID_RUNS {
+        let unpaid = self.unpaid.get(name).map_or(0, |unpaid| unpaid.runs);
+        if unpaid >= UNPAID_RUNS && batch != self.next_batch(name) {
             let message = "too many of the tenant's runs wait for their receipts";
             return Err(ApiError::new(ErrorCode::QueueFull, message).retry_after(500));
         }

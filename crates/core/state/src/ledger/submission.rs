@@ -137,7 +137,7 @@ impl Ledger {
         let id = self.fresh_id();
         let spec = self.spec(JobName { tenant: tenant.into(), batch, run: id }, statement, id)?;
         self.commit(vec![put(key::upload(id), &record)]);
-        if !self.has_twin(tenant, batch, statement) {
+        if !self.has_twin(tenant, batch, statement) && !self.is_held_back(tenant) {
             self.events.push_back(Event::Opened(spec, public));
         }
         self.uploads
@@ -245,6 +245,7 @@ impl Ledger {
         // The first run carries the early work on, if that was done on these very slices.
         let keeps_early = witness.is_ok()
             && self.live_twin(tenant, statement).is_none()
+            && !self.is_held_back(tenant)
             && slices.map(|(_, slice)| slice).eq(early.values());
         if !keeps_early {
             self.drop_early(id);

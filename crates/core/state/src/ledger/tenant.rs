@@ -30,7 +30,7 @@ pub struct Tenant {
     pub jobs: BTreeMap<u64, JobRecord>,
     /// The first batch that is not archived.
     pub floor: u64,
-    /// The first batch that is not final.
+    /// The first batch that is neither published nor skipped.
     pub next_batch: u64,
     pub unreadable: Option<String>,
 }
@@ -56,12 +56,16 @@ impl Tenant {
             next_batch: floor,
             unreadable,
         };
-        tenant.publish();
+        // The last leader may have published any of them.
+        tenant.publish(u64::MAX);
         tenant
     }
 
-    pub fn publish(&mut self) {
-        while self.jobs.get(&self.next_batch).is_some_and(JobRecord::is_final) {
+    /// Publishes the final batches below `limit` that no earlier batch holds up.
+    pub fn publish(&mut self, limit: u64) {
+        while self.next_batch < limit
+            && self.jobs.get(&self.next_batch).is_some_and(JobRecord::is_final)
+        {
             self.next_batch += 1;
         }
     }

@@ -33,10 +33,11 @@ impl Ledger {
         }
     }
 
+    /// Starts the jobs that have no run, unless a twin has one or their tenant is held back.
     /// It looks only at the records, so a new leader does what the last one left undone.
     pub(super) fn promote_followers(&mut self) {
         let mut promoted = Vec::new();
-        for (name, tenant) in &self.tenants {
+        for (name, tenant) in self.tenants.iter().filter(|(name, _)| !self.is_held_back(name)) {
             let digest = |job: &JobRecord| job.statement.map(|statement| statement.digest);
             let running = tenant.live().filter(|(.., job)| !job.follows);
             let mut running: BTreeSet<_> = running.map(|(.., job)| digest(job)).collect();
@@ -48,7 +49,7 @@ impl Ledger {
             let job = JobRecord { follows: false, ..self.tenants[&tenant].jobs[&batch].clone() };
             let name = JobName { tenant: tenant.clone(), batch, run };
             if let Some(starts) = self.run_or_fail(name, &job) {
-                tracing::info!(tenant, batch, %run, "it takes over from a batch that failed");
+                tracing::info!(tenant, batch, %run, "it no longer waits for a twin or for receipts");
                 self.record(&tenant, batch, job, Vec::new(), Some(starts));
             }
         }

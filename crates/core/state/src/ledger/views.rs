@@ -8,11 +8,13 @@ use crate::{
     time::MILLISECOND,
 };
 
-/// A job as its record alone shows it. `next_batch` is the tenant's first that is not final.
+/// A job as its record alone shows it. `next_batch` is the tenant's first unpublished one.
 pub fn status_of(tenant: &str, batch: u64, job: &JobRecord, next_batch: u64) -> JobStatus {
     let (state, waiting) = match job.stage {
         Stage::Live { .. } => (JobState::Queued, Some(Waiting::Turn)),
         Stage::Proved(_) if batch < next_batch => (JobState::Published, None),
+        // The archive lags.
+        Stage::Proved(_) if batch == next_batch => (JobState::Proved, Some(Waiting::Turn)),
         Stage::Proved(_) => (JobState::Proved, Some(Waiting::Batch { batch: next_batch })),
         Stage::Failed(_) => (JobState::Failed, None),
         Stage::Skipped => (JobState::Skipped, None),

@@ -210,7 +210,9 @@ impl Proving {
     pub fn hold_back(&mut self, keep: u64) -> BTreeMap<String, Unpaid> {
         self.feed.room = keep.saturating_add(ARCHIVE_LAG);
         let mut unpaid = BTreeMap::<_, Unpaid>::new();
-        for run in self.journals.values().map(|it| &it.record).filter(|it| it.proved.is_some()) {
+        // An unsolved run has its receipt, and may keep its journal for ever.
+        let waiting = self.journals.iter().filter(|(run, _)| !self.audits.unsolved.contains(run));
+        for run in waiting.map(|(_, it)| &it.record).filter(|it| it.proved.is_some()) {
             let own = unpaid.entry(&run.tenant).or_default();
             own.runs += 1;
             own.unproved += usize::from(!run.is_proved());

@@ -4,6 +4,7 @@ mod acceptance;
 mod alone;
 mod audits;
 mod blame;
+mod first_batch;
 mod flood;
 mod hostile;
 mod late_trials;

@@ -154,18 +154,6 @@ fn a_tenants_uploads_are_bounded_in_the_leaders_memory_however_small_their_slice
 }
 
 #[test]
-fn a_tenant_is_held_back_while_its_runs_wait_for_receipts() {
-    let (mut core, cut) = core_with_a_circuit();
-    submit(&mut core, &cut, 0);
-    let refusal = (1..1000).find_map(|tick| {
-        core.at(tick * 100_000).actions();
-        core.ledger(|l| l.cancel("tenant", 0)).unwrap();
-        core.ledger(|l| l.retry("tenant", 0, &Default::default())).err()
-    });
-    assert_eq!(refusal.expect("it was never held back").code, ErrorCode::QueueFull);
-}
-
-#[test]
 fn the_first_unpublished_batch_is_let_in_however_far_the_receipts_of_proofs_lag() {
     let (mut core, cut) = core_with_a_circuit();
     core.ledger(|l| l.hold_back([("tenant".into(), Unpaid { runs: 1000, unproved: 0 })].into()));
