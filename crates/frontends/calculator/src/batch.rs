@@ -1,12 +1,16 @@
 //! Calculating a batch's witnesses side by side.
 
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::mpsc::{self, RecvTimeoutError};
 use std::sync::{Arc, OnceLock, Weak};
+use std::{process::Child, time::Duration};
 
 use shardproof_circuit::Witness;
 use wasmtime::Trap;
 
 use crate::{Calculator, Error, Input, instance::Instance, module::ENGINE};
+
+const LOOK_PERIOD: Duration = Duration::from_millis(50);
 
 /// Held by whoever waits for witnesses. Dropping it stops their calculation.
 pub struct Interest(Arc<()>);
@@ -37,8 +41,25 @@ impl Drop for Interest {
 }
 
 impl Wanted {
-    pub(crate) fn is_still(&self) -> bool {
+    /// Whether anybody still waits.
+    pub fn is_still(&self) -> bool {
         self.0.strong_count() > 0
+    }
+
+    /// Does `read`, which must end when `child` does. The child is killed if it is no longer wanted.
+    pub(crate) fn unless_given_up<T>(&self, child: &mut Child, read: impl FnOnce() -> T) -> T {
+        let (reading, ended) = mpsc::channel::<()>();
+        std::thread::scope(|scope| {
+            scope.spawn(move || {
+                while ended.recv_timeout(LOOK_PERIOD) == Err(RecvTimeoutError::Timeout) {
+                    if !self.is_still() {
+                        let _ = child.kill();
+                    }
+                }
+            });
+            let _reading = reading;
+            read()
+        })
     }
 }
 

@@ -10,7 +10,7 @@ use std::process::{Child, Command, ExitCode, Output, Stdio};
 use wasmtime::Module;
 
 use crate::module::{ENGINE, unusable};
-use crate::{Calculator, Error};
+use crate::{Calculator, Error, Wanted};
 
 const ARGUMENT: &str = "compile-calculator";
 /// The child's exit status if its output says why the file is invalid.
@@ -40,12 +40,13 @@ impl Calculator {
     pub fn compile_in_child(
         wasm: &[u8],
         threads: usize,
+        wanted: &Wanted,
         confine: impl FnOnce(&Child) -> io::Result<()>,
     ) -> Result<Option<Self>, Error> {
         Self::compiling_bytes(wasm).map(drop)?;
         let interrupted = |why: String| Error::Interrupted(format!("its compiler failed: {why}"));
-        let Output { status, stdout, .. } =
-            run_child(wasm, threads, confine).map_err(|error| interrupted(error.to_string()))?;
+        let Output { status, stdout, .. } = run_child(wasm, threads, wanted, confine)
+            .map_err(|error| interrupted(error.to_string()))?;
         if status.success() {
             // SAFETY: this very program has made it with `precompile_module`, and written all of it
             // to a pipe that only the two processes have.
@@ -64,6 +65,7 @@ impl Calculator {
 fn run_child(
     wasm: &[u8],
     threads: usize,
+    wanted: &Wanted,
     confine: impl FnOnce(&Child) -> io::Result<()>,
 ) -> io::Result<Output> {
     // An upgrade may have replaced the program's file.
@@ -79,5 +81,9 @@ fn run_child(
         // This fails only if the child has ended, and its status says why.
         let _ = child.stdin.take().expect("it is piped").write_all(wasm);
     }
-    confined.and(child.wait_with_output())
+    let (mut pipe, mut stdout) = (child.stdout.take().expect("it is piped"), Vec::new());
+    drop(child.stdin.take());
+    let read = wanted.unless_given_up(&mut child, || pipe.read_to_end(&mut stdout));
+    let status = child.wait()?;
+    confined.and(read).and(Ok(Output { status, stdout, stderr: Vec::new() }))
 }

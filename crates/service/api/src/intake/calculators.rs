@@ -5,18 +5,22 @@
 
 use std::collections::{HashMap, VecDeque};
 use std::num::NonZero;
+use std::pin::pin;
 use std::process::Child;
 use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
 use bytes::Bytes;
-use shardproof_calculator::{Calculator, Error, Input, Interest};
+use futures::future::OptionFuture;
+use shardproof_calculator::{Calculator, Error, Input, Interest, Wanted};
 use shardproof_circuit::{Digest, Witness};
 use shardproof_coordinator::panics::contain;
 use shardproof_protocol::api::{ApiError, ErrorCode};
 use shardproof_slicing::blocking;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 
-use super::{IntakeConfig, bad_request};
+use super::bad_request;
+use super::rooms::{FIRST_TURN, Lease, Rooms};
 
 /// Each tenant has so much beside what all share, so a small batch never waits for other tenants.
 const RESERVED_BYTES: u64 = 512 << 20;
@@ -28,8 +32,8 @@ const KEPT: usize = 256;
 
 pub struct Calculators {
     threads: usize,
-    /// In MiB. One tenant may take half of it.
-    memory: Arc<Semaphore>,
+    /// One tenant may take half of them.
+    rooms: Rooms,
     share_mib: u32,
     shares: Mutex<HashMap<String, Arc<Share>>>,
     /// The one that was used last is at the back.
@@ -53,16 +57,18 @@ struct Compiled {
 pub struct Room {
     threads: usize,
     bytes: u64,
-    _memory: [OwnedSemaphorePermit; 2],
+    /// `None` in the tenant's reserved memory.
+    lease: Option<Lease>,
+    _own: [Option<OwnedSemaphorePermit>; 2],
 }
 
 impl Calculators {
-    pub fn new(config: &IntakeConfig) -> Arc<Self> {
+    pub fn new(threads: NonZero<u16>, memory_mib: u32) -> Arc<Self> {
         let cores = std::thread::available_parallelism().map_or(1, NonZero::get);
         Arc::new(Self {
-            threads: cores.min(config.slicing_threads.get().into()),
-            memory: Semaphore::new(config.calculator_memory_mib as usize).into(),
-            share_mib: config.calculator_memory_mib / 2,
+            threads: cores.min(threads.get().into()),
+            rooms: Rooms::new(memory_mib),
+            share_mib: memory_mib / 2,
             shares: Mutex::default(),
             compiled: Mutex::default(),
         })
@@ -78,28 +84,32 @@ impl Calculators {
         if let Some(known) = self.known(tenant, digest) {
             return Ok(known);
         }
-        let share = self.share(tenant);
-        let turn = Arc::new(share.compiling.clone().lock_owned().await);
+        let turn = self.share(tenant).compiling.clone().lock_owned().await;
         if let Some(known) = self.known(tenant, digest) {
             return Ok(known);
         }
-        let wasm = wasm.await?;
+        let (this, tenant, wasm) = (self.clone(), tenant.to_owned(), wasm.await?);
+        // The caller may leave and come again, so a task of its own keeps the result.
+        let compiling = tokio::spawn(async move {
+            let (_turn, calculator) = (turn, this.compile(&tenant, wasm).await?);
+            this.keep(Compiled { tenant, digest, calculator: calculator.clone() });
+            Ok(calculator)
+        });
+        compiling.await.map_err(|error| refusal(Error::Interrupted(error.to_string())))?
+    }
+
+    async fn compile(&self, tenant: &str, wasm: Bytes) -> Result<Calculator, ApiError> {
         let (appetite, wasm) = blocking(|| (Calculator::compiling_bytes(&wasm), wasm)).await;
         let (appetite, whole) = (appetite.map_err(refusal)?, u64::from(self.share_mib) << 20);
+        let compile = move |room: Room, wanted: &Wanted| {
+            let confine = |child: &Child| confine(child, room.bytes);
+            Calculator::compile_in_child(&wasm, room.threads, wanted, confine)
+        };
         // If the estimate is too low, the second try has all that the tenant may have.
         for (threads, least) in [(self.threads, RESERVED_BYTES.min(whole)), (1, whole)] {
-            let room = self.room(&share, threads, |threads| appetite(threads).max(least)).await?;
-            let (this, tenant, wasm) = (self.clone(), tenant.to_owned(), wasm.clone());
-            let turn = turn.clone();
-            // The caller may leave and come again, so the thread holds the room, and keeps the result.
-            let compile = move || {
-                let (room, _turn) = (room, turn);
-                let confine = |child: &Child| confine(child, room.bytes);
-                let compiled = Calculator::compile_in_child(&wasm, room.threads, confine)?;
-                Ok(compiled
-                    .inspect(|it| this.keep(Compiled { tenant, digest, calculator: it.clone() })))
-            };
-            if let Some(calculator) = humbly(compile).await.flatten().map_err(refusal)? {
+            let bytes = |threads| appetite(threads).max(least);
+            let compiled = self.run(&self.share(tenant), threads, bytes, compile.clone()).await?;
+            if let Some(calculator) = compiled.map_err(refusal)? {
                 return Ok(calculator);
             }
         }
@@ -118,13 +128,41 @@ impl Calculators {
         calculator: Calculator,
         inputs: Vec<Input>,
     ) -> Result<Result<(Vec<Witness>, Room), Error>, ApiError> {
-        let (share, wished) = (self.share(tenant), self.threads.min(inputs.len()));
+        let (share, count) = (self.share(tenant), inputs.len());
+        let wished = self.threads.min(count);
         let _threads = share.threads.acquire_many(wished as u32).await;
-        let appetite = |threads| calculator.calculating_bytes(inputs.len(), threads);
-        let (room, interest) = (self.room(&share, wished, appetite).await?, Interest::default());
-        let wanted = interest.wanted();
-        let work = move || Ok((calculator.calculate(&inputs, room.threads, &wanted, || ())?, room));
-        Ok(humbly(work).await.flatten())
+        let (own, inputs) = (calculator.clone(), Arc::new(inputs));
+        let work = move |room: Room, wanted: &Wanted| {
+            Ok((own.calculate(&inputs, room.threads, wanted, || ())?, room))
+        };
+        self.run(&share, wished, |threads| calculator.calculating_bytes(count, threads), work).await
+    }
+
+    /// Does `work` in a [`Self::room`]. It is stopped if the caller leaves, and begun again if it is evicted.
+    async fn run<T: Send + 'static>(
+        &self,
+        share: &Share,
+        wished: usize,
+        bytes: impl Fn(usize) -> u64,
+        work: impl FnOnce(Room, &Wanted) -> Result<T, Error> + Clone + Send + 'static,
+    ) -> Result<Result<T, Error>, ApiError> {
+        let mut turn = FIRST_TURN;
+        loop {
+            let room = self.room(share, wished, &bytes, turn).await?;
+            let evicted = OptionFuture::from(room.lease.as_ref().map(Lease::evicted));
+            let (interest, work) = (Interest::default(), work.clone());
+            let wanted = interest.wanted();
+            let mut done = pin!(humbly(move || work(room, &wanted)));
+            tokio::select! {
+                biased;
+                done = &mut done => return Ok(done.flatten()),
+                Some(()) = evicted => drop(interest),
+            }
+            match done.await.flatten() {
+                Err(Error::Interrupted(_)) => turn = turn.saturating_mul(2),
+                done => return Ok(done),
+            }
+        }
     }
 
     /// For as many of the `wished` threads as fit, where `bytes` is what so many of them take.
@@ -133,6 +171,7 @@ impl Calculators {
         share: &Share,
         wished: usize,
         bytes: impl Fn(usize) -> u64,
+        turn: Duration,
     ) -> Result<Room, ApiError> {
         let (mib, most) = (|threads| bytes(threads).div_ceil(1 << 20), self.share_mib);
         let threads = (1..=wished).rfind(|&it| mib(it) <= most.into()).ok_or_else(|| {
@@ -145,13 +184,12 @@ impl Calculators {
         })?;
         let own = share.memory.clone().acquire_many_owned(mib(threads) as u32).await;
         let is_small = bytes(1) <= RESERVED_BYTES;
-        let (threads, taken) = tokio::select! {
+        let (threads, lease, reserved) = tokio::select! {
             biased;
-            shared = self.memory.clone().acquire_many_owned(mib(threads) as u32) => (threads, shared),
-            reserved = share.reserved.clone().acquire_owned(), if is_small => (1, reserved),
+            lease = self.rooms.lease(mib(threads) as u32, turn) => (threads, Some(lease), None),
+            reserved = share.reserved.clone().acquire_owned(), if is_small => (1, None, reserved.ok()),
         };
-        let _memory = [own, taken].map(|it| it.expect("it is never closed"));
-        Ok(Room { threads, bytes: bytes(threads), _memory })
+        Ok(Room { threads, bytes: bytes(threads), lease, _own: [own.ok(), reserved] })
     }
 
     fn share(&self, tenant: &str) -> Arc<Share> {
@@ -226,6 +264,31 @@ pub(super) fn refusal(error: Error) -> ApiError {
         Error::Unusable(_) | Error::Failed { .. } => bad_request(error),
         Error::Interrupted(_) => {
             ApiError::new(ErrorCode::Unavailable, error.to_string()).retry_after(1000)
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn two_tenants_who_fill_the_memory_do_not_keep_a_third_waiting() {
+        let all = Calculators::new(NonZero::<u16>::MIN, 8 << 10);
+        let run = async |tenant, ticks| {
+            let work = move |_room: Room, wanted: &Wanted| {
+                (0..ticks).try_for_each(|_| {
+                    std::thread::sleep(Duration::from_millis(10));
+                    wanted.is_still().then_some(()).ok_or(Error::Interrupted(String::new()))
+                })
+            };
+            all.run(&all.share(tenant), 1, |_| 4 << 30, work).await
+        };
+        tokio::select! {
+            biased;
+            _ = run("eve", 12_000) => panic!("the third waited for the first"),
+            _ = run("mallory", 12_000) => panic!("the second ended, or was not begun again"),
+            done = run("alice", 0) => assert_eq!(done, Ok(Ok(()))),
         }
     }
 }

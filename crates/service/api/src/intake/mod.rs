@@ -17,6 +17,7 @@ mod packs;
 mod plain;
 mod reader;
 mod registrar;
+mod rooms;
 mod setups;
 mod spool;
 mod submission;
@@ -100,7 +101,10 @@ impl Intake {
             registrar: Arc::new(Registrar::new(node.clone(), setups, spools.clone(), &config)),
             allowances: Allowances::new(Slicer::new(config.slicing_threads)),
             node,
-            calculators: calculators::Calculators::new(&config),
+            calculators: calculators::Calculators::new(
+                config.slicing_threads,
+                config.calculator_memory_mib,
+            ),
             errands: Default::default(),
             expiry: Duration::from_secs(config.spool_expiry),
             spools,
