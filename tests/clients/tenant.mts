@@ -29,6 +29,12 @@ if (task === "register") {
   const wrong = await client.submitInputs(id, 3, [{ secret: [1, 2] }]);
   await fails(NotPublished, "Too many values for input signal secret", client.proof(wrong));
   const job = await client.submitInputs(id, 3, ["inputs", { recipient: 2n ** 70n, secret: 1, fee: 2, nonce: 3 }]);
+  await client.proof(job);
+  await client.call("POST", "/v1/uploads", {}, { batch: 9, circuit: id, public: ["1", "1", "1", "1"] });
+  await fails(Refused, "in use by upload", client.retire(id));
+  for (const upload of await client.openUploads()) await client.deleteUpload(upload.id);
+  const others = (await client.circuits()).filter((info) => info.id !== id);
+  assert.deepEqual([await client.retire(id), await client.circuits()], [others, others]);
   console.log((await client.proof(job)).public.filter((_, at) => at % 4 === 1).join(" "));
 } else if (task === "follow") {
   let left = Number(rest[0]);

@@ -40,6 +40,13 @@ match sys.argv[1:]:
         job = client.submit_inputs(circuit, 3, {"secret": [1, 2]})
         fails(NotPublished, "Too many values for input signal secret", lambda: client.proof(job))
         job = client.submit_inputs(circuit, 3, "inputs", {"recipient": 2**70, "secret": 1, "fee": 2, "nonce": 3})
+        client.proof(job)
+        client.call("POST", "/v1/uploads", body={"batch": 9, "circuit": circuit, "public": ["1"] * 4})
+        fails(Refused, "in use by upload", lambda: client.retire(circuit))
+        for upload in client.open_uploads():
+            client.delete_upload(upload["id"])
+        others = [info for info in client.circuits() if info["id"] != circuit]
+        assert client.retire(circuit) == others == client.circuits()
         print(*client.proof(job)["public"][1::4])
     case ["follow", count]:
         for published in itertools.islice(client.proofs(), int(count)):

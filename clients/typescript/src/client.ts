@@ -3,7 +3,7 @@
 import { setTimeout as sleep } from "node:timers/promises";
 import { type Input, readInputs } from "./inputs.js";
 import { Files, JsonText, PASSING, PAUSE_MS, type Query, Refused, Source, Transport, Unreachable } from "./transport.js";
-import type { CircuitInfo, JobStatus, ProofPage, PublishedProof, Registration } from "./types.js";
+import type { CircuitInfo, JobStatus, OpenUpload, ProofPage, PublishedProof, Registration } from "./types.js";
 import { Upload, publicInputs } from "./upload.js";
 
 const POLL_MS = 10_000;
@@ -81,6 +81,19 @@ export class Client {
     return circuit;
   }
 
+  /** Those that are registered, and not retired. */
+  circuits(): Promise<CircuitInfo[]> {
+    return this.call("GET", "/v1/circuits");
+  }
+
+  /**
+   * Frees a circuit's place, proving keys and calculator, and returns the circuits that are left.
+   * Its verifying key and proofs stay, and registering its file again gives the same keys.
+   */
+  retire(circuit: string): Promise<CircuitInfo[]> {
+    return this.call("DELETE", `/v1/circuits/${circuit}`);
+  }
+
   /** The file that `shardproof verify` and `shardproof contract` read. */
   verifyingKey(circuit: string): Promise<Uint8Array> {
     return this.call("GET", `/v1/circuits/${circuit}/verifying-key`);
@@ -105,6 +118,16 @@ export class Client {
   async submitInputs(circuit: string, batch: number, inputs: Input[], { deadlineS }: { deadlineS?: number } = {}): Promise<JobStatus> {
     const body = new JsonText(`[${await readInputs(inputs)}]`);
     return this.call("PUT", `/v1/batches/${batch}/inputs`, { circuit, deadline_s: deadlineS }, body);
+  }
+
+  /** The uploads that were neither submitted nor deleted. They count against the limits until they expire. */
+  openUploads(): Promise<OpenUpload[]> {
+    return this.call("GET", "/v1/uploads");
+  }
+
+  /** Deletes an open upload, and its slices. No job is touched. */
+  async deleteUpload(upload: string): Promise<void> {
+    await this.call("DELETE", `/v1/uploads/${upload}`);
   }
 
   /** How the batch stands now. */

@@ -61,6 +61,11 @@ pub mod key {
     pub fn circuit(tenant: &str, circuit: Digest) -> String {
         format!("{}/{circuit}", circuits(tenant))
     }
+    /// A circuit that takes no more batches. It holds the bytes that its keys count as, which is
+    /// zero once they are deleted.
+    pub fn retired(tenant: &str, circuit: Digest) -> String {
+        format!("retired/{tenant}/{circuit}")
+    }
     /// A batch that is not archived.
     pub fn job(tenant: &str, batch: u64) -> String {
         format!("job/{tenant}/{batch:020}")

@@ -1,4 +1,4 @@
-//! A new leader reads the cut key of every circuit. One that the store is slow to give, or to
+//! A new leader reads the cut key of every active circuit. One that the store is slow to give, or to
 //! refuse, holds up only the tenants who have it: the term begins, and that key is read again beside it.
 
 use std::collections::BTreeMap;
@@ -41,7 +41,9 @@ pub struct Found {
 pub async fn read_all(shop: &Workshop, records: &mut LedgerRecords) -> (Vec<Found>, Vec<Wanted>) {
     let mut all = BTreeMap::new();
     for (name, tenant) in &records.tenants {
-        for (&circuit, cut) in &tenant.circuits {
+        for (&circuit, cut) in
+            tenant.circuits.iter().filter(|it| !tenant.retired.contains_key(it.0))
+        {
             let wanted = all.entry(cut.key).or_insert(Wanted { cut: cut.key, twins: Vec::new() });
             let jobs = || tenant.jobs.values();
             let live = jobs().filter(|job| job.run().is_some()).filter_map(|job| job.statement);

@@ -93,6 +93,46 @@ pub(crate) async fn copy_singles(blobs: &Blobs) -> Result<(), Error> {
     Ok(())
 }
 
+/// The keys that first copies leave out. They must outlive their circuits.
+#[derive(Default)]
+pub(crate) struct NamedKeys {
+    read: BTreeSet<Digest>,
+    keys: BTreeSet<Digest>,
+}
+
+impl NamedKeys {
+    /// Reads the bundles that were filed since the last call, and returns the keys of all.
+    pub async fn update(&mut self, blobs: &Blobs) -> anyhow::Result<BTreeSet<Digest>> {
+        let listed = blobs.list(keys::EVIDENCE).await?;
+        let digests = listed.iter().filter_map(|name| name.rsplit('/').next()?.parse().ok());
+        for digest in &BTreeSet::from_iter(digests) - &self.read {
+            for name in names(digest) {
+                match filed(blobs, &name).await {
+                    Err(error) if error.downcast_ref().is_some_and(Error::is_loss) => continue,
+                    read => self.keys.extend(read?.1.keys().into_iter().map(|(key, _)| key)),
+                }
+                break;
+            }
+            self.read.insert(digest);
+        }
+        Ok(self.keys.clone())
+    }
+}
+
+/// Gives the first copy its keys, from the second. A backup has no other keys of a retired circuit.
+pub(crate) async fn unpack_keys(blobs: &Blobs, digest: Digest) -> anyhow::Result<()> {
+    let (whole, mut bundle) = match filed(&blobs.hasty(), &names(digest)[1]).await {
+        Err(error) if error.downcast_ref().is_some_and(Error::is_loss) => return Ok(()),
+        read => read?,
+    };
+    if Digest::of(&whole) == digest {
+        for (key, bytes) in bundle.keys() {
+            blobs.ensure(&keys::key(key), bytes.clone()).await?;
+        }
+    }
+    Ok(())
+}
+
 /// The size of the bundle, which the second copy has. Without that, the first has the rest.
 pub async fn size(shop: &Workshop, digest: Digest) -> anyhow::Result<u64> {
     let [first, second] = names(digest);

@@ -9,6 +9,7 @@ use shardproof_protocol::{
     api::{ApiError, ErrorCode},
 };
 use shardproof_prover::CutKey;
+use shardproof_writes::Write;
 
 use super::{Event, KeySize, Ledger};
 use crate::{
@@ -62,16 +63,25 @@ impl Ledger {
         let record = Cut { key: cut, scheme: key.scheme(), log_chunk: key.log_chunk };
         self.tenant(tenant).circuits.insert(circuit, record);
         self.tenant(tenant).unarchived_circuits.insert(circuit);
-        self.commit(vec![put(key::circuit(tenant, circuit), &record)]);
+        let mut writes = vec![put(key::circuit(tenant, circuit), &record)];
+        if self.tenant(tenant).retired.remove(&circuit).is_some() {
+            writes.push(Write::Delete(key::retired(tenant, circuit)));
+        }
+        self.commit(writes);
         self.events.push_back(Event::Registered { cut, key });
         Ok(())
     }
 
-    /// The key of a circuit that the tenant has registered.
+    /// The key of a circuit that the tenant has registered, and has not retired.
     pub fn circuit(&self, tenant: &str, circuit: Digest) -> Result<Arc<CutKey>, ApiError> {
         let cut = self.cut(tenant, circuit).ok_or_else(|| {
             ApiError::new(ErrorCode::NotFound, format!("circuit {circuit} is not registered"))
         })?;
+        if self.is_retired(tenant, circuit) {
+            let message =
+                format!("circuit {circuit} is retired; register its file again to use it");
+            return Err(ApiError::new(ErrorCode::NotFound, message));
+        }
         self.circuits.get(&cut.key).map(|known| known.key.clone()).ok_or_else(|| {
             if self.unread_keys.contains_key(&cut.key) {
                 return unread(cut.key);
@@ -101,14 +111,18 @@ impl Ledger {
 
     /// Fails while any of the tenant's cut keys has yet to be read.
     pub fn check_keys(&self, tenant: &str) -> Result<(), ApiError> {
-        let mut cuts = self.tenants.get(tenant).into_iter().flat_map(|it| it.circuits.values());
+        let mut cuts = self.active_circuits(tenant).map(|(_, cut)| cut);
         cuts.find(|cut| self.unread_keys.contains_key(&cut.key))
             .map_or(Ok(()), |it| Err(unread(it.key)))
     }
 
-    /// How the tenant's circuit was cut, even if its key is lost.
+    /// How the tenant's circuit was cut, even if it is retired or its key is lost.
     pub fn cut(&self, tenant: &str, circuit: Digest) -> Option<Cut> {
         self.tenants.get(tenant)?.circuits.get(&circuit).copied()
+    }
+
+    pub(super) fn active_circuits(&self, tenant: &str) -> impl Iterator<Item = (Digest, &Cut)> {
+        self.tenants.get(tenant).into_iter().flat_map(|tenant| tenant.active_circuits())
     }
 
     pub(super) fn known(&self, tenant: &str, circuit: Digest) -> Option<&Known> {
@@ -121,11 +135,10 @@ impl Ledger {
         cuts.filter_map(|cut| Some((cut.key, self.circuits.get(&cut.key)?.key.clone()))).collect()
     }
 
-    /// Those of the tenant's whose keys are not lost: each id, with its key's digest and that key.
+    /// Its active ones whose keys are not lost: each id, with its key's digest and that key.
     pub fn circuits(&self, tenant: &str) -> Vec<(Digest, Digest, Arc<CutKey>)> {
-        let owned = self.tenants.get(tenant).into_iter().flat_map(|tenant| &tenant.circuits);
-        owned
-            .filter_map(|(&id, cut)| Some((id, cut.key, self.circuits.get(&cut.key)?.key.clone())))
+        self.active_circuits(tenant)
+            .filter_map(|(id, cut)| Some((id, cut.key, self.circuits.get(&cut.key)?.key.clone())))
             .collect()
     }
 

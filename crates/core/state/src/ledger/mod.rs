@@ -8,6 +8,7 @@ mod housekeeping;
 mod litter;
 mod pauses;
 mod quota;
+mod retiring;
 mod revocations;
 mod submission;
 mod tenant;
@@ -33,6 +34,7 @@ pub use self::{
     circuits::Circuits,
     pauses::{Pause, Pauses},
     quota::KeySize,
+    retiring::{KeysInUse, Retired},
     revocations::{Revoked, is_revoked},
     submission::{FinishedUpload, Prior, UploadInfo, moved_on},
     views::status_of,

@@ -72,13 +72,15 @@ impl Ledger {
         let is_counted =
             |counted: &KeySize| size.stored <= counted.stored && size.held <= counted.held;
         let unfinished = own.and_then(|own| own.unfinished_circuits.get(&circuit));
-        if self.cut(tenant, circuit).is_some() {
+        if self.active_circuits(tenant).any(|(id, _)| id == circuit) {
             return Ok(());
         }
         // Only a cut key says how much its circuit takes.
         self.check_keys(tenant)?;
-        if own.map_or(0, |own| own.circuits.len()) >= CIRCUITS_PER_TENANT {
-            let message = format!("a tenant may register {CIRCUITS_PER_TENANT} circuits");
+        if self.active_circuits(tenant).count() >= CIRCUITS_PER_TENANT {
+            let message = format!(
+                "a tenant may have {CIRCUITS_PER_TENANT} circuits: retire one (`shardproof retire`)"
+            );
             return Err(ApiError::new(ErrorCode::Forbidden, message));
         }
         let held = size.held + self.registered(tenant).map(|size| size.held).sum::<u64>();
@@ -93,7 +95,9 @@ impl Ledger {
         if unfinished.is_some_and(is_counted) {
             return Ok(());
         }
-        self.check_storage(tenant, "this circuit's keys", size.stored, ErrorCode::Forbidden)
+        let counted = own.and_then(|own| own.retired.get(&circuit)).copied().unwrap_or(0);
+        let more = size.stored.saturating_sub(counted);
+        self.check_storage(tenant, "this circuit's keys", more, ErrorCode::Forbidden)
     }
 
     /// Keeps room for keys that are about to be stored, so that nothing takes it meanwhile. If they
@@ -105,15 +109,14 @@ impl Ledger {
         size: KeySize,
     ) -> Result<(), ApiError> {
         self.may_add_circuit(tenant, circuit, size)?;
-        if self.cut(tenant, circuit).is_none() {
+        if self.active_circuits(tenant).all(|(id, _)| id != circuit) {
             self.tenant(tenant).unfinished_circuits.insert(circuit, size);
         }
         Ok(())
     }
 
     fn registered(&self, tenant: &str) -> impl Iterator<Item = KeySize> {
-        let cuts = self.tenants.get(tenant).into_iter().flat_map(|tenant| tenant.circuits.values());
-        cuts.filter_map(|cut| Some(self.circuits.get(&cut.key)?.size))
+        self.active_circuits(tenant).filter_map(|(_, cut)| Some(self.circuits.get(&cut.key)?.size))
     }
 
     /// Whether the service can do the work that a batch of this statement takes.
@@ -255,7 +258,8 @@ impl Ledger {
         let [used, more] = [used, bytes].map(|bytes| bytes.div_ceil(1 << 20));
         let message = format!(
             "{what} may take {more} MiB, and {used} of the tenant's {quota} MiB are taken: finish \
-             or skip earlier batches, or ask the operator for a larger --storage-quota-mib"
+             or skip earlier batches, retire a circuit, or ask the operator for a larger \
+             --storage-quota-mib"
         );
         let error = ApiError::new(code, message);
         Err(if code.is_transient() { error.retry_after(1000) } else { error })
@@ -303,7 +307,8 @@ impl Ledger {
         let calculators =
             self.tenants.get(tenant).into_iter().flat_map(|it| it.calculators.values());
         let kept = keys.map(|size| size.stored).chain(calculators.map(|it| 2 * it.bytes));
-        kept.chain(witnesses.map(|it| self.witness_bytes(tenant, it))).sum()
+        let retired = self.tenants.get(tenant).into_iter().flat_map(|it| it.retired.values());
+        kept.chain(retired.copied()).chain(witnesses.map(|it| self.witness_bytes(tenant, it))).sum()
     }
 
     pub(super) fn witness_bytes(&self, tenant: &str, statement: Statement) -> u64 {

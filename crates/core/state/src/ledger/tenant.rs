@@ -20,6 +20,8 @@ use crate::{
 #[derive(Clone, Default)]
 pub struct Tenant {
     pub circuits: BTreeMap<Digest, Cut>,
+    /// Those that take no more batches, each with the bytes that its keys still count as.
+    pub retired: BTreeMap<Digest, u64>,
     /// Those that this term has yet to find in the archive, or to put there.
     pub unarchived_circuits: BTreeSet<Digest>,
     /// Those whose keys this term has begun to store. They count until they are registered.
@@ -37,16 +39,26 @@ pub struct Tenant {
 
 impl Tenant {
     pub fn recover(now: Time, records: TenantRecords) -> Self {
-        let TenantRecords { circuits, calculators, mut jobs, floor, time_left, unreadable } =
-            records;
+        let TenantRecords {
+            circuits,
+            retired,
+            calculators,
+            mut jobs,
+            floor,
+            time_left,
+            unreadable,
+        } = records;
         for job in jobs.values_mut() {
             let Some(run) = job.run() else { continue };
             // Our clock may be hours from the last leader's, so only spans of time carry over.
             job.deadline = now + time_left.get(&run).unwrap_or(&job.allowance);
         }
-        let unarchived_circuits = circuits.keys().copied().collect();
+        // Keys are deleted only once their circuit is archived.
+        let unarchived_circuits =
+            circuits.keys().copied().filter(|id| retired.get(id) != Some(&0)).collect();
         let mut tenant = Self {
             circuits,
+            retired,
             unarchived_circuits,
             unfinished_circuits: BTreeMap::new(),
             calculators,
@@ -68,6 +80,12 @@ impl Tenant {
         {
             self.next_batch += 1;
         }
+    }
+
+    /// The circuits that are not retired.
+    pub fn active_circuits(&self) -> impl Iterator<Item = (Digest, &Cut)> {
+        let all = self.circuits.iter().map(|(&id, cut)| (id, cut));
+        all.filter(|(id, _)| !self.retired.contains_key(id))
     }
 
     pub fn is_final(&self, batch: u64) -> bool {

@@ -7,6 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use rand::RngExt;
+use shardproof_circuit::Digest;
 use shardproof_protocol::Id;
 use shardproof_writes::Write;
 
@@ -88,6 +89,12 @@ impl Proving {
                 && (self.needs_audit(run) || self.has_tasks(run) || self.follows(run, &failures))
         });
         audited.map(|(_, journal)| journal.record.inputs.upload).chain(self.doubted_uploads())
+    }
+
+    /// The cuts whose keys a run, an audit or a trial may yet read.
+    pub fn cuts_in_use(&self) -> BTreeSet<Digest> {
+        let of_runs = self.journals.values().map(|journal| journal.record.inputs.cut);
+        of_runs.chain(self.doubts.values().map(|doubt| doubt.record.cut)).collect()
     }
 
     fn needs_audit(&self, run: Id) -> bool {

@@ -19,6 +19,8 @@ use crate::time::Time;
 pub struct TenantRecords {
     /// Those that it has registered.
     pub circuits: BTreeMap<Digest, Cut>,
+    /// Those of them that it has retired, each with the bytes that its keys still count as.
+    pub retired: BTreeMap<Digest, u64>,
     /// By circuit.
     pub calculators: BTreeMap<Digest, CalculatorRecord>,
     /// By batch, from `floor` on.
@@ -100,9 +102,10 @@ impl Records {
             let Err(error) = records.add(key, value) else { continue };
             let error = error.context(format!("cannot read the record {key}"));
             records.unreadable += 1;
-            records.may_name_blobs |= ["calculator/", "circuit/", "floor/", "job/", "run/"]
-                .iter()
-                .any(|kind| key.starts_with(kind));
+            records.may_name_blobs |=
+                ["calculator/", "circuit/", "floor/", "job/", "retired/", "run/"]
+                    .iter()
+                    .any(|kind| key.starts_with(kind));
             if !records.set_aside(key, has_receipts) {
                 return Err(error);
             }
@@ -124,7 +127,7 @@ impl Records {
     /// Whether the service can go on without this record, and give no wrong answer.
     fn set_aside(&mut self, key: &str, has_receipts: bool) -> bool {
         match key.split('/').collect::<Vec<_>>()[..] {
-            ["circuit" | "job" | "floor", tenant, ..] => {
+            ["circuit" | "retired" | "job" | "floor", tenant, ..] => {
                 self.tenant(tenant).unreadable = Some(key.into())
             }
             // It keeps its place. Going on from a shorter journal would be a rewind with no verdict.
@@ -151,6 +154,9 @@ impl Records {
         match key.split('/').collect::<Vec<_>>()[..] {
             ["circuit", tenant, id] => {
                 self.tenant(tenant).circuits.insert(id.parse()?, decode(value)?);
+            }
+            ["retired", tenant, id] => {
+                self.tenant(tenant).retired.insert(id.parse()?, decode(value)?);
             }
             ["calculator", tenant, id] => {
                 self.tenant(tenant).calculators.insert(id.parse()?, decode(value)?);

@@ -20,7 +20,7 @@ use crate::intake::{Incoming, Wishes, choose_cut, store_error};
 pub fn routes() -> OpenApiRouter<Api> {
     OpenApiRouter::new()
         .routes(routes!(register, list_circuits))
-        .routes(routes!(get_circuit))
+        .routes(routes!(get_circuit, retire))
         .routes(routes!(get_verifying_key))
         .routes(routes!(get_best_chunk_size))
         .routes(routes!(get_cut_key))
@@ -116,6 +116,24 @@ async fn get_circuit(
     Ok(Json(wait.until(registrar.endings(), read, is_final).await?))
 }
 
+/// Retire a circuit
+///
+/// It takes no more batches, and its place, proving keys and calculator are freed. Its verifying key
+/// and its proofs stay. Registering the file again gives the same id and the same keys.
+/// The answer is `conflict` while an open upload or an unproved batch has a witness for it.
+#[utoipa::path(delete, path = "/v1/circuits/{circuit}", tag = "circuits",
+    params(("circuit" = String, Path)),
+    responses((status = OK, body = Vec<CircuitInfo>, description = "The circuits that are left")))]
+async fn retire(
+    State(api): State<Api>,
+    Tenant(tenant): Tenant,
+    Path(circuit): Path<Digest>,
+) -> Answer<Json<Vec<CircuitInfo>>> {
+    let leader = api.node.leader()?;
+    leader.retire(&tenant, circuit).await?;
+    Ok(Json(api.intake.registrar.list(&leader, &tenant).await?))
+}
+
 /// Fetch the key that proofs verify against
 #[utoipa::path(get, path = "/v1/circuits/{circuit}/verifying-key", tag = "circuits",
     params(("circuit" = String, Path)),
@@ -126,7 +144,9 @@ async fn get_verifying_key(
     Tenant(tenant): Tenant,
     Path(circuit): Path<Digest>,
 ) -> Answer<Vec<u8>> {
-    Ok(api.node.leader()?.circuit(&tenant, circuit).await?.verifying.to_bytes())
+    let leader = api.node.leader()?;
+    let key = leader.circuit(&tenant, circuit).await;
+    Ok(leader.or_retired(&tenant, circuit, key).await?.verifying.to_bytes())
 }
 
 /// Ask which chunk size suits the fleet now

@@ -84,12 +84,13 @@ pub async fn settled_layout(
         .flat_map(with_successors)
         .flat_map(with_recuts)
         .flat_map(with_successors);
-    let (ids, tenant) = (Vec::from_iter([id].into_iter().chain(kin)), tenant.to_owned());
-    let find = move |ledger: &mut Ledger| {
-        let own = |id| Some((ledger.cut(&tenant, id)?, ledger.circuit(&tenant, id).ok()));
-        Vec::from_iter(ids.into_iter().filter_map(own))
+    let (mut kin, name) = (Vec::from_iter([id].into_iter().chain(kin)), tenant.to_owned());
+    let own = move |ledger: &mut Ledger| {
+        kin.retain(|&id| ledger.cut(&name, id).is_some());
+        kin
     };
-    for (cut, key) in leader.peek(|driver| driver.core.ledger(find)).await? {
+    for id in leader.peek(|driver| driver.core.ledger(own)).await? {
+        let (Some(cut), key) = leader.known_circuit(tenant, id).await? else { continue };
         let Some(key) = key else { return Ok(Settled::Lost(cut)) };
         if !is_retired(setups, &key).await? {
             return Ok(Settled::Layout(R1csLayout::of(&key.verifying.relation)));

@@ -298,7 +298,7 @@ impl Registrar {
         blocking(|| Circuit::check_kind(path)).await.map_err(refusal)?;
         let turns = self.turns(tenant);
         let _turn = keygen::unless(&order.revoked, turns.registering.lock()).await?;
-        let mut making = None;
+        let (_keys, mut making) = (leader.hold_keys().await, None);
         let (id, key) = match leader.known_circuit(tenant, order.id).await? {
             (_, Some(key)) if self.loss(&leader, tenant, order.id, &key).await?.is_none() => {
                 (order.id, key)
@@ -401,7 +401,7 @@ impl Registrar {
         {
             return Ok((order.id, key));
         }
-        // Nothing collects keys, so none is stored for a file that will be refused.
+        // Only retiring deletes keys, so none is stored for a file that will be refused.
         let Appetite { threads, bytes } =
             Appetite::of(relation, gates, circuit.variables(), cores());
         let (checked, revoked) = (circuit.clone(), order.revoked.clone());

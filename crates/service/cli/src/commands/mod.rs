@@ -3,6 +3,7 @@
 mod backup;
 mod ceremony;
 mod certify;
+mod circuits;
 mod claim;
 mod completions;
 mod configure;
@@ -67,6 +68,8 @@ pub enum Command {
     Ticket(ticket::Args),
     Revoke(revoke::Args),
     Register(register::Args),
+    #[command(flatten)]
+    Circuits(circuits::Args),
     Submit(submit::Args),
     Status(status::Args),
     Uploads(uploads::Args),
@@ -127,6 +130,7 @@ impl Command {
             Self::Ticket(args) => ticket::run(args, output),
             Self::Revoke(args) => revoke::run(args, output),
             Self::Register(args) => register::run(args, output),
+            Self::Circuits(args) => circuits::run(args, output),
             Self::Submit(args) => submit::run(args, output),
             Self::Status(args) => status::run(args, output),
             Self::Uploads(args) => uploads::run(args, output),

@@ -43,6 +43,7 @@ mod registrations;
 mod restore_doubts;
 mod restoring;
 mod resuming;
+mod retiring;
 mod revoking;
 mod rollbacks;
 mod schemes;

@@ -143,10 +143,16 @@ impl Copier {
     /// What is kept for good.
     pub async fn all_else(&self, records: &Records) -> Result<()> {
         let tenants = &records.ledger.tenants;
-        let circuits = tenants.values().flat_map(|tenant| &tenant.circuits);
+        let circuits = tenants.values().flat_map(|tenant| {
+            tenant.circuits.iter().map(|(&id, cut)| (id, cut.key, tenant.retired.contains_key(&id)))
+        });
         let mut done = BTreeSet::new();
-        for (circuit, cut) in circuits.map(|(&id, cut)| (id, cut.key)).collect::<BTreeSet<_>>() {
-            self.circuit(circuit, cut, &mut done).await?;
+        for (circuit, cut, is_retired) in BTreeSet::from_iter(circuits) {
+            let names = [keys::key(cut), keys::cut_key_copy(cut)];
+            let key = self.blob(&names, u64::MAX, Need::Required, hashes_to(cut)).await?;
+            if let Some(key) = key.filter(|_| !is_retired) {
+                self.proving_keys(circuit, cut, &key, &mut done).await?;
+            }
         }
         for (name, tenant) in tenants {
             if let Some(key) = &tenant.unreadable {
@@ -181,7 +187,11 @@ impl Copier {
         }
         recent.lost.values().for_each(|key| self.lacks(key, Need::Required));
         for verdict in archived.sound.values().chain(recent.sound.values()) {
-            self.evidence(VerdictSummary::from(verdict).evidence).await?;
+            let digest = VerdictSummary::from(verdict).evidence;
+            self.evidence(digest).await?;
+            if tenants.values().any(|tenant| !tenant.retired.is_empty()) {
+                evidence::unpack_keys(&self.to, digest).await?;
+            }
         }
         Ok(())
     }
@@ -196,12 +206,14 @@ impl Copier {
     }
 
     /// `done` has the keys that other circuits have named.
-    async fn circuit(&self, id: Digest, cut: Digest, done: &mut BTreeSet<Digest>) -> Result<()> {
-        let names = [keys::key(cut), keys::cut_key_copy(cut)];
-        let Some(key) = self.blob(&names, u64::MAX, Need::Required, hashes_to(cut)).await? else {
-            return Ok(());
-        };
-        let key = CutKey::from_bytes(&key)?;
+    async fn proving_keys(
+        &self,
+        id: Digest,
+        cut: Digest,
+        key: &[u8],
+        done: &mut BTreeSet<Digest>,
+    ) -> Result<()> {
+        let key = CutKey::from_bytes(key)?;
         if !self.present.contains(&keys::cut(cut)) {
             self.put(&keys::cut(cut), "key".into()).await?;
         }

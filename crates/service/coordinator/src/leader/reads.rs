@@ -17,6 +17,8 @@ pub(super) enum Read {
     Record,
     /// It is held whole, and verified.
     Proof,
+    /// That of a retired circuit.
+    CutKey,
     List,
 }
 
@@ -24,7 +26,7 @@ impl Read {
     fn at_once(self) -> usize {
         match self {
             Self::Record => 32,
-            Self::Proof => 4,
+            Self::Proof | Self::CutKey => 4,
             Self::List => 16 * LONGEST_LIST,
         }
     }

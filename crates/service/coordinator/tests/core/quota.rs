@@ -241,3 +241,24 @@ fn no_circuit_is_added_while_a_cut_key_that_counts_is_unread() {
     core.ledger(|l| l.key_read(digest, Some(cut.key.clone())));
     may_add(&mut core, Digest([2; 32])).unwrap();
 }
+
+#[test]
+fn retiring_frees_a_place_at_once_and_the_room_once_the_shards_are_deleted() {
+    let (mut core, cut) = core_with_a_circuit();
+    let add = |core: &mut Core, cut: &Fixture, number| {
+        core.ledger(|l| l.add_circuit("tenant", Digest([number; 32]), CIRCUIT, cut.key.clone()))
+    };
+    assert_eq!((2..99).find(|&number| add(&mut core, &cut, number).is_err()), Some(65));
+    core.ledger(|l| l.retire("tenant", Digest([2; 32]))).unwrap();
+    assert_eq!(
+        [65, 66, 2].map(|number| add(&mut core, &cut, number).is_ok()),
+        [true, false, false]
+    );
+
+    let (cut, limits) = (huge(), Limits { storage_quota_mib: 16 << 10, ..Limits::default() });
+    let mut core = core_with(Policy { limits, ..Policy::default() }, &cut);
+    core.ledger(|l| l.retire("tenant", CIRCUIT)).unwrap();
+    add(&mut core, &cut, 2).unwrap_err();
+    core.ledger(|l| l.shards_deleted(&l.retired_with_shards()[0]));
+    add(&mut core, &cut, 2).unwrap();
+}

@@ -6,6 +6,7 @@
 
 mod cache;
 mod copies;
+mod deleting;
 mod fetching;
 mod folder;
 mod inquest;

@@ -1,0 +1,97 @@
+//! Retiring a circuit frees its place and its shards, and loses nothing that was published.
+
+use shardproof_circuit::Digest;
+use shardproof_lab::cluster::Role;
+use shardproof_lab::operator::check_evidence;
+use shardproof_protocol::api::ErrorCode;
+use shardproof_prover::CutKey;
+
+use crate::bad_input::r1cs;
+use crate::mending::rogue;
+use crate::service::{SMALL, Service, Shape, code, eventually};
+
+impl Service {
+    async fn shard_digests(&self) -> Vec<Digest> {
+        let key = self.get("alice", &format!("/v1/circuits/{}/cut-key", self.circuit)).await.body;
+        CutKey::from_bytes(&key).unwrap().chunks.iter().map(|chunk| chunk.shard).collect()
+    }
+
+    /// How many of `shards` the coordinator with this folder has in its blob store.
+    fn stored(&self, folder: &str, shards: &[Digest]) -> usize {
+        let path = |shard| self.folder.path(&format!("{folder}/blobs/keys/{shard}"));
+        shards.iter().filter(|&&shard| path(shard).exists()).count()
+    }
+}
+
+const LEADER: &str = "cluster/coordinator-0";
+
+#[tokio::test]
+async fn proofs_and_the_verifying_key_stay_and_registering_again_gives_the_same_keys() {
+    let service = Service::start(Shape { workers: 0, flags: "--recent-batches 0", ..SMALL }).await;
+    let (alice, circuit) = (&service.alice, service.circuit);
+    let (shards, before) = (service.shard_digests().await, alice.circuits().await.unwrap());
+    service.submit(0, 0).await.unwrap();
+    assert_eq!(code(alice.retire(circuit).await), ErrorCode::Conflict);
+    alice.cancel(0).await.unwrap();
+    assert_eq!(code(alice.retire(circuit).await), ErrorCode::Conflict);
+    assert_eq!(code(service.impatient("bob").retire(circuit).await), ErrorCode::NotFound);
+    alice.retry(0).await.unwrap();
+    service.cluster.fleet.add(vec![Role::Worker]).unwrap();
+    let proof = service.proved(0, 0).await;
+
+    assert_eq!(service.stored(LEADER, &shards), shards.len());
+    let at = format!("--url {} --token {}", service.cluster.urls()[0], service.token("alice"));
+    for command in [format!("retire --circuit {circuit}"), "circuits".into()] {
+        assert_eq!(service.folder.run(0, &format!("{command} {at}")), serde_json::json!([]));
+    }
+    service.cluster.coordinators[0].process.restart().unwrap();
+    assert_eq!(alice.retire(circuit).await.unwrap(), []);
+    eventually("no shards", async || service.stored(LEADER, &shards) == 0).await;
+    assert_eq!(service.proved(0, 0).await, proof);
+    assert!(service.submit(1, 1).await.unwrap_err().to_string().contains("is retired"));
+
+    let again = alice.register(&service.folder.path("circuit"), None, |_| ()).await.unwrap();
+    assert_eq!(vec![again], before);
+    service.cluster.coordinators[0].process.restart().unwrap();
+    service.submit(1, 1).await.unwrap();
+    service.proved(1, 1).await;
+    assert_eq!(service.stored(LEADER, &shards), shards.len());
+}
+
+#[tokio::test]
+async fn shards_stay_for_another_tenant_and_for_evidence_and_a_backup_lacks_nothing() {
+    let service = Service::start(Shape { workers: 0, ..SMALL }).await;
+    let (circuit, shards) = (service.circuit, service.shard_digests().await);
+    let (bob, operator) = (service.impatient("bob"), service.cluster.operator().unwrap());
+    bob.register(&service.folder.path("circuit"), Some(64), |_| ()).await.unwrap();
+    service.cluster.fleet.add(rogue("garbage")).unwrap();
+    service.submit(0, 0).await.unwrap();
+    eventually("a verdict", async || !operator.verdicts(0).await.unwrap().is_empty()).await;
+    service.cluster.fleet.add(vec![Role::Worker]).unwrap();
+    service.proved(0, 0).await;
+    service.await_receipts(1).await;
+
+    service.alice.retire(circuit).await.unwrap();
+    assert_eq!(service.stored(LEADER, &shards), shards.len());
+    bob.retire(circuit).await.unwrap();
+    eventually("one shard", async || service.stored(LEADER, &shards) == 1).await;
+    check_evidence(&operator, &operator.verdicts(0).await.unwrap()[0]).await.unwrap();
+
+    service.cluster.coordinators[0].process.kill();
+    service.folder.run(0, &format!("backup --dir {LEADER} --out backup"));
+    service.folder.run(0, "restore --dir restored --from backup --rehearsal");
+    assert_eq!([LEADER, "restored"].map(|folder| service.stored(folder, &shards)), [1, 1]);
+}
+
+#[tokio::test]
+async fn a_retired_circuit_loses_its_calculator_and_a_recut_has_its_verifying_key() {
+    let service = Service::start(Shape { workers: 0, ..SMALL }).await;
+    let (alice, sum) = (&service.alice, service.register_sum("alice").await);
+    let key = alice.verifying_key(sum).await.unwrap();
+    alice.retire(sum).await.unwrap();
+    let file = service.file("sum.r1cs", &r1cs(100, 0));
+    let recut = alice.register(&file, Some(32), |_| ()).await.unwrap().id;
+    assert!(recut != sum && alice.verifying_key(recut).await.unwrap() == key);
+    assert_eq!(alice.register(&file, None, |_| ()).await.unwrap().id, sum);
+    assert_eq!(service.get("alice", &format!("/v1/circuits/{sum}/calculator")).await.status, 404);
+}

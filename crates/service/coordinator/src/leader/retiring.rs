@@ -1,0 +1,151 @@
+//! Retiring a circuit, and deleting its shards once nothing needs them.
+//!
+//! Bases follow from the setup and the size alone, and all circuits of that size share them. So they stay.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use shardproof_circuit::Digest;
+use shardproof_protocol::api::{ApiError, ErrorCode};
+use shardproof_prover::CutKey;
+use shardproof_store::Sealed;
+use tokio::sync::{Notify, RwLock, RwLockReadGuard};
+use tokio::time::{sleep, timeout};
+
+use super::{Leader, Result, reads::Read, unavailable};
+use crate::evidence::NamedKeys;
+use crate::ledger::{KeysInUse, Ledger, Retired};
+use crate::sources;
+use crate::{keys, registrations::read_cut_key};
+
+const BETWEEN_TRIES: Duration = Duration::from_secs(1);
+/// A call waits so long for the deletion, so that the room is usually free when it returns.
+const PATIENCE: Duration = Duration::from_secs(5);
+
+#[derive(Default)]
+pub(super) struct Retiring {
+    /// A registration stores keys before any record names them, so it excludes deletions.
+    key_blobs: RwLock<()>,
+    has_work: Notify,
+    is_done: Notify,
+}
+
+impl Leader {
+    /// Returns once the retirement is durable.
+    pub async fn retire(&self, tenant: &str, circuit: Digest) -> Result<()> {
+        let (retiring, done) = (self.retiring.clone(), self.retiring.is_done.notified());
+        // Inside the call, since its caller may hang up.
+        let retire = move |l: &mut Ledger, t: &str| {
+            l.retire(t, circuit).inspect(|()| retiring.has_work.notify_one())
+        };
+        self.change_then(tenant, retire, |_, _, ()| Ok(())).await?;
+        self.marked(Sealed::await_mark).await?;
+        let _ = timeout(PATIENCE, done).await;
+        Ok(())
+    }
+
+    /// No key is deleted until this is dropped.
+    pub async fn hold_keys(&self) -> RwLockReadGuard<'_, ()> {
+        self.retiring.key_blobs.read().await
+    }
+
+    /// The key of a circuit for which the ledger had this `answer`, even if it is retired.
+    pub async fn or_retired(
+        &self,
+        tenant: &str,
+        circuit: Digest,
+        answer: Result<Arc<CutKey>>,
+    ) -> Result<Arc<CutKey>> {
+        let Err(error) = &answer else { return answer };
+        let cut = self.peek_ledger(tenant, move |l, t| Ok(l.cut(t, circuit))).await?;
+        let Some(cut) = cut.filter(|_| error.code == ErrorCode::NotFound) else { return answer };
+        let _turn = self.reads.turn(tenant, Read::CutKey, 1).await;
+        self.stored_key(cut.key).await.map_err(unavailable)?.ok_or_else(|| {
+            let message = format!("the service has lost {}, and {error}", keys::key(cut.key));
+            ApiError::new(ErrorCode::NotFound, message)
+        })
+    }
+
+    /// `None` if it is lost.
+    async fn stored_key(&self, cut: Digest) -> anyhow::Result<Option<Arc<CutKey>>> {
+        let Some(bytes) = read_cut_key(&self.shop, cut).await? else { return Ok(None) };
+        Ok(self.shop.compute(move || CutKey::from_bytes(&bytes).ok().map(Arc::new)).await?)
+    }
+
+    /// Runs for as long as it is polled.
+    pub(crate) async fn delete_retired_shards(&self, term: &Sealed) -> ! {
+        let mut evidence = NamedKeys::default();
+        loop {
+            let due = self.peek(|driver| driver.core.ledger(|l| l.retired_with_shards())).await;
+            let mut is_done = due.is_ok();
+            for retired in due.unwrap_or_default() {
+                let deleted = self.delete_shards(term, retired, &mut evidence).await;
+                let later = |error: &_| tracing::debug!("shards will be deleted later: {error:#}");
+                is_done &= deleted.inspect_err(later).unwrap_or(false);
+            }
+            if is_done {
+                self.retiring.is_done.notify_waiters();
+                self.retiring.has_work.notified().await;
+            } else {
+                sleep(BETWEEN_TRIES).await;
+            }
+        }
+    }
+
+    /// Returns whether it could be done now.
+    async fn delete_shards(
+        &self,
+        term: &Sealed,
+        retired: Retired,
+        evidence: &mut NamedKeys,
+    ) -> anyhow::Result<bool> {
+        let Ok(_alone) = self.retiring.key_blobs.try_write() else { return Ok(false) };
+        let asked = retired.clone();
+        let look = self.peek(move |driver| {
+            let core = &mut driver.core;
+            let on_trial = core.proving(|it| it.cuts_in_use());
+            let spared = core.ledger(|l| l.spared_from(&asked));
+            spared.filter(|_| !on_trial.contains(&asked.cut)).map(|spared| (spared, on_trial))
+        });
+        let Some((mut spared, on_trial)) = look.await? else { return Ok(false) };
+        // A restore goes on from the latest mark, in which the circuit must be retired too.
+        self.call(|_| ()).await?;
+        term.await_mark().await?;
+        term.check_owner().await?;
+        for cut in on_trial {
+            spared.keys.extend(self.stored_key(cut).await?);
+        }
+        if let Some(key) = self.stored_key(retired.cut).await? {
+            let (named, retired) = (evidence.update(&self.shop.blobs).await?, retired.clone());
+            for blob in self.shop.compute(move || unused(&retired, &key, &spared, named)).await? {
+                // A deposed leader must not go on, since the next may store the same shard again.
+                self.call(|_| ()).await?;
+                self.shop.blobs.delete(&blob).await?;
+            }
+        }
+        self.call(move |core| core.ledger(|l: &mut Ledger| l.shards_deleted(&retired))).await?;
+        Ok(true)
+    }
+}
+
+/// The blobs that only this circuit has. `kept` has the keys that evidence names.
+fn unused(
+    retired: &Retired,
+    key: &CutKey,
+    spared: &KeysInUse,
+    mut kept: BTreeSet<Digest>,
+) -> Vec<String> {
+    kept.extend(spared.keys.iter().flat_map(|key| &key.chunks).map(|chunk| chunk.shard));
+    let shards = key.chunks.iter().map(|chunk| chunk.shard).filter(|it| !kept.contains(it));
+    let mut blobs = Vec::from_iter(shards.map(keys::key));
+    if !blobs.is_empty() {
+        // First, so that no coordinator looks for the shards.
+        blobs.insert(0, keys::cut(retired.cut));
+    }
+    if !spared.circuits.contains(&retired.circuit) {
+        let rows = sources::rows(&key.verifying.relation, key.gates);
+        blobs.extend(sources::blobs(retired.circuit, rows));
+    }
+    blobs
+}
