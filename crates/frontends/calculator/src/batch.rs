@@ -73,32 +73,23 @@ impl Calculator {
         wanted: &Wanted,
         progress: impl Fn() + Sync,
     ) -> Result<Vec<Witness>, Error> {
-        let (next, results) = (AtomicUsize::new(0), vec![OnceLock::new(); inputs.len()]);
-        let work = || {
-            while let number = next.fetch_add(1, Relaxed)
-                && let Some(input) = inputs.get(number)
-            {
-                // All earlier inputs have been begun, so the first failure is found all the same.
-                if results[number].get_or_init(|| self.one(number, input, wanted)).is_err() {
-                    next.store(inputs.len(), Relaxed);
-                }
-                progress();
-            }
-        };
-        std::thread::scope(|scope| {
-            (1..threads.min(inputs.len())).for_each(|_| drop(scope.spawn(work)));
-            work();
-        });
-        results.into_iter().filter_map(OnceLock::into_inner).collect()
+        side_by_side(inputs, threads, wanted, progress, |number, input| {
+            self.one(number, input, wanted)
+        })
     }
 
-    fn one(&self, number: usize, input: &Input, wanted: &Wanted) -> Result<Witness, Error> {
+    pub(crate) fn one(
+        &self,
+        number: usize,
+        input: &Input,
+        wanted: &Wanted,
+    ) -> Result<Witness, Error> {
         // It has started once before, so it is the machine's fault if it does not now.
         let instance = Instance::new(self, self.fuel(), wanted.clone())
             .map_err(|error| Error::Interrupted(format!("{error:#}")))?;
         instance.calculate(input, self.witness_len).map_err(|error| {
             let reason = match error.downcast_ref() {
-                Some(Trap::Interrupt) => return Error::Interrupted("nobody waits for it".into()),
+                Some(Trap::Interrupt) => return unwanted(),
                 Some(Trap::OutOfFuel) => {
                     format!("the calculator did not end within {} instructions", self.fuel())
                 }
@@ -108,4 +99,38 @@ impl Calculator {
             Error::Failed { input: number, reason }
         })
     }
+}
+
+pub(crate) fn side_by_side(
+    inputs: &[Input],
+    threads: usize,
+    wanted: &Wanted,
+    progress: impl Fn() + Sync,
+    one: impl Fn(usize, &Input) -> Result<Witness, Error> + Sync,
+) -> Result<Vec<Witness>, Error> {
+    let (next, results) = (AtomicUsize::new(0), vec![OnceLock::new(); inputs.len()]);
+    let work = || {
+        while let number = next.fetch_add(1, Relaxed)
+            && let Some(input) = inputs.get(number)
+        {
+            let result = match wanted.is_still() {
+                true => one(number, input),
+                false => Err(unwanted()),
+            };
+            // All earlier inputs have been begun, so the first failure is found all the same.
+            if results[number].get_or_init(|| result).is_err() {
+                next.store(inputs.len(), Relaxed);
+            }
+            progress();
+        }
+    };
+    std::thread::scope(|scope| {
+        (1..threads.min(inputs.len())).for_each(|_| drop(scope.spawn(work)));
+        work();
+    });
+    results.into_iter().filter_map(OnceLock::into_inner).collect()
+}
+
+fn unwanted() -> Error {
+    Error::Interrupted("nobody waits for it".into())
 }

@@ -16,7 +16,7 @@ const ARGUMENT: &str = "compile-calculator";
 /// The child's exit status if its output says why the file is invalid.
 const INVALID: u8 = 65;
 /// SIGHUP, SIGINT, SIGKILL and SIGTERM come from outside, and say nothing about the file.
-const OUTSIDE_SIGNALS: [i32; 4] = [1, 2, 9, 15];
+pub(crate) const OUTSIDE_SIGNALS: [i32; 4] = [1, 2, 9, 15];
 
 /// Does the work of [`Calculator::compile_in_child`], if that has started this process.
 pub fn serve_as_compiler() -> Option<ExitCode> {

@@ -2,7 +2,8 @@
 //!
 //! A calculator is its tenant's code, and may be hostile. It gets no imports but circom's, and
 //! bounded memory and fuel. Both bounds follow from the calculator alone, so an input has the same
-//! witness, or the same failure, wherever it is calculated.
+//! witness, or the same failure, wherever it is calculated. On its own machine, a tenant may also
+//! run [a native one](OwnCalculator).
 
 mod batch;
 mod cache;
@@ -10,12 +11,15 @@ mod compiler;
 mod inputs;
 mod instance;
 mod module;
+mod native;
+mod own;
 mod signals;
 
 pub use batch::{Interest, Wanted};
 pub use compiler::serve_as_compiler;
 pub use inputs::Input;
 pub use module::{Calculator, MAX_BYTES};
+pub use own::OwnCalculator;
 
 /// Why there are no witnesses.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

@@ -54,7 +54,9 @@ impl Calculator {
     /// It refuses some other files at once.
     pub fn compiling_bytes(wasm: &[u8]) -> Result<impl Fn(usize) -> u64 + use<>, Error> {
         if !Parser::is_core_wasm(wasm) {
-            return Err(unusable("it is not WebAssembly"));
+            return Err(unusable(
+                "it is not WebAssembly. Only your own machine runs a native one: `submit --calculator`",
+            ));
         }
         let mut functions = functions(wasm).map_err(unusable)?;
         functions.sort_unstable();

@@ -8,7 +8,7 @@ use std::hash::Hasher;
 
 use ark_bn254::Fr;
 use ark_ff::AdditiveGroup;
-use serde_json::{from_str, value::RawValue};
+use serde_json::{Value, from_str, value::RawValue};
 use wasmtime::{Result, ensure, format_err};
 
 const MAX_DEPTH: usize = 32;
@@ -49,6 +49,24 @@ type Each<'a> = &'a mut dyn FnMut(Signal) -> Result<()>;
 /// Calls `each` for every signal of a JSON object, in the order of their names.
 pub(crate) fn visit(object: &str, each: Each) -> Result<()> {
     walk("", object, 0, each)
+}
+
+/// The same object with each value as a decimal string, which every calculator reads alike.
+pub(crate) fn in_decimal(object: &str) -> Result<String> {
+    // It bounds the depth, and names a wrong value.
+    visit(object, &mut |signal| signal.values().try_for_each(|value| value.map(drop)))?;
+    Ok(decimal(object)?.to_string())
+}
+
+fn decimal(json: &str) -> Result<Value> {
+    if json.starts_with('[') {
+        from_str::<Vec<&RawValue>>(json)?.into_iter().map(|item| decimal(item.get())).collect()
+    } else if json.starts_with('{') {
+        let fields = from_str::<BTreeMap<String, &RawValue>>(json)?.into_iter();
+        fields.map(|(name, field)| Ok((name, decimal(field.get())?))).collect()
+    } else {
+        Ok(scalar(json).ok_or_else(|| format_err!("{json:.90} is no integer"))?.to_string().into())
+    }
 }
 
 fn walk(name: &str, json: &str, depth: usize, each: Each) -> Result<()> {

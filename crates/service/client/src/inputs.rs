@@ -5,9 +5,10 @@ use std::path::Path;
 
 use bytes::Bytes;
 use reqwest::Method;
-use shardproof_calculator::{Calculator, Error as Uncalculated, Input, Interest};
+use shardproof_calculator::{Error as Uncalculated, Input, Interest, OwnCalculator};
 use shardproof_circuit::Digest;
 use shardproof_protocol::api::{CalculatorInfo, ErrorCode, Flaw};
+use shardproof_prover::CutKey;
 use shardproof_slicing::blocking;
 
 use crate::batch::{Batch, Calculated};
@@ -26,7 +27,19 @@ impl Client {
 
     /// Fetches and compiles the circuit's calculator now, so that the first batch does not wait for that.
     pub async fn prepare_calculator(&self, circuit: Digest) -> Result<(), Error> {
-        self.calculator(circuit).await.map(drop)
+        self.calculator(circuit, &*self.cut_key(circuit).await?).await.map(drop)
+    }
+
+    /// A calculator on this machine, for [`Self::submit_inputs_with`]: circom's .wasm file or C++
+    /// program, or a graph for circom-witnesscalc. The circuit needs none in the service.
+    pub async fn open_calculator(
+        &self,
+        circuit: Digest,
+        file: &Path,
+    ) -> Result<OwnCalculator, Error> {
+        let (file, values) = (file.to_owned(), self.cut_key(circuit).await?.witness_len);
+        let folder = self.keys.folder().await?.to_owned();
+        Ok(blocking(move || OwnCalculator::open(&file, values, Some(&folder))).await?)
     }
 
     /// Like [`Self::submit_all`], with one input in place of each witness. The calculator runs where
@@ -57,37 +70,41 @@ impl Client {
                 job => return Ok(Submitted { job: job?, witness_bytes }),
             }
         }
-        let (digest, calculator) = self.calculator(circuit).await?;
-        let (digest, count) = (Input::digest(digest, &inputs), inputs.len() as u8);
-        let (cores, interest) = (std::thread::available_parallelism(), Interest::default());
-        let (threads, wanted) = (cores.map_or(1, NonZero::get), interest.wanted());
-        let calculated =
-            blocking(move || calculator.calculate(&inputs, threads, &wanted, progress));
-        let witnesses = match calculated.await {
-            Err(Uncalculated::Failed { input, reason }) => {
-                Err((input as u8, Flaw::Uncalculated { reason }))
-            }
-            witnesses => Ok(witnesses?),
-        };
-        let batch = Batch::calculated(&key, count, Calculated { digest, witnesses })?;
-        let slicing =
-            if options.slicing == Slicing::Auto { Slicing::Client } else { options.slicing };
-        self.send(circuit, number, key, batch, SubmitOptions { slicing, ..options }).await
+        let calculator = self.calculator(circuit, &key).await?;
+        let batch = calculate(&key, calculator, inputs, progress).await?;
+        self.send(circuit, number, key, batch, sliced_here(options)).await
     }
 
-    /// With its digest. The service is asked each time, since a calculator can be replaced.
-    async fn calculator(&self, circuit: Digest) -> Result<(Digest, Calculator), Error> {
+    /// Like [`Self::submit_inputs`], with a calculator of this machine. So it slices here too.
+    pub async fn submit_inputs_with(
+        &self,
+        calculator: &OwnCalculator,
+        circuit: Digest,
+        number: u64,
+        inputs: Vec<Input>,
+        options: SubmitOptions,
+        progress: impl Fn() + Send + Sync + 'static,
+    ) -> Result<Submitted, Error> {
+        let key = self.cut_key(circuit).await?;
+        Batch::check_count(&key, inputs.len())?;
+        let batch = calculate(&key, calculator.clone(), inputs, progress).await?;
+        self.send(circuit, number, key, batch, sliced_here(options)).await
+    }
+
+    /// The service is asked each time, since a calculator can be replaced.
+    async fn calculator(&self, circuit: Digest, key: &CutKey) -> Result<OwnCalculator, Error> {
         let path = format!("/v1/circuits/{circuit}/calculator");
         let CalculatorInfo { digest, .. } = self.transport.get(&path).await?;
         let mut compiled = self.keys.calculators.lock().await;
-        if let Some(known) = compiled.get(&circuit).filter(|known| known.0 == digest) {
+        if let Some(known) = compiled.get(&circuit).filter(|known| known.digest == digest) {
             return Ok(known.clone());
         }
         let wasm = self.kept(&format!("{path}/wasm"), digest).await?;
-        let folder = self.keys.folder().await?.to_owned();
-        let calculator = blocking(move || Calculator::compile_once(&wasm, &folder)).await?;
-        compiled.insert(circuit, (digest, calculator.clone()));
-        Ok((digest, calculator))
+        let (folder, values) = (self.keys.folder().await?.to_owned(), key.witness_len);
+        let calculator =
+            blocking(move || OwnCalculator::compile(&wasm, values, Some(&folder))).await?;
+        compiled.insert(circuit, calculator.clone());
+        Ok(calculator)
     }
 
     async fn put<T: serde::de::DeserializeOwned>(
@@ -97,6 +114,32 @@ impl Client {
     ) -> Result<T, Error> {
         let put = || self.transport.once(Method::PUT, path, |put| put.body(body.clone()));
         crate::transport::parse(&self.transport.repeat(put).await?)
+    }
+}
+
+async fn calculate(
+    key: &CutKey,
+    calculator: OwnCalculator,
+    inputs: Vec<Input>,
+    progress: impl Fn() + Send + Sync + 'static,
+) -> Result<Batch, Error> {
+    let (digest, count) = (Input::digest(calculator.digest, &inputs), inputs.len() as _);
+    let (cores, interest) = (std::thread::available_parallelism(), Interest::default());
+    let (threads, wanted) = (cores.map_or(1, NonZero::get), interest.wanted());
+    let calculated = blocking(move || calculator.calculate(&inputs, threads, &wanted, progress));
+    let witnesses = match calculated.await {
+        Err(Uncalculated::Failed { input, reason }) => {
+            Err((input as _, Flaw::Uncalculated { reason }))
+        }
+        witnesses => Ok(witnesses?),
+    };
+    Batch::calculated(key, count, Calculated { digest, witnesses })
+}
+
+fn sliced_here(options: SubmitOptions) -> SubmitOptions {
+    match options.slicing {
+        Slicing::Direct => options,
+        _ => SubmitOptions { slicing: Slicing::Client, ..options },
     }
 }
 

@@ -34,7 +34,7 @@ use std::{path::PathBuf, sync::Arc, time::Duration};
 
 pub use error::Error;
 pub use jobs::Follower;
-pub use shardproof_calculator::Input;
+pub use shardproof_calculator::{Input, OwnCalculator};
 pub use shardproof_protocol::api::{CircuitInfo, NumberedReceipt, Registration};
 pub use submit::{SubmitOptions, Submitted};
 pub use way::Slicing;

@@ -1,8 +1,8 @@
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use serde_json::json;
-use shardproof_calculator::{Calculator, Error, Input, Interest};
+use shardproof_calculator::{Error, Input, Interest, OwnCalculator};
 use shardproof_circuit::{Constraint, Witness};
 use shardproof_prover::{Keys, ProveError, Proved, Schedule, Scheme, SliceError, narrowed};
 use shardproof_verifier::format_public;
@@ -27,7 +27,8 @@ pub struct Args {
     /// In place of --witness: circom's input.json, or a folder of such files.
     #[arg(long, conflicts_with = "witness", requires = "calculator", num_args = 1..)]
     input: Vec<PathBuf>,
-    /// The .wasm file of `circom --wasm`, which makes a witness of each --input.
+    /// Makes a witness of each --input: the .wasm file of `circom --wasm`, the program of
+    /// `circom --c`, or a graph for circom-witnesscalc.
     #[arg(long, requires = "input")]
     calculator: Option<PathBuf>,
     /// Where compiled calculators are kept [default: ~/.cache/shardproof].
@@ -59,9 +60,7 @@ pub fn run(mut args: Args, output: Output) -> Result<Outcome> {
         let inputs: Vec<_>;
         (args.witness, inputs) = Input::read(&args.input)?.into_iter().unzip();
         keys.layout(inputs.len())?;
-        let (wasm, cache) =
-            (files::read_calculator(calculator)?, args.cache.or_else(default_cache));
-        match calculate(&keys, &wasm, cache, &inputs) {
+        match calculate(&keys, calculator, args.cache.or_else(default_cache), &inputs) {
             Err(Error::Failed { input, reason }) => {
                 return output.no(
                     json!({ "satisfied": false, "witness": input, "reason": reason }),
@@ -134,16 +133,12 @@ pub fn run(mut args: Args, output: Output) -> Result<Outcome> {
 
 fn calculate(
     keys: &Keys,
-    wasm: &[u8],
+    file: &Path,
     cache: Option<PathBuf>,
     inputs: &[Input],
 ) -> Result<Vec<Witness>, Error> {
     let (bar, interest) = (progress::bar("calculating", inputs.len() as u64), Interest::default());
-    let calculator = match cache {
-        Some(folder) => Calculator::compile_once(wasm, &folder)?,
-        None => Calculator::compile(wasm)?,
-    };
-    calculator.check_len(keys.circuit.witness_len())?;
+    let calculator = OwnCalculator::open(file, keys.circuit.witness_len(), cache.as_deref())?;
     let threads = std::thread::available_parallelism().map_or(1, Into::into);
     calculator.calculate(inputs, threads, &interest.wanted(), || bar.inc(1))
 }

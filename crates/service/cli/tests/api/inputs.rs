@@ -4,14 +4,14 @@ use std::fs;
 use std::path::PathBuf;
 
 use serde_json::{Value, json};
-use shardproof_circuit::Digest;
+use shardproof_circuit::{Digest, Witness};
 use shardproof_client::{Input, Slicing};
 use shardproof_protocol::api::{FailureCode, JobState, JobStatus};
-use shardproof_verifier::{Proof, parse_public, verify};
+use shardproof_verifier::{Fr, Proof, parse_public, verify};
 
 use crate::bad_input::r1cs;
 use crate::imitation::{summing, summing_with};
-use crate::service::{SMALL, Service, Shape, by, eventually};
+use crate::service::{OURS, SMALL, Service, Shape, by, eventually};
 
 const TERMS: u32 = 100;
 
@@ -183,4 +183,49 @@ async fn the_commands_take_a_calculator_and_a_folder_of_inputs() {
     assert!(reason.as_str().unwrap().starts_with("input 2 (wrong.json): Assert"), "{reason}");
     run(0, &format!("{submit} --wait"));
     assert_eq!(service.alice.proof(0).await.unwrap().public, ["108", "109"]);
+}
+
+/// Stands for circom's C++ program, and for `calc-witness`: its last arguments are the two files.
+const NATIVE: &str = r#"#!/bin/sh
+shift $(($# - 2))
+case $(cat "$1") in
+  '{"in":["13",'*) echo "Failed assert in template/function Sum line 7"; exit 1 ;;
+  '{"in":["16",["1",'*) cp "$(dirname "$0")/16.wtns" "$2" ;;
+esac
+"#;
+
+#[tokio::test]
+async fn the_command_runs_a_native_calculator_for_a_circuit_that_has_none() {
+    let service = Service::start(SMALL).await;
+    let file = service.file("sum.r1cs", &r1cs(TERMS, 0));
+    let circuit = service.alice.register(&file, None, |_| {}).await.unwrap().id;
+    let values = [115, 16].into_iter().chain([1; TERMS as usize - 1]).map(Fr::from);
+    service.file("16.wtns", &Witness::from_values(&Vec::from_iter(values)).to_bytes());
+    service.file("script", NATIVE.as_bytes());
+    service.file("graph.bin", b"wtns.graph.002");
+    let submit = |calculator: &str, first: Value| {
+        service.file("input.json", input(first).to_string().as_bytes());
+        let at = format!("--url {} --token {}", service.cluster.urls()[0], service.token("alice"));
+        // No thread of this process may hold the program open for writing when it is run.
+        let line = format!(
+            "install script calc-witness && PATH=$PWD:$PATH {OURS} submit --circuit {circuit} \
+             --batch 0 --input input.json --calculator {calculator} --wait --cache cache {at} 2>&1"
+        );
+        let mut shell = std::process::Command::new("sh");
+        let ended =
+            shell.args(["-c", &line]).current_dir(service.folder.path("")).output().unwrap();
+        (ended.status.code().unwrap(), String::from_utf8(ended.stdout).unwrap())
+    };
+    for (calculator, first, status, text) in [
+        ("sum.r1cs", json!(16), 2, "is not WebAssembly, a program"),
+        ("calc-witness", json!(1), 2, "wrote no witness"),
+        ("calc-witness", json!(1.5), 1, "is not an exact integer"),
+        ("calc-witness", json!(13), 1, "Failed assert in template/function Sum"),
+        ("calc-witness", json!("0x10"), 0, "published"),
+        ("graph.bin", json!(16), 0, "published"),
+    ] {
+        let (ended, said) = submit(calculator, first);
+        assert!(ended == status && said.contains(text), "{ended}: {said}");
+    }
+    assert_eq!(service.alice.proof(0).await.unwrap().public, ["115"]);
 }

@@ -1,0 +1,72 @@
+//! A calculator that a user names on their own machine, of whichever kind.
+
+use std::fs;
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
+use std::sync::Arc;
+
+use shardproof_circuit::{Digest, Witness};
+
+use crate::batch::side_by_side;
+use crate::native::Native;
+use crate::{Calculator, Error, Input, Wanted};
+
+/// circom's WebAssembly or C++ program, or a graph for circom-witnesscalc. Only the first runs in a
+/// sandbox. Clones share it.
+#[derive(Clone)]
+pub struct OwnCalculator {
+    /// Of its file.
+    pub digest: Digest,
+    kind: Kind,
+}
+
+#[derive(Clone)]
+enum Kind {
+    Wasm(Calculator),
+    Native(Arc<Native>),
+}
+
+impl OwnCalculator {
+    /// For a circuit whose witnesses have `witness_len` values. WebAssembly is compiled only once
+    /// for each `cache` folder.
+    pub fn open(file: &Path, witness_len: u32, cache: Option<&Path>) -> Result<Self, Error> {
+        let named =
+            |why: &dyn std::fmt::Display| Error::Unusable(format!("{}: {why}", file.display()));
+        let bytes = fs::read(file).map_err(|error| named(&error))?;
+        if bytes.starts_with(b"\0asm") {
+            return Self::compile(&bytes, witness_len, cache).map_err(|error| named(&error));
+        }
+        let is_graph = bytes.starts_with(b"wtns.");
+        if !is_graph && !file.metadata().is_ok_and(|it| it.mode() & 0o111 != 0) {
+            return Err(named(
+                &"it is not WebAssembly, a program that may be run, or a graph for circom-witnesscalc",
+            ));
+        }
+        let native = Native::new(file, is_graph, witness_len).map_err(|error| named(&error))?;
+        Ok(Self { digest: Digest::of(&bytes), kind: Kind::Native(native.into()) })
+    }
+
+    /// The same for the content of a .wasm file. It never runs outside the sandbox.
+    pub fn compile(wasm: &[u8], witness_len: u32, cache: Option<&Path>) -> Result<Self, Error> {
+        let calculator = match cache {
+            Some(folder) => Calculator::compile_once(wasm, folder)?,
+            None => Calculator::compile(wasm)?,
+        };
+        calculator.check_len(witness_len)?;
+        Ok(Self { digest: Digest::of(wasm), kind: Kind::Wasm(calculator) })
+    }
+
+    /// See [`Calculator::calculate`].
+    pub fn calculate(
+        &self,
+        inputs: &[Input],
+        threads: usize,
+        wanted: &Wanted,
+        progress: impl Fn() + Sync,
+    ) -> Result<Vec<Witness>, Error> {
+        side_by_side(inputs, threads, wanted, progress, |number, input| match &self.kind {
+            Kind::Wasm(calculator) => calculator.one(number, input, wanted),
+            Kind::Native(native) => native.one(number, input, wanted),
+        })
+    }
+}
