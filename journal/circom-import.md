@@ -56,3 +56,18 @@ Each new variable is a function of earlier ones, so the argument is two lines (`
 
 SHA-256's constraints repeated 100 times (664 MB, 8.9 million gates) were converted and read back in 3.1 s on one thread of a busy
 machine. So it stays serial, which reuse and the choice of `c` both want.
+
+## Rows of the test circuits
+
+In `plain`, a linear constraint of `k` variables takes `max(1, k − 2)` rows. A product takes one row, and one more for each variable after the first in each of its three sides.
+
+| `tests/circom` | constraints | plain rows | rows of six | snarkjs 0.7.6 |
+|---|---:|---:|---:|---:|
+| Poseidon Merkle path, `--O1` | 2,084 | 2,404 | 2,084 | 2,406 |
+| the same, `--O2` | 968 | 9,068 | 2,916 | 9,914 |
+| SHA-256 of one block, `--O1` | 31,264 | 107,730 | 39,868 | 108,018 |
+| Baby Jubjub key and EdDSA, `--O2` | 4,989 | 19,090 | 7,028 | 22,924 |
+| a sum of 3,000 terms, `--O2` | 64 | 3,126 | 830 | 6,188 |
+
+`cargo test --release -p shardproof --test circomlib -- --nocapture` prints the last three columns. In those layouts, prefer `--O1`: `--O2` has fewer constraints but longer ones.
+In `quintic`, Poseidon and SHA-256 take as many rows under either, to within 3%.

@@ -47,3 +47,15 @@ Poseidon takes 632 gates here, with its matrices as they are. Sparse matrices wo
 A gate is 172 bytes as it stands, which is 23 GB at 2^27. Each block of 4,096 gates names its distinct selectors once and writes addresses as
 steps, which gives the 9 to 10 bytes above with no compression library. `random` cannot shrink: four of its selectors are random. Storing a generator's seed in place of its gates
 would have, but then benchmarks would register a kind of circuit that no tenant has.
+
+## What the generated rollup proves
+
+A leaf is `balance + 2^64·nonce`, and a node is circomlib's Poseidon of its children. A transfer proves the sender's leaf,
+debits it and steps its nonce, then proves and credits the receiver's in the tree that results. The amount, the nonces, and the
+balances before and after are checked to have 64 bits, so no money is made and none is overdrawn. **There are no signatures:** the circuit shows that
+transfers are valid, not that owners asked for them. Anyone who knows the state, as workers do, can prove any transfer, so it must not guard money.
+
+A transfer takes `899 + 2546·depth` gates, so the least rollup has 900. The depth is the one from 20 to 32 that fills `N` best.
+At 2^25 that is 500 transfers at depth 26, with 0.02% of the gates left over.
+A smaller circuit has one transfer in the deepest tree that fits; below 3,446 gates that is a single account, paying itself.
+The gates left over keep squaring the new root.
