@@ -84,13 +84,13 @@ pub fn upload(id: Id) -> String {
 }
 
 /// A batch's slices are numbered chunk by chunk, and within a chunk in the order of the witnesses.
-pub fn slice_number(chunk: u32, witness: u8, witnesses: u8) -> u32 {
+pub fn slice_number(chunk: u32, witness: u16, witnesses: u16) -> u32 {
     chunk * u32::from(witnesses) + u32::from(witness)
 }
 
 /// The chunk and the witness of a slice.
-pub fn slice_origin(number: u32, witnesses: u8) -> (u32, u8) {
-    (number / u32::from(witnesses), (number % u32::from(witnesses)) as u8)
+pub fn slice_origin(number: u32, witnesses: u16) -> (u32, u16) {
+    (number / u32::from(witnesses), (number % u32::from(witnesses)) as u16)
 }
 
 /// Names the part of its pack that holds the slice.

@@ -40,7 +40,7 @@ impl Proved {
         let public = parse_public(&record.public)?;
         let proof = Proof::from_bytes(&key.verifying, &record.proof)?;
         let witnesses = proof.witnesses(&key.verifying);
-        let is_stated = Statement::new(statement.circuit, witnesses as u8, &public) == statement;
+        let is_stated = Statement::new(statement.circuit, witnesses as u16, &public) == statement;
         ensure!(is_stated, "it is the proof of another statement");
         verify(&key.verifying, &public, &proof).context("it does not verify")?;
         Ok(Self { statement, stored, record })

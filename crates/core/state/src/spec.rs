@@ -18,7 +18,7 @@ pub struct RunSpec {
     /// The circuit, as it is cut into chunks.
     pub key: Arc<CutKey>,
     /// How many are proved together.
-    pub witnesses: u8,
+    pub witnesses: u16,
     /// The digest of the statement that it proves.
     pub statement: Digest,
     /// Whose folder holds the slices.

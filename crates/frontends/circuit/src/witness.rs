@@ -48,11 +48,16 @@ impl Witness {
         self.pinned.as_ref().is_some_and(|pinned| pinned.has_changed())
     }
 
-    /// Like [`Self::open`], for one of several files that were laid end to end.
-    pub fn open_part(path: impl AsRef<Path>, part: Range<usize>) -> Result<Self> {
-        let all = Bytes::from_owner(map_file(&File::open(path)?)?);
-        ensure!(all.get(part.clone()).is_some(), "the file ends before byte {}", part.end);
-        Self::from_bytes(all.slice(part))
+    /// Like [`Self::open`], for some of several files of so many `bytes` that were laid end to end.
+    /// They share one mapping.
+    pub fn open_parts(
+        path: impl AsRef<Path>,
+        bytes: usize,
+        parts: Range<usize>,
+    ) -> Result<Vec<Self>> {
+        let (all, end) = (Bytes::from_owner(map_file(&File::open(path)?)?), parts.end * bytes);
+        ensure!(end <= all.len(), "the file ends before byte {end}");
+        parts.map(|part| Self::from_bytes(all.slice(part * bytes..(part + 1) * bytes))).collect()
     }
 
     /// The length of a .wtns file that has so many values.

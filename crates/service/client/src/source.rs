@@ -14,12 +14,14 @@ use bytes::Bytes;
 use futures::stream::{self, BoxStream};
 use futures::{Stream, StreamExt, TryStreamExt};
 use shardproof_circuit::{Digest, Fingerprints};
-use shardproof_slicing::blocking;
+use shardproof_slicing::{blocking, raise_file_limit};
 
 use crate::Error;
 
 const PIECE_BYTES: u64 = 1 << 20;
 const HASHES_AT_ONCE: usize = 8;
+const FILES_AT_ONCE: usize = 4;
+const FEW_FILES: usize = 64;
 
 /// What is done with one piece of a file, given its number.
 type Work<T> = fn(&Source, u64) -> Result<T, Error>;
@@ -53,15 +55,21 @@ impl Source {
         paths: &[impl AsRef<Path> + Sync],
         hash: Work<(Digest, Fingerprints)>,
     ) -> Result<Vec<Self>, Error> {
-        let mut all: Vec<_> =
-            paths.iter().map(|path| Self::open(path.as_ref())).collect::<Result<_, _>>()?;
-        for source in &mut all {
-            let (digests, pieces): (Vec<_>, Vec<_>) =
-                source.map(source.bytes(), hash).try_collect().await?;
-            let fingerprints = pieces.into_iter().fold(Fingerprints::default(), Fingerprints::then);
-            (source.digests, source.fingerprints) = (digests.into(), fingerprints.into());
+        // Each stays open, and a batch may have more than the usual limit of 1,024.
+        if paths.len() > FEW_FILES {
+            raise_file_limit();
         }
-        Ok(all)
+        let all: Vec<_> =
+            paths.iter().map(|path| Self::open(path.as_ref())).collect::<Result<_, _>>()?;
+        let hashed = Vec::from_iter(all.into_iter().map(|source| source.hashed(hash)));
+        stream::iter(hashed).buffered(FILES_AT_ONCE).try_collect().await
+    }
+
+    async fn hashed(self, hash: Work<(Digest, Fingerprints)>) -> Result<Self, Error> {
+        let (digests, pieces): (Vec<_>, Vec<_>) =
+            self.map(self.bytes(), hash).try_collect().await?;
+        let fingerprints = pieces.into_iter().fold(Fingerprints::default(), Fingerprints::then);
+        Ok(Self { digests: digests.into(), fingerprints: fingerprints.into(), ..self })
     }
 
     fn open(path: &Path) -> Result<Self, Error> {

@@ -43,12 +43,3 @@ impl Host for OperatingSystem {
         tokio::task::spawn_blocking(work);
     }
 }
-
-/// The usual soft limit of 1,024 open files would stop at about 500 workers.
-pub fn raise_file_limit() {
-    use rustix::process::{Resource::Nofile, Rlimit, getrlimit, setrlimit};
-    let maximum = getrlimit(Nofile).maximum;
-    if let Err(error) = setrlimit(Nofile, Rlimit { current: maximum, maximum }) {
-        tracing::debug!(%error, "cannot raise the limit on open files");
-    }
-}

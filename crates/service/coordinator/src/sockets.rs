@@ -6,7 +6,7 @@ use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::task::JoinSet;
 
 use crate::connection_limits::{Limiter, Pass};
-use crate::host::raise_file_limit;
+use shardproof_slicing::raise_file_limit;
 
 /// A whole fleet may connect in the same instant.
 const BACKLOG: u32 = 4096;

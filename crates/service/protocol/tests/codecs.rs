@@ -89,7 +89,7 @@ fn evidence() {
 
 #[test]
 fn headers_of_slices() {
-    let headers = (any::<u8>(), 0..1u32 << 24, any::<u32>())
+    let headers = (any::<u16>(), 0..1u32 << 16, any::<u32>())
         .prop_map(|(witness, chunk, bytes)| SliceHeader { witness, chunk, bytes });
     let decode = |bytes: &[u8]| bytes.try_into().ok().map(SliceHeader::from_bytes);
     Codec::new(|header: &SliceHeader| header.to_bytes().into(), decode).is_canonical(headers);

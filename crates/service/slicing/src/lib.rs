@@ -5,6 +5,7 @@
 
 #![forbid(unsafe_code)]
 
+mod batch;
 mod values;
 
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
@@ -41,7 +42,7 @@ pub struct Slice {
 pub enum Stop<E> {
     /// The first flaw in that witness. An earlier witness may still have one in a later chunk.
     #[allow(missing_docs, reason = "the fields are named")]
-    Flawed { witness: u8, flaw: Flaw },
+    Flawed { witness: u16, flaw: Flaw },
     /// What chunks leave for later ones has outgrown the [share](Slicer::share) of this slicer.
     Outgrown {
         /// Whether this witness alone takes more than all of it.
@@ -54,7 +55,7 @@ pub enum Stop<E> {
 /// One witness, and what its earlier chunks have left for later ones.
 pub struct Cutting {
     /// In its batch.
-    number: u8,
+    number: u16,
     witness: Witness,
     /// Once it has outgrown its room, only whether it did so alone.
     carried: Mutex<Result<(Carried, Option<Charge>), bool>>,
@@ -88,7 +89,7 @@ impl Drop for Charge {
 
 impl Cutting {
     /// `number` is the witness's place in its batch.
-    pub fn new(number: u8, witness: Witness) -> Arc<Self> {
+    pub fn new(number: u16, witness: Witness) -> Arc<Self> {
         Arc::new(Self { number, witness, carried: Ok(Default::default()).into() })
     }
 
@@ -334,6 +335,14 @@ fn flaw(error: SliceError) -> Flaw {
 /// Runs `work` off the runtime's own threads.
 pub async fn blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
     joined(spawn_blocking(work)).await
+}
+
+/// The usual soft limit of 1,024 open files would stop at about 500 workers, or 1,000 witnesses.
+pub fn raise_file_limit() {
+    use rustix::process::{Resource::Nofile, Rlimit, getrlimit, setrlimit};
+    let maximum = getrlimit(Nofile).maximum;
+    // If this is refused, the first file or socket too many gives the error.
+    let _ = setrlimit(Nofile, Rlimit { current: maximum, maximum });
 }
 
 async fn joined<T>(task: JoinHandle<T>) -> T {

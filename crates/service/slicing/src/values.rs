@@ -21,8 +21,8 @@ pub fn stand_in_statement(digest: Digest, inputs: usize) -> Vec<Fr> {
 
 /// The first of these witnesses with a value that is not below the modulus. Slicing finds only
 /// those that a gate reads.
-pub async fn first_unreduced(witnesses: Vec<Witness>) -> Option<(u8, Flaw)> {
-    let check = |(number, witness): (u8, Witness)| {
+pub async fn first_unreduced(witnesses: Vec<Witness>) -> Option<(u16, Flaw)> {
+    let check = |(number, witness): (u16, Witness)| {
         witness.check_values().err().map(|error| (number, flaw(SliceError::Input(error))))
     };
     blocking(move || (0..).zip(witnesses).find_map(check)).await

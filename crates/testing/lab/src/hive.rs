@@ -10,8 +10,8 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use rayon::prelude::*;
-use shardproof_coordinator::host::raise_file_limit;
 use shardproof_protocol::{Identity, KeyFile};
+use shardproof_slicing::raise_file_limit;
 use shardproof_worker::{Config, Core, IDENTITY_FILE, Logic, Machine, run_on};
 use tokio::task::{JoinSet, LocalSet, spawn_blocking};
 use tokio::time::timeout;

@@ -69,7 +69,7 @@ impl Batches {
     }
 
     /// Generates the next batch, with its witnesses in `dir`. It blocks.
-    pub fn next(&self, witnesses: u8, dir: &Path) -> Result<Batch> {
+    pub fn next(&self, witnesses: u16, dir: &Path) -> Result<Batch> {
         self.numbered(self.take_number(), witnesses, dir)
     }
 
@@ -79,7 +79,7 @@ impl Batches {
     }
 
     /// Generates any batch, perhaps again.
-    pub fn numbered(&self, number: u64, witnesses: u8, dir: &Path) -> Result<Batch> {
+    pub fn numbered(&self, number: u64, witnesses: u16, dir: &Path) -> Result<Batch> {
         let mut batch = Batch { number, public: Vec::new(), witnesses: Vec::new() };
         let first = self.first_statement + number * u64::from(witnesses);
         for statement in (first..).take(witnesses.into()) {

@@ -90,7 +90,7 @@ impl Statement {
     }
 }
 
-fn check_shape(key: &CutKey, witnesses: u8, inputs: usize) -> Result<(), ApiError> {
+fn check_shape(key: &CutKey, witnesses: u16, inputs: usize) -> Result<(), ApiError> {
     let (most, each) = (key.max_witnesses(), key.verifying.public_inputs);
     let expected = each * usize::from(witnesses);
     bad_request(match witnesses {

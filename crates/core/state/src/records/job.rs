@@ -30,19 +30,20 @@ pub struct Statement {
     /// The id under which it was registered.
     pub circuit: Digest,
     /// How many are proved together.
-    pub witnesses: u8,
+    pub witnesses: u16,
     /// Of the circuit and all the public inputs.
     pub digest: Digest,
 }
 
 impl Statement {
     /// Clients keep the digest, so it depends on no format of ours. `docs/service.md` defines it.
-    pub fn new(circuit: Digest, witnesses: u8, public: &[Fr]) -> Self {
+    pub fn new(circuit: Digest, witnesses: u16, public: &[Fr]) -> Self {
         let mut hasher = blake3::Hasher::new();
         // A circuit may have no public inputs, so their number does not tell that of the witnesses.
-        match witnesses {
-            1 => hasher.update(b"shardproof statement 1").update(&circuit.0),
-            _ => hasher.update(b"shardproof statement n").update(&circuit.0).update(&[witnesses]),
+        match witnesses.to_be_bytes() {
+            [0, 1] => hasher.update(b"shardproof statement 1").update(&circuit.0),
+            [0, few] => hasher.update(b"shardproof statement n").update(&circuit.0).update(&[few]),
+            many => hasher.update(b"shardproof statement w").update(&circuit.0).update(&many),
         };
         for input in public {
             hasher.update(&input.into_bigint().to_bytes_be());
@@ -263,5 +264,14 @@ mod tests {
         );
         let several = [&b"shardproof statement n"[..], &[7; 32], &[2]].concat();
         assert_eq!(Statement::new(Digest([7; 32]), 2, &[]).digest, Digest::of(&several));
+        let many = [&b"shardproof statement w"[..], &[7; 32], &[1, 2]].concat();
+        assert_eq!(Statement::new(Digest([7; 32]), 258, &[]).digest, Digest::of(&many));
+    }
+
+    #[test]
+    fn a_statement_that_was_stored_with_one_byte_for_its_witnesses_is_read() {
+        let statement = Statement::new(Digest([7; 32]), 64, &[]);
+        let stored = postcard::to_stdvec(&(statement.circuit, 64u8, statement.digest)).unwrap();
+        assert_eq!(postcard::from_bytes(&stored), Ok(statement));
     }
 }

@@ -162,8 +162,8 @@ async fn append_witness(
 
 /// Store slices
 ///
-/// The body is any number of slices, each after its witness in one byte, its chunk in three and
-/// its length in four, big-endian. A chunk is proved as soon as all of its slices are stored.
+/// The body is any number of slices, each after its witness in two bytes, little-endian, and its
+/// chunk in two and its length in four, big-endian. A chunk is proved as soon as all of its slices are stored.
 #[utoipa::path(put, path = "/v1/uploads/{upload}/slices", tag = "submitting",
     params(("upload" = String, Path)),
     request_body(content = Binary, content_type = "application/octet-stream"),

@@ -1,10 +1,9 @@
 //! Batches that come as JSON inputs. Their witnesses are calculated here, and sliced from memory.
 
-use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use futures::{StreamExt, TryFutureExt, TryStreamExt, future::ready, stream};
+use futures::{TryFutureExt, future::ready};
 use shardproof_calculator::{Error, Input, MAX_BYTES};
 use shardproof_circuit::{Digest, Witness};
 use shardproof_coordinator::records::{CalculatorRecord, Statement};
@@ -13,7 +12,7 @@ use shardproof_protocol::api::{
     ApiError, CalculatorInfo, CircuitInfo, ErrorCode, JobStatus, SlicedWitness,
 };
 use shardproof_prover::CutKey;
-use shardproof_slicing::{Cutting, Stop, blocking};
+use shardproof_slicing::{Stop, blocking};
 
 use super::calculators::refusal;
 use super::plain::{first_flaw, outgrown, shard};
@@ -95,12 +94,12 @@ impl Intake {
         inputs: Vec<Input>,
     ) -> Result<JobStatus, ApiError> {
         leader.may_calculate(tenant, batch).await?;
-        let (count, file) = (inputs.len() as u8, leader.calculator_file(record));
+        let (count, file) = (inputs.len() as u16, leader.calculator_file(record));
         let calculator = self.calculators.compiled(tenant, record.digest, file).await?;
         let (witnesses, room) = match self.calculators.calculate(tenant, calculator, inputs).await?
         {
             Err(Error::Failed { input, reason }) => {
-                let (failure, witnesses) = (uncalculated(input as u8, count, &reason), count);
+                let (failure, witnesses) = (uncalculated(input as u16, count, &reason), count);
                 let unstated = Unstated { batch, circuit, witnesses, deadline_s, digest, failure };
                 return self.fail_unstated(&leader, tenant, key, unstated).await;
             }
@@ -126,26 +125,14 @@ impl Intake {
     }
 }
 
-/// Chunk by chunk, so that proving starts with the first.
 async fn slice(
     upload: &Upload,
     witnesses: &[Witness],
     digest: Digest,
 ) -> Result<SlicedWitness, ApiError> {
-    let slices = |numbers: Range<u8>| {
-        let cuttings = numbers.map(|it| Cutting::new(it, witnesses[usize::from(it)].clone()));
-        let (key, slicer) = (upload.key.clone(), &upload.allowance.slicer);
-        let chunks = stream::iter(0..key.chunks.len() as u32);
-        slicer.slices(key, cuttings.collect(), chunks, |chunk| shard(upload, chunk)).boxed()
-    };
-    let mut sliced = upload.store_all(slices(0..upload.witnesses), drop).await;
-    // An earlier witness may have its flaw in a later chunk.
-    while let Err(Stop::Flawed { witness: witness @ 1.., .. }) = sliced
-        && let Err(earlier) = slices(0..witness).try_for_each(|_| ready(Ok(()))).await
-    {
-        sliced = Err(earlier);
-    }
-    match sliced {
+    let shard = |chunk| shard(upload, chunk);
+    let slices = upload.allowance.slicer.batch(&upload.key, (0, witnesses), ready, shard);
+    match upload.store_all(slices, drop).await {
         Ok(()) => Ok(SlicedWitness::Slices(upload.stored())),
         Err(Stop::Flawed { witness, flaw }) => {
             let flaw = first_flaw(upload, witnesses[usize::from(witness)].clone(), flaw).await?;

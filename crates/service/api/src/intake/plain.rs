@@ -3,7 +3,7 @@
 //! A gate may read any earlier value, so the file is kept until its last chunk is sliced. The call
 //! that brings bytes also does the slicing, and nothing runs between calls.
 
-use std::sync::Arc;
+use std::{future::ready, ops::Range, sync::Arc};
 
 use futures::{FutureExt, StreamExt, stream};
 use shardproof_circuit::{Digest, Witness};
@@ -33,12 +33,14 @@ pub struct PlainFile {
 #[derive(Default)]
 struct Slicing {
     /// All earlier witnesses are stored.
-    witness: u8,
+    witness: u16,
     /// From when that witness's head has arrived.
     cutting: Option<Arc<Cutting>>,
     /// All earlier chunks are stored.
     next: u32,
     flaw: Option<Flaw>,
+    /// Set once several witnesses together have carried too much from chunk to chunk.
+    is_one_by_one: bool,
 }
 
 /// Where value `address` ends in a .wtns file.
@@ -52,7 +54,7 @@ fn head_bytes(key: &CutKey) -> u64 {
 }
 
 /// Where a witness's file starts.
-fn start_of(key: &CutKey, witness: u8) -> u64 {
+fn start_of(key: &CutKey, witness: u16) -> u64 {
     u64::from(witness) * Witness::file_bytes(key.witness_len)
 }
 
@@ -64,7 +66,7 @@ fn public_in(key: &CutKey, head: bytes::Bytes) -> Result<Vec<String>, ApiError> 
     Witness::from_start(head).and_then(|start| public_inputs(key, &start)).map_err(bad_request)
 }
 
-fn public_of(key: &CutKey, spool: &Spool, witness: u8) -> Result<Vec<Fr>, ApiError> {
+fn public_of(key: &CutKey, spool: &Spool, witness: u16) -> Result<Vec<Fr>, ApiError> {
     let head = spool.read(start_of(key, witness), head_bytes(key)).map_err(disk_error)?;
     parse_public(&public_in(key, head)?).map_err(bad_request)
 }
@@ -83,9 +85,17 @@ async fn check_whole(key: &CutKey, mut body: Incoming) -> Result<(), ApiError> {
     (bytes == expected).then_some(()).ok_or_else(|| cut_off(bytes, expected))
 }
 
-fn witness_in(key: &CutKey, spool: &Spool, witness: u8) -> Result<Witness, ApiError> {
-    let [start, end] = [0, 1].map(|next| start_of(key, witness + next) as usize);
-    Witness::open_part(spool.path(), start..end).map_err(|error| disk_error(error.into()))
+fn witnesses_in(
+    key: &CutKey,
+    spool: &Spool,
+    numbers: Range<u16>,
+) -> Result<Vec<Witness>, ApiError> {
+    let (bytes, parts) = (start_of(key, 1) as usize, numbers.start.into()..numbers.end.into());
+    Witness::open_parts(spool.path(), bytes, parts).map_err(|error| disk_error(error.into()))
+}
+
+fn witness_in(key: &CutKey, spool: &Spool, witness: u16) -> Result<Witness, ApiError> {
+    Ok(witnesses_in(key, spool, witness..witness + 1)?.remove(0))
 }
 
 pub(super) fn shard(
@@ -284,6 +294,11 @@ impl Intake {
                 if !has_arrived(start + head_bytes(key)).await {
                     break;
                 }
+                let whole = (spool.filled() / start_of(key, 1)) as u16;
+                if slicing.cutting.is_none() && whole > slicing.witness {
+                    slicing.take_whole(upload, spool, whole).await?;
+                    continue;
+                }
                 self.slice(upload, spool, slicing, |bytes| has_arrived(start + bytes)).await?;
                 if (slicing.next as usize) < key.chunks.len() {
                     break;
@@ -299,9 +314,8 @@ impl Intake {
         }
         let public = (0..upload.witnesses).map(|witness| public_of(key, spool, witness));
         let public = public.collect::<Result<Vec<_>, _>>()?.concat();
-        let sliced = (0..upload.witnesses).take_while(|&witness| witness <= slicing.witness);
-        let sliced = sliced.map(|witness| witness_in(key, spool, witness));
-        let unreduced = first_unreduced(sliced.collect::<Result<_, _>>()?).await;
+        let sliced = witnesses_in(key, spool, 0..upload.witnesses.min(slicing.witness + 1))?;
+        let unreduced = first_unreduced(sliced).await;
         let witness = match unreduced.or(slicing.flaw.clone().map(|it| (slicing.witness, it))) {
             None => SlicedWitness::Slices(upload.stored()),
             Some((witness, flaw)) => {
@@ -328,17 +342,41 @@ impl Intake {
         let cuttings = vec![slicing.cutting(&upload.key, spool)?];
         let slices = upload.allowance.slicer.slices(upload.key.clone(), cuttings, chunks, shard);
         let stored = upload.store_all(slices.boxed(), |name| slicing.next = name.chunk + 1);
-        match stored.await {
-            Ok(()) => {}
-            Err(Stop::Flawed { flaw, .. }) => slicing.flaw = Some(flaw),
-            Err(Stop::Outgrown { alone }) => return Err(outgrown(alone)),
-            Err(Stop::Other(error)) => return Err(error),
-        }
-        Ok(())
+        stored.await.or_else(|stop| slicing.stop(stop))
     }
 }
 
 impl Slicing {
+    /// Slices and stores the witnesses up to `end`, which have arrived whole. Taken one by one, each
+    /// would wait for a write to the store.
+    async fn take_whole(
+        &mut self,
+        upload: &Upload,
+        spool: &Spool,
+        end: u16,
+    ) -> Result<(), ApiError> {
+        let (key, first) = (&upload.key, self.witness);
+        let end = if self.is_one_by_one { first + 1 } else { end };
+        (first..end).try_for_each(|witness| public_of(key, spool, witness).map(drop))?;
+        let (witnesses, shard) = (witnesses_in(key, spool, first..end)?, |it| shard(upload, it));
+        let slices = upload.allowance.slicer.batch(key, (first, &witnesses), ready, shard);
+        match upload.store_all(slices, drop).await {
+            Ok(()) => self.witness = end,
+            Err(Stop::Outgrown { alone: false }) if end > first + 1 => self.is_one_by_one = true,
+            Err(stop) => self.stop(stop)?,
+        }
+        Ok(())
+    }
+
+    fn stop(&mut self, stop: Stop<ApiError>) -> Result<(), ApiError> {
+        match stop {
+            Stop::Flawed { witness, flaw } => (self.witness, self.flaw) = (witness, Some(flaw)),
+            Stop::Outgrown { alone } => return Err(outgrown(alone)),
+            Stop::Other(error) => return Err(error),
+        }
+        Ok(())
+    }
+
     fn cutting(&mut self, key: &CutKey, spool: &Spool) -> Result<Arc<Cutting>, ApiError> {
         if let Some(cutting) = &self.cutting {
             return Ok(cutting.clone());

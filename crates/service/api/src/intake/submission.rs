@@ -147,7 +147,7 @@ fn printable(reason: &str) -> String {
     }
 }
 
-async fn explain(upload: &Upload, witness: u8, flaw: Flaw) -> Result<FailureRecord, ApiError> {
+async fn explain(upload: &Upload, witness: u16, flaw: Flaw) -> Result<FailureRecord, ApiError> {
     upload.check_witness(witness)?;
     let numbered = (upload.witnesses > 1).then(|| format!("witness {witness}"));
     Ok(match flaw {
@@ -170,13 +170,13 @@ async fn explain(upload: &Upload, witness: u8, flaw: Flaw) -> Result<FailureReco
 }
 
 /// The failure of a batch of so many `witnesses`, one of which cannot be read.
-pub(super) fn malformed(witness: u8, witnesses: u8, reason: &str) -> FailureRecord {
+pub(super) fn malformed(witness: u16, witnesses: u16, reason: &str) -> FailureRecord {
     let which = (witnesses > 1).then(|| format!("witness {witness}: "));
     Cause::MalformedWitness.with(which.unwrap_or_default() + &printable(reason))
 }
 
 /// The same for a batch of `inputs`, one of which gives no witness.
-pub(super) fn uncalculated(input: u8, inputs: u8, reason: &str) -> FailureRecord {
+pub(super) fn uncalculated(input: u16, inputs: u16, reason: &str) -> FailureRecord {
     let which = (inputs > 1).then(|| format!("input {input}: "));
     Cause::CalculatorFailed.with(which.unwrap_or_default() + &printable(reason))
 }

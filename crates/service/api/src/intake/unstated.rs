@@ -20,7 +20,7 @@ const MAX_DIGITS: usize = 78;
 pub(super) struct Unstated {
     pub batch: u64,
     pub circuit: Digest,
-    pub witnesses: u8,
+    pub witnesses: u16,
     pub deadline_s: Option<u64>,
     /// Of what was sent, so that sending the same again gives the same job.
     pub digest: Digest,
@@ -38,7 +38,7 @@ impl Unstated {
         let is_whole = public.len() == each * usize::from(witnesses);
         let at = is_whole.then(|| public.iter().position(is_unreduced))??;
         let reason = Witness::unreduced((at % each) as u32 + 1).to_string();
-        let failure = malformed((at / each) as u8, witnesses, &reason);
+        let failure = malformed((at / each) as u16, witnesses, &reason);
         let digest = Digest::of(&encode(public));
         Some(Self { batch, circuit, witnesses, deadline_s, digest, failure })
     }

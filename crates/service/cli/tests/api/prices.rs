@@ -31,7 +31,7 @@ async fn a_batch_whose_chunk_no_process_could_hold_is_refused_at_once() {
     let service = Service::start(LONG).await;
     let file = idle(&service, Columns { fixed: 0, wired: 1, local: 126 }, 1 << 13);
     let info = service.alice.register(&file, Some(1 << 13), |_| {}).await.unwrap();
-    let open = async |witnesses: u8| {
+    let open = async |witnesses: u16| {
         let public = vec!["1"; witnesses.into()];
         let new =
             json!({ "batch": 0, "circuit": info.id, "witnesses": witnesses, "public": public });

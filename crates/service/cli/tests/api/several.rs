@@ -42,7 +42,7 @@ impl Service {
 
     async fn proved_all(&self, batch: u64, statements: &[u64]) -> Vec<u8> {
         let job = self.settled(batch).await;
-        let count = statements.len() as u8;
+        let count = statements.len() as u16;
         assert_eq!((job.state, job.witnesses), (JobState::Published, Some(count)), "{job:?}");
         let published = self.alice.proof(batch).await.unwrap();
         assert_eq!((published.witnesses, &published.public), (count, &self.publics(statements)));

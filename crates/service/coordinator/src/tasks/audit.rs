@@ -174,8 +174,7 @@ fn spec(task: &Audit, key: &[u8], upload: Id) -> Result<RunSpec, Setback> {
     let RunRecord { tenant, batch, inputs, outline, statement, .. } = task.journal.record.clone();
     let RunInputs { circuit, cut, .. } = inputs;
     let key = Arc::new(CutKey::from_bytes(key).map_err(Setback::lost)?);
-    let (job, witnesses) =
-        (JobName { tenant, batch, run: task.run }, outline.stacking.witnesses as u8);
+    let (job, witnesses) = (JobName { tenant, batch, run: task.run }, outline.stacking.witnesses);
     Ok(RunSpec { job, circuit, cut, key, witnesses, statement, upload })
 }
 

@@ -38,7 +38,7 @@ impl Desk {
         self.cut.public.iter().map(|input| *input + Fr::from(statement)).collect()
     }
 
-    fn try_open(&mut self, batch: u64, witnesses: u8, public: Vec<Fr>) -> Result<Id, ApiError> {
+    fn try_open(&mut self, batch: u64, witnesses: u16, public: Vec<Fr>) -> Result<Id, ApiError> {
         let statement = Statement::new(CIRCUIT, witnesses, &public);
         let prior = Prior { floor: self.ledger.floor(TENANT), ..Prior::default() };
         Ok(self.ledger.open(TENANT, batch, statement, public, None, &prior)?.unwrap())

@@ -19,19 +19,19 @@ pub struct NewUpload {
     pub circuit: Digest,
     /// How many witnesses the batch has. One by default.
     #[serde(default = "one", skip_serializing_if = "is::<1>")]
-    pub witnesses: u8,
+    pub witnesses: u16,
     /// Decimal strings, as snarkjs writes them: each witness's, one after another.
     pub public: Vec<String>,
     /// The job fails if it is not proved this long after it is acknowledged.
     pub deadline_s: Option<u64>,
 }
 
-pub(super) fn one() -> u8 {
+pub(super) fn one() -> u16 {
     1
 }
 
 /// Defaults are left out, so a batch of one witness says nothing of their number.
-fn is<const DEFAULT: u8>(value: &u8) -> bool {
+fn is<const DEFAULT: u16>(value: &u16) -> bool {
     *value == DEFAULT
 }
 
@@ -82,7 +82,7 @@ pub struct SliceName {
     pub chunk: u32,
     /// Which of the batch's witnesses it is cut from, counted from 0.
     #[serde(default, skip_serializing_if = "is::<0>")]
-    pub witness: u8,
+    pub witness: u16,
     /// The BLAKE3 hash of the slice.
     #[schema(value_type = String)]
     pub digest: Digest,
@@ -92,7 +92,7 @@ pub struct SliceName {
 
 impl SliceName {
     /// The name of these bytes.
-    pub fn of(chunk: u32, witness: u8, slice: &[u8]) -> Self {
+    pub fn of(chunk: u32, witness: u16, slice: &[u8]) -> Self {
         Self { chunk, witness, digest: Digest::of(slice), bytes: slice.len() as u64 }
     }
 
@@ -180,8 +180,8 @@ impl Volume {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct SliceHeader {
     /// Its place in the batch.
-    pub witness: u8,
-    /// Below 2^24.
+    pub witness: u16,
+    /// Below 2^16.
     pub chunk: u32,
     /// The length of the slice.
     pub bytes: u32,
@@ -191,18 +191,21 @@ impl SliceHeader {
     /// Its length.
     pub const BYTES: u64 = 8;
 
-    /// The witness in one byte, the chunk in three and the length in four, big-endian.
+    /// The witness's low byte and then its high byte. Then the chunk in two bytes and the length in
+    /// four, big-endian.
     pub fn to_bytes(self) -> [u8; 8] {
         let mut all = (u64::from(self.chunk) << 32 | u64::from(self.bytes)).to_be_bytes();
-        all[0] = self.witness;
+        all[..2].copy_from_slice(&self.witness.to_le_bytes());
         all
     }
 
     /// The inverse of [`Self::to_bytes`].
-    pub fn from_bytes(mut all: [u8; 8]) -> Self {
-        let witness = std::mem::take(&mut all[0]);
-        let both = u64::from_be_bytes(all);
-        Self { witness, chunk: (both >> 32) as u32, bytes: both as u32 }
+    pub fn from_bytes([low, high, chunk @ .., a, b, c, d]: [u8; 8]) -> Self {
+        Self {
+            witness: u16::from_le_bytes([low, high]),
+            chunk: u16::from_be_bytes(chunk).into(),
+            bytes: u32::from_be_bytes([a, b, c, d]),
+        }
     }
 }
 
@@ -229,7 +232,7 @@ pub enum SlicedWitness {
         digest: Digest,
         /// The first witness that is wrong, counted from 0.
         #[serde(default, skip_serializing_if = "is::<0>")]
-        witness: u8,
+        witness: u16,
         /// What is wrong with it.
         flaw: Flaw,
     },
@@ -260,4 +263,18 @@ pub enum Flaw {
         /// The calculator's message.
         reason: String,
     },
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_header_is_the_same_with_one_byte_for_its_witness_and_three_for_its_chunk() {
+        for (witness, high) in [(63, 0), (0xf3f, 0xf)] {
+            let header = SliceHeader { witness, chunk: 0x1f02, bytes: 0x0304_0506 };
+            assert_eq!(header.to_bytes(), [63, high, 0x1f, 2, 3, 4, 5, 6]);
+            assert_eq!(SliceHeader::from_bytes(header.to_bytes()), header);
+        }
+    }
 }

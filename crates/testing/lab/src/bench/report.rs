@@ -30,7 +30,7 @@ pub struct Report {
     pub constraints: Option<u64>,
     /// Like every other figure, of all a batch's witnesses together.
     pub gates: u64,
-    pub witnesses: u8,
+    pub witnesses: u16,
     /// What the tenant sends for one batch. It is unknown, and zero, with `--binaries`.
     pub slice_bytes: u64,
     pub chunks: u32,

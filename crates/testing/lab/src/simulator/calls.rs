@@ -70,8 +70,8 @@ impl Batch {
     fn slices(&self, statements: &[Fixture], chunks: Range<u32>) -> Vec<(SliceName, Bytes)> {
         let statement = self.statement + usize::from(self.witness == Witness::Foreign);
         let source = &statements[statement % statements.len()];
-        let witnesses = statements[self.statement].layout().witnesses() as u8;
-        let slice = |chunk, witness: u8, whole: &[u8]| {
+        let witnesses = statements[self.statement].layout().witnesses() as u16;
+        let slice = |chunk, witness: u16, whole: &[u8]| {
             let is_cut =
                 self.witness == Witness::Malformed && (chunk, witness + 1) == (1, witnesses);
             let bytes = Bytes::copy_from_slice(&whole[..whole.len() - usize::from(is_cut)]);
@@ -103,7 +103,7 @@ impl Batch {
                 Heard::Registered
             }
             Call::Open => {
-                let witnesses = fixture.layout().witnesses() as u8;
+                let witnesses = fixture.layout().witnesses() as u16;
                 let new =
                     NewUpload { batch, circuit: CIRCUIT, witnesses, public, deadline_s: None };
                 match intake.open_upload(tenant, new).await? {

@@ -23,7 +23,7 @@ const PAUSE: Duration = Duration::from_millis(100);
 /// Of a deadline that the tenant set, before it skips the batch.
 const MOST_MISSES: u32 = 5;
 /// Of each statement in turn. A batch's rival may have another number, and may share a witness with another batch.
-const WITNESSES: [u8; 5] = [1, 1, 3, 1, 2];
+const WITNESSES: [u16; 5] = [1, 1, 3, 1, 2];
 
 /// One submission that can be sent any number of times.
 struct Offer {
