@@ -9,7 +9,7 @@
 use serde::{Deserialize, Serialize};
 use shardproof_circuit::Digest;
 use shardproof_protocol::{Id, Source};
-use shardproof_prover::Input;
+use shardproof_prover::{Input, InputKind};
 use shardproof_writes::part_key;
 
 /// Holds one folder for each upload. Collected.
@@ -96,6 +96,13 @@ pub fn slice_origin(number: u32, witnesses: u16) -> (u32, u16) {
 /// Names the part of its pack that holds the slice.
 pub fn slice(id: Id, slice: &SliceRef) -> String {
     part_key(&pack(id, slice.pack), slice.offset..slice.offset + slice.bytes)
+}
+
+/// The spare copy of one chunk's slices, laid end to end. It is in the folder of their upload.
+pub fn spare(slices: &[(InputKind, Source)]) -> String {
+    let folder = slices.first().and_then(|(_, it)| it.key.rsplit_once('/')).unwrap_or_default().0;
+    let digests = Vec::from_iter(slices.iter().map(|(_, it)| it.digest.0));
+    format!("{folder}/spare-{}", Digest::of(digests.as_flattened()))
 }
 
 /// Many slices in one blob.

@@ -233,6 +233,20 @@ impl Journal {
         entries.map(|entry| entry[0].answer().len() as u64).sum()
     }
 
+    /// The chunks that the last failed attempt left to the audit: blame suspected them and did not
+    /// replay them, and somebody who is no convict had a hand in them.
+    pub fn left_in_doubt(&self, convicts: &BTreeSet<Address>) -> Vec<u32> {
+        let Some(FailedAttempt { entries, findings: Some(findings) }) = self.failed.last() else {
+            return Vec::new();
+        };
+        let is_open = |&chunk: &u32| {
+            let mut signers = entries.iter().flatten().filter_map(|it| it[chunk as usize].signer());
+            matches!(findings.chunks[chunk as usize], Finding::Suspect { .. })
+                && signers.any(|signer| !convicts.contains(&signer))
+        };
+        (0..findings.chunks.len() as u32).filter(is_open).collect()
+    }
+
     /// The lost replies to this request, the latest first.
     pub(crate) fn lost_replies(
         &self,

@@ -11,6 +11,7 @@ mod lost_slices;
 mod places;
 mod receipts;
 mod runs;
+mod spares;
 pub mod tasks;
 mod verdicts;
 
@@ -264,7 +265,7 @@ impl Proving {
                 tracing::warn!(run = %id, "a task will be tried again: {error}");
                 return self.stall(task, TASK_RETRY_DELAY);
             }
-            (Ok(Done::KeyMended), _) => {}
+            (Ok(Done::KeyMended | Done::SparesMade), _) => {}
             (Err(error @ Setback::LostKey(key, _)), _) => return self.lacks_key(task, key, error),
             // Without its audit the receipt would pay a liar, or leave honest workers unpaid.
             (Err(error), Work::Audit(audit)) => {
@@ -284,7 +285,7 @@ impl Proving {
     fn fail_unless_spared(&mut self, task: &Task, error: Setback) {
         let is_spared = match &task.work {
             Work::Compute(it) => it.computation.is_only_for_evidence(),
-            work => matches!(work, Work::AwaitKey(_) | Work::Judge(_)),
+            work => matches!(work, Work::AwaitKey(_) | Work::Judge(_) | Work::MakeSpares(_)),
         };
         match is_spared {
             true => {

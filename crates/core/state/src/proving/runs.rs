@@ -44,7 +44,9 @@ pub struct Live {
     pub run: Run,
     /// Higher for each run that begins.
     arrival: u64,
-    places: Places,
+    pub places: Places,
+    /// The chunks whose slices this leader has copied.
+    pub spares: BTreeSet<u32>,
     workload: Workload,
     slice_bytes: Vec<u64>,
     /// Those whom it has set aside, and the suspects of its cut, if that has any.
@@ -267,6 +269,7 @@ impl Proving {
             run,
             arrival: self.runs.values().map(|other| other.arrival + 1).max().unwrap_or(0),
             places,
+            spares: BTreeSet::new(),
             workload,
             excluded: None,
             is_resumed: false,
@@ -314,9 +317,19 @@ impl Proving {
                     let task = self.computing(id, it);
                     self.emit(Event::Run(task));
                 }
-                Output::ComputeLater(it) => self.compute_later(id, it),
+                Output::ComputeLater(it) => {
+                    self.make_spares(
+                        id,
+                        it.reads().filter(|_| it.may_convict()).map(|it| it.chunk),
+                    );
+                    self.compute_later(id, it);
+                }
                 _ if *is_over => {}
                 Output::Save(records, next) => {
+                    if records.iter().any(|it| matches!(it.head, Head::Rewound { .. })) {
+                        let chunks = run.journal().left_in_doubt(&self.convicts);
+                        self.make_spares(id, chunks);
+                    }
                     let saved = records.into_iter().map(|it| self.save(id, &it)).collect();
                     self.runs.entry(id).and_modify(|live| live.held = Some((saved, next)));
                     self.commit_if_saved(id);

@@ -44,6 +44,8 @@ pub enum Work {
     Judge(Box<DoubtRecord>),
     /// Store the body of a journal's record.
     Put(String, Bytes),
+    /// Store a second copy of each of these chunks' slices.
+    MakeSpares(Vec<Vec<(InputKind, Source)>>),
     /// Store a proof.
     Prove(RunSpec, Arc<Assignment>, Box<VerifiedProof>),
     /// Sample the answers that no proof vouches for.
@@ -63,6 +65,7 @@ pub enum Done {
     Filed(Vec<Conviction>),
     Judged(Vec<Conviction>),
     Put,
+    SparesMade,
     Proved(Proved),
     Audited(Audited),
     KeyMended,

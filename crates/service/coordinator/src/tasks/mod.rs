@@ -4,16 +4,15 @@ mod account;
 mod audit;
 mod court;
 mod doubt;
+mod inputs;
 
 use std::panic::AssertUnwindSafe;
 
-use bytes::Bytes;
-use futures::{FutureExt, future::try_join_all};
+use futures::FutureExt;
 use shardproof_accountable::{Evidence, Outcome, Run, Verdict};
-use shardproof_protocol::Source;
-use shardproof_prover::InputKind;
 use shardproof_verifier::parse_public;
 
+use self::inputs::{fetch, make_spares};
 use crate::{
     Workshop, evidence, keys,
     panics::Panic,
@@ -41,6 +40,7 @@ async fn perform(task: &Work, shop: &Workshop) -> Result<Done, Setback> {
         Work::File(lies, _) => Done::Filed(file(shop, lies).await?),
         Work::Judge(doubt) => Done::Judged(doubt::judge(shop, doubt).await?),
         Work::Put(key, bytes) => shop.blobs.put(key, bytes.clone()).await.map(|()| Done::Put)?,
+        Work::MakeSpares(chunks) => make_spares(shop, chunks).map(|()| Done::SparesMade).await,
         Work::Prove(spec, assignment, proof) => {
             Done::Proved(save_proof(shop, spec, &assignment.public, proof).await?)
         }
@@ -63,19 +63,6 @@ async fn compute(task: &Compute, shop: &Workshop) -> Result<Outcome, Setback> {
     shop.compute_for(computation.cost(), move || computation.run(inputs))
         .await?
         .map_err(Setback::of_mistrial)
-}
-
-/// It gives up soon: its task is tried again, and holds no memory meanwhile.
-async fn fetch(shop: &Workshop, sources: &[(InputKind, Source)]) -> Result<Vec<Bytes>, Setback> {
-    let inputs = sources.iter().map(async |(kind, source)| {
-        let store = if kind.is_key() { &shop.key_blobs } else { &shop.blobs };
-        let read = store.at_most(source.bytes).impatient().get(&source.key, source.digest).await;
-        read.map_err(|error| match kind.is_key() {
-            true => Setback::of_key(source.digest, error),
-            false => error.into(),
-        })
-    });
-    try_join_all(inputs.collect::<Vec<_>>()).await
 }
 
 async fn load(task: &Load, shop: &Workshop) -> Result<(Run, Places), Setback> {

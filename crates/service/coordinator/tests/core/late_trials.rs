@@ -22,7 +22,7 @@ use shardproof_store::Blobs;
 
 use crate::{
     rig::{CIRCUIT, job},
-    service::{CHUNKS, Service, truth},
+    service::{CHUNKS, Script, Service, truth},
     trial::credits,
 };
 
@@ -648,15 +648,17 @@ async fn it_is_convicted_however_late_the_witness_is_sent_again() {
 }
 
 /// Worker 1 signs junk for chunk 0, and worker 2 proves the run before that junk is replayed.
-async fn convicts_of_a_proved_run(damaged_slice: usize) -> usize {
-    let mut service = Service::start(0).await;
+async fn proved_before_its_junk_is_tried(mut service: Service) -> Service {
     service.run(20 * MILLISECOND, truth).await;
     service.holds = |task| matches!(&task.work, Work::Compute(it) if it.computation.may_convict());
     service.sign_junk(true);
     service.join(2);
     service.run(15 * SECOND, truth).await;
     assert!(service.is_proved() && service.faulty() == 0);
-    service.damage_slice(damaged_slice).await;
+    service
+}
+
+async fn convicts_within_a_week(service: &mut Service) -> usize {
     service.holds = |_| false;
     service.run(SECOND, truth).await;
     service.now += 7 * DAY;
@@ -665,11 +667,54 @@ async fn convicts_of_a_proved_run(damaged_slice: usize) -> usize {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue")]
 async fn a_liar_in_a_proved_run_is_convicted_though_its_slice_is_damaged() {
-    assert_eq!(convicts_of_a_proved_run(1).await, 1);
-    let convicts = convicts_of_a_proved_run(0).await;
-    assert!(convicts == 1, "known issue: nobody sends a proved statement's witness again");
+    for (damaged_slice, has_new_leader) in [(1, false), (0, false), (0, true)] {
+        let mut service = proved_before_its_junk_is_tried(Service::start(0).await).await;
+        service.damage_slice(damaged_slice).await;
+        if has_new_leader {
+            service.change_leader();
+        }
+        assert_eq!(convicts_within_a_week(&mut service).await, 1, "{damaged_slice}");
+        assert!(service.keeps_nothing() && service.core.keep().uploads.is_empty());
+    }
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue")]
+async fn so_is_one_whose_slice_was_destroyed_before_it_lied() {
+    let service = Service::start(0).await;
+    service.damage_slice(0).await;
+    let convicts =
+        convicts_within_a_week(&mut proved_before_its_junk_is_tried(service).await).await;
+    assert!(convicts == 1, "known issue: only workers had the slice when the doubt arose");
+}
+
+/// Worker 0 gives false wires for every chunk, and so hides worker 1's false opening of the last.
+#[tokio::test]
+async fn so_is_a_liar_whom_only_the_audit_finds_behind_a_convict() {
+    let mut service = Service::start(0).await;
+    let script: Script = |worker, it| match (worker, it.query.name(), it.place.chunk) {
+        (0, "wires", _) | (1, "open", 7) => first_lies(0, it),
+        (0, ..) => Vec::new(),
+        _ => truth(worker, it),
+    };
+    for worker in 0..3 {
+        service.dismiss_workers();
+        service.join(worker);
+        service.holds = match worker {
+            1 => |task| matches!(task.work, Work::File(..)),
+            _ => {
+                |task| matches!(&task.work, Work::Compute(it) if it.computation.is_only_for_evidence())
+            }
+        };
+        service.run([2, 15, 15][usize::from(worker)] * SECOND, script).await;
+    }
+    assert_eq!((service.is_proved(), service.faulty()), (true, 1));
+    for chunk in 0..CHUNKS {
+        service.damage_slice(chunk as usize).await;
+    }
+    service.change_leader();
+    assert_eq!(convicts_within_a_week(&mut service).await, 2);
 }
 
 #[tokio::test]

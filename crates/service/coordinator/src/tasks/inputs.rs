@@ -1,0 +1,66 @@
+//! Reading a chunk's inputs for a replay, and keeping a spare copy of its slices for a later one.
+
+use bytes::Bytes;
+use futures::future::{try_join, try_join_all};
+use futures::{StreamExt, stream};
+use shardproof_protocol::Source;
+use shardproof_prover::InputKind;
+use shardproof_store::part_key;
+
+use crate::{Workshop, keys, setback::Setback};
+
+const COPIES_AT_ONCE: usize = 4;
+
+type Sources = [(InputKind, Source)];
+
+/// It gives up soon: its task is tried again, and holds no memory meanwhile.
+pub(super) async fn fetch(shop: &Workshop, sources: &Sources) -> Result<Vec<Bytes>, Setback> {
+    let (keys, slices) = sources.split_at(sources.partition_point(|(kind, _)| kind.is_key()));
+    let (keys, slices) = try_join(read(shop, keys), read_either(shop, slices)).await?;
+    Ok([keys, slices].concat())
+}
+
+/// A copy that fails is not tried again, or a full bucket would keep the run's witness for good.
+pub(super) async fn make_spares(shop: &Workshop, chunks: &[Vec<(InputKind, Source)>]) {
+    let copies = stream::iter(chunks).for_each_concurrent(COPIES_AT_ONCE, |slices| async move {
+        if let Err(error) = make_spare(shop, slices).await {
+            tracing::warn!("a chunk in doubt gets no spare copy of its slices: {error}");
+        }
+    });
+    copies.await
+}
+
+async fn make_spare(shop: &Workshop, slices: &Sources) -> Result<(), Setback> {
+    let _memory = shop.memory.take(slices.iter().map(|(_, slice)| 2 * slice.bytes).sum()).await;
+    let bytes = read(shop, slices).await?.concat();
+    Ok(shop.blobs.put(&keys::spare(slices), bytes.into()).await?)
+}
+
+async fn read_either(shop: &Workshop, slices: &Sources) -> Result<Vec<Bytes>, Setback> {
+    let loss = match read(shop, slices).await {
+        Err(loss @ Setback::Lost(_)) => loss,
+        read => return read,
+    };
+    let spare = keys::spare(slices);
+    // Most chunks have none, and a read takes seconds to believe that.
+    if !shop.blobs.list(spare.rsplit_once('/').unwrap_or_default().0).await?.contains(&spare) {
+        return Err(loss);
+    }
+    let parts = slices.iter().scan(0, |end, (kind, slice)| {
+        *end += slice.bytes;
+        Some((*kind, Source { key: part_key(&spare, *end - slice.bytes..*end), ..*slice }))
+    });
+    read(shop, &Vec::from_iter(parts)).await
+}
+
+async fn read(shop: &Workshop, sources: &Sources) -> Result<Vec<Bytes>, Setback> {
+    let inputs = sources.iter().map(async |(kind, source)| {
+        let store = if kind.is_key() { &shop.key_blobs } else { &shop.blobs };
+        let read = store.at_most(source.bytes).impatient().get(&source.key, source.digest).await;
+        read.map_err(|error| match kind.is_key() {
+            true => Setback::of_key(source.digest, error),
+            false => error.into(),
+        })
+    });
+    try_join_all(inputs.collect::<Vec<_>>()).await
+}
