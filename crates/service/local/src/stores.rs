@@ -218,6 +218,12 @@ impl Member {
         &self.seat.disk
     }
 
+    /// From its next start on, it looks for the store's programs in this folder first.
+    pub fn use_programs_in(&mut self, folder: &Path) {
+        let path = std::env::var("PATH").unwrap_or_default();
+        self.seat.env.push(("PATH", format!("{}:{path}", folder.display())));
+    }
+
     /// Ends its process at once.
     pub fn kill(&self) {
         self.process().kill();

@@ -446,6 +446,44 @@ async fn a_rolling_restart_fails_no_request() {
     load.stop().await.check(&stores.config()).await;
 }
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_upgrade_of_etcd_keeps_every_member_and_record() {
+    let (_dir, mut stores) = cluster().await;
+    let releases = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../../.tools/etcd");
+    assert!(releases.exists(), "scripts/install/etcd fetches both releases");
+    stores.etcd.iter().for_each(|member| member.wipe().unwrap());
+    for member in &mut stores.etcd {
+        member.use_programs_in(&releases.join("3.4"));
+        member.found().unwrap();
+    }
+    stores.ready().await.unwrap();
+    await_cluster_version(&stores, "3.4.0").await;
+    let members = etcdctl(&stores, &["member", "list"]).await.stdout;
+
+    let load = Load::start(&stores.config()).await;
+    for index in 0..stores.etcd.len() {
+        load.progress().await;
+        stop(&stores.etcd[index]).await;
+        stores.etcd[index].use_programs_in(&releases.join("3.5"));
+        stores.etcd[index].restart().unwrap();
+        stores.ready().await.unwrap();
+    }
+    await_cluster_version(&stores, "3.5.0").await;
+    load.stop().await.check(&stores.config()).await;
+    assert_eq!(etcdctl(&stores, &["member", "list"]).await.stdout, members);
+}
+
+async fn await_cluster_version(stores: &Stores, version: &str) {
+    let is_agreed = async || {
+        let mut stream = TcpStream::connect(stores.etcd[0].address()).await.unwrap();
+        stream.write_all(b"GET /version HTTP/1.0\r\n\r\n").await.unwrap();
+        let mut said = String::new();
+        stream.read_to_string(&mut said).await.unwrap();
+        said.contains(&format!(r#""etcdcluster":"{version}""#))
+    };
+    eventually("the members agree on their version", is_agreed).await;
+}
+
 /// It has closed its queue of blocks by the time that the put's next block makes a row.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_node_that_is_told_to_stop_during_a_put_does_not_abort() {
