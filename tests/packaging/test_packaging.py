@@ -173,7 +173,7 @@ class Packaging(unittest.TestCase):
         self.assertEqual(*[(self.dir / name / "SHA256SUMS").read_text() for name in "ab"])
         run("sh", "-ec", "sha256sum --check SHA256SUMS; tar --strip-components 1 -xf *.tar.gz", cwd=self.dir / "a")
         helm.Chart.load(str(next(self.dir.glob("a/*.tgz")))).close()
-        run(self.dir / "a/bin/shardproof", "--version")
+        run(ROOT / "tests/packaging/prove-a-batch", self.dir / "a/bin")
         bash = """. ./shardproof; COMP_WORDS=(shardproof restore --fr) COMP_CWORD=2
             _shardproof shardproof --fr restore; echo $COMPREPLY"""
         fish = "source shardproof.fish; complete -C 'shardproof restore --fr'"

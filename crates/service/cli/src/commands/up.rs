@@ -37,6 +37,9 @@ pub struct Args {
     /// More flags for each coordinator, as one string.
     #[arg(long, value_delimiter = ' ', allow_hyphen_values = true)]
     coordinator_flags: Vec<String>,
+    /// More flags for each worker, as one string [default: --threads, with an even share of the cores].
+    #[arg(long, value_delimiter = ' ', allow_hyphen_values = true)]
+    worker_flags: Vec<String>,
 }
 
 pub fn run(args: Args, output: Output) -> Result<Outcome> {
@@ -69,6 +72,7 @@ async fn serve(args: Args, output: Output) -> Result<Outcome> {
     plan.coordinator_command.extend(args.coordinator_flags);
     let threads = std::thread::available_parallelism()?.get() / args.workers.max(1);
     plan.worker_flags = vec!["--threads".into(), threads.max(1).to_string()];
+    plan.worker_flags.extend(args.worker_flags);
     let cluster = Cluster::start(plan).await?;
     cluster.fleet.add(vec![Role::Worker; args.workers])?;
     await_workers(&cluster.operator()?, args.workers).await?;
