@@ -10,12 +10,19 @@ use shardproof_verifier::MAX_TRANSACTION_GAS;
 
 pub struct Chain {
     evm: MainnetEvm<MainnetContext<InMemoryDB>>,
+    caller: Address,
     nonce: u64,
 }
 
 impl Chain {
     pub fn new() -> Self {
-        Self { evm: Context::mainnet().with_db(InMemoryDB::default()).build_mainnet(), nonce: 0 }
+        let evm = Context::mainnet().with_db(InMemoryDB::default()).build_mainnet();
+        Self { evm, caller: Address::ZERO, nonce: 0 }
+    }
+
+    /// Another account sends all later transactions.
+    pub fn become_a_stranger(&mut self) {
+        (self.caller, self.nonce) = (Address::repeat_byte(0x55), 0);
     }
 
     pub fn deploy(&mut self, code: Vec<u8>) -> Address {
@@ -29,7 +36,9 @@ impl Chain {
 
     pub fn send(&mut self, to: impl Into<TxKind>, data: Vec<u8>, gas: u64) -> ExecutionResult {
         let transaction = TxEnv::builder().kind(to.into()).data(data.into()).gas_limit(gas);
-        let result = self.evm.transact_commit(transaction.nonce(self.nonce).build().unwrap());
+        let result = self
+            .evm
+            .transact_commit(transaction.caller(self.caller).nonce(self.nonce).build().unwrap());
         self.nonce += 1;
         result.unwrap()
     }

@@ -1,11 +1,13 @@
-//! The suite, against the Solidity verifier on an EVM; and the example rollup.
+//! The suite, against the Solidity verifier on an EVM; the registry; and the example rollups.
 
 mod batch;
 mod chain;
+mod committed_rollup;
 mod cost;
 mod drawn;
 mod large;
 mod r1cs;
+mod registry;
 mod rollup;
 mod solc;
 

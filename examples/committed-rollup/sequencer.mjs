@@ -1,0 +1,96 @@
+// The sequencer of contracts/CommittedRollup.sol, for the circuit beside this file. The account of PRIVATE_KEY
+// on the node at RPC_URL pays, or else the node's own first account, as anvil has.
+
+import { execFileSync } from "node:child_process";
+import { mkdirSync, writeFileSync } from "node:fs";
+import { join, resolve } from "node:path";
+import { Contract, EventLog, isError, solidityPacked } from "ethers";
+import { Draws } from "../../circuits/inputs/draws.mjs";
+import { inputs } from "../../circuits/inputs/payments.mjs";
+import { account, compile, deploy, deployVerifier } from "../verifier.mjs";
+
+const USAGE = `usage: node sequencer.mjs COMMAND
+  compile FOLDER             compiles the circuit with circom, into a new folder
+  deploy Verifier.sol        deploys that, the rollup and a registry, and prints their addresses for \`source\`
+  commit COUNT FOLDER        commits so many batches of made-up payments, and writes their inputs to a new folder
+  settle                     settles each span that the registry has
+  change Verifier.sol BATCH  deploys the verifier for the batches from BATCH on, and prints its address`;
+
+/** @typedef {{ oldRoot: bigint, newRoot: bigint, from: number[], to: number[], amount: bigint[] }} Payments */
+
+/**
+ * The same batches on every call, of one payment each.
+ * @returns {AsyncGenerator<Payments, never>}
+ */
+const madeUp = () => /** @type {any} */ (inputs(1, new Draws("1")));
+
+/** @param {string} name */
+const compiled = (name) => compile(new URL(`../../contracts/${name}.sol`, import.meta.url))[name];
+
+/** @returns {Promise<Contract>} */
+async function connect() {
+  const address = process.env.COMMITTED_ROLLUP;
+  if (address === undefined) throw new Error("set COMMITTED_ROLLUP, as `deploy` prints it");
+  return new Contract(address, compiled("CommittedRollup").abi, await account());
+}
+
+/** @type {Record<string, (...parameters: string[]) => Promise<void>>} */
+const commands = {
+  async compile(folder) {
+    mkdirSync(folder);
+    const flags = ["examples/committed-rollup/circuit.circom", "--r1cs", "--wasm", "-l", "node_modules"];
+    const cwd = new URL("../..", import.meta.url);
+    execFileSync("node_modules/.bin/circom2", [...flags, "-o", resolve(folder)], { cwd, stdio: ["ignore", 2, 2] });
+  },
+
+  async deploy(verifierFile) {
+    const deployer = await account();
+    const verifier = (await deployVerifier(deployer, verifierFile)).target;
+    const registry = (await deploy(deployer, compiled("Registry"))).target;
+    const { oldRoot } = (await madeUp().next()).value;
+    const rollup = (await deploy(deployer, compiled("CommittedRollup"), registry, verifier, oldRoot)).target;
+    console.log(`export SHARDPROOF_REGISTRY=${registry} SHARDPROOF_VERIFIER=${verifier} COMMITTED_ROLLUP=${rollup}`);
+  },
+
+  async commit(count, folder) {
+    const [rollup, batches] = [await connect(), madeUp()];
+    const first = Number(await rollup.committed());
+    mkdirSync(folder);
+    for (let number = 0; number < first + Number(count); number++) {
+      const batch = (await batches.next()).value;
+      if (number < first) continue;
+      const data = solidityPacked(["uint24", "uint24", "uint48"], [...batch.from, ...batch.to, ...batch.amount]);
+      const input = { ...batch, context: await rollup.contextOf(number) };
+      const text = JSON.stringify(input, (_, value) => (typeof value === "bigint" ? value.toString() : value));
+      writeFileSync(join(folder, `${number}.json`), text);
+      const { gasUsed } = await (await rollup.commit(batch.newRoot, data)).wait();
+      console.log(`committed batch ${number}, for ${gasUsed} gas`);
+    }
+  },
+
+  async settle() {
+    const rollup = await connect();
+    const committed = await rollup.committed();
+    // Only the last batch of a span can be settled, so each is tried in turn.
+    for (let first = await rollup.settled(), last = first; last < committed; last++) {
+      const event = (await rollup.queryFilter(rollup.filters.Committed(last))).at(-1);
+      if (!(event instanceof EventLog)) throw new Error(`the node has no event of batch ${last}`);
+      try {
+        await rollup.settle.staticCall([...event.args]);
+      } catch (error) {
+        if (isError(error, "CALL_EXCEPTION") && error.revert !== null) continue;
+        throw error;
+      }
+      const { gasUsed } = await (await rollup.settle([...event.args])).wait();
+      console.log(`settled batches ${first} to ${last}, for ${gasUsed} gas`);
+      first = last + 1n;
+    }
+  },
+};
+
+const [name, ...parameters] = process.argv.slice(2);
+if (!Object.hasOwn(commands, name) || commands[name].length !== parameters.length) {
+  console.error(USAGE);
+  process.exit(2);
+}
+await commands[name](...parameters);
