@@ -21,7 +21,7 @@ fuzz_target!(|bytes: &[u8]| {
             (position, published.batch, &*published.proof)
         );
         assert_eq!(batch.inputs.len(), published.public.len());
-        assert_eq!(*root.get_or_insert(batch.old_root), batch.old_root);
+        assert_eq!(*root.get_or_insert(batch.inputs[0]), batch.roots().unwrap().0);
         for step in batch.inputs.chunks_exact(batch.inputs.len() / usize::from(published.witnesses))
         {
             assert_eq!(root.replace(step[1]), Some(step[0]));

@@ -53,7 +53,7 @@ fn the_tutorial_ends_with_its_proof_on_the_chain() {
         .replace("anvil.log &", "anvil.log & until grep -qs Listening anvil.log; do sleep 1; done")
         .replace("\ncd tutorial", "\ncd tutorial; export RPC_URL=http://127.0.0.1:$PORT_8545");
     let stdout = run(&script);
-    assert!(stdout.ends_with("batch 0 accepted as the contract's 0\n"), "{stdout}");
+    assert!(stdout.lines().last().unwrap().starts_with("settled batches 0 to 1,"), "{stdout}");
 }
 
 #[test]

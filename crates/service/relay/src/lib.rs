@@ -1,4 +1,4 @@
-//! Posts a tenant's published proofs to a rollup contract, in order.
+//! Posts a tenant's published proofs to a registry or a rollup contract, in order.
 //!
 //! The relay keeps nothing on disk. Again and again it reads the contract and its account's nonce at
 //! one block, and sends what that block lacks, under that nonce. So a dropped transaction, a
@@ -6,29 +6,71 @@
 //! service is. `docs/relay.md` is the user's guide.
 
 mod chain;
+mod contract;
 mod fees;
 mod queue;
 mod relay;
+mod signer;
+mod thrift;
 
 use std::num::NonZero;
+use std::str::FromStr;
 use std::time::Duration;
 
 pub use alloy_primitives::Address;
-pub use alloy_signer_local::PrivateKeySigner;
 pub use queue::Refusal;
 pub use relay::{Accepted, relay};
 pub use reqwest::Url;
+pub use signer::Signer;
+pub use thrift::CheapGas;
+
+/// The contract that a relay posts to.
+pub enum Target {
+    /// One with the interface of `contracts/Rollup.sol`.
+    Rollup(Address),
+    /// `contracts/Registry.sol`, and a verifier for each of the tenant's circuits.
+    Registry(Address, Vec<Address>),
+}
+
+impl Target {
+    fn address(&self) -> Address {
+        let (Self::Rollup(address) | Self::Registry(address, _)) = self;
+        *address
+    }
+}
+
+/// When a batch that is in a block counts as accepted.
+#[derive(Clone, Copy)]
+pub enum Confirmations {
+    /// Once it is in so many blocks, its own included.
+    Blocks(NonZero<u64>),
+    /// Once the node calls its block `finalized`.
+    Finalized,
+}
+
+impl FromStr for Confirmations {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        match text {
+            "finalized" => Ok(Self::Finalized),
+            _ => text.parse().map(Self::Blocks).or(Err("give a number above 0, or `finalized`")),
+        }
+    }
+}
 
 /// Where a relay posts, and how.
 pub struct Config {
     /// An Ethereum node's JSON-RPC endpoint.
     pub rpc_url: Url,
-    /// A contract with the interface of `contracts/Rollup.sol`.
-    pub rollup: Address,
+    /// Where proofs go.
+    pub target: Target,
     /// The account that pays. Nothing but relays may use it.
-    pub signer: PrivateKeySigner,
-    /// A batch is accepted once it is in so many blocks, its own included.
-    pub confirmations: NonZero<u64>,
+    pub signer: Signer,
+    /// When a batch is accepted.
+    pub confirmations: Confirmations,
+    /// Without it, each proof is posted at once.
+    pub cheap_gas: Option<CheapGas>,
     /// The most batches in one transaction.
     pub max_batches: NonZero<u16>,
     /// The most that is offered for a unit of gas, in wei.

@@ -7,14 +7,12 @@ use std::collections::VecDeque;
 
 use alloy_primitives::{B256, Bytes, U256, keccak256};
 use serde::Serialize;
+use shardproof_circuit::Digest;
 use shardproof_protocol::api::PublishedProof;
 
 /// A published batch that the contract will never take.
 #[derive(Clone, Debug, Serialize, thiserror::Error)]
-#[error(
-    "the contract will never take batch {batch}: {reason}. To go on, submit what follows the \
-     contract's root as a later batch N, and start every relay with `--from N --at {at}`"
-)]
+#[error("the contract will never take batch {batch}: {reason}")]
 pub struct Refusal {
     /// The service's number.
     pub batch: u64,
@@ -24,20 +22,39 @@ pub struct Refusal {
     pub reason: String,
 }
 
-/// A proof of steps from one root to another.
+/// A published proof.
 pub(crate) struct Batch {
     /// The service's number.
     pub(crate) number: u64,
-    pub(crate) old_root: U256,
-    /// Those of each witness, which begin with its old and its new root.
+    pub(crate) circuit: Digest,
+    /// Those of each witness, which has `width` of them.
     pub(crate) inputs: Vec<U256>,
+    pub(crate) width: usize,
+    /// Their hash, as both contracts record it.
+    pub(crate) statement: B256,
     pub(crate) proof: Bytes,
 }
 
 impl Batch {
-    /// As the contract's `statementOf` has it.
-    pub(crate) fn statement(&self) -> B256 {
-        keccak256(Vec::from_iter(self.inputs.iter().flat_map(U256::to_be_bytes::<32>)))
+    fn new(published: PublishedProof) -> Result<Self, String> {
+        let PublishedProof { batch: number, circuit, witnesses, public, proof } = published;
+        let inputs: Result<Vec<U256>, _> = public.iter().map(|input| input.parse()).collect();
+        let inputs = inputs.or(Err("its public inputs are not numbers"))?;
+        let width = inputs.len().checked_div(witnesses.into()).unwrap_or(0);
+        let statement = keccak256(Vec::from_iter(inputs.iter().flat_map(U256::to_be_bytes::<32>)));
+        Ok(Self { number, circuit, inputs, width, statement, proof: proof.into() })
+    }
+
+    /// Where it starts and ends, if each witness's first two inputs are an old and a new root.
+    pub(crate) fn roots(&self) -> Result<(U256, U256), String> {
+        if self.width < 2 {
+            return Err("its circuit lacks public inputs for an old and a new root".into());
+        }
+        let steps: Vec<_> = self.inputs.chunks_exact(self.width).collect();
+        if let Some(gap) = steps.windows(2).position(|pair| pair[0][1] != pair[1][0]) {
+            return Err(format!("witness {} does not start where witness {gap} ends", gap + 1));
+        }
+        Ok((steps[0][0], steps[steps.len() - 1][1]))
     }
 
     pub(crate) fn bytes(&self) -> usize {
@@ -51,8 +68,10 @@ impl Batch {
     }
 }
 
-/// Batches that each start at the root where the one before ends.
+/// Batches that are not yet accepted.
 pub(crate) struct Queue {
+    /// Whether each must start at the root where the one before ends.
+    has_roots: bool,
     /// The contract's number for the first of `batches`.
     start: u64,
     batches: VecDeque<Batch>,
@@ -64,7 +83,16 @@ pub(crate) struct Queue {
 
 impl Queue {
     pub(crate) fn new(start: u64) -> Self {
-        Self { start, batches: VecDeque::new(), last: None, refusal: None }
+        Self { has_roots: true, start, batches: VecDeque::new(), last: None, refusal: None }
+    }
+
+    pub(crate) fn without_roots(start: u64) -> Self {
+        Self { has_roots: false, ..Self::new(start) }
+    }
+
+    /// The batch before this position, if it is still here and the next depends on it.
+    pub(crate) fn before(&self, position: u64) -> Option<&Batch> {
+        self.since(position.checked_sub(1)?).next().filter(|_| self.has_roots)
     }
 
     pub(crate) fn start(&self) -> u64 {
@@ -83,23 +111,17 @@ impl Queue {
     }
 
     fn append(&mut self, published: PublishedProof) -> Result<(), String> {
-        let inputs = published.public.iter().map(|input| input.parse::<U256>().ok());
-        let inputs: Vec<_> = inputs.collect::<Option<_>>().unwrap_or_default();
-        let width = inputs.len().checked_div(published.witnesses.into()).unwrap_or(0);
-        if width < 2 {
-            return Err("its circuit lacks public inputs for an old and a new root".into());
+        let batch = Batch::new(published)?;
+        if self.has_roots {
+            let (old_root, new_root) = batch.roots()?;
+            if let Some((last, root)) = self.last.filter(|(_, root)| *root != old_root) {
+                return Err(format!(
+                    "it starts at root {old_root}, but batch {last} ends at {root}"
+                ));
+            }
+            self.last = Some((batch.number, new_root));
         }
-        let steps: Vec<_> = inputs.chunks_exact(width).collect();
-        if let Some(gap) = steps.windows(2).position(|pair| pair[0][1] != pair[1][0]) {
-            return Err(format!("witness {} does not start where witness {gap} ends", gap + 1));
-        }
-        let (old_root, new_root) = (steps[0][0], steps[steps.len() - 1][1]);
-        if let Some((last, root)) = self.last.filter(|(_, root)| *root != old_root) {
-            return Err(format!("it starts at root {old_root}, but batch {last} ends at {root}"));
-        }
-        let (number, proof) = (published.batch, published.proof.into());
-        self.last = Some((number, new_root));
-        self.batches.push_back(Batch { number, old_root, inputs, proof });
+        self.batches.push_back(batch);
         Ok(())
     }
 

@@ -1,75 +1,156 @@
+use std::fs;
 use std::num::NonZero;
+use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
-use shardproof_relay::{Accepted, Address, Config, Url, relay};
+use anyhow::{Context, Result, ensure};
+use clap::ArgGroup;
+use shardproof_relay::{
+    Accepted, Address, CheapGas, Config, Confirmations, Signer, Target, Url, relay,
+};
 
 use crate::output::{Outcome, Output};
 use crate::service::Service;
 
 const GWEI: f64 = 1e9;
 
-/// Post a tenant's published proofs to a rollup contract, in order.
+/// Post a tenant's published proofs to a registry or a rollup contract, in order.
 ///
 /// It keeps no state, so it can be killed at any moment, and several can run at once. It exits with 1
 /// at a batch that the contract will never take.
 #[derive(clap::Args)]
+#[command(group(ArgGroup::new("target").required(true)))]
+#[command(group(ArgGroup::new("signer").required(true)))]
 pub struct Args {
-    /// The address of a contract like contracts/Rollup.sol.
-    #[arg(long, env = "SHARDPROOF_ROLLUP")]
-    rollup: Address,
+    /// The address of contracts/Registry.sol, which records any circuit's statements.
+    #[arg(long, env = "SHARDPROOF_REGISTRY", group = "target", requires = "verifier")]
+    registry: Option<Address>,
+    /// With --registry: the address of the verifier of each of the tenant's circuits.
+    #[arg(long, env = "SHARDPROOF_VERIFIER", value_delimiter = ',')]
+    verifier: Vec<Address>,
+    /// The address of a contract like contracts/Rollup.sol, which verifies proofs itself.
+    #[arg(long, env = "SHARDPROOF_ROLLUP", group = "target")]
+    rollup: Option<Address>,
     /// An Ethereum node's JSON-RPC endpoint.
     #[arg(long, env = "RPC_URL", hide_env_values = true, default_value = "http://127.0.0.1:8545")]
     rpc_url: Url,
     /// The key of the account that pays, in hexadecimal. Nothing but relays may use that account.
-    #[arg(long, env = "PRIVATE_KEY", hide_env_values = true)]
-    private_key: String,
-    /// A batch is accepted once it is in so many blocks, its own included.
+    #[arg(long, env = "PRIVATE_KEY", hide_env_values = true, group = "signer")]
+    private_key: Option<String>,
+    /// That key as an encrypted keystore, such as geth or `cast wallet` writes.
+    #[arg(long, value_name = "FILE", group = "signer", requires = "password_file")]
+    keystore: Option<PathBuf>,
+    /// A file whose first line is the keystore's password.
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["private_key", "signer_url"])]
+    password_file: Option<PathBuf>,
+    /// A JSON-RPC endpoint that keeps that key, and answers eth_signTransaction.
+    #[arg(
+        long,
+        env = "SIGNER_URL",
+        hide_env_values = true,
+        group = "signer",
+        requires = "account"
+    )]
+    signer_url: Option<Url>,
+    /// The account that the endpoint signs for.
+    #[arg(long, conflicts_with_all = ["private_key", "keystore"])]
+    account: Option<Address>,
+    /// A batch is accepted once it is in so many blocks, its own included, or once it is `finalized`.
     #[arg(long, default_value = "12")]
-    confirmations: NonZero<u64>,
+    confirmations: Confirmations,
+    /// Post only while the base fee is at most this, or once a batch has waited for --max-wait.
+    #[arg(long, value_parser = wei, requires = "max_wait")]
+    cheap_gwei: Option<u128>,
+    /// Seconds after its submission at which a batch stops waiting for cheap gas.
+    #[arg(long, value_name = "SECONDS", requires = "cheap_gwei")]
+    max_wait: Option<u64>,
     /// The most batches in one transaction.
     #[arg(long, default_value = "16")]
     max_batches: NonZero<u16>,
     /// The most that is ever offered for a unit of gas.
-    #[arg(long, default_value_t = 200.0)]
-    max_fee_gwei: f64,
+    #[arg(long, value_parser = wei, default_value = "200")]
+    max_fee_gwei: u128,
     /// Seconds after which a transaction that is not mined is sent again, with higher fees.
     #[arg(long, default_value_t = 40)]
     resend_after: u64,
     /// The first of the service's batches to read. Earlier ones are never posted.
-    #[arg(long, value_name = "BATCH", default_value_t = 0, requires = "at")]
-    from: u64,
-    /// The contract's number for that batch.
-    #[arg(long, value_name = "NUMBER", default_value_t = 0, requires = "from")]
-    at: u64,
-    /// Stop once the contract has accepted so many batches.
+    #[arg(long, value_name = "BATCH")]
+    from: Option<u64>,
+    /// With --rollup: the contract's number for that batch.
+    #[arg(long, value_name = "NUMBER", requires = "from", conflicts_with = "registry")]
+    at: Option<u64>,
+    /// Stop once the contract has accepted so many batches. For a registry, those before --from count.
     #[arg(long, value_name = "COUNT")]
     until: Option<u64>,
     #[command(flatten)]
     service: Service,
 }
 
-pub fn run(args: Args, output: Output) -> Result<Outcome> {
-    let config = Config {
-        rpc_url: args.rpc_url,
-        rollup: args.rollup,
+impl Args {
+    fn signer(&self) -> Result<Signer> {
+        if let Some((keystore, file)) = self.keystore.as_ref().zip(self.password_file.as_ref()) {
+            let password = fs::read_to_string(file)
+                .with_context(|| format!("cannot read {}", file.display()))?;
+            return Signer::from_keystore(keystore, password.lines().next().unwrap_or_default());
+        }
+        if let Some((url, account)) = self.signer_url.clone().zip(self.account) {
+            return Signer::remote(url, account);
+        }
         // Not parsed with the other options, since their errors repeat the value.
-        signer: args.private_key.parse().ok().context("a private key is 64 hexadecimal digits")?,
+        Signer::from_key(self.private_key.as_deref().expect("one signer is required"))
+    }
+}
+
+pub fn run(args: Args, output: Output) -> Result<Outcome> {
+    ensure!(
+        args.rollup.is_none() || args.from.is_some() == args.at.is_some(),
+        "with --rollup, --from needs --at, the contract's number for that batch"
+    );
+    let cheap_gas = |(base_fee, wait)| CheapGas { base_fee, max_wait: Duration::from_secs(wait) };
+    let config = Config {
+        signer: args.signer()?,
+        rpc_url: args.rpc_url,
+        target: match args.registry {
+            Some(registry) => Target::Registry(registry, args.verifier),
+            None => Target::Rollup(args.rollup.expect("one target is required")),
+        },
         confirmations: args.confirmations,
+        cheap_gas: args.cheap_gwei.zip(args.max_wait).map(cheap_gas),
         max_batches: args.max_batches,
-        max_fee: (args.max_fee_gwei * GWEI) as u128,
+        max_fee: args.max_fee_gwei,
         resend_after: Duration::from_secs(args.resend_after),
-        from: args.from,
-        at: args.at,
+        from: args.from.unwrap_or(0),
+        at: args.at.or(args.from).unwrap_or(0),
         until: args.until,
     };
     let report = |accepted: Accepted| {
-        let Accepted { batch, position } = accepted;
+        let Accepted { batch, position, statement } = accepted;
+        let line = match config.target {
+            Target::Rollup(_) => format!("batch {batch} accepted as the contract's {position}"),
+            Target::Registry(..) => format!("batch {batch} recorded as statement {statement}"),
+        };
         // Posting matters more than a closed pipe.
-        drop(output.yes(accepted, format!("batch {batch} accepted as the contract's {position}")));
+        drop(output.yes(accepted, line));
     };
-    match args.service.call(async |client| relay(&client, &config, report).await)? {
-        Ok(()) => Ok(Outcome::Yes),
-        Err(refusal) => output.no(&refusal, &refusal),
-    }
+    let Err(refusal) = args.service.call(async |client| relay(&client, &config, report).await)?
+    else {
+        return Ok(Outcome::Yes);
+    };
+    let remedy = match config.target {
+        Target::Rollup(_) => format!(
+            "To go on, submit what follows the contract's root as a later batch N, and start every \
+             relay with `--from N --at {}`",
+            refusal.at
+        ),
+        Target::Registry(..) => {
+            format!("To pass over it, start every relay with `--from {}`", refusal.batch + 1)
+        }
+    };
+    output.no(&refusal, format!("{refusal}. {remedy}"))
+}
+
+/// Reads a price in gwei, and gives it in wei.
+fn wei(gwei: &str) -> Result<u128, &'static str> {
+    let gwei = gwei.parse::<f64>().ok().filter(|gwei| *gwei >= 0.0);
+    gwei.map(|gwei| (gwei * GWEI) as u128).ok_or("give a number of gwei, such as 0.5")
 }

@@ -1,7 +1,12 @@
-//! `shardproof relay` between a real cluster and anvil.
+//! `shardproof relay` between a real cluster and anvil, or Hardhat.
 
 mod bad_nodes;
+mod registry;
 mod rig;
+mod signers;
+mod specification;
+mod upgrade;
+mod waiting;
 
 use rig::{Rig, eventually, said};
 use serde_json::json;

@@ -24,7 +24,7 @@ const STEPS: u64 = 8;
 const GATES: u64 = 1 << 10;
 const PATIENCE: Duration = Duration::from_secs(120);
 
-fn in_repository(path: &str) -> PathBuf {
+pub fn in_repository(path: &str) -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("../../..").join(path)
 }
 
@@ -37,7 +37,7 @@ pub async fn eventually(what: &str, happened: impl AsyncFn() -> bool) {
 }
 
 pub struct Anvil {
-    url: String,
+    pub url: String,
     process: Process,
 }
 
@@ -49,6 +49,18 @@ impl Anvil {
         let anvil = Self { url: format!("http://127.0.0.1:{port}"), process };
         eventually("anvil listens", async || anvil.logged("Listening") > 0).await;
         anvil
+    }
+
+    /// Hardhat's node in anvil's place. It has the same accounts, and few of anvil's own calls.
+    async fn hardhat(dir: &Path) -> Self {
+        let (port, folder) = (free_port().unwrap().to_string(), in_repository(".tools/hardhat"));
+        assert!(folder.exists(), "Hardhat is missing: run scripts/install/hardhat");
+        let launch = Launch::new("env", dir.join("hardhat.log")).flag("-C", folder);
+        let launch = launch.args(["node_modules/.bin/hardhat", "node", "--hostname", "127.0.0.1"]);
+        let process = launch.flag("--port", &port).env("CI", "true").start().unwrap();
+        let node = Self { url: format!("http://127.0.0.1:{port}"), process };
+        eventually("Hardhat listens", async || node.logged("Private Key") > 5).await;
+        node
     }
 
     /// Passes on what arrives at another port.
@@ -146,7 +158,7 @@ impl Anvil {
     }
 
     /// anvil logs the key of each of its accounts.
-    fn key(&self, account: usize) -> String {
+    pub fn key(&self, account: usize) -> String {
         let log = said(&self.process);
         let keys = log.split_whitespace().filter(|word| word.len() == 66 && word.starts_with("0x"));
         keys.map(String::from).nth(account).unwrap()
@@ -179,12 +191,21 @@ pub struct Rig {
     pub circuit: Digest,
     /// The old and the new root of each step.
     roots: Vec<Vec<Fr>>,
-    rollup: String,
+    /// The options that name the contract.
+    pub target: String,
     folder: TempDir,
 }
 
 impl Rig {
     pub async fn start() -> Self {
+        Self::start_on(Anvil::start).await
+    }
+
+    pub async fn start_on_hardhat() -> Self {
+        Self::start_on(Anvil::hardhat).await
+    }
+
+    async fn start_on(node: impl AsyncFn(&Path) -> Anvil) -> Self {
         let folder = tempfile::tempdir().unwrap();
         let (dir, binary) = (folder.path(), Path::new(BINARY));
         let setup = OneMachine::new(binary, dir).setup(GATES).unwrap();
@@ -198,8 +219,8 @@ impl Rig {
         let circuit = client.register(&dir.join("circuit"), None, |_| ()).await.unwrap().id;
         let witness = |step| generator.write_witness(step, dir.join(format!("{step}.wtns")));
         let roots = (0..STEPS).map(|step| witness(step).unwrap().public(2).unwrap()).collect();
-        let (anvil, rollup) = (Anvil::start(dir).await, String::new());
-        let mut rig = Self { anvil, cluster, client, circuit, roots, rollup, folder };
+        let (anvil, target) = (node(dir).await, String::new());
+        let mut rig = Self { anvil, cluster, client, circuit, roots, target, folder };
         rig.deploy(circuit).await;
         rig
     }
@@ -211,14 +232,22 @@ impl Rig {
         let public = self.path("public.json");
         fs::write(&public, json!(format_public(&self.roots[0])).to_string()).unwrap();
         let accounts = self.anvil.call("eth_accounts", json!([])).await;
-        let deployed = Command::new("node")
-            .args([in_repository("examples/rollup/deploy.mjs"), file, public])
-            .args((1..=3).map(|poster| accounts[poster].as_str().unwrap()))
+        let mut arguments = vec!["Verifier.sol", "public.json"];
+        arguments.extend((1..=3).map(|poster| accounts[poster].as_str().unwrap()));
+        self.target = format!("--rollup {}", self.example("rollup/deploy.mjs", &arguments));
+    }
+
+    /// Runs a script of `examples/` in the rig's folder, and returns what it prints.
+    pub fn example(&self, script: &str, arguments: &[&str]) -> String {
+        let output = Command::new("node")
+            .arg(in_repository("examples").join(script))
+            .args(arguments)
+            .current_dir(&self.folder)
             .env("RPC_URL", &self.anvil.url)
             .output()
             .unwrap();
-        assert!(deployed.status.success(), "{deployed:?}");
-        self.rollup = String::from_utf8(deployed.stdout).unwrap().trim().into();
+        assert!(output.status.success(), "{output:?}");
+        String::from_utf8(output.stdout).unwrap().trim().into()
     }
 
     pub async fn register_another_circuit(&self) -> Digest {
@@ -259,7 +288,7 @@ impl Rig {
         assert!(output.as_ref().unwrap().status.success(), "{output:?}");
     }
 
-    fn path(&self, name: &str) -> PathBuf {
+    pub fn path(&self, name: &str) -> PathBuf {
         self.folder.path().join(name)
     }
 
@@ -275,9 +304,11 @@ impl Rig {
     fn arguments(&self, account: usize, flags: &str) -> Vec<String> {
         let (service, key) = (self.cluster.tenant("tollgate").unwrap(), self.anvil.key(account));
         let (urls, token, node) = (service.urls.join(","), service.token, &self.anvil.url);
+        let has_signer = flags.contains("--keystore") || flags.contains("--signer-url");
+        let signer = if has_signer { String::new() } else { format!("--private-key {key}") };
         let line = format!(
-            "relay --url {urls} --token={token} --rpc-url {node} --private-key {key} --rollup {} {flags}",
-            self.rollup
+            "relay --url {urls} --token={token} --rpc-url {node} {signer} {} {flags}",
+            self.target
         );
         line.split_whitespace().map(String::from).collect()
     }

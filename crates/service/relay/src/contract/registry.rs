@@ -1,0 +1,150 @@
+//! `contracts/Registry.sol`, which records statements in any order, and counts nothing.
+//!
+//! The relay counts for it: the next batch is the first in the queue whose statement is not recorded.
+
+use std::collections::BTreeMap;
+
+use alloy_primitives::{Address, U256};
+use alloy_sol_types::{SolCall, sol};
+use anyhow::{Context, Result, ensure};
+use shardproof_circuit::Digest;
+use shardproof_client::Client;
+use tokio::sync::Mutex;
+
+use super::{Contract, State, reverts_with};
+use crate::chain::{Block, Chain, Post};
+use crate::queue::{Batch, Queue};
+
+sol! {
+    function verifyingKey() view returns (bytes);
+    function countProved(address[] verifiers, bytes32[] statements) view returns (uint64);
+    function register(address verifier, bytes[] proofs, uint256[][] publicInputs);
+    function registerChain(address verifier, bytes proof, uint256 width, uint256[] packed);
+    error InvalidProof();
+}
+
+/// Each takes 3,000 gas to look up, and a node limits the gas of a read.
+const STATEMENTS_A_READ: usize = 1024;
+
+pub(crate) struct Registry<'a> {
+    chain: &'a Chain<'a>,
+    client: &'a Client,
+    verifiers: &'a [Address],
+    /// For each circuit so far, its verifier, or why it has none.
+    known: Mutex<BTreeMap<Digest, Result<Address, String>>>,
+}
+
+impl<'a> Registry<'a> {
+    pub(crate) fn new(chain: &'a Chain<'a>, client: &'a Client, verifiers: &'a [Address]) -> Self {
+        Self { chain, client, verifiers, known: Mutex::default() }
+    }
+
+    /// The one that has the circuit's key.
+    async fn verifier(&self, circuit: Digest) -> Result<Result<Address, String>> {
+        let mut known = self.known.lock().await;
+        if let Some(verifier) = known.get(&circuit) {
+            return Ok(verifier.clone());
+        }
+        let key = self.client.verifying_key(circuit).await?.to_bytes();
+        let (latest, mut found) = (self.chain.block(Default::default()).await?, Vec::new());
+        for &verifier in self.verifiers {
+            let own = self.chain.read_from(verifier, latest, verifyingKeyCall {}).await?;
+            let own =
+                own.with_context(|| format!("no contract is at {verifier}; check --verifier"))?;
+            found.extend((own == key).then_some(verifier));
+        }
+        let verifier = match found[..] {
+            [verifier] => Ok(verifier),
+            [] => Err(format!("no --verifier has the key of its circuit, {circuit}")),
+            _ => Err(format!("{found:?} all have its key, so name only one of them as --verifier")),
+        };
+        known.insert(circuit, verifier.clone());
+        Ok(verifier)
+    }
+
+    /// How many of these are recorded, before the first that is not. `None` if no contract is there.
+    async fn count(&self, block: Block, batches: &[&Batch]) -> Result<Option<usize>> {
+        let mut call = countProvedCall { verifiers: Vec::new(), statements: Vec::new() };
+        for batch in batches {
+            let Ok(verifier) = self.verifier(batch.circuit).await? else { break };
+            call.verifiers.push(verifier);
+            call.statements.push(batch.statement);
+        }
+        let asked = call.statements.len() as u64;
+        let count = self.chain.read(block, call).await?;
+        ensure!(
+            count <= Some(asked),
+            "the contract does not answer as a registry; check --registry"
+        );
+        Ok(count.map(|count| count as usize))
+    }
+}
+
+impl Contract for Registry<'_> {
+    const OPTION: &'static str = "--registry";
+    const COUNTS_BATCHES: bool = false;
+
+    fn queue(start: u64) -> Queue {
+        Queue::without_roots(start)
+    }
+
+    async fn check(&self, State { block, .. }: State) -> Result<()> {
+        for &verifier in self.verifiers {
+            let key = self.chain.read_from(verifier, block, verifyingKeyCall {}).await;
+            ensure!(
+                key.map_or_else(|error| !Chain::is_unknown_call(&error), |key| key.is_some()),
+                "no verifier is at {verifier}; check --verifier"
+            );
+        }
+        Ok(())
+    }
+
+    async fn state(&self, block: Block, queue: &Queue) -> Result<State> {
+        let mut next_batch = queue.start();
+        loop {
+            let batches = Vec::from_iter(queue.since(next_batch).take(STATEMENTS_A_READ));
+            let count = self.count(block, &batches).await?;
+            next_batch += count.unwrap_or(0) as u64;
+            if count != Some(STATEMENTS_A_READ) {
+                return Ok(State { block, is_deployed: count.is_some(), next_batch, root: None });
+            }
+        }
+    }
+
+    async fn has(&self, _: State, _: u64, _: &Batch) -> Result<bool> {
+        Ok(true)
+    }
+
+    async fn rehearse(
+        &self,
+        state: State,
+        _: Option<&Batch>,
+        batches: &[&Batch],
+    ) -> Result<Result<Post, String>> {
+        let verifier = match self.verifier(batches[0].circuit).await? {
+            Ok(verifier) => verifier,
+            Err(reason) => return Ok(Err(reason)),
+        };
+        let post = self.chain.estimate(state.block, encode(verifier, batches)).await;
+        if reverts_with::<InvalidProof>(&post) {
+            return Ok(Err(format!(
+                "the verifier {verifier} reports its key, but rejects its proof"
+            )));
+        }
+        post.map(Ok)
+    }
+}
+
+fn encode(verifier: Address, batches: &[&Batch]) -> Vec<u8> {
+    if let [batch] = batches
+        && batch.inputs.len() > batch.width
+        && batch.roots().is_ok()
+    {
+        let rests = batch.inputs.chunks_exact(batch.width).flat_map(|step| &step[1..]);
+        let packed = batch.inputs[..1].iter().chain(rests).copied().collect();
+        let (proof, width) = (batch.proof.clone(), U256::from(batch.width));
+        return registerChainCall { verifier, proof, width, packed }.abi_encode();
+    }
+    let (proofs, inputs) = batches.iter().map(|it| (it.proof.clone(), it.inputs.clone())).unzip();
+    registerCall { verifier, proofs, publicInputs: inputs }.abi_encode()
+}

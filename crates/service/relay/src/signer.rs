@@ -1,0 +1,89 @@
+//! The account that pays: a key in memory, or one that another program keeps.
+
+use std::path::Path;
+
+use alloy_consensus::{SignableTransaction, TxEip1559, TxEnvelope};
+use alloy_network::TxSignerSync;
+use alloy_network::eip2718::{Decodable2718, Encodable2718};
+use alloy_primitives::{Address, Bytes};
+use alloy_provider::{Provider, RootProvider};
+use alloy_rpc_types_eth::TransactionRequest;
+use alloy_signer_local::PrivateKeySigner;
+use anyhow::{Context, Result, anyhow, ensure};
+use serde::Deserialize;
+
+use crate::{Url, chain::connect};
+
+/// What signs the relay's transactions.
+pub struct Signer(Kind);
+
+enum Kind {
+    Local(PrivateKeySigner),
+    Remote { signer: RootProvider, url: Url, account: Address },
+}
+
+/// The specification and geth answer with an object, and Web3Signer and anvil with the bytes alone.
+#[derive(Debug, Deserialize)]
+#[serde(untagged, expecting = "its answer is not a signed transaction")]
+enum Signed {
+    Object { raw: Bytes },
+    Bare(Bytes),
+}
+
+impl Signer {
+    /// From a private key in hexadecimal. The error does not repeat it.
+    pub fn from_key(key: &str) -> Result<Self> {
+        Ok(Self(Kind::Local(key.parse().ok().context("a private key is 64 hexadecimal digits")?)))
+    }
+
+    /// From an encrypted key in Ethereum's keystore format, version 3.
+    pub fn from_keystore(file: &Path, password: &str) -> Result<Self> {
+        let key = PrivateKeySigner::decrypt_keystore(file, password).map_err(|error| {
+            let cause = error.to_string().replace("Mac Mismatch", "the password is wrong");
+            let cause =
+                cause.replace("`crypto`", "`crypto` (rename the `Crypto` that ethers writes)");
+            anyhow!("cannot open the keystore {}: {cause}", file.display())
+        })?;
+        Ok(Self(Kind::Local(key)))
+    }
+
+    /// A JSON-RPC endpoint that answers `eth_signTransaction` for this account.
+    pub fn remote(url: Url, account: Address) -> Result<Self> {
+        Ok(Self(Kind::Remote { signer: connect(&url)?, url, account }))
+    }
+
+    pub(crate) fn address(&self) -> Address {
+        match &self.0 {
+            Kind::Local(key) => key.address(),
+            Kind::Remote { account, .. } => *account,
+        }
+    }
+
+    /// The transaction as a node takes it.
+    pub(crate) async fn sign(&self, mut transaction: TxEip1559) -> Result<Vec<u8>> {
+        let signature = match &self.0 {
+            Kind::Local(key) => key.sign_transaction_sync(&mut transaction)?,
+            Kind::Remote { signer, url, account } => {
+                let request: TransactionRequest = transaction.clone().into();
+                let call = signer.client().request("eth_signTransaction", [request.from(*account)]);
+                let (Signed::Object { raw } | Signed::Bare(raw)) = call.await.map_err(|error| {
+                    // The URL may be a credential.
+                    let said = error.to_string().replace(url.as_str(), "--signer-url");
+                    anyhow!("the signer does not sign for {account}: {said}")
+                })?;
+                let signed = TxEnvelope::decode_2718_exact(&raw);
+                let signature = *signed.context("the signer's answer is malformed")?.signature();
+                // Another nonce or other fees would break the relay's rules without its knowing.
+                let by = signature.recover_address_from_prehash(&transaction.signature_hash());
+                ensure!(
+                    by.ok() == Some(*account),
+                    "the signer has signed another transaction than it was given; check that it \
+                     is set to chain {}",
+                    transaction.chain_id
+                );
+                signature
+            }
+        };
+        Ok(TxEnvelope::from(transaction.into_signed(signature)).encoded_2718())
+    }
+}
