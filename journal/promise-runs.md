@@ -33,7 +33,7 @@ The clients now draw a circom circuit too, so a seed of an older section no long
 
 ### Marks fill a small Garage
 
-This is still open. It is the cause of all three failures after 80150ee: seed 256502 at 6e39667, and seeds 609746 and 241407. Nothing was lost, and no answer was wrong.
+This is [fixed](bugs/marks-fill-garage.md). It was the cause of all three failures after 80150ee: seed 256502 at 6e39667, and seeds 609746 and 241407. Nothing was lost, and no answer was wrong.
 
 Each Garage node of the check has a disk of 1.5 GB. In each of those runs the disks were full after about five minutes, and proofs stopped.
 The machine's load was not the cause. In seed 609746, Garage logged `No space left on device` for 331 s, and the batch that broke P88 took 332 s and ended in the same second.

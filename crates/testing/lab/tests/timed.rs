@@ -108,15 +108,14 @@ fn false_wires_at_most_double_a_full_size_job() {
     hold_a_liar("lie:wires", FULL, 2.0, 0.0);
 }
 
-/// It takes 2.04 T. Until that is mended, it may take no longer than it did at 80150ee.
+/// Nor may it take longer than it did at 80150ee.
 #[test]
-#[should_panic(expected = "known issue")]
 fn one_liar_at_most_doubles_a_full_size_job() {
     let figures = figures(Scenario::Cheater, &format!("{FULL} --lie garbage"));
     check_attempts("garbage", &figures);
     assert!(slowest(&figures) <= 7.379, "{figures:?}");
     let is_in_time = slowest(&figures) <= 2.0 * figures.clean_latency_s;
-    assert!(is_in_time, "known issue: garbage more than doubles a job: {figures:?}");
+    assert!(is_in_time, "garbage more than doubles a job: {figures:?}");
 }
 
 /// It takes up to 2.2 T, when the job is placed on workers 80 ms away.

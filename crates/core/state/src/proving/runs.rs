@@ -15,7 +15,7 @@ use super::{
     tasks::{Compute, Load, Task, Work},
 };
 use crate::{
-    keys::{self, SliceRef, slice_origin},
+    keys::{SliceRef, slice_origin},
     panics::Handling,
     proofs::Proved,
     records::{Cause, Effort, EntryRecord, Journal, RunRecord, Stored, key, put},
@@ -416,7 +416,7 @@ impl Proving {
 
     /// A large body goes to the blob store. Its signatures are then kept apart, in case it is lost.
     fn save(&mut self, id: Id, record: &Record) -> Saved {
-        let (body, blob) = Stored::name(&keys::journal(id), &record.body);
+        let (body, blob) = Stored::name_body(id, record);
         let live = self.runs.get_mut(&id).expect("it has just spoken");
         let acceptance = Acceptance::of(&live.workload.job, &self.journals[&id].record, record);
         (live.is_resumed, live.unsaved) = (false, live.unsaved + usize::from(blob.is_some()));

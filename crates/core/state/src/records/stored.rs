@@ -2,7 +2,9 @@
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use shardproof_accountable::{Body, Record};
 use shardproof_circuit::Digest;
+use shardproof_protocol::Id;
 use shardproof_writes::copy_key;
 
 use super::encode;
@@ -11,8 +13,10 @@ use crate::keys;
 /// A value rides in its metadata record up to this size, which saves a trip to the blob store. A
 /// tenant can have a thousand such records, and every checkpoint in the bucket holds them all.
 const INLINE_BYTES: usize = 8 << 10;
-/// The same for the entry of a journal, which challenges wait for, and which soon goes.
+/// The most for a barrier's replies, however many they are.
 pub(super) const INLINE_ENTRY_BYTES: usize = 96 << 10;
+/// About what a record keeps of each reply that is in a blob: its signer, digests and signature.
+const SIGNATURE_BYTES: usize = 150;
 
 /// A value of any size, as a record holds it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -38,9 +42,26 @@ pub fn copy_of(key: &str) -> Option<String> {
 impl Stored {
     /// Names a value without storing it. If it is large, its blob is returned too.
     pub fn name(folder: &str, value: &impl Serialize) -> (Self, Option<(String, Bytes)>) {
+        Self::name_within(INLINE_BYTES, folder, value)
+    }
+
+    /// The same for the body of a run's record. A blob is written once, and a record about three times
+    /// in marks. But the signatures stay in the record, so a blob saves nothing if the answers are short.
+    pub fn name_body(run: Id, record: &Record) -> (Self, Option<(String, Bytes)>) {
+        let most = match &record.body {
+            Some(Body::Replies(replies)) => INLINE_BYTES + 2 * SIGNATURE_BYTES * replies.len(),
+            _ => INLINE_ENTRY_BYTES,
+        };
+        Self::name_within(most.min(INLINE_ENTRY_BYTES), &keys::journal(run), &record.body)
+    }
+
+    fn name_within(
+        most: usize,
+        folder: &str,
+        value: &impl Serialize,
+    ) -> (Self, Option<(String, Bytes)>) {
         let bytes = Bytes::from(encode(value));
-        let is_entry = folder.starts_with(keys::JOURNALS);
-        if bytes.len() <= if is_entry { INLINE_ENTRY_BYTES } else { INLINE_BYTES } {
+        if bytes.len() <= most {
             return (Self::Inline(bytes), None);
         }
         let digest = Digest::of(&bytes);

@@ -15,8 +15,12 @@ use super::Pairs;
 use super::log::Page;
 use super::marks::Mark;
 
-/// A checkpoint is begun after so many marks at the latest. A reader fetches every second one.
-const LONGEST: u64 = 128;
+/// A checkpoint is due once the pages since the last weigh so many times as much as it did.
+const PAGES_A_CHECKPOINT: usize = 4;
+/// It is also due after some number of marks in this range, since a reader fetches every second one.
+const INTERVAL: [u64; 2] = [128, 1024];
+/// Within that range, a checkpoint lasts one mark for each so many of its bytes.
+const BYTES_A_MARK: u64 = 4 << 10;
 
 /// A mark, and the number of the latest checkpoint that it leads to.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -42,8 +46,10 @@ pub(super) struct Chain {
     begun: u64,
     /// Whether that one is still on its way.
     is_checkpointing: bool,
-    /// What it weighed, less all pages since.
+    /// How many more bytes of pages make the next one due.
     credit: usize,
+    /// The number at which the next one is due in any case.
+    due: u64,
     /// For each record that has changed since mark `forgotten`, the first mark to hold it as it is.
     changed: BTreeMap<String, u64>,
     forgotten: u64,
@@ -59,14 +65,20 @@ impl Chain {
         self.changed.insert(key.into(), number);
     }
 
-    /// A checkpoint is due once the pages since the last have cost as much as it did.
+    /// What this mark is to hold: the latest changes, or all records if a checkpoint is due.
     pub(super) fn page(&mut self, mark: Mark, records: &Pairs) -> (Link, Page) {
-        let is_due =
-            !self.is_checkpointing && (self.credit == 0 || mark.number >= self.begun + LONGEST);
+        let is_due = !self.is_checkpointing && (self.credit == 0 || mark.number >= self.due);
         let Some(checkpoint) = self.checkpoint.filter(|_| !is_due) else {
             let page = Page::checkpoint(records.clone());
-            (self.begun, self.is_checkpointing, self.credit) =
-                (mark.number, true, page.encoded_len());
+            let size = page.encoded_len();
+            (self.begun, self.is_checkpointing) = (mark.number, true);
+            // Every mark needs a term's first checkpoint, so the second comes soon.
+            let (pages, marks) = match self.checkpoint {
+                None => (1, 0),
+                Some(_) => (PAGES_A_CHECKPOINT, size as u64 / BYTES_A_MARK),
+            };
+            self.credit = pages * size;
+            self.due = mark.number + marks.clamp(INTERVAL[0], INTERVAL[1]);
             return (Link { mark, root: mark.number }, page);
         };
         let mut bases = Vec::from_iter(self.latest.iter().map(|link| link.mark));
@@ -95,7 +107,7 @@ impl Chain {
             self.fallbacks = match self.oldest_root() {
                 Some(root) => [self.fallbacks[1], root],
                 // The last marks of the term before stay readable for a while.
-                None => [link.root.saturating_sub(2 * LONGEST); 2],
+                None => [link.root.saturating_sub(2 * INTERVAL[0]); 2],
             };
             self.checkpoint = Some(link.mark);
         }

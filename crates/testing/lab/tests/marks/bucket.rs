@@ -30,12 +30,18 @@ type Rule = Box<dyn FnMut(&str) -> Fate + Send>;
 pub struct Bucket {
     objects: Arc<InMemory>,
     rule: Arc<Mutex<Option<Rule>>>,
+    puts: Arc<Mutex<Vec<(String, usize)>>>,
 }
 
 impl Bucket {
     /// `rule` is given each later request, such as `PUT deployment/…`.
     pub fn obey(&self, rule: impl FnMut(&str) -> Fate + Send + 'static) {
         *self.rule.lock().unwrap() = Some(Box::new(rule));
+    }
+
+    /// The key and the size of each PUT since the last call.
+    pub fn take_puts(&self) -> Vec<(String, usize)> {
+        std::mem::take(&mut self.puts.lock().unwrap())
     }
 
     pub fn blobs(&self) -> Blobs {
@@ -85,6 +91,7 @@ impl std::fmt::Display for Bucket {
 #[async_trait]
 impl ObjectStore for Bucket {
     async fn put_opts(&self, key: &Path, bytes: PutPayload, how: PutOptions) -> Result<PutResult> {
+        self.puts.lock().unwrap().push((key.to_string(), bytes.content_length()));
         self.admit("PUT", Some(key)).await?.put_opts(key, bytes, how).await
     }
 

@@ -8,3 +8,4 @@ mod idle;
 mod overlap;
 mod rig;
 mod verdict_pages;
+mod weight;

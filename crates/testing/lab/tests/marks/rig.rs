@@ -61,10 +61,13 @@ pub struct Site {
 
 impl Site {
     pub async fn new() -> Self {
+        Self::proving(Fixture::generated(Kind::Random, 256, 0, 5)).await
+    }
+
+    pub async fn proving(cut: Fixture) -> Self {
         let dir = TempDir::new().unwrap();
         let (metadata, _) = StoreConfig::embedded(dir.path()).open().await.unwrap();
-        let cut = Fixture::generated(Kind::Random, 256, 0, 5).into();
-        Self { bucket: Bucket::default(), metadata, cut, _dir: dir }
+        Self { bucket: Bucket::default(), metadata, cut: cut.into(), _dir: dir }
     }
 
     /// A term with no coordinator.
@@ -118,13 +121,17 @@ impl Site {
 
     /// Registers the circuit, and has batch 0 acknowledged.
     pub async fn submit(&self, leader: &Leader) {
+        self.submit_as(leader, TENANT).await;
+    }
+
+    pub async fn submit_as(&self, leader: &Leader, tenant: &str) {
         let (blobs, cut) = (self.bucket.contents(), &self.cut);
         for key in cut.shards.iter().chain(&cut.bases) {
             blobs.put(&keys::key(Digest::of(key)), key.clone().into()).await.unwrap();
         }
-        leader.add_circuit(TENANT, CIRCUIT, cut.key.clone()).await.unwrap();
+        leader.add_circuit(tenant, CIRCUIT, cut.key.clone()).await.unwrap();
         let statement = Statement::new(CIRCUIT, 1, &cut.public);
-        let opened = leader.open(TENANT, 0, statement, cut.public.clone(), None).await;
+        let opened = leader.open(tenant, 0, statement, cut.public.clone(), None).await;
         let Ok(Opened::Upload(id)) = opened else { panic!("no upload is opened") };
         let mut slices = Vec::new();
         for slice in &cut.slices {
@@ -132,6 +139,6 @@ impl Site {
             blobs.put(&keys::pack(id, digest), slice.clone().into()).await.unwrap();
             slices.push(SliceRef { digest, bytes: slice.len() as u64, pack: digest, offset: 0 });
         }
-        leader.submit(TENANT, id, cut.public.clone(), Witness::Slices(slices)).await.unwrap();
+        leader.submit(tenant, id, cut.public.clone(), Witness::Slices(slices)).await.unwrap();
     }
 }
