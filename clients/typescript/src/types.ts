@@ -36,6 +36,16 @@ export interface components {
             /** @description The BLAKE3 hash of the file. */
             digest: string;
         };
+        /** @description One of the parts into which a service's tenants are divided. Each has its own leader and feeds. */
+        CellStatus: {
+            /**
+             * Format: int32
+             * @description Consecutive from zero.
+             */
+            cell: number;
+            /** @description The address of the coordinator that is thought to lead it. */
+            leader?: string | null;
+        };
         /** @description A registered circuit. */
         CircuitInfo: {
             /** @description A known public ceremony, if the service has compared the keys with a checked file of it. */
@@ -760,6 +770,7 @@ export interface components {
 export type ApiError = components['schemas']['ApiError'];
 export type Binary = components['schemas']['Binary'];
 export type CalculatorInfo = components['schemas']['CalculatorInfo'];
+export type CellStatus = components['schemas']['CellStatus'];
 export type CircuitInfo = components['schemas']['CircuitInfo'];
 export type Credit = components['schemas']['Credit'];
 export type ErrorCode = components['schemas']['ErrorCode'];

@@ -27,6 +27,21 @@ class CalculatorInfo(TypedDict):
     """
 
 
+class CellStatus(TypedDict):
+    """
+    One of the parts into which a service's tenants are divided. Each has its own leader and feeds.
+    """
+
+    cell: int
+    """
+    Consecutive from zero.
+    """
+    leader: NotRequired[str | None]
+    """
+    The address of the coordinator that is thought to lead it.
+    """
+
+
 class CircuitInfo(TypedDict):
     """
     A registered circuit.

@@ -205,6 +205,13 @@ impl Core {
         self.route();
     }
 
+    /// These workers have moved to other cells, so neither this leader nor the next waits for them.
+    pub fn forget_workers(&mut self, mut workers: Vec<Address>) {
+        workers.retain(|&worker| self.fleet.scheduler.forget(worker));
+        let writes = Vec::from_iter(workers.into_iter().map(key::proven).map(Write::Delete));
+        writes.chunks(MAX_WRITES).for_each(|some| self.commit(some.to_vec()));
+    }
+
     /// Does whatever is due, and hands over all that is to be done.
     pub fn actions(&mut self) -> Vec<Action> {
         if self.now >= self.next_tick {

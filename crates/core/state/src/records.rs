@@ -86,6 +86,19 @@ pub mod key {
     pub fn revoked(worker: Address, expires: u64) -> String {
         format!("revoked/{worker}/{expires:020}")
     }
+    /// In cell 0: another cell, and the deployment that it was founded as. All that matters is in the key.
+    pub fn cell(cell: u32, deployment: Id) -> String {
+        format!("cell/{cell:03}/{deployment}")
+    }
+    /// The inverse of [`cell`].
+    pub fn parse_cell(key: &str) -> Option<(u32, Id)> {
+        let (cell, deployment) = key.strip_prefix("cell/")?.split_once('/')?;
+        cell.parse().ok().zip(deployment.parse().ok())
+    }
+    /// A tenant's cell, in cell 0 and in that cell. All that matters is in the key.
+    pub fn home(tenant: &str, cell: u32) -> String {
+        format!("home/{tenant}/{cell}")
+    }
     /// An upload that is open.
     pub fn upload(id: Id) -> String {
         format!("upload/{id}")

@@ -4,6 +4,7 @@
 //! it leads, and its [`Leader`] is what the servers call.
 
 mod backup;
+pub mod cells;
 pub mod certificate;
 mod collector;
 pub mod connection_limits;
@@ -36,6 +37,7 @@ pub use shardproof_state::{
 
 pub use self::{
     backup::{Copied, back_up},
+    cells::Cells,
     core::Policy,
     driver::recover,
     leader::{Leader, Opened, Session, Witness},

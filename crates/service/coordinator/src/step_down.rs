@@ -18,6 +18,8 @@ const PERIOD: Duration = Duration::from_millis(500);
 const HEARING: Duration = Duration::from_secs(4);
 /// For this long, having made way for a handicap doubles the patience with the next.
 const MEMORY: Duration = Duration::from_secs(3600);
+/// For this long, one that has made way asks for no more cells.
+const MODESTY: Duration = Duration::from_secs(600);
 /// Trouble that lasts is logged again so often.
 const REMINDER: Duration = Duration::from_secs(30);
 
@@ -28,10 +30,20 @@ pub struct Vitals {
     pub disk_full: AtomicBool,
     /// Why the blob store did not answer the latest question.
     pub blob_trouble: watch::Sender<Option<Error>>,
+    /// Its cell has jobs and no worker, though other cells have some to spare.
+    pub(crate) is_shunned: AtomicBool,
     made_way: Mutex<Vec<Instant>>,
 }
 
 impl Vitals {
+    pub(crate) fn has_made_way(&self) -> bool {
+        self.made_way
+            .lock()
+            .expect("no holder panics")
+            .last()
+            .is_some_and(|at| at.elapsed() < MODESTY)
+    }
+
     /// Returns once `holds` has held for long enough. A successor may be no better off, so
     /// coordinators that all have a handicap take ever longer turns.
     async fn endure(&self, mut holds: impl AsyncFnMut() -> bool) {
@@ -77,11 +89,17 @@ pub async fn watch(leader: Leader, metadata: &dyn Metadata, vitals: &Vitals) -> 
         sleep(PERIOD).await;
         vitals.disk_full.load(Relaxed)
     };
+    vitals.is_shunned.store(false, Relaxed);
+    let is_shunned = async move || {
+        sleep(PERIOD).await;
+        vitals.is_shunned.load(Relaxed)
+    };
     tokio::select! {
         biased;
         why = stranded(leader, vitals) => why,
         () = vitals.endure(is_unreachable) => "tenants reach a standby, and neither reaches this coordinator",
         () = vitals.endure(is_full) => "its disk is full",
+        () = vitals.endure(is_shunned) => "jobs are waiting, and no worker of the other cells can come",
     }
 }
 

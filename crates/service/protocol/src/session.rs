@@ -39,6 +39,9 @@ pub enum Order {
     /// The worker is banned, or has a newer session. This one ends.
     #[allow(missing_docs, reason = "the fields are named")]
     Dismiss { reason: String },
+    /// The worker should serve this cell instead. The session lasts until that has welcomed it.
+    #[allow(missing_docs, reason = "the fields are named")]
+    Move { cell: u32 },
     /// Measures the round trip: it is answered at once, whatever is being computed.
     Ping,
 }

@@ -124,6 +124,7 @@ fn orders() {
         vec(source(), 0..3).prop_map(|sources| Order::Prefetch { sources }),
         id().prop_map(|run| Order::Release { run }),
         TEXT.prop_map(|reason| Order::Dismiss { reason }),
+        any::<u32>().prop_map(|cell| Order::Move { cell }),
         Just(Order::Ping),
     ]);
 }

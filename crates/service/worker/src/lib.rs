@@ -8,12 +8,14 @@
 mod core;
 #[cfg(feature = "fixture")]
 pub mod fixture;
+mod home;
 mod logic;
 mod record;
 mod shell;
 mod task;
 
 pub use crate::core::{Core, Limits};
+pub use home::Home;
 pub use logic::{Action, Event, Item, Logic};
 pub use record::{Answered, Entry, RECORD_FILE, read_record};
 pub use shell::{Config, Departure, IDENTITY_FILE, Machine, run, run_on, run_process};

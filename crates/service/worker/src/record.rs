@@ -8,6 +8,7 @@ use std::io::{self, BufRead, BufReader, Seek, SeekFrom, Write};
 use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
+use shardproof_protocol::api::MAX_CELLS;
 use shardproof_protocol::wire::pb::{Cursor, Inquiry, Mail};
 use shardproof_protocol::{Id, Note, Says, SignedNote};
 
@@ -50,15 +51,26 @@ pub fn read_record(path: &Path, bytes: u64) -> io::Result<Vec<Entry>> {
     entries.filter_map(Result::transpose).collect()
 }
 
+/// The name of a cell's own file of this kind.
+pub(crate) fn of_cell(name: &str, cell: u32) -> String {
+    if cell == 0 { name.into() } else { format!("{name}-{cell}") }
+}
+
 pub(crate) struct Record {
     path: PathBuf,
-    pub place: Cursor,
+    /// By cell, since each has its own feed.
+    accounts: BTreeMap<u32, Account>,
     /// Answers that are not in the file yet.
     answered: BTreeMap<Id, Vec<Answered>>,
-    /// Oldest first, each with the history in which it was said to be closed.
-    awaited: VecDeque<(Id, Option<Id>)>,
     /// The file may end in half a line.
     may_be_torn: bool,
+}
+
+#[derive(Default)]
+struct Account {
+    place: Cursor,
+    /// Oldest first, each with the history in which it was said to be closed.
+    awaited: VecDeque<(Id, Option<Id>)>,
 }
 
 impl Record {
@@ -69,15 +81,17 @@ impl Record {
             let place = |entry| if let Entry::NextReceipt(it) = entry { Some(it) } else { None };
             (tail.into_iter().rev().find_map(place), Vec::new())
         };
-        let place = fs::read(dir.join(PLACE_FILE)).ok();
-        let place = place.and_then(|place| serde_json::from_slice(&place).ok());
-        let (next_receipt, history) = place.unwrap_or_else(in_record);
-        let place = Cursor { next_receipt, history };
-        let awaited = fs::read(dir.join(AWAITED_FILE)).unwrap_or_default();
-        let awaited = serde_json::from_slice(&awaited).unwrap_or_default();
-        let record =
-            Self { may_be_torn: path.exists(), path, place, answered: BTreeMap::new(), awaited };
-        record.save_place();
+        let account = |cell| {
+            let read = |name| fs::read(dir.join(of_cell(name, cell))).unwrap_or_default();
+            let place = serde_json::from_slice(&read(PLACE_FILE)).ok();
+            let (next_receipt, history) =
+                place.or_else(|| (cell == 0).then(in_record)).unwrap_or_default();
+            let awaited = serde_json::from_slice(&read(AWAITED_FILE)).unwrap_or_default();
+            (cell, Account { place: Cursor { next_receipt, history }, awaited })
+        };
+        let accounts = (0..MAX_CELLS).map(account).collect();
+        let record = Self { may_be_torn: path.exists(), path, accounts, answered: BTreeMap::new() };
+        record.save_place(0);
         record
     }
 
@@ -86,46 +100,70 @@ impl Record {
         self.answered.entry(run).or_default().push(answer);
     }
 
-    /// What to ask a new leader, the latest run first.
-    pub fn inquiries(&self) -> Vec<Inquiry> {
+    /// The worker's place in that cell's feed of receipts.
+    pub fn place(&mut self, cell: u32) -> Cursor {
+        self.account(cell).place.clone()
+    }
+
+    /// What to ask that cell's new leader, the latest run first.
+    pub fn inquiries(&mut self, cell: u32) -> Vec<Inquiry> {
         let inquiry = |(run, history): &(Id, Option<Id>)| Inquiry {
             run: run.0.to_vec(),
             history: history.map(|it| it.0.to_vec()).unwrap_or_default(),
         };
-        self.awaited.iter().rev().map(inquiry).collect()
+        self.account(cell).awaited.iter().rev().map(inquiry).collect()
+    }
+
+    /// The cells that have accepted answers for a run, and have neither paid for it nor closed it.
+    pub fn debtors(&self) -> Vec<u32> {
+        let owes = |account: &Account| account.awaited.iter().any(|(_, closed)| closed.is_none());
+        self.accounts.iter().filter(|(_, it)| owes(it)).map(|(&cell, _)| cell).collect()
+    }
+
+    /// Writes the answers that are not in the file yet.
+    pub fn flush(&mut self) {
+        self.add(0, Mail::default());
     }
 
     /// The file is opened each time, so that its owner can move it away.
-    pub fn add(&mut self, Mail { notes, next_receipt, history }: Mail) {
+    pub fn add(&mut self, cell: u32, Mail { notes, next_receipt, history }: Mail) {
         let notes: Vec<Box<SignedNote>> =
             notes.iter().filter_map(|note| serde_json::from_str(note).ok()).collect();
-        self.track(notes.iter().map(|it| &it.note), history[..].try_into().ok().map(Id));
+        self.track(cell, notes.iter().map(|it| &it.note), history[..].try_into().ok().map(Id));
         let answered = std::mem::take(&mut self.answered).into_iter();
         let answered = answered.map(|(run, answers)| Entry::Answered(run, answers));
         if let Err(error) = self.append(answered.chain(notes.into_iter().map(Entry::Note))) {
             return tracing::warn!(%error, "cannot add to {}", self.path.display());
         }
         let place = Cursor { next_receipt, history };
-        if next_receipt.is_some() && place != self.place && place.history.len() <= size_of::<Id>() {
-            self.place = place;
-            self.save_place();
+        if next_receipt.is_some()
+            && place != self.place(cell)
+            && place.history.len() <= size_of::<Id>()
+        {
+            self.account(cell).place = place;
+            self.save_place(cell);
         }
     }
 
-    fn track<'a>(&mut self, notes: impl Iterator<Item = &'a Note>, history: Option<Id>) {
-        let before = self.awaited.clone();
+    fn account(&mut self, cell: u32) -> &mut Account {
+        self.accounts.entry(cell).or_default()
+    }
+
+    fn track<'a>(&mut self, cell: u32, notes: impl Iterator<Item = &'a Note>, history: Option<Id>) {
+        let awaited = &mut self.account(cell).awaited;
+        let before = awaited.clone();
         for Note { job, says, .. } in notes {
-            match (says, self.awaited.iter().position(|it| it.0 == job.run)) {
-                (Says::Accepted(_), None) => self.awaited.push_back((job.run, None)),
-                (Says::Accepted(_), Some(at)) => self.awaited[at].1 = None,
-                (Says::Closed(_), Some(at)) => self.awaited[at].1 = history,
-                (Says::Payslip(_), Some(at)) => drop(self.awaited.remove(at)),
+            match (says, awaited.iter().position(|it| it.0 == job.run)) {
+                (Says::Accepted(_), None) => awaited.push_back((job.run, None)),
+                (Says::Accepted(_), Some(at)) => awaited[at].1 = None,
+                (Says::Closed(_), Some(at)) => awaited[at].1 = history,
+                (Says::Payslip(_), Some(at)) => drop(awaited.remove(at)),
                 (_, None) => {}
             }
         }
-        self.awaited.drain(..self.awaited.len().saturating_sub(MOST_AWAITED));
-        if self.awaited != before {
-            self.save(AWAITED_FILE, &self.awaited);
+        awaited.drain(..awaited.len().saturating_sub(MOST_AWAITED));
+        if *awaited != before {
+            self.save(&of_cell(AWAITED_FILE, cell), &self.accounts[&cell].awaited);
         }
     }
 
@@ -142,9 +180,11 @@ impl Record {
         written
     }
 
-    fn save_place(&self) {
-        let Cursor { next_receipt: Some(next), history, .. } = &self.place else { return };
-        self.save(PLACE_FILE, &(next, &history[..]));
+    fn save_place(&self, cell: u32) {
+        let Cursor { next_receipt: Some(next), history, .. } = &self.accounts[&cell].place else {
+            return;
+        };
+        self.save(&of_cell(PLACE_FILE, cell), &(next, &history[..]));
     }
 
     fn save(&self, name: &str, value: &impl Serialize) {
@@ -166,9 +206,9 @@ mod tests {
         let dir = tempfile::tempdir().unwrap();
         std::fs::write(dir.path().join(RECORD_FILE), "{\"next_receipt\":7}\n{\"next_rec").unwrap();
         let mut record = Record::open(dir.path());
-        assert_eq!(record.place.next_receipt, Some(7));
+        assert_eq!(record.place(0).next_receipt, Some(7));
         record.answered(Id::default(), Answered(0, 0, 9));
-        record.add(Mail::default());
+        record.flush();
         let entries = read_record(&record.path, u64::MAX).unwrap();
         assert!(matches!(entries[..], [Entry::NextReceipt(7), Entry::Answered(..)]));
     }
@@ -178,9 +218,9 @@ mod tests {
         let dir = tempfile::tempdir().unwrap();
         let mut record = Record::open(dir.path());
         record.answered(Id::default(), Answered(0, 0, 1));
-        record.add(Mail { notes: Vec::new(), next_receipt: Some(9), history: vec![3; 16] });
+        record.add(0, Mail { notes: Vec::new(), next_receipt: Some(9), history: vec![3; 16] });
         fs::remove_file(&record.path).unwrap();
-        let Cursor { next_receipt, history, .. } = Record::open(dir.path()).place;
+        let Cursor { next_receipt, history, .. } = Record::open(dir.path()).place(0);
         assert_eq!((next_receipt, &history[..]), (Some(9), &[3; 16][..]));
     }
 }

@@ -123,6 +123,21 @@ impl Fleet {
         self.condemned.extend(self.sessions.get(&convict.worker()).map(|session| session.worker));
     }
 
+    /// Bans the convicts of another cell, whose marks hold their verdicts.
+    pub fn ban_from_elsewhere(&mut self, convicts: Vec<Convict>) {
+        for convict in convicts {
+            if !self.banned.contains(&convict.worker()) {
+                self.ban(convict);
+                self.dismiss(convict.worker(), "convicted of a lie, and banned");
+            }
+        }
+    }
+
+    /// Asks the worker to serve another cell, as soon as that welcomes it.
+    pub fn invite(&mut self, worker: Address, cell: u32) {
+        self.order(worker, Order::Move { cell });
+    }
+
     pub(crate) fn dismiss(&mut self, worker: Address, reason: &str) {
         self.order(worker, Order::Dismiss { reason: reason.into() });
         self.sessions.get(&worker).copied().into_iter().for_each(|session| self.leave(session));

@@ -3,6 +3,7 @@
 
 mod calculators;
 mod circuits;
+mod directory;
 mod endings;
 mod housekeeping;
 mod litter;
@@ -42,7 +43,7 @@ pub use self::{
 use self::{circuits::Known, litter::Litter, submission::OpenUpload, tenant::Tenant};
 use crate::{
     keys::SliceRef,
-    records::{LedgerRecords, Stored},
+    records::{Directory, LedgerRecords, Stored},
     spec::RunSpec,
     time::Time,
 };
@@ -127,6 +128,8 @@ pub struct Ledger {
     /// The runs that have left the queue.
     admitted: BTreeSet<Id>,
     revoked: Revoked,
+    cell: u32,
+    directory: Directory,
     short_of_workers: bool,
     unpaid: BTreeMap<String, Unpaid>,
     pauses: Pauses,
@@ -141,7 +144,7 @@ impl Ledger {
         now: Time,
         limits: Limits,
         seed: [u8; 32],
-        LedgerRecords { tenants, uploads, revoked, unread_keys }: LedgerRecords,
+        LedgerRecords { tenants, uploads, revoked, directory, unread_keys }: LedgerRecords,
         circuits: Circuits,
     ) -> Self {
         let [deadline, upload_expiry] =
@@ -158,6 +161,8 @@ impl Ledger {
             live: BTreeMap::new(),
             admitted: BTreeSet::new(),
             revoked,
+            cell: 0,
+            directory,
             short_of_workers: false,
             unpaid: BTreeMap::new(),
             pauses: Pauses::new(),

@@ -38,6 +38,16 @@ impl Ledger {
         (0..2).for_each(|_| self.drop_a_revocation());
     }
 
+    /// Takes over those of another cell.
+    pub fn adopt_revocations(&mut self, theirs: &Revoked) {
+        for (&worker, &expires) in theirs {
+            if !is_revoked(&self.revoked, worker, expires) {
+                self.note_revocation(worker, expires);
+                (0..2).for_each(|_| self.drop_a_revocation());
+            }
+        }
+    }
+
     /// The clock only chooses when to drop one. Its ticket stays refused.
     fn drop_a_revocation(&mut self) {
         let workers = self.revoked.iter().filter(|(worker, _)| **worker != EVERYBODY);

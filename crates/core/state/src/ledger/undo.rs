@@ -17,6 +17,7 @@ impl Ledger {
         name: &str,
         call: impl FnOnce(&mut Self) -> Answer<T>,
     ) -> Answer<T> {
+        self.check_writer(name)?;
         self.check_records(name)?;
         let (tenant, events) = (self.tenant(name).clone(), self.events.len());
         let Self { circuits, uploads, live, admitted, counts, .. } = &*self;
@@ -32,6 +33,7 @@ impl Ledger {
 
     /// Makes a call that only reads.
     pub fn read<T>(&self, name: &str, call: impl FnOnce(&Self) -> Answer<T>) -> Answer<T> {
+        self.check_reader(name)?;
         self.check_records(name)?;
         contain(|| call(self)).unwrap_or_else(|panic| Err(refusal(name, &panic)))
     }

@@ -33,6 +33,22 @@ pub struct TenantRecords {
     pub unreadable: Option<String>,
 }
 
+/// The cells and their tenants.
+#[derive(Clone, Debug, Default, PartialEq, serde::Serialize, serde::Deserialize)]
+pub struct Directory {
+    /// The deployments that cells 1, 2 and so on were founded as.
+    pub cells: Vec<Id>,
+    /// Each tenant's cell.
+    pub homes: BTreeMap<String, u32>,
+}
+
+impl Directory {
+    /// How many cells it lists, with cell 0.
+    pub fn count(&self) -> u32 {
+        self.cells.len() as u32 + 1
+    }
+}
+
 /// The ledger's part of the records.
 #[derive(Debug, Default)]
 pub struct LedgerRecords {
@@ -42,6 +58,8 @@ pub struct LedgerRecords {
     pub uploads: BTreeMap<Id, UploadRecord>,
     /// For each worker, the latest expiry of a revoked ticket.
     pub revoked: BTreeMap<Address, u64>,
+    /// Empty while there is one cell.
+    pub directory: Directory,
     /// The cut keys that they name, and that the blob store has neither given nor lost.
     pub unread_keys: BTreeSet<Digest>,
 }
@@ -169,6 +187,10 @@ impl Records {
             // Keys come in order, so the latest stays.
             ["revoked", worker, expires] => {
                 self.ledger.revoked.insert(worker.parse()?, expires.parse()?);
+            }
+            ["cell", _, deployment] => self.ledger.directory.cells.push(deployment.parse()?),
+            ["home", tenant, cell] => {
+                self.ledger.directory.homes.insert(tenant.into(), cell.parse()?);
             }
             ["upload", id] => {
                 self.ledger.uploads.insert(id.parse()?, decode(value)?);

@@ -200,7 +200,7 @@ impl VerdictRecord {
 }
 
 /// A worker that a verdict names. The verdict's key says so even if its value is lost.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Convict(pub(super) Address);
 
 impl Convict {

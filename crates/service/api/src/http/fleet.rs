@@ -2,14 +2,22 @@
 
 use std::collections::BTreeSet;
 
+use axum::http::{HeaderMap, header::AUTHORIZATION};
 use axum::response::IntoResponse;
-use axum::{Json, extract::State};
+use axum::{Json, extract::Query, extract::State};
+use futures::future::try_join_all;
+use serde::Deserialize;
 use shardproof_protocol::api::TERM;
-use shardproof_protocol::api::{Overview, Revocation, WorkerStatus};
+use shardproof_protocol::api::{ErrorCode, Overview, Revocation, WorkerState, WorkerStatus};
+use utoipa::IntoParams;
 use utoipa_axum::{router::OpenApiRouter, routes};
 
 use super::auth::{Operator, Overseer};
-use super::{Api, body::strict_json, error::Answer};
+use super::{
+    Api,
+    body::strict_json,
+    error::{Answer, refuse},
+};
 use crate::intake::Incoming;
 
 pub fn routes() -> OpenApiRouter<Api> {
@@ -29,20 +37,61 @@ async fn health() -> &'static str {
     "up\n"
 }
 
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+struct InCell {
+    /// The cell to ask about.
+    cell: Option<u32>,
+}
+
 /// Whether this coordinator leads and its core takes calls
-#[utoipa::path(get, path = "/readyz", tag = "service", security(()),
+///
+/// With several cells, that is asked of the cell that `cell` or a tenant's token names. A call with no
+/// cell and no token is answered by every coordinator that knows a leader, since each forwards calls.
+#[utoipa::path(get, path = "/readyz", tag = "service", security(()), params(InCell),
     responses((status = OK, body = String, description = "It does")))]
-async fn readiness(State(api): State<Api>) -> Answer<impl IntoResponse> {
+async fn readiness(
+    State(api): State<Api>,
+    Query(InCell { cell }): Query<InCell>,
+    headers: HeaderMap,
+) -> Answer<impl IntoResponse> {
+    let (nodes, is_bare) =
+        (api.cells.nodes(), cell.is_none() && !headers.contains_key(AUTHORIZATION));
+    if is_bare
+        && nodes.len() > 1
+        && nodes.iter().any(|it| it.leader().is_ok() || it.followed().is_some())
+    {
+        // No term has this epoch. A client takes all who name it for one leader.
+        return Ok(([(TERM, 0)], "routing\n"));
+    }
     let leader = api.node.leader()?;
     leader.check_pulse().await?;
     Ok(([(TERM, leader.epoch)], "leading\n"))
 }
 
 /// List workers (operators and markets)
-#[utoipa::path(get, path = "/v1/workers", tag = "service",
+///
+/// Without `cell`, those of all cells.
+#[utoipa::path(get, path = "/v1/workers", tag = "service", params(InCell),
     responses((status = OK, body = Vec<WorkerStatus>, description = "The fleet")))]
-async fn list_workers(State(api): State<Api>, _: Overseer) -> Answer<Json<Vec<WorkerStatus>>> {
-    Ok(Json(api.node.leader()?.workers().await?))
+async fn list_workers(
+    State(api): State<Api>,
+    _: Overseer,
+    Query(InCell { cell }): Query<InCell>,
+    headers: HeaderMap,
+) -> Answer<Json<Vec<WorkerStatus>>> {
+    let leader = api.node.leader()?;
+    let mut all = leader.workers().await?;
+    let others =
+        1..if cell.is_some() { 1 } else { api.cells.all_nodes(&leader).await?.len() as u32 };
+    for list in try_join_all(others.map(|cell| api.ask(cell, "/v1/workers", &headers))).await? {
+        let unreadable = |_| refuse(ErrorCode::Unavailable, "a cell's list cannot be read");
+        all.extend(serde_json::from_slice::<Vec<WorkerStatus>>(&list).map_err(unreadable)?);
+    }
+    // A worker that has moved may still be listed as gone by its former cell.
+    all.sort_by_key(|it| (it.address, it.state != WorkerState::Faulty, !it.connected));
+    all.dedup_by_key(|it| it.address);
+    Ok(Json(all))
 }
 
 /// Revoke a worker's ticket (operators and markets)
@@ -52,7 +101,7 @@ async fn list_workers(State(api): State<Api>, _: Overseer) -> Answer<Json<Vec<Wo
     responses((status = OK, body = Revocation, description = "It is durable")))]
 async fn revoke(State(api): State<Api>, _: Overseer, body: Incoming) -> Answer<Json<Revocation>> {
     let revocation = strict_json(body, 1 << 10).await?;
-    api.node.leader()?.revoke(revocation).await?;
+    api.cells.revoke(revocation).await?;
     Ok(Json(revocation))
 }
 

@@ -1,4 +1,5 @@
-//! A standby carries the calls of tenants who reach it and not the leader.
+//! A standby carries the calls of tenants who reach it and not the leader. With several cells no
+//! coordinator leads them all, so it carries every call, asked or not.
 //!
 //! That takes no election, so a tenant's word is enough. Only if the standby cannot reach the
 //! leader either does it object, and the leader may then [make way](shardproof_coordinator::step_down).
@@ -19,6 +20,10 @@ use tokio::time::{sleep, timeout};
 
 use super::{Api, error::Refused};
 
+/// Counts how often a call has been forwarded.
+const HOPS: &str = "shardproof-hops";
+/// A new tenant's call goes to the leader of cell 0, and from there to the tenant's own.
+const MOST_HOPS: u32 = 2;
 const PROBE_EVERY: Duration = Duration::from_millis(500);
 const SILENCE: Duration = Duration::from_secs(2);
 
@@ -32,8 +37,13 @@ pub struct Forwarder {
 
 /// Without a valid token, or without asking, a caller only learns who leads.
 pub async fn if_asked(State(api): State<Api>, mut call: Request, next: Next) -> Response {
-    // Taken out, so that a call is forwarded once at most.
+    // Taken out, so that asking forwards a call once at most.
     let asked = call.headers_mut().remove(FORWARD).is_some();
+    let hops = call.headers().get(HOPS).and_then(|hops| hops.to_str().ok()?.parse().ok());
+    let hops: u32 = hops.unwrap_or(0);
+    let is_routed = api.cells.count() > 1 && call.uri().path().starts_with("/v1/");
+    let asked = asked || is_routed && hops < MOST_HOPS;
+    call.headers_mut().insert(HOPS, hops.saturating_add(1).into());
     let Some(leader) = api.node.followed().filter(|_| asked) else { return next.run(call).await };
     let (parts, body) = call.into_parts();
     match api.holders.admit(&parts) {
@@ -55,9 +65,8 @@ pub fn forwarding_client(authority: Option<&Path>) -> anyhow::Result<reqwest::Cl
 }
 
 impl Forwarder {
-    pub fn new(node: Node, authority: Option<&Path>) -> anyhow::Result<Self> {
-        let http = forwarding_client(authority)?;
-        Ok(Self { node, http, called: Notify::new(), silence: watch::Sender::new(()) })
+    pub fn new(node: Node, http: reqwest::Client) -> Self {
+        Self { node, http, called: Notify::new(), silence: watch::Sender::new(()) }
     }
 
     async fn carry(&self, leader: &str, call: Request) -> Response {

@@ -6,6 +6,7 @@
 mod auth;
 mod batches;
 mod body;
+mod cells;
 mod circuits;
 mod dashboard;
 mod error;
@@ -20,22 +21,25 @@ mod metrics;
 mod openapi;
 mod parameters;
 mod poll;
+mod routing;
 mod uploads;
 mod version;
 
-use std::{net::SocketAddr, path::Path, path::PathBuf, sync::Arc};
+use std::{net::SocketAddr, path::Path, path::PathBuf, sync::Arc, sync::Weak};
 
 use anyhow::Context;
 use axum::{Router, middleware};
 use futures::FutureExt;
-use shardproof_coordinator::Node;
 use shardproof_coordinator::certificate::Certificate;
+use shardproof_coordinator::{Cells, Node};
+use tokio::task::JoinSet;
 
 use crate::intake::Intake;
 pub use crate::intake::IntakeConfig;
 pub use auth::Holders;
 use forward::Forwarder;
 pub use forward::forwarding_client;
+use routing::Front;
 
 /// How tenants and the operator reach a coordinator.
 #[derive(Clone, Debug)]
@@ -55,9 +59,11 @@ pub struct HttpConfig {
     pub intake: IntakeConfig,
 }
 
-/// What every handler is given.
+/// What every handler is given. There is one for each cell.
 #[derive(Clone)]
 struct Api {
+    cells: Cells,
+    front: Weak<Front>,
     node: Node,
     intake: Arc<Intake>,
     holders: Arc<Holders>,
@@ -67,7 +73,7 @@ struct Api {
 
 /// Serves until `shutdown`. Uploads are spooled under `dir`. `tls` is a certificate and its key.
 pub async fn serve(
-    node: Node,
+    cells: Cells,
     config: HttpConfig,
     dir: &Path,
     tls: Option<(&Path, &Path)>,
@@ -78,23 +84,54 @@ pub async fn serve(
     let certificate = certificate.map(Arc::new);
     let tls = certificate.clone().context("--api-tls needs --tls-cert and --tls-key");
     let tls = config.api_tls.then_some(tls);
+    let node = cells.opened(0).await;
     let intake = Arc::new(Intake::open(node.clone(), config.intake, dir.join("spool"))?);
-    let forwarder = Forwarder::new(node.clone(), config.api_ca.as_deref());
-    let forwarder = Arc::new(forwarder.context("cannot use --api-ca")?);
+    let http = forwarding_client(config.api_ca.as_deref()).context("cannot use --api-ca")?;
+    let forwarder = Arc::new(Forwarder::new(node.clone(), http.clone()));
     let holders = Arc::new(holders);
-    let router = router(Api {
+    let front =
+        Arc::new(Front { cells: cells.clone(), holders: holders.clone(), routes: <_>::default() });
+    let first = Api {
+        cells,
+        front: Arc::downgrade(&front),
         node,
-        intake: intake.clone(),
+        intake,
         holders: holders.clone(),
-        forwarder: forwarder.clone(),
+        forwarder,
         certificate,
-    });
+    };
+    let open_cells = async {
+        let (mut api, mut upkeep) = (first, JoinSet::new());
+        loop {
+            front.routes.write().expect("no holder panics").push(router(api.clone()));
+            upkeep.spawn(keep_up(api.clone()));
+            let node = tokio::select! {
+                node = api.cells.opened(api.node.cell() + 1) => node,
+                Some(Err(panic)) = upkeep.join_next() => return Err(panic.into()),
+            };
+            let intake = Arc::new(api.intake.beside(node.clone()));
+            let forwarder = Arc::new(Forwarder::new(node.clone(), http.clone()));
+            api = Api { node, intake, forwarder, ..api };
+        }
+    };
+    let router = Router::new()
+        .fallback(routing::dispatch)
+        .layer(middleware::from_fn(version::exchange))
+        .layer(dashboard::reads_from_other_coordinators())
+        .with_state(front.clone());
+    tokio::select! {
+        served = listener::serve(config.api, tls.transpose()?, router, holders, shutdown) => served,
+        failed = open_cells => failed,
+    }
+}
+
+/// What one cell's routes need done beside the calls.
+async fn keep_up(Api { intake, holders, forwarder, .. }: Api) {
     let revoked = |tenant: &str, hash: &str| {
         let token = auth::Token { hash: hash.into(), caller: auth::Caller::Tenant(tenant.into()) };
         holders.revoked(Some(token)).boxed().shared()
     };
     tokio::select! {
-        served = listener::serve(config.api, tls.transpose()?, router, holders.clone(), shutdown) => served,
         never = intake.registrar.take_over(revoked) => never,
         never = intake.collect() => match never {},
         never = intake.watch_disk() => match never {},
@@ -105,7 +142,7 @@ pub async fn serve(
 fn router(api: Api) -> Router {
     let routes = [circuits::routes, uploads::routes, batches::routes, events::routes]
         .into_iter()
-        .chain([inputs::routes, fleet::routes, feeds::routes])
+        .chain([inputs::routes, fleet::routes, feeds::routes, cells::routes])
         .fold(openapi::frame(), |all, routes| all.merge(routes()));
     openapi::finish(routes, api.holders.clone())
         .merge(dashboard::routes())
@@ -114,7 +151,5 @@ fn router(api: Api) -> Router {
         .layer(middleware::from_fn_with_state(api.clone(), body::count_answer))
         .layer(middleware::from_fn_with_state(api.clone(), marks::exchange))
         .layer(middleware::from_fn_with_state(api.clone(), forward::if_asked))
-        .layer(middleware::from_fn(version::exchange))
-        .layer(dashboard::reads_from_other_coordinators())
         .with_state(api)
 }

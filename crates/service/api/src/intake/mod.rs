@@ -80,7 +80,7 @@ pub struct Intake {
     /// Makes circuits' keys.
     pub registrar: Arc<Registrar>,
     /// Bounds what each tenant may have under way.
-    pub allowances: Allowances,
+    pub allowances: Arc<Allowances>,
     node: Node,
     calculators: Arc<calculators::Calculators>,
     errands: errands::Errands<inputs::Call, Result<JobStatus, ApiError>>,
@@ -99,7 +99,7 @@ impl Intake {
             .with_context(|| format!("cannot use {}", spool.display()))?;
         Ok(Self {
             registrar: Arc::new(Registrar::new(node.clone(), setups, spools.clone(), &config)),
-            allowances: Allowances::new(Slicer::new(config.slicing_threads)),
+            allowances: Allowances::new(Slicer::new(config.slicing_threads)).into(),
             node,
             calculators: calculators::Calculators::new(
                 config.slicing_threads,
@@ -111,6 +111,21 @@ impl Intake {
             window: Arc::default(),
             uploads: Mutex::default(),
         })
+    }
+
+    /// That of another cell. All of one coordinator share its threads, memory and disk.
+    pub fn beside(&self, node: Node) -> Self {
+        Self {
+            registrar: Arc::new(self.registrar.beside(node.clone())),
+            allowances: self.allowances.clone(),
+            node,
+            calculators: self.calculators.clone(),
+            errands: Default::default(),
+            expiry: self.expiry,
+            spools: self.spools.clone(),
+            window: Arc::default(),
+            uploads: Mutex::default(),
+        }
     }
 
     /// Forgets uploads that have ended, or that nobody has touched for a while, which deletes their

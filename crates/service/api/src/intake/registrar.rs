@@ -40,18 +40,18 @@ type Standing = Result<Registration, ApiError>;
 
 pub struct Registrar {
     node: Node,
-    pub(super) setups: Setups,
+    pub(super) setups: Arc<Setups>,
     spools: Spools,
     max_bytes: u64,
     max_public_inputs: u32,
-    budget: Budget,
+    budget: Arc<Budget>,
     turns: Mutex<HashMap<String, Arc<Turns>>>,
     /// Tenants that want the very same keys wait for one of them to make those.
     making: Mutex<BTreeMap<Cutting, Weak<tokio::sync::Mutex<()>>>>,
     /// Each tenant's unfinished registrations and latest failures, oldest first.
     standings: Mutex<HashMap<String, Vec<(Digest, Standing)>>>,
     endings: watch::Sender<()>,
-    auditing: Memory,
+    auditing: Arc<Memory>,
     handover: handover::Handover,
 }
 
@@ -83,7 +83,7 @@ impl Registrar {
         let (budget, turns, making, standings, endings, auditing) = Default::default();
         Self {
             node,
-            setups,
+            setups: setups.into(),
             spools,
             max_bytes,
             max_public_inputs,
@@ -94,6 +94,26 @@ impl Registrar {
             endings,
             auditing,
             handover: <_>::default(),
+        }
+    }
+
+    /// That of another cell, with the same setups and the same budget of memory.
+    pub(super) fn beside(&self, node: Node) -> Self {
+        let (turns, making, standings, endings, handover) = Default::default();
+        let (setups, spools) = (self.setups.clone(), self.spools.clone());
+        let (budget, auditing) = (self.budget.clone(), self.auditing.clone());
+        Self {
+            node,
+            setups,
+            spools,
+            budget,
+            turns,
+            making,
+            standings,
+            endings,
+            auditing,
+            handover,
+            ..*self
         }
     }
 

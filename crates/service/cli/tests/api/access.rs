@@ -17,7 +17,8 @@ async fn each_operation_admits_only_its_roles() {
         let (method, path) = (&operation.method, operation.path);
         let admitted = match path.split(['/', '.']).nth(2) {
             None => continue,
-            Some("verdicts" | "evidence") => "alice operator market",
+            Some("cells") if method != "GET" => "operator",
+            Some("verdicts" | "evidence" | "cells") => "alice operator market",
             Some("workers" | "receipts" | "revocations") => "operator market",
             Some("overview" | "tenants") => "operator",
             Some("batches" | "proofs" | "events") if method == "GET" => "alice operator",

@@ -129,7 +129,7 @@ async fn every_operation_succeeds_as_documented() {
     for path in ["", "/0", "/0/proof", "/0/timeline", "/0/seen"] {
         service.get("alice", &format!("/v1/batches{path}")).await.ok();
     }
-    for path in ["/healthz", "/readyz", "/v1/workers", "/v1/tenants", "/v1/overview"] {
+    for path in ["/healthz", "/readyz", "/v1/cells", "/v1/workers", "/v1/tenants", "/v1/overview"] {
         service.get("operator", path).await.ok();
     }
     let revocation = json!({ "worker": format!("0x{:040}", 0), "expires": 1 }).to_string();

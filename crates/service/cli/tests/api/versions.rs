@@ -37,7 +37,7 @@ async fn a_worker_of_another_version_is_told_which_side_to_upgrade_and_never_joi
 
 #[test]
 fn a_worker_does_not_answer_a_service_from_before_versions() {
-    let welcome = Kind::Welcome(pb::Welcome { epoch: 1, version: None });
+    let welcome = Kind::Welcome(pb::Welcome { epoch: 1, version: None, cell: 0 });
     let refusal = pb::ToWorker { kind: Some(welcome), mark: None }.into_welcome().unwrap_err();
     assert!(refusal.message().contains("upgrade the service"), "{refusal}");
 }

@@ -12,7 +12,7 @@ use shardproof_protocol::wire::{MAX_MESSAGE_BYTES, RangeLink, pb};
 use shardproof_protocol::{Address, Order, Source};
 use shardproof_store::{part_key, split_key};
 
-use super::{Shared, connection::unix_seconds};
+use super::{Counter, connection::unix_seconds};
 
 /// A URL cannot be revoked, so it is short-lived.
 const URL_LIFE: Duration = Duration::from_secs(600);
@@ -22,7 +22,7 @@ const ENCLOSED_BYTES: u64 = MAX_MESSAGE_BYTES as u64 / 2;
 /// The order as the worker may see it. `is_new` says of each source whether this session is told
 /// of it for the first time.
 pub(super) fn message(
-    shared: &Shared,
+    counter: &Counter,
     worker: Address,
     mut order: Order,
     is_new: &[bool],
@@ -32,11 +32,11 @@ pub(super) fn message(
         let mut room = ENCLOSED_BYTES;
         let enclose = |(source, &is_new): (&Source, _)| {
             let fits = is_new && source.bytes <= room;
-            let data = fits.then(|| shared.blobs.held(&source.key)).flatten();
+            let data = fits.then(|| counter.blobs.held(&source.key)).flatten();
             data.inspect(|_| room -= source.bytes).map(|data| data.to_vec())
         };
         enclosed = sources.iter().zip(is_new).map(enclose).collect();
-        sources.chunk_by_mut(are_neighbours).for_each(|sources| link(shared, worker, sources));
+        sources.chunk_by_mut(are_neighbours).for_each(|sources| link(counter, worker, sources));
     }
     pb::ToWorker::from(order).enclosing(enclosed)
 }
@@ -52,7 +52,7 @@ fn are_neighbours(first: &Source, second: &Source) -> bool {
 }
 
 /// Replaces the keys of one blob, or of neighbours, with a URL that reads those bytes and no others.
-fn link(Shared { blobs, vouchers, .. }: &Shared, worker: Address, sources: &mut [Source]) {
+fn link(Counter { blobs, vouchers, .. }: &Counter, worker: Address, sources: &mut [Source]) {
     let (blob, first) = split_key(&sources[0].key);
     let (_, last) = split_key(&sources[sources.len() - 1].key);
     let span = first.zip(last).map(|(first, last)| first.start..last.end);

@@ -9,33 +9,61 @@ use shardproof_protocol::api::ApiError;
 use shardproof_protocol::wire::pb::{Cursor, Inquiry, Mail};
 use shardproof_protocol::{Address, Hello, Order, Report};
 use tokio::sync::{mpsc, watch};
+use tokio::task::JoinSet;
 
-use super::{Gateway, GatewayConfig, Reports, Term};
-use crate::{Leader, Node, Session, ledger::Revoked, payroll::Payroll};
+use super::{Counter, Gateway, GatewayConfig, Reports, Shared, Term};
+use crate::{Cells, Leader, Node, Session, ledger::Revoked, payroll::Payroll};
 
 const POLL: Duration = Duration::from_millis(10);
 
-/// Serves workers until `shutdown`. While this coordinator does not lead, they wait.
+/// Serves workers until `shutdown`. While this coordinator does not lead their cell, they wait.
 pub async fn serve(
-    node: Node,
+    cells: Cells,
     config: GatewayConfig,
     shutdown: impl Future<Output = ()>,
 ) -> anyhow::Result<()> {
-    let (announce, terms) = watch::channel(None);
-    let secret = node.metadata.has_standbys().then(|| node.shop.identity.secret());
-    let gateway =
-        Gateway::bind(&config, node.blobs().clone(), node.key_blobs().clone(), secret, terms)?;
+    let secret = |node: &Node| node.metadata.has_standbys().then(|| node.shop.secret());
+    let (first, (announce, terms)) = (cells.opened(0).await, watch::channel(None));
+    let (blobs, key_blobs) = (first.blobs().clone(), first.key_blobs().clone());
+    let gateway = Gateway::bind(&config, blobs, key_blobs, secret(&first), terms)?;
     tracing::info!(address = %gateway.address()?, "listening for workers");
+    let (shared, mut others) = (gateway.shared.clone(), JoinSet::new());
+    let open_others = async {
+        for cell in 1.. {
+            let (node, (announce, terms)) = (cells.opened(cell).await, watch::channel(None));
+            let (blobs, key_blobs) = (node.blobs().clone(), node.key_blobs().clone());
+            let (counter, cells) =
+                (Counter::new(blobs, key_blobs, secret(&node), terms), cells.clone());
+            shared.counters.send_modify(|all| all.push(counter));
+            let shared = shared.clone();
+            others.spawn(async move {
+                tokio::join!(follow(&shared, &cells, &node, announce), node.blobs().find_rations())
+            });
+        }
+    };
     tokio::select! {
         never = gateway.serve() => match never {},
-        never = follow(&node, announce) => match never {},
+        never = follow(&shared, &cells, &first, announce) => match never {},
+        () = open_others => Ok(()),
         () = shutdown => Ok(()),
     }
 }
 
-async fn follow(node: &Node, announce: watch::Sender<Option<(u64, Arc<dyn Term>)>>) -> Infallible {
+async fn follow(
+    shared: &Shared,
+    cells: &Cells,
+    node: &Node,
+    announce: watch::Sender<Option<(u64, Arc<dyn Term>)>>,
+) -> Infallible {
+    // A worker's first home depends on the number of cells, so all must have their counters.
+    let may_welcome = async |leader: Leader| {
+        tokio::select! { () = cells.informed(&leader) => {}, () = leader.ended() => return false }
+        let count = cells.count() as usize;
+        shared.counters.subscribe().wait_for(|all| all.len() >= count).await.is_ok()
+    };
     loop {
         if let Ok(leader) = node.leader()
+            && may_welcome(leader.clone()).await
             && let Ok(revoked) = leader.revoked().await
             && let Ok(payroll) = Payroll::new(leader.clone()).await.map(Arc::new)
         {

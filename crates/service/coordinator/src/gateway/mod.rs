@@ -93,6 +93,12 @@ struct Shared {
     tls: TlsAcceptor,
     admission: Admission,
     budget: Arc<Budget>,
+    /// In the order of the cells.
+    counters: watch::Sender<Vec<Arc<Counter>>>,
+}
+
+/// Where the gateway serves one cell.
+struct Counter {
     grants: Registry,
     vouchers: Option<Vouchers>,
     blobs: Blobs,
@@ -100,8 +106,21 @@ struct Shared {
     terms: Terms,
 }
 
+impl Counter {
+    fn new(blobs: Blobs, key_blobs: Blobs, secret: Option<[u8; 32]>, terms: Terms) -> Arc<Self> {
+        let (grants, vouchers) = (Registry::default(), secret.as_ref().map(Vouchers::new));
+        Arc::new(Self {
+            grants,
+            vouchers,
+            relay: Relay::new(blobs.clone(), key_blobs),
+            blobs,
+            terms,
+        })
+    }
+}
+
 impl Gateway {
-    /// Slices are read from `blobs`, and shards and bases from `key_blobs`. Coordinators with the
+    /// For cell 0. Slices are read from `blobs`, and shards and bases from `key_blobs`. Coordinators with the
     /// same `group_secret` serve inputs for each other.
     pub fn bind(
         config: &GatewayConfig,
@@ -114,11 +133,7 @@ impl Gateway {
             admission: config.admission()?,
             tls: config.acceptor()?,
             budget: Arc::new(Budget::new(config.max_workers)),
-            grants: Registry::default(),
-            vouchers: group_secret.as_ref().map(Vouchers::new),
-            blobs: blobs.clone(),
-            relay: Relay::new(blobs, key_blobs),
-            terms,
+            counters: watch::Sender::new(vec![Counter::new(blobs, key_blobs, group_secret, terms)]),
         });
         let limiter = Limiter::new(Limits {
             strangers: config.max_strangers,
@@ -137,12 +152,13 @@ impl Gateway {
 
     /// Dropping the future closes every connection.
     pub async fn serve(self) -> std::convert::Infallible {
+        let blobs = self.shared.counters.borrow()[0].blobs.clone();
         let converse = |socket, pass| connection::converse(self.shared.clone(), socket, pass);
         let accept = async {
             // Or the first workers would fetch their keys through us.
-            self.shared.blobs.first_rations().await;
+            blobs.first_rations().await;
             sockets::accept(self.listener, &self.limiter, &mut JoinSet::new(), converse).await
         };
-        futures::future::join(accept, self.shared.blobs.find_rations()).await.0
+        futures::future::join(accept, blobs.find_rations()).await.0
     }
 }

@@ -1,16 +1,18 @@
-//! One worker's session: it waits until this coordinator leads, and lasts for that term at most.
+//! One worker's session: it waits until this coordinator leads a cell that the worker seeks, and
+//! lasts for that term at most.
 
 use std::convert::Infallible;
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, OnceLock};
 use std::time::Duration;
 
+use futures::{FutureExt, future::select_all};
 use shardproof_protocol::api::ErrorCode;
 use shardproof_protocol::wire::pb;
 use shardproof_protocol::{Address, Admitted, NotAdmitted, Order, Report};
 use tokio::sync::mpsc;
 use tonic::{Status, Streaming};
 
-use super::{Shared, Term, delivery, toll::Toll};
+use super::{Counter, Shared, Term, Terms, delivery, toll::Toll};
 use crate::{
     connection_limits::Pass,
     ledger::{Revoked, is_revoked},
@@ -33,13 +35,24 @@ pub(super) fn start(
     Admitted { worker, until }: Admitted,
     pass: Arc<Pass<Address>>,
     toll: Arc<Toll>,
-    inbound: Streaming<pb::FromWorker>,
+    counter: Arc<OnceLock<Arc<Counter>>>,
+    call: tonic::Request<Streaming<pb::FromWorker>>,
 ) -> mpsc::Receiver<Outgoing> {
     let (outbox, outbound) = mpsc::channel(OUTBOX);
+    let (seek, inbound) = (pb::Seek::from_headers(call.metadata()), call.into_inner());
     tokio::spawn(async move {
-        let mut session = Session { shared, worker, pass, toll, inbound, outbox: outbox.clone() };
+        let mut session = Session {
+            shared,
+            worker,
+            pass,
+            toll,
+            counter,
+            early: None,
+            inbound,
+            outbox: outbox.clone(),
+        };
         tokio::select! {
-            Err(why) = session.run(until) => {
+            Err(why) = session.run(seek, until) => {
                 tracing::info!(%worker, why = why.message(), "a session ended");
                 drop(session);
                 let _ = outbox.send(Err(why)).await;
@@ -55,6 +68,10 @@ struct Session {
     worker: Address,
     pass: Arc<Pass<Address>>,
     toll: Arc<Toll>,
+    /// Tells the connection which cell has welcomed the worker.
+    counter: Arc<OnceLock<Arc<Counter>>>,
+    /// A hello that has come before the welcome.
+    early: Option<pb::FromWorker>,
     inbound: Streaming<pb::FromWorker>,
     outbox: mpsc::Sender<Outgoing>,
 }
@@ -66,13 +83,58 @@ impl Drop for Session {
     }
 }
 
+fn left() -> Status {
+    Status::cancelled("the worker left")
+}
+
 impl Session {
+    /// Returns once this coordinator leads a cell that the worker seeks.
+    async fn await_cell(&mut self, mut seek: pb::Seek) -> Result<(u32, Arc<Counter>), Status> {
+        let mut counters = self.shared.counters.subscribe();
+        loop {
+            let all = counters.borrow_and_update().clone();
+            let mut terms = Vec::from_iter(all.iter().map(|counter| counter.terms.clone()));
+            let epoch = |terms: &mut Terms| terms.borrow_and_update().as_ref().map(|term| term.0);
+            if let Some(cell) =
+                seek.choose(self.worker, &Vec::from_iter(terms.iter_mut().map(epoch)))
+            {
+                return Ok((cell, all[cell as usize].clone()));
+            }
+            let changes =
+                select_all(Vec::from_iter(terms.iter_mut().map(|it| it.changed().boxed())));
+            tokio::select! {
+                (changed, ..) = changes => changed.map_err(|_| Status::unavailable("this coordinator is stopping"))?,
+                _ = counters.changed() => {}
+                message = self.inbound.message(), if self.early.is_none() => {
+                    let message = message?.ok_or_else(left)?;
+                    match message.as_seek() {
+                        Some(news) => seek = news,
+                        None => self.early = Some(message),
+                    }
+                    self.toll.items(1).await;
+                }
+            }
+        }
+    }
+
+    /// The worker's first message but for those that it sent before it had the welcome.
+    async fn first_message(&mut self) -> Result<pb::FromWorker, Status> {
+        while self.early.is_none() {
+            let message = self.inbound.message().await?.ok_or_else(left)?;
+            match message.as_seek() {
+                Some(_) => self.toll.items(1).await,
+                None => self.early = Some(message),
+            }
+        }
+        self.early.take().ok_or_else(left)
+    }
+
     /// `expires` is that of the worker's ticket, if it needs one.
-    async fn run(&mut self, expires: Option<u64>) -> Result<Infallible, Status> {
+    async fn run(&mut self, seek: pb::Seek, expires: Option<u64>) -> Result<Infallible, Status> {
         let over = || Status::unavailable("this coordinator no longer leads");
-        let mut terms = self.shared.terms.clone();
-        let term = terms.wait_for(Option::is_some).await.ok().and_then(|term| term.clone());
-        let (epoch, term) = term.ok_or_else(over)?;
+        let (cell, counter) = self.await_cell(seek).await?;
+        let mut terms = self.counter.get_or_init(|| counter.clone()).terms.clone();
+        let (epoch, term) = terms.borrow_and_update().clone().ok_or_else(over)?;
         let (worker, mut revoked) = (self.worker, term.revoked());
         let is_revoked =
             |all: &Revoked| expires.is_some_and(|expires| is_revoked(all, worker, expires));
@@ -81,18 +143,21 @@ impl Session {
             true = async { revoked.wait_for(is_revoked).await.is_ok() } => {
                 Err(Status::unauthenticated(NotAdmitted::Revoked.to_string()))
             }
-            ended = self.serve(epoch, &*term) => ended,
+            ended = self.serve(pb::ToWorker::welcome(cell, epoch), &counter, &*term) => ended,
             _ = terms.changed() => Err(over()),
         }
     }
 
-    async fn serve(&mut self, epoch: u64, term: &dyn Term) -> Result<Infallible, Status> {
-        let Self { shared, worker, pass, toll, inbound, outbox } = self;
-        let left = || Status::cancelled("the worker left");
-        outbox.send(Ok(pb::ToWorker::welcome(epoch))).await.map_err(|_| left())?;
-        let first = tokio::time::timeout(HELLO_TIMEOUT, inbound.message()).await;
-        let first = first.map_err(|_| Status::deadline_exceeded("no hello came"))?;
-        let mut first = first?.ok_or_else(left)?;
+    async fn serve(
+        &mut self,
+        welcome: pb::ToWorker,
+        counter: &Counter,
+        term: &dyn Term,
+    ) -> Result<Infallible, Status> {
+        self.outbox.send(Ok(welcome)).await.map_err(|_| left())?;
+        let first = tokio::time::timeout(HELLO_TIMEOUT, self.first_message()).await;
+        let mut first = first.map_err(|_| Status::deadline_exceeded("no hello came"))??;
+        let Self { worker, pass, toll, inbound, outbox, .. } = self;
         let (shown, hello) = (first.mark().and_then(Option::take), first.into_hello()?);
         let heard = term.hear(*worker, shown.as_deref().unwrap_or_default()).await;
         heard.map_err(|error| Status::unavailable(error.message))?;
@@ -112,7 +177,7 @@ impl Session {
             })?;
         toll.joined(listed);
         tracing::info!(%worker, "a worker joined");
-        let grants = shared.grants.open(*worker);
+        let grants = counter.grants.open(*worker);
         let last_asked = Mutex::new(None);
         let last_asked = || last_asked.lock().expect("no holder panics");
         let down = async {
@@ -123,7 +188,7 @@ impl Session {
                 }
                 toll.ordered(&order);
                 let is_new = grants.apply(&order);
-                let message = delivery::message(shared, *worker, order, &is_new);
+                let message = delivery::message(counter, *worker, order, &is_new);
                 if outbox.send(Ok(pb::ToWorker { mark: news(), ..message })).await.is_err() || last
                 {
                     break;

@@ -52,7 +52,10 @@ impl Toll {
             Order::Assign { sources, .. } => (sources.len() as u64, MAX_REPORT_BYTES as u64),
             Order::Prefetch { sources } => (sources.len() as u64, 0),
             Order::Ping => (0, 0),
-            Order::Cancel { .. } | Order::Release { .. } | Order::Dismiss { .. } => return,
+            Order::Cancel { .. }
+            | Order::Release { .. }
+            | Order::Dismiss { .. }
+            | Order::Move { .. } => return,
         };
         let items = 1 + ITEMS_AN_INPUT * inputs;
         self.items.earn(items);

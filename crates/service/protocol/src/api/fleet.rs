@@ -6,6 +6,15 @@ use utoipa::ToSchema;
 
 use crate::Address;
 
+/// One of the parts into which a service's tenants are divided. Each has its own leader and feeds.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct CellStatus {
+    /// Consecutive from zero.
+    pub cell: u32,
+    /// The address of the coordinator that is thought to lead it.
+    pub leader: Option<String>,
+}
+
 /// How the leader regards a worker.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]

@@ -3,6 +3,7 @@
 mod link;
 mod orders;
 mod reports;
+mod seek;
 
 use rustls::ConnectionCommon;
 use shardproof_circuit::Digest;
@@ -29,6 +30,9 @@ pub const MAX_LISTED: usize = 1 << 11;
 pub const ALPN: &[u8] = b"h2";
 /// A source whose URL begins so has a voucher, which any coordinator honours.
 pub const VOUCHER_PREFIX: &str = "voucher:";
+
+/// Names the cell of a call for notes that follows no session.
+pub const CELL_HEADER: &str = "shardproof-cell";
 
 /// A header, and not a first message, so that a stranger is refused before any body is read.
 const LOGIN_HEADER: &str = "shardproof-login-bin";

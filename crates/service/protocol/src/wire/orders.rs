@@ -8,17 +8,17 @@ use crate::{Id, Order, Request, Source, WORKER_PROTOCOL};
 
 impl pb::ToWorker {
     /// The first message of a session.
-    pub fn welcome(epoch: u64) -> Self {
+    pub fn welcome(cell: u32, epoch: u64) -> Self {
         let version = Some(WORKER_PROTOCOL.version.to_string());
-        Self { kind: Some(Kind::Welcome(pb::Welcome { epoch, version })), mark: None }
+        Self { kind: Some(Kind::Welcome(pb::Welcome { epoch, version, cell })), mark: None }
     }
 
-    /// The epoch in a session's first message.
-    pub fn into_welcome(self) -> Result<u64, Status> {
+    /// The cell and the epoch in a session's first message.
+    pub fn into_welcome(self) -> Result<(u32, u64), Status> {
         let Some(Kind::Welcome(welcome)) = self.kind else { return Err(out_of_turn()) };
         let version = welcome.version.as_deref().map(str::as_bytes);
         WORKER_PROTOCOL.check_service("this worker", version)?;
-        Ok(welcome.epoch)
+        Ok((welcome.cell, welcome.epoch))
     }
 
     /// Puts inputs inside an assignment: some or none for each of its sources.
@@ -50,6 +50,7 @@ impl pb::ToWorker {
             },
             Kind::Release(run) => Order::Release { run: Id(array(run)?) },
             Kind::Dismiss(reason) => Order::Dismiss { reason },
+            Kind::MoveTo(cell) => Order::Move { cell },
             Kind::Ping(_) => Order::Ping,
         })
     }
@@ -81,6 +82,7 @@ impl From<Order> for pb::ToWorker {
             }),
             Order::Release { run } => Kind::Release(run.0.into()),
             Order::Dismiss { reason } => Kind::Dismiss(reason),
+            Order::Move { cell } => Kind::MoveTo(cell),
             Order::Ping => Kind::Ping(pb::Nothing {}),
         };
         Self { kind: Some(kind), mark: None }

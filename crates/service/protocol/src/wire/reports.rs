@@ -29,7 +29,7 @@ impl pb::FromWorker {
     /// A reply is accepted only if `worker` signed it.
     pub fn into_report(self, worker: Address) -> Result<Report, Status> {
         Ok(match self.kind.ok_or_else(out_of_turn)? {
-            Kind::Hello(_) => return Err(out_of_turn()),
+            Kind::Hello(_) | Kind::Seek(_) => return Err(out_of_turn()),
             Kind::Reply(pb::Reply { request, answer, signature }) => {
                 Reply::check(worker, digest(request)?, answer.into(), Signature(array(signature)?))
                     .map(Report::Reply)

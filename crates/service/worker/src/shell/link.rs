@@ -1,5 +1,5 @@
 //! Finding the leader. A worker logs in at every coordinator and waits. Whichever comes to lead
-//! says so on the connection that is already open, so a failover needs no timeout at the worker,
+//! its cell says so on the connection that is already open, so a failover needs no timeout at the worker,
 //! no polling and no handshake.
 
 use std::sync::Arc;
@@ -8,7 +8,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use shardproof_protocol::wire::pb;
 use shardproof_protocol::{LatestMark, Order};
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::{mpsc, oneshot, watch};
 use tokio_stream::wrappers::UnboundedReceiverStream;
 use tokio_util::task::AbortOnDropHandle;
 use tonic::{Code, Status, Streaming};
@@ -16,18 +16,19 @@ use tonic::{Code, Status, Streaming};
 use super::backoff::Backoff;
 use super::dial::{Dialer, Line};
 use super::fetch::Relay;
+use super::mail::Errand;
 
-/// One worker may have every line of several receipts.
-const MAX_MAIL_BYTES: usize = 32 << 20;
-/// Before an inquiry is repeated that the leader could not answer.
-const INQUIRY_PAUSE: Duration = Duration::from_secs(1);
+/// A cell may accept a worker's answers after it has moved, and says so only once.
+pub(super) const LINGERING: Duration = Duration::from_secs(10);
 
 /// A session that a leader has offered. Dropping it ends it.
 pub(super) struct Session {
+    pub cell: u32,
     pub epoch: u64,
     pub relay: Arc<Relay>,
     line: Line,
-    mark: Arc<LatestMark>,
+    /// Of its cell. The shell sets it as it takes the offer.
+    pub mark: Arc<LatestMark>,
     /// Lasts as long as the session.
     notes: Option<AbortOnDropHandle<()>>,
     /// Never long: a coordinator that stops reading stops giving orders, or misses a ping.
@@ -61,40 +62,18 @@ impl Session {
         Ok((message.into_order()?, enclosed))
     }
 
-    /// Passes on the worker's notes about its pay. A coordinator of an earlier build has none.
-    pub fn ask_for_notes(
-        &mut self,
-        place: pb::Cursor,
-        inquiries: Vec<pb::Inquiry>,
-        to: mpsc::Sender<pb::Mail>,
-    ) {
-        let Line { client, login } = self.line.clone();
-        let mut client = client.max_decoding_message_size(MAX_MAIL_BYTES);
-        self.notes = Some(AbortOnDropHandle::new(tokio::spawn(async move {
-            let Ok(mail) = client.notes(login.call(place)).await else {
-                return tracing::info!("this coordinator sends no notes about pay");
-            };
-            let mut mail = mail.into_inner();
-            let notes = async {
-                while let Ok(Some(mail)) = mail.message().await
-                    && to.send(mail).await.is_ok()
-                {}
-            };
-            let answers = async {
-                for inquiry in inquiries {
-                    loop {
-                        match client.inquire(login.call(inquiry.clone())).await {
-                            Ok(mail) => break drop(to.send(mail.into_inner()).await),
-                            Err(error) if error.code() == Code::Unavailable => {
-                                tokio::time::sleep(INQUIRY_PAUSE).await
-                            }
-                            Err(_) => return,
-                        }
-                    }
-                }
-            };
-            tokio::join!(notes, answers);
-        })));
+    /// Passes on the worker's notes about its pay.
+    pub fn ask_for_notes(&mut self, errand: Errand) {
+        self.notes = Some(AbortOnDropHandle::new(tokio::spawn(errand.follow(self.line.clone()))));
+    }
+
+    /// Lets those go on for a while after the session.
+    pub fn linger(&mut self) {
+        let notes = self.notes.take();
+        tokio::spawn(async move {
+            tokio::time::sleep(LINGERING).await;
+            drop(notes);
+        });
     }
 
     pub fn end(self, why: Status) {
@@ -120,13 +99,12 @@ impl Session {
 /// Offers each session that one coordinator grants, for ever.
 pub(super) async fn keep_linked(
     dialer: Arc<Dialer>,
-    mark: Arc<LatestMark>,
+    mut seek: watch::Receiver<pb::Seek>,
     offers: mpsc::Sender<Session>,
 ) {
     let (mut last_trouble, mut backoff) = (String::new(), Backoff::default());
     loop {
-        let Err(error) =
-            link(&dialer, mark.clone(), &offers, &mut last_trouble, &mut backoff).await;
+        let Err(error) = link(&dialer, &mut seek, &offers, &mut last_trouble, &mut backoff).await;
         let status = error.downcast_ref::<Status>();
         if status.is_some_and(|status| status.code() == Code::Ok) {
             continue;
@@ -142,22 +120,38 @@ pub(super) async fn keep_linked(
 
 async fn link(
     dialer: &Arc<Dialer>,
-    mark: Arc<LatestMark>,
+    seek: &mut watch::Receiver<pb::Seek>,
     offers: &mpsc::Sender<Session>,
     last_trouble: &mut String,
     backoff: &mut Backoff,
 ) -> Result<std::convert::Infallible> {
     let mut line = dialer.dial().await.context("cannot connect")?;
     let (reports, outbound) = mpsc::unbounded_channel();
-    let call = line.login.call(UnboundedReceiverStream::new(outbound));
+    let mut call = line.login.call(UnboundedReceiverStream::new(outbound));
+    seek.borrow_and_update().add_to(call.metadata_mut());
     let mut orders = line.client.session(call).await?.into_inner();
     backoff.logged_in();
-    let epoch = orders.message().await?.context("the coordinator hung up")?.into_welcome()?;
+    let (cell, epoch) = loop {
+        tokio::select! {
+            first = orders.message() => break first?.context("the coordinator hung up")?.into_welcome()?,
+            Ok(()) = seek.changed() => drop(reports.send((*seek.borrow_and_update()).into())),
+        }
+    };
     last_trouble.clear();
     let (ended, why) = oneshot::channel();
     let relay = Arc::new(Relay::new(dialer.clone()));
-    let session =
-        Session { epoch, relay, line, mark, notes: None, reports, orders, ended: Some(ended) };
+    let mark = Arc::new(LatestMark::open(None));
+    let session = Session {
+        cell,
+        epoch,
+        relay,
+        line,
+        mark,
+        notes: None,
+        reports,
+        orders,
+        ended: Some(ended),
+    };
     offers.send(session).await.ok().context("stopping")?;
     Err(why.await?.into())
 }

@@ -241,7 +241,7 @@ impl Rogue {
                 let runs: BTreeSet<_> = spoiling.map(|plan| plan.request.job.run).collect();
                 runs.into_iter().for_each(|run| self.pact.dismissed(self.me(), run));
             }
-            Order::Prefetch { .. } | Order::Ping => {}
+            Order::Prefetch { .. } | Order::Move { .. } | Order::Ping => {}
         }
         true
     }

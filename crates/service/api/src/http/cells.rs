@@ -1,0 +1,33 @@
+//! The list of cells.
+
+use axum::{Json, extract::State};
+use shardproof_coordinator::Node;
+use shardproof_protocol::api::CellStatus;
+use utoipa_axum::{router::OpenApiRouter, routes};
+
+use super::{Api, auth::Caller, error::Answer};
+
+pub fn routes() -> OpenApiRouter<Api> {
+    OpenApiRouter::new().routes(routes!(list_cells))
+}
+
+/// List cells
+///
+/// Each has its own feeds. A tenant is shown only its own cell.
+#[utoipa::path(get, path = "/v1/cells", tag = "service",
+    responses((status = OK, body = Vec<CellStatus>, description = "In order")))]
+async fn list_cells(State(api): State<Api>, caller: Caller) -> Answer<Json<Vec<CellStatus>>> {
+    let leader = api.node.leader()?;
+    if let Some(tenant) = caller.tenant() {
+        leader.check_home(tenant).await?;
+        return Ok(Json(vec![status(&api, &api.node)]));
+    }
+    // A market that misses a cell would underpay, so only a confirmed leader of cell 0 answers.
+    let nodes = api.cells.all_nodes(&leader).await?;
+    Ok(Json(nodes.iter().map(|node| status(&api, node)).collect()))
+}
+
+fn status(api: &Api, node: &Node) -> CellStatus {
+    let own = node.leader().is_ok().then(|| api.cells.advertise().into());
+    CellStatus { cell: node.cell(), leader: own.or_else(|| node.followed()) }
+}

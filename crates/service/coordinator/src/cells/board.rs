@@ -1,0 +1,125 @@
+//! The notices that each cell's leader posts, and every coordinator reads.
+//!
+//! A small [`Status`] is posted twice a second. It points to a [`Register`], which is posted only when
+//! it changes. That has two slots, so a leader that dies while posting leaves the former one whole.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use shardproof_circuit::Digest;
+use shardproof_protocol::Id;
+use shardproof_store::{Error, Metadata, STORE_COMMIT_BYTES, Term};
+use tokio::time::{Instant, sleep};
+
+use super::{Cells, homes::Muster};
+use crate::records::{Convict, Directory, decode, encode};
+use crate::{Node, ledger::Revoked};
+
+const STATUS: &str = "status";
+const READING_PERIOD: Duration = Duration::from_millis(200);
+
+/// What other cells must know of this one. A mark holds all of it before it is posted.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(super) struct Register {
+    pub directory: Directory,
+    /// Of this cell's own verdicts.
+    pub convicts: Vec<Convict>,
+    pub revoked: Revoked,
+    /// Cell 0's history. This cell takes no more tenants from an earlier one.
+    pub history: Id,
+}
+
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub(super) struct Pointer {
+    slot: bool,
+    pages: u32,
+    digest: Digest,
+}
+
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub(super) struct Status {
+    pub register: Pointer,
+    /// The epoch and a count. While it changes, the cell has a leader.
+    pub beat: (u64, u64),
+    /// `None` until the workers have had time to find a new leader.
+    pub muster: Option<Muster>,
+}
+
+/// One cell's notices, as last read.
+#[derive(Clone)]
+pub(super) struct Posting {
+    pub status: Status,
+    pub register: Arc<Register>,
+    /// When the latest read began that found them.
+    pub read: Instant,
+    /// When the status was last seen to change.
+    pub changed: Instant,
+}
+
+fn page_name(slot: bool, page: u32) -> String {
+    format!("register/{}/{page}", u8::from(slot))
+}
+
+impl Status {
+    /// `None` if there is none, or it is damaged. Its leader soon posts another.
+    pub async fn read(metadata: &dyn Metadata) -> Result<Option<Self>, Error> {
+        Ok(decode(&metadata.notice(STATUS).await?).ok())
+    }
+
+    pub async fn post(&self, term: &dyn Term) -> Result<(), Error> {
+        term.post(STATUS, encode(self)).await
+    }
+}
+
+impl Register {
+    /// `None` if it has been replaced meanwhile, or is damaged.
+    pub async fn read(metadata: &dyn Metadata, at: Pointer) -> Result<Option<Self>, Error> {
+        let mut bytes = Vec::new();
+        for page in 0..at.pages {
+            match metadata.notice(&page_name(at.slot, page)).await? {
+                page if page.is_empty() => return Ok(None),
+                page => bytes.extend(page),
+            }
+        }
+        Ok(decode(&bytes).ok().filter(|_| Digest::of(&bytes) == at.digest))
+    }
+
+    /// Posts it beside the one that the status points to.
+    pub async fn post(&self, term: &dyn Term, beside: Option<Pointer>) -> Result<Pointer, Error> {
+        let (bytes, slot, mut pages) = (encode(self), beside.is_some_and(|it| !it.slot), 0);
+        for page in bytes.chunks(STORE_COMMIT_BYTES) {
+            term.post(&page_name(slot, pages), page.into()).await?;
+            pages += 1;
+        }
+        Ok(Pointer { slot, pages, digest: Digest::of(&bytes) })
+    }
+}
+
+impl Cells {
+    /// Follows one cell's notices. While they cannot be read, the last ones stand.
+    pub(super) async fn keep_reading(&self, node: &Node) -> ! {
+        let mut known = None;
+        loop {
+            if let Ok(Some(posting)) = read(&*node.metadata, known.as_ref()).await {
+                known = Some(posting);
+                self.seats()[node.cell() as usize].posting.clone_from(&known);
+            }
+            sleep(READING_PERIOD).await;
+        }
+    }
+}
+
+pub(super) async fn read(
+    metadata: &dyn Metadata,
+    known: Option<&Posting>,
+) -> Result<Option<Posting>, Error> {
+    let read = Instant::now();
+    let Some(status) = Status::read(metadata).await? else { return Ok(None) };
+    let register = match known.filter(|known| known.status.register == status.register) {
+        Some(known) => Some(known.register.clone()),
+        None => Register::read(metadata, status.register).await?.map(Arc::new),
+    };
+    let changed = known.filter(|known| known.status == status).map_or(read, |known| known.changed);
+    Ok(register.map(|register| Posting { status, register, read, changed }))
+}

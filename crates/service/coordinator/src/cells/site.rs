@@ -1,0 +1,82 @@
+//! Where a coordinator finds the stores of cells 1, 2 and so on.
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use shardproof_protocol::Id;
+use shardproof_store::{Blobs, Deployment, Error, Metadata, SeenMarks, StoreConfig};
+
+/// The stores of the cells after the first. The simulator has its own.
+#[async_trait]
+pub trait Site: Send + Sync {
+    /// While this coordinator leads cell 0, it adds cells until there are so many.
+    fn wanted(&self) -> u32;
+
+    /// The cell's stores, founded or not.
+    async fn stores(&self, cell: u32) -> Result<(Arc<dyn Metadata>, Blobs), Error>;
+
+    /// The deployment that is in them, if there is one.
+    async fn owner(&self, cell: u32) -> Result<Option<Deployment>, Error> {
+        self.stores(cell).await?.1.owner().await
+    }
+
+    /// The stores of a cell that cell 0 has `listed`, and the marks that were seen there.
+    async fn join(
+        &self,
+        cell: u32,
+        _listed: Id,
+    ) -> Result<(Arc<dyn Metadata>, Blobs, SeenMarks), Error> {
+        let (metadata, blobs) = self.stores(cell).await?;
+        Ok((metadata, blobs, SeenMarks::default()))
+    }
+}
+
+/// The real [`Site`].
+pub struct StoreSite {
+    /// Cell 0's settings.
+    pub stores: StoreConfig,
+    /// Cell 0's file of seen marks.
+    pub seen_marks: PathBuf,
+    /// See [`Site::wanted`].
+    pub wanted: u32,
+}
+
+/// The file of seen marks of the cell that is `listed` under this id, beside cell 0's.
+pub fn seen_marks_file(first: &Path, listed: Id) -> PathBuf {
+    first.with_added_extension(listed.to_string())
+}
+
+#[async_trait]
+impl Site for StoreSite {
+    fn wanted(&self) -> u32 {
+        self.wanted
+    }
+
+    async fn stores(&self, cell: u32) -> Result<(Arc<dyn Metadata>, Blobs), Error> {
+        self.stores.of_cell(cell)?.open().await
+    }
+
+    async fn owner(&self, cell: u32) -> Result<Option<Deployment>, Error> {
+        let config = self.stores.of_cell(cell)?;
+        // Opening embedded stores would make their folder.
+        if config.s3.is_empty() && !config.dir.exists() {
+            return Ok(None);
+        }
+        config.open().await?.1.owner().await
+    }
+
+    async fn join(
+        &self,
+        cell: u32,
+        listed: Id,
+    ) -> Result<(Arc<dyn Metadata>, Blobs, SeenMarks), Error> {
+        let (config, file) =
+            (self.stores.of_cell(cell)?, seen_marks_file(&self.seen_marks, listed));
+        let (metadata, blobs) = config.open().await?;
+        let seen = SeenMarks::load(&file, &config.bucket_address());
+        let (following, bucket) = (seen.clone(), blobs.clone());
+        tokio::spawn(async move { following.keep_up(&bucket, file).await });
+        Ok((metadata, blobs, seen))
+    }
+}

@@ -1,0 +1,84 @@
+//! Spreading the cells' leadership over the coordinators.
+//!
+//! A coordinator that leads more cells than others waits a little longer at each election. One that
+//! leads two fewer than another bids for one of that one's cells, and is handed it. Nobody keeps a list
+//! of coordinators, so a new one only has to start.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use futures::future::join_all;
+use shardproof_store::BID;
+use tokio::time::{sleep, timeout};
+
+use super::Cells;
+use crate::Node;
+use crate::records::{decode, encode};
+
+const PERIOD: Duration = Duration::from_millis(250);
+/// Bids are made and read once in so many periods, by when the last handover has been seen.
+const PERIODS_A_BID: u64 = 6;
+/// Twice the time between a candidate's looks at the lease.
+const DEFERENCE: Duration = Duration::from_millis(200);
+const MOST_DEFERENCES: u32 = 3;
+
+/// How many cells the bidder leads, and a count that shows the bid to be new.
+type Bid = (u32, u64);
+
+impl Cells {
+    pub(super) async fn spread(&self) -> ! {
+        let (mut periods, mut bids) = (0, BTreeMap::new());
+        loop {
+            sleep(PERIOD).await;
+            periods += 1;
+            let nodes = self.nodes();
+            if nodes.len() == 1 || !nodes[0].metadata.has_standbys() {
+                continue;
+            }
+            let led = Vec::from_iter(nodes.iter().filter(|node| node.leader().is_ok()));
+            let mut others = BTreeMap::<_, Vec<_>>::new();
+            for (leader, node) in nodes.iter().filter_map(|node| Some((node.followed()?, node))) {
+                others.entry(leader).or_default().push(node);
+            }
+            let lighter = others.values().filter(|theirs| theirs.len() < led.len()).count();
+            // A coordinator that leads nothing is known to nobody, and may always be there.
+            let rank = (lighter + usize::from(!led.is_empty())) as u32;
+            for node in &nodes {
+                let rank = if node.has_made_way() {
+                    MOST_DEFERENCES + 1
+                } else {
+                    rank.min(MOST_DEFERENCES)
+                };
+                node.metadata.defer(DEFERENCE * rank);
+            }
+            if periods % PERIODS_A_BID != 0 {
+                continue;
+            }
+            let heaviest = others.into_values().max_by_key(Vec::len).unwrap_or_default();
+            if heaviest.len() >= led.len() + 2
+                && !nodes.iter().any(Node::has_made_way)
+                && let Some(node) = heaviest.into_iter().rfind(|node| node.could_lead_at_once())
+            {
+                let bid: Bid = (led.len() as u32, periods);
+                drop(timeout(4 * PERIOD, node.metadata.bid(encode(&bid))).await);
+            }
+            take_a_bid(&led, &mut bids).await;
+        }
+    }
+}
+
+/// Hands over one of the cells that are `led` here, if it has a fair bid that is not among those `known`.
+async fn take_a_bid(led: &[&Node], known: &mut BTreeMap<u32, Vec<u8>>) {
+    let reads =
+        Vec::from_iter(led.iter().map(|node| timeout(4 * PERIOD, node.metadata.notice(BID))));
+    let (before, mut chosen) = (std::mem::take(known), None);
+    for (node, bid) in led.iter().zip(join_all(reads).await) {
+        let Ok(Ok(bid)) = bid else { continue };
+        let is_fair = decode(&bid).is_ok_and(|(theirs, _): Bid| theirs as usize + 2 <= led.len());
+        if is_fair && before.get(&node.cell()).is_some_and(|old| *old != bid) {
+            chosen = Some(node);
+        }
+        known.insert(node.cell(), bid);
+    }
+    chosen.into_iter().for_each(|node| node.hand_over());
+}

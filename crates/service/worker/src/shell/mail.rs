@@ -1,0 +1,82 @@
+//! Fetching a worker's notes about its pay: from the cell that it serves, and from those it has left.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use shardproof_protocol::wire::{CELL_HEADER, pb};
+use tokio::sync::mpsc;
+use tokio::time::{sleep, timeout};
+use tonic::Code;
+
+use super::dial::{Dialer, Line};
+
+/// One worker may have every line of several receipts.
+const MAX_MAIL_BYTES: usize = 32 << 20;
+/// Before an inquiry is repeated that the leader could not answer.
+const INQUIRY_PAUSE: Duration = Duration::from_secs(1);
+const LONGEST_VISIT: Duration = Duration::from_secs(30);
+
+/// What to ask one cell for, and where its mail goes.
+#[derive(Clone)]
+pub(super) struct Errand {
+    pub cell: u32,
+    pub place: pb::Cursor,
+    pub inquiries: Vec<pb::Inquiry>,
+    pub to: mpsc::Sender<(u32, pb::Mail)>,
+}
+
+impl Errand {
+    /// Passes on the notes of a session's cell, for the rest of its term.
+    pub async fn follow(self, line: Line) {
+        let mut client = line.client.clone().max_decoding_message_size(MAX_MAIL_BYTES);
+        let Ok(mail) = client.notes(line.login.call(self.place.clone())).await else {
+            return tracing::info!("this coordinator sends no notes about pay");
+        };
+        let mut mail = mail.into_inner();
+        let notes = async {
+            while let Ok(Some(mail)) = mail.message().await
+                && self.to.send((self.cell, mail)).await.is_ok()
+            {}
+        };
+        tokio::join!(notes, self.inquire(line));
+    }
+
+    /// Fetches the payslips that a cell has for a worker that has left it, from whoever leads it.
+    pub async fn visit(&self, coordinators: &[Arc<Dialer>]) {
+        for dialer in coordinators {
+            if let Ok(Ok(())) = timeout(LONGEST_VISIT, self.catch_up(dialer)).await {
+                return;
+            }
+        }
+    }
+
+    async fn catch_up(&self, dialer: &Dialer) -> Result<()> {
+        let line = dialer.dial().await?;
+        let mut call = line.login.call(self.place.clone());
+        call.metadata_mut().insert(CELL_HEADER, self.cell.into());
+        let mut client = line.client.clone().max_decoding_message_size(MAX_MAIL_BYTES);
+        let mut all = client.notes(call).await?.into_inner();
+        loop {
+            let mail = all.message().await?.context("the term ended")?;
+            let is_caught_up = mail.notes.is_empty();
+            self.to.send((self.cell, mail)).await?;
+            if is_caught_up {
+                self.inquire(line).await;
+                return Ok(());
+            }
+        }
+    }
+
+    async fn inquire(&self, Line { mut client, login }: Line) {
+        for inquiry in &self.inquiries {
+            loop {
+                match client.inquire(login.call(inquiry.clone())).await {
+                    Ok(mail) => break drop(self.to.send((self.cell, mail.into_inner())).await),
+                    Err(error) if error.code() == Code::Unavailable => sleep(INQUIRY_PAUSE).await,
+                    Err(_) => return,
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,55 @@
+# Cells: every coordinator leads
+
+**The problem.** One leader took every reply, slice, key and replay, while its standbys were idle. At full size its deciding thread was half busy with 128 workers, and its death stopped every tenant at once.
+
+**The design.** A cell is a whole deployment, as there was one before: an election, records, marks and feeds, under a prefix. So nothing inside a term had to change, and every argument about marks and restores holds within each cell.
+What is new is small: who is in which cell, and what cells must tell each other.
+
+## Cells talk through the stores
+
+| option | |
+|---|---|
+| Calls between leaders | They need their own authentication and retries, fail in a partition between coordinators, and give nothing while the other cell has no leader. Not built. |
+| Each leader reads the others' records | A record in etcd may not be marked yet. Finding out means reading a chain of marks, several times a second. Not built. |
+| **Notices** | Each leader posts, beside its lease, only what a mark already holds. Every coordinator reads all cells five times a second, so a standby is ready when it is elected. A notice outlasts its leader, and the simulator needed two more calls. |
+
+The price is delay. A tenant's first call takes two marks and two reads, and took about 0.7 s on a busy machine. etcd gets about 20 reads a second for each cell and coordinator, which is 320 with four of each. Beyond about a dozen of each, those should become watches.
+
+Bans are not copied into records. The convicting cell's notice has them all, and a second durable copy would undo the archiving that keeps verdicts out of etcd. Revocations are copied, since they are acknowledged.
+
+## A tenant has one cell
+
+Routing is only a hint. The ledger itself refuses a tenant that is not its own, so a stale coordinator, or a registration that is under way while the second cell is added, costs a retry.
+With one cell no home is recorded, and the stores are as they were. Recording homes from the start would have made a first read wait for a mark, and fail on a full bucket.
+
+We had planned that `restore` rebuilds the directory. But cells are backed up one after another, and may be restored one at a time, with the others running. So cell 0 does it whenever it leads on restored stores.
+It lists every cell whose stores exist. It places nobody until each cell has posted its tenants together with cell 0's new history, which shows that the cell will take no more from the old one.
+
+A cell is founded first and listed afterwards, under its deployment's id. That id closes a hole that we found while designing: a leader with a wrong `--cell-stores` founds a cell in the shared stores and dies, its successor founds it in the right ones, and both then lead.
+
+## Workers
+
+The worker tells every gateway which cell it seeks, on the connection that is already waiting. So a failover still needs no handshake. A move is an invitation: the old session lasts until the new cell's welcome.
+Dismissing the worker would have been simpler, but one that cannot reach the other coordinator would then idle for ten seconds, return, and be sent again.
+
+Leaders compute the same plan from the same musters. For now it evens out the counts, and feeds a starved cell. Lending by demand needs other shares in `plan`, and a pass in the invitation that carries the worker's standing. That pass would also stop a modified worker from choosing its cell.
+
+## Leadership
+
+A list of coordinators would need leases of its own. In its place a coordinator waits 200 ms longer at an election for each rank of load, and one that leads two cells fewer than another writes a bid, which that leader answers by resigning.
+One that has stepped down for a handicap makes no bid for ten minutes, or it would take the cell straight back.
+
+## Traps
+
+- **A token of cell 0 stops a new cell.** It names a deployment that is older and has the same receipt key, which is how lost stores are recognised. Each cell now derives its own key for tokens and vouchers.
+- **Cells compact each other's etcd.** A term's scan pinned a revision, and held back only its own compaction. A scan of over five seconds would have failed at every election. It now holds back its own commits, and needs no revision.
+- **The collector** needed nothing, since a cell's view of the bucket hides the prefix.
+- **A moved worker counted as silent,** which deposes a leader, and as proven, for which the next one waits. Its old cell now forgets it.
+- **Memory.** The budgets for keys, calculators and replays, and the cache of keys, belong to the coordinator and not to each cell.
+
+## What failed
+
+- We wanted a task for each cell's node. Rust cannot prove that future `Send`, because of async closures in the store. So elections and marks of all cells share one task, and each core has its own, as before.
+- `/v1/workers` asked a cell that the ledger listed and no notice did yet, and got `not_found`. Only the leader of cell 0, or its fresh notice, may now say that a cell does not exist.
+- Seed 37 with three cells never ended. All four tenants had come before the second cell, so eleven clients repeated their calls at one cell, eight times a second each, without waiting. The slowest simulated store takes about 150 writes a second, and we reckon that they asked for 176, so uploads expired in the queue.
+  No seed with one cell has more than eight clients. With more, each now repeats half as often.
