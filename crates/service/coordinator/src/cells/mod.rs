@@ -250,7 +250,8 @@ impl Cells {
         until(GLANCE, || self.is_informed(leader).then_some(())).await
     }
 
-    fn is_informed(&self, leader: &Leader) -> bool {
+    /// Whether it does.
+    pub fn is_informed(&self, leader: &Leader) -> bool {
         let seats = self.seats();
         seats[leader.shop.cell as usize].informed.as_ref().is_some_and(|it| it.is_term_of(leader))
     }

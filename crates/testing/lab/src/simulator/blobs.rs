@@ -28,8 +28,8 @@ pub fn at_once<T>(call: impl Future<Output = T>) -> T {
 
 impl World {
     /// As workers and tenants reach it, with no cache.
-    pub(super) fn blobs(&self) -> Blobs {
-        Blobs::simulated(self.objects.clone())
+    pub(super) fn blobs(&self, cell: usize) -> Blobs {
+        Blobs::simulated(self.cells[cell].objects.clone())
     }
 }
 
@@ -41,7 +41,9 @@ impl Client {
         self,
         act: impl FnOnce(&InMemory) -> Result<T> + Send + 'static,
     ) -> Result<T> {
-        let answer = self.0.call(Store::Blobs, |world| Ok(act(&world.objects))).await;
+        let cell = self.0.cell;
+        let answer =
+            self.0.call(Store::Blobs, move |world| Ok(act(&world.cells[cell].objects))).await;
         answer.ok_or_else(|| failed("the call timed out"))?
     }
 

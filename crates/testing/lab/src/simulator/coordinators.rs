@@ -3,7 +3,7 @@
 use anyhow::Result;
 use rand::RngExt;
 use rand::seq::IteratorRandom;
-use shardproof_coordinator::Leader;
+use shardproof_coordinator::{Cells, Leader};
 use tokio::sync::oneshot;
 
 use super::process::{Port, Process, Seat};
@@ -24,10 +24,24 @@ pub struct Coordinator {
 }
 
 impl Coordinator {
-    /// If it thinks that it leads.
-    pub fn leading(&self) -> Option<(&Process, Leader)> {
-        let process = self.process.as_ref()?;
-        Some((process, process.node.leader().ok()?))
+    /// If it thinks that it leads that cell.
+    pub fn leading(&self, cell: usize) -> Option<(&Process, Leader)> {
+        let process = self.process.as_ref().filter(|process| process.intake(cell).is_some())?;
+        Some((process, process.cells.nodes().get(cell)?.leader().ok()?))
+    }
+}
+
+impl Process {
+    fn answer<T: Send + 'static>(
+        &self,
+        answer: impl Future<Output = T> + Send + 'static,
+        hear: impl FnOnce(&mut World, T) -> Result<()> + Send + 'static,
+    ) {
+        let port = self.port.clone();
+        self.runtime.spawn(async move {
+            let answer = answer.await;
+            port.post(|world| hear(world, answer));
+        });
     }
 }
 
@@ -101,16 +115,25 @@ impl World {
     /// Calls any coordinator that thinks it leads. Nothing is heard if it crashes first.
     pub(super) fn call_any_leader<F: Future<Output: Send> + Send + 'static>(
         &mut self,
+        cell: usize,
         call: impl FnOnce(&Process, Leader) -> F,
         hear: impl FnOnce(&mut World, F::Output) -> Result<()> + Send + 'static,
     ) {
-        let leading = self.coordinators.iter().filter_map(Coordinator::leading);
+        let leading = self.coordinators.iter().filter_map(|it| it.leading(cell));
         if let Some((process, leader)) = leading.choose(&mut self.rng) {
-            let (port, answer) = (process.port.clone(), call(process, leader));
-            process.runtime.spawn(async move {
-                let answer = answer.await;
-                port.post(|world| hear(world, answer));
-            });
+            process.answer(call(process, leader), hear);
+        }
+    }
+
+    /// The same for any that runs.
+    pub(super) fn call_any_coordinator<F: Future<Output: Send> + Send + 'static>(
+        &mut self,
+        call: impl FnOnce(Cells) -> F,
+        hear: impl FnOnce(&mut World, F::Output) -> Result<()> + Send + 'static,
+    ) {
+        let running = self.coordinators.iter().filter_map(|it| it.process.as_ref());
+        if let Some(process) = running.choose(&mut self.rng) {
+            process.answer(call(process.cells.clone()), hear);
         }
     }
 

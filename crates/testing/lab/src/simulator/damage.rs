@@ -59,13 +59,17 @@ impl World {
     }
 
     fn damage_storage(&mut self) -> Result<()> {
+        let cell = self.any_cell();
         let mut places: Vec<_> = if self.rng.random() {
-            self.metadata.records.keys().cloned().map(Place::Record).collect()
+            self.cells[cell].metadata.records.keys().cloned().map(Place::Record).collect()
         } else {
-            let blobs = self.objects.list(None).map_ok(|blob| Place::Blob(blob.location.into()));
+            let blobs = self.cells[cell]
+                .objects
+                .list(None)
+                .map_ok(|blob| Place::Blob(blob.location.into()));
             at_once(blobs.try_collect())?
         };
-        places.retain(|place| !self.damage.struck(place.key()));
+        places.retain(|place| !self.cells[cell].damage.struck(place.key()));
         // By kind first, so that rare kinds get their share.
         let kinds: BTreeSet<_> = places.iter().map(|place| kind(place.key())).collect();
         let Some(chosen) = kinds.into_iter().choose(&mut self.rng) else { return Ok(()) };
@@ -74,35 +78,38 @@ impl World {
         let others = places.iter().filter(|other| subject(other.key()) != subject(victim.key()));
         let other = others.choose(&mut self.rng).unwrap_or(victim);
 
-        let (bytes, others) = (self.read(victim)?, self.read(other)?);
+        let (bytes, others) = (self.read(cell, victim)?, self.read(cell, other)?);
         let harm = Harm::draw(&mut self.rng, bytes.len());
         let harm = if harm == Harm::Swap && other == victim { Harm::Delete } else { harm };
         let changes = harm.done_to((victim, &bytes), (other, &others));
-        changes.into_iter().try_for_each(|(place, left)| self.replace(place, left))
+        changes.into_iter().try_for_each(|(place, left)| self.replace(cell, place, left))
     }
 
-    fn read(&self, place: &Place) -> Result<Vec<u8>> {
+    fn read(&self, cell: usize, place: &Place) -> Result<Vec<u8>> {
         Ok(match place {
-            Place::Record(key) => self.metadata.records[key].clone(),
+            Place::Record(key) => self.cells[cell].metadata.records[key].clone(),
             Place::Blob(key) => {
-                at_once(at_once(self.objects.get(&key[..].into()))?.bytes())?.into()
+                at_once(at_once(self.cells[cell].objects.get(&key[..].into()))?.bytes())?.into()
             }
         })
     }
 
-    fn replace(&mut self, place: Place, left: Option<Vec<u8>>) -> Result<()> {
+    fn replace(&mut self, cell: usize, place: Place, left: Option<Vec<u8>>) -> Result<()> {
         tracing::info!(%place, "the simulator damages it");
         self.tally.damaged += 1;
-        self.damage.subjects.insert(subject(place.key()));
-        self.history.damaged(place.clone(), self.now);
-        let before = self.read(&place)?;
+        self.cells[cell].damage.subjects.insert(subject(place.key()));
+        self.history.damaged(cell, place.clone(), self.now);
+        let before = self.read(cell, &place)?;
         match (place, left) {
-            (Place::Record(key), Some(bytes)) => drop(self.metadata.records.insert(key, bytes)),
-            (Place::Record(key), None) => drop(self.metadata.records.remove(&key)),
+            (Place::Record(key), Some(bytes)) => {
+                drop(self.cells[cell].metadata.records.insert(key, bytes))
+            }
+            (Place::Record(key), None) => drop(self.cells[cell].metadata.records.remove(&key)),
             (Place::Blob(key), left) => {
-                at_once(self.objects.delete(&key[..].into()))?;
-                left.into_iter().try_for_each(|bytes| put(&self.objects, &key, bytes))?;
-                self.damage.blobs.insert(key, before);
+                at_once(self.cells[cell].objects.delete(&key[..].into()))?;
+                left.into_iter()
+                    .try_for_each(|bytes| put(&self.cells[cell].objects, &key, bytes))?;
+                self.cells[cell].damage.blobs.insert(key, before);
             }
         }
         Ok(())

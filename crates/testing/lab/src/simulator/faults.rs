@@ -60,7 +60,9 @@ impl World {
             ticket = ticket.saturating_sub(weight);
             found
         });
-        let (leader, worker) = (self.metadata.leader, self.rng.random_range(0..self.fleet.len()));
+        let cell = self.any_cell();
+        let (leader, worker) =
+            (self.cells[cell].metadata.leader, self.rng.random_range(0..self.fleet.len()));
         let spell = self.rng.random_range(10 * MILLISECOND..3 * SECOND);
         match kind.expect("the ticket is below the sum") {
             0 => self.crash_coordinator(leader),

@@ -1,10 +1,10 @@
 //! Every call that tenants and a market make, written down for the [checker](crate::checker).
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Result, bail, ensure};
 use rand::RngExt;
-use shardproof_coordinator::Leader;
+use shardproof_coordinator::{Leader, records::key};
 use shardproof_protocol::Address;
 use shardproof_protocol::api::{
     ApiError, ErrorCode, JobState, NumberedReceipt, PublishedProof, WorkerState,
@@ -12,12 +12,12 @@ use shardproof_protocol::api::{
 use shardproof_verifier::format_public;
 
 use super::calls::{Batch, CIRCUIT, Call, Heard};
-use super::tenants::Client;
 use super::watch::Failures;
 use super::{MILLISECOND, SECOND, Time, World};
 use crate::checker::Record;
 use crate::checker::history::{self, Answer, Ask, Damage, Enrolment, Entry};
 use crate::damage::Place;
+use crate::rogue;
 
 /// How long the service may take to finish and clean up once the faults have stopped.
 const PATIENCE: Time = 300 * SECOND;
@@ -26,26 +26,41 @@ const OPERATOR: &str = "";
 
 #[derive(Default)]
 pub struct History {
-    pub record: Record,
+    /// With their cells. A tenant's calls belong to the cell that turns out to be its home.
+    entries: Vec<(usize, Entry)>,
     pub failures: Failures,
     /// Tenants' calls that have had no answer, and so may still act.
     unanswered: BTreeMap<u64, history::Call>,
     calls: u64,
+}
+
+/// What has been read of one cell.
+#[derive(Default)]
+pub struct Feeds {
+    /// It gets its entries at the end.
+    pub record: Record,
     /// How far the market has read each feed.
     verdicts: u64,
     receipts: u64,
-    is_closed: bool,
+    pub is_closed: bool,
 }
 
 impl History {
-    fn note(&mut self, tenant: &str, (start, end): (Time, Time), ask: Ask, answer: Answer) {
-        self.record.entries.push(Entry::Call(call(tenant, (start, end), ask, answer).into()));
+    fn note(
+        &mut self,
+        cell: usize,
+        tenant: &str,
+        (start, end): (Time, Time),
+        ask: Ask,
+        answer: Answer,
+    ) {
+        self.entries.push((cell, Entry::Call(call(tenant, (start, end), ask, answer).into())));
     }
 
     /// Nothing mends it, unless the service or a tenant does.
-    pub fn damaged(&mut self, place: Place, start: Time) {
+    pub fn damaged(&mut self, cell: usize, place: Place, start: Time) {
         let damage = Damage { places: vec![place], start, end: Time::MAX };
-        self.record.entries.push(Entry::Damage(damage));
+        self.entries.push((cell, Entry::Damage(damage)));
     }
 }
 
@@ -105,6 +120,7 @@ impl World {
     /// Makes a tenant's call on any coordinator that thinks it leads. No answer need ever come.
     pub(super) fn call(
         &mut self,
+        cell: usize,
         batch: Batch,
         made: Call,
         hear: impl FnOnce(&mut Self, Result<Heard, ApiError>) -> Result<()> + Send + 'static,
@@ -131,22 +147,25 @@ impl World {
             self.history.unanswered.insert(id, unanswered);
         }
         self.call_any_leader(
-            |process, leader| batch.call(made, statements, process.intake.clone(), leader),
+            cell,
+            |process, leader| {
+                batch.call(made, statements, process.intake(cell).expect("it leads"), leader)
+            },
             move |world, heard| {
                 let (history, span) = (&mut world.history, (start, world.now));
                 history.unanswered.remove(&id);
                 match &heard {
                     Ok(Heard::Status(job, proof)) => {
-                        history.note(tenant, span, ask, Answer::Job(*job.clone()));
+                        history.note(cell, tenant, span, ask, Answer::Job(*job.clone()));
                         if let Some(proof) = proof.clone() {
                             let proof = proof_after(job.state, proof);
-                            history.note(tenant, span, Ask::Proof { batch: number }, proof);
+                            history.note(cell, tenant, span, Ask::Proof { batch: number }, proof);
                         }
                     }
                     // An upload is no promise, and may be abandoned.
                     Ok(_) => {}
                     Err(error) if names_upload && error.code == ErrorCode::NotFound => {}
-                    Err(error) if may_act => history.note(tenant, span, ask, refusal(error)),
+                    Err(error) if may_act => history.note(cell, tenant, span, ask, refusal(error)),
                     Err(_) => {}
                 }
                 hear(world, heard)
@@ -158,23 +177,30 @@ impl World {
     pub(super) fn market_reads(&mut self) -> Result<()> {
         let pause = self.rng.random_range(0..2 * SECOND);
         self.after(pause, Self::market_reads);
-        let verdicts = Ask::Verdicts { from: self.rng.random_range(0..=self.history.verdicts) };
-        let receipts = Ask::Receipts { from: self.rng.random_range(0..=self.history.receipts) };
+        let cell = self.any_cell();
+        let verdicts =
+            Ask::Verdicts { from: self.rng.random_range(0..=self.cells[cell].feeds.verdicts) };
+        let receipts =
+            Ask::Receipts { from: self.rng.random_range(0..=self.cells[cell].feeds.receipts) };
         for ask in [verdicts, receipts, Ask::Workers] {
             let start = self.now;
             self.call_any_leader(
+                cell,
                 |_, leader| async move { (read(&leader, OPERATOR, &ask).await, ask) },
-                move |Self { history, now, .. }, (answer, ask)| {
+                move |Self { history, cells, between, now, .. }, (answer, ask)| {
                     match (&ask, &answer) {
                         (Ask::Verdicts { from }, Answer::Verdicts(page)) => {
-                            history.verdicts = from + page.len() as u64
+                            page.iter().for_each(|it| {
+                                _ = between.convicts.entry(it.worker).or_insert(*now)
+                            });
+                            cells[cell].feeds.verdicts = from + page.len() as u64
                         }
                         (Ask::Receipts { from }, Answer::Receipts(page)) => {
-                            history.receipts = from + page.len() as u64
+                            cells[cell].feeds.receipts = from + page.len() as u64
                         }
                         _ => {}
                     }
-                    history.note(OPERATOR, (start, *now), ask, answer);
+                    history.note(cell, OPERATOR, (start, *now), ask, answer);
                     Ok(())
                 },
             );
@@ -183,74 +209,116 @@ impl World {
     }
 
     /// A worker was refused a session, which says as much as a list that shows it faulty.
-    pub(super) fn turned_away(&mut self, worker: Address) {
+    pub(super) fn turned_away(&mut self, cell: usize, worker: Address) {
         let listed = Answer::Workers(vec![(worker, WorkerState::Faulty)]);
-        self.history.note(OPERATOR, (self.now, self.now), Ask::Workers, listed);
+        self.history.note(cell, OPERATOR, (self.now, self.now), Ask::Workers, listed);
     }
 
     /// Runs until the faults are over and the service owes nothing, and has the record checked.
     pub(super) fn finish(&mut self) -> Result<()> {
         let limit = self.weather.until.max(self.now) + PATIENCE;
         self.at(self.weather.until, move |world| world.look_for_the_end(limit));
-        self.run_until(|world| world.history.is_closed)?;
+        self.run_until(|world| world.cells.iter().all(|cell| cell.feeds.is_closed))?;
+        let logs = self.fleet.log.take();
+        (0..self.cells.len()).try_for_each(|cell| self.check(cell, &logs))
+    }
 
+    /// Within each cell, every promise must hold as if it were the only one.
+    fn check(&mut self, cell: usize, logs: &[rogue::Record]) -> Result<()> {
+        let tenants = self.clients.iter().map(|client| client.batch.tenant);
+        let tenants = Vec::from_iter(tenants.filter(|tenant| self.home(tenant) == cell));
+        let mut record = std::mem::take(&mut self.cells[cell].feeds.record);
+        let convicts = |cell: usize| {
+            let verdicts = self.cells[cell].written.intact.keys();
+            BTreeSet::from_iter(verdicts.filter_map(|it| Some(key::parse_verdict(it)?.1)))
+        };
+        let foreign =
+            &BTreeSet::from_iter((0..self.cells.len()).flat_map(convicts)) - &convicts(cell);
+        let mut end = Time::MAX;
+        for (of, entry) in &self.history.entries {
+            let mut entry = entry.clone();
+            let is_ours = match &mut entry {
+                // The cell's record was closed while those of others were still open.
+                Entry::Call(call) if call.start != end && end != Time::MAX => false,
+                Entry::Call(call) if call.tenant != OPERATOR => tenants.contains(&&call.tenant[..]),
+                Entry::Call(call) => {
+                    if let Answer::Workers(all) = &mut call.answer {
+                        all.retain(|(worker, _)| !foreign.contains(worker));
+                    }
+                    *of == cell
+                }
+                Entry::Closing { at } if *of == cell => {
+                    end = *at;
+                    true
+                }
+                _ => *of == cell,
+            };
+            record.entries.extend(is_ours.then_some(entry));
+        }
         let verifying_key = self.statements[0].key.verifying.to_bytes();
-        let enrol = |client: &Client| {
-            let (name, verifying_key) = (client.batch.tenant.into(), verifying_key.clone());
+        let enrol = |&name: &&str| {
+            let (name, verifying_key) = (name.into(), verifying_key.clone());
             Entry::Tenant(Enrolment { name, first_batch: 0, circuit: CIRCUIT, verifying_key })
         };
-        let mut record = std::mem::take(&mut self.history.record);
-        record.entries.extend(self.clients.iter().map(enrol));
-        let failures =
-            std::mem::take(&mut *self.history.failures.lock().expect("no holder panics"));
+        record.entries.extend(tenants.iter().map(enrol));
+        let mut failures = self.history.failures.lock().expect("no holder panics").clone();
+        failures.retain(|(failed, _)| tenants.contains(&&failed.tenant[..]));
         record.entries.extend(failures.into_iter().map(|(failed, _)| Entry::Failed(failed)));
-        (record.logs, record.max_attempts) = (self.fleet.log.take(), self.low_limit());
+        record.logs = logs.iter().filter(|it| tenants.contains(&&it.tenant[..])).cloned().collect();
+        record.max_attempts = self.low_limit();
         let report = record.check()?;
         if !report.broken().is_empty() {
             for (line, entry) in (1..).zip(&record.entries) {
                 tracing::info!(line, "{}", serde_json::json!(entry));
             }
-            bail!("{report}");
+            bail!("cell {cell}: {report}");
         }
         let seen = |what: &str| {
             let counts = report.seen.iter().filter(|(name, _)| name.starts_with(what));
-            counts.map(|(_, &count)| count as u64).sum()
+            counts.map(|(_, &count)| count as u64).sum::<u64>()
         };
-        (self.tally.proofs, self.tally.lies) = (seen("batches published"), seen("lies"));
-        self.tally.failures = seen("jobs once failed");
-        self.tally.lost = seen("jobs once failed as WitnessLost");
-        self.tally.at_the_bound = seen("jobs with the most attempts");
+        self.tally.proofs += seen("batches published");
+        self.tally.lies += seen("lies");
+        self.tally.failures += seen("jobs once failed");
+        self.tally.lost += seen("jobs once failed as WitnessLost");
+        self.tally.at_the_bound += seen("jobs with the most attempts");
         Ok(())
     }
 
     fn look_for_the_end(&mut self, limit: Time) -> Result<()> {
         let waiting: Vec<_> = self.clients.iter().filter(|client| !client.done).collect();
-        let litter = self.litter()?;
+        let litter =
+            (0..self.cells.len()).map(|cell| self.litter(cell)).collect::<Result<Vec<_>>>()?;
         ensure!(
             self.now <= limit,
             "no end in sight. Waiting: {waiting:?}. Not collected: {litter:?}. \
              If there is neither, a last read is refused, or a feed lacks what was recorded"
         );
-        // The operator mends the keys that receipts and trials wait for, once every job has ended.
-        if waiting.is_empty() && !litter.is_empty() && self.damage.struck_blob_under("keys/") {
-            self.put_keys()?;
-        }
-        if waiting.is_empty() && litter.is_empty() {
-            self.read_everything();
+        let (is_done, is_tidy) = (waiting.is_empty(), litter.iter().all(Vec::is_empty));
+        for (cell, litter) in litter.iter().enumerate().filter(|_| is_done) {
+            // The operator mends the keys that receipts and trials wait for, once every job has ended.
+            if !litter.is_empty() && self.cells[cell].damage.struck_blob_under("keys/") {
+                self.put_keys(cell)?;
+            }
+            if is_tidy && !self.cells[cell].feeds.is_closed {
+                self.read_everything(cell);
+            }
         }
         self.after(250 * MILLISECOND, move |world| world.look_for_the_end(limit));
         Ok(())
     }
 
     /// Closes the record, if every read is answered and the feeds hold all that was ever written.
-    fn read_everything(&mut self) {
-        let of_batch = |&Client { batch: Batch { tenant, number: batch, .. }, .. }| {
+    fn read_everything(&mut self, cell: usize) {
+        let of_batch = |&Batch { tenant, number: batch, .. }| {
             [(tenant, Ask::Status { batch }), (tenant, Ask::Proof { batch })]
         };
         let feeds = [Ask::Receipts { from: 0 }, Ask::Verdicts { from: 0 }].map(|it| (OPERATOR, it));
-        let asks: Vec<_> = self.clients.iter().flat_map(of_batch).chain(feeds).collect();
+        let batches = self.clients.iter().map(|client| client.batch);
+        let batches = Vec::from_iter(batches.filter(|batch| self.home(batch.tenant) == cell));
+        let asks: Vec<_> = batches.iter().flat_map(of_batch).chain(feeds).collect();
         let start = self.now;
-        self.call_any_leader(
+        self.call_any_leader(cell,
             |_, leader| async move {
                 let read = async |(tenant, ask)| (tenant, read(&leader, tenant, &ask).await, ask);
                 futures::future::join_all(asks.into_iter().map(read)).await
@@ -258,10 +326,10 @@ impl World {
             move |world, reads| {
                 // A proof is served only once it is verified again, which needs its circuit's key.
                 for (client, (_, answer, _)) in reads.iter().skip(1).step_by(2).enumerate() {
-                    if matches!(answer, Answer::Unknown(why) if world.damage.is_named_in(why))
-                        && let Some(&Client { batch, .. }) = world.clients.get(client)
+                    if matches!(answer, Answer::Unknown(why) if world.cells[cell].damage.is_named_in(why))
+                        && let Some(&batch) = batches.get(client)
                     {
-                        world.call(batch, Call::Register, |_, _| Ok(()));
+                        world.call(cell, batch, Call::Register, |_, _| Ok(()));
                     }
                 }
                 let [.., (_, Answer::Receipts(receipts), _), (_, Answer::Verdicts(verdicts), _)] =
@@ -269,27 +337,27 @@ impl World {
                 else {
                     return Ok(());
                 };
-                let journals = &world.written.journals;
+                let journals = &world.cells[cell].written.journals;
                 let has_receipt = |run| receipts.iter().any(|it| it.receipt.receipt.run == run);
-                if reads.iter().any(|(_, answer, _)| matches!(answer, Answer::Unknown(_)))
+                if world.cells[cell].feeds.is_closed || reads.iter().any(|(_, answer, _)| matches!(answer, Answer::Unknown(_)))
                     || journals.iter().any(|(&run, it)| it.is_on_record && !has_receipt(run))
-                    || receipts.len() < world.written.receipts.len()
-                    || verdicts.len() < world.written.verdicts.len()
+                    || receipts.len() < world.cells[cell].written.receipts.len()
+                    || verdicts.len() < world.cells[cell].written.verdicts.len()
                 {
                     return Ok(());
                 }
                 for (number, verdict) in verdicts.iter().enumerate() {
-                    let bundle = world.evidence(number, verdict.evidence)?;
-                    world.history.record.evidence.insert(verdict.evidence, bundle);
+                    let bundle = world.evidence(cell, number, verdict.evidence)?;
+                    world.cells[cell].feeds.record.evidence.insert(verdict.evidence, bundle);
                 }
-                let History { record, unanswered, .. } = &mut world.history;
-                let unanswered = std::mem::take(unanswered).into_values();
-                record.entries.extend(unanswered.map(|call| Entry::Call(call.into())));
-                record.entries.push(Entry::Closing { at: start });
+                let History { entries, unanswered, .. } = &mut world.history;
+                let is_ours = |_: &_, call: &mut history::Call| batches.iter().any(|it| it.tenant == call.tenant);
+                entries.extend(unanswered.extract_if(.., is_ours).map(|(_, call)| (cell, Entry::Call(call.into()))));
+                entries.push((cell, Entry::Closing { at: start }));
                 for (tenant, answer, ask) in reads {
-                    world.history.note(tenant, (start, world.now), ask, answer);
+                    world.history.note(cell, tenant, (start, world.now), ask, answer);
                 }
-                world.history.is_closed = true;
+                world.cells[cell].feeds.is_closed = true;
                 Ok(())
             },
         );

@@ -19,6 +19,7 @@ pub struct MetadataStore {
     pub records: BTreeMap<String, Vec<u8>>,
     /// Who won the last election.
     pub leader: Seat,
+    pub notices: BTreeMap<String, Vec<u8>>,
     epoch: u64,
     /// Tells the term that holds it of its end.
     lease: Option<Arc<Notify>>,
@@ -27,8 +28,8 @@ pub struct MetadataStore {
 
 impl MetadataStore {
     /// No commit that is on its way applies afterwards.
-    pub fn replace(&mut self, records: BTreeMap<String, Vec<u8>>) {
-        *self = Self { records, epoch: self.epoch + 1, ..Self::default() };
+    pub fn replace(&mut self, [records, notices]: [BTreeMap<String, Vec<u8>>; 2]) {
+        *self = Self { records, notices, epoch: self.epoch + 1, ..Self::default() };
     }
 }
 
@@ -43,10 +44,10 @@ struct Client(Port);
 #[async_trait]
 impl Metadata for Client {
     async fn lead(&self, _advertise: &str) -> Result<Arc<dyn Term>, Error> {
-        let (seat, (result, elected)) = (self.0.seat, oneshot::channel());
+        let (seat, cell, (result, elected)) = (self.0.seat, self.0.cell, oneshot::channel());
         self.0.post(move |world| {
-            world.metadata.candidates.push((seat, result));
-            world.elect();
+            world.cells[cell].metadata.candidates.push((seat, result));
+            world.elect(cell);
             Ok(())
         });
         let (epoch, lost) = elected.await.map_err(|_| timed_out())?;
@@ -56,6 +57,13 @@ impl Metadata for Client {
     /// Callers try every coordinator, and need no hint.
     async fn leader(&self) -> Result<Option<String>, Error> {
         Ok(None)
+    }
+
+    async fn notice(&self, name: &str) -> Result<Vec<u8>, Error> {
+        let (cell, name) = (self.0.cell, name.to_owned());
+        let read =
+            move |world: &mut World| Ok(world.cells[cell].metadata.notices.get(&name).cloned());
+        Ok(self.0.call(Store::Metadata, read).await.ok_or_else(timed_out)?.unwrap_or_default())
     }
 
     fn has_standbys(&self) -> bool {
@@ -72,21 +80,21 @@ struct Lease {
 impl Lease {
     async fn fenced<T: Send + 'static>(
         &self,
-        act: impl FnOnce(&mut World) -> Result<T> + Send + 'static,
+        act: impl FnOnce(&mut World, usize) -> Result<T> + Send + 'static,
     ) -> Result<T, Error> {
-        let epoch = self.epoch;
+        let (cell, epoch) = (self.port.cell, self.epoch);
         let fenced = move |world: &mut World| {
-            let leads = epoch == world.metadata.epoch;
+            let leads = epoch == world.cells[cell].metadata.epoch;
             world.tally.fenced += u64::from(!leads);
-            leads.then(|| act(world)).transpose()
+            leads.then(|| act(world, cell)).transpose()
         };
         self.port.call(Store::Metadata, fenced).await.ok_or_else(timed_out)?.ok_or(Error::Deposed)
     }
 
     fn give_up(&self) {
-        let epoch = self.epoch;
+        let (cell, epoch) = (self.port.cell, self.epoch);
         self.port.post(move |world| {
-            world.soon(move |world| world.end_lease(epoch));
+            world.soon(move |world| world.end_lease(cell, epoch));
             Ok(())
         });
     }
@@ -104,13 +112,22 @@ impl Term for Lease {
             writes.len() <= STORE_WRITES && bytes <= STORE_COMMIT_BYTES,
             "a commit is too large"
         );
-        self.fenced(|world| writes.into_iter().try_for_each(|write| world.apply(write))).await
+        self.fenced(|world, cell| writes.into_iter().try_for_each(|write| world.apply(cell, write)))
+            .await
     }
 
     async fn scan(&self, prefix: &str) -> Result<Vec<(String, Vec<u8>)>, Error> {
-        let mut records = self.fenced(|world| Ok(world.metadata.records.clone())).await?;
+        let mut records =
+            self.fenced(|world, cell| Ok(world.cells[cell].metadata.records.clone())).await?;
         records.retain(|key, _| key.starts_with(prefix));
         Ok(records.into_iter().collect())
+    }
+
+    async fn post(&self, name: &str, notice: Vec<u8>) -> Result<(), Error> {
+        let name = name.to_owned();
+        self.fenced(|world, cell| Ok(world.cells[cell].metadata.notices.insert(name, notice)))
+            .await
+            .map(drop)
     }
 
     async fn lost(&self) {
@@ -133,24 +150,24 @@ fn timed_out() -> Error {
 }
 
 impl World {
-    fn apply(&mut self, write: Write) -> Result<()> {
+    fn apply(&mut self, cell: usize, write: Write) -> Result<()> {
         match write {
             Write::Put(key, value) => {
-                if !self.is_restoring {
-                    self.check_write(&key, &value)?;
+                if !self.cells[cell].is_restoring {
+                    self.check_write(cell, &key, &value)?;
                 }
-                self.metadata.records.insert(key, value)
+                self.cells[cell].metadata.records.insert(key, value)
             }
             Write::Delete(key) => {
-                self.written.intact.remove(&key);
-                self.metadata.records.remove(&key)
+                self.cells[cell].written.intact.remove(&key);
+                self.cells[cell].metadata.records.remove(&key)
             }
         };
         Ok(())
     }
 
-    fn elect(&mut self) {
-        let store = &mut self.metadata;
+    fn elect(&mut self, cell: usize) {
+        let store = &mut self.cells[cell].metadata;
         store.candidates.retain(|(_, result)| !result.is_closed());
         if store.lease.is_none() && !store.candidates.is_empty() {
             let winner = self.rng.random_range(0..store.candidates.len());
@@ -162,23 +179,28 @@ impl World {
         }
     }
 
-    fn end_lease(&mut self, epoch: u64) -> Result<()> {
-        if epoch == self.metadata.epoch
-            && let Some(lost) = self.metadata.lease.take()
+    fn end_lease(&mut self, cell: usize, epoch: u64) -> Result<()> {
+        if epoch == self.cells[cell].metadata.epoch
+            && let Some(lost) = self.cells[cell].metadata.lease.take()
         {
             if self.rng.random_bool(0.2) {
                 lost.notify_one();
             }
-            self.elect();
+            self.elect(cell);
         }
         Ok(())
     }
 
     pub(super) fn let_lease_expire(&mut self, seat: Seat) {
-        if seat == self.metadata.leader {
-            let (epoch, left) =
-                (self.metadata.epoch, self.rng.random_range(MILLISECOND..500 * MILLISECOND));
-            self.after(left, move |world| world.end_lease(epoch));
+        for cell in 0..self.cells.len() {
+            if seat != self.cells[cell].metadata.leader {
+                continue;
+            }
+            let (epoch, left) = (
+                self.cells[cell].metadata.epoch,
+                self.rng.random_range(MILLISECOND..500 * MILLISECOND),
+            );
+            self.after(left, move |world| world.end_lease(cell, epoch));
         }
     }
 }

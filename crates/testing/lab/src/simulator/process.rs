@@ -3,18 +3,21 @@
 //! The runtime runs only when the world lets it. So a crash is dropping it, and a freeze is leaving
 //! it alone. Its tasks reach the world through a [`Port`], and never share its state.
 
+use std::future::pending;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use anyhow::Result;
+use async_trait::async_trait;
 use futures::future::LocalBoxFuture;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use shardproof_api::intake::{Intake, IntakeConfig};
+use shardproof_coordinator::cells::{Cells, Site};
 use shardproof_coordinator::host::{Host, Work};
 use shardproof_coordinator::{Node, Workshop};
 use shardproof_protocol::Identity;
-use shardproof_store::MAX_WRITES;
+use shardproof_store::{Blobs, Error, MAX_WRITES, Metadata};
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, advance, sleep_until};
@@ -31,13 +34,40 @@ pub type Seat = usize;
 #[derive(Clone, Debug)]
 pub struct Port {
     pub seat: Seat,
+    /// Whose stores it reaches.
+    pub cell: usize,
     outbox: mpsc::UnboundedSender<(Instant, Event)>,
 }
 
 impl Port {
+    pub fn to(&self, cell: usize) -> Self {
+        Self { cell, ..self.clone() }
+    }
+
     /// Nothing is heard of a process once it has crashed.
     pub fn post(&self, event: impl FnOnce(&mut World) -> Result<()> + Send + 'static) {
         drop(self.outbox.send((Instant::now(), Box::new(event))));
+    }
+}
+
+struct Stores {
+    port: Port,
+    wanted: u32,
+    cells: usize,
+}
+
+#[async_trait]
+impl Site for Stores {
+    fn wanted(&self) -> u32 {
+        self.wanted
+    }
+
+    async fn stores(&self, cell: u32) -> Result<(Arc<dyn Metadata>, Blobs), Error> {
+        let port = self.port.to(cell as usize);
+        // A restored cell 0 looks one beyond the last.
+        let blobs =
+            if port.cell < self.cells { blobs::connect(port.clone()) } else { Blobs::in_memory() };
+        Ok((metadata::connect(port), blobs))
     }
 }
 
@@ -80,14 +110,27 @@ impl Host for Machine {
     }
 }
 
+/// In the order of the cells.
+type Intakes = Arc<Mutex<Vec<Arc<Intake>>>>;
+
+async fn open_intakes(cells: Cells, intakes: Intakes) {
+    for cell in 1.. {
+        let node = cells.opened(cell).await;
+        let mut intakes = intakes.lock().expect("no holder panics");
+        let intake = Arc::new(intakes[0].beside(node));
+        intakes.push(intake.clone());
+        tokio::spawn(async move { intake.collect().await });
+    }
+}
+
 pub struct Process {
     /// Before the runtime, so that what its tasks post as they are dropped goes nowhere.
     outbox: mpsc::UnboundedReceiver<(Instant, Event)>,
     main: LocalBoxFuture<'static, ()>,
     pub runtime: Runtime,
     pub port: Port,
-    pub node: Node,
-    pub intake: Arc<Intake>,
+    pub cells: Cells,
+    intakes: Intakes,
     /// When it started, on its own clock and on the world's.
     origin: (Instant, Time),
     /// How far it has run.
@@ -98,13 +141,13 @@ impl Process {
     pub fn start(world: &mut World, seat: Seat) -> Result<Self> {
         let runtime = Builder::new_current_thread().enable_time().start_paused(true).build()?;
         let (sender, outbox) = mpsc::unbounded_channel();
-        let port = Port { seat, outbox: sender };
+        let port = Port { seat, cell: 0, outbox: sender };
         let blobs = blobs::connect(port.clone());
         let mut shop = Workshop::new(blobs.clone(), blobs, Identity::from_seed([7; 32]));
         let rng = ChaCha8Rng::from_rng(&mut world.rng).into();
         shop.host = Arc::new(Machine { port: port.clone(), rng });
-        let restore =
-            disaster::restore(port.clone(), metadata::connect(port.clone()), shop.clone());
+        let lost = world.cells.iter().position(|cell| cell.is_restoring);
+        let restore = lost.map(|cell| disaster::restore(port.to(cell), shop.host.clone()));
         let node = Node::new(metadata::connect(port.clone()), shop);
         let config = IntakeConfig {
             srs: vec![world.setup.clone()],
@@ -117,19 +160,31 @@ impl Process {
         };
         let intake = Arc::new(Intake::open(node.clone(), config, world.disk.path().join("spool"))?);
 
-        let (standing, collecting, mut policy) =
-            (node.clone(), intake.clone(), world.policy.clone());
+        let stores =
+            Stores { port: port.clone(), wanted: world.between.at_start, cells: world.cells.len() };
+        let cells = Cells::new("", node.clone(), stores);
+        let intakes = Arc::new(Mutex::new(vec![intake.clone()]));
+        let (all, opened, mut policy) = (cells.clone(), intakes.clone(), world.policy.clone());
         let watch = Watch::new(world.model, world.overdue.clone(), world.history.failures.clone());
         policy.rules.instruments = Some(Arc::new(watch));
-        let main: LocalBoxFuture<_> = match world.is_restoring {
-            true => Box::pin(restore),
-            false => {
-                Box::pin(async move { standing.run("", policy, std::future::pending()).await })
+        let main: LocalBoxFuture<_> = match restore {
+            Some(restore) => Box::pin(restore),
+            // One cell posts no notices, and looking for them would only lengthen every seed.
+            None if world.cells.len() == 1 => {
+                Box::pin(async move { node.run("", policy, pending()).await })
             }
+            None => Box::pin(async move {
+                tokio::spawn(open_intakes(all.clone(), opened));
+                all.run(policy, pending()).await.expect("no restore gives a cell up")
+            }),
         };
-        runtime.spawn(async move { collecting.collect().await });
+        runtime.spawn(async move { intake.collect().await });
         let origin = (runtime.block_on(async { Instant::now() }), world.now);
-        Ok(Self { outbox, main, runtime, port, node, intake, origin, now: world.now })
+        Ok(Self { outbox, main, runtime, port, cells, intakes, origin, now: world.now })
+    }
+
+    pub fn intake(&self, cell: usize) -> Option<Arc<Intake>> {
+        self.intakes.lock().expect("no holder panics").get(cell).cloned()
     }
 
     /// Runs until `horizon`, or until it has posted something. It may so get ahead of the world,

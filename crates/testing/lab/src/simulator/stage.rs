@@ -22,6 +22,7 @@ const CIRCUITS: [(u64, u8, u32); 3] = [(22, 3, 17), (150, 7, 2), (530, 9, 1)];
 pub struct Stage {
     circuits: Vec<(Arc<[Fixture]>, u32)>,
     pub(super) folder: TempDir,
+    pub(super) cells: usize,
 }
 
 impl Stage {
@@ -35,6 +36,11 @@ impl Stage {
             (STATEMENTS.into_iter().flat_map(statement).collect(), weight)
         };
         Self::with(scheme, CIRCUITS.map(statements).into(), CIRCUITS[2].0)
+    }
+
+    /// The same for a service that has, or grows to, so many cells.
+    pub fn with_cells(self, cells: u32) -> Self {
+        Self { cells: cells as usize, ..self }
     }
 
     /// So many statements of one circuit.
@@ -58,7 +64,7 @@ impl Stage {
     }
 
     fn with(scheme: Scheme, circuits: Vec<(Arc<[Fixture]>, u32)>, gates: u64) -> Result<Self> {
-        let stage = Self { circuits, folder: TempDir::new()? };
+        let stage = Self { circuits, folder: TempDir::new()?, cells: 1 };
         Setup::insecure(scheme, stage.setup(), gates.next_power_of_two().ilog2() as u8, 1, |_| ())?;
         Ok(stage)
     }

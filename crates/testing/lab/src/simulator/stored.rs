@@ -22,6 +22,7 @@ use shardproof_store::{Blobs, Envelope};
 
 use super::World;
 use super::blobs::at_once;
+use super::cells::Cell;
 
 /// What the metadata store has ever held of a run.
 #[derive(Default)]
@@ -80,14 +81,18 @@ pub fn kind(key: &str) -> String {
 
 impl World {
     /// A put is about to be applied.
-    pub(super) fn check_write(&mut self, key: &str, value: &[u8]) -> Result<()> {
+    pub(super) fn check_write(&mut self, cell: usize, key: &str, value: &[u8]) -> Result<()> {
         let value = Envelope::open(key, value).context("a record is not sealed")?.value;
-        let before = self.written.intact.insert(key.into(), value.into());
+        let before = self.cells[cell].written.intact.insert(key.into(), value.into());
         // A record that is mended is written as it was.
-        if self.damage.struck(key) && before.as_deref() == Some(value) {
+        if self.cells[cell].damage.struck(key) && before.as_deref() == Some(value) {
             return Ok(());
         }
-        let (written, is_new) = (&mut self.written, before.is_none());
+        if let ["circuit" | "job", tenant, _] = key.split('/').collect::<Vec<_>>()[..] {
+            self.check_home(cell, tenant)?;
+        }
+        let (Cell { written, objects, damage, .. }, is_new) =
+            (&mut self.cells[cell], before.is_none());
         match key.split('/').collect::<Vec<_>>()[..] {
             ["run", id] => {
                 let RunRecord { outline: Outline { schedule, .. }, .. } = decode(value)?;
@@ -107,8 +112,8 @@ impl World {
             ["verdict", ..] => {
                 ensure!(is_new, "{key} was overwritten");
                 self.tally.verdicts += 1;
-                let blobs = self.objects.fork();
-                self.damage.undo(&blobs)?;
+                let blobs = objects.fork();
+                damage.undo(&blobs)?;
                 written.verdicts.push(blobs.into());
             }
             ["job", tenant, _] => {
@@ -130,10 +135,10 @@ impl World {
                 let (run, verdicts) = (id.parse()?, written.verdicts.len() as u64);
                 let RunRecord { inputs, proved, .. } = decode(&written.intact[&key::run(run)])?;
                 ensure!(
-                    proved == Some(false) && self.is_damaged(inputs.upload),
+                    proved == Some(false) && self.is_damaged(cell, inputs.upload),
                     "the receipt of {id} did not wait for a trial, and no lost witness explains that"
                 );
-                self.history.record.unsolved.insert(run, verdicts);
+                self.cells[cell].feeds.record.unsolved.insert(run, verdicts);
             }
             ["floor", _] => self.tally.archived += 1,
             _ => {}
@@ -142,10 +147,11 @@ impl World {
     }
 
     /// A restore has dropped the commits that no mark held, and their numbers are free again.
-    pub(super) fn forget_what_was_never_marked(&mut self) -> Result<()> {
-        let Written { intact, receipts, verdicts, journals } = &mut self.written;
+    pub(super) fn forget_what_was_never_marked(&mut self, cell: usize) -> Result<()> {
+        let Cell { written, metadata, .. } = &mut self.cells[cell];
+        let Written { intact, receipts, verdicts, journals } = written;
         intact.clear();
-        for (key, value) in &self.metadata.records {
+        for (key, value) in &metadata.records {
             let value = Envelope::open(key, value).context("a record is not sealed")?.value;
             intact.insert(key.clone(), value.into());
         }
@@ -169,9 +175,10 @@ impl World {
 
     /// A request is leaving a coordinator, which may have been deposed. Each challenge needs
     /// durable answers of its own to the barrier before.
-    pub(super) fn check_request(&mut self, request: &Request) -> Result<()> {
+    pub(super) fn check_request(&mut self, cell: usize, request: &Request) -> Result<()> {
         let run = request.job.run;
-        let Journal { schedule, passes, asked, .. } = self.written.journals.entry(run).or_default();
+        let Journal { schedule, passes, asked, .. } =
+            self.cells[cell].written.journals.entry(run).or_default();
         let barrier =
             (schedule.barrier_of(request.scheme, request.place.log_lanes(), &request.query))
                 .with_context(|| {
@@ -194,43 +201,46 @@ impl World {
     }
 
     /// A verdict's evidence, from what was durable before the verdict was.
-    pub(super) fn evidence(&self, verdict: usize, digest: Digest) -> Result<Vec<u8>> {
-        let then = self.written.verdicts.get(verdict).context("a verdict is not durable")?;
+    pub(super) fn evidence(&self, cell: usize, verdict: usize, digest: Digest) -> Result<Vec<u8>> {
+        let then =
+            self.cells[cell].written.verdicts.get(verdict).context("a verdict is not durable")?;
         let blobs = Blobs::simulated(then.clone());
         let shop = Workshop::new(blobs.clone(), blobs, Identity::from_seed([1; 32]));
         Ok(at_once(evidence::assemble(&shop, digest))?.to_vec())
     }
 
-    pub(super) fn is_damaged(&self, upload: Id) -> bool {
-        self.damage.struck_blob_under(&keys::upload(upload))
+    pub(super) fn is_damaged(&self, cell: usize, upload: Id) -> bool {
+        self.cells[cell].damage.struck_blob_under(&keys::upload(upload))
     }
 
     /// What is yet to be collected.
-    pub(super) fn litter(&self) -> Result<Vec<String>> {
+    pub(super) fn litter(&self, cell: usize) -> Result<Vec<String>> {
         let is_passing = |key: &&String| {
             ["run/", "entry/", "upload/", "doubt/", "unsolved/"]
                 .iter()
                 .any(|kind| key.starts_with(kind))
         };
-        let mut litter: Vec<_> = self.metadata.records.keys().filter(is_passing).cloned().collect();
-        litter.extend(at_once(self.blobs().list(keys::JOURNALS))?);
+        let mut litter: Vec<_> =
+            self.cells[cell].metadata.records.keys().filter(is_passing).cloned().collect();
+        litter.extend(at_once(self.blobs(cell).list(keys::JOURNALS))?);
         // The journal and the doubts of a run whose witness was lost wait for that to be sent again.
-        let records = &self.metadata.records;
+        let records = &self.cells[cell].metadata.records;
         for run in records.keys().filter_map(|key| key.strip_prefix("unsolved/")) {
             let is_its_doubt = |key: &String| {
-                let doubt = self.written.intact.get(key).filter(|_| key.starts_with("doubt/"));
+                let doubt =
+                    self.cells[cell].written.intact.get(key).filter(|_| key.starts_with("doubt/"));
                 let doubt = doubt.and_then(|it| decode::<DoubtRecord>(it).ok());
                 doubt.is_some_and(|it| it.job.run.to_string() == run)
             };
             litter.retain(|key| !key.contains(run) && !is_its_doubt(key));
         }
-        litter.extend(at_once(self.blobs().list(keys::UPLOADS))?);
+        litter.extend(at_once(self.blobs(cell).list(keys::UPLOADS))?);
         Ok(litter)
     }
 
     /// As generating a circuit's keys does.
-    pub(super) fn put_keys(&self) -> Result<()> {
-        let (blobs, circuit) = (self.blobs(), &self.statements[0]);
+    pub(super) fn put_keys(&self, cell: usize) -> Result<()> {
+        let (blobs, circuit) = (self.blobs(cell), &self.statements[0]);
         for bytes in circuit.shards.iter().chain(&circuit.bases) {
             at_once(blobs.put(&keys::key(Digest::of(bytes)), bytes.clone().into()))?;
         }
@@ -238,16 +248,21 @@ impl World {
     }
 
     /// What else a registration stores. Only a restore looks for it.
-    pub(super) fn put_sources(&self) -> Result<()> {
+    pub(super) fn put_sources(&self, cell: usize) -> Result<()> {
         for key in sources::blobs(super::calls::CIRCUIT, self.statements[0].key.gates) {
-            at_once(self.blobs().put(&key, sources::seal(&key, &[]).to_vec().into()))?;
+            at_once(self.blobs(cell).put(&key, sources::seal(&key, &[]).to_vec().into()))?;
         }
         Ok(())
     }
 
     /// As a tenant does with the URL that it is granted.
-    pub(super) fn put_pack(&self, upload: Id, (pack, blob): (Pack, Bytes)) -> Result<()> {
+    pub(super) fn put_pack(
+        &self,
+        cell: usize,
+        upload: Id,
+        (pack, blob): (Pack, Bytes),
+    ) -> Result<()> {
         let key = keys::granted_pack(upload, pack.digest, super::calls::TOKEN);
-        Ok(at_once(self.blobs().put(&key, blob))?)
+        Ok(at_once(self.blobs(cell).put(&key, blob))?)
     }
 }

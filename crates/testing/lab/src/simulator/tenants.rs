@@ -29,9 +29,11 @@ impl Client {
     }
 }
 
-pub fn draw(rng: &mut impl Rng, statements: usize) -> Vec<Client> {
+pub fn draw(rng: &mut impl Rng, statements: usize, cells: usize) -> Vec<Client> {
     let mut clients = Vec::new();
-    for tenant in ["north", "south"].into_iter().take(rng.random_range(1..=2)) {
+    for tenant in
+        ["north", "south", "east", "west"].into_iter().take(rng.random_range(cells..=cells + 1))
+    {
         for number in 0..rng.random_range(1..5) {
             let bad = [Witness::Malformed, Witness::Foreign].get(rng.random_range(0..12)).copied();
             let (statement, witness) =
@@ -65,37 +67,41 @@ impl World {
             next => next.clone(),
         };
         let pause = self.rng.random_range(5..if done { 3000 } else { 250 }) * MILLISECOND;
+        // All may be in one cell, whose slowest simulated store takes the repeats of about eight clients.
+        let pause = pause * self.clients.len().div_ceil(8) as u64;
         self.after(pause, move |world| world.tenant_acts(client));
+        let cell = self.route(batch.tenant);
         // Only a leader stores keys, and a bucket that is not empty cannot be founded.
-        if self.coordinators.iter().all(|coordinator| coordinator.leading().is_none()) {
+        if self.coordinators.iter().all(|coordinator| coordinator.leading(cell).is_none()) {
             return Ok(());
         }
         match &call {
-            Call::Register => self.put_keys()?,
+            Call::Register => self.put_keys(cell)?,
             Call::Confirm(upload, chunks) => {
-                self.put_pack(*upload, batch.pack(&self.statements, chunks.clone()))?
+                self.put_pack(cell, *upload, batch.pack(&self.statements, chunks.clone()))?
             }
             _ => {}
         }
         let is_submit = matches!(call, Call::Submit(_));
-        self.call(batch, call, move |world, heard| {
+        self.call(cell, batch, call, move |world, heard| {
             // A repeat may find the upload gone before the first call is acknowledged. A tenant that
             // always passed over that acknowledgement would never learn how its job ended.
             let is_heeded = is_submit && heard.is_ok() && world.is_calm();
             let turn = if is_heeded { world.clients[client].turn } else { turn };
-            world.tenant_hears(client, turn, heard)
+            world.tenant_hears(cell, client, turn, heard)
         });
         Ok(())
     }
 
     fn tenant_hears(
         &mut self,
+        cell: usize,
         number: usize,
         turn: u32,
         heard: Result<Heard, ApiError>,
     ) -> Result<()> {
         let is_damaged = match self.clients[number].next {
-            Call::Confirm(upload, _) | Call::Submit(upload) => self.is_damaged(upload),
+            Call::Confirm(upload, _) | Call::Submit(upload) => self.is_damaged(cell, upload),
             _ => false,
         };
         let client = &mut self.clients[number];
@@ -104,7 +110,9 @@ impl World {
         }
         let next = match heard {
             Err(error) => match error.code {
-                ErrorCode::Unavailable if self.damage.is_named_in(&error.message) => Call::Register,
+                ErrorCode::Unavailable if self.cells[cell].damage.is_named_in(&error.message) => {
+                    Call::Register
+                }
                 code if code.is_transient() => return Ok(()),
                 // Only damage may take a slice away.
                 ErrorCode::NotFound if is_damaged || !error.message.contains("is not stored") => {
@@ -122,7 +130,7 @@ impl World {
             // A proof is served only once it is verified again, which needs its circuit's key.
             Ok(Heard::Status(_, Some(Err(error))))
                 if error.code == ErrorCode::Unavailable
-                    && self.damage.is_named_in(&error.message) =>
+                    && self.cells[cell].damage.is_named_in(&error.message) =>
             {
                 Call::Register
             }

@@ -2,7 +2,7 @@ use anyhow::Result;
 use serde_json::json;
 use shardproof::output::{Outcome, Output};
 use shardproof::progress;
-use shardproof_lab::simulator::simulate_all;
+use shardproof_lab::simulator::{Stage, simulate_on};
 use shardproof_prover::Scheme;
 
 /// Run the coordinator and workers in virtual time under seeded faults, and check every promise.
@@ -16,11 +16,18 @@ pub struct Args {
     /// The commitment scheme: pst or powers.
     #[arg(long, default_value_t = Scheme::Pst)]
     scheme: Scheme,
+    /// The cells that the service has, or grows to while it runs.
+    #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u32).range(1..=8))]
+    cells: u32,
 }
 
-pub fn run(Args { seeds, first, scheme }: Args, output: Output) -> Result<Outcome> {
+pub fn run(Args { seeds, first, scheme, cells }: Args, output: Output) -> Result<Outcome> {
     let bar = progress::bar("seeds", seeds);
-    match simulate_all(scheme, first..first.saturating_add(seeds), || bar.inc(1)) {
+    match simulate_on(
+        &Stage::new(scheme)?.with_cells(cells),
+        first..first.saturating_add(seeds),
+        || bar.inc(1),
+    ) {
         Ok(tally) => {
             output.yes(json!(tally), format!("{seeds} seeds kept every promise: {tally:?}"))
         }
