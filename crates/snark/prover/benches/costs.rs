@@ -1,17 +1,18 @@
 //! What each barrier costs a worker, beside the weight that receipts give it.
 //!
-//! `cargo bench -p shardproof-prover --bench costs -- [SCHEME] [LAYOUT] [xWITNESSES] [LOG_CHUNK] CIRCUIT...`
+//! `cargo bench -p shardproof-prover --bench costs -- [SCHEME] [LAYOUT] [xWITNESSES] [lanes] [LOG_CHUNK] CIRCUIT...`
 //!
 //! A circuit is a generator's name, or a folder that `circuits/make.mjs` made. It prints a line of
 //! JSON for each, in nanoseconds a row of one thread's CPU time: the least of a few runs, added
 //! over the chunks. The first barrier includes deriving the chunk from its slices.
+//! With `lanes`, the witnesses are the lanes of one group, and else they lie side by side.
 
 use std::{error::Error, path::Path, sync::Arc, time::Duration};
 
 use rustix::time::{ClockId, clock_gettime};
 use shardproof_circuit::generate::Generator;
 use shardproof_circuit::{Circuit, R1csChoice, R1csLayout, Witness};
-use shardproof_prover::{Chunk, Grouping, Plan, Scheme, Shard, fixture::Fixture};
+use shardproof_prover::{Chunk, Plan, Scheme, Shard, fixture::Fixture};
 
 const RUNS: usize = 3;
 
@@ -47,7 +48,7 @@ fn measure(cut: &Fixture, plan: &Plan) -> Vec<Duration> {
     for number in 0..cut.shards.len() as u32 {
         let shard = Arc::new(Shard::from_bytes(&cut.shards[number as usize]).unwrap());
         let (basis, place, slices) =
-            (cut.basis(number), cut.key.place(number), cut.slices_of(number));
+            (cut.basis(number), cut.array().place(number), cut.slices_of(number));
         let mut least = vec![Duration::MAX; history.len()];
         let mut run = || {
             let mut start = cpu();
@@ -65,11 +66,14 @@ fn measure(cut: &Fixture, plan: &Plan) -> Vec<Duration> {
 
 fn main() -> Result<()> {
     let (mut scheme, mut witnesses, mut log_chunk, mut layout) = (Scheme::Pst, 1, 14, None);
+    let mut has_lanes = false;
     for word in std::env::args().skip(1).filter(|word| word != "--bench") {
         if let Ok(given) = word.parse() {
             scheme = given;
         } else if let Some(given) = R1csLayout::ALL.into_iter().find(|it| it.name() == word) {
             layout = Some(given);
+        } else if word == "lanes" {
+            (scheme, has_lanes) = (Scheme::Powers, true);
         } else if let Some(Ok(given)) = word.strip_prefix('x').map(str::parse) {
             witnesses = given;
         } else if let Ok(given) = word.parse() {
@@ -77,8 +81,15 @@ fn main() -> Result<()> {
         } else {
             let scratch = tempfile::tempdir()?;
             let (circuit, batch) = open(&word, witnesses, layout, scratch.path())?;
-            let cut = Fixture::under(scheme, &circuit, &batch[0], log_chunk).with_witnesses(&batch);
-            let plan = Plan::new(&cut.key, witnesses.into(), Grouping::Several);
+            let log_lanes = witnesses.next_power_of_two().ilog2() as u8;
+            let cut = match has_lanes {
+                true => Fixture::stacked(&circuit, &batch, log_lanes, log_chunk)
+                    .with_lanes(1, log_lanes),
+                false => {
+                    Fixture::under(scheme, &circuit, &batch[0], log_chunk).with_witnesses(&batch)
+                }
+            };
+            let plan = cut.plan(cut.few_barriers());
             let a_row = |time: &Duration| time.as_nanos() / u128::from(circuit.gates());
             let measured: Vec<_> = measure(&cut, &plan).iter().map(a_row).collect();
             let steps: Vec<_> = plan.barriers().iter().map(|it| it.name).collect();
