@@ -46,7 +46,21 @@ type Own<'a> = [(&'a Query, &'a Answer)];
 pub(crate) fn check_answers(key: &CutKey, array: Array, history: &History) -> Vec<Option<Check>> {
     let own = |chunk| history.iter().map(|(query, all)| (query, &all[chunk as usize])).collect();
     let chunks = (0..array.chunks()).map(|chunk| (chunk, own(chunk)));
-    check_chunks(key, array, &chunks.collect::<Vec<_>>())
+    let chunks: Vec<(u32, Vec<_>)> = chunks.collect();
+    let mut failed = check_chunks(key, array, &chunks);
+
+    // A range has the same columns of the key in every group, and in group 0 its opening binds them.
+    let of_key = |chunk: usize| {
+        let table = split_opening(&chunks[chunk].1).0.last().map_or(&[][..], |it| it.1.scalars());
+        table.chunks(array.layout().width()).map(|row| &row[array.layout().key()])
+    };
+    for chunk in array.ranges() as usize..chunks.len() {
+        let first = chunk % array.ranges() as usize;
+        if failed[first].is_none() && of_key(chunk).ne(of_key(first)) {
+            failed[chunk].get_or_insert(Check::Evaluation);
+        }
+    }
+    failed
 }
 
 /// The first check that each of these chunks fails. Each comes with its answer to every query of one attempt.

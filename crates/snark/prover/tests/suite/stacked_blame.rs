@@ -3,9 +3,10 @@
 use ark_ec::{AffineRepr, CurveGroup};
 use ark_ff::{AdditiveGroup, Field};
 use shardproof_circuit::{Circuit, Gate, Witness};
-use shardproof_prover::fixture::Fixture;
+use shardproof_prover::fixture::{Fixture, check_chunk};
 use shardproof_prover::{
-    Answer, Check, Query, Schedule, check_chunks, helper_sums_cancel, sums_fit,
+    Answer, Check, Examination, Query, Schedule, check_chunks, diagnose, helper_sums_cancel,
+    sums_fit,
 };
 use shardproof_verifier::{Fr, G1Affine, eq, interpolate};
 
@@ -89,6 +90,17 @@ fn a_later_group_that_skips_its_gates_fails_its_evaluation() {
         let (honest, lazy) = (cut(1, log_lanes), cut(0, log_lanes));
         assert_eq!(run_as(&honest, 1, &lazy), (false, vec![(1, Check::Opening)]));
         assert_eq!(run_as(&honest, 3, &lazy), (false, vec![(3, Check::Evaluation)]));
+
+        // Both group 0 and the chunk's true inputs show it.
+        let (_, history) = honest.attempt(Schedule(vec![1]), |chunk, query, answer| {
+            if chunk == 3 {
+                *answer = lazy.chunk(3).answer(query, Some(&honest.basis(3)));
+            }
+        });
+        let own = Vec::from_iter(history.iter().map(|(query, answers)| (query, &answers[3])));
+        assert!(!check_chunk(&honest.key, honest.array(), &own, &mut honest.chunk(3)));
+        let first = diagnose(&honest.key, honest.array(), history).passes.remove(0);
+        assert!(matches!(first[..], [(3, Examination::Replay(_)), (_, Examination::Test(_)), ..]));
     }
 }
 
