@@ -48,11 +48,20 @@ impl Graph {
 
     /// Inputs for a row's fixed columns and cells, and the relation's polynomials in them.
     pub fn row(&self, relation: &Relation) -> (Vec<Symbol<'_>>, Values<Symbol<'_>>) {
+        self.row_using(relation, |_| true)
+    }
+
+    /// The same, with zero for each fixed column that is not `used`.
+    pub fn row_using(
+        &self,
+        relation: &Relation,
+        used: impl Fn(usize) -> bool,
+    ) -> (Vec<Symbol<'_>>, Values<Symbol<'_>>) {
         let columns = relation.columns();
         let row = self.inputs(columns.fixed + columns.cells());
         let (fixed, cells) = row.split_at(columns.fixed);
-        let values =
-            relation.polynomials().evaluate(|c| self.constant(c), |i| fixed[i], |j| cells[j]);
+        let fixed = |i: usize| if used(i) { fixed[i] } else { self.constant(Fr::ZERO) };
+        let values = relation.polynomials().evaluate(|c| self.constant(c), fixed, |j| cells[j]);
         (row, values)
     }
 

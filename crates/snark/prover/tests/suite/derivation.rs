@@ -73,6 +73,22 @@ fn a_value_travels_exactly_when_its_divisor_is_zero() {
     }
 }
 
+#[test]
+fn each_lane_takes_its_own_exceptions_and_divides_by_its_own_slopes() {
+    // x·y = x + x, and then z = y + 1.
+    let gates = [gate([-2, 0, 0, 1, 0], [1, 2, 0]), gate([1, 0, -1, 0, 1], [2, 0, 3])];
+    let circuit = Circuit::from_gates(3, 4, gates.into_iter().cycle().take(20)).unwrap();
+    let witness = |at: u64| {
+        let (x, y) = if at.is_multiple_of(3) { (0, 70 + at) } else { (at, 2) };
+        Witness::from_values(&[x, y, y + 1].map(Fr::from))
+    };
+    let cut =
+        Fixture::stacked(&circuit, &Vec::from_iter((0..32).map(witness)), 5, 5).with_lanes(1, 5);
+    assert!(cut.slices[0].len() > cut.more_slices[1][0].len(), "the first has an exception");
+    verify(&cut.key.verifying, &cut.public, &cut.attempt(cut.few_barriers(), |_, _, _| ()).0)
+        .unwrap();
+}
+
 /// The reference takes the tenant's own values, so it also shows that each derived one is the same.
 #[test]
 fn any_relation_is_solved_to_the_tenants_values_and_a_wrong_one_is_never_repaired() {

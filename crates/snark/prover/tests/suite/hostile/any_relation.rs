@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use ark_ff::{AdditiveGroup, BigInteger};
+use ark_ff::{AdditiveGroup, BigInteger, Field};
 use rand::{RngExt, SeedableRng, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
 use rayon::{ThreadPoolBuilder, prelude::*};
@@ -10,9 +10,10 @@ use shardproof_circuit::Digest;
 use shardproof_prover::commitment::stride;
 use shardproof_prover::fixture::drawn::{Drawn, Rows, edge};
 use shardproof_prover::{
-    Answer, Basis, Chunk, Place, Query, Refusal, Scheme, Shard, Stage, replay,
+    Answer, Basis, Chunk, Place, Query, Refusal, Scheme, Shard, Stack, Stage, replay,
 };
-use shardproof_verifier::Fr;
+use shardproof_relation::mix;
+use shardproof_verifier::{Fr, GateChallenges, Wiring, eq};
 
 use super::crafted::{basis, derivation, extreme_variables, in_full, queries, words};
 
@@ -128,4 +129,58 @@ fn any_relation_gets_the_same_answers_with_any_history_and_threads() {
         Digest::of(&answers.iter().flat_map(Answer::to_bytes).collect::<Vec<_>>()).to_string(),
         "4ab2718bfb6eabee5ed38cb54a5f1a7d765f81f1b25b3d5351bad029806e9cca"
     );
+}
+
+/// Lanes are derived in vectors and summed as monomials. The same witnesses side by side are neither,
+/// so their table gives what the lanes' answers must be.
+#[test]
+fn lanes_of_any_relation_agree_with_the_same_witnesses_side_by_side() {
+    let (mut answered, mut refused) = (0, 0);
+    for seed in 0..1500 {
+        let rng = &mut ChaCha8Rng::seed_from_u64(seed);
+        let place = Place { log_rows: 3, log_chunk: 3, chunk: 0, stack: None };
+        let stack = Some(Stack { log_slots: 3, log_lanes: 3, log_groups: 0, ranges: 1 });
+        let (shard, slices) = shard_and_slices(place, rng);
+        let Ok(shard) = Shard::from_bytes(&shard).map(Arc::new) else { continue };
+        let slices = Vec::from_iter(slices.iter().cycle().take(8));
+        let load = |place| Chunk::new(place, shard.clone(), &slices);
+        let (mut lanes, mut wide) = match load(Place { stack, ..place }) {
+            Err(Refusal::MalformedShard) => continue,
+            Err(refusal) => {
+                assert_eq!(load(place).err(), Some(refusal), "seed {seed}");
+                refused += 1;
+                continue;
+            }
+            Ok(lanes) => (lanes, load(place).unwrap()),
+        };
+        let wiring = Wiring { beta: Fr::from(3).pow([999]), gamma: 5.into(), delta: 7.into() };
+        let Answer::Table(rows) = wide.answer(&Query::Table { wiring, r: vec![] }, None) else {
+            continue;
+        };
+        let (layout, relation) = (wide.layout(), shard.relation());
+        let gates = GateChallenges { theta: edge(rng), y: (0..6).map(|_| edge(rng)).collect() };
+        let (rho, side) = (edge(rng), relation.degree_in_cells() as u64 + 1);
+        let bits = |number: usize| [0, 1, 2].map(|bit| Fr::from(number >> bit & 1 == 1));
+        let term = |x: u64, last: u64, (number, row): (usize, &[Fr])| {
+            let weight = |lane| eq(&[rho, x.into(), last.into()], &bits(lane));
+            let cell =
+                |j: usize| (0..8).map(|lane| weight(lane) * row[layout.cells(lane)][j]).sum();
+            let values =
+                relation.evaluate(row, &Vec::from_iter((0..layout.cells(0).len()).map(cell)));
+            let mixed =
+                mix(relation.gates().iter().map(|it| values[it.polynomial]), gates.theta, Fr::from);
+            eq(&gates.y[2..], &[last.into()]) * eq(&gates.y[3..], &bits(number)) * mixed
+        };
+        let sum = |x| {
+            rows.chunks(layout.width())
+                .enumerate()
+                .map(|row| term(x, 0, row) + term(x, 1, row))
+                .sum()
+        };
+        let expected = Answer::Grid((0..side).map(sum).collect());
+        let query = Query::Lanes { delta: wiring.delta, gates, rho: vec![rho], width: 1 };
+        assert!(lanes.answer(&query, None) == expected, "seed {seed}");
+        answered += 1;
+    }
+    assert!(answered > 30 && refused > 10, "{answered} answered, and {refused} refused");
 }
