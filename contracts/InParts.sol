@@ -27,13 +27,11 @@ abstract contract InParts is ShardproofVerifier {
         pure
         returns (uint256[] memory frame)
     {
-        Shape memory s = shape();
-        (uint256 fixedColumns, uint256 cells) = (s.fixedColumns, s.cells);
-        frame = new uint256[](values + fixedColumns + cells + shared);
+        frame = new uint256[](values + FIXED_COLUMNS + CELLS + shared);
         assembly ("memory-safe") {
             let to := add(frame, shl(5, add(values, 1)))
-            mcopy(to, add(row, 32), shl(5, fixedColumns))
-            mcopy(add(to, shl(5, fixedColumns)), add(row, shl(5, add(firstCell, 1))), shl(5, cells))
+            mcopy(to, add(row, 32), shl(5, FIXED_COLUMNS))
+            mcopy(add(to, shl(5, FIXED_COLUMNS)), add(row, shl(5, add(firstCell, 1))), shl(5, CELLS))
         }
     }
 

@@ -3,9 +3,9 @@ pragma solidity ^0.8.25;
 
 import "./Openings.sol";
 /// The opening over powers of tau, of docs/protocol.md, section 11.
+/// An inversion costs 4,000 gas, so each equation that has 1/ζ is multiplied by a power of ζ, which is not zero.
 abstract contract Powers is Openings {
     /// Offsets in an opening: g, F and S at ζ and at 1/ζ, and then seven points.
-    uint256 private constant AT_ZETA = 0;
     uint256 private constant AT_INVERSE = 96;
     uint256 private constant FOLD = 192;
     uint256 private constant REMAINDER = 256;
@@ -15,135 +15,154 @@ abstract contract Powers is Openings {
     uint256 private constant WITNESS_AT_ZETA = 512;
     uint256 private constant WITNESS_AT_INVERSE = 576;
 
-    /// A key ends with the stride, τ·H and τ^b·H.
-    uint256 private constant STRIDE_FROM_END = 288;
-
     struct Drawn {
         uint256 xi;
         uint256 kappa;
         uint256 zeta;
-        uint256 inverse;
         uint256 nu;
         uint256 omega;
-        uint256 stride;
+        uint256 zetaToB;
     }
 
-    function openingBytes(uint256) internal pure override returns (uint256) {
-        return 640;
-    }
-
-    function secrets(uint256) internal pure override returns (uint256) {
-        return 2;
-    }
-
-    function addOpening(Equation memory equation, bytes memory key, Claim memory claimed, uint256 by)
-        internal
-        view
-        override
-        returns (bool)
-    {
-        bytes memory opening = claimed.opening;
-        if (!areScalars(part(opening, 0, FOLD)) || !arePoints(part(opening, FOLD, 7 * POINT_BYTES))) return false;
-        Drawn memory c = draw(claimed.state, opening);
-        if (c.zeta == 0) return false;
-        (c.inverse, c.stride) = (inverse(c.zeta), word(key, key.length - STRIDE_FROM_END));
-
-        (uint256 up,) = side(claimed, c, AT_ZETA, c.zeta, c.inverse);
-        (uint256 down, uint256 zetaToB) = side(claimed, c, AT_INVERSE, c.inverse, c.zeta);
-        if (addmod(up, down, P) != mulmod(2 * c.kappa, claimed.value, P)) return false;
-
-        // D's value is computed and never sent: that is what bounds the degree of g.
-        uint256 reversed = mulmod(mulmod(zetaToB, c.inverse, P), word(opening, AT_INVERSE), P);
-        addPairings(equation, opening, c, reversed, by);
-        return true;
-    }
-
-    function draw(bytes32 state, bytes memory opening) private pure returns (Drawn memory c) {
-        c.xi = challenge(state = absorb(state, opening, FOLD, POINT_BYTES), 0);
-        c.kappa = challenge(state = absorb(state, opening, REMAINDER, 2 * POINT_BYTES), 0);
-        c.zeta = challenge(state = absorb(state, opening, SYMMETRIC, 2 * POINT_BYTES), 0);
-        c.nu = challenge(state = absorb(state, opening, AT_ZETA, FOLD), 0);
-        c.omega = challenge(absorb(state, opening, WITNESS_AT_ZETA, 2 * POINT_BYTES), 0);
-    }
-
-    /// R(x) − x·S(x) from the three values at `offset`, where y = 1/x; and y^b.
-    function side(Claim memory claimed, Drawn memory c, uint256 offset, uint256 x, uint256 y)
-        private
-        pure
-        returns (uint256 sum, uint256 yToB)
-    {
+    function addOpening(Equation memory equation, Claim memory claimed, uint256 by) internal view override returns (bool) {
         unchecked {
-            (uint256 kernel,) = eqPolynomial(claimed.point, 0, c.stride, y);
-            kernel = mulmod(c.kappa, kernel, P) + P - geometric(mulmod(c.xi, y, P), c.stride);
-            (sum, yToB) = eqPolynomial(claimed.point, c.stride, claimed.point.length, y);
-            sum = mulmod(sum, word(claimed.opening, offset), P) + mulmod(kernel, word(claimed.opening, offset + 32), P);
-            sum += mulmod(P - x, word(claimed.opening, offset + 64), P);
+            uint256 offset = claimed.opening;
+            Drawn memory c = draw(claimed.state, offset);
+            if (c.zeta == 0 || !arePoints(offset + FOLD, offset + OPENING_BYTES)) return false;
+            if (!balances(claimed, c) || !addValues(equation, c, by, offset)) return false;
+            addPoints(equation.left, offset, c, by);
+            return true;
         }
     }
 
-    /// Π (1 − r_k + r_k·y^(2^k)) over a range of the point, and the next such power of y.
-    function eqPolynomial(uint256[] memory point, uint256 from, uint256 to, uint256 y)
+    function draw(bytes32 state, uint256 offset) private pure returns (Drawn memory c) {
+        unchecked {
+            (state, c.xi) = absorb(state, offset + FOLD, POINT_BYTES);
+            (state, c.kappa) = absorb(state, offset + REMAINDER, 2 * POINT_BYTES);
+            (state, c.zeta) = absorb(state, offset + SYMMETRIC, 2 * POINT_BYTES);
+            (state, c.nu) = absorb(state, offset, FOLD);
+            (, c.omega) = absorb(state, offset + WITNESS_AT_ZETA, 2 * POINT_BYTES);
+        }
+    }
+
+    /// The equation of scalars, times ζ^(m + b + 1). It also finds ζ^b.
+    function balances(Claim memory claimed, Drawn memory c) private pure returns (bool) {
+        unchecked {
+            (uint256 offset, uint256 zeta, uint256 p) = (claimed.opening, c.zeta, MODULUS);
+            (uint256 sum, uint256 toM) = foldTerms(offset, c.kappa, claimed.point, c.xi, zeta);
+            (uint256 rest, uint256 toB) = remainderTerms(offset, claimed.point, zeta);
+            rest += mulmod(mulmod(2 * c.kappa, claimed.value, p), p - toB, p);
+            assembly ("memory-safe") {
+                // ζ²·S₊ + S₋
+                let symmetric := mulmod(mulmod(zeta, zeta, p), calldataload(add(offset, 64)), p)
+                symmetric := add(symmetric, calldataload(add(offset, 160)))
+                rest := add(mulmod(rest, zeta, p), mulmod(sub(p, toB), symmetric, p))
+                sum := addmod(mulmod(mulmod(sum, toB, p), zeta, p), mulmod(rest, toM, p), p)
+            }
+            c.zetaToB = toB;
+            return sum == 0;
+        }
+    }
+
+    // Below, `up` is a product at ζ. `down` is that product at 1/ζ, times `power`, which is ζ^(2^k).
+
+    /// ζ^m·(F₊·K(1/ζ) + F₋·K(ζ)), and ζ^m.
+    function foldTerms(uint256 offset, uint256 kappa, uint256[] memory point, uint256 xi, uint256 zeta)
         private
         pure
-        returns (uint256 product, uint256 power)
+        returns (uint256 up, uint256 power)
     {
-        (product, power) = (1, y);
-        uint256 p = P;
+        uint256 p = MODULUS;
         assembly ("memory-safe") {
-            let end := add(add(point, 32), mul(to, 32))
-            for { let r := add(add(point, 32), mul(from, 32)) } lt(r, end) { r := add(r, 32) } {
-                product := mulmod(product, add(mulmod(mload(r), add(power, sub(p, 1)), p), 1), p)
+            power := zeta
+            up := kappa
+            let down := mulmod(kappa, zeta, p)
+            let geometricUp := 1
+            let geometricDown := zeta
+            for { let k := 0 } lt(k, STRIDE) { k := add(k, 1) } { // unrolled
+                geometricUp := mulmod(geometricUp, add(1, mulmod(power, xi, p)), p)
+                geometricDown := mulmod(geometricDown, add(power, xi), p)
+                xi := mulmod(xi, xi, p)
+                let step := mulmod(sub(add(p, 1), power), mload(add(add(32, mul(k, 32)), point)), p)
+                up := mulmod(up, sub(add(p, 1), step), p)
+                down := mulmod(down, add(power, step), p)
                 power := mulmod(power, power, p)
             }
+            up := mulmod(mulmod(add(up, sub(p, geometricUp)), power, p), calldataload(add(128, offset)), p)
+            up := add(up, mulmod(add(down, sub(p, geometricDown)), calldataload(add(32, offset)), p))
         }
     }
 
-    /// The sum of the first 2^count powers of x, as a product, so that x may be 1.
-    function geometric(uint256 x, uint256 count) private pure returns (uint256 product) {
-        unchecked {
-            for (product = 1; count > 0; count--) {
-                product = mulmod(product, x + 1, P);
-                x = mulmod(x, x, P);
-            }
-        }
-    }
-
-    /// The division has the weight `by`, and the openings at ζ and 1/ζ ω and ω² times that.
-    function addPairings(Equation memory equation, bytes memory opening, Drawn memory c, uint256 reversed, uint256 by)
+    /// ζ^b·(g₊·E_hi(1/ζ) + g₋·E_hi(ζ)), and ζ^b.
+    function remainderTerms(uint256 offset, uint256[] memory point, uint256 zeta)
         private
-        view
+        pure
+        returns (uint256 up, uint256 power)
     {
-        unchecked {
-            uint256 up = mulmod(by, c.omega, P);
-            uint256 down = mulmod(up, c.omega, P);
-            uint256 values = mulmod(up, mixed(opening, AT_ZETA, c.nu, reversed), P)
-                + mulmod(down, mixed(opening, AT_INVERSE, c.nu, 0), P);
-            equation.generator = addmod(equation.generator, 2 * P - values, P);
-
-            uint256[2] memory left = equation.left;
-            addMultiple(left, opening, REMAINDER, addmod(up + down, P - by, P));
-            addMultiple(left, opening, FOLD, mulmod(up + down, c.nu, P));
-            addMultiple(left, opening, SYMMETRIC, mulmod(mulmod(up + down, c.nu, P), c.nu, P));
-            addMultiple(left, opening, REVERSED, mulmod(mulmod(mulmod(up, c.nu, P), c.nu, P), c.nu, P));
-            addMultiple(left, opening, QUOTIENT, mulmod(by, c.xi, P));
-            addMultiple(left, opening, WITNESS_AT_ZETA, mulmod(up, c.zeta, P));
-            addMultiple(left, opening, WITNESS_AT_INVERSE, mulmod(down, c.inverse, P));
-            addMultiple(right(equation, 0), opening, WITNESS_AT_ZETA, up);
-            addMultiple(right(equation, 0), opening, WITNESS_AT_INVERSE, down);
-            addMultiple(right(equation, 1), opening, QUOTIENT, by);
+        uint256 p = MODULUS;
+        assembly ("memory-safe") {
+            power := zeta
+            up := 1
+            let down := zeta
+            let one := add(p, 1)
+            for { let k := 0 } lt(k, LOG_BLOCKS) { k := add(k, 1) } { // unrolled
+                let step := mulmod(sub(one, power), mload(add(point, add(32, mul(add(STRIDE, k), 32)))), p)
+                up := mulmod(up, sub(one, step), p)
+                down := mulmod(down, add(power, step), p)
+                power := mulmod(power, power, p)
+            }
+            up := mulmod(mulmod(up, power, p), calldataload(add(offset, AT_INVERSE)), p)
+            up := add(up, mulmod(down, calldataload(offset), p))
         }
     }
 
-    /// The three values at `offset` and then `last`, weighted by the powers of ν.
-    function mixed(bytes memory opening, uint256 offset, uint256 nu, uint256 last) private pure returns (uint256) {
+    // The division has the weight `by`, and the openings at ζ and 1/ζ have ω·ζ and ω²·ζ times that.
+
+    /// The multiples of the generator. False if one of the six values is not a scalar.
+    function addValues(Equation memory equation, Drawn memory c, uint256 by, uint256 offset)
+        private
+        pure
+        returns (bool reduced)
+    {
+        (uint256 toB, uint256 up, uint256 down, uint256 nu, uint256 p) = (c.zetaToB, 0, 0, c.nu, MODULUS);
+        assembly ("memory-safe") {
+            function three(from, x, m) -> sum, all {
+                let g := calldataload(from)
+                let f := calldataload(add(from, 32))
+                let s := calldataload(add(from, 64))
+                all := and(lt(g, m), and(lt(f, m), lt(s, m)))
+                sum := add(g, mulmod(x, add(f, mulmod(x, s, m)), m))
+            }
+            up, reduced := three(offset, nu, p)
+            let all
+            down, all := three(add(offset, AT_INVERSE), nu, p)
+            reduced := and(reduced, all)
+            // D's value is computed and never sent: that is what bounds the degree of g.
+            toB := mulmod(mulmod(mulmod(nu, nu, p), nu, p), mulmod(toB, calldataload(add(offset, AT_INVERSE)), p), p)
+        }
         unchecked {
-            last = mulmod(last, nu, P) + word(opening, offset + 64);
-            last = mulmod(last, nu, P) + word(opening, offset + 32);
-            return mulmod(last, nu, P) + word(opening, offset);
+            up = mulmod(up + mulmod(down, c.omega, p), c.zeta, p) + toB;
+            equation.generator = addmod(equation.generator, mulmod(mulmod(up, c.omega, p), p - by, p), p);
         }
     }
 
-    function part(bytes memory data, uint256 offset, uint256 length) private pure returns (bytes memory out) {
-        copy(out = new bytes(length), 0, data, offset, length);
+    function addPoints(uint256 left, uint256 offset, Drawn memory c, uint256 by) private view {
+        unchecked {
+            (uint256 p, uint256 nu) = (MODULUS, c.nu);
+            addMultiple(left, offset + QUOTIENT, mulmod(by, c.xi, p));
+            addMultiple(left + 2 * PAIR_BYTES, offset + QUOTIENT, by);
+            uint256 up = mulmod(by, c.omega, p);
+            uint256 down = mulmod(up, c.omega, p);
+            addAnother(left, offset + WITNESS_AT_INVERSE, down);
+            (up, down) = (mulmod(up, c.zeta, p), mulmod(down, c.zeta, p));
+            addAnother(left, offset + WITNESS_AT_ZETA, mulmod(up, c.zeta, p));
+            addMultiple(left + PAIR_BYTES, offset + WITNESS_AT_ZETA, up);
+            addAnother(left + PAIR_BYTES, offset + WITNESS_AT_INVERSE, down);
+            addAnother(left, offset + REMAINDER, up + down + p - by);
+            uint256 both = mulmod(up + down, nu, p);
+            addAnother(left, offset + FOLD, both);
+            addAnother(left, offset + SYMMETRIC, mulmod(both, nu, p));
+            addAnother(left, offset + REVERSED, mulmod(mulmod(mulmod(up, nu, p), nu, p), nu, p));
+        }
     }
 }

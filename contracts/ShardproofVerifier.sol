@@ -7,30 +7,11 @@ import "./Openings.sol";
 abstract contract ShardproofVerifier is Openings {
     bytes32 private constant TRANSCRIPT_TAG = "shardproof transcript v2";
 
-    /// Offsets in a key.
-    uint256 private constant KEY_LOG_ROWS = 32;
-    uint256 private constant KEY_PUBLIC_INPUTS = 64;
-
-    /// A relation's sizes. `tuple` is the length of the table's entries.
-    struct Shape {
-        uint256 fixedColumns;
-        uint256 wired;
-        uint256 cells;
-        uint256 gates;
-        uint256 lookups;
-        uint256 tuple;
-        uint256 degree;
-        uint256 maxWitnesses;
-    }
-
     /// One proof, as far as it has been read.
     struct Reading {
-        Shape shape;
         uint256 witnesses;
-        /// Where the wires and the helpers start in a row, and where it ends.
-        uint256 wires;
+        /// Where the helpers start in a row.
         uint256 helpers;
-        uint256 width;
         uint256 beta;
         uint256 gamma;
         uint256 delta;
@@ -42,220 +23,217 @@ abstract contract ShardproofVerifier is Openings {
         uint256 balance;
     }
 
-    function shape() internal pure virtual returns (Shape memory);
-
     /// For the witness whose cells start there: each gate, and then the selector and the tuple of
     /// the table and of each lookup. Every tuple is as long as the table's.
     function evaluate(uint256[] memory row, uint256 firstCell) internal view virtual returns (uint256[] memory);
 
-    /// The round at this offset in the calldata, at `r`, and whether its values are all below P.
-    function interpolate(uint256 offset, uint256 r) internal pure virtual returns (uint256, bool);
+    /// Step 4 on the rounds from `start` on, which fills in the point r. Returns the transcript's state, eq(z, r),
+    /// whether every round holds and has only scalars, and the last claim.
+    function rounds(uint256[] memory point, uint256 start, bytes32 state, uint256 first)
+        internal
+        pure
+        virtual
+        returns (bytes32 next, uint256 eqZR, bool holds, uint256 sum);
 
-    function logRows(bytes memory key) internal pure override returns (uint256) {
-        return word(key, KEY_LOG_ROWS);
-    }
-
-    function claim(bytes memory key, bytes calldata proof, uint256[] calldata publicInputs)
+    function claim(Claim memory claimed, bytes calldata proof, uint256[] calldata publicInputs)
         internal
         view
         override
-        returns (bool, Claim memory claimed)
-    {
-        unchecked {
-            Reading memory c = measure(logRows(key), proof.length);
-            if (c.witnesses == 0 || publicInputs.length != c.witnesses * word(key, KEY_PUBLIC_INPUTS)) {
-                return (false, claimed);
-            }
-            claimed.commitments = proof[:(c.width - c.wires) * POINT_BYTES];
-            claimed.opening = proof[proof.length - openingBytes(logRows(key)):];
-            claimed.point = new uint256[](logRows(key));
-            if (!arePoints(claimed.commitments) || !begin(c, claimed, key, publicInputs)) return (false, claimed);
-
-            bytes calldata scalars = proof[claimed.commitments.length:proof.length - claimed.opening.length];
-            return (sumChecks(c, claimed, scalars, publicInputs), claimed);
-        }
-    }
-
-    /// The layout of section 3, from a proof's length. It has no witnesses if no proof is that long.
-    function measure(uint256 n, uint256 length) private pure returns (Reading memory c) {
-        unchecked {
-            Shape memory s = c.shape = shape();
-            c.wires = s.fixedColumns + 2 * s.wired;
-            uint256 table = s.lookups == 0 ? 0 : 1;
-            uint256 shared = (s.wired + s.degree - 2) / (s.degree - 1) + 2 * table;
-            uint256 base = 32 * (n * (s.degree + 2) + c.wires) + 96 * shared + openingBytes(n);
-            uint256 each = s.cells + s.lookups;
-            if (length < base || (length - base) % (96 * each) != 0) return c;
-            uint256 witnesses = (length - base) / (96 * each);
-            if (witnesses > s.maxWitnesses) return c;
-            c.witnesses = witnesses;
-            c.helpers = c.wires + witnesses * s.cells + table;
-            c.width = c.wires + witnesses * each + shared;
-        }
-    }
-
-    /// Section 5, as far as α. False if an input is not a scalar.
-    function begin(Reading memory c, Claim memory claimed, bytes memory key, uint256[] calldata publicInputs)
-        private
-        pure
         returns (bool)
     {
         unchecked {
-            bytes memory inputs = abi.encodePacked(publicInputs);
-            bytes32 state = keccak256(abi.encodePacked(TRANSCRIPT_TAG, keccak256(key), c.witnesses, inputs));
-            uint256 wireBytes = (c.helpers - c.wires) * POINT_BYTES;
-            state = absorb(state, claimed.commitments, 0, wireBytes);
-            (c.beta, c.gamma, c.delta) = (challenge(state, 0), challenge(state, 1), challenge(state, 2));
-            claimed.state = absorb(state, claimed.commitments, wireBytes, claimed.commitments.length - wireBytes);
-            c.alpha = challenge(claimed.state, 0);
-            return areScalars(inputs);
+            Reading memory c;
+            if (!measure(c, claimed, proof) || 32 * publicInputs.length != c.witnesses * INPUT_BYTES) return false;
+            if (!arePoints(claimed.commitments, claimed.commitmentsEnd)) return false;
+            begin(c, claimed, publicInputs);
+            (uint256 first, bool holds) = sumCheck(c, claimed);
+            return holds && isFirstClaim(c, first, publicInputs);
         }
     }
 
-    /// Steps 3 to 5, on the rounds and the evals. It completes the claim.
-    function sumChecks(Reading memory c, Claim memory claimed, bytes calldata scalars, uint256[] calldata publicInputs)
-        private
-        view
-        returns (bool)
-    {
+    /// The layout of section 3, from a proof's length. False if no proof is that long.
+    function measure(Reading memory c, Claim memory claimed, bytes calldata proof) private pure returns (bool) {
         unchecked {
-            uint256[] memory row = new uint256[](c.width);
-            assembly ("memory-safe") {
-                let size := shl(5, mload(row))
-                calldatacopy(add(row, 32), sub(add(scalars.offset, scalars.length), size), size)
-            }
-            constrain(c, row);
-            (uint256 sum, uint256 eqZR) = rounds(claimed, scalars, 32 * (c.shape.degree + 2), firstClaim(c, publicInputs));
-            return sum == addmod(mulmod(eqZR, c.constraints, P), mulmod(c.power, c.balance, P), P) && mix(claimed, row);
-        }
-    }
-
-    /// Step 3. P, which no sum equals, if a denominator is zero.
-    function firstClaim(Reading memory c, uint256[] calldata publicInputs) private view returns (uint256) {
-        unchecked {
-            (uint256 numerator, uint256 denominator, uint256 each) = (0, 1, publicInputs.length / c.witnesses);
-            for (uint256 i = 0; i < each; i++) {
-                uint256 read = 0;
-                for (uint256 l = c.witnesses; l > 0; l--) {
-                    read = mulmod(read, c.delta, P) + publicInputs[(l - 1) * each + i];
-                }
-                read += c.beta + mulmod(c.gamma, i + 1, P);
-                numerator = addmod(mulmod(numerator, read, P), denominator, P);
-                denominator = mulmod(denominator, read, P);
-            }
-            if (denominator == 0) return P;
-            return mulmod(P - c.power, mulmod(numerator, inverse(denominator), P), P);
-        }
-    }
-
-    /// Step 4: the last claim, or P if a round fails, and eq(z, r).
-    function rounds(Claim memory claimed, bytes calldata scalars, uint256 size, uint256 sum)
-        private
-        pure
-        returns (uint256, uint256 eqZR)
-    {
-        unchecked {
+            uint256 base = LOG_ROWS * ROUND_BYTES + 32 * KEY_COLUMNS + OPENING_BYTES;
+            // Each of the proof's columns has a point and a scalar. A proof that is too short gets too many witnesses.
+            uint256 witnesses = ((proof.length - base) / 96 - SHARED_WIRES - SHARED_HELPERS) / (CELLS + LOOKUPS);
+            uint256 columns = witnesses * (CELLS + LOOKUPS) + SHARED_WIRES + SHARED_HELPERS;
+            if (witnesses == 0 || witnesses > MAX_WITNESSES || proof.length != base + 96 * columns) return false;
+            (c.witnesses, c.helpers) = (witnesses, KEY_COLUMNS + witnesses * CELLS + SHARED_WIRES);
             uint256 offset;
             assembly ("memory-safe") {
-                offset := scalars.offset
+                offset := proof.offset
             }
-            (bytes32 afterHelpers, uint256[] memory point) = (claimed.state, claimed.point);
-            eqZR = 1;
-            for (uint256 i = 1; i <= point.length; i++) {
-                uint256 r;
-                bool ok;
-                assembly ("memory-safe") {
-                    ok := eq(addmod(calldataload(offset), calldataload(add(offset, 32)), P), sum)
-                    // The state is the claim's first field.
-                    let scratch := mload(0x40)
-                    mstore(scratch, mload(claimed))
-                    calldatacopy(add(scratch, 32), offset, size)
-                    mstore(claimed, keccak256(scratch, add(32, size)))
-                }
-                if (!ok) return (P, 0);
-                point[i - 1] = r = challenge(claimed.state, 0);
-                (sum, ok) = interpolate(offset, r);
-                if (!ok) return (P, 0);
-                eqZR = mulmod(eqZR, factor(challenge(afterHelpers, i), r), P);
-                offset += size;
-            }
-            return (sum, eqZR);
+            (claimed.commitments, claimed.commitmentsEnd) = (offset, offset + columns * POINT_BYTES);
+            claimed.opening = offset + proof.length - OPENING_BYTES;
+            return true;
         }
     }
 
-    /// eq in one variable, not reduced.
-    function factor(uint256 z, uint256 r) private pure returns (uint256) {
+    /// Section 5, as far as α.
+    function begin(Reading memory c, Claim memory claimed, uint256[] calldata publicInputs) private pure {
         unchecked {
-            return mulmod(z, r, P) + mulmod(P + 1 - z, P + 1 - r, P);
+            (bytes32 state, uint256 witnesses) = (TRANSCRIPT_TAG, c.witnesses);
+            assembly ("memory-safe") {
+                let scratch := mload(0x40)
+                mstore(scratch, state)
+                mstore(add(scratch, 32), KEY_DIGEST)
+                mstore(add(scratch, 64), witnesses)
+                calldatacopy(add(scratch, 96), publicInputs.offset, shl(5, publicInputs.length))
+                state := keccak256(scratch, add(96, shl(5, publicInputs.length)))
+            }
+            (uint256 offset, uint256 wireBytes) = (claimed.commitments, (c.helpers - KEY_COLUMNS) * POINT_BYTES);
+            (state, c.beta) = absorb(state, offset, wireBytes);
+            (c.gamma, c.delta) = (challenge(state, 1), challenge(state, 2));
+            (claimed.state, c.alpha) = absorb(state, offset + wireBytes, claimed.commitmentsEnd - offset - wireBytes);
         }
     }
 
-    /// Absorbs the evals, and weights the columns by the powers of λ. False if one is not a scalar.
-    function mix(Claim memory claimed, uint256[] memory row) private pure returns (bool reduced) {
-        bytes memory evals;
-        assembly ("memory-safe") {
-            evals := row
+    /// Steps 4 and 5. It completes the claim, and returns what the first claim must be.
+    function sumCheck(Reading memory c, Claim memory claimed) private view returns (uint256 first, bool holds) {
+        unchecked {
+            (uint256 start, uint256 p, uint256 eqZR, uint256 last) = (claimed.commitmentsEnd, MODULUS, 0, 0);
+            assembly ("memory-safe") {
+                first := addmod(calldataload(start), calldataload(add(start, 32)), p)
+            }
+            claimed.point = new uint256[](LOG_ROWS);
+            (claimed.state, eqZR, holds, last) = rounds(claimed.point, start, claimed.state, first);
+            if (!holds || !readEvals(c, claimed, start + LOG_ROWS * ROUND_BYTES)) return (0, false);
+            uint256 summand = addmod(mulmod(eqZR, c.constraints, p), mulmod(c.power, c.balance, p), p);
+            return LOG_ROWS == 0 ? (summand, true) : (first, last == summand);
         }
-        claimed.state = absorb(claimed.state, evals, 0, 32 * row.length);
-        (uint256 lambda, uint256 value) = (challenge(claimed.state, 0), 0);
-        // Each value gives way to its weight.
+    }
+
+    /// Absorbs the evals, mixes them, and computes the constraints on them. False if one is not a scalar.
+    function readEvals(Reading memory c, Claim memory claimed, uint256 start) private view returns (bool reduced) {
+        unchecked {
+            uint256 length = claimed.opening - start;
+            (claimed.state, claimed.lambda) = absorb(claimed.state, start, length);
+            (claimed.value, reduced) = mix(start, claimed.opening, claimed.lambda);
+            uint256[] memory row = new uint256[](length / 32);
+            assembly ("memory-safe") {
+                calldatacopy(add(row, 32), start, length)
+            }
+            if (reduced) constrain(c, row);
+        }
+    }
+
+    /// Σ λ^k·v_k over the evals from `start` to `end`, and whether they are all below P.
+    function mix(uint256 start, uint256 end, uint256 lambda) private pure returns (uint256 sum, bool reduced) {
+        uint256 p = MODULUS;
         assembly ("memory-safe") {
             reduced := 1
-            let power := 1
-            for { let slot := add(row, 32) let end := add(slot, shl(5, mload(row))) } lt(slot, end) { slot := add(slot, 32) } {
-                reduced := and(reduced, lt(mload(slot), P))
-                value := addmod(value, mulmod(power, mload(slot), P), P)
-                mstore(slot, power)
-                power := mulmod(power, lambda, P)
+            for { start := add(start, shl(5, KEY_COLUMNS)) } lt(start, end) {} {
+                end := sub(end, 32)
+                reduced := and(lt(calldataload(end), p), reduced)
+                sum := add(calldataload(end), mulmod(sum, lambda, p))
+            }
+            for { let k := 0 } lt(k, KEY_COLUMNS) { k := add(k, 1) } { // unrolled
+                let value := calldataload(sub(start, mul(add(k, 1), 32)))
+                reduced := and(lt(value, p), reduced)
+                sum := add(value, mulmod(sum, lambda, p))
             }
         }
-        (claimed.value, claimed.weights) = (value, row);
     }
 
-    // Section 6. 2^256 is more than 5·P, so sums of up to five reduced terms do not overflow. If an
-    // eval is not reduced the results are worthless, and `mix` says so.
+    /// Step 3, with both sides multiplied by the denominator.
+    function isFirstClaim(Reading memory c, uint256 first, uint256[] calldata publicInputs) private pure returns (bool) {
+        (uint256 numerator, uint256 denominator) = reads(publicInputs, c.delta, c.gamma, c.beta);
+        return denominator != 0 && addmod(mulmod(first, denominator, P), mulmod(c.power, numerator, P), P) == 0;
+    }
 
+    /// The verifier's reads, as a fraction. Its denominator is also zero if an input is not a scalar.
+    /// `place` starts as β, and gains γ with each input.
+    function reads(uint256[] calldata publicInputs, uint256 delta, uint256 gamma, uint256 place)
+        private
+        pure
+        returns (uint256 numerator, uint256 denominator)
+    {
+        denominator = 1;
+        uint256 p = MODULUS;
+        assembly ("memory-safe") {
+            let lastOfFirst := sub(add(publicInputs.offset, INPUT_BYTES), 32)
+            let end := add(publicInputs.offset, shl(5, publicInputs.length))
+            // Each input of the last witness is mixed with those of the witnesses before it.
+            for { let offset := sub(end, INPUT_BYTES) } lt(offset, end) { offset := add(offset, 32) } {
+                let read := calldataload(offset)
+                denominator := mul(denominator, lt(read, p))
+                for { let earlier := offset } gt(earlier, lastOfFirst) {} {
+                    earlier := sub(earlier, INPUT_BYTES)
+                    denominator := mul(denominator, lt(calldataload(earlier), p))
+                    read := add(calldataload(earlier), mulmod(read, delta, p))
+                }
+                place := addmod(place, gamma, p)
+                read := add(read, place)
+                numerator := add(mulmod(numerator, read, p), denominator)
+                denominator := mulmod(denominator, read, p)
+            }
+        }
+    }
+
+    /// Section 6, on evals that are reduced.
     function constrain(Reading memory c, uint256[] memory row) private view {
         unchecked {
-            Shape memory s = c.shape;
             c.power = 1;
-            for (uint256 g = 0; g < s.gates; g++) {
+            for (uint256 g = 0; g < GATES; g++) {
                 c.power = mulmod(c.power, c.alpha, P);
             }
             uint256 helper = c.helpers;
-            for (uint256 first = 0; first < s.wired; first += s.degree - 1) {
-                wire(c, row, first, row[helper++]);
+            for (uint256 first = 0; first < WIRED; first += GROUP) {
+                uint256 h = row[helper++];
+                c.balance = addmod(c.balance, h, P);
+                append(c, wiring(c, row, first, first + GROUP < WIRED ? first + GROUP : WIRED, h));
             }
             uint256 weight = 1;
             for (uint256 l = 0; l < c.witnesses; l++) {
-                uint256[] memory values = evaluate(row, c.wires + l * s.cells);
-                c.constraints = addmod(c.constraints, mulmod(weight, horner(values, 0, s.gates, c.alpha), P), P);
+                uint256[] memory values = evaluate(row, KEY_COLUMNS + l * CELLS);
+                c.constraints = addmod(c.constraints, mulmod(weight, horner(values, 0, GATES, c.alpha), P), P);
                 weight = mulmod(weight, c.delta, P);
                 // Entry 0 is the table's, which is the same for every witness.
-                for (uint256 entry = l == 0 && s.lookups > 0 ? 0 : 1; entry <= s.lookups; entry++) {
+                for (uint256 entry = l == 0 ? 0 : 1; LOOKUPS > 0 && entry <= LOOKUPS; entry++) {
                     lookUp(c, values, entry, row[helper++], row[c.helpers - 1]);
                 }
             }
         }
     }
 
-    /// The helper of the group of wired cells that starts at `first`.
-    function wire(Reading memory c, uint256[] memory row, uint256 first, uint256 h) private pure {
+    /// The constraint on the helper `h` of the wired cells from `first` to `end`.
+    function wiring(Reading memory c, uint256[] memory row, uint256 first, uint256 end, uint256 h)
+        private
+        pure
+        returns (uint256)
+    {
         unchecked {
-            Shape memory s = c.shape;
-            c.balance = addmod(c.balance, h, P);
-            uint256 earlier = 1;
-            for (uint256 j = first; j < s.wired && j < first + s.degree - 1; j++) {
-                uint256 d = 0;
-                for (uint256 l = c.witnesses; l > 0; l--) {
-                    d = mulmod(d, c.delta, P) + row[c.wires + (l - 1) * s.cells + j];
-                }
-                d += c.beta + mulmod(c.gamma, row[s.fixedColumns + j], P);
-                h = mulmod(h, d, P) + P - mulmod(row[s.fixedColumns + s.wired + j], earlier, P);
-                earlier = mulmod(earlier, d, P);
+            // Both become the addresses of those cells of the first witness.
+            assembly ("memory-safe") {
+                first := add(row, shl(5, add(first, add(KEY_COLUMNS, 1))))
+                end := add(row, shl(5, add(end, add(KEY_COLUMNS, 1))))
             }
-            append(c, h);
+            return fractions(end, (c.witnesses - 1) * CELLS * 32, c.beta, c.gamma, c.delta, first, h);
         }
+    }
+
+    /// h·Π d_j − Σ mult_j·Π_{k≠j} d_k. The last witness's cells are `reach` bytes after the first's.
+    function fractions(uint256 end, uint256 reach, uint256 beta, uint256 gamma, uint256 delta, uint256 cell, uint256 h)
+        private
+        pure
+        returns (uint256)
+    {
+        uint256 p = MODULUS;
+        assembly ("memory-safe") {
+            for { let earlier := 1 } lt(cell, end) { cell := add(cell, 32) } {
+                let d := mload(add(cell, reach))
+                for { let slot := add(cell, reach) } gt(slot, cell) {} {
+                    slot := sub(slot, shl(5, CELLS))
+                    d := add(mload(slot), mulmod(d, delta, p))
+                }
+                // The key's columns end with the addresses and then the multiplicities.
+                d := add(beta, add(d, mulmod(mload(sub(cell, shl(6, WIRED))), gamma, p)))
+                h := add(sub(p, mulmod(mload(sub(cell, shl(5, WIRED))), earlier, p)), mulmod(h, d, p))
+                earlier := mulmod(earlier, d, p)
+            }
+        }
+        return h;
     }
 
     function lookUp(Reading memory c, uint256[] memory values, uint256 entry, uint256 helper, uint256 count)
@@ -263,8 +241,8 @@ abstract contract ShardproofVerifier is Openings {
         pure
     {
         unchecked {
-            uint256 start = c.shape.gates + entry * (1 + c.shape.tuple);
-            uint256 d = c.beta + horner(values, start + 1, c.shape.tuple, c.gamma);
+            uint256 start = GATES + entry * (1 + TUPLE);
+            uint256 d = c.beta + horner(values, start + 1, TUPLE, c.gamma);
             append(c, mulmod(helper, d, P) + P - mulmod(values[start], entry == 0 ? count : 1, P));
             c.balance = addmod(c.balance, mulmod(helper, entry == 0 ? P - c.alpha : c.alpha, P), P);
         }
@@ -275,11 +253,13 @@ abstract contract ShardproofVerifier is Openings {
         c.power = mulmod(c.power, c.alpha, P);
     }
 
-    /// Σ x^i·values[start + i].
+    /// Σ x^i·values[start + i] for i below `count`. It is less than 2·P.
     function horner(uint256[] memory values, uint256 start, uint256 count, uint256 x) private pure returns (uint256 sum) {
-        unchecked {
-            for (; count > 0; count--) {
-                sum = addmod(mulmod(sum, x, P), values[start + count - 1], P);
+        uint256 p = MODULUS;
+        assembly ("memory-safe") {
+            start := add(values, shl(5, start))
+            for { let slot := add(start, shl(5, count)) } gt(slot, start) { slot := sub(slot, 32) } {
+                sum := add(mload(slot), mulmod(sum, x, p))
             }
         }
     }

@@ -5,6 +5,8 @@ mod bytecode;
 mod cost;
 mod parts;
 mod relation;
+mod rounds;
+mod shape;
 mod statements;
 
 pub use cost::{ContractForm, MAX_CONTRACT_BYTES, MAX_TRANSACTION_GAS};
@@ -30,7 +32,8 @@ pub fn solidity_verifier_as(key: &VerifyingKey, form: ContractForm) -> String {
     } else {
         ""
     };
-    let ((openings, scheme), verifier) = (key.opening.solidity(), body(VERIFIER));
+    let (openings, scheme) = key.opening.solidity();
+    let verifier = shape::unroll(&(openings + &body(VERIFIER)), key);
     let (before, base, members) = if form == ContractForm::Whole {
         let (words, evaluate) = (literal(&key.to_bytes()), relation::evaluate(&key.relation));
         let members = format!(
@@ -44,12 +47,12 @@ pub fn solidity_verifier_as(key: &VerifyingKey, form: ContractForm) -> String {
         let parts = parts::Parts::of(key);
         ([body(IN_PARTS), parts.contracts()].concat(), "InParts", parts.members())
     };
-    let relation = relation::functions(key);
+    let (shape, rounds) = (shape::constants(key), rounds::function(key.relation.alone().nodes()));
     format!(
-        "{PREAMBLE}{openings}{verifier}{before}
+        "{PREAMBLE}{shape}{verifier}{before}
 /// For one circuit of 2^{log_rows} rows and {public_inputs} public inputs a witness.{warning}
 contract Verifier is {base}, {scheme} {{
-{members}{relation}}}
+{members}{rounds}}}
 "
     )
 }

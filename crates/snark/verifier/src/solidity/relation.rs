@@ -1,55 +1,12 @@
-//! The functions that `ShardproofVerifier.sol` leaves to a relation, as Solidity.
+//! The function that `ShardproofVerifier.sol` leaves to a relation, as Solidity.
 
 #![allow(clippy::arithmetic_side_effects, reason = "a relation's sizes are small")]
 
 use super::statements::{Operation, Slot, Statement, Statements, Term};
+use crate::Relation;
 use crate::encoding::SCALAR_BYTES;
-use crate::sum_check::lagrange_weights;
-use crate::{Relation, VerifyingKey};
 
-/// The magic word and the three numbers that come before a key's relation.
-const HEADER_BYTES: usize = 4 * SCALAR_BYTES;
 const LINE: &str = "\n            ";
-
-/// Those that every form of the contract has.
-pub(super) fn functions(key: &VerifyingKey) -> String {
-    let (relation, columns) = (&key.relation, key.relation.columns());
-    let tuple = relation.table().map_or(0, |table| table.tuple.len());
-    let shape = [
-        ("fixedColumns", columns.fixed),
-        ("wired", columns.wired),
-        ("cells", columns.cells()),
-        ("gates", relation.gates().len()),
-        ("lookups", relation.lookups().len()),
-        ("tuple", tuple),
-        ("degree", relation.degree()),
-        ("maxWitnesses", key.max_witnesses()),
-    ];
-    let shape = shape.map(|(name, value)| format!("{LINE}{name}: {value}")).join(",");
-    let (offset, commitments) = (HEADER_BYTES + relation.to_bytes().len(), key.fixed.len());
-    let lagrange = lagrange(relation.alone().nodes());
-    format!(
-        r#"
-    function fixedCommitments(bytes memory) internal pure override returns (uint256, uint256) {{
-        return ({offset}, {commitments});
-    }}
-
-    function shape() internal pure override returns (Shape memory) {{
-        return Shape({{{shape}
-        }});
-    }}
-
-    function interpolate(uint256 offset, uint256 r) internal pure override returns (uint256 sum, bool reduced) {{
-        assembly ("memory-safe") {{
-            let p := P
-            let earlier := 1
-            let value
-            reduced := 1{lagrange}
-        }}
-    }}
-"#
-    )
-}
 
 /// The relation's polynomials as straight-line code.
 pub(super) fn evaluate(relation: &Relation) -> String {
@@ -111,21 +68,4 @@ fn address(slot: Slot) -> String {
         Slot::Shared(index) => ("shared", index),
     };
     format!("add({array}, {})", SCALAR_BYTES * (index + 1))
-}
-
-/// As [`crate::interpolate`], with its loop unrolled.
-fn lagrange(nodes: usize) -> String {
-    let node = |(node, weight): (usize, _)| {
-        [
-            format!("value := calldataload(add(offset, {}))", SCALAR_BYTES * node),
-            "reduced := and(reduced, lt(value, p))".into(),
-            format!(
-                "sum := addmod(mulmod(sum, r, p), mulmod(mulmod(value, {weight}, p), earlier, p), p)"
-            ),
-            "earlier := mulmod(earlier, r, p)".into(),
-            "r := addmod(r, sub(p, 1), p)".into(),
-        ]
-    };
-    let lines = lagrange_weights(nodes).iter().enumerate().flat_map(node);
-    lines.map(|line| format!("{LINE}{line}")).collect()
 }

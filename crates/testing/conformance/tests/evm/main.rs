@@ -22,7 +22,7 @@ use crate::chain::{Chain, PLENTY};
 const GAS_BUDGET: u64 = 1_500_000;
 /// Below about this, a transaction with a small proof is not even admitted.
 const CALLDATA_FLOOR: u64 = 130_000;
-const POWERS_GAS_BUDGET: u64 = 600_000;
+const POWERS_GAS_BUDGET: u64 = 470_000;
 const SEVERAL_WITNESSES_GAS_BUDGET: u64 = 800_000;
 
 sol! {
