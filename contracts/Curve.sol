@@ -23,11 +23,11 @@ abstract contract Curve {
         assembly ("memory-safe") {
             all := 1
             let q := Q
-            for {} lt(offset, end) { offset := add(offset, 64) } {
+            for {} iszero(eq(offset, end)) { offset := add(offset, 64) } {
                 let x := calldataload(offset)
                 let y := calldataload(add(offset, 32))
-                let onCurve := eq(mulmod(y, y, q), addmod(mulmod(mulmod(x, x, q), x, q), 3, q))
-                all := and(all, and(and(lt(x, q), lt(y, q)), or(onCurve, iszero(or(x, y)))))
+                all := and(lt(x, q), and(lt(y, q), and(
+                    or(eq(mulmod(y, y, q), addmod(mulmod(mulmod(x, x, q), x, q), 3, q)), iszero(or(x, y))), all)))
             }
         }
     }

@@ -65,6 +65,7 @@ abstract contract Powers is Openings {
     }
 
     // Below, `up` is a product at ζ. `down` is that product at 1/ζ, times `power`, which is ζ^(2^k).
+    // These loops must not be unrolled: with `viaIR`, the compiler then runs out of memory.
 
     /// ζ^m·(F₊·K(1/ζ) + F₋·K(ζ)), and ζ^m.
     function foldTerms(uint256 offset, uint256 kappa, uint256[] memory point, uint256 xi, uint256 zeta)
@@ -79,11 +80,12 @@ abstract contract Powers is Openings {
             let down := mulmod(kappa, zeta, p)
             let geometricUp := 1
             let geometricDown := zeta
-            for { let k := 0 } lt(k, STRIDE) { k := add(k, 1) } { // unrolled
+            for { let last := add(point, shl(5, STRIDE)) } iszero(eq(point, last)) {} {
+                point := add(point, 32)
                 geometricUp := mulmod(geometricUp, add(1, mulmod(power, xi, p)), p)
                 geometricDown := mulmod(geometricDown, add(power, xi), p)
                 xi := mulmod(xi, xi, p)
-                let step := mulmod(sub(add(p, 1), power), mload(add(add(32, mul(k, 32)), point)), p)
+                let step := mulmod(sub(add(p, 1), power), mload(point), p)
                 up := mulmod(up, sub(add(p, 1), step), p)
                 down := mulmod(down, add(power, step), p)
                 power := mulmod(power, power, p)
@@ -105,8 +107,10 @@ abstract contract Powers is Openings {
             up := 1
             let down := zeta
             let one := add(p, 1)
-            for { let k := 0 } lt(k, LOG_BLOCKS) { k := add(k, 1) } { // unrolled
-                let step := mulmod(sub(one, power), mload(add(point, add(32, mul(add(STRIDE, k), 32)))), p)
+            let last := add(point, shl(5, LOG_ROWS))
+            for { point := add(point, shl(5, STRIDE)) } iszero(eq(point, last)) {} {
+                point := add(point, 32)
+                let step := mulmod(sub(one, power), mload(point), p)
                 up := mulmod(up, sub(one, step), p)
                 down := mulmod(down, add(power, step), p)
                 power := mulmod(power, power, p)

@@ -28,6 +28,5 @@ uint256 constant ROUND_BYTES = 0;
 uint256 constant OPENING_BYTES = 0;
 // How many points of G2 end the key.
 uint256 constant SECRETS = 0;
-// Under powers of tau: s, and n − s.
+// Under powers of tau: s.
 uint256 constant STRIDE = 0;
-uint256 constant LOG_BLOCKS = 0;

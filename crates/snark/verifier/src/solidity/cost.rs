@@ -7,6 +7,7 @@
 
 use super::parts::Parts;
 use super::relation::compiled_bytes;
+use super::shape::MOST_UNROLLED;
 use crate::encoding::SCALAR_BYTES;
 use crate::opening::OpeningKey;
 use crate::{Layout, Proof, Relation, VerifyingKey};
@@ -45,10 +46,14 @@ impl ContractForm {
     /// An estimate of the deployed code of `Verifier`, without its parts.
     pub fn bytes(self, key: &VerifyingKey) -> usize {
         let verifier = match key.opening {
-            OpeningKey::Pst(_) => 7_600,
-            OpeningKey::Powers(_) => 9_080,
+            OpeningKey::Pst(_) => 4_990,
+            OpeningKey::Powers(_) => 6_460,
         };
+        let unrolled = if key.fixed.len() <= MOST_UNROLLED { 100 * key.fixed.len() } else { 0 };
+        let lookups = if key.relation.lookups().is_empty() { 0 } else { 350 };
         verifier
+            + unrolled
+            + lookups
             + match self {
                 Self::Whole => key.to_bytes().len() + compiled_bytes(&key.relation) * 7 / 8,
                 Self::Split => 180 + 42 * self.parts(key),
@@ -60,11 +65,11 @@ impl ContractForm {
     pub fn gas(self, key: &VerifyingKey, layout: Layout) -> usize {
         let (relation, rounds) = (&key.relation, usize::from(key.log_rows));
         let opening = match key.opening {
-            OpeningKey::Pst(_) => 112_500 + 43_450 * rounds,
-            OpeningKey::Powers(_) => 258_000 + 2_100 * rounds,
+            OpeningKey::Pst(_) => 103_000 + 42_120 * rounds,
+            OpeningKey::Powers(_) => 237_500 + 1_070 * rounds,
         };
         let (in_key, lookups) = (layout.key().len(), relation.lookups().len());
-        let columns = 7_750 * in_key + 6_540 * (layout.width() - in_key);
+        let columns = 6_810 * in_key + 6_000 * (layout.width() - in_key);
 
         let entries = relation.table().map_or(0, |table| (lookups + 1) * (1 + table.tuple.len()));
         let (loading, polynomials) = match self {
@@ -72,9 +77,9 @@ impl ContractForm {
             Self::Split => Parts::of(key).gas(relation),
         };
         let witness = polynomials
-            + 490 * (relation.gates().len() + entries + lookups)
-            + 870 * relation.columns().wired
-            + 590 * key.public_inputs;
+            + 430 * (relation.gates().len() + entries + lookups)
+            + 950 * relation.columns().wired
+            + 160 * key.public_inputs;
 
         let inputs = layout.witnesses() * key.public_inputs;
         let calldata = ABI_BYTES
@@ -95,8 +100,8 @@ impl Parts {
         let frame = self.values + columns.fixed + columns.cells() + self.shared;
         let calls = self.relation.len() * (300 + 3 * frame + memory(frame));
         (
-            2_600 * self.count() + 9 * key_words + memory(key_words + frame),
-            calls + 3 * frame + 36 * relation.polynomials().nodes().len(),
+            2_600 * self.count() + 3 * key_words + memory(key_words.max(frame)),
+            calls + 3 * frame + 32 * relation.polynomials().nodes().len(),
         )
     }
 }

@@ -32,12 +32,13 @@ pub(super) fn function(nodes: usize) -> String {
         assembly ("memory-safe") {{
             // The state that gives z stays at 0, and the one that moves on is in `scratch`.
             let scratch := mload(0x40)
+            let message := add(scratch, 32)
             mstore(0, state)
             mstore(scratch, state)
             for {{ let i := 0 let offset := start }} iszero(eq(i, LOG_ROWS)) {{ offset := add(offset, ROUND_BYTES) }} {{
-                calldatacopy(add(scratch, 32), offset, ROUND_BYTES)
+                calldatacopy(message, offset, ROUND_BYTES)
                 mstore(scratch, keccak256(scratch, {absorbed}))
-                mstore(add(scratch, 32), 0)
+                mstore(message, 0)
                 let r := mod(keccak256(scratch, 64), p)
                 i := add(i, 1)
                 mstore(add(point, shl(5, i)), r)

@@ -11,7 +11,7 @@ use crate::opening::OpeningKey;
 
 /// The magic word and the three numbers that come before a key's relation.
 const HEADER_BYTES: usize = 4 * SCALAR_BYTES;
-/// A copy saves about 50 gas in each proof, and adds about as many bytes to the contract.
+/// A copy saves about 50 gas in each proof, and adds about 35 bytes to the contract.
 pub(super) const MOST_UNROLLED: usize = 32;
 
 type Sizes = BTreeMap<&'static str, usize>;
@@ -43,7 +43,6 @@ fn sizes(key: &VerifyingKey) -> Sizes {
         ("OPENING_BYTES", SCALAR_BYTES * opening_words),
         ("SECRETS", secrets),
         ("STRIDE", stride),
-        ("LOG_BLOCKS", rounds.saturating_sub(stride)),
     ]
     .into()
 }

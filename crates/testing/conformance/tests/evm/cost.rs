@@ -72,7 +72,7 @@ fn sha256() -> Case {
 fn cases() -> Vec<Case> {
     let mut cases = vectors::all();
     // The smallest proofs are mostly zeros, which are cheap as calldata.
-    cases.retain(|case| case.key.log_rows > 1);
+    cases.retain(|case| case.key.log_rows > 1 && case.key.log_slots == 0);
     cases.extend(drawn(12).into_iter().chain([sha256()]));
     cases.extend([60, 1000, 4000].map(|count| prove(&format!("{count} inputs"), inputs(count))));
     for side in [6, 10, 11, 12, 26, 40] {

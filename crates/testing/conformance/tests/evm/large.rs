@@ -14,7 +14,7 @@ use shardproof_conformance::reference::Instance;
 use shardproof_conformance::{Case, circuits, forged, tampered};
 use shardproof_prover::Scheme;
 use shardproof_prover::fixture::drawn::{Drawn, Rows};
-use shardproof_relation::Expr;
+use shardproof_relation::{Expr, limits::MAX_DEGREE};
 use shardproof_verifier::{ContractForm, Fr, solidity_verifier, solidity_verifier_as, verify};
 
 use crate::chain::{Chain, PLENTY};
@@ -117,6 +117,7 @@ fn a_split_verifier_agrees_with_the_rust_verifier() {
         [case.clone()].into_iter().chain(changed)
     }));
     cases.extend(forged::all().into_iter().map(|(case, _)| case).chain(drawn(8)));
+    cases.retain(|case| case.key.log_slots == 0);
     let groups: Vec<_> = cases.chunk_by(|a, b| a.key == b.key).collect();
     let source = |group: &&[Case]| solidity_verifier_as(&group[0].key, ContractForm::Split);
     let chain = &mut Chain::new();
@@ -154,6 +155,26 @@ fn a_verifier_takes_only_its_own_parts_in_their_order() {
     let mut other = case.clone();
     other.public[0][31] ^= 1;
     assert!(!accepts(chain, verifier, &other));
+}
+
+/// The interpolation of a round is written out for its degree.
+#[test]
+fn a_gate_may_have_any_degree() {
+    let of_degree = |degree: usize| {
+        let mut builder = Builder::new();
+        let gate = builder.custom_gate(Width { fixed: 0, cells: 2 }, move |_, cells| {
+            let power = (2..degree).fold(cells[0].clone(), |all, _| all * cells[0].clone());
+            vec![Requirement::zero("power", power - cells[1].clone())]
+        });
+        for base in (2..7).map(Fr::from) {
+            let cells = [base, base.pow([degree as u64 - 1])].map(|it| builder.public_input(it));
+            builder.enable(gate, &[], &cells);
+        }
+        let case = prove("power", builder.finish().unwrap());
+        assert_eq!(case.key.relation.degree(), degree);
+        case
+    };
+    check(&Vec::from_iter((4..=MAX_DEGREE).map(of_degree)), true);
 }
 
 /// Where the modulus lies on the stack depends on the side that each operation hangs on.

@@ -76,6 +76,15 @@ fn honest_proofs_of_up_to_2_to_the_25_gates_are_accepted_within_the_gas_budget()
     }
 }
 
+/// Many projects compile so, and its optimizer cannot cope with every unrolled loop.
+#[test]
+fn the_verifier_also_compiles_via_ir() {
+    let (case, mut chain) = (vectors::read("powers-rollup-2-25"), Chain::new());
+    let verifier = chain.deploy(solc::compile_via_ir(&solidity_verifier(&case.key)));
+    let result = chain.send(verifier, calldata(&case), PLENTY);
+    assert_eq!(verifyCall::abi_decode_returns(result.output().unwrap()), Ok(true));
+}
+
 /// The builder lays out relations of its own, which no vector has.
 #[test]
 fn a_circuit_with_range_checks_is_verified() {

@@ -5,6 +5,9 @@ use std::fs;
 use std::process::Command;
 use std::thread;
 
+use serde_json::{Value, json};
+
+const SOLC: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../../node_modules/.bin/solcjs");
 /// Each has one thread, and some hundred megabytes.
 const MOST_PROCESSES: usize = 8;
 /// For each process, since starting the compiler takes longer than compiling a source.
@@ -24,14 +27,29 @@ pub fn compile_all(sources: &[String]) -> Vec<BTreeMap<String, Vec<u8>>> {
     })
 }
 
+/// The creation code of `Verifier` from the compiler's other pipeline.
+pub fn compile_via_ir(source: &str) -> Vec<u8> {
+    let outputs = json!({ "*": { "Verifier": ["evm.bytecode.object"] } });
+    let settings =
+        json!({ "viaIR": true, "optimizer": { "enabled": true }, "outputSelection": outputs });
+    let sources = json!({ "it": { "content": source } });
+    let file = tempfile::NamedTempFile::new().unwrap();
+    let input = json!({ "language": "Solidity", "sources": sources, "settings": settings });
+    fs::write(&file, input.to_string()).unwrap();
+    let output = Command::new(SOLC).arg("--standard-json").stdin(file.reopen().unwrap()).output();
+    let text = String::from_utf8(output.unwrap().stdout).unwrap();
+    let output: Value = serde_json::from_str(text.lines().last().unwrap()).unwrap();
+    let code = output["contracts"]["it"]["Verifier"]["evm"]["bytecode"]["object"].as_str();
+    hex::decode(code.expect(&text)).unwrap()
+}
+
 fn in_one_process(sources: &[String]) -> Vec<BTreeMap<String, Vec<u8>>> {
-    let solc = concat!(env!("CARGO_MANIFEST_DIR"), "/../../../node_modules/.bin/solcjs");
     let folder = tempfile::tempdir().unwrap();
     let files: BTreeMap<_, _> = (0..).map(|i| format!("{i}.sol")).zip(sources).collect();
     for (name, source) in &files {
         fs::write(folder.path().join(name), source).unwrap();
     }
-    let output = Command::new(solc)
+    let output = Command::new(SOLC)
         .args(["--optimize", "--bin", "--output-dir", "."])
         .args(files.keys())
         .current_dir(&folder)
