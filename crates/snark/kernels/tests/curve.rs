@@ -123,6 +123,48 @@ fn sums_of_pairs_and_of_groups_agree() {
     }
 }
 
+/// Each list of logarithms is one group, and the groups' points are dealt out in turn.
+fn check_sums_of(lists: &[Vec<i32>]) {
+    let table = points(&(-100..=100).map(Fr::from).collect::<Vec<_>>());
+    let mut members = Vec::new();
+    for (group, list) in (0u32..).zip(lists) {
+        members.extend((0..).zip(list).map(|(turn, &n)| (turn, group, table[(n + 100) as usize])));
+    }
+    members.sort_by_key(|&(turn, ..)| turn);
+    let (group_of, members): (Vec<_>, Vec<_>) = members.into_iter().map(|(_, g, p)| (g, p)).unzip();
+    let totals: Vec<_> = lists.iter().map(|list| Fr::from(list.iter().sum::<i32>())).collect();
+    let expected = encode(&points(&totals));
+    for bases in on_every_kernel(&members) {
+        assert!(bases.sum_groups(&group_of, lists.len()).to_bytes() == expected);
+    }
+}
+
+// So a running sum doubles, cancels, meets the identity and starts again, in every order.
+#[test]
+fn every_short_list_of_small_multiples_sums_right() {
+    let list = |len, code: i32| (0..len).map(|i| code / 5i32.pow(i) % 5 - 2).collect();
+    let lists = (0..=6).flat_map(|len| (0..5i32.pow(len)).map(move |code| list(len, code)));
+    check_sums_of(&lists.collect::<Vec<_>>());
+}
+
+#[test]
+fn one_special_sum_in_any_lane_leaves_the_others_right() {
+    for special in [[7, 7, 14, 1], [7, -7, 3, 3], [0, 0, 0, 5], [3, 0, 4, -7]] {
+        for lane in 0..35 {
+            let mut lists: Vec<_> = (0..35).map(|n| vec![1, 2 + n, 40, 100]).collect();
+            lists[lane] = special.to_vec();
+            check_sums_of(&lists);
+        }
+    }
+}
+
+#[test]
+fn groups_of_very_uneven_sizes_sum_right() {
+    let mut rng = ChaCha8Rng::seed_from_u64(3);
+    let list = |rank| (0..30_000 / rank).map(|_| rng.random_range(-100..=100)).collect();
+    check_sums_of(&(1..5000).map(list).collect::<Vec<_>>());
+}
+
 #[test]
 fn fixed_base_multiples_agree() {
     let scalars = draw(5000, SCALARS[8].1);
