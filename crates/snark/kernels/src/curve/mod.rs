@@ -1,23 +1,23 @@
 //! Lists of points of G1, and the sums of them that a prover needs.
 //!
-//! Everything here rests on one operation, [`Accumulator`]: add each point of a stream to the
-//! bucket that its key names.
+//! Everything here rests on one operation, [`sum_by_key`].
 
-mod accumulator;
-mod batch;
+mod chains;
 mod digits;
 mod encoding;
 mod fixed_base;
 mod msm;
 mod point;
+mod sums;
 
-use ark_bn254::{Fq, Fr, G1Affine, G1Projective};
+use ark_bn254::{Fr, G1Affine, G1Projective};
 use rayon::prelude::*;
 
-use crate::{Kernel, Packed, Pass};
-use accumulator::Accumulator;
+use crate::Kernel;
+use chains::Handle;
 pub use fixed_base::FixedBase;
 use point::Point;
+use sums::{Term, sum_by_key};
 
 /// Points that one thread takes at a time.
 const GRAIN: usize = 4096;
@@ -72,8 +72,9 @@ impl Bases {
     /// Point `i` of the result is the sum of points `2i` and `2i + 1`.
     pub fn pairwise_sums(&self) -> Self {
         Self::collect(self.kernel, self.len() / 2, GRAIN, |first, sums| {
-            let points = self.points[2 * first..][..2 * sums.len()].iter();
-            self.kernel.run(Sums(points.enumerate().map(|(i, point)| (i / 2, point, false)), sums));
+            let term = |i| Term { key: i as u32 / 2, point: Handle::new(2 * first + i, false) };
+            let terms = &mut (0..2 * sums.len()).map(term).collect();
+            sum_by_key(self.kernel, &self.points, terms, sums);
         })
     }
 
@@ -84,10 +85,14 @@ impl Bases {
         let piece = groups.div_ceil(rayon::current_num_threads()).max(GRAIN);
         Self::collect(self.kernel, groups, piece, |first, sums| {
             let own = first..first + sums.len();
-            let members = group_of.iter().map(|&group| group as usize).zip(&self.points);
+            let members = group_of.iter().map(|&group| group as usize).zip(0..self.len());
             let members = members.filter(|(group, _)| own.contains(group));
-            self.kernel
-                .run(Sums(members.map(|(group, point)| (group - first, point, false)), sums));
+            let term = |(group, place)| Term {
+                key: (group - first) as u32,
+                point: Handle::new(place, false),
+            };
+            let terms = &mut members.map(term).collect();
+            sum_by_key(self.kernel, &self.points, terms, sums);
         })
     }
 
@@ -109,27 +114,5 @@ impl Bases {
         let mut points = vec![Point::IDENTITY; len];
         points.par_chunks_mut(piece).enumerate().for_each(|(i, out)| fill(i * piece, out));
         Self { kernel, points }
-    }
-}
-
-/// Sums a stream of `(key, point, negated)` by key, into a slice that holds the identity.
-struct Sums<'a, Stream>(Stream, &'a mut [Point]);
-
-impl<'a, Stream: Iterator<Item = (usize, &'a Point, bool)>> Pass<Fq> for Sums<'_, Stream> {
-    type Output = ();
-
-    #[inline(always)]
-    fn run<P: Packed<Fq>>(self) {
-        let Self(stream, sums) = self;
-        let mut accumulator = Accumulator::<P>::new(sums.len());
-        for (key, point, negated) in stream {
-            accumulator.add(key, point, negated);
-        }
-        let buckets = accumulator.finish();
-        for (key, out) in sums.iter_mut().enumerate() {
-            if let Some((sum, negated)) = buckets.get(key) {
-                *out = sum.negated_if(negated);
-            }
-        }
     }
 }

@@ -7,19 +7,19 @@
 
 use std::{cmp::Reverse, ops::AddAssign};
 
-use ark_bn254::{Fq, Fr, G1Affine, G1Projective};
+use ark_bn254::{Fr, G1Projective};
 use ark_ff::AdditiveGroup;
 use rayon::prelude::*;
 
 use super::{
-    accumulator::{Accumulator, Buckets},
-    batch::AHEAD,
+    chains::Handle,
     digits::{Recode, Terms, Window},
     point::Point,
+    sums::{Term, sum_by_key},
 };
-use crate::{Kernel, Packed, Pass, prefetch::prefetch};
+use crate::{Kernel, Packed, Pass};
 
-/// Scalars that are recoded together. Their points stay in cache from one window to the next.
+/// Scalars that are recoded together.
 const BLOCK: usize = 1024;
 
 /// With fewer, waking a thread takes longer than the work that it would do.
@@ -33,21 +33,21 @@ const WIDEST: usize = 15;
 const BUCKETS_A_TASK: usize = 1 << 14;
 
 pub(super) fn msm(kernel: Kernel, points: &[Point], scalars: &[Fr]) -> G1Projective {
-    let recode = |(points, scalars)| {
-        let [short, long] = kernel.run(Recode(scalars));
-        (Block { points, terms: short }, Block { points, terms: long })
+    let recode = |(block, scalars)| {
+        kernel.run(Recode(scalars)).map(|terms| Block { first: block * BLOCK, terms }).into()
     };
-    let (short, long): (Vec<_>, Vec<_>) =
-        points.par_chunks(BLOCK).zip(scalars.par_chunks(BLOCK)).map(recode).unzip();
-    sum_class(kernel, &short) + sum_class(kernel, &long)
+    let (short, long): (Vec<Block>, Vec<Block>) =
+        scalars.par_chunks(BLOCK).enumerate().map::<_, (Block, Block)>(recode).unzip();
+    sum_class(kernel, points, &short) + sum_class(kernel, points, &long)
 }
 
-struct Block<'a> {
-    points: &'a [Point],
+struct Block {
+    /// The place of its first point.
+    first: usize,
     terms: Terms,
 }
 
-fn sum_class(kernel: Kernel, blocks: &[Block]) -> G1Projective {
+fn sum_class(kernel: Kernel, points: &[Point], blocks: &[Block]) -> G1Projective {
     let terms = blocks.iter().map(|block| block.terms.len()).sum();
     let Some(bits) = blocks.iter().map(|block| block.terms.bits).max().filter(|_| terms > 0) else {
         return G1Projective::ZERO;
@@ -56,7 +56,7 @@ fn sum_class(kernel: Kernel, blocks: &[Block]) -> G1Projective {
     let windows = Window::covering(bits, plan.windows);
     let tasks = windows.par_chunks(plan.windows_a_task).flat_map(|windows| {
         let shares = blocks.par_chunks(blocks.len().div_ceil(plan.shares));
-        shares.map(move |blocks| (windows[0].offset, kernel.run(Task { blocks, windows })))
+        shares.map(move |blocks| (windows[0].offset, sum_windows(kernel, points, blocks, windows)))
     });
     horner(tasks.collect())
 }
@@ -90,12 +90,6 @@ impl Layout {
     }
 }
 
-/// Some windows of some blocks. The result is relative to the first window's offset.
-struct Task<'a> {
-    blocks: &'a [Block<'a>],
-    windows: &'a [Window],
-}
-
 /// Consecutive buckets, of weights `2^offset` times `1, 2, …, count`.
 #[derive(Clone, Copy)]
 struct BucketRun {
@@ -126,56 +120,80 @@ impl BucketRun {
     }
 }
 
-impl Pass<Fq> for Task<'_> {
-    type Output = G1Projective;
+/// One task: some windows of some blocks. The result is relative to the first window's offset.
+fn sum_windows(
+    kernel: Kernel,
+    points: &[Point],
+    blocks: &[Block],
+    windows: &[Window],
+) -> G1Projective {
+    let shapes = windows.iter().map(|w| (w.offset - windows[0].offset, w.largest_digit()));
+    let (mut runs, keys) = BucketRun::lay_out(shapes);
+    let terms = &mut kernel.run(Digits { blocks, windows, runs: &runs });
+    let mut buckets = vec![Point::IDENTITY; keys];
+    sum_by_key(kernel, points, terms, &mut buckets);
+    while runs.iter().any(|run| run.count > 1) {
+        (runs, buckets) = halve(kernel, &runs, &buckets, terms);
+    }
+    horner(runs.iter().map(|run| (run.offset, buckets[run.first].to_affine())).collect())
+}
+
+/// Lists each point in each window, under the bucket of its digit. It is a pass so that the compiler
+/// may use the kernel's vector instructions.
+struct Digits<'a> {
+    blocks: &'a [Block],
+    windows: &'a [Window],
+    runs: &'a [BucketRun],
+}
+
+impl Pass for Digits<'_> {
+    type Output = Vec<Term>;
 
     #[inline(always)]
-    fn run<P: Packed<Fq>>(self) -> G1Projective {
-        let base = self.windows[0].offset;
-        let shapes = self.windows.iter().map(|w| (w.offset - base, w.largest_digit()));
-        let (mut runs, keys) = BucketRun::lay_out(shapes);
-        let mut accumulator = Accumulator::<P>::new(keys);
-        for block in self.blocks {
-            for (&window, run) in self.windows.iter().zip(&runs) {
-                for (index, digit) in block.terms.digits(window) {
-                    prefetch(block.points, index + AHEAD);
-                    if digit != 0 {
-                        let key = run.first + digit.unsigned_abs() as usize - 1;
-                        accumulator.add(key, &block.points[index], digit < 0);
-                    }
+    fn run<P: Packed>(self) -> Vec<Term> {
+        let scalars: usize = self.blocks.iter().map(|block| block.terms.len()).sum();
+        let mut terms = Vec::with_capacity((scalars * self.windows.len()).next_multiple_of(BLOCK));
+        for (&window, run) in self.windows.iter().zip(self.runs) {
+            for block in self.blocks {
+                let (filled, first_key, first_place) = (terms.len(), run.first as u32, block.first);
+                terms.resize(filled + block.terms.len(), Term::NONE);
+                for (term, (index, digit)) in
+                    terms[filled..].iter_mut().zip(block.terms.digits(window))
+                {
+                    let size = digit.unsigned_abs() as u32;
+                    let key = if size == 0 { Term::NONE.key } else { first_key + size - 1 };
+                    *term = Term { key, point: Handle::new(first_place + index, digit < 0) };
                 }
             }
         }
-        let mut buckets = accumulator.finish();
-        while runs.iter().any(|run| run.count > 1) {
-            (runs, buckets) = halve::<P>(&runs, &buckets);
-        }
-        let term = |run: &BucketRun| -> Option<(usize, G1Affine)> {
-            let (sum, negated) = buckets.get(run.first)?;
-            Some((run.offset, sum.negated_if(negated).to_affine()))
-        };
-        horner(runs.iter().filter_map(term).collect())
+        terms
     }
 }
 
 /// Runs with half as many bits of weight, and the same weighted sum.
-#[inline(always)]
-fn halve<P: Packed<Fq>>(runs: &[BucketRun], buckets: &Buckets) -> (Vec<BucketRun>, Buckets) {
+fn halve(
+    kernel: Kernel,
+    runs: &[BucketRun],
+    buckets: &[Point],
+    terms: &mut Vec<Term>,
+) -> (Vec<BucketRun>, Vec<Point>) {
     let (mut halves, keys) = BucketRun::lay_out(runs.iter().flat_map(|run| run.halves()));
-    let mut accumulator = Accumulator::<P>::new(keys);
     for (run, [low, high]) in runs.iter().zip(halves.as_chunks().0) {
         let h = run.low_bits();
-        for weight in 1..=run.count {
-            let Some((sum, negated)) = buckets.get(run.first + weight - 1) else { continue };
+        let filled = (1..=run.count).zip(run.first..).filter(|&(_, at)| !buckets[at].is_identity());
+        for (weight, place) in filled {
             for (half, weight) in [(low, weight % (1 << h)), (high, weight >> h)] {
                 if weight != 0 {
-                    accumulator.add(half.first + weight - 1, sum, negated);
+                    let key = (half.first + weight - 1) as u32;
+                    terms.push(Term { key, point: Handle::new(place, false) });
                 }
             }
         }
     }
+    let mut sums = vec![Point::IDENTITY; keys];
+    sum_by_key(kernel, buckets, terms, &mut sums);
     halves.retain(|run| run.count > 0);
-    (halves, accumulator.finish())
+    (halves, sums)
 }
 
 /// `Σ 2^offset · point`.

@@ -22,14 +22,6 @@ impl Point {
         self.y[0] == 0 && self.y == [0; 4]
     }
 
-    /// For a point that is not the identity.
-    #[inline(always)]
-    pub fn negated_if(mut self, negated: bool) -> Self {
-        let y = Portable::<Fq>::read(|_| &self.y);
-        Portable::select(negated.into(), -y, y).write(|_, y| self.y = y);
-        self
-    }
-
     pub fn to_affine(self) -> G1Affine {
         if self.is_identity() {
             return G1Affine::identity();

@@ -79,8 +79,11 @@ pub trait Raw: Copy + Add<Output = Self> + Sub<Output = Self> + Mul<Output = Sel
     /// `self + other` in the lanes of `mask`, and `self − other` in the rest.
     fn plus_or_minus(self, mask: u32, other: Self) -> Self;
 
+    /// `*self *= *factor` for operands that are in memory, without copying either.
+    fn scale(&mut self, factor: &Self);
+
     /// `self² − a − b`.
-    fn square_minus(self, a: Self, b: Self) -> Self;
+    fn square_minus(&self, a: Self, b: Self) -> Self;
 
     /// `self + slope · (to − from)`.
     fn advance(self, slope: Self, from: Self, to: Self) -> Self;

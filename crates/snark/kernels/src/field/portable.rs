@@ -123,7 +123,12 @@ impl<F: Field> Raw for Portable<F> {
     }
 
     #[inline(always)]
-    fn square_minus(self, a: Self, b: Self) -> Self {
+    fn scale(&mut self, factor: &Self) {
+        *self *= *factor;
+    }
+
+    #[inline(always)]
+    fn square_minus(&self, a: Self, b: Self) -> Self {
         self.square() - a - b
     }
 

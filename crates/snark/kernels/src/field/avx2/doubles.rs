@@ -4,6 +4,7 @@
 //! at most `2^53 = 8u` in size. Rounding is to nearest, which Rust assumes everywhere.
 
 use std::arch::{asm, x86_64::*};
+use std::{hint::black_box, mem::MaybeUninit};
 
 /// Lanes 0 to 3, and lanes 4 to 7. Two halves give the multiplier independent work.
 pub type Doubles = [__m256d; 2];
@@ -24,6 +25,13 @@ macro_rules! each {
     (limb $i:ident => $value:expr) => { each!($i in [0, 1, 2, 3, 4] => $value) };
 }
 pub(super) use each;
+
+/// Makes the calling function align its stack frame for vectors. The compiler does not do that for
+/// spills alone, and then half of them may straddle two cache lines, and one of them two pages.
+#[inline(always)]
+pub fn align_spills() {
+    black_box(&mut MaybeUninit::<__m256d>::uninit());
+}
 
 with_features! {
     pub fn splat(value: f64) -> Doubles {

@@ -98,13 +98,21 @@ impl<F: Field> Raw for Avx2<F> {
     }
 
     #[inline(always)]
-    fn square_minus(self, a: Self, b: Self) -> Self {
-        Self(detected!(limbs::sub_both::<F>, self.square().0, a.0, b.0), PhantomData)
+    fn scale(&mut self, factor: &Self) {
+        detected!(product::scale::<F>, &mut self.0, &factor.0)
+    }
+
+    #[inline(always)]
+    fn square_minus(&self, a: Self, b: Self) -> Self {
+        let square = detected!(product::square::<F>, &self.0);
+        Self(detected!(limbs::sub_both::<F>, square, a.0, b.0), PhantomData)
     }
 
     #[inline(always)]
     fn advance(self, slope: Self, from: Self, to: Self) -> Self {
-        self + slope * (to - from)
+        let mut step = to - from;
+        step.scale(&slope);
+        self + step
     }
 
     #[inline(never)]

@@ -12,7 +12,9 @@
 #![deny(unsafe_code)]
 
 use super::constants::{inverse_power, modulus, signed_digit};
-use super::doubles::{Doubles, RADIX, add, each, fused, pin, splat, split, sub, with_features};
+use super::doubles::{
+    Doubles, RADIX, add, align_spills, each, fused, pin, splat, split, sub, with_features,
+};
 use super::limbs::{self, Limbs};
 use crate::field::Field;
 
@@ -66,6 +68,7 @@ macro_rules! column {
 /// that wait for each other.
 macro_rules! reduce {
     ($t:expr) => {{
+        align_spills();
         let t: [Doubles; 10] = $t;
         let Reduction { powers, p, minus_inverse } = const { Reduction::of::<F>() };
         let p = each!(limb i => splat(p[i]));
@@ -92,19 +95,11 @@ macro_rules! reduce {
     }};
 }
 
-with_features! {
-    /// The `m` of at most `u` for which `low + m·p0` is a multiple of the radix, and `high` plus that
-    /// multiple. Having 51 bits at most, the multiple is exact.
-    fn clear(low: Doubles, high: Doubles, minus_inverse: f64, p0: Doubles) -> (Doubles, Doubles) {
-        let (digit, carry) = split(low);
-        let rounded = fused(digit, splat(minus_inverse), splat(MIDDLE));
-        let m = fused(digit, splat(minus_inverse), sub(splat(MIDDLE), rounded));
-        (m, fused(fused(m, p0, digit), splat(1.0 / RADIX), add(high, carry)))
-    }
-
-    /// Only the fourth column's total can pass `2^104`, at its last product: `1.5u + 3u + 2u`.
-    /// The fifth is the largest, with `2u` from below and `5u` of its own, and needs two totals.
-    pub fn mul<F: Field>(a: &Limbs, b: &Limbs) -> Limbs {
+/// Only the fourth column's total can pass `2^104`, at its last product: `1.5u + 3u + 2u`.
+/// The fifth is the largest, with `2u` from below and `5u` of its own, and needs two totals.
+macro_rules! mul {
+    ($a:expr, $b:expr) => {{
+        let (a, b): (&Limbs, &Limbs) = ($a, $b);
         let (t0, high) = column!(splat(-0.0); a[0], b[0]);
         let (t1, high) = column!(high; a[0], b[1]; a[1], b[0]);
         let (t2, high) = column!(high; a[0], b[2]; a[1], b[1]; a[2], b[0]);
@@ -116,6 +111,25 @@ with_features! {
         let (t7, high) = column!(high; a[3], b[4]; a[4], b[3]);
         let (t8, t9) = column!(high; a[4], b[4]);
         reduce!([t0, t1, t2, t3, t4, t5, t6, t7, t8, t9])
+    }};
+}
+
+with_features! {
+    /// The `m` of at most `u` for which `low + m·p0` is a multiple of the radix, and `high` plus that
+    /// multiple. Having 51 bits at most, the multiple is exact.
+    fn clear(low: Doubles, high: Doubles, minus_inverse: f64, p0: Doubles) -> (Doubles, Doubles) {
+        let (digit, carry) = split(low);
+        let rounded = fused(digit, splat(minus_inverse), splat(MIDDLE));
+        let m = fused(digit, splat(minus_inverse), sub(splat(MIDDLE), rounded));
+        (m, fused(fused(m, p0, digit), splat(1.0 / RADIX), add(high, carry)))
+    }
+
+    pub fn mul<F: Field>(a: &Limbs, b: &Limbs) -> Limbs {
+        mul!(a, b)
+    }
+
+    pub fn scale<F: Field>(a: &mut Limbs, b: &Limbs) {
+        *a = mul!(&*a, b);
     }
 
     /// Its totals are those of `mul`, with fewer low parts.

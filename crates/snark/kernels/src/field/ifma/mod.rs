@@ -133,7 +133,12 @@ impl<F: Field> Raw for Ifma<F> {
     }
 
     #[inline(always)]
-    fn square_minus(self, a: Self, b: Self) -> Self {
+    fn scale(&mut self, factor: &Self) {
+        detected!(product::scale::<F>, &mut self.0, &factor.0)
+    }
+
+    #[inline(always)]
+    fn square_minus(&self, a: Self, b: Self) -> Self {
         Self(detected!(product::square_minus::<F>, self.0, a.0, b.0), PhantomData)
     }
 

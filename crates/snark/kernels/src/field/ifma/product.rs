@@ -112,12 +112,26 @@ macro_rules! montgomery {
 }
 
 /// `16a < 32p < 2^260` fits five limbs, and the result is below `(4 / 5.28 + 1) p < 1.76p`.
+macro_rules! mul {
+    ($a:ident, $b:ident) => {{
+        let (low, high) = montgomery!(
+            product(shifted::<4, 48>($a[0]), $b[0]),
+            product(shifted::<4, 48>($a[1]), $b[1])
+        );
+        [carry(low), carry(high)]
+    }};
+}
+
 #[inline]
 #[target_feature(enable = "avx512f,avx512ifma")]
 pub(super) fn mul<F: Field>(a: Halves, b: Halves) -> Halves {
-    let (low, high) =
-        montgomery!(product(shifted::<4, 48>(a[0]), b[0]), product(shifted::<4, 48>(a[1]), b[1]));
-    [carry(low), carry(high)]
+    mul!(a, b)
+}
+
+#[inline]
+#[target_feature(enable = "avx512f,avx512ifma")]
+pub(super) fn scale<F: Field>(a: &mut Halves, b: &Halves) {
+    *a = mul!(a, b);
 }
 
 /// The bounds are those of [`mul`].
