@@ -20,6 +20,9 @@ use crate::{Pass, prefetch::prefetch};
 /// Chains that share their inversions. Their data must stay in the second-level cache.
 pub(super) const BATCH: usize = 2048;
 
+/// How many chains ahead points are fetched.
+const AHEAD: usize = 32;
+
 /// A point of a list, or its negative.
 #[derive(Clone, Copy)]
 pub(super) struct Handle(u32);
@@ -57,25 +60,21 @@ impl Pass<Fq> for AddChains<'_> {
 
     #[inline(always)]
     fn run<P: Packed<Fq>>(self) {
-        let Self { points, handles, chains, widths, mut sums } = self;
-        let mut feed = Feed { points, handles, taken: 0, fetched: 0 };
-        let mut groups = vec![Group::<P>::new(); chains.len().min(BATCH).div_ceil(P::LANES)];
+        let Self { points, mut handles, chains, widths, mut sums } = self;
+        let groups = vec![Group::<P>::new(); chains.len().min(BATCH).div_ceil(P::LANES)];
+        let mut batch = Batch { points, groups, drawn: 0, inverse: P::one(), backwards: false };
         for (chains, widths) in chains.chunks(BATCH).zip(widths) {
-            for (step, &width) in widths.iter().enumerate() {
-                let (groups, row) = (&mut groups[..width.div_ceil(P::LANES)], feed.take(width));
-                if step == 0 {
-                    for (group, first) in groups.iter_mut().zip((0..).step_by(P::LANES)) {
-                        group.sum = Points::read(points, &row[first..]);
-                    }
-                    continue;
-                }
-                let mut inverse = draw_lines(groups, row, &mut feed);
-                for group in groups.iter_mut().rev() {
-                    group.meet_curve(&mut inverse, &mut feed);
+            // The empty step at the end completes the last additions.
+            for (step, width) in widths.iter().chain([&0]).enumerate() {
+                let row = &handles[..width.next_multiple_of(P::LANES)];
+                handles = &handles[width.next_multiple_of(MAX_LANES)..];
+                match step {
+                    0 => batch.begin(row),
+                    _ => batch.add(row),
                 }
             }
-            for (group, first) in groups.iter().zip((0..chains.len()).step_by(P::LANES)) {
-                let later = chains.iter().skip(first + MAX_LANES).take(P::LANES);
+            for (group, first) in batch.groups.iter().zip((0..chains.len()).step_by(P::LANES)) {
+                let later = chains.iter().skip(first + AHEAD).take(P::LANES);
                 later.for_each(|&place| prefetch(sums[0], place as usize));
                 group.sum.write(&chains[first..], &mut sums);
             }
@@ -83,51 +82,81 @@ impl Pass<Fq> for AddChains<'_> {
     }
 }
 
-/// Asks for the points of later steps, a few after each product. They lie at random in memory, and
-/// asking for a whole group's at once leaves the multiplier idle.
-struct Feed<'a> {
+/// Running sums whose latest additions are half done. One sweep completes those and begins the next
+/// ones, so a group comes into the first-level cache once a step. Montgomery's trick hands out
+/// inverses last first, so sweeps alternate in direction.
+struct Batch<'a, P> {
     points: &'a [Point],
-    handles: &'a [Handle],
-    taken: usize,
-    fetched: usize,
+    groups: Vec<Group<P>>,
+    /// So many groups have lines.
+    drawn: usize,
+    /// Of the product of those lines' runs.
+    inverse: P,
+    backwards: bool,
 }
 
-impl<'a> Feed<'a> {
+impl<P: Packed<Fq>> Batch<'_, P> {
     #[inline(always)]
-    fn take(&mut self, width: usize) -> &'a [Handle] {
-        let row = &self.handles[self.taken..][..width.next_multiple_of(MAX_LANES)];
-        self.taken += row.len();
-        self.fetched = self.fetched.max(self.taken);
-        row
-    }
-
-    #[inline(always)]
-    fn fetch<P: Packed<Fq>>(&mut self) {
-        let end = self.fetched + P::LANES.div_ceil(4);
-        if end <= self.taken + 2 * BATCH
-            && let Some(handles) = self.handles.get(self.fetched..end)
-        {
-            handles.iter().for_each(|handle| prefetch(self.points, handle.place()));
-            prefetch(self.handles, end + 64);
-            self.fetched = end;
+    fn begin(&mut self, row: &[Handle]) {
+        for (group, first) in self.groups.iter_mut().zip((0..row.len()).step_by(P::LANES)) {
+            fetch(self.points, row, first + AHEAD, P::LANES);
+            group.sum = Points::read(self.points, &row[first..]);
         }
     }
+
+    #[inline(always)]
+    fn add(&mut self, row: &[Handle]) {
+        for law in [Law::Chord, Law::ChordOrTangent] {
+            let product = self.sweep(row, law);
+            if row.is_empty() {
+                return;
+            }
+            if let Some(inverse) = invert_lanes(product) {
+                (self.drawn, self.inverse) = (row.len() / P::LANES, inverse);
+                self.backwards = !self.backwards;
+                return;
+            }
+        }
+        unreachable!("a tangent's run is 2y, and y is never zero on this curve");
+    }
+
+    /// Returns the product of the new lines' runs.
+    #[inline(always)]
+    fn sweep(&mut self, row: &[Handle], law: Law) -> P {
+        let (points, drawn) = (self.points, std::mem::take(&mut self.drawn));
+        let (count, mut product) = (drawn.max(row.len() / P::LANES), P::one());
+        let ahead = if self.backwards { AHEAD.wrapping_neg() } else { AHEAD };
+        for turn in 0..count {
+            let index = if self.backwards { count - 1 - turn } else { turn };
+            let (group, first) = (&mut self.groups[index], index * P::LANES);
+            let later = first.wrapping_add(ahead);
+            if index < drawn {
+                // Asking for a whole group's points at once would leave the multiplier idle.
+                group.meet_curve(
+                    &mut self.inverse,
+                    #[inline(always)]
+                    |quarter| {
+                        let [from, to] = [quarter * P::LANES / 4, (quarter + 1) * P::LANES / 4];
+                        fetch(points, row, later.wrapping_add(from), to - from);
+                    },
+                );
+            } else {
+                fetch(points, row, later, P::LANES);
+            }
+            if first < row.len() {
+                group.draw_line(Points::read(points, &row[first..]), law, &mut product);
+            }
+        }
+        product
+    }
 }
 
-/// Returns the inverse of the product of all runs.
+/// Starts loading `count` of a row's points, unless they lie outside it.
 #[inline(always)]
-fn draw_lines<P: Packed<Fq>>(groups: &mut [Group<P>], row: &[Handle], feed: &mut Feed) -> P {
-    for law in [Law::Chord, Law::ChordOrTangent] {
-        let mut product = P::one();
-        for (group, first) in groups.iter_mut().zip((0..).step_by(P::LANES)) {
-            let next = Points::read(feed.points, &row[first..]);
-            group.draw_line(next, law, &mut product, feed);
-        }
-        if let Some(inverse) = invert_lanes(product) {
-            return inverse;
-        }
+fn fetch(points: &[Point], row: &[Handle], first: usize, count: usize) {
+    if let Some(handles) = row.get(first..first.wrapping_add(count)) {
+        handles.iter().for_each(|handle| prefetch(points, handle.place()));
     }
-    unreachable!("a tangent's run is 2y, and y is never zero on this curve");
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -151,9 +180,6 @@ impl<P: Packed<Fq>> Points<P> {
     #[inline(always)]
     fn read(points: &[Point], handles: &[Handle]) -> Self {
         let (mut own, mut negated, mut empty) = ([&Point::IDENTITY; MAX_LANES], 0, 0);
-        if let Some(later) = handles.get(P::LANES..2 * P::LANES) {
-            later.iter().for_each(|handle| prefetch(points, handle.place()));
-        }
         let handles = &handles[..P::LANES];
         for (lane, handle) in handles.iter().enumerate().rev() {
             negated = 2 * negated + (handle.0 & 1);
@@ -204,7 +230,7 @@ impl<P: Packed<Fq>> Group<P> {
 
     /// Multiplies `product` by the run. It may be repeated with another law.
     #[inline(always)]
-    fn draw_line(&mut self, next: Points<P>, law: Law, product: &mut P, feed: &mut Feed) {
+    fn draw_line(&mut self, next: Points<P>, law: Law, product: &mut P) {
         let sum = &mut self.sum;
         (self.idle, self.left_empty) = (sum.empty | next.empty, sum.empty & next.empty);
         self.x2 = next.x;
@@ -228,24 +254,22 @@ impl<P: Packed<Fq>> Group<P> {
             self.x2 = P::select(self.idle, -sum.x.double(), self.x2);
         }
         self.rise.scale(product);
-        feed.fetch::<P>();
         product.scale(&self.run);
-        feed.fetch::<P>();
     }
 
     /// `inverse` is that of the product of the runs up to this one, and then of those before it.
     #[inline(always)]
-    fn meet_curve(&mut self, inverse: &mut P, feed: &mut Feed) {
+    fn meet_curve(&mut self, inverse: &mut P, before_product: impl Fn(usize)) {
         let (sum, slope) = (&mut self.sum, &mut self.rise);
+        before_product(0);
         slope.scale(inverse);
-        feed.fetch::<P>();
+        before_product(1);
         inverse.scale(&self.run);
-        feed.fetch::<P>();
+        before_product(2);
         let x3 = slope.square_minus(sum.x, self.x2);
-        feed.fetch::<P>();
+        before_product(3);
         sum.y = sum.y.advance(*slope, sum.x, x3);
         sum.x = x3;
         (sum.negated, sum.empty) = (sum.negated ^ !self.idle, self.left_empty);
-        feed.fetch::<P>();
     }
 }
