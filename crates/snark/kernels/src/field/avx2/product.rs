@@ -56,20 +56,6 @@ macro_rules! column {
     }};
 }
 
-/// The next column of a product. It starts from `$high`, and leaves there what it carries.
-/// Products after `and` have a total of their own.
-macro_rules! next {
-    ($high:ident; [$($first:tt)*] $(and [$($second:tt)*])?) => {{
-        let (low, high) = column!($high; $($first)*);
-        $(
-            let (low, more) = column!(low; $($second)*);
-            let high = add(high, more);
-        )?
-        $high = high;
-        low
-    }};
-}
-
 /// Divides ten columns of at most `7.1u` by `2^255` modulo `p`. The first is at most `u`, and the
 /// ninth `2u`.
 ///
@@ -78,11 +64,12 @@ macro_rules! next {
 /// integers ends at most `(1.01² · 0.379 + 0.502) p < 0.9p`.
 ///
 /// A column is split before anything is added to it. It then gets at most `1.96u` from the column
-/// below and `5u` from its own products, so it stays below `8u`. The columns are evaluated in order, and
-/// the upper ones between the steps of the reduction, which wait for each other.
+/// below and `5u` from its own products, so it stays below `8u`. The splits stand between steps
+/// that wait for each other.
 macro_rules! reduce {
-    ($t0:expr, $t1:expr, $t2:expr, $t3:expr, $t4:expr, $t5:expr, $t6:expr, $t7:expr, $t8:expr, $t9:expr) => {{
+    ($t:expr) => {{
         align_spills();
+        let t: [Doubles; 10] = $t;
         let Reduction { powers, p, minus_inverse } = const { Reduction::of::<F>() };
         let p = each!(limb i => splat(p[i]));
         let [k0, k1, k2] = each!(k in [0, 1, 2] => each!(limb i => splat(powers[k][i])));
@@ -91,22 +78,19 @@ macro_rules! reduce {
             let (digit, over) = split(column);
             add(digit, std::mem::replace(&mut carry, over))
         };
-        let (d0, t1, t2) = ($t0, $t1, $t2);
-        let (d1, t3, d2) = (digit(t1), $t3, digit(t2));
-        let (low3, high3) = column!(digit(t3); d0, k0[0]; d1, k1[0]; d2, k2[0]);
-        let t4 = $t4;
+        let (d0, d1, d2) = (t[0], digit(t[1]), digit(t[2]));
+        let (low3, high3) = column!(digit(t[3]); d0, k0[0]; d1, k1[0]; d2, k2[0]);
+        let own4 = digit(t[4]);
         let (m3, high3) = clear(low3, high3, minus_inverse, p[0]);
-        let (own4, t5) = (digit(t4), $t5);
+        let (own5, own6) = (digit(t[5]), digit(t[6]));
         let (low4, high4) = column!(own4; d0, k0[1]; d1, k1[1]; d2, k2[1]; m3, p[1]);
-        let (own5, t6) = (digit(t5), $t6);
+        let own7 = digit(t[7]);
         let (m4, high4) = clear(add(low4, high3), high4, minus_inverse, p[0]);
-        let (t7, own6, t8) = ($t7, digit(t6), $t8);
-        let own7 = digit(t7);
         let (low5, high5) = column!(own5; d0, k0[2]; d1, k1[2]; d2, k2[2]; m3, p[2]; m4, p[1]);
         let (low6, high6) = column!(own6; d0, k0[3]; d1, k1[3]; d2, k2[3]; m3, p[3]; m4, p[2]);
         let (low7, high7) = column!(own7; d0, k0[4]; d1, k1[4]; d2, k2[4]; m3, p[4]; m4, p[3]);
-        let (low8, high8) = column!(add(t8, carry); m4, p[4]);
-        let (lows, highs) = ([low5, low6, low7, low8, $t9], [high4, high5, high6, high7, high8]);
+        let (low8, high8) = column!(add(t[8], carry); m4, p[4]);
+        let (lows, highs) = ([low5, low6, low7, low8, t[9]], [high4, high5, high6, high7, high8]);
         limbs::carry(each!(limb i => add(lows[i], highs[i])))
     }};
 }
@@ -116,19 +100,17 @@ macro_rules! reduce {
 macro_rules! mul {
     ($a:expr, $b:expr) => {{
         let (a, b): (&Limbs, &Limbs) = ($a, $b);
-        let mut high = splat(-0.0);
-        reduce!(
-            next!(high; [a[0], b[0]]),
-            next!(high; [a[0], b[1]; a[1], b[0]]),
-            next!(high; [a[0], b[2]; a[1], b[1]; a[2], b[0]]),
-            next!(high; [a[0], b[3]; a[1], b[2]; a[2], b[1]; a[3], b[0]]),
-            next!(high; [a[0], b[4]; a[1], b[3]; a[2], b[2]] and [a[3], b[1]; a[4], b[0]]),
-            next!(high; [a[1], b[4]; a[2], b[3]; a[3], b[2]; a[4], b[1]]),
-            next!(high; [a[2], b[4]; a[3], b[3]; a[4], b[2]]),
-            next!(high; [a[3], b[4]; a[4], b[3]]),
-            next!(high; [a[4], b[4]]),
-            high
-        )
+        let (t0, high) = column!(splat(-0.0); a[0], b[0]);
+        let (t1, high) = column!(high; a[0], b[1]; a[1], b[0]);
+        let (t2, high) = column!(high; a[0], b[2]; a[1], b[1]; a[2], b[0]);
+        let (t3, high) = column!(high; a[0], b[3]; a[1], b[2]; a[2], b[1]; a[3], b[0]);
+        let (part, high) = column!(high; a[0], b[4]; a[1], b[3]; a[2], b[2]);
+        let (t4, more) = column!(part; a[3], b[1]; a[4], b[0]);
+        let (t5, high) = column!(add(high, more); a[1], b[4]; a[2], b[3]; a[3], b[2]; a[4], b[1]);
+        let (t6, high) = column!(high; a[2], b[4]; a[3], b[3]; a[4], b[2]);
+        let (t7, high) = column!(high; a[3], b[4]; a[4], b[3]);
+        let (t8, t9) = column!(high; a[4], b[4]);
+        reduce!([t0, t1, t2, t3, t4, t5, t6, t7, t8, t9])
     }};
 }
 
@@ -138,7 +120,7 @@ with_features! {
     fn clear(low: Doubles, high: Doubles, minus_inverse: f64, p0: Doubles) -> (Doubles, Doubles) {
         let (digit, carry) = split(low);
         let rounded = fused(digit, splat(minus_inverse), splat(MIDDLE));
-        let m = pin(fused(digit, splat(minus_inverse), sub(splat(MIDDLE), rounded)));
+        let m = fused(digit, splat(minus_inverse), sub(splat(MIDDLE), rounded));
         (m, fused(fused(m, p0, digit), splat(1.0 / RADIX), add(high, carry)))
     }
 
@@ -153,18 +135,16 @@ with_features! {
     /// Its totals are those of `mul`, with fewer low parts.
     pub fn square<F: Field>(a: &Limbs) -> Limbs {
         let twice = each!(i in [0, 1, 2, 3] => add(a[i], a[i]));
-        let mut high = splat(-0.0);
-        reduce!(
-            next!(high; [a[0], a[0]]),
-            next!(high; [twice[0], a[1]]),
-            next!(high; [twice[0], a[2]; a[1], a[1]]),
-            next!(high; [twice[0], a[3]; twice[1], a[2]]),
-            next!(high; [twice[0], a[4]; twice[1], a[3]] and [a[2], a[2]]),
-            next!(high; [twice[1], a[4]; twice[2], a[3]]),
-            next!(high; [twice[2], a[4]; a[3], a[3]]),
-            next!(high; [twice[3], a[4]]),
-            next!(high; [a[4], a[4]]),
-            high
-        )
+        let (t0, high) = column!(splat(-0.0); a[0], a[0]);
+        let (t1, high) = column!(high; twice[0], a[1]);
+        let (t2, high) = column!(high; twice[0], a[2]; a[1], a[1]);
+        let (t3, high) = column!(high; twice[0], a[3]; twice[1], a[2]);
+        let (part, high) = column!(high; twice[0], a[4]; twice[1], a[3]);
+        let (t4, more) = column!(part; a[2], a[2]);
+        let (t5, high) = column!(add(high, more); twice[1], a[4]; twice[2], a[3]);
+        let (t6, high) = column!(high; twice[2], a[4]; a[3], a[3]);
+        let (t7, high) = column!(high; twice[3], a[4]);
+        let (t8, t9) = column!(high; a[4], a[4]);
+        reduce!([t0, t1, t2, t3, t4, t5, t6, t7, t8, t9])
     }
 }
