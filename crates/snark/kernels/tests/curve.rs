@@ -97,6 +97,17 @@ fn msm_agrees_at_every_size_and_thread_count() {
 }
 
 #[test]
+fn an_msm_of_more_than_one_piece_agrees() {
+    let (len, logarithms) = ((1 << 18) + 77, draw(1001, uniform));
+    let points: Vec<_> = points(&logarithms).into_iter().cycle().take(len).collect();
+    let scalars = draw(len, |rng| Fr::from(rng.random::<i32>()));
+    let logarithm: Fr = scalars.iter().zip(logarithms.iter().cycle()).map(|(s, l)| s * l).sum();
+    for bases in on_every_kernel(&points) {
+        assert_eq!(bases.msm(&scalars), G1Affine::generator() * logarithm);
+    }
+}
+
+#[test]
 fn sums_of_pairs_and_of_groups_agree() {
     for (len, (kind, logarithm)) in
         [0, 1, 2, 35, 20_000].iter().flat_map(|&n| POINTS.map(|p| (n, p)))

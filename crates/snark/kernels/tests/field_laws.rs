@@ -77,6 +77,11 @@ fn checked_lanes<F: Field, P: Packed<F>>(value: P) -> Vec<F> {
     lanes(value)
 }
 
+fn scaled<F: Field, P: Packed<F>>(mut value: P, factor: P) -> P {
+    value.scale(&factor);
+    value
+}
+
 law!(operators_agree_on_edges_however_reduced);
 fn operators_agree_on_edges_however_reduced<F: Field, P: Packed<F>>(rng: &mut ChaCha8Rng) {
     let edges = edges::<F>();
@@ -92,6 +97,7 @@ fn operators_agree_on_edges_however_reduced<F: Field, P: Packed<F>>(rng: &mut Ch
             assert_eq!(checked_lanes(x + y), expect(|a, b, _| a + b));
             assert_eq!(checked_lanes(x - y), expect(|a, b, _| a - b));
             assert_eq!(checked_lanes(x * y), expect(|a, b, _| a * b));
+            assert_eq!(checked_lanes(scaled(x, y)), expect(|a, b, _| a * b));
             assert_eq!(checked_lanes(y.square()), expect(|_, b, _| b * b));
             assert_eq!(checked_lanes(-y), expect(|_, b, _| -b));
             assert_eq!(checked_lanes(x.plus_or_minus(0, y)), expect(|a, b, _| a - b));
@@ -135,6 +141,7 @@ fn products_of_the_fullest_signed_limbs_agree<F: Field, P: Packed<F>>(rng: &mut 
         let expect =
             |f: fn(F, F) -> F| x.1.iter().zip(&y.1).map(|(&a, &b)| f(a, b)).collect::<Vec<_>>();
         assert_eq!(checked_lanes(x.0 * y.0), expect(|a, b| a * b));
+        assert_eq!(checked_lanes(scaled(x.0, y.0)), expect(|a, b| a * b));
         assert_eq!(checked_lanes(x.0.square_minus(x.0, y.0)), expect(|a, b| a * a - a - b));
         assert_eq!(checked_lanes(x.0 + y.0), expect(|a, b| a + b));
     }

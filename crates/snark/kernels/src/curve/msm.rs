@@ -32,7 +32,16 @@ const WIDEST: usize = 15;
 /// buckets fit the second-level cache.
 const BUCKETS_A_TASK: usize = 1 << 14;
 
+/// A longer MSM is summed in pieces. A task reads its points at random, and keeps 12 bytes for each
+/// in each window.
+const LONGEST_PIECE: usize = 1 << 18;
+
 pub(super) fn msm(kernel: Kernel, points: &[Point], scalars: &[Fr]) -> G1Projective {
+    let pieces = points.par_chunks(LONGEST_PIECE).zip(scalars.par_chunks(LONGEST_PIECE));
+    pieces.map(|(points, scalars)| sum_piece(kernel, points, scalars)).sum()
+}
+
+fn sum_piece(kernel: Kernel, points: &[Point], scalars: &[Fr]) -> G1Projective {
     let recode = |(block, scalars)| {
         kernel.run(Recode(scalars)).map(|terms| Block { first: block * BLOCK, terms }).into()
     };
