@@ -192,17 +192,24 @@ impl<P: Packed<Fq>> Points<P> {
     }
 
     #[inline(always)]
-    fn write(&self, places: &[u32], [first, second]: &mut [&mut [Point]; 2]) {
-        let mut own = [Point::IDENTITY; MAX_LANES];
-        self.x.write(|lane, x| own[lane].x = x);
-        P::zero().plus_or_minus(!self.negated, self.y).write(|lane, y| own[lane].y = y);
-        for (lane, (&place, point)) in places.iter().zip(&own[..P::LANES]).enumerate() {
-            let out = match (place as usize).checked_sub(first.len()) {
+    fn write(&self, places: &[u32], sums: &mut [&mut [Point]; 2]) {
+        #[inline(always)]
+        fn find<'a>([first, second]: &'a mut [&mut [Point]; 2], place: u32) -> &'a mut Point {
+            match (place as usize).checked_sub(first.len()) {
                 None => &mut first[place as usize],
                 Some(beyond) => &mut second[beyond],
-            };
-            *out = if self.empty >> lane & 1 == 0 { *point } else { Point::IDENTITY };
+            }
         }
+        self.x.write(|lane, x| {
+            if let Some(&place) = places.get(lane) {
+                find(sums, place).x = x;
+            }
+        });
+        P::zero().plus_or_minus(!self.negated, self.y).write(|lane, y| match places.get(lane) {
+            Some(&place) if self.empty >> lane & 1 == 0 => find(sums, place).y = y,
+            Some(&place) => *find(sums, place) = Point::IDENTITY,
+            None => {}
+        });
     }
 }
 

@@ -4,16 +4,16 @@ use ark_bn254::{Fq, g1};
 use ark_ec::short_weierstrass::SWCurveConfig;
 use rayon::prelude::*;
 
-use super::{GRAIN, point::Point};
+use super::{GRAIN, list::List, point::Point};
 use crate::field::{MAX_LANES, Montgomery, Words, portable::sub_words};
 use crate::{Kernel, Packed, Pass};
 
 type Encoded = [u8; 64];
 
 /// G1 is the whole curve, so there is no subgroup to check.
-pub(super) fn decode(kernel: Kernel, bytes: &[u8]) -> Option<Vec<Point>> {
+pub(super) fn decode(kernel: Kernel, bytes: &[u8]) -> Option<List> {
     let (encoded, []) = bytes.as_chunks() else { return None };
-    let mut points = vec![Point::IDENTITY; encoded.len()];
+    let mut points = List::identities(encoded.len());
     let pieces = encoded.par_chunks(GRAIN).zip(points.par_chunks_mut(GRAIN));
     pieces.all(|(encoded, points)| kernel.run(Decode(encoded, points))).then_some(points)
 }

@@ -6,6 +6,7 @@ mod chains;
 mod digits;
 mod encoding;
 mod fixed_base;
+mod list;
 mod msm;
 mod point;
 mod sums;
@@ -16,6 +17,7 @@ use rayon::prelude::*;
 use crate::Kernel;
 use chains::Handle;
 pub use fixed_base::FixedBase;
+use list::List;
 use point::Point;
 use sums::{Term, sum_by_key};
 
@@ -29,13 +31,15 @@ const GRAIN: usize = 4096;
 #[derive(Clone)]
 pub struct Bases {
     kernel: Kernel,
-    points: Vec<Point>,
+    points: List,
 }
 
 impl Bases {
     /// Converts the points once, for the kernel that is current.
     pub fn new(points: &[G1Affine]) -> Self {
-        Self { kernel: Kernel::current(), points: points.iter().map(Point::from).collect() }
+        let mut list = List::identities(points.len());
+        list.iter_mut().zip(points).for_each(|(own, point)| *own = point.into());
+        Self { kernel: Kernel::current(), points: list }
     }
 
     /// The same points, worked on by `kernel`.
@@ -111,7 +115,7 @@ impl Bases {
         piece: usize,
         fill: impl Fn(usize, &mut [Point]) + Sync,
     ) -> Self {
-        let mut points = vec![Point::IDENTITY; len];
+        let mut points = List::identities(len);
         points.par_chunks_mut(piece).enumerate().for_each(|(i, out)| fill(i * piece, out));
         Self { kernel, points }
     }
