@@ -29,9 +29,22 @@ fn add_words(a: Words, b: Words) -> Words {
 pub(crate) fn sub_words(a: Words, b: Words) -> (Words, bool) {
     let (mut difference, mut borrow) = ([0; 4], false);
     for i in 0..4 {
-        (difference[i], borrow) = a[i].borrowing_sub(b[i], borrow);
+        (difference[i], borrow) = borrowing_sub(a[i], b[i], borrow);
     }
     (difference, borrow)
+}
+
+/// From the standard method, the compiler does not make one chain of borrows on x86-64.
+#[inline(always)]
+fn borrowing_sub(a: u64, b: u64, borrow: bool) -> (u64, bool) {
+    #[cfg(target_arch = "x86_64")]
+    {
+        let mut difference = 0;
+        let borrow = std::arch::x86_64::_subborrow_u64(borrow.into(), a, b, &mut difference);
+        (difference, borrow != 0)
+    }
+    #[cfg(not(target_arch = "x86_64"))]
+    a.borrowing_sub(b, borrow)
 }
 
 impl<F: Field> Portable<F> {
@@ -117,9 +130,10 @@ impl<F: Field> Raw for Portable<F> {
         Self::wrapped_difference(self.0, F::P, F::P)
     }
 
+    /// `2p − other` may be `2p` itself, and the difference is then still at least `−2p`.
     #[inline(always)]
     fn plus_or_minus(self, mask: u32, other: Self) -> Self {
-        self - Self::select(mask, -other, other)
+        self - Self::select(mask, Self::new(sub_words(Self::TWO_P, other.0).0), other)
     }
 
     #[inline(always)]
