@@ -17,7 +17,7 @@ const STEPS: usize = 32;
 const FEWEST_CHAINS: usize = 512;
 
 /// Terms that are read before any of them is acted on. Under the usual guard against Spectre v4, a
-/// load waits for the address of every earlier store, so one term at a time is three times slower.
+/// load waits for the address of every earlier store, so terms taken one at a time cannot overlap.
 const BURST: usize = 8;
 
 /// A point, and which sum it is for.
@@ -31,8 +31,8 @@ impl Term {
     pub const NONE: Self = Self { key: u32::MAX, point: Handle::NONE };
 }
 
-/// Sets `sums[key]` to the sum of that key's terms, if it has any. Terms whose key is `u32::MAX` are
-/// left out. `terms` is left empty.
+/// Sets `sums[key]` to the sum of that key's terms, if it has any. A key must be a place in `sums`,
+/// or that of [`Term::NONE`], which leaves its term out. `terms` is left empty.
 pub(super) fn sum_by_key(
     kernel: Kernel,
     points: &[Point],
