@@ -7,6 +7,8 @@ as fast as arkworks, but it ignored doubling, cancellation, the identity and ske
 an apparent 25% gain from more windows a task, which was noise. So variants were run *at the same time, pinned to the same core*, and compared by CPU time, on three cores at once.
 **Compare only figures in one row or one table**, and expect an idle machine to be faster than all of them.
 
+The additions were later [rebuilt as chains](msm-chains.md), which replaced the buckets of handles below.
+
 ## Conflicts
 
 Additions in a batch must be independent, and two points for one bucket are not.

@@ -63,8 +63,8 @@ impl Kernel {
     pub fn current() -> Self {
         static CURRENT: LazyLock<Kernel> = LazyLock::new(|| {
             // The variable shows on one machine what another processor would do. It gains no time,
-            // so it is unset by default: a gate takes 6.5 µs with `ifma`, 15.5 with `avx2` and 23.5
-            // with `portable` (docs/kernels.md). Set it to measure or test a slower kernel. See
+            // so it is unset by default: in an MSM each kernel takes about half the time of the
+            // next one (docs/kernels.md). Set it to measure or test a slower kernel. See
             // journal/field-kernels.md and journal/avx2-kernel.md.
             let wanted = std::env::var("SHARDPROOF_KERNEL").unwrap_or_default();
             Kernel::named(&wanted).unwrap_or(Kernel::available()[0])
