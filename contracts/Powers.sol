@@ -3,6 +3,7 @@ pragma solidity ^0.8.25;
 
 import "./Openings.sol";
 /// The opening over powers of tau, of docs/protocol.md, section 11.
+/// Here b is the proof's b′: the blocks of the slots that it uses.
 /// An inversion costs 4,000 gas, so each equation that has 1/ζ is multiplied by a power of ζ, which is not zero.
 abstract contract Powers is Openings {
     /// Offsets in an opening: g, F and S at ζ and at 1/ζ, and then seven points.
@@ -107,7 +108,7 @@ abstract contract Powers is Openings {
             up := 1
             let down := zeta
             let one := add(p, 1)
-            let last := add(point, shl(5, LOG_ROWS))
+            let last := add(point, shl(5, mload(point)))
             for { point := add(point, shl(5, STRIDE)) } iszero(eq(point, last)) {} {
                 point := add(point, 32)
                 let step := mulmod(sub(one, power), mload(point), p)

@@ -7,7 +7,9 @@ bytes32 constant KEY_DIGEST = 0;
 // The circuit has 2^LOG_ROWS rows, and each witness so many bytes of public inputs.
 uint256 constant LOG_ROWS = 0;
 uint256 constant INPUT_BYTES = 0;
-uint256 constant MAX_WITNESSES = 0;
+// The key has 2^LOG_SLOTS slots, in each of which so many witnesses may lie side by side.
+uint256 constant LOG_SLOTS = 0;
+uint256 constant MAX_WIDTH = 0;
 
 // The relation. TUPLE is the length of the table's entries, and GROUP how many wired cells share a helper.
 uint256 constant FIXED_COLUMNS = 0;

@@ -2,13 +2,17 @@
 pragma solidity ^0.8.25;
 
 import "./Openings.sol";
-/// The verifier of Shardproof's docs/protocol.md, section 7, up to the opening.
-/// `shardproof contract` adds a commitment scheme, a key, and the code of the key's relation or `InParts`.
+/// The parts of the verifier of Shardproof's docs/protocol.md, section 7, up to the opening.
+/// `shardproof contract` adds `OneSlot` or `Stacked`, which joins them, and a commitment scheme,
+/// a key, and the code of the key's relation or `InParts`.
 abstract contract ShardproofVerifier is Openings {
     bytes32 private constant TRANSCRIPT_TAG = "shardproof transcript v2";
+    /// Of a proof that has one.
+    uint256 internal constant HEADER_BYTES = 96;
 
     /// One proof, as far as it has been read.
     struct Reading {
+        /// Those that lie side by side.
         uint256 witnesses;
         /// Where the helpers start in a row.
         uint256 helpers;
@@ -16,7 +20,7 @@ abstract contract ShardproofVerifier is Openings {
         uint256 gamma;
         uint256 delta;
         uint256 alpha;
-        /// The constraints so far, and the power of α for the next.
+        /// The helpers' constraints so far, and the power of α for the next.
         uint256 constraints;
         uint256 power;
         /// Σ h + α·(Σ g − t) over the helpers so far.
@@ -27,38 +31,27 @@ abstract contract ShardproofVerifier is Openings {
     /// the table and of each lookup. Every tuple is as long as the table's.
     function evaluate(uint256[] memory row, uint256 firstCell) internal view virtual returns (uint256[] memory);
 
-    /// Step 4 on the rounds from `start` on, which fills in the point r. Returns the transcript's state, eq(z, r),
-    /// whether every round holds and has only scalars, and the last claim.
+    /// Step 4 on a round for each coordinate of the point r, which it fills in, from `start` on.
+    /// Returns the transcript's state, eq(z, r), whether every round holds and has only scalars, and the last claim.
     function rounds(uint256[] memory point, uint256 start, bytes32 state, uint256 first)
         internal
         pure
         virtual
         returns (bytes32 next, uint256 eqZR, bool holds, uint256 sum);
 
-    function claim(Claim memory claimed, bytes calldata proof, uint256[] calldata publicInputs)
+    /// The layout of section 3, from a proof's length. False if no proof with so many rounds is that long,
+    /// or if a commitment is not a point.
+    function measure(Reading memory c, Claim memory claimed, bytes calldata proof, uint256 count)
         internal
-        view
-        override
+        pure
         returns (bool)
     {
         unchecked {
-            Reading memory c;
-            if (!measure(c, claimed, proof) || 32 * publicInputs.length != c.witnesses * INPUT_BYTES) return false;
-            if (!arePoints(claimed.commitments, claimed.commitmentsEnd)) return false;
-            begin(c, claimed, publicInputs);
-            (uint256 first, bool holds) = sumCheck(c, claimed);
-            return holds && isFirstClaim(c, first, publicInputs);
-        }
-    }
-
-    /// The layout of section 3, from a proof's length. False if no proof is that long.
-    function measure(Reading memory c, Claim memory claimed, bytes calldata proof) private pure returns (bool) {
-        unchecked {
-            uint256 base = LOG_ROWS * ROUND_BYTES + 32 * KEY_COLUMNS + OPENING_BYTES;
+            uint256 base = count * ROUND_BYTES + 32 * KEY_COLUMNS + OPENING_BYTES;
             // Each of the proof's columns has a point and a scalar. A proof that is too short gets too many witnesses.
             uint256 witnesses = ((proof.length - base) / 96 - SHARED_WIRES - SHARED_HELPERS) / (CELLS + LOOKUPS);
             uint256 columns = witnesses * (CELLS + LOOKUPS) + SHARED_WIRES + SHARED_HELPERS;
-            if (witnesses == 0 || witnesses > MAX_WITNESSES || proof.length != base + 96 * columns) return false;
+            if (witnesses == 0 || witnesses > MAX_WIDTH || proof.length != base + 96 * columns) return false;
             (c.witnesses, c.helpers) = (witnesses, KEY_COLUMNS + witnesses * CELLS + SHARED_WIRES);
             uint256 offset;
             assembly ("memory-safe") {
@@ -66,55 +59,51 @@ abstract contract ShardproofVerifier is Openings {
             }
             (claimed.commitments, claimed.commitmentsEnd) = (offset, offset + columns * POINT_BYTES);
             claimed.opening = offset + proof.length - OPENING_BYTES;
-            return true;
+            return arePoints(offset, offset + columns * POINT_BYTES);
         }
     }
 
-    /// Section 5, as far as α.
-    function begin(Reading memory c, Claim memory claimed, uint256[] calldata publicInputs) private pure {
+    /// Section 5, as far as δ.
+    function begin(Reading memory c, Claim memory claimed, uint256[] calldata publicInputs) internal pure {
         unchecked {
-            (bytes32 state, uint256 witnesses) = (TRANSCRIPT_TAG, c.witnesses);
+            (bytes32 state, uint256 witnesses, uint256 offset) = (TRANSCRIPT_TAG, c.witnesses, claimed.commitments);
             assembly ("memory-safe") {
                 let scratch := mload(0x40)
                 mstore(scratch, state)
                 mstore(add(scratch, 32), KEY_DIGEST)
                 mstore(add(scratch, 64), witnesses)
-                calldatacopy(add(scratch, 96), publicInputs.offset, shl(5, publicInputs.length))
-                state := keccak256(scratch, add(96, shl(5, publicInputs.length)))
+                let inputs := add(scratch, 96)
+                if LOG_SLOTS {
+                    calldatacopy(add(scratch, 64), sub(offset, HEADER_BYTES), HEADER_BYTES)
+                    inputs := add(scratch, add(64, HEADER_BYTES))
+                }
+                calldatacopy(inputs, publicInputs.offset, shl(5, publicInputs.length))
+                state := keccak256(scratch, add(sub(inputs, scratch), shl(5, publicInputs.length)))
             }
-            (uint256 offset, uint256 wireBytes) = (claimed.commitments, (c.helpers - KEY_COLUMNS) * POINT_BYTES);
-            (state, c.beta) = absorb(state, offset, wireBytes);
-            (c.gamma, c.delta) = (challenge(state, 1), challenge(state, 2));
-            (claimed.state, c.alpha) = absorb(state, offset + wireBytes, claimed.commitmentsEnd - offset - wireBytes);
+            (state, c.beta) = absorb(state, offset, (c.helpers - KEY_COLUMNS) * POINT_BYTES);
+            (claimed.state, c.gamma, c.delta) = (state, challenge(state, 1), challenge(state, 2));
         }
     }
 
-    /// Steps 4 and 5. It completes the claim, and returns what the first claim must be.
-    function sumCheck(Reading memory c, Claim memory claimed) private view returns (uint256 first, bool holds) {
+    function absorbHelpers(Reading memory c, Claim memory claimed) internal pure {
         unchecked {
-            (uint256 start, uint256 p, uint256 eqZR, uint256 last) = (claimed.commitmentsEnd, MODULUS, 0, 0);
-            assembly ("memory-safe") {
-                first := addmod(calldataload(start), calldataload(add(start, 32)), p)
-            }
-            claimed.point = new uint256[](LOG_ROWS);
-            (claimed.state, eqZR, holds, last) = rounds(claimed.point, start, claimed.state, first);
-            if (!holds || !readEvals(c, claimed, start + LOG_ROWS * ROUND_BYTES)) return (0, false);
-            uint256 summand = addmod(mulmod(eqZR, c.constraints, p), mulmod(c.power, c.balance, p), p);
-            return LOG_ROWS == 0 ? (summand, true) : (first, last == summand);
+            uint256 offset = claimed.commitments + (c.helpers - KEY_COLUMNS) * POINT_BYTES;
+            (claimed.state, c.alpha) = absorb(claimed.state, offset, claimed.commitmentsEnd - offset);
         }
     }
 
-    /// Absorbs the evals, mixes them, and computes the constraints on them. False if one is not a scalar.
-    function readEvals(Reading memory c, Claim memory claimed, uint256 start) private view returns (bool reduced) {
+    /// Absorbs the evals, and mixes them. The row is empty if one is not a scalar.
+    function readEvals(Claim memory claimed, uint256 start) internal pure returns (uint256[] memory row) {
         unchecked {
             uint256 length = claimed.opening - start;
             (claimed.state, claimed.lambda) = absorb(claimed.state, start, length);
+            bool reduced;
             (claimed.value, reduced) = mix(start, claimed.opening, claimed.lambda);
-            uint256[] memory row = new uint256[](length / 32);
+            if (!reduced) return row;
+            row = new uint256[](length / 32);
             assembly ("memory-safe") {
                 calldatacopy(add(row, 32), start, length)
             }
-            if (reduced) constrain(c, row);
         }
     }
 
@@ -136,43 +125,8 @@ abstract contract ShardproofVerifier is Openings {
         }
     }
 
-    /// Step 3, with both sides multiplied by the denominator.
-    function isFirstClaim(Reading memory c, uint256 first, uint256[] calldata publicInputs) private pure returns (bool) {
-        (uint256 numerator, uint256 denominator) = reads(publicInputs, c.delta, c.gamma, c.beta);
-        return denominator != 0 && addmod(mulmod(first, denominator, P), mulmod(c.power, numerator, P), P) == 0;
-    }
-
-    /// The verifier's reads, as a fraction. Its denominator is also zero if an input is not a scalar.
-    /// `place` starts as β, and gains γ with each input.
-    function reads(uint256[] calldata publicInputs, uint256 delta, uint256 gamma, uint256 place)
-        private
-        pure
-        returns (uint256 numerator, uint256 denominator)
-    {
-        denominator = 1;
-        uint256 p = MODULUS;
-        assembly ("memory-safe") {
-            let lastOfFirst := sub(add(publicInputs.offset, INPUT_BYTES), 32)
-            let end := add(publicInputs.offset, shl(5, publicInputs.length))
-            // Each input of the last witness is mixed with those of the witnesses before it.
-            for { let offset := sub(end, INPUT_BYTES) } lt(offset, end) { offset := add(offset, 32) } {
-                let read := calldataload(offset)
-                denominator := mul(denominator, lt(read, p))
-                for { let earlier := offset } gt(earlier, lastOfFirst) {} {
-                    earlier := sub(earlier, INPUT_BYTES)
-                    denominator := mul(denominator, lt(calldataload(earlier), p))
-                    read := add(calldataload(earlier), mulmod(read, delta, p))
-                }
-                place := addmod(place, gamma, p)
-                read := add(read, place)
-                numerator := add(mulmod(numerator, read, p), denominator)
-                denominator := mulmod(denominator, read, p)
-            }
-        }
-    }
-
-    /// Section 6, on evals that are reduced.
-    function constrain(Reading memory c, uint256[] memory row) private view {
+    /// Section 6, on evals that are reduced. It returns the gates, mixed by θ, and leaves the rest in `c`.
+    function constrain(Reading memory c, uint256[] memory row, uint256 theta) internal view returns (uint256 gates) {
         unchecked {
             c.power = 1;
             for (uint256 g = 0; g < GATES; g++) {
@@ -187,7 +141,7 @@ abstract contract ShardproofVerifier is Openings {
             uint256 weight = 1;
             for (uint256 l = 0; l < c.witnesses; l++) {
                 uint256[] memory values = evaluate(row, KEY_COLUMNS + l * CELLS);
-                c.constraints = addmod(c.constraints, mulmod(weight, horner(values, 0, GATES, c.alpha), P), P);
+                gates = addmod(gates, mulmod(weight, horner(values, 0, GATES, theta), P), P);
                 weight = mulmod(weight, c.delta, P);
                 // Entry 0 is the table's, which is the same for every witness.
                 for (uint256 entry = l == 0 ? 0 : 1; LOOKUPS > 0 && entry <= LOOKUPS; entry++) {

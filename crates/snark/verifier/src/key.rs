@@ -33,8 +33,8 @@ pub struct VerifyingKey {
 }
 
 impl VerifyingKey {
-    /// The key's one encoding.
-    pub fn to_bytes(&self) -> Vec<u8> {
+    /// The bytes before its relation.
+    pub(crate) fn header(&self) -> Vec<u8> {
         let public_inputs = self.public_inputs.try_into().unwrap_or(u64::MAX);
         let header = [self.log_rows.into(), public_inputs, self.insecure.into()];
         let mut out = if self.log_slots == 0 { MAGIC } else { STACKED_MAGIC }.to_vec();
@@ -43,6 +43,12 @@ impl VerifyingKey {
             // The second word is kept for inputs that one witness passes to the next within a proof.
             out.extend([self.log_slots.into(), 0].into_iter().flat_map(integer_word));
         }
+        out
+    }
+
+    /// The key's one encoding.
+    pub fn to_bytes(&self) -> Vec<u8> {
+        let mut out = self.header();
         out.extend(self.relation.to_bytes());
         self.fixed.iter().for_each(|point| write_g1(&mut out, point));
         self.opening.write(&mut out);

@@ -9,7 +9,7 @@ use shardproof_circuit::{Circuit, Witness};
 use shardproof_prover::commitment::stride;
 use shardproof_prover::{Scheme, log_rows};
 use shardproof_relation::{Entry, limits::MAX_TUPLE};
-use shardproof_verifier::opening::mix_values;
+use shardproof_verifier::opening::{OpeningKey, mix_values};
 use shardproof_verifier::{
     Argument, Fr, G1Affine, GateChallenges, Layout, Proof, Stacking, Transcript, VerifyingKey,
     Wiring, eq, interpolate, public_reads,
@@ -44,7 +44,7 @@ pub struct Instance {
 impl Instance {
     /// Section 3, under the insecure setup of seed 1.
     pub fn new(scheme: Scheme, circuit: &Circuit, witnesses: &[Witness]) -> Self {
-        Self::in_one_slot(Secrets::new(scheme, log_rows(circuit)), circuit, witnesses)
+        Self::in_one_slot(Secrets::new(scheme, log_rows(circuit)), circuit, witnesses).with_key()
     }
 
     /// The same for a key with `2^log_slots` slots. It does not check that the key allows the stacking.
@@ -80,8 +80,15 @@ impl Instance {
         let public = |it: &Witness| it.public(circuit.public_inputs()).expect("it is whole");
         let public = witnesses.iter().flat_map(public).collect();
         Self { key: VerifyingKey { log_slots, ..first.key }, stacking, public, rows, ..first }
+            .with_key()
     }
 
+    fn with_key(self) -> Self {
+        let (fixed, opening) = (self.commit(self.layout.key()), self.secrets.key());
+        Self { key: VerifyingKey { fixed, opening, ..self.key }, ..self }
+    }
+
+    /// Its key has no points yet.
     fn in_one_slot(secrets: Secrets, circuit: &Circuit, witnesses: &[Witness]) -> Self {
         let (log_rows, relation) = (log_rows(circuit), circuit.relation().clone());
         let layout = relation.layout(witnesses.len()).expect("there are not too many witnesses");
@@ -112,8 +119,8 @@ impl Instance {
             public_inputs: circuit.public_inputs() as usize,
             insecure: true,
             relation,
-            fixed: layout.key().map(|k| secrets.commit(&column(&rows, k))).collect(),
-            opening: secrets.key(),
+            fixed: Vec::new(),
+            opening: OpeningKey::Pst(Vec::new()),
         };
         let public = witnesses.iter().flat_map(public).collect();
         let stacking = Stacking::side_by_side(layout);
@@ -122,9 +129,8 @@ impl Instance {
 
     /// The same under PST, with padding up to `2^log_rows` rows, which is not stored.
     pub fn padded(mut self, log_rows: u8) -> Self {
-        self.secrets = Secrets::new(Scheme::Pst, log_rows);
-        let (fixed, opening) = (self.commit(self.layout.key()), self.secrets.key());
-        Self { key: VerifyingKey { log_rows, fixed, opening, ..self.key }, ..self }
+        (self.secrets, self.key.log_rows) = (Secrets::new(Scheme::Pst, log_rows), log_rows);
+        self.with_key()
     }
 
     /// One witness's selector and tuple of an entry, on one row.

@@ -10,7 +10,7 @@ use super::relation::compiled_bytes;
 use super::shape::MOST_UNROLLED;
 use crate::encoding::SCALAR_BYTES;
 use crate::opening::OpeningKey;
-use crate::{Layout, Proof, Relation, VerifyingKey};
+use crate::{Proof, Relation, Stacking, VerifyingKey};
 
 /// The most code that a contract may have (EIP-170). Its creation code may have twice that.
 pub const MAX_CONTRACT_BYTES: usize = 24_576;
@@ -54,6 +54,7 @@ impl ContractForm {
         verifier
             + unrolled
             + lookups
+            + if key.log_slots == 0 { 0 } else { 2_300 }
             + match self {
                 Self::Whole => key.to_bytes().len() + compiled_bytes(&key.relation) * 7 / 8,
                 Self::Split => 180 + 42 * self.parts(key),
@@ -61,9 +62,10 @@ impl ContractForm {
     }
 
     /// An estimate for a whole transaction that calls `verify`. It takes public inputs to be of
-    /// full size: a small one costs about 370 less.
-    pub fn gas(self, key: &VerifyingKey, layout: Layout) -> usize {
-        let (relation, rounds) = (&key.relation, usize::from(key.log_rows));
+    /// full size: a small one costs about 370 less. It is zero unless the key allows the stacking.
+    pub fn gas(self, key: &VerifyingKey, stacking: Stacking) -> usize {
+        let Some(layout) = stacking.layout(&key.relation, key.log_slots) else { return 0 };
+        let (relation, rounds) = (&key.relation, usize::from(key.log_rows + stacking.log_slots()));
         let opening = match key.opening {
             OpeningKey::Pst(_) => 103_000 + 42_120 * rounds,
             OpeningKey::Powers(_) => 237_500 + 1_070 * rounds,
@@ -78,14 +80,22 @@ impl ContractForm {
         };
         let witness = polynomials
             + 430 * (relation.gates().len() + entries + lookups)
-            + 950 * relation.columns().wired
-            + 160 * key.public_inputs;
+            + 950 * relation.columns().wired;
 
-        let inputs = layout.witnesses() * key.public_inputs;
-        let calldata = ABI_BYTES
-            + Proof::encoded_len(key, crate::Stacking::side_by_side(layout)).unwrap_or(0)
-            + SCALAR_BYTES * inputs;
-        let gas = opening + columns + loading + layout.witnesses() * witness + 16 * calldata;
+        let inputs = usize::from(stacking.witnesses) * key.public_inputs;
+        let reads = match key.log_slots {
+            0 => 160 * inputs,
+            _ => {
+                6_000
+                    + 150 * stacking.group_size()
+                    + 110 * inputs
+                    + stacking.groups() * (250 + 380 * key.public_inputs)
+            }
+        };
+        let calldata =
+            ABI_BYTES + Proof::encoded_len(key, stacking).unwrap_or(0) + SCALAR_BYTES * inputs;
+        let gas =
+            opening + columns + loading + layout.witnesses() * witness + reads + 16 * calldata;
         // EIP-7623 has a floor for transactions that are mostly data.
         gas.max(21_000 + 40 * calldata)
     }

@@ -16,6 +16,8 @@ use crate::encoding::SCALAR_BYTES;
 
 const PREAMBLE: &str = "// SPDX-License-Identifier: MIT OR Apache-2.0\npragma solidity ^0.8.25;\n";
 const VERIFIER: &str = include_str!("../../contracts/ShardproofVerifier.sol");
+const ONE_SLOT: &str = include_str!("../../contracts/OneSlot.sol");
+const STACKED: &str = include_str!("../../contracts/Stacked.sol");
 const IN_PARTS: &str = include_str!("../../contracts/InParts.sol");
 
 /// One Solidity file whose contract `Verifier` accepts the proofs that [`crate::verify`] does.
@@ -33,7 +35,9 @@ pub fn solidity_verifier_as(key: &VerifyingKey, form: ContractForm) -> String {
         ""
     };
     let (openings, scheme) = key.opening.solidity();
-    let verifier = shape::unroll(&(openings + &body(VERIFIER)), key);
+    let (steps, slots) =
+        if key.log_slots == 0 { (ONE_SLOT, "OneSlot") } else { (STACKED, "Stacked") };
+    let verifier = shape::unroll(&(openings + &body(VERIFIER) + &body(steps)), key);
     let (before, base, members) = if form == ContractForm::Whole {
         let (words, evaluate) = (literal(&key.to_bytes()), relation::evaluate(&key.relation));
         let members = format!(
@@ -47,11 +51,11 @@ pub fn solidity_verifier_as(key: &VerifyingKey, form: ContractForm) -> String {
         let parts = parts::Parts::of(key);
         ([body(IN_PARTS), parts.contracts()].concat(), "InParts", parts.members())
     };
-    let (shape, rounds) = (shape::constants(key), rounds::function(key.relation.alone().nodes()));
+    let (shape, rounds) = (shape::constants(key), rounds::function(key));
     format!(
         "{PREAMBLE}{shape}{verifier}{before}
 /// For one circuit of 2^{log_rows} rows and {public_inputs} public inputs a witness.{warning}
-contract Verifier is {base}, {scheme} {{
+contract Verifier is {base}, {slots}, {scheme} {{
 {members}{rounds}}}
 "
     )

@@ -10,10 +10,13 @@
     reason = "a round has few nodes, and a weight for each"
 )]
 
+use crate::VerifyingKey;
 use crate::encoding::SCALAR_BYTES;
 use crate::sum_check::lagrange_weights;
 
-pub(super) fn function(nodes: usize) -> String {
+pub(super) fn function(key: &VerifyingKey) -> String {
+    let nodes = key.relation.alone().nodes();
+    let count = if key.log_slots == 0 { "LOG_ROWS" } else { "mload(point)" };
     let line = |line: String| format!("\n                {line}");
     // One expression, since each assignment costs gas.
     let reduced = (0..nodes).map(|node| line(format!("    and(lt({}, p),", value(node))));
@@ -35,7 +38,7 @@ pub(super) fn function(nodes: usize) -> String {
             let message := add(scratch, 32)
             mstore(0, state)
             mstore(scratch, state)
-            for {{ let i := 0 let offset := start }} iszero(eq(i, LOG_ROWS)) {{ offset := add(offset, ROUND_BYTES) }} {{
+            for {{ let i := 0 let offset := start }} iszero(eq(i, {count})) {{ offset := add(offset, ROUND_BYTES) }} {{
                 calldatacopy(message, offset, ROUND_BYTES)
                 mstore(scratch, keccak256(scratch, {absorbed}))
                 mstore(message, 0)

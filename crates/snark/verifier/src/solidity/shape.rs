@@ -9,8 +9,6 @@ use crate::VerifyingKey;
 use crate::encoding::SCALAR_BYTES;
 use crate::opening::OpeningKey;
 
-/// The magic word and the three numbers that come before a key's relation.
-const HEADER_BYTES: usize = 4 * SCALAR_BYTES;
 /// A copy saves about 50 gas in each proof, and adds about 35 bytes to the contract.
 pub(super) const MOST_UNROLLED: usize = 32;
 
@@ -27,7 +25,8 @@ fn sizes(key: &VerifyingKey) -> Sizes {
     [
         ("LOG_ROWS", rounds),
         ("INPUT_BYTES", SCALAR_BYTES * key.public_inputs),
-        ("MAX_WITNESSES", key.max_witnesses()),
+        ("LOG_SLOTS", key.log_slots.into()),
+        ("MAX_WIDTH", relation.layouts().count()),
         ("FIXED_COLUMNS", columns.fixed),
         ("WIRED", columns.wired),
         ("CELLS", columns.cells()),
@@ -36,7 +35,7 @@ fn sizes(key: &VerifyingKey) -> Sizes {
         ("TUPLE", relation.table().map_or(0, |table| table.tuple.len())),
         ("GROUP", relation.degree() - 1),
         ("KEY_COLUMNS", key.fixed.len()),
-        ("KEY_COMMITMENTS", HEADER_BYTES + relation.to_bytes().len()),
+        ("KEY_COMMITMENTS", key.header().len() + relation.to_bytes().len()),
         ("SHARED_WIRES", layout.wires().len() - columns.cells()),
         ("SHARED_HELPERS", layout.helpers().len() - lookups),
         ("ROUND_BYTES", SCALAR_BYTES * layout.nodes()),

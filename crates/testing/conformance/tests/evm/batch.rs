@@ -18,14 +18,14 @@ sol! {
     function verifyAll(bytes[] proofs, uint256[][] publicInputs) returns (bool);
 }
 
-fn call(cases: &[Case]) -> verifyAllCall {
+pub fn call(cases: &[Case]) -> verifyAllCall {
     let inputs = |case: &Case| case.public.iter().copied().map(U256::from_be_bytes).collect();
     let proofs = cases.iter().map(|case| case.proof.clone().into()).collect();
     verifyAllCall { proofs, publicInputs: cases.iter().map(inputs).collect() }
 }
 
 /// The answer, and the gas of the whole transaction.
-fn send(chain: &mut Chain, verifier: Address, call: &verifyAllCall) -> (bool, u64) {
+pub fn send(chain: &mut Chain, verifier: Address, call: &verifyAllCall) -> (bool, u64) {
     let result = chain.send(verifier, call.abi_encode(), PLENTY);
     assert!(result.is_success(), "{result:?}");
     (verifyAllCall::abi_decode_returns(result.output().unwrap()).unwrap(), result.tx_gas_used())

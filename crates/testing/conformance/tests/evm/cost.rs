@@ -72,9 +72,13 @@ fn sha256() -> Case {
 fn cases() -> Vec<Case> {
     let mut cases = vectors::all();
     // The smallest proofs are mostly zeros, which are cheap as calldata.
-    cases.retain(|case| case.key.log_rows > 1 && case.key.log_slots == 0);
+    cases.retain(|case| case.key.log_rows > 1);
     cases.extend(drawn(12).into_iter().chain([sha256()]));
     cases.extend([60, 1000, 4000].map(|count| prove(&format!("{count} inputs"), inputs(count))));
+    let stacks = [(16, [1, 4]), (100, [1, 0]), (100, [3, 3]), (1000, [1, 4])];
+    cases.extend(stacks.map(|(count, lanes)| {
+        crate::stacked::batch(count, lanes).prove(&format!("{count} as {lanes:?}"))
+    }));
     for side in [6, 10, 11, 12, 26, 40] {
         cases.push(prove(&format!("dense {side}"), dense(side, side)));
     }
@@ -107,7 +111,7 @@ fn every_contract_deploys_and_its_gas_and_size_are_estimated_within_five_percent
         assert_eq!(verified.output().unwrap().last(), Some(&1), "{}", case.name);
 
         let measured = [verified.tx_gas_used() as usize, created.output().unwrap().len()];
-        let estimated = [form.gas(key, case.layout().unwrap()), form.bytes(key)];
+        let estimated = [form.gas(key, case.stacking().unwrap()), form.bytes(key)];
         println!("{}, {form:?}: gas and bytes {measured:?}, estimated {estimated:?}", case.name);
         if measured
             .iter()

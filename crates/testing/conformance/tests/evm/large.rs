@@ -117,7 +117,6 @@ fn a_split_verifier_agrees_with_the_rust_verifier() {
         [case.clone()].into_iter().chain(changed)
     }));
     cases.extend(forged::all().into_iter().map(|(case, _)| case).chain(drawn(8)));
-    cases.retain(|case| case.key.log_slots == 0);
     let groups: Vec<_> = cases.chunk_by(|a, b| a.key == b.key).collect();
     let source = |group: &&[Case]| solidity_verifier_as(&group[0].key, ContractForm::Split);
     let chain = &mut Chain::new();

@@ -10,6 +10,7 @@ mod r1cs;
 mod registry;
 mod rollup;
 mod solc;
+mod stacked;
 
 use alloy_sol_types::{SolCall, sol};
 use revm::primitives::{Address, U256};
@@ -60,8 +61,7 @@ fn check(cases: &[Case], expected: bool) -> Vec<u64> {
 /// The whole transaction, calldata included. `--nocapture` shows each vector's figure.
 #[test]
 fn honest_proofs_of_up_to_2_to_the_25_gates_are_accepted_within_the_gas_budget() {
-    // The contract does not take keys with several slots yet, and no command makes one.
-    let cases = Vec::from_iter(vectors::all().into_iter().filter(|it| it.key.log_slots == 0));
+    let cases = vectors::all();
     assert!(cases.iter().any(|case| case.key.log_rows == 25));
     for (case, gas) in cases.iter().zip(check(&cases, true)) {
         println!("{}: {gas} gas", case.name);
@@ -79,10 +79,12 @@ fn honest_proofs_of_up_to_2_to_the_25_gates_are_accepted_within_the_gas_budget()
 /// Many projects compile so, and its optimizer cannot cope with every unrolled loop.
 #[test]
 fn the_verifier_also_compiles_via_ir() {
-    let (case, mut chain) = (vectors::read("powers-rollup-2-25"), Chain::new());
-    let verifier = chain.deploy(solc::compile_via_ir(&solidity_verifier(&case.key)));
-    let result = chain.send(verifier, calldata(&case), PLENTY);
-    assert_eq!(verifyCall::abi_decode_returns(result.output().unwrap()), Ok(true));
+    for case in ["powers-rollup-2-25", "stacked-wide"].map(vectors::read) {
+        let mut chain = Chain::new();
+        let verifier = chain.deploy(solc::compile_via_ir(&solidity_verifier(&case.key)));
+        let result = chain.send(verifier, calldata(&case), PLENTY);
+        assert_eq!(verifyCall::abi_decode_returns(result.output().unwrap()), Ok(true));
+    }
 }
 
 /// The builder lays out relations of its own, which no vector has.
