@@ -1,6 +1,7 @@
 //! What several commands say of a key's cost on a chain.
 
 use shardproof_circuit::R1csLayout;
+use shardproof_prover::choose_stacking;
 use shardproof_verifier::{ContractForm, G1Affine, Relation, VerifyingKey};
 
 /// As `--layout` has it, or "custom".
@@ -9,10 +10,11 @@ pub fn layout_name(relation: &Relation) -> &'static str {
 }
 
 /// The gas of a proof, and what the plain layout would save if the key has another of an R1CS's.
-pub fn describe_gas(key: &VerifyingKey, witnesses: u8) -> String {
+pub fn describe_gas(key: &VerifyingKey, witnesses: u16) -> String {
     let witnesses = usize::from(witnesses).min(key.max_witnesses());
     let gas = |key: &VerifyingKey| {
-        key.layout(witnesses).map_or(0, |layout| ContractForm::of(key).gas(key, layout))
+        let stacking = choose_stacking(&key.relation, key.log_slots, witnesses);
+        stacking.map_or(0, |stacking| ContractForm::of(key).gas(key, stacking))
     };
     let (name, own) = (layout_name(&key.relation), gas(key));
     let text = format!("the layout is `{name}`, and a proof takes about {own} gas");

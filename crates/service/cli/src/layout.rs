@@ -4,6 +4,8 @@ use std::path::Path;
 
 use anyhow::{Context, Result};
 use shardproof_circuit::{Circuit, Conversion, R1csChoice, R1csLayout};
+use shardproof_prover::Scheme;
+use shardproof_verifier::MAX_STACKED_WITNESSES;
 
 use crate::progress;
 
@@ -12,9 +14,10 @@ pub struct LayoutOptions {
     /// The layout of a .r1cs file. `shardproof inspect` compares them [default: the cheapest in CPU and gas].
     #[arg(long)]
     layout: Option<Layout>,
-    /// How many witnesses a proof will usually have. It is a hint for the layout of a .r1cs file.
-    #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u8).range(1..=64))]
-    pub witnesses: u8,
+    /// The most witnesses that a proof will have. Under powers of tau each gets a slot of its own, as
+    /// far as the setup reaches, and then costs gas only for its public inputs.
+    #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u16).range(1..=i64::from(MAX_STACKED_WITNESSES)))]
+    pub witnesses: u16,
 }
 
 #[derive(Clone, Copy, clap::ValueEnum)]
@@ -34,8 +37,17 @@ enum Layout {
 }
 
 impl LayoutOptions {
+    /// For a key whose witnesses lie side by side.
     pub fn choice(&self) -> R1csChoice {
-        let witnesses = self.witnesses;
+        self.choice_under(Scheme::Pst)
+    }
+
+    /// For a new key. Witnesses that have slots of their own add no columns.
+    pub fn choice_under(&self, scheme: Scheme) -> R1csChoice {
+        let witnesses = match scheme {
+            Scheme::Pst => self.witnesses.try_into().unwrap_or(u8::MAX),
+            Scheme::Powers => 1,
+        };
         match self.layout {
             Some(Layout::LeastGas) => R1csChoice::LeastGas { witnesses },
             Some(Layout::LeastCpu) => R1csChoice::LeastCpu { witnesses },

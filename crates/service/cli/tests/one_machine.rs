@@ -217,3 +217,42 @@ fn a_contract_is_refused_if_no_transaction_could_verify_a_proof() {
     );
     assert!(!folder.0.path().join("Verifier.sol").exists());
 }
+
+#[test]
+fn one_key_proves_any_batch_up_to_its_witnesses_and_the_proof_grows_with_their_logarithm() {
+    let folder = Folder(Scratch::new());
+    folder.run("setup --gates 2^14 --insecure-seed 1 --scheme powers --out srs", 0);
+    folder.run("generate --kind random --gates 100 --batches 3 --out .", 0);
+    for _ in 0..2 {
+        assert!(
+            folder.run(&format!("{KEYGEN} --witnesses 100 --json"), 0).contains("\"slots\":128")
+        );
+    }
+    let prove = |count: usize, flags: &str| {
+        let more = String::from_iter((1..count).map(|at| format!(" --witness {}.wtns", at % 3)));
+        folder.run(&format!("{PROVE}{more}{flags}"), 0);
+        folder.run(VERIFY, 0);
+        folder.read("proof")
+    };
+    let (alone, round) = (prove(1, "").len(), 6 * 32);
+    assert_eq!([2, 16, 100].map(|count| (prove(count, "").len() - alone) / round), [1, 4, 7]);
+    let foretold = folder.run("inspect --circuit circuit --witnesses 100 --json", 0);
+    assert!(foretold.contains(&format!("\"proof_bytes\":{},", alone + 7 * round)), "{foretold}");
+    assert!(prove(300, "") == prove(300, " --chunks 4"));
+
+    let mut public: Vec<Vec<String>> = serde_json::from_slice(&folder.read("public.json")).unwrap();
+    public.swap(298, 299);
+    folder.write("public.json", &serde_json::to_vec(&public).unwrap());
+    folder.run(VERIFY, 1);
+    folder.run(CONTRACT, 0);
+}
+
+#[test]
+fn keygen_keeps_a_key_with_one_slot_and_refuses_more_witnesses_than_the_setup_serves() {
+    let folder = Folder(Scratch::new());
+    folder.run("setup --gates 2^8 --insecure-seed 1 --scheme powers --out srs", 0);
+    folder.run("generate --kind random --gates 100 --out .", 0);
+    assert!(folder.run(&format!("{KEYGEN} --witnesses 129"), 2).contains("at most 128 witnesses"));
+    let first = folder.run(&format!("{KEYGEN} --json"), 0);
+    assert_eq!(folder.run(&format!("{KEYGEN} --witnesses 8 --json"), 0), first);
+}

@@ -8,7 +8,7 @@ use std::time::Duration;
 use ark_ff::{AdditiveGroup, BigInteger, Field, PrimeField};
 use rayon::prelude::*;
 use shardproof_circuit::{Circuit, Witness};
-use shardproof_verifier::{Fr, Layout};
+use shardproof_verifier::{Fr, Layout, Stacking};
 
 use crate::cutter::cut;
 use crate::{Carried, Shard, SliceError, packing, slice_in_order};
@@ -31,13 +31,16 @@ pub struct Forecast {
 }
 
 impl Forecast {
-    /// Each of the layout's witnesses is taken to be like `sample`, or else to have only values of full size.
+    /// The relation must allow the stacking's width. Each witness
+    /// is taken to be like `sample`, or else to have only values of full size.
     pub fn of(
         circuit: &Circuit,
-        layout: Layout,
+        stacking: Stacking,
         log_chunk: u8,
         sample: Option<&Witness>,
     ) -> Result<Self, SliceError> {
+        let layout =
+            circuit.relation().layout(stacking.width.into()).expect("the width is allowed");
         let (mut carried, mut nanoseconds, mut bytes) = (Carried::default(), 0.0, 0);
         cut(circuit, log_chunk, |_, shards| {
             let at_most =
@@ -51,17 +54,18 @@ impl Forecast {
             let time = |shard| {
                 let values =
                     sample.map(|witness| carried.all_values(shard, witness)).transpose()?;
-                Ok(chunk_nanoseconds(shard, layout, values.as_deref()))
+                Ok(chunk_nanoseconds(shard, layout, stacking.log_lanes, values.as_deref()))
             };
             nanoseconds += shards.par_iter().map(time).sum::<Result<f64, SliceError>>()?;
             Ok::<_, SliceError>(())
         })?;
-        let slice_bytes = bytes * layout.witnesses() as u64;
+        let slice_bytes = bytes * u64::from(stacking.witnesses);
+        nanoseconds *= stacking.groups() as f64;
         Ok(Self { cpu: Duration::from_nanos(nanoseconds as u64), slice_bytes })
     }
 }
 
-fn chunk_nanoseconds(shard: &Shard, layout: Layout, values: Option<&[Fr]>) -> f64 {
+fn chunk_nanoseconds(shard: &Shard, layout: Layout, log_lanes: u8, values: Option<&[Fr]>) -> f64 {
     let (rows, witnesses) = (shard.rows() as f64, layout.witnesses() as f64);
     // A column has a term for each distinct variable.
     let column_terms = |cell| {
@@ -80,9 +84,11 @@ fn chunk_nanoseconds(shard: &Shard, layout: Layout, values: Option<&[Fr]>) -> f6
     let entries = shard.reading.len().min(shard.context.table_rows as usize);
     let lookups = (entries * shard.relation.lookups().len()) as f64;
     let nodes = (shard.relation.polynomials().nodes().len() * (layout.degree() + 1)) as f64;
-    let opening = rows;
-    TERM * (witnesses * (wires + lookups) + helpers + opening)
-        + rows * (COLUMN * layout.width() as f64 + NODE * witnesses * nodes)
+    // Only the wires and the opening are done again for each lane.
+    let (opening, lanes) = (rows, f64::from(1u8 << log_lanes));
+    let columns = layout.width() as f64 + (lanes - 1.0) * layout.wires().len() as f64;
+    TERM * (lanes * (witnesses * wires + opening) + witnesses * lookups + helpers)
+        + rows * (COLUMN * columns + NODE * witnesses * nodes)
 }
 
 /// An MSM passes over a scalar's leading zeros, and over the scalars 0 and 1.

@@ -64,7 +64,7 @@ pub use cutter::{Appetite, check_cut, log_rows};
 pub use diagnosis::{Diagnosis, Examination, History, Test, diagnose, helper_sums_cancel};
 pub use forecast::Forecast;
 pub use inputs::{Input, InputKind, Inputs};
-pub use keygen::{ChunksMade, cut_keys};
+pub use keygen::{ChunksMade, cut_keys, log_slots};
 pub use limits::{MAX_CHUNK_VALUES, MAX_LOG_TABLE, MAX_WIDTH, narrowed};
 pub use local::{Keys, ProveError, Proved};
 pub use localize::{Check, check_chunks, sums_fit};

@@ -22,8 +22,9 @@ const CIRCUIT: &str = "circuit";
 const SETUP: &str = "setup";
 /// The cut that key generation works in. The keys do not depend on it.
 const KEYGEN_LOG_CHUNK: u8 = 15;
-/// So many narrow rows stay in memory between barriers, in about 400 MiB.
-const LOG_KEPT_ROWS: u8 = 20;
+/// What a narrow row takes while its chunk is kept, and how many are kept unless a caller says otherwise.
+const ROW_BYTES: u64 = 400;
+const USUAL_KEPT_ROWS: u64 = 1 << 20;
 
 /// A verifying key, its circuit, and as much of the setup as that circuit reads.
 #[derive(Clone, Debug)]
@@ -32,6 +33,8 @@ pub struct Keys {
     pub verifying: VerifyingKey,
     /// What witnesses are sliced against.
     pub circuit: Circuit,
+    /// About so much memory keeps chunks between barriers. Each of the others takes twice the CPU or more.
+    pub kept_bytes: u64,
     setup: Setup,
 }
 
@@ -106,7 +109,7 @@ impl Keys {
         {
             return Err(mismatch("their sizes or setups differ"));
         }
-        Ok(Self { verifying, circuit, setup })
+        Ok(Self { verifying, circuit, kept_bytes: ROW_BYTES * USUAL_KEPT_ROWS, setup })
     }
 
     /// How a proof about so many witnesses is stacked.
@@ -152,7 +155,8 @@ impl Keys {
         let mut combiner = Combiner::start(&self.verifying, combining, array, &public, schedule);
 
         let (threads, count) = (rayon::current_num_threads(), array.chunks() as usize);
-        let kept_rows = 1 << narrowed(LOG_KEPT_ROWS, array.layout());
+        let narrow_rows = (self.kept_bytes / ROW_BYTES).max(1);
+        let kept_rows = 1 << narrowed(narrow_rows.ilog2() as u8, array.layout());
         let keeps = threads.max(kept_rows >> (log_chunk + stacking.log_lanes)).min(count);
         let mut kept: Vec<Loaded> = (0..keeps).map(|_| Loaded::default()).collect();
         let proof = loop {

@@ -3,7 +3,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use serde_json::json;
-use shardproof_verifier::{ContractForm, MAX_TRANSACTION_GAS, solidity_verifier};
+use shardproof_verifier::{ContractForm, MAX_TRANSACTION_GAS, Stacking, solidity_verifier};
 
 use crate::costs::deployment;
 use crate::files::read_key;
@@ -25,7 +25,8 @@ pub fn run(args: Args, output: Output) -> Result<Outcome> {
     let key = read_key(&args.key)?;
     let form = ContractForm::of(&key);
     let parts = form.parts(&key);
-    let (gas, bytes) = (form.gas(&key, key.relation.alone()), form.bytes(&key));
+    let (gas, bytes) =
+        (form.gas(&key, Stacking::side_by_side(key.relation.alone())), form.bytes(&key));
     ensure!(
         gas <= MAX_TRANSACTION_GAS,
         "no transaction could verify a proof for this key: with {} public inputs and {} columns it \

@@ -4,10 +4,10 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, ensure};
 use serde::Serialize;
 use shardproof_circuit::{Circuit, R1csChoice, R1csLayout, Witness};
-use shardproof_prover::{Forecast, Scheme, log_rows, narrowed};
+use shardproof_prover::{Forecast, Scheme, choose_stacking, log_rows, log_slots, narrowed};
 use shardproof_verifier::opening::{OpeningKey, powers};
 use shardproof_verifier::{
-    ContractForm, G1Affine, G2Affine, MAX_TRANSACTION_GAS, Proof, VerifyingKey,
+    ContractForm, G1Affine, G2Affine, MAX_LOG_ENTRIES, MAX_TRANSACTION_GAS, Proof, VerifyingKey,
 };
 
 use crate::costs::{deployment, layout_name};
@@ -38,7 +38,7 @@ pub struct Args {
 #[derive(Serialize)]
 struct Report {
     scheme: Scheme,
-    witnesses: u8,
+    witnesses: u16,
     /// Whether CPU and upload are for the values of a real witness.
     sampled: bool,
     public_inputs: u32,
@@ -75,7 +75,7 @@ pub fn run(args: Args, output: Output) -> Result<Outcome> {
         Witness::open(path).with_context(|| format!("cannot read {}", path.display()))
     };
     let sample = args.witness.as_ref().map(open).transpose()?;
-    let circuit = layout::open(&args.circuit, args.layout.choice())?;
+    let circuit = layout::open(&args.circuit, args.layout.choice_under(args.scheme))?;
     let chosen = Costs::of(&circuit, sample.as_ref(), &args)?;
     let mut other_layouts = Vec::new();
     for layout in R1csLayout::ALL.into_iter().filter(|it| it.relation() != *circuit.relation()) {
@@ -106,27 +106,25 @@ pub fn run(args: Args, output: Output) -> Result<Outcome> {
 
 impl Costs {
     fn of(circuit: &Circuit, sample: Option<&Witness>, args: &Args) -> Result<Self> {
-        let key = key_without_points(circuit, args.scheme);
-        let columns = key.layout(args.layout.witnesses.into()).with_context(|| {
-            format!("a proof of this circuit can have at most {} witnesses", key.max_witnesses())
-        })?;
+        let (relation, witnesses) = (circuit.relation(), args.layout.witnesses.into());
+        let log_slots =
+            log_slots((args.scheme, MAX_LOG_ENTRIES), relation, log_rows(circuit), witnesses)?;
+        let key = VerifyingKey { log_slots, ..key_without_points(circuit, args.scheme) };
+        let stacking =
+            choose_stacking(relation, log_slots, witnesses).context("too many witnesses")?;
         let log_chunk = narrowed(args.chunk_size.ilog2() as u8, circuit.relation().alone());
-        let forecast = Forecast::of(circuit, columns, log_chunk.min(key.log_rows), sample)?;
+        let forecast = Forecast::of(circuit, stacking, log_chunk.min(key.log_rows), sample)?;
         let form = ContractForm::of(&key);
         Ok(Self {
             layout: layout_name(&key.relation),
             gates: circuit.gates(),
             rows: 1 << key.log_rows,
-            width: columns.width(),
-            ptau_power: key.log_rows.max(1),
+            width: key.layout(stacking.width.into()).map_or(0, |columns| columns.width()),
+            ptau_power: key.log_entries().max(1),
             cpu_s: forecast.cpu.as_secs_f64(),
             upload_bytes: forecast.slice_bytes,
-            proof_bytes: Proof::encoded_len(
-                &key,
-                shardproof_verifier::Stacking::side_by_side(columns),
-            )
-            .unwrap_or(0),
-            gas: form.gas(&key, columns),
+            proof_bytes: Proof::encoded_len(&key, stacking).unwrap_or(0),
+            gas: form.gas(&key, stacking),
             contract_bytes: form.bytes(&key),
             parts_to_deploy_first: form.parts(&key),
         })

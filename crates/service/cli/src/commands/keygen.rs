@@ -3,7 +3,7 @@ use std::path::PathBuf;
 use anyhow::{Context, Result};
 use serde_json::json;
 use shardproof_circuit::{Conversion, R1csChoice, R1csLayout};
-use shardproof_prover::{Keys, Setup};
+use shardproof_prover::{Keys, Setup, log_rows};
 
 use crate::costs::describe_gas;
 use crate::layout::{self, LayoutOptions};
@@ -14,7 +14,7 @@ use crate::provenance::{Provenance, key_digest};
 /// Make a circuit's keys, for proving on one machine and for verifying.
 #[derive(clap::Args)]
 pub struct Args {
-    /// A setup at least as large as the circuit.
+    /// A setup at least as large as the circuit, and best --witnesses times that.
     #[arg(long)]
     srs: PathBuf,
     /// A .r1cs file from circom, or a generated circuit.
@@ -30,21 +30,34 @@ pub struct Args {
 pub fn run(args: Args, output: Output) -> Result<Outcome> {
     let unreadable = |path: &PathBuf| format!("cannot read {}", path.display());
     let setup = Setup::open(&args.srs).with_context(|| unreadable(&args.srs))?;
-    // A repeated command must find its own keys, though they are from before a cheaper layout existed.
-    let earlier = Keys::open(&args.out).ok().and_then(|it| R1csLayout::of(&it.verifying.relation));
-    let choice = match (args.layout.choice(), earlier) {
-        (R1csChoice::Cheapest { witnesses }, Some(layout)) if layout != R1csLayout::Quintic => {
-            R1csChoice::CheapestRowByRow { witnesses }
-        }
+    // A repeated command must find its own keys, though they are from before there was a cheaper
+    // layout, or more than one slot.
+    let earlier = Keys::open(&args.out).ok().map(|keys| keys.verifying);
+    let settled = earlier.as_ref().and_then(|key| R1csLayout::of(&key.relation));
+    let choice = match (args.layout.choice_under(setup.scheme()), settled) {
+        (R1csChoice::Cheapest { .. }, Some(layout)) => R1csChoice::Given(layout),
         (choice, _) => choice,
     };
     let most_rows = 1 << setup.log_rows();
     let circuit = layout::open(&args.circuit, Conversion { most_rows, ..choice.into() })?;
+    let witnesses = usize::from(args.layout.witnesses);
+    let log_slots = match earlier {
+        Some(key) if key.log_slots == 0 && witnesses <= key.max_witnesses() => 0,
+        _ => setup.log_slots(circuit.relation(), log_rows(&circuit), witnesses)?,
+    };
     let bar = progress::bar("making the keys", circuit.gates());
-    let key = Keys::generate(&setup, &circuit, 0, &args.out, |rows| bar.inc(rows))
+    let key = Keys::generate(&setup, &circuit, log_slots, &args.out, |rows| bar.inc(rows))
         .with_context(|| format!("cannot make keys in {}", args.out.display()))?
         .verifying;
     drop(bar);
+    if witnesses > 1 << log_slots {
+        tracing::info!(
+            "{} witnesses will lie side by side, and each of those costs gas: a new key, from powers \
+             of tau for 2^{} rows, could give them slots of their own",
+            witnesses.div_ceil(1 << log_slots),
+            u32::from(key.log_rows) + witnesses.next_power_of_two().ilog2(),
+        );
+    }
     tracing::info!("{}", describe_gas(&key, args.layout.witnesses));
     let (gates, source, digest) = (circuit.gates(), Provenance::of_own_key(&key), key_digest(&key));
     output.yes(
@@ -52,6 +65,7 @@ pub fn run(args: Args, output: Output) -> Result<Outcome> {
             "key": digest,
             "gates": gates,
             "rows": 1u64 << key.log_rows,
+            "slots": 1u64 << key.log_slots,
             "public_inputs": key.public_inputs,
         })),
         format_args!(

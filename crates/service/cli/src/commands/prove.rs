@@ -21,7 +21,7 @@ pub struct Args {
     /// The folder that keygen wrote.
     #[arg(long)]
     keys: PathBuf,
-    /// A .wtns file. Give up to 64, in the order of their statements.
+    /// A .wtns file. Give as many as the key takes, in the order of their statements.
     #[arg(long, required_unless_present = "input")]
     witness: Vec<PathBuf>,
     /// In place of --witness: circom's input.json, or a folder of such files.
@@ -38,6 +38,10 @@ pub struct Args {
     /// [default: chunks of 2^16 rows, and fewer if they are wide]
     #[arg(long, value_parser = size::parse::<u64>)]
     chunks: Option<u64>,
+    /// Bytes of memory for keeping chunks between steps. The others wait in TMPDIR, and take twice the
+    /// CPU or more. Each thread also holds the chunk that it works on [default: a quarter of the machine's].
+    #[arg(long, value_parser = size::parse::<u64>)]
+    memory_size: Option<u64>,
     /// Where to write the proof.
     #[arg(long)]
     proof: PathBuf,
@@ -50,8 +54,11 @@ pub struct Args {
 
 pub fn run(mut args: Args, output: Output) -> Result<Outcome> {
     ensure!(args.chunks.is_none_or(u64::is_power_of_two), "--chunks must be a power of two");
-    let keys = Keys::open(&args.keys)
+    shardproof_kernels::keep_heaps(std::thread::available_parallelism()?.get() as u32);
+    let mut keys = Keys::open(&args.keys)
         .with_context(|| format!("cannot read the keys in {}", args.keys.display()))?;
+    let memory = args.memory_size.or_else(|| super::worker::machine_memory().map(|all| all / 4));
+    keys.kept_bytes = memory.unwrap_or(keys.kept_bytes);
     let open = |path: &PathBuf| {
         let checked = Witness::open(path).and_then(|it| it.check_values().and(Ok(it)));
         checked.with_context(|| format!("cannot read {}", path.display()))

@@ -80,7 +80,7 @@ fn default_memory(threads: u32, cores: u32, machine_bytes: u64) -> u64 {
 }
 
 /// That of the machine, or the limit of this process's container or service if that is less.
-fn machine_memory() -> Option<u64> {
+pub(super) fn machine_memory() -> Option<u64> {
     let (mut system, own) = (System::new().ok()?, sysinfo::get_current_pid().ok()?);
     system.refresh_memory();
     system.refresh_processes_specifics(
