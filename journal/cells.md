@@ -53,3 +53,4 @@ One that has stepped down for a handicap makes no bid for ten minutes, or it wou
 - `/v1/workers` asked a cell that the ledger listed and no notice did yet, and got `not_found`. Only the leader of cell 0, or its fresh notice, may now say that a cell does not exist.
 - Seed 37 with three cells never ended. All four tenants had come before the second cell, so eleven clients repeated their calls at one cell, eight times a second each, without waiting. The slowest simulated store takes about 150 writes a second, and we reckon that they asked for 176, so uploads expired in the queue.
   No seed with one cell has more than eight clients. With more, each now repeats half as often.
+- Seed 1000000000039 never got its second cell. The founder's term in cell 0 ended just as it won the new cell's election, and a simulated lease ran out only with its process. In etcd it runs out two seconds after the last pulse, and now it does in the simulator too.

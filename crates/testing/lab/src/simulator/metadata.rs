@@ -175,7 +175,13 @@ impl World {
             (store.leader, store.epoch) = (seat, store.epoch + 1);
             let elected = (store.epoch, store.lease.insert(Arc::default()).clone());
             self.tally.terms += 1;
-            self.answer(result, elected);
+            self.soon(move |world| {
+                // A cell's founder may have stopped waiting, though it lives. It then gives no pulse.
+                if let (Err((epoch, _)), 1..) = (result.send(elected), cell) {
+                    world.after(2000 * MILLISECOND, move |world| world.end_lease(cell, epoch));
+                }
+                Ok(())
+            });
         }
     }
 
