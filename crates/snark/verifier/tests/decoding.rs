@@ -3,7 +3,7 @@
 use ark_bn254::Fq2;
 use ark_ec::AffineRepr;
 use ark_ff::PrimeField;
-use shardproof_verifier::opening::OpeningKey;
+use shardproof_verifier::opening::{OpeningKey, powers};
 use shardproof_verifier::{
     DecodeError, Fr, G1Affine, G2Affine, VerifyingKey, format_public, parse_public,
 };
@@ -77,4 +77,22 @@ fn a_public_input_is_a_plain_reduced_decimal() {
         let strings = ["7".to_owned(), bad.to_owned()];
         assert_eq!(parse_public(&strings), Err(DecodeError::PublicInput(1)), "{bad:.80}");
     }
+}
+
+#[test]
+fn a_key_with_slots_is_under_powers_of_tau_within_the_largest_setup_and_has_no_links() {
+    let tau = G2Affine::generator();
+    let opening = OpeningKey::Powers(powers::Key { stride: 2, tau, tau_b: tau }.into());
+    let stacked = VerifyingKey { log_slots: 26, opening, ..key() };
+    let with = |word: usize, value: u8| {
+        let mut bytes = stacked.to_bytes();
+        bytes[32 * word + 31] = value;
+        VerifyingKey::from_bytes(&bytes)
+    };
+    assert_eq!(with(4, 26).as_ref(), Ok(&stacked));
+    let under_pst = VerifyingKey::from_bytes(&VerifyingKey { log_slots: 1, ..key() }.to_bytes());
+    for refused in [with(4, 0), with(4, 27), with(1, 30), under_pst] {
+        assert_eq!(refused, Err(DecodeError::Header("number of slots")));
+    }
+    assert_eq!(with(5, 1), Err(DecodeError::Header("number of linked inputs")));
 }

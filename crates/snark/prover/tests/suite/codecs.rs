@@ -16,7 +16,7 @@ use shardproof_prover::{
     Answer, Basis, CutKey, Place, PstSetup, Query, Refusal, Scheme, Shard, Stage,
 };
 use shardproof_verifier::encoding::write_g1;
-use shardproof_verifier::{Layout, MAX_LOG_ROWS, Wiring};
+use shardproof_verifier::{GateChallenges, Layout, MAX_LOG_ROWS, Wiring};
 
 use crate::chunk_function::queries;
 use crate::sample::Sample;
@@ -83,19 +83,28 @@ fn queries_whether_or_not_they_fit() {
         })
     };
     let point = || prop_oneof![vec(scalar(), 0..3), vec(scalar(), 0..=usize::from(MAX_LOG_ROWS))];
+    let gates = || (scalar(), point()).prop_map(|(theta, y)| GateChallenges { theta, y });
     let queries = prop_oneof![
         Just(Query::Wires),
-        wiring().prop_map(|wiring| Query::Helper { wiring, rho: vec![] }),
-        (wiring(), scalar(), point(), point(), any::<u8>()).prop_map(
-            |(wiring, alpha, z, r, width)| Query::Rounds {
+        (scalar(), gates(), point(), any::<u8>())
+            .prop_map(|(delta, gates, rho, width)| Query::Lanes { delta, gates, rho, width }),
+        (wiring(), point()).prop_map(|(wiring, rho)| Query::Helper { wiring, rho }),
+        (
+            wiring(),
+            scalar(),
+            point(),
+            point(),
+            any::<u8>(),
+            prop_oneof![Just(None), gates().prop_map(Some)]
+        )
+            .prop_map(|(wiring, alpha, z, r, width, gates)| Query::Rounds {
                 wiring,
                 alpha,
                 z,
                 r,
                 width,
-                gates: None
-            }
-        ),
+                gates
+            }),
         (wiring(), point()).prop_map(|(wiring, r)| Query::Table { wiring, r }),
         (wiring(), point(), scalar()).prop_map(|(wiring, r, lambda)| Query::Open {
             wiring,
