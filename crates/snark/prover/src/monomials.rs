@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::ops::{Add, Mul, Sub};
 
 use ark_ff::{AdditiveGroup, Field};
-use shardproof_relation::{Node, NodeId, Relation, mix};
+use shardproof_relation::{Node, NodeId, Relation, limits::MAX_DEGREE, mix};
 use shardproof_verifier::Fr;
 
 use crate::program::Program;
@@ -23,6 +23,8 @@ pub(crate) fn count(relation: &Relation) -> Option<usize> {
         let of = |id: NodeId| counts[id.index()];
         let count: usize = match *node {
             _ if degrees[id] == 0 => 1,
+            // A node that no gate uses may have any degree, and a monomial lists all its factors.
+            _ if degrees[id] > MAX_DEGREE => return None,
             Node::Add(a, b) | Node::Sub(a, b) => of(a) + of(b),
             Node::Mul(a, b) => of(a) * of(b),
             _ => 1,

@@ -2,6 +2,7 @@
 
 mod any_relation;
 mod crafted;
+mod lanes;
 
 use std::sync::Arc;
 

@@ -41,7 +41,7 @@ fn steps(drawn: &Drawn, rng: &mut ChaCha8Rng) -> (Vec<u8>, Vec<u32>) {
     (derivation(&Vec::from_iter(methods.iter().map(|it| &it[..])), steps), written)
 }
 
-fn shard_and_slices(place: Place, rng: &mut ChaCha8Rng) -> (Vec<u8>, Vec<Vec<u8>>) {
+pub fn shard_and_slices(place: Place, rng: &mut ChaCha8Rng) -> (Vec<u8>, Vec<Vec<u8>>) {
     let (rows, witnesses) =
         (rng.random_range(1..=1u32 << place.log_chunk), *[1, 2, 3, 9].choose(rng).unwrap());
     let drawn = Drawn::new(rng, rows as usize, witnesses, Rows::Hostile);

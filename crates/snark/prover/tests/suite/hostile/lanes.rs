@@ -1,0 +1,134 @@
+//! Crafted requests for chunks of a key with several slots.
+
+use std::sync::Arc;
+
+use ark_ff::{AdditiveGroup, Field};
+use rand::{RngExt, SeedableRng, seq::IndexedRandom, seq::SliceRandom};
+use rand_chacha::ChaCha8Rng;
+use rayon::{ThreadPool, ThreadPoolBuilder, prelude::*};
+use shardproof_circuit::Digest;
+use shardproof_prover::commitment::stride;
+use shardproof_prover::fixture::drawn::edge;
+use shardproof_prover::{
+    Answer, Basis, Chunk, Place, Query, Refusal, Scheme, Shard, Stack, Stage, replay,
+};
+use shardproof_verifier::{Fr, GateChallenges, Wiring};
+
+use super::any_relation::shard_and_slices;
+use super::crafted::{basis, derivation, words};
+
+/// One row of zeros. Its relation has the gate `fixed·cell`, and squares the cell so many times more
+/// in nodes that no gate uses.
+fn shard_with_unused_squares(count: u16) -> Vec<u8> {
+    let numbers = |all: &[u16]| Vec::from_iter(all.iter().flat_map(|it| it.to_be_bytes()));
+    let squares = Vec::from_iter((1..=count).flat_map(|last| [5, last, last]));
+    let parts = [
+        [*b"SPshard3", [0; 8]].concat(),
+        words(&[0, 0, 0, 1, 1, 1]),
+        numbers(&[&[1, 1, 0, 3 + count, 1, 0, 2, 0], &squares[..], &[5, 0, 1]].concat()),
+        [numbers(&[1, 1]), b"g".to_vec(), numbers(&[2 + count, 0])].concat(),
+        vec![0; 32 + 8 + 4 + 4],
+        derivation(&[], Vec::new()).repeat(2),
+    ];
+    parts.concat()
+}
+
+/// Multiplied out, the last of 40 squares is a monomial of 2^40 factors.
+#[test]
+fn a_node_of_huge_degree_that_no_gate_uses_gets_no_lanes() {
+    let stack = Some(Stack { log_slots: 1, log_lanes: 1, log_groups: 0, ranges: 1 });
+    let place = Place { log_rows: 1, log_chunk: 1, chunk: 0, stack };
+    let gates = GateChallenges { theta: Fr::ONE, y: vec![Fr::ONE; 2] };
+    let query = Query::Lanes { delta: Fr::ONE, gates, rho: vec![], width: 1 };
+    let answer = |squares| {
+        let shard = shard_with_unused_squares(squares);
+        replay(Scheme::Powers, place, &shard, &[&b"SPslice1"[..]; 2], None, &query)
+    };
+    assert_eq!(answer(3), Answer::Grid(vec![Fr::ZERO; 2]));
+    for squares in [4, 40, 5000] {
+        assert_eq!(answer(squares), Answer::Refusal(Refusal::MalformedShard));
+    }
+}
+
+fn place(rng: &mut ChaCha8Rng) -> Place {
+    let (log_chunk, log_lanes) = (rng.random_range(1..5), rng.random_range(0..=6));
+    let (log_rows, log_groups) = (log_chunk + rng.random_range(0..8), rng.random_range(0..3));
+    let (log_slots, ranges) =
+        (log_lanes + log_groups + 1, rng.random_range(1..=1 << (log_rows - log_chunk)));
+    let stack = Some(Stack { log_slots, log_lanes, log_groups, ranges });
+    let chunk = rng.random_range(0..ranges << log_groups);
+    Some(Place { log_rows, log_chunk, chunk, stack })
+        .filter(Place::exists)
+        .unwrap_or_else(|| place(rng))
+}
+
+/// Queries of every step in no order, which share challenges so that caches are tempted.
+fn queries(place: Place, rng: &mut ChaCha8Rng) -> Vec<Query> {
+    let (lanes, rows) = (usize::from(place.log_lanes()), usize::from(place.log_chunk));
+    let later = usize::from(place.log_rows + place.stack.unwrap().log_groups);
+    let mut point = |length| (0..length).map(|_| edge(rng)).collect::<Vec<_>>();
+    let (trunk, z, y) = (point(lanes + rows), point(later), point(lanes + later));
+    let [beta, gamma, delta, theta, alpha, lambda, xi] = [(); 7].map(|()| edge(rng));
+    let (wiring, gates) = (Wiring { beta, gamma, delta }, GateChallenges { theta, y });
+    let mut all = vec![Query::Wires];
+    for _ in 0..3 {
+        let (mut r, width) = (trunk.clone(), rng.random_range(1..=3));
+        if rng.random() {
+            r[rng.random_range(0..lanes + rows)] = edge(rng);
+        }
+        let (rho, start) = (
+            r[..rng.random_range(0..=lanes / 2)].to_vec(),
+            r[..lanes + rng.random_range(0..rows)].to_vec(),
+        );
+        let own = Some(gates.clone()).filter(|_| lanes > 0);
+        all.extend([
+            Query::Lanes { delta, gates: gates.clone(), rho, width },
+            Query::Helper { wiring, rho: r[..lanes].to_vec() },
+            Query::Rounds { wiring, alpha, z: z.clone(), r: start.clone(), width, gates: own },
+            Query::Table { wiring, r: start },
+            Query::Open { wiring, r: r.clone(), lambda, stage: Stage::Fold },
+            Query::Open { wiring, r, lambda, stage: Stage::Divide { xi } },
+        ]);
+    }
+    all.shuffle(rng);
+    all
+}
+
+fn answers(seed: u64, one_thread: &ThreadPool) -> Vec<Answer> {
+    let rng = &mut ChaCha8Rng::seed_from_u64(seed);
+    let place @ Place { log_rows, log_chunk, stack, .. } = place(rng);
+    let (shard, slices) = shard_and_slices(place, rng);
+    let count = 64.min(rng.random_range(1..=3) << place.log_lanes());
+    let slices = Vec::from_iter((0..count).map(|_| &slices.choose(rng).unwrap()[..]));
+    let chunk = Shard::from_bytes(&shard).and_then(|it| Chunk::new(place, Arc::new(it), &slices));
+    let mut chunk = match chunk {
+        Ok(chunk) => chunk,
+        Err(refusal) => return vec![Answer::Refusal(refusal)],
+    };
+    let log_block = log_chunk.max(stride(log_rows + stack.unwrap().log_slots));
+    let (bytes, queries) = (basis(log_block + place.log_lanes(), rng), queries(place, rng));
+    let afresh = |query| replay(Scheme::Powers, place, &shard, &slices, Some(&bytes), query);
+    let answers: Vec<_> = queries.par_iter().map(afresh).collect();
+    one_thread.install(|| {
+        let basis = Basis::from_bytes(Scheme::Powers, place.of_basis(), &bytes).unwrap();
+        for (query, answer) in queries.iter().zip(&answers) {
+            assert!(chunk.answer(query, Some(&basis)) == *answer, "seed {seed}: {query:?}");
+            let decoded = Answer::from_bytes(place, chunk.layout(), query, &answer.to_bytes());
+            assert!(decoded.as_ref() == Ok(answer), "seed {seed}: {query:?}");
+        }
+    });
+    answers
+}
+
+/// The digest is the same on every kernel. A change to it is a change of the worker protocol.
+#[test]
+fn any_stacked_place_gets_the_same_answers_with_any_history_and_threads() {
+    let one_thread = ThreadPoolBuilder::new().num_threads(1).build().unwrap();
+    let answers = Vec::from_iter((0..500).flat_map(|seed| answers(seed, &one_thread)));
+    let shares = answers.iter().filter(|it| !matches!(it, Answer::Refusal(_))).count();
+    assert!(shares > 500, "{shares} of {}", answers.len());
+    assert_eq!(
+        Digest::of(&Vec::from_iter(answers.iter().flat_map(Answer::to_bytes))).to_string(),
+        "dcd71412951d9f7a5c751ca26f56eda952f4d2e41c732da7b78ab045caa41772"
+    );
+}
