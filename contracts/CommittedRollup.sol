@@ -10,20 +10,15 @@ interface IRegistry {
 ///
 /// A batch is one witness with one public input, a hash that `examples/committed-rollup/circuit.circom` computes too.
 /// One proof may cover a span of consecutive batches. This contract never sees a proof.
+///
+/// Storage is dear, so callers repeat what the `Committed` events say, and one word a batch checks that. A *history* is
+/// a running hash of the public inputs so far, which starts at zero.
 contract CommittedRollup {
-    struct Batch {
-        uint64 number;
-        uint256 oldRoot;
-        uint256 newRoot;
-        uint256 dataHash;
-    }
-
     IRegistry public immutable registry;
     address public immutable sequencer = msg.sender;
 
-    /// The root after the settled batches, and after the committed ones.
+    /// The root after the settled batches.
     uint256 public stateRoot;
-    uint256 public committedRoot;
     /// For the next batch to settle, unless that is `changeAt`.
     address public verifier;
     uint64 public settled;
@@ -31,21 +26,23 @@ contract CommittedRollup {
     address public nextVerifier;
     uint64 public changeAt;
     uint64 public committed;
-    mapping(uint256 number => uint256) public publicInputOf;
+    /// The hash of the history and the root after so many batches.
+    mapping(uint256 count => bytes32) public checkpointAfter;
 
-    event Committed(uint64 indexed number, uint256 oldRoot, uint256 newRoot, uint256 dataHash);
+    event Committed(uint64 indexed number, uint256 publicInput, uint256 newRoot, bytes32 newHistory);
     event Settled(uint64 indexed last, uint256 stateRoot);
     event Discarded(uint64 indexed first);
     event CircuitChanged(uint64 indexed first, address verifier);
 
     error NotAllowed();
-    /// It is settled already, or was never committed as it is given.
-    error NotPending();
+    /// The arguments are not those of the batches that were committed.
+    error NotCommitted();
     /// The registry has no proof of exactly these batches.
     error NotProved();
     error SpansTwoCircuits(uint64 changeAt);
     error ChangeIsUnderWay(uint64 changeAt);
     error AlreadyCommitted();
+    error AlreadySettled();
 
     modifier onlySequencer() {
         if (msg.sender != sequencer) revert NotAllowed();
@@ -54,38 +51,42 @@ contract CommittedRollup {
 
     constructor(IRegistry registry_, address verifier_, uint256 genesisRoot) {
         (registry, verifier) = (registry_, verifier_);
-        stateRoot = committedRoot = genesisRoot;
+        stateRoot = genesisRoot;
+        checkpointAfter[0] = link(0, genesisRoot);
     }
 
     /// Publishes the next batch's data, and the root that it is claimed to lead to.
-    function commit(uint256 newRoot, bytes calldata data) external onlySequencer {
-        Batch memory batch = Batch(committed++, committedRoot, newRoot, toScalar(sha256(data)));
-        publicInputOf[batch.number] = publicInput(batch);
-        committedRoot = newRoot;
-        emit Committed(batch.number, batch.oldRoot, newRoot, batch.dataHash);
+    /// `history` and `oldRoot` are those after the batch before.
+    function commit(bytes32 history, uint256 oldRoot, uint256 newRoot, bytes calldata data) external onlySequencer {
+        uint64 number = committed++;
+        if (checkpointAfter[number] != link(history, oldRoot)) revert NotCommitted();
+        uint256 input = toScalar(sha256(abi.encodePacked(contextOf(number), oldRoot, newRoot, toScalar(sha256(data)))));
+        history = link(history, input);
+        checkpointAfter[number + 1] = link(history, newRoot);
+        emit Committed(number, input, newRoot, history);
     }
 
-    /// Settles every batch up to `last`, which its `Committed` event gives. They must be the witnesses of one proof.
-    /// The statement is built from what was committed, so anybody may call this.
-    function settle(Batch calldata last) external {
-        checkPending(last);
-        adoptNextVerifier();
-        if (nextVerifier != address(0) && last.number >= changeAt) revert SpansTwoCircuits(changeAt);
-        uint256 first = settled;
-        uint256[] memory inputs = new uint256[](last.number + 1 - first);
+    /// Settles the next batches, which have these public inputs and must be the witnesses of one proof.
+    /// `history` is that before them, and `newRoot` the root after them. Anybody may call this.
+    function settle(bytes32 history, uint256[] calldata inputs, uint256 newRoot) external {
+        uint256 end = settled + inputs.length;
         for (uint256 i = 0; i < inputs.length; i++) {
-            inputs[i] = publicInputOf[first + i];
+            history = link(history, inputs[i]);
         }
+        if (inputs.length == 0 || end > committed || checkpointAfter[end] != link(history, newRoot)) revert NotCommitted();
+        adoptNextVerifier();
+        if (nextVerifier != address(0) && end > changeAt) revert SpansTwoCircuits(changeAt);
         if (!registry.isProved(verifier, keccak256(abi.encodePacked(inputs)))) revert NotProved();
-        (settled, stateRoot) = (last.number + 1, last.newRoot);
-        emit Settled(last.number, last.newRoot);
+        (settled, stateRoot) = (uint64(end), newRoot);
+        emit Settled(uint64(end - 1), newRoot);
     }
 
     /// Drops the batches from `first` on. A batch with a false root can never be proved, and would hold up the rest.
-    function discard(Batch calldata first) external onlySequencer {
-        checkPending(first);
-        (committed, committedRoot) = (first.number, first.oldRoot);
-        emit Discarded(first.number);
+    function discard(uint64 first) external onlySequencer {
+        if (first >= committed) revert NotCommitted();
+        if (first < settled) revert AlreadySettled();
+        committed = first;
+        emit Discarded(first);
     }
 
     /// Names the verifier for the batches from `first` on. A batch that is committed keeps its circuit.
@@ -103,18 +104,17 @@ contract CommittedRollup {
         return uint160(uint256(keccak256(abi.encode(block.chainid, this, number))));
     }
 
-    function publicInput(Batch memory batch) private view returns (uint256) {
-        return toScalar(sha256(abi.encodePacked(contextOf(batch.number), batch.oldRoot, batch.newRoot, batch.dataHash)));
+    function link(bytes32 history, uint256 word) private pure returns (bytes32 digest) {
+        assembly ("memory-safe") {
+            mstore(0, history)
+            mstore(32, word)
+            digest := keccak256(0, 64)
+        }
     }
 
     /// The low 253 bits, which fit in the circuit's field.
     function toScalar(bytes32 digest) private pure returns (uint256) {
         return uint256(digest) % 2 ** 253;
-    }
-
-    function checkPending(Batch calldata batch) private view {
-        if (batch.number < settled || batch.number >= committed) revert NotPending();
-        if (publicInputOf[batch.number] != publicInput(batch)) revert NotPending();
     }
 
     function adoptNextVerifier() private {

@@ -4,7 +4,7 @@
 import { execFileSync } from "node:child_process";
 import { mkdirSync, writeFileSync } from "node:fs";
 import { join, resolve } from "node:path";
-import { Contract, EventLog, isError, solidityPacked } from "ethers";
+import { Contract, EventLog, ZeroHash, isError, solidityPacked } from "ethers";
 import { Draws } from "../../circuits/inputs/draws.mjs";
 import { inputs } from "../../circuits/inputs/payments.mjs";
 import { account, compile, deploy, deployVerifier } from "../verifier.mjs";
@@ -33,6 +33,22 @@ async function connect() {
   if (address === undefined) throw new Error("set COMMITTED_ROLLUP, as `deploy` prints it");
   return new Contract(address, compiled("CommittedRollup").abi, await account());
 }
+
+/**
+ * What the rollup said when this batch was last committed.
+ * @param {Contract} rollup
+ * @param {number} number
+ * @returns {Promise<import("ethers").Result>}
+ */
+async function commitment(rollup, number) {
+  const event = (await rollup.queryFilter(rollup.filters.Committed(number))).at(-1);
+  if (!(event instanceof EventLog)) throw new Error(`the node has no event of batch ${number}`);
+  return event.args;
+}
+
+/** @type {(rollup: Contract, number: number) => Promise<string>} */
+const historyBefore = async (rollup, number) =>
+  number === 0 ? ZeroHash : (await commitment(rollup, number - 1)).newHistory;
 
 /** @type {Record<string, (...parameters: string[]) => Promise<void>>} */
 const commands = {
@@ -63,28 +79,39 @@ const commands = {
       const input = { ...batch, context: await rollup.contextOf(number) };
       const text = JSON.stringify(input, (_, value) => (typeof value === "bigint" ? value.toString() : value));
       writeFileSync(join(folder, `${number}.json`), text);
-      const { gasUsed } = await (await rollup.commit(batch.newRoot, data)).wait();
+      const history = await historyBefore(rollup, number);
+      const { gasUsed } = await (await rollup.commit(history, batch.oldRoot, batch.newRoot, data)).wait();
       console.log(`committed batch ${number}, for ${gasUsed} gas`);
     }
   },
 
   async settle() {
     const rollup = await connect();
-    const committed = await rollup.committed();
-    // Only the last batch of a span can be settled, so each is tried in turn.
-    for (let first = await rollup.settled(), last = first; last < committed; last++) {
-      const event = (await rollup.queryFilter(rollup.filters.Committed(last))).at(-1);
-      if (!(event instanceof EventLog)) throw new Error(`the node has no event of batch ${last}`);
+    const committed = Number(await rollup.committed());
+    // Only a whole span can be settled, so each length is tried in turn.
+    for (let first = Number(await rollup.settled()), last = first, span = []; last < committed; last++) {
+      const { publicInput, newRoot } = await commitment(rollup, last);
+      span.push(publicInput);
+      const call = [await historyBefore(rollup, first), span, newRoot];
       try {
-        await rollup.settle.staticCall([...event.args]);
+        await rollup.settle.staticCall(...call);
       } catch (error) {
         if (isError(error, "CALL_EXCEPTION") && error.revert !== null) continue;
         throw error;
       }
-      const { gasUsed } = await (await rollup.settle([...event.args])).wait();
+      const { gasUsed } = await (await rollup.settle(...call)).wait();
       console.log(`settled batches ${first} to ${last}, for ${gasUsed} gas`);
-      first = last + 1n;
+      [first, span] = [last + 1, []];
     }
+    const next = await rollup.settled();
+    if (next < committed) console.log(`the registry has no proof yet that starts at batch ${next}`);
+  },
+
+  async change(verifierFile, first) {
+    const rollup = await connect();
+    const verifier = (await deployVerifier(await account(), verifierFile)).target;
+    await (await rollup.changeCircuit(verifier, first)).wait();
+    console.log(verifier);
   },
 };
 

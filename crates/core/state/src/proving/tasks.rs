@@ -193,7 +193,7 @@ impl Clearance {
     }
 }
 
-/// What a replay could not read. A key is the greater, since its receipt waits however long it takes.
+/// What a replay could not read. A key is the greater, since it can be mended with no other witness.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Lack {
     Slice,

@@ -1,8 +1,9 @@
 //! contracts/Registry.sol.
 
 use alloy_sol_types::{SolCall, SolError, sol};
+use ark_ff::Field;
 use revm::primitives::{Address, U256, keccak256};
-use shardproof_circuit::Builder;
+use shardproof_circuit::{Builder, Circuit, Witness};
 use shardproof_conformance::reference::Instance;
 use shardproof_conformance::{Case, tampered};
 use shardproof_prover::Scheme;
@@ -19,8 +20,8 @@ sol! {
     error InvalidProof();
 }
 
-/// A proof with these public inputs for each witness. The circuit allows any, and `variant` changes its key.
-pub fn proof_of(variant: u64, witnesses: &[Vec<Fr>]) -> Case {
+/// Witnesses with these public inputs. The circuit allows any, and `variant` changes its key.
+fn with_inputs(variant: u64, witnesses: &[Vec<Fr>]) -> (Circuit, Vec<Witness>) {
     let build = |inputs: &Vec<Fr>| {
         let mut builder = Builder::new();
         let inputs = Vec::from_iter(inputs.iter().map(|&it| builder.public_input(it)));
@@ -28,8 +29,18 @@ pub fn proof_of(variant: u64, witnesses: &[Vec<Fr>]) -> Case {
         inputs.iter().copied().chain(squares).fold(inputs[0], |all, it| builder.mul(all, it));
         builder.finish().unwrap()
     };
-    let all = Vec::from_iter(witnesses.iter().map(|inputs| build(inputs).1));
-    Instance::new(Scheme::Powers, &build(&witnesses[0]).0, &all).prove("any inputs")
+    (build(&witnesses[0]).0, witnesses.iter().map(|inputs| build(inputs).1).collect())
+}
+
+pub fn proof_of(variant: u64, inputs: &[Vec<Fr>]) -> Case {
+    let (circuit, witnesses) = with_inputs(variant, inputs);
+    Instance::new(Scheme::Powers, &circuit, &witnesses).prove("side by side")
+}
+
+/// Under a key with 512 slots.
+pub fn stacked_proof_of(inputs: &[Vec<Fr>]) -> Case {
+    let (circuit, witnesses) = with_inputs(1, inputs);
+    Instance::stacked(&circuit, &witnesses, 9, [1, 4]).prove("stacked")
 }
 
 fn small(variant: u64, witnesses: &[&[u64]]) -> Case {
@@ -46,6 +57,8 @@ pub struct Registry {
     pub address: Address,
     /// For the key of each case that it was deployed with.
     pub verifiers: Vec<Address>,
+    /// Of the last transaction.
+    pub gas: u64,
 }
 
 impl Registry {
@@ -55,13 +68,14 @@ impl Registry {
             deploy_verifiers(&mut chain, &Vec::from_iter(cases.iter().map(|it| &it.key)));
         let source = include_str!("../../../../../contracts/Registry.sol").to_owned();
         let address = chain.deploy(solc::compile("Registry", &[source]).concat());
-        Self { chain, address, verifiers }
+        Self { chain, address, verifiers, gas: 0 }
     }
 
     /// What the call returns, or the error that it reverts with.
     pub fn send<C: SolCall>(&mut self, to: Address, call: C) -> Result<C::Return, Vec<u8>> {
         let result = self.chain.send(to, call.abi_encode(), PLENTY);
         let output = result.output().unwrap();
+        self.gas = result.tx_gas_used();
         result.is_success().then(|| C::abi_decode_returns(output).unwrap()).ok_or(output.to_vec())
     }
 
@@ -147,6 +161,24 @@ fn a_chain_passes_each_root_once_and_has_the_same_statement() {
     assert_eq!(send(verifier, &three, 3, &packed), Ok(()));
     assert_eq!(send(narrow, &two, 2, &[1, 2, 3]), Ok(()));
     assert!(registry.has(verifier, &three) && registry.has(narrow, &two));
+}
+
+/// `--nocapture` shows the figures. The budget leaves room for the rounds and columns of a large circuit.
+#[test]
+fn a_span_of_32_batches_of_16_chained_witnesses_is_within_its_gas_budget() {
+    let word = |number: u64| Fr::from(7).pow([100 + number]);
+    let inputs = Vec::from_iter((0..512).map(|it| vec![word(it), word(it + 1), word(1000 + it)]));
+    let case = stacked_proof_of(&inputs);
+    let mut registry = Registry::deploy(&[&case, &case]);
+    let [verifier, twin] = registry.verifiers[..] else { unreachable!() };
+    registry.register(twin, &[&case]).unwrap();
+    println!("2^{} rows each, with every input: {} gas", case.key.log_rows, registry.gas);
+    let once = case.public.iter().enumerate().filter(|(at, _)| *at == 0 || at % 3 != 0);
+    let packed = once.map(|(_, word)| U256::from_be_bytes(*word)).collect();
+    let call = registerChainCall { packed, ..chain_call(verifier, &case, 3, &[]) };
+    registry.send(registry.address, call).unwrap();
+    println!("with each root once: {} gas", registry.gas);
+    assert!(registry.gas <= 32 * 50_000 && registry.has(verifier, &case));
 }
 
 /// The relay gives up on a batch that is called invalid.
