@@ -7,7 +7,7 @@ Rollups in service also publish a batch's data first, prove it later, and settle
 
 ## Options
 
-Only the chosen ones were built.
+Of these, only the chosen ones were built.
 
 | question | options | |
 |---|---|---|
@@ -20,12 +20,20 @@ Only the chosen ones were built.
 | | **The verifier's address** | Verifiers that are deployed already need no change. |
 | How does the relay know what is missing? | A counter for each poster | Two relays on different accounts would each pay for every proof. |
 | | **It asks how many of its queued statements are recorded** | That number takes the place of the rollup's `nextBatch`, so one loop serves both contracts, with its handling of nonces, fees and reorganizations. |
-| How does the example know a span's batches? | The caller lists them, against a running hash | It saves about 1,500 gas a batch, and the caller needs every batch's event. |
-| | **It reads the hashes that it stored** | There is no list to get wrong. The caller gives only the last batch, whose root then needs no slot of its own. |
+
+## Settling a span
+
+| the example's `settle`, for 32 batches | gas |
+|---|---:|
+| It reads each batch's hash from storage. Built first, in eccfd566. | 127,111 |
+| **The caller lists the hashes, and a running hash checks them.** | 69,643 |
+
+We had guessed that the reads would fit the budget of 800,000. With a quintic proof of about 677,000 they did not.
+A running hash would cost `commit` one more read. So its caller repeats the last root too, and one stored word covers both.
 
 ## Chained roots
 
-Past about 350 public inputs a transaction pays EIP-7623's floor, which is 1,280 gas a word whatever the contract does. So only sending fewer words helps. `registerChain` takes each root once, and rebuilds the inputs in memory.
+Past about 350 public inputs a transaction pays EIP-7623's floor, which is 1,280 gas a word whatever the contract does. So only sending fewer words helps. `registerChain` takes each root once, and rebuilds the inputs in memory. For 512 witnesses of three inputs, that takes 1,465,900 gas in place of 2,118,780.
 Its first version copied overlapping runs of words, which is right only for two inputs a witness. A test with three caught it.
 
 ## A second kind of node
@@ -41,3 +49,9 @@ A deadline that counts from when the relay first sees a batch would start again 
 
 The relay checks that a remote signer's signature is for the very transaction that it asked for. A signer that is set to another chain, or that changes the fees, is named, and nothing is sent.
 The keystore's library reads what geth and Foundry write. ethers writes `Crypto` for `crypto`, and the error says to rename it.
+
+## Under load
+
+One run by the relay's author: a local cluster proved 300 batches, and five relays posted them to both contracts on anvil, with a block each second. Two pairs shared an account.
+There were 11 kills, 3 pauses, 6 reorganizations, 6 emptied pools and 6 spikes of the base fee. The registry had each statement once, the rollup had all in order, and each of the registry's relays had printed every batch with its true statement.
+A relay with `--max-batches 1` held its twin back by winning their nonce, so relays on one account should have the same options.
