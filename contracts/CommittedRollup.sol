@@ -43,6 +43,7 @@ contract CommittedRollup {
     error ChangeIsUnderWay(uint64 changeAt);
     error AlreadyCommitted();
     error AlreadySettled();
+    error LeavesAGap();
 
     modifier onlySequencer() {
         if (msg.sender != sequencer) revert NotAllowed();
@@ -66,19 +67,21 @@ contract CommittedRollup {
         emit Committed(number, input, newRoot, history);
     }
 
-    /// Settles the next batches, which have these public inputs and must be the witnesses of one proof.
-    /// `history` is that before them, and `newRoot` the root after them. Anybody may call this.
-    function settle(bytes32 history, uint256[] calldata inputs, uint256 newRoot) external {
-        uint256 end = settled + inputs.length;
+    /// Settles the batches before number `end`. The last of them have these public inputs, and are the witnesses of
+    /// one proof. `history` is that before those, and `newRoot` the root after them. Anybody may call this.
+    /// The span may start with settled batches, or anybody could void its proof by settling its first batch alone.
+    function settle(bytes32 history, uint256[] calldata inputs, uint256 newRoot, uint64 end) external {
+        if (end <= settled) revert AlreadySettled();
+        if (end > settled + inputs.length) revert LeavesAGap();
         for (uint256 i = 0; i < inputs.length; i++) {
             history = link(history, inputs[i]);
         }
-        if (inputs.length == 0 || end > committed || checkpointAfter[end] != link(history, newRoot)) revert NotCommitted();
+        if (end > committed || checkpointAfter[end] != link(history, newRoot)) revert NotCommitted();
         adoptNextVerifier();
         if (nextVerifier != address(0) && end > changeAt) revert SpansTwoCircuits(changeAt);
         if (!registry.isProved(verifier, keccak256(abi.encodePacked(inputs)))) revert NotProved();
-        (settled, stateRoot) = (uint64(end), newRoot);
-        emit Settled(uint64(end - 1), newRoot);
+        (settled, stateRoot) = (end, newRoot);
+        emit Settled(end - 1, newRoot);
     }
 
     /// Drops the batches from `first` on. A batch with a false root can never be proved, and would hold up the rest.

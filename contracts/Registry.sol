@@ -13,7 +13,9 @@ interface IProofVerifier {
 /// So a proof costs one write, however many batches it covers.
 contract Registry {
     /// A statement is recorded under the verifier's address, and not its key, since a false verifier can report any key.
-    mapping(address verifier => mapping(bytes32 statement => bool)) public isProved;
+    /// Its word is the hash of the code that verified it. Otherwise a false verifier could record statements, destroy
+    /// itself in the same transaction, and leave its address to a true one.
+    mapping(address verifier => mapping(bytes32 statement => bytes32)) private provedBy;
 
     event Proved(address indexed verifier, bytes32 indexed statement);
 
@@ -70,20 +72,25 @@ contract Registry {
         }
     }
 
+    /// Whether the code that is at `verifier` has accepted a proof of this statement.
+    function isProved(address verifier, bytes32 statement) public view returns (bool) {
+        bytes32 code = provedBy[verifier][statement];
+        return code != 0 && code == verifier.codehash;
+    }
+
     /// How many of these statements are proved, each by its own verifier, before the first that is not.
     function countProved(address[] calldata verifiers, bytes32[] calldata statements)
         external
         view
         returns (uint256 count)
     {
-        while (count < statements.length && isProved[verifiers[count]][statements[count]]) count++;
+        while (count < statements.length && isProved(verifiers[count], statements[count])) count++;
     }
 
     /// Returns whether it is new. The caller must then verify it. A verifier cannot change state meanwhile.
     function record(IProofVerifier verifier, bytes32 statement) private returns (bool) {
-        mapping(bytes32 => bool) storage proved = isProved[address(verifier)];
-        if (proved[statement]) return false;
-        proved[statement] = true;
+        if (isProved(address(verifier), statement)) return false;
+        provedBy[address(verifier)][statement] = address(verifier).codehash;
         emit Proved(address(verifier), statement);
         return true;
     }

@@ -31,6 +31,12 @@ Of these, only the chosen ones were built.
 We had guessed that the reads would fit the budget of 800,000. With a quintic proof of about 677,000 they did not.
 A running hash would cost `commit` one more read. So its caller repeats the last root too, and one stored word covers both.
 
+## What an independent review found
+
+- Anybody could void a span's proof by settling its first batch alone, since a span had to start at the first unsettled batch. A span may now start earlier.
+- A false verifier could record statements, destroy itself in the same transaction, and leave its address to a true one. The recorded word is now the hash of the verifier's code, and counts only while that code is there.
+  That does not cover the parts of a split verifier whose constructor was forged, so a rollup should deploy its own verifier.
+
 ## Chained roots
 
 Past about 350 public inputs a transaction pays EIP-7623's floor, which is 1,280 gas a word whatever the contract does. So only sending fewer words helps. `registerChain` takes each root once, and rebuilds the inputs in memory. For 512 witnesses of three inputs, that takes 1,465,900 gas in place of 2,118,780.

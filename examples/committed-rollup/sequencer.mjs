@@ -4,7 +4,7 @@
 import { execFileSync } from "node:child_process";
 import { mkdirSync, writeFileSync } from "node:fs";
 import { join, resolve } from "node:path";
-import { Contract, EventLog, ZeroHash, isError, solidityPacked } from "ethers";
+import { Contract, EventLog, ZeroHash, concat, isError, keccak256, solidityPacked, toBeHex } from "ethers";
 import { Draws } from "../../circuits/inputs/draws.mjs";
 import { inputs } from "../../circuits/inputs/payments.mjs";
 import { account, compile, deploy, deployVerifier } from "../verifier.mjs";
@@ -15,6 +15,9 @@ const USAGE = `usage: node sequencer.mjs COMMAND
   commit COUNT FOLDER        commits so many batches of made-up payments, and writes their inputs to a new folder
   settle                     settles each span that the registry has
   change Verifier.sol BATCH  deploys the verifier for the batches from BATCH on, and prints its address`;
+
+/** `settle` finds a span even if others have settled so many of its first batches. */
+const OVERLAP = 64;
 
 /** @typedef {{ oldRoot: bigint, newRoot: bigint, from: number[], to: number[], amount: bigint[] }} Payments */
 
@@ -88,23 +91,31 @@ const commands = {
   async settle() {
     const rollup = await connect();
     const committed = Number(await rollup.committed());
-    // Only a whole span can be settled, so each length is tried in turn.
-    for (let first = Number(await rollup.settled()), last = first, span = []; last < committed; last++) {
+    let settled = Number(await rollup.settled());
+    const registry = new Contract(await rollup.registry(), compiled("Registry").abi, rollup.runner);
+    const filter = registry.filters.Proved([await rollup.verifier(), await rollup.nextVerifier()]);
+    const statements = new Set((await registry.queryFilter(filter)).map((log) => log.topics[2]));
+    /** @type {string[]} */
+    const words = [];
+    for (let last = Math.max(0, settled - OVERLAP); last < committed; last++) {
       const { publicInput, newRoot } = await commitment(rollup, last);
-      span.push(publicInput);
-      const call = [await historyBefore(rollup, first), span, newRoot];
-      try {
-        await rollup.settle.staticCall(...call);
-      } catch (error) {
-        if (isError(error, "CALL_EXCEPTION") && error.revert !== null) continue;
-        throw error;
+      words[last] = toBeHex(publicInput, 32);
+      for (let first = Math.max(0, settled - OVERLAP); first <= settled && settled <= last; first++) {
+        if (!statements.has(keccak256(concat(words.slice(first))))) continue;
+        const call = [await historyBefore(rollup, first), words.slice(first), newRoot, last + 1];
+        try {
+          await rollup.settle.staticCall(...call);
+        } catch (error) {
+          // It may be recorded under the other verifier.
+          if (isError(error, "CALL_EXCEPTION") && error.revert !== null) continue;
+          throw error;
+        }
+        const { gasUsed } = await (await rollup.settle(...call)).wait();
+        console.log(`settled batches ${settled} to ${last}, for ${gasUsed} gas`);
+        settled = last + 1;
       }
-      const { gasUsed } = await (await rollup.settle(...call)).wait();
-      console.log(`settled batches ${first} to ${last}, for ${gasUsed} gas`);
-      [first, span] = [last + 1, []];
     }
-    const next = await rollup.settled();
-    if (next < committed) console.log(`the registry has no proof yet that starts at batch ${next}`);
+    if (settled < committed) console.log(`the registry has no proof yet that starts at batch ${settled}`);
   },
 
   async change(verifierFile, first) {

@@ -25,6 +25,12 @@ impl Chain {
         (self.caller, self.nonce) = (Address::repeat_byte(0x55), 0);
     }
 
+    /// As if that contract had destroyed itself, and a copy of the other had been created in its place.
+    pub fn replace_code(&mut self, of: Address, by: Address) {
+        let accounts = &mut self.evm.ctx.journaled_state.database.cache.accounts;
+        accounts.get_mut(&of).unwrap().info = accounts[&by].info.clone();
+    }
+
     pub fn deploy(&mut self, code: Vec<u8>) -> Address {
         self.try_deploy(code).expect("the contract deploys")
     }

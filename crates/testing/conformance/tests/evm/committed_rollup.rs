@@ -14,13 +14,14 @@ use crate::solc;
 sol! {
     event Committed(uint64 indexed number, uint256 publicInput, uint256 newRoot, bytes32 newHistory);
     function commit(bytes32 history, uint256 oldRoot, uint256 newRoot, bytes data);
-    function settle(bytes32 history, uint256[] inputs, uint256 newRoot);
+    function settle(bytes32 history, uint256[] inputs, uint256 newRoot, uint64 end);
     function discard(uint64 first);
     function changeCircuit(address verifier, uint64 first);
     function stateRoot() returns (uint64);
     error NotAllowed();
     error NotCommitted();
     error AlreadySettled();
+    error LeavesAGap();
     error NotProved();
     error SpansTwoCircuits(uint64 changeAt);
     error ChangeIsUnderWay(uint64 changeAt);
@@ -33,11 +34,17 @@ fn refused<T>(error: impl SolError) -> Result<T, Vec<u8>> {
 
 #[derive(Clone, Copy, Default)]
 struct Batch {
+    number: u64,
     /// The history before it, and after it.
     before: B256,
     after: B256,
     input: U256,
     root: U256,
+}
+
+fn settle_call(span: &[&Batch]) -> settleCall {
+    let (inputs, last) = (span.iter().map(|batch| batch.input).collect(), span[span.len() - 1]);
+    settleCall { history: span[0].before, inputs, newRoot: last.root, end: last.number + 1 }
 }
 
 fn inputs_of(span: &[&Batch]) -> Vec<Vec<Fr>> {
@@ -76,7 +83,13 @@ impl Rig {
             commitCall { history: before, oldRoot: last.root, newRoot: root, data: data.into() };
         let result = self.registry.chain.send(self.rollup, call.abi_encode(), PLENTY);
         let event = Committed::decode_log_data(&result.logs()[0]).unwrap();
-        Batch { before, after: event.newHistory, input: event.publicInput, root }
+        Batch {
+            number: event.number,
+            before,
+            after: event.newHistory,
+            input: event.publicInput,
+            root,
+        }
     }
 
     /// One batch for each root, all with the same data.
@@ -95,12 +108,7 @@ impl Rig {
 
     /// The root after the call.
     fn settle(&mut self, span: &[&Batch]) -> Result<u64, Vec<u8>> {
-        let inputs = span.iter().map(|batch| batch.input).collect();
-        self.send(settleCall {
-            history: span[0].before,
-            inputs,
-            newRoot: span[span.len() - 1].root,
-        })?;
+        self.send(settle_call(span))?;
         self.send(stateRootCall {})
     }
 
@@ -120,7 +128,10 @@ fn a_span_is_rejected_with_a_batch_left_out_repeated_or_swapped() {
     let [a, b, c, d] = &rig.commit_all(&Batch::default(), [1, 1, 1, 2]);
     for span in [&[a, c, d][..], &[b, c, d], &[a, b, b, d], &[a, b, b, c, d], &[a, c, b, d], &[d]] {
         rig.prove(0, span);
-        assert_eq!(rig.settle(span), refused(NotCommitted {}));
+        let why = if span.len() < 4 { refused(LeavesAGap {}) } else { refused(NotCommitted {}) };
+        assert_eq!(rig.settle(span), why);
+        let renumbered = settleCall { end: span.len() as u64, ..settle_call(span) };
+        assert_eq!(rig.send(renumbered).map(drop), refused(NotCommitted {}));
         for length in 1..=4 {
             assert_eq!(rig.settle(&[a, b, c, d][..length]), refused(NotProved {}));
         }
@@ -129,7 +140,7 @@ fn a_span_is_rejected_with_a_batch_left_out_repeated_or_swapped() {
     assert_eq!(rig.settle(&[a, b]), refused(NotProved {}), "a part of the span");
     assert_eq!(rig.settle(&[a, b, c, d]), refused(NotProved {}), "more than the span");
     assert_eq!(rig.settle(&[a, b, c]), Ok(1));
-    assert_eq!(rig.settle(&[a, b, c]), refused(NotCommitted {}), "twice");
+    assert_eq!(rig.settle(&[a, b, c]), refused(AlreadySettled {}), "twice");
     assert_eq!(rig.settle(&[d]), Ok(2), "its own proof was recorded early");
 }
 
@@ -159,7 +170,16 @@ fn so_is_one_with_a_batch_that_was_changed() {
 }
 
 #[test]
-fn so_is_another_tenants_with_the_same_circuit_roots_and_data() {
+fn settling_its_first_batch_alone_does_not_void_a_span() {
+    let mut rig = Rig::new();
+    let [a, b, c] = &rig.commit_all(&Batch::default(), [1, 2, 3]);
+    rig.prove(0, &[a, b, c]);
+    rig.prove(0, &[a]);
+    assert_eq!([rig.settle(&[a]), rig.settle(&[a, b, c])], [Ok(1), Ok(3)]);
+}
+
+#[test]
+fn another_tenants_span_is_rejected_with_the_same_circuit_roots_and_data() {
     let mut rig = Rig::new();
     let [a, b] = &rig.commit_all(&Batch::default(), [1, 2]);
     rig.prove(0, &[a, b]);
@@ -217,9 +237,8 @@ fn a_stacked_span_of_32_is_within_its_gas_budget_and_one_key_serves_any_length()
     for span in [&batches[..3], &batches[3..]] {
         let case = stacked_proof_of(&inputs_of(&Vec::from_iter(span)));
         rig.registry.register(rig.registry.verifiers[0], &[&case]).unwrap();
-        let (registering, inputs) = (rig.registry.gas, span.iter().map(|it| it.input).collect());
-        let root = span[span.len() - 1].root;
-        rig.send(settleCall { history: span[0].before, inputs, newRoot: root }).unwrap();
+        let registering = rig.registry.gas;
+        rig.send(settle_call(&Vec::from_iter(span))).unwrap();
         let (rows, settling) = (case.key.log_rows, rig.registry.gas);
         println!("{} of 2^{rows} rows: {registering} gas, and {settling} to settle", span.len());
         assert!(registering + settling <= 32 * 17_000);

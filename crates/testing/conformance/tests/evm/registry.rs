@@ -112,6 +112,18 @@ fn a_statement_is_recorded_only_with_its_proof_and_only_under_its_verifier() {
 }
 
 #[test]
+fn a_verifier_does_not_inherit_what_other_code_recorded_at_its_address() {
+    let [own, other] = [0, 1].map(|variant| small(variant, &[&[5]]));
+    let mut registry = Registry::deploy(&[&own, &other]);
+    let [model, address] = registry.verifiers[..] else { unreachable!() };
+    registry.register(address, &[&other]).unwrap();
+    registry.chain.replace_code(address, model);
+    assert!(!registry.has(address, &own));
+    assert_eq!(registry.register(address, &[&other]), invalid());
+    assert!(registry.register(address, &[&own]).is_ok() && registry.has(address, &own));
+}
+
+#[test]
 fn several_are_recorded_all_or_none_and_may_overlap_what_is_in() {
     let [a, b, c, d] = [1, 2, 3, 4].map(|input| small(0, &[&[input]]));
     let mut registry = Registry::deploy(&[&a]);
