@@ -1,9 +1,9 @@
-/** What a tenant does: register a circuit, submit batches, and read their proofs. */
+/** What a tenant does: register a circuit, submit batches, and read their proofs. And what a market reads. */
 
 import { setTimeout as sleep } from "node:timers/promises";
 import { type Input, readInputs } from "./inputs.js";
 import { Files, JsonText, PASSING, PAUSE_MS, type Query, Refused, Source, Transport, Unreachable } from "./transport.js";
-import type { CircuitInfo, JobStatus, OpenUpload, ProofPage, PublishedProof, Registration } from "./types.js";
+import type { CellStatus, CircuitInfo, JobStatus, NumberedReceipt, OpenUpload, ProofPage, PublishedProof, Registration, VerdictSummary } from "./types.js";
 import { Upload, publicInputs } from "./upload.js";
 
 const POLL_MS = 10_000;
@@ -170,6 +170,32 @@ export class Client {
       }
       yield* page.proofs;
       from = page.next;
+    }
+  }
+
+  /**
+   * Every cell's receipts so far. It leaves out those up to the last that `after` has of each cell.
+   * It throws `Refused` with the code `forked` if that one is no longer in its feed, as after a restore.
+   */
+  receipts(after: NumberedReceipt[] = []): AsyncGenerator<NumberedReceipt> {
+    const last = new Map(after.map((entry) => [entry.receipt.receipt.cell ?? 0, entry]));
+    return this.#feeds("receipts", last, (entry) => ({ from: entry.number + 1, after: entry.receipt.digest }));
+  }
+
+  /** Every cell's verdicts so far. It leaves out those up to the last that `after` has of each cell. */
+  verdicts(after: VerdictSummary[] = []): AsyncGenerator<VerdictSummary> {
+    const last = new Map(after.map((entry) => [entry.cell ?? 0, entry]));
+    return this.#feeds("verdicts", last, (entry) => ({ from: entry.number + 1 }));
+  }
+
+  async *#feeds<T>(name: string, last: Map<number, T>, cursor: (entry: T) => Query): AsyncGenerator<T> {
+    for (const { cell } of await this.call<CellStatus[]>("GET", "/v1/cells")) {
+      let entry = last.get(cell);
+      do {
+        const page = await this.call<T[]>("GET", `/v1/${name}`, { cell, ...(entry ? cursor(entry) : {}) });
+        entry = page.at(-1);
+        yield* page;
+      } while (entry);
     }
   }
 

@@ -135,8 +135,8 @@ export class Transport {
   readonly #tls: object;
   #current = 0;
   readonly #overruns = new Map<string, number>();
-  /** Shown with each call, so that a service whose stores have gone back learns of it. */
-  #mark = "";
+  /** Shown with each call, so that a service whose stores have gone back learns of it. Each cell has its own. */
+  readonly #marks = new Map<string, string>();
 
   constructor(
     urls: string[],
@@ -206,7 +206,9 @@ export class Transport {
     const json = Buffer.from(body instanceof Files || body === undefined ? "" : text());
     const [type, length] = body instanceof Files ? ["octet-stream", body.length] : ["json", json.length];
     const described = body === undefined ? {} : { "content-type": `application/${type}`, "content-length": length };
-    const headers = { authorization: `Bearer ${this.#token}`, "shardproof-mark": this.#mark, ...described, ...more };
+    const cell = url.searchParams.get("cell") ?? "0";
+    const known = () => this.#marks.get(cell) ?? "";
+    const headers = { authorization: `Bearer ${this.#token}`, "shardproof-mark": known(), ...described, ...more };
     const overruns = method === "GET" ? 0 : (this.#overruns.get(path) ?? 0);
     const timeout = path === "/readyz" ? Math.min(this.timeoutMs, PROBE_MS) : this.timeoutMs * 2 ** overruns;
     // With no agent, each call has its own connection, and so no other client's trust.
@@ -253,7 +255,7 @@ export class Transport {
     }
     if (method !== "GET") this.#overruns.delete(path);
     const mark = response.headers["shardproof-mark"];
-    if (typeof mark === "string" && (mark > this.#mark || !this.#mark.startsWith(mark.slice(0, 16)))) this.#mark = mark;
+    if (typeof mark === "string" && (mark > known() || !known().startsWith(mark.slice(0, 16)))) this.#marks.set(cell, mark);
     const isJson = response.headers["content-type"]?.startsWith("application/json");
     const answer = isJson ? parse(content) : content;
     if (status === 200) {

@@ -3,6 +3,7 @@
 pub mod commands;
 mod config;
 mod costs;
+mod feed;
 mod files;
 mod layout;
 mod logging;

@@ -120,21 +120,6 @@ pub fn describe(job: &JobStatus) -> String {
     text
 }
 
-/// The arguments of a command that reads a feed.
-#[derive(clap::Args)]
-pub struct Feed {
-    /// The first number wanted. To resume, give one more than the last seen.
-    #[arg(long, default_value_t = 0)]
-    pub from: u64,
-    // It exports a whole feed as a table; there is no gain to measure. Off, since people read the
-    // default. Turn it on for a spreadsheet or a market's books. See journal/bugs/export-cut-off.md.
-    /// Print CSV.
-    #[arg(long, conflicts_with = "json")]
-    pub csv: bool,
-    #[command(flatten)]
-    pub service: Service,
-}
-
 /// One line for each item, or `none`.
 pub fn lines<T>(items: &[T], none: &str, line: impl Fn(&T) -> String) -> String {
     match items {

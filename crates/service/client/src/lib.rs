@@ -18,9 +18,11 @@ mod batch;
 mod circuits;
 mod coordinators;
 mod error;
+mod feeds;
 mod fleet;
 mod inputs;
 mod jobs;
+mod marks;
 mod plain;
 mod shards;
 mod silence;
@@ -80,17 +82,22 @@ impl ClientConfig {
 pub struct Client {
     transport: Arc<Transport>,
     keys: Arc<KeyCache>,
+    /// The one whose feeds it reads, if it reads only one.
+    cell: Option<u32>,
 }
 
 impl Client {
     /// It connects only when it is first used.
     pub fn new(config: ClientConfig) -> Result<Self, Error> {
         let transport = Arc::new(Transport::new(&config)?);
-        Ok(Self { transport, keys: Arc::new(KeyCache::new(config.cache)) })
+        Ok(Self { transport, keys: Arc::new(KeyCache::new(config.cache)), cell: None })
     }
 
-    /// The address of the coordinator that leads now.
+    /// The address of the coordinator that leads the client's cell now. An operator's is cell 0.
     pub async fn leader(&self) -> Result<String, Error> {
-        self.transport.leader().await
+        match self.cell {
+            None => self.transport.leader().await,
+            Some(cell) => self.transport.leader_of(cell).await,
+        }
     }
 }

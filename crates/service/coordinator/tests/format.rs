@@ -69,6 +69,7 @@ fn no_record_changes_its_shape_unless_the_format_changes_its_number() {
 fn a_receipt_is_stored_as_it_was_before_it_had_costs_and_then_those() {
     let lines = vec![ReceiptLine { chunk: 3, barrier: 1, credit: Credit::Redone }];
     let without = Receipt {
+        cell: 0,
         number: 7,
         previous: Some(shardproof_circuit::Digest([1; 32])),
         history: Id([2; 16]),

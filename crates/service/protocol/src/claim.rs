@@ -123,7 +123,7 @@ impl Promised {
         let most = self.closed.iter().map(lost_by).max_by_key(|(_, lost)| lost.len());
         let (receipt, lost) = most.filter(|(_, lost)| !lost.is_empty())?;
         self.accepted = lost;
-        Some(Payslip { receipt, proved: false, costs: self.costs()?.to_vec(), lines: Vec::new() })
+        Some(Payslip { receipt, costs: self.costs()?.to_vec(), ..Payslip::default() })
     }
 
     /// `paid` is the worker's part of the run's receipt. Any line but `late` accounts for an answer.
@@ -205,7 +205,7 @@ mod tests {
     use crate::Stamp;
 
     fn payslip(lines: &[(u32, u32, Credit)]) -> Payslip {
-        Payslip { receipt: 0, proved: true, costs: vec![100, 10], lines: lines.to_vec() }
+        Payslip { cell: 0, receipt: 0, proved: true, costs: vec![100, 10], lines: lines.to_vec() }
     }
 
     fn shortfall(told: &[Says], paid: &[(u32, u32, Credit)]) -> Option<(Vec<(u32, u32)>, u64)> {

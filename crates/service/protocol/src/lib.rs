@@ -24,5 +24,5 @@ pub use shardproof_accountable::{
     Acquittal, Address, Bundle, Evidence, Id, Identity, JobName, Judge, Mistrial, Reply, Request,
     Said, Signature, Verdict, Workbench, WrongInput,
 };
-pub use tally::{BadReceipt, Tally};
+pub use tally::{BadReceipt, Followed, Tally};
 pub use version::{API_PROTOCOL, Incompatible, Protocol, VERSION_HEADER, WORKER_PROTOCOL};

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use shardproof_accountable::Domain;
 use shardproof_circuit::Digest;
 
-use crate::api::{Credit, Receipt};
+use crate::api::{Credit, Receipt, is_first_cell};
 use crate::receipt::canonical;
 use crate::{Address, Id, Identity, JobName, Signature};
 
@@ -36,7 +36,7 @@ pub struct Terms {
 /// Where and when a note was written.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Stamp {
-    /// Deployments may share a key, and know nothing of each other's runs.
+    /// Each cell has its own. Cells and services may share a key, and know nothing of each other's runs.
     pub deployment: Id,
     /// In milliseconds since 1970.
     pub at: u64,
@@ -83,9 +83,12 @@ impl Accepted {
 }
 
 /// One worker's part of a receipt.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Payslip {
-    /// The receipt's place in the feed.
+    /// The cell whose feed has the receipt.
+    #[serde(default, skip_serializing_if = "is_first_cell")]
+    pub cell: u32,
+    /// The receipt's place in that feed.
     pub receipt: u64,
     /// Whether the run gave a proof.
     pub proved: bool,
@@ -101,6 +104,7 @@ impl Payslip {
         let own = receipt.workers.iter().filter(|account| account.worker == worker);
         let lines = own.flat_map(|account| &account.lines);
         Self {
+            cell: receipt.cell,
             receipt: receipt.number,
             proved: receipt.proved,
             costs: (0..receipt.steps.len() as u32).map(|barrier| receipt.cost(barrier)).collect(),

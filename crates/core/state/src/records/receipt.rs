@@ -4,7 +4,7 @@ use serde::{Deserialize, Deserializer, Serialize};
 use shardproof_circuit::Digest;
 use shardproof_protocol::{
     Address, Id, Signature, SignedReceipt,
-    api::{Receipt, WorkerReceipt},
+    api::{Receipt, WorkerReceipt, is_first_cell},
 };
 
 /// The fields of a [`SignedReceipt`]. The first receipts in this format ended at the signature, and
@@ -26,6 +26,8 @@ pub struct ReceiptRecord {
     signature: Signature,
     #[serde(deserialize_with = "none_at_the_end")]
     costs: Vec<u64>,
+    #[serde(deserialize_with = "none_at_the_end", skip_serializing_if = "is_first_cell")]
+    cell: u32,
 }
 
 /// Reads a last field that earlier versions did not write.
@@ -38,16 +40,16 @@ pub(super) fn none_at_the_end<'de, D: Deserializer<'de>, T: Deserialize<'de> + D
 impl From<SignedReceipt> for ReceiptRecord {
     #[rustfmt::skip]
     fn from(SignedReceipt { receipt, digest, signer, signature }: SignedReceipt) -> Self {
-        let Receipt { number, previous, history, tenant, batch, run, proved, chunk_rows, steps, costs, workers } = receipt;
-        Self { number, previous, history, tenant, batch, run, proved, chunk_rows, steps, workers, digest, signer, signature, costs }
+        let Receipt { cell, number, previous, history, tenant, batch, run, proved, chunk_rows, steps, costs, workers } = receipt;
+        Self { number, previous, history, tenant, batch, run, proved, chunk_rows, steps, workers, digest, signer, signature, costs, cell }
     }
 }
 
 impl From<ReceiptRecord> for SignedReceipt {
     #[rustfmt::skip]
     fn from(record: ReceiptRecord) -> Self {
-        let ReceiptRecord { number, previous, history, tenant, batch, run, proved, chunk_rows, steps, workers, digest, signer, signature, costs } = record;
-        let receipt = Receipt { number, previous, history, tenant, batch, run, proved, chunk_rows, steps, costs, workers };
+        let ReceiptRecord { number, previous, history, tenant, batch, run, proved, chunk_rows, steps, workers, digest, signer, signature, costs, cell } = record;
+        let receipt = Receipt { cell, number, previous, history, tenant, batch, run, proved, chunk_rows, steps, costs, workers };
         Self { receipt, digest, signer, signature }
     }
 }

@@ -216,11 +216,12 @@ impl From<&VerdictRecord> for Convict {
     }
 }
 
+/// A record does not know its cell, so whoever serves the feed fills that in.
 impl From<&VerdictRecord> for VerdictSummary {
     fn from(record: &VerdictRecord) -> Self {
         let VerdictRecord { number, worker, job, chunk, step, evidence, at } = record.clone();
         let JobName { tenant, batch, .. } = job;
-        Self { number, worker, tenant, batch, chunk, step, evidence, at: at / MILLISECOND }
+        Self { cell: 0, number, worker, tenant, batch, chunk, step, evidence, at: at / MILLISECOND }
     }
 }
 

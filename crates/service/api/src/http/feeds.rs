@@ -1,16 +1,16 @@
 //! Verdicts, evidence and receipts: what a market pays and penalizes by.
 //!
-//! Entries are numbered from zero, so a reader resumes from one past the last number that it handled.
+//! Each cell numbers its entries from zero, so a reader resumes from one past the last number that it handled.
 //! They change only if the stores are restored from a backup, which a reader of receipts is told.
 
 use std::future::ready;
+use std::ops::Range;
 
 use axum::extract::{Path, Query, State};
-use axum::http::Version;
 use axum::http::header::{CONTENT_LENGTH, CONTENT_TYPE};
+use axum::http::{HeaderMap, StatusCode, Version};
 use axum::response::{IntoResponse, Response};
 use axum::{BoxError, Json, body::Body};
-use bytes::Bytes;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use shardproof_circuit::Digest;
@@ -23,6 +23,7 @@ use utoipa_axum::{router::OpenApiRouter, routes};
 
 use super::auth::{Caller, Overseer};
 use super::error::{Answer, refuse};
+use super::fleet::InCell;
 use super::{Api, body::Binary};
 use crate::intake::store_error;
 
@@ -30,9 +31,9 @@ const VERDICTS_A_PAGE: usize = 1000;
 /// A receipt has a line for each chunk and barrier, so it can be half a megabyte.
 const RECEIPTS_A_PAGE: usize = 16;
 
-const VERDICT_COLUMNS: &str = "number,worker,tenant,batch,chunk,step,evidence,at\n";
+const VERDICT_COLUMNS: &str = "number,worker,tenant,batch,chunk,step,evidence,at";
 const RECEIPT_COLUMNS: &str =
-    "receipt,tenant,batch,run,proved,worker,chunk,rows,barrier,step,credit\n";
+    "receipt,tenant,batch,run,proved,worker,chunk,rows,barrier,step,credit";
 
 pub fn routes() -> OpenApiRouter<Api> {
     OpenApiRouter::new()
@@ -55,20 +56,21 @@ struct Start {
 /// Read a page of verdicts
 ///
 /// A tenant sees those from its own jobs. An empty page is the end, for now.
-#[utoipa::path(get, path = "/v1/verdicts", tag = "market", params(Start),
+#[utoipa::path(get, path = "/v1/verdicts", tag = "market", params(InCell, Start),
     responses((status = OK, body = Vec<VerdictSummary>, description = "In order")))]
 async fn list_verdicts(
     State(api): State<Api>,
     caller: Caller,
+    Query(named): Query<InCell>,
     Query(Start { from }): Query<Start>,
 ) -> Answer<Json<Vec<VerdictSummary>>> {
+    let leader = feed_leader(&api, named, caller.tenant()).await?;
     // A page ends before a verdict that cannot be shown, so that those before it can be had.
     let mut page = Vec::new();
-    let read =
-        verdicts(api.node.leader()?, caller, from).take(VERDICTS_A_PAGE).try_for_each(|it| {
-            page.push(it);
-            ready(Ok(()))
-        });
+    let read = verdicts(leader, caller, from).take(VERDICTS_A_PAGE).try_for_each(|it| {
+        page.push(it);
+        ready(Ok(()))
+    });
     match read.await {
         Err(error) if page.is_empty() => Err(error.into()),
         _ => Ok(Json(page)),
@@ -76,76 +78,133 @@ async fn list_verdicts(
 }
 
 /// Export verdicts as CSV
-#[utoipa::path(get, path = "/v1/verdicts.csv", tag = "market", params(Start),
+#[utoipa::path(get, path = "/v1/verdicts.csv", tag = "market", params(InCell, Start),
     responses((status = OK, body = String, content_type = "text/csv",
         description = "All from there on")))]
 async fn export_verdicts(
     State(api): State<Api>,
     caller: Caller,
     version: Version,
+    Query(named): Query<InCell>,
     Query(Start { from }): Query<Start>,
 ) -> Answer<Response> {
-    let leader = api.node.leader()?;
-    let read = || verdicts(leader.clone(), caller.clone(), from).map_ok(|verdict| rows([verdict]));
-    csv(version, VERDICT_COLUMNS, read).await
+    let leader = feed_leader(&api, named, caller.tenant()).await?;
+    let row =
+        move |VerdictSummary {
+                  number, worker, tenant, batch, chunk, step, evidence, at, ..
+              }| {
+            rows(named, [(number, worker, tenant, batch, chunk, step, evidence, at)])
+        };
+    let read = || verdicts(leader.clone(), caller.clone(), from).map_ok(row);
+    csv(version, VERDICT_COLUMNS, named, read).await
 }
 
 /// Fetch the evidence of a verdict
 ///
-/// It holds one chunk of the tenant's witness.
+/// It holds one chunk of the tenant's witness. Without `cell`, it is looked for in every cell.
 #[utoipa::path(get, path = "/v1/evidence/{evidence}", tag = "market",
-    params(("evidence" = String, Path)),
+    params(("evidence" = String, Path), InCell),
     responses((status = OK, body = Binary, content_type = "application/octet-stream",
         description = "The bundle that `shardproof evidence verify` reads")))]
 async fn get_evidence(
     State(api): State<Api>,
     caller: Caller,
     Path(digest): Path<Digest>,
-) -> Answer<Bytes> {
+    Query(named): Query<InCell>,
+    headers: HeaderMap,
+) -> Answer<Response> {
     let allowance = api.intake.allowances.of(caller.account());
     let leader = api.node.leader()?;
     if !leader.verdict_with(digest).await?.is_some_and(|verdict| is_visible(&caller, &verdict)) {
-        return Err(refuse(ErrorCode::NotFound, format!("no verdict has the evidence {digest}")));
+        let cells = unnamed_cells(&leader, named, caller.tenant()).await?;
+        return evidence_elsewhere(&api, 1..cells, digest, &headers).await;
     }
     let shop = &leader.shop;
     let size = evidence::size(shop, digest).await.map_err(store_error)?;
     let bundle = async { evidence::assemble(shop, digest).await.map_err(store_error) };
-    Ok(allowance.answer(size, bundle).await?)
+    Ok(allowance.answer(size, bundle).await?.into_response())
+}
+
+/// It is not found only if every cell says so.
+async fn evidence_elsewhere(
+    api: &Api,
+    cells: Range<u32>,
+    digest: Digest,
+    headers: &HeaderMap,
+) -> Answer<Response> {
+    let mut refusal =
+        Err(refuse(ErrorCode::NotFound, format!("no verdict has the evidence {digest}")));
+    for cell in cells {
+        let answer = api.call(cell, &format!("/v1/evidence/{digest}"), headers).await?;
+        match answer.status() {
+            StatusCode::OK => return Ok(answer),
+            StatusCode::NOT_FOUND => {}
+            _ => refusal = Ok(answer),
+        }
+    }
+    refusal
 }
 
 /// Read a page of signed receipts (operators and markets)
 ///
 /// An empty page is the end, for now.
-#[utoipa::path(get, path = "/v1/receipts", tag = "market", params(ReceiptCursor),
+#[utoipa::path(get, path = "/v1/receipts", tag = "market", params(InCell, ReceiptCursor),
     responses((status = OK, body = Vec<NumberedReceipt>, description = "In order")))]
 async fn list_receipts(
     State(api): State<Api>,
     _: Overseer,
+    Query(named): Query<InCell>,
     Query(cursor): Query<ReceiptCursor>,
 ) -> Answer<Json<Vec<NumberedReceipt>>> {
-    let leader = api.node.leader()?;
+    let leader = feed_leader(&api, named, None).await?;
     check_history(&leader, cursor).await?;
     Ok(Json(receipt_page(leader, cursor.from).await?))
 }
 
 /// Export receipts as CSV, a row for each line (operators and markets)
-#[utoipa::path(get, path = "/v1/receipts.csv", tag = "market", params(ReceiptCursor),
+#[utoipa::path(get, path = "/v1/receipts.csv", tag = "market", params(InCell, ReceiptCursor),
     responses((status = OK, body = String, content_type = "text/csv",
         description = "All from there on, without signatures")))]
 async fn export_receipts(
     State(api): State<Api>,
     _: Overseer,
     version: Version,
+    Query(named): Query<InCell>,
     Query(cursor): Query<ReceiptCursor>,
 ) -> Answer<Response> {
-    let leader = api.node.leader()?;
+    let leader = feed_leader(&api, named, None).await?;
     check_history(&leader, cursor).await?;
     let read = || {
         let leader = leader.clone();
         let page = move |from| receipt_page(leader.clone(), from);
-        feed(cursor.from, page, |entry| entry.number).map_ok(|entry| receipt_rows(&entry))
+        feed(cursor.from, page, |entry| entry.number)
+            .map_ok(move |entry| receipt_rows(named, &entry))
     };
-    csv(version, RECEIPT_COLUMNS, read).await
+    csv(version, RECEIPT_COLUMNS, named, read).await
+}
+
+/// How many cells a call may mean. A tenant's means its own, and one that names none has come to cell 0.
+pub(super) async fn unnamed_cells(
+    leader: &Leader,
+    named: InCell,
+    tenant: Option<&str>,
+) -> Answer<u32> {
+    Ok(if named.cell.is_some() || tenant.is_some() { 1 } else { leader.cell_count().await? })
+}
+
+/// A market that took one cell's feed for the whole would underpay, so it must say which it means.
+async fn feed_leader(api: &Api, named: InCell, tenant: Option<&str>) -> Answer<Leader> {
+    let leader = api.node.leader()?;
+    match unnamed_cells(&leader, named, tenant).await? {
+        1 => Ok(leader),
+        cells => Err(refuse(
+            ErrorCode::BadRequest,
+            format!(
+                "this service has {cells} cells, and each has its own feed. List them with \
+                 /v1/cells, and read each with `cell=N`"
+            ),
+        )),
+    }
 }
 
 /// Refuses a caller whose receipts are not the start of ours.
@@ -184,15 +243,26 @@ async fn receipt_page(leader: Leader, from: u64) -> Result<Vec<NumberedReceipt>,
     Ok(page.into_iter().map(|(number, receipt)| NumberedReceipt { number, receipt }).collect())
 }
 
-fn receipt_rows(entry: &NumberedReceipt) -> Vec<u8> {
+fn receipt_rows(named: InCell, entry: &NumberedReceipt) -> Vec<u8> {
     let receipt = &entry.receipt.receipt;
     let job = (entry.number, &receipt.tenant, receipt.batch, receipt.run, receipt.proved);
-    rows(receipt.workers.iter().flat_map(|account| {
-        account.lines.iter().map(move |line| {
-            let step = receipt.steps.get(line.barrier as usize);
-            (job, account.worker, line.chunk, receipt.chunk_rows, line.barrier, step, line.credit)
-        })
-    }))
+    rows(
+        named,
+        receipt.workers.iter().flat_map(|account| {
+            account.lines.iter().map(move |line| {
+                let step = receipt.steps.get(line.barrier as usize);
+                (
+                    job,
+                    account.worker,
+                    line.chunk,
+                    receipt.chunk_rows,
+                    line.barrier,
+                    step,
+                    line.credit,
+                )
+            })
+        }),
+    )
 }
 
 fn verdicts(
@@ -200,11 +270,13 @@ fn verdicts(
     caller: Caller,
     from: u64,
 ) -> impl Stream<Item = Result<VerdictSummary, ApiError>> {
+    let cell = leader.shop.cell;
     let page = move |from| {
         let leader = leader.clone();
         async move { leader.verdicts(from, VERDICTS_A_PAGE).await }
     };
     feed(from, page, |verdict| verdict.number)
+        .map_ok(move |verdict| VerdictSummary { cell, ..verdict })
         .try_filter(move |verdict| ready(is_visible(&caller, verdict)))
 }
 
@@ -229,9 +301,11 @@ fn feed<T, F: Future<Output = Result<Vec<T>, ApiError>>>(
     pages.try_flatten()
 }
 
-fn rows(rows: impl IntoIterator<Item = impl Serialize>) -> Vec<u8> {
+/// If the call named a cell, that is the last column.
+fn rows(named: InCell, rows: impl IntoIterator<Item = impl Serialize>) -> Vec<u8> {
     let mut writer = csv::WriterBuilder::new().has_headers(false).from_writer(Vec::new());
-    rows.into_iter().for_each(|row| writer.serialize(row).expect("a row is flat"));
+    rows.into_iter()
+        .for_each(|row| writer.serialize((row, named.cell.as_slice())).expect("a row is flat"));
     writer.into_inner().expect("a vector takes every write")
 }
 
@@ -239,9 +313,11 @@ fn rows(rows: impl IntoIterator<Item = impl Serialize>) -> Vec<u8> {
 async fn csv<Rows: Stream<Item = Result<Vec<u8>, ApiError>> + Send + 'static>(
     version: Version,
     columns: &str,
+    named: InCell,
     read: impl Fn() -> Rows,
 ) -> Answer<Response> {
-    let lines = || stream::once(ready(Ok(Vec::from(columns)))).chain(read());
+    let heading = format!("{columns}{}\n", if named.cell.is_some() { ",cell" } else { "" });
+    let lines = || stream::once(ready(Ok(heading.clone().into_bytes()))).chain(read());
     let kind = [(CONTENT_TYPE, "text/csv")];
     if version > Version::HTTP_10 {
         return Ok((kind, Body::from_stream(lines().map_err(BoxError::from))).into_response());

@@ -6,7 +6,7 @@ use axum::http::{HeaderMap, header::AUTHORIZATION};
 use axum::response::IntoResponse;
 use axum::{Json, extract::Query, extract::State};
 use futures::future::try_join_all;
-use serde::Deserialize;
+use serde::{Deserialize, de::DeserializeOwned};
 use shardproof_protocol::api::TERM;
 use shardproof_protocol::api::{ErrorCode, Overview, Revocation, WorkerState, WorkerStatus};
 use utoipa::IntoParams;
@@ -37,11 +37,11 @@ async fn health() -> &'static str {
     "up\n"
 }
 
-#[derive(Deserialize, IntoParams)]
+#[derive(Clone, Copy, Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
-struct InCell {
-    /// The cell to ask about.
-    cell: Option<u32>,
+pub(super) struct InCell {
+    /// The cell to ask about. Each has its own feeds, so a market's read of one needs this if there are several.
+    pub cell: Option<u32>,
 }
 
 /// Whether this coordinator leads and its core takes calls
@@ -80,14 +80,8 @@ async fn list_workers(
     Query(InCell { cell }): Query<InCell>,
     headers: HeaderMap,
 ) -> Answer<Json<Vec<WorkerStatus>>> {
-    let leader = api.node.leader()?;
-    let mut all = leader.workers().await?;
-    let others =
-        1..if cell.is_some() { 1 } else { api.cells.all_nodes(&leader).await?.len() as u32 };
-    for list in try_join_all(others.map(|cell| api.ask(cell, "/v1/workers", &headers))).await? {
-        let unreadable = |_| refuse(ErrorCode::Unavailable, "a cell's list cannot be read");
-        all.extend(serde_json::from_slice::<Vec<WorkerStatus>>(&list).map_err(unreadable)?);
-    }
+    let mut all = api.node.leader()?.workers().await?;
+    all.extend(of_other_cells::<Vec<_>>(&api, cell, "/v1/workers", &headers).await?.concat());
     // A worker that has moved may still be listed as gone by its former cell.
     all.sort_by_key(|it| (it.address, it.state != WorkerState::Faulty, !it.connected));
     all.dedup_by_key(|it| it.address);
@@ -113,8 +107,35 @@ async fn list_tenants(State(api): State<Api>, _: Operator) -> Json<BTreeSet<Stri
 }
 
 /// Count jobs, requests and verdicts (operators)
-#[utoipa::path(get, path = "/v1/overview", tag = "service",
+///
+/// Without `cell`, those of all cells together.
+#[utoipa::path(get, path = "/v1/overview", tag = "service", params(InCell),
     responses((status = OK, body = Overview, description = "The counts")))]
-async fn get_overview(State(api): State<Api>, _: Operator) -> Answer<Json<Overview>> {
-    Ok(Json(api.node.leader()?.overview().await?))
+async fn get_overview(
+    State(api): State<Api>,
+    _: Operator,
+    Query(InCell { cell }): Query<InCell>,
+    headers: HeaderMap,
+) -> Answer<Json<Overview>> {
+    let mut all = api.node.leader()?.overview().await?;
+    of_other_cells(&api, cell, "/v1/overview", &headers)
+        .await?
+        .into_iter()
+        .for_each(|it| all.add(it));
+    Ok(Json(all))
+}
+
+/// What each other cell answers, unless the call has `named` one.
+async fn of_other_cells<T: DeserializeOwned>(
+    api: &Api,
+    named: Option<u32>,
+    path: &str,
+    headers: &HeaderMap,
+) -> Answer<Vec<T>> {
+    let leader = api.node.leader()?;
+    let others =
+        1..if named.is_some() { 1 } else { api.cells.all_nodes(&leader).await?.len() as u32 };
+    let answers = try_join_all(others.map(|cell| api.ask(cell, path, headers))).await?;
+    let unreadable = |_| refuse(ErrorCode::Unavailable, "a cell's answer cannot be read");
+    answers.iter().map(|answer| serde_json::from_slice(answer).map_err(unreadable)).collect()
 }

@@ -13,12 +13,12 @@ use axum::http::{HeaderMap, header::AUTHORIZATION, request::Parts};
 use axum::response::{IntoResponse, Response};
 use serde::Deserialize;
 use shardproof_coordinator::Cells;
-use shardproof_protocol::api::{ErrorCode, Tokens};
+use shardproof_protocol::api::{ApiError, ErrorCode, Tokens};
 use tower::ServiceExt;
 
 use super::Api;
 use super::auth::{Caller, Holders};
-use super::error::{Answer, Refused, refuse};
+use super::error::{Answer, refuse};
 
 pub struct Front {
     pub cells: Cells,
@@ -95,7 +95,12 @@ impl Front {
 
 impl Api {
     /// Reads `path` in any cell, with the token that these headers have.
-    pub(super) async fn ask(&self, cell: u32, path: &str, headers: &HeaderMap) -> Answer<Bytes> {
+    pub(super) async fn call(
+        &self,
+        cell: u32,
+        path: &str,
+        headers: &HeaderMap,
+    ) -> Answer<Response> {
         let unavailable =
             |why: String| refuse(ErrorCode::Unavailable, format!("cell {cell}: {why}"));
         let front = self.front.upgrade().ok_or_else(|| unavailable("it is stopping".into()))?;
@@ -105,13 +110,22 @@ impl Api {
             call = call.header(AUTHORIZATION, token);
         }
         let call = call.body(Body::empty()).map_err(|error| unavailable(error.to_string()))?;
-        let (head, body) = dispatch(State(front), call).await.into_parts();
+        Ok(dispatch(State(front), call).await)
+    }
+
+    /// The same, for a caller that wants the body of a good answer.
+    pub(super) async fn ask(&self, cell: u32, path: &str, headers: &HeaderMap) -> Answer<Bytes> {
+        let unavailable =
+            |why: String| refuse(ErrorCode::Unavailable, format!("cell {cell}: {why}"));
+        let (head, body) = self.call(cell, path, headers).await?.into_parts();
         let body =
             to_bytes(body, usize::MAX).await.map_err(|error| unavailable(error.to_string()))?;
         match head.status.is_success() {
             true => Ok(body),
-            false => Err(serde_json::from_slice(&body)
-                .map_or_else(|_| unavailable(head.status.to_string()), Refused)),
+            false => Err(serde_json::from_slice(&body).map_or_else(
+                |_| unavailable(head.status.to_string()),
+                |it: ApiError| unavailable(it.message),
+            )),
         }
     }
 }

@@ -41,8 +41,8 @@ mod workers;
 
 use anyhow::Result;
 
+use crate::feed::Feed;
 use crate::output::{Outcome, Output};
-use crate::service::Feed;
 
 /// Each command's help is the comment on its `Args`.
 #[derive(clap::Subcommand)]

@@ -1,15 +1,17 @@
 use std::collections::BTreeMap;
 use std::path::PathBuf;
 
-use anyhow::{Result, bail};
+use anyhow::{Result, bail, ensure};
+use futures::future::try_join_all;
 use serde_json::json;
 use shardproof_circuit::Digest;
 use shardproof_client::{Client, Error, NumberedReceipt};
 use shardproof_protocol::api::{ErrorCode, Receipt, ReceiptCursor};
 
+use crate::feed::{Feed, Source, export, numbered};
 use crate::files::read_books;
 use crate::output::{Outcome, Output};
-use crate::service::{Feed, lines};
+use crate::service::lines;
 
 /// List who did what for each job; --json and --csv give every line. Needs an operator's or a
 /// market's token.
@@ -29,40 +31,69 @@ pub struct Args {
 
 pub fn run(Args { after, resume, feed }: Args, output: Output) -> Result<Outcome> {
     let held = cursors(&resume)?;
-    let cursor = held.last().copied().unwrap_or(ReceiptCursor { from: feed.from, after });
+    let held = |source: &Source| held.get(&source.cell).map_or(&[][..], Vec::as_slice);
+    let cursor = |source: &Source| {
+        held(source).last().copied().unwrap_or(ReceiptCursor { from: source.from, after })
+    };
     feed.service.call(async |client| {
-        let read = match feed.csv {
-            true => client.receipts_csv(cursor).await.map(|csv| output.raw(&csv)),
-            false => client.receipts(cursor).await.map(|receipts| show(&receipts, output)),
+        let sources = feed.part.sources(&client).await?;
+        ensure!(
+            after.is_none() || sources.len() == 1,
+            "each cell has its own chain of receipts, so use --resume, or give --after with --cell"
+        );
+        let read = if feed.csv {
+            let table = export(&sources, async |it| it.client.receipts_csv(cursor(it)).await);
+            table.await.map(|table| output.raw(&table))
+        } else {
+            let chains = try_join_all(sources.iter().map(|it| it.client.receipts(cursor(it))));
+            chains.await.map(|chains| show(&chains.concat(), output))
         };
-        match read {
-            Err(error) if is_fork(&error) => {
-                let forked_at = last_shared(&client, &held).await?;
-                let reason = match forked_at {
-                    Some(at) => format!(
-                        "the history forked at receipt {at}: read on with --from {at}, and give \
-                         `tally --paid` the files that you have, so that no run is paid twice"
-                    ),
-                    None => format!("{error}; --resume with older files finds where"),
-                };
-                output.no(json!({ "forked_at": forked_at, "reason": reason }), &reason)
-            }
-            read => read?,
+        let error = match read {
+            Err(error) if is_fork(&error) => error,
+            read => return read?,
+        };
+        let mut places = Vec::new();
+        for source in &sources {
+            places.push(match held(source) {
+                [] if source.from == 0 => Some(0),
+                held => last_shared(&source.client, held).await?,
+            });
         }
+        report_fork(&error, places.into_iter().collect(), output)
     })
 }
 
-/// Every place in the history that the files end in. A later file overrides an earlier one.
-fn cursors(files: &[PathBuf]) -> Result<Vec<ReceiptCursor>> {
-    let mut digests = BTreeMap::new();
+/// `places` says where each cell's feed is to be read on, if that is known.
+fn report_fork(error: &Error, places: Option<Vec<u64>>, output: Output) -> Result<Outcome> {
+    let Some(places) = places else {
+        let reason = format!("{error}; --resume with older files finds where");
+        return output.no(json!({ "forked_at": null, "reason": reason }), &reason);
+    };
+    let from = Vec::from_iter(places.iter().map(u64::to_string)).join(",");
+    let (forked_at, what) = match places[..] {
+        [at] => (json!(at), format!("the history forked at receipt {at}")),
+        _ => (json!(from), "the history of a cell forked".into()),
+    };
+    let reason = format!(
+        "{what}: read on with --from {from}, and give `tally --paid` the files that you have, so \
+         that no run is paid twice"
+    );
+    output.no(json!({ "forked_at": forked_at, "reason": reason }), &reason)
+}
+
+/// For each cell, every place in the history that the files end in. A later file overrides an
+/// earlier one.
+fn cursors(files: &[PathBuf]) -> Result<BTreeMap<u32, Vec<ReceiptCursor>>> {
+    let mut cells = BTreeMap::<_, BTreeMap<_, _>>::new();
     for file in files {
         for entry in read_books(file)?.receipts {
-            let end = entry.cursor();
-            digests.split_off(&entry.number);
-            digests.extend([(entry.number, entry.receipt.receipt.previous), (end.from, end.after)]);
+            let start = ReceiptCursor { from: entry.number, after: entry.receipt.receipt.previous };
+            let places = cells.entry(entry.cell()).or_default();
+            places.split_off(&entry.number);
+            places.extend([start, entry.cursor()].map(|place| (place.from, place)));
         }
     }
-    Ok(digests.into_iter().map(|(from, after)| ReceiptCursor { from, after }).collect())
+    Ok(cells.into_iter().map(|(cell, places)| (cell, places.into_values().collect())).collect())
 }
 
 /// A digest covers every receipt before it, so the places that the service shares come first.
@@ -84,12 +115,13 @@ fn is_fork(error: &Error) -> bool {
 
 fn show(receipts: &[NumberedReceipt], output: Output) -> Result<Outcome> {
     if let Some(forged) = receipts.iter().find(|entry| !entry.verify()) {
-        bail!("receipt {} has a bad signature", forged.number);
+        bail!("receipt {} has a bad signature", numbered(forged.cell(), forged.number));
     }
     output.yes(receipts, lines(receipts, "no receipts", line))
 }
 
 fn line(NumberedReceipt { number, receipt: signed }: &NumberedReceipt) -> String {
+    let number = numbered(signed.receipt.cell, *number);
     let Receipt { tenant, batch, proved, workers, .. } = &signed.receipt;
     let (outcome, workers) = (if *proved { "proved" } else { "not proved" }, workers.len());
     format!(

@@ -1,18 +1,28 @@
 use anyhow::Result;
+use futures::future::try_join_all;
 use shardproof_protocol::api::VerdictSummary;
 
+use crate::feed::{Feed, export, numbered};
 use crate::output::{Outcome, Output};
-use crate::service::{Feed, lines};
+use crate::service::lines;
 
-pub fn run(feed: Feed, output: Output) -> Result<Outcome> {
-    feed.service.call(async |client| {
-        if feed.csv {
-            return output.raw(&client.verdicts_csv(feed.from).await?);
+pub fn run(Feed { part, csv, service }: Feed, output: Output) -> Result<Outcome> {
+    service.call(async |client| {
+        let sources = part.sources(&client).await?;
+        if csv {
+            return output
+                .raw(&export(&sources, async |it| it.client.verdicts_csv(it.from).await).await?);
         }
-        let verdicts = client.verdicts(feed.from).await?;
-        let line = |VerdictSummary { number, worker, tenant, batch, chunk, step, evidence, .. }: &_| {
-            format!("{number}: {worker} lied in {tenant} batch {batch}, chunk {chunk}, step {step}; evidence {evidence}")
-        };
+        let verdicts =
+            try_join_all(sources.iter().map(|it| it.client.verdicts(it.from))).await?.concat();
         output.yes(&verdicts, lines(&verdicts, "no verdicts", line))
     })
+}
+
+fn line(verdict: &VerdictSummary) -> String {
+    let VerdictSummary { worker, tenant, batch, chunk, step, evidence, .. } = verdict;
+    format!(
+        "{}: {worker} lied in {tenant} batch {batch}, chunk {chunk}, step {step}; evidence {evidence}",
+        numbered(verdict.cell, verdict.number)
+    )
 }

@@ -264,6 +264,7 @@ async fn a_verdict_voids_a_claim_for_accepted_answers() {
     let (rig, cost) = with_a_lost_run(|receipt| receipt.run = Id([1; 16])).await;
     assert_eq!(rig.claim(0, "feed.json")["owed"][0]["cost"], cost);
     let verdict = VerdictSummary {
+        cell: 0,
         number: 0,
         worker: Address([9; 20]),
         tenant: TENANT.into(),

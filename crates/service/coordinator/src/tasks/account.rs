@@ -40,6 +40,7 @@ pub(super) async fn draft(task: &Account, shop: &Workshop) -> Result<Done, Setba
         });
     }
     Ok(Done::Drafted(Box::new(Receipt {
+        cell: shop.cell,
         tenant: record.tenant.clone(),
         batch: record.batch,
         run: task.run,

@@ -62,7 +62,11 @@ pub struct WorkerStatus {
 /// One entry of the feed of verdicts.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct VerdictSummary {
-    /// Consecutive from zero.
+    /// The cell that convicted. Each has its own feed.
+    #[serde(default)]
+    #[schema(required = true)]
+    pub cell: u32,
+    /// Consecutive from zero, within that cell.
     pub number: u64,
     /// The convict.
     #[schema(value_type = String)]
@@ -122,6 +126,35 @@ pub struct Overview {
     pub mended_records: u64,
     /// Time spent in the coordinator's core, which runs on one thread.
     pub core_busy_us: u64,
+}
+
+impl Overview {
+    /// Adds another cell's counts. The sum of the epochs changes whenever any cell has a new term.
+    pub fn add(&mut self, other: Self) {
+        self.now = self.now.max(other.now);
+        self.oldest_job_ms = self.oldest_job_ms.max(other.oldest_job_ms);
+        self.next_deadline = self.next_deadline.into_iter().chain(other.next_deadline).min();
+        let counts = [
+            (&mut self.epoch, other.epoch),
+            (&mut self.jobs_queued, other.jobs_queued),
+            (&mut self.jobs_proving, other.jobs_proving),
+            (&mut self.jobs_held, other.jobs_held),
+            (&mut self.jobs_blocking, other.jobs_blocking),
+            (&mut self.proofs, other.proofs),
+            (&mut self.latency.count, other.latency.count),
+            (&mut self.latency.total_ms, other.latency.total_ms),
+            (&mut self.failures, other.failures),
+            (&mut self.failed_attempts, other.failed_attempts),
+            (&mut self.requests, other.requests),
+            (&mut self.hedges, other.hedges),
+            (&mut self.verdicts, other.verdicts),
+            (&mut self.unreadable_records, other.unreadable_records),
+            (&mut self.mended_records, other.mended_records),
+            (&mut self.core_busy_us, other.core_busy_us),
+        ];
+        let buckets = self.latency.within.iter_mut().zip(other.latency.within);
+        counts.into_iter().chain(buckets).for_each(|(sum, count)| *sum += count);
+    }
 }
 
 /// A histogram of durations.

@@ -9,7 +9,7 @@ use crate::{Address, Id, SignedReceipt};
 /// One entry of the feed of receipts.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct NumberedReceipt {
-    /// Consecutive from zero.
+    /// Consecutive from zero, within its cell.
     pub number: u64,
     /// With the service's signature.
     pub receipt: SignedReceipt,
@@ -21,7 +21,12 @@ impl NumberedReceipt {
         self.number == self.receipt.receipt.number && self.receipt.verify()
     }
 
-    /// Where a reader goes on after this one.
+    /// The cell whose feed it is in.
+    pub fn cell(&self) -> u32 {
+        self.receipt.receipt.cell
+    }
+
+    /// Where a reader of that feed goes on after this one.
     pub fn cursor(&self) -> ReceiptCursor {
         ReceiptCursor { from: self.number.saturating_add(1), after: Some(self.receipt.digest) }
     }
@@ -33,7 +38,7 @@ impl From<SignedReceipt> for NumberedReceipt {
     }
 }
 
-/// A place in the feed of receipts.
+/// A place in one cell's feed of receipts.
 #[derive(Clone, Copy, Debug, Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
 pub struct ReceiptCursor {
@@ -56,7 +61,10 @@ impl From<u64> for ReceiptCursor {
 /// Who did what in one run of a job. A run has one receipt, however often coordinators crash.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Receipt {
-    /// Its place in the feed.
+    /// The cell that drew it up. Each has its own feed. It is left out for cell 0.
+    #[serde(default, skip_serializing_if = "is_first_cell")]
+    pub cell: u32,
+    /// Its place in that feed.
     pub number: u64,
     /// The digest of the receipt before it. The first has none.
     #[schema(value_type = Option<String>)]
@@ -83,6 +91,11 @@ pub struct Receipt {
     pub costs: Vec<u64>,
     /// Each that had a part in it.
     pub workers: Vec<WorkerReceipt>,
+}
+
+/// Cell 0 is not named, so what was signed or stored before there were cells keeps its bytes.
+pub fn is_first_cell(cell: &u32) -> bool {
+    *cell == 0
 }
 
 impl Receipt {

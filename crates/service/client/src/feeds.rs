@@ -1,0 +1,129 @@
+//! The feeds of verdicts and receipts. Each cell numbers its own.
+
+use bytes::Bytes;
+use futures::future::try_join_all;
+use shardproof_protocol::api::{
+    CellStatus, ErrorCode, NumberedReceipt, ReceiptCursor, VerdictSummary,
+};
+
+use crate::{Client, Error};
+
+impl Client {
+    /// The service's cells, in order. A tenant sees only its own.
+    pub async fn cells(&self) -> Result<Vec<CellStatus>, Error> {
+        self.transport.get("/v1/cells").await
+    }
+
+    /// A client that reads the feeds, workers and counts of this cell alone.
+    pub fn in_cell(&self, cell: u32) -> Self {
+        Self { cell: Some(cell), ..self.clone() }
+    }
+
+    /// Each cell whose feeds this client reads, with a client for that cell.
+    pub async fn feeds(&self) -> Result<Vec<(u32, Self)>, Error> {
+        let cells = match self.cell {
+            Some(cell) => vec![cell],
+            None => self.cells().await?.into_iter().map(|it| it.cell).collect(),
+        };
+        Ok(match cells[..] {
+            // An export that names no cell has no column for it.
+            [only] => vec![(only, self.clone())],
+            _ => cells.into_iter().map(|cell| (cell, self.in_cell(cell))).collect(),
+        })
+    }
+
+    /// Every verdict from number `from` on, cell by cell. No number but 0 is a place in several feeds,
+    /// so a service with several cells refuses any other. [`Self::verdicts_after`] resumes on any service.
+    pub async fn verdicts(&self, from: u64) -> Result<Vec<VerdictSummary>, Error> {
+        match self.verdict_feed(from).await {
+            Err(error) if from == 0 && needs_cell(&error) => self.verdicts_after(&[]).await,
+            read => read,
+        }
+    }
+
+    /// Every verdict that follows the last of its cell in `held`, and all those of the other cells.
+    pub async fn verdicts_after(
+        &self,
+        held: &[VerdictSummary],
+    ) -> Result<Vec<VerdictSummary>, Error> {
+        let feeds = self.feeds().await?;
+        let from = |cell| held.iter().rfind(|it| it.cell == cell).map_or(0, |it| it.number + 1);
+        let reads = Vec::from_iter(feeds.iter().map(|(cell, feed)| feed.verdict_feed(from(*cell))));
+        Ok(try_join_all(reads).await?.into_iter().flatten().collect())
+    }
+
+    /// As [`Self::verdicts`], from a number or a cursor on. Each cell's receipts are of one history, or
+    /// the error is `forked`. [`Self::receipts_after`] resumes on any service.
+    pub async fn receipts(
+        &self,
+        from: impl Into<ReceiptCursor>,
+    ) -> Result<Vec<NumberedReceipt>, Error> {
+        let cursor = from.into();
+        match self.receipt_feed(cursor).await {
+            Err(error) if cursor.from == 0 && needs_cell(&error) => self.receipts_after(&[]).await,
+            read => read,
+        }
+    }
+
+    /// Every receipt that follows the last of its cell in `held`, and all those of the other cells.
+    pub async fn receipts_after(
+        &self,
+        held: &[NumberedReceipt],
+    ) -> Result<Vec<NumberedReceipt>, Error> {
+        let feeds = self.feeds().await?;
+        let from =
+            |cell| held.iter().rfind(|it| it.cell() == cell).map_or(0.into(), |it| it.cursor());
+        let reads = Vec::from_iter(feeds.iter().map(|(cell, feed)| feed.receipt_feed(from(*cell))));
+        Ok(try_join_all(reads).await?.into_iter().flatten().collect())
+    }
+
+    /// One page of one cell's feed of receipts, from this place on.
+    pub async fn receipt_page(&self, from: ReceiptCursor) -> Result<Vec<NumberedReceipt>, Error> {
+        self.transport.get(&self.path("receipts", from)).await
+    }
+
+    /// One cell's verdicts from number `from` on, as CSV.
+    pub async fn verdicts_csv(&self, from: u64) -> Result<Bytes, Error> {
+        self.transport.get_bytes(&self.path("verdicts.csv", from.into())).await
+    }
+
+    /// The lines of one cell's receipts from number `from` on, as CSV.
+    pub async fn receipts_csv(&self, from: impl Into<ReceiptCursor>) -> Result<Bytes, Error> {
+        self.transport.get_bytes(&self.path("receipts.csv", from.into())).await
+    }
+
+    async fn verdict_feed(&self, from: u64) -> Result<Vec<VerdictSummary>, Error> {
+        let page = |from: u64| async move {
+            self.transport.get(&self.path("verdicts", from.into())).await
+        };
+        feed(from, page, |verdict: &VerdictSummary| verdict.number + 1).await
+    }
+
+    async fn receipt_feed(&self, from: ReceiptCursor) -> Result<Vec<NumberedReceipt>, Error> {
+        feed(from, |cursor| self.receipt_page(cursor), NumberedReceipt::cursor).await
+    }
+
+    fn path(&self, feed: &str, ReceiptCursor { from, after }: ReceiptCursor) -> String {
+        let after = after.map(|digest| format!("&after={digest}")).unwrap_or_default();
+        let cell = self.cell.map(|cell| format!("&cell={cell}")).unwrap_or_default();
+        format!("/v1/{feed}?from={from}{after}{cell}")
+    }
+}
+
+fn needs_cell(error: &Error) -> bool {
+    error.code() == Some(ErrorCode::BadRequest)
+}
+
+async fn feed<Cursor, T, F: Future<Output = Result<Vec<T>, Error>>>(
+    mut cursor: Cursor,
+    page: impl Fn(Cursor) -> F,
+    next: fn(&T) -> Cursor,
+) -> Result<Vec<T>, Error> {
+    let mut all = Vec::new();
+    loop {
+        let page = page(cursor).await?;
+        let Some(last) = page.last() else { return Ok(all) };
+        cursor = next(last);
+        all.extend(page);
+    }
+}
