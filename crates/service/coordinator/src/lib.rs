@@ -3,7 +3,7 @@
 //! The state machines of `shardproof-state` make every decision. A [`Node`] runs them for as long as
 //! it leads, and its [`Leader`] is what the servers call.
 
-mod backup;
+pub mod backup;
 pub mod cells;
 pub mod certificate;
 mod collector;
@@ -36,13 +36,12 @@ pub use shardproof_state::{
 };
 
 pub use self::{
-    backup::{Copied, back_up},
     cells::Cells,
     core::Policy,
     driver::recover,
     leader::{Leader, Opened, Session, Witness},
     node::Node,
     opening::worth,
-    restore::{Restore, Restored},
+    restore::{Prepared, Restore, Restored},
     workshop::Workshop,
 };

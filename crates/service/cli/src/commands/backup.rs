@@ -4,20 +4,25 @@ use std::io::Write;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
+use futures::{StreamExt, TryStreamExt, stream};
 use rustix::fs::Mode;
-use shardproof_coordinator::back_up;
+use serde::Serialize;
+use shardproof_coordinator::backup::{Copied, Unfinished, back_up};
 use shardproof_local::cluster::credentials::RECEIPT_KEY;
 use shardproof_protocol::{Identity, KeyFile};
-use shardproof_store::{Blobs, SeenMarks};
+use shardproof_store::Blobs;
 
 use super::coordinator::{KEY_IS_AWAITED, receipt_key_file, seen_marks_file};
+use crate::cell_stores::{Cell, CellStores, folder_of, full_name};
 use crate::options::StoreOptions;
 use crate::output::{Outcome, Output};
 
 /// In a backup, the address of its receipt key. Nearly any bytes are a key, so only this shows damage.
 const SIGNER: &str = "receipts.signer";
+/// A cell stops collecting while it is copied, and each copy has many blobs in memory.
+const CELLS_AT_ONCE: usize = 4;
 
-/// Copy a deployment into a folder, while it runs. `restore --from` reads it back.
+/// Copy every cell of a deployment into a folder, while it runs. `restore --from` reads it back.
 ///
 /// The backup has all that was acknowledged before the command began, witnesses included.
 /// Exits with 1 if it lacks a blob that is damaged or missing in the bucket, or if the stores have
@@ -35,24 +40,27 @@ pub struct Args {
     store: StoreOptions,
 }
 
+#[derive(Serialize)]
+struct Report {
+    cells: usize,
+    /// Of all cells together.
+    #[serde(flatten)]
+    copied: Copied,
+}
+
 pub fn run(Args { out, seen_marks, store }: Args, output: Output) -> Result<Outcome> {
     let stores = store.for_maintenance()?;
     let seen = seen_marks_file(seen_marks, &stores.dir);
-    let seen = SeenMarks::load(&seen, &stores.bucket_address());
     let (key, _) = receipt_key_file(None, &stores.dir, false);
     // A folder that is there already, such as a disk's mount point, may stay open to all.
     rustix::process::umask(Mode::RWXG | Mode::RWXO);
-    let copied = tokio::runtime::Runtime::new()?.block_on(async {
-        let (metadata, blobs) = stores.open().await.context("cannot open the stores")?;
-        private_folder(&out).with_context(|| format!("cannot make {}", out.display()))?;
-        back_up(&*metadata, &blobs, &seen, &Blobs::in_folder(out.clone())?, || {
-            save_receipt_key(&key, &out)
-        })
-        .await
-    })?;
+    let service = CellStores::new(stores, seen, None);
+    let report = tokio::runtime::Runtime::new()?.block_on(copy_all(&service, &key, &out))?;
+    let copied = &report.copied;
     let (blobs, mib) = (copied.blobs, copied.bytes as f64 / f64::from(1 << 20));
     let mut lines =
         vec![format!("{} has the records, and {blobs} blobs of {mib:.1} MiB", out.display())];
+    lines.extend((report.cells > 1).then(|| format!("they are of {} cells", report.cells)));
     if out.join(RECEIPT_KEY).exists() {
         lines.push(format!("it also has {RECEIPT_KEY}, the key that signs receipts"));
     }
@@ -65,7 +73,38 @@ pub fn run(Args { out, seen_marks, store }: Args, output: Output) -> Result<Outc
     // A copy that lacks blobs is finished all the same, and the answer is no.
     let text = lines.join("\n");
     let is_whole = copied.lacking.is_empty() && !copied.behind;
-    if is_whole { output.yes(&copied, text) } else { output.no(&copied, text) }
+    if is_whole { output.yes(&report, text) } else { output.no(&report, text) }
+}
+
+/// Cell 0's records are taken first, since they list the other cells. They are written last, so that a
+/// backup which has them has every cell.
+async fn copy_all(service: &CellStores, key: &Path, out: &Path) -> Result<Report> {
+    let first = copy(&service.first()?, out).await?;
+    let others = stream::iter(service.others(&first.listed()?).await?).map(async |cell| {
+        let copied = async { copy(&cell, out).await?.finish().await };
+        copied.await.with_context(|| format!("cannot back up cell {}", cell.number))
+    });
+    let others: Vec<Copied> = others.buffered(CELLS_AT_ONCE).try_collect().await?;
+    save_receipt_key(key, out)?;
+    let mut all = first.finish().await?;
+    for (cell, own) in (1..).zip(&others) {
+        let named =
+            |blobs: &BTreeSet<String>| Vec::from_iter(blobs.iter().map(|it| full_name(cell, it)));
+        all.blobs += own.blobs;
+        all.bytes += own.bytes;
+        all.behind |= own.behind;
+        all.lacking.extend(named(&own.lacking));
+        all.spared.extend(named(&own.spared));
+        all.given_up.extend(named(&own.given_up));
+    }
+    Ok(Report { cells: 1 + others.len(), copied: all })
+}
+
+async fn copy(cell: &Cell, out: &Path) -> Result<Unfinished> {
+    let (metadata, blobs) = cell.stores.open().await.context("cannot open the stores")?;
+    let out = folder_of(out, cell.number);
+    private_folder(&out).with_context(|| format!("cannot make {}", out.display()))?;
+    back_up(&*metadata, &blobs, &cell.seen, &Blobs::in_folder(out)?).await
 }
 
 pub(super) fn lacking_lines(keys: &BTreeSet<String>) -> impl Iterator<Item = String> {

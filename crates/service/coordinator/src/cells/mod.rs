@@ -18,6 +18,7 @@ use anyhow::ensure;
 use futures::{FutureExt, StreamExt, channel::mpsc};
 use shardproof_protocol::Id;
 use shardproof_protocol::api::{ApiError, ErrorCode, MAX_CELLS, Revocation};
+use shardproof_store::{Blobs, Metadata, Sealed, SeenMarks};
 use tokio::time::{Instant, sleep, timeout};
 use tracing::Instrument;
 
@@ -36,6 +37,19 @@ pub fn listed(keys: impl IntoIterator<Item = impl AsRef<str>>) -> Vec<Id> {
     let mut cells = Vec::from_iter(keys.into_iter().filter_map(|it| key::parse_cell(it.as_ref())));
     cells.sort();
     cells.into_iter().map(|(_, id)| id).collect()
+}
+
+/// The same from cell 0's stores, whether it has a leader or not. It changes nothing.
+pub async fn peek_listed(
+    metadata: &dyn Metadata,
+    blobs: &Blobs,
+    seen: &SeenMarks,
+) -> anyhow::Result<Vec<Id>> {
+    if let Some(records) = Sealed::peek(metadata, blobs, crate::opening::worth, seen).await? {
+        return Ok(listed(records.keys()));
+    }
+    let posting = board::read(metadata, None).await?;
+    Ok(posting.map(|it| it.register.directory.cells.clone()).unwrap_or_default())
 }
 
 /// All cells, as one coordinator sees them. Clones share it.

@@ -1,0 +1,94 @@
+//! How the commands that open the stores themselves find every cell.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result};
+use shardproof_coordinator::backup;
+use shardproof_coordinator::cells::{Site, StoreSite, seen_marks_file};
+use shardproof_protocol::{Id, api::MAX_CELLS};
+use shardproof_store::{Blobs, CELLS, SeenMarks, StoreConfig};
+
+/// The stores of a whole service.
+pub struct CellStores {
+    site: StoreSite,
+    /// It may have cells that the stores have lost.
+    backup: Option<PathBuf>,
+}
+
+/// Those of one cell.
+pub struct Cell {
+    pub number: u32,
+    pub stores: StoreConfig,
+    /// What a coordinator on this machine remembers of them.
+    pub seen: SeenMarks,
+    /// Its part of the backup, if that has one.
+    pub backup: Option<Blobs>,
+}
+
+/// Where a backup has this cell.
+pub fn folder_of(backup: &Path, cell: u32) -> PathBuf {
+    if cell == 0 { backup.into() } else { backup.join(CELLS).join(cell.to_string()) }
+}
+
+/// The name of a cell's blob in the bucket, and in a backup.
+pub fn full_name(cell: u32, blob: &str) -> String {
+    folder_of(Path::new(""), cell).join(blob).display().to_string()
+}
+
+impl CellStores {
+    /// `stores` and `seen_marks` are those of cell 0.
+    pub fn new(stores: StoreConfig, seen_marks: PathBuf, backup: Option<PathBuf>) -> Self {
+        Self { site: StoreSite { stores, seen_marks, wanted: 1 }, backup }
+    }
+
+    pub fn first(&self) -> Result<Cell> {
+        self.open(0, &self.site.seen_marks)
+    }
+
+    /// The cells that cell 0 has `listed`, and any further ones. Its records may be older than those.
+    pub async fn others(&self, listed: &[Id]) -> Result<Vec<Cell>> {
+        let mut cells = Vec::new();
+        for number in 1..MAX_CELLS {
+            let id = match listed.get(cells.len()) {
+                Some(&id) => Some(id),
+                None => self.find(number).await?,
+            };
+            let Some(id) = id else { break };
+            cells.push(self.open(number, &seen_marks_file(&self.site.seen_marks, id))?);
+        }
+        Ok(cells)
+    }
+
+    /// This cell alone, without asking cell 0.
+    pub async fn only(&self, number: u32) -> Result<Cell> {
+        if number == 0 {
+            return self.first();
+        }
+        let id = self.find(number).await?.with_context(|| {
+            format!("neither the bucket nor a backup has a cell {number}; if it is lost, leave out --cell")
+        })?;
+        self.open(number, &seen_marks_file(&self.site.seen_marks, id))
+    }
+
+    async fn find(&self, number: u32) -> Result<Option<Id>> {
+        let owner = async {
+            anyhow::Ok(match (self.site.owner(number).await?, self.backup_of(number)?) {
+                (None, Some(from)) => Some(backup::owner(&from).await?.unwrap_or_default()),
+                (owner, _) => owner,
+            })
+        };
+        let owner = owner.await.with_context(|| format!("cannot look for cell {number}"))?;
+        Ok(owner.map(|it| Id(it.0)))
+    }
+
+    fn open(&self, number: u32, seen_marks: &Path) -> Result<Cell> {
+        let stores = self.site.stores.of_cell(number)?;
+        let seen = SeenMarks::load(seen_marks, &stores.bucket_address());
+        Ok(Cell { number, stores, seen, backup: self.backup_of(number)? })
+    }
+
+    fn backup_of(&self, number: u32) -> Result<Option<Blobs>> {
+        let folder = self.backup.as_ref().map(|it| folder_of(it, number)).filter(|it| it.is_dir());
+        Ok(folder.map(Blobs::in_folder).transpose()?)
+    }
+}
