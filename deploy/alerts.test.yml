@@ -38,6 +38,26 @@ tests:
           - { labels: '{alertname="ShardproofNoLeader"}', value: 1 }
           - { labels: '{alertname="ShardproofCoordinatorDown",instance="b"}', value: 1 }
 
+  - name: a healthy cell does not hide one with no leader, no workers or a new verdict
+    interval: 1m
+    input_series:
+      - { series: 'shardproof_leader{cell="0",instance="a"}', values: "1x10" }
+      - { series: 'shardproof_leader{cell="0",instance="b"}', values: "0x10" }
+      - { series: 'shardproof_leader{cell="1",instance="a"}', values: "0x10" }
+      - { series: 'shardproof_leader{cell="1",instance="b"}', values: "0x10" }
+      - { series: 'shardproof_workers{cell="0",state="ready"}', values: "9x10" }
+      - { series: 'shardproof_workers{cell="2",state="ready"}', values: "0x10" }
+      - { series: 'shardproof_jobs{cell="2",state="queued"}', values: "1x10" }
+      - { series: 'shardproof_verdicts_total{cell="0"}', values: "7x10" }
+      - { series: 'shardproof_verdicts_total{cell="2"}', values: "1x3 2x6" }
+    promql_expr_test:
+      - expr: count by (alertname, cell) (ALERTS{alertstate="firing"})
+        eval_time: 6m
+        exp_samples:
+          - { labels: '{alertname="ShardproofNoLeader",cell="1"}', value: 1 }
+          - { labels: '{alertname="ShardproofNoWorkers",cell="2"}', value: 1 }
+          - { labels: '{alertname="ShardproofWorkerConvicted",cell="2"}', value: 1 }
+
   - name: the fleet stops answering while a deadline comes near
     interval: 1m
     input_series:

@@ -1,39 +1,40 @@
 # Prometheus rules for one service, scraped as job="shardproof". docs/monitoring.md says what to do
 # about each. Counts move between coordinators with the leadership, so each rule first joins them.
+# With several cells, series have the label `cell`, and so has an alert about one cell.
 groups:
   - name: shardproof
     rules:
       - alert: ShardproofNoLeader
-        expr: absent(shardproof_leader == 1)
+        expr: max by (cell) (shardproof_leader) == 0 or absent(shardproof_leader)
         for: 1m
         labels: { severity: page }
-        annotations: { summary: "No coordinator leads, so no job is taken or proved." }
+        annotations: { summary: "No coordinator leads the cell, so none of its jobs is taken or proved." }
       - alert: ShardproofNoWorkers
-        expr: sum(shardproof_workers{state="ready"}) == 0 and sum(shardproof_jobs{state=~"queued|proving"}) > 0
+        expr: sum by (cell) (shardproof_workers{state="ready"}) == 0 and sum by (cell) (shardproof_jobs{state=~"queued|proving"}) > 0
         for: 2m
         labels: { severity: page }
         annotations: { summary: "Jobs are waiting and no worker is ready." }
       - alert: ShardproofDeadlineNear
         # The second half leaves out jobs that asked for a short deadline and have only just come.
-        expr: min(shardproof_next_deadline_seconds) < 1800 and max(shardproof_oldest_job_age_seconds) > 300
+        expr: min by (cell) (shardproof_next_deadline_seconds) < 1800 and max by (cell) (shardproof_oldest_job_age_seconds) > 300
         labels: { severity: page }
         annotations: { summary: "A deadline is less than half an hour away, and jobs are not moving." }
       - alert: ShardproofBatchesBlocked
-        expr: sum(shardproof_jobs{state=~"failed|held"}) > 0
+        expr: sum by (cell) (shardproof_jobs{state=~"failed|held"}) > 0
         for: 15m
         labels: { severity: ticket }
         annotations: { summary: "A failed or missing batch holds back a tenant's proofs." }
       - alert: ShardproofSlowJobs
-        expr: histogram_quantile(0.99, sum by (le) (rate(shardproof_job_duration_seconds_bucket[30m]))) > 60
+        expr: histogram_quantile(0.99, sum by (cell, le) (rate(shardproof_job_duration_seconds_bucket[30m]))) > 60
         for: 10m
         labels: { severity: ticket }
         annotations: { summary: "More than one job in a hundred takes over a minute." }
       - alert: ShardproofWorkerConvicted
-        expr: max(shardproof_verdicts_total) > min(min_over_time(shardproof_verdicts_total[30m]))
+        expr: max by (cell) (shardproof_verdicts_total) > min by (cell) (min_over_time(shardproof_verdicts_total[30m]))
         labels: { severity: ticket }
         annotations: { summary: "A worker was convicted of a lie." }
       - alert: ShardproofFleetUnresponsive
-        expr: sum(shardproof_workers{state="unresponsive"}) > 0.2 * sum(shardproof_workers{state=~"ready|unresponsive"})
+        expr: sum by (cell) (shardproof_workers{state="unresponsive"}) > 0.2 * sum by (cell) (shardproof_workers{state=~"ready|unresponsive"})
         for: 10m
         labels: { severity: ticket }
         annotations: { summary: "Over a fifth of the connected workers do not answer in time." }
@@ -43,20 +44,20 @@ groups:
         labels: { severity: ticket }
         annotations: { summary: "{{ $labels.instance }} cannot be scraped." }
       - alert: ShardproofLeadershipUnsteady
-        expr: changes(max(shardproof_epoch)[15m:30s]) > 4
+        expr: changes(max by (cell) (shardproof_epoch)[15m:30s]) > 4
         labels: { severity: ticket }
         annotations: { summary: "Terms keep ending, as they do when the stores are slow or full." }
       - alert: ShardproofCoreSaturated
-        expr: max(rate(shardproof_core_busy_seconds_total[5m])) > 0.8
+        expr: max by (cell) (rate(shardproof_core_busy_seconds_total[5m])) > 0.8
         for: 10m
         labels: { severity: ticket }
         annotations: { summary: "The leader's deciding thread is nearly always busy." }
       - alert: ShardproofRecordMended
-        expr: max(shardproof_mended_records_total) > 0
+        expr: max by (cell) (shardproof_mended_records_total) > 0
         labels: { severity: ticket }
         annotations: { summary: "A damaged record was mended from its copy. A disk may be failing." }
       - alert: ShardproofRecordUnreadable
-        expr: max(shardproof_unreadable_records) > 0
+        expr: max by (cell) (shardproof_unreadable_records) > 0
         labels: { severity: page }
         annotations: { summary: "A record of the metadata store is damaged, and a tenant may be held up." }
       - alert: ShardproofCertificateExpiring

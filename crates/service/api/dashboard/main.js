@@ -13,6 +13,8 @@ const FLEET_PERIOD_MS = 1500;
 const JOBS = 100;
 
 const verdicts = [];
+/** For each cell, the number of its next verdict. */
+const nextVerdict = [];
 let fleet = { workers: [], at: -Infinity };
 /** The job that the operator chose. Without one, the timeline follows the work. */
 let pinned = null;
@@ -40,14 +42,32 @@ async function spansOf(job, overview) {
   return timeline.spans;
 }
 
+async function readVerdicts(cells) {
+  for (const { cell } of cells) {
+    for (const verdict of await read(`/v1/verdicts?cell=${cell}&from=${nextVerdict[cell] ?? 0}`)) {
+      verdicts.push(verdict);
+      nextVerdict[cell] = verdict.number + 1;
+    }
+  }
+  verdicts.sort((a, b) => a.at - b.at);
+}
+
+function leadership(cells, epoch) {
+  if (cells.length === 1) return `led by ${new URL(leader()).host}, term ${epoch}`;
+  const leaders = [...new Set(cells.map((cell) => cell.leader))];
+  const cellsOf = (url) => cells.filter((cell) => cell.leader === url).map(({ cell }) => cell);
+  const share = (url) => `${url?.replace(/^.*\/\//, "") ?? "nobody"} (${cellsOf(url).join(", ")})`;
+  return `${cells.length} cells, led by ${leaders.map(share).join(", ")}`;
+}
+
 async function refresh() {
-  const [overview, names] = await Promise.all([read("/v1/overview"), read("/v1/tenants")]);
+  const [overview, names, cells] = await Promise.all(["/v1/overview", "/v1/tenants", "/v1/cells"].map(read));
   const jobsOf = async (name) => ({ name, ...(await read(`/v1/batches?tenant=${name}&limit=${JOBS}`)) });
   const tenants = await Promise.all(names.map(jobsOf));
   const jobs = tenants.flatMap((tenant) => tenant.jobs);
   const shown = pinned ? await read(`/v1/batches/${pinned.batch}?tenant=${pinned.tenant}`) : mostTelling(jobs);
   const spans = shown ? await spansOf(shown, overview) : [];
-  if (verdicts.length < overview.verdicts) verdicts.push(...(await read(`/v1/verdicts?from=${verdicts.length}`)));
+  if (verdicts.length < overview.verdicts) await readVerdicts(cells);
   if (performance.now() > fleet.at + FLEET_PERIOD_MS) {
     fleet = { workers: await read("/v1/workers"), at: performance.now() };
   }
@@ -60,7 +80,7 @@ async function refresh() {
   showVerdicts(verdicts, overview.now, pin);
   $("#follow").ariaPressed = !pinned;
   $("#follow").textContent = pinned ? "Follow live" : "Following live";
-  return overview.epoch;
+  return leadership(cells, overview.epoch);
 }
 
 function showFigures(overview, jobs) {
@@ -113,9 +133,9 @@ for (;;) {
   let signedIn = true;
   const woken = new Promise((resolve) => (wake = resolve));
   try {
-    const epoch = await refresh();
+    const leaders = await refresh();
     $("#login").hidden = true;
-    showContact("good", `led by ${new URL(leader()).host}, term ${epoch}`);
+    showContact("good", leaders);
   } catch (error) {
     signedIn = !(error instanceof Unauthorized);
     if (signedIn) showContact("bad", `out of date: ${error.message}`);

@@ -33,6 +33,6 @@ async function download(verdict, button) {
   });
   if (!bundle) return;
   const href = URL.createObjectURL(bundle);
-  el("a", { href, download: `verdict-${verdict.number}.evidence` }).click();
+  el("a", { href, download: `${verdict.cell ? `cell-${verdict.cell}-` : ""}verdict-${verdict.number}.evidence` }).click();
   setTimeout(() => URL.revokeObjectURL(href), MINUTE);
 }

@@ -1,16 +1,25 @@
 //! The leader's counts in Prometheus's text format. `deploy/alerts.yml` has the rules on them.
 //!
-//! No label names a tenant or a worker, so the number of series is the same for any fleet.
+//! No label names a tenant or a worker, so the number of series is the same for any fleet. With several
+//! cells, each series has the label `cell`.
+
+use std::{collections::BTreeMap, time::Duration};
 
 use axum::{Router, extract::State, routing::get};
+use futures::future::join_all;
 use prometheus::proto::{self, MetricFamily};
 use prometheus::{
     Counter, Gauge, GaugeVec, Histogram, IntCounterVec, Opts, Result, TextEncoder, core::Collector,
 };
+use shardproof_coordinator::Node;
 use shardproof_protocol::api::{Latency, Overview, WorkerState, WorkerStatus};
 use shardproof_store::Blobs;
+use tokio::time::timeout;
 
 use super::{Api, auth::Operator};
+
+/// A cell whose stores hang must not hide the others. Prometheus gives a scrape ten seconds.
+const PATIENCE: Duration = Duration::from_secs(8);
 
 type Families = Result<Vec<MetricFamily>>;
 
@@ -20,25 +29,45 @@ pub fn routes() -> Router<Api> {
 
 /// A standby counts only its own use of the bucket, so a sum over all of them is the service's.
 async fn scrape(State(api): State<Api>, _: Operator) -> String {
-    let seen = async {
-        let leader = api.node.leader()?;
-        futures::try_join!(leader.overview(), leader.known_workers())
-    };
+    let cells = join_all(api.cells.nodes().iter().map(cell)).await;
     let now = api.node.shop.host.wall_clock().as_secs() as i64;
     let remaining = api.certificate.as_ref().map(|certificate| certificate.expiry() - now);
-    page(seen.await.ok(), remaining, api.node.blobs()).expect("every name is valid")
+    page(cells, remaining).expect("every name is valid")
 }
 
-fn page(
-    seen: Option<(Overview, Vec<WorkerStatus>)>,
-    certificate: Option<i64>,
-    blobs: &Blobs,
-) -> Result<String> {
-    let mut page = bucket(blobs)?;
+fn page(cells: Vec<Families>, certificate: Option<i64>) -> Result<String> {
+    let (mut families, has_several) = (BTreeMap::<String, MetricFamily>::new(), cells.len() > 1);
+    for (cell, own) in cells.into_iter().enumerate() {
+        for mut family in own? {
+            let mut series = family.take_metric();
+            series.iter_mut().filter(|_| has_several).for_each(|it| label(it, cell));
+            families.entry(family.name().into()).or_insert(family).mut_metric().extend(series);
+        }
+    }
+    let mut page = Vec::new();
     if let Some(left) = certificate {
         let help = "Until this coordinator's certificate expires.";
         page.extend(single("certificate_remaining_seconds", help, left as f64)?);
     }
+    page.extend(families.into_values());
+    TextEncoder.encode_to_string(&page)
+}
+
+fn label(series: &mut proto::Metric, cell: usize) {
+    let (mut pair, mut labels) = (proto::LabelPair::default(), series.take_label());
+    pair.set_name("cell".into());
+    pair.set_value(cell.to_string());
+    labels.insert(0, pair);
+    series.set_label(labels);
+}
+
+async fn cell(node: &Node) -> Families {
+    let seen = async {
+        let leader = node.leader()?;
+        futures::try_join!(leader.overview(), leader.known_workers())
+    };
+    let seen = timeout(PATIENCE, seen).await.ok().and_then(|seen| seen.ok());
+    let mut page = bucket(node.blobs())?;
     page.extend(single("leader", "Whether this coordinator leads.", seen.is_some().into())?);
     if let Some((all, workers)) = seen {
         for (name, help, value) in singles(&all, &workers) {
@@ -46,7 +75,7 @@ fn page(
         }
         page.extend([jobs(&all)?, fleet(&workers)?, latency(&all.latency)?].concat());
     }
-    TextEncoder.encode_to_string(&page)
+    Ok(page)
 }
 
 fn singles(all: &Overview, workers: &[WorkerStatus]) -> Vec<(&'static str, &'static str, f64)> {
