@@ -34,3 +34,38 @@ records, so a new leader needs no case of its own. Early work starts on only one
 With eight copies, a restart and a cancel, a test now finds one proved run, and requests for one batch.
 
 Copies of different tenants are still proved apart, so that no tenant learns what another has asked for.
+
+## The whole procedure
+
+[The market's guide](../docs/market.md#work-that-no-proof-vouches-for) has the short form.
+
+A verified proof vouches for its `used` answers. Each chunk's sums of its helpers are not in the proof, so the leader checks the one combination of them that the sum-check uses, and fails the attempt if that is false.
+The proof also vouches for a `redone` answer whose chunk passed blame's checks, with the commitments that the proof has. Nothing vouches for other `redone` answers, or for a run that ends unproved.
+
+So before such a receipt the leader *audits* the run. It draws one of each worker's unvouched answers, dear steps more often than cheap ones,
+and replays it. The draw is made after the run has ended, and no worker can foresee it. A new leader draws again.
+
+- If the answer is false, the worker is convicted, as for any lie.
+- If it is true, the worker's lines keep their credit.
+- If it cannot be replayed, another is drawn.
+
+Before any sample, it replays each request to which the run's attempts got different answers, unless the convicts' lies explain the difference. Up to its first lie that changed a challenge,
+a failed attempt asked what the proved one did. So this convicts whoever changed the challenges, even if a convict's lie hid that from blame. Each such replay convicts another key.
+
+A later lie is never asked again, and a convict's lie in the same chunk hides it from the checks. So in each chunk that failed one, the audit puts the convicts' answers right, and checks the chunk again.
+If it still fails, the other answers are replayed, which convicts another key. If it passes and the run was proved, they are paid with no sample.
+
+Most of those true answers are in the proof. Where they are not, the leader computes the convicts' steps of the chunk or the others' steps, whichever cost less. So for each failed attempt it computes
+at most what the convicts themselves were asked, and at most half of any chunk in which nobody else lied. No job waits for that, but the run's receipt and other audits do.
+
+If a run ended during its blame, and the leader then changed, the audit finishes that blame.
+
+A `redone` answer of a proved run is drawn last, and is paid even if it is not sampled, if its chunk passes every check on the true wires.
+It can be false only if its worker foresaw the challenges, which takes every other chunk's answers.
+
+So a worker that sends only garbage is never paid. One that fakes a tenth of its work is convicted about one time in ten that it is sampled.
+A proof vouches for sums, so errors that cancel exactly are paid unless something else fails. They leave the proof as it would have been.
+
+Every worker whose pay depends on a sample gets one. Audits run one at a time, so a tenant who keeps cancelling can keep the leader busy with one replay, and no more.
+A sample counts as its chunk's rows, and each tenant has an allowance of 2^24 rows, which refills at 2^15 a second. The tenant with the most allowance left is audited first.
+Answers that are paid without a sample get one only while the allowance lasts, and at most one for every eight chunks. A new leader starts with full allowances.
