@@ -36,6 +36,14 @@ export interface components {
             /** @description The BLAKE3 hash of the file. */
             digest: string;
         };
+        /** @description How many cells a service is to have. */
+        CellCount: {
+            /**
+             * Format: int32
+             * @description At least as many as it has.
+             */
+            count: number;
+        };
         /** @description One of the parts into which a service's tenants are divided. Each has its own leader and feeds. */
         CellStatus: {
             /**
@@ -770,6 +778,7 @@ export interface components {
 export type ApiError = components['schemas']['ApiError'];
 export type Binary = components['schemas']['Binary'];
 export type CalculatorInfo = components['schemas']['CalculatorInfo'];
+export type CellCount = components['schemas']['CellCount'];
 export type CellStatus = components['schemas']['CellStatus'];
 export type CircuitInfo = components['schemas']['CircuitInfo'];
 export type Credit = components['schemas']['Credit'];

@@ -27,6 +27,17 @@ class CalculatorInfo(TypedDict):
     """
 
 
+class CellCount(TypedDict):
+    """
+    How many cells a service is to have.
+    """
+
+    count: int
+    """
+    At least as many as it has.
+    """
+
+
 class CellStatus(TypedDict):
     """
     One of the parts into which a service's tenants are divided. Each has its own leader and feeds.

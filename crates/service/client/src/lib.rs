@@ -15,6 +15,7 @@
 //! ```
 
 mod batch;
+mod cells;
 mod circuits;
 mod coordinators;
 mod error;

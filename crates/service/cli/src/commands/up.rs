@@ -29,6 +29,9 @@ pub struct Args {
     /// More than one run on etcd and S3, which scripts/install provides.
     #[arg(long, default_value = "1", value_parser = size::parse::<usize>)]
     coordinators: usize,
+    /// Cells, each with its own tenants and leader. A later start may raise it.
+    #[arg(long, default_value_t = 1, value_parser = super::coordinator::cell_count())]
+    cells: u32,
     /// The setup to use [default: insecure powers of tau, for circuits of up to --gates].
     #[arg(long)]
     srs: Option<PathBuf>,
@@ -68,7 +71,7 @@ async fn serve(args: Args, output: Output) -> Result<Outcome> {
         Ok,
     )?;
     let mut plan = ClusterConfig::new(&binary, &dir, setup, vec![TENANT.into()]);
-    plan.coordinators = args.coordinators;
+    (plan.coordinators, plan.cells) = (args.coordinators, args.cells);
     plan.coordinator_command.extend(args.coordinator_flags);
     let threads = std::thread::available_parallelism()?.get() / args.workers.max(1);
     plan.worker_flags = vec!["--threads".into(), threads.max(1).to_string()];

@@ -41,6 +41,10 @@ pub struct StoreOptions {
     /// Its secret; prefer the environment, since other users can read a command line
     #[arg(long, env = "SHARDPROOF_S3_SECRET_KEY", value_name = "SECRET", hide_env_values = true)]
     s3_secret_key: Option<String>,
+
+    /// TOML file that gives some cells an etcd or a bucket of their own
+    #[arg(long, env = "SHARDPROOF_CELL_STORES", value_name = "FILE")]
+    cell_stores: Option<PathBuf>,
 }
 
 impl StoreOptions {
@@ -76,7 +80,7 @@ impl From<StoreOptions> for StoreConfig {
             s3_ca: options.s3_ca,
             s3_access_key: options.s3_access_key,
             s3_secret_key: options.s3_secret_key.map(Secret),
-            cell_stores: None,
+            cell_stores: options.cell_stores,
             cell: 0,
         }
     }

@@ -134,6 +134,7 @@ async fn every_operation_succeeds_as_documented() {
     }
     let revocation = json!({ "worker": format!("0x{:040}", 0), "expires": 1 }).to_string();
     assert_eq!(service.call("alice", "POST /v1/revocations", &*revocation).await.status, 403);
+    service.call("operator", "PUT /v1/cells", r#"{"count": 1}"#).await.ok();
     service.call("market", "POST /v1/revocations", revocation).await.ok();
     check_feeds(&service).await;
 

@@ -43,6 +43,8 @@ pub struct ClusterConfig {
     pub tenants: Vec<String>,
     /// How many. Several need etcd and S3, which are then started too.
     pub coordinators: usize,
+    /// How many cells they are to have.
+    pub cells: u32,
     /// The subcommand that runs a coordinator, and flags of its own.
     pub coordinator_command: Vec<String>,
     /// Given to every worker.
@@ -75,6 +77,7 @@ impl ClusterConfig {
             setup,
             tenants,
             coordinators: 1,
+            cells: 1,
             coordinator_command: vec!["coordinator".into()],
             worker_flags: Vec::new(),
             link_delay: Duration::ZERO,
@@ -288,6 +291,7 @@ impl Coordinator {
                         .all(|flag| flag != "--market")
                         .then_some("--open-admission"),
                 )
+                .args((plan.cells > 1).then(|| format!("--cells={}", plan.cells)))
                 .flag("--dir", &disk)
                 .flag("--srs", &plan.setup)
                 .flag("--api", format!("{HOST}:{api_port}"))

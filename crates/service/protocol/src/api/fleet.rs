@@ -6,6 +6,13 @@ use utoipa::ToSchema;
 
 use crate::Address;
 
+/// How many cells a service is to have.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct CellCount {
+    /// At least as many as it has.
+    pub count: u32,
+}
+
 /// One of the parts into which a service's tenants are divided. Each has its own leader and feeds.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct CellStatus {
