@@ -7,7 +7,9 @@ use shardproof_lab::checker::{Promise, Record};
 use shardproof_lab::damage::Place;
 use shardproof_lab::rogue::{self, Event};
 use shardproof_protocol::Id;
-use shardproof_protocol::api::{ErrorCode, Failure, FailureCode, JobState, WorkerState};
+use shardproof_protocol::api::{
+    ErrorCode, Failure, FailureCode, JobState, NumberedReceipt, WorkerState,
+};
 use shardproof_prover::Step;
 
 const FAULTS: &str = "freeze-leader,cut-leader-from-etcd,freeze-etcd-quorum,kill-everything,\
@@ -131,4 +133,36 @@ fn last(record: &mut Record, wanted: fn(&Call) -> bool) -> &mut Call {
         _ => None,
     });
     found.expect("the closing reads everything")
+}
+
+#[test]
+fn with_two_cells_they_hold_in_each_and_a_forgery_in_the_second_is_caught() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut command = Command::new(env!("CARGO_BIN_EXE_shardproof-lab"));
+    command.args(
+        "campaign run --cells 2 --log-gates 10 --faults kill-leader,freeze-leader --dir".split(' '),
+    );
+    let output = command.arg(dir.path()).output().unwrap();
+    assert!(output.status.success(), "{output:?}\nsee {}", dir.keep().display());
+    let logs = dir.path().join("logs");
+    let record = Record::read(&logs, std::slice::from_ref(&logs)).unwrap();
+    assert_eq!(record.check().unwrap().seen["cells"], 2);
+
+    let broken = |forge: fn(&mut Vec<NumberedReceipt>)| {
+        let mut forged = record.clone();
+        for entry in &mut forged.entries {
+            if let Entry::InCell(1, entry) = entry
+                && let Entry::Call(call) = &mut **entry
+                && let Answer::Receipts(feed) = &mut call.answer
+            {
+                forge(feed);
+            }
+        }
+        forged.check().unwrap().broken()
+    };
+    assert!(broken(Vec::clear).contains(&Promise::Receipts));
+    assert!(
+        broken(|feed| feed.iter_mut().for_each(|it| it.receipt.receipt.cell = 0))
+            .contains(&Promise::Cells)
+    );
 }

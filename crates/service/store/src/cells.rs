@@ -73,7 +73,7 @@ impl StoreConfig {
     }
 
     /// What the names of this cell's keys and blobs begin with.
-    pub(crate) fn prefix(&self) -> String {
+    pub fn prefix(&self) -> String {
         if self.cell == 0 { String::new() } else { format!("{CELLS}/{}/", self.cell) }
     }
 }

@@ -224,7 +224,16 @@ impl Cluster {
 
     /// Waits until one leads.
     pub async fn leader(&self) -> Result<&Coordinator> {
-        let url = self.operator()?.leader().await.context("no coordinator leads")?;
+        self.leader_for(self.operator()?).await
+    }
+
+    /// Waits until one leads this cell.
+    pub async fn leader_of(&self, cell: u32) -> Result<&Coordinator> {
+        self.leader_for(self.operator()?.in_cell(cell)).await
+    }
+
+    async fn leader_for(&self, client: Client) -> Result<&Coordinator> {
+        let url = client.leader().await.context("no coordinator leads")?;
         let leads = |each: &&Coordinator| each.api == url.trim_end_matches('/');
         self.coordinators
             .iter()

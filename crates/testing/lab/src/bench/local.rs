@@ -57,7 +57,7 @@ impl Local {
         let setup = OneMachine::new(binary, dir).setup_under(options.scheme, gates)?;
         let mut plan = ClusterConfig::new(binary, dir, setup, tenants);
         let asked = &options.cluster;
-        plan.coordinators = options.coordinators();
+        (plan.coordinators, plan.cells) = (options.coordinators(), asked.cells);
         plan.coordinator_command.extend(asked.coordinator_flags.clone());
         let cache = ((u64::from(asked.cache_gib) << 30) / options.workers as u64).max(256 << 20);
         plan.worker_flags =
@@ -148,7 +148,7 @@ impl Local {
             Scenario::Crash | Scenario::Failover | Scenario::Mute => {
                 let turn = async {
                     moment.await;
-                    (self.leader_down.lock().await, self.operator.leader().await)
+                    (self.leader_down.lock().await, self.operator.leader_in_turn(number).await)
                 };
                 let (_down, leader) = tokio::select! {
                     biased;
@@ -182,7 +182,7 @@ impl Local {
         let Some(seconds) = self.options.cluster.kill_leader_at_s else { return Ok(()) };
         sleep(Duration::try_from_secs_f64(seconds)?.saturating_sub(start.elapsed())).await;
         let _down = self.leader_down.lock().await;
-        let leader = &self.cluster.coordinators[self.operator.leader().await?];
+        let leader = &self.cluster.coordinators[self.operator.leader_in_turn(0).await?];
         self.count("leader_killed", 1);
         leader.process.restart()
     }
@@ -262,11 +262,10 @@ impl Local {
 
 /// Keeps the fleet at its size. A convict's successor has its role, so liars do not run out.
 async fn replace_convicts(cluster: Arc<Cluster>, operator: Observer) {
-    let mut seen = 0;
+    let mut seen = Vec::new();
     loop {
         sleep(Duration::from_millis(200)).await;
-        for verdict in operator.verdicts(seen).await.unwrap_or_default() {
-            seen = verdict.number + 1;
+        for verdict in operator.new_verdicts(&mut seen).await.unwrap_or_default() {
             let cluster = cluster.clone();
             if let Ok(Err(error)) =
                 spawn_blocking(move || cluster.fleet.replace(verdict.worker)).await

@@ -80,7 +80,8 @@ pub async fn run(options: Options, binary: &Path, dir: &Path) -> Result<Report> 
     }
     let (rig, circuit) = (Arc::new(rig), &workload.circuit);
     let options = &rig.options;
-    let earlier_verdicts = rig.operator.verdicts(0).await?.len() as u64;
+    let mut seen_verdicts = Vec::new();
+    rig.operator.new_verdicts(&mut seen_verdicts).await?;
 
     tracing::info!("registering the circuits");
     let shards = format!("shards-{}", Digest::of(binary.as_os_str().as_encoded_bytes()));
@@ -105,7 +106,7 @@ pub async fn run(options: Options, binary: &Path, dir: &Path) -> Result<Report> 
     if let Some(local) = &rig.local {
         local.await_lies().await?;
     }
-    for verdict in rig.operator.verdicts(earlier_verdicts).await? {
+    for verdict in rig.operator.new_verdicts(&mut seen_verdicts).await? {
         let config = credentials.operator(&urls)?;
         let checked = match other {
             Some(binary) => {
@@ -207,8 +208,12 @@ async fn time(rig: &Arc<Rig>, roster: &Roster) -> Result<Timings> {
         clean = Some(calm("clean", first, options.clean_jobs, Arrivals::InFlight(1)).await?);
     }
     if load.load.is_some() {
-        let backlog = calm("capacity", first, load.capacity_jobs, Arrivals::Backlog).await?;
-        capacity = Some(load.capacity_jobs as f64 / backlog.elapsed.as_secs_f64());
+        // One tenant would keep only its own cell busy.
+        let cells = options.cluster.cells as usize;
+        let senders = if cells == 1 { first } else { all };
+        let each = (cells * load.capacity_jobs).div_ceil(senders.len());
+        let backlog = calm("capacity", senders, each, Arrivals::Backlog).await?;
+        capacity = Some(backlog.jobs.len() as f64 / backlog.elapsed.as_secs_f64());
     }
     let rate = load.rate.or(load.load.zip(capacity).map(|(share, capacity)| share * capacity));
     let arrivals = match rate {

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::select_ok;
 use serde::Deserialize;
-use serde::de::DeserializeOwned;
+use serde::de::{DeserializeOwned, IgnoredAny};
 use shardproof_client::ClientConfig;
 use shardproof_local::ready::{PATIENCE, POLL};
 use shardproof_protocol::Address;
@@ -83,12 +83,34 @@ impl Observer {
         Ok(Self { http: http.build()?, config, presumed: Arc::default() })
     }
 
-    /// Waits until a coordinator leads, and returns its place among the URLs.
+    /// Waits until a coordinator takes calls, and returns its place among the URLs.
     pub async fn leader(&self) -> Result<usize> {
+        self.ready("").await
+    }
+
+    /// The same for the leader of a cell. The cells take turns.
+    pub async fn leader_in_turn(&self, turn: usize) -> Result<usize> {
+        let cells = self.cells().await?;
+        self.ready(&cells[turn % cells.len()]).await
+    }
+
+    /// For each cell, what names it in a query. A commit from before cells has no list of them.
+    async fn cells(&self) -> Result<Vec<String>> {
+        let count = match self.get::<Vec<IgnoredAny>>("/v1/cells").await {
+            Err(error) if error.downcast_ref().is_some_and(is_not_found) => 1,
+            cells => cells?.len(),
+        };
+        Ok((0..count)
+            .map(|cell| if count == 1 { String::new() } else { format!("cell={cell}&") })
+            .collect())
+    }
+
+    async fn ready(&self, query: &str) -> Result<usize> {
         let start = Instant::now();
         let probe = |index| async move {
             loop {
-                let ready = self.http.get(format!("{}/readyz", self.config.urls[index])).send();
+                let ready =
+                    self.http.get(format!("{}/readyz?{query}", self.config.urls[index])).send();
                 if ready.await.is_ok_and(|response| response.status().is_success()) {
                     return Ok(index);
                 }
@@ -115,8 +137,7 @@ impl Observer {
                 Ok(body) => return Ok(body),
                 Err(error) => error,
             };
-            let is_final = error.status() == Some(reqwest::StatusCode::NOT_FOUND);
-            if is_final || start.elapsed() > self.config.patience {
+            if is_not_found(&error) || start.elapsed() > self.config.patience {
                 return Err(error).with_context(|| format!("cannot read {path}"));
             }
             sleep(POLL).await;
@@ -132,17 +153,21 @@ impl Observer {
         self.get("/v1/overview").await
     }
 
-    /// Every verdict from number `from` on.
-    pub async fn verdicts(&self, from: u64) -> Result<Vec<VerdictSummary>> {
-        let mut all = Vec::new();
-        loop {
-            let path = format!("/v1/verdicts?from={}", from + all.len() as u64);
-            let page: Vec<VerdictSummary> = self.get(&path).await?;
-            if page.is_empty() {
-                return Ok(all);
+    /// Every cell's verdicts but the first so many, which `seen` counts by cell. It is brought up to date.
+    pub async fn new_verdicts(&self, seen: &mut Vec<usize>) -> Result<Vec<VerdictSummary>> {
+        let (cells, mut all, mut counts) = (self.cells().await?, Vec::new(), seen.clone());
+        counts.resize(cells.len(), 0);
+        for (cell, count) in cells.iter().zip(&mut counts) {
+            while let page =
+                self.get::<Vec<VerdictSummary>>(&format!("/v1/verdicts?{cell}from={count}")).await?
+                && !page.is_empty()
+            {
+                *count += page.len();
+                all.extend(page);
             }
-            all.extend(page);
         }
+        *seen = counts;
+        Ok(all)
     }
 
     pub async fn await_workers(&self, wanted: usize) -> Result<()> {
@@ -177,4 +202,8 @@ impl Observer {
         workers.retain(|worker| worker.connected && worker.state == WorkerState::Ready);
         Ok(workers)
     }
+}
+
+fn is_not_found(error: &reqwest::Error) -> bool {
+    error.status() == Some(reqwest::StatusCode::NOT_FOUND)
 }

@@ -7,6 +7,7 @@ use clap::ValueEnum;
 use serde::{Deserialize, Serialize};
 use shardproof_circuit::size;
 use shardproof_client::Slicing;
+use shardproof_protocol::api::MAX_CELLS;
 use shardproof_prover::Scheme;
 
 use super::arrivals::Shares;
@@ -203,6 +204,9 @@ pub struct ClusterOptions {
     /// More than one run on etcd and S3 [default: 1, and 3 in failover].
     #[arg(long, value_parser = size::parse::<usize>)]
     pub coordinators: Option<usize>,
+    /// How many cells the coordinators lead. The default of --tenants is multiplied by it.
+    #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u32).range(1..=i64::from(MAX_CELLS)))]
+    pub cells: u32,
     // It shows what an S3 costs that does not limit a URL's uses. Off, since Garage is the usual
     // store. Turn it on after a change to how inputs travel. See journal/inputs-from-standbys.md.
     /// Keep the bucket in SeaweedFS, as an ordinary S3, behind as many links as Garage has.
@@ -249,7 +253,8 @@ pub struct ClusterOptions {
 
 impl Options {
     pub(super) fn tenants(&self) -> usize {
-        self.load.tenants.unwrap_or(if self.scenario == Scenario::Market { 8 } else { 1 })
+        let each = if self.scenario == Scenario::Market { 8 } else { 1 };
+        self.load.tenants.unwrap_or(each * self.cluster.cells as usize)
     }
 
     /// Refuses those that do not go together.
@@ -258,6 +263,10 @@ impl Options {
         ensure!(
             self.coordinators() > 1 || !self.needs_group(),
             "failover and --bucket-delay-ms need several coordinators"
+        );
+        ensure!(
+            self.cluster.cells as usize <= self.tenants(),
+            "each cell needs a tenant; raise --tenants"
         );
         let for_hives = [Clean, Straggler, Churn, Cheater, Crash, Failover, Market, Burst];
         ensure!(

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use clap::ValueEnum;
+use futures::future::try_join_all;
 use rand::RngExt;
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand_chacha::ChaCha8Rng;
@@ -65,6 +66,7 @@ pub struct Striker<'a> {
     pub history: &'a History,
     /// The first seats of the fleet. The others belong to liars, who come and go by themselves.
     pub honest: usize,
+    pub cells: u32,
     pub rng: ChaCha8Rng,
 }
 
@@ -74,7 +76,9 @@ impl<'a> Striker<'a> {
     pub async fn strike(&mut self, blow: Blow) -> Result<bool> {
         use Blow::*;
         let (cluster, stores) = (self.cluster, self.stores);
-        let Some(leader) = self.leader().await else { return Ok(false) };
+        // One cell takes no draw, so that its seeds do not depend on this.
+        let cell = if self.cells > 1 { self.rng.random_range(0..self.cells) } else { 0 };
+        let Some(leader) = self.leader(cell).await else { return Ok(false) };
         let member = self.rng.random_range(0..stores.etcd.len());
         let (etcd, node) = (&stores.etcd[member], &stores.garage[member]);
         let others = |all| Self::all_but(all, member);
@@ -148,7 +152,8 @@ impl<'a> Striker<'a> {
                 processes.into_iter().try_for_each(Process::restart)?;
             }
             DamageBlobs | DamageRecords => {
-                let (raw, start) = (RawStores::open(stores.config())?, self.history.now());
+                let (raw, start) =
+                    (RawStores::open(stores.config().of_cell(cell)?)?, self.history.now());
                 let backup = if blow == DamageBlobs {
                     vandal::harm(&raw, raw.blobs().await?, &mut self.rng).await?
                 } else {
@@ -161,24 +166,26 @@ impl<'a> Striker<'a> {
                 let stopped = |each: &&Coordinator| !each.process.is_running();
                 leader.process.kill();
                 coordinators().filter(stopped).try_for_each(|each| each.process.restart())?;
-                self.leader().await;
+                self.leader(cell).await;
                 self.hold(fault).await;
                 if blow == DamageBlobs {
                     raw.apply(backup).await?;
-                    self.leader().await.map_or(Ok(()), |leader| leader.process.restart())?;
+                    self.leader(cell).await.map_or(Ok(()), |leader| leader.process.restart())?;
                 }
                 let end = self.history.now();
-                self.history.write(&Entry::Damage(Damage { places, start, end }));
+                self.history.write(&Entry::Damage(Damage { places, start, end }).in_cell(cell));
             }
         }
         stores.ready().await?;
-        let recovered = self.leader().await.is_some();
+        let recovered = self.leader(cell).await.is_some();
         sleep(Duration::from_millis(self.rng.random_range(500..2500))).await;
         Ok(recovered)
     }
 
-    async fn leader(&self) -> Option<&'a Coordinator> {
-        let leader = self.cluster.leader().await;
+    /// Waits until every cell has one, and returns that of this cell.
+    async fn leader(&self, cell: u32) -> Option<&'a Coordinator> {
+        let all = try_join_all((0..self.cells).map(|cell| self.cluster.leader_of(cell)));
+        let leader = all.await.map(|all| all[cell as usize]);
         let recovery = leader.as_ref().map(drop).map_err(|error| format!("{error:#}"));
         self.history.write(&Entry::Recovery(recovery));
         leader.ok()

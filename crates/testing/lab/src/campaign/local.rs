@@ -45,6 +45,9 @@ pub struct Options {
     /// Only these faults [default: all]. Workers fail and lie in any case.
     #[arg(long, value_delimiter = ',')]
     faults: Vec<Blow>,
+    /// How many cells the service has. Each fault of a leader or of stored data strikes one, at random.
+    #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u32).range(1..=TENANTS.len() as i64))]
+    cells: u32,
     /// The commitment scheme: pst or powers.
     #[arg(long, default_value_t = Scheme::Pst)]
     scheme: Scheme,
@@ -52,11 +55,11 @@ pub struct Options {
 
 /// Leaves the record among the cluster's logs, in `dir/logs`.
 pub async fn run(options: &Options, binary: &Path, dir: &Path) -> Result<Report> {
-    let Options { load, rounds, faults, scheme } = options;
+    let Options { load, rounds, faults, cells, scheme } = options;
     let setup = OneMachine::new(binary, dir).setup_under(*scheme, 1 << load.log_gates)?;
     let tenants = TENANTS.map(String::from);
     let mut plan = ClusterConfig::new(binary, dir, setup, tenants.to_vec());
-    (plan.coordinators, plan.cuttable) = (3, true);
+    (plan.coordinators, plan.cuttable, plan.cells) = (3, true, *cells);
     plan.coordinator_command.extend(["--log-format", "json"].map(String::from));
     // The checker needs every worker's log, so the honest ones run as rogues that never lie.
     plan.worker_flags = ["--threads", "1", "--log-requests"].map(String::from).into();
@@ -74,7 +77,8 @@ pub async fn run(options: &Options, binary: &Path, dir: &Path) -> Result<Report>
         rng.set_stream(stream);
         rng
     };
-    let striker = |rng| Striker { cluster, stores, history, honest: HONEST.len(), rng };
+    let striker =
+        |rng| Striker { cluster, stores, history, honest: HONEST.len(), cells: *cells, rng };
     let (mut of_service, mut of_workers) = (striker(rng(1)), striker(rng(2)));
     let mut spans = Vec::new();
     let schedule = async {

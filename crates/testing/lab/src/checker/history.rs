@@ -38,11 +38,20 @@ pub enum Entry {
     Failed(Failed),
     /// A fault was undone and the stores serve. Then a coordinator led, or none did for a minute.
     Recovery(Result<(), String>),
+    /// A tenant, a call or damage in this cell. Those that are not wrapped so are of cell 0.
+    InCell(u32, Box<Entry>),
     /// The faults are over and the service has had its time. What is read from now on is final.
     Closing {
         /// When the last reads began.
         at: u64,
     },
+}
+
+impl Entry {
+    /// As it is recorded for this cell.
+    pub fn in_cell(self, cell: u32) -> Self {
+        if cell == 0 { self } else { Self::InCell(cell, self.into()) }
+    }
 }
 
 /// What is needed to check one tenant's proofs.

@@ -4,6 +4,7 @@
 //! The fault campaign and the simulator both keep such a record.
 
 mod blame;
+mod cells;
 mod damage;
 pub mod history;
 mod jobs;
@@ -67,6 +68,13 @@ impl Record {
 
     /// An error is a record that cannot be judged.
     pub fn check(&self) -> Result<Report> {
+        match self.entries.iter().any(|entry| matches!(entry, Entry::InCell(..))) {
+            true => cells::check(self),
+            false => self.check_one_cell(),
+        }
+    }
+
+    fn check_one_cell(&self) -> Result<Report> {
         let view = View::of(self)?;
         let mut report = Report::about(&view);
         proofs::check(&view, &mut report)?;

@@ -35,6 +35,8 @@ pub enum Promise {
     Receipts,
     /// Damage is reported as the service's own fault.
     Damage,
+    /// A cell's feeds are of its own tenants, and a convict is banned in every cell.
+    Cells,
 }
 
 #[derive(Default, Serialize)]
@@ -102,6 +104,20 @@ impl Report {
         tally.violations += u64::from(!holds);
         if !holds && tally.examples.len() < EXAMPLES {
             tally.examples.push(otherwise.to_string());
+        }
+    }
+
+    /// Adds the report of another cell, which met the same faults.
+    pub(super) fn add(&mut self, other: Self) {
+        other
+            .seen
+            .into_iter()
+            .for_each(|(what, times)| *self.seen.entry(what).or_default() += times);
+        for (promise, Tally { checks, violations, examples }) in other.promises {
+            let tally = self.promises.entry(promise).or_default();
+            tally.checks += checks;
+            tally.violations += violations;
+            tally.examples.extend(examples);
         }
     }
 

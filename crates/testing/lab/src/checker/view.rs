@@ -140,7 +140,7 @@ impl<'a> View<'a> {
                 Entry::Failed(Failed { tenant, batch, reason }) => {
                     batches.entry(Name { tenant, batch: *batch }).or_default().failures.push(reason)
                 }
-                Entry::Recovery(_) | Entry::Damage(_) => {}
+                Entry::Recovery(_) | Entry::Damage(_) | Entry::InCell(..) => {}
                 Entry::Closing { at } => closing = Some(*at),
                 Entry::Call(call) => {
                     calls.push(Line { number: index + 1, call });

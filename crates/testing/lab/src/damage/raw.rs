@@ -9,15 +9,14 @@ use futures::TryStreamExt;
 use object_store::aws::AmazonS3Builder;
 use object_store::local::LocalFileSystem;
 use object_store::path::Path;
+use object_store::prefix::PrefixStore;
 use object_store::{ObjectStore, ObjectStoreExt};
 use serde_json::{Value, json};
-use shardproof_store::{MAX_WRITES, StoreConfig, Term, Write};
+use shardproof_store::{CELLS, MAX_WRITES, StoreConfig, Term, Write};
 
 use super::{Changes, Place};
 
-const RECORDS: &str = "shardproof/records/";
-
-/// The embedded records can be reached only while their coordinator is stopped.
+/// Those of one cell. The embedded records can be reached only while their coordinator is stopped.
 pub struct RawStores {
     config: StoreConfig,
     blobs: Box<dyn ObjectStore>,
@@ -33,7 +32,7 @@ impl RawStores {
                 std::fs::create_dir_all(&folder)?;
                 Box::new(LocalFileSystem::new_with_prefix(folder)?)
             }
-            Some(node) => Box::new(
+            Some(node) => Box::new(PrefixStore::new(
                 AmazonS3Builder::new()
                     .with_endpoint(node)
                     .with_allow_http(true)
@@ -42,7 +41,8 @@ impl RawStores {
                     .with_access_key_id(config.s3_access_key.clone().context("no access key")?)
                     .with_secret_access_key(config.s3_secret_key.clone().context("no secret")?.0)
                     .build()?,
-            ),
+                config.prefix(),
+            )),
         };
         Ok(Self { config, blobs, http: reqwest::Client::new() })
     }
@@ -52,12 +52,13 @@ impl RawStores {
         let pairs = if self.config.etcd.is_empty() {
             self.embedded(async |term| term.scan("").await).await?
         } else {
-            let end = BASE64.encode([RECORDS.as_bytes(), &[0xff]].concat());
+            let prefix = self.etcd_prefix();
+            let end = BASE64.encode([prefix.as_bytes(), &[0xff]].concat());
             let found =
-                self.etcd("range", json!({ "key": etcd_key(""), "range_end": end })).await?;
+                self.etcd("range", json!({ "key": self.etcd_key(""), "range_end": end })).await?;
             let pair = |pair: &Value| {
                 let field = |name| BASE64.decode(pair[name].as_str().unwrap_or_default());
-                Ok((String::from_utf8(field("key")?)?.split_off(RECORDS.len()), field("value")?))
+                Ok((String::from_utf8(field("key")?)?.split_off(prefix.len()), field("value")?))
             };
             found["kvs"].as_array().into_iter().flatten().map(pair).collect::<Result<_>>()?
         };
@@ -67,7 +68,9 @@ impl RawStores {
     /// The names of all of them.
     pub async fn blobs(&self) -> Result<Vec<Place>> {
         let places = self.blobs.list(None).map_ok(|blob| Place::Blob(blob.location.into()));
-        Ok(places.try_collect().await?)
+        let mut places: Vec<_> = places.try_collect().await?;
+        places.retain(|place| place.key().split('/').next() != Some(CELLS));
+        Ok(places)
     }
 
     /// `None` if nothing is there.
@@ -96,7 +99,7 @@ impl RawStores {
             if self.config.etcd.is_empty() {
                 self.embedded(async |term| term.commit(writes.to_vec()).await).await?;
             } else {
-                let steps: Vec<_> = writes.iter().map(etcd_step).collect();
+                let steps: Vec<_> = writes.iter().map(|it| self.etcd_step(it)).collect();
                 self.etcd("txn", json!({ "success": steps })).await?;
             }
         }
@@ -118,17 +121,21 @@ impl RawStores {
         let response = self.http.post(url).body(body.to_string()).send().await?;
         Ok(serde_json::from_slice(&response.error_for_status()?.bytes().await?)?)
     }
-}
 
-fn etcd_key(key: &str) -> String {
-    BASE64.encode(format!("{RECORDS}{key}"))
-}
+    fn etcd_prefix(&self) -> String {
+        format!("shardproof/{}records/", self.config.prefix())
+    }
 
-fn etcd_step(write: &Write) -> Value {
-    match write {
-        Write::Put(key, value) => {
-            json!({ "request_put": { "key": etcd_key(key), "value": BASE64.encode(value) } })
+    fn etcd_key(&self, key: &str) -> String {
+        BASE64.encode(self.etcd_prefix() + key)
+    }
+
+    fn etcd_step(&self, write: &Write) -> Value {
+        match write {
+            Write::Put(key, value) => {
+                json!({ "request_put": { "key": self.etcd_key(key), "value": BASE64.encode(value) } })
+            }
+            Write::Delete(key) => json!({ "request_delete_range": { "key": self.etcd_key(key) } }),
         }
-        Write::Delete(key) => json!({ "request_delete_range": { "key": etcd_key(key) } }),
     }
 }

@@ -25,6 +25,7 @@ pub enum Route {
 pub struct Caller<'a> {
     pub history: &'a History,
     pub patient: Client,
+    pub cell: u32,
     tenant: String,
     once: Client,
     aimed: Vec<Client>,
@@ -39,7 +40,26 @@ impl<'a> Caller<'a> {
         let aimed = config.urls.chunks(1).flat_map(|url| [once(url, false), once(url, true)]);
         let aimed = aimed.collect::<Result<_, _>>()?;
         let once = once(&config.urls, false)?;
-        Ok(Self { history, patient: Client::new(config)?, tenant: tenant.to_owned(), once, aimed })
+        Ok(Self {
+            history,
+            patient: Client::new(config)?,
+            cell: 0,
+            tenant: tenant.to_owned(),
+            once,
+            aimed,
+        })
+    }
+
+    /// The same, for a caller who is in this cell, or asks about it alone.
+    pub fn in_cell(self, cell: u32) -> Self {
+        let aimed = self.aimed.iter().map(|client| client.in_cell(cell)).collect();
+        Self {
+            patient: self.patient.in_cell(cell),
+            once: self.once.in_cell(cell),
+            aimed,
+            cell,
+            ..self
+        }
     }
 
     pub fn aims(&self) -> usize {
@@ -88,7 +108,7 @@ impl<'a> Caller<'a> {
         let (tenant, end) = (self.tenant.clone(), self.history.now());
         let forward = matches!(route, Route::At(index) if index % 2 == 1);
         let call = Call { tenant, aimed_at, forward, start, end, ask, answer: answer.clone() };
-        self.history.write(&Entry::Call(Box::new(call)));
+        self.history.write(&Entry::Call(Box::new(call)).in_cell(self.cell));
         answer
     }
 }

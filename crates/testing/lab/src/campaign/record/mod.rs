@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use futures::future::{ready, try_join_all};
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use rand::{RngExt, SeedableRng};
@@ -66,7 +66,8 @@ impl Seat<'_> {
 pub struct Recorder<'a> {
     load: Load,
     seats: Vec<Seat<'a>>,
-    operator: Caller<'a>,
+    /// One for each cell.
+    operators: Vec<Caller<'a>>,
 }
 
 impl<'a> Recorder<'a> {
@@ -92,10 +93,11 @@ impl<'a> Recorder<'a> {
             let verifying_key = tenant.client.verifying_key(circuit).await?.to_bytes();
             let enrolment =
                 Enrolment { name: name.clone(), first_batch: first, circuit, verifying_key };
-            history.write(&Entry::Tenant(enrolment));
+            let cell = tenant.client.cells().await?.first().context("a tenant has no cell")?.cell;
+            history.write(&Entry::Tenant(enrolment).in_cell(cell));
             seats.push(Seat {
                 tenant: Arc::new(tenant),
-                caller: Caller::new(history, name, config)?,
+                caller: Caller::new(history, name, config)?.in_cell(cell),
                 seed: load.seed << 8 | index as u64,
                 first,
                 begun: first.into(),
@@ -103,8 +105,10 @@ impl<'a> Recorder<'a> {
             });
         }
         fs::remove_file(file)?;
-        let operator = Caller::new(history, "", credentials.operator(urls)?)?;
-        Ok(Self { load: load.clone(), seats, operator })
+        let operator = || Caller::new(history, "", credentials.operator(urls)?);
+        let cells = operator()?.patient.cells().await?.into_iter();
+        let operators = cells.map(|it| Ok(operator()?.in_cell(it.cell))).collect::<Result<_>>()?;
+        Ok(Self { load: load.clone(), seats, operators })
     }
 
     /// Keeps up the load until `faults` ends, lets the service finish, and reads all once more.
@@ -136,8 +140,12 @@ impl<'a> Recorder<'a> {
     /// Reads from every coordinator in turn, for ever, around where batches are being published.
     async fn watch(&self) {
         let mut rng = ChaCha8Rng::seed_from_u64(self.load.seed);
-        let (verdicts, receipts) = (&AtomicU64::new(0), &AtomicU64::new(0));
+        let feeds = Vec::from_iter(
+            self.operators.iter().map(|it| (it, AtomicU64::new(0), AtomicU64::new(0))),
+        );
+        let mut feeds = feeds.iter().cycle();
         let glance = |()| {
+            let (operator, verdicts, receipts) = feeds.next().expect("there is a cell");
             let seat = &self.seats[rng.random_range(0..self.seats.len())];
             let route = Route::At(rng.random_range(0..seat.caller.aims()));
             let (front, begun) = (seat.front.load(Relaxed), seat.begun.load(Relaxed));
@@ -145,9 +153,9 @@ impl<'a> Recorder<'a> {
             let batch = rng.random_range(from..=begun.max(from));
             let old = rng.random_range(seat.first..=from);
             let (caller, ask) = match rng.random_range(0..20) {
-                0 => (&self.operator, Ask::Workers),
-                1 => (&self.operator, Ask::Verdicts { from: verdicts.load(Relaxed) }),
-                2 => (&self.operator, Ask::Receipts { from: receipts.load(Relaxed) }),
+                0 => (*operator, Ask::Workers),
+                1 => (*operator, Ask::Verdicts { from: verdicts.load(Relaxed) }),
+                2 => (*operator, Ask::Receipts { from: receipts.load(Relaxed) }),
                 3 => (&seat.caller, Ask::Proofs { from }),
                 4 => (&seat.caller, Ask::Status { batch: old }),
                 5..=7 => (&seat.caller, Ask::Jobs { from }),
@@ -169,10 +177,12 @@ impl<'a> Recorder<'a> {
 
     /// A read that fails here is left for the checker to miss.
     async fn close(&self) -> Result<()> {
-        let (operator, history) = (&self.operator, self.operator.history);
+        let history = self.operators[0].history;
         history.write(&Entry::Closing { at: history.now() });
-        if operator.ask(Route::Patient, Ask::Workers).await.is_unknown() {
-            return Ok(());
+        for operator in &self.operators {
+            if operator.ask(Route::Patient, Ask::Workers).await.is_unknown() {
+                return Ok(());
+            }
         }
         for seat in &self.seats {
             let reread = |batch| async move {
@@ -181,12 +191,15 @@ impl<'a> Recorder<'a> {
             };
             stream::iter(seat.first..seat.begun.load(Relaxed)).for_each_concurrent(8, reread).await;
         }
-        operator.ask(Route::Patient, Ask::Receipts { from: 0 }).await;
-        if let Answer::Verdicts(all) = operator.ask(Route::Patient, Ask::Verdicts { from: 0 }).await
-        {
-            for verdict in all {
-                if let Ok(bundle) = operator.patient.evidence(verdict.evidence).await {
-                    fs::write(evidence_file(history.dir(), verdict.evidence), bundle)?;
+        for operator in &self.operators {
+            operator.ask(Route::Patient, Ask::Receipts { from: 0 }).await;
+            if let Answer::Verdicts(all) =
+                operator.ask(Route::Patient, Ask::Verdicts { from: 0 }).await
+            {
+                for verdict in all {
+                    if let Ok(bundle) = operator.patient.evidence(verdict.evidence).await {
+                        fs::write(evidence_file(history.dir(), verdict.evidence), bundle)?;
+                    }
                 }
             }
         }
