@@ -7,7 +7,7 @@ use serde_json::Value;
 
 use crate::rig::{Rig, TENANT, WORKERS, get, in_repository, until};
 
-fn promtool(args: &str, input: impl Into<Stdio>) {
+pub fn promtool(args: &str, input: impl Into<Stdio>) {
     let mut command = Command::new("promtool");
     command.args(args.split(' ')).current_dir(in_repository("deploy")).stdin(input);
     let output = command.output().expect("scripts/install/promtool installs promtool");
@@ -16,7 +16,7 @@ fn promtool(args: &str, input: impl Into<Stdio>) {
 }
 
 #[track_caller]
-fn sample(page: &str, series: &str) -> f64 {
+pub fn sample(page: &str, series: &str) -> f64 {
     let value = page.lines().find_map(|line| line.strip_prefix(&format!("shardproof_{series} ")));
     value.unwrap_or_else(|| panic!("no {series} in\n{page}")).parse().unwrap()
 }
