@@ -32,6 +32,7 @@ services:
       SHARDPROOF_API: 0.0.0.0:7400
       SHARDPROOF_GATEWAY: 0.0.0.0:7401
       SHARDPROOF_ADVERTISE: http://localhost:7400
+      SHARDPROOF_CELLS: ${CELLS:-1}
       SHARDPROOF_SRS: /etc/shardproof/srs
       SHARDPROOF_TENANTS: /etc/shardproof/tenants.hashed.toml
       SHARDPROOF_RECEIPT_KEY: /etc/shardproof/receipts.key

@@ -147,6 +147,13 @@ class Packaging(unittest.TestCase):
                 start(["shardproof", *container["args"]], variables, mounts)
         self.prove("https", config)
 
+    def test_the_chart_passes_on_the_cells_and_their_stores(self):
+        (group,) = [it for it in render(market="0x12", cells=3, cellStores="cells.toml") if it["kind"] == "StatefulSet"]
+        kubernetes_validate.validate(group, "1.33", strict=True)
+        variables = {it["name"]: it.get("value") for it in group["spec"]["template"]["spec"]["containers"][0]["env"]}
+        self.assertEqual(variables["SHARDPROOF_CELLS"], "3")
+        self.assertEqual(variables["SHARDPROOF_CELL_STORES"], "/etc/shardproof/cells.toml")
+
     def test_kubernetes_accepts_the_chart(self):
         group = STORES | {"coordinator": {"replicas": 3}, "environmentSecret": "keys"}
         for values in [{"market": "0x12"}, group | {"openAdmission": True, "worker": {"replicas": 2}}]:

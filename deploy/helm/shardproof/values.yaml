@@ -21,6 +21,11 @@ s3: { endpoints: [], bucket: shardproof, region: us-east-1 }
 # A Secret whose keys become variables, such as SHARDPROOF_S3_ACCESS_KEY and SHARDPROOF_S3_SECRET_KEY.
 environmentSecret: ""
 
+# Once one leader is the limit, raise this to the number of coordinators. No cell can be removed. See docs/cells.md.
+cells: 1
+# The name of a file in configSecret that gives some cells stores of their own, such as cells.toml.
+cellStores: ""
+
 coordinator:
   replicas: 1
   storage: 100Gi

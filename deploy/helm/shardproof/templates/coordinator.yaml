@@ -37,6 +37,10 @@ spec:
             - { name: SHARDPROOF_TLS_CERT, value: /etc/shardproof/coordinator.pem }
             - { name: SHARDPROOF_TLS_KEY, value: /etc/shardproof/coordinator.key }
             - { name: SHARDPROOF_LOG_FORMAT, value: json }
+            - { name: SHARDPROOF_CELLS, value: {{ .Values.cells | default 1 | int | quote }} }
+            {{- with .Values.cellStores }}
+            - { name: SHARDPROOF_CELL_STORES, value: {{ printf "/etc/shardproof/%s" . | quote }} }
+            {{- end }}
             {{- if .Values.market }}
             - { name: SHARDPROOF_MARKET, value: {{ .Values.market | quote }} }
             {{- else }}
