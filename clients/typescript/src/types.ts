@@ -283,7 +283,7 @@ export interface components {
         NumberedReceipt: {
             /**
              * Format: int64
-             * @description Consecutive from zero.
+             * @description Consecutive from zero, within its cell.
              */
             number: number;
             /** @description With the service's signature. */
@@ -442,6 +442,11 @@ export interface components {
              */
             batch: number;
             /**
+             * Format: int32
+             * @description The cell that drew it up. Each has its own feed. It is left out for cell 0.
+             */
+            cell?: number;
+            /**
              * Format: int64
              * @description The rows of one chunk, those of all the batch's witnesses together.
              */
@@ -455,7 +460,7 @@ export interface components {
             history: string;
             /**
              * Format: int64
-             * @description Its place in the feed.
+             * @description Its place in that feed.
              */
             number: number;
             /** @description The digest of the receipt before it. The first has none. */
@@ -664,6 +669,11 @@ export interface components {
             batch: number;
             /**
              * Format: int32
+             * @description The cell that convicted. Each has its own feed.
+             */
+            cell: number;
+            /**
+             * Format: int32
              * @description The chunk of the false answer.
              */
             chunk: number;
@@ -671,7 +681,7 @@ export interface components {
             evidence: string;
             /**
              * Format: int64
-             * @description Consecutive from zero.
+             * @description Consecutive from zero, within that cell.
              */
             number: number;
             /** @description The step of the false answer. */

@@ -602,6 +602,10 @@ class VerdictSummary(TypedDict):
     """
     The number of that job.
     """
+    cell: int
+    """
+    The cell that convicted. Each has its own feed.
+    """
     chunk: int
     """
     The chunk of the false answer.
@@ -612,7 +616,7 @@ class VerdictSummary(TypedDict):
     """
     number: int
     """
-    Consecutive from zero.
+    Consecutive from zero, within that cell.
     """
     step: str
     """
@@ -894,6 +898,10 @@ class Receipt(TypedDict):
     """
     The number of that job.
     """
+    cell: NotRequired[int]
+    """
+    The cell that drew it up. Each has its own feed. It is left out for cell 0.
+    """
     chunk_rows: int
     """
     The rows of one chunk, those of all the batch's witnesses together.
@@ -909,7 +917,7 @@ class Receipt(TypedDict):
     """
     number: int
     """
-    Its place in the feed.
+    Its place in that feed.
     """
     previous: NotRequired[str | None]
     """
@@ -1079,7 +1087,7 @@ class NumberedReceipt(TypedDict):
 
     number: int
     """
-    Consecutive from zero.
+    Consecutive from zero, within its cell.
     """
     receipt: SignedReceipt
     """
