@@ -20,7 +20,12 @@ impl Input {
             true => serde_json::from_str(&text),
             false => serde_json::from_str(&text).map(|only| vec![only]),
         }
-        .map_err(|error| Error::Unusable(format!("the input is not JSON: {error}")))?;
+        .map_err(|error| {
+            Error::Unusable(format!(
+                "the input is not JSON: {error}. It must be one object or one array, with no \
+                 comment, trailing comma or NaN"
+            ))
+        })?;
         match all.iter().all(|it| it.get().starts_with('{')) {
             true => Ok(all.into_iter().map(Self).collect()),
             false => Err(Error::Unusable("an input is a JSON object of signals".into())),

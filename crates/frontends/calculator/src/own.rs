@@ -11,6 +11,9 @@ use crate::batch::side_by_side;
 use crate::native::Native;
 use crate::{Calculator, Error, Input, Wanted};
 
+/// Its C++ program has this name in its assertions.
+const CIRCOMS_CLASS: &[u8] = b"Circom_CalcWit";
+
 /// circom's WebAssembly or C++ program, or a graph for circom-witnesscalc. Only the first runs in a
 /// sandbox. Clones share it.
 #[derive(Clone)]
@@ -41,6 +44,12 @@ impl OwnCalculator {
             return Err(named(
                 &"it is not WebAssembly, a program that may be run, or a graph for circom-witnesscalc",
             ));
+        }
+        let is_circoms =
+            !is_graph && bytes.windows(CIRCOMS_CLASS.len()).any(|it| it == CIRCOMS_CLASS);
+        let data = file.with_added_extension("dat");
+        if is_circoms && !data.exists() {
+            return Err(named(&format_args!("circom's program needs {}", data.display())));
         }
         let native = Native::new(file, is_graph, witness_len).map_err(|error| named(&error))?;
         Ok(Self { digest: Digest::of(&bytes), kind: Kind::Native(native.into()) })

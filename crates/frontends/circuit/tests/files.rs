@@ -151,3 +151,9 @@ fn a_pinned_witness_gives_each_value_as_it_was_or_not_at_all() {
         assert!(witness.has_changed());
     }
 }
+
+#[test]
+fn a_folder_in_place_of_a_witness_is_called_one() {
+    let Err(error) = shardproof_circuit::Witness::open(std::env::temp_dir()) else { panic!() };
+    assert_eq!(error.to_string(), "it is a folder");
+}

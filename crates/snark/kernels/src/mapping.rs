@@ -3,6 +3,7 @@
 //! Reading a page that the file no longer has, or that the disk cannot read, raises SIGBUS. That ends
 //! the process, unless it has called [`survive_mapping_faults`].
 
+use std::os::unix::fs::FileTypeExt;
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::SeqCst};
 use std::{fs::File, io, iter, mem, ptr};
@@ -57,6 +58,11 @@ impl Drop for Mapping {
 /// before it has its final value.
 #[allow(unsafe_code)]
 pub fn map_file(file: &File) -> io::Result<impl AsRef<[u8]> + Send + Sync + use<>> {
+    match file.metadata()?.file_type() {
+        kind if kind.is_dir() => return Err(io::Error::other("it is a folder")),
+        kind if kind.is_fifo() => return Err(io::Error::other("it is a pipe: save it as a file")),
+        _ => {}
+    }
     // SAFETY: the mapping is read-only and this program never changes a byte it has read.
     // No program can stop another from changing a file, so readers trust no byte to stay as it was.
     let map = unsafe { memmap2::Mmap::map(file) }?;

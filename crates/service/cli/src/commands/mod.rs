@@ -102,6 +102,10 @@ impl Command {
             Self::Register(_) => "registering",
             Self::Submit(_) => "at work on the batch",
             Self::Backup(_) | Self::Restore(_) => "copying",
+            Self::Evidence(_) => "at work on the evidence",
+            Self::Doctor(_) => "checking",
+            Self::Receipts(_) | Self::Verdicts(_) => "reading the feed",
+            Self::Tally(_) | Self::Claim(_) | Self::Earnings(_) => "checking signatures",
             _ => return None,
         })
     }

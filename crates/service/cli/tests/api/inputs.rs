@@ -1,6 +1,7 @@
 //! Batches that are sent as JSON inputs, and the calculators that make their witnesses.
 
 use std::fs;
+use std::os::unix::fs::PermissionsExt;
 use std::path::PathBuf;
 
 use serde_json::{Value, json};
@@ -203,6 +204,8 @@ async fn the_command_runs_a_native_calculator_for_a_circuit_that_has_none() {
     service.file("16.wtns", &Witness::from_values(&Vec::from_iter(values)).to_bytes());
     service.file("script", NATIVE.as_bytes());
     service.file("graph.bin", b"wtns.graph.002");
+    fs::set_permissions(service.file("lone", b"Circom_CalcWit"), PermissionsExt::from_mode(0o700))
+        .unwrap();
     let submit = |calculator: &str, first: Value| {
         service.file("input.json", input(first).to_string().as_bytes());
         let at = format!("--url {} --token {}", service.cluster.urls()[0], service.token("alice"));
@@ -218,6 +221,7 @@ async fn the_command_runs_a_native_calculator_for_a_circuit_that_has_none() {
     };
     for (calculator, first, status, text) in [
         ("sum.r1cs", json!(16), 2, "is not WebAssembly, a program"),
+        ("lone", json!(16), 2, "needs lone.dat"),
         ("calc-witness", json!(1), 2, "wrote no witness"),
         ("calc-witness", json!(1.5), 1, "is not an exact integer"),
         ("calc-witness", json!(13), 1, "Failed assert in template/function Sum"),
