@@ -16,6 +16,7 @@ fn main() -> Result<(), Box<dyn Error>> {
     let (start, interest) = (Instant::now(), Interest::default());
     let witnesses = calculator.calculate(&inputs, 1, &interest.wanted(), || ())?;
     println!("{:.3} s a witness", start.elapsed().as_secs_f64() / inputs.len() as f64);
-    println!("the first has the digest {}", Digest::of(&witnesses[0].to_bytes()));
+    let all = Vec::from_iter(witnesses.iter().flat_map(|it| Digest::of(&it.to_bytes()).0));
+    println!("they have the digest {}", Digest::of(&all));
     Ok(())
 }

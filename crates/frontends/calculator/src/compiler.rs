@@ -23,6 +23,7 @@ pub fn serve_as_compiler() -> Option<ExitCode> {
     let compile = || -> wasmtime::Result<_> {
         let (mut wasm, mut out) = (Vec::new(), io::stdout());
         io::stdin().read_to_end(&mut wasm)?;
+        let wasm = crate::shortcuts::add(&wasm).unwrap_or(wasm);
         let (output, status) = match Module::validate(&ENGINE, &wasm) {
             Ok(()) => (ENGINE.precompile_module(&wasm)?, ExitCode::SUCCESS),
             Err(why) => (format!("{why:#}").into_bytes(), INVALID.into()),

@@ -23,6 +23,7 @@ pub(crate) struct Host {
     limits: StoreLimits,
     memory_bytes: u64,
     message: Vec<u8>,
+    pub memory: Option<Memory>,
 }
 
 pub(crate) struct Instance {
@@ -36,20 +37,21 @@ pub(crate) struct Instance {
     get_witness: TypedFunc<u32, ()>,
 }
 
-/// circom's imports. What a circuit logs is dropped.
+/// circom's imports, and our arithmetic. What a circuit logs is dropped.
 pub(crate) fn linker() -> Linker<Host> {
     let mut linker = Linker::new(&ENGINE);
-    let log = |mut caller: Caller<Host>| charge(&mut caller);
+    let log = |mut caller: Caller<Host>| charge(&mut caller, FUEL_A_CALL);
     (linker.func_wrap("runtime", "exceptionHandler", exception))
         .and_then(|it| it.func_wrap("runtime", "printErrorMessage", keep_message))
         .and_then(|it| it.func_wrap("runtime", "writeBufferMessage", log))
         .and_then(|it| it.func_wrap("runtime", "showSharedRWMemory", log))
+        .and_then(crate::field::link)
         .expect("their names differ");
     linker
 }
 
-fn charge(caller: &mut Caller<Host>) -> Result<()> {
-    caller.set_fuel(caller.get_fuel()?.saturating_sub(FUEL_A_CALL))
+pub(crate) fn charge(caller: &mut Caller<Host>, fuel: u64) -> Result<()> {
+    caller.set_fuel(caller.get_fuel()?.saturating_sub(fuel))
 }
 
 fn exception(caller: Caller<Host>, code: u32) -> Result<()> {
@@ -67,7 +69,7 @@ fn exception(caller: Caller<Host>, code: u32) -> Result<()> {
 }
 
 fn keep_message(mut caller: Caller<Host>) -> Result<()> {
-    charge(&mut caller)?;
+    charge(&mut caller, FUEL_A_CALL)?;
     let (mut byte, mut next) = (b' ', None);
     while byte != 0 && caller.data().message.len() < MAX_MESSAGE_BYTES {
         caller.data_mut().message.push(byte);
@@ -83,7 +85,8 @@ impl Instance {
         let memory_bytes = calculator.memory_bytes();
         let limits = StoreLimitsBuilder::new().memory_size(memory_bytes as usize);
         let limits = limits.tables(1).table_elements(MAX_TABLE_ELEMENTS).build();
-        let mut store = Store::new(&ENGINE, Host { limits, memory_bytes, message: Vec::new() });
+        let mut store =
+            Store::new(&ENGINE, Host { limits, memory_bytes, message: Vec::new(), memory: None });
         store.limiter(|host| &mut host.limits);
         // It has no start function, so this only copies its data.
         store.set_fuel(u64::MAX)?;
@@ -94,6 +97,7 @@ impl Instance {
         let exports = calculator.module.instantiate(&mut store)?;
         store.set_fuel(fuel)?;
         let memory = exports.get_memory(&mut store, "memory");
+        store.data_mut().memory = memory;
         Ok(Self {
             memory: memory.ok_or_else(|| format_err!("it exports no memory"))?,
             init: exports.get_typed_func(&mut store, "init")?,

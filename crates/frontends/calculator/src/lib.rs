@@ -8,11 +8,13 @@
 mod batch;
 mod cache;
 mod compiler;
+mod field;
 mod inputs;
 mod instance;
 mod module;
 mod native;
 mod own;
+mod shortcuts;
 mod signals;
 
 pub use batch::{Interest, Wanted};

@@ -7,7 +7,7 @@ use wasmtime::wasmparser::{Parser, Payload, WasmFeatures};
 use wasmtime::{Config, Engine, InstancePre, Module, ensure};
 
 use crate::instance::{Host, Instance, linker};
-use crate::{Error, Interest};
+use crate::{Error, Interest, shortcuts};
 
 /// The largest .wasm file. It has four bytes for each value of the witness, beside its code.
 pub const MAX_BYTES: u64 = 256 << 20;
@@ -47,7 +47,10 @@ impl Calculator {
     /// Compiles the content of a .wasm file, on rayon's threads. It takes seconds.
     pub fn compile(wasm: &[u8]) -> Result<Self, Error> {
         Self::compiling_bytes(wasm).map(drop)?;
-        Self::of(&Module::from_binary(&ENGINE, wasm).map_err(unusable)?)
+        let quicker = shortcuts::add(wasm);
+        Self::of(
+            &Module::from_binary(&ENGINE, quicker.as_deref().unwrap_or(wasm)).map_err(unusable)?,
+        )
     }
 
     /// About the most memory that compiling takes, by its number of threads, if circom wrote the file.

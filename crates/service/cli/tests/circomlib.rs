@@ -10,6 +10,7 @@ use std::process::Command;
 
 use common::Folder;
 use serde_json::{Value, json};
+use shardproof_calculator::{Calculator, Input, Interest};
 use shardproof_circuit::Witness;
 
 /// Runs a tool of package.json, and returns all that it printed.
@@ -148,4 +149,22 @@ fn inputs_may_be_buses_and_wrong_ones_get_circoms_message() {
         let reason = prove(1, second)["reason"].take();
         assert!(reason.as_str().unwrap().starts_with(expected), "{reason}");
     }
+}
+
+/// We run circom's WebAssembly with shortcuts in its field functions, and snarkjs runs it as it is.
+#[test]
+fn every_operator_gives_what_circoms_own_code_gives() {
+    let folder = Folder::new();
+    npm_tool("circom2", &folder, "tests/circom/operators.circom --wasm -o @");
+    let edges = [31, 32, 63, 64].map(|bits| [bits, (1i128 << bits) - 1, 1 << bits]);
+    let values = [0, 1, 7, 46_341, -1, -9].iter().chain(edges.as_flattened());
+    let input = json!({ "in": Vec::from_iter(values.map(i128::to_string)) }).to_string();
+    fs::write(folder.path("input"), &input).unwrap();
+    npm_tool("snarkjs", &folder, "wtns calculate @operators_js/operators.wasm @input @theirs");
+    let wasm = fs::read(folder.path("operators_js/operators.wasm")).unwrap();
+    let (calculator, interest) = (Calculator::compile(&wasm).unwrap(), Interest::default());
+    let inputs = Input::parse(input.as_bytes()).unwrap();
+    let ours = calculator.calculate(&inputs, 1, &interest.wanted(), || ()).unwrap().remove(0);
+    let theirs = Witness::open(folder.path("theirs")).unwrap();
+    assert_eq!((0..theirs.words().len()).find(|&at| ours.words()[at] != theirs.words()[at]), None);
 }
