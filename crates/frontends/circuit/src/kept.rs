@@ -7,28 +7,25 @@
 //! Circuits repeat their components, so a constraint is stored as the number of its *shape*, in which
 //! each wire is a distance from the highest. That takes about two bytes a constraint.
 
+mod check;
+
 use std::collections::HashMap;
 
 use ark_bn254::Fr;
-use ark_ff::{AdditiveGroup, BigInt, Field, PrimeField};
+use ark_ff::{BigInt, Field, PrimeField};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::circom::{scalar_from_bytes, scalar_to_bytes};
-use crate::error::{ensure, malformed};
+use crate::circom::scalar_to_bytes;
 use crate::gate::MINUS_ONE;
 use crate::row_block::BLOCK_ROWS;
-use crate::{Cell, Constraint, Failure, R1csLayout, Relation, Result, Witness};
+use crate::{R1csLayout, Relation};
 
 /// The most terms of a constraint that can be kept.
 pub(crate) const MAX_TERMS: usize = 1 << 14;
 /// A run is closed once it has so many terms, or may take so many bytes.
 const FULL_TERMS: usize = 1 << 19;
 const FULL_BYTES: usize = 320 << 10;
-/// A failure shows so many of its constraint's wires.
-const SHOWN_WIRES: usize = 12;
-/// So many values of a witness are remembered, since reading one may mean hashing its neighbours.
-const REMEMBERED_WIRES: usize = 1 << 14;
 const UNITS: [Fr; 2] = [Fr::ONE, MINUS_ONE];
 
 /// A run of an R1CS's constraints. It is decoded only when a witness is checked against it.
@@ -38,7 +35,8 @@ pub struct KeptConstraints {
     packed: Bytes,
 }
 
-#[derive(Default, Serialize, Deserialize)]
+/// `check` reads these fields back, in this order.
+#[derive(Default, Serialize)]
 struct Packed {
     /// Numbered after the units.
     coefficients: Vec<[u8; 32]>,
@@ -47,7 +45,7 @@ struct Packed {
     steps: Vec<i32>,
 }
 
-#[derive(Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Eq, Hash, Serialize)]
 struct Shape {
     /// To the highest wire, from that of the constraint before.
     wire_step: i32,
@@ -105,60 +103,6 @@ impl KeptConstraints {
     pub fn bytes(&self) -> usize {
         self.packed.len()
     }
-
-    /// The lowest-numbered constraint that the witness breaks, as a failure of the `row` that keeps it.
-    pub fn first_broken(&self, witness: &Witness, row: u64) -> Result<Option<(u32, Failure)>> {
-        let damaged = || malformed!("the constraints that the circuit keeps are malformed");
-        let packed: Packed = postcard::from_bytes(&self.packed).map_err(|_| damaged())?;
-        let written = packed.coefficients.iter().map(scalar_from_bytes);
-        let coefficients: Option<Vec<_>> = UNITS.map(Some).into_iter().chain(written).collect();
-        let coefficients = coefficients.ok_or_else(damaged)?;
-
-        // Words are taken as they are held, which divides every value by 2^256 and costs no product.
-        let one = Fr::new_unchecked(BigInt::one());
-        let mut read = witness.reader(held_as);
-        let mut remembered = vec![(0, one); REMEMBERED_WIRES];
-        let (mut at, mut highest, mut numbers, mut terms) = (0u32, 0u32, [0u32; 2], 0);
-        let mut first: Option<(u32, u32, &Shape)> = None;
-        for &step in &packed.steps {
-            at = at.wrapping_add_signed(step);
-            let shape = packed.shapes.get(at as usize).ok_or_else(damaged)?;
-            let number = &mut numbers[kind(&shape.sides)];
-            *number = number.wrapping_add_signed(shape.number_step);
-            highest = highest.wrapping_add_signed(shape.wire_step);
-            terms += weight(&shape.sides);
-            ensure!(highest <= self.last_wire && terms <= 2 * FULL_TERMS, "{}", damaged());
-            let mut sums = [Fr::ZERO; 3];
-            for (sum, side) in sums.iter_mut().zip(&shape.sides) {
-                for &(distance, coefficient) in side {
-                    let wire = wire_at(highest, distance);
-                    let slot = &mut remembered[wire as usize % REMEMBERED_WIRES];
-                    if slot.0 != wire {
-                        *slot = (wire, if wire == 0 { one } else { read(wire)? });
-                    }
-                    match coefficient as usize {
-                        _ if slot.1 == Fr::ZERO => {}
-                        0 => *sum += slot.1,
-                        1 => *sum -= slot.1,
-                        other => *sum += slot.1 * coefficients.get(other).ok_or_else(damaged)?,
-                    }
-                }
-            }
-            let [a, b, c] = sums;
-            let holds =
-                if a == Fr::ZERO || b == Fr::ZERO { c == Fr::ZERO } else { a * b == c * one };
-            if !holds && first.is_none_or(|(least, ..)| *number < least) {
-                first = Some((*number, highest, shape));
-            }
-        }
-        let Some((number, highest, shape)) = first else { return Ok(None) };
-        let wires = shape.sides.iter().flatten().map(|term| wire_at(highest, term.0));
-        let wires = std::collections::BTreeSet::from_iter(wires.filter(|&wire| wire != 0));
-        let shown = wires.iter().skip(wires.len().saturating_sub(SHOWN_WIRES));
-        let cells = shown.map(|&it| Ok(Cell::Wire(it, witness.get(it)?))).collect::<Result<_>>()?;
-        let constraint = Constraint::Kept { number };
-        Ok(Some((number, Failure { row, constraint, fixed: Vec::new(), cells })))
-    }
 }
 
 /// The scalar that is *held* as these bytes, which is their number over `2^256`. `None` if the
@@ -167,10 +111,6 @@ impl KeptConstraints {
 pub fn held_as(bytes: &[u8; 32]) -> Option<Fr> {
     let number = BigInt(std::array::from_fn(|i| u64::from_le_bytes(bytes.as_chunks().0[i])));
     (number < Fr::MODULUS).then_some(Fr::new_unchecked(number))
-}
-
-fn wire_at(highest: u32, distance: u32) -> u32 {
-    distance.checked_sub(1).map_or(0, |below| highest.saturating_sub(below))
 }
 
 fn kind([a, b, _]: &[Vec<(u32, u32)>; 3]) -> usize {

@@ -3,7 +3,7 @@
 //! Each read is from a private copy of a small block, which is first compared with its fingerprint.
 //! The writer is the file's owner and no adversary, so 32 bits are enough.
 
-use std::hash::BuildHasher;
+use std::hash::{BuildHasher, Hasher};
 use std::hint::black_box;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
@@ -19,7 +19,9 @@ pub struct Fingerprints(Vec<u32>);
 impl Fingerprints {
     /// Those of one piece of a file.
     pub fn of(piece: &[u8]) -> Self {
-        Self(piece.chunks(BLOCK_BYTES).map(fingerprint).collect())
+        let (whole, rest) = piece.as_chunks();
+        let last = (!rest.is_empty()).then(|| padded(rest));
+        Self(whole.iter().chain(&last).map(fingerprint).collect())
     }
 
     /// Adds those of the next piece. The length of each earlier one must be a multiple of 128.
@@ -29,8 +31,17 @@ impl Fingerprints {
     }
 }
 
-fn fingerprint(block: &[u8]) -> u32 {
-    foldhash::quality::FixedState::default().hash_one(block) as u32
+#[inline]
+fn fingerprint(block: &[u8; BLOCK_BYTES]) -> u32 {
+    let mut hasher = foldhash::quality::FixedState::default().build_hasher();
+    block.as_chunks().0.iter().for_each(|&part| hasher.write_u128(u128::from_le_bytes(part)));
+    hasher.finish() as u32
+}
+
+fn padded(end: &[u8]) -> [u8; BLOCK_BYTES] {
+    let mut block = [0; BLOCK_BYTES];
+    block[..end.len()].copy_from_slice(end);
+    block
 }
 
 pub(crate) struct Pinned {
@@ -59,23 +70,25 @@ impl Pinned {
     }
 
     /// The bytes from `at` on, which must be in the file, unless they have changed.
+    #[inline]
     pub fn word(&self, at: usize, last: &mut Block) -> Option<[u8; 32]> {
-        let (mut word, number, offset) = ([0; 32], at / BLOCK_BYTES, at % BLOCK_BYTES);
-        let (head, tail) = word.split_at_mut((BLOCK_BYTES - offset).min(32));
-        head.copy_from_slice(&self.block(number, last)?[offset..][..head.len()]);
-        if !tail.is_empty() {
-            tail.copy_from_slice(&self.block(number + 1, last)?[..tail.len()]);
+        let (number, offset) = (at / BLOCK_BYTES, at % BLOCK_BYTES);
+        let block = self.block(number, last)?;
+        if let Some(word) = block[offset..].first_chunk() {
+            return Some(*word);
         }
-        Some(word)
+        let ends = [*block.last_chunk::<32>()?, *self.block(number + 1, last)?.first_chunk()?];
+        ends.as_flattened()[offset % 32..].first_chunk().copied()
     }
 
-    fn block<'a>(&self, number: usize, last: &'a mut Block) -> Option<&'a [u8]> {
+    #[inline]
+    fn block<'a>(&self, number: usize, last: &'a mut Block) -> Option<&'a [u8; BLOCK_BYTES]> {
         if last.number != Some(number) {
-            let mapped = self.file.chunks(BLOCK_BYTES).nth(number)?;
-            let copy = &mut last.bytes[..mapped.len()];
-            copy.copy_from_slice(mapped);
+            let mapped = self.file.get(number * BLOCK_BYTES..)?;
+            last.bytes = mapped.first_chunk().copied().unwrap_or_else(|| padded(mapped));
             // The compiler takes the mapping to be constant, and might read it in place of the copy.
-            let is_same = self.fingerprints.0.get(number) == Some(&fingerprint(black_box(copy)));
+            let found = fingerprint(black_box(&last.bytes));
+            let is_same = self.fingerprints.0.get(number) == Some(&found);
             last.number = is_same.then_some(number);
             if !is_same {
                 self.has_changed.store(true, Relaxed);
