@@ -1,6 +1,8 @@
 //! From a tenant's witness to each chunk's slice. Values that a chunk can derive do not travel,
 //! so every gate is checked here: a worker would silently repair a wrong derived value. So is every
 //! lookup, which no one chunk can check. Each witness of a batch is sliced by itself.
+//!
+//! A circuit that keeps its R1CS has that checked in place of its gates, which follow from it.
 
 use std::borrow::Borrow;
 use std::collections::HashMap;
@@ -29,13 +31,20 @@ pub enum SliceError {
 /// The slice of one chunk. `witness` may be partial, if it reaches [`Shard::last_variable`].
 /// `carried` must have absorbed the earlier chunks and, if there are lookups, this one.
 pub fn slice(shard: &Shard, witness: &Witness, carried: &Carried) -> Result<Vec<u8>, SliceError> {
-    let values = carried.all_values(shard, witness)?;
-    if let Some((_, failure)) = first_broken_kept(shard, witness)? {
+    let (values, broken) = if KeptConstraints::go_with(&shard.relation) {
+        let (sent, divisions) = (shard.given.iter(), shard.derivation.division_rows());
+        let values = carried.some_values(shard, witness, sent.map(|&at| at as usize), divisions)?;
+        (values, first_broken_kept(shard, witness)?.map(|(_, failure)| failure))
+    } else {
+        let values = carried.all_values(shard, witness)?;
+        let broken = gates::failures(shard, &values).next().map(|row| {
+            let index = failed_gates(shard, &values, row).next().expect("the row fails");
+            failure(shard, &values, row, index)
+        });
+        (values, broken)
+    };
+    if let Some(failure) = broken {
         return Err(SliceError::Unsatisfied(failure.into()));
-    }
-    if let Some(row) = gates::failures(shard, &values).next() {
-        let index = failed_gates(shard, &values, row).next().expect("the row fails");
-        return Err(SliceError::Unsatisfied(failure(shard, &values, row, index).into()));
     }
     if let Some(failure) = carried.reads.missing(shard) {
         return Err(SliceError::Unsatisfied(failure.clone().into()));
@@ -176,12 +185,26 @@ impl Carried {
         if shard.reading.is_empty() && shard.first_beyond_witness() == shard.variables.len() {
             return Ok(Left { variables: Vec::new(), tally: Tally::default() });
         }
-        let (leaving, mut needed) = (leaving(shard), vec![false; shard.variables.len()]);
+        let (leaving, reading) = (leaving(shard), shard.reading.iter().copied());
+        let values = self.some_values(shard, witness, leaving.iter().copied(), reading)?;
+        let variables = leaving.into_iter().map(|at| (shard.variables[at].address, values[at]));
+        Ok(Left { variables: variables.collect(), tally: Tally::of(shard, &values) })
+    }
+
+    /// The variables at these positions and on these rows, and what they depend on. The others are zero.
+    fn some_values(
+        &self,
+        shard: &Shard,
+        witness: &Witness,
+        positions: impl Iterator<Item = usize>,
+        rows: impl Iterator<Item = u32>,
+    ) -> Result<Vec<Fr>, Error> {
+        let mut needed = vec![false; shard.variables.len()];
         let need = |needed: &mut [bool], row| {
             shard.cells(row).iter().for_each(|&at| needed[at as usize] = true)
         };
-        leaving.iter().for_each(|&position| needed[position] = true);
-        shard.reading.iter().for_each(|&row| need(&mut needed, row as usize));
+        positions.for_each(|position| needed[position] = true);
+        rows.for_each(|row| need(&mut needed, row as usize));
         let mut steps = Vec::new();
         for &step in shard.definitions.steps.iter().rev() {
             if shard.definitions.outputs(shard, step).any(|position| needed[position]) {
@@ -190,9 +213,7 @@ impl Carried {
             }
         }
         steps.reverse();
-        let values = self.values(shard, witness, |position| needed[position], &steps)?;
-        let variables = leaving.into_iter().map(|at| (shard.variables[at].address, values[at]));
-        Ok(Left { variables: variables.collect(), tally: Tally::of(shard, &values) })
+        self.values(shard, witness, |position| needed[position], &steps)
     }
 
     /// The part that one chunk reads, so that it can be sliced while later ones are absorbed.
