@@ -24,6 +24,8 @@ pub use values::{first_unreduced, public_inputs, stand_in_statement};
 
 /// A larger shard counts as several, so that the number of threads bounds memory too.
 const SHARD_BYTES_A_THREAD: u64 = 32 << 20;
+/// A chunk takes a thread for each so many of its witnesses.
+const WITNESSES_A_THREAD: u64 = 4;
 /// The largest chunk that a share's own thread takes. It is memory that each tenant adds.
 const RESERVED_WEIGHT: u64 = 2;
 /// A shard is held as bytes and decoded, with a value for each variable and a slice of those.
@@ -268,11 +270,15 @@ impl Slicer {
         let more_slices = (cuttings.len() as u64 - 1) * key.max_slice_bytes();
         // A chunk's tally is held twice while it grows, and while it joins what is carried.
         let tally = 2 * Cut::of(&key).tally_bytes() / MEMORY_A_SHARD_BYTE;
+        // A few chunks keep all of an R1CS's constraints, so chunks alone would not fill the cores.
+        // A share asks only for what its memory needs, or it would lose its reserved thread.
+        let spread =
+            if self.waiting.is_none() { cuttings.len() as u64 / WITNESSES_A_THREAD } else { 0 };
         // Taken in order, or a chunk could hold the thread that the one before it is waiting for.
         let admitted = chunks.then(move |chunk| {
             let weight = (key.chunks[chunk as usize].shard_bytes + more_slices + tally)
                 .div_ceil(SHARD_BYTES_A_THREAD);
-            slicer.clone().take(weight).map(move |permit| (chunk, permit))
+            slicer.clone().take(weight.max(spread)).map(move |permit| (chunk, permit))
         });
         let mut latest: Vec<_> = cuttings.iter().map(|_| oneshot::channel().1).collect();
         let started = admitted.map(move |(chunk, permit)| {
