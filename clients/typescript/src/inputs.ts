@@ -3,12 +3,19 @@
 import { readFile, readdir, stat } from "node:fs/promises";
 import { join } from "node:path";
 
+/** A batch may have more files than a process may have open. */
+const FILES_AT_ONCE = 16;
+
 /** An `input.json` of circom's, a folder of them, or an object of the signals that such a file has. */
 export type Input = string | object;
 
 /** As the items of a JSON array. A file's own text is sent, since parsing would round its long numbers. */
 export async function readInputs(inputs: Input[]): Promise<string> {
-  return (await Promise.all(inputs.map(read))).filter(Boolean).join(",");
+  const texts: string[] = [];
+  for (let at = 0; at < inputs.length; at += FILES_AT_ONCE) {
+    texts.push(...(await Promise.all(inputs.slice(at, at + FILES_AT_ONCE).map(read))));
+  }
+  return texts.filter(Boolean).join(",");
 }
 
 async function read(input: Input): Promise<string> {
