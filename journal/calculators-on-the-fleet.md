@@ -4,8 +4,8 @@
 
 ## The problem
 
-A batch of JSON inputs is [calculated](calculators.md) by its tenant or by the leader. For 2^25 gates of `payments`, as 80 inputs, that takes 39 core-seconds, and slicing takes about 6 more.
-The proof of that batch should take about 22. So 15 batches a second would need about 700 cores of the leaders, where one tenant gets 16 threads. The work has to go to the workers.
+A batch of JSON inputs is [calculated](calculators.md) by its tenant or by the leader. For 2^25 gates of `payments`, as 80 inputs, that takes about 20 core-seconds, and slicing takes about 5 more.
+The proof of that batch should take about 22. So 15 batches a second would need about 370 cores of the leaders, where one tenant gets 16 threads. The work has to go to the workers.
 
 These must stay true:
 
@@ -64,6 +64,7 @@ Four payments have 10 kB of slices, so answers fit today's message, and workers 
 | `memory.grow` can fail because the host has no room. | Only the declared limit gives −1. A failure of the host ends the child, and the request is handed back. |
 | Floats, threads and relaxed SIMD. | They are refused already. Validity is decided by a fixed list of features and sizes, and never by what the compiler manages. |
 | A compiler that runs out of memory or time. | It is no answer, and is handed back. |
+| [Our shortcuts](calculators.md#faster-field-arithmetic) in circom's field functions. | They are part of `rules`, with the prices of the calls to our arithmetic. That must then reduce its operands, since arkworks defines no result for others. |
 
 `rules` is a number in the request. A judge keeps the rewrite of every number that was ever released, with vectors that pin its output. The engine is then free to change.
 Wasmtime's own fuel was the other option. It needs no rewrite, but we would have to link each old Wasmtime for ever. The client and the leader use the same rewrite, so there is one way to count.
@@ -132,7 +133,7 @@ Replays run in the tenant's [share of the leader](bugs/two-tenants-hold-calculat
 
 A lot's expected time starts as the pilot's. Its allowance also counts the download and the compilation, about 4 core-seconds, so placement prefers workers who hold the compiled calculator, and prefetch compiles ahead.
 
-**An endless calculator must not spread.** Running out of fuel is a signed answer, so it ends the request. With twice the pilot's fuel it comes before the first allowance is over. Today's limit is 130 times what `payments` needs, and the backstop would have copied such a request to the whole fleet.
+**An endless calculator must not spread.** Running out of fuel is a signed answer, so it ends the request. With twice the pilot's fuel it comes before the first allowance is over. Today's limit is over 100 times what `payments` needs, and the backstop would have copied such a request to the whole fleet.
 
 **Nor must a slow one.** Fuel does not bound time: a load that misses every cache takes some hundred times the usual instruction, and a calculator can begin that after its pilot. So for this step alone:
 

@@ -32,10 +32,54 @@ Node took 490 to 720 ms. Inlining gains 15%, but the leader compiles hostile cod
 The client could save 15% by counting no fuel, but then an endless calculator would hang it, where it should fail the job.
 
 **A wrong guess.** We expected circom's field multiplication, with its 32-bit limbs, to dominate, and meant to replace it. In a profile it was 11%. Inversion was 20%, copying 17%, and the rest was spread thinly.
-So no one replacement gains much, and we tried none. A native inversion is the first to try.
+So no one replacement gains much, but [several together do](#faster-field-arithmetic).
 
 Compiling takes about 4 core-seconds, which is eight witnesses. So the commands keep the machine code on disk. Loading it is `unsafe`: the file must be the user's own, and match its seal.
 Wasmtime's own cache would spare us that call, but adds zstd and more to a build that already grows by about forty crates.
+
+## Faster field arithmetic
+
+circom's module names its field functions. Before compiling, we put a shortcut at the start of eighteen of them. A function whose number of instructions is not the known one gets none, so another version of circom only runs slower.
+These are milliseconds for one witness of each [benchmark circuit](../circuits/README.md), with each kind by itself. Each is the best of four runs on a busy machine, so a tenth is noise.
+
+| shortcut | `payments` | `sha256` | `curve` |
+|---|---:|---:|---:|
+| None | 431 | 340 | 579 |
+| Products and reduction, as calls to arkworks | 413 | 263 | 408 |
+| Sums and differences, likewise | 413 | 393 | 464 |
+| Inversion, likewise | 324 | 323 | 165 |
+| One instruction where the operands and the result are below 2^31 | 331 | 90 | 566 |
+| `memory.copy` for arrays | 418 | 326 | 473 |
+| **All** | **266** | **80** | **132** |
+
+In single runs `bigint` went from 368 to 192, and `poseidon` from 123 to 106. We had looked only at `payments`. All witnesses were the same bytes, and `every_operator_gives_what_circoms_own_code_gives` compares edge cases with snarkjs.
+
+The small values were the surprise. circom turns an operand into its long form in place, and `%` and `\` always give one. So loop counters and indices soon take the slow path. The shortcut makes them short again.
+
+A quarter of what is left in `payments` is `Fr_copy`. Page faults for each fresh instance and arkworks' inversion come next. circom's C++ is still about twice as fast.
+
+## Native calculators
+
+`submit --calculator` and `prove --calculator` run circom's C++ program, or `calc-witness` on a graph, once for each input. For 16 inputs of `payments`, `submit` took 3.3 core-seconds with the C++ program, and 9.2 with WebAssembly before its shortcuts.
+
+- We rewrite each input with decimal strings, so that every calculator reads it alike.
+- Linking `circom-witnesscalc` would load a graph only once. But its build needs `protoc` and libclang, which every user of ours would then need. Graphs were tested only with a stand-in for `calc-witness`, and not timed.
+- The witness passes through a temporary file, since both programs can only write one.
+
+## Through the service
+
+`scripts/time-inputs` on 32 inputs of ten payments, which is 34.6 million gates. The tenant, one coordinator and 24 workers shared one quiet machine of 32 cores. Witnesses were not stacked. These are three runs, in seconds.
+
+| | wall | the tenant's CPU |
+|---|---|---|
+| The command on 8 cores, witnesses acknowledged | 1.38, 1.44, 1.42 | 5.1, 5.5, 5.3 |
+| The same, from inputs | 4.36, 4.23, 3.45 | 25.8, 25.3, 20.9 |
+| Python on 2 cores, inputs to proof | 7.75, 8.25, 6.60 | 0.4, 0.3, 0.2 |
+| TypeScript, likewise | 9.06, 7.33, 6.31 | 0.2, 0.2, 0.1 |
+
+The aims were 0.6 s and 3 core-seconds for the first row, and 6 s on a fleet for the third. 80150ee's runs failed, since the script's setup was then too small for its layout.
+
+4,096 inputs of one Poseidon hash each were acknowledged in 3.8 s by the command, and in 3.7 s through Python, in one run on an overloaded machine. TypeScript opened all the files at once, and failed under a limit of 1,024. It now reads 16 at a time.
 
 ## The bounds
 
@@ -57,7 +101,4 @@ That did not bound a hostile module, so the leader now [compiles in a child proc
 - **A calculator lies in a folder of `_uploads/`.** Under `keys/` nothing is ever deleted, so replacing a wrong calculator would have needed a limit for life. Here the collector, its accounts and a backup's hold all apply unchanged.
 - **A missing signal cannot be named.** The WebAssembly has only the hashes of names, so the message lists the signals that were given.
 
-## For the fleet
-
-`Calculator::calculate` is a function of the file and the input, which a worker could sign. Two things are not yet the same everywhere. Fuel follows Wasmtime's version, which would have to be part of the request.
-And the depth at which a recursion overflows follows the size of native frames, so it differs between processors.
+[Calculators on the fleet](calculators-on-the-fleet.md) is the design for the next step.

@@ -14,7 +14,7 @@ The reviewer wrote the fixes of findings 1 to 4, and somebody else read them.
 | 5 | A page of verdicts waits for the receipts of earlier runs, and a receipt waits for a damaged key without limit. So one key that nobody mends keeps all later verdicts in the metadata store. | By reading. | Open. Nothing is lost, and mending the key ends it. [A test shows it](bugs/slow-page-of-verdicts.md#still-open). |
 | 6 | Junk beyond 512 waiting replays of a circuit, or 2,048 in all, is held only in memory. Its signers go free if the leader dies during the burst. | By reading. | [Fixed since](bugs/junk-is-lost-with-its-leader.md#junk-beyond-512-replays). |
 | 7 | A lie in a proved run convicts nobody if that chunk's slice is damaged. | By reading. | Open, and [documented](../docs/market.md#when-data-is-damaged). [A test shows it](bugs/damaged-slice-frees-a-liar.md#still-open). |
-| 8 | P22 still has exceptions: 256 of a tenant's unproved runs keep their journals, or the archive is far behind. Unsolved runs now count towards the 256, though they have receipts. | By reading. | Open. |
+| 8 | P22 still has exceptions: 256 of a tenant's unproved runs keep their journals, or the archive is far behind. Unsolved runs now count towards the 256, though they have receipts. | By reading. | [Fixed](bugs/first-batch-refused.md). |
 | 9 | Value 0 of a witness gives `bad_request`, and no failed job, if it is beyond the modulus. | On real processes. | Left, since a file whose value 0 is not 1 is no witness. |
 | 10 | Helm keeps `SHARDPROOF_FOUND` on until the operator's first `helm upgrade`, and a rollback to revision 1 turns it on again. Compose keeps it until the second `up`. | By reading. | Open. The second step is [documented](../docs/deploying.md). |
 | 11 | After a full outage, a nameless etcd disk that is behind and shares no request with the others makes the second sound member wait for the operator. | By reading. | A [stated cost](bugs/etcd-nameless-disk.md). |

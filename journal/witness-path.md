@@ -130,3 +130,37 @@ The client read a witness three times: to hash each piece, to take the fingerpri
 SipHash 5%, BLAKE3 4%, and copying from the page cache 6%. The fingerprints are now taken in the first pass, with foldhash. Each value that is used is still compared with that pass, so a file that changes is noticed.
 For 16 such witnesses, `submit` took 1.85, 1.62 and 1.38 core-seconds at 80150ee, and 1.62, 1.63 and 0.93 after this, in turn on an overloaded machine. The later version also compares each value with the modulus.
 The gain is within the noise. Most of what is left is in deriving values.
+
+## Slicing quintic rows
+
+With the quintic layout, over half of slicing was the check of the kept constraints. The gates took 15%, and deriving values 12%.
+These are milliseconds for one witness of `payments` on one thread, with shards decoded beforehand. Each row adds one change, and each cell is the range of three runs. The machine was busy, which makes a run up to twice as long.
+
+| | AVX-512 IFMA | AVX2 | portable |
+|---|---|---|---|
+| Before | 60 to 61 (48 in other runs) | 54 to 75 | 76 to 77 |
+| Kept constraints decoded into flat lists, and checked a vector at a time | 30 to 52 | 68 to 86 | 79 to 122 |
+| Blocks of a fixed size in the comparison with fingerprints | 29 to 46 | 49 to 72 | 75 to 77 |
+| **No gates checked, and only what travels derived** | **17 to 19** | **28 to 46** | **31 to 32** |
+
+The slices were the same bytes. Vectors gained only with IFMA, and may cost a little without it.
+
+**A wrong guess:** that vectors which mix units with other coefficients waste their products. Grouping constraints by their units, together with overlapping two chunks, changed neither CPU nor wall time.
+It is the commit "Group kept constraints by their units, and overlap two chunks", which was then reverted.
+
+**The gates follow from the kept constraints,** which the converter checks. If it were wrong, a worker would refuse the slice or the proof would fail. So we lose an early message about a bug of ours, and no safety.
+
+A small circuit keeps all its constraints in two or three chunks, so the client now gives a chunk a thread for each four witnesses. That was not measured by itself.
+
+This is `submit` on eight cores, for 32 witnesses and 34.6 million gates, until a coordinator with no workers acknowledged them. Both versions ran in turn, three times each, on a shared machine.
+
+| | before | after |
+|---|---|---|
+| IFMA | 1.00 to 1.08 s, and 3.0 core-seconds | 0.67 to 0.73 s, and 1.6 core-seconds |
+| AVX2 | 1.05 to 1.20 s, and 3.8 core-seconds | 0.69 to 0.73 s, and 2.0 core-seconds |
+
+**The aim of 0.6 s is missed, and that of 3 core-seconds depends on the machine.** [Another one](calculators.md#through-the-service) took 1.4 s and 5.3 core-seconds. There 24 workers began to prove on the same cores meanwhile, but we did not find out how much that explains.
+One witness of that size was not timed.
+
+A seventh of the CPU decodes the same constraints again for each witness, and sharing that is the next thing to try.
+The first pass over the files, which takes the fingerprints, still ends before slicing begins.
