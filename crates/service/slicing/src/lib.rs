@@ -274,13 +274,11 @@ impl Slicer {
         // A share asks only for what its memory needs, or it would lose its reserved thread.
         let spread =
             if self.waiting.is_none() { cuttings.len() as u64 / WITNESSES_A_THREAD } else { 0 };
-        // The next chunk's shard is read meanwhile.
-        let half = u64::from(threads.div_ceil(2));
         // Taken in order, or a chunk could hold the thread that the one before it is waiting for.
         let admitted = chunks.then(move |chunk| {
             let weight = (key.chunks[chunk as usize].shard_bytes + more_slices + tally)
                 .div_ceil(SHARD_BYTES_A_THREAD);
-            slicer.clone().take(weight.max(spread.min(half))).map(move |permit| (chunk, permit))
+            slicer.clone().take(weight.max(spread)).map(move |permit| (chunk, permit))
         });
         let mut latest: Vec<_> = cuttings.iter().map(|_| oneshot::channel().1).collect();
         let started = admitted.map(move |(chunk, permit)| {

@@ -1,8 +1,8 @@
-//! Checking a witness against kept constraints. Those of one [`class`] share a vector.
+//! Checking a witness against kept constraints. Those whose sides are about as long share a vector.
 //!
 //! Values are taken as they are [held](held_as), which divides each by 2^256 and costs no product.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::BTreeSet;
 
 use ark_bn254::Fr;
 use ark_ff::{AdditiveGroup, BigInt};
@@ -40,13 +40,8 @@ struct Placed {
     bounds: [u32; 4],
 }
 
-/// The length of each side, roughly if it is long, and which of the first terms need no product.
-fn class(terms: &[(u32, u32)], [a, b, c, end]: [u32; 4]) -> u64 {
-    let rough = |length: u32| length.min(8) + (length / 8).checked_ilog2().unwrap_or(0);
-    let lengths =
-        [b - a, c - b, end - c].iter().fold(0, |all, &it| all << 6 | u64::from(rough(it)));
-    let first = terms[a as usize..end as usize].iter().take(6);
-    lengths << 12 | first.fold(0, |all, term| all << 2 | u64::from(term.1.min(UNITS.len() as u32)))
+fn class([a, b, c, end]: [u32; 4]) -> usize {
+    ((b - a).min(3) << 5 | (c - b).min(3) << 3 | (end - c).min(7)) as usize
 }
 
 fn wire_at(highest: u32, distance: u32) -> u32 {
@@ -84,7 +79,6 @@ impl KeptConstraints {
         let coefficients = UNITS.map(Some).into_iter().chain(written.iter().map(scalar_from_bytes));
         let coefficients: Vec<_> = coefficients.collect::<Option<_>>()?;
         let (mut shapes, mut terms) = (Vec::new(), Vec::<(u32, u32)>::new());
-        let mut known = HashMap::with_hasher(foldhash::fast::RandomState::default());
         for _ in 0..usize::deserialize(&mut *from).ok()? {
             let steps = <(i32, i32)>::deserialize(&mut *from).ok()?;
             let mut bounds = [terms.len() as u32; 4];
@@ -94,23 +88,21 @@ impl KeptConstraints {
                 }
                 *end = terms.len() as u32;
             }
-            let next = known.len();
-            shapes.push((steps, bounds, *known.entry(class(&terms, bounds)).or_insert(next)));
+            shapes.push((steps, bounds));
         }
         terms.iter().all(|term| (term.1 as usize) < coefficients.len()).then_some(())?;
 
-        let (mut classes, mut first_wire) = (vec![Vec::new(); known.len()], self.last_wire);
+        let (mut classes, mut first_wire) = (vec![Vec::new(); 128], self.last_wire);
         let (mut at, mut highest, mut numbers, mut weight) = (0u32, 0u32, [0u32; 2], 0);
         for _ in 0..usize::deserialize(&mut *from).ok()? {
             at = at.wrapping_add_signed(i32::deserialize(&mut *from).ok()?);
-            let &((wire_step, number_step), bounds @ [a, b, c, end], class) =
-                shapes.get(at as usize)?;
+            let &((wire_step, number_step), bounds @ [a, b, c, end]) = shapes.get(at as usize)?;
             let number = &mut numbers[usize::from(a == b || b == c)];
             *number = number.wrapping_add_signed(number_step);
             highest = highest.wrapping_add_signed(wire_step);
             (first_wire, weight) = (first_wire.min(highest), weight + 1 + (end - a) as usize);
             (highest <= self.last_wire && weight <= 2 * FULL_TERMS).then_some(())?;
-            classes[class].push(Placed { number: *number, highest, bounds });
+            classes[class(bounds)].push(Placed { number: *number, highest, bounds });
         }
         Some(Unpacked { coefficients, terms, classes, first_wire })
     }
